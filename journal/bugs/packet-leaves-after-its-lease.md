@@ -1,4 +1,4 @@
-# The look-up proves "nobody" for a packet just before a Stop
+# The look-up proves "nobody", or names the next holder, for a packet just before a Stop
 
 **Found by** an independent model-run test of the port look-up.
 
@@ -8,12 +8,15 @@ time exited with 1.
 **Cause.** A lease ends at the stamp of its release, but a packet may leave up to 50 ms after its own stamp without a
 `packets_delayed` event.
 
-**Fix.** A look-up that finds no lease exits with 3 if one ended in the 50 ms before its time.
+**Fix.** The look-up lists each lease's end: a release, the NAT's removal, or the end of a gap that may hide a release.
+It exits with 3 if one lies in the 50 ms up to its time, under any reported clock offset, and the answer does not name
+that holder. A record that only gives a lease its first identity ends nothing, and capture time has no margin.
 
-**Open.** The margin omits the microsecond of the release itself. It does not apply if the look-up finds another lease:
-that of another block without `--port`, or the next one with a `block_reuse_delay` below 50 ms.
-`LeaseEndKnownIssueTest` shows it.
+**On the way.** The first fix applied only if the look-up found no lease. It missed the microsecond of the release, a
+release after a gap, the other blocks of a look-up without `--port`, and the next holder with a `block_reuse_delay`
+below 50 ms. A margin after every allocation that follows a gap was dropped: it would hide the first packet of each such lease.
 
-**Test.** `PortLookupTest.PacketMayLeaveJustAfterItsLease`.
+**Test.** `LeaseEndTest` and `PortLookupTest.PacketMayLeaveJustAfterItsLease`.
 
-**Cost.** Status 3 instead of 1 for 50 ms after each lease.
+**Cost.** Status 3 for 50 ms after each lease, or after a change of its identity. Without `--port` that applies to the
+whole address, and the other leases are still printed.

@@ -47,6 +47,8 @@ void HolderTimeline::append_time_errors(PortHistory& history) const {
       std::ranges::copy(leases.get_clock_offsets(), std::back_inserter(history.clock_offsets));
       std::ranges::copy(leases.get_delays(), std::back_inserter(history.delays));
       std::ranges::copy(leases.get_edge_waits(), std::back_inserter(history.edge_waits));
+      if (cluster->is_live)
+        std::ranges::copy(leases.get_lease_ends(), std::back_inserter(history.lease_ends));
     }
   }
 }

@@ -20,7 +20,7 @@ class HolderTimeline {
 
   // Returns intervals that contain every time, sorted by their starts.
   std::vector<HolderInterval> list_intervals() const;
-  // Appends the clock offsets, the delays and the edges' waits.
+  // Appends the clock offsets, the delays, the edges' waits and the leases' ends.
   void append_time_errors(PortHistory& history) const;
 
  private:

@@ -59,7 +59,7 @@ void LeaseHistory::handle_run(const LogRun& run) {
   for (const Json& event : run.events) {
     const Json& type = event.at("event_type");
     if (type == kBlockEvent) {
-      handle_block(event);
+      handle_block(event, run.start_time);
     } else if (type == kRestoredBlockEvent) {
       confirm_lease(parse_holder(event));
     } else if (type == kChainChangedEvent) {
@@ -75,7 +75,7 @@ void LeaseHistory::handle_run(const LogRun& run) {
   position_.time = std::max(position_.time, run.end.time);
 }
 
-void LeaseHistory::handle_block(const Json& event) {
+void LeaseHistory::handle_block(const Json& event, Time run_start_time) {
   const SavedPartition position{position_.generation, event.at("sequence"),
                                 parse_time_field(event, "timestamp")};
   const bool is_release = event.at("action") == "release";
@@ -88,10 +88,28 @@ void LeaseHistory::handle_block(const Json& event) {
     (changes_.empty() ? first_holder_ : changes_.back().holder) = previous.holder;
   }
   previous.has_release = is_release;
+  if (is_release) {
+    lease_ends_.push_back({position.time, named.subscriber, named.identity});
+  } else if (!previous.holder.is_known()) {
+    // The missing events may end with a release, unless this is the first record.
+    if (position.next_sequence != 0) lease_ends_.push_back({run_start_time});
+  } else if (is_identity_added(named, position)) {
+    lease_ends_.pop_back();
+  }
   apply_change({is_release ? ChangeKind::kRelease : ChangeKind::kAllocation, position,
                 is_release ? PortHolder{} : named},
                position.time);
   intervals_.back().has_allocation = !is_release && intervals_.back().start == position.time;
+}
+
+// Returns whether one record has released the block without an identity, and allocated it to the
+// same subscriber as `named`. The flows continue then, so the block has not changed hands.
+bool LeaseHistory::is_identity_added(const PortHolder& named,
+                                     const SavedPartition& position) const {
+  if (changes_.empty() || changes_.back().kind != ChangeKind::kRelease) return false;
+  const SavedPartition& release = changes_.back().position;
+  return release.next_sequence == position.next_sequence && release.time == position.time &&
+         lease_ends_.back().subscriber == named.subscriber && lease_ends_.back().identity.empty();
 }
 
 // The blocks end with their function's tables.
@@ -102,6 +120,9 @@ void LeaseHistory::handle_chain_change(const Json& event) {
   if (const auto types = event.find("removed_types"); types != event.end()) {
     if (std::ranges::find(*types, Json(kLeaseFunctionType)) == types->end()) return;
     intervals_.back().has_release = true;
+    const PortHolder& last = intervals_.back().holder;
+    if (!last.subscriber.empty() || !last.is_known())
+      lease_ends_.push_back({position.time, last.subscriber, last.identity});
   } else {
     // Commit 2b51db1 did not name the removed functions.
     holder = intervals_.back().holder;

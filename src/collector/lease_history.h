@@ -51,6 +51,7 @@ class LeaseHistory {
   const std::vector<ClockOffsetInterval>& get_clock_offsets() const { return clock_offsets_; }
   const std::vector<TimeInterval>& get_delays() const { return delays_; }
   const std::vector<TimeInterval>& get_edge_waits() const { return edge_waits_; }
+  const std::vector<LeaseEnd>& get_lease_ends() const { return lease_ends_; }
 
   // Returns the holder in the partition's state at `position`.
   PortHolder find_holder(const SavedPartition& position) const;
@@ -69,7 +70,8 @@ class LeaseHistory {
   static std::optional<bool> is_included(const Change& change, const SavedPartition& state);
 
   void handle_run(const LogRun& run);
-  void handle_block(const Json& event);
+  void handle_block(const Json& event, Time run_start_time);
+  bool is_identity_added(const PortHolder& named, const SavedPartition& position) const;
   void handle_chain_change(const Json& event);
   void confirm_lease(const PortHolder& named);
   void handle_delay(const Json& event, Time run_end_time);
@@ -82,7 +84,8 @@ class LeaseHistory {
   std::vector<Change> changes_;
   std::vector<HolderInterval> intervals_;
   std::vector<ClockOffsetInterval> clock_offsets_;
-  // These two are as in PortHistory.
+  // These three are as in PortHistory.
+  std::vector<LeaseEnd> lease_ends_;
   std::vector<TimeInterval> delays_;
   std::vector<TimeInterval> edge_waits_;
 };

@@ -183,7 +183,7 @@ class RunBuilder {
     if (!span.recovery.is_null()) log_.recovery = span.recovery;
     if (log_.runs.empty() || !continues_run(span)) {
       finish_run();
-      log_.runs.push_back({*span.end, describe_gap(*span.file)});
+      log_.runs.push_back({*span.end, describe_gap(*span.file), span.first_time});
     }
     LogRun& run = log_.runs.back();
     log_.start_time = std::min(log_.start_time, span.stamp_time);

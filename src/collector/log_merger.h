@@ -15,6 +15,7 @@ namespace chainkeeper {
 struct LogRun {
   SavedPartition end;     // The run has every event up to here.
   std::string gap_cause;  // Of the gap before it.
+  Time start_time;        // The end of that gap.
   // The port's nat_block events and the store's events, in log order and each once.
   std::vector<Json> events;
 };

@@ -66,6 +66,21 @@ void erase_outside(const TimeInterval& range, PortHistory& history) {
 
 }  // namespace
 
+std::vector<LeaseEnd> PortHistory::list_recent_lease_ends(Time time) const {
+  std::vector<LeaseEnd> recent_ends;
+  const auto append_ends = [&](Time stamp_time) {
+    std::ranges::copy_if(lease_ends, std::back_inserter(recent_ends), [&](const LeaseEnd& end) {
+      return end.time <= stamp_time && stamp_time - end.time <= kMaxUnreportedDelay;
+    });
+  };
+  append_ends(time);
+  for (const ClockOffsetInterval& clock : clock_offsets) {
+    if (clock.contains(time) || clock.contains(time + clock.offset))
+      append_ends(time + clock.offset);
+  }
+  return recent_ends;
+}
+
 // The range may be in wall-clock time, so it includes its stamp times under each clock offset.
 void PortHistory::restrict_to_range(const TimeInterval& range) {
   TimeInterval extended = range;

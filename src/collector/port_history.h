@@ -31,6 +31,13 @@ struct PortLease : TimeInterval {
   }
 };
 
+// The stamp time at which a lease ended, or may have. An unknown holder has no `subscriber`.
+struct LeaseEnd {
+  Time time;
+  std::string subscriber;
+  std::string identity;
+};
+
 // A time for which the events do not determine the holder.
 struct UnknownInterval : TimeInterval {
   std::string cause;
@@ -51,6 +58,11 @@ struct PortHistory {
   std::vector<TimeInterval> delays;
   // The records that edges got in one of these may have been stamped in another order.
   std::vector<TimeInterval> edge_waits;
+  // Only of live clusters, whose packets leave after their stamps.
+  std::vector<LeaseEnd> lease_ends;
+
+  // Returns the ends of the leases whose packets may have left at `time` without a reported delay.
+  std::vector<LeaseEnd> list_recent_lease_ends(Time time) const;
 
   // Keeps what overlaps `range`. Leases keep their own start and end.
   void restrict_to_range(const TimeInterval& range);

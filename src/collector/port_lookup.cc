@@ -75,6 +75,12 @@ std::set<std::uint16_t> list_range_starts(const FileSummaries& files) {
   return ports;
 }
 
+bool has_holder(const PortHistory& answer, const LeaseEnd& end) {
+  return std::ranges::any_of(answer.leases, [&](const PortLease& lease) {
+    return lease.subscriber == end.subscriber && lease.identity == end.identity;
+  });
+}
+
 PortHistory answer_query(const std::vector<std::filesystem::path>& directories,
                          const PortQuery& query) {
   const FileSummaries files = summarize_files(directories, query.public_address, query.port);
@@ -83,14 +89,11 @@ PortHistory answer_query(const std::vector<std::filesystem::path>& directories,
   HandoverCheck handovers(directories, files, range);
   const std::vector<ArchivedClusters> clusters = select_clusters(files);
   PortHistory answer;
-  bool follows_release = false;
+  std::vector<LeaseEnd> recent_ends;
   for (const std::uint16_t port : query.port ? std::set{*query.port} : list_range_starts(files)) {
     PortHistory history = make_port_history(clusters, port);
     handovers.mark_handovers(history);
-    follows_release |= std::ranges::any_of(history.leases, [&](const PortLease& lease) {
-      return lease.has_release && lease.end < range.start &&
-             range.start - lease.end <= kMaxUnreportedDelay;
-    });
+    std::ranges::move(history.list_recent_lease_ends(range.start), std::back_inserter(recent_ends));
     query.time ? history.restrict_to_time(*query.time) : history.restrict_to_range(query.range);
     // After a change of port_block_size, a block can have several of these ports.
     std::ranges::copy_if(
@@ -101,10 +104,11 @@ PortHistory answer_query(const std::vector<std::filesystem::path>& directories,
     answer.clock_offsets = std::move(history.clock_offsets);
   }
   // No event reports a packet that leaves within kMaxUnreportedDelay of its stamp.
-  if (follows_release && answer.leases.empty() && answer.unknown_intervals.empty()) {
+  if (!std::ranges::all_of(recent_ends, [&](const auto& end) { return has_holder(answer, end); })) {
     answer.unknown_intervals.push_back(
         {{range.start, std::min(range.end, range.start + kMaxUnreportedDelay)},
-         "a lease had ended at most 50 ms earlier, and its last packets may have left after that"});
+         "a lease may have ended at most 50 ms earlier, and its last packets left after that"});
+    if (query.time && query.port) answer.leases.clear();
   }
   std::ranges::stable_sort(answer.leases, {}, &TimeInterval::start);
   merge_overlaps(answer.unknown_intervals);

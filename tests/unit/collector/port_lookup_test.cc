@@ -497,24 +497,106 @@ TEST_F(PortLookupTest, PacketMayLeaveJustAfterItsLease) {
   EXPECT_FALSE(is_unknown(51ms));
 }
 
-class LeaseEndKnownIssueTest : public PortLookupTest {};
+class LeaseEndTest : public PortLookupTest {
+ protected:
+  static std::string format_lease(int second, int sequence, const char* action, const char* name) {
+    Json fields = Json::parse(format_block(second, sequence, action, "100.64.0.7"));
+    for (const char* key : {"timestamp", "event_type", "partition", "sequence"}) fields.erase(key);
+    if (name != nullptr) fields["identity"] = {{"user_name", name}};
+    return format_line(second, "nat_block", sequence, fields);
+  }
 
-TEST_F(LeaseEndKnownIssueTest, PacketMayLeaveAtTheReleaseOrInTheNextLease) {
+  PortHistory look_up_port(PortQuery query) const {
+    query.public_address = *parse_address("198.18.0.1");
+    return find_port_history(list_directories(), query);
+  }
+
+  bool is_known(const PortQuery& query) const {
+    return look_up_port(query).unknown_intervals.empty();
+  }
+};
+
+TEST_F(LeaseEndTest, PacketMayLeaveAtTheReleaseOrInTheNextLease) {
   collect_lines("events", {make_cluster_start(1), make_position(20, 4)},
                 format_block(5, 0, "allocate", "alice") + format_block(10, 1, "release", "alice") +
                     format_block(10, 2, "allocate", "bob") + format_block(15, 3, "release", "bob"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(find_holder(10), "bob"), "bob");
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(find_holder(15), "nobody"), "nobody");
+  EXPECT_EQ(find_holder(10), "unknown");
+  EXPECT_EQ(find_holder(15), "unknown");
+  EXPECT_TRUE(look_up_port({.port = 1024, .time = Time(10s) + 50ms}).leases.empty());
+  EXPECT_EQ(look_up_port({.port = 1024, .time = Time(10s) + 51ms}).leases.at(0).subscriber, "bob");
+  EXPECT_FALSE(is_known({.port = 1024, .range = {Time(10s), Time(12s)}}));
+  EXPECT_TRUE(is_known({.port = 1024, .range = {Time(9s), Time(12s)}}));
 }
 
-TEST_F(LeaseEndKnownIssueTest, LookupWithoutAPortIsUnknownJustAfterOneOfItsLeases) {
+TEST_F(LeaseEndTest, LookupWithoutAPortIsUnknownJustAfterOneOfItsLeases) {
   collect_lines("events", {make_cluster_start(1), make_position(20, 3)},
                 format_block(5, 0, "allocate", "alice") +
                     format_block(6, 1, "allocate", "bob", 2048) +
                     format_block(10, 2, "release", "alice"));
-  const PortQuery query{*parse_address("198.18.0.1"), std::nullopt, Time(10s) + 1ms};
-  const bool is_unknown = !find_port_history(list_directories(), query).unknown_intervals.empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_unknown), "is_unknown");
+  EXPECT_FALSE(is_known({.time = Time(10s) + 1ms}));
+  EXPECT_EQ(look_up_port({.time = Time(10s) + 1ms}).leases.at(0).subscriber, "bob");
+  EXPECT_TRUE(is_known({.port = 2048, .time = Time(10s) + 1ms}));
+}
+
+TEST_F(LeaseEndTest, HolderThatAnotherLeaseNamesIsNotOmitted) {
+  collect_lines("events", {make_cluster_start(1), make_position(20, 3)},
+                format_block(5, 0, "allocate", "alice") +
+                    format_block(6, 1, "allocate", "alice", 2048) +
+                    format_block(10, 2, "release", "alice"));
+  EXPECT_TRUE(is_known({.time = Time(10s)}));
+}
+
+TEST_F(LeaseEndTest, OnlyAnAddedIdentityKeepsTheHolder) {
+  collect_lines(
+      "events", {make_cluster_start(1), make_position(30, 9)},
+      format_lease(5, 0, "allocate", nullptr) + format_lease(10, 1, "release", nullptr) +
+          format_lease(10, 1, "allocate", "alice") + format_lease(15, 2, "release", "alice") +
+          format_lease(15, 2, "allocate", nullptr) + format_lease(20, 3, "release", nullptr) +
+          format_lease(20, 4, "allocate", "bob"));
+  EXPECT_EQ(find_holder(10), "100.64.0.7");
+  EXPECT_EQ(find_holder(15), "unknown");
+  EXPECT_EQ(find_holder(20), "unknown");
+}
+
+TEST_F(LeaseEndTest, PacketMayLeaveAfterALeaseWhoseEventsAreMissing) {
+  collect_lines("events", {make_cluster_start(1), make_position(5, 0)}, "");
+  collect_lines("events", {make_position(8, 1), make_position(15, 2)},
+                format_block(10, 1, "release", "alice"));
+  collect_lines("events", {make_position(20, 4), make_position(30, 5)},
+                format_block(20, 4, "allocate", "carol"));
+  EXPECT_EQ(find_holder(10), "unknown");
+  EXPECT_EQ(find_holder(11), "nobody");
+  EXPECT_EQ(find_holder(20), "unknown");
+  EXPECT_EQ(find_holder(21), "carol");
+  collect_lines("events", {make_position(40, 7), make_position(50, 8)},
+                format_block(41, 7, "allocate", "dave"));
+  EXPECT_EQ(find_holder(41), "dave");
+}
+
+TEST_F(LeaseEndTest, PacketMayLeaveAfterTheRemovalOfTheNat) {
+  collect_lines(
+      "events", {make_cluster_start(1), make_position(20, 3)},
+      format_block(5, 0, "allocate", "alice") +
+          format_line(10, "chain_changed", 1, {{"first_sequence", 2}, {"removed_types", {"nat"}}}));
+  EXPECT_EQ(find_holder(10), "unknown");
+  EXPECT_EQ(find_holder(11), "nobody");
+}
+
+TEST_F(LeaseEndTest, MarginAppliesUnderAClockOffset) {
+  collect_lines("events", {make_cluster_start(1), make_position(20, 2)},
+                format_line(2, "clock_offset", 0, {{"offset_seconds", 4}}) +
+                    format_block(8, 0, "allocate", "alice") +
+                    format_block(10, 1, "release", "alice"));
+  EXPECT_EQ(find_holder(6), "unknown");
+  EXPECT_EQ(find_holder(7), "nobody");
+}
+
+TEST_F(LeaseEndTest, PacketWithCaptureTimeLeavesAtItsStamp) {
+  layout.clock_mode = ClockMode::kCapture;
+  collect_lines("events", {make_cluster_start(1), make_position(20, 3)},
+                format_block(5, 0, "allocate", "alice") + format_block(10, 1, "release", "alice") +
+                    format_block(10, 2, "allocate", "bob"));
+  EXPECT_EQ(find_holder(10), "bob");
 }
 
 TEST_F(PortLookupTest, RestoredClusterStartsAtItsFirstStamp) {
