@@ -13,9 +13,11 @@ identity, and Acct-Delay-Time overruled Event-Timestamp.
 That leaves every identity of the address unknown until the successor's start. A late Stop counts however the identity
 was removed, and concerns each lease whose attributes do not contradict it. The earlier of the two times counts.
 
-**Open.** A request that is repeated unchanged for over 5 minutes is dated 5 minutes back, since it equals one from a
-slow clock. `LateReportKnownIssueTest` shows it.
+**On the way.** A request with an Acct-Delay-Time was first dated at most 5 minutes back, to limit the effect of a slow
+clock. But one that is repeated unchanged for longer equals one from a slow clock, and the look-up named the previous
+holder for the rest of that time. The limit is gone. Measuring the clock by the session's Start was rejected, since
+the Start may have been repeated unchanged too.
 
 **Test.** `LateReportTest` and `LateSessionLookupTest`.
 
-**Cost.** A client's slow clock gives status 3 before each session's end for its error, up to 5 minutes instead of 30 s.
+**Cost.** A client's slow clock gives status 3 before each session's end for as long as its error.

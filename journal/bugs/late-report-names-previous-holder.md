@@ -18,4 +18,4 @@ the files then equal those of a session that continues. `LateReportKnownIssueTes
 **Test.** `LateReportTest` and `PortLookupTest.LateReportLeavesTheIdentityUnknownSinceItsEvent`.
 
 **Cost.** Status 3 for the delay, and for up to 1.1 s before it. A client whose clock is slow causes that at each
-session's end: for at most 5 minutes if it sends Acct-Delay-Time, and otherwise for its clock's error.
+session's end, for as long as its clock's error.

@@ -35,9 +35,6 @@ std::optional<Time> find_late_event_time(const SessionReport& report, Time now) 
     time = {std::min(time.earliest, *report.listener_time - kMaxDelayError),
             std::min(time.latest, *report.listener_time)};
   }
-  // This limits the effect of a slow clock.
-  if (report.has_delay)
-    time.earliest = std::max(time.earliest, *report.listener_time - kMaxTimestampLag);
   if (now - time.latest <= kMinReportedLateness) return std::nullopt;
   return time.earliest;
 }

@@ -114,13 +114,11 @@ TEST_F(LateReportTest, StartAfterThePreviousStopIsNotReported) {
   EXPECT_THAT(take_late_ends(), ElementsAre());
 }
 
-class LateReportKnownIssueTest : public LateReportTest {};
-
 // The request equals a punctual one from a client whose clock is 400 s slow.
-TEST_F(LateReportKnownIssueTest, UnchangedRepetitionAfterFiveMinutesHasItsTimestamp) {
+TEST_F(LateReportTest, UnchangedRepetitionAfterFiveMinutesHasItsTimestamp) {
   advance_to(500);
   send_request({kStop, "alice", 100, 100, 0});
-  EXPECT_NONFATAL_FAILURE(expect_late_end(std::chrono::seconds(400)), "take_late_ends");
+  expect_late_end(std::chrono::seconds(400));
 }
 
 class EarlyStopTest : public LateReportTest {
@@ -201,6 +199,8 @@ TEST_F(StopWithoutAddressKnownIssueTest, StopAfterARepeatedStartEndsTheSession) 
       {.status = kStop, .user = "bob", .session_time = 6, .delay = 0, .has_address = false});
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(look_up_user(), "bob"), "bob");
 }
+
+class LateReportKnownIssueTest : public LateReportTest {};
 
 // The address has passed to Bob, but no listener has received the requests yet.
 TEST_F(LateReportKnownIssueTest, PacketBeforeTheReportDoesNotNameThePreviousHolder) {
