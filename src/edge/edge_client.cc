@@ -114,6 +114,17 @@ void EdgeClient::record_input_delay(Duration duration, MonotonicTime now) {
   }
 }
 
+void EdgeClient::finish_input_delay() {
+  flush();
+  for (Stream& stream : streams_) {
+    for (auto frame = stream.frames.rbegin(); frame != stream.frames.rend() && !frame->time;
+         ++frame) {
+      frame->input_delay = std::max(frame->input_delay, input_delay_);
+    }
+  }
+  input_delay_end_ = MonotonicTime::min();
+}
+
 void EdgeClient::flush() {
   for (const Stream& stream : streams_) flush_partition(stream.partition);
 }
@@ -177,7 +188,7 @@ MonotonicTime EdgeClient::poll(MonotonicTime now) {
       for (auto frame = stream.frames.rbegin(); frame != stream.frames.rend() && !frame->time;
            ++frame) {
         frame->time = now;
-        frame->input_delay = get_input_delay();
+        frame->input_delay = std::max(frame->input_delay, get_input_delay());
       }
       send_frames(stream);
       stream.progress_time = std::max(stream.progress_time, *stream.frames.front().time);

@@ -80,6 +80,8 @@ class EdgeClient {
   // Tells the functions that the next records may have waited for `duration` before their caller
   // could read them.
   void record_input_delay(Duration duration, MonotonicTime now);
+  // Flushes the records so far with that delay. The later ones have none.
+  void finish_input_delay();
 
   // Queues a record and returns its body, which the caller fills at once. Requires has_capacity and
   // at most kMaxPacketBytes. `time` matters only with ClockMode::kCapture.

@@ -15,7 +15,7 @@ HandoffQueue::HandoffQueue(std::size_t max_byte_count)
 
 void HandoffQueue::wake_consumer() const { eventfd_write(event_.get(), 1); }
 
-bool HandoffQueue::push_buffer(ByteWriter& buffer) {
+bool HandoffQueue::push_buffer(ByteWriter& buffer, MonotonicTime arrival_time) {
   std::unique_lock lock(mutex_);
   const bool needs_wake_up = queued_buffers_.empty() && !is_polled_;
   // Nearly empty buffers would otherwise fill the queue during a short stall of the consumer.
@@ -23,6 +23,7 @@ bool HandoffQueue::push_buffer(ByteWriter& buffer) {
       queued_byte_count_ > max_byte_count_ / 4 &&
       queued_buffers_.back().size() + buffer.size() <= queued_buffers_.back().capacity();
   const bool has_capacity = is_merged || queued_byte_count_ < max_byte_count_;
+  queued_arrival_time_ = std::min(queued_arrival_time_, arrival_time);
   if (is_merged) {
     queued_buffers_.back().write_bytes(buffer.get_view());
   } else if (has_capacity) {
@@ -52,6 +53,7 @@ void HandoffQueue::consume_buffers(absl::FunctionRef<void(ByteView)> consume) {
     const std::lock_guard lock(mutex_);
     consumed_buffers_.swap(queued_buffers_);
     queued_byte_count_ = 0;
+    consumed_arrival_time_ = std::exchange(queued_arrival_time_, MonotonicTime::max());
   }
   for (const ByteWriter& buffer : consumed_buffers_) consume(buffer.get_view());
   {

@@ -6,6 +6,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "base/byte_writer.h"
+#include "base/monotonic_time.h"
 #include "net/file_descriptor.h"
 
 namespace chainkeeper {
@@ -22,22 +23,27 @@ class HandoffQueue {
   void wake_consumer() const;
 
   // Leaves `buffer` empty. Returns false if the queue is full and the content is discarded.
-  bool push_buffer(ByteWriter& buffer);
+  // No part of the content has reached the gateway before `arrival_time`.
+  bool push_buffer(ByteWriter& buffer, MonotonicTime arrival_time = MonotonicTime::max());
 
   // While `is_polled`, push_buffer does not wake the consumer.
   void set_polled(bool is_polled);
 
   // Only for the consumer's thread.
   void consume_buffers(absl::FunctionRef<void(ByteView)> consume);
+  // Returns the earliest `arrival_time` of the buffers that consume_buffers is passing on.
+  MonotonicTime get_consumed_arrival_time() const { return consumed_arrival_time_; }
 
  private:
   std::size_t max_byte_count_;
   FileDescriptor event_;
   std::vector<ByteWriter> consumed_buffers_;
+  MonotonicTime consumed_arrival_time_;
 
   std::mutex mutex_;
   std::vector<ByteWriter> queued_buffers_;
   std::size_t queued_byte_count_ = 0;
+  MonotonicTime queued_arrival_time_ = MonotonicTime::max();
   std::vector<ByteWriter> free_buffers_;
   bool is_polled_ = false;
 };

@@ -1,5 +1,7 @@
 #include "gateway/worker.h"
 
+#include <poll.h>
+
 #include <algorithm>
 #include <stdexcept>
 #include <thread>
@@ -25,6 +27,11 @@ constexpr Duration kMaxPollInterval = 250us;  // One poll reads at most kMaxRece
 // A thread polls after a period in which its packets had at most this mean spacing.
 constexpr Duration kLoadPeriod = 2ms;
 constexpr Duration kMaxPolledPacketSpacing = 100us;
+
+bool is_readable(int descriptor) {
+  pollfd request{descriptor, POLLIN};
+  return poll(&request, 1, /*timeout=*/0) != 0;
+}
 
 }  // namespace
 
@@ -102,6 +109,7 @@ void GatewayWorker::run_once(Duration max_wait) {
   }
   advance_time();
   flush_handoffs();
+  if (has_input_delay_) finish_input_delay();
   session_->flushes.flush_due_partitions(now_, get_edge());
   session_->transport.flush();
   interfaces_->flush();
@@ -113,9 +121,23 @@ void GatewayWorker::run_once(Duration max_wait) {
 void GatewayWorker::advance_time() {
   now_ = get_monotonic_time();
   forwarder_.advance_time(now_);
-  if (now_ - input_deadline_ < kMinReportedInputDelay) return;
-  get_edge().record_input_delay(now_ - input_deadline_, now_);
-  input_deadline_ = now_;
+  if (now_ - input_deadline_ >= kMinReportedInputDelay)
+    backlog_.add_pause(std::exchange(input_deadline_, now_), now_);
+  arrival_time_ = backlog_.find_start_time(now_).value_or(now_);
+  report_input_delay(arrival_time_);
+}
+
+void GatewayWorker::report_input_delay(MonotonicTime arrival_time) {
+  if (now_ - arrival_time < kMinReportedInputDelay) return;
+  get_edge().record_input_delay(now_ - arrival_time, now_);
+  has_input_delay_ = true;
+}
+
+// A delay concerns only the packets that have been read. The next read reports what remains of it.
+void GatewayWorker::finish_input_delay() {
+  get_edge().finish_input_delay();
+  has_input_delay_ = false;
+  if (std::ranges::none_of(descriptors_, is_readable)) backlog_.clear();
 }
 
 // The partitions of these packets are unknown.
@@ -219,6 +241,8 @@ void GatewayWorker::receive_packets(int descriptor) {
 void GatewayWorker::receive_handoffs() {
   advance_time();
   queues_[index_].consume_buffers([this](ByteView records) {
+    arrival_time_ = std::min(arrival_time_, queues_[index_].get_consumed_arrival_time());
+    report_input_delay(arrival_time_);
     for (ByteReader reader(records); !reader.is_at_end(); --handoff_balance_) {
       const Record record = read_record(reader);
       ++load_packet_count_;
@@ -259,7 +283,7 @@ void GatewayWorker::flush_handoffs() {
   for (std::size_t index = 0; index < handoffs_.size(); ++index) {
     const std::uint32_t record_count = std::exchange(handoffs_[index].record_count, 0);
     if (record_count == 0) continue;
-    if (queues_[index].push_buffer(handoffs_[index].records)) {
+    if (queues_[index].push_buffer(handoffs_[index].records, arrival_time_)) {
       handoff_balance_ += record_count;
     } else {
       counters_.add_drops(GatewayDrop::kQueueFull, record_count);

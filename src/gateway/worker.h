@@ -10,6 +10,7 @@
 #include "gateway/flush_schedule.h"
 #include "gateway/forwarder.h"
 #include "gateway/handoff_queue.h"
+#include "gateway/input_backlog.h"
 #include "net/socket_transport.h"
 
 namespace chainkeeper {
@@ -94,6 +95,8 @@ class GatewayWorker {
   void choose_input_mode();
   void report_losses();
   void advance_time();
+  void report_input_delay(MonotonicTime arrival_time);
+  void finish_input_delay();
   void set_polling(bool is_polling);
   void receive_packets(int descriptor);
   void receive_handoffs();
@@ -115,6 +118,9 @@ class GatewayWorker {
   MonotonicTime now_ = get_monotonic_time();
   MonotonicTime next_poll_time_;
   MonotonicTime input_deadline_ = now_;  // By which an undisturbed thread reads its input.
+  InputBacklog backlog_;
+  MonotonicTime arrival_time_ = now_;  // The earliest one of the packets that are being read.
+  bool has_input_delay_ = false;       // Whether the edge is reporting one.
   std::uint64_t handoff_loss_count_ = 0;
   std::uint64_t reported_loss_count_ = 0;
   MonotonicTime load_period_start_ = now_;

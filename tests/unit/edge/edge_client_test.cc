@@ -1,12 +1,10 @@
-#include <poll.h>
-#include <sys/socket.h>
-
 #include <gtest/gtest.h>
 
 #include "edge/cluster_client.h"
 #include "net/socket_transport.h"
 #include "net/sockets.h"
 #include "support/loopback_address.h"
+#include "support/reported_wait.h"
 
 namespace chainkeeper {
 namespace {
@@ -28,19 +26,9 @@ Duration get_reported_wait(Duration pause, Duration cut, Duration time_since_pau
   edge.flush();
   edge.poll(now);
 
-  GroupLocation location{.group = GroupId::for_partition(0), .term = 1};
-  location.leader.address = address;
-  edge.handle_new_leader(location, now + cut);
+  announce_leader(edge, leader, now + cut);
   transport.flush();
-
-  std::array<std::uint8_t, 2048> datagram{};
-  pollfd request{leader.get(), POLLIN};
-  while (datagram[0] != static_cast<std::uint8_t>(IngressHeader::kType)) {
-    if (poll(&request, 1, /*timeout=*/10'000) != 1) return Duration::min();
-    recv(leader.get(), datagram.data(), datagram.size(), 0);
-  }
-  ByteReader reader(ByteView(datagram).subspan(1));
-  return std::chrono::milliseconds(decode<IngressHeader>(reader).wait_milliseconds);
+  return receive_reported_wait(leader);
 }
 
 TEST(EdgeClientTest, ReportedWaitIncludesAPauseAfterALongerCut) {

@@ -2,9 +2,13 @@
 
 #include <sys/eventfd.h>
 
+#include <thread>
+
 #include <gtest/gtest.h>
 
 #include "runtime/action.h"
+#include "support/loopback_address.h"
+#include "support/reported_wait.h"
 #include "unit/packet/test_packets.h"
 
 namespace chainkeeper {
@@ -103,6 +107,94 @@ TEST(GatewayWorkerTest, HeldPacketsUseTheThreadOfTheLaterPacketsOfTheirFlow) {
     received_count += workers[index].get_counters().received.outside.packet_count;
   }
   EXPECT_EQ(received_count, 2 * kAddressCount);
+}
+
+// A worker is paused while the test does not run it. Worker 0 sends to partition 0.
+class GatewayPauseTest : public testing::Test {
+ protected:
+  static constexpr Duration kPause = 300ms;
+
+  GatewayPauseTest() {
+    const ClusterAccess access{{.cluster_id = 1, .partition_count = 2},
+                               {get_local_address(leader_)}};
+    const AddressPlan plan{2, {*parse_prefix("100.64.0.0/10")}, {*parse_prefix("198.18.0.0/24")}};
+    while (queues_.size() < inputs_.size()) queues_.emplace_back(1U << 20U);
+    while (workers.size() < inputs_.size())
+      workers.emplace_back(workers.size(), queues_, *interfaces_, access, plan, WorkerOptions{});
+  }
+
+  void empty_kernel_queue(std::size_t index) {
+    eventfd_t count = 0;
+    eventfd_read(workers[index].get_interfaces().get_descriptors().front(), &count);
+  }
+
+  void read_packets(std::size_t index) {
+    for (std::uint32_t host = 0; host < 4; ++host)
+      inputs_[index].push_back(
+          build_packet({kServer, {IpAddress::from_ipv4(0xc612'0000 + host), 2000}}));
+    eventfd_write(workers[index].get_interfaces().get_descriptors().front(), 1);
+    workers[index].run_once(0s);
+  }
+
+  Duration get_reported_wait() {
+    EdgeClient& edge = workers[0].get_client().get_edge();
+    EXPECT_GT(edge.get_pending_count(0), 0);
+    edge.flush();
+    announce_leader(edge, leader_, get_monotonic_time());
+    workers[0].run_once(0s);
+    return receive_reported_wait(leader_);
+  }
+
+ private:
+  FileDescriptor leader_ = open_shared_datagram_socket({get_process_loopback_ip(), 0});
+  std::array<std::vector<PacketBytes>, 2> inputs_;
+  std::unique_ptr<InterfaceSet> interfaces_ =
+      make_interface_set([this](const ThreadShare& share, GatewayCounters&) {
+        return std::make_unique<ScriptedInterfaces>(inputs_.at(share.index));
+      });
+  std::deque<HandoffQueue> queues_;
+
+ protected:
+  std::deque<GatewayWorker> workers;
+};
+
+TEST_F(GatewayPauseTest, BacklogThatOutlastsASecondPauseHasWaitedForBoth) {
+  std::this_thread::sleep_for(kPause);
+  workers[0].run_once(0s);
+  std::this_thread::sleep_for(2 * kPause);
+  read_packets(0);
+  EXPECT_GE(get_reported_wait(), 3 * kPause);
+}
+
+TEST_F(GatewayPauseTest, PacketAfterTheBacklogHasNotWaited) {
+  std::this_thread::sleep_for(kPause);
+  const MonotonicTime resume_time = get_monotonic_time();
+  empty_kernel_queue(0);
+  workers[0].run_once(0s);
+  read_packets(0);
+  const Duration wait = get_reported_wait();
+  EXPECT_GE(wait, 0s);
+  // A descheduling of this test can count twice: as a pause, and as the age of the frame.
+  EXPECT_LE(wait, 2 * (get_monotonic_time() - resume_time));
+}
+
+TEST_F(GatewayPauseTest, PacketOfAnotherThreadKeepsItsWait) {
+  empty_kernel_queue(0);
+  const MonotonicTime end_time = get_monotonic_time() + kPause;
+  while (get_monotonic_time() < end_time) workers[0].run_once(1ms);
+  read_packets(1);
+  workers[0].run_once(0s);
+  EXPECT_GE(get_reported_wait(), kPause);
+}
+
+TEST(InputBacklogTest, BacklogEndsAfterOneSecondOfReading) {
+  const MonotonicTime start = get_monotonic_time();
+  InputBacklog backlog;
+  backlog.add_pause(start, start + 8s);
+  backlog.add_pause(start + 8500ms, start + 20s);
+  EXPECT_EQ(backlog.find_start_time(start + 20'400ms), start);
+  EXPECT_EQ(backlog.find_start_time(start + 20'600ms), start + 8500ms);
+  EXPECT_EQ(backlog.find_start_time(start + 21s), std::nullopt);
 }
 
 }  // namespace

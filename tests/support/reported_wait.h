@@ -1,0 +1,32 @@
+#pragma once
+
+#include <poll.h>
+#include <sys/socket.h>
+
+#include <array>
+
+#include "edge/edge_client.h"
+#include "net/sockets.h"
+
+namespace chainkeeper {
+
+// Makes the socket `leader` the leader of partition 0, to which `edge` then sends its records.
+inline void announce_leader(EdgeClient& edge, const FileDescriptor& leader, MonotonicTime now) {
+  GroupLocation location{.group = GroupId::for_partition(0), .term = 1};
+  location.leader.address = get_local_address(leader);
+  edge.handle_new_leader(location, now);
+}
+
+// Returns the wait in the next IngressHeader, or Duration::min() after a timeout.
+inline Duration receive_reported_wait(const FileDescriptor& leader) {
+  std::array<std::uint8_t, 2048> datagram{};
+  pollfd request{leader.get(), POLLIN};
+  while (datagram[0] != static_cast<std::uint8_t>(IngressHeader::kType)) {
+    if (poll(&request, 1, /*timeout=*/10'000) != 1) return Duration::min();
+    recv(leader.get(), datagram.data(), datagram.size(), 0);
+  }
+  ByteReader reader(ByteView(datagram).subspan(1));
+  return std::chrono::milliseconds(decode<IngressHeader>(reader).wait_milliseconds);
+}
+
+}  // namespace chainkeeper
