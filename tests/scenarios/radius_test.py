@@ -8,12 +8,13 @@ import os
 import random
 import subprocess
 import time
-from collections.abc import Callable, Iterator
-from datetime import datetime
+from collections.abc import Callable, Generator, Iterator
+from datetime import UTC, datetime, timedelta
 from ipaddress import IPv4Address
 from signal import SIGCONT, SIGKILL, SIGSTOP
 from socket import SOCK_DGRAM, socket
 from threading import Timer
+from typing import NamedTuple
 
 from ..blackbox.chain import FUNCTION_SETTINGS, Chain
 from ..blackbox.fixture import SEED, TIMEOUT_SECONDS, ClusterTest, wait_until
@@ -26,6 +27,11 @@ from .deployment import DeploymentTest
 SESSION_COUNT = int(os.environ.get("CHAINKEEPER_SESSION_COUNT", 400))
 ATTACHES_PER_SECOND = 5000
 FIRST_ADDRESS = int(IPv4Address("100.112.0.0"))
+# The limits of the port look-up in docs/events.md.
+MAX_UNREPORTED_DELAY = timedelta(milliseconds=50)
+MAX_CLOCK_OFFSET = timedelta(milliseconds=50)
+MIN_REPORTED_LATENESS = timedelta(milliseconds=500)
+MAX_DELAY_ERROR = timedelta(milliseconds=1100)
 CHAIN = Chain(
     partition_count=2, has_live_clock=True, has_ipv6=True,
     settings={"nat": FUNCTION_SETTINGS["nat"] + "port_block_size = 128\n",
@@ -34,8 +40,24 @@ CHAIN = Chain(
                   f'burst = {plan * PROBE_BYTES + 100}\n' for plan in (1, 2, 3))})
 
 
-def parse_seconds(timestamp: str) -> float:
-    return datetime.fromisoformat(timestamp).timestamp()
+class Interval(NamedTuple):
+    start: datetime
+    end: datetime
+
+    def contains_time(self, instant: datetime) -> bool:
+        return self.start <= instant <= self.end
+
+    def get_duration(self) -> timedelta:
+        return self.end - self.start
+
+
+def parse_time(event: Json, key: str = "timestamp") -> datetime:
+    return datetime.fromisoformat(event[key])
+
+
+def get_number(event: Json) -> int | None:
+    """Returns the number of the session that an event or a lease names."""
+    return int(event["identity"]["user_name"]) if event.get("identity") else None
 
 
 class RadiusTest(DeploymentTest):
@@ -199,6 +221,8 @@ class HandoverTest(RadiusTest):
         self.results: dict[int, ProbeResult] = {}  # By session.
         self.tied_session_numbers: set[int] = set()  # Their first lease has no identity.
         self.late_stop_session_numbers: set[int] = set()
+        self.exchanges: list[Interval] = []  # From each request or probe to its result.
+        self.end_exchanges: dict[int, list[Interval]] = {}  # By the session that they can end.
         listeners = [self.reserve_udp_address() for _ in range(2)]
         for index, address in enumerate(listeners):
             self.start_listener(f"radius:{index}", address)
@@ -236,6 +260,9 @@ class HandoverTest(RadiusTest):
             {str(IPv4Address(session.address)): {"user_name": str(session.number)}
              for session in self.sessions[SESSION_COUNT:]
              if session.number not in anonymous_numbers})
+        self.wait_for_events()
+        self.late_ends = self.read_late_ends()
+        self.delays = self.read_delays()
         self.check_lookups(anonymous_numbers)
 
     def generate_attaches(self, faults: list[Callable[[], None]]) -> Iterator[Script]:
@@ -244,83 +271,162 @@ class HandoverTest(RadiusTest):
         for index in range(SESSION_COUNT):
             if index in faults_by_index:
                 faults_by_index[index]()
+            # Further ties depend on the timing.
+            forces_tie = len(self.sessions) >= SESSION_COUNT and index % 100 == 50
+            start_seconds = self.sessions[index].start_seconds if forces_tie else int(time.time())
             self.sessions.append(Session(len(self.sessions), FIRST_ADDRESS + index,
-                                         self.random.randint(1, 3), int(time.time())))
-            yield self.attach_subscriber(self.sessions[-1], self.sessions[index])
+                                         self.random.randint(1, 3), start_seconds))
+            yield self.attach_subscriber(self.sessions[-1], self.sessions[index], forces_tie)
 
-    def attach_subscriber(self, session: Session, first_holder: Session) -> Script:
-        has_predecessor = session is not first_holder
+    def record_exchange(self, session: Session, status_type: int | None, ends: Session | None = None
+                        ) -> Generator[tuple[Session, int | None], ProbeResult, ProbeResult]:
+        send_time = datetime.now(UTC)
+        result = yield session, status_type
+        self.exchanges.append(Interval(send_time, datetime.now(UTC)))
+        if ends:
+            self.end_exchanges.setdefault(ends.number, []).append(self.exchanges[-1])
+        return result
+
+    def attach_subscriber(self, session: Session, first_holder: Session,
+                          forces_tie: bool) -> Script:
+        predecessor = None if session is first_holder else first_holder
         # The Event-Timestamp of its Stop is that of the handover.
         stopped_holder = first_holder._replace(start_seconds=session.start_seconds)
-        if has_predecessor and self.random.random() < 0.8:  # The other Stops are lost or late.
-            yield stopped_holder, STOP
-        elif has_predecessor and session.start_seconds == first_holder.start_seconds:
+        # The other Stops are lost or late.
+        if predecessor and self.random.random() < 0.8 and not forces_tie:
+            yield from self.record_exchange(stopped_holder, STOP, ends=predecessor)
+        elif predecessor and session.start_seconds == first_holder.start_seconds:
             # Nothing orders two Starts of one second without a Stop, until that Stop arrives.
             self.tied_session_numbers.add(session.number)
-        yield session, START
+        yield from self.record_exchange(session, START, ends=predecessor)
         # The previous holder has emptied its bucket.
-        result = self.results[session.number] = yield session, None
+        result = self.results[session.number] = yield from self.record_exchange(session, None)
         self.assertEqual(result.forwarded_count, session.plan, session)
-        if has_predecessor and self.random.random() < 0.1:
-            for request in ((session, START), (first_holder, START), (stopped_holder, STOP)):
-                yield request
+        if predecessor and (first_holder.number % 200 == 50 if forces_tie
+                            else self.random.random() < 0.1):
+            yield from self.record_exchange(session, START)
+            yield from self.record_exchange(first_holder, START)
+            yield from self.record_exchange(stopped_holder, STOP, ends=predecessor)
             self.late_stop_session_numbers.add(session.number)
-            self.assertEqual((yield session, None), result._replace(forwarded_count=0), session)
+            self.assertEqual((yield from self.record_exchange(session, None)),
+                             result._replace(forwarded_count=0), session)
+
+    def list_events(self, event_type: str) -> list[Json]:
+        return parse_json_lines(self.run_command("events", f"--type={event_type}"))
+
+    def read_late_ends(self) -> dict[int, Interval]:
+        """Returns each session's time of doubt, which the client's own record must confirm."""
+        late_ends: dict[int, Interval] = {}
+        for event in self.list_events("session"):
+            if "late_since" in event:
+                number = int(event["identity"]["user_name"])
+                since = parse_time(event, "late_since")
+                late_ends[number] = Interval(
+                    min(since, late_ends[number].start) if number in late_ends else since,
+                    parse_time(event))
+        self.assertLessEqual(late_ends.keys(), self.end_exchanges.keys())
+        for number, exchanges in self.end_exchanges.items():
+            timestamp = datetime.fromtimestamp(
+                self.sessions[number + SESSION_COUNT].start_seconds, UTC)
+            latest_event_time = timestamp + timedelta(seconds=1)
+            if exchanges[0].start - latest_event_time > MIN_REPORTED_LATENESS + MAX_CLOCK_OFFSET:
+                self.assertIn(number, late_ends)
+            if number in late_ends:
+                lateness = max(end - min(start, latest_event_time) for start, end in exchanges)
+                self.assertGreater(lateness, MIN_REPORTED_LATENESS - MAX_CLOCK_OFFSET, number)
+                self.assertGreaterEqual(late_ends[number].start, timestamp - MAX_DELAY_ERROR)
+                self.assertLessEqual(late_ends[number].start, timestamp)
+        return late_ends
+
+    def read_delays(self) -> list[Json]:
+        """Returns the `packets_delayed` events, which the client's own record must confirm."""
+        delays = self.list_events("packets_delayed")
+        max_wait = max(exchange.get_duration() for exchange in self.exchanges)
+        for event in delays:
+            if event.get("before_stamp"):
+                self.assertGreater(max_wait, MIN_REPORTED_LATENESS - MAX_CLOCK_OFFSET, event)
+        return delays
+
+    def list_delays(self, allocation: Json, is_before_stamp: bool) -> list[Interval]:
+        """Returns the delays of the partition of `allocation` that contain its time."""
+        delays = [Interval(parse_time(event, "since"), parse_time(event, "until"))
+                  for event in self.delays if event["partition"] == allocation["partition"]
+                  and event.get("before_stamp", False) == is_before_stamp]
+        return [delay for delay in delays if delay.contains_time(parse_time(allocation))]
+
+    def list_statuses(self, allocation: Json, events: list[Json]) -> tuple[int, ...]:
+        """Returns the documented exit statuses for a look-up at the time of `allocation`. `events`
+        are those of the blocks that it selects."""
+        instant = parse_time(allocation)
+        releases = [event for event in events
+                    if event["action"] == "release" and parse_time(event) <= instant]
+        held_numbers = ({get_number(event) for event in events if parse_time(event) <= instant}
+                        - set(map(get_number, releases)))
+        if any(number in held_numbers and late_end.contains_time(instant)
+               for number, late_end in self.late_ends.items()):
+            return (3,)
+        # A lease without an identity ends here only by getting one, which is no handover.
+        if any(instant - parse_time(event) <= MAX_UNREPORTED_DELAY and "identity" in event
+               for event in releases):
+            return (3,)
+        if self.list_delays(allocation, is_before_stamp=True) or any(
+                parse_time(event) >= delay.start for event in releases
+                for delay in self.list_delays(allocation, is_before_stamp=False)):
+            return (0, 3)
+        return (0,)
+
+    def look_up_leases(self, address: str, *flags: str,
+                       statuses: tuple[int, ...] = (0,)) -> list[Json]:
+        return parse_json_lines(self.run_command("events", "--json", "--public-ip", address, *flags,
+                                                 expected_status=statuses))
+
+    def check_lookup(self, allocation: Json, block_events: list[Json], events: list[Json]) -> None:
+        address, number = allocation["public_ip"], get_number(allocation)
+        port_flag = f"--port={allocation['first_port'] + self.random.randrange(128)}"
+        time_flag = f"--at={allocation['timestamp']}"
+        self.assertEqual(list(map(get_number, self.look_up_leases(address, port_flag))),
+                         [get_number(event) for event in block_events
+                          if event["action"] == "allocate"])
+        statuses = self.list_statuses(allocation, block_events)
+        leases = self.look_up_leases(address, port_flag, time_flag, statuses=statuses)
+        if not leases:
+            self.look_up_leases(address, port_flag, time_flag, statuses=(3,))
+        expected = [number] if leases or statuses == (0,) else []
+        self.assertEqual(list(map(get_number, leases)), expected)
+        # Another block's doubt must not hide this one's holder.
+        leases = self.look_up_leases(address, time_flag, statuses=self.list_statuses(
+            allocation, [event for event in events if event["public_ip"] == address]))
+        self.assertEqual([get_number(lease) for lease in leases
+                          if lease["first_port"] == allocation["first_port"]], expected)
 
     def check_lookups(self, anonymous_numbers: set[int]) -> None:
         """Checks every session against the events, and a sample against the look-up."""
-        self.wait_for_events()
-        events = parse_json_lines(self.run_command("events", "--type=nat_block"))
-        allocations = {
-            (event["public_ip"], event["first_port"], int(event["identity"]["user_name"])): event
-            for event in events if event["action"] == "allocate" and "identity" in event}
-        self.assertEqual({number for _, _, number in allocations},
-                         set(self.results) - anonymous_numbers)
-        self.assertEqual(len(allocations), len(self.sessions) - len(anonymous_numbers))
-        delays = [(parse_seconds(event["since"]), parse_seconds(event["until"])) for event in
-                  parse_json_lines(self.run_command("events", "--type=packets_delayed"))]
-        late_ends = [(parse_seconds(event["late_since"]), parse_seconds(event["timestamp"]),
-                      int(event["identity"]["user_name"]))
-                     for event in parse_json_lines(self.run_command("events", "--type=session"))
-                     if "late_since" in event]
-        for since, _, number in late_ends:
-            self.assertGreater(since, self.sessions[number + SESSION_COUNT].start_seconds - 1.2)
+        events = self.list_events("nat_block")
+        events_by_block: dict[tuple[str, int], list[Json]] = {}
+        for event in events:
+            events_by_block.setdefault((event["public_ip"], event["first_port"]), []).append(event)
+        self.assertEqual(len(events_by_block), len(self.sessions))
+        blocks = {number: events_by_block[address, port - port % 128]
+                  for number, (_, address, port) in self.results.items()}
+        allocations = {number: [event for event in block if event["action"] == "allocate"]
+                       for number, block in blocks.items()}
+        for session in self.sessions:
+            is_tied = session.number in self.tied_session_numbers
+            expected: list[int | None] = [None] if is_tied else []
+            expected += [] if session.number in anonymous_numbers else [session.number]
+            self.assertEqual([(event["subscriber_ip"], get_number(event))
+                              for event in allocations[session.number]],
+                             [(str(IPv4Address(session.address)), number) for number in expected])
 
-        def check_lookup(event: Json, identity: Json | None, flags: list[str],
-                         is_tied: bool) -> None:
-            """Only waiting packets excuse the status 3: another block's, or those of a tie. So does
-            a late report of a handover from that time."""
-            seconds = parse_seconds(event["timestamp"])
-            is_delayed = any(since - 0.5 <= seconds <= until + 0.5 for since, until in delays)
-            late_identities = [{"user_name": str(number)} for since, until, number in late_ends
-                               if since <= seconds <= until]
-            is_uncertain = (is_delayed and is_tied) or identity in late_identities
-            allows_unknown = is_uncertain or (not flags and (is_delayed or bool(late_identities)))
-            leases = parse_json_lines(self.run_command(
-                "events", "--json", "--public-ip", event["public_ip"], "--at", event["timestamp"],
-                *flags, expected_status=(0, 3) if allows_unknown else 0))
-            self.assertIn([lease["identity"] for lease in leases
-                           if flags or lease["first_port"] == event["first_port"]],
-                          [[identity], []] if is_uncertain else [[identity]])
-
-        anonymous_allocations = {
-            (event["public_ip"], event["first_port"], event["subscriber_ip"]): event
-            for event in events if event["action"] == "allocate" and "identity" not in event}
-        self.assertEqual(len(anonymous_allocations), len(self.tied_session_numbers))
-        sample = set(self.random.sample(sorted(set(self.results) - self.tied_session_numbers), 10))
-        tied_sample = sorted(anonymous_numbers)[:3] + sorted(
-            self.tied_session_numbers - anonymous_numbers)[:3]
-        for number, (_, address, port) in self.results.items():
-            block, flags = (address, port - port % 128), [f"--port={port}"]
-            if number in self.tied_session_numbers:
-                subscriber = str(IPv4Address(self.sessions[number].address))
-                event = anonymous_allocations[*block, subscriber]
-                if number in anonymous_numbers and number in tied_sample:
-                    check_lookup(event, None, flags, is_tied=True)
-            if number in anonymous_numbers:
-                continue
-            event = allocations[*block, number]
-            identity = {"user_name": str(number)}
-            if number in sample or number in tied_sample:
-                check_lookup(event, identity, flags, is_tied=number in tied_sample)
-                check_lookup(event, identity, [], is_tied=number in tied_sample)
+        # Ten look-ups must exit with 0. The ties and the look-ups in doubt are additional.
+        untied_numbers = set(blocks) - self.tied_session_numbers
+        certain_numbers = {number for number in untied_numbers
+                           if self.list_statuses(allocations[number][0], blocks[number]) == (0,)}
+        resolved_numbers = self.tied_session_numbers - anonymous_numbers
+        self.assertTrue(anonymous_numbers and resolved_numbers)
+        sample = self.random.sample(sorted(certain_numbers), 10)
+        for numbers in (anonymous_numbers, resolved_numbers, untied_numbers - certain_numbers):
+            sample += sorted(numbers)[:3]
+        for number in sample:
+            for allocation in allocations[number]:
+                self.check_lookup(allocation, blocks[number], events)
