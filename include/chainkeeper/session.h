@@ -63,6 +63,8 @@ struct SessionReport {
   bool has_timestamp = true;
   bool has_delay = false;
   bool has_session_time = true;
+  // The request has IPv4 and IPv6, so the session may have got `subscriber` after its start.
+  bool is_dual_stack = false;
 
   Duration get_session_time() const {
     return std::chrono::seconds(has_session_time ? revision : 0);

@@ -7,5 +7,7 @@
 - **Fix:** A new datagram with an Acct-Delay-Time of 0 that arrives after the previous request is no repetition.
 - **Test:** `RequestOrderTest.PlanReturnsWithinOneSecondOnlyByANewRequest`.
 - **Rerun:** The script passes.
-- **Cost:** 24 B per remembered session. Without Acct-Delay-Time, the third request still equals a repetition to another
-  listener, and is ignored.
+- **Cost:** 24 B per remembered session.
+- **Open:** Without Acct-Delay-Time, the third request is ignored. No fix is possible: "A, B, A in one second" and "A, B,
+  and A repeated to another listener" give the same attributes, a new Identifier and the same arrival times, and end with
+  different plans. `RequestOrderKnownIssueTest.PlanReturnsWithinOneSecondWithoutADelayAttribute` shows it.

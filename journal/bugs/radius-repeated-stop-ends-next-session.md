@@ -6,8 +6,12 @@
 - **Cause:** Only the event's time told a previous session's report from the current one's.
 - **Fix:** If a report may precede the session's first one, its Acct-Session-Time decides. A later report is exempt, so
   a client that miscounts that time can still stop its session.
-- **Test:** `RequestOrderTest.RepeatedStopDoesNotEndTheNextSessionWithItsId`,
+  With a timestamp, an ended session also recognizes its Stop's Request Authenticator.
+- **Open:** A Stop from the new Start's second, with a new Identifier and an Acct-Session-Time that is absent or below 2 s,
+  ends the session. No fix is possible: if the new session lasts under a second and its Stop is delayed, that Stop has the
+  same attributes and arrival time. Ignoring it would name a person who has left.
+- **Test:** `RequestOrderTest.UnchangedStopWithoutASessionTime*`, `RequestOrderKnownIssueTest.RepeatedStopWithout*`,
+  `RequestOrderTest.RepeatedStopDoesNotEndTheNextSessionWithItsId`,
   `IdentityPropertyTest.ReconnectsWithOneIdKeepTheirIdentityAndPlanUnderRepetitions`.
 - **Rerun:** The script passes.
-- **Cost:** None. A Stop from the new Start's second still ends the session if its Acct-Session-Time is absent or below
-  2 s.
+- **Cost:** None.

@@ -26,7 +26,7 @@ constexpr std::size_t kAuthenticatorOffset = 4;
 constexpr std::size_t kAuthenticatorBytes = 16;
 constexpr std::size_t kHeaderBytes = 20;
 
-// RFC 2865, 2866, 2869, 3162 and 6911.
+// RFC 2865, 2866, 2869, 3162, 4818 and 6911.
 constexpr std::uint8_t kUserName = 1;
 constexpr std::uint8_t kNasIpAddress = 4;
 constexpr std::uint8_t kFramedIpAddress = 8;
@@ -42,6 +42,7 @@ constexpr std::uint8_t kEventTimestamp = 55;
 constexpr std::uint8_t kMessageAuthenticator = 80;
 constexpr std::uint8_t kNasIpv6Address = 95;
 constexpr std::uint8_t kFramedIpv6Prefix = 97;
+constexpr std::uint8_t kDelegatedIpv6Prefix = 123;
 constexpr std::uint8_t kFramedIpv6Address = 168;
 constexpr std::uint32_t kAccountingOn = 7;
 constexpr std::uint32_t kAccountingOff = 8;
@@ -158,6 +159,16 @@ SessionClient identify_client(const AttributeList& attributes) {
               ipv4_address.empty() ? attributes.get_string(kNasIpv6Address) : ipv4_address))};
 }
 
+bool is_dual_stack(const AttributeList& attributes) {
+  const auto has_attribute = [&](std::uint8_t type) {
+    return !attributes.get_string(type).empty();
+  };
+  return has_attribute(kFramedIpAddress) &&
+         std::ranges::any_of(
+             std::array{kFramedIpv6Prefix, kDelegatedIpv6Prefix, kFramedIpv6Address},
+             has_attribute);
+}
+
 std::vector<SessionReport> make_reports(const AttributeList& attributes,
                                         PlanAttribute plan_attribute, Time arrival_time) {
   constexpr std::array kStatuses{SessionStatus::kStart, SessionStatus::kStop,
@@ -182,7 +193,8 @@ std::vector<SessionReport> make_reports(const AttributeList& attributes,
       .has_zero_delay = delay == 0U,
       .has_timestamp = attributes.find_integer(kEventTimestamp).has_value(),
       .has_delay = delay.has_value(),
-      .has_session_time = age.has_value()};
+      .has_session_time = age.has_value(),
+      .is_dual_stack = is_dual_stack(attributes)};
   if (report.status != SessionStatus::kStart) {
     report.revision = std::clamp<std::int64_t>(event_time.count(), 0, age.value_or(UINT32_MAX));
   }

@@ -67,6 +67,12 @@ EventTime reconcile_clocks(const SessionReport& report, EventTime time,
   return time;
 }
 
+bool is_dated_by_delay(const SessionReport& report) {
+  return report.has_delay && report.listener_time &&
+         (report.has_zero_delay ||
+          *report.listener_time - get_event_time(report).latest > kMaxDelayError);
+}
+
 ReportRevision::ReportRevision(const SessionReport& report)
     : event_time_(get_event_time(report).latest),
       session_seconds_(report.revision),

@@ -38,6 +38,10 @@ struct HoldingEvidence {
 EventTime reconcile_clocks(const SessionReport& report, EventTime time,
                            const HoldingEvidence& evidence);
 
+// Returns whether the client's clock is too slow, or the request too recent, for its timestamp to
+// add anything to its Acct-Delay-Time on the listener's clock.
+bool is_dated_by_delay(const SessionReport& report);
+
 // The position of a report among those of its session.
 class ReportRevision {
  public:

@@ -35,6 +35,21 @@ bool is_report_before(const SessionReport& report, const HoldingEvidence& bounda
           reconcile_clocks(report, get_event_time(report), boundary).latest < boundary.last_time);
 }
 
+// `release_time` is a stamp's, so it is not on the client's clock.
+bool is_report_before_release(const SessionReport& report, Time release_time) {
+  return is_dated_by_delay(report)
+             ? report.listener_time < release_time
+             : is_report_before(report, HoldingEvidence::from_instant(release_time));
+}
+
+// Returns the latest time at which the report's session has got the address. For a single-stack
+// session that is its start, so a session has the same order with and without its Start.
+Time get_latest_acquisition_time(const SessionReport& report, const EventTime& time) {
+  const bool is_clock_in_doubt = time.latest != get_event_time(report).latest;
+  if (report.is_dual_stack || is_clock_in_doubt) return time.latest;
+  return std::min(time.latest, time.latest - report.get_session_time() + kTimestampResolution);
+}
+
 // Returns whether the client's clock may have been set back between `evidence` and `report`.
 bool has_clock_conflict(const SessionReport& report, const HoldingEvidence& evidence) {
   const EventTime time = get_event_time(report);
@@ -199,6 +214,16 @@ bool SessionHistory::Entry::is_of_previous_session(const SessionReport& report,
          time.latest - report.get_session_time() + kTimestampResolution < boundary;
 }
 
+// Returns whether the report repeats the datagram that stopped a session whose ID has been reused.
+// Without a timestamp, a later session's Stop could be the same datagram.
+bool SessionHistory::is_stop_of_previous_session(const SessionReport& report) const {
+  return report.status == SessionStatus::kStop && report.has_timestamp &&
+         report.datagram_hash != 0 && std::ranges::any_of(entries_, [&](const Entry& entry) {
+           return entry.id == 0 && entry.state == State::kStopped &&
+                  entry.datagram_hashes.front() == static_cast<std::uint32_t>(report.datagram_hash);
+         });
+}
+
 // An imported value with U+FFFD matches only a value that has the same ASCII prefix, and either
 // U+FFFD or bytes that are not UTF-8.
 bool SessionHistory::Entry::matches_imported_identity(const SessionReport& report) const {
@@ -279,6 +304,7 @@ SessionEffect SessionHistory::add_report(const SessionReport& report,
                ? SessionEffect::kHandover
                : SessionEffect::kNone;
   }
+  if (is_stop_of_previous_session(report)) return SessionEffect::kNone;
   EventTime time = get_reconciled_time(report);
   Entry* entry = find_entry(report);
   bool is_new = entry == nullptr;
@@ -330,6 +356,7 @@ SessionEffect SessionHistory::add_report(const SessionReport& report,
     }
   }
   entry->start_time = std::min(entry->start_time, time.earliest - report.get_session_time());
+  if (is_new) time.latest = get_latest_acquisition_time(report, time);
   entry->evidence.add_report(report, time);
   displace_candidates();
   if (!entry->is_candidate()) return SessionEffect::kNone;
@@ -348,7 +375,7 @@ void SessionHistory::apply_earlier_ends(Entry& entry, const SessionReport& repor
   }
   for (const Entry& other : entries_) {
     if (other.id == 0 && other.state == State::kReleased &&
-        is_report_before(report, HoldingEvidence::from_instant(other.end_time))) {
+        is_report_before_release(report, other.end_time)) {
       entry.state = State::kReleased;
       entry.end_time = other.end_time;
     }
@@ -389,6 +416,7 @@ SessionEffect SessionHistory::stop_session(Entry& entry, const SessionReport& re
                         is_report_before(report, HoldingEvidence::from_instant(entry.end_time)));
   entry.state = State::kStopped;
   entry.end_time = time.latest;
+  entry.datagram_hashes.front() = static_cast<std::uint32_t>(report.datagram_hash);
   entry.update_time = Time{};
   // If it has outlasted the first report of another candidate, it may have been the successor. With
   // an equal ID it may also be the same session, whose Stop spells the identity differently.
@@ -483,7 +511,8 @@ bool SessionHistory::stop_session_without_address(const SessionReport& report) {
   Entry* entry = find_entry(report);
   const EventTime time = get_reconciled_time(report);
   if (entry == nullptr || !is_stoppable(*entry) || time.latest < entry->evidence.last_time ||
-      entry->is_of_previous_session(report, time) || entry->client.differs_from(report.client)) {
+      is_stop_of_previous_session(report) || entry->is_of_previous_session(report, time) ||
+      entry->client.differs_from(report.client)) {
     return false;
   }
   entry->is_owner = stop_session(*entry, report, time) == SessionEffect::kHandover;

@@ -92,7 +92,7 @@ class SessionHistory {
     ReportRevision revision;
     ReportRevision plan_revision;                    // Of the reports that name a plan.
     std::array<std::uint32_t, 4> request_hashes{};   // Newest first.
-    std::array<std::uint32_t, 4> datagram_hashes{};  // Of the same requests.
+    std::array<std::uint32_t, 4> datagram_hashes{};  // Likewise. A Stop replaces the first.
     IdentityHashes identity_hashes{};
     SessionClient client;
     State state = State::kCandidate;
@@ -119,6 +119,7 @@ class SessionHistory {
   static IdentityHashes hash_identity(const std::string& identity);
   Entry* find_entry(const SessionReport& report);
   Entry* find_entry_with_lost_plan();
+  bool is_stop_of_previous_session(const SessionReport& report) const;
   bool is_stoppable(const Entry& entry);
   bool stop_session_without_address(const SessionReport& report);
   EventTime get_reconciled_time(const SessionReport& report) const;

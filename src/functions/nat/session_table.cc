@@ -13,9 +13,9 @@ namespace {
 
 constexpr std::uint8_t kHistoryCountKey = 1;
 constexpr std::uint32_t kMaxClientResetCount = 4096;
-// Every partition but the session's own stores each Stop without an address, so both are small.
+// Every partition but the session's own stores each Stop without an address, so this is small.
 constexpr std::uint32_t kMaxEarlyStopCount = 4096;
-constexpr Duration kEarlyStopRetention = std::chrono::seconds(60);
+constexpr std::size_t kEvictedEarlyStopCount = 256;  // For each scan of the full table.
 constexpr std::size_t kMaxFollowUpCount = 64;  // The further addresses lose only their identity.
 
 void emit_session_event(std::string_view action, HostId subscriber, const std::string& identity,
@@ -166,17 +166,27 @@ void SessionTable::apply_report_without_address(const SessionReport& report, Con
   candidates_->visit_group(report.session_id,
                            [&](auto row) { subscribers.push_back(row.get_key().subscriber); });
   std::ranges::for_each(subscribers, end_sessions);
-  if (subscribers.empty()) {
-    if (const auto row = early_stops_->find_or_insert(report.session_id)) {
-      *row = SessionHistory::EarlyStop::from_report(report);
-      row.set_deadline(context.get_time() + kEarlyStopRetention);
-    }
-  }
+  if (subscribers.empty()) store_early_stop(report, context.get_time());
   // A row without a history is not in `candidates_`.
   const std::uint64_t* history_count = active_count_.peek(kHistoryCountKey);
   if (history_count != nullptr && *history_count == sessions_.get_row_count()) return;
   sessions_.visit_rows_if([&](const Session& session) { return session.id == report.session_id; },
                           visit_row);
+}
+
+void SessionTable::store_early_stop(const SessionReport& report, Time now) {
+  if (early_stops_->is_full()) {
+    std::vector<std::pair<Time, std::uint64_t>> rows;  // Deadlines and session IDs.
+    early_stops_->visit_rows_if(
+        [](const SessionHistory::EarlyStop&) { return true; },
+        [&](auto row) { rows.emplace_back(row.get_deadline(), row.get_key()); });
+    std::ranges::partial_sort(rows, rows.begin() + kEvictedEarlyStopCount);
+    rows.resize(kEvictedEarlyStopCount);
+    for (const auto& [deadline, session_id] : rows) early_stops_->find(session_id).erase();
+  }
+  const auto row = early_stops_->find_or_insert(report.session_id);
+  *row = SessionHistory::EarlyStop::from_report(report);
+  row.set_deadline(now + SessionHistory::kRetention);
 }
 
 void SessionTable::end_session(HostId subscriber, Context& context) {

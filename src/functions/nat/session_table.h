@@ -73,6 +73,8 @@ class SessionTable {
   void set_identity(HostId subscriber, const std::string& identity, std::optional<Time> late_since,
                     Context& context);
   void apply_report_without_address(const SessionReport& report, Context& context);
+  // Evicts the oldest rows of early_stops_ if it is full.
+  void store_early_stop(const SessionReport& report, Time now);
 
   Table<HostId, Session> sessions_;
   BlobTable<HostId> identities_;                     // Of the active sessions.

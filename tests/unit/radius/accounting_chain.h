@@ -27,6 +27,7 @@ struct RequestFields {
   std::string client = "gateway";
   bool has_address = true;
   std::uint8_t identifier = 0;  // Of the RADIUS header.
+  bool has_ipv6_prefix = false;
 };
 
 class AccountingChain {
@@ -45,6 +46,8 @@ class AccountingChain {
         {32, fields.client}};
     if (!fields.user.empty()) attributes.emplace_back(1, fields.user);
     if (fields.has_address) attributes.emplace_back(8, encode_integer(kAddress));
+    if (fields.has_ipv6_prefix)
+      attributes.emplace_back(97, std::string("\0\x40\xfd\0\0\0\0\0\0\1", 10));
     for (const std::string& plan : fields.plans) attributes.emplace_back(11, plan);
     if (fields.timestamp) {
       attributes.emplace_back(55, encode_integer(kCreationSeconds + *fields.timestamp));

@@ -54,6 +54,7 @@ class ClientModel {
     // A dual-stack session can get the address long after its start.
     const bool has_start = draw_flag(0.85);
     const double start_time = has_start ? now_ : now_ - 3600;
+    fields.has_ipv6_prefix = !has_start;
     const auto report_event = [&](StatusType status) {
       fields.status = status;
       fields.session_time.reset();
@@ -172,6 +173,65 @@ TEST(IdentityPropertyTest, IdentityIsTheLastReportedHoldersAndIsKnownIfTheReques
     }
   }
   EXPECT_GT(decided_count, kSeedCount * 5);
+}
+
+// A client may go on reporting a single-stack session during its successor's. Any request may be
+// lost. Each seed selects the time attributes.
+TEST(IdentityPropertyTest, StaleSessionNeverGetsTheIdentityOrEndsTheHoldersState) {
+  int unknown_session_count = 0;
+  for (int seed = 0; seed < kSeedCount; ++seed) {
+    struct Session {
+      std::string user;
+      int start_second = 0;
+      bool is_reported = false;
+      bool is_stopped = false;
+    };
+    std::mt19937 random(seed);
+    AccountingChain chain;
+    int second = 0;
+    Session holder{.is_stopped = true};
+    std::string trace = fmt::format("seed {}\n", seed);
+    const auto report_event = [&](Session& session, StatusType status) {
+      chain.advance_to(second += 35 + static_cast<int>(random() % 200));
+      RequestFields fields{.status = status, .user = session.user};
+      if (status == StatusType::kStart) {
+        session.start_second = second;
+      } else {
+        fields.session_time = second - session.start_second;
+      }
+      if (seed % 2 == 0) fields.timestamp = second;
+      if (seed % 4 < 2) fields.delay = 0;
+      session.is_stopped = status == StatusType::kStop;
+      if (random() % 3 == 0) return;
+      const bool is_stale = &session != &holder;
+      const bool was_reported = session.is_reported;
+      const SessionEffect effect = chain.send_request(fields);
+      session.is_reported = true;
+      const std::string user = chain.look_up_user();
+      trace += fmt::format("{}: status {} of {} gives \"{}\"\n", second, static_cast<int>(status),
+                           session.user, user);
+      if (!holder.is_reported || holder.is_stopped) return;
+      if (status == StatusType::kStart) EXPECT_EQ(user, holder.user) << trace;
+      EXPECT_TRUE(user.empty() || user == holder.user) << trace;
+      if (!is_stale) return;
+      unknown_session_count += was_reported ? 0 : 1;
+      // Without a Start, the holder may not have the flows yet, and the stale Stop passes them on.
+      if (status == StatusType::kInterim) EXPECT_NE(effect, SessionEffect::kHandover) << trace;
+    };
+    for (int index = 0; index < kHolderCount && !HasFailure(); ++index) {
+      Session previous = std::exchange(holder, {fmt::format("user{}", index)});
+      report_event(holder, StatusType::kStart);
+      while (random() % 4 != 0) {
+        if (previous.is_stopped || random() % 2 == 0) {
+          report_event(holder, StatusType::kInterim);
+        } else {
+          report_event(previous, random() % 3 == 0 ? StatusType::kStop : StatusType::kInterim);
+        }
+      }
+      if (random() % 3 == 0) report_event(holder, StatusType::kStop);
+    }
+  }
+  EXPECT_GT(unknown_session_count, kSeedCount / 10);
 }
 
 // Each request arrives at once, and may be repeated up to 25 s later. Half of the seeds have no

@@ -28,6 +28,16 @@ class LateReportTest : public testing::Test, public AccountingChain {
     return ends;
   }
 
+  // The session has lasted from 96 to 100.
+  void send_stop_without_address(const std::string& user) {
+    send_request({.status = kStop,
+                  .user = user,
+                  .timestamp = 100,
+                  .session_time = 4,
+                  .delay = 0,
+                  .has_address = false});
+  }
+
   void expect_late_end(Duration age) {
     EXPECT_THAT(take_late_ends(),
                 ElementsAre(testing::Pair("alice", format_time(harness.get_time() - age))));
@@ -123,15 +133,10 @@ TEST_F(LateReportTest, UnchangedRepetitionAfterFiveMinutesHasItsTimestamp) {
 
 class EarlyStopTest : public LateReportTest {
  protected:
-  // Bob's session has lasted from 96 to 100, and its Start has not arrived.
+  // Bob's Start has not arrived.
   EarlyStopTest() {
     send_request({kStop, "alice", 90, 90, 10});
-    send_request({.status = kStop,
-                  .user = "bob",
-                  .timestamp = 100,
-                  .session_time = 4,
-                  .delay = 0,
-                  .has_address = false});
+    send_stop_without_address("bob");
   }
 };
 
@@ -156,38 +161,40 @@ TEST_F(EarlyStopTest, OtherClientWithTheSameIdStarts) {
   EXPECT_EQ(look_up_user(), "bob");
 }
 
+TEST_F(EarlyStopTest, StopThatOvertakesItsStartByMinutesEndsTheSession) {
+  advance_to(690);
+  send_request({kStart, "bob", 96, {}, 594});
+  EXPECT_EQ(look_up_user(), "");
+}
+
+TEST_F(EarlyStopTest, FullTableKeepsTheNewestStops) {
+  for (int index = 0; index < 9000; ++index) {
+    advance_to(100 + index * 0.0001);
+    send_stop_without_address(std::to_string(index));
+  }
+  EXPECT_LE(harness.count_rows("nat", "session_early_stops"), 4096);
+  harness.fail_over();
+  for (const int index : {8999, 9000 - 3840}) {
+    send_request({kStart, std::to_string(index), 96, {}, 4, "", {"premium"}});
+    EXPECT_EQ(get_plan(), "") << index;
+    EXPECT_EQ(look_up_user(), "") << index;
+  }
+}
+
 TEST_F(EarlyStopTest, StopExpires) {
   EXPECT_EQ(harness.count_rows("nat", "session_early_stops"), 1);
-  advance_to(161);
+  advance_to(701);
   EXPECT_EQ(harness.count_rows("nat", "session_early_stops"), 0);
 }
 
 class StopWithoutAddressKnownIssueTest : public LateReportTest {};
 
-TEST_F(StopWithoutAddressKnownIssueTest, StopThatOvertakesItsStartByMinutesEndsTheSession) {
+TEST_F(StopWithoutAddressKnownIssueTest, StopOutlastsThousandsOfLaterOnes) {
   send_request({kStop, "alice", 90, 90, 10});
-  send_request({.status = kStop,
-                .user = "bob",
-                .timestamp = 100,
-                .session_time = 4,
-                .delay = 0,
-                .has_address = false});
-  advance_to(220);
-  send_request({kStart, "bob", 96, {}, 124});
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(look_up_user(), "bob"), "bob");
-}
-
-TEST_F(StopWithoutAddressKnownIssueTest, StopAfterThousandsOfOthersEndsItsOvertakenSession) {
-  send_request({kStop, "alice", 90, 90, 10});
-  for (int index = 0; index <= 4096; ++index) {
-    send_request({.status = kStop,
-                  .user = index == 4096 ? "bob" : std::to_string(index),
-                  .timestamp = 100,
-                  .session_time = 4,
-                  .delay = 0,
-                  .has_address = false});
-  }
-  send_request({kStart, "bob", 96, {}, 4});
+  send_stop_without_address("bob");
+  advance_to(101);
+  for (int index = 0; index < 4096; ++index) send_stop_without_address(std::to_string(index));
+  send_request({kStart, "bob", 96, {}, 5});
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(look_up_user(), "bob"), "bob");
 }
 

@@ -12,6 +12,11 @@ class RequestOrderTest : public testing::Test, public AccountingChain {
   using enum StatusType;
   using enum SessionEffect;
   static constexpr int kDay = 86'400;
+
+  static RequestFields make_dual_stack(RequestFields fields) {
+    fields.has_ipv6_prefix = true;
+    return fields;
+  }
 };
 
 TEST_F(RequestOrderTest, ReusedSessionIdNamesTheNewUser) {
@@ -78,8 +83,67 @@ TEST_F(RequestOrderTest, DelayRevealsASmallStepOfTheClock) {
 TEST_F(RequestOrderTest, AddressMovesToAnOlderSession) {
   send_request({kStart, "alice", 0});
   advance_to(60);
-  EXPECT_EQ(send_request({kInterim, "bob", 60, 3600}), kHandover);
+  EXPECT_EQ(send_request(make_dual_stack({kInterim, "bob", 60, 3600})), kHandover);
   EXPECT_EQ(look_up_user(), "bob");
+}
+
+TEST_F(RequestOrderTest, UpdateOfAnUnknownOlderSessionDisputesTheIdentityAndKeepsTheFlows) {
+  send_request({kStart, "bob", 0, {}, 0, "", {"premium"}});
+  advance_to(5);
+  EXPECT_EQ(send_request({kInterim, "alice", 5, 5000, 0, "", {"basic"}}), kNone);
+  EXPECT_EQ(look_up_user(), "");
+  advance_to(60);
+  EXPECT_EQ(send_request({kStop, "alice", 60, 5055, 0}), kNone);
+  advance_to(70);
+  EXPECT_EQ(send_request({kInterim, "bob", 70, 70, 0}), kUpdate);
+  EXPECT_EQ(look_up_user(), "bob");
+  EXPECT_EQ(get_plan(), "premium");
+}
+
+TEST_F(RequestOrderTest, StartThatAStaleUpdateOvertookTakesTheAddress) {
+  advance_to(5);
+  send_request({kInterim, "alice", 5, 5000, {}, "", {"basic"}});
+  EXPECT_EQ(send_request({kStart, "bob", 0, {}, {}, "", {"premium"}}), kHandover);
+  EXPECT_EQ(look_up_user(), "");
+  EXPECT_EQ(get_plan(), "premium");
+}
+
+TEST_F(RequestOrderTest, SingleStackSessionGetsAMovedAddressWithThePreviousHoldersStop) {
+  send_request({kStart, "alice", 0, {}, {}, "", {"basic"}});
+  advance_to(60);
+  send_request({kInterim, "bob", 60, 3600, {}, "", {"premium"}});
+  EXPECT_EQ(send_request({kStop, "alice", 55, 55}), kHandover);
+  advance_to(120);
+  send_request({kInterim, "bob", 120, 3660});
+  EXPECT_EQ(look_up_user(), "bob");
+  EXPECT_EQ(get_plan(), "premium");
+}
+
+TEST_F(RequestOrderTest, UpdateFromASlowClockNeverLeavesThePreviousUser) {
+  send_request({kStart, "alice", 0, {}, 0});
+  advance_to(20);
+  send_request({kInterim, "bob", -kDay, 10, 0});
+  EXPECT_EQ(look_up_user(), "");
+}
+
+TEST_F(RequestOrderTest, DelayOrdersAStartAndAReleaseDespiteASlowClock) {
+  int second = 1000;
+  for (const int clock_lag : {1, 3, 100, 400}) {
+    for (const int delay : {0, 4}) {
+      if (clock_lag == 1 && delay != 0) continue;  // Within the resolution of Acct-Delay-Time.
+      SCOPED_TRACE(testing::Message() << "clock_lag " << clock_lag << ", delay " << delay);
+      advance_to((second += 1000) + 0.1);
+      release_address();
+      const std::string user = std::to_string(second);
+      advance_to(second + 0.2 + delay);
+      send_request({kStart, "earlier" + user, second - 2 - clock_lag, {}, delay + 2});
+      EXPECT_EQ(look_up_user(), "");
+      EXPECT_EQ(send_request({kStart, user, second - clock_lag, {}, delay, "", {"premium"}}),
+                kHandover);
+      EXPECT_EQ(look_up_user(), user);
+      EXPECT_EQ(get_plan(), "premium");
+    }
+  }
 }
 
 TEST_F(RequestOrderTest, UpdateOfAReplacedSessionDisputesTheIdentityAndKeepsTheFlows) {
@@ -344,7 +408,45 @@ TEST_F(RequestOrderTest, UpdateThatIsRepeatedWithANewIdentifierAndNoDelaySetsNoO
   EXPECT_EQ(get_plan(), "premium");
 }
 
+TEST_F(RequestOrderTest, UnchangedStopWithoutASessionTimeSparesTheNextSessionWithItsId) {
+  for (const bool has_address : {true, false}) {
+    const int base = has_address ? 0 : 100;
+    advance_to(base);
+    send_request({kStart, "alice", base});
+    RequestFields stop{
+        .status = kStop, .user = "alice", .timestamp = base + 4, .has_address = has_address};
+    advance_to(base + 4.1);
+    send_request(stop);
+    advance_to(base + 4.3);
+    send_request({kStart, "alice", base + 4, {}, {}, "", {"premium"}});
+    advance_to(base + 6.1);
+    send_request(stop);
+    EXPECT_EQ(look_up_user(), "alice") << has_address;
+    EXPECT_EQ(get_plan(), "premium") << has_address;
+    stop.identifier = 1;  // The second session has lasted under one second.
+    send_request(stop);
+    EXPECT_EQ(look_up_user(), "") << has_address;
+  }
+}
+
 using RequestOrderKnownIssueTest = RequestOrderTest;
+
+// The requests equal those of AddressMovesToAnOlderSession.
+TEST_F(RequestOrderKnownIssueTest, StaleUpdateOfAnUnknownDualStackSessionDoesNotNameItsUser) {
+  send_request({kStart, "alice", 0});
+  advance_to(60);
+  send_request(make_dual_stack({kInterim, "bob", 60, 3600}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(look_up_user(), "bob"), "bob");
+}
+
+// The request equals a late one from before the release.
+TEST_F(RequestOrderKnownIssueTest, StartFromASlowClockWithoutADelayFollowsARelease) {
+  advance_to(10);
+  release_address();
+  advance_to(11);
+  send_request({kStart, "bob", 8});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(look_up_user(), "bob"), "bob");
+}
 
 // On arrival the second Start equals a repetition by a client that does not increase its delay.
 TEST_F(RequestOrderKnownIssueTest, StartWithTheSameIdAndOnlyADelaySurvivesTheStopThatItOvertook) {
@@ -368,6 +470,7 @@ TEST_F(RequestOrderKnownIssueTest, PlanReturnsWithinOneSecondWithoutADelayAttrib
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(plan, "premium"), "basic");
 }
 
+// With a new Identifier, the repetition equals the Stop of a session of under one second.
 TEST_F(RequestOrderKnownIssueTest, RepeatedStopWithoutASessionTimeSparesTheNextSessionWithItsId) {
   send_request({kStart, "alice", 0});
   advance_to(4.1);
@@ -375,7 +478,7 @@ TEST_F(RequestOrderKnownIssueTest, RepeatedStopWithoutASessionTimeSparesTheNextS
   advance_to(4.3);
   send_request({kStart, "alice", 4});
   advance_to(6.1);
-  send_request({kStop, "alice", 4});
+  send_request({.status = kStop, .user = "alice", .timestamp = 4, .identifier = 1});
   const std::string user = look_up_user();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(user, "alice"), "alice");
 }
