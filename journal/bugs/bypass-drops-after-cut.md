@@ -10,7 +10,8 @@
 **Fix:** The gateway and `replay` send the packet again whole, with a `Resumption`: the refusing stage, and the rewrites
 before it. The other functions skip it until that stage has seen it, so each counts it once. `FlowOrderBuffer` holds the
 flow's later packets. Refusing such frames before the stamp was rejected: the leader cannot foresee a reused port or
-what a function will refuse. If a reload removes the function in between, the packet counts as `lost_in_cluster`.
+what a function will refuse. A reload that removed the function in between
+[lost the packet](rollback-loses-refused-packets.md).
 
 **Test:** `gateway_loss_test.py`, with the limiter before and after the IDS; both fail on 2b51db1.
 

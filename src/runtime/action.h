@@ -16,17 +16,19 @@ constexpr std::uint8_t to_stage(FunctionId id) { return id + 1; }
 constexpr FunctionId to_function_id(std::size_t stage) { return stage - 1; }
 
 enum class ActionKind : std::uint8_t {
-  kDrop,            // code: the reason. port: the DropState.
-  kTranslate,       // address, port.
-  kSetIpId,         // port: the identification.
-  kReportCost,      // address: nanoseconds.
-  kLimitSession,    // code: the SessionEffect.
-  kAcceptCommand,   // The function is the receiver of the command.
-  kResume,          // The function continues a record with a Resumption.
-  kIcmpError,       // code: the ICMP type. port: the ICMP code. address: the source.
-  kEmit,            // code: the Direction. address, port: offset and size in the emitted bytes.
-  kWaivePayload,    // address: the lifetime in milliseconds.
-  kRefuseOmission,  // The function needed the payload that the edge omitted.
+  kDrop,           // code: the reason. port: the DropState.
+  kTranslate,      // address, port.
+  kSetIpId,        // port: the identification.
+  kReportCost,     // address: nanoseconds.
+  kLimitSession,   // code: the SessionEffect.
+  kAcceptCommand,  // The function is the receiver of the command.
+  kResume,         // Of the parser stage: the record has a Resumption.
+  kIcmpError,      // code: the ICMP type. port: the ICMP code. address: the source.
+  kEmit,           // code: the Direction. address, port: offset and size in the emitted bytes.
+  kWaivePayload,   // address: the lifetime in milliseconds.
+  // The function needed the payload that the edge omitted. address: the mask of the earlier
+  // functions, which merge_actions sets.
+  kRefuseOmission,
 };
 
 struct Action {

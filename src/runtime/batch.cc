@@ -15,7 +15,7 @@ constexpr std::uint8_t kHasTimeIncrement = 0x20;
 constexpr std::uint8_t kIsMalformed = 0x40;
 constexpr std::uint8_t kHasResumption = 0x80;  // It follows the packet's descriptor.
 
-constexpr std::uint16_t kNoStage = 0x100;
+constexpr std::uint32_t kAllStagesMask = std::numeric_limits<std::uint32_t>::max();
 
 void translate_packet(Packet& packet, std::uint32_t address, std::uint16_t port) {
   if (packet.is_outbound()) {
@@ -60,7 +60,8 @@ inline ParsedRecord& ParsedBatch::add_record() {
   }
   ParsedRecord& record = records_[record_count_++];
   record.parse_error = ParseError::kNone;
-  record.awaited_stage = 0;
+  record.is_resumed = false;
+  record.skipped_stage_mask = 0;
   return record;
 }
 
@@ -68,7 +69,8 @@ void ParsedBatch::resume_last_record(const Resumption& resumption) {
   ParsedRecord& record = records_[record_count_ - 1];
   if (record.parse_error != ParseError::kNone) return;
   resumptions_[record_count_ - 1] = resumption;
-  record.awaited_stage = resumption.stage;
+  record.is_resumed = true;
+  record.skipped_stage_mask = resumption.skipped_stage_mask;
   if (!record.packet.is_ipv4()) return;
   if (resumption.is_translated != 0)
     translate_packet(record.packet, resumption.address, resumption.port);
@@ -142,7 +144,7 @@ void ParsedBatch::write_descriptors(ByteWriter& writer) const {
     const bool is_malformed = record.parse_error != ParseError::kNone;
     const std::uint8_t flags = static_cast<std::uint8_t>(record.kind) |
                                (is_malformed ? kIsMalformed : 0) |
-                               (record.awaited_stage != 0 ? kHasResumption : 0);
+                               (record.is_resumed ? kHasResumption : 0);
     if (increment == 0) {
       writer.write(flags);
     } else if (increment <= std::numeric_limits<std::uint32_t>::max()) {
@@ -155,11 +157,11 @@ void ParsedBatch::write_descriptors(ByteWriter& writer) const {
     if (!is_packet(record.kind)) {
       writer.write(static_cast<std::uint16_t>(record.packet.bytes.size()));
       writer.write_bytes(record.packet.bytes);
-    } else if (record.awaited_stage != 0) [[unlikely]] {
+    } else if (record.is_resumed) [[unlikely]] {
       Packet untranslated;
       parse_packet(record.packet.bytes, record.packet.direction, untranslated);
       encode_descriptor(untranslated, writer);
-      writer.write(get_resumption(&record - records_.data()));
+      writer.write(resumptions_.at(&record - records_.data()));
     } else if (!is_malformed) {
       encode_descriptor(record.packet, writer);
     }
@@ -167,12 +169,25 @@ void ParsedBatch::write_descriptors(ByteWriter& writer) const {
 }
 
 void ParsedBatch::write_parser_actions(ByteWriter& writer) const {
-  if (!has_malformed_packets_) return;
+  if (!has_malformed_packets_ && resumptions_.empty()) return;
   for (std::size_t index = 0; index < record_count_; ++index) {
-    if (records_[index].parse_error == ParseError::kNone) continue;
-    writer.write(Action{.record_index = static_cast<std::uint16_t>(index),
-                        .kind = ActionKind::kDrop,
-                        .code = static_cast<std::uint8_t>(records_[index].parse_error)});
+    const ParsedRecord& record = records_[index];
+    const auto record_index = static_cast<std::uint16_t>(index);
+    if (record.parse_error != ParseError::kNone) {
+      writer.write(
+          Action{record_index, ActionKind::kDrop, static_cast<std::uint8_t>(record.parse_error)});
+    }
+    if (!record.is_resumed) continue;
+    writer.write(Action{record_index, ActionKind::kResume});
+    if (!record.packet.is_ipv4()) continue;
+    const Resumption& resumption = resumptions_.at(index);
+    if (resumption.is_translated != 0) {
+      writer.write(
+          Action{record_index, ActionKind::kTranslate, 0, resumption.address, resumption.port});
+    }
+    if (resumption.has_ip_id != 0) {
+      writer.write(Action{record_index, ActionKind::kSetIpId, 0, 0, resumption.ip_id});
+    }
   }
 }
 
@@ -194,10 +209,8 @@ void ParsedBatch::apply_actions(ActionList actions) {
       packet.ip_id = action.port;
     } else if (action.kind == ActionKind::kLimitSession) {
       records_[action.record_index].session_effect = static_cast<SessionEffect>(action.code);
-    } else if (action.kind == ActionKind::kResume) {
-      records_[action.record_index].awaited_stage = 0;
     } else if (action.kind == ActionKind::kRefuseOmission) {
-      records_[action.record_index].awaited_stage = kNoStage;
+      records_[action.record_index].skipped_stage_mask = kAllStagesMask;
     }
   }
 }

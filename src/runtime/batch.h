@@ -20,8 +20,8 @@ struct ParsedRecord {
   ParseError parse_error = ParseError::kNone;  // No function sees a malformed packet.
   // Only for kSession: the limit that the earlier functions have set.
   SessionEffect session_effect = SessionEffect::kHandover;
-  // Unless this is 0, no function sees the packet before the one with this stage.
-  std::uint16_t awaited_stage = 0;
+  bool is_resumed = false;
+  std::uint32_t skipped_stage_mask = 0;  // These functions do not see the packet.
 };
 
 // Refers to the bytes that it was read from. The readers throw DecodeError.
@@ -34,7 +34,8 @@ class ParsedBatch {
   void parse_descriptors(ByteView descriptors, std::uint64_t first_sequence, Time end_time);
   void write_descriptors(ByteWriter& writer) const;
 
-  // Appends the actions of the parser stage: a drop for each malformed packet.
+  // Appends the actions of the parser stage: a drop for each malformed packet, and the rewrites of
+  // each Resumption.
   void write_parser_actions(ByteWriter& writer) const;
 
   // Makes the packets show the drops and translations of an earlier function.
@@ -43,8 +44,6 @@ class ParsedBatch {
   std::span<const ParsedRecord> get_records() const { return {records_.data(), record_count_}; }
   // Returns the configuration of each reload record.
   const std::vector<ConfigVersion>& get_reloaded_versions() const { return reloaded_versions_; }
-  // Requires a record that was sent with one.
-  const Resumption& get_resumption(std::size_t index) const { return resumptions_.at(index); }
   std::uint64_t get_next_sequence() const { return next_sequence_; }
   Time get_end_time() const { return end_time_; }
 

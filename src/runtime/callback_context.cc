@@ -161,14 +161,6 @@ void CallbackContext::refuse_omission() {
   add_action(ActionKind::kRefuseOmission, 0, 0, 0);
 }
 
-void CallbackContext::resume_packet(const Resumption& resumption) {
-  add_action(ActionKind::kResume, 0, 0, 0);
-  if (!packet_->is_ipv4()) return;
-  if (resumption.is_translated != 0)
-    add_action(ActionKind::kTranslate, 0, resumption.address, resumption.port);
-  if (resumption.has_ip_id != 0) add_action(ActionKind::kSetIpId, 0, 0, resumption.ip_id);
-}
-
 void CallbackContext::issue_operation(std::uint8_t code, std::uint64_t shard_key,
                                       ByteView operation, Delivery delivery) {
   const bool needs_result = delivery == Delivery::kCall;

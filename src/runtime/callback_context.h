@@ -86,8 +86,6 @@ class CallbackContext final : public Context {
 
   // Drops the current packet, whose omitted payload the function needs, and withdraws its waiver.
   void refuse_omission();
-  // Repeats the rewrites of the earlier functions, for the later ones and for the edge.
-  void resume_packet(const Resumption& resumption);
 
   // Tells the sender of the current command that its function is in the chain.
   void accept_command() { add_action(ActionKind::kAcceptCommand, 0, 0, 0); }

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "runtime/operation.h"
+#include "runtime/payload_waiver.h"
 #include "runtime/record_prefetch.h"
 #include "state/guarded_call.h"
 
@@ -102,7 +103,7 @@ TableSetup::Declaration& FunctionExecutor::declare_table(std::string_view name,
 inline bool FunctionExecutor::is_visible(const ParsedRecord& record) const {
   return is_packet(record.kind) && record.parse_error == ParseError::kNone &&
          (record.packet.drop_state == DropState::kNone || type_.sees_dropped_packets) &&
-         (record.awaited_stage == 0 || record.awaited_stage == to_stage(position_.function_id));
+         (record.skipped_stage_mask & get_stage_bit(to_stage(position_.function_id))) == 0;
 }
 
 void FunctionExecutor::process_batch(const ParsedBatch& batch, FunctionOutput& output) {
@@ -129,9 +130,6 @@ void FunctionExecutor::process_batch(const ParsedBatch& batch, FunctionOutput& o
     if (is_visible(record)) {
       if (type_.needs_payload) prefetch_later_records(packet.bytes);
       context.begin_callback(index, packet.sequence, packet.time, &packet);
-      if (record.awaited_stage != 0) [[unlikely]] {
-        context.resume_packet(batch.get_resumption(index));
-      }
       if (!context.admit_packet(batch.get_next_sequence())) continue;
       run_guarded(context, [&] {
         Function& function = *current_->function;

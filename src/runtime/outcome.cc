@@ -27,6 +27,15 @@ void write_generated_packet(const Action& action, ByteView emitted_packet, Recor
   store_unaligned(writer.data() + offset + 2, direction);
 }
 
+// `stages` starts with the parser, which has no bit.
+std::uint32_t get_function_mask(std::span<const ActionList> stages) {
+  std::uint32_t mask = 0;
+  for (const ActionList& actions : stages) {
+    if (actions.stage != kParserStage) mask |= get_stage_bit(actions.stage);
+  }
+  return mask;
+}
+
 }  // namespace
 
 void validate_actions(ActionList actions, std::size_t record_count) {
@@ -78,6 +87,9 @@ std::size_t merge_actions(std::span<const ActionList> stages, std::size_t first_
         Action action = actions[cursor.action_index];
         action.record_index -= first_index;
         action.stage = actions.stage;
+        if (action.kind == ActionKind::kRefuseOmission) [[unlikely]] {
+          action.address = get_function_mask(stages.first(cursor.stage));
+        }
         writer.write(action);
         if (action.kind == ActionKind::kEmit) [[unlikely]] {
           writer.write_bytes(actions.emitted_bytes.subspan(action.address, action.port));
@@ -163,7 +175,7 @@ void MergedActions::read_waiver(ByteView body, Outcome& outcome) {
   Packet packet;
   parse_headers(body, get_direction(outcome.kind), packet);
   waiver_ = {packet.flow, packet.flow.local_address, packet.tcp_sequence, packet.direction};
-  refused_ = {trim_to_ip_length(body), {.stage = outcome.drop_stage}};
+  refused_ = {trim_to_ip_length(body), {}};
   Resumption& resumption = refused_.resumption;
   visit_actions([&](const Action& action, ByteView /*emitted_packet*/) {
     if (action.kind == ActionKind::kTranslate) {
@@ -174,11 +186,14 @@ void MergedActions::read_waiver(ByteView body, Outcome& outcome) {
     } else if (action.kind == ActionKind::kSetIpId) {
       resumption.ip_id = action.port;
       resumption.has_ip_id = 1;
-    } else if (action.kind >= ActionKind::kWaivePayload) {
+    } else if (action.kind == ActionKind::kRefuseOmission) {
+      waiver_.lifetime = Duration::zero();
+      resumption.skipped_stage_mask = action.address;
+      outcome.is_omission_refused = true;
+    } else if (action.kind == ActionKind::kWaivePayload) {
       waiver_.stage_mask |= get_stage_bit(action.stage);
       waiver_.lifetime =
           std::min<Duration>(waiver_.lifetime, std::chrono::milliseconds(action.address));
-      outcome.is_omission_refused |= action.kind == ActionKind::kRefuseOmission;
     }
   });
   outcome.waiver = &waiver_;

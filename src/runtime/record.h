@@ -53,14 +53,15 @@ struct Record {
 };
 
 // Follows a packet that is sent again whole, because a function has refused it without its payload.
-// The earlier functions have counted it, so it enters the chain at that one, with their rewrites.
+// The earlier functions have counted it, so it skips them and keeps their rewrites. It does not
+// name the refusing function, which a reload can remove or replace in between.
 struct Resumption {
+  std::uint32_t skipped_stage_mask = 0;  // See get_stage_bit.
   std::uint32_t address = 0;
   std::uint16_t port = 0;
   std::uint16_t ip_id = 0;
-  std::uint16_t stage = 0;
-  std::uint8_t is_translated = 0;
-  std::uint8_t has_ip_id = 0;
+  std::uint16_t is_translated = 0;  // Both have 16 bits, so that there is no padding.
+  std::uint16_t has_ip_id = 0;
 };
 
 // Encoded as the time (8 bytes), the body size (2), the kind (1) and the body.
