@@ -7,8 +7,7 @@
   erased the record of the true SYN, and that each copy of a proposed SYN alerted.
 - **Fix:** The [replaced connection is kept](ids-late-handshake-replaces-connection.md). A SYN-ACK also restores a SYN whose
   data the stream lacks. The end of a handshake removes only its own SYNs. A recorded SYN raises no second alert.
-- **Remaining:** In 3 of the search's 360,000 cases with alert rules, a signature within the SYN alerts twice;
-  `IdsPortReuseKnownIssueTest` shows one. With drop rules no case fails.
+- **See also:** [Late SYNs and SYN-ACKs that reached the wrong connection](ids-late-syn-reaches-wrong-connection.md).
 - **Test:** `IdsPortReuseTest.NoCopyOfTheSynAmongLateSegmentsChangesTheResult`, `AWholeLateHandshakeBeforeTheSynAckChangesNoResult`
   and `IdsDisplacedConnectionTest`. The three scripts pass on real processes.
 - **Cost:** Up to 4 KiB of unanswered SYNs stay with a flow.

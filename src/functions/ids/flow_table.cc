@@ -455,8 +455,11 @@ bool FlowTable::displace_connection(Flow& flow, const Packet& packet, Context& c
   bool is_lost = has_lost_connection(flow, packet.flow);
   flow.has_displaced_connection = true;
   if (const TcpRow other = displaced_flows_->find(packet.flow)) {
-    const bool prefers_other =
-        flow.is_reset && !other->is_closed() && other->allocation.id > flow.allocation.id;
+    // A late copy of this connection's SYN-ACK must not evict the newer connection.
+    const bool is_syn_ack_copy = has_flags(packet, kTcpSyn | kTcpAck) &&
+                                 repeats_syn(flow.get_stream(packet.direction), packet);
+    const bool prefers_other = (flow.is_reset || is_syn_ack_copy) && !other->is_closed() &&
+                               other->allocation.id > flow.allocation.id;
     if (flow.may_be_blocked || prefers_other) {
       other->has_displaced_connection |= !is_superseded(flow, *other);
       return false;
@@ -531,10 +534,11 @@ bool FlowTable::belongs_to_displaced_connection(const Flow& flow, const Packet& 
                          has_overtaken_syn_ack(*displaced, packet));
   }
   if (has_flags(packet, kTcpAck) && measure_distance(flow, packet) == 0) return false;
-  // A new SYN proposes to succeed the newer connection, whichever one had the latest segment.
-  if (!has_flags(packet, kTcpAck) && is_newer &&
-      !repeats_syn(flow.get_stream(packet.direction), packet)) {
-    return true;
+  if (!has_flags(packet, kTcpAck)) {
+    // A new SYN proposes to succeed the newer connection, whichever one had the latest segment.
+    const bool is_copy = repeats_syn(flow.get_stream(packet.direction), packet);
+    if (!is_copy && is_newer) return true;
+    if (is_copy && !flow.is_closed() && !repeats_outbound && !repeats_inbound) return false;
   }
   // A late segment may have interrupted the handshake.
   return displaced->awaits_server_syn() || (is_newer && answers_proposed_syn(*displaced, packet)) ||

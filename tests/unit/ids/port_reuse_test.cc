@@ -5,7 +5,6 @@
 #include <string>
 #include <vector>
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "drop_fixture.h"
@@ -194,16 +193,11 @@ TEST_P(IdsPortReuseTest, NoSegmentAfterALateSynOrResponseChangesTheResult) {
   }
 }
 
-using IdsPortReuseKnownIssueTest = IdsPortReuseTest;
-
-INSTANTIATE_TEST_SUITE_P(Actions, IdsPortReuseKnownIssueTest, testing::Values(false));
-
 // A late ACK selects the earlier connection, whose late SYN then restarts it.
-TEST_P(IdsPortReuseKnownIssueTest, ACopyOfTheSynAfterALateAckAndALateSynRaisesNoSecondAlert) {
+TEST_P(IdsPortReuseTest, ACopyOfTheSynAfterALateAckAndALateSynRaisesNoSecondAlert) {
   const ReuseCase reuse{Ending::kReset, {200'000, 300'000}, true, kEvilRequest.size(),
                         kEvilRequest,   kResponseHead,      1};
-  EXPECT_NONFATAL_FAILURE(expect_exact_result(reuse, {{4, 3}, {0, 3}, {kEarlierSegmentCount, 4}}),
-                          "2 of 1 alerts");
+  expect_exact_result(reuse, {{4, 3}, {0, 3}, {kEarlierSegmentCount, 4}});
 }
 
 // A Linux client answers a late segment with a RST, and repeats its SYN without the data.
@@ -217,6 +211,14 @@ TEST_P(IdsPortReuseTest, NoCopyOfTheSynAmongLateSegmentsChangesTheResult) {
         expect_exact_result(reuse, {{copy, 3}, {earlier, 4}});
       }
     }
+  }
+}
+
+// The first late segments are all that is known of the earlier connection.
+TEST_P(IdsPortReuseTest, ALateSynAckOfTheDisplacedConnectionEvictsNoNewerOne) {
+  for (const ReuseCase& reuse : make_reuse_cases({200'000, 300'000})) {
+    expect_exact_result(reuse, {{6, 0}, {2, 0}, {0, 0}, {2, 2}});
+    expect_exact_result(reuse, {{8, 0}, {2, 1}, {0, 1}, {1, 2}});
   }
 }
 
