@@ -15,6 +15,17 @@ handover of its partition in doubt.
 **Open.** A look-up that runs before the late report has arrived still names the previous holder, since
 the files then equal those of a session that continues. `LateReportKnownIssueTest` shows it.
 
+No complete fix exists. Take two runs with the same packets: in one Alice keeps the address, and in the other it goes to
+Bob while the network drops the Stop and the Start. The cluster gets the same input in both until a repetition arrives,
+and RADIUS bounds neither that time nor confirms that no request is outstanding. So an answer is either wrong in the
+second run, or withheld in the first. These partial measures remain, and none was built:
+
+| Measure | Why not |
+| --- | --- |
+| Status 3 until a later request confirms the session | Without Interim-Updates, which are optional, no active session could be looked up |
+| Status 3 for the last 30 s | It ends the documented look-up of the present, and a longer outage still gives the wrong name |
+| The store logs the time without any listener | It covers only crashes of all listeners, and not the time until the client's next repetition. It needs heartbeats from listeners, and replicated state that says whether one is expected |
+
 **Test.** `LateReportTest` and `PortLookupTest.LateReportLeavesTheIdentityUnknownSinceItsEvent`.
 
 **Cost.** Status 3 for the delay, and for up to 1.1 s before it. A client whose clock is slow causes that at each

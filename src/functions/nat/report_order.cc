@@ -13,8 +13,6 @@ constexpr Duration kMaxDelayError = std::chrono::milliseconds(1100);
 constexpr Duration kMaxUnstatedDelay = std::chrono::seconds(30);
 // A timestamp that is older on arrival may come from a clock that was set back.
 constexpr Duration kMaxTimestampLag = std::chrono::seconds(300);
-// A failover causes shorter delays.
-constexpr Duration kMinReportedLateness = std::chrono::milliseconds(500);
 
 }  // namespace
 

@@ -9,6 +9,9 @@
 
 namespace chainkeeper::nat {
 
+// A failover causes shorter delays.
+inline constexpr Duration kMinReportedLateness = std::chrono::milliseconds(500);
+
 // The bounds of the time of a report's event. With a timestamp they are on the client's clock.
 struct EventTime {
   Time earliest;

@@ -475,12 +475,32 @@ bool SessionHistory::is_displaced(const SessionReport& report) {
   return entry != nullptr && !entry->is_candidate() && entry->state != State::kStopped;
 }
 
+std::optional<Time> SessionHistory::find_late_stop_time(const SessionReport& report, Time now) {
+  const std::optional<Time> stated_time = find_late_event_time(report, now);
+  if (report.status != SessionStatus::kStop || report.has_timestamp || !report.has_session_time)
+    return stated_time;
+  const Entry* entry = find_entry(report);
+  if (entry == nullptr || entry->start_time == kNever) return stated_time;
+  // A client's requests all have the same uncertainty.
+  const EventTime time = get_event_time(report);
+  const Time earliest = entry->start_time + report.get_session_time();
+  const Time latest = earliest + (time.latest - time.earliest) + kTimestampResolution;
+  if (now - latest <= kMinReportedLateness) return stated_time;
+  return std::min(earliest, stated_time.value_or(kNever));
+}
+
 std::optional<Time> SessionHistory::find_overlap_end(const SessionReport& report,
                                                      const SessionHistory& updated) {
   const Entry* known = find_entry(report);
   const bool follows_its_stop =
       known != nullptr && known->start_time == kNever && report.status != SessionStatus::kStop;
-  if (updated.entries_.size() == entries_.size() && !follows_its_stop) return std::nullopt;
+  // Its first report may have had no Acct-Session-Time, or have been an unchanged repetition.
+  const bool has_earlier_start =
+      known != nullptr && known->start_time != kNever &&
+      get_event_time(report).earliest - report.get_session_time() + kMinReportedLateness <
+          known->start_time;
+  if (updated.entries_.size() == entries_.size() && !follows_its_stop && !has_earlier_start)
+    return std::nullopt;
   const Time start_time = get_event_time(report).latest - report.get_session_time();
   bool has_overlap = false;
   Time end_time = kNever;

@@ -56,7 +56,11 @@ class SessionHistory {
   // Returns whether the report's session has lost the address, and has not stopped.
   bool is_displaced(const SessionReport& report);
 
-  // If `report` first shows a session that may have started while an ended one had the identity,
+  // Like find_late_event_time. Without a timestamp, it also dates the Stop `report` by its
+  // session's start and its Acct-Session-Time, which shows an unchanged repetition.
+  std::optional<Time> find_late_stop_time(const SessionReport& report, Time now);
+
+  // If `report` first shows that a session may have started while an ended one had the identity,
   // returns the listener time of the next session's start, or kNever. `updated` has the report.
   std::optional<Time> find_overlap_end(const SessionReport& report, const SessionHistory& updated);
 

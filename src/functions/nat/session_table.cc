@@ -119,8 +119,9 @@ void SessionTable::apply_report(const SessionReport& report, Context& context) {
 void SessionTable::report_overtaken_stop(const SessionReport& report, Context& context) const {
   if (report.status != SessionStatus::kStop) return;
   const HostId subscriber = get_host_id(report.subscriber);
-  const std::optional<Time> since = find_late_event_time(report, context.get_time());
-  if (since && read_history(subscriber).is_displaced(report)) {
+  SessionHistory history = read_history(subscriber);
+  const std::optional<Time> since = history.find_late_stop_time(report, context.get_time());
+  if (since && history.is_displaced(report)) {
     emit_session_event("late_stop", subscriber, report.identity, context, since);
   }
 }
@@ -140,13 +141,13 @@ void SessionTable::apply_report_without_address(const SessionReport& report, Con
   std::size_t follow_up_count = 0;
   const auto end_sessions = [&](HostId subscriber) {
     SessionHistory history = read_history(subscriber);
+    const std::optional<Time> late_since = history.find_late_stop_time(report, context.get_time());
     if (!history.end_sessions(report)) return;
     // The other functions need the address.
     if (history.needs_follow_up(report) && ++follow_up_count <= kMaxFollowUpCount) {
       context.request_follow_up({get_host_key(subscriber)});
     }
-    write_history(subscriber, std::move(history), find_late_event_time(report, context.get_time()),
-                  context);
+    write_history(subscriber, std::move(history), late_since, context);
   };
   const auto visit_row = [&](Table<HostId, Session>::Row row) { end_sessions(row.get_key()); };
   if (report.scope == SessionScope::kClient) {
@@ -205,10 +206,10 @@ void SessionTable::end_session(HostId subscriber, Context& context) {
 std::optional<Time> SessionTable::find_late_change_time(const SessionReport& report,
                                                         bool is_handover, Time now) const {
   if (report.restores_plan) return std::nullopt;
-  const std::vector<std::uint64_t> ids =
-      read_history(get_host_id(report.subscriber)).list_candidate_ids();
+  SessionHistory history = read_history(get_host_id(report.subscriber));
+  const std::vector<std::uint64_t> ids = history.list_candidate_ids();
   if (std::ranges::count(ids, report.session_id) != 0) {
-    if (report.status != SessionStatus::kInterim) return find_late_event_time(report, now);
+    if (report.status != SessionStatus::kInterim) return history.find_late_stop_time(report, now);
     if (!is_handover) return std::nullopt;  // It can only complete the holder's identity.
   }
   // Another session has had the address since its start, whose request may be lost.

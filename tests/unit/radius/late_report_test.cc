@@ -117,6 +117,52 @@ TEST_F(LateReportTest, StartBetweenTwoKnownSessionsIsReportedOnce) {
   EXPECT_THAT(take_late_ends(), ElementsAre());
 }
 
+TEST_F(LateReportTest, UnchangedStopWithoutATimestampHasItsSessionTime) {
+  for (const bool has_address : {true, false}) {
+    const int start_second = has_address ? 100 : 200;
+    advance_to(start_second);
+    const char* user = has_address ? "bob" : "carol";
+    send_request({.status = kStart, .user = user, .delay = 0});
+    advance_to(start_second + 9);
+    harness.take_events();
+    send_request(
+        {.status = kStop, .user = user, .session_time = 3, .delay = 0, .has_address = has_address});
+    EXPECT_THAT(take_late_ends(),
+                ElementsAre(testing::Pair(
+                    user, format_time(harness.get_time() - std::chrono::milliseconds(7100)))));
+  }
+}
+
+TEST_F(LateReportTest, PunctualStopWithoutATimestampIsNotLate) {
+  send_request({.status = kStart, .user = "bob", .delay = 0});
+  advance_to(109);
+  harness.take_events();
+  send_request({.status = kStop, .user = "bob", .session_time = 8, .delay = 0});
+  EXPECT_THAT(take_late_ends(), ElementsAre());
+}
+
+TEST_F(LateReportTest, InterimUpdateShowsOnceThatItsStartWasLate) {
+  send_request({.status = kStart, .user = "bob", .delay = 0});
+  advance_to(101);
+  harness.take_events();
+  send_request({.status = kInterim, .user = "bob", .session_time = 5, .delay = 0});
+  EXPECT_THAT(take_late_ends(),
+              ElementsAre(testing::Pair(
+                  "bob", format_time(harness.get_time() - std::chrono::milliseconds(6100)))));
+  advance_to(111);
+  send_request({.status = kInterim, .user = "bob", .session_time = 15, .delay = 0});
+  EXPECT_THAT(take_late_ends(), ElementsAre());
+}
+
+TEST_F(LateReportTest, StartAfterAnInterimUpdateWithoutASessionTimeIsReported) {
+  send_request({kInterim, "bob", 100, {}, 0});
+  harness.take_events();
+  send_request({kStart, "bob", 96});
+  EXPECT_THAT(
+      take_late_ends(),
+      ElementsAre(testing::Pair("bob", format_time(harness.get_time() - std::chrono::seconds(4)))));
+}
+
 TEST_F(LateReportTest, StartAfterThePreviousStopIsNotReported) {
   send_request({kStop, "alice", 100, 100, 0});
   advance_to(110);
