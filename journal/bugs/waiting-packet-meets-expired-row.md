@@ -8,9 +8,16 @@ After 18 s, a DNS reply was dropped as `no_mapping` too. Both had reached the ga
 **Cause:** Rows expire by stamp time, after `fragment_timeout` and `dns_timeout`. A partition learns of the wait only when
 the gateway returns.
 
-**Open:** The partition cannot tell a cut-off gateway from a dead or idle one, so a fix must keep such rows for the 30 s of
-the longest cut. A DNS lookup would hold its port three times as long. Incomplete datagrams would have 16 times as many rows, and
-need a table outside their quotas that a subscriber's release also clears. Neither was built. Raising both timeouts by 30 s
-avoids the loss at those costs.
+**Fix:** An incomplete datagram, and a DNS flow with an unanswered query, leave their translation in another table for 30 s.
+It serves only a packet whose stamp reports a wait since before the expiry, and a release of the subscriber ends it.
 
-**Test:** `NatWaitingPacketKnownIssueTest`, expected to fail.
+**On the way:** Longer timeouts were rejected: a DNS lookup would hold its port three times as long, and lost fragments
+would use up the quotas.
+
+**Open:** Any other flow can still expire while its next packet waits, if it had been idle for almost its whole timeout. Keeping
+those too would add an insertion to each expiry, and an outbound packet would need its port and its lease back.
+Each table also has at most 65,536 rows per partition. `NatWaitingPacketKnownIssueTest` shows the first.
+
+**Test:** `NatWaitingPacketTest`.
+
+**Cost:** Up to two rows for 30 s per unanswered DNS flow or incomplete datagram, and one more look-up per first fragment.

@@ -63,8 +63,13 @@ FlowTable::FlowTable(TableSetup& setup, const NatConfig& config, SubscriberTable
       mappings_(setup, "mappings"),
       reverse_mappings_(setup, "reverse_mappings"),
       peers_(setup, "peers") {
-  flows_.set_expiry_handler(
-      [this](const FlowRow& flow, Context& context) { expire_flow(flow, context); });
+  flows_.set_expiry_handler([this](const FlowRow& flow, Context& context) {
+    if (flow->state.awaits_dns_reply()) {
+      expired_queries_->add_entry(flow.get_key(), {flow->inside_address, flow->inside_address,
+                                                   flow->inside_port, context.get_time()});
+    }
+    expire_flow(flow, context);
+  });
   flows_.set_expiry_prefetcher(
       [this](const PublicFlowKey& key, const Flow& flow) { prefetch_for_expiry(key, flow); });
   flows_.set_group_function([](const PublicFlowKey& key) {
@@ -77,6 +82,10 @@ void FlowTable::declare_moved_mappings(TableSetup& setup) {
   moved_mappings_.emplace(setup, "moved_mappings");
   moved_mappings_->set_group_function(
       [](const MovedMappingKey& key) { return get_socket_group(key.inside); });
+}
+
+void FlowTable::declare_expired_queries(TableSetup& setup) {
+  expired_queries_.emplace(setup, "expired_queries");
 }
 
 void FlowTable::set_describers() {
@@ -120,13 +129,15 @@ Translation FlowTable::translate_outbound(const Packet& packet, Context& context
   return use_mapping(packet, mapping);
 }
 
-Translation FlowTable::translate_inbound(const Packet& packet) {
+Translation FlowTable::translate_inbound(const Packet& packet, const Context& context) {
   const PublicFlowKey key = make_inbound_key(packet);
   if (const FlowRow flow = flows_.find(key)) {
     // RFC 5508 REQ-6: an ICMP error neither refreshes nor ends a flow.
     if (!packet.is_icmp_error && !flow->state.is_superseded()) refresh_flow(flow, packet);
     return {flow->inside_address, flow->inside_port};
   }
+  if (const auto* entry = expired_queries_->find_entry(key, context))
+    return {entry->translated_address, static_cast<std::uint16_t>(entry->port_or_ip_id)};
   // An unsolicited packet changes no state (RFC 7857 section 7).
   const ReverseMapping* mapping = reverse_mappings_.peek(key.public_end);
   if (mapping == nullptr) return Translation::from_drop(DropReason::kNoMapping);
@@ -269,6 +280,12 @@ void FlowTable::visit_subscriber_flows(std::uint32_t subscriber_address,
       });
     }
   }
+}
+
+void FlowTable::release_subscriber(std::uint32_t subscriber_address, Context& context) {
+  visit_subscriber_flows(subscriber_address,
+                         [&](const FlowRow& flow) { end_flow(flow.get_key(), context); });
+  expired_queries_->release_subscriber(subscriber_address);
 }
 
 void FlowTable::end_flow(const PublicFlowKey& key, Context& context) {

@@ -7,6 +7,7 @@
 
 #include "chainkeeper/context.h"
 #include "delivery_table.h"
+#include "expired_translations.h"
 #include "flow_state.h"
 #include "nat_config.h"
 #include "subscriber_table.h"
@@ -33,12 +34,13 @@ class FlowTable {
   FlowTable(TableSetup& setup, const NatConfig& config, SubscriberTable& subscribers,
             DeliveryTable& deliveries, TimeoutHistory& timeouts);
 
-  // Must be called once, in the order of tables that saved state requires.
+  // Each must be called once, in the order of tables that saved state requires.
   void declare_moved_mappings(TableSetup& setup);
+  void declare_expired_queries(TableSetup& setup);
 
   // Both require an IPv4 packet that has ports.
   Translation translate_outbound(const Packet& packet, Context& context);
-  Translation translate_inbound(const Packet& packet);
+  Translation translate_inbound(const Packet& packet, const Context& context);
 
   FlowRow find_flow(const PublicFlowKey& key) { return flows_.find(key); }
 
@@ -48,6 +50,9 @@ class FlowTable {
 
   // Ends an existing flow as its timeout would.
   void end_flow(const PublicFlowKey& key, Context& context);
+
+  // Ends all flows of the subscriber.
+  void release_subscriber(std::uint32_t subscriber_address, Context& context);
 
   bool prefetch_rows(const Packet& packet, int round);
 
@@ -102,6 +107,8 @@ class FlowTable {
   Table<PublicFlowKey, std::uint32_t> peers_;
   // The mappings that a drain has replaced or is about to, while they have a flow.
   std::optional<Table<MovedMappingKey, bool>> moved_mappings_;
+  // The DNS flows that have expired with an unanswered query.
+  std::optional<ExpiredTranslations<PublicFlowKey>> expired_queries_;
 };
 
 }  // namespace chainkeeper::nat

@@ -23,6 +23,8 @@ Translator::Translator(TableSetup& setup, const NatConfig& config, std::uint32_t
   sessions_.declare_histories(setup,
                               std::bind_front(&SubscriberTable::emit_block_events, &subscribers_));
   restored_blocks_.emplace(setup, subscribers_);
+  flows_.declare_expired_queries(setup);
+  fragments_.declare_expired_datagrams(setup);
 }
 
 void Translator::process_packet(const Packet& packet, Context& context) {
@@ -96,7 +98,7 @@ Translation Translator::translate_flow(const Packet& packet, Context& context) {
   if (!packet.has_ports) return Translation::from_drop(DropReason::kUnsupportedProtocol);
 
   Translation translation = packet.is_outbound() ? flows_.translate_outbound(packet, context)
-                                                 : flows_.translate_inbound(packet);
+                                                 : flows_.translate_inbound(packet, context);
   // The ended flows may have shared their ports with others, or another limit may apply.
   while (translation.is_refused_at_limit() &&
          reclaimer_.reclaim_flows(packet, translation.drop_reason, context)) [[unlikely]] {
@@ -126,8 +128,7 @@ void Translator::process_release(const IpAddress& subscriber, Context& context) 
 }
 
 void Translator::release_translations(std::uint32_t address, Context& context) {
-  flows_.visit_subscriber_flows(
-      address, [&](const FlowTable::FlowRow& flow) { flows_.end_flow(flow.get_key(), context); });
+  flows_.release_subscriber(address, context);
   subscribers_.release_subscriber(address);
   fragments_.release_subscriber(address);
   refusal_reporter_.release_subscriber(address);
