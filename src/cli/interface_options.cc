@@ -143,10 +143,7 @@ InterfaceOpener make_interface_opener(const InterfaceOptions& options) {
   const SocketAddress address = parse_endpoint_flag(options.listen_address, "--listen", mode);
   const BySide<VxlanOptions> segments = make_sides(make_vxlan_options);
   if (mode == "xdp-vxlan") return std::bind_front(open_xdp_vxlan_interfaces, address, segments);
-  return std::bind_front(make_interface_set, [address, segments](const ThreadShare& /*share*/,
-                                                                 GatewayCounters& counters) {
-    return open_vxlan_interfaces(address, segments, counters);
-  });
+  return std::bind_front(open_vxlan_interface_set, address, segments);
 }
 
 }  // namespace chainkeeper

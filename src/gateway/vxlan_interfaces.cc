@@ -1,5 +1,7 @@
 #include "gateway/vxlan_interfaces.h"
 
+#include <absl/functional/function_ref.h>
+
 #include "gateway/batched_udp_socket.h"
 
 namespace chainkeeper {
@@ -8,13 +10,15 @@ namespace {
 constexpr std::size_t kMinOverflowBatchSize = 16;
 // Each source port is a socket, and so a system call for each flush.
 constexpr std::size_t kSourcePortCount = 16;
+// More than a receive buffer holds. It bounds the start under a flood.
+constexpr std::size_t kMaxDiscardedDatagramCount = 1'000'000;
 
 class VxlanInterfaces final : public VxlanFraming {
  public:
   VxlanInterfaces(const SocketAddress& address, const BySide<VxlanOptions>& options,
-                  GatewayCounters& counters)
+                  GatewayCounters& counters, absl::FunctionRef<BatchedUdpSocket()> open_listener)
       : VxlanFraming(address, options, counters), counters_(counters) {
-    sockets_.emplace_back(address);
+    sockets_.push_back(open_listener());
     if (options.inside.has_fixed_source_port && options.outside.has_fixed_source_port) return;
     while (sockets_.size() <= kSourcePortCount) {
       sockets_.emplace_back(open_send_only_socket(address.ip));
@@ -56,12 +60,50 @@ class VxlanInterfaces final : public VxlanFraming {
   bool holds_fragments_ = false;
 };
 
+// Each bind moves flows to another socket, where they would overtake their datagrams in the former
+// one. So reception starts only after the last bind.
+std::vector<BatchedUdpSocket> open_listeners(const SocketAddress& address, std::size_t count) {
+  std::vector<BatchedUdpSocket> listeners;
+  while (listeners.size() < count) listeners.emplace_back(address);
+  for (BatchedUdpSocket& listener : std::span(listeners).first(count - 1)) {
+    listener.receive_datagrams(kMaxDiscardedDatagramCount,
+                               [](const SocketAddress&, Ecn, MutableByteView) {});
+  }
+  return listeners;
+}
+
+class VxlanInterfaceSet final : public InterfaceSet {
+ public:
+  VxlanInterfaceSet(const SocketAddress& address, const BySide<VxlanOptions>& options)
+      : address_(address), options_(options) {}
+
+  std::unique_ptr<Interfaces> open_queues(const ThreadShare& share,
+                                          GatewayCounters& counters) override {
+    return std::make_unique<VxlanInterfaces>(address_, options_, counters, [&] {
+      if (listeners_.empty()) listeners_ = open_listeners(address_, share.thread_count);
+      BatchedUdpSocket listener = std::move(listeners_.back());
+      listeners_.pop_back();
+      return listener;
+    });
+  }
+
+ private:
+  SocketAddress address_;
+  BySide<VxlanOptions> options_;
+  std::vector<BatchedUdpSocket> listeners_;  // Of the threads that have no queues yet.
+};
+
 }  // namespace
+
+std::unique_ptr<InterfaceSet> open_vxlan_interface_set(const SocketAddress& address,
+                                                       const BySide<VxlanOptions>& options) {
+  return std::make_unique<VxlanInterfaceSet>(address, options);
+}
 
 std::unique_ptr<Interfaces> open_vxlan_interfaces(const SocketAddress& address,
                                                   const BySide<VxlanOptions>& options,
                                                   GatewayCounters& counters) {
-  return std::make_unique<VxlanInterfaces>(address, options, counters);
+  return VxlanInterfaceSet(address, options).open_queues({}, counters);
 }
 
 }  // namespace chainkeeper

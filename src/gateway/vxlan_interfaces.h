@@ -12,4 +12,9 @@ std::unique_ptr<Interfaces> open_vxlan_interfaces(const SocketAddress& address,
                                                   const BySide<VxlanOptions>& options,
                                                   GatewayCounters& counters);
 
+// The same for several threads. Their sockets start to receive together, with the first thread's
+// queues.
+std::unique_ptr<InterfaceSet> open_vxlan_interface_set(const SocketAddress& address,
+                                                       const BySide<VxlanOptions>& options);
+
 }  // namespace chainkeeper

@@ -130,6 +130,39 @@ TEST_F(VxlanInterfacesKnownIssueTest, OneThreadReadsAFlowWhateverItsOuterSourceP
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(readers.size(), 1), "readers");
 }
 
+TEST_F(VxlanInterfacesTest, FlowKeepsItsThreadWhileTheOtherThreadsStart) {
+  constexpr std::size_t kThreadCount = 4;
+  constexpr std::size_t kFlowCount = 32;
+  interfaces_.reset();
+  std::vector<BatchedUdpSocket> routers;
+  while (routers.size() < kFlowCount) routers.emplace_back(find_free_address());
+  const std::unique_ptr<InterfaceSet> set = open_vxlan_interface_set(address_, options_);
+  std::vector<std::unique_ptr<Interfaces>> threads;
+  while (threads.size() < kThreadCount) {
+    threads.push_back(set->open_queues({threads.size(), kThreadCount}, counters_));
+    for (std::uint16_t flow = 0; flow < kFlowCount; ++flow) {
+      const PacketBytes frame = build_frame(1, kGatewayMacAddress, kPeerMac, kIpv4EtherType,
+                                            build_packet({{kSubscriber.address, flow}, kServer}));
+      std::ranges::copy(frame, routers[flow].append_datagram(address_, frame.size()).begin());
+      routers[flow].flush();
+    }
+  }
+
+  std::map<PacketBytes, std::set<const Interfaces*>> readers;
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(10);
+  for (std::size_t received_count = 0; received_count < kThreadCount * kFlowCount;) {
+    ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+    for (const std::unique_ptr<Interfaces>& thread : threads) {
+      thread->receive_packets(thread->get_descriptors().at(0), [&](Side, ByteView packet) {
+        readers[{packet.begin(), packet.end()}].insert(thread.get());
+        ++received_count;
+      });
+    }
+  }
+  EXPECT_EQ(readers.size(), kFlowCount);
+  for (const auto& [packet, flow_readers] : readers) EXPECT_EQ(flow_readers.size(), 1);
+}
+
 TEST_F(VxlanInterfacesTest, AcceptsOnlyIpFramesOfThePeerOfTheirSegment) {
   const PacketBytes packet = build_packet({kSubscriber, kServer});
   send_frame(1, kIpv4EtherType, packet);
