@@ -1,5 +1,7 @@
 // The verifier executes each accepted header-only record with its payload, so every run here also
 // shows that the omissions changed no verdict, event or row.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/fault_injector.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -23,8 +25,11 @@ class PayloadBypass : public Scenario {
     Cluster& cluster = start_cluster();
     cluster.set_sending(false);
     cluster.run_for(100ms);
-    cluster.get_edge(0).set_outcome_observer(
-        [this](std::uint32_t, const Outcome& outcome) { last_drop_reason_ = outcome.drop_reason; });
+    cluster.get_edge(0).set_outcome_observer([this](std::uint32_t, const Outcome& outcome) {
+      last_drop_reason_ = outcome.drop_reason;
+      has_refusal_ |= outcome.is_omission_refused;
+      overtaking_count_ += has_refusal_ && outcome.verdict == Verdict::kForward ? 1 : 0;
+    });
     send_packet(cluster, Direction::kOutbound, {kClient, kServer, kTcp, "", kTcpSyn});
     send_packet(cluster, Direction::kInbound,
                 {kServer, kClient, kTcp, "", kTcpSyn | kTcpAck, 0, 1});
@@ -40,6 +45,43 @@ class PayloadBypass : public Scenario {
                            {kClient, kServer, kTcp, payload, kTcpAck, next_sequence_, 1});
     }
     return trace;
+  }
+
+  // Sends a frame with a segment of `byte_count` bytes, and does not wait for its outcome.
+  void submit_segment(Cluster& cluster, std::size_t byte_count) {
+    const std::string payload(byte_count, '.');
+    cluster.get_edge(0).submit_record(
+        0, RecordKind::kOutboundPacket,
+        build_packet({kClient, kServer, kTcp, payload, kTcpAck, next_sequence_, 1}));
+    next_sequence_ += byte_count;
+    cluster.get_edges()[0]->wake();
+    cluster.run_for(1ms);
+  }
+
+  // Cuts the edge off with five frames in flight, of which two lack their payload.
+  Cluster& cut_edge_with_frames() {
+    Cluster& cluster = start_waived_connection();
+    const OmissionCounters& omissions = cluster.get_edge(0).get_client().get_counters().omissions;
+    const std::uint64_t omitted_count = omissions.record_count;
+    cluster.get_network().isolate(*cluster.get_edges()[0], 1500ms);
+    for (const std::size_t byte_count : {10, 100, 10, 100, 10}) submit_segment(cluster, byte_count);
+    EXPECT_EQ(omissions.record_count, omitted_count + 2);
+    return cluster;
+  }
+
+  void raise_stream_depth(Cluster& cluster) {
+    const ConfigVersion version = start_reload();
+    cluster.wait_until("the reload",
+                       [&] { return get_partition_report(0).config_version == version; });
+  }
+
+  // Waits for the frames of cut_edge_with_frames. Returns the number of segments that pass the
+  // chain after a refused one, and so before its second stamp.
+  int count_overtaking_segments(Cluster& cluster) const {
+    const EdgeClient& client = cluster.get_edge(0).get_client();
+    EXPECT_EQ(client.get_pending_count(), 5);
+    cluster.wait_until("the outcomes", [&] { return client.get_pending_count() == 0; });
+    return overtaking_count_;
   }
 
   static inline const Endpoint kClient = make_endpoint("100.64.1.1", 5000);
@@ -60,6 +102,8 @@ class PayloadBypass : public Scenario {
 
   std::uint32_t next_sequence_ = 1;
   std::uint8_t last_drop_reason_ = 0;
+  bool has_refusal_ = false;
+  int overtaking_count_ = 0;
 };
 
 TEST_F(PayloadBypass, WaiverSurvivesFailoversAndExpires) {
@@ -80,6 +124,27 @@ TEST_F(PayloadBypass, ReloadByTheControllerWithdrawsTheWaiversOfABusyEdge) {
   cluster.set_sending(false);
   cluster.run_for(100ms);
   EXPECT_EQ(send_segments(cluster, 8), "WWWWWWhh");
+  cluster.finish();
+}
+
+using PayloadBypassKnownIssueTest = PayloadBypass;
+
+TEST_F(PayloadBypassKnownIssueTest, FramesInFlightDuringAReloadKeepTheirOrder) {
+  Cluster& cluster = cut_edge_with_frames();
+  raise_stream_depth(cluster);
+  const int overtaking_count = count_overtaking_segments(cluster);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(overtaking_count, 0), "overtaking_count");
+  cluster.finish();
+}
+
+TEST_F(PayloadBypassKnownIssueTest, FramesInFlightDuringAReleaseKeepTheirOrder) {
+  settings.edge_count = 2;
+  Cluster& cluster = cut_edge_with_frames();
+  cluster.get_edge(1).submit_record(0, RecordKind::kRelease, get_bytes(kClient.address));
+  cluster.get_edges()[1]->wake();
+  cluster.run_for(100ms);
+  const int overtaking_count = count_overtaking_segments(cluster);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(overtaking_count, 0), "overtaking_count");
   cluster.finish();
 }
 
