@@ -1,8 +1,8 @@
 # A Fast Open response that overtook its SYN-ACK was lost, and its signature missed
 
 - **Found:** An independent model-run test of the detector: a random search over reused ports, reordering and late segments.
-  At 575a7ad it missed a `file.data` signature on 17 of 30,000 ports with `alert` rules. With `drop` rules it listed 36, but in
-  most of them the SYN-ACK was dropped, so the client got nothing.
+  At 575a7ad it missed a `file.data` signature on 16 of 30,000 ports with `alert` rules, and on 11 with `drop` rules. In 25 more
+  cases with `drop` rules the SYN-ACK was dropped, so the client got nothing.
 - **Cause:** The SYN-ACK restores only the data that the opening connection still has.
   1. A FIN, a RST or 4 KiB of data delivered the held bytes as a stream that was joined midway. Earlier bytes were not kept.
   2. The data did not accept its proposed SYN if the previous handshake was unacknowledged, or after a copy of that
@@ -13,9 +13,11 @@
   to the connection whose SYN it acknowledges, and replaces an origin that is over 64 KiB away. With a `drop` rule, early data is
   also copied if it lies before delivered bytes.
 - **On the way:** Letting the data accept any recorded SYN of an unanswered flow was undone. It fixed about as many cases as it
-  broke, since late data then accepted the SYN of an earlier connection.
+  broke, since late data then accepted the SYN of an earlier connection. Keeping a connection that has only early data as a
+  displaced one was undone too: in a harsher search of 60,000 ports, misses rose from 10 to 49, and alerts were repeated.
 - **Remaining:** Late segments that restart the flow or move an origin before the SYN-ACK can still lose the data
-  (`IdsEarlyResponseKnownIssueTest`). A full fix keeps early segments apart from the connection's state, as `ProposedSyns` does
+  (`IdsEarlyResponseKnownIssueTest`): 1 of the 30,000 ports with either action.
+  A full fix keeps early segments apart from the connection's state, as `ProposedSyns` does
   for SYNs, and needs a further kind of blob. Without `drop` rules, so can a first segment that starts a message but not the
   stream (`IdsEarlyAlertKnownIssueTest`).
 - **Test:** `IdsEarlyResponseTest` and `IdsEarlyResponseDropTest`.
