@@ -28,7 +28,8 @@ void AttemptReporter::report_attempt(const Packet& packet, bool is_tracked,
                            partition_,
                            settings_.get_enforcement(source),
                            is_tracked,
-                           packet.time - queueing_delay_.get_round_trip()},
+                           packet.time - queueing_delay_.get_round_trip(),
+                           queueing_delay_.get_loss_time()},
               context);
 }
 
@@ -114,6 +115,15 @@ void AttemptReporter::resume_reviews(Time now) {
                          [&](ReviewTable::Row review) { review.set_deadline(now); });
 }
 
+void AttemptReporter::excuse_failures(Time start, Time now) {
+  if (reviews_.get_row_count() == 0) return;
+  reviews_.visit_rows_if([start](Time failure_time) { return failure_time > start; },
+                         [&](ReviewTable::Row review) {
+                           *review = kExcusedFailureTime;
+                           review.set_deadline(now);
+                         });
+}
+
 HostId AttemptReporter::get_source(const FlowKey& flow) const {
   return get_host_id(has_subscriber_sources() ? flow.local_address : flow.remote_address);
 }
@@ -155,8 +165,11 @@ void AttemptReporter::review_source(ReviewTable::Row review, Context& context) c
               ReviewBlock{{source},
                           watermark,
                           queueing_delay_.get_loss_time(),
-                          {outage_monitor_.find_address_outage(source)}},
+                          {outage_monitor_.find_address_outage(source)},
+                          settings_.get_enforcement(source),
+                          *review == kExcusedFailureTime},
               context);
+  if (*review == kExcusedFailureTime) return;
   const Time grace_end = *review + settings_.get_grace_period();
   if (now < grace_end) {
     review.set_deadline(grace_end);

@@ -43,10 +43,13 @@ class AttemptReporter {
   void discard_attempt(const FlowKey& flow, std::uint32_t sequence, Context& context) const;
   // Call it for the packet that ends the partition's idle time.
   void resume_reviews(Time now);
+  // Discards the targets of the sources that have had a timeout after `start`.
+  void excuse_failures(Time start, Time now);
 
  private:
-  // The value is the time of the last failure.
+  // The value is the time of the last failure, or kExcusedFailureTime.
   using ReviewTable = Table<HostId, Time>;
+  static constexpr Time kExcusedFailureTime{};
 
   bool has_subscriber_sources() const { return direction_ == Direction::kOutbound; }
   HostId get_source(const FlowKey& flow) const;

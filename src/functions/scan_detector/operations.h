@@ -120,7 +120,8 @@ struct BeginAttempt : SourceOperation {
   Enforcement enforcement = Enforcement::kNone;
   // If 0, no outcome follows, and the attempt is counted only if it is refused.
   std::uint8_t is_tracked = 0;
-  Time watermark;  // As QueueingDelay::get_watermark.
+  Time watermark;  // These two are as in QueueingDelay.
+  Time loss_time;
 };
 
 struct RecordAnswer : SourceOperation {
@@ -199,6 +200,10 @@ struct ReviewBlock : SourceOperation {
   Time watermark;  // These two are as in QueueingDelay.
   Time loss_time;
   std::array<Outage, 2> outages{};  // Of the source's public address, and of its IP version.
+  Enforcement enforcement = Enforcement::kNone;
+  // If not 0, a source without a block loses its targets, because a loss may have caused them.
+  std::uint8_t discards_targets = 0;
+  std::array<std::uint8_t, 6> reserved{};
 };
 
 // Ends an attempt that was pending when its subscriber was released.

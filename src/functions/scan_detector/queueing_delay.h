@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <optional>
 
 #include "chainkeeper/context.h"
 #include "settings.h"
@@ -23,13 +24,47 @@ class QueueingDelay {
     return packet_time != nullptr && now >= *packet_time + kMinIdleTime;
   }
 
-  // Requires the context of a packet.
-  void record_delay(const Context& context) {
-    if (!context.has_live_clock()) return;
+  // Requires the context of a packet. If the packet reports a loss after a grace period without
+  // packets, returns the start of that gap: no earlier report could reach the timeouts in it.
+  std::optional<Time> record_packet(const Context& context) {
+    if (!context.has_live_clock()) return std::nullopt;
+    const Time now = context.get_time();
     const Time* packet_time = packet_time_.peek({});
-    if (packet_time == nullptr || context.get_time() >= *packet_time + kPacketTimeResolution) {
-      *packet_time_.find_or_insert({}) = context.get_time();
+    const Time previous_time = packet_time == nullptr ? now : *packet_time;
+    if (packet_time == nullptr || now >= previous_time + kPacketTimeResolution) {
+      *packet_time_.find_or_insert({}) = now;
     }
+    record_delay(context);
+    if (now < previous_time + settings_.get_grace_period() || get_loss_time() != now) [[likely]]
+      return std::nullopt;
+    return previous_time;
+  }
+
+  // Returns how long a pending attempt and its answer may have waited together.
+  Duration get_round_trip() const {
+    const Duration* round_trip = round_trip_.peek({});
+    return round_trip == nullptr ? Duration::zero() : *round_trip;
+  }
+
+  // An edge may have lost an attempt that began before the returned time, or its answer.
+  Time get_loss_time() const {
+    const Time* loss_time = loss_time_.peek({});
+    return loss_time == nullptr ? Time{} : *loss_time;
+  }
+
+  // Returns the time until which no answer can still be waiting inside the cluster. Only packets
+  // report a delay, so a partition without packets may be stalled instead of idle.
+  Time get_watermark(Time now) const {
+    const Time* packet_time = packet_time_.peek({});
+    return (packet_time == nullptr ? now : *packet_time) - get_round_trip();
+  }
+
+ private:
+  static constexpr std::chrono::milliseconds kMaxIgnoredDelay{250};
+  static constexpr std::chrono::milliseconds kPacketTimeResolution{50};
+  static constexpr std::chrono::seconds kMinIdleTime{30};
+
+  void record_delay(const Context& context) {
     if (context.has_recent_edge_loss()) [[unlikely]] {
       *loss_time_.find_or_insert({}) = context.get_time();
     }
@@ -48,30 +83,6 @@ class QueueingDelay {
     *round_trip = std::max(*round_trip, 2 * delay);
     round_trip.set_deadline(std::max(round_trip.get_deadline(), deadline));
   }
-
-  // Returns how long a pending attempt and its answer may have waited together.
-  Duration get_round_trip() const {
-    const Duration* round_trip = round_trip_.peek({});
-    return round_trip == nullptr ? Duration::zero() : *round_trip;
-  }
-
-  // An edge may have lost an attempt that began until the returned time, or its answer.
-  Time get_loss_time() const {
-    const Time* loss_time = loss_time_.peek({});
-    return loss_time == nullptr ? Time{} : *loss_time;
-  }
-
-  // Returns the time until which no answer can still be waiting inside the cluster. Only packets
-  // report a delay, so a partition without packets may be stalled instead of idle.
-  Time get_watermark(Time now) const {
-    const Time* packet_time = packet_time_.peek({});
-    return (packet_time == nullptr ? now : *packet_time) - get_round_trip();
-  }
-
- private:
-  static constexpr std::chrono::milliseconds kMaxIgnoredDelay{250};
-  static constexpr std::chrono::milliseconds kPacketTimeResolution{50};
-  static constexpr std::chrono::seconds kMinIdleTime{30};
 
   const Settings& settings_;
   Table<bool, Duration> round_trip_;  // One row.

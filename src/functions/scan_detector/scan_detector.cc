@@ -60,7 +60,10 @@ class ScanDetector final : public Function {
       subscriber_reporter_.resume_reviews(context.get_time());
       remote_reporter_.resume_reviews(context.get_time());
     }
-    queueing_delay_.record_delay(context);
+    if (const auto gap_start = queueing_delay_.record_packet(context)) [[unlikely]] {
+      subscriber_reporter_.excuse_failures(*gap_start, context.get_time());
+      remote_reporter_.excuse_failures(*gap_start, context.get_time());
+    }
     reloads_.record_packet(packet.time);
     // Only the complete phase knows the refused flows. Its table is small, so a lookup there costs
     // less than a row for every flow in this phase.

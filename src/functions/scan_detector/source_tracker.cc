@@ -92,6 +92,20 @@ void SourceTracker::set_describers() {
   });
 }
 
+// A reload can have changed the allowlist or the mode since the detection.
+template <typename Operation>
+std::optional<Detection> SourceTracker::confirm_detection(DetectionRow recent,
+                                                          const Operation& operation, Time now) {
+  if (recent->detection.event_kind == EventKind::kNone) return std::nullopt;
+  if (operation.enforcement == Enforcement::kNone || recent->attempt_time < operation.loss_time) {
+    return withdraw_detection(recent, EventKind::kWithdrawnByOutage, now);
+  }
+  if (operation.watermark < recent->report_time) return std::nullopt;
+  recent->detection.rule.block_kind =
+      operation.enforcement == Enforcement::kAllBlocks ? BlockKind::kAutomatic : BlockKind::kAlert;
+  return report_detection(recent, now);
+}
+
 std::optional<Refusal> SourceTracker::execute(const BeginAttempt& operation, Time now) {
   const bool is_tracked = operation.is_tracked != 0;
   const SourceRow source = is_tracked
@@ -101,8 +115,7 @@ std::optional<Refusal> SourceTracker::execute(const BeginAttempt& operation, Tim
   std::optional<Detection> detection;
   if (source->get_block_kind(now) != BlockKind::kNone) {
     const DetectionRow recent = recent_detections_.find(operation.source);
-    if (recent && operation.watermark >= recent->report_time)
-      detection = report_detection(recent, now);
+    if (recent) detection = confirm_detection(recent, operation, now);
   }
   const Duration block_time = source->get_remaining_block_time(operation.enforcement, now);
   const bool is_refused = block_time > Duration::zero();
@@ -183,22 +196,23 @@ std::optional<Detection> SourceTracker::execute(const WithdrawTarget& operation,
 }
 
 std::optional<Detection> SourceTracker::execute(const ReviewBlock& operation, Time now) {
+  if (operation.discards_targets != 0) {
+    const SourceRow source = sources_.find(operation.source);
+    if (source && source->get_block_kind(now) == BlockKind::kNone) discard_targets(source);
+  }
   const DetectionRow recent = recent_detections_.find(operation.source);
   if (!recent) return std::nullopt;
   const auto has_caused_block = [&](const Outage& outage) {
     return outage.contains(recent->attempt_time);
   };
-  const bool is_excused_by_loss = recent->detection.event_kind != EventKind::kNone &&
-                                  recent->attempt_time < operation.loss_time;
-  if (is_excused_by_loss || std::ranges::any_of(operation.outages, has_caused_block)) {
+  if (std::ranges::any_of(operation.outages, has_caused_block)) {
     return withdraw_detection(recent, EventKind::kWithdrawnByOutage, now);
   }
-  if (operation.watermark >= recent->report_time) return report_detection(recent, now);
   // The event may have to wait for longer than the block lasts.
   if (recent->detection.event_kind != EventKind::kNone) {
     recent.set_deadline(std::max(recent.get_deadline(), now + 2 * kMaxReviewInterval));
   }
-  return std::nullopt;
+  return confirm_detection(recent, operation, now);
 }
 
 std::optional<bool> SourceTracker::execute(const ImportBlock& operation, Time now) {
@@ -325,9 +339,8 @@ std::optional<Detection> SourceTracker::detect_scan(SourceRow source,
   return operation.report_time == Time{} ? report_detection(recent, now) : std::nullopt;
 }
 
-// Returns each detection once, and starts its block.
+// Starts the block of a detection that has no event yet.
 std::optional<Detection> SourceTracker::report_detection(DetectionRow recent, Time now) {
-  if (recent->detection.event_kind == EventKind::kNone) return std::nullopt;
   const Detection detection = recent->detection;
   const SourceRow source = sources_.find(recent.get_key());
   if (source && source->is_provisional != 0) {

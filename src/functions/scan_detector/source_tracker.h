@@ -120,6 +120,11 @@ class SourceTracker {
   bool lift_block(HostId host, Time now);
   void end_block(SourceRow source, Time now);
   void discard_targets(SourceRow source);
+  // Reports or cancels a detection that has no event yet, or lets it wait. `operation` is a
+  // BeginAttempt or a ReviewBlock.
+  template <typename Operation>
+  std::optional<Detection> confirm_detection(DetectionRow recent, const Operation& operation,
+                                             Time now);
   std::optional<Detection> report_detection(DetectionRow recent, Time now);
   std::optional<Detection> withdraw_detection(DetectionRow recent, EventKind event_kind, Time now);
 

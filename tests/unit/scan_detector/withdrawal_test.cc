@@ -262,6 +262,84 @@ TEST(ScanWithdrawalTest, TimeoutsAreNoEvidenceWhileAnEdgeLosesPackets) {
   EXPECT_TRUE(chain.get_counters(kSubscriber).blocked);
 }
 
+TEST(ScanWithdrawalTest, AttemptThatReportsALossDoesNotConfirmItsSourcesBlock) {
+  for (const auto& [source, target] : {std::pair{kSubscriber, kServer}, {kServer, kSubscriber}}) {
+    ScanChain chain({.partition_count = 1});
+    chain.set_queueing_delay(0s);
+    chain.send_syns(source, target, 120);
+    chain.advance_time(10s);
+    chain.set_edge_loss(true);
+    EXPECT_EQ(chain.send_syns(source, offset_endpoint(target, 120), 1), 1);
+    chain.set_edge_loss(false);
+    chain.advance_time(10s);
+    EXPECT_EQ(chain.send_syns(source, offset_endpoint(target, 121), 1), 1);
+    EXPECT_THAT(chain.take_events(), IsEmpty());
+  }
+}
+
+TEST(ScanWithdrawalTest, TimeoutsBeforeTheFirstPacketAfterALossKeepNoTargets) {
+  for (const auto& [source, target] : {std::pair{kSubscriber, kServer}, {kServer, kSubscriber}}) {
+    for (const bool has_earlier_packet : {false, true}) {
+      ScanChain chain({.partition_count = 1});
+      chain.set_queueing_delay(0s);
+      chain.send_syns(source, target, 99);
+      chain.advance_time(3500ms);
+      // Without a loss, this packet proves that the timeouts were real.
+      if (has_earlier_packet) chain.send(make_segment(kSubscriber, kUnusedServer, kTcpAck));
+      chain.advance_time(5s);
+      chain.set_edge_loss(true);
+      chain.send(make_segment(kSubscriber, kUnusedServer, kTcpAck));
+      chain.set_edge_loss(false);
+      chain.advance_time(10ms);
+      chain.send_exchanges(source, offset_endpoint(target, 99), 1, kTcpRst);
+      EXPECT_EQ(chain.get_counters(source).blocked, has_earlier_packet);
+    }
+  }
+}
+
+TEST(ScanWithdrawalTest, LossExcusesNoAttemptOfItsOwnStamp) {
+  ScanChain chain({.partition_count = 1});
+  chain.set_queueing_delay(0s);
+  chain.set_edge_loss(true);
+  chain.send_syns(kSubscriber, kServer, 100);
+  chain.set_edge_loss(false);
+  chain.advance_time(10s);
+  EXPECT_EQ(chain.send_syns(kSubscriber, kUnusedServer, 1), 0);
+}
+
+TEST(ScanWithdrawalTest, WaitingDetectionFollowsAReloadOfTheAllowlistOrTheMode) {
+  struct ReloadCase {
+    std::string old_keys;
+    std::string new_keys;
+    std::vector<std::string> expected_actions;
+  };
+  const std::vector<ReloadCase> cases{{"", "allowlist = ['100.64.0.7/32', '203.0.113.1/32']", {}},
+                                      {"", "mode = 'alert'", {"allowed"}},
+                                      {"mode = 'alert'", "", {"blocked"}}};
+  for (const auto& [source, target] : {std::pair{kSubscriber, kServer}, {kServer, kSubscriber}}) {
+    for (const ReloadCase& reload : cases) {
+      // A packet of the source confirms by BeginAttempt, and another packet by ReviewBlock.
+      for (const std::uint8_t flags : {kTcpSyn, kTcpAck}) {
+        SCOPED_TRACE(reload.old_keys + " to " + reload.new_keys);
+        ScanChain chain({.detector_keys = reload.old_keys, .partition_count = 1});
+        chain.set_queueing_delay(0s);
+        chain.send_syns(source, target, 120);
+        chain.advance_time(10s);
+        chain.reload(make_config({.detector_keys = reload.new_keys, .partition_count = 1}));
+        chain.send(make_segment(source, offset_endpoint(target, 120), flags));
+        chain.advance_time(1s);
+        std::vector<std::string> actions;
+        for (const Json& event : chain.take_scan_events()) {
+          actions.push_back(event.at("scan").at("action"));
+        }
+        EXPECT_EQ(actions, reload.expected_actions);
+        EXPECT_EQ(chain.get_counters(source).blocked, reload.new_keys.empty());
+        EXPECT_EQ(chain.get_rows("blocks").size(), reload.expected_actions.size());
+      }
+    }
+  }
+}
+
 TEST(ScanWithdrawalTest, OnlyTheExactReplyToAnExpiredMappingIsNoAttempt) {
   ScanChain chain({.earlier_functions = make_nat_config()});
   const Endpoint resolver = make_endpoint("192.0.2.53", 53);
