@@ -153,24 +153,28 @@ TEST(ScanWithdrawalTest, StallOfAnyLengthReportsNobody) {
 }
 
 TEST(ScanWithdrawalTest, StallThatOutlastsTheNatsMappingsReportsNobody) {
-  ScanChain chain({.earlier_functions = make_nat_config(), .partition_count = 1});
-  chain.set_queueing_delay(0s);
-  std::vector<PacketBytes> answers;
-  for (int index = 0; index < 120; ++index) {
-    const Endpoint server = offset_endpoint(make_endpoint("203.0.113.1", 53), index);
-    const HarnessResult query =
-        chain.send(make_datagram(offset_endpoint(kSubscriber, 0, index), server));
-    answers.push_back(make_datagram(server, get_source_endpoint(query.bytes)));
+  // The NAT still translates a reply that has waited, for 30 s after its mapping has expired.
+  for (const auto& [stall, delay, is_translated] :
+       {std::tuple{20s, 19s, true}, {50s, 31s, false}}) {
+    ScanChain chain({.earlier_functions = make_nat_config(), .partition_count = 1});
+    chain.set_queueing_delay(0s);
+    std::vector<PacketBytes> answers;
+    for (int index = 0; index < 120; ++index) {
+      const Endpoint server = offset_endpoint(make_endpoint("203.0.113.1", 53), index);
+      const HarnessResult query =
+          chain.send(make_datagram(offset_endpoint(kSubscriber, 0, index), server));
+      answers.push_back(make_datagram(server, get_source_endpoint(query.bytes)));
+    }
+    chain.advance_time(stall);
+    chain.set_queueing_delay(delay);
+    for (const PacketBytes& answer : answers) ASSERT_EQ(chain.is_forwarded(answer), is_translated);
+    chain.set_queueing_delay(0s);
+    for (int second = 0; second < 80; ++second) {
+      chain.advance_time(1s);
+      chain.send(make_segment(offset_endpoint(kSubscriber, 1), kUnusedServer, kTcpAck));
+    }
+    EXPECT_THAT(chain.take_scan_events(), IsEmpty());
   }
-  chain.advance_time(20s);
-  chain.set_queueing_delay(19s);
-  for (const PacketBytes& answer : answers) ASSERT_FALSE(chain.is_forwarded(answer));
-  chain.set_queueing_delay(0s);
-  for (int second = 0; second < 80; ++second) {
-    chain.advance_time(1s);
-    chain.send(make_segment(offset_endpoint(kSubscriber, 1), kUnusedServer, kTcpAck));
-  }
-  EXPECT_THAT(chain.take_scan_events(), IsEmpty());
 }
 
 TEST(ScanWithdrawalTest, ReleaseDiscardsAnEventThatWaitsInAnIdlePartition) {
