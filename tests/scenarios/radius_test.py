@@ -32,6 +32,7 @@ MAX_UNREPORTED_DELAY = timedelta(milliseconds=50)
 MAX_CLOCK_OFFSET = timedelta(milliseconds=50)
 MIN_REPORTED_LATENESS = timedelta(milliseconds=500)
 MAX_DELAY_ERROR = timedelta(milliseconds=1100)
+MAX_FAILOVER_TIME = timedelta(seconds=1)
 CHAIN = Chain(
     partition_count=2, has_live_clock=True, has_ipv6=True,
     settings={"nat": FUNCTION_SETTINGS["nat"] + "port_block_size = 128\n",
@@ -345,6 +346,9 @@ class HandoverTest(RadiusTest):
         for event in delays:
             if event.get("before_stamp"):
                 self.assertGreater(max_wait, MIN_REPORTED_LATENESS - MAX_CLOCK_OFFSET, event)
+            # A failover can delay the acknowledgement of a packet that has left.
+            end = min(parse_time(event, "until"), self.exchanges[-1].end)
+            self.assertLess(end - parse_time(event, "since"), max_wait + MAX_FAILOVER_TIME, event)
         return delays
 
     def list_delays(self, allocation: Json, is_before_stamp: bool) -> list[Interval]:
@@ -402,6 +406,7 @@ class HandoverTest(RadiusTest):
     def check_lookups(self, anonymous_numbers: set[int]) -> None:
         """Checks every session against the events, and a sample against the look-up."""
         events = self.list_events("nat_block")
+        idle_time = datetime.now(UTC)
         events_by_block: dict[tuple[str, int], list[Json]] = {}
         for event in events:
             events_by_block.setdefault((event["public_ip"], event["first_port"]), []).append(event)
@@ -430,3 +435,11 @@ class HandoverTest(RadiusTest):
         for number in sample:
             for allocation in allocations[number]:
                 self.check_lookup(allocation, blocks[number], events)
+
+        # After the traffic, a look-up without a port names every holder.
+        address = self.results[SESSION_COUNT].public_address
+        self.assertCountEqual(
+            map(get_number, self.look_up_leases(address, f"--at={idle_time.isoformat()}")),
+            [None if number in anonymous_numbers else number
+             for number, result in self.results.items()
+             if number >= SESSION_COUNT and result.public_address == address])

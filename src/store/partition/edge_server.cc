@@ -266,7 +266,8 @@ void EdgeServer::report_delay() {
     }
   }
   for (const auto& [id, edge] : edges_) {
-    if (edge.sends_commands) continue;
+    // Only the session shows a new leader that an edge which has exited sent commands.
+    if (edge.sends_commands || !get_session(id).has_packets) continue;
     const std::deque<OutcomeFrame>& frames = get_session(id).frames;
     const auto frame = std::ranges::upper_bound(frames, edge.acknowledged, {}, &OutcomeFrame::end);
     if (frame != frames.end()) oldest_time = std::min(oldest_time, frame->stamps.max_time);

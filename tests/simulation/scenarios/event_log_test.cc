@@ -89,6 +89,33 @@ TEST_F(EventLogTest, ReportsPacketsThatWaitForAnInstanceOrAnEdge) {
   cluster.finish();
 }
 
+// Like a RADIUS listener, the edge has sent no packet. It dies before it has its last outcome.
+TEST_F(EventLogTest, NewLeaderReportsNoDelayForADeadEdgeWithoutPackets) {
+  settings.function_types = {"nat", "digest"};
+  Cluster& cluster = start_cluster();
+  const auto delays = record_events("packets_delayed");
+  cluster.set_sending(false);
+  cluster.run_for(1s);
+  Process& listener = cluster.start_edge(0);
+  cluster.set_sending(false);
+  const auto send_command = [&] {
+    cluster.get_edge(0).submit_record(0, RecordKind::kCommand, make_command_body(1, "{}"));
+    listener.wake();
+    cluster.run_for(200ms);
+  };
+  send_command();
+  Process& leader = *wait_for_leader(kFirstPartition).process;
+  const std::uint64_t record_count = get_partition_report(0).committed_record_count;
+  cluster.get_network().cut(leader, listener, 1s);
+  send_command();
+  ASSERT_GT(get_partition_report(0).committed_record_count, record_count);
+  cluster.get_network().kill(listener);
+  cluster.get_network().kill(leader);
+  cluster.run_for(3s);
+  EXPECT_TRUE(delays->empty()) << delays->rbegin()->second;
+  cluster.finish();
+}
+
 TEST_F(EventLogTest, ReportsPacketsThatWaitForTheirStamps) {
   settings.function_types = {"nat"};
   Cluster& cluster = start_cluster();
