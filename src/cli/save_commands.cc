@@ -43,10 +43,17 @@ void check_can_save(const ClusterStatus& status, const StateDirectory& directory
     throw std::runtime_error("a group has lost its majority; see `status`");
   }
   if (!directory.has_manifest()) return;
-  const SavedSetId id = directory.read_manifest().id;
+  SavedSetId id;
+  try {
+    id = directory.read_manifest().id;
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("{}; move that file away to save here", error.what()));
+  }
   if (id.cluster_id == status.layout->cluster_id || directory.is_consumed(id)) return;
-  throw InputError(fmt::format("{} holds set {} of another cluster, which has not been restored",
-                               directory.get_path().string(), to_string(id)));
+  throw InputError(
+      fmt::format("{} holds set {} of another cluster, which has not been restored from there; use "
+                  "another directory, or move that one away",
+                  directory.get_path().string(), to_string(id)));
 }
 
 Snapshot fetch_snapshot(ClusterSession& session, const GroupId& group, PauseRevision revision,

@@ -18,6 +18,8 @@
 #include "cli/operator_options.h"
 #include "cli/output.h"
 #include "cli/save_commands.h"
+#include "control/etcd_schema.h"
+#include "launcher/local_credentials.h"
 #include "launcher/supervisor.h"
 #include "monitoring/background_log.h"
 #include "net/socket_transport.h"
@@ -155,6 +157,30 @@ int run_up(const UpOptions& options, const FunctionRegistry& registry) {
   return kExitSuccess;
 }
 
+// The supervisor ignores the requests of a process with another key.
+void check_local_key(const EtcdEndpoint& endpoint) {
+  try {
+    EtcdClient etcd({endpoint});
+    check_key_fingerprint(etcd);
+  } catch (const EtcdError& error) {
+    spdlog::debug("the key cannot be checked before etcd has restarted: {}", error.what());
+  }
+}
+
+std::string make_save_advice(const std::optional<LocalEndpoints>& endpoints,
+                             const StateDirectory& state, pid_t supervisor) {
+  // etcd reads its certificate from the original path at each handshake.
+  if (const auto credentials =
+          endpoints ? find_credentials_directory(endpoints->etcd.address) : std::nullopt;
+      credentials && access(credentials->c_str(), F_OK) != 0) {
+    return fmt::format("move its directory back to {}, and repeat `down`",
+                       credentials->parent_path().string());
+  }
+  if (!state.has_manifest()) return "`down --discard-state` stops it without saving";
+  return fmt::format("`kill -QUIT {}` stops it without saving, and keeps the earlier set in {}",
+                     supervisor, state.get_path().string());
+}
+
 // Returns the lock of the saved state, which keeps `resume` from consuming it before the stop.
 FileDescriptor save_local_state(const ClusterDirectory& directory, pid_t supervisor,
                                 Duration timeout) {
@@ -166,6 +192,7 @@ FileDescriptor save_local_state(const ClusterDirectory& directory, pid_t supervi
         "the same",
         kProtocolVersion, supervisor));
   }
+  if (endpoints) check_local_key(endpoints->etcd);
   const StateDirectory state(directory.get_state_directory());
   try {
     if (!endpoints) throw std::runtime_error("the cluster is still starting");
@@ -179,14 +206,9 @@ FileDescriptor save_local_state(const ClusterDirectory& directory, pid_t supervi
     save_state({endpoints->etcd}, state, timeout, /*expects_collector=*/true);
     return lock;
   } catch (const std::exception& error) {
-    const std::string advice =
-        state.has_manifest()
-            ? fmt::format(
-                  "`kill -QUIT {}` stops it without saving, and keeps the earlier set in {}",
-                  supervisor, state.get_path().string())
-            : "`down --discard-state` stops it without saving";
     throw std::runtime_error(fmt::format("cannot save the state: {}\nThe cluster is still up; {}",
-                                         error.what(), advice));
+                                         error.what(),
+                                         make_save_advice(endpoints, state, supervisor)));
   }
 }
 

@@ -342,8 +342,13 @@ bool Controller::confirm_spec(const ClusterView& view, MonotonicTime now) {
   if (!confirmation_deadline_ && !view.stores.empty()) {
     confirmation_deadline_ = now + options_.restart_timeout;
   }
-  const auto has_quorum = [](const GroupView& group) { return group.has_quorum(); };
-  if (!has_started_epoch_ && std::ranges::all_of(view.groups, has_quorum)) {
+  // The shards of a pending function can start only after the confirmation.
+  const auto is_ready = [&](const GroupView& group) {
+    return group.has_quorum() ||
+           (!group.group.is_partition() && view.spec.origins.contains(group.group) &&
+            !find_function_index(view.spec.config.chain.functions, group.group.function_id));
+  };
+  if (!has_started_epoch_ && std::ranges::all_of(view.groups, is_ready)) {
     has_started_epoch_ = true;
     base_revision_ = view.spec.revision;
     confirmation_deadline_ = now + options_.restart_timeout;
@@ -525,7 +530,11 @@ void Controller::answer_requests(const ClusterView* view, bool is_ready) {
 // Returns nothing if the request started a save.
 std::optional<ControlReply> Controller::answer_request(const OperatorRequest& request,
                                                        const ClusterView* view, bool is_ready) {
-  if (!is_elected_) return make_unavailable_reply("this controller is not the elected one");
+  if (!is_elected_) {
+    return make_unavailable_reply(
+        "this controller is not the elected one, or cannot read the cluster from etcd; see its "
+        "log");
+  }
   const auto* init = std::get_if<InitRequest>(&request);
   const bool is_status = std::holds_alternative<StatusRequest>(request);
   const bool skips_settling = !spec_ && init != nullptr && init->node_count > 0;

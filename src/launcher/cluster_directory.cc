@@ -23,6 +23,13 @@ constexpr const char* kEndpointsFile = "endpoints";
 
 }  // namespace
 
+std::filesystem::path ClusterDirectory::resolve_path(const std::filesystem::path& path) {
+  const std::filesystem::path absolute = std::filesystem::absolute(path);
+  std::error_code error;  // The first use of the directory reports it.
+  const std::filesystem::path resolved = std::filesystem::weakly_canonical(absolute, error);
+  return error ? absolute : resolved;
+}
+
 FileDescriptor ClusterDirectory::acquire_start_lock() const {
   const std::string lock_path = get_log_directory();
   std::filesystem::create_directories(lock_path);

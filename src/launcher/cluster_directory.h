@@ -22,8 +22,8 @@ struct LocalEndpoints {
 // The files of the long-running local cluster that `up` starts.
 class ClusterDirectory {
  public:
-  explicit ClusterDirectory(const std::filesystem::path& path)
-      : path_(std::filesystem::absolute(path)) {}
+  // The supervisor outlives the working directory and the links through which `path` leads.
+  explicit ClusterDirectory(const std::filesystem::path& path) : path_(resolve_path(path)) {}
 
   const std::filesystem::path& get_path() const { return path_; }
   std::filesystem::path get_log_directory() const { return path_ / "logs"; }
@@ -58,6 +58,8 @@ class ClusterDirectory {
   void act_as_owner() const;
 
  private:
+  static std::filesystem::path resolve_path(const std::filesystem::path& path);
+
   std::filesystem::path path_;
 };
 

@@ -7,6 +7,7 @@ import signal
 import subprocess
 from contextlib import suppress
 from pathlib import Path
+from unittest.mock import patch
 
 from ..blackbox.chain import Chain
 from ..blackbox.fixture import wait_until
@@ -123,6 +124,42 @@ class PlannedStopTest(DeploymentTest):
         self.run_after_interrupted_up("down")
         self.run_command("up", "--config", self.config_path)
         self.assertIn("192.0.2.1", self.run_command("state", "--table=blocks"))
+
+    def test_down_names_the_step_past_a_damaged_manifest(self) -> None:
+        self.run_command("save")
+        self.run_command("resume")
+        (self.state_path / "manifest").write_text("damaged")
+        self.assertEqual(self.start_command("down", "down").wait(), 1)
+        self.assertIn("move that file away", (self.directory / "down.log").read_text())
+        (self.state_path / "manifest").unlink()
+        self.run_command("down")
+        self.assertIn("192.0.2.1", self.restore_blocks())
+
+    def test_down_names_another_key(self) -> None:
+        key_path = self.directory / "other.key"
+        self.run_command("keygen", key_path)
+        with patch.dict(self.environment, CHAINKEEPER_KEY_FILE=str(key_path)):
+            self.assertEqual(self.start_command("down", "down").wait(), 2)
+        self.assertIn("different key", (self.directory / "down.log").read_text())
+
+    def test_down_saves_after_the_working_directory_of_up_was_renamed(self) -> None:
+        self.run_command("down")
+        working_directory = self.cluster_directory.parent / "release"
+        working_directory.mkdir()
+        self.run_command("up", "--config", self.config_path, "--cluster-dir",
+                         working_directory / ".." / self.cluster_directory.name)
+        working_directory.rename(self.directory / "old-release")
+        self.run_command("down")
+        self.assertIn("192.0.2.1", self.restore_blocks())
+
+    def test_down_names_the_old_path_of_a_renamed_cluster_directory(self) -> None:
+        moved_path = self.cluster_directory.rename(self.directory / "moved")
+        status = self.start_command("down", "down", "--cluster-dir", moved_path,
+                                    "--timeout=1s").wait()
+        moved_path.rename(self.cluster_directory)
+        self.assertEqual(status, 1)
+        self.assertIn(f"back to {self.cluster_directory.resolve()}",
+                      (self.directory / "down.log").read_text())
 
     def test_down_names_another_protocol_version(self) -> None:
         path = self.cluster_directory / "endpoints"

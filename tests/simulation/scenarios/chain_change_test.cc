@@ -53,6 +53,29 @@ TEST_F(ChainChangeTest, AddsAndRemovesAFunctionWithinASegmentAndKeepsItsCaches) 
   add_and_remove_function();
 }
 
+TEST_F(ChainChangeTest, SuccessorOfTheControllerStartsTheShardsOfAStoredReloadAtOnce) {
+  settings.controller_count = 2;
+  settings.absent_functions = {{1}, {}};
+  Cluster& cluster = start_cluster();
+  Process& controller = *cluster.get_control_plane().find_elected_controller();
+  drop_if<JoinCluster>(
+      [&](const Envelope& envelope, const JoinCluster&) { return envelope.from == &controller; });
+  const ConfigVersion version = start_reload();
+  cluster.run_for(200ms);
+  ASSERT_EQ(cluster.call_controller(StatusRequest{}).status->pending_version, version);
+  cluster.get_network().kill(controller);
+  cluster.wait_until("a successor", [&] {
+    const Process* successor = cluster.get_control_plane().find_elected_controller();
+    return successor != nullptr && successor != &controller;
+  });
+  cluster.run_for(800ms);  // Less than the restart timeout.
+  EXPECT_TRUE(cluster.find_leader(GroupId::for_shard(2, 0)));
+  cluster.wait_for_status("the reload", [&](const ClusterStatus& status) {
+    return status.is_active_in_all_partitions(version);
+  });
+  cluster.finish();
+}
+
 TEST_F(ChainChangeTest, AddedShardOfALaterGenerationServesEachOperationOnce) {
   settings.absent_functions = {{1}, {}};
   settings.allows_undone_changes = true;

@@ -1,0 +1,12 @@
+# Errors of a planned stop hide their cause
+
+**Found by** an independent model-run test of the operator's tools.
+
+| Symptom | Cause | Fix | Test in `planned_stop_test` |
+| --- | --- | --- | --- |
+| With another key than `up`, `down` blamed the supervisor and advised `--discard-state` | It called the supervisor before it compared the keys | It compares first, and exits with 2 as `status` does | `test_down_names_another_key` |
+| With a damaged manifest, `down` advised only a stop without saving | The error named no step | It says to move the file away | `test_down_names_the_step_past_a_damaged_manifest` |
+| `save` said that a set had not been restored, though its copy had | A copy escapes the mark | The message names the directory, and two steps | None: only the text changed |
+| After the changelog's upgrade steps, `init` said only "not the elected one" | They omitted `etcdctl del` | They have it, and the reply points to the controller's log | None: only the text changed |
+
+**Cost.** `down` makes one more request to etcd.
