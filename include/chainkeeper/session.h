@@ -74,7 +74,7 @@ struct SessionReport {
 // A further report that the listener submits before it responds; see Context::request_follow_up.
 struct SessionFollowUp {
   IpAddress subscriber;
-  // The plans to restore. Without any, the current report is repeated for `subscriber`.
+  // The plans to restore. Without any, the current report is repeated as `subscriber`'s kStop.
   std::vector<std::string> plans;
 };
 

@@ -10,7 +10,8 @@
   an original.
 - **Fix:** 1, 2 and 4: the rules also cover released, displaced and reset sessions. 3: the Accounting-On has a
   follow-up. 5: an original must arrive within a second of the previous request. 6 is open, and no fix was tried: on
-  arrival that Start equals a repetition, so the Stop would have to decide.
+  arrival that Start equals a repetition, so the Stop would have to decide. Its increased delay shows that the client does not
+  repeat requests unchanged, so a fix that remembers the second Start until the Stop seems possible.
 - **Test:** One `RequestOrderTest` each for 1 to 5, and
   `RequestOrderKnownIssueTest.StartWithTheSameIdAndOnlyADelaySurvivesTheStopThatItOvertook`.
 - **Rerun:** The finder's script passes on real processes, except for 6.

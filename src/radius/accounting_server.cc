@@ -79,7 +79,7 @@ void AccountingServer::submit_request(const SocketAddress& client, AccountingReq
   const auto pending =
       std::make_shared<PendingRequest>(client, std::move(request.response), records.size(), result);
   pending->is_foreign = foreign_count == request.reports.size();
-  if (is_broadcast) pending->broadcast_report = std::move(request.reports.front());
+  if (!request.reports.empty()) pending->report = std::move(request.reports.front());
   if (records.empty()) finish_request(*pending);
   for (const auto& [partition, body] : records) append_report(partition, body, pending);
 }
@@ -110,8 +110,7 @@ void AccountingServer::handle_outcome(std::uint32_t partition, const Outcome& ou
       request->result = AccountingResult::kOverloaded;
       return;
     }
-    append_report(partition,
-                  encode_to_bytes(make_follow_up_report(request->broadcast_report, follow_up)),
+    append_report(partition, encode_to_bytes(make_follow_up_report(request->report, follow_up)),
                   request);
     ++request->record_count;
   });

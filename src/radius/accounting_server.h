@@ -63,8 +63,8 @@ class AccountingServer {
     std::vector<std::uint8_t> response;
     std::size_t record_count = 0;  // Without an outcome.
     AccountingResult result = AccountingResult::kNoSubscriber;
-    bool is_foreign = false;         // Every address is outside subscriber_prefixes.
-    SessionReport broadcast_report;  // Its follow-ups repeat it with an address.
+    bool is_foreign = false;  // Every address is outside subscriber_prefixes.
+    SessionReport report;     // A follow-up repeats it as the Stop of an address.
   };
 
   void submit_request(const SocketAddress& client, AccountingRequest request, MonotonicTime now);

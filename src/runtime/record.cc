@@ -39,6 +39,7 @@ SessionReport make_follow_up_report(SessionReport cause, ByteView encoded) {
   const auto [subscriber, plans] = decode<SessionFollowUp>(reader);
   if (plans.empty()) {
     cause.subscriber = subscriber;
+    cause.status = SessionStatus::kStop;
     cause.scope = SessionScope::kAddress;
     return cause;
   }

@@ -72,20 +72,51 @@ bool is_compatible(std::uint32_t left_hash, std::uint32_t right_hash) {
 }  // namespace
 
 SessionHistory::EarlyStop SessionHistory::EarlyStop::from_report(const SessionReport& stop) {
-  EarlyStop result{.client = stop.client,
-                   .identity_hashes = hash_identity(stop.identity),
-                   .session_seconds = stop.has_session_time ? stop.revision : UINT32_MAX};
-  result.evidence.add_report(stop, get_event_time(stop));
-  return result;
+  return {.start_time = stop.start_time,
+          .listener_time = stop.listener_time.value_or(get_event_time(stop).latest),
+          .client = stop.client,
+          .identity_hashes = hash_identity(stop.identity),
+          .revision = stop.revision,
+          .has_zero_delay = stop.has_zero_delay,
+          .has_timestamp = stop.has_timestamp,
+          .has_delay = stop.has_delay,
+          .has_session_time = stop.has_session_time};
+}
+
+SessionReport SessionHistory::EarlyStop::make_report(const SessionReport& report) const {
+  return {.subscriber = report.subscriber,
+          .status = SessionStatus::kStop,
+          .session_id = report.session_id,
+          .start_time = start_time,
+          .revision = revision,
+          .identity = report.identity,
+          .client = client,
+          .listener_time = listener_time,
+          .has_zero_delay = has_zero_delay,
+          .has_timestamp = has_timestamp,
+          .has_delay = has_delay,
+          .has_session_time = has_session_time};
 }
 
 bool SessionHistory::EarlyStop::ends_session(const SessionReport& report) const {
+  if (client.differs_from(report.client) ||
+      !std::ranges::equal(identity_hashes, hash_identity(report.identity), is_compatible)) {
+    return false;
+  }
+  const SessionReport stop = make_report(report);
+  const EventTime time = get_event_time(report);
+  const Duration age = get_event_time(stop).earliest - time.latest;
   // A report from before the session's start is another session's, or its clock was set back.
-  const Duration age = evidence.last_time - get_event_time(report).latest;
-  return report.status != SessionStatus::kStop && !client.differs_from(report.client) &&
-         is_report_before(report, evidence) &&
-         age <= std::chrono::seconds(session_seconds) + kTimestampResolution &&
-         std::ranges::equal(identity_hashes, hash_identity(report.identity), is_compatible);
+  if (age > Duration::zero()) {
+    return age <= (has_session_time ? stop.get_session_time() + kTimestampResolution : kRetention);
+  }
+  // In the Stop's second the session time decides, unless the report may be a punctual reconnect.
+  const bool is_punctual = (!report.has_delay || report.has_zero_delay) &&
+                           report.listener_time >= listener_time &&
+                           report.listener_time < listener_time + kTimestampResolution;
+  return has_timestamp && report.has_timestamp && has_session_time && !is_punctual &&
+         time.earliest == get_event_time(stop).earliest &&
+         stop.get_session_time() <= report.get_session_time() + kTimestampResolution;
 }
 
 // Each entry is a StoredEntry, its identity, a zero byte, each plan after its length, and a zero.
@@ -364,6 +395,17 @@ SessionEffect SessionHistory::add_report(const SessionReport& report,
                       is_new && is_start && (!may_be_repeated || count_candidates() == 1));
 }
 
+void SessionHistory::add_early_stop(const EarlyStop& stop, const SessionReport& report,
+                                    const HoldingEvidence* client_reset) {
+  // The Stop has spared each candidate on its arrival.
+  if (const Entry* known = find_entry(report); known != nullptr && known->is_candidate()) return;
+  const SessionEffect effect = add_report(stop.make_report(report), client_reset);
+  if (Entry* entry = find_entry(report); entry != nullptr && effect == SessionEffect::kHandover) {
+    entry->is_owner = true;
+    entry->end_arrival_hash = hash_arrival(report);
+  }
+}
+
 // Ends a new session whose report was overtaken by a release command or by its client's reset.
 void SessionHistory::apply_earlier_ends(Entry& entry, const SessionReport& report,
                                         const HoldingEvidence* client_reset) {
@@ -387,8 +429,12 @@ void SessionHistory::apply_earlier_ends(Entry& entry, const SessionReport& repor
 void SessionHistory::displace_candidates() {
   for (Entry& entry : entries_) {
     const auto is_successor = [&](const Entry& other) {
-      return entry.evidence.starts_before(other.evidence) &&
-             !other.evidence.starts_before(entry.evidence);
+      // As in stop_session, for a report that the Stop of a later session has overtaken.
+      const bool has_outlasted = other.state == State::kStopped && other.start_time != kNever &&
+                                 entry.evidence.first_time < other.start_time &&
+                                 entry.evidence.last_time < other.end_time;
+      return has_outlasted || (entry.evidence.starts_before(other.evidence) &&
+                               !other.evidence.starts_before(entry.evidence));
     };
     if (entry.is_candidate() && std::ranges::any_of(entries_, is_successor)) {
       entry.state = State::kDisplaced;

@@ -22,14 +22,22 @@ class SessionHistory {
   // Of imsi, calling_station_id and user_name, or 0 for an absent one.
   using IdentityHashes = std::array<std::uint32_t, 3>;
 
-  // A Stop without an address that has ended no session. It may have overtaken its Start.
+  // A Stop without an address. It may have overtaken the first report of one of its addresses.
   struct EarlyStop {
-    HoldingEvidence evidence;
+    Time start_time;
+    Time listener_time;
     SessionClient client;
     IdentityHashes identity_hashes{};
-    std::uint32_t session_seconds = 0;  // UINT32_MAX without Acct-Session-Time.
+    std::uint32_t revision = 0;
+    bool has_zero_delay = false;
+    bool has_timestamp = false;
+    bool has_delay = false;
+    bool has_session_time = false;
+    std::uint32_t padding = 0;
 
     static EarlyStop from_report(const SessionReport& stop);
+    // Returns the Stop with the address, the ID and the identity of `report`.
+    SessionReport make_report(const SessionReport& report) const;
     // Returns whether `report`, which has the same ID, is an earlier one of the stopped session.
     bool ends_session(const SessionReport& report) const;
   };
@@ -42,15 +50,20 @@ class SessionHistory {
   void import_session(std::uint64_t id, Time start_time, Time last_time, std::string identity);
 
   // Returns the effect on the address's flows and plan. `client_reset` is the last Accounting-On or
-  // Accounting-Off of the report's client, or the session's EarlyStop, or null.
+  // Accounting-Off of the report's client, or null.
   SessionEffect add_report(const SessionReport& report, const HoldingEvidence* client_reset);
+
+  // Adds `stop` as if it had the address. It precedes add_report for `report`, of which
+  // stop.ends_session is true. If it releases the address, that takes the follow-up of `report`.
+  void add_early_stop(const EarlyStop& stop, const SessionReport& report,
+                      const HoldingEvidence* client_reset);
 
   // Returns the plans of the session that has regained the address, until restore_plan.
   std::vector<std::string> list_lost_plans();
   // Returns false if `report` does not have exactly those plans.
   bool restore_plan(const SessionReport& report);
 
-  // Returns whether end_sessions needs `report` to be repeated with the address.
+  // Returns whether end_sessions or add_early_stop needs `report` repeated as the address's Stop.
   bool needs_follow_up(const SessionReport& report) const;
 
   // Returns whether the report's session has lost the address, and has not stopped.
@@ -92,7 +105,7 @@ class SessionHistory {
     Time update_time;          // A stamp's. Zero until evict_entries.
     Time request_time;         // The listener_time of the first of request_hashes.
     std::uint64_t start_datagram_hash = 0;
-    std::uint64_t end_arrival_hash = 0;  // Of the report without an address that has ended it.
+    std::uint64_t end_arrival_hash = 0;  // Of the report whose follow-up completes its end.
     ReportRevision revision;
     ReportRevision plan_revision;                    // Of the reports that name a plan.
     std::array<std::uint32_t, 4> request_hashes{};   // Newest first.

@@ -13,7 +13,7 @@ namespace {
 
 constexpr std::uint8_t kHistoryCountKey = 1;
 constexpr std::uint32_t kMaxClientResetCount = 4096;
-// Every partition but the session's own stores each Stop without an address, so this is small.
+// Every partition stores each Stop without an address, so this is small.
 constexpr std::uint32_t kMaxEarlyStopCount = 4096;
 constexpr std::size_t kEvictedEarlyStopCount = 256;  // For each scan of the full table.
 constexpr std::size_t kMaxFollowUpCount = 64;  // The further addresses lose only their identity.
@@ -56,6 +56,7 @@ void SessionTable::declare_histories(TableSetup& setup, BlockEventEmitter emit_b
   client_resets_.emplace(setup, "session_client_resets", TableOptions{kMaxClientResetCount});
   early_stops_.emplace(setup, "session_early_stops", TableOptions{kMaxEarlyStopCount});
   candidates_->set_group_function([](const CandidateKey& key) { return key.session_id; });
+  early_stops_->set_group_function([](const EarlyStopKey& key) { return key.session_id; });
   sessions_.set_expiry_handler([this](Table<HostId, Session>::Row row, Context&) {
     if (row->id != 0) return;
     for (const std::uint64_t id : read_history(row.get_key()).list_stoppable_ids()) {
@@ -85,10 +86,13 @@ SessionEffect SessionTable::admit_report(const SessionReport& report) {
                     sessions_.get_row_count()));
   }
   SessionHistory history = read_history(subscriber);
-  const SessionHistory::EarlyStop* stop = early_stops_->peek(report.session_id);
-  const SessionEffect effect = history.add_report(
-      report, stop != nullptr && stop->ends_session(report) ? &stop->evidence
-                                                            : client_resets_->peek(report.client));
+  const HoldingEvidence* client_reset = client_resets_->peek(report.client);
+  if (report.status != SessionStatus::kStop && early_stops_->get_row_count() != 0) {
+    early_stops_->visit_group(report.session_id, [&](auto stop) {
+      if (stop->ends_session(report)) history.add_early_stop(*stop, report, client_reset);
+    });
+  }
+  const SessionEffect effect = history.add_report(report, client_reset);
   admitted_history_ = std::move(history);
   admitted_report_ = report;
   return effect;
@@ -99,6 +103,9 @@ void SessionTable::apply_report(const SessionReport& report, Context& context) {
   if (!admitted_history_) return;
   if (auto plans = admitted_history_->list_lost_plans(); !plans.empty()) {
     context.request_follow_up({report.subscriber, std::move(plans)});
+  }
+  if (report.status != SessionStatus::kStop && admitted_history_->needs_follow_up(report)) {
+    context.request_follow_up({report.subscriber});
   }
   const HostId subscriber = get_host_id(report.subscriber);
   report_overtaken_stop(report, context);
@@ -167,7 +174,7 @@ void SessionTable::apply_report_without_address(const SessionReport& report, Con
   candidates_->visit_group(report.session_id,
                            [&](auto row) { subscribers.push_back(row.get_key().subscriber); });
   std::ranges::for_each(subscribers, end_sessions);
-  if (subscribers.empty()) store_early_stop(report, context.get_time());
+  store_early_stop(report, context.get_time());
   // A row without a history is not in `candidates_`.
   const std::uint64_t* history_count = active_count_.peek(kHistoryCountKey);
   if (history_count != nullptr && *history_count == sessions_.get_row_count()) return;
@@ -176,18 +183,19 @@ void SessionTable::apply_report_without_address(const SessionReport& report, Con
 }
 
 void SessionTable::store_early_stop(const SessionReport& report, Time now) {
+  const EarlyStopKey key{report.session_id, report.datagram_hash};
+  if (early_stops_->peek(key) != nullptr) return;  // Its first arrival dates it best.
   if (early_stops_->is_full()) {
-    std::vector<std::pair<Time, std::uint64_t>> rows;  // Deadlines and session IDs.
+    std::vector<std::pair<Time, EarlyStopKey>> rows;  // With their deadlines.
     early_stops_->visit_rows_if(
         [](const SessionHistory::EarlyStop&) { return true; },
         [&](auto row) { rows.emplace_back(row.get_deadline(), row.get_key()); });
     std::ranges::partial_sort(rows, rows.begin() + kEvictedEarlyStopCount);
     rows.resize(kEvictedEarlyStopCount);
-    for (const auto& [deadline, session_id] : rows) early_stops_->find(session_id).erase();
+    for (const auto& [deadline, oldest_key] : rows) early_stops_->find(oldest_key).erase();
   }
-  const auto row = early_stops_->find_or_insert(report.session_id);
-  *row = SessionHistory::EarlyStop::from_report(report);
-  row.set_deadline(now + SessionHistory::kRetention);
+  *early_stops_->insert(key, now + SessionHistory::kRetention) =
+      SessionHistory::EarlyStop::from_report(report);
 }
 
 void SessionTable::end_session(HostId subscriber, Context& context) {

@@ -60,6 +60,13 @@ class SessionTable {
     HostId subscriber{};
   };
 
+  struct EarlyStopKey {
+    std::uint64_t session_id = 0;
+    std::uint64_t datagram_hash = 0;
+
+    auto operator<=>(const EarlyStopKey&) const = default;
+  };
+
   std::optional<Time> find_late_change_time(const SessionReport& report, bool is_handover,
                                             Time now) const;
   void report_overtaken_stop(const SessionReport& report, Context& context) const;
@@ -82,7 +89,7 @@ class SessionTable {
   std::optional<BlobTable<HostId>> histories_;
   std::optional<Table<CandidateKey, std::uint8_t>> candidates_;  // See list_stoppable_ids.
   std::optional<Table<SessionClient, HoldingEvidence>> client_resets_;
-  std::optional<Table<std::uint64_t, SessionHistory::EarlyStop>> early_stops_;  // By session ID.
+  std::optional<Table<EarlyStopKey, SessionHistory::EarlyStop>> early_stops_;
   BlockEventEmitter emit_block_events_;
   std::optional<SessionHistory> admitted_history_;  // Empty between two records.
   SessionReport admitted_report_;                   // Valid with admitted_history_.

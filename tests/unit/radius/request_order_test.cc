@@ -100,6 +100,18 @@ TEST_F(RequestOrderTest, UpdateOfAnUnknownOlderSessionDisputesTheIdentityAndKeep
   EXPECT_EQ(get_plan(), "premium");
 }
 
+TEST_F(RequestOrderTest, StaleUpdateThatTheSuccessorsStopOvertookGivesNoIdentity) {
+  for (const bool has_start : {true, false}) {
+    const int base = has_start ? 0 : 1000;
+    advance_to(base + 10);
+    if (has_start) send_request({kStart, "alice", base});
+    send_request({kStart, "bob", base + 5});
+    send_request({kStop, "bob", base + 9, 4});
+    send_request({kInterim, "alice", base + 7, 7});
+    EXPECT_EQ(look_up_user(), "") << has_start;
+  }
+}
+
 TEST_F(RequestOrderTest, StartThatAStaleUpdateOvertookTakesTheAddress) {
   advance_to(5);
   send_request({kInterim, "alice", 5, 5000, {}, "", {"basic"}});
@@ -437,6 +449,24 @@ TEST_F(RequestOrderKnownIssueTest, StaleUpdateOfAnUnknownDualStackSessionDoesNot
   advance_to(60);
   send_request(make_dual_stack({kInterim, "bob", 60, 3600}));
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(look_up_user(), "bob"), "bob");
+}
+
+// The requests equal those of a reconnect with the same ID, whose earlier Start was lost.
+TEST_F(RequestOrderKnownIssueTest, UnchangedStartWithoutATimestampAfterItsStopGivesNoIdentity) {
+  advance_to(4);
+  send_request({kStop, "alice", {}, 4, 0});
+  advance_to(7);
+  send_request({kStart, "alice", {}, {}, 0});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(look_up_user(), "alice"), "alice");
+}
+
+// The requests equal those of a later session from a client whose clock was set back.
+TEST_F(RequestOrderKnownIssueTest, UnchangedStartOfAnUnknownEarlierSessionEndsNoFlow) {
+  advance_to(2);
+  send_request({kStart, "bob", 2, {}, 0});
+  advance_to(5);
+  const SessionEffect effect = send_request({kStart, "alice", 0, {}, 0});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(effect, kHandover), "kHandover");
 }
 
 // The request equals a late one from before the release.
