@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <string_view>
 
+#include "chainkeeper/host_id.h"
 #include "chainkeeper/table.h"
 #include "chainkeeper/token_bucket.h"
 
@@ -32,6 +33,47 @@ class RecentDelay {
 
  private:
   Table<bool, Duration> delay_;  // One row.
+};
+
+// Like RecentDelay, for each subscriber. The packets of other subscribers may come from an edge
+// without a backlog.
+class SubscriberDelays {
+ public:
+  SubscriberDelays(TableSetup& setup, std::uint32_t max_row_count)
+      : delays_(setup, "subscriber_delays", {.max_row_count = max_row_count}) {}
+
+  // Returns the longest delay of `subscriber` in about the last second, including `delay`.
+  Duration record_delay(HostId subscriber, Duration delay, Time now) {
+    if (delay == Duration::zero() && delays_.get_row_count() == 0) [[likely]]
+      return delay;
+    return update_row(subscriber, delay, now);
+  }
+
+ private:
+  static constexpr std::chrono::seconds kRetention{1};
+  static constexpr std::chrono::milliseconds kRefreshInterval{250};
+
+  [[gnu::noinline]] Duration update_row(HostId subscriber, Duration delay, Time now) {
+    const Entry* known = delays_.peek(subscriber);
+    if (known == nullptr && delay == Duration::zero()) return delay;
+    if (known != nullptr &&
+        (delay < known->delay || (delay == known->delay && now < known->time + kRefreshInterval))) {
+      return known->delay;
+    }
+    const Time deadline = now + kRetention + kRefreshInterval;
+    if (const auto row = delays_.find_or_insert(subscriber, deadline)) {
+      *row = {delay, now};
+      row.set_deadline(deadline);
+    }
+    return delay;
+  }
+
+  struct Entry {
+    Duration delay{};
+    Time time;  // Of the last write.
+  };
+
+  Table<HostId, Entry> delays_;
 };
 
 // How far each partition's stamps are behind a shard's time. A constant lag is an offset between

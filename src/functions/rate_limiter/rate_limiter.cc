@@ -61,6 +61,7 @@ class RateLimiter final : public Function {
     recent_delay_.emplace(setup, "recent_delay");
     credit_.emplace(setup, "backlog_debts", settings.max_bucket_count);
     error_policer_.emplace(setup, settings);
+    subscriber_delays_.emplace(setup, settings.max_bucket_count);
     subscribers_.set_expiry_handler(
         [this](SubscriberRow row, Context& context) { expire_subscriber(row, context); });
     subscribers_.set_describer(
@@ -104,8 +105,9 @@ class RateLimiter final : public Function {
         [[unlikely]] {
       move_bucket(key, *row, plan, context);
     }
-    const Duration delay = recent_delay_->get_delay();
-    const Backlog backlog{delay,
+    const Duration delay =
+        subscriber_delays_->record_delay(key.get_id(), context.get_queueing_delay(), now);
+    const Backlog backlog{recent_delay_->get_delay(),
                           credit_->lend_tokens(key, row->bucket, packet.ip_byte_count, delay, now)};
     police_packet(packet, *row, plan, plan_row, backlog, context);
   }
@@ -396,9 +398,10 @@ class RateLimiter final : public Function {
   Table<HostId, TokenBucket> retired_error_buckets_;  // Only state version 0 has rows.
   PlanAssignments assignments_;
   // Saved state fixes the order of the tables, so the constructor's body declares these last.
-  std::optional<RecentDelay> recent_delay_;
+  std::optional<RecentDelay> recent_delay_;  // For aggregates, which all subscribers share.
   std::optional<BacklogCredit<SubscriberKey>> credit_;
   std::optional<ErrorPolicer> error_policer_;
+  std::optional<SubscriberDelays> subscriber_delays_;
   std::pair<HostId, PlanTag> recent_plan_key_;
   const Plan* recent_plan_ = &settings_.get_plan({}, {});
 };

@@ -47,6 +47,25 @@ TEST(LimiterBacklogTest, SenderAboveItsRateGainsTheDelayOnlyOnce) {
   EXPECT_EQ(byte_count, 2000 + 1000 * (200 + 4));
 }
 
+TEST(LimiterBacklogTest, DelayOfAnotherSubscribersPacketLendsNothing) {
+  LimiterChain chain(kSlowLimit);
+  chain.set_queueing_delay(17s);
+  chain.send("100.64.0.99", 100);
+  chain.set_queueing_delay(0s);
+  EXPECT_EQ(chain.drain_tokens(kSubscriber), 2000);
+}
+
+TEST(LimiterBacklogTest, PacketsJustAfterASubscribersBacklogCanBorrow) {
+  for (const Duration interval : {900ms, 1500ms}) {
+    LimiterChain chain(kSlowLimit);
+    chain.set_queueing_delay(3s);  // Rounds up to 4 s.
+    chain.send(kSubscriber, 100);
+    chain.set_queueing_delay(0s);
+    chain.advance_time(interval);
+    EXPECT_EQ(chain.drain_tokens(kSubscriber), interval < 1s ? 6000 : 2000);
+  }
+}
+
 TEST(LimiterBacklogTest, AggregatePassesEvenStampsThatReachTheShardTogether) {
   ShardExecutor shard(make_rate_limiter_type());
   const Time start{100s};
