@@ -24,6 +24,7 @@ constexpr std::size_t kMaxWaiverEntryCount = 2'000'000;
 constexpr Duration kMaxWaiverClockLag = 100ms;
 // Long enough for the report of a loss to outlast a failover, and to reach a stamped packet.
 constexpr Duration kLossReportDuration = 1s;
+constexpr Duration kLossReportInterval = 50ms;  // For a stream that may have no records to send.
 // The kernel's buffers bound the backlog of a pause, however long that was.
 constexpr Duration kMaxBacklogReadDuration = 1s;
 
@@ -83,9 +84,27 @@ bool EdgeClient::submit_record(std::uint32_t partition, const Record& record) {
     if (is_packet(record.kind)) record_loss(partition);
     return false;
   }
+  // Functions learn of a loss only from the stamp of a packet, however late the next one comes.
+  if (Stream& stream = streams_[partition];
+      stream.has_unreported_hairpin_loss && is_packet(record.kind)) [[unlikely]] {
+    stream.has_unreported_hairpin_loss = false;
+    record_loss(partition);
+  }
   // std::ranges::copy of libstdc++ 12 does not call memmove for spans.
   std::copy_n(record.body.data(), record.body.size(),
               append_record(partition, record.kind, record.time, record.body.size()).data());
+  return true;
+}
+
+bool EdgeClient::submit_hairpin_record(std::uint32_t partition, const Record& record,
+                                       const OtherPass& other_pass, MonotonicTime now) {
+  now_ = std::max(now_, now);
+  Stream& stream = streams_[partition];
+  if (!submit_record(partition, record)) {
+    record_hairpin_loss(stream.partition, other_pass.partition);
+    return false;
+  }
+  stream.hairpins.add_record(stream.appended - 1, other_pass, now_);
   return true;
 }
 
@@ -191,6 +210,8 @@ MonotonicTime EdgeClient::poll(MonotonicTime now) {
         frame->input_delay = std::max(frame->input_delay, get_input_delay());
       }
       send_frames(stream);
+      stream.hairpins.remove_overdue_records(
+          now, [&](std::uint32_t partition) { record_hairpin_loss(stream.partition, partition); });
       stream.progress_time = std::max(stream.progress_time, *stream.frames.front().time);
       const Duration probe_interval = std::max(kProbeInterval, 2 * stream.latency);
       if (!stream.leader || now - stream.progress_time >= probe_interval) {
@@ -204,6 +225,7 @@ MonotonicTime EdgeClient::poll(MonotonicTime now) {
       }
       deadline = std::min(deadline, now + kProbeInterval / 4);
     }
+    deadline = std::min(deadline, report_hairpin_loss(stream));
     if (shedder_) {
       const MonotonicTime oldest_time =
           stream.frames.empty() ? now : stream.frames.front().time.value_or(now);
@@ -308,7 +330,8 @@ std::uint32_t EdgeClient::get_wait_milliseconds(const Stream& stream) const {
   const Frame& frame = stream.frames[stream.stamped_frame_count];
   const Duration wait =
       now_ - frame.time.value_or(now_) + std::max(frame.input_delay, get_input_delay());
-  return std::clamp<std::int64_t>(wait / 1ms, 0, UINT32_MAX);
+  return std::clamp<std::int64_t>(std::max(wait, stream.hairpins.get_wait(now_)) / 1ms, 0,
+                                  UINT32_MAX);
 }
 
 // Returns false if a newer leader is known.
@@ -337,6 +360,7 @@ bool EdgeClient::adopt_leader(Stream& stream, Generation generation, std::uint64
 
 void EdgeClient::record_stamped_frames(Stream& stream, EdgeSequence stamped) {
   stream.stamped = std::max(stream.stamped, stamped);
+  stream.hairpins.remove_stamped_records(stream.stamped);
   for (; stream.stamped_frame_count < stream.frames.size(); ++stream.stamped_frame_count) {
     const Frame& frame = stream.frames[stream.stamped_frame_count];
     if (frame.end > stream.stamped) break;
@@ -358,6 +382,7 @@ void EdgeClient::retire_record(Stream& stream, Visitor visit) {
   visit(record, MutableByteView{body, record.body.size()});
   if (stream.received < stream.frames.front().end) return;
   record_stamped_frames(stream, stream.received);
+  stream.hairpins.remove_records(stream.received, [](std::uint32_t /*partition*/) {});
   const Frame& retired = stream.frames.front();
   const Duration delay = now_ - retired.time.value_or(now_);
   delays_.add_delay(delay, retired.end - retired.first);
@@ -429,7 +454,30 @@ std::optional<Time> EdgeClient::get_live_time(Duration offset) const {
   return Time{now_.time_since_epoch() + offset};
 }
 
+// `partition` learns of its own waits and losses from its own records.
+void EdgeClient::record_hairpin_loss(std::uint32_t partition, std::uint32_t other_partition) {
+  if (other_partition == partition) return;
+  record_loss(other_partition);
+  streams_[other_partition].hairpin_loss_time = now_;
+  streams_[other_partition].has_unreported_hairpin_loss = true;
+}
+
+// Another thread or gateway may send all packets of this partition. Returns the next deadline.
+MonotonicTime EdgeClient::report_hairpin_loss(Stream& stream) {
+  if (now_ >= stream.hairpin_loss_time + kLossReportDuration) return MonotonicTime::max();
+  if (now_ - stream.probe_time >= kLossReportInterval) {
+    stream.probe_time = now_;
+    if (!stream.leader || now_ - stream.contact_time >= 2 * kLossReportInterval)
+      locator_.refresh(GroupId::for_partition(stream.partition), now_);
+    if (stream.leader) stream.link.send_report(/*is_probe=*/true, prepare_output(stream));
+  }
+  return stream.probe_time + kLossReportInterval;
+}
+
 void EdgeClient::report_lost_records(Stream& stream, EdgeSequence end) {
+  if (stream.received >= end) return;
+  stream.hairpins.remove_records(
+      end, [&](std::uint32_t partition) { record_hairpin_loss(stream.partition, partition); });
   while (stream.received < end) {
     ++counters_.lost_record_count;
     record_loss(stream.partition);

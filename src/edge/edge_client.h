@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "edge/delay_summary.h"
+#include "edge/hairpin_tracker.h"
 #include "edge/load_shedder.h"
 #include "protocol/datagram_stream.h"
 #include "protocol/edge_frames.h"
@@ -91,6 +92,22 @@ class EdgeClient {
   // Returns false, and queues nothing, if the partition has no capacity.
   bool submit_record(std::uint32_t partition, const Record& record);
 
+  // Like submit_record, for either pass of a packet between two subscribers. Its reported wait
+  // starts at `other_pass.arrival_time`. If it is lost or overdue, `other_pass.partition` learns of
+  // a loss.
+  bool submit_hairpin_record(std::uint32_t partition, const Record& record,
+                             const OtherPass& other_pass, MonotonicTime now);
+
+  // Tells `other_partition` of a loss, if `partition` has lost a pass of the same packet.
+  void record_hairpin_loss(std::uint32_t partition, std::uint32_t other_partition);
+
+  // Returns the earliest time at which the edge may have received the record whose outcome is being
+  // handled. Only the OutcomeHandler may call it.
+  MonotonicTime get_arrival_time(std::uint32_t partition) const {
+    const Frame& frame = streams_[partition].frames.front();
+    return frame.time.value_or(now_) - frame.input_delay;
+  }
+
   // Queues the packet of an outcome with `refused` again, even without capacity.
   void resubmit_packet(std::uint32_t partition, const Outcome& outcome);
 
@@ -150,6 +167,9 @@ class EdgeClient {
     bool is_window_full = false;  // The leader's.
     bool is_catching_up = false;  // As in EgressHeader.
     MonotonicTime loss_time = MonotonicTime::min();
+    HairpinTracker hairpins;
+    bool has_unreported_hairpin_loss = false;  // No packet has followed `hairpin_loss_time`.
+    MonotonicTime hairpin_loss_time = MonotonicTime::min();  // Of a record of another stream.
 
     EdgeSequence received = 0;
     std::size_t received_offset = kIngressFrameHeaderBytes;  // In the first frame.
@@ -178,6 +198,7 @@ class EdgeClient {
   template <typename Visitor>
   void retire_record(Stream& stream, Visitor visit);
   void report_lost_records(Stream& stream, EdgeSequence end);
+  MonotonicTime report_hairpin_loss(Stream& stream);
 
   Transport& transport_;
   GroupLocator& locator_;

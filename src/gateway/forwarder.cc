@@ -141,6 +141,13 @@ void Forwarder::deliver_generated_packets(const Outcome& outcome) {
       outcome, [this](Direction direction, ByteView bytes) { deliver_packet(direction, bytes); });
 }
 
+std::optional<std::uint32_t> Forwarder::find_receiver_partition(const Record& record) const {
+  if (record.kind != RecordKind::kOutboundPacket) return std::nullopt;
+  const std::optional<IpAddress> destination = read_destination_address(record.body);
+  if (!destination || !is_local(*destination)) return std::nullopt;
+  return plan_.get_partition(*destination);
+}
+
 bool Forwarder::is_local(const IpAddress& address) const {
   return plan_.is_subscriber(address) || plan_.find_public_index(address);
 }

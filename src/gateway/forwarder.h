@@ -42,6 +42,9 @@ class Forwarder {
   // For a packet that has passed the checks of this or another forwarder.
   void submit_packet(RecordKind kind, ByteView bytes);
 
+  // Returns the partition of the second pass, if `record` is an outbound packet to a subscriber.
+  std::optional<std::uint32_t> find_receiver_partition(const Record& record) const;
+
   const FragmentCounters& get_fragment_counters() const { return orderer_.get_counters(); }
 
  private:

@@ -218,6 +218,7 @@ void GatewayWorker::handle_outcome(std::uint32_t partition, const Outcome& outco
   PartitionProgress& progress = session_->partitions[partition];
   progress.outcome_time = now_;
   if (std::exchange(progress.awaits_probe, false)) return;
+  first_pass_arrival_time_ = get_edge().get_arrival_time(partition);
   if (outcome.refused != nullptr) [[unlikely]] {
     get_edge().resubmit_packet(partition, outcome);
     session_->flushes.add_record(partition);
@@ -251,6 +252,7 @@ void GatewayWorker::receive_handoffs() {
         prefetch_range(rest.subspan(kHandoffPrefetchBytes, record.body.size()));
       }
       if (record.kind == RecordKind::kHairpinPacket) {
+        first_pass_arrival_time_ = MonotonicTime{record.time.time_since_epoch()};
         forwarder_.submit_packet(record.kind, record.body);
       } else {
         forwarder_.accept_packet(get_ingress_side(get_direction(record.kind)), record.body);
@@ -260,13 +262,33 @@ void GatewayWorker::receive_handoffs() {
 }
 
 bool GatewayWorker::submit_record(std::uint32_t partition, const Record& record) {
-  if (record.kind == RecordKind::kHairpinPacket && try_hand_off(partition, record)) return true;
+  const bool is_hairpin = record.kind == RecordKind::kHairpinPacket;
+  // Between threads, the time of a hairpin record is the arrival time of its first pass.
+  if (is_hairpin &&
+      try_hand_off(partition,
+                   {record.kind, Time{first_pass_arrival_time_.time_since_epoch()}, record.body})) {
+    return true;
+  }
+  const std::optional<OtherPass> other_pass = find_other_pass(record);
   if (!get_edge().admit_record(partition, record)) {
+    if (other_pass) get_edge().record_hairpin_loss(partition, other_pass->partition);
     counters_.add_drops(GatewayDrop::kOverload);
     return true;
   }
   session_->flushes.add_record(partition);
-  return get_edge().submit_record(partition, record);
+  if (!other_pass) return get_edge().submit_record(partition, record);
+  return get_edge().submit_hairpin_record(partition, record, *other_pass, get_monotonic_time());
+}
+
+// Returns nothing unless `record` is a packet between two subscribers.
+std::optional<OtherPass> GatewayWorker::find_other_pass(const Record& record) const {
+  if (record.kind == RecordKind::kHairpinPacket) {
+    return OtherPass{steer_packet(forwarder_.get_plan(), record.body, Direction::kOutbound),
+                     first_pass_arrival_time_};
+  }
+  const std::optional<std::uint32_t> partition = forwarder_.find_receiver_partition(record);
+  if (!partition) return std::nullopt;
+  return OtherPass{*partition, get_monotonic_time()};
 }
 
 // Returns false if this thread handles the record itself.

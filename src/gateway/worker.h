@@ -101,6 +101,7 @@ class GatewayWorker {
   void receive_packets(int descriptor);
   void receive_handoffs();
   bool submit_record(std::uint32_t partition, const Record& record);
+  std::optional<OtherPass> find_other_pass(const Record& record) const;
   bool try_hand_off(std::uint32_t partition, const Record& record);
   void flush_handoffs();
 
@@ -119,8 +120,9 @@ class GatewayWorker {
   MonotonicTime next_poll_time_;
   MonotonicTime input_deadline_ = now_;  // By which an undisturbed thread reads its input.
   InputBacklog backlog_;
-  MonotonicTime arrival_time_ = now_;  // The earliest one of the packets that are being read.
-  bool has_input_delay_ = false;       // Whether the edge is reporting one.
+  MonotonicTime arrival_time_ = now_;      // The earliest one of the packets that are being read.
+  bool has_input_delay_ = false;           // Whether the edge is reporting one.
+  MonotonicTime first_pass_arrival_time_;  // Of the packet that may be submitted as a hairpin.
   std::uint64_t handoff_loss_count_ = 0;
   std::uint64_t reported_loss_count_ = 0;
   MonotonicTime load_period_start_ = now_;

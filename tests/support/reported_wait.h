@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <optional>
 
 #include "edge/edge_client.h"
 #include "net/sockets.h"
@@ -17,16 +18,22 @@ inline void announce_leader(EdgeClient& edge, const FileDescriptor& leader, Mono
   edge.handle_new_leader(location, now);
 }
 
-// Returns the wait in the next IngressHeader, or Duration::min() after a timeout.
-inline Duration receive_reported_wait(const FileDescriptor& leader) {
+// Returns the next IngressHeader, or nothing after a timeout.
+inline std::optional<IngressHeader> receive_ingress_header(const FileDescriptor& leader) {
   std::array<std::uint8_t, 2048> datagram{};
   pollfd request{leader.get(), POLLIN};
   while (datagram[0] != static_cast<std::uint8_t>(IngressHeader::kType)) {
-    if (poll(&request, 1, /*timeout=*/10'000) != 1) return Duration::min();
+    if (poll(&request, 1, /*timeout=*/10'000) != 1) return std::nullopt;
     recv(leader.get(), datagram.data(), datagram.size(), 0);
   }
   ByteReader reader(ByteView(datagram).subspan(1));
-  return std::chrono::milliseconds(decode<IngressHeader>(reader).wait_milliseconds);
+  return decode<IngressHeader>(reader);
+}
+
+// Returns the wait in the next IngressHeader, or Duration::min() after a timeout.
+inline Duration receive_reported_wait(const FileDescriptor& leader) {
+  const std::optional<IngressHeader> header = receive_ingress_header(leader);
+  return header ? std::chrono::milliseconds(header->wait_milliseconds) : Duration::min();
 }
 
 }  // namespace chainkeeper

@@ -44,5 +44,82 @@ TEST(EdgeClientTest, PauseCountsOnlyWhileItsBacklogCanBeInTheKernel) {
   EXPECT_EQ(get_reported_wait(/*pause=*/12s, /*cut=*/0s, /*time_since_pause=*/1100ms), 0s);
 }
 
+// Only partition 0 has a leader.
+class EdgeHairpinTest : public testing::Test {
+ protected:
+  void submit_second_pass(std::uint32_t partition, Duration first_pass_wait) {
+    const std::array<std::uint8_t, 20> packet{};
+    ASSERT_TRUE(edge.submit_hairpin_record(partition, {RecordKind::kHairpinPacket, {}, packet},
+                                           {1 - partition, start - first_pass_wait}, start));
+    edge.flush();
+    edge.poll(start);
+  }
+
+  // Returns the loss flag of a record that the edge sends to partition 0 at `elapsed`.
+  bool probe_loss_flag(Duration elapsed) {
+    edge.poll(start + elapsed);
+    edge.submit_record(0, {RecordKind::kTick});
+    edge.flush();
+    announce_leader(edge, leader, start + elapsed);
+    transport.flush();
+    return receive_ingress_header(leader).value().has_recent_loss;
+  }
+
+  FileDescriptor leader = open_shared_datagram_socket({get_process_loopback_ip(), 0});
+  SocketTransport transport{{get_process_loopback_ip(), 0}};
+  ClusterClient client{transport,
+                       {{.cluster_id = 1, .partition_count = 2}, {get_local_address(leader)}}};
+  EdgeClient& edge = client.get_edge();
+  MonotonicTime start = get_monotonic_time();
+};
+
+TEST_F(EdgeHairpinTest, ReportedWaitIncludesTheLongestFirstPass) {
+  for (const Duration wait : {0s, 3s, 1s}) submit_second_pass(0, wait);
+  announce_leader(edge, leader, start + 200ms);
+  transport.flush();
+  EXPECT_EQ(receive_reported_wait(leader), 3200ms);
+}
+
+TEST_F(EdgeHairpinTest, OverdueSecondPassIsALossForAnIdleFirstPartition) {
+  submit_second_pass(1, 0s);
+  announce_leader(edge, leader, start);
+  edge.poll(start + 1s);
+  edge.poll(start + 1010ms);
+  transport.flush();
+  const IngressHeader header = receive_ingress_header(leader).value();
+  EXPECT_TRUE(header.has_recent_loss);
+  EXPECT_EQ(header.wait_milliseconds, 0);  // A wait would lift the partition's rate limits.
+}
+
+TEST_F(EdgeHairpinTest, SecondPassThatWaitsForAFailoverIsNoLoss) {
+  submit_second_pass(1, 0s);
+  EXPECT_FALSE(probe_loss_flag(500ms));
+}
+
+TEST_F(EdgeHairpinTest, OverdueSecondPassIsReportedForOnlyOneSecond) {
+  submit_second_pass(1, 0s);
+  edge.poll(start + 1s);
+  EXPECT_FALSE(probe_loss_flag(2100ms));
+}
+
+TEST_F(EdgeHairpinTest, FirstPacketAfterAnIdleTimeReportsTheLoss) {
+  submit_second_pass(1, 0s);
+  edge.poll(start + 1s);
+  edge.poll(start + 9s);
+  edge.submit_record(0, {RecordKind::kOutboundPacket, {}, std::array<std::uint8_t, 20>{}});
+  EXPECT_TRUE(probe_loss_flag(9s));
+}
+
+TEST(HairpinTrackerTest, WaitEndsWithTheStampOfItsRecord) {
+  const MonotonicTime now = get_monotonic_time();
+  HairpinTracker tracker;
+  tracker.add_record(0, {0, now - 3s}, now);
+  tracker.add_record(1, {0, now - 1s}, now);
+  tracker.remove_stamped_records(1);
+  EXPECT_EQ(tracker.get_wait(now), 1s);
+  tracker.remove_stamped_records(2);
+  EXPECT_EQ(tracker.get_wait(now), 0s);
+}
+
 }  // namespace
 }  // namespace chainkeeper

@@ -49,17 +49,17 @@ TEST(GatewayWorkerTest, FunctionWithAReusedIdInheritsNoDrops) {
   EXPECT_EQ(counters->chain_drop_counts.begin()->first.first, to_stage(functions.front().id));
 }
 
-// Has one descriptor, which is always readable, and delivers `packets` on the outside.
+// Has one descriptor, which is always readable, and delivers `packets` on `side`.
 struct ScriptedInterfaces final : IdleInterfaces {
   explicit ScriptedInterfaces(std::vector<PacketBytes>& queued_packets) : packets(queued_packets) {}
 
   std::vector<int> get_descriptors() const override { return {event.get()}; }
   void receive_packets(int /*descriptor*/, const PacketHandler& handle_packet) override {
-    for (const PacketBytes& packet : std::exchange(packets, {}))
-      handle_packet(Side::kOutside, packet);
+    for (const PacketBytes& packet : std::exchange(packets, {})) handle_packet(side, packet);
   }
 
   std::vector<PacketBytes>& packets;
+  Side side = Side::kOutside;
   FileDescriptor event{eventfd(1, EFD_CLOEXEC)};
 };
 
@@ -185,6 +185,36 @@ TEST_F(GatewayPauseTest, PacketOfAnotherThreadKeepsItsWait) {
   read_packets(1);
   workers[0].run_once(0s);
   EXPECT_GE(get_reported_wait(), kPause);
+}
+
+// The packet may be the reply that a subscriber of partition 0 awaits.
+TEST(GatewayWorkerTest, OverduePacketToASubscriberIsALossInTheReceiversPartition) {
+  const AddressPlan plan{2, {*parse_prefix("100.64.0.0/10")}, {*parse_prefix("198.18.0.0/24")}};
+  std::uint32_t sender = 0x6440'0001;
+  while (plan.get_partition(IpAddress::from_ipv4(sender)) != 1) ++sender;
+  std::vector<PacketBytes> input{
+      build_packet({{IpAddress::from_ipv4(sender), 1000}, {*parse_address("198.18.0.0"), 2000}})};
+  const auto interfaces = make_interface_set([&](const ThreadShare&, GatewayCounters&) {
+    auto scripted = std::make_unique<ScriptedInterfaces>(input);
+    scripted->side = Side::kInside;
+    return scripted;
+  });
+  const FileDescriptor leader = open_shared_datagram_socket({get_process_loopback_ip(), 0});
+  const ClusterAccess access{{.cluster_id = 1, .partition_count = 2}, {get_local_address(leader)}};
+  std::deque<HandoffQueue> queues;
+  queues.emplace_back(1024);
+  GatewayWorker worker(0, queues, *interfaces, access, plan, {});
+  EdgeClient& edge = worker.get_client().get_edge();
+  worker.run_once(0s);
+  ASSERT_EQ(edge.get_pending_count(1), 1);
+
+  edge.flush();
+  const MonotonicTime later = get_monotonic_time() + 1s;
+  announce_leader(edge, leader, later);
+  edge.poll(later);
+  edge.poll(later + 10ms);
+  worker.run_once(0s);
+  EXPECT_TRUE(receive_ingress_header(leader).value().has_recent_loss);
 }
 
 TEST(InputBacklogTest, BacklogEndsAfterOneSecondOfReading) {

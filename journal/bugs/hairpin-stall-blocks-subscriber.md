@@ -1,0 +1,17 @@
+# A stalled partition gets a subscriber of a healthy one blocked as a scanner
+
+**Found by** an independent model-run test of the clients' records under faults.
+
+**Symptom.** A subscriber sent one request to each of 120 subscribers of a stalled replica set, and was blocked. After a `recover`
+the block stayed.
+
+**Cause.** The attempts counted in the sender's partition, and waited or were lost in the receiver's. The gateway told only that one.
+
+**Fix.** If either pass of a packet between subscribers is shed, lost, or has no outcome after 750 ms, the gateway reports a loss to
+the partition of the other pass for one second, even if it has no records for it. A wait would have lifted that partition's rate
+limits, and would have lasted for the whole fault.
+
+**Test.** `EdgeHairpinTest` and `GatewayWorkerTest.OverduePacketToASubscriberIsALossInTheReceiversPartition`.
+
+**Cost.** A stamp has one loss flag, so such a report excuses the pending attempts of the whole partition. While packets between it and
+a stalled partition keep arriving, its timeouts add no targets. Rejections still count.
