@@ -32,9 +32,10 @@ void mark_clock_conflict(Time time, PortHistory& history) {
 }
 
 // A packet that left in `range` may belong to a holder whose lease had ended by then.
-void mark_delayed_packets(const TimeInterval& range, PortHistory& history) {
+void mark_delayed_packets(const TimeInterval& range, const std::vector<TimeInterval>& delays,
+                          bool includes_unknown_holders, PortHistory& history) {
   TimeInterval delay{range.start, range.start};
-  for (const TimeInterval& interval : history.delays) {
+  for (const TimeInterval& interval : delays) {
     if (range.start <= interval.start + kMaxUnreportedDelay || range.start >= interval.end)
       continue;
     delay = {std::min(delay.start, interval.start), std::max(delay.end, interval.end)};
@@ -50,12 +51,18 @@ void mark_delayed_packets(const TimeInterval& range, PortHistory& history) {
     return unknown.end > delay.start && unknown.end <= range.start;
   };
   if (std::ranges::any_of(history.leases, is_omitted) ||
-      std::ranges::any_of(history.unknown_intervals, is_earlier)) {
+      (includes_unknown_holders && std::ranges::any_of(history.unknown_intervals, is_earlier))) {
     history.unknown_intervals.push_back(
         {{range.start, std::min(range.end, delay.end)},
          fmt::format("packets had waited in the cluster since {}, and may be an earlier holder's",
                      format_time(delay.start))});
   }
+}
+
+// A wait in an edge can begin before the cluster does, so a second pass concerns only known leases.
+void mark_delayed_packets(const TimeInterval& range, PortHistory& history) {
+  mark_delayed_packets(range, history.delays, /*includes_unknown_holders=*/true, history);
+  mark_delayed_packets(range, history.hairpin_delays, /*includes_unknown_holders=*/false, history);
 }
 
 void erase_outside(const TimeInterval& range, PortHistory& history) {

@@ -56,6 +56,8 @@ struct PortHistory {
   std::vector<ClockOffsetInterval> clock_offsets;
   // A packet that left in one of these may have been stamped as early as its start.
   std::vector<TimeInterval> delays;
+  // Likewise for a packet to another subscriber, whose second pass may be in any partition.
+  std::vector<TimeInterval> hairpin_delays;
   // The records that edges got in one of these may have been stamped in another order.
   std::vector<TimeInterval> edge_waits;
   // Only of live clusters, whose packets leave after their stamps.

@@ -1,10 +1,14 @@
 #include "collector/port_lookup.h"
 
 #include <algorithm>
+#include <map>
+#include <ranges>
 #include <set>
 
 #include <fmt/core.h>
 
+#include "collector/event_query.h"
+#include "collector/event_scanner.h"
 #include "collector/handover_check.h"
 #include "collector/holder_timeline.h"
 #include "runtime/event.h"
@@ -75,6 +79,35 @@ std::set<std::uint16_t> list_range_starts(const FileSummaries& files) {
   return ports;
 }
 
+// A packet between two subscribers gets its public port in the sender's partition. It can then wait
+// in any partition, before and after its second stamp.
+std::vector<TimeInterval> list_hairpin_delays(const std::vector<ArchivedClusters>& cluster_sets) {
+  std::vector<TimeInterval> delays;
+  std::map<std::uint32_t, TimeInterval> edge_waits;  // The last series of each partition.
+  const auto add_line = [&](std::uint32_t partition, const LogLine& line) {
+    if (!contains_text(line.text, kPacketsDelayedEvent)) return;
+    const Json event = Json::parse(line.text);
+    if (event.at("event_type") != kPacketsDelayedEvent) return;
+    TimeInterval delay{parse_time_field(event, "since"),
+                       parse_time_field(event, "until") + kTimestampResolution};
+    TimeInterval& wait = edge_waits.try_emplace(partition, TimeInterval{{}, {}}).first->second;
+    if (event.value("before_stamp", false)) {
+      wait = {wait.overlaps(delay) ? std::min(wait.start, delay.start) : delay.start, delay.end};
+    } else {
+      delay.start = wait.contains(delay.start) ? wait.start : delay.start - kMaxUnreportedDelay;
+    }
+    delays.push_back(delay);
+  };
+  for (const auto& [id, cluster] : cluster_sets | std::views::join) {
+    for (const FileSummary* file : cluster.files) {
+      for (const auto& [partition, segment] : file->segments) {
+        for (const LogLine& line : segment.lines) add_line(partition, line);
+      }
+    }
+  }
+  return delays;
+}
+
 bool has_holder(const PortHistory& answer, const LeaseEnd& end) {
   return std::ranges::any_of(answer.leases, [&](const PortLease& lease) {
     return lease.subscriber == end.subscriber && lease.identity == end.identity;
@@ -88,10 +121,12 @@ PortHistory answer_query(const std::vector<std::filesystem::path>& directories,
       query.time ? TimeInterval{*query.time, *query.time + Duration{1}} : query.range;
   HandoverCheck handovers(directories, files, range);
   const std::vector<ArchivedClusters> clusters = select_clusters(files);
+  const std::vector<TimeInterval> hairpin_delays = list_hairpin_delays(clusters);
   PortHistory answer;
   std::vector<LeaseEnd> recent_ends;
   for (const std::uint16_t port : query.port ? std::set{*query.port} : list_range_starts(files)) {
     PortHistory history = make_port_history(clusters, port);
+    history.hairpin_delays = hairpin_delays;
     handovers.mark_handovers(history);
     std::ranges::move(history.list_recent_lease_ends(range.start), std::back_inserter(recent_ends));
     query.time ? history.restrict_to_time(*query.time) : history.restrict_to_range(query.range);

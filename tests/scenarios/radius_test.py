@@ -358,6 +358,21 @@ class HandoverTest(RadiusTest):
                   and event.get("before_stamp", False) == is_before_stamp]
         return [delay for delay in delays if delay.contains_time(parse_time(allocation))]
 
+    def list_delay_starts(self, allocation: Json) -> list[datetime]:
+        """Returns the earliest stamp times of packets that left at the time of `allocation`. One
+        between two subscribers can wait in any partition, before and after its second stamp."""
+        starts = []
+        waits: dict[int, Interval] = {}
+        for event in self.delays:
+            start, end = parse_time(event, "since"), parse_time(event, "until")
+            wait = waits.get(event["partition"])
+            earliest = min(wait.start, start) if wait and wait.end >= start else start
+            if event.get("before_stamp"):
+                waits[event["partition"]] = Interval(earliest, end)
+            if Interval(start - MAX_UNREPORTED_DELAY, end).contains_time(parse_time(allocation)):
+                starts.append(earliest - MAX_UNREPORTED_DELAY)
+        return starts
+
     def list_statuses(self, allocation: Json, events: list[Json]) -> tuple[int, ...]:
         """Returns the documented exit statuses for a look-up at the time of `allocation`. `events`
         are those of the blocks that it selects."""
@@ -374,8 +389,8 @@ class HandoverTest(RadiusTest):
                for event in releases):
             return (3,)
         if self.list_delays(allocation, is_before_stamp=True) or any(
-                parse_time(event) >= delay.start for event in releases
-                for delay in self.list_delays(allocation, is_before_stamp=False)):
+                parse_time(event) >= start for event in releases
+                for start in self.list_delay_starts(allocation)):
             return (0, 3)
         return (0,)
 

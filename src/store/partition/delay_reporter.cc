@@ -11,6 +11,9 @@ namespace {
 // A failover causes shorter waits. An edge names only its oldest record's, so reporting those would
 // put every handover of the failover in doubt.
 constexpr Duration kMinReportedEdgeWait = 500ms;
+// An idle leader is polled for Raft's heartbeats.
+constexpr Duration kMaxPollInterval = 100ms;
+constexpr Duration kMaxBacklogReadDuration = 100ms;
 constexpr Duration kMaxMeasuredEdgeWait = std::chrono::milliseconds(UINT16_MAX);
 
 }  // namespace
@@ -25,6 +28,7 @@ void DelayReporter::record_oldest_stamp(Time oldest_time) {
   // A packet that was acknowledged since the previous call may have left just now.
   const Time since = std::min(std::exchange(oldest_time_, oldest_time), oldest_time);
   const Time now = context_.clock.get_time(context_.store.host_now);
+  measure_pause(now);
   if (now - since > kMaxUnreportedDelay)
     unreported_ = {unreported_ ? unreported_->since : since, now};
   // The margin keeps a delay near the limit from ending, and being reported, with every batch.
@@ -36,10 +40,22 @@ void DelayReporter::record_oldest_stamp(Time oldest_time) {
   if (has_ended) next_report_time_ = {};
 }
 
+// An edge measures a record's wait when it sends the datagram, which may then wait in the socket.
+Duration DelayReporter::measure_pause(Time now) {
+  if (const Time previous_time = std::exchange(activity_time_, now);
+      now - previous_time >= kMinReportedEdgeWait + kMaxPollInterval) {
+    pause_start_ = previous_time;
+    pause_end_ = now;
+  }
+  return now - pause_end_ < kMaxBacklogReadDuration ? now - pause_start_ : Duration::zero();
+}
+
 // The margins let one report cover the following frames, and the departure of their packets.
 void DelayReporter::record_edge_wait(Duration wait, const EdgeSession& session) {
-  if (wait <= kMaxUnreportedDelay || !is_needed()) return;
+  if (!is_needed()) return;
   const Time now = context_.clock.get_time(context_.store.host_now);
+  wait += measure_pause(now);
+  if (wait <= kMaxUnreportedDelay) return;
   const bool is_reporting = now < reported_wait_.until;
   if (!is_reporting && wait < kMinReportedEdgeWait) return;
   Time since = now - wait;

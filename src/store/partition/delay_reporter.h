@@ -23,12 +23,18 @@ class DelayReporter {
   void record_edge_wait(Duration wait, const EdgeSession& session);
 
  private:
+  // Returns how long a datagram that is read now may have waited for a pause of this leader.
+  Duration measure_pause(Time now);
+
   LeaderContext& context_;
   bool has_leases_ = false;
   Time oldest_time_ = kNever;  // Of the previous call.
   std::optional<DelayEntry> unreported_;
   Time next_report_time_;
   DelayEntry reported_wait_;
+  Time activity_time_ = kNever;  // Of the previous measure_pause.
+  Time pause_start_;
+  Time pause_end_;
 };
 
 }  // namespace chainkeeper

@@ -1,4 +1,5 @@
 // What the readers of a partition's events get after a recovery and after a stall.
+#include <gtest/gtest-spi.h>
 #include <nlohmann/json.hpp>
 
 #include "simulation/scenarios/scenario.h"
@@ -129,6 +130,37 @@ TEST_F(EventLogTest, ReportsPacketsThatWaitForTheirStamps) {
   EXPECT_LE(waits->begin()->second.at("since"), format_time(start + 20ms));
   EXPECT_GE(waits->rbegin()->second.at("until"), format_time(start + 1s));
   EXPECT_LE(waits->rbegin()->second.at("until"), format_time(start + 2s));
+  cluster.finish();
+}
+
+// The leader keeps its term, because its followers are paused too.
+TEST_F(EventLogTest, ReportsAPacketThatWaitsInThePausedLeadersSocket) {
+  settings.function_types = {"nat"};
+  Cluster& cluster = start_cluster();
+  const auto waits = record_events("packets_delayed", /*is_before_stamp=*/true);
+  cluster.run_for(1s);
+  const Time start = cluster.get_wall_time();
+  // The edges stop too, so no later frame reports a longer wait.
+  for (Process* store : cluster.get_stores()) store->pause(1s);
+  cluster.run_for(30ms);
+  for (Process* edge : cluster.get_edges()) edge->pause(2s);
+  cluster.run_for(1800ms);
+  ASSERT_FALSE(waits->empty());
+  EXPECT_LE(waits->begin()->second.at("since"), format_time(start + 20ms));
+  cluster.finish();
+}
+
+using EventLogKnownIssueTest = EventLogTest;
+
+// The port look-up needs this event for the second pass of a packet between two subscribers.
+TEST_F(EventLogKnownIssueTest, ReportsAShortWaitForAStamp) {
+  settings.function_types = {"nat"};
+  Cluster& cluster = start_cluster();
+  const auto waits = record_events("packets_delayed", /*is_before_stamp=*/true);
+  cluster.run_for(1s);
+  cluster.get_network().isolate(*cluster.get_edges().front(), 200ms);
+  cluster.run_for(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(waits->empty()), "waits->empty()");
   cluster.finish();
 }
 

@@ -394,6 +394,37 @@ TEST_F(PortLookupTest, DelayedPacketMayBeAnEarlierHolders) {
   }
 }
 
+TEST_F(PortLookupTest, PacketThatWaitedInTheReceiversPartitionMayBeAnEarlierHolders) {
+  layout.partition_count = 2;
+  const EventRange range{make_cluster_start(1), make_position(50, 9)};
+  collect_lines("events", range,
+                format_block(5, 0, "allocate", "alice") + format_block(15, 2, "release", "alice"));
+  const auto format_delay = [](int since_second, int until_second, bool is_before_stamp) {
+    return format_event(Time(until_second * 1s), "packets_delayed", 1, 1,
+                        {{"since", format_second(since_second)},
+                         {"until", format_second(until_second)},
+                         {"before_stamp", is_before_stamp}}) +
+           '\n';
+  };
+  {
+    EventArchive archive(get_path("events"), layout, {});
+    archive.add_events(1, range,
+                       format_delay(10, 20, /*is_before_stamp=*/true) +
+                           format_delay(19, 25, /*is_before_stamp=*/false) +
+                           format_delay(30, 40, /*is_before_stamp=*/false),
+                       {});
+    archive.commit_events({});
+  }
+  EXPECT_EQ(find_holder(12), "alice");
+  EXPECT_EQ(find_holder(17), "unknown");
+  EXPECT_EQ(find_holder(24), "unknown");
+  EXPECT_EQ(find_holder(26), "nobody");
+  EXPECT_EQ(find_holder(35), "nobody");
+  const PortHistory history =
+      find_port_history(list_directories(), {*parse_address("198.18.0.1"), 1024, Time(24s)});
+  EXPECT_THAT(history.unknown_intervals.at(0).cause, testing::HasSubstr(format_second(10)));
+}
+
 TEST_F(PortLookupTest, HandoverDuringAWaitInAnEdgeLeavesTheHolderUnknown) {
   const auto format_wait = [](int second, int sequence) {
     return format_line(second, "packets_delayed", sequence,

@@ -1,0 +1,19 @@
+# The port look-up proves "nobody" for a delayed packet between two subscribers
+
+**Found by** an independent model-run test of the clients' records under faults.
+
+**Symptom.** A packet waited for 2 s in the receiver's partition, while its sender was released. The look-up of the source and the
+time that the receiver saw exited 1.
+
+**Cause.** Only the receiver's partition wrote `packets_delayed`, and the look-up read only that of the public address.
+
+**Fix.** A lease that ended during a delay of any partition leaves the holder unknown until that delay ends. That alone failed the
+reproducer: a paused leader stamped the packet from its socket, with the wait that the gateway had measured before the pause. A
+leader now adds its own pause to the waits that it logs.
+
+**Test.** `PortLookupTest.PacketThatWaitedInTheReceiversPartitionMayBeAnEarlierHolders` and
+`EventLogTest.ReportsAPacketThatWaitsInThePausedLeadersSocket`.
+
+**Cost.** More look-ups exit 3, but only for a port whose lease ended during a delay, and only at times within it.
+
+**Open.** A wait of 50 to 500 ms before the second stamp has no event (`EventLogKnownIssueTest.ReportsAShortWaitForAStamp`).
