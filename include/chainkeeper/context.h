@@ -71,8 +71,9 @@ class Context {
     return has_live_clock_ ? detail::decode_stamp_delay(time_) : Duration::zero();
   }
 
-  // Returns whether an edge has lost packets of the partition in about the last second, as by
-  // shedding. A missing reply is then no evidence against its sender or its receiver.
+  // Returns whether an edge may have lost packets of the partition in about the last second or
+  // since the previous packet, as by shedding or a crash. A missing reply to an earlier packet is
+  // then no evidence against its sender or its receiver.
   bool has_recent_edge_loss() const { return has_live_clock_ && detail::decode_stamp_loss(time_); }
 
   // Requests complete_packet for a packet that calls no operation.

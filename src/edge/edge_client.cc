@@ -318,7 +318,7 @@ StreamOutput& EdgeClient::prepare_output(Stream& stream) {
       IngressHeader{cluster_id_, incarnation, stream.partition, stream.generation, stream.term,
                     static_cast<std::uint16_t>(stream.link.get_max_payload_bytes()), stream.stamped,
                     stream.received, options_.sends_commands, get_wait_milliseconds(stream),
-                    now_ < stream.loss_time + kLossReportDuration});
+                    now_ < stream.loss_time + kLossReportDuration, options_.is_gateway});
   set_datagram_header(output_.continuation_header,
                       IngressContinuation{incarnation, stream.partition});
   stream.feedback_deadline.reset();

@@ -31,6 +31,7 @@ struct EdgeOptions {
   bool sends_commands = false;
   // For a sender that cannot wait, and so calls admit_record. It has no effect in capture time.
   bool sheds_load = false;
+  bool is_gateway = false;  // As in IngressHeader.
 };
 
 struct EdgeCounters {

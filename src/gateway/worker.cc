@@ -191,7 +191,8 @@ void GatewayWorker::open_session(const ClusterAccess& access) {
   if (access.store_addresses.empty()) throw std::runtime_error("the cluster has no store node");
   const Route route = find_route(/*source_ip=*/0, access.store_addresses.front());
   EdgeOptions options{.ignores_payload_waivers = options_.ignores_payload_waivers,
-                      .sheds_load = !options_.queues_overload};
+                      .sheds_load = !options_.queues_overload,
+                      .is_gateway = true};
   options.max_queued_byte_count =
       std::clamp(kTotalQueueBytes / access.layout.partition_count, kMinPartitionQueueBytes,
                  options.max_queued_byte_count);

@@ -32,6 +32,7 @@ struct IngressHeader {
   bool sends_commands = false;
   std::uint32_t wait_milliseconds = 0;  // Of the oldest record that is not stamped.
   bool has_recent_loss = false;         // As in Context::has_recent_edge_loss.
+  bool is_gateway = false;              // Its failure loses the packets that routers send to it.
 };
 
 // Followed by a SegmentHeader.
@@ -83,7 +84,7 @@ struct EgressFrameHeader {
 };
 
 // What precedes the segment in a datagram.
-inline constexpr std::size_t kIngressHeaderBytes = 85;
+inline constexpr std::size_t kIngressHeaderBytes = 86;
 inline constexpr std::size_t kIngressContinuationBytes = 24;
 inline constexpr std::size_t kEgressHeaderBytes = 79;
 static_assert(kIngressContinuationBytes <= kAuthenticatedContinuationBytes);

@@ -41,9 +41,12 @@ constexpr std::string_view kRules =
 drop udp any any -> any any (msg:"datagram"; content:"{0} signature"; sid:2;)
 )";
 
-std::string format_function_keys(std::string_view type, int revision) {
+std::string format_function_keys(const Settings& settings, std::string_view type, int revision) {
   if (type == "nat") return fmt::format(kNatKeys, 150 + 10 * revision);
-  if (type == "scan_detector") return fmt::format(kScanDetectorKeys, 4 + revision);
+  if (type == "scan_detector") {
+    return settings.uses_default_scan_timeouts ? fmt::format("threshold = {}\n", 4 + revision)
+                                               : fmt::format(kScanDetectorKeys, 4 + revision);
+  }
   if (type == "rate_limiter") return fmt::format(kRateLimiterKeys, 40 + 8 * revision);
   if (type == "ids") return "rules = [\"simulation.rules\"]\n";
   if (type != "digest") return "";
@@ -81,7 +84,7 @@ ConfigBundle make_config_bundle(const Settings& settings, int revision) {
     if (get_function_type(settings.registry, type).create_shared_state) {
       bundle.text += fmt::format("shards = {}\n", settings.shard_count);
     }
-    bundle.text += format_function_keys(type, revision);
+    bundle.text += format_function_keys(settings, type, revision);
     if (type != "ids") continue;
     bundle.text += fmt::format("stream_depth = {}\n", settings.stream_depth * (revision + 1));
     bundle.files["simulation.rules"] = fmt::format(kRules, revision % 3);

@@ -53,6 +53,8 @@ struct Settings {
 
   std::size_t max_datagram_byte_count = 1472;
   bool sends_commands = true;
+  bool edges_are_gateways = false;
+  bool uses_default_scan_timeouts = false;
   Duration mean_burst_interval = 5ms;  // Of each edge.
   int max_burst_packet_count = 8;
   int max_payload_byte_count = 30;

@@ -55,14 +55,21 @@ void EdgeServer::handle_datagram(const SocketAddress& from, const IngressHeader&
     return;
   }
   const MonotonicTime now = context_.store.now;
+  if (header.is_gateway && !edges_.contains(header.edge_incarnation)) {
+    for (auto& [id, other] : edges_) other.liveness.record_successor();
+  }
   Edge& edge = get_or_add_edge(header.edge_incarnation, from);
   edge.address = from;
   edge.sends_commands = header.sends_commands;
+  edge.is_gateway = header.is_gateway;
   record_condition(
       edge, header,
       edge.max_datagram_byte_count == 0 ? Duration::max() : now - edge.last_frame_time);
   if (get_stall_duration(edge) >= kWorkingEdgeInterval) edge.stall_end_time = now;
-  edge.last_frame_time = now;
+  const bool is_idle_reply = edge.liveness.awaits_reply() && reader.is_at_end() &&
+                             edge.wait == 0s && edge.acknowledged == edge.accepted;
+  if (!is_idle_reply) edge.last_frame_time = now;
+  edge.liveness.record_contact(now);
   if (header.generation != context_.generation || header.term != context_.term) {
     edge.feedback_deadline = now;
     return;
@@ -122,6 +129,8 @@ EdgeServer::Edge& EdgeServer::get_or_add_edge(EdgeId id, const SocketAddress& ad
     edge.id = id;
     edge.address = address;
     edge.last_frame_time = edge.delivery_time = edge.stall_end_time = context_.store.now;
+    edge.liveness.record_contact(context_.store.now);
+    edge.is_gateway = session.has_packets;
     edge.accepted = session.stamped;
     edge.acknowledged = edge.proposed_acknowledged = session.acknowledged;
     edge.stream = DatagramStream(first_stream_offset_);
@@ -154,6 +163,11 @@ bool EdgeServer::accept_frame(Edge& edge, ByteView frame) {
     return false;
   }
   delay_reporter_.record_edge_wait(edge.wait, get_session(edge.id));
+  if (!edge.sends_commands) {
+    for (auto& [id, other] : edges_) {
+      if (other.liveness.take_loss(context_.store.now)) stamper_.record_loss();
+    }
+  }
   stamper_.set_edge_condition(edge.wait, context_.store.now < loss_report_end_);
   edge.accepted += stamper_.add_records({edge.id, edge.address, edge.accepted, edge.acknowledged},
                                         records, header.has_more, edge.sends_commands);
@@ -167,7 +181,7 @@ MonotonicTime EdgeServer::poll_edge(Edge& edge) {
   const MonotonicTime now = context_.store.now;
   const EdgeSession& session = get_session(edge.id);
   release_frames(edge, session);
-  MonotonicTime deadline = MonotonicTime::max();
+  MonotonicTime deadline = poll_liveness(edge);
 
   if (edge.reported_stamped < session.stamped && !edge.feedback_deadline) {
     edge.feedback_deadline = now + std::max(kFeedbackDelay, 2 * stamper_.get_latency());
@@ -179,7 +193,7 @@ MonotonicTime EdgeServer::poll_edge(Edge& edge) {
   if (edge.stream.is_report_due() || (edge.feedback_deadline && now >= *edge.feedback_deadline)) {
     send_report(edge, /*is_probe=*/false);
   }
-  if (edge.feedback_deadline) deadline = *edge.feedback_deadline;
+  if (edge.feedback_deadline) deadline = std::min(deadline, *edge.feedback_deadline);
 
   if (!session.frames.empty() && session.frames.back().end > edge.acknowledged) {
     const Duration interval = std::max(
@@ -202,6 +216,14 @@ MonotonicTime EdgeServer::poll_edge(Edge& edge) {
     edge.acknowledge_deadline.reset();
   }
   return deadline;
+}
+
+MonotonicTime EdgeServer::poll_liveness(Edge& edge) {
+  if (!edge.is_gateway || context_.store.layout.clock_mode != ClockMode::kLive) {
+    return MonotonicTime::max();
+  }
+  if (edge.liveness.poll(context_.store.now)) send_report(edge, /*is_probe=*/true);
+  return edge.liveness.get_next_probe_time();
 }
 
 // P1: a session holds only outcomes whose commit entry is on a majority.
@@ -296,7 +318,8 @@ bool EdgeServer::has_edge_contact() const {
 }
 
 // The caller erases `edge`. It forfeits the outcomes that it lacks.
-void EdgeServer::close_edge(const Edge& edge) {
+void EdgeServer::close_edge(Edge& edge) {
+  if (edge.liveness.take_loss(context_.store.now)) stamper_.record_loss();
   const EdgeSession& session = get_session(edge.id);
   if (session.acknowledged < session.stamped) {
     context_.propose(AcknowledgeEntry{edge.id, session.stamped});
@@ -310,7 +333,7 @@ bool EdgeServer::evict_idle_edge() {
   const auto oldest = std::ranges::min_element(edges_, {}, [&](const auto& entry) {
     return std::pair(is_busy(entry.second), entry.second.last_frame_time);
   });
-  const Edge& edge = oldest->second;
+  Edge& edge = oldest->second;
   if (is_busy(edge) || context_.state.get_stamped_byte_count() < edge.last_stamp_byte_count)
     return false;
   close_edge(edge);
@@ -319,7 +342,7 @@ bool EdgeServer::evict_idle_edge() {
 }
 
 bool EdgeServer::has_expired(const Edge& edge) {
-  const Duration silence = context_.store.now - edge.last_frame_time;
+  const Duration silence = context_.store.now - edge.liveness.get_contact_time();
   const Duration timeout = context_.store.options.node.timeouts.edge_timeout;
   if (silence < timeout && get_stall_duration(edge) < kBlockingEdgeTimeout) return false;
   // Its stamps must be applied before it is forgotten, or a resend could be stamped twice.

@@ -6,6 +6,7 @@
 #include "protocol/datagram_stream.h"
 #include "protocol/edge_frames.h"
 #include "store/partition/delay_reporter.h"
+#include "store/partition/edge_liveness.h"
 #include "store/partition/stamper.h"
 
 namespace chainkeeper {
@@ -35,9 +36,12 @@ class EdgeServer {
     SocketAddress address;
     std::size_t max_datagram_byte_count = 0;  // 0 until the edge has addressed this leader.
     bool sends_commands = false;
-    MonotonicTime last_frame_time;
-    MonotonicTime stall_end_time;  // Of its last stall; initially the time of its first contact.
-    Duration wait{};               // As in IngressHeader.
+    bool is_gateway =
+        false;  // Until it has addressed this leader, any edge with packets may be one.
+    EdgeLiveness liveness;
+    MonotonicTime last_frame_time;  // Excludes the replies of an idle edge to probes.
+    MonotonicTime stall_end_time;   // Of its last stall; initially the time of its first contact.
+    Duration wait{};                // As in IngressHeader.
     DatagramStream stream;
 
     EdgeSequence accepted = 0;
@@ -60,13 +64,14 @@ class EdgeServer {
   void record_condition(Edge& edge, const IngressHeader& header, Duration silence);
   bool accept_frame(Edge& edge, ByteView frame);
   MonotonicTime poll_edge(Edge& edge);
+  MonotonicTime poll_liveness(Edge& edge);
   void release_frames(Edge& edge, const EdgeSession& session);
   void release_frame(Edge& edge, const OutcomeFrame& outcomes);
   StreamOutput& prepare_output(Edge& edge);
   void send_report(Edge& edge, bool is_probe);
   void report_delay();
   Duration get_stall_duration(const Edge& edge) const;
-  void close_edge(const Edge& edge);
+  void close_edge(Edge& edge);
   bool evict_idle_edge();
   bool has_expired(const Edge& edge);
   std::uint64_t count_silent_edge_bytes() const;

@@ -36,6 +36,11 @@ Duration get_queueing_delay(const PartitionState& state, EdgeId edge, Time now) 
   return now - state.get_pending_batch(checkpoint + 1).stamp.end_time;
 }
 
+bool has_sent_packets(const PartitionState& state, EdgeId edge) {
+  const auto session = state.get_sessions().find(edge);
+  return session != state.get_sessions().end() && session->second.has_packets;
+}
+
 // Throws DecodeError for a command, which someone on the path may have written over the packets.
 std::size_t count_traffic_records(ByteView records, ClockMode clock_mode) {
   std::size_t count = 0;
@@ -59,12 +64,7 @@ Stamper::Stamper(LeaderContext& context)
       next_sequence_(context.state.get_stamped().next_sequence),
       reload_end_sequence_(context.state.get_reload_end_sequence()),
       config_version_(context.state.get_stamped().config_version),
-      pause_revision_(context.state.get_pause_revision()) {
-  awaits_packet_after_restore_ =
-      context.store.layout.restored_cluster_id != 0 &&
-      std::ranges::none_of(context.state.get_sessions(),
-                           [](const auto& entry) { return entry.second.has_packets; });
-}
+      pause_revision_(context.state.get_pause_revision()) {}
 
 bool Stamper::has_capacity() const {
   return get_window_byte_count() < context_.store.layout.window_byte_count &&
@@ -122,7 +122,8 @@ std::size_t Stamper::add_records(const RecordRun& run, ByteView records, bool ha
   last_run.record_byte_count += records.size();
   last_run.end_time = time_;
   last_run.has_packets |= has_packets;
-  awaits_packet_after_restore_ &= !has_packets;
+  awaits_first_packet_ &= !has_packets;
+  if (has_packets && detail::decode_stamp_loss(time_)) has_unreported_loss_ = false;
   open_header_.record_count += record_count;
   open_header_.sequence_count += next_sequence_ - first_sequence;
   // A reload may change the chain, and ReloadStamp gives it the time of its batch's end.
@@ -211,7 +212,11 @@ void Stamper::open_run(const RecordRun& run, std::size_t expected_byte_count) {
     if (open_entry_.empty()) report_clock_offset();
     const Duration delay = std::max(get_queueing_delay(context_.state, run.edge, time_),
                                     std::exchange(edge_wait_, {}));
-    const bool has_loss = std::exchange(has_edge_loss_, false) || awaits_packet_after_restore_;
+    // Nobody can report what a planned stop has lost, or an edge that failed under another leader.
+    const bool may_replace_edge =
+        awaits_first_packet_ && run.edge != 0 && !has_sent_packets(context_.state, run.edge);
+    const bool has_loss =
+        std::exchange(has_edge_loss_, false) || has_unreported_loss_ || may_replace_edge;
     time_ = detail::encode_stamp_delay(time_, delay, has_loss);
   }
   open_header_.runs.push_back(run);

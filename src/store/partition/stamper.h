@@ -26,6 +26,9 @@ class Stamper {
     has_edge_loss_ = has_loss;
   }
 
+  // The stamp of the next packet reports a loss, however late that packet comes.
+  void record_loss() { has_unreported_loss_ = true; }
+
   // PartitionState::get_stamped_byte_count reaches this once all records added so far are stamped.
   std::uint64_t get_accepted_byte_count() const { return accepted_byte_count_; }
 
@@ -57,8 +60,8 @@ class Stamper {
   bool awaits_more_ = false;
   Duration edge_wait_{};
   bool has_edge_loss_ = false;
-  // No edge can report the packets that a planned stop has lost.
-  bool awaits_packet_after_restore_ = false;
+  bool has_unreported_loss_ = false;
+  bool awaits_first_packet_ = true;  // Of this leader.
   Time time_;
   Time clock_report_time_;
   Duration reported_clock_offset_{};

@@ -1,6 +1,5 @@
 // Counterexamples to simpler designs of the instances and the functions.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/scenario.h"
 #include "store/replica/replica.h"
@@ -192,27 +191,6 @@ TEST_F(InstanceTrapTest, BlockedAttemptsDoNotRenewTheBlock) {
   // A scan of the earlier random traffic is reported only after the partition's next packet.
   EXPECT_EQ(count_events("\"100.64.1.1\""), 1);
   cluster.finish();
-}
-
-using EdgeCrashKnownIssueTest = InstanceTrapTest;
-
-TEST_F(EdgeCrashKnownIssueTest, AnswersThatACrashedEdgeLosesBlockNobody) {
-  settings.function_types = {"scan_detector"};
-  settings.partition_count = 1;
-  settings.edge_count = 2;
-  Cluster& cluster = start_cluster();
-  cluster.set_sending(false);
-  cluster.run_for(1s);
-  for (std::uint16_t port = 100; port < 104; ++port) submit_packet(cluster, kTcp, port);
-  cluster.run_for(10ms);
-  cluster.get_network().kill(*cluster.get_edges()[1]);  // The answers were routed to it.
-  for (int index = 0; index < 12; ++index) {
-    cluster.run_for(40ms);
-    submit_packet(cluster, kUdp, 200);
-  }
-  cluster.run_for(40ms);
-  const std::size_t event_count = count_events("\"100.64.1.1\"");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(event_count, 0), "Which is: 1");
 }
 
 }  // namespace

@@ -1,0 +1,118 @@
+// An edge that crashes loses the answers that were routed to it, and cannot report that.
+#include <gtest/gtest-spi.h>
+
+#include "simulation/scenarios/scenario.h"
+
+namespace chainkeeper::simulation {
+namespace {
+
+class EdgeCrashTest : public Scenario {
+ protected:
+  // Both edges have sent packets, and are idle.
+  Cluster& start_idle_cluster(bool edges_are_gateways = true) {
+    settings.edges_are_gateways = edges_are_gateways;
+    settings.function_types = {"scan_detector"};
+    settings.uses_default_scan_timeouts = true;
+    settings.sends_commands = false;
+    settings.partition_count = 1;
+    settings.edge_count = 2;
+    Cluster& cluster = start_cluster();
+    cluster.set_sending(false);
+    cluster.run_for(1s);
+    return cluster;
+  }
+
+  // Their timeouts are a scan.
+  static void send_attempts(Cluster& cluster) {
+    for (std::uint16_t port = 100; port < 104; ++port) submit_packet(cluster, kTcp, port);
+    cluster.run_for(10ms);
+  }
+
+  // The packets belong to one flow, and confirm a waiting detection.
+  std::size_t count_scans_after_traffic(Cluster& cluster, Duration duration = 5s) {
+    for (Duration time{}; time < duration; time += 40ms) {
+      submit_packet(cluster, kUdp, 200);
+      cluster.run_for(40ms);
+    }
+    return count_events("\"100.64.1.1\"");
+  }
+
+  static void restart_first_edge(Cluster& cluster) {
+    cluster.start_edge(0);
+    cluster.get_edge(0).set_sending(false);
+  }
+};
+
+TEST_F(EdgeCrashTest, IdleEdgeExcusesNoScan) {
+  Cluster& cluster = start_idle_cluster();
+  send_attempts(cluster);
+  EXPECT_EQ(count_scans_after_traffic(cluster), 1);
+}
+
+TEST_F(EdgeCrashTest, EndOfAReplayExcusesNoScan) {
+  Cluster& cluster = start_idle_cluster(/*edges_are_gateways=*/false);
+  send_attempts(cluster);
+  cluster.get_network().kill(*cluster.get_edges()[1]);
+  EXPECT_EQ(count_scans_after_traffic(cluster), 1);
+}
+
+TEST_F(EdgeCrashTest, AnswersThatAnotherEdgeLosesBlockNobody) {
+  Cluster& cluster = start_idle_cluster();
+  send_attempts(cluster);
+  cluster.get_network().kill(*cluster.get_edges()[1]);
+  EXPECT_EQ(count_scans_after_traffic(cluster), 0);
+}
+
+TEST_F(EdgeCrashTest, AnswersThatAreStillRoutedToACrashedEdgeBlockNobody) {
+  Cluster& cluster = start_idle_cluster();
+  cluster.get_network().kill(*cluster.get_edges()[1]);
+  ASSERT_EQ(count_scans_after_traffic(cluster, 2s), 0);
+  send_attempts(cluster);
+  EXPECT_EQ(count_scans_after_traffic(cluster), 0);
+}
+
+TEST_F(EdgeCrashTest, FirstPacketOfARestartedEdgeReportsTheLoss) {
+  settings.timeouts.edge_timeout = 5s;
+  Cluster& cluster = start_idle_cluster();
+  send_attempts(cluster);
+  cluster.get_network().kill(*cluster.get_edges()[0]);
+  cluster.run_for(6s);
+  restart_first_edge(cluster);
+  EXPECT_EQ(count_scans_after_traffic(cluster, 2s), 0);
+}
+
+TEST_F(EdgeCrashTest, NewLeaderReportsTheLossThatItsPredecessorDetected) {
+  Cluster& cluster = start_idle_cluster();
+  send_attempts(cluster);
+  cluster.get_network().kill(*cluster.get_edges()[0]);
+  cluster.run_for(11s);
+  cluster.get_network().kill(*wait_for_leader(kFirstPartition).process);
+  cluster.run_for(1s);
+  restart_first_edge(cluster);
+  EXPECT_EQ(count_scans_after_traffic(cluster, 2s), 0);
+}
+
+TEST_F(EdgeCrashTest, ScanSoonAfterARestartIsDetected) {
+  Cluster& cluster = start_idle_cluster();
+  cluster.get_network().kill(*cluster.get_edges()[0]);
+  restart_first_edge(cluster);
+  ASSERT_EQ(count_scans_after_traffic(cluster, 1200ms), 0);
+  send_attempts(cluster);
+  EXPECT_EQ(count_scans_after_traffic(cluster), 1);
+}
+
+using EdgeCrashKnownIssueTest = EdgeCrashTest;
+
+TEST_F(EdgeCrashKnownIssueTest, AnswersThatAnEdgeLosesBeforeItsFirstPacketBlockNobody) {
+  Cluster& cluster = start_idle_cluster();
+  cluster.start_edge(2);
+  cluster.get_edge(2).set_sending(false);
+  cluster.run_for(1s);
+  send_attempts(cluster);
+  cluster.get_network().kill(*cluster.get_edges()[2]);
+  const std::size_t scan_count = count_scans_after_traffic(cluster);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scan_count, 0), "Which is: 1");
+}
+
+}  // namespace
+}  // namespace chainkeeper::simulation
