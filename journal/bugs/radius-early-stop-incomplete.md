@@ -8,8 +8,8 @@
 - **Fix:** Every such Stop is stored, under its ID and its Request Authenticator. When an earlier report of its session
   arrives, the Stop is first added to that address's history, as if it had the address. If that releases the address, the
   report's follow-up does so. The report itself cannot, since the rate limiter would then set its plan.
-- **Open:** Without Event-Timestamp, an unchanged Start that follows its own Stop equals a reconnect with the same ID, with
-  or without an address in the Stop. So does a Start within a second of the Stop of a session of under 2 s.
+- **Open:** Without Event-Timestamp, an unchanged Start that follows such a Stop equals a reconnect with the same ID on
+  another address. So does a Start within a second of the Stop of a session of under 2 s.
   If no Stop has arrived, an unchanged late Start with a timestamp equals a new session after the clock was set back, and ends
   the holder's flows. `RequestOrderKnownIssueTest.UnchangedStart*` show the first and the last.
 - **Test:** `OvertakingStopTest` and `OvertakingStopPropertyTest`.

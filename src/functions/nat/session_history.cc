@@ -233,6 +233,15 @@ bool SessionHistory::Entry::may_be_reused_by(const SessionReport& report,
           (state == State::kReleased && time.earliest > end_time));
 }
 
+// Returns whether this ended session lacks its Start, and began so recently that its client may
+// still repeat that Start unchanged. A Stop sets evidence.last_time to the session's start.
+bool SessionHistory::Entry::is_own_late_start(const SessionReport& report) const {
+  return (state == State::kStopped || state == State::kDisplaced) &&
+         report.status == SessionStatus::kStart && !report.has_timestamp &&
+         start_datagram_hash == 0 &&
+         std::min(start_time, evidence.last_time) > get_earliest_repeated_time(report);
+}
+
 // Returns whether the report belongs to an earlier session with the same ID. If it may precede this
 // session's first report, its Acct-Session-Time decides.
 bool SessionHistory::Entry::is_of_previous_session(const SessionReport& report,
@@ -345,8 +354,10 @@ SessionEffect SessionHistory::add_report(const SessionReport& report,
   } else {
     if (entry->is_of_previous_session(report, time)) return SessionEffect::kNone;
     const Time proven_time = get_proven_time(report, time, entry->start_time);
-    const bool is_reused = entry->is_reused_by(report, proven_time);
-    may_be_repeated = !is_reused && !report.has_timestamp && entry->may_be_reused_by(report, time);
+    const bool is_own_start = entry->is_own_late_start(report);
+    const bool is_reused = !is_own_start && entry->is_reused_by(report, proven_time);
+    may_be_repeated = !is_own_start && !is_reused && !report.has_timestamp &&
+                      entry->may_be_reused_by(report, time);
     is_new = is_reused || may_be_repeated;
     if (is_new) {
       // An entry without an ID keeps the ownership, so that the new session inherits nothing.
@@ -360,6 +371,8 @@ SessionEffect SessionHistory::add_report(const SessionReport& report,
       // A Start that its Stop has overtaken is the first evidence of the session's time.
       if (entry->start_time != kNever && report.status != SessionStatus::kStop) {
         time.earliest = proven_time;
+      } else if (is_own_start) {
+        time.earliest = std::min(time.earliest, entry->evidence.last_time);
       }
     }
   }

@@ -125,6 +125,7 @@ class SessionHistory {
     bool is_candidate() const { return state == State::kCandidate; }
     bool is_reused_by(const SessionReport& report, Time proven_time) const;
     bool may_be_reused_by(const SessionReport& report, const EventTime& time) const;
+    bool is_own_late_start(const SessionReport& report) const;
     bool is_of_previous_session(const SessionReport& report, const EventTime& time) const;
     bool matches_imported_identity(const SessionReport& report) const;
     bool is_resumed_by(const SessionReport& report, Time proven_time) const;

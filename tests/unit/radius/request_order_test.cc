@@ -441,6 +441,38 @@ TEST_F(RequestOrderTest, UnchangedStopWithoutASessionTimeSparesTheNextSessionWit
   }
 }
 
+TEST_F(RequestOrderTest, UnchangedStartWithoutATimestampAfterItsStopGivesNoIdentity) {
+  advance_to(4);
+  send_request({kStop, "alice", {}, 4, 0});
+  advance_to(7);
+  EXPECT_EQ(send_request({kStart, "alice", {}, {}, 0}), kNone);
+  EXPECT_EQ(look_up_user(), "");
+  advance_to(9);
+  EXPECT_EQ(send_request({.user = "alice", .delay = 0, .identifier = 1}), kHandover);
+  EXPECT_EQ(look_up_user(), "alice");
+}
+
+TEST_F(RequestOrderTest, UnchangedStartWithoutATimestampAfterItsStopSparesTheSuccessor) {
+  advance_to(4);
+  send_request({kStop, "alice", {}, 4, 0});
+  advance_to(5);
+  send_request({kStart, "bob", {}, {}, 0});
+  advance_to(9);
+  EXPECT_EQ(send_request({kStart, "alice", {}, {}, 0}), kNone);
+  EXPECT_EQ(look_up_user(), "bob");
+}
+
+TEST_F(RequestOrderTest, UnchangedStartOfADisplacedSessionDoesNotHideItsStop) {
+  advance_to(5);
+  send_request({kInterim, "alice", {}, 5, 0});
+  advance_to(8);
+  send_request({kStart, "bob", {}, {}, 0});
+  advance_to(11);
+  send_request({kStart, "alice", {}, {}, 0});
+  send_request({kStop, "alice", {}, 6, 0});
+  EXPECT_EQ(look_up_user(), "bob");
+}
+
 using RequestOrderKnownIssueTest = RequestOrderTest;
 
 // The requests equal those of AddressMovesToAnOlderSession.
@@ -451,10 +483,10 @@ TEST_F(RequestOrderKnownIssueTest, StaleUpdateOfAnUnknownDualStackSessionDoesNot
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(look_up_user(), "bob"), "bob");
 }
 
-// The requests equal those of a reconnect with the same ID, whose earlier Start was lost.
-TEST_F(RequestOrderKnownIssueTest, UnchangedStartWithoutATimestampAfterItsStopGivesNoIdentity) {
+// The requests equal those of a reconnect with the same ID, on another address.
+TEST_F(RequestOrderKnownIssueTest, UnchangedStartWithoutATimestampAfterAStopWithoutAnAddress) {
   advance_to(4);
-  send_request({kStop, "alice", {}, 4, 0});
+  send_request({kStop, "alice", {}, 4, 0, "", {}, "gateway", /*has_address=*/false});
   advance_to(7);
   send_request({kStart, "alice", {}, {}, 0});
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(look_up_user(), "alice"), "alice");
