@@ -10,6 +10,8 @@
 not fixed: the router's outer source port or the adapter selects their queue, and a socket program would misdirect
 datagrams of several flows that the kernel has joined. Selecting by the outer source address would leave one reading
 thread per router, and the network and the adapter's queues could still reorder two outer flows.
+A trial of a socket program that selects by the inner source address confirmed the misdirection: two flows in one
+`UDP_SEGMENT` send over loopback both reached the first flow's socket, also without `UDP_GRO`.
 
 **Test:** `TunInterfacesTest.OneThreadReadsTheWholePacketsAndTheFragmentsOfAFlow`, which needs root.
 `VxlanInterfacesKnownIssueTest` shows the rest.

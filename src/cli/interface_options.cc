@@ -133,10 +133,7 @@ InterfaceOpener make_interface_opener(const InterfaceOptions& options) {
     return BySide<decltype(make(Side::kInside, options))>{make(Side::kInside, options),
                                                           make(Side::kOutside, options)};
   };
-  if (mode == "tun") {
-    return std::bind_front(make_interface_set,
-                           std::bind_front(open_tun_interfaces, make_sides(make_tun_options)));
-  }
+  if (mode == "tun") return std::bind_front(open_tun_interface_set, make_sides(make_tun_options));
   if (mode == "xdp-ethernet") {
     return std::bind_front(open_xdp_ethernet_interfaces, make_sides(make_ethernet_options));
   }

@@ -97,6 +97,13 @@ bool has_carrier(const std::string& device) {
   return (request.ifr_flags & IFF_RUNNING) != 0;
 }
 
+bool is_link_detected(const std::string& device) {
+  ethtool_value link{.cmd = ETHTOOL_GLINK};
+  ifreq request = make_device_request(device);
+  request.ifr_data = reinterpret_cast<char*>(&link);
+  return ioctl(open_control_socket().get(), SIOCETHTOOL, &request) == 0 && link.data != 0;
+}
+
 std::size_t get_device_mtu(const std::string& device) {
   ifreq request = make_device_request(device);
   control_device(SIOCGIFMTU, request, "read the MTU");

@@ -22,6 +22,8 @@ void control_device(unsigned long operation, ifreq& request, std::string_view ac
 
 void set_device_up(const std::string& device, bool is_up);
 bool has_carrier(const std::string& device);
+// Unlike has_carrier, it does not lag by up to a second. Returns false if `device` does not exist.
+bool is_link_detected(const std::string& device);
 std::size_t get_device_mtu(const std::string& device);
 std::size_t get_receive_queue_count(const std::string& device);
 

@@ -36,9 +36,11 @@ constexpr unsigned kTcpOffloads = TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6;
 // TUN_F_USO4 and TUN_F_USO6, which Linux has from version 6.2.
 constexpr unsigned kUdpOffloads = 0x20 | 0x40;
 
+// One thread's part of a device.
 struct TunDevice {
-  FileDescriptor queue;
-  // Detached. A write to an attached queue moves the flow's replies there, which can reorder them.
+  FileDescriptor queue;  // Closed if the thread does not read the device.
+  // Without a steering program it is detached, because a write to an attached queue then moves the
+  // flow's replies there, which can reorder them. Otherwise it is a duplicate of `queue`.
   FileDescriptor send_queue;
   std::size_t mtu = 0;
   bool has_udp_offload = false;
@@ -80,59 +82,87 @@ bool steer_by_addresses(const FileDescriptor& queue) {
   return ioctl(queue.get(), TUNSETSTEERINGEBPF, &program) == 0;
 }
 
+void discard_queued_packets(const FileDescriptor& queue) {
+  OffloadHeader header{};  // A short read discards the rest of the packet.
+  for (int count = 0; count < kDeviceQueueLength; ++count) {
+    if (read(queue.get(), &header, sizeof(header)) < 0) return;
+  }
+}
+
+// Returns an element for each thread.
+std::vector<TunDevice> attach_queues(const std::string& name, std::size_t thread_count) {
+  const bool has_other_process = is_link_detected(name);
+  std::vector<TunDevice> devices(thread_count);
+  devices.front().queue = attach_queue(name);
+  if (thread_count == 1 || !steer_by_addresses(devices.front().queue)) {
+    if (thread_count > 1) spdlog::warn("one thread reads {}, because more need CAP_BPF", name);
+    for (TunDevice& device : devices) {
+      device.send_queue = attach_queue(name);
+      detach_queue(device.send_queue, name);
+    }
+    return devices;
+  }
+  for (TunDevice& device : devices) {
+    if (!device.queue.is_open()) device.queue = attach_queue(name);
+    device.send_queue = FileDescriptor(check_system_call(
+        fcntl(device.queue.get(), F_DUPFD_CLOEXEC, 0), "cannot duplicate a queue of " + name));
+  }
+  // Each attachment moves flows to another queue, where they would overtake their packets in the
+  // former one. So reception starts after the last attachment, unless another process would have
+  // forwarded the earlier packets.
+  if (has_other_process) return devices;
+  for (const TunDevice& device : devices) discard_queued_packets(device.queue);
+  return devices;
+}
+
 // Leaves the calling thread in the device's namespace.
-TunDevice open_device(const TunOptions& options) {
+std::vector<TunDevice> open_device(const TunOptions& options, std::size_t thread_count) {
   ifreq request = make_device_request(options.device);
   if (!options.network_namespace.empty()) {
     const FileDescriptor file = open_file("/run/netns/" + options.network_namespace, O_RDONLY);
     check_system_call(setns(file.get(), CLONE_NEWNET),
                       "cannot enter the network namespace " + options.network_namespace);
   }
-  TunDevice device{attach_queue(options.device), attach_queue(options.device)};
-  detach_queue(device.send_queue, options.device);
-  check_system_call(ioctl(device.queue.get(), TUNSETOFFLOAD, kTcpOffloads),
+  std::vector<TunDevice> devices = attach_queues(options.device, thread_count);
+  const FileDescriptor& queue = devices.front().queue;
+  check_system_call(ioctl(queue.get(), TUNSETOFFLOAD, kTcpOffloads),
                     "cannot enable offloads on " + options.device);
-  device.has_udp_offload =
-      ioctl(device.queue.get(), TUNSETOFFLOAD, kTcpOffloads | kUdpOffloads) == 0;
+  const bool has_udp_offload = ioctl(queue.get(), TUNSETOFFLOAD, kTcpOffloads | kUdpOffloads) == 0;
   request.ifr_qlen = kDeviceQueueLength;
   control_device(SIOCSIFTXQLEN, request, "set the queue length");
   request.ifr_mtu = static_cast<int>(options.mtu);
   if (options.mtu != 0) control_device(SIOCSIFMTU, request, "set the MTU");
   set_device_up(options.device, true);
-  device.mtu = get_device_mtu(options.device);
-  return device;
+  for (TunDevice& device : devices) {
+    device.mtu = get_device_mtu(options.device);
+    device.has_udp_offload = has_udp_offload;
+  }
+  return devices;
 }
 
-BySide<TunDevice> open_devices(const BySide<TunOptions>& options) {
+BySide<std::vector<TunDevice>> open_devices(const BySide<TunOptions>& options,
+                                            std::size_t thread_count) {
   if (options.inside.device == options.outside.device &&
       options.inside.network_namespace == options.outside.network_namespace) {
     throw InputError(
         fmt::format("the inside and the outside device are both {}", options.inside.device));
   }
-  BySide<TunDevice> devices;
+  BySide<std::vector<TunDevice>> devices;
   for (const Side side : kSides) {
     // A thread of its own, because setns changes the calling thread permanently.
-    devices[side] = std::async(std::launch::async, open_device, options[side]).get();
+    devices[side] = std::async(std::launch::async, open_device, options[side], thread_count).get();
   }
   return devices;
 }
 
 class TunInterfaces final : public Interfaces {
  public:
-  TunInterfaces(const BySide<TunOptions>& options, const ThreadShare& share,
-                GatewayCounters& counters)
+  TunInterfaces(BySide<TunDevice> devices, GatewayCounters& counters)
       : counters_(counters),
-        devices_(open_devices(options)),
+        devices_(std::move(devices)),
         coalescers_{make_coalescer(Side::kInside), make_coalescer(Side::kOutside)} {
     for (const Side side : kSides) {
-      const FileDescriptor& queue = devices_[side].queue;
-      if (share.index == 0 || steer_by_addresses(queue)) {
-        descriptors_.push_back(queue.get());
-        continue;
-      }
-      detach_queue(queue, options[side].device);
-      if (share.index == 1)
-        spdlog::warn("one thread reads {}, because more need CAP_BPF", options[side].device);
+      if (devices_[side].queue.is_open()) descriptors_.push_back(devices_[side].queue.get());
     }
   }
 
@@ -193,10 +223,15 @@ class TunInterfaces final : public Interfaces {
 
 }  // namespace
 
-std::unique_ptr<Interfaces> open_tun_interfaces(const BySide<TunOptions>& options,
-                                                const ThreadShare& share,
-                                                GatewayCounters& counters) {
-  return std::make_unique<TunInterfaces>(options, share, counters);
+std::unique_ptr<InterfaceSet> open_tun_interface_set(const BySide<TunOptions>& options) {
+  const auto devices = std::make_shared<BySide<std::vector<TunDevice>>>();
+  return make_interface_set([=](const ThreadShare& share, GatewayCounters& counters) {
+    if (devices->inside.empty()) *devices = open_devices(options, share.thread_count);
+    return std::make_unique<TunInterfaces>(
+        BySide<TunDevice>{std::move(devices->inside.at(share.index)),
+                          std::move(devices->outside.at(share.index))},
+        counters);
+  });
 }
 
 }  // namespace chainkeeper

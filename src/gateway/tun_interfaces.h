@@ -14,9 +14,8 @@ struct TunOptions {
 };
 
 // Attaches to two multi-queue TUN devices, creates them if they do not exist, and sets them up.
-// Processes that name the same devices share their flows. Throws InputError or std::system_error.
-std::unique_ptr<Interfaces> open_tun_interfaces(const BySide<TunOptions>& options,
-                                                const ThreadShare& share,
-                                                GatewayCounters& counters);
+// The first call of open_queues does that for all threads. Processes that name the same devices
+// share their flows.
+std::unique_ptr<InterfaceSet> open_tun_interface_set(const BySide<TunOptions>& options);
 
 }  // namespace chainkeeper

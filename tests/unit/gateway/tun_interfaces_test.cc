@@ -6,9 +6,12 @@
 #include <netinet/in.h>
 #include <sched.h>
 
+#include <algorithm>
 #include <future>
+#include <map>
 #include <set>
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "net/file_descriptor.h"
@@ -19,37 +22,53 @@ namespace {
 
 constexpr std::size_t kTunThreadCount = 4;
 
-// Returns the threads that read the packets of one pair of addresses, or nothing without the
-// privileges. Leaves the calling thread in a new network namespace.
-std::optional<std::set<std::size_t>> find_reading_threads() {
-  if (unshare(CLONE_NEWNET) != 0 || access("/dev/net/tun", W_OK) != 0) return std::nullopt;
-  GatewayCounters counters;
-  std::vector<std::unique_ptr<Interfaces>> threads;
-  while (threads.size() < kTunThreadCount) {
-    threads.push_back(open_tun_interfaces({{"inside"}, {"outside"}},
-                                          {threads.size(), kTunThreadCount}, counters));
-  }
-  const FileDescriptor sender(socket(AF_PACKET, SOCK_DGRAM, 0));
+// Returns false without the privileges for that, or for TUN devices.
+bool enter_new_network_namespace() {
+  return unshare(CLONE_NEWNET) == 0 && access("/dev/net/tun", W_OK) == 0;
+}
+
+void send_to_inside_device(const FileDescriptor& sender, const PacketBytes& bytes) {
   const sockaddr_ll device{.sll_family = AF_PACKET,
                            .sll_protocol = htons(ETH_P_IP),
                            .sll_ifindex = static_cast<int>(if_nametoindex("inside"))};
+  EXPECT_GT(sendto(sender.get(), bytes.data(), bytes.size(), 0,
+                   reinterpret_cast<const sockaddr*>(&device), sizeof(device)),
+            0);
+}
+
+// Calls `handle_packet` with each waiting IPv4 packet, and the index of its thread.
+void receive_ipv4_packets(const std::vector<std::unique_ptr<Interfaces>>& threads,
+                          const std::function<void(std::size_t, ByteView)>& handle_packet) {
+  for (std::size_t index = 0; index < threads.size(); ++index) {
+    for (const int descriptor : threads[index]->get_descriptors()) {
+      threads[index]->receive_packets(descriptor, [&](Side, ByteView packet) {
+        // The kernel solicits IPv6 routers.
+        if (packet[0] >> 4U == 4) handle_packet(index, packet);
+      });
+    }
+  }
+}
+
+// Returns the threads that read the packets of one pair of addresses, or nothing without the
+// privileges. Leaves the calling thread in a new network namespace.
+std::optional<std::set<std::size_t>> find_reading_threads() {
+  if (!enter_new_network_namespace()) return std::nullopt;
+  GatewayCounters counters;
+  const std::unique_ptr<InterfaceSet> set = open_tun_interface_set({{"inside"}, {"outside"}});
+  std::vector<std::unique_ptr<Interfaces>> threads;
+  while (threads.size() < kTunThreadCount) {
+    threads.push_back(set->open_queues({threads.size(), kTunThreadCount}, counters));
+  }
+  const FileDescriptor sender(socket(AF_PACKET, SOCK_DGRAM, 0));
   for (std::uint16_t port = 1000; port < 1032; ++port) {
     const PacketBytes whole =
         build_packet({{kSubscriber.address, port}, kServer, kUdp, "0123456789"});
     for (const PacketBytes& bytes : {whole, fragment_packet(whole, 16, port).back()}) {
-      EXPECT_GT(sendto(sender.get(), bytes.data(), bytes.size(), 0,
-                       reinterpret_cast<const sockaddr*>(&device), sizeof(device)),
-                0);
+      send_to_inside_device(sender, bytes);
     }
   }
   std::set<std::size_t> indexes;
-  for (std::size_t index = 0; index < threads.size(); ++index) {
-    for (const int descriptor : threads[index]->get_descriptors()) {
-      threads[index]->receive_packets(descriptor, [&](Side, ByteView packet) {
-        if (packet[0] >> 4U == 4) indexes.insert(index);  // The kernel solicits IPv6 routers.
-      });
-    }
-  }
+  receive_ipv4_packets(threads, [&](std::size_t index, ByteView) { indexes.insert(index); });
   return indexes;
 }
 
@@ -57,6 +76,53 @@ TEST(TunInterfacesTest, OneThreadReadsTheWholePacketsAndTheFragmentsOfAFlow) {
   const auto indexes = std::async(std::launch::async, find_reading_threads).get();
   if (!indexes) GTEST_SKIP() << "it needs CAP_SYS_ADMIN and /dev/net/tun";
   EXPECT_EQ(indexes->size(), 1);
+}
+
+constexpr std::uint32_t kStartFlowCount = 32;
+
+// Sends one packet of each flow after each thread of `gateway_count` gateways has opened its
+// queues. Returns each flow's packet counts by thread, or nothing without the privileges. Leaves
+// the calling thread in a new network namespace.
+std::optional<std::map<PacketBytes, std::map<std::size_t, std::size_t>>> count_start_packets(
+    std::size_t gateway_count) {
+  if (!enter_new_network_namespace()) return std::nullopt;
+  GatewayCounters counters;
+  const FileDescriptor sender(socket(AF_PACKET, SOCK_DGRAM, 0));
+  std::vector<std::unique_ptr<InterfaceSet>> sets;
+  std::vector<std::unique_ptr<Interfaces>> threads;
+  while (threads.size() < gateway_count * kTunThreadCount) {
+    const std::size_t index = threads.size() % kTunThreadCount;
+    if (index == 0) sets.push_back(open_tun_interface_set({{"inside"}, {"outside"}}));
+    threads.push_back(sets.back()->open_queues({index, kTunThreadCount}, counters));
+    for (std::uint32_t flow = 0; flow < kStartFlowCount; ++flow) {
+      send_to_inside_device(
+          sender, build_packet({{IpAddress::from_ipv4(0x6440'0001 + flow), 1000}, kServer}));
+    }
+  }
+  std::map<PacketBytes, std::map<std::size_t, std::size_t>> packet_counts;
+  receive_ipv4_packets(threads, [&](std::size_t index, ByteView packet) {
+    ++packet_counts[{packet.begin(), packet.end()}][index];
+  });
+  return packet_counts;
+}
+
+TEST(TunInterfacesTest, FlowKeepsItsThreadWhileTheOtherThreadsStart) {
+  const auto packet_counts = std::async(std::launch::async, count_start_packets, 1).get();
+  if (!packet_counts) GTEST_SKIP() << "it needs CAP_SYS_ADMIN and /dev/net/tun";
+  EXPECT_EQ(packet_counts->size(), kStartFlowCount);
+  for (const auto& [packet, counts_by_thread] : *packet_counts) {
+    ASSERT_EQ(counts_by_thread.size(), 1);
+    EXPECT_EQ(counts_by_thread.begin()->second, kTunThreadCount);
+  }
+}
+
+TEST(TunInterfacesKnownIssueTest, FlowKeepsItsThreadWhileASecondGatewayStarts) {
+  const auto packet_counts = std::async(std::launch::async, count_start_packets, 2).get();
+  if (!packet_counts) GTEST_SKIP() << "it needs CAP_SYS_ADMIN and /dev/net/tun";
+  ASSERT_EQ(packet_counts->size(), kStartFlowCount);
+  const auto moved_flow_count = std::ranges::count_if(
+      *packet_counts, [](const auto& entry) { return entry.second.size() > 1; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(moved_flow_count, 0), "moved_flow_count");
 }
 
 }  // namespace
