@@ -18,4 +18,6 @@
 - **Cost:** 2.5 probes and replies per second for each idle pair of an edge and a partition, 1 B per ingress header, and 8 B per attempt. A real scan's
   timeouts add no targets for up to 10 s after a gateway has ended.
 - **Remaining:** A leader does not know a gateway that has sent it nothing since 10 s before its election
-  (`EdgeCrashKnownIssueTest`). Gateways would have to announce themselves to every partition.
+  (`EdgeCrashKnownIssueTest`). An independent model-run test of the clients' record showed this on real processes, with
+  replies that waited in a cut-off gateway. Its script passes once that gateway has sent one packet. Every gateway would have
+  to probe each partition, as one with `--announce` does.
