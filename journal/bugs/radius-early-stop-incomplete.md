@@ -7,7 +7,8 @@
   stored under its ID alone, and only if no session of the partition had that ID.
 - **Fix:** Every such Stop is stored, under its ID and its Request Authenticator. When an earlier report of its session
   arrives, the Stop is first added to that address's history, as if it had the address. If that releases the address, the
-  report's follow-up does so. The report itself cannot, since the rate limiter would then set its plan.
+  report's follow-up does so. The report itself cannot, since the rate limiter would then set its plan. The first version
+  logged no `late_stop` for a displaced session, and a campaign with killed listeners found a wrong look-up.
 - **Open:** Without Event-Timestamp, an unchanged Start that follows such a Stop equals a reconnect with the same ID on
   another address. So does a Start within a second of the Stop of a session of under 2 s.
   If no Stop has arrived, an unchanged late Start with a timestamp equals a new session after the clock was set back, and ends

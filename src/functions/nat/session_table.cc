@@ -108,6 +108,12 @@ void SessionTable::apply_report(const SessionReport& report, Context& context) {
     context.request_follow_up({report.subscriber});
   }
   const HostId subscriber = get_host_id(report.subscriber);
+  if (report.status != SessionStatus::kStop && !report.restores_plan &&
+      early_stops_->get_row_count() != 0) {
+    early_stops_->visit_group(report.session_id, [&](auto stop) {
+      if (stop->ends_session(report)) report_overtaken_stop(stop->make_report(report), context);
+    });
+  }
   report_overtaken_stop(report, context);
   report_overtaken_start(report, *admitted_history_, context);
   const auto is_candidate = [&](const SessionHistory& history) {

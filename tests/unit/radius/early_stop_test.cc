@@ -1,4 +1,5 @@
 // A Stop without an address that has overtaken the other requests of its session.
+#include <algorithm>
 #include <map>
 #include <random>
 
@@ -98,6 +99,16 @@ TEST_F(OvertakingStopTest, LateUpdateFromAFastClockGivesNoIdentity) {
   advance_to(100.4);
   send_request({kInterim, "alice", 108, 2, {}, "", {"premium"}});
   expect_holder("", "");
+}
+
+TEST_F(OvertakingStopTest, StopOfADisplacedSessionIsReportedAsLate) {
+  send_request({kStart, "alice", 90, {}, 10});
+  send_request({kStart, "carol", 100, {}, 0});
+  send_request(remove_address({kStop, "alice", 96, 6, 4}));
+  send_request({kInterim, "alice", 93, 3, 7});
+  EXPECT_TRUE(std::ranges::any_of(harness.take_events(), [](const Json& event) {
+    return event.value("action", "") == "late_stop";
+  }));
 }
 
 // Every request arrives, up to three times and up to 60 s late. Each seed selects the attributes.

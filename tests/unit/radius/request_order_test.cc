@@ -501,6 +501,14 @@ TEST_F(RequestOrderKnownIssueTest, UnchangedStartOfAnUnknownEarlierSessionEndsNo
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(effect, kHandover), "kHandover");
 }
 
+TEST_F(RequestOrderKnownIssueTest, UnchangedUpdateWithoutATimestampAfterItsStopGivesNoIdentity) {
+  advance_to(5);
+  send_request({kStop, "alice", {}, 5, 0});
+  advance_to(8);
+  send_request({kInterim, "alice", {}, 2, 0});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(look_up_user(), "alice"), "alice");
+}
+
 // The request equals a late one from before the release.
 TEST_F(RequestOrderKnownIssueTest, StartFromASlowClockWithoutADelayFollowsARelease) {
   advance_to(10);
