@@ -8,10 +8,11 @@ the block stayed.
 **Cause.** The attempts counted in the sender's partition, and waited or were lost in the receiver's. The gateway told only that one.
 
 **Fix.** If either pass of a packet between subscribers is shed, lost, or has no outcome after 750 ms, the gateway reports a loss to
-the partition of the other pass for one second, even if it has no records for it. A wait would have lifted that partition's rate
-limits, and would have lasted for the whole fault.
+the partition of the other pass for one second, even if it has no records for it. The leader keeps the report for its next packet:
+without that, the reproducer still failed. A wait would have lifted that partition's rate limits for the whole fault.
 
-**Test.** `EdgeHairpinTest` and `GatewayWorkerTest.OverduePacketToASubscriberIsALossInTheReceiversPartition`.
+**Test.** `EdgeHairpinTest`, `GatewayWorkerTest.OverduePacketToASubscriberIsALossInTheReceiversPartition` and
+`EdgeCrashTest.LossThatAnotherEdgeReportsToAnIdlePartitionBlocksNobody`. The reproducer passes, also with a `recover`.
 
 **Cost.** A stamp has one loss flag, so such a report excuses the pending attempts of the whole partition. While packets between it and
 a stalled partition keep arriving, its timeouts add no targets. Rejections still count.

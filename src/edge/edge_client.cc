@@ -84,12 +84,6 @@ bool EdgeClient::submit_record(std::uint32_t partition, const Record& record) {
     if (is_packet(record.kind)) record_loss(partition);
     return false;
   }
-  // Functions learn of a loss only from the stamp of a packet, however late the next one comes.
-  if (Stream& stream = streams_[partition];
-      stream.has_unreported_hairpin_loss && is_packet(record.kind)) [[unlikely]] {
-    stream.has_unreported_hairpin_loss = false;
-    record_loss(partition);
-  }
   // std::ranges::copy of libstdc++ 12 does not call memmove for spans.
   std::copy_n(record.body.data(), record.body.size(),
               append_record(partition, record.kind, record.time, record.body.size()).data());
@@ -459,7 +453,6 @@ void EdgeClient::record_hairpin_loss(std::uint32_t partition, std::uint32_t othe
   if (other_partition == partition) return;
   record_loss(other_partition);
   streams_[other_partition].hairpin_loss_time = now_;
-  streams_[other_partition].has_unreported_hairpin_loss = true;
 }
 
 // Another thread or gateway may send all packets of this partition. Returns the next deadline.

@@ -169,7 +169,6 @@ class EdgeClient {
     bool is_catching_up = false;  // As in EgressHeader.
     MonotonicTime loss_time = MonotonicTime::min();
     HairpinTracker hairpins;
-    bool has_unreported_hairpin_loss = false;  // No packet has followed `hairpin_loss_time`.
     MonotonicTime hairpin_loss_time = MonotonicTime::min();  // Of a record of another stream.
 
     EdgeSequence received = 0;

@@ -141,7 +141,10 @@ EdgeServer::Edge& EdgeServer::get_or_add_edge(EdgeId id, const SocketAddress& ad
 void EdgeServer::record_condition(Edge& edge, const IngressHeader& header, Duration silence) {
   const MonotonicTime now = context_.store.now;
   edge.wait = std::chrono::milliseconds{header.wait_milliseconds};
-  if (header.has_recent_loss) loss_report_end_ = now + kLossReportLifetime;
+  if (header.has_recent_loss) {
+    loss_report_end_ = now + kLossReportLifetime;
+    stamper_.record_loss();  // The partition may be idle for longer than the edge reports it.
+  }
   if (const Duration fault_duration = std::min(edge.wait, silence);
       fault_duration >= kMinFaultSilence && !header.sends_commands) {
     catch_up_end_ =

@@ -92,6 +92,15 @@ TEST_F(EdgeCrashTest, NewLeaderReportsTheLossThatItsPredecessorDetected) {
   EXPECT_EQ(count_scans_after_traffic(cluster, 2s), 0);
 }
 
+TEST_F(EdgeCrashTest, LossThatAnotherEdgeReportsToAnIdlePartitionBlocksNobody) {
+  Cluster& cluster = start_idle_cluster();
+  send_attempts(cluster);
+  cluster.get_edge(1).get_client().record_hairpin_loss(1, /*other_partition=*/0);
+  cluster.get_edges()[1]->wake();
+  cluster.run_for(6s);
+  EXPECT_EQ(count_scans_after_traffic(cluster, 2s), 0);
+}
+
 TEST_F(EdgeCrashTest, ScanSoonAfterARestartIsDetected) {
   Cluster& cluster = start_idle_cluster();
   cluster.get_network().kill(*cluster.get_edges()[0]);

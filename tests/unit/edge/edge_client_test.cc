@@ -102,14 +102,6 @@ TEST_F(EdgeHairpinTest, OverdueSecondPassIsReportedForOnlyOneSecond) {
   EXPECT_FALSE(probe_loss_flag(2100ms));
 }
 
-TEST_F(EdgeHairpinTest, FirstPacketAfterAnIdleTimeReportsTheLoss) {
-  submit_second_pass(1, 0s);
-  edge.poll(start + 1s);
-  edge.poll(start + 9s);
-  edge.submit_record(0, {RecordKind::kOutboundPacket, {}, std::array<std::uint8_t, 20>{}});
-  EXPECT_TRUE(probe_loss_flag(9s));
-}
-
 TEST(HairpinTrackerTest, WaitEndsWithTheStampOfItsRecord) {
   const MonotonicTime now = get_monotonic_time();
   HairpinTracker tracker;
