@@ -173,6 +173,7 @@ void EdgeClient::handle_datagram(const SocketAddress& from, ByteView datagram, M
   report_lost_records(stream, header.base);
   stream.is_window_full = header.is_window_full;
   stream.is_catching_up = header.is_catching_up;
+  if (header.reload_end_sequence > stream.reload_end_sequence) withdraw_waivers(stream, header);
   stream.link.handle_datagram(stream_header, reader.get_remaining(), datagram.size(),
                               [&](ByteView frame) {
                                 receive_outcomes(stream, frame);
@@ -289,13 +290,19 @@ void EdgeClient::send_frame(Stream& stream, Frame& frame) {
     frame.sent_bytes =
         stream.waivers.omit_payloads(frame.bytes, kIngressFrameHeaderBytes, frame.end,
                                      get_live_time(kMaxWaiverClockLag), counters_.omissions);
+    if (frame.sent_bytes.size() < frame.bytes.size())
+      frame.min_waiver_sequence = stream.reload_end_sequence;
+  } else if (frame.min_waiver_sequence < stream.reload_end_sequence) {
+    frame.sent_bytes = frame.bytes;
+    frame.min_waiver_sequence = kNoOmission;
   }
   if (frame.end <= stream.transmitted) counters_.resent_record_count += frame.end - frame.first;
   stream.transmitted = std::max(stream.transmitted, frame.end);
   stream.sent = frame.end;
   frame_header_.clear();
   frame_header_.write(FrameSize{});
-  encode(frame_header_, IngressFrameHeader{frame.first, /*has_more=*/frame.end < stream.appended});
+  encode(frame_header_, IngressFrameHeader{frame.first, /*has_more=*/frame.end < stream.appended,
+                                           frame.min_waiver_sequence});
   CHECK_INVARIANT(frame_header_.size() == kIngressFrameHeaderBytes, "header has {} bytes",
                   frame_header_.size());
   std::ranges::copy(frame_header_.get_view(), frame.sent_bytes.get_mutable_data());
@@ -352,6 +359,17 @@ bool EdgeClient::adopt_leader(Stream& stream, Generation generation, std::uint64
   return true;
 }
 
+// After a reload the leader accepts no further frame that the earlier waivers have shortened, nor
+// the frames behind one.
+void EdgeClient::withdraw_waivers(Stream& stream, const EgressHeader& header) {
+  stream.reload_end_sequence = header.reload_end_sequence;
+  stream.waivers.withdraw_all();
+  const auto discarded = std::ranges::find_if(stream.frames, [&](const Frame& frame) {
+    return frame.first >= header.accepted && frame.min_waiver_sequence != kNoOmission;
+  });
+  if (discarded != stream.frames.end()) stream.sent = std::min(stream.sent, discarded->first);
+}
+
 void EdgeClient::record_stamped_frames(Stream& stream, EdgeSequence stamped) {
   stream.stamped = std::max(stream.stamped, stamped);
   stream.hairpins.remove_stamped_records(stream.stamped);
@@ -396,10 +414,6 @@ void EdgeClient::receive_outcomes(Stream& stream, ByteView frame) {
     throw DecodeError(fmt::format("an egress frame starts at record {}, expected at most {}",
                                   header.first, stream.received));
   }
-  if (header.reload_end_sequence > stream.reload_end_sequence) {
-    stream.reload_end_sequence = header.reload_end_sequence;
-    stream.waivers.withdraw_all();
-  }
   MergedActions merged_actions(reader.get_remaining());
   const EdgeSequence end = std::min(header.first + header.record_count, stream.stamped);
   for (EdgeSequence sequence = header.first; sequence < end; ++sequence) {
@@ -421,11 +435,6 @@ void EdgeClient::receive_outcomes(Stream& stream, ByteView frame) {
       stamps.first_sequence += record.kind == RecordKind::kTick ? 0 : 1;
       const bool is_sampled = shedder_ && shedder_->sample_record(stream.partition, record);
       merged_actions.apply_next(body, outcome, generated_packets_);
-      if (record.is_resumed && !outcome.is_resumed) [[unlikely]] {
-        // A reload has removed the function that it awaited, so none has seen it.
-        outcome = {.verdict = Verdict::kLost, .is_resumed = true};
-        ++counters_.lost_record_count;
-      }
       if (shedder_) shedder_->record_outcome(stream.partition, record, outcome, is_sampled, now_);
       if (outcome.waiver != nullptr && outcome.sequence >= stream.reload_end_sequence) {
         stream.waivers.apply_waiver(*outcome.waiver, sequence,

@@ -143,6 +143,7 @@ class EdgeClient {
     std::optional<MonotonicTime> time;  // Of the first poll after it was closed.
     SharedBytes sent_bytes;  // The same without the waived payloads, from the first transmission.
     Duration input_delay{};  // For how long its records may have waited before `time`.
+    std::uint64_t min_waiver_sequence = kNoOmission;  // Of `sent_bytes`; see IngressFrameHeader.
   };
 
   struct Stream {
@@ -192,6 +193,7 @@ class EdgeClient {
   std::uint32_t get_wait_milliseconds(const Stream& stream) const;
   bool adopt_leader(Stream& stream, Generation generation, std::uint64_t term,
                     const SocketAddress& leader);
+  static void withdraw_waivers(Stream& stream, const EgressHeader& header);
   static void record_stamped_frames(Stream& stream, EdgeSequence stamped);
   void receive_outcomes(Stream& stream, ByteView frame);
   std::optional<Time> get_live_time(Duration offset = {}) const;

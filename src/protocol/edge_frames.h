@@ -42,10 +42,15 @@ struct IngressContinuation {
   std::uint16_t partition = 0;
 };
 
+inline constexpr std::uint64_t kNoOmission = UINT64_MAX;
+
 // Follows the FrameSize, and is followed by whole records.
 struct IngressFrameHeader {
   EdgeSequence first = 0;
   bool has_more = false;  // Another frame follows at once, and should join the same batch.
+  // If the frame omits payloads, its waivers come from this stamp or later ones. The leader
+  // discards it after a later reload, and the edge then sends it whole.
+  std::uint64_t min_waiver_sequence = kNoOmission;
 };
 
 // With these and its own records, an edge derives the stamps of one run of records in a batch.
@@ -72,6 +77,7 @@ struct EgressHeader {
   // An edge's records have waited for a fault. Their backlog, and the replies to it, are no
   // overload.
   bool is_catching_up = false;
+  std::uint64_t reload_end_sequence = 0;  // A reload has withdrawn the waivers of earlier stamps.
 };
 
 // Follows the FrameSize, and is followed by the merged actions of committed records of one run.
@@ -79,20 +85,19 @@ struct EgressFrameHeader {
   EdgeSequence first = 0;
   std::uint16_t record_count = 0;
   BatchStamps stamps;
-  std::uint32_t payload_stage_mask = 0;   // The stages that must all waive a payload.
-  std::uint64_t reload_end_sequence = 0;  // A reload has withdrawn the waivers of earlier stamps.
+  std::uint32_t payload_stage_mask = 0;  // The stages that must all waive a payload.
 };
 
 // What precedes the segment in a datagram.
 inline constexpr std::size_t kIngressHeaderBytes = 86;
 inline constexpr std::size_t kIngressContinuationBytes = 24;
-inline constexpr std::size_t kEgressHeaderBytes = 79;
+inline constexpr std::size_t kEgressHeaderBytes = 87;
 static_assert(kIngressContinuationBytes <= kAuthenticatedContinuationBytes);
 static_assert(static_cast<std::uint8_t>(IngressContinuation::kType) == kContinuationDatagramType);
 
 // With the FrameSize.
-inline constexpr std::size_t kIngressFrameHeaderBytes = 13;
-inline constexpr std::size_t kEgressFrameHeaderBytes = 60;
+inline constexpr std::size_t kIngressFrameHeaderBytes = 21;
+inline constexpr std::size_t kEgressFrameHeaderBytes = 52;
 inline constexpr std::size_t kMaxEgressActionBytes =
     kMaxDatagramBytes - kDatagramTrailerBytes - kEgressHeaderBytes - kEgressFrameHeaderBytes;
 

@@ -159,6 +159,11 @@ bool EdgeServer::accept_frame(Edge& edge, ByteView frame) {
   const ByteView records = reader.get_remaining();
   // P2: an earlier leader has stamped it.
   if (header.first != edge.accepted || records.empty()) return true;
+  // A function would refuse its packets, whose second stamps would follow later ones of their flow.
+  if (header.min_waiver_sequence < stamper_.get_reload_end_sequence()) [[unlikely]] {
+    edge.feedback_deadline = context_.store.now;
+    return true;
+  }
   if (!stamper_.has_capacity()) {
     edge.is_window_full = true;
     edge.feedback_deadline = context_.store.now;
@@ -244,8 +249,7 @@ void EdgeServer::release_frames(Edge& edge, const EdgeSession& session) {
 void EdgeServer::release_frame(Edge& edge, const OutcomeFrame& outcomes) {
   EgressFrameHeader header{
       outcomes.first, static_cast<std::uint16_t>(outcomes.end - outcomes.first), outcomes.stamps,
-      get_payload_stage_mask(context_.state.get_chain().functions),
-      context_.state.get_reload_end_sequence()};
+      get_payload_stage_mask(context_.state.get_chain().functions)};
   if (context_.store.layout.clock_mode == ClockMode::kLive) {
     header.stamps.min_time = header.stamps.max_time;
   }
@@ -263,10 +267,11 @@ StreamOutput& EdgeServer::prepare_output(Edge& edge) {
   const EdgeSession& session = get_session(edge.id);
   output_.peer = edge.address;
   output_.is_authenticated_whole = edge.sends_commands;
-  set_datagram_header(output_.header,
-                      EgressHeader{edge.id, context_.partition, context_.generation, context_.term,
-                                   session.acknowledged, session.stamped, edge.accepted,
-                                   edge.is_window_full, context_.store.now < catch_up_end_});
+  set_datagram_header(
+      output_.header,
+      EgressHeader{edge.id, context_.partition, context_.generation, context_.term,
+                   session.acknowledged, session.stamped, edge.accepted, edge.is_window_full,
+                   context_.store.now < catch_up_end_, stamper_.get_reload_end_sequence()});
   edge.stream.set_max_payload_bytes(std::min(
       edge.max_datagram_byte_count, output_.transport.get_max_payload_bytes(edge.address)));
   edge.reported_stamped = session.stamped;

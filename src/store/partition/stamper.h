@@ -32,6 +32,9 @@ class Stamper {
   // PartitionState::get_stamped_byte_count reaches this once all records added so far are stamped.
   std::uint64_t get_accepted_byte_count() const { return accepted_byte_count_; }
 
+  // Returns the sequence after the latest reload, which may be accepted and not yet stamped.
+  std::uint64_t get_reload_end_sequence() const { return reload_end_sequence_; }
+
   // Returns the smoothed time from the proposal of a batch to its commit.
   Duration get_latency() const { return pacer_.get_latency(); }
 

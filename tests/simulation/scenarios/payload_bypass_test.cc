@@ -127,15 +127,24 @@ TEST_F(PayloadBypass, ReloadByTheControllerWithdrawsTheWaiversOfABusyEdge) {
   cluster.finish();
 }
 
-using PayloadBypassKnownIssueTest = PayloadBypass;
-
-TEST_F(PayloadBypassKnownIssueTest, FramesInFlightDuringAReloadKeepTheirOrder) {
+TEST_F(PayloadBypass, FramesInFlightDuringAReloadKeepTheirOrder) {
   Cluster& cluster = cut_edge_with_frames();
   raise_stream_depth(cluster);
-  const int overtaking_count = count_overtaking_segments(cluster);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(overtaking_count, 0), "overtaking_count");
+  EXPECT_EQ(count_overtaking_segments(cluster), 0);
+  EXPECT_EQ(send_segments(cluster, 6), "WWWWhh");
   cluster.finish();
 }
+
+TEST_F(PayloadBypass, NewLeaderStampsNoOmissionFromBeforeAReload) {
+  Cluster& cluster = cut_edge_with_frames();
+  raise_stream_depth(cluster);
+  cluster.get_network().kill(*wait_for_leader(kFirstPartition).process);
+  EXPECT_EQ(count_overtaking_segments(cluster), 0);
+  EXPECT_EQ(send_segments(cluster, 6), "WWWWhh");
+  cluster.finish();
+}
+
+using PayloadBypassKnownIssueTest = PayloadBypass;
 
 TEST_F(PayloadBypassKnownIssueTest, FramesInFlightDuringAReleaseKeepTheirOrder) {
   settings.edge_count = 2;
