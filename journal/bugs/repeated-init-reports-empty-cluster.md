@@ -7,7 +7,10 @@ Before `recover`, its errors led the operator to that command.
 
 **Cause.** The test for a repeated restore excluded lost groups, but not recovered ones.
 
-**Fix.** In both cases `init` refuses, and names the steps that load the set again. The reproducer passes.
+**Fix.** In both cases `init` refuses. After `recover` it names the steps that load the set again. The reproducer passes.
+
+**What failed.** d9e4d76 named those steps also while store nodes were only paused, and they discard later changes. An independent
+model-run test found that.
 
 **Test.** `planned_stop_test.test_repeated_init_fails_after_the_restored_state_was_lost`.
 

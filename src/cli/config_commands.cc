@@ -68,7 +68,13 @@ bool is_repeated_restore(const ClusterStatus& status, const StateRestorer& resto
 
 void check_restored_state_kept(const ClusterStatus& status) {
   for (const GroupStatus& group : status.groups) {
-    if (group.health != GroupHealth::kLost && group.generation == 0) continue;
+    if (group.health == GroupHealth::kLost) {
+      throw InputError(fmt::format(
+          "cluster {:016x} was restored from this set, and {} has no majority now. Repeat `init` "
+          "once its store nodes have returned, or after `recover` if they will not",
+          status.layout->cluster_id, status.layout->format_group(group.group)));
+    }
+    if (group.generation == 0) continue;
     throw InputError(fmt::format(
         "cluster {:016x} was restored from this set, but {} has lost its majority since. To load "
         "the set again, stop all nodes, run `etcdctl del --prefix /chainkeeper/`, start them, and "

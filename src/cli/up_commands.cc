@@ -213,11 +213,12 @@ FileDescriptor save_local_state(const ClusterDirectory& directory, pid_t supervi
 }
 
 // An interrupted `up` stops its cluster itself, and saves through a `down` that is its child.
-void wait_for_start(const ClusterDirectory& directory, Duration timeout) {
-  if (!directory.is_start_lock_held() || directory.find_supervisor() == getppid()) return;
-  spdlog::info("waiting until `up` in {} has started or stopped", directory.get_path().string());
+void wait_for_other_commands(const ClusterDirectory& directory, Duration timeout) {
+  if (!directory.is_starting_or_saving() || directory.find_supervisor() == getppid()) return;
+  spdlog::info("waiting for another command that starts or saves {}",
+               directory.get_path().string());
   const MonotonicTime deadline = get_monotonic_time() + timeout;
-  while (directory.is_start_lock_held() && get_monotonic_time() < deadline) {
+  while (directory.is_starting_or_saving() && get_monotonic_time() < deadline) {
     std::this_thread::sleep_for(10ms);
   }
 }
@@ -225,7 +226,7 @@ void wait_for_start(const ClusterDirectory& directory, Duration timeout) {
 int run_down(const UpOptions& options) {
   const ClusterDirectory directory = get_cluster_directory(options.cluster);
   directory.act_as_owner();
-  if (!options.discards_state) wait_for_start(directory, options.save_timeout);
+  if (!options.discards_state) wait_for_other_commands(directory, options.save_timeout);
   const std::optional<pid_t> supervisor = directory.find_supervisor();
   const bool was_running = supervisor.has_value();
   const bool saves_state = was_running && !options.discards_state;

@@ -21,13 +21,23 @@ namespace {
 constexpr const char* kLockFile = "lock";
 constexpr const char* kEndpointsFile = "endpoints";
 
+bool is_locked(const std::filesystem::path& directory) {
+  const FileDescriptor file(open(directory.c_str(), O_RDONLY | O_CLOEXEC));
+  return file.is_open() && flock(file.get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+}
+
 }  // namespace
 
 std::filesystem::path ClusterDirectory::resolve_path(const std::filesystem::path& path) {
-  const std::filesystem::path absolute = std::filesystem::absolute(path);
-  std::error_code error;  // The first use of the directory reports it.
-  const std::filesystem::path resolved = std::filesystem::weakly_canonical(absolute, error);
-  return error ? absolute : resolved;
+  std::filesystem::path result;
+  for (const std::filesystem::path& component : std::filesystem::absolute(path)) {
+    result /= component;
+    if (component != "..") continue;
+    std::error_code error;  // The first use of the directory reports it.
+    std::filesystem::path resolved = std::filesystem::canonical(result, error);
+    if (!error) result = std::move(resolved);
+  }
+  return result;
 }
 
 FileDescriptor ClusterDirectory::acquire_start_lock() const {
@@ -41,9 +51,8 @@ FileDescriptor ClusterDirectory::acquire_start_lock() const {
   return file;
 }
 
-bool ClusterDirectory::is_start_lock_held() const {
-  const FileDescriptor file(open(get_log_directory().c_str(), O_RDONLY | O_CLOEXEC));
-  return file.is_open() && flock(file.get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+bool ClusterDirectory::is_starting_or_saving() const {
+  return is_locked(get_log_directory()) || is_locked(get_state_directory());
 }
 
 FileDescriptor ClusterDirectory::acquire_lock() const {

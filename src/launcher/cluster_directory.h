@@ -22,7 +22,7 @@ struct LocalEndpoints {
 // The files of the long-running local cluster that `up` starts.
 class ClusterDirectory {
  public:
-  // The supervisor outlives the working directory and the links through which `path` leads.
+  // Resolves each "..", because the supervisor outlives the working directory before it.
   explicit ClusterDirectory(const std::filesystem::path& path) : path_(resolve_path(path)) {}
 
   const std::filesystem::path& get_path() const { return path_; }
@@ -36,7 +36,9 @@ class ClusterDirectory {
   // Waits until no other supervisor is starting, or is stopping because its start was interrupted.
   // The result must outlive that of acquire_lock, unless the cluster has started.
   FileDescriptor acquire_start_lock() const;
-  bool is_start_lock_held() const;
+
+  // Returns whether a process holds the start lock, or the lock of the saved state.
+  bool is_starting_or_saving() const;
 
   // Makes this process the supervisor until it ends or closes the result. Throws InputError if
   // there is one already.

@@ -81,7 +81,11 @@ std::vector<NodeId> call_supervisor(const NodeId& supervisor, const Request& req
   SocketTransport transport(kAnyLoopbackPort);
   const auto reply =
       exchange_messages<SupervisorReply>(transport, supervisor, request, kRequestTimeout);
-  if (!reply) throw std::runtime_error("the supervisor of the local cluster does not answer");
+  if (!reply) {
+    throw std::runtime_error(
+        "the supervisor of the local cluster does not answer; check first that "
+        "$CHAINKEEPER_KEY_FILE is as for `up`");
+  }
   if (!reply->error.empty()) throw std::runtime_error(reply->error);
   return reply->ids;
 }
@@ -225,6 +229,8 @@ void run_supervisor(const LoadedChain& chain, const ClusterDirectory& directory,
   start_due_processes(cluster, down, collector);
   handle_ready(etcd);
   serve_until_stopped(cluster, transport, down, collector, start_lock);
+  // The child `down` and its lock end before this process, for which another `down` must wait.
+  if (down.is_running() && !start_lock.is_open()) start_lock = directory.acquire_start_lock();
   // The next cluster may have fewer instances. It replaces the files of the other processes.
   for (const LocalProcess& process : cluster.list_processes()) {
     if (process.kind == ProcessKind::kInstance) remove_inherited_target_file(process.spec.name);

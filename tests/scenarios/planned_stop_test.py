@@ -1,5 +1,6 @@
 """`save`, `resume`, `down` and `up` with moved files, interrupts and missing processes."""
 
+import fcntl
 import json
 import os
 import shutil
@@ -152,6 +153,37 @@ class PlannedStopTest(DeploymentTest):
         self.run_command("down")
         self.assertIn("192.0.2.1", self.restore_blocks())
 
+    def test_down_saves_after_the_target_of_a_link_was_renamed(self) -> None:
+        self.run_command("down")
+        target_path = self.cluster_directory.rename(self.directory / "target")
+        self.cluster_directory.symlink_to(target_path)
+        self.restore_blocks()
+        self.cluster_directory.unlink()
+        self.cluster_directory.symlink_to(target_path.rename(self.directory / "new-target"))
+        self.run_command("down")
+        self.assertIn("192.0.2.1", self.restore_blocks())
+
+    def test_down_waits_for_another_save(self) -> None:
+        self.state_path.mkdir(exist_ok=True)
+        descriptor = os.open(self.state_path, os.O_RDONLY)
+        self.addCleanup(os.close, descriptor)
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        process = self.start_command("down", "down")
+        wait_until((self.directory / "down.log").read_text, "`down` found the lock")
+        fcntl.flock(descriptor, fcntl.LOCK_UN)
+        self.assertEqual(process.wait(), 0)
+        self.assertIn("192.0.2.1", self.restore_blocks())
+
+    def test_down_waits_for_the_stop_that_a_signal_has_started(self) -> None:
+        self.run_command("down", "--discard-state")
+        shutil.rmtree(self.state_path, ignore_errors=True)
+        supervisor = json.loads(self.run_command("up", "--json", "--config", self.config_path))
+        os.kill(supervisor["pid"], signal.SIGTERM)
+        while not self.state_path.exists():  # A sleep would outlast the save.
+            os.kill(supervisor["pid"], 0)
+        self.run_command("down")
+        self.assertTrue((self.state_path / "manifest").exists())
+
     def test_down_names_the_old_path_of_a_renamed_cluster_directory(self) -> None:
         moved_path = self.cluster_directory.rename(self.directory / "moved")
         status = self.start_command("down", "down", "--cluster-dir", moved_path,
@@ -192,6 +224,9 @@ class PlannedStopTest(DeploymentTest):
         self.wait_for_status(
             lambda status: all(group["health"] == "lost" for group in list_groups(status)),
             "every group was lost")
+        self.assertEqual(self.start_command("lost", *arguments).wait(), 2)
+        self.assertIn("once its store nodes have returned",
+                      (self.directory / "lost.log").read_text())
         self.run_command("recover", "--accept-data-loss")
         self.assertEqual(self.start_command("init", *arguments).wait(), 2)
         self.assertIn("has lost its majority since", (self.directory / "init.log").read_text())

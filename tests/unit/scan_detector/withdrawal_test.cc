@@ -155,7 +155,7 @@ TEST(ScanWithdrawalTest, StallOfAnyLengthReportsNobody) {
 TEST(ScanWithdrawalTest, StallThatOutlastsTheNatsMappingsReportsNobody) {
   // The NAT still translates a reply that has waited, for 30 s after its mapping has expired.
   for (const auto& [stall, delay, is_translated] :
-       {std::tuple{20s, 19s, true}, {50s, 31s, false}}) {
+       {std::tuple{20s, 19s, true}, {50s, 49s, false}, {50s, 31s, false}}) {
     ScanChain chain({.earlier_functions = make_nat_config(), .partition_count = 1});
     chain.set_queueing_delay(0s);
     std::vector<PacketBytes> answers;
