@@ -12,3 +12,4 @@
   fragment before the fix, and none after it.
 - **Cost:** A fragment that arrives first and completes the counted datagram again is inspected with it, so that datagram alerts
   and counts again. In that search 997 senders got an extra alert, instead of 695.
+- **See also:** [This fix let a signature pass, and was replaced](ids-rate-rule-lets-fragments-pass.md). Its tests remain.

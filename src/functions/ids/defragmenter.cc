@@ -43,28 +43,16 @@ Defragmenter::Defragmenter(TableSetup& setup, const Settings& settings, QuotaTab
   });
 }
 
-// A fragment that finds only stale ones, or those of a datagram that a rate rule has counted, is
-// reassembled both with and without them.
+// A fragment that finds only stale ones is reassembled both with and without them.
 void Defragmenter::add_fragment(const Arrival& arrival, FragmentHistory& history,
                                 const DatagramHandler& inspect) {
   const Packet& fragment = arrival.fragment;
   DatagramKey key = make_datagram_key(fragment);
-  // A datagram that a rate rule has counted was usually delivered, so other bytes start a new one.
-  for (key.version = 0; key.version < kLastBytesVersion; ++key.version) {
-    const Row row = datagrams_.find(key);
-    if (row && row->has_rate_match && conflicts_with_row(row, fragment)) erase_datagram(row);
-  }
-  key.version = 0;
   Row newer = datagrams_.find(key);
   key.version = 1;
   Row older = datagrams_.find(key);
-  const auto get_recency = [](const Row& row) {
-    return std::pair(row.get_deadline(), !row->was_complete);
-  };
-  if (older && (!newer || get_recency(newer) < get_recency(older))) std::swap(newer, older);
-  if (!newer || newer->has_rate_match || is_stale(newer, fragment.time)) {
-    // The counted datagram stays, so that a copy of its completing fragment gets a verdict.
-    if (older && newer->has_rate_match) erase_datagram(std::exchange(older, {}));
+  if (older && (!newer || newer.get_deadline() < older.get_deadline())) std::swap(newer, older);
+  if (!newer || is_stale(newer, fragment.time)) {
     if (older) {
       erase_datagram(newer);
     } else {
@@ -94,17 +82,12 @@ void Defragmenter::add_fragment(const Arrival& arrival, FragmentHistory& history
       continue;
     }
     const std::optional<Packet> datagram = assemble_datagram(row, fragment);
-    const bool may_mix_datagrams = row->has_rate_match || is_stale(row, fragment.time) ||
-                                   row.get_key().version == kLastBytesVersion;
+    const bool may_mix_datagrams =
+        is_stale(row, fragment.time) || row.get_key().version == kLastBytesVersion;
     if (!datagram || (may_mix_datagrams && (std::ranges::count(inspected_data_, data_) != 0 ||
                                             has_bad_checksum(*datagram)))) {
       continue;
     }
-    if (row->has_completed_older && !last_bytes && older && matches_held_bytes(older)) {
-      inspected_data_.push_back(data_);
-      continue;
-    }
-    if (row->has_rate_match && newer && !rows[0] && !last_bytes) newer->has_completed_older = true;
     may_be_dropped |= inspect(*datagram, get_headers(*datagram, fragment));
     if (older || last_bytes || settings_.has_drop_rules) inspected_data_.push_back(data_);
   }
@@ -120,7 +103,6 @@ void Defragmenter::add_fragment(const Arrival& arrival, FragmentHistory& history
     if ((may_be_dropped || row->was_complete) && !row->is_blocked &&
         row->allocation.blob_mask != 0) {
       row->was_complete = true;
-      row->has_rate_match |= arrival.has_rate_match;
     } else {
       erase_datagram(row);
     }
@@ -165,15 +147,6 @@ bool Defragmenter::conflicts_with_row(const Row& row, const Packet& fragment) {
   buffers_.load(owner, BlobKind::kHeldRanges, held_.intervals);
   return buffers_.conflicts_with_held(owner, held_, fragment.fragment_offset,
                                       get_text(fragment.payload));
-}
-
-// Returns whether data_ agrees with the bytes and the length that `row` has.
-bool Defragmenter::matches_held_bytes(const Row& row) {
-  const DatagramKey key = row.get_key();
-  const BufferOwner owner = get_owner(key, *row);
-  buffers_.load(owner, BlobKind::kHeldRanges, held_.intervals);
-  return (row->byte_count == 0 || row->byte_count == data_.size()) &&
-         !buffers_.conflicts_with_held(owner, held_, 0, data_);
 }
 
 // Requires that held_ has the ranges of `original`. Returns no row if the quota has no room.

@@ -28,8 +28,6 @@ class Defragmenter {
     // Drops this fragment and the datagram's later ones. They are still reassembled, so that the
     // last one frees the memory.
     std::optional<DropReason> block_reason;
-    // The DatagramHandler sets it if a drop rule with a rate condition has matched.
-    const bool& has_rate_match;
   };
 
   using ConflictHandler = std::function<void(const Packet& fragment, Context&)>;
@@ -48,6 +46,9 @@ class Defragmenter {
   // final destination of a source route, is not bad.
   bool has_bad_checksum(const Packet& datagram) const;
 
+  // Returns the data of the datagram that is being passed to a DatagramHandler.
+  ByteView get_data() const { return get_text_bytes(data_); }
+
   void release_subscriber(const IpAddress& subscriber);
 
  private:
@@ -65,10 +66,7 @@ class Defragmenter {
     bool uses_fragment_quota = false;       // False only in a row that an older program saved.
     std::uint8_t is_later_version : 1 = 0;  // It is not counted as a datagram.
     std::uint8_t was_complete : 1 = 0;      // With a fragment that may have been dropped.
-    std::uint8_t has_rate_match : 1 = 0;    // That fragment has usually been forwarded.
-    // One of its fragments has completed the older version, which was then inspected.
-    std::uint8_t has_completed_older : 1 = 0;
-    std::uint8_t reserved : 4 = 0;
+    std::uint8_t reserved : 6 = 0;
   };
 
   using Row = Table<DatagramKey, Datagram>::Row;
@@ -78,7 +76,6 @@ class Defragmenter {
   Row create_row(const DatagramKey& key, const Row& older, const Arrival& arrival);
   Row copy_row(const Row& original, const DatagramKey& key, const Arrival& arrival);
   bool conflicts_with_row(const Row& row, const Packet& fragment);
-  bool matches_held_bytes(const Row& row);
   bool join_fragment(const Row& row, const Arrival& arrival);
   std::optional<Packet> assemble_datagram(const Row& row, const Packet& fragment);
   std::optional<Packet> parse_datagram(const Datagram& joined, const Packet& fragment);

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "defragmenter.h"
+#include "dropped_datagrams.h"
 #include "flow_inspector.h"
 #include "library_versions.h"
 #include "rule_loader.h"
@@ -46,6 +47,7 @@ class IntrusionDetector : public Function {
         inspector_(setup, settings_, rules, quotas_, buffers_, flows_, matcher_, reporter_),
         fragment_history_(setup, settings_, quotas_) {
     flows_.declare_displaced_table(setup);
+    dropped_datagrams_.emplace(setup, settings_);
   }
 
   bool prefetch_rows(const Packet& packet, int round) override {
@@ -91,7 +93,8 @@ class IntrusionDetector : public Function {
 
   void complete_packet(const Packet& packet, std::span<const OperationResult> results,
                        Context& context) override {
-    reporter_.apply_results(results, &packet, context);
+    const bool is_dropped = reporter_.apply_results(results, &packet, context);
+    dropped_datagrams_->apply_results(results, is_dropped, context);
   }
 
   void complete_timer(std::span<const OperationResult> results, Context& context) override {
@@ -102,6 +105,7 @@ class IntrusionDetector : public Function {
                         Context& context) override {
     reporter_.apply_results(results, nullptr, context);
     reporter_.complete_release(get_host_id(subscriber), context);
+    dropped_datagrams_->release_subscriber(subscriber);
   }
 
  private:
@@ -126,17 +130,22 @@ class IntrusionDetector : public Function {
     }
     const Direction pool =
         flow && !fragment.is_outbound() ? flow->allocation.get_pool() : fragment.direction;
-    bool has_rate_match = false;
-    defragmenter_.add_fragment(
-        {fragment, context, counters, pool, block_reason, has_rate_match}, fragment_history_,
-        [&](const Packet& datagram, const PacketHeaders& headers) {
-          const bool may_drop_datagram = process_datagram(datagram, headers, context, counters);
-          has_rate_match |= reporter_.take_rate_match();
-          return may_drop_datagram || may_be_dropped;
-        });
+    auto report = DroppedDatagrams::make_report(fragment);
+    defragmenter_.add_fragment({fragment, context, counters, pool, block_reason}, fragment_history_,
+                               [&](const Packet& datagram, const PacketHeaders& headers) {
+                                 const bool may_drop_datagram =
+                                     process_datagram(datagram, headers, context, counters);
+                                 if (!headers.is_speculative) {
+                                   report.completes_datagram = 1;
+                                   report.set_prefix(defragmenter_.get_data());
+                                 }
+                                 return may_drop_datagram || may_be_dropped;
+                               });
+    report.has_rate_match = reporter_.take_rate_match() ? 1 : 0;
+    if (settings_.has_rate_drop_rules) context.defer_operation(report);
   }
 
-  // Returns whether the packet may be dropped.
+  // Returns whether the packet may be dropped, other than by a rule with a rate condition.
   bool process_datagram(const Packet& packet, PacketHeaders headers, Context& context,
                         Counters& counters) {
     bool may_be_dropped = false;
@@ -224,6 +233,7 @@ class IntrusionDetector : public Function {
   Reporter reporter_;
   FlowInspector inspector_;
   FragmentHistory fragment_history_;
+  std::optional<DroppedDatagrams> dropped_datagrams_;  // Set after the other tables are declared.
 };
 
 // Other rules' payload keywords may set the variables that the rule tests.
@@ -243,6 +253,7 @@ FunctionFactory load_detector(ConfigReader& config, const AddressPlan& plan) {
   for (const Rule& rule : rule_list) {
     settings.has_fragment_rules |= rule.sees_fragments;
     settings.has_drop_rules |= rule.action == Action::kDrop;
+    settings.has_rate_drop_rules |= rule.action == Action::kDrop && rule.has_rate_condition();
     settings.has_payload_drop_rules |= is_payload_drop_rule(rule);
     settings.host_state_seconds = std::max(settings.host_state_seconds, rule.get_state_seconds());
   }

@@ -76,8 +76,9 @@ bool Reporter::report_matches(const Inspection& inspection, const RuleMatches& m
   const bool is_drop_rule = rule.action == Action::kDrop;
   if (is_drop_rule) {
     inspection.flow.has_dropped_packet = true;
-    inspection.may_be_dropped = true;
-    has_rate_match_ |= rule.has_rate_condition();
+    const bool depends_on_rate = !is_silenced && rule.has_rate_condition();
+    inspection.may_be_dropped |= !depends_on_rate;
+    has_rate_match_ |= depends_on_rate;
     if (is_silenced ? !rule.tests_host_bits() : !rule.has_shared_condition()) {
       inspection.flow.is_blocked |= matches.acts_on_flow;
       if (inspection.has_packet) inspection.context.drop(DropReason::kDropRule);
@@ -184,7 +185,7 @@ void Reporter::complete_release(HostId subscriber, Context& context) {
   counted_alert_budget_.release_subscriber(subscriber, context);
 }
 
-void Reporter::apply_results(std::span<const OperationResult> results, const Packet* packet,
+bool Reporter::apply_results(std::span<const OperationResult> results, const Packet* packet,
                              Context& context) {
   bool was_blocked = false;
   bool must_drop = false;
@@ -224,9 +225,10 @@ void Reporter::apply_results(std::span<const OperationResult> results, const Pac
     report.rejection.notifies_destination |= rejection.notifies_destination;
     rejection = report.rejection;
   }
-  if (packet == nullptr) return;
+  if (packet == nullptr) return false;
   if (was_blocked || must_drop) context.drop(DropReason::kDropRule);
   send_rejection(rejection, *packet, context);
+  return was_blocked || must_drop;
 }
 
 void Reporter::emit_alerts(const Report& report, std::string_view details,

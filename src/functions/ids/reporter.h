@@ -58,7 +58,8 @@ class Reporter {
 
   // Complete phase. `packet` is null for a timer or a release.
 
-  void apply_results(std::span<const OperationResult> results, const Packet* packet,
+  // Returns whether it has dropped `packet`.
+  bool apply_results(std::span<const OperationResult> results, const Packet* packet,
                      Context& context);
   void complete_release(HostId subscriber, Context& context);
 

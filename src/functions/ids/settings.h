@@ -49,6 +49,7 @@ struct Settings {
   // These follow from the rules and the address plan.
   bool has_fragment_rules = false;
   bool has_drop_rules = false;
+  bool has_rate_drop_rules = false;
   bool has_payload_drop_rules = false;   // A drop may depend on the bytes of a TCP stream.
   std::uint32_t host_state_seconds = 0;  // The greatest Rule::get_state_seconds.
   std::shared_ptr<const NumberSet> subscribers;

@@ -218,6 +218,82 @@ TEST(IdsFragmentHistoryTest, ARateRuleCountsEqualDatagramsOnceInAlternatingOrder
   EXPECT_EQ(detector.take_alerts(), (AlertCounts{{2, 2}}));
 }
 
+// Returns two fragments. The last one is equal for all values of `text`, which has 6 bytes.
+Fragments make_rate_fragments(const std::string& text) {
+  const std::string payload = "evil signature" + text + std::string(90, '.');
+  return fragment_packet(make_datagram(payload).bytes, kFragmentBytes, 7);
+}
+
+const std::string kMarkerDropRule = R"(drop udp any any -> any any (content:"marker"; sid:2;))";
+
+TEST(IdsFragmentHistoryTest, ARateRuleLetsNoCopyOfADroppedFragmentPass) {
+  Detector detector(kRateRule + kMarkerDropRule);
+  const Fragments first = make_rate_fragments("......");
+  const Fragments second = make_rate_fragments("marker");
+  EXPECT_EQ(count_dropped(detector, {first[0], first[1], second[1]}), 0);
+  EXPECT_EQ(count_dropped(detector, {second[0], second[0]}), 2);
+}
+
+TEST(IdsFragmentHistoryTest, ARateRuleLetsNoLaterDatagramCompleteADroppedOne) {
+  Detector detector(kRateRule + kMarkerDropRule);
+  EXPECT_EQ(count_dropped(detector, make_rate_fragments("marker")), 1);
+  const Fragments next = make_rate_fragments("......");
+  count_dropped(detector, {next[0]});
+  EXPECT_EQ(count_dropped(detector, {next[1]}), 1);
+}
+
+TEST(IdsFragmentHistoryTest, ARateRuleCountsDatagramsWithAnEqualLastFragmentOnce) {
+  Detector detector(kRateRule + make_rule("udp", R"(content:"marker";)", 2));
+  const Fragments first = make_rate_fragments("marker");
+  const Fragments second = make_rate_fragments("second");
+  EXPECT_EQ(count_dropped(detector, {first[0], first[1], second[1], second[0]}), 0);
+  EXPECT_EQ(count_dropped(detector, make_rate_fragments("third.")), 0);
+  EXPECT_EQ(detector.take_alerts(), (AlertCounts{{2, 1}}));
+  EXPECT_EQ(count_dropped(detector, make_rate_fragments("fourth")), 1);
+}
+
+// Sends 4 matching datagrams, of which kRateRule drops the last fragment of the last one.
+Fragments exceed_rate(Detector& detector) {
+  Fragments fragments = make_rate_fragments("......");
+  for (const std::size_t expected_count : {0, 0, 0, 1}) {
+    EXPECT_EQ(count_dropped(detector, fragments), expected_count);
+  }
+  return fragments;
+}
+
+TEST(IdsFragmentHistoryTest, ARateRuleDropsCopiesOfEachFragmentThatItHasDropped) {
+  Detector detector(kRateRule);
+  const Fragments fragments = exceed_rate(detector);
+  EXPECT_EQ(count_dropped(detector, {fragments[1], fragments[0], fragments[1]}), 3);
+  detector.advance_time(std::chrono::hours(1));
+  EXPECT_EQ(detector.count_rows("ids", "dropped_datagrams"), 0);
+}
+
+TEST(IdsFragmentHistoryTest, ARateRuleDropsNoOtherDatagramWithTheIdentificationOfADroppedOne) {
+  Detector detector(kRateRule);
+  exceed_rate(detector);
+  EXPECT_EQ(count_dropped(detector, make_fragments(4, 'x')), 0);
+}
+
+TEST(IdsRateKnownIssueTest, AStaleDuplicateFragmentDoesNotMakeTheNextDatagramCountTwice) {
+  Detector detector(kRateRule);
+  const Fragments fragments = make_rate_fragments("......");
+  for (int index = 0; index < 2; ++index) EXPECT_EQ(count_dropped(detector, fragments), 0);
+  EXPECT_EQ(count_dropped(detector, {fragments[1]}), 0);
+  detector.advance_time(std::chrono::seconds(3));
+  const std::size_t dropped_count = count_dropped(detector, fragments);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(dropped_count, 0), "dropped_count");
+}
+
+// The receiver keeps the earlier first fragment, and the copy completes it.
+TEST(IdsDecoyKnownIssueTest, AnotherFirstFragmentLetsNoCopyPassARateRule) {
+  Detector detector(kRateRule);
+  const Fragments fragments = exceed_rate(detector);
+  const std::size_t dropped_count =
+      count_dropped(detector, {make_fragments(2, '.').front(), fragments[1]});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(dropped_count, 0), "dropped_count");
+}
+
 TEST(IdsDecoyKnownIssueTest, ADecoyThatCompletesADatagramHidesNoMatchFromARateRule) {
   Detector detector(kRateRule);
   std::size_t dropped_count = 0;
