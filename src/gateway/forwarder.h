@@ -32,6 +32,9 @@ class Forwarder {
   const AddressPlan& get_plan() const { return plan_; }
 
   void advance_time(MonotonicTime now);
+  // Excludes `duration`, in which no input was read, from the timeouts of fragments. Call it
+  // before advance_time.
+  void record_pause(Duration duration) { total_pause_duration_ += duration; }
   void handle_received_packet(Side side, ByteView bytes);
   // For a packet that another forwarder has received and handed off.
   void accept_packet(Side side, ByteView bytes);
@@ -62,6 +65,7 @@ class Forwarder {
   std::size_t get_egress_mtu(const Packet& packet) const;
   void handle_oversized_packet(Side side, const Packet& packet, std::size_t mtu);
   bool take_error_token();
+  Duration get_orderer_time() const { return now_ - total_pause_duration_; }
   void deliver_packet(Direction direction, ByteView bytes);
   void send_packet(Side side, ByteView bytes);
 
@@ -76,6 +80,7 @@ class Forwarder {
   GatewayCounters& counters_;
   FragmentOrderer orderer_;
   Duration now_{};
+  Duration total_pause_duration_{};
   Duration error_bucket_full_time_{};
 };
 

@@ -67,7 +67,7 @@ void GatewayWorker::update_cluster(const ClusterAccess& access, const AddressPla
     session_->client.get_locator().set_seeds(access.store_addresses);
   }
   forget_removed_functions(access.layout.functions);
-  forwarder_.advance_time(get_monotonic_time());
+  advance_time();
   if (is_receiving_) forwarder_.set_plan(plan, plan_expiry);
   flush_handoffs();
 }
@@ -120,9 +120,11 @@ void GatewayWorker::run_once(Duration max_wait) {
 // While the thread is paused or descheduled, packets wait in the kernel.
 void GatewayWorker::advance_time() {
   now_ = get_monotonic_time();
-  forwarder_.advance_time(now_);
-  if (now_ - input_deadline_ >= kMinReportedInputDelay)
+  if (now_ - input_deadline_ >= kMinReportedInputDelay) {
+    forwarder_.record_pause(now_ - input_deadline_);
     backlog_.add_pause(std::exchange(input_deadline_, now_), now_);
+  }
+  forwarder_.advance_time(now_);
   arrival_time_ = backlog_.find_start_time(now_).value_or(now_);
   report_input_delay(arrival_time_);
 }

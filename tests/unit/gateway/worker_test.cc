@@ -136,6 +136,11 @@ class GatewayPauseTest : public testing::Test {
     workers[index].run_once(0s);
   }
 
+  void read_packet(const PacketBytes& packet) {
+    inputs_[0].push_back(packet);
+    for (GatewayWorker& worker : workers) worker.run_once(0s);
+  }
+
   Duration get_reported_wait() {
     EdgeClient& edge = workers[0].get_client().get_edge();
     EXPECT_GT(edge.get_pending_count(0), 0);
@@ -176,6 +181,17 @@ TEST_F(GatewayPauseTest, PacketAfterTheBacklogHasNotWaited) {
   EXPECT_GE(wait, 0s);
   // A descheduling of this test can count twice: as a pause, and as the age of the frame.
   EXPECT_LE(wait, 2 * (get_monotonic_time() - resume_time));
+}
+
+// A held fragment would be submitted later, without the pause as its input delay.
+TEST_F(GatewayPauseTest, LaterFragmentIsNotHeldAfterAPauseThatExceedsTheHoldTimeout) {
+  const std::string payload(100, 'x');
+  const std::vector<PacketBytes> fragments = fragment_packet(
+      build_packet({kServer, {IpAddress::from_ipv4(0xc612'0000), 2000}, kUdp, payload}), 64, 7);
+  read_packet(fragments.front());
+  std::this_thread::sleep_for(1100ms);
+  read_packet(fragments.back());
+  EXPECT_EQ(workers[0].get_client().get_edge().get_pending_count(0), 2);
 }
 
 TEST_F(GatewayPauseTest, PacketOfAnotherThreadKeepsItsWait) {

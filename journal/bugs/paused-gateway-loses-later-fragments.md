@@ -1,0 +1,9 @@
+# A paused gateway lost the later fragments that had waited for it
+
+- **Found:** An independent model-run test of 1def2fb. After SIGSTOP for 4 s, 600 of 600 later fragments were `nat.unknown_fragment`.
+- **Cause:** The `FragmentOrderer` forgot their first fragments during the pause, and held them for 1 s. They were then submitted
+  without the pause as their input delay, so the NAT refused them the expired translations.
+- **Fix:** The orderer's clock excludes the time in which its thread did not read its input.
+- **Test:** `GatewayPauseTest.LaterFragmentIsNotHeldAfterAPauseThatExceedsTheHoldTimeout`.
+- **Cost:** A thread that is often descheduled holds a fragment without a first one for longer than 1 s, within the same byte limits.
+- **Not tested:** By reading, a later fragment whose first one passed another gateway is still held, and then reports no input delay.
