@@ -13,5 +13,10 @@ dates a known session's start over 500 ms earlier logs `late_start`, if another 
 **Test.** `LateReportTest.UnchangedStopWithoutATimestampHasItsSessionTime`, `InterimUpdateShowsOnceThatItsStartWasLate` and
 `StartAfterAnInterimUpdateWithoutASessionTimeIsReported`. The script that showed it passes on real processes.
 
+**What failed.** eb2aa7d assumed that all requests of a client have the same uncertainty. If only some had Acct-Delay-Time,
+72 of 96 look-ups of punctual sessions exited with 3, as an independent model-run test found. The history now keeps the latest possible
+start too, in 8 more bytes per session (`PunctualStopIsNotLateIfEarlierRequestsHadNoDelay`,
+`PunctualInterimUpdateWithoutADelayShowsNoLateStart`).
+
 **Cost.** Acct-Session-Time has whole seconds, so such a Stop counts as late only after about 1.5 s. Without
 Acct-Delay-Time, the status is then 3 for 30 s more. A client whose Acct-Session-Time runs slow causes that too.

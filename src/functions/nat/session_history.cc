@@ -154,6 +154,7 @@ void SessionHistory::import_session(std::uint64_t id, Time start_time, Time last
   Entry& entry = entries_.emplace_back();
   entry.id = id;
   entry.start_time = start_time;
+  entry.latest_start_time = start_time + kTimestampResolution;
   entry.evidence = {start_time + kTimestampResolution - Duration(1), last_time, Time{}, Time{}};
   const auto age = std::chrono::floor<std::chrono::seconds>(last_time - start_time);
   entry.revision = entry.plan_revision =
@@ -400,6 +401,8 @@ SessionEffect SessionHistory::add_report(const SessionReport& report,
     }
   }
   entry->start_time = std::min(entry->start_time, time.earliest - report.get_session_time());
+  entry->latest_start_time =
+      std::min(entry->latest_start_time, get_event_time(report).latest - report.get_session_time());
   if (is_new) time.latest = get_latest_acquisition_time(report, time);
   entry->evidence.add_report(report, time);
   displace_candidates();
@@ -540,10 +543,8 @@ std::optional<Time> SessionHistory::find_late_stop_time(const SessionReport& rep
     return stated_time;
   const Entry* entry = find_entry(report);
   if (entry == nullptr || entry->start_time == kNever) return stated_time;
-  // A client's requests all have the same uncertainty.
-  const EventTime time = get_event_time(report);
   const Time earliest = entry->start_time + report.get_session_time();
-  const Time latest = earliest + (time.latest - time.earliest) + kTimestampResolution;
+  const Time latest = entry->latest_start_time + report.get_session_time() + kTimestampResolution;
   if (now - latest <= kMinReportedLateness) return stated_time;
   return std::min(earliest, stated_time.value_or(kNever));
 }
@@ -553,14 +554,12 @@ std::optional<Time> SessionHistory::find_overlap_end(const SessionReport& report
   const Entry* known = find_entry(report);
   const bool follows_its_stop =
       known != nullptr && known->start_time == kNever && report.status != SessionStatus::kStop;
+  const Time start_time = get_event_time(report).latest - report.get_session_time();
   // Its first report may have had no Acct-Session-Time, or have been an unchanged repetition.
-  const bool has_earlier_start =
-      known != nullptr && known->start_time != kNever &&
-      get_event_time(report).earliest - report.get_session_time() + kMinReportedLateness <
-          known->start_time;
+  const bool has_earlier_start = known != nullptr && known->start_time != kNever &&
+                                 start_time + kMinReportedLateness < known->latest_start_time;
   if (updated.entries_.size() == entries_.size() && !follows_its_stop && !has_earlier_start)
     return std::nullopt;
-  const Time start_time = get_event_time(report).latest - report.get_session_time();
   bool has_overlap = false;
   Time end_time = kNever;
   for (const Entry& entry : entries_) {

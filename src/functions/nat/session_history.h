@@ -99,11 +99,12 @@ class SessionHistory {
     std::uint64_t id = 0;  // 0 for a release command, and for the evicted sessions.
     HoldingEvidence evidence;
     Time start_time = kNever;  // The earliest.
-    Time end_time;             // The latest.
-    Time reuse_time;           // Earlier reports belong to a previous session with this ID.
-    Time dispute_time;         // Set if another candidate has appeared since its last report.
-    Time update_time;          // A stamp's. Zero until evict_entries.
-    Time request_time;         // The listener_time of the first of request_hashes.
+    Time latest_start_time = kNever;
+    Time end_time;      // The latest.
+    Time reuse_time;    // Earlier reports belong to a previous session with this ID.
+    Time dispute_time;  // Set if another candidate has appeared since its last report.
+    Time update_time;   // A stamp's. Zero until evict_entries.
+    Time request_time;  // The listener_time of the first of request_hashes.
     std::uint64_t start_datagram_hash = 0;
     std::uint64_t end_arrival_hash = 0;  // Of the report whose follow-up completes its end.
     ReportRevision revision;

@@ -141,6 +141,24 @@ TEST_F(LateReportTest, PunctualStopWithoutATimestampIsNotLate) {
   EXPECT_THAT(take_late_ends(), ElementsAre());
 }
 
+TEST_F(LateReportTest, PunctualStopIsNotLateIfEarlierRequestsHadNoDelay) {
+  send_request({.status = kStart, .user = "bob"});
+  advance_to(105);
+  send_request({.status = kInterim, .user = "bob", .session_time = 5});
+  advance_to(109);
+  harness.take_events();
+  send_request({.status = kStop, .user = "bob", .session_time = 8, .delay = 0});
+  EXPECT_THAT(take_late_ends(), ElementsAre());
+}
+
+TEST_F(LateReportTest, PunctualInterimUpdateWithoutADelayShowsNoLateStart) {
+  send_request({.status = kStart, .user = "bob", .delay = 0});
+  advance_to(105);
+  harness.take_events();
+  send_request({.status = kInterim, .user = "bob", .session_time = 5});
+  EXPECT_THAT(take_late_ends(), ElementsAre());
+}
+
 TEST_F(LateReportTest, InterimUpdateShowsOnceThatItsStartWasLate) {
   send_request({.status = kStart, .user = "bob", .delay = 0});
   advance_to(101);
