@@ -540,8 +540,11 @@ bool FlowTable::belongs_to_displaced_connection(const Flow& flow, const Packet& 
     if (!is_copy && is_newer) return true;
     if (is_copy && !flow.is_closed() && !repeats_outbound && !repeats_inbound) return false;
   }
-  // A late segment may have interrupted the handshake.
-  return displaced->awaits_server_syn() || (is_newer && answers_proposed_syn(*displaced, packet)) ||
+  // A late segment may have interrupted the handshake. A server that has discarded its half-open
+  // connection answers the repeated SYN with another sequence number.
+  const bool answers_syn = (displaced->is_opening && fits_acknowledgement(*displaced, packet)) ||
+                           answers_proposed_syn(*displaced, packet);
+  return displaced->awaits_server_syn() || (is_newer && answers_syn) ||
          (is_nearer && (has_flags(packet, kTcpAck) || !displaced->is_closed()) &&
           !repeats_outbound && !repeats_inbound &&
           repeats_syn(displaced->get_stream(packet.direction), packet));

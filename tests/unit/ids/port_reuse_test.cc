@@ -364,6 +364,27 @@ TEST(IdsDisplacedConnectionTest, ALateSegmentAfterAProposedSynHidesNoRequest) {
             "....D");
 }
 
+// The first SYN-ACK is lost behind the detector, and the second has another sequence number.
+TEST(IdsDisplacedConnectionTest, ALateSegmentBeforeASecondSynAckHidesNoResponse) {
+  Detector detector(R"(drop http any any -> any any (file.data; content:"MALWARE"; sid:1;))");
+  Connection earlier = open_connection(detector);
+  const HarnessInput late = earlier.make_next_segment(kOut, kGoodRequest);
+  detector.send(late);
+  earlier.write(detector, kIn, kResponseHead);
+  detector.send(earlier.make_next_segment(kIn, "", kTcpRst | kTcpAck));
+  Connection lost{.initial_sequences = {2'000'000, 3'000'000}};
+  Connection connection{.initial_sequences = {2'000'000, 3'100'000}};
+  EXPECT_EQ(trace_packets(detector, {lost.make_segment(kOut, -1, "", kTcpSyn),
+                                     lost.make_segment(kIn, -1, "", kSynAndAck),
+                                     connection.make_segment(kOut, -1, "", kTcpSyn), late,
+                                     connection.make_segment(kIn, -1, "", kSynAndAck),
+                                     connection.make_next_segment(kOut, ""),
+                                     connection.make_next_segment(kOut, kGoodRequest),
+                                     connection.make_next_segment(kIn, kResponseHead),
+                                     connection.make_next_segment(kIn, "MALWARE")}),
+            "........D");
+}
+
 TEST(IdsDisplacedConnectionTest, DataThatOvertakesTheSynAckAcceptsAProposedSyn) {
   Detector detector(kDropRules);
   Connection earlier = open_connection(detector);
