@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "drop_fixture.h"
@@ -416,6 +417,34 @@ TEST(IdsDisplacedConnectionTest, LateDataAcceptsNoSynOfAnEarlierConnection) {
   EXPECT_EQ(trace_packets(detector, {third.make_next_segment(kOut, "ATT"),
                                      third.make_next_segment(kOut, "ACK")}),
             ".D");
+}
+
+TEST(IdsHandshakeKnownIssueTest, AReorderedResponseWithoutASynAckIsDropped) {
+  Detector detector(R"(drop http any any -> any any (file.data; content:"MALWARE"; sid:1;))");
+  Connection connection;
+  detector.send(connection.make_segment(kOut, -1, kGoodRequest, kTcpSyn));
+  connection.sent_byte_counts[0] = std::ssize(kGoodRequest);
+  const HarnessInput first = connection.make_next_segment(kIn, kResponseHead.substr(0, 4));
+  const HarnessInput second = connection.make_next_segment(kIn, kResponseHead.substr(4));
+  const std::string trace =
+      trace_packets(detector, {connection.make_next_segment(kIn, "MALWARE"), first, second});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(trace, "..."), "trace");
+}
+
+TEST(IdsHandshakeKnownIssueTest, ALateSynHidesNoResponseThatOvertakesTheSynAck) {
+  Detector detector(make_rule("http", R"(file.data; content:"MALWARE";)", 1));
+  const HarnessInput late = Connection{}.make_segment(kOut, -1, "", kTcpSyn);
+  detector.send(late);
+  Connection connection{.initial_sequences = {2'000'000, 3'000'000}};
+  detector.send(connection.make_segment(kOut, -1, kGoodRequest, kTcpSyn));
+  connection.sent_byte_counts[0] = std::ssize(kGoodRequest);
+  detector.send(late);
+  detector.send(connection.make_next_segment(kIn, kResponseHead));
+  detector.send(connection.make_segment(kIn, -1, "", kSynAndAck));
+  connection.write(detector, kIn, "MALWARE");
+  detector.advance_time(std::chrono::hours(3));
+  const AlertCounts alerts = detector.take_alerts();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alerts, (AlertCounts{{1, 1}})), "alerts");
 }
 
 TEST(IdsEarlyDataTest, DataThatOvertakesTheSynAckAlertsOnceWithoutDropRules) {
