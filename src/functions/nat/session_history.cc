@@ -13,6 +13,8 @@ namespace {
 constexpr std::size_t kMinRetainedSessionCount = 3;
 constexpr std::size_t kMaxRetainedSessionCount = 64;
 constexpr Duration kTimestampResolution = std::chrono::seconds(1);
+// A start that Acct-Session-Time gives is uncertain by this much, since all times are rounded.
+constexpr Duration kMaxStartTimeError = std::chrono::milliseconds(2100);
 constexpr std::size_t kMaxPlanBytes = 1024;  // So that they fit a SessionFollowUp.
 constexpr std::array kIdentityKeys{"imsi", "calling_station_id", "user_name"};
 
@@ -108,7 +110,19 @@ bool SessionHistory::EarlyStop::ends_session(const SessionReport& report) const 
   const Duration age = get_event_time(stop).earliest - time.latest;
   // A report from before the session's start is another session's, or its clock was set back.
   if (age > Duration::zero()) {
-    return age <= (has_session_time ? stop.get_session_time() + kTimestampResolution : kRetention);
+    if (!has_session_time) return age <= kRetention;
+    // An unchanged repetition also has a later listener_time, but has the Stop's start_time.
+    const bool is_reconnect = has_timestamp && report.has_timestamp && report.has_delay &&
+                              report.listener_time > listener_time &&
+                              (report.status == SessionStatus::kStart || report.has_session_time) &&
+                              report.start_time > start_time + kMaxStartTimeError;
+    return !is_reconnect && age <= stop.get_session_time() + kTimestampResolution;
+  }
+  // Acct-Delay-Time is rounded down, so a report's event is never after its listener_time.
+  if (!has_timestamp && !report.has_timestamp) {
+    return has_zero_delay && has_session_time && report.has_delay && !report.has_zero_delay &&
+           report.listener_time < listener_time &&
+           stop.get_session_time() <= report.get_session_time() + kMaxStartTimeError;
   }
   // In the Stop's second the session time decides, unless the report may be a punctual reconnect.
   const bool is_punctual = (!report.has_delay || report.has_zero_delay) &&
@@ -235,12 +249,17 @@ bool SessionHistory::Entry::may_be_reused_by(const SessionReport& report,
 }
 
 // Returns whether this ended session lacks its Start, and began so recently that its client may
-// still repeat that Start unchanged. A Stop sets evidence.last_time to the session's start.
+// still repeat that Start unchanged. A Stop with Acct-Session-Time sets evidence.last_time to the
+// session's earliest start. Without that attribute, only end_time bounds the start.
 bool SessionHistory::Entry::is_own_late_start(const SessionReport& report) const {
+  const bool is_imported = evidence.first_listener_time == Time{};  // It has no hash of its Start.
+  const Time latest_start = evidence.last_time == Time{}
+                                ? end_time
+                                : std::min(start_time, evidence.last_time) + kMaxStartTimeError;
   return (state == State::kStopped || state == State::kDisplaced) &&
          report.status == SessionStatus::kStart && !report.has_timestamp &&
-         start_datagram_hash == 0 &&
-         std::min(start_time, evidence.last_time) > get_earliest_repeated_time(report);
+         start_datagram_hash == 0 && !is_imported &&
+         latest_start > get_earliest_repeated_time(report);
 }
 
 // Returns whether the report belongs to an earlier session with the same ID. If it may precede this
@@ -373,7 +392,9 @@ SessionEffect SessionHistory::add_report(const SessionReport& report,
       if (entry->start_time != kNever && report.status != SessionStatus::kStop) {
         time.earliest = proven_time;
       } else if (is_own_start) {
-        time.earliest = std::min(time.earliest, entry->evidence.last_time);
+        time.earliest = entry->evidence.last_time == Time{}
+                            ? get_earliest_repeated_time(report)
+                            : std::min(time.earliest, entry->evidence.last_time);
       }
     }
   }
@@ -403,12 +424,33 @@ SessionEffect SessionHistory::add_report(const SessionReport& report,
   entry->start_time = std::min(entry->start_time, time.earliest - report.get_session_time());
   entry->latest_start_time =
       std::min(entry->latest_start_time, get_event_time(report).latest - report.get_session_time());
-  if (is_new) time.latest = get_latest_acquisition_time(report, time);
+  if (is_new && !may_follow_last_stop(time))
+    time.latest = get_latest_acquisition_time(report, time);
   entry->evidence.add_report(report, time);
   displace_candidates();
   if (!entry->is_candidate()) return SessionEffect::kNone;
   return update_owner(*entry, report,
                       is_new && is_start && (!may_be_repeated || count_candidates() == 1));
+}
+
+SessionEffect SessionHistory::add_report_with_stops(const SessionReport& report,
+                                                    std::span<const EarlyStop> stops,
+                                                    const HoldingEvidence* client_reset) {
+  for (const EarlyStop& stop : stops) add_early_stop(stop, report, client_reset);
+  const std::size_t entry_count = entries_.size();
+  const SessionEffect effect = add_report(report, client_reset);
+  if (entries_.size() == entry_count) return effect;
+  // If only `report` shows that the ID was reused, add_early_stop has matched the previous session.
+  Entry& entry = entries_.back();
+  for (const EarlyStop& early_stop : stops) {
+    const SessionReport stop = early_stop.make_report(report);
+    if (entry.is_candidate() && get_event_time(report).latest < get_event_time(stop).earliest &&
+        stop_session(entry, stop, get_reconciled_time(stop)) == SessionEffect::kHandover) {
+      entry.is_owner = true;
+      entry.end_arrival_hash = hash_arrival(report);
+    }
+  }
+  return effect;
 }
 
 void SessionHistory::add_early_stop(const EarlyStop& stop, const SessionReport& report,
@@ -438,6 +480,16 @@ void SessionHistory::apply_earlier_ends(Entry& entry, const SessionReport& repor
       entry.end_time = other.end_time;
     }
   }
+}
+
+// Returns whether the only candidate's first report, at `time`, may follow a Stop that `time` also
+// contains. Its session may then have got the address after that Stop, and not at its own start.
+bool SessionHistory::may_follow_last_stop(const EventTime& time) const {
+  Time stop_time;
+  for (const Entry& entry : entries_) {
+    if (entry.state == State::kStopped) stop_time = std::max(stop_time, entry.end_time);
+  }
+  return count_candidates() == 1 && time.earliest < stop_time && stop_time <= time.latest;
 }
 
 // Two sessions that each had the address before the other both remain: either the address has

@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -53,10 +54,10 @@ class SessionHistory {
   // Accounting-Off of the report's client, or null.
   SessionEffect add_report(const SessionReport& report, const HoldingEvidence* client_reset);
 
-  // Adds `stop` as if it had the address. It precedes add_report for `report`, of which
-  // stop.ends_session is true. If it releases the address, that takes the follow-up of `report`.
-  void add_early_stop(const EarlyStop& stop, const SessionReport& report,
-                      const HoldingEvidence* client_reset);
+  // Like add_report, but also adds `stops` as if they had the address. ends_session(report) is true
+  // of each. If one releases the address, that takes the follow-up of `report`.
+  SessionEffect add_report_with_stops(const SessionReport& report, std::span<const EarlyStop> stops,
+                                      const HoldingEvidence* client_reset);
 
   // Returns the plans of the session that has regained the address, until restore_plan.
   std::vector<std::string> list_lost_plans();
@@ -144,6 +145,9 @@ class SessionHistory {
   EventTime get_reconciled_time(const SessionReport& report) const;
   void apply_earlier_ends(Entry& entry, const SessionReport& report,
                           const HoldingEvidence* client_reset);
+  void add_early_stop(const EarlyStop& stop, const SessionReport& report,
+                      const HoldingEvidence* client_reset);
+  bool may_follow_last_stop(const EventTime& time) const;
   void displace_candidates();
   SessionEffect stop_session(Entry& entry, const SessionReport& report, const EventTime& time);
   SessionEffect update_owner(Entry& entry, const SessionReport& report, bool is_new_start);

@@ -87,12 +87,13 @@ SessionEffect SessionTable::admit_report(const SessionReport& report) {
   }
   SessionHistory history = read_history(subscriber);
   const HoldingEvidence* client_reset = client_resets_->peek(report.client);
+  std::vector<SessionHistory::EarlyStop> stops;
   if (report.status != SessionStatus::kStop && early_stops_->get_row_count() != 0) {
     early_stops_->visit_group(report.session_id, [&](auto stop) {
-      if (stop->ends_session(report)) history.add_early_stop(*stop, report, client_reset);
+      if (stop->ends_session(report)) stops.push_back(*stop);
     });
   }
-  const SessionEffect effect = history.add_report(report, client_reset);
+  const SessionEffect effect = history.add_report_with_stops(report, stops, client_reset);
   admitted_history_ = std::move(history);
   admitted_report_ = report;
   return effect;

@@ -62,6 +62,26 @@ TEST_F(ImportedSessionTest, IdentityWithAReplacementCharacterMatchesNoOtherUser)
   EXPECT_EQ(send_update(kAliceIdentity), SessionEffect::kHandover);
 }
 
+TEST_F(ImportedSessionTest, StartWithoutATimestampAfterItsStopIsAReconnect) {
+  history_.import_session(1, kStartTime, kStartTime + 4s, kAliceIdentity);
+  SessionReport report{.status = SessionStatus::kStop,
+                       .start_time = kStartTime,
+                       .revision = 10,
+                       .identity = kAliceIdentity,
+                       .listener_time = kStartTime + 10s,
+                       .datagram_hash = 1,
+                       .has_zero_delay = true,
+                       .has_timestamp = false,
+                       .has_delay = true};
+  history_.add_report(report, nullptr);
+  report.status = SessionStatus::kStart;
+  report.listener_time = report.start_time = kStartTime + 11s;
+  report.revision = 0;
+  report.datagram_hash = 2;
+  EXPECT_EQ(history_.add_report(report, nullptr), SessionEffect::kHandover);
+  EXPECT_EQ(history_.get_identity(), kAliceIdentity);
+}
+
 using ImportedSessionKnownIssueTest = ImportedSessionTest;
 
 // The saved row does not name its client.

@@ -4,6 +4,7 @@
 #include <random>
 
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "unit/radius/accounting_chain.h"
@@ -109,6 +110,77 @@ TEST_F(OvertakingStopTest, StopOfADisplacedSessionIsReportedAsLate) {
   EXPECT_TRUE(std::ranges::any_of(harness.take_events(), [](const Json& event) {
     return event.value("action", "") == "late_stop";
   }));
+}
+
+TEST_F(OvertakingStopTest, ReconnectAfterTheClockWasSetBackKeepsItsIdentity) {
+  send_request(remove_address({kStop, "alice", 100, 3600, 0}));
+  advance_to(103.3);
+  send_request({kStart, "alice", 43, {}, 0, "", {"premium"}});
+  expect_holder("alice", "premium");
+  advance_to(106.3);
+  send_request({kInterim, "alice", 46, 3, 0, "", {"basic"}});
+  expect_holder("alice", "basic");
+}
+
+TEST_F(OvertakingStopTest, ShortSessionWithoutATimestampEnds) {
+  send_request(remove_address({kStop, "alice", {}, 1, 0}));
+  advance_to(104.5);
+  send_request({kStart, "alice", {}, {}, 5, "", {"premium"}});
+  expect_holder("", "");
+}
+
+TEST_F(OvertakingStopTest, LateReconnectWithoutATimestampAfterAShortSessionKeepsItsIdentity) {
+  send_request(remove_address({kStop, "alice", {}, 1, 0}));
+  advance_to(105.4);
+  send_request({kStart, "alice", {}, {}, 5, "", {"premium"}});
+  expect_holder("alice", "premium");
+}
+
+TEST_F(OvertakingStopTest, SecondSessionWithTheIdAndNoTimestampEnds) {
+  send_request({kStart, "alice", {}, {}, 0, "", {"basic"}});
+  advance_to(104.3);
+  send_request(remove_address({kStop, "alice", {}, 4, 0}));
+  advance_to(109.8);
+  send_request(remove_address({kStop, "alice", {}, 5, 0}));
+  for (const int delay : {7, 9}) {
+    advance_to(104.9 + delay);
+    send_request({kStart, "alice", {}, {}, delay, "", {"premium"}});
+    expect_holder("", "");
+  }
+}
+
+TEST_F(OvertakingStopTest, SecondSessionWithTheIdEndsIfTheFirstOnesStopIsLost) {
+  send_stop();
+  send_request({kStart, "alice", 85, {}, 15, "", {"basic"}});
+  send_request({kStart, "alice", 96, {}, 4, "", {"premium"}});
+  expect_holder("", "");
+}
+
+TEST_F(OvertakingStopTest, LateReconnectInTheSecondOfAnAppliedStopKeepsItsIdentity) {
+  send_request({kStart, "alice", 99, {}, 1, "", {"basic"}});
+  send_request(remove_address({kStop, "alice", 100, 1, 0}));
+  advance_to(103.5);
+  send_request({kStart, "alice", 100, {}, 3, "", {"premium"}});
+  expect_holder("alice", "premium");
+}
+
+using OvertakingStopKnownIssueTest = OvertakingStopTest;
+
+// The Start equals an unchanged repetition from a session of 57 s.
+TEST_F(OvertakingStopKnownIssueTest, StopWithoutASessionTimeSparesAReconnectAfterAClockStep) {
+  send_request(remove_address({kStop, "alice", 100, {}, 0}));
+  advance_to(103.3);
+  send_request({kStart, "alice", 43, {}, 0});
+  const std::string user = look_up_user();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(user, "alice"), "alice");
+}
+
+// The session starts at 100. Acct-Delay-Time has whole seconds, so the Start equals a reconnect.
+TEST_F(OvertakingStopKnownIssueTest, SessionOfUnderOneSecondWithoutATimestampEnds) {
+  send_request(remove_address({kStop, "alice", {}, 0, 0}));
+  advance_to(105.7);
+  send_request({kStart, "alice", {}, {}, 5});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(look_up_user(), "alice"), "alice");
 }
 
 // Every request arrives, up to three times and up to 60 s late. Each seed selects the attributes.

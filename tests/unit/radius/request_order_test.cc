@@ -473,7 +473,68 @@ TEST_F(RequestOrderTest, UnchangedStartOfADisplacedSessionDoesNotHideItsStop) {
   EXPECT_EQ(look_up_user(), "bob");
 }
 
+TEST_F(RequestOrderTest, UnchangedStartAfterAStopWithoutASessionTimeSparesTheSuccessor) {
+  advance_to(4);
+  send_request({kStop, "alice", {}, {}, 0});
+  advance_to(4.2);
+  send_request({kStart, "bob", {}, {}, 0});
+  advance_to(6.2);
+  EXPECT_EQ(send_request({kStart, "alice", {}, {}, 0}), kNone);
+  EXPECT_EQ(look_up_user(), "bob");
+}
+
+TEST_F(RequestOrderTest, StartOver30SecondsAfterAStopWithoutASessionTimeIsAReconnect) {
+  send_request({kStop, "alice", {}, {}, 0});
+  advance_to(31);
+  EXPECT_EQ(send_request({kStart, "alice", {}, {}, 0}), kHandover);
+  EXPECT_EQ(look_up_user(), "alice");
+}
+
+TEST_F(RequestOrderTest, UnchangedStartJustUnder30SecondsLateSparesTheSuccessor) {
+  advance_to(27);
+  send_request({kStop, "alice", {}, 27, 0});
+  advance_to(27.2);
+  send_request({kStart, "bob", {}, {}, 0});
+  advance_to(29.9);
+  EXPECT_EQ(send_request({kStart, "alice", {}, {}, 0}), kNone);
+  EXPECT_EQ(look_up_user(), "bob");
+}
+
+TEST_F(RequestOrderTest, OlderSessionGetsAnAddressInTheSecondOfItsHoldersStop) {
+  int base = 0;
+  for (const bool has_timestamp : {true, false}) {
+    for (const std::optional<int> delay : {std::optional(0), std::optional<int>()}) {
+      base += 1000;
+      const auto get_timestamp = [&](int second) {
+        return has_timestamp ? std::optional(base + second) : std::nullopt;
+      };
+      advance_to(base);
+      send_request({kStart, "alice", get_timestamp(0), {}, delay, "", {"basic"}});
+      advance_to(base + 3.1);
+      send_request({kStop, "alice", get_timestamp(3), 3, delay});
+      advance_to(base + 3.4);
+      send_request({kInterim, "bob", get_timestamp(3), 100, delay, "", {"premium"}});
+      EXPECT_EQ(look_up_user(), "bob") << base;
+      EXPECT_EQ(get_plan(), "premium") << base;
+      advance_to(base + 5.1);
+      send_request({kStop, "bob", get_timestamp(5), 102, delay});
+    }
+  }
+}
+
 using RequestOrderKnownIssueTest = RequestOrderTest;
+
+// On arrival the reconnect's Start equals an unchanged repetition of the first Start.
+TEST_F(RequestOrderKnownIssueTest, ReconnectWithoutATimestampSurvivesTheFirstStartThatItOvertook) {
+  advance_to(4);
+  send_request({kStop, "alice", {}, 4, 0});
+  advance_to(7);
+  send_request({kStart, "alice", {}, {}, 0, "", {"premium"}});
+  advance_to(8);
+  send_request({kStart, "alice", {}, {}, 8, "", {"basic"}});
+  const std::string user = look_up_user();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(user, "alice"), "alice");
+}
 
 // The requests equal those of AddressMovesToAnOlderSession.
 TEST_F(RequestOrderKnownIssueTest, StaleUpdateOfAnUnknownDualStackSessionDoesNotNameItsUser) {
@@ -506,6 +567,15 @@ TEST_F(RequestOrderKnownIssueTest, UnchangedUpdateWithoutATimestampAfterItsStopG
   send_request({kStop, "alice", {}, 5, 0});
   advance_to(8);
   send_request({kInterim, "alice", {}, 2, 0});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(look_up_user(), "alice"), "alice");
+}
+
+// The request equals a punctual one from a slow clock.
+TEST_F(RequestOrderKnownIssueTest, UnchangedStartFromBeforeAReleaseGivesNoIdentity) {
+  advance_to(3);
+  release_address();
+  advance_to(5);
+  send_request({kStart, "alice", 0, {}, 0});
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(look_up_user(), "alice"), "alice");
 }
 
