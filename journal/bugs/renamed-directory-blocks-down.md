@@ -7,13 +7,14 @@ and `down` advised a stop without saving.
 
 **Cause.** etcd reads its certificate at each handshake, and had a path that led through the working directory.
 
-**Fix.** Each `..` of the cluster directory's path is resolved once. If that directory itself has moved, `down` says where it must return.
+**Fix.** The cluster directory's path is resolved once. If that directory itself has moved, `down` says where it must return.
 The reproducer passes.
 
 **Test.** `planned_stop_test.test_down_saves_after_the_working_directory_of_up_was_renamed` and
 `test_down_names_the_old_path_of_a_renamed_cluster_directory`.
 
-**What failed.** 3b56ddc resolved links too, so a link's target could no longer be renamed. An independent model-run test found
-that (`test_down_saves_after_the_target_of_a_link_was_renamed`).
+**What failed.** 51d6ecf resolved only each `..`, so that a link's target could be renamed. An independent model-run test showed
+that a link could then not be changed, and that SIGTERM could stop another cluster behind it. That is worse, so links are resolved again
+(`test_down_saves_after_a_link_of_up_was_removed`).
 
-**Cost.** None.
+**Cost.** Commands print the resolved path. A link's target cannot be renamed while its cluster runs.

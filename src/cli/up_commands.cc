@@ -194,9 +194,21 @@ FileDescriptor save_local_state(const ClusterDirectory& directory, pid_t supervi
   }
   if (endpoints) check_local_key(endpoints->etcd);
   const StateDirectory state(directory.get_state_directory());
+  const auto make_error = [&](const std::exception& error) {
+    return std::runtime_error(fmt::format("cannot save the state: {}\nThe cluster is still up; {}",
+                                          error.what(),
+                                          make_save_advice(endpoints, state, supervisor)));
+  };
+  FileDescriptor lock;
+  try {
+    lock = state.acquire_lock();
+  } catch (const InputError& error) {
+    throw std::runtime_error(fmt::format("{}; repeat `down` after that", error.what()));
+  } catch (const std::exception& error) {
+    throw make_error(error);
+  }
   try {
     if (!endpoints) throw std::runtime_error("the cluster is still starting");
-    FileDescriptor lock = state.acquire_lock();
     // The supervisor may notice the end of a process only after the first request.
     ControllerClient({endpoints->etcd}, std::min(timeout, kControllerStartTimeout), [&] {
       request_control_plane(endpoints->supervisor);
@@ -206,9 +218,7 @@ FileDescriptor save_local_state(const ClusterDirectory& directory, pid_t supervi
     save_state({endpoints->etcd}, state, timeout, /*expects_collector=*/true);
     return lock;
   } catch (const std::exception& error) {
-    throw std::runtime_error(fmt::format("cannot save the state: {}\nThe cluster is still up; {}",
-                                         error.what(),
-                                         make_save_advice(endpoints, state, supervisor)));
+    throw make_error(error);
   }
 }
 

@@ -29,15 +29,10 @@ bool is_locked(const std::filesystem::path& directory) {
 }  // namespace
 
 std::filesystem::path ClusterDirectory::resolve_path(const std::filesystem::path& path) {
-  std::filesystem::path result;
-  for (const std::filesystem::path& component : std::filesystem::absolute(path)) {
-    result /= component;
-    if (component != "..") continue;
-    std::error_code error;  // The first use of the directory reports it.
-    std::filesystem::path resolved = std::filesystem::canonical(result, error);
-    if (!error) result = std::move(resolved);
-  }
-  return result;
+  const std::filesystem::path absolute = std::filesystem::absolute(path);
+  std::error_code error;  // The first use of the directory reports it.
+  const std::filesystem::path resolved = std::filesystem::weakly_canonical(absolute, error);
+  return error ? absolute : resolved;
 }
 
 FileDescriptor ClusterDirectory::acquire_start_lock() const {

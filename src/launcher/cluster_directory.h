@@ -22,7 +22,7 @@ struct LocalEndpoints {
 // The files of the long-running local cluster that `up` starts.
 class ClusterDirectory {
  public:
-  // Resolves each "..", because the supervisor outlives the working directory before it.
+  // The supervisor outlives the working directory and the links through which `path` leads.
   explicit ClusterDirectory(const std::filesystem::path& path) : path_(resolve_path(path)) {}
 
   const std::filesystem::path& get_path() const { return path_; }

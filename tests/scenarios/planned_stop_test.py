@@ -153,13 +153,12 @@ class PlannedStopTest(DeploymentTest):
         self.run_command("down")
         self.assertIn("192.0.2.1", self.restore_blocks())
 
-    def test_down_saves_after_the_target_of_a_link_was_renamed(self) -> None:
+    def test_down_saves_after_a_link_of_up_was_removed(self) -> None:
         self.run_command("down")
-        target_path = self.cluster_directory.rename(self.directory / "target")
-        self.cluster_directory.symlink_to(target_path)
-        self.restore_blocks()
-        self.cluster_directory.unlink()
-        self.cluster_directory.symlink_to(target_path.rename(self.directory / "new-target"))
+        link_path = self.directory / "link"
+        link_path.symlink_to(self.cluster_directory)
+        self.run_command("up", "--config", self.config_path, "--cluster-dir", link_path)
+        link_path.unlink()
         self.run_command("down")
         self.assertIn("192.0.2.1", self.restore_blocks())
 
@@ -168,6 +167,8 @@ class PlannedStopTest(DeploymentTest):
         descriptor = os.open(self.state_path, os.O_RDONLY)
         self.addCleanup(os.close, descriptor)
         fcntl.flock(descriptor, fcntl.LOCK_EX)
+        self.assertEqual(self.start_command("early", "down", "--timeout=100ms").wait(), 1)
+        self.assertNotIn("without saving", (self.directory / "early.log").read_text())
         process = self.start_command("down", "down")
         wait_until((self.directory / "down.log").read_text, "`down` found the lock")
         fcntl.flock(descriptor, fcntl.LOCK_UN)
