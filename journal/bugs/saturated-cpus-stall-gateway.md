@@ -10,4 +10,5 @@ the traffic ended. The processes sent about 120,000 datagrams per second instead
 
 **Fix.** None was tried.
 
-**Test.** `SaturationKnownIssueTest`, on real processes, because the simulator has no model of CPU time.
+**Test.** `SaturationKnownIssueTest`, on real processes, because the simulator has no model of CPU time. If other work shares the two CPUs,
+`up` can take over 15 minutes; 2b51db1 also exceeded 70 s. The test is therefore skipped if the start takes over 120 s.

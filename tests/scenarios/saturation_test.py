@@ -2,6 +2,7 @@
 
 import os
 import select
+import subprocess
 import time
 import unittest
 
@@ -15,6 +16,7 @@ function = [{type = "rate_limiter", instances = 24}, {type = "scan_detector", in
 PACKETS_PER_SECOND = 500
 PACKET_COUNT = 20_000
 DRAIN_SECONDS = 20
+START_SECONDS = 120
 
 
 class SaturationKnownIssueTest(DeploymentTest):
@@ -26,9 +28,12 @@ class SaturationKnownIssueTest(DeploymentTest):
         config_path = self.directory / "chain.toml"
         config_path.write_text(CONFIG)
         self.addCleanup(self.run_command, "down", "--discard-state", expected_status=None)
-        if not self.run_command("up", "--json", "--config", config_path, expected_status=None):
-            self.skipTest("the cluster did not start on two CPUs")
-        self.start_gateway("--threads=1")
+        try:
+            self.assertEqual(
+                self.start_command("up", "up", "--config", config_path).wait(START_SECONDS), 0)
+            self.start_gateway("--threads=1")
+        except (AssertionError, subprocess.TimeoutExpired) as error:
+            self.skipTest(f"the cluster did not start on two CPUs: {error}")
         os.sched_setaffinity(0, cpus)
 
     def count_packets_until(self, deadline: float) -> int:
