@@ -76,7 +76,7 @@ void Forwarder::set_plan(AddressPlan plan, MonotonicTime expiry) {
 
 void Forwarder::advance_time(MonotonicTime now) {
   now_ = now.time_since_epoch();
-  orderer_.advance_time(get_orderer_time());
+  orderer_.advance_time(now_);
 }
 
 void Forwarder::handle_received_packet(Side side, ByteView bytes) {
@@ -109,7 +109,7 @@ void Forwarder::accept_packet(Side side, ByteView bytes) {
   } else if (const std::size_t mtu = get_egress_mtu(packet); packet.bytes.size() > mtu) {
     handle_oversized_packet(side, packet, mtu);
   } else if (packet.is_fragment()) {
-    orderer_.submit_packet(packet.bytes, direction, 0, get_orderer_time());
+    orderer_.submit_packet(packet.bytes, direction, 0, now_);
   } else {
     submit_packet(get_record_kind(direction), packet.bytes);
   }
@@ -180,7 +180,7 @@ void Forwarder::handle_oversized_packet(Side side, const Packet& packet, std::si
     ++counters_.fragmented_count;
     const std::size_t data_byte_count = (mtu - ipv4::get_header_byte_count(packet.bytes)) / 8 * 8;
     for (const PacketBytes& bytes : fragment_packet(packet.bytes, data_byte_count, packet.ip_id)) {
-      orderer_.submit_packet(bytes, packet.direction, 0, get_orderer_time());
+      orderer_.submit_packet(bytes, packet.direction, 0, now_);
     }
     return;
   }

@@ -32,9 +32,8 @@ class Forwarder {
   const AddressPlan& get_plan() const { return plan_; }
 
   void advance_time(MonotonicTime now);
-  // Excludes `duration`, in which no input was read, from the timeouts of fragments. Call it
-  // before advance_time.
-  void record_pause(Duration duration) { total_pause_duration_ += duration; }
+  // No input was read for `duration`. Call it before advance_time.
+  void record_pause(Duration duration) { orderer_.record_pause(duration); }
   void handle_received_packet(Side side, ByteView bytes);
   // For a packet that another forwarder has received and handed off.
   void accept_packet(Side side, ByteView bytes);
@@ -65,7 +64,6 @@ class Forwarder {
   std::size_t get_egress_mtu(const Packet& packet) const;
   void handle_oversized_packet(Side side, const Packet& packet, std::size_t mtu);
   bool take_error_token();
-  Duration get_orderer_time() const { return now_ - total_pause_duration_; }
   void deliver_packet(Direction direction, ByteView bytes);
   void send_packet(Side side, ByteView bytes);
 
@@ -80,7 +78,6 @@ class Forwarder {
   GatewayCounters& counters_;
   FragmentOrderer orderer_;
   Duration now_{};
-  Duration total_pause_duration_{};
   Duration error_bucket_full_time_{};
 };
 

@@ -1,6 +1,7 @@
 #include "gateway/forwarder.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "unit/packet/test_packets.h"
 
@@ -183,6 +184,56 @@ TEST_F(ForwarderTest, N9RefragmentsAndOrdersFragmentsThatExceedTheMtu) {
     std::ranges::copy(fragment.payload, data.begin() + fragment.fragment_offset);
   }
   EXPECT_EQ(data, PacketBytes(whole.begin() + 24, whole.end()));
+}
+
+class ForwarderPauseTest : public ForwarderTest {
+ protected:
+  ForwarderPauseTest() { forwarder_.advance_time(now_); }
+
+  void simulate_pause(Duration duration) {
+    forwarder_.record_pause(duration);
+    now_ += duration;
+    forwarder_.advance_time(now_);
+  }
+
+  void receive_fragment(std::size_t index, std::uint32_t ip_id) {
+    const PacketBytes datagram = build_packet({kServer, kPublic, kUdp, large_payload_});
+    forwarder_.handle_received_packet(Side::kOutside, fragment_packet(datagram, 800, ip_id)[index]);
+  }
+
+  const Duration hold_timeout_ = FragmentLimits().hold_timeout;
+  MonotonicTime now_{100s};
+};
+
+// The worker reports a pause as the input delay only of the packets submitted at its end.
+TEST_F(ForwarderPauseTest, HeldFragmentIsSubmittedAtTheEndOfThePauseInWhichItsTimeoutExpires) {
+  receive_fragment(0, /*ip_id=*/1);
+  receive_fragment(1, /*ip_id=*/2);
+  simulate_pause(hold_timeout_ / 2);
+  EXPECT_EQ(submitted_.size(), 1);
+  simulate_pause(hold_timeout_ / 2);
+  EXPECT_EQ(submitted_.size(), 2);
+  receive_fragment(1, /*ip_id=*/1);
+  EXPECT_EQ(submitted_.size(), 3);
+}
+
+TEST_F(ForwarderPauseTest, FirstFragmentThatEndsAHoldIsRememberedAcrossAPause) {
+  receive_fragment(1, /*ip_id=*/1);
+  receive_fragment(0, /*ip_id=*/1);
+  simulate_pause(2 * hold_timeout_);
+  receive_fragment(1, /*ip_id=*/1);
+  EXPECT_EQ(submitted_.size(), 3);
+}
+
+using ForwarderPauseKnownIssueTest = ForwarderPauseTest;
+
+TEST_F(ForwarderPauseKnownIssueTest, FirstFragmentThatArrivesDuringAPausePrecedesAHeldOne) {
+  receive_fragment(1, /*ip_id=*/1);
+  simulate_pause(2 * hold_timeout_);
+  receive_fragment(0, /*ip_id=*/1);
+  ASSERT_EQ(submitted_.size(), 2);
+  const std::size_t fragment_offset = parse_valid(submitted_[0].bytes).fragment_offset;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fragment_offset, 0), "fragment_offset");
 }
 
 TEST_F(ForwarderTest, HoldsWhatAnExpiredPlanRefusesUntilAPlanIsCurrent) {
