@@ -5,7 +5,11 @@
 namespace chainkeeper::ids {
 namespace {
 
-constexpr std::uint32_t kMaxDroppedDatagramCount = 65'536;
+constexpr std::uint32_t kMaxDroppedDatagramCount = 131'072;
+
+std::uint64_t get_group(const DatagramKey& key) {
+  return get_datagram_group(key.flow.local_address, key.direction);
+}
 
 }  // namespace
 
@@ -16,10 +20,10 @@ void DroppedDatagrams::FragmentReport::set_prefix(ByteView data) {
 DroppedDatagrams::DroppedDatagrams(TableSetup& setup, const Settings& settings)
     : settings_(settings),
       datagrams_(setup, "dropped_datagrams",
-                 {.max_row_count = kMaxDroppedDatagramCount, .phase = Phase::kComplete}) {
-  datagrams_.set_group_function([](const DatagramKey& key) {
-    return get_datagram_group(key.flow.local_address, key.direction);
-  });
+                 {.max_row_count = kMaxDroppedDatagramCount, .phase = Phase::kComplete}),
+      row_counts_(setup, "dropped_datagram_counts", {.phase = Phase::kComplete}) {
+  datagrams_.set_group_function([](const DatagramKey& key) { return get_group(key); });
+  datagrams_.set_expiry_handler([this](Row row, Context& /*context*/) { erase_datagram(row); });
 }
 
 DroppedDatagrams::FragmentReport DroppedDatagrams::make_report(const Packet& fragment) {
@@ -39,6 +43,22 @@ void DroppedDatagrams::apply_results(std::span<const OperationResult> results, b
   }
 }
 
+// Returns no row if the group of `key` has as many rows as are free, so no group fills the table.
+DroppedDatagrams::Row DroppedDatagrams::insert_datagram(const DatagramKey& key) {
+  const std::uint32_t* row_count = row_counts_.peek(get_group(key));
+  if (datagrams_.get_row_count() + (row_count != nullptr ? *row_count : 0) >=
+      kMaxDroppedDatagramCount)
+    return {};
+  ++*row_counts_.find_or_insert(get_group(key));
+  return datagrams_.insert(key);
+}
+
+void DroppedDatagrams::erase_datagram(const Row& row) {
+  const auto row_count = row_counts_.find(get_group(row.get_key()));
+  if (row_count && --*row_count == 0) row_count.erase();
+  row.erase();
+}
+
 void DroppedDatagrams::apply_report(const FragmentReport& report, bool is_dropped,
                                     Context& context) {
   auto row = datagrams_.find(report.key);
@@ -47,13 +67,13 @@ void DroppedDatagrams::apply_report(const FragmentReport& report, bool is_droppe
     if (report.begin < row->end && row->begin < report.end) {
       context.drop(DropReason::kDropRule);
     } else if (report.begin == 0 && report.prefix != row->prefix) {
-      row.erase();  // The sender has reused the identification.
+      erase_datagram(row);  // The sender has reused the identification.
     }
   } else if (!is_dropped) {
-    if (row) row.erase();
+    if (row) erase_datagram(row);
   } else if (report.has_rate_match != 0) {
     const Datagram earlier = row ? *row : Datagram{report.begin, report.end};
-    row = datagrams_.find_or_insert(report.key);
+    if (!row) row = insert_datagram(report.key);
     if (!row) return;
     *row = {std::min(earlier.begin, report.begin), std::max(earlier.end, report.end),
             report.prefix};
@@ -64,7 +84,7 @@ void DroppedDatagrams::apply_report(const FragmentReport& report, bool is_droppe
 void DroppedDatagrams::release_subscriber(const IpAddress& subscriber) {
   for (const Direction direction : {Direction::kOutbound, Direction::kInbound}) {
     datagrams_.visit_group(get_datagram_group(subscriber, direction),
-                           [](const auto& row) { row.erase(); });
+                           [this](const Row& row) { erase_datagram(row); });
   }
 }
 

@@ -52,10 +52,15 @@ class DroppedDatagrams {
     Prefix prefix{};
   };
 
+  using Row = Table<DatagramKey, Datagram>::Row;
+
+  Row insert_datagram(const DatagramKey& key);
+  void erase_datagram(const Row& row);
   void apply_report(const FragmentReport& report, bool is_dropped, Context& context);
 
   const Settings& settings_;
   Table<DatagramKey, Datagram> datagrams_;
+  Table<std::uint64_t, std::uint32_t> row_counts_;  // For each group of datagrams_.
 };
 
 }  // namespace chainkeeper::ids

@@ -275,6 +275,48 @@ TEST(IdsFragmentHistoryTest, ARateRuleDropsNoOtherDatagramWithTheIdentificationO
   EXPECT_EQ(count_dropped(detector, make_fragments(4, 'x')), 0);
 }
 
+// Sends `datagram_count` IPv6 datagrams that match kRateRule, with identifications from 100.
+void send_rate_flood(Detector& detector, std::uint32_t datagram_count) {
+  const HarnessInput datagram = make_datagram("evil signature", kOut, kClientV6, kServerV6);
+  for (std::uint32_t index = 0; index < datagram_count; ++index) {
+    count_dropped(detector, fragment_packet(datagram.bytes, 16, 100 + index));
+  }
+}
+
+TEST(IdsFragmentHistoryTest, AFloodOfOneSubscriberLetsNoCopyOfAnotherPassARateRule) {
+  Detector detector(kRateRule);
+  send_rate_flood(detector, 66'000);
+  EXPECT_EQ(detector.count_rows("ids", "dropped_datagrams"), 65'536);
+  EXPECT_EQ(count_dropped(detector, {exceed_rate(detector)[1]}), 1);
+  detector.advance_time(std::chrono::hours(1));
+  EXPECT_EQ(detector.count_rows("ids", "dropped_datagram_counts"), 0);
+}
+
+TEST(IdsRateKnownIssueTest, AFloodLetsNoCopyOfTheSameSubscriberPassARateRule) {
+  Detector detector(kRateRule);
+  send_rate_flood(detector, 66'000);
+  const HarnessInput datagram = make_datagram("evil signature", kOut, kClientV6, kServerV6);
+  const Fragments fragments = fragment_packet(datagram.bytes, 16, 7);
+  ASSERT_EQ(count_dropped(detector, fragments), 1);
+  const std::size_t dropped_count = count_dropped(detector, {fragments[1]});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(dropped_count, 1), "dropped_count");
+}
+
+// Without checksums, the UDP headers of both datagrams are equal.
+TEST(IdsRateKnownIssueTest, ARateRuleDropsNoOtherDatagramWithTheUdpHeaderOfADroppedOne) {
+  constexpr std::size_t kChecksumOffset = 26;
+  Fragments matching = make_fragments(3, '.', "evil signature");
+  Fragments harmless = make_fragments(3, 'x');
+  store_big_endian16(&matching[0][kChecksumOffset], 0);
+  store_big_endian16(&harmless[0][kChecksumOffset], 0);
+  Detector detector(kRateRule);
+  for (int index = 0; index < 3; ++index) ASSERT_EQ(count_dropped(detector, matching), 0);
+  ASSERT_EQ(count_dropped(detector, {matching[0], matching[2], matching[1]}), 1);
+  detector.advance_time(std::chrono::seconds(40));
+  const std::size_t dropped_count = count_dropped(detector, harmless);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(dropped_count, 0), "dropped_count");
+}
+
 TEST(IdsRateKnownIssueTest, AStaleDuplicateFragmentDoesNotMakeTheNextDatagramCountTwice) {
   Detector detector(kRateRule);
   const Fragments fragments = make_rate_fragments("......");
