@@ -536,6 +536,14 @@ TEST_F(RequestOrderKnownIssueTest, ReconnectWithoutATimestampSurvivesTheFirstSta
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(user, "alice"), "alice");
 }
 
+// The requests equal a stale update, which must not get the identity.
+TEST_F(RequestOrderKnownIssueTest, AddressMovesToAnOlderSingleStackSession) {
+  send_request({kStart, "alice", 0});
+  advance_to(60);
+  send_request({kInterim, "bob", 60, 3600});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(look_up_user(), "bob"), "bob");
+}
+
 // The requests equal those of AddressMovesToAnOlderSession.
 TEST_F(RequestOrderKnownIssueTest, StaleUpdateOfAnUnknownDualStackSessionDoesNotNameItsUser) {
   send_request({kStart, "alice", 0});
