@@ -43,24 +43,39 @@ class SubscriberDelays {
       : delays_(setup, "subscriber_delays", {.max_row_count = max_row_count}) {}
 
   // Returns the longest delay of `subscriber` in about the last second, including `delay`.
-  Duration record_delay(HostId subscriber, Duration delay, Time now) {
+  // A stamp cannot tell how long its own packet will wait. If the subscriber's last packet was
+  // stamped in a stall, it may have waited until now, for at most `partition_delay`.
+  Duration record_delay(HostId subscriber, Duration delay, Duration partition_delay, Time now) {
     if (delay == Duration::zero() && delays_.get_row_count() == 0) [[likely]]
       return delay;
-    return update_row(subscriber, delay, now);
+    return update_row(subscriber, delay, partition_delay, now);
   }
 
  private:
   static constexpr std::chrono::seconds kRetention{1};
   static constexpr std::chrono::milliseconds kRefreshInterval{250};
+  static constexpr std::chrono::milliseconds kMinStallDelay{125};
+  static constexpr std::chrono::seconds kStallRetention{60};
 
-  [[gnu::noinline]] Duration update_row(HostId subscriber, Duration delay, Time now) {
+  [[gnu::noinline]] Duration update_row(HostId subscriber, Duration delay, Duration partition_delay,
+                                        Time now) {
     const Entry* known = delays_.peek(subscriber);
+    if (known != nullptr && now >= known->get_end_time()) {
+      delay = std::max(delay, std::min(partition_delay, now - known->time + known->delay));
+      delays_.find(subscriber).erase();
+      known = nullptr;
+    }
     if (known == nullptr && delay == Duration::zero()) return delay;
     if (known != nullptr &&
         (delay < known->delay || (delay == known->delay && now < known->time + kRefreshInterval))) {
-      return known->delay;
+      const Entry entry = *known;
+      if (delay < entry.delay && entry.delay >= kMinStallDelay) {
+        delays_.find(subscriber).set_deadline(entry.get_end_time());  // The stall has ended.
+      }
+      return entry.delay;
     }
-    const Time deadline = now + kRetention + kRefreshInterval;
+    const Time deadline =
+        delay >= kMinStallDelay ? now + kStallRetention : Entry{delay, now}.get_end_time();
     if (const auto row = delays_.find_or_insert(subscriber, deadline)) {
       *row = {delay, now};
       row.set_deadline(deadline);
@@ -71,6 +86,8 @@ class SubscriberDelays {
   struct Entry {
     Duration delay{};
     Time time;  // Of the last write.
+
+    Time get_end_time() const { return time + kRetention + kRefreshInterval; }
   };
 
   Table<HostId, Entry> delays_;

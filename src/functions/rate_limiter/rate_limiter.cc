@@ -105,8 +105,8 @@ class RateLimiter final : public Function {
         [[unlikely]] {
       move_bucket(key, *row, plan, context);
     }
-    const Duration delay =
-        subscriber_delays_->record_delay(key.get_id(), context.get_queueing_delay(), now);
+    const Duration delay = subscriber_delays_->record_delay(
+        key.get_id(), context.get_queueing_delay(), recent_delay_->get_delay(), now);
     const Backlog backlog{recent_delay_->get_delay(),
                           credit_->lend_tokens(key, row->bucket, packet.ip_byte_count, delay, now)};
     police_packet(packet, *row, plan, plan_row, backlog, context);

@@ -66,6 +66,23 @@ TEST(LimiterBacklogTest, PacketsJustAfterASubscribersBacklogCanBorrow) {
   }
 }
 
+// The request is stamped early in a stall, and only other subscribers' stamps show its duration.
+TEST(LimiterBacklogTest, RepliesToAStalledRequestCanBorrow) {
+  for (const bool has_undelayed_packet : {false, true}) {
+    LimiterChain chain(kSlowLimit);
+    chain.set_queueing_delay(600ms);
+    chain.send(kSubscriber, 100);
+    chain.set_queueing_delay(0s);
+    if (has_undelayed_packet) chain.send(kSubscriber, 100);
+    chain.advance_time(3500ms);
+    chain.set_queueing_delay(3s);  // Rounds up to 4 s.
+    chain.send("100.64.0.99", 100);
+    chain.set_queueing_delay(0s);
+    EXPECT_EQ(chain.drain_tokens(kSubscriber, Direction::kInbound),
+              has_undelayed_packet ? 2000 : 6000);
+  }
+}
+
 TEST(LimiterBacklogTest, AggregatePassesEvenStampsThatReachTheShardTogether) {
   ShardExecutor shard(make_rate_limiter_type());
   const Time start{100s};
