@@ -10,7 +10,7 @@ instances, up to 958 packets were dropped as the receiver's `over_subscriber_rat
 **Fix.** The second pass keeps the packet's arrival time, also between threads. Only the receiver's stream reports that wait, and
 only until the record is stamped.
 
-**Test.** `EdgeHairpinTest.ReportedWaitIncludesTheLongestFirstPass`. Both reproducers pass.
+**Test.** `EdgeHairpinTest.ReportedWaitIncludesTheLongestFirstPass` and `HairpinWaitTest`. Both reproducers pass.
 
 **Cost.** The gateway checks the destination of each outbound packet once more, and keeps 24 bytes for each pending pass of a packet
 between subscribers. The receiver's partition treats the wait like any other, so one of `attempt_timeout` counts as a loss there.

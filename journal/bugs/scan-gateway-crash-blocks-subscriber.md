@@ -21,3 +21,5 @@
   (`EdgeCrashKnownIssueTest`). An independent model-run test of the clients' record showed this on real processes, with
   replies that waited in a cut-off gateway. Its script passes once that gateway has sent one packet. Every gateway would have
   to probe each partition, as one with `--announce` does.
+  That suite also shows two cases that a later model-run test repeated: an `attempt_timeout` below the time to detect a failure, and
+  attempts that start over 10 s into a gateway's failure. Without knowing the routes, a longer report would hide real scans instead.

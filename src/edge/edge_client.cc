@@ -27,6 +27,12 @@ constexpr Duration kLossReportDuration = 1s;
 constexpr Duration kLossReportInterval = 50ms;  // For a stream that may have no records to send.
 // The kernel's buffers bound the backlog of a pause, however long that was.
 constexpr Duration kMaxBacklogReadDuration = 1s;
+// A shorter first pass counts for the whole stream, because separate frames cost throughput.
+constexpr Duration kMinSeparateFirstPassWait = 250ms;
+
+std::uint32_t to_wire_milliseconds(Duration duration) {
+  return std::clamp<std::int64_t>(duration / 1ms, 0, UINT32_MAX);
+}
 
 }  // namespace
 
@@ -52,14 +58,14 @@ EdgeClient::EdgeClient(Transport& transport, GroupLocator& locator, const Cluste
 }
 
 MutableByteView EdgeClient::append_record(std::uint32_t partition, RecordKind kind, Time time,
-                                          std::size_t body_byte_count) {
+                                          std::size_t body_byte_count, Duration first_pass_wait) {
   CHECK_INVARIANT(body_byte_count <= kMaxPacketBytes, "record has {} bytes", body_byte_count);
   Stream& stream = streams_[partition];
   const std::size_t byte_count = kRecordHeaderBytes + body_byte_count;
   const bool is_block_full =
       stream.block_offset + kIngressFrameHeaderBytes + byte_count > stream.block.size();
   const bool is_frame_full =
-      is_block_full ||
+      is_block_full || (first_pass_wait > 0s) != (stream.first_pass_wait > 0s) ||
       stream.block_offset - stream.open_frame_offset + byte_count > stream.max_frame_byte_count;
   if (is_frame_full) close_frame(stream);
   if (is_block_full) {
@@ -68,6 +74,7 @@ MutableByteView EdgeClient::append_record(std::uint32_t partition, RecordKind ki
   }
   if (stream.closed == stream.appended) stream.block_offset += kIngressFrameHeaderBytes;
   ++stream.appended;
+  stream.first_pass_wait = std::max(stream.first_pass_wait, first_pass_wait);
   stream.queued_byte_count += byte_count;
   if (is_frame_full) send_frames(stream);
   std::uint8_t* record = stream.block.get_mutable_data() + stream.block_offset;
@@ -76,7 +83,8 @@ MutableByteView EdgeClient::append_record(std::uint32_t partition, RecordKind ki
   return write_record_header(record, kind, time, body_byte_count);
 }
 
-bool EdgeClient::submit_record(std::uint32_t partition, const Record& record) {
+bool EdgeClient::submit_record(std::uint32_t partition, const Record& record,
+                               Duration first_pass_wait) {
   CHECK_INVARIANT(options_.sends_commands || !is_command(record.kind),
                   "a record of kind {} needs EdgeOptions::sends_commands",
                   static_cast<int>(record.kind));
@@ -85,8 +93,10 @@ bool EdgeClient::submit_record(std::uint32_t partition, const Record& record) {
     return false;
   }
   // std::ranges::copy of libstdc++ 12 does not call memmove for spans.
-  std::copy_n(record.body.data(), record.body.size(),
-              append_record(partition, record.kind, record.time, record.body.size()).data());
+  std::copy_n(
+      record.body.data(), record.body.size(),
+      append_record(partition, record.kind, record.time, record.body.size(), first_pass_wait)
+          .data());
   return true;
 }
 
@@ -94,11 +104,16 @@ bool EdgeClient::submit_hairpin_record(std::uint32_t partition, const Record& re
                                        const OtherPass& other_pass, MonotonicTime now) {
   now_ = std::max(now_, now);
   Stream& stream = streams_[partition];
-  if (!submit_record(partition, record)) {
+  const Duration wait = now_ - other_pass.arrival_time;
+  const bool is_separate =
+      record.kind == RecordKind::kHairpinPacket && wait >= kMinSeparateFirstPassWait;
+  if (!submit_record(partition, record, is_separate ? wait : 0s)) {
     record_hairpin_loss(stream.partition, other_pass.partition);
     return false;
   }
-  stream.hairpins.add_record(stream.appended - 1, other_pass, now_);
+  stream.hairpins.add_record(stream.appended - 1,
+                             {other_pass.partition, is_separate ? now_ : other_pass.arrival_time},
+                             now_);
   return true;
 }
 
@@ -113,6 +128,13 @@ void EdgeClient::resubmit_packet(std::uint32_t partition, const Outcome& outcome
 
 void EdgeClient::record_loss() {
   for (const Stream& stream : streams_) record_loss(stream.partition);
+}
+
+void EdgeClient::report_stop() {
+  options_.is_gateway = false;
+  for (Stream& stream : streams_) {
+    if (stream.leader) stream.link.send_report(/*is_probe=*/false, prepare_output(stream));
+  }
 }
 
 void EdgeClient::record_input_delay(Duration duration, MonotonicTime now) {
@@ -261,6 +283,7 @@ void EdgeClient::close_frame(Stream& stream) {
   const ByteView bytes =
       stream.block.get_view().first(stream.block_offset).subspan(stream.open_frame_offset);
   stream.frames.push_back({stream.closed, stream.appended, stream.block.slice(bytes)});
+  stream.frames.back().first_pass_wait = std::exchange(stream.first_pass_wait, {});
   stream.open_frame_offset = stream.block_offset;
   stream.closed = stream.appended;
 }
@@ -302,7 +325,8 @@ void EdgeClient::send_frame(Stream& stream, Frame& frame) {
   frame_header_.clear();
   frame_header_.write(FrameSize{});
   encode(frame_header_, IngressFrameHeader{frame.first, /*has_more=*/frame.end < stream.appended,
-                                           frame.min_waiver_sequence});
+                                           frame.min_waiver_sequence,
+                                           to_wire_milliseconds(frame.first_pass_wait)});
   CHECK_INVARIANT(frame_header_.size() == kIngressFrameHeaderBytes, "header has {} bytes",
                   frame_header_.size());
   std::ranges::copy(frame_header_.get_view(), frame.sent_bytes.get_mutable_data());
@@ -331,8 +355,7 @@ std::uint32_t EdgeClient::get_wait_milliseconds(const Stream& stream) const {
   const Frame& frame = stream.frames[stream.stamped_frame_count];
   const Duration wait =
       now_ - frame.time.value_or(now_) + std::max(frame.input_delay, get_input_delay());
-  return std::clamp<std::int64_t>(std::max(wait, stream.hairpins.get_wait(now_)) / 1ms, 0,
-                                  UINT32_MAX);
+  return to_wire_milliseconds(std::max(wait, stream.hairpins.get_wait(now_)));
 }
 
 // Returns false if a newer leader is known.

@@ -79,6 +79,9 @@ class EdgeClient {
   void record_loss(std::uint32_t partition) { streams_[partition].loss_time = now_; }
   void record_loss();
 
+  // Tells the leaders that no router sends to this gateway any more, so that its exit is no loss.
+  void report_stop();
+
   // Tells the functions that the next records may have waited for `duration` before their caller
   // could read them.
   void record_input_delay(Duration duration, MonotonicTime now);
@@ -87,11 +90,12 @@ class EdgeClient {
 
   // Queues a record and returns its body, which the caller fills at once. Requires has_capacity and
   // at most kMaxPacketBytes. `time` matters only with ClockMode::kCapture.
+  // `first_pass_wait` is as in IngressFrameHeader.
   MutableByteView append_record(std::uint32_t partition, RecordKind kind, Time time,
-                                std::size_t body_byte_count);
+                                std::size_t body_byte_count, Duration first_pass_wait = {});
 
   // Returns false, and queues nothing, if the partition has no capacity.
-  bool submit_record(std::uint32_t partition, const Record& record);
+  bool submit_record(std::uint32_t partition, const Record& record, Duration first_pass_wait = {});
 
   // Like submit_record, for either pass of a packet between two subscribers. Its reported wait
   // starts at `other_pass.arrival_time`. If it is lost or overdue, `other_pass.partition` learns of
@@ -144,6 +148,7 @@ class EdgeClient {
     SharedBytes sent_bytes;  // The same without the waived payloads, from the first transmission.
     Duration input_delay{};  // For how long its records may have waited before `time`.
     std::uint64_t min_waiver_sequence = kNoOmission;  // Of `sent_bytes`; see IngressFrameHeader.
+    Duration first_pass_wait{};                       // As in IngressFrameHeader.
   };
 
   struct Stream {
@@ -157,6 +162,7 @@ class EdgeClient {
     SharedBytes block;
     std::size_t open_frame_offset = 0;
     std::size_t block_offset = 0;  // The end of the open frame.
+    Duration first_pass_wait{};    // Of the open frame.
     std::deque<Frame> frames;      // Closed, until all their records have outcomes.
     std::size_t stamped_frame_count = 0;
     std::size_t queued_byte_count = 0;  // Not yet stamped.

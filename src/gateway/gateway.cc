@@ -11,6 +11,8 @@ namespace {
 
 constexpr std::size_t kHandoffQueueBytes = std::size_t{32} << 20U;
 constexpr Duration kMaxWorkerWait = 50ms;
+// A gateway that has had no packet for this long before its stop is assumed to have no routes.
+constexpr Duration kMinUnroutedDuration = 1s;
 
 Json to_json(const TrafficCounter& counter) {
   return {{"packets", counter.packet_count}, {"bytes", counter.byte_count}};
@@ -151,16 +153,23 @@ std::uint32_t Gateway::probe_partitions(Duration timeout) {
 }
 
 void Gateway::drain(Duration timeout) {
+  const MonotonicTime idle_start_time = get_monotonic_time() - kMinUnroutedDuration;
   visit_workers(&GatewayWorker::stop_receiving);
   const MonotonicTime deadline = get_monotonic_time() + timeout;
+  bool has_packets_in_flight = true;
   for (; get_monotonic_time() < deadline; std::this_thread::sleep_for(1ms)) {
     std::int64_t count = 0;
     visit_workers([&](GatewayWorker& worker) { count += worker.count_unfinished_records(); });
-    if (count == 0) break;
+    has_packets_in_flight = count != 0;
+    if (!has_packets_in_flight) break;
   }
   // Acknowledges the last outcomes, which the store would otherwise keep until its edge timeout.
   visit_workers(
       [](GatewayWorker& worker) { worker.get_client().poll(get_monotonic_time() + 10ms); });
+  bool may_lose_packets = has_packets_in_flight;
+  visit_workers(
+      [&](GatewayWorker& worker) { may_lose_packets |= worker.has_input_since(idle_start_time); });
+  if (!may_lose_packets) visit_workers(&GatewayWorker::report_stop);
 }
 
 Json Gateway::build_report(const FunctionRegistry& registry) {

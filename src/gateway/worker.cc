@@ -189,6 +189,15 @@ std::int64_t GatewayWorker::count_unfinished_records() {
   return handoff_balance_ + static_cast<std::int64_t>(get_edge().get_pending_count());
 }
 
+bool GatewayWorker::has_input_since(MonotonicTime start_time) const {
+  return receive_time_ >= start_time || std::ranges::any_of(descriptors_, is_readable);
+}
+
+void GatewayWorker::report_stop() {
+  get_edge().report_stop();
+  session_->transport.flush();
+}
+
 void GatewayWorker::open_session(const ClusterAccess& access) {
   if (access.store_addresses.empty()) throw std::runtime_error("the cluster has no store node");
   const Route route = find_route(/*source_ip=*/0, access.store_addresses.front());
@@ -237,6 +246,7 @@ void GatewayWorker::receive_packets(int descriptor) {
   advance_time();
   interfaces_->receive_packets(descriptor, [this](Side side, ByteView packet) {
     ++load_packet_count_;
+    receive_time_ = now_;
     forwarder_.handle_received_packet(side, packet);
   });
   flush_handoffs();

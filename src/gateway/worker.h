@@ -51,6 +51,12 @@ class GatewayWorker {
   // The sum for all workers is the number of records in the gateway and in the cluster.
   std::int64_t count_unfinished_records();
 
+  // Returns whether a packet has arrived since `start_time`, or is still unread.
+  bool has_input_since(MonotonicTime start_time) const;
+
+  // As in EdgeClient.
+  void report_stop();
+
   const NodeId& get_id() const { return session_->transport.get_id(); }
   ClusterClient& get_client() { return session_->client; }
   const Interfaces& get_interfaces() const { return *interfaces_; }
@@ -119,6 +125,7 @@ class GatewayWorker {
   MonotonicTime now_ = get_monotonic_time();
   MonotonicTime next_poll_time_;
   MonotonicTime input_deadline_ = now_;  // By which an undisturbed thread reads its input.
+  MonotonicTime receive_time_ = MonotonicTime::min();  // Of the last packet of the interfaces.
   InputBacklog backlog_;
   MonotonicTime arrival_time_ = now_;      // The earliest one of the packets that are being read.
   bool has_input_delay_ = false;           // Whether the edge is reporting one.

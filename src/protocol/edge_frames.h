@@ -32,7 +32,8 @@ struct IngressHeader {
   bool sends_commands = false;
   std::uint32_t wait_milliseconds = 0;  // Of the oldest record that is not stamped.
   bool has_recent_loss = false;         // As in Context::has_recent_edge_loss.
-  bool is_gateway = false;              // Its failure loses the packets that routers send to it.
+  // Its failure loses the packets that routers send to it. A gateway clears it in a lossless stop.
+  bool is_gateway = false;
 };
 
 // Followed by a SegmentHeader.
@@ -51,6 +52,9 @@ struct IngressFrameHeader {
   // If the frame omits payloads, its waivers come from this stamp or later ones. The leader
   // discards it after a later reload, and the edge then sends it whole.
   std::uint64_t min_waiver_sequence = kNoOmission;
+  // If positive, all records are second passes of packets between subscribers, and this is their
+  // longest first pass. It adds to IngressHeader::wait_milliseconds for this frame only.
+  std::uint32_t first_pass_wait_milliseconds = 0;
 };
 
 // With these and its own records, an edge derives the stamps of one run of records in a batch.
@@ -96,7 +100,7 @@ static_assert(kIngressContinuationBytes <= kAuthenticatedContinuationBytes);
 static_assert(static_cast<std::uint8_t>(IngressContinuation::kType) == kContinuationDatagramType);
 
 // With the FrameSize.
-inline constexpr std::size_t kIngressFrameHeaderBytes = 21;
+inline constexpr std::size_t kIngressFrameHeaderBytes = 25;
 inline constexpr std::size_t kEgressFrameHeaderBytes = 52;
 inline constexpr std::size_t kMaxEgressActionBytes =
     kMaxDatagramBytes - kDatagramTrailerBytes - kEgressHeaderBytes - kEgressFrameHeaderBytes;

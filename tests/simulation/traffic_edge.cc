@@ -32,6 +32,15 @@ void TrafficEdge::submit_record(std::uint32_t partition, RecordKind kind, ByteVi
   pending_records_[partition].push_back({kind, time, SharedBytes::copy_from(body)});
 }
 
+void TrafficEdge::submit_hairpin_packet(std::uint32_t partition, ByteView packet,
+                                        Duration first_pass_wait) {
+  const Record record{RecordKind::kHairpinPacket, read_capture_clock_(), packet};
+  if (!get_client().submit_hairpin_record(partition, record,
+                                          {partition, poll_time_ - first_pass_wait}, poll_time_))
+    return;
+  pending_records_[partition].push_back({record.kind, record.time, SharedBytes::copy_from(packet)});
+}
+
 TrafficEdge::~TrafficEdge() {
   for (std::uint32_t partition = 0; partition < pending_records_.size(); ++partition) {
     for (; !pending_records_[partition].empty(); pending_records_[partition].pop_front()) {
@@ -49,6 +58,7 @@ Duration TrafficEdge::get_longest_wait() const {
 }
 
 MonotonicTime TrafficEdge::poll(MonotonicTime now) {
+  poll_time_ = now;
   if (is_sending_ && now >= next_burst_time_) {
     next_burst_time_ = now + random_.draw_between(1us, 2 * settings_.mean_burst_interval);
     send_burst();

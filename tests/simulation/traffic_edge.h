@@ -26,6 +26,8 @@ class TrafficEdge final : public Node {
   void set_sending(bool is_sending) { is_sending_ = is_sending; }
   void set_outcome_observer(OutcomeHandler observer) { observe_outcome_ = std::move(observer); }
   void submit_record(std::uint32_t partition, RecordKind kind, ByteView body = {});
+  // Submits the second pass of a packet whose first pass took `first_pass_wait`.
+  void submit_hairpin_packet(std::uint32_t partition, ByteView packet, Duration first_pass_wait);
 
   // Returns the age of the oldest record without an outcome. The wall clock must not have stepped.
   Duration get_longest_wait() const;
@@ -66,6 +68,7 @@ class TrafficEdge final : public Node {
   OutcomeHandler observe_outcome_;
   bool is_sending_ = true;
   MonotonicTime next_burst_time_;
+  MonotonicTime poll_time_;
 };
 
 }  // namespace chainkeeper::simulation

@@ -160,7 +160,7 @@ bool AttemptReporter::schedule_review(HostId source, Time now) {
 void AttemptReporter::review_source(ReviewTable::Row review, Context& context) const {
   const Time now = context.get_time();
   const HostId source = review.get_key();
-  const Time watermark = queueing_delay_.get_watermark(now);
+  const Time watermark = queueing_delay_.get_watermark(context);
   call_source(direction_,
               ReviewBlock{{source},
                           watermark,

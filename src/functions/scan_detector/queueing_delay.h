@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "chainkeeper/context.h"
+#include "chainkeeper/packet.h"
 #include "settings.h"
 
 namespace chainkeeper::scan_detector {
@@ -26,15 +27,15 @@ class QueueingDelay {
 
   // Requires the context of a packet. If the packet reports a loss after a grace period without
   // packets, returns the start of that gap: no earlier report could reach the timeouts in it.
-  std::optional<Time> record_packet(const Context& context) {
+  std::optional<Time> record_packet(const Packet& packet, const Context& context) {
     if (!context.has_live_clock()) return std::nullopt;
     const Time now = context.get_time();
     const Time* packet_time = packet_time_.peek({});
-    const Time previous_time = packet_time == nullptr ? now : *packet_time;
+    const Time previous_time = packet_time == nullptr ? Time{} : *packet_time;
     if (packet_time == nullptr || now >= previous_time + kPacketTimeResolution) {
       *packet_time_.find_or_insert({}) = now;
     }
-    record_delay(context);
+    record_delay(packet, context);
     if (now < previous_time + settings_.get_grace_period() || get_loss_time() != now) [[likely]]
       return std::nullopt;
     return previous_time;
@@ -54,9 +55,10 @@ class QueueingDelay {
 
   // Returns the time until which no answer can still be waiting inside the cluster. Only packets
   // report a delay, so a partition without packets may be stalled instead of idle.
-  Time get_watermark(Time now) const {
+  Time get_watermark(const Context& context) const {
     const Time* packet_time = packet_time_.peek({});
-    return (packet_time == nullptr ? now : *packet_time) - get_round_trip();
+    if (packet_time != nullptr) return *packet_time - get_round_trip();
+    return context.has_live_clock() ? Time{} : context.get_time() - get_round_trip();
   }
 
  private:
@@ -64,7 +66,7 @@ class QueueingDelay {
   static constexpr std::chrono::milliseconds kPacketTimeResolution{50};
   static constexpr std::chrono::seconds kMinIdleTime{30};
 
-  void record_delay(const Context& context) {
+  void record_delay(const Packet& packet, const Context& context) {
     if (context.has_recent_edge_loss()) [[unlikely]] {
       *loss_time_.find_or_insert({}) = context.get_time();
     }
@@ -76,6 +78,8 @@ class QueueingDelay {
     if (delay >= std::min<Duration>(
                      {settings_.window, settings_.short_flow_timeout, settings_.attempt_timeout})) {
       *loss_time_.find_or_insert({}) = context.get_time();
+      // Its delay may be another partition's, and then predicts no delay of later attempts.
+      if (packet.is_hairpin) return;
     }
     const Time deadline = std::chrono::ceil<std::chrono::seconds>(context.get_time() + 2 * delay +
                                                                   settings_.attempt_timeout);

@@ -60,7 +60,7 @@ class ScanDetector final : public Function {
       subscriber_reporter_.resume_reviews(context.get_time());
       remote_reporter_.resume_reviews(context.get_time());
     }
-    if (const auto gap_start = queueing_delay_.record_packet(context)) [[unlikely]] {
+    if (const auto gap_start = queueing_delay_.record_packet(packet, context)) [[unlikely]] {
       subscriber_reporter_.excuse_failures(*gap_start, context.get_time());
       remote_reporter_.excuse_failures(*gap_start, context.get_time());
     }

@@ -57,10 +57,13 @@ void EdgeServer::handle_datagram(const SocketAddress& from, const IngressHeader&
   const MonotonicTime now = context_.store.now;
   if (header.is_gateway && !edges_.contains(header.edge_incarnation)) {
     for (auto& [id, other] : edges_) other.liveness.record_successor();
+    // In a restart, routers may have sent packets while neither process ran.
+    if (std::exchange(has_stopped_gateway_, false)) stamper_.record_loss();
   }
   Edge& edge = get_or_add_edge(header.edge_incarnation, from);
   edge.address = from;
   edge.sends_commands = header.sends_commands;
+  has_stopped_gateway_ |= edge.is_gateway && !header.is_gateway;
   edge.is_gateway = header.is_gateway;
   record_condition(
       edge, header,
@@ -170,13 +173,17 @@ bool EdgeServer::accept_frame(Edge& edge, ByteView frame) {
     context_.store.counters.refused_record_count += count_records(records);
     return false;
   }
-  delay_reporter_.record_edge_wait(edge.wait, get_session(edge.id));
+  const Duration first_pass_wait = std::chrono::milliseconds{header.first_pass_wait_milliseconds};
+  if (first_pass_wait > 0s) {
+    catch_up_end_ = std::max(catch_up_end_, context_.store.now + kMinCatchUpDuration);
+  }
+  delay_reporter_.record_edge_wait(edge.wait + first_pass_wait, get_session(edge.id));
   if (!edge.sends_commands) {
     for (auto& [id, other] : edges_) {
       if (other.liveness.take_loss(context_.store.now)) stamper_.record_loss();
     }
   }
-  stamper_.set_edge_condition(edge.wait, context_.store.now < loss_report_end_);
+  stamper_.set_edge_condition(edge.wait, first_pass_wait, context_.store.now < loss_report_end_);
   edge.accepted += stamper_.add_records({edge.id, edge.address, edge.accepted, edge.acknowledged},
                                         records, header.has_more, edge.sends_commands);
   edge.last_stamp_byte_count = stamper_.get_accepted_byte_count();

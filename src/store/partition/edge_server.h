@@ -86,6 +86,7 @@ class EdgeServer {
   MonotonicTime next_blocking_check_time_;
   MonotonicTime catch_up_end_;
   MonotonicTime loss_report_end_;
+  bool has_stopped_gateway_ = false;  // Since the last new gateway appeared.
 };
 
 }  // namespace chainkeeper

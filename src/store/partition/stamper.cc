@@ -86,7 +86,7 @@ std::size_t Stamper::add_records(const RecordRun& run, ByteView records, bool ha
       open_header_.record_count + record_count > kMaxBatchRecordCount) {
     close_batch();
   }
-  if (runs.empty() || runs.back().edge != run.edge ||
+  if (std::exchange(needs_new_run_, false) || runs.empty() || runs.back().edge != run.edge ||
       runs.back().get_edge_end() != run.first_edge_sequence) {
     const std::size_t expected_byte_count =
         std::min(previous_entry_byte_count_ * 5 / 4, kMaxBatchBytes);

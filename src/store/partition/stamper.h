@@ -21,8 +21,10 @@ class Stamper {
                           bool allows_commands);
 
   // The stamps of the next records report `wait` and `has_loss`, which are as in IngressHeader.
-  void set_edge_condition(Duration wait, bool has_loss) {
-    edge_wait_ = wait;
+  void set_edge_condition(Duration wait, Duration first_pass_wait, bool has_loss) {
+    edge_wait_ = wait + first_pass_wait;
+    // The records of a run share one delay.
+    needs_new_run_ |= std::exchange(first_pass_wait_, first_pass_wait) != first_pass_wait;
     has_edge_loss_ = has_loss;
   }
 
@@ -62,6 +64,8 @@ class Stamper {
   MonotonicTime open_time_;
   bool awaits_more_ = false;
   Duration edge_wait_{};
+  Duration first_pass_wait_{};  // Of the last frame.
+  bool needs_new_run_ = false;
   bool has_edge_loss_ = false;
   bool has_unreported_loss_ = false;
   bool awaits_first_packet_ = true;  // Of this leader.

@@ -9,10 +9,11 @@ namespace {
 class EdgeCrashTest : public Scenario {
  protected:
   // Both edges have sent packets, and are idle.
-  Cluster& start_idle_cluster(bool edges_are_gateways = true) {
+  Cluster& start_idle_cluster(bool edges_are_gateways = true,
+                              bool uses_default_scan_timeouts = true) {
     settings.edges_are_gateways = edges_are_gateways;
     settings.function_types = {"scan_detector"};
-    settings.uses_default_scan_timeouts = true;
+    settings.uses_default_scan_timeouts = uses_default_scan_timeouts;
     settings.sends_commands = false;
     settings.partition_count = 1;
     settings.edge_count = 2;
@@ -35,6 +36,13 @@ class EdgeCrashTest : public Scenario {
       cluster.run_for(40ms);
     }
     return count_events("\"100.64.1.1\"");
+  }
+
+  static void stop_edge(Cluster& cluster, std::size_t index) {
+    cluster.get_edge(index).get_client().report_stop();
+    cluster.get_edges()[index]->wake();
+    cluster.run_for(10ms);
+    cluster.get_network().kill(*cluster.get_edges()[index]);
   }
 
   static void restart_first_edge(Cluster& cluster) {
@@ -110,7 +118,54 @@ TEST_F(EdgeCrashTest, ScanSoonAfterARestartIsDetected) {
   EXPECT_EQ(count_scans_after_traffic(cluster), 1);
 }
 
+TEST_F(EdgeCrashTest, LosslessStopExcusesNoScan) {
+  Cluster& cluster = start_idle_cluster();
+  stop_edge(cluster, 1);
+  send_attempts(cluster);
+  EXPECT_EQ(count_scans_after_traffic(cluster), 1);
+}
+
+TEST_F(EdgeCrashTest, RestartAfterALosslessStopReportsALoss) {
+  settings.timeouts.edge_timeout = 5s;
+  Cluster& cluster = start_idle_cluster();
+  send_attempts(cluster);
+  cluster.run_for(1s);
+  stop_edge(cluster, 0);
+  cluster.run_for(6s);
+  restart_first_edge(cluster);
+  EXPECT_EQ(count_scans_after_traffic(cluster, 2s), 0);
+}
+
 using EdgeCrashKnownIssueTest = EdgeCrashTest;
+
+TEST_F(EdgeCrashKnownIssueTest, CrashWithAShortAttemptTimeoutBlocksNobody) {
+  Cluster& cluster =
+      start_idle_cluster(/*edges_are_gateways=*/true, /*uses_default_scan_timeouts=*/false);
+  send_attempts(cluster);
+  cluster.get_network().kill(*cluster.get_edges()[1]);
+  const std::size_t scan_count = count_scans_after_traffic(cluster, 520ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scan_count, 0), "Which is: 1");
+}
+
+TEST_F(EdgeCrashKnownIssueTest, AnswersThatAreRoutedToAnEdgeLongAfterItsFailureBlockNobody) {
+  Cluster& cluster = start_idle_cluster();
+  cluster.get_network().kill(*cluster.get_edges()[1]);
+  ASSERT_EQ(count_scans_after_traffic(cluster, 11s), 0);
+  send_attempts(cluster);
+  const std::size_t scan_count = count_scans_after_traffic(cluster);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scan_count, 0), "Which is: 1");
+}
+
+TEST_F(EdgeCrashKnownIssueTest, CrashOfAnEdgeThatWasIdleBeforeAFailoverBlocksNobody) {
+  Cluster& cluster = start_idle_cluster();
+  ASSERT_EQ(count_scans_after_traffic(cluster, 11s), 0);
+  cluster.get_network().kill(*wait_for_leader(kFirstPartition).process);
+  ASSERT_EQ(count_scans_after_traffic(cluster, 2s), 0);
+  send_attempts(cluster);
+  cluster.get_network().kill(*cluster.get_edges()[1]);
+  const std::size_t scan_count = count_scans_after_traffic(cluster);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scan_count, 0), "Which is: 1");
+}
 
 TEST_F(EdgeCrashKnownIssueTest, AnswersThatAnEdgeLosesBeforeItsFirstPacketBlockNobody) {
   Cluster& cluster = start_idle_cluster();

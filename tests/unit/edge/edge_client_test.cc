@@ -74,10 +74,10 @@ class EdgeHairpinTest : public testing::Test {
 };
 
 TEST_F(EdgeHairpinTest, ReportedWaitIncludesTheLongestFirstPass) {
-  for (const Duration wait : {0s, 3s, 1s}) submit_second_pass(0, wait);
+  for (const Duration wait : {0ms, 200ms, 100ms}) submit_second_pass(0, wait);
   announce_leader(edge, leader, start + 200ms);
   transport.flush();
-  EXPECT_EQ(receive_reported_wait(leader), 3200ms);
+  EXPECT_EQ(receive_reported_wait(leader), 400ms);
 }
 
 TEST_F(EdgeHairpinTest, OverdueSecondPassIsALossForAnIdleFirstPartition) {

@@ -194,6 +194,18 @@ TEST_F(GatewayPauseTest, LaterFragmentIsNotHeldAfterAPauseThatExceedsTheHoldTime
   EXPECT_EQ(workers[0].get_client().get_edge().get_pending_count(0), 2);
 }
 
+// Gateway::drain reports a lossless stop only without input.
+TEST_F(GatewayPauseTest, UnreadAndRecentPacketsCountAsInput) {
+  const MonotonicTime start_time = get_monotonic_time();
+  EXPECT_TRUE(workers[0].has_input_since(start_time));
+  empty_kernel_queue(0);
+  EXPECT_FALSE(workers[0].has_input_since(start_time));
+  read_packets(0);
+  empty_kernel_queue(0);
+  EXPECT_TRUE(workers[0].has_input_since(start_time));
+  EXPECT_FALSE(workers[0].has_input_since(get_monotonic_time() + 1s));
+}
+
 TEST_F(GatewayPauseTest, PacketOfAnotherThreadKeepsItsWait) {
   empty_kernel_queue(0);
   const MonotonicTime end_time = get_monotonic_time() + kPause;

@@ -130,6 +130,21 @@ TEST(ScanWithdrawalTest, StallWithoutStampsBlocksNobody) {
   }
 }
 
+// Without a live clock the attempts leave no `last_packet` row, as in the state of version 2b51db1.
+TEST(ScanWithdrawalTest, StateWithoutAPacketTimeAwaitsTheNextPacket) {
+  for (const bool has_loss : {false, true}) {
+    ScanChain chain({.partition_count = 1});
+    chain.send_syns(kSubscriber, kServer, 120);
+    chain.set_queueing_delay(0s);
+    chain.advance_time(10s);
+    EXPECT_THAT(chain.take_scan_events(), IsEmpty());
+    chain.set_edge_loss(has_loss);
+    chain.send(make_segment(kSubscriber, kUnusedServer, kTcpAck));
+    chain.advance_time(2s);
+    EXPECT_THAT(chain.take_scan_events(), SizeIs(has_loss ? 0 : 1));
+  }
+}
+
 TEST(ScanWithdrawalTest, StallOfAnyLengthReportsNobody) {
   for (const auto& [source, target] : {std::pair{kSubscriber, kServer}, {kServer, kSubscriber}}) {
     for (const auto stall : {40s, 59s, 70s, 400s, 10'000s}) {
