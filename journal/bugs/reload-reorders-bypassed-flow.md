@@ -20,5 +20,4 @@ Starting the stream at the first refusal was rejected: the overtaking packets ca
 **Cost:** 8 bytes in each ingress frame, and in each egress datagram instead of each egress frame. A reload makes an edge
 send its frames in flight twice. Speed not measured.
 
-**Open:** After a release, or the expiry of a flow during a fault, whole packets still overtake refused ones
-(`PayloadBypassKnownIssueTest`). The leader cannot tell which flows those affect.
+The leader cannot tell which flows a release or an expiry affects, so those have [another fix](release-reorders-bypassed-flow.md).

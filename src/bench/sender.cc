@@ -30,6 +30,7 @@ Sender::Sender(const ClusterAccess& access, const SenderOptions& options,
       client_(transport_, access,
               {.max_datagram_byte_count = options.max_datagram_byte_count,
                .ignores_payload_waivers = options.ignores_payload_waivers,
+               .orders_refusals = false,
                .sheds_load = true}),
       partitions_(std::move(partitions)),
       partitions_by_index_(access.layout.partition_count) {

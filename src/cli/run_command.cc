@@ -211,6 +211,8 @@ class Run {
 
 int execute_run(RunArguments arguments, const FunctionRegistry& registry) {
   bool& ignores_waivers = arguments.replay.session.edge.ignores_payload_waivers;
+  // Which packets follow an omission in flight depends on timing.
+  arguments.replay.session.edge.orders_refusals = false;
   // A pipe cannot be read twice.
   std::error_code error;
   ignores_waivers |= !std::filesystem::is_regular_file(arguments.replay.input_path, error);

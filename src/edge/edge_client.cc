@@ -30,6 +30,9 @@ constexpr Duration kMaxBacklogReadDuration = 1s;
 // A shorter first pass counts for the whole stream, because separate frames cost throughput.
 constexpr Duration kMinSeparateFirstPassWait = 250ms;
 
+// Returns the part of `wait` that a frame reports for its own records only.
+Duration get_separate_wait(Duration wait) { return wait >= kMinSeparateFirstPassWait ? wait : 0s; }
+
 std::uint32_t to_wire_milliseconds(Duration duration) {
   return std::clamp<std::int64_t>(duration / 1ms, 0, UINT32_MAX);
 }
@@ -52,8 +55,8 @@ EdgeClient::EdgeClient(Transport& transport, GroupLocator& locator, const Cluste
     streams_[index].partition = index;
     set_max_frame_size(streams_[index], kInitialPayloadBytes);
     if (options.ignores_payload_waivers) continue;
-    streams_[index].waivers =
-        WaiverTable(kMaxWaiverEntryCount / streams_.size(), transport.get_id().incarnation);
+    streams_[index].waivers = WaiverTable(kMaxWaiverEntryCount / streams_.size(),
+                                          transport.get_id().incarnation, options.orders_refusals);
   }
 }
 
@@ -104,26 +107,36 @@ bool EdgeClient::submit_hairpin_record(std::uint32_t partition, const Record& re
                                        const OtherPass& other_pass, MonotonicTime now) {
   now_ = std::max(now_, now);
   Stream& stream = streams_[partition];
-  const Duration wait = now_ - other_pass.arrival_time;
-  const bool is_separate =
-      record.kind == RecordKind::kHairpinPacket && wait >= kMinSeparateFirstPassWait;
-  if (!submit_record(partition, record, is_separate ? wait : 0s)) {
+  const Duration wait = record.kind == RecordKind::kHairpinPacket
+                            ? get_separate_wait(now_ - other_pass.arrival_time)
+                            : 0s;
+  if (!submit_record(partition, record, wait)) {
     record_hairpin_loss(stream.partition, other_pass.partition);
     return false;
   }
-  stream.hairpins.add_record(stream.appended - 1,
-                             {other_pass.partition, is_separate ? now_ : other_pass.arrival_time},
-                             now_);
+  track_other_pass(stream, other_pass, wait);
   return true;
+}
+
+// For the record that was last appended, with `first_pass_wait`.
+void EdgeClient::track_other_pass(Stream& stream, const OtherPass& other_pass,
+                                  Duration first_pass_wait) {
+  stream.hairpins.add_record(
+      stream.appended - 1,
+      {other_pass.partition, first_pass_wait > 0s ? now_ : other_pass.arrival_time}, now_);
 }
 
 void EdgeClient::resubmit_packet(std::uint32_t partition, const Outcome& outcome) {
   const auto& [bytes, resumption] = *outcome.refused;
+  // The later functions have not seen the packet, and must learn for how long it has waited.
+  const MonotonicTime arrival_time = get_arrival_time(partition);
+  const Duration wait = get_separate_wait(now_ - arrival_time);
   const MutableByteView body =
-      append_record(partition, outcome.kind, outcome.time, bytes.size() + sizeof(resumption));
+      append_record(partition, outcome.kind, outcome.time, bytes.size() + sizeof(resumption), wait);
   std::copy_n(bytes.data(), bytes.size(), body.data());
   store_unaligned(body.data() + bytes.size(), resumption);
   mark_resumed(body);
+  track_other_pass(streams_[partition], {partition, arrival_time}, wait);
 }
 
 void EdgeClient::record_loss() {
@@ -310,10 +323,11 @@ void EdgeClient::send_frames(Stream& stream) {
 
 void EdgeClient::send_frame(Stream& stream, Frame& frame) {
   if (frame.sent_bytes.empty()) {
+    stream.waivers.set_outcome_count(stream.received);
     frame.sent_bytes =
         stream.waivers.omit_payloads(frame.bytes, kIngressFrameHeaderBytes, frame.end,
                                      get_live_time(kMaxWaiverClockLag), counters_.omissions);
-    if (frame.sent_bytes.size() < frame.bytes.size())
+    if (frame.sent_bytes.data() != frame.bytes.data())
       frame.min_waiver_sequence = stream.reload_end_sequence;
   } else if (frame.min_waiver_sequence < stream.reload_end_sequence) {
     frame.sent_bytes = frame.bytes;
@@ -387,6 +401,7 @@ bool EdgeClient::adopt_leader(Stream& stream, Generation generation, std::uint64
 void EdgeClient::withdraw_waivers(Stream& stream, const EgressHeader& header) {
   stream.reload_end_sequence = header.reload_end_sequence;
   stream.waivers.withdraw_all();
+  stream.waivers.forget_omissions();
   const auto discarded = std::ranges::find_if(stream.frames, [&](const Frame& frame) {
     return frame.first >= header.accepted && frame.min_waiver_sequence != kNoOmission;
   });
@@ -463,6 +478,9 @@ void EdgeClient::receive_outcomes(Stream& stream, ByteView frame) {
         stream.waivers.apply_waiver(*outcome.waiver, sequence,
                                     get_live_time().value_or(outcome.time),
                                     header.payload_stage_mask);
+      }
+      if (outcome.refused != nullptr) [[unlikely]] {
+        stream.waivers.add_resubmission(*outcome.waiver, stream.appended);
       }
       handle_outcome_(stream.partition, outcome);
     });

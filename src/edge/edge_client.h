@@ -27,6 +27,9 @@ struct EdgeOptions {
   // Also sends the payloads that the functions have waived. It gains nothing, and exists to measure
   // the bypass; see journal/payload-bypass.md.
   bool ignores_payload_waivers = false;
+  // For a sender that calls resubmit_packet: the packets behind a refused one are refused too, so
+  // that the function sees their flow in order.
+  bool orders_refusals = true;
   // Required for any record that is_command. It makes each datagram's tag cover all its bytes.
   bool sends_commands = false;
   // For a sender that cannot wait, and so calls admit_record. It has no effect in capture time.
@@ -110,10 +113,11 @@ class EdgeClient {
   // handled. Only the OutcomeHandler may call it.
   MonotonicTime get_arrival_time(std::uint32_t partition) const {
     const Frame& frame = streams_[partition].frames.front();
-    return frame.time.value_or(now_) - frame.input_delay;
+    return frame.time.value_or(now_) - frame.input_delay - frame.first_pass_wait;
   }
 
-  // Queues the packet of an outcome with `refused` again, even without capacity.
+  // Queues the packet of an outcome with `refused` again, even without capacity. Only the
+  // OutcomeHandler may call it, before it appends another record.
   void resubmit_packet(std::uint32_t partition, const Outcome& outcome);
 
   // Sends the partly filled frames. Nothing else does, so the caller chooses the batch size.
@@ -191,6 +195,7 @@ class EdgeClient {
   };
 
   void set_max_frame_size(Stream& stream, std::size_t path_payload_byte_count) const;
+  void track_other_pass(Stream& stream, const OtherPass& other_pass, Duration first_pass_wait);
   static void close_frame(Stream& stream);
   void send_frames(Stream& stream);
   void send_frame(Stream& stream, Frame& frame);

@@ -61,6 +61,7 @@ inline ParsedRecord& ParsedBatch::add_record() {
   ParsedRecord& record = records_[record_count_++];
   record.parse_error = ParseError::kNone;
   record.is_resumed = false;
+  record.follows_omission = false;
   record.skipped_stage_mask = 0;
   return record;
 }
@@ -102,6 +103,7 @@ void ParsedBatch::parse_records(ByteView records, std::uint64_t first_sequence, 
       record.parse_error = input.is_payload_omitted
                                ? parse_headers(input.body, direction, record.packet)
                                : parse_packet(input.body, direction, record.packet);
+      record.follows_omission = input.follows_omission;
       if (input.is_resumed && !input.is_payload_omitted && input.body.size() >= sizeof(Resumption))
           [[unlikely]] {
         resume_last_record(load_unaligned<Resumption>(input.body.last(sizeof(Resumption)).data()));

@@ -20,7 +20,8 @@ struct ParsedRecord {
   ParseError parse_error = ParseError::kNone;  // No function sees a malformed packet.
   // Only for kSession: the limit that the earlier functions have set.
   SessionEffect session_effect = SessionEffect::kHandover;
-  bool is_resumed = false;
+  bool is_resumed : 1 = false;
+  bool follows_omission : 1 = false;     // As in Record.
   std::uint32_t skipped_stage_mask = 0;  // These functions do not see the packet.
 };
 

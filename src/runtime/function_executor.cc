@@ -66,6 +66,17 @@ OperationResult read_call_result(const FunctionOutput& output, const FunctionOut
   return {operation.code, operation.bytes, reader.read_bytes(reader.read<std::uint8_t>())};
 }
 
+bool must_refuse_packet(const Function& function, const ParsedRecord& record) {
+  if (record.packet.is_payload_omitted) return !function.accepts_omitted_payload(record.packet);
+  if (!record.follows_omission) [[likely]]
+    return false;
+  Packet headers = record.packet;
+  headers.bytes = headers.bytes.first(headers.bytes.size() - headers.payload.size());
+  headers.payload = headers.payload.first(0);
+  headers.is_payload_omitted = true;
+  return !function.accepts_omitted_payload(headers);
+}
+
 }  // namespace
 
 FunctionExecutor::FunctionExecutor(const FunctionType& type, const FunctionPosition& position,
@@ -133,8 +144,7 @@ void FunctionExecutor::process_batch(const ParsedBatch& batch, FunctionOutput& o
       if (!context.admit_packet(batch.get_next_sequence())) continue;
       run_guarded(context, [&] {
         Function& function = *current_->function;
-        if (packet.is_payload_omitted && type_.needs_payload &&
-            !function.accepts_omitted_payload(packet)) [[unlikely]] {
+        if (type_.needs_payload && must_refuse_packet(function, record)) [[unlikely]] {
           return context.refuse_omission();
         }
         function.process_packet(packet, context);

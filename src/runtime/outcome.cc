@@ -173,7 +173,10 @@ void MergedActions::apply_next(MutableByteView body, Outcome& outcome, ByteWrite
 
 void MergedActions::read_waiver(ByteView body, Outcome& outcome) {
   Packet packet;
-  parse_headers(body, get_direction(outcome.kind), packet);
+  const Direction direction = get_direction(outcome.kind);
+  // A refused packet may have no payload; see Record::follows_omission.
+  if (parse_headers(body, direction, packet) != ParseError::kNone)
+    parse_packet(body, direction, packet);
   waiver_ = {packet.flow, packet.flow.local_address, packet.tcp_sequence, packet.direction};
   refused_ = {trim_to_ip_length(body), {}};
   Resumption& resumption = refused_.resumption;

@@ -50,6 +50,9 @@ struct Record {
   ByteView body;
   bool is_payload_omitted = false;  // Only the headers at the start of `body` count.
   bool is_resumed = false;          // `body` is a packet and a Resumption.
+  // An earlier packet of its flow may have been refused. A function that would refuse this one
+  // without its payload refuses it too, so that the flow returns in order.
+  bool follows_omission = false;
 };
 
 // Follows a packet that is sent again whole, because a function has refused it without its payload.
@@ -66,8 +69,9 @@ struct Resumption {
 
 // Encoded as the time (8 bytes), the body size (2), the kind (1) and the body.
 inline constexpr std::size_t kRecordHeaderBytes = 11;
-inline constexpr std::uint8_t kPayloadOmittedFlag = 0x80;  // In the kind of a packet.
-inline constexpr std::uint8_t kResumedFlag = 0x40;         // Likewise.
+inline constexpr std::uint8_t kPayloadOmittedFlag = 0x80;   // In the kind of a packet.
+inline constexpr std::uint8_t kResumedFlag = 0x40;          // Likewise.
+inline constexpr std::uint8_t kFollowsOmissionFlag = 0x20;  // Likewise.
 
 inline void set_record_time(std::uint8_t* record, Time time) { store_unaligned(record, time); }
 
@@ -96,12 +100,16 @@ inline void mark_payload_omitted(MutableByteView body) {
 
 // Marks the packet record whose body starts at `body`.
 inline void mark_resumed(MutableByteView body) { *(body.data() - 1) |= kResumedFlag; }
+inline void mark_follows_omission(MutableByteView body) {
+  *(body.data() - 1) |= kFollowsOmissionFlag;
+}
 
 inline void write_record(ByteWriter& writer, const Record& record) {
   const MutableByteView body = append_record(writer, record.kind, record.time, record.body.size());
   if (!body.empty()) std::memcpy(body.data(), record.body.data(), body.size());
   if (record.is_payload_omitted) mark_payload_omitted(body);
   if (record.is_resumed) mark_resumed(body);
+  if (record.follows_omission) mark_follows_omission(body);
 }
 
 // Throws DecodeError unless `kind` is known and `body` fits it.
@@ -110,10 +118,13 @@ void check_record(RecordKind kind, ByteView body);
 // Throws DecodeError.
 inline Record read_record(ByteReader& reader) {
   const std::uint8_t* header = reader.read_bytes(kRecordHeaderBytes).data();
-  const Record record{static_cast<RecordKind>(header[10] & ~(kPayloadOmittedFlag | kResumedFlag)),
+  constexpr std::uint8_t kFlagMask = kPayloadOmittedFlag | kResumedFlag | kFollowsOmissionFlag;
+  const Record record{static_cast<RecordKind>(header[10] & ~kFlagMask),
                       load_unaligned<Time>(header),
                       reader.read_bytes(load_unaligned<std::uint16_t>(header + 8)),
-                      (header[10] & kPayloadOmittedFlag) != 0, (header[10] & kResumedFlag) != 0};
+                      (header[10] & kPayloadOmittedFlag) != 0,
+                      (header[10] & kResumedFlag) != 0,
+                      (header[10] & kFollowsOmissionFlag) != 0};
   if (!is_packet(record.kind) || record.body.size() > kMaxPacketBytes) [[unlikely]] {
     check_record(static_cast<RecordKind>(header[10]), record.body);
   }

@@ -34,7 +34,7 @@ SharedBytes WaiverTable::omit_payloads(const SharedBytes& frame, std::size_t pre
                                        OmissionCounters& counters) {
   omissions_.clear();
   for (ByteReader reader(frame.get_view().subspan(prefix_byte_count));
-       !entries_.empty() && !reader.is_at_end();) {
+       (!entries_.empty() || tracker_.has_pending_flows()) && !reader.is_at_end();) {
     std::size_t count = 0;
     while (count < group_.size() && !reader.is_at_end()) read_candidate(reader, group_[count++]);
     for (const Candidate& candidate : std::span(group_).first(count)) {
@@ -103,15 +103,45 @@ void WaiverTable::read_candidate(ByteReader& reader, Candidate& candidate) const
 void WaiverTable::examine_packet(const Candidate& candidate) {
   const auto& [record, packet, flow_hash, is_parsed] = candidate;
   if (flow_hash) {
-    if (!is_waived(*flow_hash, packet.tcp_sequence) || !has_valid_checksum(packet)) return;
-    omissions_.push_back({record.body.data() - kRecordHeaderBytes,
-                          static_cast<std::uint16_t>(packet.payload.data() - record.body.data()),
-                          static_cast<std::uint16_t>(record.body.size())});
+    if (is_waived(*flow_hash, packet.tcp_sequence) && has_valid_checksum(packet)) {
+      return add_omission(record, *flow_hash, packet.payload.data() - record.body.data());
+    }
   } else if (can_start_connection(packet)) {
     const std::uint64_t hash =
         hash_address_pair(packet.flow.local_address, packet.flow.remote_address);
     if (entries_.contains(hash)) barrier_ends_[hash % kBarrierSlotCount] = next_record_number_;
   }
+  if (tracker_.has_pending_flows()) order_whole_packet(candidate);
+}
+
+// A SYN or RST would be refused even if no earlier packet was. The later fragments of a datagram
+// name no flow, and must not overtake the first.
+void WaiverTable::order_whole_packet(const Candidate& candidate) {
+  const Packet& packet = candidate.packet;
+  const std::size_t byte_count = candidate.record.body.size();
+  if (candidate.record.is_resumed || packet.is_fragment() || packet.is_icmp_error ||
+      (packet.tcp_flags & (kTcpSyn | kTcpRst)) != 0 ||
+      byte_count + sizeof(Resumption) > kMaxPacketBytes) {
+    return;
+  }
+  const std::uint64_t flow_hash =
+      candidate.flow_hash ? *candidate.flow_hash : hash_flow(packet.flow, packet.direction);
+  if (tracker_.can_overtake(flow_hash, next_record_number_ - 1)) {
+    add_omission(candidate.record, flow_hash, byte_count);
+  }
+}
+
+void WaiverTable::add_omission(const Record& record, std::uint64_t flow_hash,
+                               std::size_t kept_byte_count) {
+  omissions_.push_back({record.body.data() - kRecordHeaderBytes,
+                        static_cast<std::uint16_t>(kept_byte_count),
+                        static_cast<std::uint16_t>(record.body.size())});
+  if (orders_refusals_) tracker_.add_refusable_packet(flow_hash, next_record_number_ - 1);
+}
+
+void WaiverTable::add_resubmission(const PayloadWaiver& waiver, std::uint64_t record_number) {
+  if (orders_refusals_)
+    tracker_.add_resubmission(hash_flow(waiver.flow, waiver.direction), record_number);
 }
 
 bool WaiverTable::is_waived(std::uint64_t flow_hash, std::uint32_t tcp_sequence) const {
@@ -131,7 +161,6 @@ SharedBytes WaiverTable::copy_without_omissions(const SharedBytes& frame,
   for (const Omission& omission : omissions_) {
     omitted_byte_count += omission.body_byte_count - omission.header_byte_count;
   }
-  counters.record_count += omissions_.size();
   counters.byte_count += omitted_byte_count;
 
   SharedBytes result = SharedBytes::allocate(frame.size() - omitted_byte_count);
@@ -140,7 +169,13 @@ SharedBytes WaiverTable::copy_without_omissions(const SharedBytes& frame,
   for (const Omission& omission : omissions_) {
     const std::size_t byte_count = kRecordHeaderBytes + omission.header_byte_count;
     output = std::copy(input, omission.record + byte_count, output);
-    mark_payload_omitted({output - omission.header_byte_count, output});
+    const MutableByteView body{output - omission.header_byte_count, output};
+    if (omission.header_byte_count < omission.body_byte_count) {
+      mark_payload_omitted(body);
+      ++counters.record_count;
+    } else {
+      mark_follows_omission(body);
+    }
     input = omission.record + kRecordHeaderBytes + omission.body_byte_count;
   }
   std::copy(input, frame.data() + frame.size(), output);

@@ -9,6 +9,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/shared_bytes.h"
+#include "runtime/omission_tracker.h"
 #include "runtime/payload_waiver.h"
 #include "runtime/record.h"
 
@@ -29,12 +30,16 @@ class WaiverTable {
  public:
   // A waiver takes one entry, and each of its one or two address pairs another. Keys are hashes
   // with `hash_seed`; a collision can drop a packet, but cannot pass one uninspected.
-  explicit WaiverTable(std::size_t max_entry_count = 0, std::uint64_t hash_seed = 0)
-      : max_entry_count_(max_entry_count), hash_seed_(hash_seed) {}
+  // `orders_refusals` enables Record::follows_omission.
+  explicit WaiverTable(std::size_t max_entry_count = 0, std::uint64_t hash_seed = 0,
+                       bool orders_refusals = false)
+      : max_entry_count_(max_entry_count),
+        hash_seed_(hash_seed),
+        orders_refusals_(orders_refusals) {}
 
   // Must see every record once, in order. `frame` has the records from the previous `end` up to
-  // this one, after `prefix_byte_count` other bytes. Returns `frame`, or a copy without the waived
-  // payloads whose prefix is uninitialized. `live_time` replaces the times of the records.
+  // this one, after `prefix_byte_count` other bytes. Returns `frame`, or a copy with the omissions
+  // and their flags, whose prefix is uninitialized. `live_time` replaces the times of the records.
   SharedBytes omit_payloads(const SharedBytes& frame, std::size_t prefix_byte_count,
                             std::uint64_t end, std::optional<Time> live_time,
                             OmissionCounters& counters);
@@ -43,6 +48,12 @@ class WaiverTable {
   // it comes from every stage of `payload_stage_mask`.
   void apply_waiver(const PayloadWaiver& waiver, std::uint64_t record_number, Time time,
                     std::uint32_t payload_stage_mask);
+
+  // Both as in OmissionTracker. `waiver` is that of the refused packet's outcome.
+  void add_resubmission(const PayloadWaiver& waiver, std::uint64_t record_number);
+  void set_outcome_count(std::uint64_t count) { tracker_.set_outcome_count(count); }
+  // Call it when the frames in flight are sent again whole.
+  void forget_omissions() { tracker_ = {}; }
 
   // Frees the table once all its entries have expired.
   void advance_time(Time time);
@@ -67,6 +78,7 @@ class WaiverTable {
     bool is_parsed = false;
   };
 
+  // With equal byte counts, the packet stays whole and gets Record::follows_omission.
   struct Omission {
     const std::uint8_t* record = nullptr;
     std::uint16_t header_byte_count = 0;
@@ -77,6 +89,8 @@ class WaiverTable {
   std::uint64_t hash_address_pair(const IpAddress& local, const IpAddress& remote) const;
   void read_candidate(ByteReader& reader, Candidate& candidate) const;
   void examine_packet(const Candidate& candidate);
+  void order_whole_packet(const Candidate& candidate);
+  void add_omission(const Record& record, std::uint64_t flow_hash, std::size_t kept_byte_count);
   bool is_waived(std::uint64_t flow_hash, std::uint32_t tcp_sequence) const;
   SharedBytes copy_without_omissions(const SharedBytes& frame, std::size_t prefix_byte_count,
                                      OmissionCounters& counters) const;
@@ -84,6 +98,8 @@ class WaiverTable {
 
   std::size_t max_entry_count_;
   std::uint64_t hash_seed_;
+  bool orders_refusals_;
+  OmissionTracker tracker_;
   absl::flat_hash_map<std::uint64_t, Entry> entries_;
   // By the hash of an address pair: the number of the record after its latest barrier. Only pairs
   // with an entry write here, so other hosts' connections void no waiver.

@@ -63,7 +63,7 @@ void ReplayLog::write_record(const std::deque<Entry>& entries, std::size_t index
 
 void ReplayLog::write_body(const SentPacket& packet, MutableByteView record_body) const {
   replayer_.write_body(packet, record_body);
-  if (packet.is_omission_refused) mark_payload_omitted(record_body);
+  if (packet.is_omission_refused) mark_follows_omission(record_body);
 }
 
 void ReplayLog::prefetch_packets(const std::deque<Entry>& entries, std::size_t index) const {

@@ -8,7 +8,8 @@ import time
 
 from ..blackbox.chain import Chain
 from ..blackbox.fixture import TIMEOUT_SECONDS, wait_until
-from ..blackbox.packets import UDP, Packet, decode_packet, encode_fragment, encode_packet
+from ..blackbox.packets import (
+    ACK, RST, SYN, TCP, UDP, Packet, decode_packet, encode_fragment, encode_packet)
 from ..blackbox.record import Json, parse_json_lines
 from ..blackbox.router import INSIDE_HEADER, OUTSIDE_HEADER
 from .deployment import DeploymentTest
@@ -60,6 +61,43 @@ class GatewayLossTest(DeploymentTest):
         (row,) = parse_json_lines(self.run_command(
             "state", "--function=rate_limiter", "--table=subscribers", "--json"))
         self.assertEqual(row["value"]["passed_packets"], len(payloads))
+
+    def test_signature_across_refused_segments_is_dropped_after_a_release(self) -> None:
+        self.start_chain(("ids",), 'pass tcp any any -> any any (content:"trusted"; sid:1;)\n'
+                         'drop tcp any any -> any any (content:"forbidden"; sid:2;)\n')
+        self.router.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 25)
+        self.router.settimeout(10)
+        self.forward_packet(Packet(TCP, SUBSCRIBER, SERVER, SYN))
+        for flags, server_sequence in ((SYN | ACK, 0), (ACK, 1)):
+            reply = Packet(TCP, SERVER, SUBSCRIBER, flags, server_sequence, 1)
+            self.router.sendto(OUTSIDE_HEADER + encode_packet(reply), self.gateway_address)
+            self.receive_packet()
+        sequence = 1
+
+        def send_segment(payload: bytes, flags: int = ACK) -> None:
+            nonlocal sequence
+            self.send_packet(Packet(TCP, SUBSCRIBER, SERVER, flags, sequence, 1, payload))
+            sequence += len(payload)
+
+        def has_bypass() -> bool:
+            send_segment(b"trusted".ljust(100))
+            self.receive_packet()
+            return bool(self.read_counters()["bypassed_packets"])
+
+        wait_until(has_bypass, "a payload was omitted")
+        self.run_command("subscriber", "release", SUBSCRIBER[0])
+        # The last two travel whole. A stream that starts there excludes the signature.
+        self.pause_processes("gateway")
+        for payload in (b"forb".rjust(100), b"idden".ljust(100), *[bytes(1400)] * 50, b"end"):
+            send_segment(payload)
+        send_segment(b"", RST | ACK)
+        self.send_packet(Packet(UDP, SUBSCRIBER, SERVER))
+        self.gateway.send_signal(signal.SIGCONT)
+
+        forwarded = b""
+        while (packet := self.receive_packet()).protocol == TCP:
+            forwarded += packet.payload
+        self.assertEqual(forwarded[:200].strip(), b"forb")
 
     def test_fragments_of_one_datagram_pass_two_gateways(self) -> None:
         self.start_chain(("nat",))

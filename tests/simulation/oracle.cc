@@ -105,7 +105,10 @@ void Oracle::add_outcome(std::uint32_t partition, const Record& record, const Ou
           "partition {}: sequence {} is stamped before its capture time", partition,
           outcome.sequence);
   if (record.kind == RecordKind::kTick) return;
-  const Record stamped{record.kind, outcome.time, record.body, outcome.is_omission_refused};
+  const Record stamped{.kind = record.kind,
+                       .time = outcome.time,
+                       .body = record.body,
+                       .follows_omission = outcome.is_omission_refused};
   ByteWriter entry;
   write_history_entry(entry, stamped, outcome);
   const bool is_new =

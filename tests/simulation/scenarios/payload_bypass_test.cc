@@ -69,6 +69,14 @@ class PayloadBypass : public Scenario {
     return cluster;
   }
 
+  static void release_subscriber(Cluster& cluster) {
+    cluster.get_edge(1).submit_record(0, RecordKind::kRelease, get_bytes(kClient.address));
+    cluster.get_edges()[1]->wake();
+    cluster.run_for(100ms);
+  }
+
+  bool has_refusal() const { return has_refusal_; }
+
   void raise_stream_depth(Cluster& cluster) {
     const ConfigVersion version = start_reload();
     cluster.wait_until("the reload",
@@ -77,9 +85,9 @@ class PayloadBypass : public Scenario {
 
   // Waits for the frames of cut_edge_with_frames. Returns the number of segments that pass the
   // chain after a refused one, and so before its second stamp.
-  int count_overtaking_segments(Cluster& cluster) const {
+  int count_overtaking_segments(Cluster& cluster, std::uint64_t pending_count = 5) const {
     const EdgeClient& client = cluster.get_edge(0).get_client();
-    EXPECT_EQ(client.get_pending_count(), 5);
+    EXPECT_EQ(client.get_pending_count(), pending_count);
     cluster.wait_until("the outcomes", [&] { return client.get_pending_count() == 0; });
     return overtaking_count_;
   }
@@ -144,15 +152,43 @@ TEST_F(PayloadBypass, NewLeaderStampsNoOmissionFromBeforeAReload) {
   cluster.finish();
 }
 
-using PayloadBypassKnownIssueTest = PayloadBypass;
-
-TEST_F(PayloadBypassKnownIssueTest, FramesInFlightDuringAReleaseKeepTheirOrder) {
+TEST_F(PayloadBypass, FramesInFlightDuringAReleaseKeepTheirOrder) {
   settings.edge_count = 2;
   Cluster& cluster = cut_edge_with_frames();
-  cluster.get_edge(1).submit_record(0, RecordKind::kRelease, get_bytes(kClient.address));
-  cluster.get_edges()[1]->wake();
-  cluster.run_for(100ms);
-  const int overtaking_count = count_overtaking_segments(cluster);
+  release_subscriber(cluster);
+  EXPECT_EQ(count_overtaking_segments(cluster), 0);
+  EXPECT_EQ(send_segments(cluster, 2), "WW");
+  cluster.finish();
+}
+
+TEST_F(PayloadBypass, EmptySegmentFollowsTheRefusedOnes) {
+  settings.edge_count = 2;
+  Cluster& cluster = cut_edge_with_frames();
+  submit_segment(cluster, 0);
+  release_subscriber(cluster);
+  EXPECT_EQ(count_overtaking_segments(cluster, /*pending_count=*/6), 0);
+  cluster.finish();
+}
+
+TEST_F(PayloadBypass, WholeSegmentsBehindAcceptedOmissionsAreNotRefused) {
+  Cluster& cluster = cut_edge_with_frames();
+  count_overtaking_segments(cluster);
+  EXPECT_FALSE(has_refusal());
+  cluster.finish();
+}
+
+using PayloadBypassKnownIssueTest = PayloadBypass;
+
+TEST_F(PayloadBypassKnownIssueTest, FragmentedSegmentFollowsTheRefusedOnes) {
+  settings.edge_count = 2;
+  Cluster& cluster = cut_edge_with_frames();
+  const std::string payload(100, '.');
+  const PacketBytes segment = build_packet({kClient, kServer, kTcp, payload, kTcpAck, 1731, 1});
+  for (const PacketBytes& fragment : fragment_packet(segment, 64, 1)) {
+    cluster.get_edge(0).submit_record(0, RecordKind::kOutboundPacket, fragment);
+  }
+  release_subscriber(cluster);
+  const int overtaking_count = count_overtaking_segments(cluster, /*pending_count=*/7);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(overtaking_count, 0), "overtaking_count");
   cluster.finish();
 }
