@@ -1,8 +1,11 @@
-# A signature across two ranges of a file is missed (open)
+# A signature across two ranges of a file was missed
 
 - **Found:** The case `subslice--subslice-01` of Suricata's test suite, which fetches one file in five ranges.
-- **Cause:** Each `206` response is a body of its own. `Content-Range` is not read, so nothing matches across two.
-- **Why it is open:** No fix has been written. Clients fetch ranges in any order, over several connections and both HTTP
-  versions, so a fix needs a store of partial files by subscriber and URL, with its own quota and timeout. The rule
-  cannot be reported as skipped, because it works for every other response.
-- **Test:** `IdsFileRangeKnownIssueTest`, and the case's exact counts in `suite_exceptions.txt`.
+- **Cause:** Each `206` response was a body of its own. `Content-Range` was not read, so nothing matched across two.
+- **Fix:** `PartialFiles` keeps ranges by subscriber and URL, and `RangeInspector` matches the bytes from offset 0 as one more body.
+  A `200` response joins them when a FIN or a drop interrupts it, since a client that resumed a blocked download got all of it.
+- **Remaining:** A `200` response that stalls, or is reset while a `drop` rule exists, is not joined (`IdsFileRangeKnownIssueTest`). Nor are
+  the parts of `multipart/byteranges`. Keeping every `200` response as a file is untried; it would replicate each body twice.
+- **Test:** `IdsFileRangeTest`, and the public case, which is no exception any more.
+- **Cost:** A partial file's first `body_depth` bytes are replicated up to twice more and matched once more, and take a further quota of
+  `max_buffer_bytes` for up to 20 minutes. `IdsDropTest.BlockedFlowsKeepNoBuffers` therefore counts rows after that timeout.

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -49,6 +50,8 @@ struct Allocation {
   static constexpr int kIdBitCount = 47;
   // The counters never reach this bit, so it gives an owner a second ID.
   static constexpr std::uint64_t kSecondIdBit = std::uint64_t{1} << (kIdBitCount - 1);
+  // Nor this one, which marks the IDs of BufferStore::create_allocation.
+  static constexpr std::uint64_t kCreatedIdBit = kSecondIdBit >> 1U;
 
   std::uint64_t id : kIdBitCount = 0;  // Unique in the partition. 0 if the owner has no row.
   std::uint64_t is_inbound_pool : 1 = 0;
@@ -87,6 +90,15 @@ struct Log {
 class BufferStore {
  public:
   BufferStore(TableSetup& setup, QuotaTable& quotas);
+
+  // Completes the construction. The order of the tables is part of the saved state.
+  void declare_id_table(TableSetup& setup) { created_id_counts_.emplace(setup, "buffer_ids"); }
+
+  // For an owner that is neither a flow nor a datagram.
+  Allocation create_allocation(Direction pool) {
+    return {.id = ++*created_id_counts_->find_or_insert(0) | Allocation::kCreatedIdBit,
+            .is_inbound_pool = pool == Direction::kInbound};
+  }
 
   // A few blobs stay in the CPU cache, so prefetch_stream would cost more than it saves.
   bool has_many_blobs() const { return blobs_.get_chunk_count() >= kMinPrefetchedChunkCount; }
@@ -193,6 +205,7 @@ class BufferStore {
   QuotaTable& quotas_;
   Blobs blobs_;
   Table<PageKey, Page> pages_;
+  std::optional<Table<std::uint64_t, std::uint64_t>> created_id_counts_;  // Has only the key 0.
   RangeSet scratch_ranges_;
   std::string scratch_bytes_;
 };

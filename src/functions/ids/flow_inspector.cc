@@ -68,6 +68,15 @@ FlowInspector::FlowInspector(TableSetup& setup, const Settings& settings, const 
       blocks_(setup, rules, matcher),
       reclaimer_(setup, quotas, flows) {}
 
+void FlowInspector::declare_appended_tables(TableSetup& setup, const RuleSet& rules,
+                                            QuotaTable& quotas) {
+  applications_.declare_file_table(setup, settings_, rules, quotas, buffers_, matcher_);
+}
+
+void FlowInspector::release_subscriber(const IpAddress& subscriber) {
+  applications_.release_subscriber(subscriber);
+}
+
 void FlowInspector::inspect_packet(Inspection& inspection) {
   const Packet& packet = inspection.packet;
   Flow& flow = inspection.flow;

@@ -23,6 +23,12 @@ class FlowInspector {
                 QuotaTable& quotas, BufferStore& buffers, FlowTable& flows, Matcher& matcher,
                 Reporter& reporter);
 
+  // Completes the construction. The order of the tables is part of the saved state.
+  void declare_appended_tables(TableSetup& setup, const RuleSet& rules, QuotaTable& quotas);
+
+  // Frees the state that outlives the subscriber's flows.
+  void release_subscriber(const IpAddress& subscriber);
+
   void prefetch_rows(const Packet& packet) {
     if (packet.protocol == kTcp) timestamps_.prefetch_row(packet);
     if (packet.protocol == kUdp) quic_depths_.prefetch_row(packet);

@@ -48,6 +48,8 @@ class IntrusionDetector : public Function {
         fragment_history_(setup, settings_, quotas_) {
     flows_.declare_displaced_table(setup);
     dropped_datagrams_.emplace(setup, settings_);
+    buffers_.declare_id_table(setup);
+    inspector_.declare_appended_tables(setup, rules, quotas_);
   }
 
   bool prefetch_rows(const Packet& packet, int round) override {
@@ -76,6 +78,7 @@ class IntrusionDetector : public Function {
 
   void process_release(const IpAddress& subscriber, Context& context) override {
     flows_.release_subscriber(subscriber, context);
+    inspector_.release_subscriber(subscriber);
     defragmenter_.release_subscriber(subscriber);
     fragment_history_.release_subscriber(subscriber);
     matcher_.release_subscriber(subscriber);

@@ -7,7 +7,8 @@ namespace chainkeeper::ids {
 namespace {
 
 // A host's fragments may take this share of what the pool has left, so that the incomplete
-// datagrams of a few hosts cannot fill it. Two datagrams of the largest size always fit.
+// datagrams of a few hosts cannot fill it. Two datagrams of the largest size always fit. Partial
+// files have the same share of their pool.
 constexpr std::uint32_t kFragmentShareDivisor = 16;
 constexpr std::uint32_t kMinFragmentShareBytes = 160 << 10;
 
@@ -71,7 +72,8 @@ std::uint32_t QuotaTable::get_limit(const AccountKey& account, Resource resource
   if (account.scope == Scope::kPartition) return is_inbound ? quarter : limit.per_partition;
   // A popular server sends to many subscribers at once.
   if (account.scope == Scope::kRemote && !is_inbound) return quarter;
-  if (resource != Resource::kFragmentBytes && resource != Resource::kFragmentHistoryBytes) {
+  if (resource != Resource::kFragmentBytes && resource != Resource::kFragmentHistoryBytes &&
+      resource != Resource::kFileBytes) {
     return limit.per_host;
   }
   const AccountKey pool{{}, Scope::kPartition, account.pool, account.resource_index};

@@ -17,7 +17,8 @@ enum class Resource : std::uint8_t {
   kBufferBytes,
   kFragmentBytes,
   kUnacknowledgedBytes,
-  kFragmentHistoryBytes
+  kFragmentHistoryBytes,
+  kFileBytes
 };
 
 // State that an inbound packet creates comes from a separate pool, a quarter of the size of the

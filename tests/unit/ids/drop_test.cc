@@ -90,6 +90,9 @@ TEST(IdsDropTest, BlockedFlowsKeepNoBuffers) {
   Detector detector(kDropRules);
   Connection connection = open_connection(detector);
   EXPECT_EQ(download_malware(detector, connection, 90000), "drop_rule");
+  // The partial file has a quota of its own, and expires before the flow.
+  detector.advance_time(21min);
+  EXPECT_EQ(detector.count_rows("ids", "flows"), 1);
   EXPECT_EQ(detector.count_buffer_rows(), 0);
 }
 

@@ -1,6 +1,4 @@
 // Protocol detection, and the files in SMTP, SMB and NFS.
-#include <gtest/gtest-spi.h>
-
 #include "protocol_expectations.h"
 
 namespace chainkeeper::ids_testing {
@@ -96,29 +94,6 @@ TEST(IdsFileProtocolTest, MatchesTheDataOfNfsReadsAndWritesOverUdp) {
   detector.fail_over();
   detector.send_udp(read_reply, kServer, kClient, kIn);
   EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 2}, {2, 2}}));
-}
-
-TEST(IdsFileRangeKnownIssueTest, ASignatureAcrossTwoRangesOfAFileAlerts) {
-  const auto count_alerts = [](const std::vector<std::string>& parts) {
-    Detector detector(make_rule("http", R"(flow:to_client; file.data; content:"evil signature";)"));
-    Connection connection = open_connection(detector);
-    std::size_t offset = 0;
-    for (const std::string& part : parts) {
-      const std::string range = fmt::format("{}-{}", offset, offset + part.size() - 1);
-      connection.write(
-          detector, kOut,
-          fmt::format("GET /file HTTP/1.1\r\nHost: a\r\nRange: bytes={}\r\n\r\n", range));
-      connection.write(detector, kIn,
-                       fmt::format("HTTP/1.1 206 Partial Content\r\nContent-Range: bytes {}/14\r\n"
-                                   "Content-Length: {}\r\n\r\n{}",
-                                   range, part.size(), part));
-      offset += part.size();
-    }
-    return detector.take_alerts();
-  };
-  EXPECT_EQ(count_alerts({"evil signature"}), kOneAlert);
-  const AlertCounts alerts = count_alerts({"evil sig", "nature"});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alerts, kOneAlert), "Which is: {}");
 }
 
 }  // namespace

@@ -11,6 +11,7 @@
 #include "protocol_detection.h"
 #include "protocol_text.h"
 #include "quic_parser.h"
+#include "range_inspector.h"
 #include "smtp_parser.h"
 #include "ssh_parser.h"
 #include "tls_parser.h"
@@ -102,7 +103,8 @@ struct ApplicationInspector::Parsers {
   SshParser ssh{stream, transactions};
   HttpParser http{stream, http_inspector};
   Http2Parser http2{stream, http_inspector};
-  std::string joined_bytes;  // The bytes that detection has saved, and the new ones.
+  std::optional<RangeInspector> ranges;  // Set by declare_file_table.
+  std::string joined_bytes;              // The bytes that detection has saved, and the new ones.
 };
 
 ApplicationInspector::ApplicationInspector(TableSetup& setup, const Settings& settings,
@@ -111,6 +113,19 @@ ApplicationInspector::ApplicationInspector(TableSetup& setup, const Settings& se
     : parsers_(std::make_unique<Parsers>(setup, settings, rules, buffers, matcher)) {}
 
 ApplicationInspector::~ApplicationInspector() = default;
+
+void ApplicationInspector::declare_file_table(TableSetup& setup, const Settings& settings,
+                                              const RuleSet& rules, QuotaTable& quotas,
+                                              BufferStore& buffers, Matcher& matcher) {
+  RangeInspector& ranges = parsers_->ranges.emplace(setup, settings, rules, quotas, buffers,
+                                                    matcher, parsers_->counters);
+  parsers_->http_inspector.set_range_handler(
+      std::bind_front(&RangeInspector::inspect_part, &ranges));
+}
+
+void ApplicationInspector::release_subscriber(const IpAddress& subscriber) {
+  parsers_->ranges->release_subscriber(subscriber);
+}
 
 void ApplicationInspector::inspect_datagram(Inspection& inspection) {
   const Packet& packet = inspection.packet;

@@ -16,6 +16,12 @@ class ApplicationInspector {
                        BufferStore& buffers, Matcher& matcher);
   ~ApplicationInspector();
 
+  // Completes the construction. The order of the tables is part of the saved state.
+  void declare_file_table(TableSetup& setup, const Settings& settings, const RuleSet& rules,
+                          QuotaTable& quotas, BufferStore& buffers, Matcher& matcher);
+
+  void release_subscriber(const IpAddress& subscriber);
+
   void inspect_datagram(Inspection& inspection);
 
   // `bytes` start at the stream's next position.

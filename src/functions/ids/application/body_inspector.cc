@@ -1,6 +1,7 @@
 #include "body_inspector.h"
 
 #include <algorithm>
+#include <span>
 
 #include "request_list.h"
 
@@ -34,7 +35,8 @@ void BodyInspector::start_body(std::uint32_t stream_id, HttpMessage& message,
   const BodyState body{.stream_id = stream_id,
                        .head_size = static_cast<std::uint32_t>(message.get_head().size()),
                        .coding = get_body_coding(message.get_headers()),
-                       .is_multipart = message.is_multipart_request()};
+                       .is_multipart = message.is_multipart_request(),
+                       .is_partial = is_partial_response(message)};
   if (!add_body(body, part.is_last)) return;
   if (stream_id == 0 && (message.is_chunked() || body.coding != ContentCoding::kIdentity) &&
       transactions_.get_rules(Application::kHttp).has_raw_body_rules) {
@@ -93,10 +95,14 @@ void BodyInspector::inspect_part(BodyPart part) {
   range_ = part.range;
   has_whole_text_ = false;
   select_rules();
+  const std::size_t first_match_index = matcher_.get_matches().size();
   const auto is_own = [&](const PendingRule& rule) { return rule.log_index == body_->log.index; };
   for (std::size_t index = 0; index < stream_.pending_rules.size(); ++index) {
     PendingRule& pending = stream_.pending_rules[index];
     if (is_own(pending) && advance_rule(pending)) skip_in_other_text(PendingRule(pending));
+  }
+  if (handle_range_ && !body_->is_raw && !stream_.is_to_server()) {
+    report_range(part, first_match_index);
   }
   if (ends_text) {
     std::erase_if(stream_.pending_rules, is_own);
@@ -106,6 +112,42 @@ void BodyInspector::inspect_part(BodyPart part) {
   }
   if (body_->log.size == 0) stream_.append_log(body_->log, message_->get_head());
   stream_.append_log(body_->log, part.bytes);
+}
+
+// Returns whether `message` has some, but not all, of the inspected bytes of its file.
+bool BodyInspector::is_partial_response(const HttpMessage& message) const {
+  const std::optional<ContentRange> content = message.find_content_range();
+  return content && content->range.begin < settings_.body_depth &&
+         (content->range.begin > 0 ||
+          content->range.end < std::min(content->file_size, settings_.body_depth));
+}
+
+// A response also becomes partial if a close or a drop interrupts it, since its client may resume.
+void BodyInspector::report_range(const BodyPart& part, std::size_t first_match_index) {
+  const Range stored{body_->head_size, std::max<Position>(body_->log.size, body_->head_size)};
+  const bool may_be_dropped = std::ranges::any_of(
+      std::span(matcher_.get_matches()).subspan(first_match_index),
+      [&](const Match& match) { return matcher_.get_rule(match).action == Action::kDrop; });
+  const bool may_be_closed = part.is_last && part.bytes.empty();
+  if (!body_->is_partial && (stored.is_empty() || !(may_be_dropped || may_be_closed))) return;
+  if (!stream_.get_inspection().has_packet || load_message() == nullptr) return;
+  const std::optional<ContentRange> content = message_->find_content_range();
+  if (!content) return;
+  RangePart range_part{*message_,  *content,   content->range.begin + stored.get_size(),
+                       part.bytes, part.range, first_match_index};
+  if (!body_->is_partial) {
+    const bool is_incomplete =
+        content->range.end != kUnbounded && range_part.offset < content->range.end;
+    encoded_bytes_.clear();
+    if (!(may_be_dropped || is_incomplete) ||
+        !stream_.read_log(body_->log, stored, encoded_bytes_)) {
+      return;
+    }
+    body_->is_partial = true;
+    range_part.offset = content->range.begin;
+    range_part.bytes = encoded_bytes_.append(part.bytes);
+  }
+  handle_range_(range_part);
 }
 
 // A rule alerts once per message.

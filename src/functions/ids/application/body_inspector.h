@@ -6,6 +6,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -24,6 +25,20 @@ struct BodyPart {
   std::string_view raw_bytes;  // In HTTP/1: those at `range`.
 };
 
+// Bytes of a response whose file other responses may complete.
+struct RangePart {
+  HttpMessage& response;
+  ContentRange content;  // Of the whole response.
+  Position offset = 0;   // Of `bytes`, in the file.
+  std::string_view bytes;
+  Range stream_range;
+  std::size_t first_match_index = 0;  // The Matcher's later matches are those of `bytes`.
+
+  Range get_range() const { return {offset, offset + std::ssize(bytes)}; }
+};
+
+using RangeHandler = std::function<void(const RangePart&)>;
+
 // Offsets count in the *text* of a message: its head, followed by its decoded body. If an HTTP/1
 // body has a coding, its first `match_span` bytes also form a *raw* text, for payload keywords.
 class BodyInspector {
@@ -36,6 +51,8 @@ class BodyInspector {
         transactions_(transactions),
         stream_(stream) {}
 
+  void set_range_handler(RangeHandler handler) { handle_range_ = std::move(handler); }
+
   // Call right after TransactionMatcher has matched the head of `message`.
   void start_body(std::uint32_t stream_id, HttpMessage& message, const BodyPart& part);
 
@@ -47,6 +64,8 @@ class BodyInspector {
   bool add_body(BodyState body, bool is_complete);
   void inspect_texts(std::uint32_t stream_id, HttpMessage* message, const BodyPart& part);
   void inspect_part(BodyPart part);
+  bool is_partial_response(const HttpMessage& message) const;
+  void report_range(const BodyPart& part, std::size_t first_match_index);
   void skip_in_other_text(const PendingRule& matched);
   bool decode_part(BodyPart& part);
   void select_rules();
@@ -66,6 +85,7 @@ class BodyInspector {
   Matcher& matcher_;
   TransactionMatcher& transactions_;
   ParserStream& stream_;
+  RangeHandler handle_range_;  // Empty in the inspector of joined ranges.
 
   // The remaining members describe the current part.
   BodyState* body_ = nullptr;

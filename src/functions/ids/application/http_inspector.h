@@ -22,6 +22,8 @@ class HttpInspector {
         peer_(stream),
         bodies_(settings, rules, matcher, transactions, stream) {}
 
+  void set_range_handler(RangeHandler handler) { bodies_.set_range_handler(std::move(handler)); }
+
   // Parses `head` and matches the rules from `first` to `last`. Returns null if the parser has
   // stopped instead.
   HttpMessage* inspect_head(std::uint32_t stream_id, std::string_view head, Range range,

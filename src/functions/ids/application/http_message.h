@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "../interval_set.h"
 #include "header_list.h"
 #include "mime_files.h"
 #include "transaction.h"
@@ -24,6 +25,12 @@ inline constexpr std::array<std::string_view, 5> kHttpEventNames{
     "http.invalid_content_length_field_in_request", "http.invalid_content_length_field_in_response",
     "http.missing_host_header"};
 
+// The offsets of a response's body in its file. An unknown end or size is kUnbounded.
+struct ContentRange {
+  Range range;
+  Position file_size = kUnbounded;
+};
+
 class HttpMessage : public Transaction {
  public:
   HttpMessage() : Transaction(Application::kHttp) {}
@@ -38,6 +45,7 @@ class HttpMessage : public Transaction {
   // Gives a response the alert details of its request. They stay until the next call.
   void set_request_details(std::string_view details) { request_details_ = details; }
 
+  std::string_view get_request_details() const { return request_details_; }
   std::string_view get_head() const { return head_; }
   const HeaderList& get_headers() const { return headers_; }
   int get_status_code() const;
@@ -48,6 +56,9 @@ class HttpMessage : public Transaction {
 
   // Returns nothing if the header is absent or does not start with a number.
   std::optional<std::uint64_t> find_content_length() const;
+
+  // Returns nothing unless the status is 200, or 206 with a Content-Range that has a first offset.
+  std::optional<ContentRange> find_content_range() const;
 
   void add_details(std::string& details) override;
 

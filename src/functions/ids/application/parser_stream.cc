@@ -52,6 +52,16 @@ void ParserStream::load_state(Inspection& inspection, Direction direction,
   }
 }
 
+void ParserStream::load_file_state(Inspection& inspection, const BufferOwner& owner) {
+  inspection_ = &inspection;
+  file_owner_ = &owner;
+  direction_ = inspection.packet.direction;
+  has_failed_ = false;
+  parser_ = Parser::kHttp;
+  buffers_.load(owner, BlobKind::kParserState, loaded_blob_);
+  decode_state();
+}
+
 void ParserStream::store_state() {
   if (!has_failed_) {
     encode_state();
@@ -66,6 +76,7 @@ void ParserStream::store_state() {
     stop_dns_parser();
     buffers_.erase(get_owner(), BlobKind::kParserState);
   }
+  if (file_owner_ != nullptr) return;
   Stream& stream = inspection_->flow.get_stream(direction_);
   stream.parser = static_cast<std::uint8_t>(parser_);
   stream.is_unparsed = parser_ == Parser::kNone;
@@ -129,6 +140,10 @@ bool ParserStream::charge_steps(std::int64_t step_count) {
   return !has_failed_;
 }
 
+bool ParserStream::charge_copied_bytes(Position byte_count) {
+  return charge_steps(byte_count / kLogBytesPerStep);
+}
+
 bool ParserStream::append_log(Log& log, std::string_view bytes) {
   if (!has_failed_ && !buffers_.append_log(get_owner(), log, bytes)) {
     inspection_->record_limit(&Counters::buffer_limit_hits);
@@ -138,7 +153,7 @@ bool ParserStream::append_log(Log& log, std::string_view bytes) {
 }
 
 bool ParserStream::read_log(const Log& log, Range range, std::string& output) {
-  if (!charge_steps(range.get_size() / kLogBytesPerStep)) return false;
+  if (!charge_copied_bytes(range.get_size())) return false;
   buffers_.read_log(get_owner(), log, range, output);
   return true;
 }

@@ -64,7 +64,9 @@ struct BodyState {
   std::uint32_t head_size = 0;
   std::uint32_t decoded_size = 0;
   ContentCoding coding = ContentCoding::kIdentity;
-  bool is_multipart = false;
+  std::uint8_t is_multipart : 1 = 0;
+  std::uint8_t is_partial : 1 = 0;  // Other responses may have the rest of its file.
+  std::uint8_t reserved : 6 = 0;
   bool has_unlisted_rules = false;  // The list of pending rules had no room for some.
   bool is_raw = false;  // The text has the body as it was sent. Another state decodes it.
 };
@@ -99,6 +101,10 @@ class ParserStream {
   void load_state(Inspection& inspection, Direction direction, std::size_t new_byte_count = 0);
   void store_state();
 
+  // Replaces load_state in an object that serves only partial files. `owner` must outlive the call
+  // of store_state.
+  void load_file_state(Inspection& inspection, const BufferOwner& owner);
+
   Inspection& get_inspection() const { return *inspection_; }
   ProtocolCounters& get_counters() const { return counters_; }
   bool is_to_server() const { return direction_ == inspection_->flow.client_direction; }
@@ -119,6 +125,7 @@ class ParserStream {
   // nothing, and store_state stops the parser.
   bool has_failed() const { return has_failed_; }
   bool charge_steps(std::int64_t step_count);
+  bool charge_copied_bytes(Position byte_count);
   bool append_log(Log& log, std::string_view bytes);
   bool read_log(const Log& log, Range range, std::string& output);  // Appends to `output`.
   void erase_log(Log& log) { buffers_.erase_log(get_owner(), log); }
@@ -143,7 +150,9 @@ class ParserStream {
   std::string saved_bytes;  // The bytes that detection has seen, or an HPACK dynamic table.
 
  private:
-  BufferOwner get_owner() const { return inspection_->get_owner(direction_); }
+  BufferOwner get_owner() const {
+    return file_owner_ != nullptr ? *file_owner_ : inspection_->get_owner(direction_);
+  }
   void decode_state();
   void encode_state();
 
@@ -151,6 +160,7 @@ class ParserStream {
   Matcher& matcher_;
   ProtocolCounters& counters_;
   Inspection* inspection_ = nullptr;
+  const BufferOwner* file_owner_ = nullptr;
   Direction direction_ = Direction::kOutbound;
   Position end_position_ = 0;
   Parser parser_ = Parser::kNone;

@@ -1,0 +1,78 @@
+#include "partial_files.h"
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+#include <vector>
+
+namespace chainkeeper::ids {
+namespace {
+
+constexpr Duration kPartialFileTimeout = std::chrono::minutes(20);
+constexpr std::int64_t kFileRowBytes = 104;
+// Allows for a file's row, its list of ranges and its parser state.
+constexpr std::int64_t kFileOverheadBytes = 4096;
+
+}  // namespace
+
+PartialFiles::PartialFiles(TableSetup& setup, QuotaTable& quotas, BufferStore& buffers)
+    : quotas_(quotas), buffers_(buffers), files_(setup, "partial_files") {
+  files_.set_group_function([](const Key& key) { return hash_value(key.subscriber); });
+  files_.set_expiry_handler([this](Row row, Context& /*context*/) { erase_file(row); });
+}
+
+PartialFiles::Row PartialFiles::find_or_create_file(const Inspection& inspection,
+                                                    std::uint64_t url_hash) {
+  const FlowKey& flow = inspection.packet.flow;
+  const Key key{get_host_id(flow.local_address), url_hash};
+  const Time deadline = inspection.packet.time + kPartialFileTimeout;
+  if (const Row row = files_.find(key)) {
+    row.set_deadline(deadline);
+    return row;
+  }
+  const Direction pool = inspection.flow.allocation.get_pool();
+  const Row row = files_.insert(key, deadline);
+  *row = {buffers_.create_allocation(pool), flow.local_address, flow.remote_address};
+  if (reclaim_bytes(row, 0) && quotas_.charge(flow, pool, Resource::kFileBytes, kFileRowBytes)) {
+    return row;
+  }
+  row.erase();
+  return {};
+}
+
+bool PartialFiles::reclaim_bytes(const Row& row, std::int64_t byte_count) {
+  const FlowKey quota_key = row->make_quota_key();
+  const Direction pool = row->allocation.get_pool();
+  // The keys of the pages add less than an eighth.
+  const std::int64_t amount = byte_count + byte_count / 8 + kFileOverheadBytes;
+  const auto has_room = [&] {
+    return quotas_.charge(quota_key, pool, Resource::kFileBytes, amount) &&
+           quotas_.charge(quota_key, pool, Resource::kFileBytes, -amount);
+  };
+  if (has_room()) return true;
+  std::vector<Row> others;
+  files_.visit_group(hash_value(row.get_key().subscriber), [&](const Row& other) {
+    if (other->allocation.id != row->allocation.id && other->allocation.get_pool() == pool) {
+      others.push_back(other);
+    }
+  });
+  std::ranges::sort(others, {}, [](const Row& other) {
+    return std::pair<Time, std::uint64_t>(other.get_deadline(), +other->allocation.id);
+  });
+  return evict_halves(std::span(others), std::bind_front(&PartialFiles::erase_file, this),
+                      has_room);
+}
+
+void PartialFiles::erase_file(const Row& row) {
+  const FlowKey quota_key = row->make_quota_key();
+  buffers_.erase_all(row->get_owner(quota_key));
+  quotas_.charge(quota_key, row->allocation.get_pool(), Resource::kFileBytes, -kFileRowBytes);
+  row.erase();
+}
+
+void PartialFiles::release_subscriber(const IpAddress& subscriber) {
+  files_.visit_group(hash_value(get_host_id(subscriber)),
+                     [this](const Row& row) { erase_file(row); });
+}
+
+}  // namespace chainkeeper::ids
