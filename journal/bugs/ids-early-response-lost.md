@@ -15,10 +15,6 @@
 - **On the way:** Letting the data accept any recorded SYN of an unanswered flow was undone. It fixed about as many cases as it
   broke, since late data then accepted the SYN of an earlier connection. Keeping a connection that has only early data as a
   displaced one was undone too: in a harsher search of 60,000 ports, misses rose from 10 to 49, and alerts were repeated.
-- **Remaining:** Late segments that restart the flow or move an origin before the SYN-ACK can still lose the data
-  (`IdsEarlyResponseKnownIssueTest`): 1 of the 30,000 ports with either action.
-  A full fix keeps early segments apart from the connection's state, as `ProposedSyns` does
-  for SYNs, and needs a further kind of blob. Without `drop` rules, so can a first segment that starts a message but not the
-  stream (`IdsEarlyAlertKnownIssueTest`).
+- **See also:** [Late segments that restart the flow before the SYN-ACK](ids-early-data-erased-by-restart.md).
 - **Test:** `IdsEarlyResponseTest` and `IdsEarlyResponseDropTest`.
 - **Cost:** If the detector never sees the SYN-ACK, a response that starts no known message is held until the client's next ACK.

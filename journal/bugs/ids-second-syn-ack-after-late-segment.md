@@ -5,5 +5,4 @@
 - **Cause:** The late segment displaced the new connection. A SYN-ACK returned to that only if it was its first or a copy.
 - **Fix:** Until its handshake ends, the newer connection gets each SYN-ACK that acknowledges its SYN.
 - **Test:** `IdsDisplacedConnectionTest.ALateSegmentBeforeASecondSynAckHidesNoResponse`. In 46,000 random tuples, no new failure showed.
-- **Open:** That search misses two other cases, before the fix as well: a reordered response whose SYN-ACK the detector never sees,
-  and a Fast Open response that overtakes its SYN-ACK after a late SYN. `IdsHandshakeKnownIssueTest` shows both.
+- **See also:** That search also missed [data before a SYN-ACK](ids-early-data-erased-by-restart.md).

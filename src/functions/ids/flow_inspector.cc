@@ -30,6 +30,29 @@ bool is_outside_window(const Packet& packet, const Flow& flow) {
                                 peer.get_next_position()) > kMaxUnseenBytes);
 }
 
+// Returns whether the segment is the server's, after SYN-ACKs among which the client has not
+// chosen.
+bool awaits_origin_choice(const Inspection& inspection) {
+  return inspection.flow.is_opening && inspection.flow.has_server_syn &&
+         inspection.get_stream().is_origin_disputed && !inspection.is_to_server();
+}
+
+// Returns whether the payload is within the window that follows the SYN-ACK of `stream`.
+bool is_in_initial_window(const Packet& packet, const Stream& stream) {
+  const Position begin = stream.get_position(get_payload_sequence(packet));
+  return begin >= kOrigin && begin + std::ssize(packet.payload) <= kOrigin + kMaxEarlyDataOffset;
+}
+
+// Returns whether the segment is a further SYN-ACK whose window has no position in common with the
+// server's stream. accept_payload can then drop its data until the client has chosen it.
+bool proposes_distant_origin(const Inspection& inspection) {
+  const Stream& stream = inspection.get_stream();
+  const Position origin = stream.get_position(get_payload_sequence(inspection.packet));
+  const Position end = std::max(stream.get_next_position(), kOrigin + kMaxEarlyDataOffset);
+  return awaits_origin_choice(inspection) &&
+         (origin < kOrigin - kMaxEarlyDataOffset || origin > end + kMaxEarlyDataOffset);
+}
+
 bool has_unconfirmed_close(const Stream& stream) {
   return static_cast<Parser>(stream.parser) == Parser::kClosed;
 }
@@ -71,9 +94,11 @@ FlowInspector::FlowInspector(TableSetup& setup, const Settings& settings, const 
 void FlowInspector::declare_appended_tables(TableSetup& setup, const RuleSet& rules,
                                             QuotaTable& quotas) {
   applications_.declare_file_table(setup, settings_, rules, quotas, buffers_, matcher_);
+  early_segments_.emplace(setup, settings_, buffers_);
 }
 
 void FlowInspector::release_subscriber(const IpAddress& subscriber) {
+  early_segments_->release_subscriber(subscriber);
   applications_.release_subscriber(subscriber);
 }
 
@@ -83,12 +108,39 @@ void FlowInspector::inspect_packet(Inspection& inspection) {
   if (flow.is_blocked || flow.may_be_blocked) [[unlikely]] {
     review_block(inspection);
   }
+  if ((flow.is_opening || flow.has_rare_blobs || flow.has_displaced_connection) &&
+      inspection.has_row() && flows_.may_precede_syn_ack(flow, packet)) [[unlikely]] {
+    return inspect_early_segment(inspection);
+  }
+  inspect_in_flow(inspection);
+}
+
+void FlowInspector::inspect_early_segment(Inspection& inspection) {
+  const bool is_ignored = ignores_payload(inspection.packet, inspection.flow);
+  early_rule_hashes_.emplace();
+  const bool is_dropped = !inspect_in_flow(inspection) && inspection.may_be_dropped;
+  const std::vector<std::uint64_t> rule_hashes = *std::exchange(early_rule_hashes_, std::nullopt);
+  if (is_ignored || is_dropped || inspection.flow.is_blocked ||
+      early_segments_->add_segment(inspection, rule_hashes)) {
+    return;
+  }
+  inspection.record_limit(&Counters::buffer_limit_hits);
+  if (settings_.drops_at_limit) drop_at_limit(inspection);
+}
+
+// Returns whether the packet was matched with the state of its flow.
+[[gnu::always_inline]] inline bool FlowInspector::inspect_in_flow(Inspection& inspection) {
+  const Packet& packet = inspection.packet;
+  Flow& flow = inspection.flow;
   if (packet.protocol == kTcp &&
       (may_replace_syn(packet, flow) || (flow.has_rare_blobs && is_early_answer(inspection))) &&
       inspection.has_row()) [[unlikely]] {
     update_handshake(inspection);
   } else {
     flows_.update_state(inspection);
+  }
+  if (packet.protocol == kTcp && has_syn_flags(packet, kTcpSyn | kTcpAck)) {
+    restore_early_data(inspection);
   }
   if (flow.unacknowledged_mask != 0) unacknowledged_.release_acknowledged(inspection);
   if (packet.protocol == kTcp &&
@@ -97,10 +149,14 @@ void FlowInspector::inspect_packet(Inspection& inspection) {
     inspect_acknowledgement(inspection);
   }
   inspection.may_be_dropped |= flow.is_blocked;
-  if (reporter_.enforce_block(packet, flow, inspection.context)) return;
-  if (flow.is_passed) return flows_.skip_payload(flow, packet);
-  if (packet.protocol == kTcp && !accept_segment(inspection)) return;
+  if (reporter_.enforce_block(packet, flow, inspection.context)) return false;
+  if (flow.is_passed) {
+    flows_.skip_payload(flow, packet);
+    return false;
+  }
+  if (packet.protocol == kTcp && !accept_segment(inspection)) return false;
   match_packet(inspection);
+  return true;
 }
 
 void FlowInspector::review_block(Inspection& inspection) {
@@ -178,7 +234,8 @@ void FlowInspector::inspect_unconfirmed(Inspection& inspection, bool has_bad_che
 [[gnu::always_inline]] inline bool FlowInspector::accept_segment(Inspection& inspection) {
   const Packet& packet = inspection.packet;
   if (inspection.get_stream().get_next_position() - kOrigin >= settings_.stream_depth) return true;
-  if (inspection.has_overlap_conflict && settings_.has_payload_drop_rules) [[unlikely]] {
+  if (inspection.has_overlap_conflict && settings_.has_payload_drop_rules &&
+      !proposes_distant_origin(inspection)) [[unlikely]] {
     drop_conflicting_segment(inspection);
     return false;
   }
@@ -245,12 +302,6 @@ void FlowInspector::update_handshake(Inspection& inspection) {
   const bool was_reopening = client.is_reopening;
   const std::uint32_t earlier_origin = client.origin_sequence;
   const bool is_first_answer = is_syn_ack && !is_from_client && flow.awaits_server_syn();
-  std::vector<UnacknowledgedBytes::Run> early_runs;
-  if (is_first_answer) {
-    early_runs = settings_.has_payload_drop_rules
-                     ? unacknowledged_.read_runs(inspection)
-                     : reassembler_.read_held_runs(inspection, early_rule_hashes_);
-  }
   proposed_syns_.load_syns(inspection, direction);
   auto answered = (is_syn_ack && !is_from_client) || is_early_answer(inspection)
                       ? proposed_syns_.find_answered_syn(packet.tcp_acknowledgement)
@@ -267,9 +318,8 @@ void FlowInspector::update_handshake(Inspection& inspection) {
   flows_.update_state(inspection);
   if (answered && !answered->payload.empty()) {
     inspect_forwarded_data(inspection, direction, answered->origin_sequence, answered->payload,
-                           Repetition::kReported);
+                           /*reported_hashes=*/nullptr);
   }
-  restore_early_data(inspection, early_runs);
   // A copy of this connection's SYN-ACK withdraws no proposal of another one.
   if (was_reopening && is_syn_ack && !is_first_answer && client.origin_sequence == earlier_origin &&
       !answered && proposed_syns_.find_latest_syn(earlier_origin)) {
@@ -292,32 +342,32 @@ void FlowInspector::update_handshake(Inspection& inspection) {
 // A Fast Open server's data may pass here before its SYN-ACK, and still reach the client after it.
 // So it joins the stream that the inspected SYN-ACK has restarted. Without a drop rule no segment
 // that contradicts it is dropped, so it joins only as unconfirmed bytes.
-void FlowInspector::restore_early_data(Inspection& inspection,
-                                       const std::vector<UnacknowledgedBytes::Run>& runs) {
+void FlowInspector::restore_early_data(Inspection& inspection) {
   const Packet& packet = inspection.packet;
-  const Stream& stream = inspection.get_stream();
-  if (stream.origin_sequence != get_payload_sequence(packet) ||
-      stream.get_next_position() != kOrigin)
+  const Flow& flow = inspection.flow;
+  if (!flow.is_opening || !flow.has_server_syn || !inspection.has_row() ||
+      inspection.get_stream().origin_sequence != get_payload_sequence(packet)) {
     return;
-  for (const auto& [sequence, bytes] : runs) {
-    if (sequence - stream.origin_sequence >= kMaxEarlyDataOffset || inspection.flow.is_blocked)
-      continue;
+  }
+  std::vector<std::uint64_t> reported_hashes;
+  for (const auto& [sequence, bytes] : early_segments_->take_runs(packet, reported_hashes)) {
+    if (flow.is_blocked || flow.is_passed) return;
     if (settings_.has_payload_drop_rules) {
-      inspect_forwarded_data(inspection, packet.direction, sequence, bytes, Repetition::kNone);
+      inspect_forwarded_data(inspection, packet.direction, sequence, bytes, &reported_hashes);
       continue;
     }
     Packet segment = make_empty_segment(packet, packet.direction, sequence);
     segment.payload = get_text_bytes(bytes);
     Inspection data = inspection.derive(segment);
-    unconfirmed_.add_segment(data, /*has_bad_checksum=*/false,
-                             std::exchange(early_rule_hashes_, {}));
+    unconfirmed_.add_segment(data, /*has_bad_checksum=*/false, std::exchange(reported_hashes, {}));
   }
 }
 
-// Joins `bytes`, which an earlier packet has carried, to the restarted stream in `direction`.
+// Joins `bytes`, which an earlier packet has carried, to the restarted stream in `direction`. They
+// have had the alerts in `reported_hashes`, or all of their alerts if that is null.
 void FlowInspector::inspect_forwarded_data(Inspection& inspection, Direction direction,
                                            std::uint32_t sequence, std::string_view bytes,
-                                           Repetition repetition) {
+                                           std::vector<std::uint64_t>* reported_hashes) {
   Packet segment = make_empty_segment(inspection.packet, direction, sequence);
   segment.payload = get_text_bytes(bytes);
   Inspection data = inspection.derive(segment);
@@ -328,7 +378,11 @@ void FlowInspector::inspect_forwarded_data(Inspection& inspection, Direction dir
   }
   matcher_.start_packet(data);
   reassembler_.inspect_segment(data);
-  for (Match& match : matcher_.get_matches()) match.repetition = repetition;
+  if (reported_hashes != nullptr) {
+    matcher_.mark_reported_matches(*reported_hashes);
+  } else {
+    for (Match& match : matcher_.get_matches()) match.repetition = Repetition::kReported;
+  }
   apply_matches(data);
   inspection.is_over_limit |= data.is_over_limit;
 }
@@ -345,6 +399,13 @@ bool FlowInspector::accept_payload(Inspection& inspection) {
   }
   if ((packet.tcp_flags & kTcpSyn) != 0 && stream.is_reopening) [[unlikely]] {
     inspect_proposed_syn(inspection);
+    return false;
+  }
+  // The client may have accepted another SYN-ACK. The server repeats the data after the client's
+  // ACK.
+  if (settings_.has_payload_drop_rules && awaits_origin_choice(inspection) &&
+      !is_in_initial_window(packet, stream)) [[unlikely]] {
+    inspection.drop_packet(DropReason::kStreamOverlap);
     return false;
   }
   if (is_outside_window(packet, flow)) [[unlikely]] {
@@ -461,6 +522,7 @@ void FlowInspector::apply_matches(Inspection& inspection) {
   if (const Rule* rule = actions_.apply_matches(inspection, matcher_.get_matches())) {
     blocks_.record_block(inspection, *rule);
   }
+  if (early_rule_hashes_) actions_.append_rule_hashes(*early_rule_hashes_);
 }
 
 // A reply ends the peer's message, whose matches therefore precede those of the reply.

@@ -2,10 +2,12 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "block_table.h"
 #include "buffer_reclaimer.h"
+#include "early_segments.h"
 #include "flow_table.h"
 #include "proposed_syns.h"
 #include "quic_depth_table.h"
@@ -63,10 +65,11 @@ class FlowInspector {
   void review_block(Inspection& inspection);
   bool is_early_answer(const Inspection& inspection) const;
   void update_handshake(Inspection& inspection);
-  void restore_early_data(Inspection& inspection,
-                          const std::vector<UnacknowledgedBytes::Run>& runs);
+  bool inspect_in_flow(Inspection& inspection);
+  void inspect_early_segment(Inspection& inspection);
+  void restore_early_data(Inspection& inspection);
   void inspect_forwarded_data(Inspection& inspection, Direction direction, std::uint32_t sequence,
-                              std::string_view bytes, Repetition repetition);
+                              std::string_view bytes, std::vector<std::uint64_t>* reported_hashes);
   bool record_syn(const Inspection& inspection);
   void inspect_proposed_syn(Inspection& inspection);
   bool accept_segment(Inspection& inspection);
@@ -100,7 +103,9 @@ class FlowInspector {
   BufferReclaimer reclaimer_;
   std::vector<PublicEndpoint> public_endpoint_;  // Of the expiring flow. At most one element.
   std::vector<std::uint64_t> rule_hashes_;
-  std::vector<std::uint64_t> early_rule_hashes_;  // The matches of the data before a SYN-ACK.
+  std::optional<EarlySegments> early_segments_;  // Set by declare_appended_tables.
+  // Collects the Rule::text_hash of each match, while inspect_early_segment runs.
+  std::optional<std::vector<std::uint64_t>> early_rule_hashes_;
 };
 
 }  // namespace chainkeeper::ids

@@ -511,6 +511,23 @@ bool FlowTable::has_overtaken_syn_ack(const Flow& flow, const Packet& packet) co
          answers_proposed_syn(flow, packet);
 }
 
+bool FlowTable::may_precede_syn_ack(const Flow& flow, const Packet& packet) const {
+  if ((packet.tcp_flags & (kTcpSyn | kTcpRst)) != 0) return false;
+  bool is_awaited = false;
+  for (const Flow* connection :
+       {&flow, flow.has_displaced_connection ? displaced_flows_->peek(packet.flow) : nullptr}) {
+    if (connection == nullptr) continue;
+    if (connection->has_server_syn && measure_distance(*connection, packet) == 0) return false;
+    is_awaited |= connection->is_opening && packet.direction != connection->client_direction;
+    if (!connection->has_rare_blobs) continue;
+    Allocation allocation = connection->allocation;
+    ProposedSyns syns(buffers_);
+    syns.load_syns({packet.flow, allocation, reverse_direction(packet.direction)});
+    is_awaited |= syns.find_answered_syn(packet.tcp_acknowledgement).has_value();
+  }
+  return is_awaited;
+}
+
 bool FlowTable::belongs_to_displaced_connection(const Flow& flow, const Packet& packet) const {
   if (!flow.has_displaced_connection || flow.is_blocked || flow.may_be_blocked) return false;
   const Flow* displaced = displaced_flows_->peek(packet.flow);

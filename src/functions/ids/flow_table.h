@@ -34,6 +34,9 @@ class FlowTable {
   // `flow`.
   bool has_overtaken_syn_ack(const Flow& flow, const Packet& packet) const;
 
+  // Returns whether `packet` may precede the SYN-ACK of any connection on the ports of `flow`.
+  bool may_precede_syn_ack(const Flow& flow, const Packet& packet) const;
+
   // Returns whether `flow` has replaced a connection that may be open, and whose state is lost.
   bool has_lost_connection(const Flow& flow, const FlowKey& key) const;
 

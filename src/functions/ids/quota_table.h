@@ -18,7 +18,8 @@ enum class Resource : std::uint8_t {
   kFragmentBytes,
   kUnacknowledgedBytes,
   kFragmentHistoryBytes,
-  kFileBytes
+  kFileBytes,
+  kEarlyBytes
 };
 
 // State that an inbound packet creates comes from a separate pool, a quarter of the size of the

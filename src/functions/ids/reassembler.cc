@@ -90,23 +90,6 @@ void Reassembler::record_acknowledgement(const Inspection& inspection) {
   buffers_.store(peer, BlobKind::kAcknowledgement, acknowledgement_);
 }
 
-std::vector<UnacknowledgedBytes::Run> Reassembler::read_held_runs(
-    const Inspection& inspection, std::vector<std::uint64_t>& rule_hashes) {
-  const BufferOwner owner = inspection.get_owner();
-  buffers_.load(owner, BlobKind::kReportedMatches, reported_);
-  rule_hashes.clear();
-  for (const ReportedMatch& report : reported_) rule_hashes.push_back(report.rule_hash);
-  buffers_.load(owner, BlobKind::kHeldRanges, held_.intervals);
-  std::vector<UnacknowledgedBytes::Run> runs;
-  for (const Range& range : held_.intervals) {
-    runs.push_back({inspection.get_stream().origin_sequence +
-                        static_cast<std::uint32_t>(range.begin - kOrigin),
-                    std::string(range.get_size(), '\0')});
-    buffers_.copy_held(owner, held_, range, runs.back().bytes.data());
-  }
-  return runs;
-}
-
 // Inspects a payload that has no position in a stream, as if it were a stream by itself.
 void Reassembler::inspect_alone(Inspection& inspection) {
   const Window window{
@@ -189,6 +172,11 @@ bool Reassembler::inspect_unordered(Inspection& inspection, const Window& segmen
   matcher_.match_payload(segment, new_range);
   remove_reported_matches(inspection, first_match_index, !is_held);
   inspection.counters.inspected_bytes += new_bytes_.count_values();
+  // A drop rule cannot wait for a SYN-ACK that may never pass here.
+  if (settings_.has_payload_drop_rules && inspection.is_origin_pending() &&
+      stream.get_next_position() == 0 && holds_message_start(inspection)) {
+    skip_gap(inspection, held_.intervals[0].begin);
+  }
   skip_acknowledged_gaps(inspection, kAcknowledgedGapBytes);
   if (reported_.size() > kMaxReportedMatchCount) {
     inspection.record_limit(&Counters::out_of_order_limit_hits);
@@ -277,6 +265,16 @@ void Reassembler::inspect_held(const Inspection& inspection, const Window& segme
                            .is_open = true,
                            .match_span = settings_.match_span},
                           /*defers_flowbit_rules=*/run.begin > kOrigin);
+}
+
+// Returns whether the first held bytes start a message.
+bool Reassembler::holds_message_start(const Inspection& inspection) {
+  constexpr Position kDetectionBytes = 64;
+  if (held_.is_empty()) return false;
+  const Range range = held_.intervals[0].intersect({0, held_.intervals[0].begin + kDetectionBytes});
+  run_bytes_.resize(range.get_size());
+  buffers_.copy_held(inspection.get_owner(), held_, range, run_bytes_.data());
+  return matches_protocol_signature(inspection.packet, inspection.is_to_server(), run_bytes_);
 }
 
 // Delivers `segment`, which starts at or before the next position, and the held bytes that it

@@ -13,7 +13,6 @@
 #include "matcher.h"
 #include "settings.h"
 #include "stream_inspector.h"
-#include "unacknowledged_bytes.h"
 #include "urgent_filter.h"
 
 namespace chainkeeper::ids {
@@ -43,11 +42,6 @@ class Reassembler {
   // Records the packet's acknowledgement for the gaps of the opposite stream.
   void record_acknowledgement(const Inspection& inspection);
 
-  // Returns the held bytes of the inspected packet's stream. Sets `rule_hashes` to the
-  // Rule::text_hash of each match that they have had.
-  std::vector<UnacknowledgedBytes::Run> read_held_runs(const Inspection& inspection,
-                                                       std::vector<std::uint64_t>& rule_hashes);
-
   // Returns whether the segment has payload bytes that were not inspected before.
   bool inspect_segment(Inspection& inspection);
 
@@ -73,6 +67,7 @@ class Reassembler {
   bool try_to_hold(Inspection& inspection, const Window& segment);
   void inspect_late_bytes(const Window& segment, Position first_undelivered);
   void inspect_held(const Inspection& inspection, const Window& segment);
+  bool holds_message_start(const Inspection& inspection);
   void deliver_run(Inspection& inspection, const Window& segment);
   void skip_gap(Inspection& inspection, Position position);
   void skip_all_gaps(Inspection& inspection);

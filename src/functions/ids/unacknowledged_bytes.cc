@@ -27,7 +27,7 @@ bool UnacknowledgedBytes::test_payload(const Inspection& inspection, Range range
   bool result = false;
   if (range.is_empty()) return result;
   use_copies(packet.flow, inspection.flow, packet.direction, [&](const BufferOwner& owner) {
-    result = use(owner, unwrap_sequence(sequence) + range.begin - segment.begin,
+    result = use(owner, unwrap_sequence(ranges_, sequence) + range.begin - segment.begin,
                  segment.get_bytes(range));
   });
   return result;
@@ -45,19 +45,6 @@ bool UnacknowledgedBytes::add_segment(const Inspection& inspection, Range range)
   });
 }
 
-std::vector<UnacknowledgedBytes::Run> UnacknowledgedBytes::read_runs(const Inspection& inspection) {
-  const Packet& packet = inspection.packet;
-  std::vector<Run> runs;
-  use_copies(packet.flow, inspection.flow, packet.direction, [&](const BufferOwner& owner) {
-    for (const Range& range : ranges_.intervals) {
-      runs.push_back(
-          {static_cast<std::uint32_t>(range.begin), std::string(range.get_size(), '\0')});
-      buffers_.copy_held(owner, ranges_, range, runs.back().bytes.data());
-    }
-  });
-  return runs;
-}
-
 void UnacknowledgedBytes::release_acknowledged(const Inspection& inspection) {
   const Packet& packet = inspection.packet;
   const Direction direction = reverse_direction(packet.direction);
@@ -67,7 +54,7 @@ void UnacknowledgedBytes::release_acknowledged(const Inspection& inspection) {
   }
   use_copies(packet.flow, inspection.flow, direction, [&](const BufferOwner& owner) {
     // An acknowledgement far beyond the sent bytes is of another connection.
-    const Position position = unwrap_sequence(packet.tcp_acknowledgement);
+    const Position position = unwrap_sequence(ranges_, packet.tcp_acknowledgement);
     if (position <= ranges_.intervals.back().end + kMaxUnseenBytes) {
       buffers_.release_held(owner, ranges_, position);
     }
@@ -80,10 +67,10 @@ void UnacknowledgedBytes::erase_stream(const FlowKey& key, Flow& flow, Direction
              [&](const BufferOwner& owner) { buffers_.release_held(owner, ranges_, kUnbounded); });
 }
 
-Position UnacknowledgedBytes::unwrap_sequence(std::uint32_t sequence) const {
+Position unwrap_sequence(const RangeSet& ranges, std::uint32_t sequence) {
   // The first range leaves room for any earlier ones.
-  if (ranges_.is_empty()) return (Position{1} << 48U) + sequence;
-  const Position base = ranges_.intervals[0].begin;
+  if (ranges.is_empty()) return (Position{1} << 48U) + sequence;
+  const Position base = ranges.intervals[0].begin;
   return base + static_cast<std::int32_t>(sequence - static_cast<std::uint32_t>(base));
 }
 

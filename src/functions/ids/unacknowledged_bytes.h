@@ -5,20 +5,15 @@
 // only the first bytes for each position may pass.
 #pragma once
 
-#include <string>
-#include <vector>
-
 #include "flow.h"
 
 namespace chainkeeper::ids {
 
+// Returns the value nearest to `ranges` whose low 32 bits are `sequence`.
+Position unwrap_sequence(const RangeSet& ranges, std::uint32_t sequence);
+
 class UnacknowledgedBytes {
  public:
-  struct Run {
-    std::uint32_t sequence = 0;
-    std::string bytes;
-  };
-
   explicit UnacknowledgedBytes(BufferStore& buffers) : buffers_(buffers) {}
 
   // The next two apply to the bytes of the inspected payload within `range` of its stream.
@@ -28,9 +23,6 @@ class UnacknowledgedBytes {
 
   // Returns false if the quota has no room.
   bool add_segment(const Inspection& inspection, Range range);
-
-  // Returns the copies of the inspected packet's stream.
-  std::vector<Run> read_runs(const Inspection& inspection);
 
   // Frees the peer's bytes that the inspected packet acknowledges.
   void release_acknowledged(const Inspection& inspection);
@@ -45,8 +37,6 @@ class UnacknowledgedBytes {
   // Calls `bool use(owner, begin, bytes)`, unless `range` has none of the payload.
   template <typename Use>
   bool test_payload(const Inspection& inspection, Range range, Use use);
-
-  Position unwrap_sequence(std::uint32_t sequence) const;
 
   BufferStore& buffers_;
   // Unwrapped sequence numbers. Unlike stream positions, they do not move with urgent bytes.

@@ -67,14 +67,7 @@ Window UnconfirmedBytes::take_bytes(const Inspection& inspection, Position end) 
 }
 
 void UnconfirmedBytes::mark_reported_matches(const Inspection& inspection, Matcher& matcher) {
-  std::erase_if(matcher.get_matches(),
-                [](const Match& match) { return match.source == MatchSource::kPacket; });
-  for (Match& match : matcher.get_matches()) {
-    const auto found = std::ranges::find(rule_hashes_, matcher.get_rule(match).text_hash);
-    if (found == rule_hashes_.end()) continue;
-    rule_hashes_.erase(found);
-    match.repetition = Repetition::kReported;
-  }
+  matcher.mark_reported_matches(rule_hashes_);
   store(inspection);
 }
 

@@ -88,7 +88,7 @@ TEST(IdsConnectionStartTest, ASecondSynAckErasesNoDataOfTheFirst) {
                                      decoy.make_segment(kIn, -1, "", kSynAck),
                                      connection.make_segment(kOut, 0, ""),
                                      connection.make_next_segment(kIn, "BANNER")}),
-            "...d.D");
+            ".....D");
 }
 
 // The client receives the SYN-ACK first, so the server does not repeat the early segment. The long

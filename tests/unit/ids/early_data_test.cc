@@ -135,38 +135,47 @@ TEST_P(IdsEarlyResponseTest, ALateSegmentOfAForgottenConnectionHidesNothing) {
   }
 }
 
-using IdsEarlyResponseDropTest = IdsEarlyResponseTest;
-
-INSTANTIATE_TEST_SUITE_P(Actions, IdsEarlyResponseDropTest, testing::Values(true));
-
-TEST_P(IdsEarlyResponseDropTest, ALaterSegmentThatStartsAMessageHidesNothing) {
+TEST_P(IdsEarlyResponseTest, ALaterSegmentThatStartsAMessageHidesNothing) {
   expect_detection_with_message_start();
 }
 
-using IdsEarlyAlertKnownIssueTest = IdsEarlyResponseTest;
-
-INSTANTIATE_TEST_SUITE_P(Actions, IdsEarlyAlertKnownIssueTest, testing::Values(false));
-
-TEST_P(IdsEarlyAlertKnownIssueTest, ALaterSegmentThatStartsAMessageHidesNothing) {
-  EXPECT_NONFATAL_FAILURE(expect_detection_with_message_start(), "alerts {}");
-}
-
-using IdsEarlyResponseKnownIssueTest = IdsEarlyResponseTest;
-
-INSTANTIATE_TEST_SUITE_P(Actions, IdsEarlyResponseKnownIssueTest, testing::Bool());
-
-// The late SYN restarts the flow, which erases the early data.
-TEST_P(IdsEarlyResponseKnownIssueTest, ALateHandshakeBetweenTheDataAndTheSynAckHidesNothing) {
-  const Segments segments{attack_.syn,     attack_.tail, first_.syn,        first_.syn_ack,
-                          attack_.syn_ack, attack_.head, attack_.client_ack};
-  EXPECT_NONFATAL_FAILURE(expect_detection({segments}), "alerts {}");
+// The late SYN restarts the flow.
+TEST_P(IdsEarlyResponseTest, ALateHandshakeBetweenTheDataAndTheSynAckHidesNothing) {
+  expect_detection({{attack_.syn, attack_.tail, first_.syn, first_.syn_ack, attack_.syn_ack,
+                     attack_.head, attack_.client_ack}});
 }
 
 // The first reply is lost behind the detector, and the server has forgotten that connection.
-TEST(IdsSecondSynAckKnownIssueTest, TheAnswerToARepeatedSynIsForwarded) {
+TEST(IdsSecondSynAckTest, TheAnswerToARepeatedSynIsForwardedAndInspected) {
+  for (const std::string tail : {"....", "WARE"}) {
+    Detector detector(kDropRules);
+    const Exchange lost = make_exchange(1000, 200'000'000);
+    const Exchange repeated = make_exchange(1000, 216'000'000, tail);
+    Connection connection{.initial_sequences = {1000, 216'000'000},
+                          .sent_byte_counts = {std::ssize(kGoodRequest), 0}};
+    EXPECT_EQ(trace_packets(detector,
+                            {lost.syn, lost.syn_ack, lost.head, repeated.syn, repeated.syn_ack,
+                             connection.make_next_segment(kOut, ""), repeated.head, repeated.tail}),
+              tail == "WARE" ? ".......D" : "........");
+  }
+}
+
+TEST(IdsSecondSynAckTest, NeitherOriginHidesASignatureBeforeTheClientChooses) {
+  const Exchange first = make_exchange(1000, 200'000'000, "WARE");
+  const Exchange second = make_exchange(1000, 216'000'000, "WARE");
+  for (const Segments& segments :
+       {Segments{first.syn, first.syn_ack, second.syn_ack, first.head, first.tail},
+        Segments{first.syn, first.syn_ack, first.head, second.syn_ack, first.tail},
+        Segments{first.syn, first.syn_ack, first.head, second.syn_ack, second.head, second.tail}}) {
+    Detector detector(kDropRules);
+    EXPECT_NE(trace_packets(detector, segments).back(), '.');
+  }
+}
+
+TEST(IdsSecondSynAckKnownIssueTest, ASynAckWithANearbySequenceNumberIsForwarded) {
   Detector detector(kDropRules);
   const Exchange lost = make_exchange(1000, 200'000'000);
-  const Exchange repeated = make_exchange(1000, 216'000'000);
+  const Exchange repeated = make_exchange(1000, 200'001'000);
   const std::string trace =
       trace_packets(detector, {lost.syn, lost.syn_ack, lost.head, repeated.syn, repeated.syn_ack});
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trace, "....."), "....d");

@@ -419,7 +419,7 @@ TEST(IdsDisplacedConnectionTest, LateDataAcceptsNoSynOfAnEarlierConnection) {
             ".D");
 }
 
-TEST(IdsHandshakeKnownIssueTest, AReorderedResponseWithoutASynAckIsDropped) {
+TEST(IdsPortReuseTest, AReorderedResponseWithoutASynAckIsDropped) {
   Detector detector(R"(drop http any any -> any any (file.data; content:"MALWARE"; sid:1;))");
   Connection connection;
   detector.send(connection.make_segment(kOut, -1, kGoodRequest, kTcpSyn));
@@ -428,10 +428,10 @@ TEST(IdsHandshakeKnownIssueTest, AReorderedResponseWithoutASynAckIsDropped) {
   const HarnessInput second = connection.make_next_segment(kIn, kResponseHead.substr(4));
   const std::string trace =
       trace_packets(detector, {connection.make_next_segment(kIn, "MALWARE"), first, second});
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(trace, "..."), "trace");
+  EXPECT_EQ(trace, "..D");
 }
 
-TEST(IdsHandshakeKnownIssueTest, ALateSynHidesNoResponseThatOvertakesTheSynAck) {
+TEST(IdsPortReuseTest, ALateSynHidesNoResponseThatOvertakesTheSynAck) {
   Detector detector(make_rule("http", R"(file.data; content:"MALWARE";)", 1));
   const HarnessInput late = Connection{}.make_segment(kOut, -1, "", kTcpSyn);
   detector.send(late);
@@ -444,7 +444,7 @@ TEST(IdsHandshakeKnownIssueTest, ALateSynHidesNoResponseThatOvertakesTheSynAck) 
   connection.write(detector, kIn, "MALWARE");
   detector.advance_time(std::chrono::hours(3));
   const AlertCounts alerts = detector.take_alerts();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alerts, (AlertCounts{{1, 1}})), "alerts");
+  EXPECT_EQ(alerts, (AlertCounts{{1, 1}}));
 }
 
 TEST(IdsEarlyDataTest, DataThatOvertakesTheSynAckAlertsOnceWithoutDropRules) {

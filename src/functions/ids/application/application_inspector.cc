@@ -275,11 +275,15 @@ void ApplicationInspector::stop_parsers(Inspection& inspection, bool is_closed) 
   stream.store_state();
 }
 
-bool starts_application_message(const Packet& packet, bool is_to_server) {
-  if (is_dns_flow(packet.flow) || packet.payload[0] == kTlsHandshakeRecord) return true;
-  const Application application = detect_application(
-      make_stream_start(packet, is_to_server, get_text(packet.payload), /*is_midway=*/true));
+bool matches_protocol_signature(const Packet& packet, bool is_to_server, std::string_view bytes) {
+  const Application application =
+      detect_application(make_stream_start(packet, is_to_server, bytes, /*is_midway=*/true));
   return application != Application::kFailed && application != Application::kUnknown;
+}
+
+bool starts_application_message(const Packet& packet, bool is_to_server) {
+  return is_dns_flow(packet.flow) || packet.payload[0] == kTlsHandshakeRecord ||
+         matches_protocol_signature(packet, is_to_server, get_text(packet.payload));
 }
 
 }  // namespace chainkeeper::ids

@@ -56,6 +56,9 @@ class ApplicationInspector {
   const std::unique_ptr<Parsers> parsers_;
 };
 
+// Whether `bytes`, from any position in the stream of `packet`, start a known protocol's message.
+bool matches_protocol_signature(const Packet& packet, bool is_to_server, std::string_view bytes);
+
 // Whether the first segment seen of a stream starts a message, and so must be parsed at once.
 bool starts_application_message(const Packet& packet, bool is_to_server);
 
