@@ -133,7 +133,7 @@ void FlowInspector::inspect_early_segment(Inspection& inspection) {
   const Packet& packet = inspection.packet;
   Flow& flow = inspection.flow;
   if (packet.protocol == kTcp &&
-      (may_replace_syn(packet, flow) || (flow.has_rare_blobs && is_early_answer(inspection))) &&
+      (may_replace_syn(packet, flow) || (flow.has_rare_blobs && find_implied_answer(inspection))) &&
       inspection.has_row()) [[unlikely]] {
     update_handshake(inspection);
   } else {
@@ -279,10 +279,22 @@ bool FlowInspector::record_syn(const Inspection& inspection) {
 }
 
 // Data that acknowledges a proposed SYN shows that the server has accepted it, as the SYN-ACK does.
-bool FlowInspector::is_early_answer(const Inspection& inspection) const {
+// So does a client's segment that continues it. Returns an acknowledgement number for that SYN.
+std::optional<std::uint32_t> FlowInspector::find_implied_answer(
+    const Inspection& inspection) const {
+  const Packet& packet = inspection.packet;
   const Flow& flow = inspection.flow;
-  return !flow.is_blocked && flows_.has_overtaken_syn_ack(flow, inspection.packet) &&
-         !ignores_payload(inspection.packet, flow);
+  if (flow.is_blocked) return std::nullopt;
+  // Only a SYN-ACK withdraws the waiver of the server's payload.
+  const Stream& server = flow.get_stream(reverse_direction(flow.client_direction));
+  if (inspection.is_to_server() &&
+      (flow.is_passed || server.get_next_position() - kOrigin >= settings_.stream_depth)) {
+    return std::nullopt;
+  }
+  const auto answer = flows_.has_overtaken_syn_ack(flow, packet)
+                          ? packet.tcp_acknowledgement
+                          : flows_.find_continued_syn(flow, packet);
+  return answer && !ignores_payload(packet, flow) ? answer : std::nullopt;
 }
 
 // Updates the connection's state. Late packets of an earlier connection may restart the flow, so
@@ -303,11 +315,11 @@ void FlowInspector::update_handshake(Inspection& inspection) {
   const std::uint32_t earlier_origin = client.origin_sequence;
   const bool is_first_answer = is_syn_ack && !is_from_client && flow.awaits_server_syn();
   proposed_syns_.load_syns(inspection, direction);
-  auto answered = (is_syn_ack && !is_from_client) || is_early_answer(inspection)
-                      ? proposed_syns_.find_answered_syn(packet.tcp_acknowledgement)
-                      : std::nullopt;
-  if (answered &&
-      !flows_.accept_syn(inspection, answered->origin_sequence, std::ssize(answered->payload))) {
+  const auto answer =
+      is_syn_ack && !is_from_client ? packet.tcp_acknowledgement : find_implied_answer(inspection);
+  auto answered = answer ? proposed_syns_.find_answered_syn(*answer) : std::nullopt;
+  if (answered && !flows_.accept_syn(inspection, direction, answered->origin_sequence,
+                                     std::ssize(answered->payload))) {
     answered.reset();
   }
   if (flow.awaits_server_syn() && !is_from_client) {

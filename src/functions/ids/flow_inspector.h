@@ -63,7 +63,7 @@ class FlowInspector {
   };
 
   void review_block(Inspection& inspection);
-  bool is_early_answer(const Inspection& inspection) const;
+  std::optional<std::uint32_t> find_implied_answer(const Inspection& inspection) const;
   void update_handshake(Inspection& inspection);
   bool inspect_in_flow(Inspection& inspection);
   void inspect_early_segment(Inspection& inspection);

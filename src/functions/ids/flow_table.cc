@@ -458,7 +458,8 @@ bool FlowTable::displace_connection(Flow& flow, const Packet& packet, Context& c
     // A late copy of this connection's SYN-ACK must not evict the newer connection.
     const bool is_syn_ack_copy = has_flags(packet, kTcpSyn | kTcpAck) &&
                                  repeats_syn(flow.get_stream(packet.direction), packet);
-    const bool prefers_other = (flow.is_reset || is_syn_ack_copy) && !other->is_closed() &&
+    const bool is_abandoned = flow.is_reset || (other->has_server_syn && !other->is_opening);
+    const bool prefers_other = (is_abandoned || is_syn_ack_copy) && !other->is_closed() &&
                                other->allocation.id > flow.allocation.id;
     if (flow.may_be_blocked || prefers_other) {
       other->has_displaced_connection |= !is_superseded(flow, *other);
@@ -511,6 +512,47 @@ bool FlowTable::has_overtaken_syn_ack(const Flow& flow, const Packet& packet) co
          answers_proposed_syn(flow, packet);
 }
 
+// The receiver of such a segment discards it (RFC 9293 section 3.10.7.4).
+bool FlowTable::acknowledges_unsent_data(const Flow& flow, const Packet& packet) const {
+  const Direction direction = reverse_direction(packet.direction);
+  const Stream& peer = flow.get_stream(direction);
+  if (!peer.has_origin || (packet.tcp_flags & (kTcpSyn | kTcpRst | kTcpAck)) != kTcpAck) {
+    return false;
+  }
+  Allocation allocation = flow.allocation;
+  std::vector<Range> held;
+  buffers_.load({packet.flow, allocation, direction}, BlobKind::kHeldRanges, held);
+  const Position end = held.empty() ? peer.get_next_position() : held.back().end;
+  return peer.get_position(packet.tcp_acknowledgement) > end + peer.has_fin;
+}
+
+// Returns whether the client's `packet` follows the SYN of `flow`, whose SYN-ACK has not passed
+// here, and cannot belong to `other`.
+bool FlowTable::continues_own_syn(const Flow& flow, const Flow& other, const Packet& packet) const {
+  return flow.awaits_server_syn() && packet.direction == flow.client_direction &&
+         is_near_stream(flow.get_stream(packet.direction), packet.tcp_sequence) &&
+         measure_distance(other.get_stream(packet.direction), packet.tcp_sequence) != 0 &&
+         acknowledges_unsent_data(other, packet);
+}
+
+std::optional<std::uint32_t> FlowTable::find_continued_syn(const Flow& flow,
+                                                           const Packet& packet) const {
+  const Stream& client = flow.get_stream(packet.direction);
+  if (!client.is_reopening || packet.direction != flow.client_direction ||
+      !acknowledges_unsent_data(flow, packet)) {
+    return std::nullopt;
+  }
+  Allocation allocation = flow.allocation;
+  ProposedSyns syns(buffers_);
+  syns.load_syns({packet.flow, allocation, packet.direction});
+  const auto latest = syns.find_latest_syn(client.origin_sequence);
+  if (!latest || packet.tcp_sequence - latest->origin_sequence >= kMaxEarlyDataOffset ||
+      measure_distance(client, packet.tcp_sequence) == 0) {
+    return std::nullopt;
+  }
+  return latest->origin_sequence;
+}
+
 bool FlowTable::may_precede_syn_ack(const Flow& flow, const Packet& packet) const {
   if ((packet.tcp_flags & (kTcpSyn | kTcpRst)) != 0) return false;
   bool is_awaited = false;
@@ -547,6 +589,8 @@ bool FlowTable::belongs_to_displaced_connection(const Flow& flow, const Packet& 
          has_overtaken_syn_ack(flow, packet))) {
       return false;
     }
+    if (continues_own_syn(flow, *displaced, packet)) return false;
+    if (continues_own_syn(*displaced, flow, packet)) return true;
     return is_nearer || (is_newer && !fits_acknowledgement(flow, packet) &&
                          has_overtaken_syn_ack(*displaced, packet));
   }
@@ -594,9 +638,9 @@ void FlowTable::erase_displaced_row(const TcpRow& row, Context& context) {
   row.erase();
 }
 
-bool FlowTable::accept_syn(Inspection& inspection, std::uint32_t origin_sequence,
-                           Position byte_count) {
-  Stream& client = inspection.flow.get_stream(reverse_direction(inspection.packet.direction));
+bool FlowTable::accept_syn(Inspection& inspection, Direction client_direction,
+                           std::uint32_t origin_sequence, Position byte_count) {
+  Stream& client = inspection.flow.get_stream(client_direction);
   // A client repeats its SYN without the data.
   const bool lacks_data =
       inspection.flow.is_opening && client.get_next_position() < kOrigin + byte_count;
@@ -605,7 +649,7 @@ bool FlowTable::accept_syn(Inspection& inspection, std::uint32_t origin_sequence
     return false;
   }
   replace_connection(inspection);
-  inspection.flow.client_direction = reverse_direction(inspection.packet.direction);
+  inspection.flow.client_direction = client_direction;
   set_origin(client, origin_sequence);
   inspection.flow.is_opening = true;
   return true;

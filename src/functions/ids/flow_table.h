@@ -34,6 +34,10 @@ class FlowTable {
   // `flow`.
   bool has_overtaken_syn_ack(const Flow& flow, const Packet& packet) const;
 
+  // Returns the origin of the latest SYN proposed on the ports of `flow`, if the client's `packet`
+  // continues that SYN and cannot belong to `flow`.
+  std::optional<std::uint32_t> find_continued_syn(const Flow& flow, const Packet& packet) const;
+
   // Returns whether `packet` may precede the SYN-ACK of any connection on the ports of `flow`.
   bool may_precede_syn_ack(const Flow& flow, const Packet& packet) const;
 
@@ -92,9 +96,10 @@ class FlowTable {
   // Applies the packet to the state of its connection, before its payload is inspected.
   void update_state(Inspection& inspection);
 
-  // Starts the connection of the client's SYN that the inspected packet answers. Returns false if
-  // that is the current connection, and it has the `byte_count` bytes of that SYN.
-  bool accept_syn(Inspection& inspection, std::uint32_t origin_sequence, Position byte_count);
+  // Starts the connection of the client's SYN that the inspected packet answers or continues.
+  // Returns false if that is the current connection, and it has the `byte_count` bytes of that SYN.
+  bool accept_syn(Inspection& inspection, Direction client_direction, std::uint32_t origin_sequence,
+                  Position byte_count);
 
   // For a server's segment that acknowledges the client's SYN before any SYN-ACK. If its data is
   // far from the server's stream, that was joined at a late segment, and is joined again.
@@ -118,6 +123,8 @@ class FlowTable {
   void replace_connection(Inspection& inspection);
   bool displace_connection(Flow& flow, const Packet& packet, Context& context);
   bool answers_proposed_syn(const Flow& flow, const Packet& packet) const;
+  bool acknowledges_unsent_data(const Flow& flow, const Packet& packet) const;
+  bool continues_own_syn(const Flow& flow, const Flow& other, const Packet& packet) const;
   void swap_connections(Flow& flow, const Packet& packet);
   void erase_displaced_row(const TcpRow& row, Context& context);
   void handle_syn(Inspection& inspection);

@@ -462,5 +462,44 @@ TEST(IdsEarlyDataTest, DataThatOvertakesTheSynAckAlertsOnceWithoutDropRules) {
   EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}, {2, 1}}));
 }
 
+// Returns the trace of a request on reused ports, whose SYN-ACK the detector does not see.
+std::string trace_unanswered_reuse(std::uint32_t server_sequence, bool is_reset) {
+  Detector detector(kDropRules);
+  Connection earlier{.initial_sequences = {1'000'000, 5'000'000}};
+  earlier.open(detector);
+  if (is_reset) detector.send(earlier.make_next_segment(kOut, "", kTcpRst));
+  Connection connection{.initial_sequences = {1'020'000, server_sequence}};
+  return trace_packets(detector, {connection.make_segment(kOut, -1, "", kTcpSyn),
+                                  connection.make_next_segment(kOut, kEvilRequest.substr(0, 7)),
+                                  connection.make_next_segment(kOut, kEvilRequest.substr(7))});
+}
+
+TEST(IdsPortReuseTest, TheClientsDataAcceptsItsSynWithoutASynAck) {
+  for (const bool is_reset : {false, true}) {
+    EXPECT_EQ(trace_unanswered_reuse(5'020'000, is_reset), "..D") << is_reset;
+  }
+}
+
+// The earlier connection's server would accept these segments too.
+TEST(IdsHandshakeKnownIssueTest, ALowerServerSequenceNumberWithoutASynAckHidesNoRequest) {
+  const std::string trace = trace_unanswered_reuse(4'980'000, /*is_reset=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trace, "..D"), "trace");
+}
+
+TEST(IdsPortReuseTest, ALateHandshakeEvictsNoConnectionThatOpenedLater) {
+  Detector detector(kDropRules);
+  const Connection late{.initial_sequences = {100'000'000, 200'000'000}};
+  Connection earlier{.initial_sequences = {300'000'000, 400'000'000}};
+  Connection latest{.initial_sequences = {500'000'000, 600'000'000}};
+  earlier.open(detector);
+  latest.open(detector);
+  EXPECT_EQ(trace_packets(detector, {latest.make_next_segment(kOut, "ATT"),
+                                     earlier.make_next_segment(kOut, ""),
+                                     earlier.make_segment(kOut, -1, "", kTcpSyn),
+                                     late.make_segment(kIn, -1, "", kSynAndAck),
+                                     latest.make_next_segment(kOut, "ACK")}),
+            "....D");
+}
+
 }  // namespace
 }  // namespace chainkeeper::ids_testing
