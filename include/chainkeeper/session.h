@@ -18,6 +18,9 @@ enum class SessionScope : std::uint8_t {
   kAddress,
   kSession,  // Every address of the session.
   kClient,   // Every session of the client: Accounting-On or Accounting-Off.
+  // Repeats a kSession report that no partition has applied. Its session's Start is then missing or
+  // was late, so a session with its ID counts as that one unless it has provably started later.
+  kUnmatchedSession,
 };
 
 // The packet gateway that has the session. A hash is 0 if the request lacks its attribute.
@@ -65,6 +68,11 @@ struct SessionReport {
   bool has_session_time = true;
   // The request has IPv4 and IPv6, so the session may have got `subscriber` after its start.
   bool is_dual_stack = false;
+
+  // Returns whether it is repeated as kUnmatchedSession if no partition requests a follow-up.
+  bool is_ambiguous_stop() const {
+    return scope == SessionScope::kSession && !(has_timestamp && has_session_time);
+  }
 
   Duration get_session_time() const {
     return std::chrono::seconds(has_session_time ? revision : 0);

@@ -5,7 +5,8 @@
   plan until his next Interim-Update.
 - **Cause:** 2354712 dated his acquisition at his session's start. Since 02cdec1 her Stop then displaced him, because his
   request did not provably follow it.
-- **Fix:** A first report keeps its own time if the address has no other candidate and the report may follow the last Stop.
+- **Fix:** A session without a Start is not displaced by one whose requests its first report may follow. The first fix covered only
+  a free address, and [left a wrong name](radius-older-session-leaves-previous-holder.md).
 - **Test:** `RequestOrderTest.OlderSessionGetsAnAddressInTheSecondOfItsHoldersStop`.
 - **Cost:** A stale Interim-Update of an unknown session that arrives after the holder's Stop gets the identity if their order
   is open, as it does if it provably follows.

@@ -9,9 +9,9 @@
 - **Cause:** The rules of ee018c9 and 946bd75 covered only some states of a session, and took a delay of 0 for proof of
   an original.
 - **Fix:** 1, 2 and 4: the rules also cover released, displaced and reset sessions. 3: the Accounting-On has a
-  follow-up. 5: an original must arrive within a second of the previous request. 6 is open, and no fix was tried: on
-  arrival that Start equals a repetition, so the Stop would have to decide. Its increased delay shows that the client does not
-  repeat requests unchanged, so a fix that remembers the second Start until the Stop seems possible.
+  follow-up. 5: an original must arrive within a second of the previous request. 6 is open, and no rule can name the user.
+  A Start at 0 s, one with a new Identifier and delay 0 at 6 s, and a Stop with delay 4 at 7 s also come from a single session, if a proxy
+  repeats the Start to another listener and the client updates the Stop's delay. The identity is unknown in both histories.
 - **Test:** One `RequestOrderTest` each for 1 to 5, and
   `RequestOrderKnownIssueTest.StartWithTheSameIdAndOnlyADelaySurvivesTheStopThatItOvertook`.
 - **Rerun:** The finder's script passes on real processes, except for 6.

@@ -7,8 +7,9 @@
   never has one.
 - **Fix:** The rule skips imported sessions.
 - **Open:** If the first Start arrives last, the reconnect's Start equals an unchanged repetition on its arrival, and is ignored.
-  The identity returns with an Interim-Update whose Acct-Session-Time exceeds the first session's by about 3 s. Repairing it on
-  the first Start's arrival would need the ignored request stored; that was not tried. Undoing 99a1540 would name a wrong user.
+  The identity returns with an Interim-Update whose Acct-Session-Time exceeds the first session's by about 3 s. No rule can name
+  the user. A Stop at 4 s, a Start with delay 0 at 7 s and one with delay 8 at 8 s also come from a single session: its client repeats
+  the Start unchanged, gets no response, and fails over with an updated delay. The identity is unknown in both histories.
 - **Test:** `ImportedSessionTest.StartWithoutATimestampAfterItsStopIsAReconnect` and
   `RequestOrderKnownIssueTest.ReconnectWithoutATimestampSurvives*`.
 - **Cost:** None.

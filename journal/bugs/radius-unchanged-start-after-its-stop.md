@@ -12,5 +12,4 @@
   identity waits for the next Interim-Update, and the plan for one that names it.
 - **Rerun:** The finder's campaign had 1 and 6 wrong final states of 40 such addresses in two runs before the fix, and none in
   one run after its first part, for stopped sessions. In that run 7 look-ups were still wrong, all for such clients.
-- **Open:** An unchanged Interim-Update after the Stop still revives a session that lacks its Start. No fix was tried;
-  `RequestOrderKnownIssueTest.UnchangedUpdateWithout*` shows it. A run with the whole fix had 2 wrong final states.
+- **Later:** [The remaining cases](radius-undated-requests.md) have their own file.

@@ -105,16 +105,27 @@ void AccountingServer::handle_outcome(std::uint32_t partition, const Outcome& ou
   if (result != AccountingResult::kUnchanged || !request->is_foreign) {
     request->result = std::max(request->result, result);
   }
-  visit_generated_packets(outcome, [&](Direction, ByteView follow_up) {
-    if (!has_capacity(partition)) {
+  const auto submit_report = [&](std::uint32_t destination, const SessionReport& report) {
+    if (!has_capacity(destination)) {
       request->result = AccountingResult::kOverloaded;
       return;
     }
-    append_report(partition, encode_to_bytes(make_follow_up_report(request->report, follow_up)),
-                  request);
+    append_report(destination, encode_to_bytes(report), request);
     ++request->record_count;
+  };
+  visit_generated_packets(outcome, [&](Direction, ByteView follow_up) {
+    request->has_follow_up = true;
+    submit_report(partition, make_follow_up_report(request->report, follow_up));
   });
   if (!outcome.generated.empty()) edge_.flush_partition(partition);
+  if (request->record_count == 1 && request->report.is_ambiguous_stop() &&
+      !request->has_follow_up && request->result < AccountingResult::kFailed) {
+    request->report.scope = SessionScope::kUnmatchedSession;
+    for (std::uint32_t destination = 0; destination < plan_.partition_count; ++destination) {
+      submit_report(destination, request->report);
+      edge_.flush_partition(destination);
+    }
+  }
   if (--request->record_count == 0) {
     finish_request(*request, outcome.verdict == Verdict::kLost
                                  ? "its outcome was lost"

@@ -65,6 +65,7 @@ class AccountingServer {
     AccountingResult result = AccountingResult::kNoSubscriber;
     bool is_foreign = false;  // Every address is outside subscriber_prefixes.
     SessionReport report;     // A follow-up repeats it as the Stop of an address.
+    bool has_follow_up = false;
   };
 
   void submit_request(const SocketAddress& client, AccountingRequest request, MonotonicTime now);

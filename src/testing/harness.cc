@@ -143,6 +143,7 @@ class Harness::Implementation {
       effect = std::max(effect, full_batch_.get_records()[0].session_effect);
       for (const GeneratedPacket& follow_up : result.generated_packets) {
         reports.push_back(make_follow_up_report(cause, follow_up.bytes));
+        ++follow_up_count;
       }
     }
     return effect;
@@ -165,6 +166,7 @@ class Harness::Implementation {
   std::vector<Partition> partitions;
   std::vector<std::vector<std::unique_ptr<ShardExecutor>>> shards;  // By function.
   std::vector<Json> events;
+  std::size_t follow_up_count = 0;
   Time time = kStartTime;
   bool has_edge_loss = false;
   std::optional<Duration> queueing_delay;  // Without one, the clock is that of a capture.
@@ -320,8 +322,14 @@ SessionEffect Harness::report_session(const SessionReport& report) {
         implementation_->chain.config.plan.get_partition(report.subscriber), report);
   }
   SessionEffect effect = SessionEffect::kNone;
+  implementation_->follow_up_count = 0;
   for (std::size_t partition = 0; partition < implementation_->partitions.size(); ++partition) {
     effect = std::max(effect, implementation_->run_session_records(partition, report));
+  }
+  if (report.is_ambiguous_stop() && implementation_->follow_up_count == 0) {
+    SessionReport unmatched = report;
+    unmatched.scope = SessionScope::kUnmatchedSession;
+    return report_session(unmatched);
   }
   return effect;
 }

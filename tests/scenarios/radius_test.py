@@ -186,6 +186,15 @@ class LocalListenerTest(ClusterTest):
         self.assertEqual(self.get_user_name(), "bob")
         self.assertEqual(send_request(STOP, b"bob"), [])
 
+    def test_unchanged_start_after_its_stop_without_an_address_gives_no_identity(self) -> None:
+        stop = [(40, STOP.to_bytes(4)), (44, b"alice"), (1, b"alice"), (41, bytes(4)),
+                (46, (4).to_bytes(4))]
+        self.client.sendto(encode_attributes(stop, 0), self.addresses[0])
+        self.client.recv(4096)
+        self.send_start("alice")
+        self.client.recv(4096)
+        self.assertEqual(self.run_command("state", "--json", "--table=sessions"), "")
+
     def test_session_follows_its_requests_while_its_prefix_is_removed(self) -> None:
         self.send_start("alice")
         self.client.recv(4096)

@@ -8,9 +8,6 @@ namespace {
 
 // Acct-Delay-Time has whole seconds, and omits the transit time.
 constexpr Duration kMaxDelayError = std::chrono::milliseconds(1100);
-// A request with neither a timestamp nor a delay is assumed to be at most this old. It is the
-// default retransmission duration of RFC 5080 section 2.2.1.
-constexpr Duration kMaxUnstatedDelay = std::chrono::seconds(30);
 // A timestamp that is older on arrival may come from a clock that was set back.
 constexpr Duration kMaxTimestampLag = std::chrono::seconds(300);
 
@@ -23,6 +20,15 @@ EventTime get_event_time(const SessionReport& report) {
   }
   const Time time = report.start_time + report.get_session_time();
   return {time, time + std::chrono::seconds(1) - Duration(1)};
+}
+
+bool is_undated(const SessionReport& report) {
+  return !report.has_timestamp && (!report.has_delay || report.has_zero_delay);
+}
+
+EventTime get_possible_event_time(const SessionReport& report) {
+  const EventTime time = get_event_time(report);
+  return {is_undated(report) ? get_earliest_repeated_time(report) : time.earliest, time.latest};
 }
 
 std::optional<Time> find_late_event_time(const SessionReport& report, Time now) {
@@ -43,8 +49,13 @@ void HoldingEvidence::add_report(const SessionReport& report, const EventTime& t
   if (time.earliest <= last_time) return;
   last_time = time.earliest;
   if (report.has_delay && report.listener_time && report.status != SessionStatus::kStop) {
-    last_listener_time = *report.listener_time - kMaxDelayError;
+    last_listener_time =
+        report.has_timestamp ? *report.listener_time - kMaxDelayError : time.earliest;
   }
+}
+
+bool has_lagging_timestamp(const SessionReport& report) {
+  return report.listener_time > get_event_time(report).latest + kMaxTimestampLag;
 }
 
 EventTime reconcile_clocks(const SessionReport& report, EventTime time,
@@ -55,8 +66,8 @@ EventTime reconcile_clocks(const SessionReport& report, EventTime time,
       evidence.first_listener_time == Time{} && report.has_delay && !report.has_zero_delay;
   const Duration lead = *report.listener_time -
                         (uses_client_time ? evidence.first_time : evidence.first_listener_time);
-  const bool is_lagging = *report.listener_time - get_event_time(report).latest > kMaxTimestampLag;
-  if ((report.has_delay && lead > kMaxDelayError) || (is_lagging && lead > Duration::zero())) {
+  if ((report.has_delay && lead > kMaxDelayError) ||
+      (has_lagging_timestamp(report) && lead > Duration::zero())) {
     time.latest = std::max(time.latest, evidence.last_time);
   }
   if (*report.listener_time < evidence.last_listener_time) {

@@ -12,6 +12,10 @@ namespace chainkeeper::nat {
 // A failover causes shorter delays.
 inline constexpr Duration kMinReportedLateness = std::chrono::milliseconds(500);
 
+// An undated request is assumed to be at most this old. It is the default retransmission duration
+// of RFC 5080 section 2.2.1.
+inline constexpr Duration kMaxUnstatedDelay = std::chrono::seconds(30);
+
 // The bounds of the time of a report's event. With a timestamp they are on the client's clock.
 struct EventTime {
   Time earliest;
@@ -19,6 +23,13 @@ struct EventTime {
 };
 
 EventTime get_event_time(const SessionReport& report);
+
+// Returns whether nothing in the report distinguishes it from an unchanged repetition: it has no
+// Event-Timestamp, and its Acct-Delay-Time is 0 or absent.
+bool is_undated(const SessionReport& report);
+
+// Like get_event_time, but an undated report may be a repetition.
+EventTime get_possible_event_time(const SessionReport& report);
 
 // Returns the earliest time of a report's event, if that was provably over 500 ms before `now`, the
 // time of its stamp. Packets of the next holder may have overtaken such a report.
@@ -36,6 +47,9 @@ struct HoldingEvidence {
   void add_report(const SessionReport& report, const EventTime& time);
   bool starts_before(const HoldingEvidence& other) const { return first_time < other.last_time; }
 };
+
+// Returns whether the timestamp is so old that the client's clock may have been set back.
+bool has_lagging_timestamp(const SessionReport& report);
 
 // Widens `time` until it proves no order against `evidence` that the listener's clock contradicts.
 EventTime reconcile_clocks(const SessionReport& report, EventTime time,

@@ -118,19 +118,28 @@ bool SessionHistory::EarlyStop::ends_session(const SessionReport& report) const 
                               report.start_time > start_time + kMaxStartTimeError;
     return !is_reconnect && age <= stop.get_session_time() + kTimestampResolution;
   }
-  // Acct-Delay-Time is rounded down, so a report's event is never after its listener_time.
+  // It is a reconnect only if its session has provably started after the stopped one.
   if (!has_timestamp && !report.has_timestamp) {
-    return has_zero_delay && has_session_time && report.has_delay && !report.has_zero_delay &&
-           report.listener_time < listener_time &&
-           stop.get_session_time() <= report.get_session_time() + kMaxStartTimeError;
+    if (is_undated(report) && !is_unmatched) return false;
+    const Duration rounding = report.has_session_time && report.status != SessionStatus::kStart
+                                  ? kTimestampResolution
+                                  : Duration::zero();
+    return get_possible_event_time(report).earliest - report.get_session_time() - rounding <
+           listener_time - stop.get_session_time();
   }
   // In the Stop's second the session time decides, unless the report may be a punctual reconnect.
   const bool is_punctual = (!report.has_delay || report.has_zero_delay) &&
                            report.listener_time >= listener_time &&
                            report.listener_time < listener_time + kTimestampResolution;
-  return has_timestamp && report.has_timestamp && has_session_time && !is_punctual &&
-         time.earliest == get_event_time(stop).earliest &&
+  return has_timestamp && report.has_timestamp && (has_session_time || is_unmatched) &&
+         !is_punctual && time.earliest == get_event_time(stop).earliest &&
          stop.get_session_time() <= report.get_session_time() + kTimestampResolution;
+}
+
+bool SessionHistory::EarlyStop::follows_report(const SessionReport& report) const {
+  return report.listener_time.value_or(kNever) < listener_time ||
+         (!has_lagging_timestamp(report) &&
+          get_event_time(report).latest < get_event_time(make_report(report)).latest);
 }
 
 // Each entry is a StoredEntry, its identity, a zero byte, each plan after its length, and a zero.
@@ -249,13 +258,10 @@ bool SessionHistory::Entry::may_be_reused_by(const SessionReport& report,
 }
 
 // Returns whether this ended session lacks its Start, and began so recently that its client may
-// still repeat that Start unchanged. A Stop with Acct-Session-Time sets evidence.last_time to the
-// session's earliest start. Without that attribute, only end_time bounds the start.
+// still repeat that Start unchanged.
 bool SessionHistory::Entry::is_own_late_start(const SessionReport& report) const {
   const bool is_imported = evidence.first_listener_time == Time{};  // It has no hash of its Start.
-  const Time latest_start = evidence.last_time == Time{}
-                                ? end_time
-                                : std::min(start_time, evidence.last_time) + kMaxStartTimeError;
+  const Time latest_start = std::min(latest_start_time, evidence.first_time);
   return (state == State::kStopped || state == State::kDisplaced) &&
          report.status == SessionStatus::kStart && !report.has_timestamp &&
          start_datagram_hash == 0 && !is_imported &&
@@ -268,8 +274,11 @@ bool SessionHistory::Entry::is_of_previous_session(const SessionReport& report,
                                                    const EventTime& time) const {
   if (time.latest < reuse_time) return true;
   // The earlier session of a Stop without an address may have had another address.
-  const bool uses_start = report.scope == SessionScope::kSession && start_datagram_hash != 0;
-  const Time boundary = uses_start ? std::max(reuse_time, start_time) : reuse_time;
+  const bool uses_start = report.scope != SessionScope::kAddress && start_datagram_hash != 0;
+  const Time earliest_start = report.scope == SessionScope::kUnmatchedSession && is_undated(report)
+                                  ? std::min(start_time, latest_start_time - kMaxUnstatedDelay)
+                                  : start_time;
+  const Time boundary = uses_start ? std::max(reuse_time, earliest_start) : reuse_time;
   return boundary != Time{} && get_earliest_repeated_time(report) <= evidence.first_time &&
          time.latest - report.get_session_time() + kTimestampResolution < boundary;
 }
@@ -307,6 +316,14 @@ bool SessionHistory::Entry::is_resumed_by(const SessionReport& report, Time prov
   if (state == State::kDisplaced) return proven_time > evidence.last_time;
   if (state == State::kStopped) return proven_time > end_time;
   return std::min(proven_time, report.listener_time.value_or(kNever)) > end_time;
+}
+
+// Without a Start, evidence.first_time assumes that the session has never changed its address. That
+// keeps a stale session from displacing `other`, but does not prove that `other` is the later one.
+bool SessionHistory::Entry::may_have_acquired_after(const Entry& other) const {
+  return start_datagram_hash == 0 && end_time != Time{} &&
+         end_time >= std::max(other.evidence.last_time,
+                              other.state == State::kStopped ? other.end_time : Time{});
 }
 
 // Any request may omit attributes of the identity.
@@ -356,7 +373,8 @@ bool SessionHistory::Entry::advance_revision(const SessionReport& report) {
 }
 
 SessionEffect SessionHistory::add_report(const SessionReport& report,
-                                         const HoldingEvidence* client_reset) {
+                                         const HoldingEvidence* client_reset,
+                                         bool may_have_stopped) {
   // A follow-up only completes an end. Later sessions may have started since then.
   const auto ended = std::ranges::find(entries_, hash_arrival(report), &Entry::end_arrival_hash);
   if (report.status == SessionStatus::kStop && ended != entries_.end()) {
@@ -373,7 +391,8 @@ SessionEffect SessionHistory::add_report(const SessionReport& report,
     entry = &entries_.emplace_back();
   } else {
     if (entry->is_of_previous_session(report, time)) return SessionEffect::kNone;
-    const Time proven_time = get_proven_time(report, time, entry->start_time);
+    const Time proven_time =
+        get_proven_time(report, time, std::min(entry->start_time, entry->latest_start_time));
     const bool is_own_start = entry->is_own_late_start(report);
     const bool is_reused = !is_own_start && entry->is_reused_by(report, proven_time);
     may_be_repeated = !is_own_start && !is_reused && !report.has_timestamp &&
@@ -402,7 +421,13 @@ SessionEffect SessionHistory::add_report(const SessionReport& report,
     entry->id = report.session_id;
     apply_earlier_ends(*entry, report, client_reset);
   }
-  if (is_new || entry->is_candidate()) entry->merge_identity(report);
+  if (is_new || entry->is_candidate()) {
+    // A session that may have ended gets the plan, but only a later report gives it the identity.
+    const bool may_have_ended =
+        entry->identity.empty() && (may_have_stopped || may_precede_release(report));
+    entry->merge_identity(report);
+    if (may_have_ended) entry->identity.clear();
+  }
   if (report.status == SessionStatus::kStop) return stop_session(*entry, report, time);
   const bool is_start = report.status == SessionStatus::kStart;
   if (is_start && entry->start_datagram_hash == 0)
@@ -424,8 +449,8 @@ SessionEffect SessionHistory::add_report(const SessionReport& report,
   entry->start_time = std::min(entry->start_time, time.earliest - report.get_session_time());
   entry->latest_start_time =
       std::min(entry->latest_start_time, get_event_time(report).latest - report.get_session_time());
-  if (is_new && !may_follow_last_stop(time))
-    time.latest = get_latest_acquisition_time(report, time);
+  if (is_new && entry->is_candidate() && !is_start) entry->end_time = time.latest;
+  if (is_new) time.latest = get_latest_acquisition_time(report, time);
   entry->evidence.add_report(report, time);
   displace_candidates();
   if (!entry->is_candidate()) return SessionEffect::kNone;
@@ -435,10 +460,12 @@ SessionEffect SessionHistory::add_report(const SessionReport& report,
 
 SessionEffect SessionHistory::add_report_with_stops(const SessionReport& report,
                                                     std::span<const EarlyStop> stops,
+                                                    const EarlyStop* evicted_stop,
                                                     const HoldingEvidence* client_reset) {
   for (const EarlyStop& stop : stops) add_early_stop(stop, report, client_reset);
   const std::size_t entry_count = entries_.size();
-  const SessionEffect effect = add_report(report, client_reset);
+  const SessionEffect effect = add_report(
+      report, client_reset, evicted_stop != nullptr && evicted_stop->follows_report(report));
   if (entries_.size() == entry_count) return effect;
   // If only `report` shows that the ID was reused, add_early_stop has matched the previous session.
   Entry& entry = entries_.back();
@@ -482,14 +509,14 @@ void SessionHistory::apply_earlier_ends(Entry& entry, const SessionReport& repor
   }
 }
 
-// Returns whether the only candidate's first report, at `time`, may follow a Stop that `time` also
-// contains. Its session may then have got the address after that Stop, and not at its own start.
-bool SessionHistory::may_follow_last_stop(const EventTime& time) const {
-  Time stop_time;
-  for (const Entry& entry : entries_) {
-    if (entry.state == State::kStopped) stop_time = std::max(stop_time, entry.end_time);
-  }
-  return count_candidates() == 1 && time.earliest < stop_time && stop_time <= time.latest;
+// Returns whether the report is either from a slow clock, or an unchanged repetition from before a
+// release command.
+bool SessionHistory::may_precede_release(const SessionReport& report) const {
+  return std::ranges::any_of(entries_, [&](const Entry& entry) {
+    return entry.id == 0 && entry.state == State::kReleased &&
+           get_event_time(report).latest < entry.end_time && report.has_zero_delay &&
+           report.listener_time < get_event_time(report).latest + kMaxUnstatedDelay;
+  });
 }
 
 // Two sessions that each had the address before the other both remain: either the address has
@@ -501,8 +528,9 @@ void SessionHistory::displace_candidates() {
       const bool has_outlasted = other.state == State::kStopped && other.start_time != kNever &&
                                  entry.evidence.first_time < other.start_time &&
                                  entry.evidence.last_time < other.end_time;
-      return has_outlasted || (entry.evidence.starts_before(other.evidence) &&
-                               !other.evidence.starts_before(entry.evidence));
+      const bool is_later = entry.evidence.starts_before(other.evidence) &&
+                            !other.evidence.starts_before(entry.evidence);
+      return (has_outlasted || is_later) && !entry.may_have_acquired_after(other);
     };
     if (entry.is_candidate() && std::ranges::any_of(entries_, is_successor)) {
       entry.state = State::kDisplaced;
@@ -530,6 +558,9 @@ SessionEffect SessionHistory::stop_session(Entry& entry, const SessionReport& re
                         is_report_before(report, HoldingEvidence::from_instant(entry.end_time)));
   entry.state = State::kStopped;
   entry.end_time = time.latest;
+  // So no report with a shorter Acct-Session-Time is dated after this Stop.
+  entry.latest_start_time =
+      std::min(entry.latest_start_time, time.latest - report.get_session_time());
   entry.datagram_hashes.front() = static_cast<std::uint32_t>(report.datagram_hash);
   entry.update_time = Time{};
   // If it has outlasted the first report of another candidate, it may have been the successor. With
@@ -586,7 +617,8 @@ bool SessionHistory::restore_plan(const SessionReport& report) {
 
 bool SessionHistory::is_displaced(const SessionReport& report) {
   const Entry* entry = find_entry(report);
-  return entry != nullptr && !entry->is_candidate() && entry->state != State::kStopped;
+  return entry != nullptr && entry->state != State::kStopped &&
+         (!entry->is_candidate() || count_candidates() > 1);
 }
 
 std::optional<Time> SessionHistory::find_late_stop_time(const SessionReport& report, Time now) {
@@ -598,7 +630,9 @@ std::optional<Time> SessionHistory::find_late_stop_time(const SessionReport& rep
   const Time earliest = entry->start_time + report.get_session_time();
   const Time latest = entry->latest_start_time + report.get_session_time() + kTimestampResolution;
   if (now - latest <= kMinReportedLateness) return stated_time;
-  return std::min(earliest, stated_time.value_or(kNever));
+  // The Start may have been repeated unchanged too.
+  return std::min(
+      {earliest, get_possible_event_time(report).earliest, stated_time.value_or(kNever)});
 }
 
 std::optional<Time> SessionHistory::find_overlap_end(const SessionReport& report,
@@ -616,12 +650,42 @@ std::optional<Time> SessionHistory::find_overlap_end(const SessionReport& report
   Time end_time = kNever;
   for (const Entry& entry : entries_) {
     if (entry.start_time == kNever) continue;  // It has never had the identity.
-    if (entry.evidence.first_time > start_time) {
+    if (entry.evidence.first_time > start_time &&
+        (!is_undated(report) || entry.latest_start_time > start_time)) {
       end_time = std::min(end_time, entry.evidence.first_listener_time);
     } else if (entry.is_candidate()) {
-      has_overlap |= count_candidates() > 1;  // The `stop` event of a sole candidate dates its end.
+      // The `stop` event of a sole candidate dates its end, but an undated Stop may not end it.
+      has_overlap |= count_candidates() > 1 || (is_undated(report) && &entry != known &&
+                                                updated.get_identity() == entry.identity);
     } else {
       has_overlap |= entry.state != State::kStopped || entry.id == 0 || entry.end_time > start_time;
+    }
+  }
+  return has_overlap ? std::optional(end_time) : std::nullopt;
+}
+
+std::optional<Time> SessionHistory::find_stop_overlap_end(const SessionReport& stop) {
+  if (!is_undated(stop) || needs_follow_up(stop)) return std::nullopt;
+  const Entry* known = find_entry(stop);
+  const EventTime time = get_event_time(stop);
+  const bool is_first_stop = known == nullptr ? stop.scope == SessionScope::kAddress
+                                              : known->state != State::kStopped &&
+                                                    !known->is_of_previous_session(stop, time);
+  if (!is_first_stop) return std::nullopt;
+  const Time start_time = std::min(time.latest - stop.get_session_time(),
+                                   known != nullptr ? known->latest_start_time : kNever);
+  const Time stop_time = stop.has_session_time ? start_time + stop.get_session_time() : time.latest;
+  bool has_overlap = false;
+  Time end_time = kNever;
+  for (const Entry& other : entries_) {
+    if (&other == known || other.start_time == kNever) continue;
+    if (other.latest_start_time - kMaxUnstatedDelay >= start_time) {
+      end_time = std::min(end_time, other.evidence.first_listener_time);
+    } else if (other.state != State::kStopped ||
+               other.end_time > start_time + kMinReportedLateness) {
+      // Either `stop` ends a stale session, or the other one is earlier and its Start was late.
+      has_overlap |= other.latest_start_time + kTimestampResolution > start_time &&
+                     other.latest_start_time + kMinReportedLateness < stop_time;
     }
   }
   return has_overlap ? std::optional(end_time) : std::nullopt;
@@ -651,7 +715,7 @@ bool SessionHistory::stop_session_without_address(const SessionReport& report) {
 }
 
 bool SessionHistory::end_sessions(const SessionReport& report) {
-  if (report.scope == SessionScope::kSession) return stop_session_without_address(report);
+  if (report.scope != SessionScope::kClient) return stop_session_without_address(report);
   const auto is_of_client = [&](const Entry& entry) {
     return entry.is_candidate() && (!entry.has_client || entry.client.is_same_as(report.client));
   };
@@ -739,7 +803,8 @@ std::vector<std::uint64_t> SessionHistory::list_candidate_ids() const {
 std::vector<std::uint64_t> SessionHistory::list_stoppable_ids() {
   std::vector<std::uint64_t> ids;
   for (const Entry& entry : entries_) {
-    if (is_stoppable(entry)) ids.push_back(entry.id);
+    if (is_stoppable(entry) || (entry.id != 0 && entry.state != State::kStopped))
+      ids.push_back(entry.id);
   }
   return ids;
 }

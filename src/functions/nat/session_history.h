@@ -34,13 +34,16 @@ class SessionHistory {
     bool has_timestamp = false;
     bool has_delay = false;
     bool has_session_time = false;
-    std::uint32_t padding = 0;
+    bool is_unmatched = false;  // See SessionScope::kUnmatchedSession.
+    std::array<std::uint8_t, 3> padding{};
 
     static EarlyStop from_report(const SessionReport& stop);
     // Returns the Stop with the address, the ID and the identity of `report`.
     SessionReport make_report(const SessionReport& report) const;
     // Returns whether `report`, which has the same ID, is an earlier one of the stopped session.
     bool ends_session(const SessionReport& report) const;
+    // Returns whether `report`, of any session of the same client, states an earlier event time.
+    bool follows_report(const SessionReport& report) const;
   };
 
   SessionHistory() = default;
@@ -51,12 +54,15 @@ class SessionHistory {
   void import_session(std::uint64_t id, Time start_time, Time last_time, std::string identity);
 
   // Returns the effect on the address's flows and plan. `client_reset` is the last Accounting-On or
-  // Accounting-Off of the report's client, or null.
-  SessionEffect add_report(const SessionReport& report, const HoldingEvidence* client_reset);
+  // Accounting-Off of the report's client, or null. With `may_have_stopped`, it gives no identity.
+  SessionEffect add_report(const SessionReport& report, const HoldingEvidence* client_reset,
+                           bool may_have_stopped = false);
 
   // Like add_report, but also adds `stops` as if they had the address. ends_session(report) is true
   // of each. If one releases the address, that takes the follow-up of `report`.
+  // `evicted_stop` is the client's latest Stop that is no longer stored, or null.
   SessionEffect add_report_with_stops(const SessionReport& report, std::span<const EarlyStop> stops,
+                                      const EarlyStop* evicted_stop,
                                       const HoldingEvidence* client_reset);
 
   // Returns the plans of the session that has regained the address, until restore_plan.
@@ -67,7 +73,7 @@ class SessionHistory {
   // Returns whether end_sessions or add_early_stop needs `report` repeated as the address's Stop.
   bool needs_follow_up(const SessionReport& report) const;
 
-  // Returns whether the report's session has lost the address, and has not stopped.
+  // Returns whether the report's session has lost the address or is disputed, and has not stopped.
   bool is_displaced(const SessionReport& report);
 
   // Like find_late_event_time. Without a timestamp, it also dates the Stop `report` by its
@@ -77,6 +83,10 @@ class SessionHistory {
   // If `report` first shows that a session may have started while an ended one had the identity,
   // returns the listener time of the next session's start, or kNever. `updated` has the report.
   std::optional<Time> find_overlap_end(const SessionReport& report, const SessionHistory& updated);
+
+  // Likewise if an undated `stop` first shows that an earlier session's Start may have been
+  // repeated unchanged during the stopped session.
+  std::optional<Time> find_stop_overlap_end(const SessionReport& stop);
 
   // Ends the sessions that a report without an address names. Returns false if there are none.
   // An ended owner keeps the flows and the plan until the report's follow-up.
@@ -90,7 +100,7 @@ class SessionHistory {
   // Empty if it is unknown.
   std::string get_identity() const;
   std::vector<std::uint64_t> list_candidate_ids() const;
-  // Returns the IDs of the sessions on which a Stop without an address has an effect.
+  // Returns the IDs of the sessions that a Stop without an address can end or date.
   std::vector<std::uint64_t> list_stoppable_ids();
 
  private:
@@ -101,7 +111,7 @@ class SessionHistory {
     HoldingEvidence evidence;
     Time start_time = kNever;  // The earliest.
     Time latest_start_time = kNever;
-    Time end_time;      // The latest.
+    Time end_time;      // The latest. Until then, that of a first report that is no Start.
     Time reuse_time;    // Earlier reports belong to a previous session with this ID.
     Time dispute_time;  // Set if another candidate has appeared since its last report.
     Time update_time;   // A stamp's. Zero until evict_entries.
@@ -131,6 +141,7 @@ class SessionHistory {
     bool is_of_previous_session(const SessionReport& report, const EventTime& time) const;
     bool matches_imported_identity(const SessionReport& report) const;
     bool is_resumed_by(const SessionReport& report, Time proven_time) const;
+    bool may_have_acquired_after(const Entry& other) const;
     void merge_identity(const SessionReport& report);
     // Returns false for a repeated or late report.
     bool advance_revision(const SessionReport& report);
@@ -147,7 +158,7 @@ class SessionHistory {
                           const HoldingEvidence* client_reset);
   void add_early_stop(const EarlyStop& stop, const SessionReport& report,
                       const HoldingEvidence* client_reset);
-  bool may_follow_last_stop(const EventTime& time) const;
+  bool may_precede_release(const SessionReport& report) const;
   void displace_candidates();
   SessionEffect stop_session(Entry& entry, const SessionReport& report, const EventTime& time);
   SessionEffect update_owner(Entry& entry, const SessionReport& report, bool is_new_start);

@@ -68,6 +68,11 @@ void SessionTable::declare_histories(TableSetup& setup, BlockEventEmitter emit_b
   });
 }
 
+void SessionTable::declare_evicted_stops(TableSetup& setup) {
+  evicted_stops_.emplace(setup, "session_evicted_stops", TableOptions{kMaxClientResetCount});
+  early_stops_->set_expiry_handler([this](auto row, Context&) { record_evicted_stop(*row); });
+}
+
 SessionEffect SessionTable::admit_report(const SessionReport& report) {
   if (!Json::accept(report.identity)) throw InputError("the session's identity is not JSON");
   if (report.scope != SessionScope::kAddress) return SessionEffect::kNone;
@@ -93,7 +98,8 @@ SessionEffect SessionTable::admit_report(const SessionReport& report) {
       if (stop->ends_session(report)) stops.push_back(*stop);
     });
   }
-  const SessionEffect effect = history.add_report_with_stops(report, stops, client_reset);
+  const SessionEffect effect = history.add_report_with_stops(
+      report, stops, evicted_stops_->peek(report.client), client_reset);
   admitted_history_ = std::move(history);
   admitted_report_ = report;
   return effect;
@@ -112,7 +118,9 @@ void SessionTable::apply_report(const SessionReport& report, Context& context) {
   if (report.status != SessionStatus::kStop && !report.restores_plan &&
       early_stops_->get_row_count() != 0) {
     early_stops_->visit_group(report.session_id, [&](auto stop) {
-      if (stop->ends_session(report)) report_overtaken_stop(stop->make_report(report), context);
+      if (!stop->ends_session(report)) return;
+      report_overtaken_stop(stop->make_report(report), context);
+      report_overtaken_start(stop->make_report(report), *admitted_history_, context);
     });
   }
   report_overtaken_stop(report, context);
@@ -138,6 +146,11 @@ void SessionTable::report_overtaken_stop(const SessionReport& report, Context& c
   if (since && history.is_displaced(report)) {
     emit_session_event("late_stop", subscriber, report.identity, context, since);
   }
+  if (const std::optional<Time> until = history.find_stop_overlap_end(report)) {
+    emit_session_event("late_start", subscriber, report.identity, context,
+                       get_possible_event_time(report).earliest - report.get_session_time(),
+                       *until);
+  }
 }
 
 // The identities that have ended since this session's start may have named its packets.
@@ -155,6 +168,12 @@ void SessionTable::apply_report_without_address(const SessionReport& report, Con
   std::size_t follow_up_count = 0;
   const auto end_sessions = [&](HostId subscriber) {
     SessionHistory history = read_history(subscriber);
+    if (report.scope == SessionScope::kSession) {
+      SessionReport stop = report;
+      stop.subscriber = get_host_key(subscriber);
+      report_overtaken_stop(stop, context);
+      if (is_undated(stop)) report_overtaken_start(stop, history, context);
+    }
     const std::optional<Time> late_since = history.find_late_stop_time(report, context.get_time());
     if (!history.end_sessions(report)) return;
     // The other functions need the address.
@@ -177,6 +196,9 @@ void SessionTable::apply_report_without_address(const SessionReport& report, Con
     }
     return sessions_.visit_rows_if([](const Session&) { return true; }, visit_row);
   }
+  // A dated Stop has already spared each known session for good.
+  if (report.scope == SessionScope::kUnmatchedSession && !is_undated(report))
+    return store_early_stop(report, context.get_time());
   std::vector<HostId> subscribers;
   candidates_->visit_group(report.session_id,
                            [&](auto row) { subscribers.push_back(row.get_key().subscriber); });
@@ -191,7 +213,10 @@ void SessionTable::apply_report_without_address(const SessionReport& report, Con
 
 void SessionTable::store_early_stop(const SessionReport& report, Time now) {
   const EarlyStopKey key{report.session_id, report.datagram_hash};
-  if (early_stops_->peek(key) != nullptr) return;  // Its first arrival dates it best.
+  if (const auto row = early_stops_->find(key)) {  // Its first arrival dates it best.
+    row->is_unmatched |= report.scope == SessionScope::kUnmatchedSession;
+    return;
+  }
   if (early_stops_->is_full()) {
     std::vector<std::pair<Time, EarlyStopKey>> rows;  // With their deadlines.
     early_stops_->visit_rows_if(
@@ -199,10 +224,19 @@ void SessionTable::store_early_stop(const SessionReport& report, Time now) {
         [&](auto row) { rows.emplace_back(row.get_deadline(), row.get_key()); });
     std::ranges::partial_sort(rows, rows.begin() + kEvictedEarlyStopCount);
     rows.resize(kEvictedEarlyStopCount);
-    for (const auto& [deadline, oldest_key] : rows) early_stops_->find(oldest_key).erase();
+    for (const auto& [deadline, oldest_key] : rows) {
+      const auto row = early_stops_->find(oldest_key);
+      record_evicted_stop(*row);
+      row.erase();
+    }
   }
   *early_stops_->insert(key, now + SessionHistory::kRetention) =
       SessionHistory::EarlyStop::from_report(report);
+}
+
+void SessionTable::record_evicted_stop(const SessionHistory::EarlyStop& stop) {
+  const auto row = evicted_stops_->find_or_insert(stop.client);
+  if (row && row->listener_time <= stop.listener_time) *row = stop;
 }
 
 void SessionTable::end_session(HostId subscriber, Context& context) {

@@ -26,6 +26,7 @@ class SessionTable {
   SessionTable(TableSetup& setup, const NatConfig& config);
   // Completes the construction. Saved state requires these tables to follow the older ones.
   void declare_histories(TableSetup& setup, BlockEventEmitter emit_block_events);
+  void declare_evicted_stops(TableSetup& setup);
 
   // Changes no table. Throws InputError if the table is full or the identity is invalid.
   SessionEffect admit_report(const SessionReport& report);
@@ -82,6 +83,7 @@ class SessionTable {
   void apply_report_without_address(const SessionReport& report, Context& context);
   // Evicts the oldest rows of early_stops_ if it is full.
   void store_early_stop(const SessionReport& report, Time now);
+  void record_evicted_stop(const SessionHistory::EarlyStop& stop);
 
   Table<HostId, Session> sessions_;
   BlobTable<HostId> identities_;                     // Of the active sessions.
@@ -90,6 +92,8 @@ class SessionTable {
   std::optional<Table<CandidateKey, std::uint8_t>> candidates_;  // See list_stoppable_ids.
   std::optional<Table<SessionClient, HoldingEvidence>> client_resets_;
   std::optional<Table<EarlyStopKey, SessionHistory::EarlyStop>> early_stops_;
+  // Each client's latest Stop that early_stops_ has lost.
+  std::optional<Table<SessionClient, SessionHistory::EarlyStop>> evicted_stops_;
   BlockEventEmitter emit_block_events_;
   std::optional<SessionHistory> admitted_history_;  // Empty between two records.
   SessionReport admitted_report_;                   // Valid with admitted_history_.

@@ -28,6 +28,7 @@ struct RequestFields {
   bool has_address = true;
   std::uint8_t identifier = 0;  // Of the RADIUS header.
   bool has_ipv6_prefix = false;
+  std::uint32_t address_offset = 0;  // From the address that the chain looks up.
 };
 
 class AccountingChain {
@@ -45,7 +46,8 @@ class AccountingChain {
         {44, "id-" + (fields.session_id.empty() ? fields.user : fields.session_id)},
         {32, fields.client}};
     if (!fields.user.empty()) attributes.emplace_back(1, fields.user);
-    if (fields.has_address) attributes.emplace_back(8, encode_integer(kAddress));
+    if (fields.has_address)
+      attributes.emplace_back(8, encode_integer(kAddress + fields.address_offset));
     if (fields.has_ipv6_prefix)
       attributes.emplace_back(97, std::string("\0\x40\xfd\0\0\0\0\0\0\1", 10));
     for (const std::string& plan : fields.plans) attributes.emplace_back(11, plan);

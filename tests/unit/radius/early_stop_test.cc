@@ -164,6 +164,39 @@ TEST_F(OvertakingStopTest, LateReconnectInTheSecondOfAnAppliedStopKeepsItsIdenti
   expect_holder("alice", "premium");
 }
 
+// The session starts at 100, but Acct-Delay-Time has whole seconds.
+TEST_F(OvertakingStopTest, SessionOfUnderOneSecondWithoutATimestampEnds) {
+  send_request(remove_address({kStop, "alice", {}, 0, 0}));
+  advance_to(105.7);
+  send_request({kStart, "alice", {}, {}, 5, "", {"premium"}});
+  expect_holder("", "");
+}
+
+TEST_F(OvertakingStopTest, AppliedStopSparesAnUndatedReconnectOnAnotherAddress) {
+  send_request({.user = "alice", .delay = 0, .address_offset = 1});
+  advance_to(104.3);
+  send_request(remove_address({kStop, "alice", {}, 4, 0}));
+  advance_to(104.5);
+  send_request({kStart, "alice", {}, {}, 0, "", {"premium"}});
+  expect_holder("alice", "premium");
+}
+
+TEST_F(OvertakingStopTest, LateStopThatMatchesAnotherAddressSparesAnUndatedReconnect) {
+  send_request({.user = "alice", .delay = 0, .address_offset = 1});
+  advance_to(106.3);
+  send_request({kStart, "alice", {}, {}, 0, "", {"premium"}});
+  advance_to(107.3);
+  send_request(remove_address({kStop, "alice", {}, 4, 0}));
+  expect_holder("alice", "premium");
+}
+
+TEST_F(OvertakingStopTest, SessionOfUnderOneSecondWithoutASessionTimeEnds) {
+  send_request(remove_address({kStop, "alice", 100}));
+  advance_to(103.4);
+  send_request({kStart, "alice", 100, {}, {}, "", {"premium"}});
+  expect_holder("", "");
+}
+
 using OvertakingStopKnownIssueTest = OvertakingStopTest;
 
 // The Start equals an unchanged repetition from a session of 57 s.
@@ -173,14 +206,6 @@ TEST_F(OvertakingStopKnownIssueTest, StopWithoutASessionTimeSparesAReconnectAfte
   send_request({kStart, "alice", 43, {}, 0});
   const std::string user = look_up_user();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(user, "alice"), "alice");
-}
-
-// The session starts at 100. Acct-Delay-Time has whole seconds, so the Start equals a reconnect.
-TEST_F(OvertakingStopKnownIssueTest, SessionOfUnderOneSecondWithoutATimestampEnds) {
-  send_request(remove_address({kStop, "alice", {}, 0, 0}));
-  advance_to(105.7);
-  send_request({kStart, "alice", {}, {}, 5});
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(look_up_user(), "alice"), "alice");
 }
 
 // Every request arrives, up to three times and up to 60 s late. Each seed selects the attributes.

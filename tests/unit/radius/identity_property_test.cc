@@ -27,7 +27,7 @@ struct Delivery {
 // The holders of one address follow each other. Each seed selects the attributes and the faults.
 class ClientModel {
  public:
-  explicit ClientModel(int seed) : random_(seed) {
+  ClientModel(int seed, bool is_dual_stack) : is_dual_stack_(is_dual_stack), random_(seed) {
     for (int index = 0; index < kHolderCount; ++index) add_holder(index);
     std::ranges::stable_sort(deliveries, {}, &Delivery::processing_time);
   }
@@ -40,6 +40,8 @@ class ClientModel {
 
   std::vector<Delivery> deliveries;
   std::vector<std::string> users;  // By holder.
+  // Likewise: the session is single-stack and older than its address, so it looks like a stale one.
+  std::vector<bool> stale_session_flags;
 
  private:
   bool draw_flag(double probability) { return draw_time(1) < probability; }
@@ -51,10 +53,11 @@ class ClientModel {
     users.push_back(fmt::format("user{}", index));
     RequestFields fields{.user = users.back(), .session_id = std::to_string(next_id_)};
     if (!reuses_ids_) ++next_id_;
-    // A dual-stack session can get the address long after its start.
+    // A session can get the address long after its start.
     const bool has_start = draw_flag(0.85);
     const double start_time = has_start ? now_ : now_ - 3600;
-    fields.has_ipv6_prefix = !has_start;
+    fields.has_ipv6_prefix = !has_start && is_dual_stack_;
+    stale_session_flags.push_back(!has_start && !is_dual_stack_);
     const auto report_event = [&](StatusType status) {
       fields.status = status;
       fields.session_time.reset();
@@ -90,6 +93,7 @@ class ClientModel {
     } while (draw_flag(0.3));
   }
 
+  bool is_dual_stack_;
   std::mt19937 random_;
   double timestamp_rate_ = draw_rate();
   double delay_rate_ = draw_rate();
@@ -107,10 +111,10 @@ struct HolderKnowledge {
   bool has_ended = false;
 };
 
-TEST(IdentityPropertyTest, IdentityIsTheLastReportedHoldersAndIsKnownIfTheRequestsDecideIt) {
+void check_identities(bool is_dual_stack) {
   int decided_count = 0;
   for (int seed = 0; seed < kSeedCount; ++seed) {
-    const ClientModel model(seed);
+    const ClientModel model(seed, is_dual_stack);
     AccountingChain chain;
     std::array<HolderKnowledge, kHolderCount> holders;
     std::vector<const Delivery*> delivered;
@@ -147,7 +151,12 @@ TEST(IdentityPropertyTest, IdentityIsTheLastReportedHoldersAndIsKnownIfTheReques
       const bool is_decided =
           has_holder && std::ranges::all_of(delivered, [&](const Delivery* other) {
             const double lead = holders[newest_index].last_time - other->event_time;
-            return other->holder_index == newest_index || lead > 2 * model.get_resolution();
+            // The same requests arise if the other one has the address, and this one is stale.
+            const bool may_be_holder = model.stale_session_flags[newest_index] &&
+                                       !std::isinf(holders[other->holder_index].last_time) &&
+                                       !holders[other->holder_index].has_ended;
+            return other->holder_index == newest_index ||
+                   (lead > 2 * model.get_resolution() && !may_be_holder);
           });
       decided_count += is_decided ? 1 : 0;
       // If a holder's end is unreported, and the later ones have ended at about the time of its
@@ -173,6 +182,14 @@ TEST(IdentityPropertyTest, IdentityIsTheLastReportedHoldersAndIsKnownIfTheReques
     }
   }
   EXPECT_GT(decided_count, kSeedCount * 5);
+}
+
+TEST(IdentityPropertyTest, IdentityIsTheLastReportedHoldersAndIsKnownIfTheRequestsDecideIt) {
+  check_identities(/*is_dual_stack=*/true);
+}
+
+TEST(IdentityPropertyTest, SingleStackSessionThatChangesItsAddressIsKnownUnlessItMayBeStale) {
+  check_identities(/*is_dual_stack=*/false);
 }
 
 // A client may go on reporting a single-stack session during its successor's. Any request may be

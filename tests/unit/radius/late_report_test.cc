@@ -117,6 +117,7 @@ TEST_F(LateReportTest, StartBetweenTwoKnownSessionsIsReportedOnce) {
   EXPECT_THAT(take_late_ends(), ElementsAre());
 }
 
+// The session time shows that the Stop is late. The Start may have been late too.
 TEST_F(LateReportTest, UnchangedStopWithoutATimestampHasItsSessionTime) {
   for (const bool has_address : {true, false}) {
     const int start_second = has_address ? 100 : 200;
@@ -129,7 +130,7 @@ TEST_F(LateReportTest, UnchangedStopWithoutATimestampHasItsSessionTime) {
         {.status = kStop, .user = user, .session_time = 3, .delay = 0, .has_address = has_address});
     EXPECT_THAT(take_late_ends(),
                 ElementsAre(testing::Pair(
-                    user, format_time(harness.get_time() - std::chrono::milliseconds(7100)))));
+                    user, format_time(harness.get_time() - std::chrono::seconds(30)))));
   }
 }
 
@@ -251,27 +252,84 @@ TEST_F(EarlyStopTest, StopExpires) {
   EXPECT_EQ(harness.count_rows("nat", "session_early_stops"), 0);
 }
 
-class StopWithoutAddressKnownIssueTest : public LateReportTest {};
-
-TEST_F(StopWithoutAddressKnownIssueTest, StopOutlastsThousandsOfLaterOnes) {
-  send_request({kStop, "alice", 90, 90, 10});
-  send_stop_without_address("bob");
+TEST_F(EarlyStopTest, StopOutlastsThousandsOfLaterOnes) {
   advance_to(101);
   for (int index = 0; index < 4096; ++index) send_stop_without_address(std::to_string(index));
+  harness.fail_over();
   send_request({kStart, "bob", 96, {}, 5});
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(look_up_user(), "bob"), "bob");
+  EXPECT_EQ(look_up_user(), "");
+  send_request({kStart, "carol", 101, {}, 0});
+  EXPECT_EQ(look_up_user(), "carol");
+}
+
+TEST_F(EarlyStopTest, StartFromBeforeAnExpiredStopGetsItsIdentityWithALaterUpdate) {
+  advance_to(800);
+  send_request({kStart, "carol", 96, {}, 704, "", {"premium"}});
+  EXPECT_EQ(look_up_user(), "");
+  EXPECT_EQ(get_plan(), "premium");
+  send_request({kInterim, "carol", 800, 704, 0});
+  EXPECT_EQ(look_up_user(), "carol");
+}
+
+TEST_F(EarlyStopTest, ExpiredStopSparesAnotherClient) {
+  advance_to(800);
+  send_request({kStart, "carol", 96, {}, 704, "", {}, "other"});
+  EXPECT_EQ(look_up_user(), "carol");
+}
+
+TEST_F(EarlyStopTest, ExpiredStopSparesAStartFromAClockThatWasSetBack) {
+  advance_to(800);
+  send_request({kStart, "carol", -3600, {}, 0});
+  EXPECT_EQ(look_up_user(), "carol");
 }
 
 // The Start is an unchanged repetition, 4 s after its event.
-TEST_F(StopWithoutAddressKnownIssueTest, StopAfterARepeatedStartEndsTheSession) {
+TEST_F(LateReportTest, StopAfterARepeatedStartEndsTheSession) {
   send_request({.status = kStart, .user = "bob", .delay = 0});
   advance_to(102);
   send_request(
       {.status = kStop, .user = "bob", .session_time = 6, .delay = 0, .has_address = false});
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(look_up_user(), "bob"), "bob");
+  EXPECT_EQ(look_up_user(), "");
+}
+
+TEST_F(LateReportTest, StopWithoutAnAddressThatAStartOvertookIsReported) {
+  send_request({kStart, "carol", 100, {}, 0});
+  send_request({kStop, "alice", 90, 90, {}, "", {}, "gateway", /*has_address=*/false});
+  expect_late_end(std::chrono::seconds(10));
+}
+
+TEST_F(LateReportTest, StopOfADisputedSessionIsReported) {
+  send_request({kStart, "bob", 100});
+  advance_to(110);
+  send_request({kStart, "carol"});
+  harness.take_events();
+  send_request({kStop, "bob", 103, 3});
+  EXPECT_THAT(
+      take_late_ends(),
+      ElementsAre(testing::Pair("bob", format_time(harness.get_time() - std::chrono::seconds(7)))));
+}
+
+class StopWithoutAddressKnownIssueTest : public EarlyStopTest {};
+
+// Without the evicted Stop, the Start equals a punctual one.
+TEST_F(StopWithoutAddressKnownIssueTest, EvictedStopEndsTheSessionOfAnUndatedStart) {
+  send_request({kStop, "carol", {}, 4, 0, "", {}, "gateway", /*has_address=*/false});
+  advance_to(101);
+  for (int index = 0; index < 4096; ++index) send_stop_without_address(std::to_string(index));
+  send_request({kStart, "carol", {}, {}, 0});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(look_up_user(), "carol"), "carol");
 }
 
 class LateReportKnownIssueTest : public LateReportTest {};
+
+// The session has lasted from 96 to 101. Its requests equal those of one from 100 to 105.
+TEST_F(LateReportKnownIssueTest, EquallyLateStartAndStopAreReported) {
+  send_request({.status = kStart, .user = "bob", .delay = 0});
+  advance_to(105);
+  harness.take_events();
+  send_request({.status = kStop, .user = "bob", .session_time = 5, .delay = 0});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(take_late_ends().empty()), "take_late_ends");
+}
 
 // The address has passed to Bob, but no listener has received the requests yet.
 TEST_F(LateReportKnownIssueTest, PacketBeforeTheReportDoesNotNameThePreviousHolder) {

@@ -152,6 +152,12 @@ TEST_F(RequestOrderTest, DelayOrdersAStartAndAReleaseDespiteASlowClock) {
       EXPECT_EQ(look_up_user(), "");
       EXPECT_EQ(send_request({kStart, user, second - clock_lag, {}, delay, "", {"premium"}}),
                 kHandover);
+      // Only these equal an unchanged repetition from before the release.
+      const bool may_be_repeated = delay == 0 && clock_lag < 30;
+      EXPECT_EQ(look_up_user(), may_be_repeated ? "" : user);
+      EXPECT_EQ(get_plan(), "premium");
+      advance_to(second + 10.2);
+      send_request({kInterim, user, second + 10 - clock_lag, 10, 0});
       EXPECT_EQ(look_up_user(), user);
       EXPECT_EQ(get_plan(), "premium");
     }
@@ -522,7 +528,63 @@ TEST_F(RequestOrderTest, OlderSessionGetsAnAddressInTheSecondOfItsHoldersStop) {
   }
 }
 
+TEST_F(RequestOrderTest, UnchangedStartWithoutATimestampAfterAStopWithoutAnAddress) {
+  advance_to(4);
+  send_request({kStop, "alice", {}, 4, 0, "", {}, "gateway", /*has_address=*/false});
+  advance_to(7);
+  send_request({kStart, "alice", {}, {}, 0});
+  EXPECT_EQ(look_up_user(), "");
+  advance_to(17);
+  send_request({kInterim, "alice", {}, 10, 0});  // So the Start was a reconnect.
+  EXPECT_EQ(look_up_user(), "alice");
+}
+
+TEST_F(RequestOrderTest, StartAfterALongSessionsStopWithoutAnAddressIsAReconnect) {
+  advance_to(4);
+  send_request({kStop, "alice", {}, 28, 0, "", {}, "gateway", /*has_address=*/false});
+  advance_to(7);
+  send_request({kStart, "alice", {}, {}, 0});
+  EXPECT_EQ(look_up_user(), "alice");
+}
+
+TEST_F(RequestOrderTest, UnchangedUpdateWithoutATimestampAfterItsStopGivesNoIdentity) {
+  advance_to(5);
+  send_request({kStop, "alice", {}, 5, 0});
+  advance_to(8);
+  send_request({kInterim, "alice", {}, 2, 0});
+  EXPECT_EQ(look_up_user(), "");
+}
+
+TEST_F(RequestOrderTest, UnchangedStartFromBeforeAReleaseGivesNoIdentity) {
+  advance_to(3);
+  release_address();
+  for (const int second : {5, 29}) {
+    advance_to(second);
+    send_request({kStart, "alice", 0, {}, 0});
+    EXPECT_EQ(look_up_user(), "") << second;
+  }
+}
+
+TEST_F(RequestOrderTest, OlderSessionDisputesAHolderThatStartedInTheSameSecond) {
+  send_request({kStart, "alice", 0, {}, 0});
+  advance_to(0.5);
+  send_request({kInterim, "bob", 0, 3600, 0});
+  EXPECT_EQ(look_up_user(), "");
+  advance_to(60);
+  send_request({kInterim, "alice", 60, 60, 0});
+  EXPECT_EQ(look_up_user(), "alice");
+}
+
 using RequestOrderKnownIssueTest = RequestOrderTest;
+
+// The request equals the punctual Start of the next holder.
+TEST_F(RequestOrderKnownIssueTest, UndatedStartFromBeforeAReleaseGivesNoIdentity) {
+  advance_to(3);
+  release_address();
+  advance_to(5);
+  send_request({kStart, "alice", {}, {}, 0});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(look_up_user(), "alice"), "alice");
+}
 
 // On arrival the reconnect's Start equals an unchanged repetition of the first Start.
 TEST_F(RequestOrderKnownIssueTest, ReconnectWithoutATimestampSurvivesTheFirstStartThatItOvertook) {
@@ -552,15 +614,6 @@ TEST_F(RequestOrderKnownIssueTest, StaleUpdateOfAnUnknownDualStackSessionDoesNot
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(look_up_user(), "bob"), "bob");
 }
 
-// The requests equal those of a reconnect with the same ID, on another address.
-TEST_F(RequestOrderKnownIssueTest, UnchangedStartWithoutATimestampAfterAStopWithoutAnAddress) {
-  advance_to(4);
-  send_request({kStop, "alice", {}, 4, 0, "", {}, "gateway", /*has_address=*/false});
-  advance_to(7);
-  send_request({kStart, "alice", {}, {}, 0});
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(look_up_user(), "alice"), "alice");
-}
-
 // The requests equal those of a later session from a client whose clock was set back.
 TEST_F(RequestOrderKnownIssueTest, UnchangedStartOfAnUnknownEarlierSessionEndsNoFlow) {
   advance_to(2);
@@ -568,23 +621,6 @@ TEST_F(RequestOrderKnownIssueTest, UnchangedStartOfAnUnknownEarlierSessionEndsNo
   advance_to(5);
   const SessionEffect effect = send_request({kStart, "alice", 0, {}, 0});
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(effect, kHandover), "kHandover");
-}
-
-TEST_F(RequestOrderKnownIssueTest, UnchangedUpdateWithoutATimestampAfterItsStopGivesNoIdentity) {
-  advance_to(5);
-  send_request({kStop, "alice", {}, 5, 0});
-  advance_to(8);
-  send_request({kInterim, "alice", {}, 2, 0});
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(look_up_user(), "alice"), "alice");
-}
-
-// The request equals a punctual one from a slow clock.
-TEST_F(RequestOrderKnownIssueTest, UnchangedStartFromBeforeAReleaseGivesNoIdentity) {
-  advance_to(3);
-  release_address();
-  advance_to(5);
-  send_request({kStart, "alice", 0, {}, 0});
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(look_up_user(), "alice"), "alice");
 }
 
 // The request equals a late one from before the release.
