@@ -14,5 +14,4 @@
   to a model of Linux's reassembly before the fix, and none after it. The three tests fail with the sources before 392e32d.
 - **Cost:** With a rate `drop` rule, each fragment defers one operation. A datagram that reuses a dropped one's identification within
   `fragment_timeout` can lose a fragment. Beyond [a subscriber's share of the table](ids-flood-fills-dropped-datagrams.md), copies pass the rate rule.
-- **Open:** A differing first fragment ends the record, so a copy then passes the rate rule. A duplicate fragment that is over 2 s
-  old makes the next equal datagram count twice. `IdsDecoyKnownIssueTest` and `IdsRateKnownIssueTest` show these.
+- **Open:** A differing first fragment ends the record, so a copy then passes the rate rule. `IdsDecoyKnownIssueTest` shows it.
