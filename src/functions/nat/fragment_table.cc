@@ -140,7 +140,11 @@ bool FragmentTable::acquire_quota(const QuotaKey& owner, Direction direction) {
   }
   const DatagramCounts* counts = datagram_counts_.peek(owner);
   if (counts != nullptr && counts->row_count >= quota) {
-    if (const auto victim = queues_.find_victim(owner.subscriber_address, direction)) {
+    const bool keeps_incomplete_datagrams =
+        counts->row_count < config_.sparse_table_datagram_quota &&
+        datagrams_.get_row_count() <= config_.max_fragmented_datagrams_per_partition / 8;
+    const auto victim = queues_.find_victim(owner.subscriber_address, direction);
+    if (victim && (!keeps_incomplete_datagrams || queues_.is_complete(*victim))) {
       erase_datagram(datagrams_.find(*victim));
     }
   }

@@ -69,6 +69,7 @@ void read_limits(ConfigReader& reader, NatConfig& config) {
   config.max_mappings_per_second = read_count("max_mappings_per_second", 0, 0, 1'000'000);
   config.max_fragmented_datagrams_per_subscriber =
       read_count("max_fragmented_datagrams_per_subscriber", 512);
+  config.sparse_table_datagram_quota = read_count("max_fragmented_datagrams_per_subscriber", 4096);
   config.max_flows_per_partition = read_count("max_flows_per_partition", 4'000'000);
   config.max_subscribers_per_partition = read_count("max_subscribers_per_partition", 500'000);
   config.max_sessions_per_partition = read_count("max_sessions_per_partition", 1'000'000);

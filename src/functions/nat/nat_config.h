@@ -41,6 +41,9 @@ struct NatConfig {
   std::uint32_t max_flows_per_subscriber = 0;
   std::uint32_t max_mappings_per_second = 0;  // 0 means no limit.
   std::uint32_t max_fragmented_datagrams_per_subscriber = 0;
+  // Replaces it for incomplete datagrams while the table is at most an eighth full. Its default
+  // exceeds the number of datagrams whose later fragments a gateway can hold for one subscriber.
+  std::uint32_t sparse_table_datagram_quota = 0;
   std::uint32_t max_flows_per_partition = 0;
   std::uint32_t max_subscribers_per_partition = 0;
   std::uint32_t max_sessions_per_partition = 0;

@@ -111,6 +111,18 @@ TEST_F(NatTest, N9CarriesMoreCompleteDatagramsThanTheQuotaPerTimeout) {
   }
 }
 
+// A gateway that lacks the first fragment holds the others for 1 s.
+TEST_F(NatTest, N9TranslatesThousandsOfDatagramsWhoseLaterFragmentsAreHeld) {
+  constexpr std::uint16_t kDatagramCount = 3000;
+  for (std::uint16_t ip_id = 0; ip_id < kDatagramCount; ++ip_id) {
+    ASSERT_EQ(get_verdict(send_outbound(build_fragments(kClient, kServer, ip_id)[0])), kForwarded);
+  }
+  advance_time(1s);
+  for (std::uint16_t ip_id = 0; ip_id < kDatagramCount; ++ip_id) {
+    ASSERT_EQ(get_verdict(send_outbound(build_fragments(kClient, kServer, ip_id)[1])), kForwarded);
+  }
+}
+
 TEST_F(NatTest, N9LeavesOthersUnharmedByAFragmentFlood) {
   start_chain(
       {"max_fragmented_datagrams_per_subscriber = 50\n"

@@ -121,6 +121,7 @@ class NatFragmentStreamTest : public NatTest, public testing::WithParamInterface
 };
 
 TEST_P(NatFragmentStreamTest, N9ForwardsATunnelAtAGigabitWithReorderedAndLostFragments) {
+  start_chain({"max_fragmented_datagrams_per_subscriber = 512"});
   std::mt19937 random(1);
   std::size_t drop_count = 0;
   for (std::uint16_t ip_id = 0; ip_id < 20'000; ++ip_id) {
