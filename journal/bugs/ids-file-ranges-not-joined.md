@@ -3,8 +3,8 @@
 - **Found:** The case `subslice--subslice-01` of Suricata's test suite, which fetches one file in five ranges.
 - **Cause:** Each `206` response was a body of its own. `Content-Range` was not read, so nothing matched across two.
 - **Fix:** `PartialFiles` keeps ranges by subscriber and URL, and `RangeInspector` matches the bytes from offset 0 as one more body.
-  A `200` response joins them when a FIN or a drop interrupts it, since a client that resumed a blocked download got all of it.
-- **Remaining:** A `200` response that stalls, or is reset while a `drop` rule exists, is not joined (`IdsFileRangeKnownIssueTest`). Nor are
+  A `200` response joins them when a FIN, a RST or a drop interrupts it, since a client that resumed a blocked download got all of it.
+- **Remaining:** A `200` response whose connection is still open is not joined (`IdsFileRangeKnownIssueTest`). Nor are
   the parts of `multipart/byteranges`. Keeping every `200` response as a file is untried; it would replicate each body twice.
 - **Test:** `IdsFileRangeTest`, and the public case, which is no exception any more.
 - **Cost:** A partial file's first `body_depth` bytes are replicated up to twice more and matched once more, and take a further quota of

@@ -511,7 +511,19 @@ void FlowInspector::drop_conflicting_segment(const Inspection& inspection) {
       update_public_endpoint(inspection);
     }
   }
+  if (closes_stream(packet)) keep_partial_files(inspection);
   if (inspection.is_over_limit && settings_.drops_at_limit) drop_at_limit(inspection);
+}
+
+void FlowInspector::keep_partial_files(Inspection& cause) {
+  const Direction direction = reverse_direction(cause.flow.client_direction);
+  const Stream& server = cause.flow.get_stream(direction);
+  if (!server.has_partial_message || !cause.has_row()) return;
+  const Packet segment = make_empty_segment(cause.packet, direction, server.get_next_sequence());
+  Inspection inspection = cause.derive(segment);
+  matcher_.start_packet(inspection);
+  applications_.keep_partial_files(inspection);
+  cause.is_over_limit |= inspection.is_over_limit;
 }
 
 // Inspects a payload that is not part of a stream. Returns whether there is one.

@@ -78,6 +78,7 @@ class FlowInspector {
   void inspect_alone(const Inspection& inspection, Flow temporary_flow);
   void drop_conflicting_segment(const Inspection& inspection);
   void match_packet(Inspection& inspection);
+  void keep_partial_files(Inspection& cause);
   bool inspect_payload(Inspection& inspection);
   void apply_matches(Inspection& inspection);
   void inspect_acknowledgement(Inspection& inspection);

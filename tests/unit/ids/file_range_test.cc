@@ -97,6 +97,19 @@ TEST(IdsFileRangeTest, AResumedDownloadIsDroppedAfterADropOrAClose) {
   }
 }
 
+TEST(IdsFileRangeTest, AResumedDownloadIsDroppedAfterAResetOrTheClientsClose) {
+  for (const auto& [direction, flag] :
+       {std::pair(kIn, kTcpRst), std::pair(kOut, kTcpRst), std::pair(kOut, kTcpFin)}) {
+    Detector detector(kRangeDropRule);
+    RangeClient client{detector};
+    Connection connection = client.send_request();
+    connection.write(detector, kIn, kWholeFileHead + kRangeFile.substr(0, 10));
+    EXPECT_TRUE(
+        detector.send(connection.make_next_segment(direction, "", flag | kTcpAck)).is_forwarded);
+    EXPECT_FALSE(client.fetch_range(kRangeFile, 10, 22));
+  }
+}
+
 TEST(IdsFileRangeTest, AbandonedFilesHideNoLaterOneAndDropNothing) {
   Detector detector(kRangeDropRule,
                     {.settings = "max_buffer_bytes_per_host = \"32KiB\"\nlimit_action = \"drop\""});
@@ -112,7 +125,7 @@ TEST(IdsFileRangeTest, AbandonedFilesHideNoLaterOneAndDropNothing) {
   EXPECT_EQ(detector.take_alerts(), kOneAlert);
 }
 
-TEST(IdsFileRangeKnownIssueTest, ARangeJoinsAWholeResponseThatHasStalled) {
+TEST(IdsFileRangeKnownIssueTest, ARangeJoinsAWholeResponseThatIsStillOpen) {
   Detector detector(kRangeDropRule);
   RangeClient client{detector};
   client.send_request().write(detector, kIn, kWholeFileHead + kRangeFile.substr(0, 10));

@@ -261,6 +261,13 @@ void ApplicationInspector::close_stream(Inspection& inspection) {
   inspection.get_stream().parser = static_cast<std::uint8_t>(Parser::kClosed);
 }
 
+void ApplicationInspector::keep_partial_files(Inspection& inspection) {
+  if (!has_application(kHttpVersions, inspection.flow.application)) return;
+  parsers_->stream.load_state(inspection, inspection.packet.direction);
+  parsers_->http_inspector.keep_partial_files();
+  parsers_->stream.store_state();
+}
+
 void ApplicationInspector::interrupt_stream(Inspection& inspection) {
   if (!inspection.get_stream().is_unparsed) stop_parsers(inspection, /*is_closed=*/false);
 }

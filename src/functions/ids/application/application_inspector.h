@@ -38,6 +38,9 @@ class ApplicationInspector {
   // Inspects an incomplete message as it is, because its sender has closed the stream.
   void close_stream(Inspection& inspection);
 
+  // For a server's stream whose connection may end: other responses can then complete its files.
+  void keep_partial_files(Inspection& inspection);
+
   // Stops the parser, because bytes are missing. It resumes at a segment that starts a message.
   void interrupt_stream(Inspection& inspection);
 

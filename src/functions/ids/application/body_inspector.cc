@@ -80,7 +80,7 @@ void BodyInspector::inspect_texts(std::uint32_t stream_id, HttpMessage* message,
     body_ = find_body(stream_id, is_raw);
     if (body_ == nullptr || (message == nullptr && bytes.empty() && !part.is_last)) continue;
     message_ = message;
-    inspect_part({bytes, part.is_last, part.range});
+    inspect_part({bytes, part.is_last, part.range, {}, part.is_interrupted});
   }
 }
 
@@ -128,19 +128,18 @@ void BodyInspector::report_range(const BodyPart& part, std::size_t first_match_i
   const bool may_be_dropped = std::ranges::any_of(
       std::span(matcher_.get_matches()).subspan(first_match_index),
       [&](const Match& match) { return matcher_.get_rule(match).action == Action::kDrop; });
-  const bool may_be_closed = part.is_last && part.bytes.empty();
-  if (!body_->is_partial && (stored.is_empty() || !(may_be_dropped || may_be_closed))) return;
+  if (!body_->is_partial && (stored.is_empty() || !(may_be_dropped || part.is_interrupted))) return;
   if (!stream_.get_inspection().has_packet || load_message() == nullptr) return;
   const std::optional<ContentRange> content = message_->find_content_range();
   if (!content) return;
   RangePart range_part{*message_,  *content,   content->range.begin + stored.get_size(),
                        part.bytes, part.range, first_match_index};
   if (!body_->is_partial) {
-    const bool is_incomplete =
-        content->range.end != kUnbounded && range_part.offset < content->range.end;
+    // In HTTP/1, the close is the regular end of a body without a length.
+    const bool is_complete = part.is_last && body_->stream_id == 0 &&
+                             content->range.end == kUnbounded && !message_->is_chunked();
     encoded_bytes_.clear();
-    if (!(may_be_dropped || is_incomplete) ||
-        !stream_.read_log(body_->log, stored, encoded_bytes_)) {
+    if ((is_complete && !may_be_dropped) || !stream_.read_log(body_->log, stored, encoded_bytes_)) {
       return;
     }
     body_->is_partial = true;
@@ -148,6 +147,16 @@ void BodyInspector::report_range(const BodyPart& part, std::size_t first_match_i
     range_part.bytes = encoded_bytes_.append(part.bytes);
   }
   handle_range_(range_part);
+}
+
+void BodyInspector::keep_partial_files() {
+  for (BodyState& body : stream_.bodies) {
+    body_ = &body;
+    message_ = nullptr;
+    if (!body.is_raw && !body.is_partial) {
+      report_range({.is_interrupted = true}, matcher_.get_matches().size());
+    }
+  }
 }
 
 // A rule alerts once per message.

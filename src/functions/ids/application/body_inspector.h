@@ -21,8 +21,9 @@ namespace chainkeeper::ids {
 struct BodyPart {
   std::string_view bytes;  // Without the transfer coding.
   bool is_last = false;
-  Range range;                 // Its stream positions.
-  std::string_view raw_bytes;  // In HTTP/1: those at `range`.
+  Range range;                  // Its stream positions.
+  std::string_view raw_bytes;   // In HTTP/1: those at `range`.
+  bool is_interrupted = false;  // By a close or a reset.
 };
 
 // Bytes of a response whose file other responses may complete.
@@ -58,6 +59,9 @@ class BodyInspector {
 
   // Does nothing if the body is no longer inspected.
   void continue_body(std::uint32_t stream_id, const BodyPart& part);
+
+  // Passes the bytes of the incomplete responses to the RangeHandler. They may still continue.
+  void keep_partial_files();
 
  private:
   BodyState* find_body(std::uint32_t stream_id, bool is_raw);

@@ -46,7 +46,7 @@ void Http2Parser::finish_stream() {
   const Position end = stream_.get_position({});
   while (!stream_.bodies.empty() && !stream_.has_failed()) {
     inspector_.continue_body(stream_.bodies.front().stream_id,
-                             {.is_last = true, .range = {end, end}});
+                             {.is_last = true, .range = {end, end}, .is_interrupted = true});
   }
 }
 
@@ -78,7 +78,8 @@ void Http2Parser::parse_payload(std::string_view& bytes) {
   const std::string_view payload = take_bytes(bytes, range.get_size());
   if (type == kDataFrame) parse_data(payload, range);
   if (type == kResetFrame)
-    inspector_.continue_body(state_.number, {.is_last = true, .range = range});
+    inspector_.continue_body(state_.number,
+                             {.is_last = true, .range = range, .is_interrupted = true});
 }
 
 // RFC 9113 section 6.1.

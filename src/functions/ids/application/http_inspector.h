@@ -33,6 +33,8 @@ class HttpInspector {
   void start_body(std::uint32_t stream_id, const BodyPart& part);
   void continue_body(std::uint32_t stream_id, const BodyPart& part);
 
+  void keep_partial_files() { bodies_.keep_partial_files(); }
+
   // Returns the method of the request that the next response answers, or no bytes.
   std::string_view find_request_method(std::uint32_t stream_id) const;
 
