@@ -54,6 +54,7 @@ EdgeClient::EdgeClient(Transport& transport, GroupLocator& locator, const Cluste
   for (std::size_t index = 0; index < streams_.size(); ++index) {
     streams_[index].partition = index;
     set_max_frame_size(streams_[index], kInitialPayloadBytes);
+    streams_[index].costly_flows = CostlyFlowQueue(transport.get_id().incarnation);
     if (options.ignores_payload_waivers) continue;
     streams_[index].waivers = WaiverTable(kMaxWaiverEntryCount / streams_.size(),
                                           transport.get_id().incarnation, options.orders_refusals);
@@ -186,7 +187,7 @@ void EdgeClient::flush_partition(std::uint32_t partition) {
 
 std::uint64_t EdgeClient::get_pending_count() const {
   std::uint64_t count = 0;
-  for (const Stream& stream : streams_) count += stream.appended - stream.received;
+  for (const Stream& stream : streams_) count += get_pending_count(stream.partition);
   return count;
 }
 
@@ -233,6 +234,11 @@ MonotonicTime EdgeClient::poll(MonotonicTime now) {
   now_ = now;
   MonotonicTime deadline = MonotonicTime::max();
   for (Stream& stream : streams_) {
+    if (shedder_ && options_.is_gateway) {
+      stream.costly_flows.update_activation(is_congested(stream.partition), now);
+      if (stream.costly_flows.is_enabled() && release_held_packets(stream))
+        flush_partition(stream.partition);
+    }
     if (stream.closed > stream.received) {
       for (auto frame = stream.frames.rbegin(); frame != stream.frames.rend() && !frame->time;
            ++frame) {
@@ -289,6 +295,25 @@ void EdgeClient::set_max_frame_size(Stream& stream, std::size_t path_payload_byt
   stream.max_frame_byte_count =
       datagram_count * (byte_count - kDatagramTrailerBytes - kIngressContinuationBytes) -
       (kIngressHeaderBytes - kIngressContinuationBytes);
+}
+
+// Returns whether it has appended a record.
+bool EdgeClient::release_held_packets(Stream& stream) {
+  const EdgeSequence first = stream.appended;
+  stream.costly_flows.release_packets(
+      [&](const CostlyFlowQueue::HeldPacket& packet) {
+        std::ranges::copy(
+            packet.bytes,
+            append_record(stream.partition, packet.kind, Time(), packet.bytes.size()).begin());
+        track_other_pass(stream, packet.origin, /*first_pass_wait=*/0s);
+        return stream.appended - 1;
+      },
+      [&](const CostlyFlowQueue::HeldPacket& packet) {
+        ++shed_count_;
+        record_loss(stream.partition);
+        record_hairpin_loss(stream.partition, packet.origin.partition);
+      });
+  return stream.appended != first;
 }
 
 void EdgeClient::close_frame(Stream& stream) {
@@ -472,7 +497,9 @@ void EdgeClient::receive_outcomes(Stream& stream, ByteView frame) {
           .kind = record.kind, .time = stamps.min_time, .sequence = stamps.first_sequence};
       stamps.first_sequence += record.kind == RecordKind::kTick ? 0 : 1;
       const bool is_sampled = shedder_ && shedder_->sample_record(stream.partition, record);
+      const std::optional<std::uint64_t> flow_hash = stream.costly_flows.identify_flow(record);
       merged_actions.apply_next(body, outcome, generated_packets_);
+      stream.costly_flows.record_outcome(flow_hash, outcome.reported_cost);
       if (shedder_) shedder_->record_outcome(stream.partition, record, outcome, is_sampled, now_);
       if (outcome.waiver != nullptr && outcome.sequence >= stream.reload_end_sequence) {
         stream.waivers.apply_waiver(*outcome.waiver, sequence,
@@ -525,6 +552,7 @@ void EdgeClient::report_lost_records(Stream& stream, EdgeSequence end) {
     ++counters_.lost_record_count;
     record_loss(stream.partition);
     retire_record(stream, [&](const Record& record, MutableByteView /*body*/) {
+      stream.costly_flows.record_outcome(stream.costly_flows.identify_flow(record), /*cost=*/0s);
       handle_outcome_(stream.partition,
                       Outcome{.verdict = Verdict::kLost, .is_resumed = record.is_resumed});
     });

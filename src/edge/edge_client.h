@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "edge/costly_flow_queue.h"
 #include "edge/delay_summary.h"
 #include "edge/hairpin_tracker.h"
 #include "edge/load_shedder.h"
@@ -77,6 +78,21 @@ class EdgeClient {
     return false;
   }
 
+  // Returns true if the client has taken the admitted packet of `record` into its CostlyFlowQueue.
+  // It then appends the record later, or sheds it. `other_pass` is as in submit_hairpin_record.
+  bool hold_costly_packet(std::uint32_t partition, const Record& record,
+                          const std::optional<OtherPass>& other_pass) {
+    Stream& stream = streams_[partition];
+    if (!stream.costly_flows.is_enabled() || !has_capacity(partition)) [[likely]]
+      return false;
+    const bool is_held = stream.costly_flows.hold_packet(
+        record, other_pass.value_or(OtherPass{partition, now_ - get_input_delay()}));
+    release_held_packets(stream);
+    return is_held;
+  }
+  // Returns how many of those packets were shed since the previous call.
+  std::uint64_t take_shed_count() { return std::exchange(shed_count_, 0); }
+
   // Tells the functions that packets of one or of any partition were lost for the cluster's own
   // reasons. The client does so itself for those that it refuses, or reports as lost.
   void record_loss(std::uint32_t partition) { streams_[partition].loss_time = now_; }
@@ -126,7 +142,8 @@ class EdgeClient {
 
   // Returns the number of records without an outcome, in one partition or in all.
   std::uint64_t get_pending_count(std::uint32_t partition) const {
-    return streams_[partition].appended - streams_[partition].received;
+    const Stream& stream = streams_[partition];
+    return stream.appended - stream.received + stream.costly_flows.get_held_count();
   }
   std::uint64_t get_pending_count() const;
 
@@ -179,6 +196,7 @@ class EdgeClient {
     bool is_window_full = false;  // The leader's.
     bool is_catching_up = false;  // As in EgressHeader.
     MonotonicTime loss_time = MonotonicTime::min();
+    CostlyFlowQueue costly_flows;
     HairpinTracker hairpins;
     MonotonicTime hairpin_loss_time = MonotonicTime::min();  // Of a record of another stream.
 
@@ -196,6 +214,7 @@ class EdgeClient {
 
   void set_max_frame_size(Stream& stream, std::size_t path_payload_byte_count) const;
   void track_other_pass(Stream& stream, const OtherPass& other_pass, Duration first_pass_wait);
+  bool release_held_packets(Stream& stream);
   static void close_frame(Stream& stream);
   void send_frames(Stream& stream);
   void send_frame(Stream& stream, Frame& frame);
@@ -225,6 +244,7 @@ class EdgeClient {
   ByteWriter frame_header_;
   ByteWriter generated_packets_;
   EdgeCounters counters_;
+  std::uint64_t shed_count_ = 0;
   DelaySummary delays_;
   Duration input_delay_{};
   MonotonicTime input_delay_end_;

@@ -18,6 +18,10 @@ constexpr Duration kFlowTickDuration = 50ms;
 constexpr float kBaselineFactor = 2;
 constexpr float kBaselineWeight = 1.0F / 32;
 
+// The first packets of flows may use one part in this many of a CPU, whatever their rank.
+constexpr float kReserveDivisor = 200;
+constexpr Duration kReserveBurstDuration = 1s;
+
 std::uint32_t get_endpoint_tag(std::uint64_t hash) { return hash >> 36U; }
 std::uint16_t get_flow_tag(std::uint64_t hash) { return hash >> 49U; }
 
@@ -68,6 +72,8 @@ bool LoadShedder::admit_packet(std::uint32_t partition, const Record& record, Mo
   }
   Endpoint* endpoint = find_destination(packet);
   SubscriberLoad* load = loads_.find(identify_subscriber(packet, endpoint), now);
+  const bool may_be_reply =
+      is_new_flow(packet) && (packet.tcp_flags & (kTcpSyn | kTcpAck)) != kTcpSyn;
   const bool is_sparse = visit_sparse_flow(packet, now);
   float recent_load = 0;
   float usual_load = 0;
@@ -94,6 +100,8 @@ bool LoadShedder::admit_packet(std::uint32_t partition, const Record& record, Mo
     --endpoint->expected_reply_count;
     is_admitted = true;
   }
+  // The attempt may have passed another edge.
+  if (!is_admitted && may_be_reply) is_admitted = take_reserve(partition, cost, now);
   if (is_admitted) controller.record_admission(cost);
   // An admitted packet is charged with its outcome, which has its actual cost.
   if (!is_admitted && load != nullptr) charge_in_episode(*load, controller, cost);
@@ -109,6 +117,21 @@ bool LoadShedder::visit_sparse_flow(const Packet& packet, MonotonicTime now) {
       visit.tag != get_flow_tag(hash) || static_cast<std::uint16_t>(tick - visit.tick) > 1;
   visit = {get_flow_tag(hash), is_sparse, tick};
   return is_sparse;
+}
+
+bool LoadShedder::is_new_flow(const Packet& packet) const {
+  const std::uint64_t hash = hash_directed_flow(packet);
+  return flow_visits_[hash % kFlowVisitCount].tag != get_flow_tag(hash);
+}
+
+// Returns false if the partition's token bucket lacks `cost`.
+bool LoadShedder::take_reserve(std::uint32_t partition, float cost, MonotonicTime now) {
+  const MonotonicTime full_time =
+      std::max(reserve_full_times_[partition], now) +
+      std::chrono::duration_cast<Duration>(cost * kReserveDivisor * 1us);
+  if (full_time > now + kReserveBurstDuration) return false;
+  reserve_full_times_[partition] = full_time;
+  return true;
 }
 
 // Returns the result of the last visit_sparse_flow for that flow, or false if it is unknown.
@@ -137,10 +160,8 @@ void LoadShedder::charge_sample(const OverloadController& controller, const Outc
   Packet forwarded;
   const bool is_forwarded =
       parse_packet(outcome.packet, sample_.direction, forwarded) == ParseError::kNone;
-  SubscriberLoad& load =
-      loads_.find_or_insert(is_forwarded ? learn_endpoint(sample_, forwarded)
-                                         : identify_subscriber(sample_, find_destination(sample_)),
-                            now);
+  SubscriberLoad& load = loads_.find_or_insert(
+      is_forwarded ? learn_endpoint(sample_, forwarded) : learn_drop(sample_), now);
   update_mean_cost(load.mean_reported_cost, outcome.reported_cost);
   if (controller.is_congested()) {
     if (was_flow_sparse(sample_))
@@ -169,11 +190,24 @@ SubscriberHash LoadShedder::learn_endpoint(const Packet& received, const Packet&
   return subscriber;
 }
 
-// Without `endpoint`, a public address stands for a subscriber of its own.
+SubscriberHash LoadShedder::learn_drop(const Packet& received) {
+  const Endpoint* endpoint = find_destination(received);
+  if (endpoint == nullptr && !received.is_outbound() && received.has_ports) {
+    const std::uint64_t hash = hash_endpoint(received.flow);
+    unmapped_tags_[hash % kEndpointCount] = get_endpoint_tag(hash);
+  }
+  return identify_subscriber(received, endpoint);
+}
+
+// Without `endpoint`, a public address stands for two subscribers: one with the ports that are
+// known to be unmapped, and one with the others.
 SubscriberHash LoadShedder::identify_subscriber(const Packet& received,
                                                 const Endpoint* endpoint) const {
   if (endpoint != nullptr) return endpoint->subscriber;
-  return hash_value(get_host_key(received.flow.local_address), seed_);
+  const std::uint64_t hash = hash_endpoint(received.flow);
+  const bool is_unmapped =
+      !received.is_outbound() && unmapped_tags_[hash % kEndpointCount] == get_endpoint_tag(hash);
+  return hash_value(get_host_key(received.flow.local_address), seed_ + (is_unmapped ? 1 : 0));
 }
 
 // Returns null unless `received` is an inbound packet to a known endpoint.

@@ -15,7 +15,7 @@ namespace chainkeeper {
 class LoadShedder {
  public:
   LoadShedder(std::uint32_t partition_count, std::uint64_t seed)
-      : seed_(seed), controllers_(partition_count) {}
+      : seed_(seed), controllers_(partition_count), reserve_full_times_(partition_count) {}
 
   OverloadController& get_controller(std::uint32_t partition) { return controllers_[partition]; }
   bool is_congested(std::uint32_t partition) const {
@@ -62,6 +62,9 @@ class LoadShedder {
   }
 
   bool visit_sparse_flow(const Packet& packet, MonotonicTime now);
+  bool is_new_flow(const Packet& packet) const;
+  bool take_reserve(std::uint32_t partition, float cost, MonotonicTime now);
+  SubscriberHash learn_drop(const Packet& received);
   bool was_flow_sparse(const Packet& packet) const;
   std::uint64_t hash_directed_flow(const Packet& packet) const;
   bool begin_sample(const Record& record);
@@ -76,11 +79,14 @@ class LoadShedder {
   std::uint64_t seed_;
   std::uint64_t random_count_ = 0;
   std::uint32_t sample_countdown_ = 1;
-  Packet sample_;                                // As the edge received it.
-  std::vector<OverloadController> controllers_;  // By partition.
+  Packet sample_;                                  // As the edge received it.
+  std::vector<OverloadController> controllers_;    // By partition.
+  std::vector<MonotonicTime> reserve_full_times_;  // Likewise; see take_reserve.
   SubscriberLoads loads_;
   std::vector<Endpoint> endpoints_ = std::vector<Endpoint>(kEndpointCount);       // Direct-mapped.
   std::vector<FlowVisit> flow_visits_ = std::vector<FlowVisit>(kFlowVisitCount);  // Likewise.
+  // The tags of endpoints without a known subscriber, whose inbound packets the chain has dropped.
+  std::vector<std::uint32_t> unmapped_tags_ = std::vector<std::uint32_t>(kEndpointCount);
 };
 
 }  // namespace chainkeeper

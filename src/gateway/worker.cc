@@ -115,6 +115,7 @@ void GatewayWorker::run_once(Duration max_wait) {
   interfaces_->flush();
   choose_input_mode();
   report_losses();
+  counters_.add_drops(GatewayDrop::kOverload, get_edge().take_shed_count());
 }
 
 // While the thread is paused or descheduled, packets wait in the kernel.
@@ -289,6 +290,7 @@ bool GatewayWorker::submit_record(std::uint32_t partition, const Record& record)
     return true;
   }
   session_->flushes.add_record(partition);
+  if (get_edge().hold_costly_packet(partition, record, other_pass)) return true;
   if (!other_pass) return get_edge().submit_record(partition, record);
   return get_edge().submit_hairpin_record(partition, record, *other_pass, get_monotonic_time());
 }

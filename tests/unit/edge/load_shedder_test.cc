@@ -1,6 +1,7 @@
 #include "edge/load_shedder.h"
 
 #include <deque>
+#include <map>
 #include <random>
 #include <string>
 
@@ -8,6 +9,7 @@
 #include <gtest/gtest.h>
 
 #include "chainkeeper/packet_builder.h"
+#include "edge/costly_flow_queue.h"
 #include "packet/rewrite.h"
 
 namespace chainkeeper {
@@ -65,6 +67,8 @@ class LoadShedderTest : public testing::Test {
       process_packets();
       shedder_.get_controller(0).poll(queue_.empty() ? 0s : now_ - queue_.front().time,
                                       /*is_queue_full=*/false, is_catching_up, now_);
+      costly_flows_.update_activation(shedder_.is_congested(0), now_);
+      release_held_packets();
     }
   }
 
@@ -114,6 +118,7 @@ class LoadShedderTest : public testing::Test {
     MonotonicTime time;
     std::uint16_t remote_port = 443;
     PacketBytes bytes;
+    Duration hold_duration{};  // Before `time`.
 
     // The replies of `attempt_share` have other remote ports, and report no cost.
     Duration get_reported_cost() const { return remote_port == 443 ? group->reported_cost : 0s; }
@@ -159,8 +164,30 @@ class LoadShedderTest : public testing::Test {
       ++packet.group->counters.shed_count;
       return false;
     }
-    queue_.push_back(std::move(packet));
+    // The partition of a held packet's origin is its key in `held_packets_`.
+    const bool is_held =
+        costly_flows_.is_enabled() &&
+        costly_flows_.hold_packet({get_record_kind(packet.direction), {}, packet.bytes},
+                                  {++last_held_key_, now_});
+    if (is_held) held_packets_[last_held_key_] = packet;
+    release_held_packets();
+    if (!is_held) queue_.push_back(std::move(packet));
     return true;
+  }
+
+  void release_held_packets() {
+    const auto take_packet = [&](const CostlyFlowQueue::HeldPacket& held) {
+      return std::move(held_packets_.extract(held.origin.partition).mapped());
+    };
+    costly_flows_.release_packets(
+        [&](const CostlyFlowQueue::HeldPacket& held) {
+          QueuedPacket& packet = queue_.emplace_back(take_packet(held));
+          packet.hold_duration = now_ - std::exchange(packet.time, now_);
+          return outcome_count_ + queue_.size() - 1;
+        },
+        [&](const CostlyFlowQueue::HeldPacket& held) {
+          ++take_packet(held).group->counters.shed_count;
+        });
   }
 
   void process_packets() {
@@ -187,6 +214,8 @@ class LoadShedderTest : public testing::Test {
     Outcome outcome{.kind = record.kind,
                     .verdict = Verdict::kDrop,
                     .reported_cost = packet.get_reported_cost()};
+    costly_flows_.record_outcome(costly_flows_.identify_flow(record), outcome.reported_cost);
+    ++outcome_count_;
     const bool is_sampled = shedder_.sample_record(0, record);
     const bool is_outbound = packet.direction == Direction::kOutbound;
     if (group.has_mappings) {
@@ -197,8 +226,8 @@ class LoadShedderTest : public testing::Test {
       outcome.packet = packet.bytes;
     }
     shedder_.record_outcome(0, record, outcome, is_sampled, now_);
-    const Duration delay = now_ - packet.time;
-    shedder_.get_controller(0).record_frame_delay(delay);
+    shedder_.get_controller(0).record_frame_delay(now_ - packet.time);
+    const Duration delay = now_ - packet.time + packet.hold_duration;
     group.counters.max_delay = std::max(group.counters.max_delay, delay);
     group.counters.late_count += delay > 25ms ? 1 : 0;
     if (is_outbound && group.gets_replies) {
@@ -208,6 +237,10 @@ class LoadShedderTest : public testing::Test {
   }
 
   LoadShedder shedder_{/*partition_count=*/1, /*seed=*/7};
+  CostlyFlowQueue costly_flows_;
+  std::map<std::uint32_t, QueuedPacket> held_packets_;
+  std::uint32_t last_held_key_ = 0;
+  EdgeSequence outcome_count_ = 0;
   std::mt19937_64 random_{1};  // NOLINT(cert-msc*)
   MonotonicTime now_{1000s};
   std::uint16_t last_remote_port_ = 1024;
@@ -254,18 +287,14 @@ TEST_F(LoadShedderTest, ShedsASuddenFloodOfVeryCostlyPacketsAfterItsFirstBatch) 
   EXPECT_LT(browsers.counters.max_delay, 100ms);
 }
 
-// The packets that are queued before the first outcomes show their cost cannot be shed.
-using LoadShedderKnownIssueTest = LoadShedderTest;
-
-TEST_F(LoadShedderKnownIssueTest,
-       SuddenFloodOfVeryCostlyPacketsKeepsTheDelayBelowTheHighestTarget) {
+TEST_F(LoadShedderTest, SuddenFloodOfVeryCostlyPacketsKeepsTheDelayBelowTheHighestTarget) {
   run_costly_flood();
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(browsers.counters.max_delay, 250ms), "max_delay");
+  EXPECT_LT(browsers.counters.max_delay, 250ms);
 }
 
 // Each subscriber's cost is unknown until its own first outcome.
-TEST_F(LoadShedderKnownIssueTest, CostlyFloodOfManySubscribersDelaysOthersByUnderTwoSeconds) {
+TEST_F(LoadShedderTest, CostlyFloodOfManySubscribersDelaysOthersByUnderTwoSeconds) {
   max_batch_count = 1000;
   browsers.packets_per_second = 3000;
   downloaders.packets_per_second = 0;
@@ -274,21 +303,21 @@ TEST_F(LoadShedderKnownIssueTest, CostlyFloodOfManySubscribersDelaysOthersByUnde
   causers = {causers.first_subscriber, 200, 2000, /*outbound_share=*/1, /*reported_cost=*/5ms};
   run_for(20s);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(browsers.counters.max_delay, 2s), "max_delay");
+  EXPECT_LT(browsers.counters.max_delay, 2s);
 }
 
-TEST_F(LoadShedderKnownIssueTest, AdmitsRepliesWhileThePartitionIsStarvedOfCpuTime) {
+TEST_F(LoadShedderTest, AdmitsRepliesWhileThePartitionIsStarvedOfCpuTime) {
   causers = {causers.first_subscriber, 1, 1.3 * kCapacity, /*outbound_share=*/0};
   causers.attempt_share = 0.001;
   speed = 0.01;
   run_for(15s);
 
   EXPECT_GT(causers.counters.reply_count, 200);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(causers.counters.shed_reply_count, 0), "shed_reply_count");
+  EXPECT_EQ(causers.counters.shed_reply_count, 0);
 }
 
 // An edge learns the NAT's mappings only from outcomes.
-TEST_F(LoadShedderKnownIssueTest, FloodOfNewFlowsToUnmappedPortsSparesTheFlowsOfThatAddress) {
+TEST_F(LoadShedderTest, FloodOfNewFlowsToUnmappedPortsSparesTheFlowsOfThatAddress) {
   causers = {causers.first_subscriber, 1, 1.3 * kCapacity};
   causers.attempt_share = 1;
   causers.has_mappings = false;
@@ -296,8 +325,10 @@ TEST_F(LoadShedderKnownIssueTest, FloodOfNewFlowsToUnmappedPortsSparesTheFlowsOf
 
   EXPECT_GT(causers.get_shed_share(), 0.7);
   EXPECT_LT(browsers.get_shed_share(), 0.01);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(browsers.counters.shed_count, 0), "shed_count");
+  EXPECT_EQ(browsers.counters.shed_count, 0);
 }
+
+using LoadShedderKnownIssueTest = LoadShedderTest;
 
 TEST_F(LoadShedderKnownIssueTest, DownloadsThatStartDuringAFloodAreKept) {
   downloaders.packets_per_second = 0;

@@ -1,0 +1,149 @@
+#include "edge/costly_flow_queue.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
+#include "chainkeeper/packet_builder.h"
+
+namespace chainkeeper {
+namespace {
+
+using testing::ElementsAre;
+
+// Packets are numbered from 0 in the order of their arrival. A source port identifies a flow.
+class CostlyFlowQueueTest : public testing::Test {
+ protected:
+  static PacketBytes build_flow_packet(std::uint16_t port) {
+    const std::string payload(1400, 'x');
+    return build_packet({{IpAddress::from_ipv4(0x6440'0001), port},
+                         {IpAddress::from_ipv4(0xcb00'7101), 443},
+                         kUdp,
+                         payload});
+  }
+
+  void offer_packet(const PacketBytes& bytes) {
+    const std::uint32_t number = offered_count_++;
+    const bool is_held =
+        queue_.is_enabled() &&
+        queue_.hold_packet({RecordKind::kOutboundPacket, {}, bytes}, {number, now_});
+    release_packets();
+    if (!is_held) send_packet(number, bytes);
+  }
+
+  void offer_packets(std::uint16_t port, int count) {
+    const PacketBytes bytes = build_flow_packet(port);
+    for (; count > 0; --count) offer_packet(bytes);
+  }
+
+  void finish_packet(Duration cost, bool is_congested = true) {
+    ASSERT_FALSE(packets_in_flight_.empty());
+    queue_.record_outcome(
+        queue_.identify_flow({RecordKind::kOutboundPacket, {}, packets_in_flight_.front()}), cost);
+    packets_in_flight_.pop_front();
+    advance_time(cost, is_congested);
+  }
+
+  void advance_time(Duration duration, bool is_congested = true) {
+    queue_.update_activation(is_congested, now_ += duration);
+    release_packets();
+  }
+
+  // Packet 0 activates the queue, and packet 1 shows that the flow of port 1 costs 10 ms.
+  void activate_queue() {
+    offer_packets(1, 2);
+    finish_packet(10ms);
+    finish_packet(10ms);
+    ASSERT_TRUE(queue_.is_enabled());
+  }
+
+  CostlyFlowQueue queue_;
+  std::vector<std::uint32_t> sent_numbers_;
+  std::vector<std::uint32_t> dropped_numbers_;
+  std::deque<PacketBytes> packets_in_flight_;
+
+ private:
+  EdgeSequence send_packet(std::uint32_t number, const PacketBytes& bytes) {
+    packets_in_flight_.push_back(bytes);
+    sent_numbers_.push_back(number);
+    return sent_numbers_.size() - 1;
+  }
+
+  void release_packets() {
+    queue_.release_packets(
+        [&](const auto& held) { return send_packet(held.origin.partition, held.bytes); },
+        [&](const auto& held) { dropped_numbers_.push_back(held.origin.partition); });
+  }
+
+  MonotonicTime now_{1000s};
+  std::uint32_t offered_count_ = 0;
+};
+
+TEST_F(CostlyFlowQueueTest, NewFlowWaitsForItsFirstOutcomeAndThenOvertakesACostlyOne) {
+  activate_queue();
+  offer_packets(2, 3);
+  offer_packets(1, 5);
+  EXPECT_THAT(sent_numbers_, ElementsAre(0, 1, 2, 5, 6, 7));
+  finish_packet(0s);
+  offer_packets(2, 1);
+  EXPECT_THAT(sent_numbers_, ElementsAre(0, 1, 2, 5, 6, 7, 3, 4, 10));
+}
+
+TEST_F(CostlyFlowQueueTest, StallDropsNothingAndTheQueueThenEnds) {
+  activate_queue();
+  offer_packets(1, 50);
+  advance_time(20s);
+  while (!packets_in_flight_.empty()) finish_packet(10ms, /*is_congested=*/false);
+  EXPECT_EQ(sent_numbers_.size(), 52);
+  advance_time(1s, /*is_congested=*/false);
+  EXPECT_FALSE(queue_.is_enabled());
+}
+
+TEST_F(CostlyFlowQueueTest, BacklogOfTrafficThatWasAlwaysCostlyIsNotHeld) {
+  for (int index = 0; index < 20'000; ++index) {
+    offer_packets(1, 1);
+    finish_packet(200us, /*is_congested=*/index >= 15'000);
+    ASSERT_FALSE(queue_.is_enabled());
+  }
+}
+
+TEST_F(CostlyFlowQueueTest, DropsFromTheFloodAndNotFromALightCostlyFlow) {
+  activate_queue();
+  offer_packets(2, 10);
+  finish_packet(10ms);
+  offer_packets(1, 20'000);
+  EXPECT_LT(queue_.get_held_count(), (16U << 20U) / 1400);
+  while (!packets_in_flight_.empty()) finish_packet(10ms);
+
+  EXPECT_LT(sent_numbers_.size(), 120);
+  ASSERT_EQ(sent_numbers_.size() + dropped_numbers_.size(), 20'012);
+  EXPECT_GT(std::ranges::min(dropped_numbers_), 11);
+}
+
+TEST_F(CostlyFlowQueueTest, FullQueueDropsNothingOfAFlowOfUnknownCost) {
+  activate_queue();
+  offer_packets(2, 20'000);
+  EXPECT_LT(queue_.get_held_count(), (16U << 20U) / 1400);
+  finish_packet(0s);
+  EXPECT_EQ(sent_numbers_.size(), 20'002);
+  EXPECT_TRUE(std::ranges::is_sorted(sent_numbers_));
+}
+
+TEST_F(CostlyFlowQueueTest, FragmentsKeepTheOrderOfTheirFlow) {
+  activate_queue();
+  offer_packets(1, 5);
+  for (const PacketBytes& fragment : fragment_packet(build_flow_packet(1), 800, 7))
+    offer_packet(fragment);
+  EXPECT_THAT(sent_numbers_, ElementsAre(0, 1, 2, 3, 4, 5, 6, 7, 8));
+}
+
+using CostlyFlowQueueKnownIssueTest = CostlyFlowQueueTest;
+
+// Only its outcome tells the first packet of a costly flow from that of a bystander's flow.
+TEST_F(CostlyFlowQueueKnownIssueTest, FloodOfNewFlowsHasAtMostTwoSecondsOfWorkInFlight) {
+  activate_queue();
+  for (std::uint16_t port = 2; port < 1000; ++port) offer_packets(port, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(packets_in_flight_.size(), 200), "packets_in_flight_");
+}
+
+}  // namespace
+}  // namespace chainkeeper
