@@ -5,5 +5,4 @@
   without the pause as their input delay, so the NAT refused them the expired translations.
 - **Fix:** The orderer's clock excludes the time in which its thread did not read its input.
 - **Test:** `GatewayPauseTest.LaterFragmentIsNotHeldAfterAPauseThatExceedsTheHoldTimeout`.
-- **Cost:** It [lost the fragments that were already held](paused-gateway-loses-held-fragments.md), so only first fragments now use that clock.
-- **Not tested:** By reading, a later fragment whose first one passed another gateway is still held, and then reports no input delay.
+- **Cost:** It [lost the fragments that were already held](paused-gateway-loses-held-fragments.md) until those reported their own delay.

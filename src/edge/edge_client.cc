@@ -108,9 +108,7 @@ bool EdgeClient::submit_hairpin_record(std::uint32_t partition, const Record& re
                                        const OtherPass& other_pass, MonotonicTime now) {
   now_ = std::max(now_, now);
   Stream& stream = streams_[partition];
-  const Duration wait = record.kind == RecordKind::kHairpinPacket
-                            ? get_separate_wait(now_ - other_pass.arrival_time)
-                            : 0s;
+  const Duration wait = get_separate_wait(now_ - other_pass.arrival_time);
   if (!submit_record(partition, record, wait)) {
     record_hairpin_loss(stream.partition, other_pass.partition);
     return false;

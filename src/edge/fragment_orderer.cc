@@ -1,7 +1,6 @@
 #include "edge/fragment_orderer.h"
 
 #include <algorithm>
-#include <utility>
 
 #include "packet/parser.h"
 
@@ -30,10 +29,7 @@ void FragmentOrderer::submit_packet(ByteView bytes, Direction direction, std::ui
 
 void FragmentOrderer::advance_time(Duration now) {
   now_ = std::max(now_, now);
-  while (!waiting_datagrams_.empty() && waiting_datagrams_.front()->hold_deadline <= now_) {
-    remove_datagram(waiting_datagrams_.front(), counters_.timeout_count);
-  }
-  while (!datagrams_.empty() && datagrams_.front().deadline <= get_active_time()) {
+  while (!datagrams_.empty() && datagrams_.front().deadline <= now_) {
     remove_datagram(datagrams_.begin(), counters_.timeout_count);
   }
 }
@@ -48,9 +44,7 @@ void FragmentOrderer::submit_fragment(const Packet& fragment, ByteView bytes, st
                         fragment.direction};
   Datagram& datagram = find_or_add_datagram(key);
   if (fragment.fragment_offset == 0 || datagram.has_first_fragment) {
-    if (!std::exchange(datagram.has_first_fragment, true)) {
-      waiting_datagrams_.erase(datagram.waiting_entry);
-    }
+    datagram.has_first_fragment = true;
     refresh_deadline(datagram);
     sink_(bytes, key.direction, tag);
     release_fragments(datagram, counters_.reordered_count);
@@ -67,11 +61,7 @@ void FragmentOrderer::submit_fragment(const Packet& fragment, ByteView bytes, st
 FragmentOrderer::Datagram& FragmentOrderer::find_or_add_datagram(const DatagramKey& key) {
   const auto [entry, is_new] = datagram_index_.try_emplace(key);
   if (is_new) {
-    entry->second = datagrams_.insert(
-        datagrams_.end(),
-        {key, get_active_time() + limits_.hold_timeout, now_ + limits_.hold_timeout});
-    entry->second->waiting_entry =
-        waiting_datagrams_.insert(waiting_datagrams_.end(), entry->second);
+    entry->second = datagrams_.insert(datagrams_.end(), {key, now_ + limits_.hold_timeout});
     AgeList& subscriber_datagrams = subscribers_[get_subscriber_key(key)].datagrams;
     entry->second->subscriber_entry =
         subscriber_datagrams.insert(subscriber_datagrams.end(), entry->second);
@@ -81,7 +71,7 @@ FragmentOrderer::Datagram& FragmentOrderer::find_or_add_datagram(const DatagramK
 }
 
 void FragmentOrderer::refresh_deadline(Datagram& datagram) {
-  datagram.deadline = get_active_time() + limits_.hold_timeout;
+  datagram.deadline = now_ + limits_.hold_timeout;
   datagrams_.splice(datagrams_.end(), datagrams_, *datagram.subscriber_entry);
   AgeList& subscriber_datagrams = subscribers_.at(get_subscriber_key(datagram.key)).datagrams;
   subscriber_datagrams.splice(subscriber_datagrams.end(), subscriber_datagrams,
@@ -118,7 +108,6 @@ void FragmentOrderer::remove_datagram(DatagramList::iterator datagram, std::uint
   const auto subscriber = subscribers_.find(get_subscriber_key(datagram->key));
   subscriber->second.datagrams.erase(datagram->subscriber_entry);
   if (subscriber->second.datagrams.empty()) subscribers_.erase(subscriber);
-  if (!datagram->has_first_fragment) waiting_datagrams_.erase(datagram->waiting_entry);
   datagram_index_.erase(datagram->key);
   datagrams_.erase(datagram);
 }

@@ -50,10 +50,6 @@ class FragmentOrderer {
   // Releases the fragments that have been held for `hold_timeout`.
   void advance_time(Duration now);
 
-  // Remembers the first fragments for `duration` longer, because their later ones may be unread. No
-  // held fragment waits longer. Call it before the advance_time that includes `duration`.
-  void record_pause(Duration duration) { total_pause_duration_ += duration; }
-
   const FragmentCounters& get_counters() const { return counters_; }
   std::size_t get_byte_count() const { return byte_count_; }
 
@@ -96,12 +92,10 @@ class FragmentOrderer {
   // From the first fragment on, each fragment refreshes the deadline; a held one does not.
   struct Datagram {
     DatagramKey key;
-    Duration deadline{};       // Compared with get_active_time().
-    Duration hold_deadline{};  // Compared with now_, unless `has_first_fragment`.
+    Duration deadline{};
     bool has_first_fragment = false;
     std::vector<HeldFragment> held_fragments;
     AgeList::iterator subscriber_entry;
-    AgeList::iterator waiting_entry;  // Valid unless `has_first_fragment`.
   };
 
   struct Subscriber {
@@ -111,7 +105,6 @@ class FragmentOrderer {
 
   static SubscriberKey get_subscriber_key(const DatagramKey& key);
 
-  Duration get_active_time() const { return now_ - total_pause_duration_; }
   void submit_fragment(const Packet& fragment, ByteView bytes, std::uint64_t tag);
   Datagram& find_or_add_datagram(const DatagramKey& key);
   void refresh_deadline(Datagram& datagram);
@@ -124,10 +117,8 @@ class FragmentOrderer {
   FragmentLimits limits_;
   FragmentCounters counters_;
   Duration now_ = Duration::min();  // Never decreases, so `datagrams_` is in deadline order.
-  Duration total_pause_duration_{};
   std::size_t byte_count_ = 0;
   DatagramList datagrams_;
-  AgeList waiting_datagrams_;  // Those without a first fragment, by `hold_deadline`.
   absl::flat_hash_map<DatagramKey, DatagramList::iterator, KeyTraits, KeyTraits> datagram_index_;
   absl::flat_hash_map<SubscriberKey, Subscriber, KeyTraits, KeyTraits> subscribers_;
 };

@@ -57,9 +57,7 @@ Forwarder::Forwarder(AddressPlan plan, Interfaces& interfaces, RecordSink submit
             std::min(interfaces.get_mtu(Side::kOutside), kMaxPacketBytes)},
       submit_record_(std::move(submit_record)),
       counters_(counters),
-      orderer_([this](ByteView bytes, Direction direction,
-                      std::uint64_t /*tag*/) { submit_packet(get_record_kind(direction), bytes); },
-               fragment_limits) {}
+      orderer_(std::bind_front(&Forwarder::submit_fragment, this), fragment_limits) {}
 
 void Forwarder::set_plan(AddressPlan plan, MonotonicTime expiry) {
   const bool has_changed =
@@ -76,7 +74,7 @@ void Forwarder::set_plan(AddressPlan plan, MonotonicTime expiry) {
 
 void Forwarder::advance_time(MonotonicTime now) {
   now_ = now.time_since_epoch();
-  orderer_.advance_time(now_);
+  orderer_.advance_time(get_orderer_time());
 }
 
 void Forwarder::handle_received_packet(Side side, ByteView bytes) {
@@ -109,10 +107,23 @@ void Forwarder::accept_packet(Side side, ByteView bytes) {
   } else if (const std::size_t mtu = get_egress_mtu(packet); packet.bytes.size() > mtu) {
     handle_oversized_packet(side, packet, mtu);
   } else if (packet.is_fragment()) {
-    orderer_.submit_packet(packet.bytes, direction, 0, now_);
+    order_fragment(packet.bytes, direction);
   } else {
     submit_packet(get_record_kind(direction), packet.bytes);
   }
+}
+
+// The tag is the fragment's arrival time, less the orderer's time.
+void Forwarder::order_fragment(ByteView bytes, Direction direction) {
+  orderer_.submit_packet(bytes, direction, (total_pause_duration_ - input_delay_).count(),
+                         get_orderer_time());
+}
+
+void Forwarder::submit_fragment(ByteView bytes, Direction direction, std::uint64_t tag) {
+  const Duration delay = total_pause_duration_ - Duration{static_cast<std::int64_t>(tag)};
+  fragment_delay_ = std::max(delay - input_delay_, Duration{});
+  submit_packet(get_record_kind(direction), bytes);
+  fragment_delay_ = {};
 }
 
 void Forwarder::refuse_packet(Side side, ByteView bytes, GatewayDrop reason) {
@@ -180,7 +191,7 @@ void Forwarder::handle_oversized_packet(Side side, const Packet& packet, std::si
     ++counters_.fragmented_count;
     const std::size_t data_byte_count = (mtu - ipv4::get_header_byte_count(packet.bytes)) / 8 * 8;
     for (const PacketBytes& bytes : fragment_packet(packet.bytes, data_byte_count, packet.ip_id)) {
-      orderer_.submit_packet(bytes, packet.direction, 0, now_);
+      order_fragment(bytes, packet.direction);
     }
     return;
   }

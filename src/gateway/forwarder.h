@@ -32,8 +32,13 @@ class Forwarder {
   const AddressPlan& get_plan() const { return plan_; }
 
   void advance_time(MonotonicTime now);
-  // No input was read for `duration`. Call it before advance_time.
-  void record_pause(Duration duration) { orderer_.record_pause(duration); }
+  // Excludes `duration`, in which no input was read, from the timeouts of fragments. Call it
+  // before advance_time.
+  void record_pause(Duration duration) { total_pause_duration_ += duration; }
+  // The next packets may have waited for `delay` before they were read. The caller reports that.
+  void set_input_delay(Duration delay) { input_delay_ = delay; }
+  // For the RecordSink: returns by how much more than that pauses have delayed a held fragment.
+  Duration get_fragment_delay() const { return fragment_delay_; }
   void handle_received_packet(Side side, ByteView bytes);
   // For a packet that another forwarder has received and handed off.
   void accept_packet(Side side, ByteView bytes);
@@ -58,12 +63,15 @@ class Forwarder {
 
   void dispatch_packet(Side side, ByteView bytes);
   bool must_hold_packet(Side side, ByteView bytes) const;
+  void order_fragment(ByteView bytes, Direction direction);
+  void submit_fragment(ByteView bytes, Direction direction, std::uint64_t tag);
   void refuse_packet(Side side, ByteView bytes, GatewayDrop reason);
   bool is_local(const IpAddress& address) const;
   std::optional<GatewayDrop> check_addresses(const Packet& packet) const;
   std::size_t get_egress_mtu(const Packet& packet) const;
   void handle_oversized_packet(Side side, const Packet& packet, std::size_t mtu);
   bool take_error_token();
+  Duration get_orderer_time() const { return now_ - total_pause_duration_; }
   void deliver_packet(Direction direction, ByteView bytes);
   void send_packet(Side side, ByteView bytes);
 
@@ -78,6 +86,9 @@ class Forwarder {
   GatewayCounters& counters_;
   FragmentOrderer orderer_;
   Duration now_{};
+  Duration total_pause_duration_{};
+  Duration input_delay_{};
+  Duration fragment_delay_{};
   Duration error_bucket_full_time_{};
 };
 

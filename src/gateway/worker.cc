@@ -125,12 +125,13 @@ void GatewayWorker::advance_time() {
     forwarder_.record_pause(now_ - input_deadline_);
     backlog_.add_pause(std::exchange(input_deadline_, now_), now_);
   }
-  forwarder_.advance_time(now_);
   arrival_time_ = backlog_.find_start_time(now_).value_or(now_);
   report_input_delay(arrival_time_);
+  forwarder_.advance_time(now_);
 }
 
 void GatewayWorker::report_input_delay(MonotonicTime arrival_time) {
+  forwarder_.set_input_delay(now_ - arrival_time);
   if (now_ - arrival_time < kMinReportedInputDelay) return;
   get_edge().record_input_delay(now_ - arrival_time, now_);
   has_input_delay_ = true;
@@ -283,7 +284,7 @@ bool GatewayWorker::submit_record(std::uint32_t partition, const Record& record)
                    {record.kind, Time{first_pass_arrival_time_.time_since_epoch()}, record.body})) {
     return true;
   }
-  const std::optional<OtherPass> other_pass = find_other_pass(record);
+  const std::optional<OtherPass> other_pass = find_other_pass(partition, record);
   if (!get_edge().admit_record(partition, record)) {
     if (other_pass) get_edge().record_hairpin_loss(partition, other_pass->partition);
     counters_.add_drops(GatewayDrop::kOverload);
@@ -295,15 +296,17 @@ bool GatewayWorker::submit_record(std::uint32_t partition, const Record& record)
   return get_edge().submit_hairpin_record(partition, record, *other_pass, get_monotonic_time());
 }
 
-// Returns nothing unless `record` is a packet between two subscribers.
-std::optional<OtherPass> GatewayWorker::find_other_pass(const Record& record) const {
+// Returns nothing unless `record` is a packet between two subscribers, or a delayed fragment.
+std::optional<OtherPass> GatewayWorker::find_other_pass(std::uint32_t partition,
+                                                        const Record& record) const {
   if (record.kind == RecordKind::kHairpinPacket) {
     return OtherPass{steer_packet(forwarder_.get_plan(), record.body, Direction::kOutbound),
                      first_pass_arrival_time_};
   }
-  const std::optional<std::uint32_t> partition = forwarder_.find_receiver_partition(record);
-  if (!partition) return std::nullopt;
-  return OtherPass{*partition, get_monotonic_time()};
+  const std::optional<std::uint32_t> receiver = forwarder_.find_receiver_partition(record);
+  const Duration delay = forwarder_.get_fragment_delay();
+  if (!receiver && delay == 0s) return std::nullopt;
+  return OtherPass{receiver.value_or(partition), get_monotonic_time() - delay};
 }
 
 // Returns false if this thread handles the record itself.

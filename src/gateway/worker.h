@@ -107,7 +107,7 @@ class GatewayWorker {
   void receive_packets(int descriptor);
   void receive_handoffs();
   bool submit_record(std::uint32_t partition, const Record& record);
-  std::optional<OtherPass> find_other_pass(const Record& record) const;
+  std::optional<OtherPass> find_other_pass(std::uint32_t partition, const Record& record) const;
   bool try_hand_off(std::uint32_t partition, const Record& record);
   void flush_handoffs();
 

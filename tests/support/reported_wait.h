@@ -18,8 +18,10 @@ inline void announce_leader(EdgeClient& edge, const FileDescriptor& leader, Mono
   edge.handle_new_leader(location, now);
 }
 
-// Returns the next IngressHeader, or nothing after a timeout.
-inline std::optional<IngressHeader> receive_ingress_header(const FileDescriptor& leader) {
+// Returns the next IngressHeader, or nothing after a timeout. With `frame`, the datagram must start
+// a frame.
+inline std::optional<IngressHeader> receive_ingress_header(const FileDescriptor& leader,
+                                                           IngressFrameHeader* frame = nullptr) {
   std::array<std::uint8_t, 2048> datagram{};
   pollfd request{leader.get(), POLLIN};
   while (datagram[0] != static_cast<std::uint8_t>(IngressHeader::kType)) {
@@ -27,7 +29,13 @@ inline std::optional<IngressHeader> receive_ingress_header(const FileDescriptor&
     recv(leader.get(), datagram.data(), datagram.size(), 0);
   }
   ByteReader reader(ByteView(datagram).subspan(1));
-  return decode<IngressHeader>(reader);
+  const auto header = decode<IngressHeader>(reader);
+  if (frame != nullptr) {
+    decode<StreamHeader>(reader);
+    reader.read<FrameSize>();
+    *frame = decode<IngressFrameHeader>(reader);
+  }
+  return header;
 }
 
 // Returns the wait in the next IngressHeader, or Duration::min() after a timeout.

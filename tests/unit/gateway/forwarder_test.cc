@@ -1,7 +1,6 @@
 #include "gateway/forwarder.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "unit/packet/test_packets.h"
 
@@ -205,15 +204,15 @@ class ForwarderPauseTest : public ForwarderTest {
   MonotonicTime now_{100s};
 };
 
-// The worker reports a pause as the input delay only of the packets submitted at its end.
-TEST_F(ForwarderPauseTest, HeldFragmentIsSubmittedAtTheEndOfThePauseInWhichItsTimeoutExpires) {
+TEST_F(ForwarderPauseTest, PausesExtendTheHoldAndTheRecordOfAFirstFragment) {
   receive_fragment(0, /*ip_id=*/1);
   receive_fragment(1, /*ip_id=*/2);
   simulate_pause(hold_timeout_ / 2);
-  EXPECT_EQ(submitted_.size(), 1);
   simulate_pause(hold_timeout_ / 2);
-  EXPECT_EQ(submitted_.size(), 2);
+  EXPECT_EQ(submitted_.size(), 1);
   receive_fragment(1, /*ip_id=*/1);
+  EXPECT_EQ(submitted_.size(), 2);
+  forwarder_.advance_time(now_ + hold_timeout_);
   EXPECT_EQ(submitted_.size(), 3);
 }
 
@@ -225,15 +224,13 @@ TEST_F(ForwarderPauseTest, FirstFragmentThatEndsAHoldIsRememberedAcrossAPause) {
   EXPECT_EQ(submitted_.size(), 3);
 }
 
-using ForwarderPauseKnownIssueTest = ForwarderPauseTest;
-
-TEST_F(ForwarderPauseKnownIssueTest, FirstFragmentThatArrivesDuringAPausePrecedesAHeldOne) {
+TEST_F(ForwarderPauseTest, FirstFragmentThatArrivesDuringAPausePrecedesAHeldOne) {
   receive_fragment(1, /*ip_id=*/1);
   simulate_pause(2 * hold_timeout_);
   receive_fragment(0, /*ip_id=*/1);
   ASSERT_EQ(submitted_.size(), 2);
   const std::size_t fragment_offset = parse_valid(submitted_[0].bytes).fragment_offset;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fragment_offset, 0), "fragment_offset");
+  EXPECT_EQ(fragment_offset, 0);
 }
 
 TEST_F(ForwarderTest, HoldsWhatAnExpiredPlanRefusesUntilAPlanIsCurrent) {

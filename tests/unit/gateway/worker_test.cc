@@ -141,13 +141,24 @@ class GatewayPauseTest : public testing::Test {
     for (GatewayWorker& worker : workers) worker.run_once(0s);
   }
 
-  Duration get_reported_wait() {
+  void send_records() {
     EdgeClient& edge = workers[0].get_client().get_edge();
     EXPECT_GT(edge.get_pending_count(0), 0);
     edge.flush();
     announce_leader(edge, leader_, get_monotonic_time());
     workers[0].run_once(0s);
+  }
+
+  Duration get_reported_wait() {
+    send_records();
     return receive_reported_wait(leader_);
+  }
+
+  Duration get_reported_first_pass_wait() {
+    send_records();
+    IngressFrameHeader frame;
+    EXPECT_TRUE(receive_ingress_header(leader_, &frame));
+    return std::chrono::milliseconds(frame.first_pass_wait_milliseconds);
   }
 
  private:
@@ -192,6 +203,23 @@ TEST_F(GatewayPauseTest, LaterFragmentIsNotHeldAfterAPauseThatExceedsTheHoldTime
   std::this_thread::sleep_for(1100ms);
   read_packet(fragments.back());
   EXPECT_EQ(workers[0].get_client().get_edge().get_pending_count(0), 2);
+}
+
+// The first fragments have passed another gateway, and the NAT must know how long ago.
+TEST_F(GatewayPauseTest, HeldFragmentReportsThePausesBeforeAndDuringItsHold) {
+  const std::string payload(100, 'x');
+  const std::vector<PacketBytes> fragments = fragment_packet(
+      build_packet({kServer, {IpAddress::from_ipv4(0xc612'0000), 2000}, kUdp, payload}), 64, 7);
+  std::this_thread::sleep_for(kPause);
+  read_packet(fragments.back());
+  empty_kernel_queue(0);
+  std::this_thread::sleep_for(kPause);
+  const MonotonicTime deadline = get_monotonic_time() + 60s;
+  while (workers[0].get_client().get_edge().get_pending_count(0) == 0) {
+    ASSERT_LT(get_monotonic_time(), deadline);
+    workers[0].run_once(0s);
+  }
+  EXPECT_GE(get_reported_first_pass_wait(), 2 * kPause);
 }
 
 // Gateway::drain reports a lossless stop only without input.
