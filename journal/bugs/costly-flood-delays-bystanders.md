@@ -32,10 +32,7 @@ commit: the longest delays were 62 ms at 2b51db1 and 40 ms at 07158e2.
 was estimated at the cost of its subscriber's flood, 6 ms. Sparse flows now have their own estimate, and that test passed 20 of 20 runs on
 shared CPUs. `LoadShedderTest.AdmitsRepliesBesideAFloodOfFewCostlyPackets` loses 31 replies without it.
 
-**Open:** Nothing shows a packet's cost before its first outcomes, and what is queued by then is stamped and cannot be shed.
-`LoadShedderKnownIssueTest` shows that delay. An independent model-run test then spread 2,000 such packets/s over 200
-subscribers: bystanders waited 50 s, against 54 s at 2b51db1, and lost nothing. Costs are learned per subscriber, and batches are
-bounded by bytes, so one batch blocks an instance for seconds. No fix was tried for that.
+A flood of many subscribers needed [a further fix](shared-flood-delays-bystanders.md).
 
 **Cost:** A loss of capacity during a surge is noticed one backlog later. The second estimate adds 4 MiB per gateway
 thread, and learns the cost of a flood of new flows only from packets that arrive during congestion.

@@ -32,3 +32,6 @@ to 31%. One who raises its load over several seconds ranks with the other heavy 
 
 **Limit:** In the model, `--overload flows` at 1,500 packets/s per causer still costs the others 1.3%, down from 11.7%. Half of that
 is HTTP. A transfer that starts during an overload and is as heavy as a causer ranks with the causers.
+`LoadShedderKnownIssueTest.DownloadsThatStartDuringAFloodAreKept` shows that. Its four downloaders and four causers that join
+late send the same packets at the same times, so no rule keeps the former and sheds the latter. Dropping from the heaviest sender of a full queue
+would hit them first: each has four times the load of a causer.

@@ -19,8 +19,10 @@ on real processes.
 **Rerun:** At fc1c1fc, the reproducer's three variants got 3,600 of 3,600 replies, and the one with a flood of unmapped
 ports 201 of 201. None had a scan event.
 
-**Open:** With all processes on one or two CPUs, the variant with two gateways lost 0 to 100% of its replies as `overload`, and had
-no scan event. `LoadShedderKnownIssueTest.AdmitsRepliesWhileThePartitionIsStarvedOfCpuTime` shows that. No fix was tried.
+**Starved of CPU time:** With all processes on one or two CPUs, the variant with two gateways still lost 0 to 100% of its replies.
+The allowed load was so low that even their rank was shed. The first packets of flows now have a reserve of 0.5% of a CPU, whatever their
+rank (`LoadShedderTest.AdmitsRepliesWhileThePartitionIsStarvedOfCpuTime`). It has a bound, because a gateway that has not seen the
+attempt cannot tell its reply from a flood's first packet. On two CPUs the reproducer then got 3,600 of 3,600 replies.
 
 **Cost:** 1 MiB per gateway thread, and a flag in each ingress header. While a partition loses packets, timeouts there
 convict no scanner.
