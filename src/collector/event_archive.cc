@@ -152,11 +152,10 @@ void EventArchive::commit_events(Time now) {
   for (const auto& [partition, range] : added_ranges_) {
     const EventReader::Cursor& cursor = progress_.cursors.at(partition);
     needs_file |= cursor && !can_extend(*cursor, range);
-    follows_gap |= cursor && range.start > *cursor;
+    // A standby's first range too: a lost copy of its directory may have had earlier ones.
+    follows_gap |= range.start > cursor.value_or(EventPosition{});
   }
-  if (needs_file) {
-    start_continuation(now, follows_gap);
-  }
+  if (needs_file || follows_gap) start_continuation(now, follows_gap);
   append_lines(std::exchange(added_lines_, {}));
   for (const auto& [partition, range] : std::exchange(added_ranges_, {})) {
     progress_.cursors[partition] = range.end;

@@ -1,6 +1,9 @@
 #include "collector/event_query.h"
 
+#include <algorithm>
 #include <cctype>
+#include <fstream>
+#include <map>
 #include <unordered_map>
 
 #include <absl/time/time.h>
@@ -35,6 +38,35 @@ bool contains_token(std::string_view text, const std::string& token, bool is_ipv
     if (is_separate(start - 1) && is_separate(start + token.size())) return true;
   }
   return false;
+}
+
+struct EventFile {
+  std::filesystem::path path;
+  const std::filesystem::path* directory = nullptr;
+  std::string cluster_id;
+  std::string timestamp;  // It never falls within a directory.
+};
+
+// A takeover and a recovery each start a file, so this is the order of each partition's log.
+std::vector<EventFile> list_files_by_time(const std::vector<std::filesystem::path>& directories) {
+  std::vector<EventFile> files;
+  for (const std::filesystem::path& directory : directories) {
+    EventFile file{.directory = &directory};
+    for (const std::filesystem::path& path : list_event_files(directory)) {
+      std::string line;
+      std::getline(std::ifstream(path), line);
+      // The scan of the file reports a damaged first line.
+      Json header = Json::parse(line, nullptr, /*allow_exceptions=*/false);
+      if (header.contains("cluster_id")) {
+        file.cluster_id = header["cluster_id"].dump();
+        file.timestamp = std::max(file.timestamp, header["timestamp"].dump());
+      }
+      file.path = path;
+      files.push_back(file);
+    }
+  }
+  std::ranges::stable_sort(files, {}, &EventFile::timestamp);
+  return files;
 }
 
 }  // namespace
@@ -92,20 +124,23 @@ void visit_events(const std::vector<std::filesystem::path>& directories, const E
   // Equal lines of one batch are in one directory, and a takeover repeats them in another.
   std::unordered_map<std::uint64_t, const std::filesystem::path*> first_directories;  // By hash.
   // A collector that started after the lost batches could not recognize their repeats.
-  RepeatFilter repeats;
-  for (const std::filesystem::path& directory : directories) {
+  std::map<std::string, RepeatFilter> repeats;  // By cluster ID.
+  const std::vector<EventFile> files = list_files_by_time(directories);
+  std::map<std::string, const EventFile*> last_files;  // By cluster ID.
+  for (const EventFile& file : files) last_files[file.cluster_id] = &file;
+  for (const EventFile& file : files) {
+    RepeatFilter& cluster_repeats = repeats[file.cluster_id];
     const auto visit_once = [&](std::string_view line) {
       if (directories.size() > 1 &&
-          first_directories.try_emplace(hash_bytes(get_text_bytes(line)), &directory)
-                  .first->second != &directory) {
+          first_directories.try_emplace(hash_bytes(get_text_bytes(line)), file.directory)
+                  .first->second != file.directory) {
         return;
       }
-      if (repeats.check_repeat(line)) return;
+      if (cluster_repeats.check_repeat(line)) return;
       if (!RepeatFilter::is_boundary(line) || is_match(line)) visit(line);
     };
-    for (const std::filesystem::path& path : list_event_files(directory)) {
-      read_unless_removed(path, [&] { scan_event_lines(path, is_selected, visit_once); });
-    }
+    read_unless_removed(file.path, [&] { scan_event_lines(file.path, is_selected, visit_once); });
+    if (last_files[file.cluster_id] == &file) repeats.erase(file.cluster_id);
   }
 }
 

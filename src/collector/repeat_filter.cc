@@ -3,7 +3,6 @@
 #include <nlohmann/json.hpp>
 
 #include "chainkeeper/bytes.h"
-#include "collector/event_archive.h"
 #include "collector/event_line.h"
 #include "runtime/event.h"
 
@@ -11,16 +10,12 @@ namespace chainkeeper {
 
 bool RepeatFilter::is_boundary(std::string_view line) {
   const std::optional<EventPrefix> prefix = peek_prefix(line);
-  return prefix ? prefix->event_type == kPartitionRecoveredEvent
-                : line.find(kClusterStartEvent) != line.npos;
+  return prefix && prefix->event_type == kPartitionRecoveredEvent;
 }
 
 bool RepeatFilter::check_repeat(std::string_view line) {
   const std::optional<EventPrefix> prefix = peek_prefix(line);
-  if (!prefix) {
-    if (is_boundary(line)) partitions_.clear();
-    return false;
-  }
+  if (!prefix) return false;
   auto& [recent_events, undone_counts] = partitions_[prefix->partition];
   if (prefix->event_type == kPartitionRecoveredEvent) {
     const Json recovery = Json::parse(line, nullptr, /*allow_exceptions=*/false);

@@ -14,10 +14,10 @@ namespace chainkeeper {
 // numbers now.
 class RepeatFilter {
  public:
-  // Returns whether `line` starts a cluster or a generation.
+  // Returns whether `line` starts a generation.
   static bool is_boundary(std::string_view line);
 
-  // Takes every line in the order of collection, or at least each boundary and the
+  // Takes every line of one cluster in the order of collection, or at least each boundary and the
   // lines of interest. Returns whether `line` repeats one of the batches that a recovery undid.
   bool check_repeat(std::string_view line);
 

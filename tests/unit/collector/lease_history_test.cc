@@ -274,7 +274,7 @@ TEST(LeaseHistoryTest, RepeatedClusterStartNeitherEndsNorRestoresALease) {
   BlockModel model;
   model.allocate_block("first");
   model.lose_checkpoint();
-  ASSERT_EQ(model.list_files().size(), 2);
+  ASSERT_EQ(model.list_files().size(), 3);
   EXPECT_EQ(find_current_holder(model), "first");
 
   model.restore_cluster(model.get_state(), /*is_outdated=*/false);
@@ -284,7 +284,7 @@ TEST(LeaseHistoryTest, RepeatedClusterStartNeitherEndsNorRestoresALease) {
   EXPECT_EQ(find_current_holder(model), "second");
   EXPECT_EQ(model.read_history().leases.size(), 2);
 
-  std::filesystem::remove(model.list_files().at(2));
+  std::filesystem::remove(model.list_files().at(3));
   EXPECT_EQ(find_current_holder(model), kUnknown);
 }
 

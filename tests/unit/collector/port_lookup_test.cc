@@ -261,6 +261,44 @@ TEST_F(PortLookupTest, LastLinesOfAMovedFileGetNewHashes) {
             format_block(5, 0, "allocate", "alice") + format_block(12, 1, "release", "alice"));
 }
 
+TEST_F(PortLookupTest, StandbyThatRestartsOnItsBackupShowsTheGap) {
+  for (const char* copy_name : {"standby", "standby-copy"}) {
+    std::ignore = EventArchive(get_path("standby"), layout, {});
+    const TemporaryDirectory backup;
+    fs::copy(get_path("standby"), backup.get_path());
+    collect_lines("standby", {make_position(2, 0), make_position(10, 1)},
+                  format_block(5, 0, "allocate", "alice"));
+    fs::rename(get_path("standby"), get_path(copy_name));
+    fs::remove(get_path(copy_name) / "checkpoint");
+    fs::copy(backup.get_path(), get_path("standby"),
+             fs::copy_options::recursive | fs::copy_options::skip_existing);
+    collect_lines("standby", {make_position(20, 5), make_position(30, 6)}, "");
+    EXPECT_EQ(find_holder(7), "alice") << copy_name;
+    EXPECT_EQ(find_holder(15), "unknown") << copy_name;
+    fs::remove_all(get_path("standby"));
+  }
+}
+
+TEST_F(PortLookupTest, EventThatAStandbyGotAgainAfterARecoveryIsListedOnce) {
+  std::ignore = EventArchive(get_path("standby"), layout, {});
+  collect_lines("first", {make_cluster_start(1), make_position(20, 9)},
+                format_block(12, 7, "release", "alice"));
+  EventArchive standby(get_path("standby"), layout, {});
+  const Json recovery{{"generation", 1}, {"kept_sequence", 5}, {"kept_until", format_second(10)}};
+  standby.add_events(
+      0, {make_position(10, 5, 1), make_position(30, 6, 1)},
+      format_line(25, "partition_recovered", 5, recovery) + format_block(12, 5, "release", "alice"),
+      Time(30s));
+  standby.commit_events(Time(30s));
+  std::vector<fs::path> directories = list_directories();
+  for (int round = 0; round < 2; ++round) {
+    int line_count = 0;
+    visit_events(directories, {.event_type = "nat_block"}, [&](std::string_view) { ++line_count; });
+    EXPECT_EQ(line_count, 1) << directories.front();
+    std::ranges::reverse(directories);
+  }
+}
+
 TEST_F(PortLookupTest, RemovalOfTheNatEndsItsLeases) {
   const auto format_change = [](int second, int sequence, const char* type) {
     return format_line(second, "chain_changed", sequence,
@@ -372,6 +410,21 @@ TEST_F(PortLookupKnownIssueTest, ChangedValueInAFileWithoutHashesIsAnError) {
   ASSERT_EQ(find_holder(10), "100.64.0.2");
   replace_text(path, "100.64.0.2", "100.64.0.3");
   EXPECT_NONFATAL_FAILURE(EXPECT_THROW(find_holder(10), InputError), "throws nothing");
+}
+
+// The snapshot has the original manifest, and no trace of the cluster that ran past it.
+TEST_F(PortLookupKnownIssueTest, RunThatADiskSnapshotUndidIsUnknown) {
+  collect_lines("events", {make_cluster_start(1), make_position(10, 1)},
+                format_block(5, 0, "allocate", "alice"));
+  restore_cluster({0, 1, Time(10s)}, /*is_outdated=*/false, 20);
+  collect_lines("lost", {{.next_sequence = 1, .time = Time(20s)}, make_position(30, 3)},
+                format_block(22, 1, "release", "alice") + format_block(23, 2, "allocate", "bob"));
+  ASSERT_EQ(find_holder(25), "bob");
+  fs::remove_all(get_path("lost"));
+  ++layout.cluster_id;
+  layout.restore_point.wall_time = Time(40s);
+  collect_lines("events", {{.next_sequence = 1, .time = Time(40s)}, make_position(50, 3)}, "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(find_holder(25), "unknown"), "alice");
 }
 
 TEST_F(PortLookupTest, DelayedPacketMayBeAnEarlierHolders) {
