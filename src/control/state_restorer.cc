@@ -29,7 +29,8 @@ StateRestorer::StateRestorer(StateDirectory directory, const LoadedChain& chain,
                              const FunctionRegistry& registry)
     : directory_(std::move(directory)), manifest_(directory_.read_manifest()) {
   const std::string name = describe_set();
-  restore_point_.is_outdated = directory_.is_consumed(manifest_.id);
+  restore_point_.is_outdated =
+      directory_.is_consumed(manifest_.id) || !directory_.has_original_manifest();
   directory_.check_can_mark_consumed();
   std::optional<LoadedChain> saved_chain;
   try {
@@ -98,7 +99,7 @@ std::string StateRestorer::describe_set() const {
 }
 
 void StateRestorer::check_not_outdated() const {
-  if (!restore_point_.is_outdated) return;
+  if (!directory_.is_consumed(manifest_.id)) return;
   throw InputError(
       fmt::format("{} is outdated: a cluster has run past it and stopped without saving. "
                   "--accept-outdated-state loads it nevertheless",

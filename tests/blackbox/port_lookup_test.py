@@ -85,6 +85,25 @@ class PortLookupTest(ClusterTest):
         (self.cluster_directory / "events/events-00000001.jsonl").unlink()
         self.assertEqual(self.find_subscribers(port, format_current_time(), expected_status=3), [])
 
+    def test_run_after_a_backup_of_the_cluster_directory_is_unknown(self) -> None:
+        self.write_config(udp_timeout="3600s")
+        self.run_command("up", "--config", self.config_path)
+        self.addCleanup(self.run_command, "down", "--discard-state")
+        port = self.send_packet(Packet(UDP, (FIRST_SUBSCRIBER, 5000), SERVER)).source[1]
+        self.run_command("down")
+        stop_time = format_current_time()
+        backup_path = shutil.copytree(self.cluster_directory, self.directory / "backup")
+        self.run_command("up", "--config", self.config_path)
+        lost_time = format_current_time()
+        self.run_command("down")
+        self.assertEqual(self.find_subscribers(port, stop_time), [FIRST_SUBSCRIBER])
+
+        shutil.rmtree(self.cluster_directory)
+        backup_path.rename(self.cluster_directory)
+        self.run_command("up", "--config", self.config_path)
+        self.assertEqual(self.find_subscribers(port, format_current_time()), [FIRST_SUBSCRIBER])
+        self.assertEqual(self.find_subscribers(port, lost_time, expected_status=3), [])
+
     def test_lease_of_a_recovered_partition_continues_across_down_and_up(self) -> None:
         self.write_config(udp_timeout="3600s")
         self.run_command("up", "--config", self.config_path)

@@ -1,0 +1,15 @@
+# After the restore of a copy, the lost run counts as a planned stop
+
+**Found by** an independent model-run test of the operator's tools.
+
+**Symptom.** `down`, a backup, `up`, the loss of the directory, and `up` from the backup: look-ups in the lost run named the earlier holder, or nobody.
+
+**Cause.** The marks of a consumed set were lost with the directory, so the copy looked unused.
+
+**Fix.** `origin` records the manifest's inode and change time, which no copy has. Any other set is restored as possibly outdated.
+A disk snapshot keeps both, and is byte for byte a longer planned stop, so that case stays **open**.
+
+**Test.** `port_lookup_test.test_run_after_a_backup_of_the_cluster_directory_is_unknown`, and
+`PortLookupKnownIssueTest.RunThatADiskSnapshotUndidIsUnknown`.
+
+**Cost.** Look-ups that include the stop exit with 3 after the restore of a copy or of a released set.
