@@ -32,6 +32,10 @@ void add_key_option(Command& program) {
     const char* selected_path = std::getenv(kKeyFileVariable);
     if (selected_path != nullptr && *selected_path != '\0') {
       set_process_key(ClusterKey::read_file(selected_path));
+      // Child processes need the same key after a link in the path has changed.
+      std::error_code error;
+      const std::filesystem::path target = std::filesystem::canonical(selected_path, error);
+      if (!error) setenv(kKeyFileVariable, target.c_str(), 1);
     }
     return kExitSuccess;
   });

@@ -173,12 +173,12 @@ std::string make_save_advice(const std::optional<LocalEndpoints>& endpoints,
   if (const auto credentials =
           endpoints ? find_credentials_directory(endpoints->etcd.address) : std::nullopt;
       credentials && access(credentials->c_str(), F_OK) != 0) {
-    return fmt::format("move its directory back to {}, and repeat `down`",
-                       credentials->parent_path().string());
+    return fmt::format("first move its directory back to {}", credentials->parent_path().string());
   }
   if (!state.has_manifest()) return "`down --discard-state` stops it without saving";
-  return fmt::format("`kill -QUIT {}` stops it without saving, and keeps the earlier set in {}",
-                     supervisor, state.get_path().string());
+  return fmt::format(
+      "`kill -QUIT {}` stops it without saving, and keeps only the earlier set in {}", supervisor,
+      state.get_path().string());
 }
 
 // Returns the lock of the saved state, which keeps `resume` from consuming it before the stop.
@@ -195,9 +195,9 @@ FileDescriptor save_local_state(const ClusterDirectory& directory, pid_t supervi
   if (endpoints) check_local_key(endpoints->etcd);
   const StateDirectory state(directory.get_state_directory());
   const auto make_error = [&](const std::exception& error) {
-    return std::runtime_error(fmt::format("cannot save the state: {}\nThe cluster is still up; {}",
-                                          error.what(),
-                                          make_save_advice(endpoints, state, supervisor)));
+    return std::runtime_error(fmt::format(
+        "cannot save the state: {}\nThe cluster is still up, so `down` can be repeated; {}",
+        error.what(), make_save_advice(endpoints, state, supervisor)));
   };
   FileDescriptor lock;
   try {
@@ -224,11 +224,16 @@ FileDescriptor save_local_state(const ClusterDirectory& directory, pid_t supervi
 
 // An interrupted `up` stops its cluster itself, and saves through a `down` that is its child.
 void wait_for_other_commands(const ClusterDirectory& directory, Duration timeout) {
-  if (!directory.is_starting_or_saving() || directory.find_supervisor() == getppid()) return;
+  const bool is_child = directory.find_supervisor() == getppid();
+  const auto is_busy = [&] {
+    return directory.is_saving() || (!is_child && directory.is_starting());
+  };
+  if (!is_busy()) return;
   spdlog::info("waiting for another command that starts or saves {}",
                directory.get_path().string());
   const MonotonicTime deadline = get_monotonic_time() + timeout;
-  while (directory.is_starting_or_saving() && get_monotonic_time() < deadline) {
+  // Nobody repeats a signal's `down`.
+  while (is_busy() && (is_child || get_monotonic_time() < deadline)) {
     std::this_thread::sleep_for(10ms);
   }
 }
@@ -243,7 +248,7 @@ int run_down(const UpOptions& options) {
   const FileDescriptor lock = saves_state
                                   ? save_local_state(directory, *supervisor, options.save_timeout)
                                   : FileDescriptor();
-  stop_supervisor(directory);
+  if (supervisor) stop_supervisor(directory, *supervisor);
   if (was_running && options.discards_state)
     StateDirectory(directory.get_state_directory()).discard_set();
   if (options.prints_json) {

@@ -46,9 +46,9 @@ FileDescriptor ClusterDirectory::acquire_start_lock() const {
   return file;
 }
 
-bool ClusterDirectory::is_starting_or_saving() const {
-  return is_locked(get_log_directory()) || is_locked(get_state_directory());
-}
+bool ClusterDirectory::is_starting() const { return is_locked(get_log_directory()); }
+
+bool ClusterDirectory::is_saving() const { return is_locked(get_state_directory()); }
 
 FileDescriptor ClusterDirectory::acquire_lock() const {
   std::filesystem::create_directories(get_log_directory());

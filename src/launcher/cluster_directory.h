@@ -37,8 +37,9 @@ class ClusterDirectory {
   // The result must outlive that of acquire_lock, unless the cluster has started.
   FileDescriptor acquire_start_lock() const;
 
-  // Returns whether a process holds the start lock, or the lock of the saved state.
-  bool is_starting_or_saving() const;
+  // These return whether a process holds the start lock, and the lock of the saved state.
+  bool is_starting() const;
+  bool is_saving() const;
 
   // Makes this process the supervisor until it ends or closes the result. Throws InputError if
   // there is one already.

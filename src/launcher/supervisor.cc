@@ -237,13 +237,13 @@ void run_supervisor(const LoadedChain& chain, const ClusterDirectory& directory,
   }
 }
 
-void stop_supervisor(const ClusterDirectory& directory) {
+void stop_supervisor(const ClusterDirectory& directory, pid_t supervisor) {
   const MonotonicTime deadline = get_monotonic_time() + kStopTimeout;
-  while (const std::optional<pid_t> supervisor = directory.find_supervisor()) {
+  while (directory.find_supervisor() == supervisor) {
     const int signal = directory.find_endpoints() ? kStopSignal : SIGTERM;
-    if (kill(*supervisor, get_monotonic_time() < deadline ? signal : SIGKILL) != 0 &&
+    if (kill(supervisor, get_monotonic_time() < deadline ? signal : SIGKILL) != 0 &&
         errno != ESRCH) {
-      check_system_call(-1, fmt::format("cannot stop process {}", *supervisor));
+      check_system_call(-1, fmt::format("cannot stop process {}", supervisor));
     }
     std::this_thread::sleep_for(10ms);
   }

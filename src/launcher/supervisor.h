@@ -19,8 +19,8 @@ void run_supervisor(const LoadedChain& chain, const ClusterDirectory& directory,
                     LocalClusterOptions options, FileDescriptor& start_lock,
                     const std::function<void(const SocketAddress& etcd)>& handle_ready);
 
-// Ends the supervisor of `directory` and its cluster without saving, and waits for that.
-void stop_supervisor(const ClusterDirectory& directory);
+// Ends `supervisor` and its cluster without saving, and waits until it has released `directory`.
+void stop_supervisor(const ClusterDirectory& directory, pid_t supervisor);
 
 // Makes the supervisor start instances of a segment until `count` run. Returns the new ones.
 std::vector<NodeId> request_instances(const NodeId& supervisor, const std::string& segment,

@@ -11,7 +11,7 @@ from pathlib import Path
 from unittest.mock import patch
 
 from ..blackbox.chain import Chain
-from ..blackbox.fixture import wait_until
+from ..blackbox.fixture import Argument, wait_until
 from .deployment import DeploymentTest, list_groups
 
 
@@ -173,6 +173,39 @@ class PlannedStopTest(DeploymentTest):
         wait_until((self.directory / "down.log").read_text, "`down` found the lock")
         fcntl.flock(descriptor, fcntl.LOCK_UN)
         self.assertEqual(process.wait(), 0)
+        self.assertIn("192.0.2.1", self.restore_blocks())
+
+    def restart_cluster(self, *options: Argument) -> int:
+        """Returns the process ID of the supervisor."""
+        self.run_command("down")
+        output = self.run_command("up", "--json", "--config", self.config_path, *options)
+        return json.loads(output)["pid"]
+
+    def wait_for_stop(self) -> None:
+        wait_until(lambda: not (self.cluster_directory / "endpoints").exists(),
+                   "the cluster stopped")
+        self.run_command("down")
+
+    def test_signal_waits_for_another_save(self) -> None:
+        supervisor = self.restart_cluster()
+        descriptor = os.open(self.state_path, os.O_RDONLY)
+        self.addCleanup(os.close, descriptor)
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        os.kill(supervisor, signal.SIGTERM)
+        log_path = self.cluster_directory / "logs/down.log"
+        wait_until(lambda: log_path.exists() and log_path.read_text(), "`down` found the lock")
+        fcntl.flock(descriptor, fcntl.LOCK_UN)
+        self.wait_for_stop()
+        self.assertIn("192.0.2.1", self.restore_blocks())
+
+    def test_signal_saves_after_a_link_to_the_key_was_removed(self) -> None:
+        key_path, link_path = self.directory / "other.key", self.directory / "link"
+        self.run_command("keygen", key_path)
+        link_path.symlink_to(key_path)
+        supervisor = self.restart_cluster("--key-file", link_path)
+        link_path.unlink()
+        os.kill(supervisor, signal.SIGTERM)
+        self.wait_for_stop()
         self.assertIn("192.0.2.1", self.restore_blocks())
 
     def test_down_waits_for_the_stop_that_a_signal_has_started(self) -> None:

@@ -8,6 +8,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "control/state_directory.h"
+#include "launcher/supervisor.h"
 #include "operations_fixture.h"
 
 namespace chainkeeper {
@@ -232,6 +233,16 @@ TEST_F(SavedStateTest, DownKeepsTheSetThatSaveConfirmedEvenWithoutAMajority) {
   EXPECT_EQ(run_json({"down"})["saved"], true);
   run_json(up);
   EXPECT_TRUE(is_blocked("100.64.0.7"));
+}
+
+// A `down` can be suspended between its save and its stop.
+TEST_F(SavedStateTest, LateStopLeavesTheNextClusterRunning) {
+  const pid_t first_supervisor = run_json(up)["pid"];
+  run_json({"down"});
+  const pid_t next_supervisor = run_json(up)["pid"];
+  const ClusterDirectory cluster_directory(directory.get_path());
+  stop_supervisor(cluster_directory, first_supervisor);
+  EXPECT_EQ(cluster_directory.find_supervisor(), next_supervisor);
 }
 
 TEST_F(SavedStateTest, FailedDownDoesNotAdviseDeletingAnEarlierSet) {
