@@ -95,9 +95,10 @@ bool AggregatePolicer::take_aggregate_tokens(const PolicePacket& operation, Time
   // The shard gets a partition's packets together after an instance's failover, or in a replay.
   const Duration lag = now - std::clamp(operation.stamp_time, Time{}, kNever);
   recent_lag_.record_delay(lags_.record_lag(operation.partition, lag, now), now);
-  const Duration delay = std::max(operation.backlog.delay, recent_lag_.get_delay());
   if (const auto bucket = aggregate_buckets_.get_table().find(take.key)) {
-    aggregate_credit_.lend_tokens(take.key, *bucket, take.byte_count, delay, now);
+    aggregate_credit_.lend_packet_tokens(take.key, *bucket, take.byte_count,
+                                         operation.backlog.delay, now);
+    aggregate_credit_.lend_tokens(take.key, *bucket, take.byte_count, recent_lag_.get_delay(), now);
   }
   return aggregate_buckets_.take_tokens(take, now) == true;
 }

@@ -61,18 +61,20 @@ class SubscriberDelays {
                                         Time now) {
     const Entry* known = delays_.peek(subscriber);
     if (known != nullptr && now >= known->get_end_time()) {
-      delay = std::max(delay, std::min(partition_delay, now - known->time + known->delay));
+      delay = std::max(delay, known->get_stall_delay(partition_delay, now));
       delays_.find(subscriber).erase();
       known = nullptr;
     }
     if (known == nullptr && delay == Duration::zero()) return delay;
     if (known != nullptr &&
         (delay < known->delay || (delay == known->delay && now < known->time + kRefreshInterval))) {
-      const Entry entry = *known;
-      if (delay < entry.delay && entry.delay >= kMinStallDelay) {
-        delays_.find(subscriber).set_deadline(entry.get_end_time());  // The stall has ended.
+      if (delay == known->delay || known->delay < kMinStallDelay) return known->delay;
+      const auto row = delays_.find(subscriber);
+      if (row.get_deadline() > row->get_end_time()) {  // The stall has ended.
+        *row = {std::max(row->delay, row->get_stall_delay(partition_delay, now)), now};
+        row.set_deadline(row->get_end_time());
       }
-      return entry.delay;
+      return row->delay;
     }
     const Time deadline =
         delay >= kMinStallDelay ? now + kStallRetention : Entry{delay, now}.get_end_time();
@@ -88,6 +90,9 @@ class SubscriberDelays {
     Time time;  // Of the last write.
 
     Time get_end_time() const { return time + kRetention + kRefreshInterval; }
+    Duration get_stall_delay(Duration partition_delay, Time now) const {
+      return std::min(partition_delay, now - time + delay);
+    }
   };
 
   Table<HostId, Entry> delays_;
@@ -138,7 +143,15 @@ class BacklogCredit {
                             Duration delay, Time now) {
     if (delay == Duration::zero() && debts_.get_row_count() == 0) [[likely]]
       return 0;
-    return settle_debt(key, bucket, byte_count, delay, now);
+    const bool is_empty = !TokenBucket(bucket).try_take(byte_count, now);
+    return settle_debt(key, bucket, is_empty ? UINT64_MAX : 0, delay, now);
+  }
+
+  // Likewise for a bucket that undelayed packets share. It adds only this packet's tokens, even if
+  // the bucket is not empty, so that the others neither gain nor lose any.
+  void lend_packet_tokens(const Key& key, TokenBucket& bucket, std::uint64_t byte_count,
+                          Duration delay, Time now) {
+    if (delay != Duration::zero()) settle_debt(key, bucket, byte_count, delay, now);
   }
 
   void erase_debt(const Key& key) {
@@ -149,22 +162,24 @@ class BacklogCredit {
   static constexpr std::chrono::seconds kRetention{60};
 
   [[gnu::noinline]] std::uint64_t settle_debt(const Key& key, TokenBucket& bucket,
-                                              std::uint64_t byte_count, Duration delay, Time now) {
+                                              std::uint64_t max_lent_count, Duration delay,
+                                              Time now) {
     if (const std::uint64_t discarded_count = bucket.discard_overflow(now); discarded_count > 0) {
       if (const auto debt = debts_.find(key)) {
         *debt -= std::min(*debt, discarded_count);
         if (*debt == 0) debt.erase();
       }
     }
-    if (delay == Duration::zero() || TokenBucket(bucket).try_take(byte_count, now)) return 0;
+    if (delay == Duration::zero() || max_lent_count == 0) return 0;
     const auto debt = debts_.find_or_insert(key, now + kRetention);
     if (!debt) return 0;
     if (debt.get_deadline() < now + kRetention / 2) debt.set_deadline(now + kRetention);
     const RateLimit& limit = bucket.get_limit();
     const auto max_debt = static_cast<std::uint64_t>(std::min<__uint128_t>(
         __uint128_t{limit.bits_per_second} * delay.count() / 8'000'000'000, UINT64_MAX));
-    const std::uint64_t lent_count = std::min(max_debt - std::min(max_debt, *debt),
-                                              limit.burst_byte_count - bucket.get_token_count(now));
+    const std::uint64_t lent_count =
+        std::min({max_lent_count, max_debt - std::min(max_debt, *debt),
+                  limit.burst_byte_count - bucket.get_token_count(now)});
     bucket.add_tokens(lent_count, now);
     *debt += lent_count;
     return lent_count;

@@ -107,7 +107,7 @@ class RateLimiter final : public Function {
     }
     const Duration delay = subscriber_delays_->record_delay(
         key.get_id(), context.get_queueing_delay(), recent_delay_->get_delay(), now);
-    const Backlog backlog{recent_delay_->get_delay(),
+    const Backlog backlog{delay,
                           credit_->lend_tokens(key, row->bucket, packet.ip_byte_count, delay, now)};
     police_packet(packet, *row, plan, plan_row, backlog, context);
   }
@@ -398,7 +398,7 @@ class RateLimiter final : public Function {
   Table<HostId, TokenBucket> retired_error_buckets_;  // Only state version 0 has rows.
   PlanAssignments assignments_;
   // Saved state fixes the order of the tables, so the constructor's body declares these last.
-  std::optional<RecentDelay> recent_delay_;  // For aggregates, which all subscribers share.
+  std::optional<RecentDelay> recent_delay_;  // Of the whole partition.
   std::optional<BacklogCredit<SubscriberKey>> credit_;
   std::optional<ErrorPolicer> error_policer_;
   std::optional<SubscriberDelays> subscriber_delays_;

@@ -83,6 +83,51 @@ TEST(LimiterBacklogTest, RepliesToAStalledRequestCanBorrow) {
   }
 }
 
+TEST(LimiterBacklogTest, EarlyReplyKeepsTheCreditOfLaterReplies) {
+  LimiterChain chain(kSlowLimit);
+  chain.set_queueing_delay(600ms);
+  chain.send(kSubscriber, 100);
+  chain.advance_time(900ms);
+  chain.set_queueing_delay(1500ms);
+  chain.send("100.64.0.99", 100);
+  chain.set_queueing_delay(0s);
+  chain.send(kSubscriber, 100);
+  chain.advance_time(600ms);
+  // The first delay rounds up to 1 s.
+  EXPECT_EQ(chain.drain_tokens(kSubscriber, Direction::kInbound), 2000 + 1000 + 900);
+}
+
+class AggregateBacklogTest : public testing::Test {
+ protected:
+  // Sends 100 bytes from each of 40 subscribers, and returns the bytes that pass.
+  int send_from_network(int network) {
+    int byte_count = 0;
+    for (int host = 1; host <= 40; ++host) {
+      const std::string address = "100.64." + std::to_string(network) + "." + std::to_string(host);
+      byte_count += chain.send(address, 100).is_forwarded ? 100 : 0;
+    }
+    return byte_count;
+  }
+
+  LimiterChain chain{std::string(kSlowLimit) +
+                     make_plan("100.64.0.0/17", "aggregate_rate = '8kbit/s'")};
+};
+
+TEST_F(AggregateBacklogTest, DelayedPacketLendsNothingToOthers) {
+  chain.set_queueing_delay(9s);
+  chain.send("100.64.200.1", 100);
+  chain.send("100.64.0.1", 100);
+  chain.set_queueing_delay(0s);
+  EXPECT_EQ(send_from_network(1), 1900);
+}
+
+TEST_F(AggregateBacklogTest, BacklogLeavesTheTokensOfOthers) {
+  chain.set_queueing_delay(7s);
+  EXPECT_EQ(send_from_network(1), 4000);
+  chain.set_queueing_delay(0s);
+  EXPECT_EQ(send_from_network(2), 1900);
+}
+
 TEST(LimiterBacklogTest, AggregatePassesEvenStampsThatReachTheShardTogether) {
   ShardExecutor shard(make_rate_limiter_type());
   const Time start{100s};
