@@ -133,5 +133,17 @@ TEST(IdsFileRangeKnownIssueTest, ARangeJoinsAWholeResponseThatIsStillOpen) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_forwarded), "is_forwarded");
 }
 
+TEST(IdsFileRangeKnownIssueTest, ThePartsOfAMultipartResponseAreJoined) {
+  Detector detector(make_rule("http", kRangeOptions));
+  RangeClient{detector}.send_request().write(
+      detector, kIn,
+      "HTTP/1.1 206 Partial Content\r\nContent-Type: multipart/byteranges; boundary=B\r\n\r\n"
+      "--B\r\nContent-Range: bytes 0-7/14\r\n\r\nevil sig\r\n"
+      "--B\r\nContent-Range: bytes 8-13/14\r\n\r\nnature\r\n--B--\r\n");
+  detector.advance_time(std::chrono::hours(3));
+  const AlertCounts alerts = detector.take_alerts();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alerts, kOneAlert), "Which is: {}");
+}
+
 }  // namespace
 }  // namespace chainkeeper::ids_testing

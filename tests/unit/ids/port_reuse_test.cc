@@ -486,6 +486,18 @@ TEST(IdsHandshakeKnownIssueTest, ALowerServerSequenceNumberWithoutASynAckHidesNo
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trace, "..D"), "trace");
 }
 
+TEST(IdsHandshakeKnownIssueTest, ACopyOfAFastOpenSynAfterTheCloseRaisesNoSecondAlert) {
+  Detector detector(make_rule("http", R"(http.uri; content:"/evil";)", 1));
+  Connection connection;
+  const HarnessInput syn = connection.make_segment(kOut, -1, kEvilRequest, kTcpSyn);
+  connection.sent_byte_counts[0] = std::ssize(kEvilRequest);
+  detector.send_batch({syn, connection.make_segment(kIn, -1, "", kSynAndAck),
+                       connection.make_next_segment(kOut, ""),
+                       connection.make_next_segment(kOut, "", kTcpRst), syn});
+  const AlertCounts alerts = detector.take_alerts();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alerts, (AlertCounts{{1, 1}})), "{ (1, 2) }");
+}
+
 TEST(IdsPortReuseTest, ALateHandshakeEvictsNoConnectionThatOpenedLater) {
   Detector detector(kDropRules);
   const Connection late{.initial_sequences = {100'000'000, 200'000'000}};
