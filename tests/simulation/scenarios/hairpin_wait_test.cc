@@ -44,6 +44,18 @@ TEST_F(HairpinWaitTest, OnlyTheDelayedPacketsReportTheirLongestFirstPass) {
   EXPECT_THAT(stamp_delays, testing::ElementsAre(0s, 4s, 4s, 0s, 0s));
 }
 
+// Stamps round a delay up to a power of two, so either wait alone gives 4 s or less.
+TEST_F(HairpinWaitTest, WaitForALeaderAddsToALongFirstPass) {
+  Cluster& cluster = start_idle_cluster();
+  cluster.get_edge(0).set_outcome_observer([this](std::uint32_t, const Outcome& outcome) {
+    stamp_delays.push_back(detail::decode_stamp_delay(outcome.time));
+  });
+  cluster.get_network().isolate(*cluster.get_edges()[0], 200ms);
+  submit_second_pass(cluster, 3850ms);
+  cluster.run_for(2s);
+  EXPECT_THAT(stamp_delays, testing::ElementsAre(8s));
+}
+
 TEST_F(HairpinWaitTest, LongFirstPassDelaysNoLaterScanEvent) {
   Cluster& cluster = start_idle_cluster();
   submit_second_pass(cluster, 17s);

@@ -169,6 +169,14 @@ TEST_F(InstanceTrapTest, BlockedAttemptsDoNotRenewTheBlock) {
   Cluster& cluster = start_cluster();
   cluster.set_sending(false);
   cluster.run_for(1s);
+  // A scan of the earlier random traffic is reported only after the partition's next packet.
+  cluster.get_edge(0).submit_record(
+      0, RecordKind::kOutboundPacket,
+      build_packet(
+          {make_endpoint("100.64.2.1", 5000), make_endpoint("192.0.2.1", 80), kTcp, "", kTcpAck}));
+  cluster.get_edges()[0]->wake();
+  cluster.run_for(1s);
+  const std::size_t scan_count = count_events("\"scan\"");
   std::vector<Verdict> verdicts;
   cluster.get_edge(0).set_outcome_observer(
       [&](std::uint32_t, const Outcome& outcome) { verdicts.push_back(outcome.verdict); });
@@ -188,7 +196,7 @@ TEST_F(InstanceTrapTest, BlockedAttemptsDoNotRenewTheBlock) {
   cluster.run_for(40ms);
   ASSERT_EQ(verdicts.size(), 55);
   EXPECT_EQ(verdicts.back(), Verdict::kForward);
-  // A scan of the earlier random traffic is reported only after the partition's next packet.
+  EXPECT_EQ(count_events("\"scan\""), scan_count + 1);
   EXPECT_EQ(count_events("\"100.64.1.1\""), 1);
   cluster.finish();
 }

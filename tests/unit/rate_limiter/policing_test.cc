@@ -14,10 +14,10 @@ std::string make_aggregate_plan(std::string_view aggregate_keys) {
   return std::string(kSlowLimit) + make_plan("100.64.0.0/16", aggregate_keys);
 }
 
-// Sends 100 ICMP errors of 100 bytes from 100.64.9.10 that quote a packet for kSubscriber.
-int count_passed_errors(LimiterChain& chain) {
+// Sends 100 ICMP errors of 100 bytes from `sender` that quote a packet for kSubscriber.
+int count_passed_errors(LimiterChain& chain, std::string_view sender = "100.64.9.10") {
   const PacketBytes quote = make_input(kSubscriber, 72, Direction::kInbound).bytes;
-  const PacketBytes error = build_packet({.source = make_endpoint("100.64.9.10"),
+  const PacketBytes error = build_packet({.source = make_endpoint(sender),
                                           .destination = make_endpoint("203.0.113.1"),
                                           .protocol = kIcmp,
                                           .payload = get_text(quote),
@@ -75,14 +75,17 @@ TEST(RateLimiterTest, R1FragmentsAndIcmpCountWithTheirHeaders) {
 }
 
 TEST(RateLimiterTest, R1AnErrorThatQuotesAnotherSubscriberIsChargedToItsSender) {
-  LimiterChain chain("rate = '32kbit/s'\nburst = 8000");
-  // Errors of 100 bytes, and the share of one of the four partitions.
-  EXPECT_EQ(count_passed_errors(chain), 20);
-  EXPECT_EQ(chain.drain_tokens(kSubscriber), 8000U);
-  chain.advance_time(1s);
-  EXPECT_EQ(count_passed_errors(chain), 10);
-  chain.advance_time(2s);
-  EXPECT_EQ(chain.count_rows("rate_limiter", "error_buckets"), 0U);
+  for (const char* sender : {"100.64.9.9", "100.64.9.10"}) {
+    SCOPED_TRACE(sender);
+    LimiterChain chain("rate = '32kbit/s'\nburst = 8000");
+    // Errors of 100 bytes, and the share of one of the four partitions.
+    EXPECT_EQ(count_passed_errors(chain, sender), 20);
+    EXPECT_EQ(chain.drain_tokens(kSubscriber), 8000U);
+    chain.advance_time(1s);
+    EXPECT_EQ(count_passed_errors(chain, sender), 10);
+    chain.advance_time(2s);
+    EXPECT_EQ(chain.count_rows("rate_limiter", "error_buckets"), 0U);
+  }
 }
 
 TEST(RateLimiterTest, AnErrorThatQuotesAnotherSubscriberHasItsSendersAssignedPlan) {
