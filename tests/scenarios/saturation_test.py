@@ -5,7 +5,10 @@ import select
 import subprocess
 import time
 import unittest
+from contextlib import suppress
+from pathlib import Path
 
+from ..blackbox.fixture import read_pids
 from ..blackbox.packets import UDP, Packet
 from .deployment import DeploymentTest
 
@@ -22,9 +25,6 @@ START_SECONDS = 120
 class SaturationKnownIssueTest(DeploymentTest):
     def setUp(self) -> None:
         super().setUp()
-        cpus = os.sched_getaffinity(0)
-        os.sched_setaffinity(0, sorted(cpus)[-2:])
-        self.addCleanup(os.sched_setaffinity, 0, cpus)
         config_path = self.directory / "chain.toml"
         config_path.write_text(CONFIG)
         self.addCleanup(self.run_command, "down", "--discard-state", expected_status=None)
@@ -33,8 +33,13 @@ class SaturationKnownIssueTest(DeploymentTest):
                 self.start_command("up", "up", "--config", config_path).wait(START_SECONDS), 0)
             self.start_gateway("--threads=1")
         except (AssertionError, subprocess.TimeoutExpired) as error:
-            self.skipTest(f"the cluster did not start on two CPUs: {error}")
-        os.sched_setaffinity(0, cpus)
+            self.skipTest(f"the cluster did not start: {error}")
+        # On two CPUs the start alone can exceed START_SECONDS.
+        cpus = sorted(os.sched_getaffinity(0))[-2:]
+        for pid in (*read_pids(self.cluster_directory).values(), self.gateway.pid):
+            for path in Path(f"/proc/{pid}/task").glob("*"):
+                with suppress(ProcessLookupError):
+                    os.sched_setaffinity(int(path.name), cpus)
 
     def count_packets_until(self, deadline: float) -> int:
         count = 0
