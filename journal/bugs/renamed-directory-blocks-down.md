@@ -17,4 +17,7 @@ The reproducer passes.
 that a link could then not be changed, and that SIGTERM could stop another cluster behind it. That is worse, so links are resolved again
 (`test_down_saves_after_a_link_of_up_was_removed`).
 
-**Cost.** Commands print the resolved path. A link's target cannot be renamed while its cluster runs.
+**Cost.** Commands print the resolved path.
+
+**Open.** After a link's target is renamed, `down` refuses to save until it is back. 2b51db1 saved then.
+`MovedDirectoryKnownIssueTest` shows it.
