@@ -125,7 +125,12 @@ void OverloadController::run_step(Duration queueing_delay, bool is_queue_full, b
       select_shed_bins(episode, compute_allowed_load(episode, queueing_delay, now) / cost_ratio);
       if (!episode.has_measured_capacity && episode.excess_cost == 0)
         episode.first_shed_bin = kBinCount;
-      if (episode.first_shed_bin < kBinCount) episode.shed_time = now;
+      // The allowed load follows the processed one, so its noise sheds packets at any load. Only an
+      // overload also keeps the delay near the target.
+      update_average(episode.backlog_share, queueing_delay >= target_delay / 2 ? 1 : 0, seconds,
+                     kBaselineLoadPeriod);
+      if (episode.first_shed_bin < kBinCount && episode.backlog_share >= 0.5)
+        episode.shed_time = now;
       episode.is_shedding = now - episode.shed_time < kSheddingHoldTime;
     } else {
       episode.estimates = {};
@@ -220,6 +225,7 @@ std::optional<double> OverloadController::measure_capacity(Episode& episode, boo
 void OverloadController::start_shedding(Episode& episode, double min_load, MonotonicTime now) {
   episode.is_shedding = true;
   episode.min_load = min_load;
+  episode.backlog_share = 1;
   episode.shedding_start_time = episode.shed_time = episode.min_load_time = now;
   episode.backlog.reset();
 }

@@ -94,7 +94,8 @@ class OverloadController {
     bool has_measured_capacity = false;  // Otherwise shedding lasts only as long as the surge.
     MonotonicTime shedding_start_time;   // When `min_load` was set.
     MonotonicTime shed_time;
-    double min_load = 0;  // This much is admitted whatever the delay.
+    double backlog_share = 1;  // Of the recent time, with a delay of at least half the target.
+    double min_load = 0;       // This much is admitted whatever the delay.
     MonotonicTime min_load_time;
     EstimateCheck estimates;
     std::size_t first_shed_bin = kBinCount;

@@ -60,5 +60,36 @@ TEST_F(OverloadControllerTest, DelayOfTheEarlierBacklogIsNoLossOfCapacity) {
   EXPECT_FALSE(controller_.has_measured_capacity());
 }
 
+TEST(OverloadControllerRecoveryTest, SheddingOfBurstyTrafficEndsWhenTheCapacityReturns) {
+  OverloadController controller;
+  MonotonicTime now{1000s};
+  // Packets arrive for 100 ms of every 200. A fault processes a fifth of them. Returns the number
+  // of shed packets.
+  const auto run_traffic = [&](Duration duration, bool has_fault) {
+    int shed_count = 0;
+    for (int step = 0; step < duration / 4ms; ++step) {
+      const Duration delay = has_fault ? step * 3ms : 1ms;
+      if (step % 50 < 25) {
+        const bool is_admitted =
+            !controller.is_congested() ||
+            controller.admit_packet(50, /*subscriber_load=*/100, UINT32_MAX / 2);
+        shed_count += is_admitted ? 0 : 1;
+        if (has_fault || is_admitted) {
+          controller.record_outcome(has_fault ? 10us : 50us);
+          controller.record_frame_delay(delay);
+        }
+      }
+      controller.poll(delay, /*is_queue_full=*/false, /*is_catching_up=*/false, now += 4ms);
+    }
+    return shed_count;
+  };
+  EXPECT_EQ(run_traffic(10s, /*has_fault=*/false), 0);
+  EXPECT_GT(run_traffic(7s, /*has_fault=*/true), 0);
+  run_traffic(2s, /*has_fault=*/false);
+
+  EXPECT_FALSE(controller.is_shedding());
+  EXPECT_EQ(run_traffic(10s, /*has_fault=*/false), 0);
+}
+
 }  // namespace
 }  // namespace chainkeeper
