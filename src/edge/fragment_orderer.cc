@@ -34,6 +34,16 @@ void FragmentOrderer::advance_time(Duration now) {
   }
 }
 
+void FragmentOrderer::release_all_fragments() {
+  while (!datagrams_.empty()) remove_datagram(datagrams_.begin(), counters_.timeout_count);
+}
+
+std::size_t FragmentOrderer::count_held_fragments() const {
+  std::size_t count = 0;
+  for (const Datagram& datagram : datagrams_) count += datagram.held_fragments.size();
+  return count;
+}
+
 FragmentOrderer::SubscriberKey FragmentOrderer::get_subscriber_key(const DatagramKey& key) {
   return {get_host_key(key.local_address), key.direction};
 }

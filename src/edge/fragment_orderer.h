@@ -50,6 +50,10 @@ class FragmentOrderer {
   // Releases the fragments that have been held for `hold_timeout`.
   void advance_time(Duration now);
 
+  // Releases every held fragment, like a timeout.
+  void release_all_fragments();
+  std::size_t count_held_fragments() const;
+
   const FragmentCounters& get_counters() const { return counters_; }
   std::size_t get_byte_count() const { return byte_count_; }
 

@@ -52,6 +52,8 @@ class Forwarder {
   // Returns the partition of the second pass, if `record` is an outbound packet to a subscriber.
   std::optional<std::uint32_t> find_receiver_partition(const Record& record) const;
 
+  void release_all_fragments() { orderer_.release_all_fragments(); }
+  std::size_t count_held_fragments() const { return orderer_.count_held_fragments(); }
   const FragmentCounters& get_fragment_counters() const { return orderer_.get_counters(); }
 
  private:

@@ -108,6 +108,7 @@ void GatewayWorker::run_once(Duration max_wait) {
     if (handoffs_.size() > 1) receive_handoffs();
   }
   advance_time();
+  if (!is_receiving_) forwarder_.release_all_fragments();
   flush_handoffs();
   if (has_input_delay_) finish_input_delay();
   session_->flushes.flush_due_partitions(now_, get_edge());
@@ -188,7 +189,8 @@ std::uint32_t GatewayWorker::probe_partitions(MonotonicTime start_time) {
 }
 
 std::int64_t GatewayWorker::count_unfinished_records() {
-  return handoff_balance_ + static_cast<std::int64_t>(get_edge().get_pending_count());
+  return handoff_balance_ + static_cast<std::int64_t>(get_edge().get_pending_count() +
+                                                      forwarder_.count_held_fragments());
 }
 
 bool GatewayWorker::has_input_since(MonotonicTime start_time) const {

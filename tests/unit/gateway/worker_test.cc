@@ -222,6 +222,19 @@ TEST_F(GatewayPauseTest, HeldFragmentReportsThePausesBeforeAndDuringItsHold) {
   EXPECT_GE(get_reported_first_pass_wait(), 2 * kPause);
 }
 
+TEST_F(GatewayPauseTest, StopSubmitsTheHeldFragments) {
+  const std::string payload(100, 'x');
+  read_packet(
+      fragment_packet(
+          build_packet({kServer, {IpAddress::from_ipv4(0xc612'0000), 2000}, kUdp, payload}), 64, 7)
+          .back());
+  workers[0].stop_receiving();
+  EXPECT_EQ(workers[0].count_unfinished_records(), 1);
+  workers[0].run_once(0s);
+  EXPECT_EQ(workers[0].get_client().get_edge().get_pending_count(0), 1);
+  EXPECT_EQ(workers[0].count_unfinished_records(), 1);
+}
+
 // Gateway::drain reports a lossless stop only without input.
 TEST_F(GatewayPauseTest, UnreadAndRecentPacketsCountAsInput) {
   const MonotonicTime start_time = get_monotonic_time();
