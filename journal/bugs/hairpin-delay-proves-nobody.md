@@ -11,9 +11,12 @@ time that the receiver saw exited 1.
 reproducer: a paused leader stamped the packet from its socket, with the wait that the gateway had measured before the pause. A
 leader now adds its own pause to the waits that it logs.
 
-**Test.** `PortLookupTest.PacketThatWaitedInTheReceiversPartitionMayBeAnEarlierHolders` and
-`EventLogTest.ReportsAPacketThatWaitsInThePausedLeadersSocket`.
+A wait for a stamp was at first logged only from 500 ms on, which still omitted the sender after a shorter one. The limit is now the
+same 50 ms, and a shorter wait adds to the delay after the stamp.
 
-**Cost.** More look-ups exit 3, but only for a port whose lease ended during a delay, and only at times within it.
+**Test.** `PortLookupTest.PacketThatWaitedInTheReceiversPartitionMayBeAnEarlierHolders`, and in `EventLogTest`,
+`ReportsAPacketThatWaitsInThePausedLeadersSocket`, `ReportsAShortWaitForAStamp` and `ReportsTwoPassesThatExceedTheLimitOnlyTogether`.
+`HandoverTest` accepted either status during a delay. It now derives one status for each look-up.
 
-**Open.** A wait of 50 to 500 ms before the second stamp has no event (`EventLogKnownIssueTest.ReportsAShortWaitForAStamp`).
+**Cost.** More look-ups exit 3, but only for a port whose lease or session changed during a delay, and only at times within it. That
+includes a failover of over 50 ms.

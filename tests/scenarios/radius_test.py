@@ -271,6 +271,7 @@ class HandoverTest(RadiusTest):
              for session in self.sessions[SESSION_COUNT:]
              if session.number not in anonymous_numbers})
         self.wait_for_events()
+        self.session_events = self.list_events("session")
         self.late_ends = self.read_late_ends()
         self.delays = self.read_delays()
         self.check_lookups(anonymous_numbers)
@@ -327,7 +328,7 @@ class HandoverTest(RadiusTest):
     def read_late_ends(self) -> dict[int, Interval]:
         """Returns each session's time of doubt, which the client's own record must confirm."""
         late_ends: dict[int, Interval] = {}
-        for event in self.list_events("session"):
+        for event in self.session_events:
             if "late_since" in event:
                 number = int(event["identity"]["user_name"])
                 since = parse_time(event, "late_since")
@@ -354,18 +355,29 @@ class HandoverTest(RadiusTest):
         max_wait = max(exchange.get_duration() for exchange in self.exchanges)
         for event in delays:
             if event.get("before_stamp"):
-                self.assertGreater(max_wait, MIN_REPORTED_LATENESS - MAX_CLOCK_OFFSET, event)
+                self.assertGreater(max_wait, MAX_UNREPORTED_DELAY, event)
             # A failover can delay the acknowledgement of a packet that has left.
             end = min(parse_time(event, "until"), self.exchanges[-1].end)
             self.assertLess(end - parse_time(event, "since"), max_wait + MAX_FAILOVER_TIME, event)
         return delays
 
-    def list_delays(self, allocation: Json, is_before_stamp: bool) -> list[Interval]:
-        """Returns the delays of the partition of `allocation` that contain its time."""
-        delays = [Interval(parse_time(event, "since"), parse_time(event, "until"))
-                  for event in self.delays if event["partition"] == allocation["partition"]
-                  and event.get("before_stamp", False) == is_before_stamp]
-        return [delay for delay in delays if delay.contains_time(parse_time(allocation))]
+    def has_change_during_wait(self, allocation: Json, events: list[Json]) -> bool:
+        """Returns whether a wait for a stamp contains the time of `allocation`, a lease of
+        `events`, and a `session` event of that lease's subscriber."""
+        instant = parse_time(allocation)
+        for delay in self.delays:
+            wait = Interval(parse_time(delay, "since"), parse_time(delay, "until"))
+            if not (delay["before_stamp"] and delay["partition"] == allocation["partition"]
+                    and wait.contains_time(instant)):
+                continue
+            last_events = {event["first_port"]: event for event in events
+                           if parse_time(event) <= instant}
+            subscribers = {event["subscriber_ip"] for event in last_events.values()
+                           if event["action"] == "allocate" or parse_time(event) > wait.start}
+            if any(event["subscriber_ip"] in subscribers and wait.contains_time(parse_time(event))
+                   for event in self.session_events):
+                return True
+        return False
 
     def list_delay_starts(self, allocation: Json) -> list[datetime]:
         """Returns the earliest stamp times of packets that left at the time of `allocation`. One
@@ -375,15 +387,19 @@ class HandoverTest(RadiusTest):
         for event in self.delays:
             start, end = parse_time(event, "since"), parse_time(event, "until")
             wait = waits.get(event["partition"])
-            earliest = min(wait.start, start) if wait and wait.end >= start else start
-            if event.get("before_stamp"):
-                waits[event["partition"]] = Interval(earliest, end)
-            if Interval(start - MAX_UNREPORTED_DELAY, end).contains_time(parse_time(allocation)):
-                starts.append(earliest - MAX_UNREPORTED_DELAY)
+            if event["before_stamp"]:
+                waits[event["partition"]] = Interval(
+                    min(wait.start, start) if wait and wait.end >= start else start, end)
+            elif wait and wait.contains_time(start):
+                start = wait.start
+            else:
+                start -= MAX_UNREPORTED_DELAY
+            if start + MAX_UNREPORTED_DELAY < parse_time(allocation) <= end:
+                starts.append(start)
         return starts
 
-    def list_statuses(self, allocation: Json, events: list[Json]) -> tuple[int, ...]:
-        """Returns the documented exit statuses for a look-up at the time of `allocation`. `events`
+    def get_expected_status(self, allocation: Json, events: list[Json]) -> int:
+        """Returns the documented exit status for a look-up at the time of `allocation`. `events`
         are those of the blocks that it selects."""
         instant = parse_time(allocation)
         releases = [event for event in events
@@ -392,21 +408,19 @@ class HandoverTest(RadiusTest):
                         - set(map(get_number, releases)))
         if any(number in held_numbers and late_end.contains_time(instant)
                for number, late_end in self.late_ends.items()):
-            return (3,)
+            return 3
         # A lease without an identity ends here only by getting one, which is no handover.
         if any(instant - parse_time(event) <= MAX_UNREPORTED_DELAY and "identity" in event
                for event in releases):
-            return (3,)
-        if self.list_delays(allocation, is_before_stamp=True) or any(
-                parse_time(event) >= start for event in releases
-                for start in self.list_delay_starts(allocation)):
-            return (0, 3)
-        return (0,)
+            return 3
+        delay_start = min(self.list_delay_starts(allocation), default=None)
+        if delay_start and any(parse_time(event) >= delay_start for event in releases):
+            return 3
+        return 3 if self.has_change_during_wait(allocation, events) else 0
 
-    def look_up_leases(self, address: str, *flags: str,
-                       statuses: tuple[int, ...] = (0,)) -> list[Json]:
+    def look_up_leases(self, address: str, *flags: str, status: int = 0) -> list[Json]:
         return parse_json_lines(self.run_command("events", "--json", "--public-ip", address, *flags,
-                                                 expected_status=statuses))
+                                                 expected_status=status))
 
     def check_lookup(self, allocation: Json, block_events: list[Json], events: list[Json]) -> None:
         address, number = allocation["public_ip"], get_number(allocation)
@@ -415,14 +429,12 @@ class HandoverTest(RadiusTest):
         self.assertEqual(list(map(get_number, self.look_up_leases(address, port_flag))),
                          [get_number(event) for event in block_events
                           if event["action"] == "allocate"])
-        statuses = self.list_statuses(allocation, block_events)
-        leases = self.look_up_leases(address, port_flag, time_flag, statuses=statuses)
-        if not leases:
-            self.look_up_leases(address, port_flag, time_flag, statuses=(3,))
-        expected = [number] if leases or statuses == (0,) else []
+        status = self.get_expected_status(allocation, block_events)
+        leases = self.look_up_leases(address, port_flag, time_flag, status=status)
+        expected = [number] if status == 0 else []
         self.assertEqual(list(map(get_number, leases)), expected)
         # Another block's doubt must not hide this one's holder.
-        leases = self.look_up_leases(address, time_flag, statuses=self.list_statuses(
+        leases = self.look_up_leases(address, time_flag, status=self.get_expected_status(
             allocation, [event for event in events if event["public_ip"] == address]))
         self.assertEqual([get_number(lease) for lease in leases
                           if lease["first_port"] == allocation["first_port"]], expected)
@@ -449,8 +461,9 @@ class HandoverTest(RadiusTest):
 
         # Ten look-ups must exit with 0. The ties and the look-ups in doubt are additional.
         untied_numbers = set(blocks) - self.tied_session_numbers
-        certain_numbers = {number for number in untied_numbers
-                           if self.list_statuses(allocations[number][0], blocks[number]) == (0,)}
+        certain_numbers = {
+            number for number in untied_numbers
+            if self.get_expected_status(allocations[number][0], blocks[number]) == 0}
         resolved_numbers = self.tied_session_numbers - anonymous_numbers
         self.assertTrue(anonymous_numbers and resolved_numbers)
         sample = self.random.sample(sorted(certain_numbers), 10)

@@ -8,9 +8,6 @@
 namespace chainkeeper {
 namespace {
 
-// A failover causes shorter waits. An edge names only its oldest record's, so reporting those would
-// put every handover of the failover in doubt.
-constexpr Duration kMinReportedEdgeWait = 500ms;
 // An idle leader is polled for Raft's heartbeats.
 constexpr Duration kMaxPollInterval = 100ms;
 constexpr Duration kMaxBacklogReadDuration = 100ms;
@@ -26,13 +23,18 @@ bool DelayReporter::is_needed() {
 
 void DelayReporter::record_oldest_stamp(Time oldest_time) {
   // A packet that was acknowledged since the previous call may have left just now.
-  const Time since = std::min(std::exchange(oldest_time_, oldest_time), oldest_time);
   const Time now = context_.clock.get_time(context_.store.host_now);
+  Time since = std::min(std::exchange(oldest_time_, oldest_time), oldest_time);
   measure_pause(now);
+  expire_short_waits(now);
+  // A packet between two subscribers may have had its first stamp that much earlier.
+  const Duration short_wait = std::ranges::max(short_waits_);
+  if (since != kNever) since -= short_wait;
   if (now - since > kMaxUnreportedDelay)
     unreported_ = {unreported_ ? unreported_->since : since, now};
   // The margin keeps a delay near the limit from ending, and being reported, with every batch.
-  const bool has_ended = now - oldest_time < kMaxUnreportedDelay / 2;
+  const bool has_ended =
+      oldest_time == kNever || now - oldest_time + short_wait < kMaxUnreportedDelay / 2;
   if (unreported_ && (has_ended || now >= next_report_time_)) {
     context_.propose(*std::exchange(unreported_, std::nullopt));
     next_report_time_ = now + kDelayReportInterval;
@@ -40,10 +42,17 @@ void DelayReporter::record_oldest_stamp(Time oldest_time) {
   if (has_ended) next_report_time_ = {};
 }
 
+void DelayReporter::expire_short_waits(Time now) {
+  if (now < short_wait_period_end_) return;
+  const bool is_adjacent = now < short_wait_period_end_ + kDelayReportInterval;
+  short_waits_ = {Duration::zero(), is_adjacent ? short_waits_.front() : Duration::zero()};
+  short_wait_period_end_ = now + kDelayReportInterval;
+}
+
 // An edge measures a record's wait when it sends the datagram, which may then wait in the socket.
 Duration DelayReporter::measure_pause(Time now) {
   if (const Time previous_time = std::exchange(activity_time_, now);
-      now - previous_time >= kMinReportedEdgeWait + kMaxPollInterval) {
+      now - previous_time >= kMaxUnreportedDelay + kMaxPollInterval) {
     pause_start_ = previous_time;
     pause_end_ = now;
   }
@@ -55,9 +64,11 @@ void DelayReporter::record_edge_wait(Duration wait, const EdgeSession& session) 
   if (!is_needed()) return;
   const Time now = context_.clock.get_time(context_.store.host_now);
   wait += measure_pause(now);
-  if (wait <= kMaxUnreportedDelay) return;
-  const bool is_reporting = now < reported_wait_.until;
-  if (!is_reporting && wait < kMinReportedEdgeWait) return;
+  if (wait <= kMaxUnreportedDelay) {
+    expire_short_waits(now);
+    short_waits_.front() = std::max(short_waits_.front(), wait);
+    return;
+  }
   Time since = now - wait;
   if (wait >= kMaxMeasuredEdgeWait && session.last_time != Time{})
     since = std::min(since, session.last_time);

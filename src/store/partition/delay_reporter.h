@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "store/partition/leader_context.h"
@@ -25,6 +26,7 @@ class DelayReporter {
  private:
   // Returns how long a datagram that is read now may have waited for a pause of this leader.
   Duration measure_pause(Time now);
+  void expire_short_waits(Time now);
 
   LeaderContext& context_;
   bool has_leases_ = false;
@@ -32,6 +34,9 @@ class DelayReporter {
   std::optional<DelayEntry> unreported_;
   Time next_report_time_;
   DelayEntry reported_wait_;
+  // The longest unreported waits of this kDelayReportInterval and of the previous one.
+  std::array<Duration, 2> short_waits_{};
+  Time short_wait_period_end_;
   Time activity_time_ = kNever;  // Of the previous measure_pause.
   Time pause_start_;
   Time pause_end_;

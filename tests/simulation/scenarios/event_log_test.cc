@@ -1,7 +1,7 @@
 // What the readers of a partition's events get after a recovery and after a stall.
-#include <gtest/gtest-spi.h>
 #include <nlohmann/json.hpp>
 
+#include "chainkeeper/packet_builder.h"
 #include "simulation/scenarios/scenario.h"
 #include "store/store_node.h"
 
@@ -150,18 +150,44 @@ TEST_F(EventLogTest, ReportsAPacketThatWaitsInThePausedLeadersSocket) {
   cluster.finish();
 }
 
-using EventLogKnownIssueTest = EventLogTest;
-
 // The port look-up needs this event for the second pass of a packet between two subscribers.
-TEST_F(EventLogKnownIssueTest, ReportsAShortWaitForAStamp) {
+TEST_F(EventLogTest, ReportsAShortWaitForAStamp) {
   settings.function_types = {"nat"};
   Cluster& cluster = start_cluster();
   const auto waits = record_events("packets_delayed", /*is_before_stamp=*/true);
   cluster.run_for(1s);
+  const Time start = cluster.get_wall_time();
   cluster.get_network().isolate(*cluster.get_edges().front(), 200ms);
   cluster.run_for(2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(waits->empty()), "waits->empty()");
+  ASSERT_FALSE(waits->empty());
+  EXPECT_LE(waits->begin()->second.at("since"), format_time(start + 20ms));
+  EXPECT_GE(waits->rbegin()->second.at("until"), format_time(start + 200ms));
   cluster.finish();
+}
+
+TEST_F(EventLogTest, ReportsTwoPassesThatExceedTheLimitOnlyTogether) {
+  settings.function_types = {"nat"};
+  settings.sends_commands = false;
+  settings.edge_count = 1;
+  Cluster& cluster = start_cluster();
+  const auto delays = record_events("packets_delayed");
+  cluster.run_for(1s);
+  cluster.set_sending(false);
+  cluster.run_for(1s);
+  for (const Duration first_pass_wait : {0ms, 40ms}) {
+    delays->clear();
+    const Time start = cluster.get_wall_time();
+    for (Process* instance : cluster.get_instances()) instance->pause(25ms);
+    cluster.get_edges()[0]->wake();
+    cluster.run_for(100us);
+    cluster.get_edge(0).submit_hairpin_packet(
+        0, build_packet({make_endpoint("198.18.0.1", 5000), make_endpoint("198.18.0.2", 5000)}),
+        first_pass_wait);
+    cluster.get_edges()[0]->wake();
+    cluster.run_for(2s);
+    ASSERT_EQ(delays->empty(), first_pass_wait == 0ms);
+    if (!delays->empty()) EXPECT_LE(delays->begin()->second.at("since"), format_time(start - 20ms));
+  }
 }
 
 TEST_F(EventLogTest, ReportsDelaysInStampTimeAfterEveryStoreNodeWasPaused) {
