@@ -115,7 +115,7 @@ class Context {
 
   // Only in process_session and process_withheld_session, for an address of this partition. If the
   // listener fails, the client repeats its request, so the function must then ask again. The
-  // follow-ups of one report may total 1,500 bytes: 20 each, and 4 more than each plan's length.
+  // follow-ups of one report may total 1,500 bytes: 22 each, and 4 more than each plan's length.
   virtual void request_follow_up(const SessionFollowUp& /*follow_up*/) {
     throw std::logic_error("Context::request_follow_up requires a session");
   }

@@ -68,6 +68,7 @@ struct SessionReport {
   bool has_session_time = true;
   // The request has IPv4 and IPv6, so the session may have got `subscriber` after its start.
   bool is_dual_stack = false;
+  std::uint16_t first_group = 0;  // See SessionFollowUp::next_group.
 
   // Returns whether it is repeated as kUnmatchedSession if no partition requests a follow-up.
   bool is_ambiguous_stop() const {
@@ -84,6 +85,9 @@ struct SessionFollowUp {
   IpAddress subscriber;
   // The plans to restore. Without any, the current report is repeated as `subscriber`'s kStop.
   std::vector<std::string> plans;
+  // If positive, the current kClient report is instead repeated with this as its first_group. So
+  // one record ends only some groups of the partition's sessions.
+  std::uint16_t next_group = 0;
 };
 
 enum class SessionEffect : std::uint8_t {

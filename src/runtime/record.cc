@@ -36,7 +36,9 @@ SessionReport decode_session_report(ByteView body) {
 
 SessionReport make_follow_up_report(SessionReport cause, ByteView encoded) {
   ByteReader reader(encoded);
-  const auto [subscriber, plans] = decode<SessionFollowUp>(reader);
+  const auto [subscriber, plans, next_group] = decode<SessionFollowUp>(reader);
+  cause.first_group = next_group;
+  if (next_group > 0) return cause;
   if (plans.empty()) {
     cause.subscriber = subscriber;
     cause.status = SessionStatus::kStop;

@@ -714,10 +714,16 @@ bool SessionHistory::stop_session_without_address(const SessionReport& report) {
   return true;
 }
 
-bool SessionHistory::end_sessions(const SessionReport& report) {
+bool SessionHistory::end_sessions(const SessionReport& report,
+                                  const std::optional<HoldingEvidence>& reset) {
   if (report.scope != SessionScope::kClient) return stop_session_without_address(report);
   const auto is_of_client = [&](const Entry& entry) {
-    return entry.is_candidate() && (!entry.has_client || entry.client.is_same_as(report.client));
+    // As in apply_earlier_ends, since this record may be a follow-up or a repetition.
+    const bool is_later = reset && entry.id != 0 &&
+                          entry.evidence.first_listener_time > reset->first_listener_time &&
+                          std::max(entry.evidence.first_time, entry.end_time) >= reset->last_time;
+    return !is_later && entry.is_candidate() &&
+           (!entry.has_client || entry.client.is_same_as(report.client));
   };
   if (std::ranges::none_of(entries_, [&](const Entry& entry) {
         return is_of_client(entry) && !is_report_before(report, entry.evidence);

@@ -90,7 +90,8 @@ class SessionHistory {
 
   // Ends the sessions that a report without an address names. Returns false if there are none.
   // An ended owner keeps the flows and the plan until the report's follow-up.
-  bool end_sessions(const SessionReport& report);
+  // `reset` has the times of a kClient report's first arrival. Later sessions are spared.
+  bool end_sessions(const SessionReport& report, const std::optional<HoldingEvidence>& reset = {});
 
   // Ends every session, until it proves that it had the address after `time`.
   void release_address(Time time);

@@ -17,6 +17,9 @@ constexpr std::uint32_t kMaxClientResetCount = 4096;
 constexpr std::uint32_t kMaxEarlyStopCount = 4096;
 constexpr std::size_t kEvictedEarlyStopCount = 256;  // For each scan of the full table.
 constexpr std::size_t kMaxFollowUpCount = 64;  // The further addresses lose only their identity.
+// A record of a client's reset visits whole groups of sessions until it has this many rows.
+constexpr std::size_t kMinResetRowCount = 256;
+constexpr std::uint16_t kSessionGroupCount = 16'384;
 
 void emit_session_event(std::string_view action, HostId subscriber, const std::string& identity,
                         Context& context, std::optional<Time> late_since = {},
@@ -55,6 +58,8 @@ void SessionTable::declare_histories(TableSetup& setup, BlockEventEmitter emit_b
   candidates_.emplace(setup, "session_candidates");
   client_resets_.emplace(setup, "session_client_resets", TableOptions{kMaxClientResetCount});
   early_stops_.emplace(setup, "session_early_stops", TableOptions{kMaxEarlyStopCount});
+  sessions_.set_group_function(
+      [](HostId subscriber) { return hash_value(subscriber) % kSessionGroupCount; });
   candidates_->set_group_function([](const CandidateKey& key) { return key.session_id; });
   early_stops_->set_group_function([](const EarlyStopKey& key) { return key.session_id; });
   sessions_.set_expiry_handler([this](Table<HostId, Session>::Row row, Context&) {
@@ -68,8 +73,10 @@ void SessionTable::declare_histories(TableSetup& setup, BlockEventEmitter emit_b
   });
 }
 
-void SessionTable::declare_evicted_stops(TableSetup& setup) {
+void SessionTable::declare_client_tables(TableSetup& setup) {
   evicted_stops_.emplace(setup, "session_evicted_stops", TableOptions{kMaxClientResetCount});
+  incomplete_resets_.emplace(setup, "session_incomplete_resets",
+                             TableOptions{kMaxClientResetCount});
   early_stops_->set_expiry_handler([this](auto row, Context&) { record_evicted_stop(*row); });
 }
 
@@ -165,6 +172,9 @@ void SessionTable::report_overtaken_start(const SessionReport& report,
 }
 
 void SessionTable::apply_report_without_address(const SessionReport& report, Context& context) {
+  const std::optional<HoldingEvidence> reset = report.scope == SessionScope::kClient
+                                                   ? store_client_reset(report, context.get_time())
+                                                   : std::nullopt;
   std::size_t follow_up_count = 0;
   const auto end_sessions = [&](HostId subscriber) {
     SessionHistory history = read_history(subscriber);
@@ -175,7 +185,7 @@ void SessionTable::apply_report_without_address(const SessionReport& report, Con
       if (is_undated(stop)) report_overtaken_start(stop, history, context);
     }
     const std::optional<Time> late_since = history.find_late_stop_time(report, context.get_time());
-    if (!history.end_sessions(report)) return;
+    if (!history.end_sessions(report, reset)) return;
     // The other functions need the address.
     if (history.needs_follow_up(report) && ++follow_up_count <= kMaxFollowUpCount) {
       context.request_follow_up({get_host_key(subscriber)});
@@ -184,17 +194,8 @@ void SessionTable::apply_report_without_address(const SessionReport& report, Con
   };
   const auto visit_row = [&](Table<HostId, Session>::Row row) { end_sessions(row.get_key()); };
   if (report.scope == SessionScope::kClient) {
-    HoldingEvidence reset;
-    reset.add_report(report, get_event_time(report));
-    if (const auto row = client_resets_->find_or_insert(report.client)) {
-      const bool is_repeated =
-          row->last_time == reset.last_time && row->first_time == reset.first_time;
-      if (is_repeated) return;
-      if (row->first_time == kNever || row->first_listener_time < reset.first_listener_time)
-        *row = reset;
-      row.set_deadline(context.get_time() + SessionHistory::kRetention);
-    }
-    return sessions_.visit_rows_if([](const Session&) { return true; }, visit_row);
+    if (reset) visit_reset_groups(report, visit_row, context);
+    return;
   }
   // A dated Stop has already spared each known session for good.
   if (report.scope == SessionScope::kUnmatchedSession && !is_undated(report))
@@ -209,6 +210,55 @@ void SessionTable::apply_report_without_address(const SessionReport& report, Con
   if (history_count != nullptr && *history_count == sessions_.get_row_count()) return;
   sessions_.visit_rows_if([&](const Session& session) { return session.id == report.session_id; },
                           visit_row);
+}
+
+std::optional<HoldingEvidence> SessionTable::store_client_reset(const SessionReport& report,
+                                                                Time now) {
+  HoldingEvidence reset;
+  reset.add_report(report, get_event_time(report));
+  const auto row = client_resets_->find_or_insert(report.client);
+  if (!row) return reset;
+  // Acct-Delay-Time is rounded down, so it dates a repetition under one second after the original.
+  const Duration lag = reset.first_time - row->first_time;
+  const bool is_repeated =
+      lag == Duration::zero() || (!report.has_timestamp && !is_undated(report) &&
+                                  lag > Duration::zero() && lag < std::chrono::seconds(1));
+  if (is_repeated) {
+    const bool is_complete =
+        report.first_group == 0 && incomplete_resets_->peek(report.client) == nullptr;
+    return is_complete ? std::nullopt : std::optional(*row);
+  }
+  if (row->first_time == kNever || row->first_listener_time < reset.first_listener_time)
+    *row = reset;
+  row.set_deadline(now + SessionHistory::kRetention);
+  return reset;
+}
+
+void SessionTable::visit_reset_groups(const SessionReport& report, const RowVisitor& visit,
+                                      Context& context) {
+  std::uint16_t group = report.first_group;
+  if (sessions_.get_row_count() <= kMinResetRowCount) {
+    sessions_.visit_rows_if([](const Session&) { return true; }, visit);
+    group = kSessionGroupCount;
+  }
+  for (std::size_t row_count = 0; group < kSessionGroupCount && row_count < kMinResetRowCount;
+       ++group) {
+    sessions_.visit_group(group, [&](auto row) {
+      ++row_count;
+      visit(row);
+    });
+  }
+  if (group < kSessionGroupCount) {
+    context.request_follow_up({.next_group = group});
+    if (report.first_group > 0) return;
+    if (const auto row = incomplete_resets_->find_or_insert(report.client)) {
+      *row = report.request_hash;
+      row.set_deadline(context.get_time() + SessionHistory::kRetention);
+    }
+  } else if (const auto row = incomplete_resets_->find(report.client);
+             row && *row == report.request_hash) {
+    row.erase();
+  }
 }
 
 void SessionTable::store_early_stop(const SessionReport& report, Time now) {

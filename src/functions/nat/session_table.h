@@ -26,7 +26,7 @@ class SessionTable {
   SessionTable(TableSetup& setup, const NatConfig& config);
   // Completes the construction. Saved state requires these tables to follow the older ones.
   void declare_histories(TableSetup& setup, BlockEventEmitter emit_block_events);
-  void declare_evicted_stops(TableSetup& setup);
+  void declare_client_tables(TableSetup& setup);
 
   // Changes no table. Throws InputError if the table is full or the identity is invalid.
   SessionEffect admit_report(const SessionReport& report);
@@ -56,6 +56,8 @@ class SessionTable {
     std::array<std::uint64_t, 4> ended_ids{};  // Newest first.
   };
 
+  using RowVisitor = std::function<void(Table<HostId, Session>::Row)>;
+
   struct CandidateKey {
     std::uint64_t session_id = 0;
     HostId subscriber{};
@@ -81,6 +83,10 @@ class SessionTable {
   void set_identity(HostId subscriber, const std::string& identity, std::optional<Time> late_since,
                     Context& context);
   void apply_report_without_address(const SessionReport& report, Context& context);
+  // Returns the times of the reset's first arrival, or nothing if it has been applied completely.
+  std::optional<HoldingEvidence> store_client_reset(const SessionReport& report, Time now);
+  // Visits some groups from report.first_group on, and requests a follow-up for the others.
+  void visit_reset_groups(const SessionReport& report, const RowVisitor& visit, Context& context);
   // Evicts the oldest rows of early_stops_ if it is full.
   void store_early_stop(const SessionReport& report, Time now);
   void record_evicted_stop(const SessionHistory::EarlyStop& stop);
@@ -94,6 +100,8 @@ class SessionTable {
   std::optional<Table<EarlyStopKey, SessionHistory::EarlyStop>> early_stops_;
   // Each client's latest Stop that early_stops_ has lost.
   std::optional<Table<SessionClient, SessionHistory::EarlyStop>> evicted_stops_;
+  // The request_hash of each reset that has not reached the last group.
+  std::optional<Table<SessionClient, std::uint64_t>> incomplete_resets_;
   BlockEventEmitter emit_block_events_;
   std::optional<SessionHistory> admitted_history_;  // Empty between two records.
   SessionReport admitted_report_;                   // Valid with admitted_history_.

@@ -25,7 +25,7 @@ Translator::Translator(TableSetup& setup, const NatConfig& config, std::uint32_t
   restored_blocks_.emplace(setup, subscribers_);
   flows_.declare_expired_queries(setup);
   fragments_.declare_expired_datagrams(setup);
-  sessions_.declare_evicted_stops(setup);
+  sessions_.declare_client_tables(setup);
 }
 
 void Translator::process_packet(const Packet& packet, Context& context) {
