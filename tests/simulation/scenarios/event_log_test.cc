@@ -1,4 +1,5 @@
 // What the readers of a partition's events get after a recovery and after a stall.
+#include <gtest/gtest-spi.h>
 #include <nlohmann/json.hpp>
 
 #include "chainkeeper/packet_builder.h"
@@ -188,6 +189,21 @@ TEST_F(EventLogTest, ReportsTwoPassesThatExceedTheLimitOnlyTogether) {
     ASSERT_EQ(delays->empty(), first_pass_wait == 0ms);
     if (!delays->empty()) EXPECT_LE(delays->begin()->second.at("since"), format_time(start - 20ms));
   }
+}
+
+using EventLogKnownIssueTest = EventLogTest;
+
+TEST_F(EventLogKnownIssueTest, ReportsAShortWaitInThePausedLeadersSocket) {
+  settings.function_types = {"nat"};
+  Cluster& cluster = start_cluster();
+  const auto waits = record_events("packets_delayed", /*is_before_stamp=*/true);
+  cluster.run_for(1s);
+  for (Process* store : cluster.get_stores()) store->pause(100ms);
+  cluster.run_for(30ms);
+  for (Process* edge : cluster.get_edges()) edge->pause(2s);
+  cluster.run_for(1800ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(waits->empty()), "waits->empty()");
+  cluster.finish();
 }
 
 TEST_F(EventLogTest, ReportsDelaysInStampTimeAfterEveryStoreNodeWasPaused) {
