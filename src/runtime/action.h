@@ -66,11 +66,13 @@ inline constexpr std::uint8_t kAbsentFunctionReason = 0xfd;
 
 // The bound on the packets generated for one packet, with their headers in an outcome.
 inline constexpr std::size_t kMaxEmittedBytes = 1500;
-// The bound on the actions of one callback, apart from a drop.
-inline constexpr std::size_t kMaxCallbackActionCount = 128;
+// The bound on the emitted packets and ICMP errors of one callback.
+inline constexpr std::size_t kMaxGeneratedPacketCount = 128;
+// A callback has at most one action of each other kind.
+inline constexpr std::size_t kMaxCallbackActionCount = kMaxGeneratedPacketCount + 9;
 // The bound on the actions and emitted packets of one function for one record, in both phases.
 inline constexpr std::size_t kMaxRecordActionBytes =
-    2 * ((kMaxCallbackActionCount + 4) * sizeof(Action) + kMaxEmittedBytes);
+    2 * (kMaxCallbackActionCount * sizeof(Action) + kMaxEmittedBytes);
 
 std::string_view get_stage_name(const ChainConfig& config, std::size_t stage);
 

@@ -97,18 +97,18 @@ void CallbackContext::defer() {
 
 void CallbackContext::translate(std::uint32_t address, std::uint16_t port) {
   require_ipv4_packet("translate");
-  add_limited_action(ActionKind::kTranslate, 0, address, port);
+  set_action(ActionKind::kTranslate, address, port);
 }
 
 void CallbackContext::set_ip_id(std::uint16_t ip_id) {
   require_ipv4_packet("set_ip_id");
-  add_limited_action(ActionKind::kSetIpId, 0, 0, ip_id);
+  set_action(ActionKind::kSetIpId, 0, ip_id);
 }
 
 void CallbackContext::send_icmp_error(std::uint8_t type, std::uint8_t code,
                                       std::uint32_t source_address) {
   require_ipv4_packet("send_icmp_error");
-  add_limited_action(ActionKind::kIcmpError, type, source_address, code);
+  add_generated_packet(ActionKind::kIcmpError, type, source_address, code);
 }
 
 void CallbackContext::emit_packet(Direction direction, ByteView ip_packet) {
@@ -129,8 +129,8 @@ void CallbackContext::add_emitted_bytes(const char* method, Direction direction,
     throw std::logic_error(fmt::format("Context::{} received {} bytes, the limit is {}", method,
                                        emitted_byte_count_, kMaxEmittedBytes));
   }
-  add_limited_action(ActionKind::kEmit, static_cast<std::uint8_t>(direction),
-                     output_.emitted_bytes.size(), bytes.size());
+  add_generated_packet(ActionKind::kEmit, static_cast<std::uint8_t>(direction),
+                       output_.emitted_bytes.size(), bytes.size());
   output_.emitted_bytes.write_bytes(bytes);
 }
 
@@ -139,7 +139,11 @@ void CallbackContext::waive_payload(Duration lifetime) {
   const auto milliseconds = std::chrono::floor<std::chrono::milliseconds>(
       std::clamp<Duration>(lifetime, Duration::zero(), std::chrono::hours(1)));
   if (milliseconds.count() == 0 || is_omittable(*packet_)) {
-    add_limited_action(ActionKind::kWaivePayload, 0, milliseconds.count(), 0);
+    const Action* earlier = find_action(ActionKind::kWaivePayload);
+    set_action(ActionKind::kWaivePayload,
+               std::min<std::uint32_t>(milliseconds.count(),
+                                       earlier != nullptr ? earlier->address : UINT32_MAX),
+               0);
   }
 }
 
@@ -148,12 +152,10 @@ void CallbackContext::report_cost(Duration cost) {
   if (!position_.has_live_clock) return;
   constexpr Duration kMaxCost = std::chrono::seconds(1);
   cost = std::clamp(cost, Duration::zero(), kMaxCost);
-  for (Action& action : std::span(output_.actions).subspan(first_action_index_)) {
-    if (action.kind != ActionKind::kReportCost) continue;
-    action.address = std::min(Duration{action.address} + cost, kMaxCost).count();
-    return;
+  if (const Action* earlier = find_action(ActionKind::kReportCost)) {
+    cost = std::min(Duration{earlier->address} + cost, kMaxCost);
   }
-  add_action(ActionKind::kReportCost, 0, cost.count(), 0);
+  set_action(ActionKind::kReportCost, cost.count(), 0);
 }
 
 void CallbackContext::refuse_omission() {
@@ -206,11 +208,24 @@ void CallbackContext::require_ipv4_packet(const char* method) const {
   }
 }
 
-void CallbackContext::add_limited_action(ActionKind kind, std::uint8_t code, std::uint32_t address,
-                                         std::uint16_t port) {
-  if (output_.actions.size() - first_action_index_ >= kMaxCallbackActionCount) [[unlikely]] {
-    throw std::logic_error(
-        fmt::format("a callback has over {} actions for one packet", kMaxCallbackActionCount));
+Action* CallbackContext::find_action(ActionKind kind) {
+  const std::span actions = std::span(output_.actions).subspan(first_action_index_);
+  const auto found = std::ranges::find(actions, kind, &Action::kind);
+  return found == actions.end() ? nullptr : &*found;
+}
+
+void CallbackContext::set_action(ActionKind kind, std::uint32_t address, std::uint16_t port) {
+  Action* action = find_action(kind);
+  if (action == nullptr) return add_action(kind, 0, address, port);
+  action->address = address;
+  action->port = port;
+}
+
+void CallbackContext::add_generated_packet(ActionKind kind, std::uint8_t code,
+                                           std::uint32_t address, std::uint16_t port) {
+  if (++generated_packet_count_ > kMaxGeneratedPacketCount) [[unlikely]] {
+    throw std::logic_error(fmt::format("a callback generates over {} packets for one packet",
+                                       kMaxGeneratedPacketCount));
   }
   add_action(kind, code, address, port);
 }

@@ -48,6 +48,7 @@ class CallbackContext final : public Context {
     random_state_ = salt;
     call_count_ = 0;
     emitted_byte_count_ = 0;
+    generated_packet_count_ = 0;
     first_action_index_ = output_.actions.size();
     is_deferred_ = false;
     is_in_session_ = false;
@@ -130,9 +131,13 @@ class CallbackContext final : public Context {
   void require_packet(const char* method) const;
   void require_ipv4_packet(const char* method) const;
   void add_emitted_bytes(const char* method, Direction direction, ByteView bytes);
-  // Throws if the callback has used up its actions.
-  void add_limited_action(ActionKind kind, std::uint8_t code, std::uint32_t address,
-                          std::uint16_t port);
+  // Returns the current callback's action of `kind`, or null.
+  Action* find_action(ActionKind kind);
+  // Replaces that action, or adds it.
+  void set_action(ActionKind kind, std::uint32_t address, std::uint16_t port);
+  // Throws beyond kMaxGeneratedPacketCount.
+  void add_generated_packet(ActionKind kind, std::uint8_t code, std::uint32_t address,
+                            std::uint16_t port);
   void add_action(ActionKind kind, std::uint8_t code, std::uint32_t address, std::uint16_t port);
 
   const FunctionPosition& position_;
@@ -149,6 +154,7 @@ class CallbackContext final : public Context {
   const Packet* packet_ = nullptr;
   std::uint64_t random_state_ = 0;
   std::size_t emitted_byte_count_ = 0;
+  std::size_t generated_packet_count_ = 0;
   std::size_t first_action_index_ = 0;  // Of the current callback.
   std::uint32_t call_count_ = 0;
   bool is_deferred_ = false;

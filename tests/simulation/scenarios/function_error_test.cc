@@ -18,7 +18,8 @@ enum Defect : std::uint16_t {
   kSharedOwnType,
   kSharedExpiry,
   kManyCosts,
-  kManyActions,
+  kManyRewrites,
+  kManyIcmpErrors,
 };
 
 struct NoStandardException {};
@@ -73,8 +74,13 @@ class DefectByPort final : public Function {
   void process_packet(const Packet& packet, Context& context) override {
     const std::uint16_t port = packet.flow.remote_port;
     throw_if(port, kOwnType);
-    for (int count = 0; port >= kManyCosts && port <= kManyActions && count < 12'000; ++count) {
-      port == kManyCosts ? context.report_cost(Duration{10}) : context.set_ip_id(count);
+    for (int count = 0; port >= kManyCosts && port <= kManyIcmpErrors && count < 12'000; ++count) {
+      if (port == kManyCosts) context.report_cost(Duration{10});
+      if (port == kManyIcmpErrors) context.send_icmp_error(3, 1, count);
+      if (port != kManyRewrites) continue;
+      context.set_ip_id(count);
+      context.translate(count, count);
+      context.waive_payload(0s);
     }
     ports_.find_or_insert(port, packet.time + 50ms);
     context.call(CountPort{port});
@@ -133,8 +139,8 @@ INSTANTIATE_TEST_SUITE_P(
                     DefectCase{kSharedHandler, Verdict::kForward, "defect 6"},
                     DefectCase{kSharedOwnType, Verdict::kForward, "no std::exception"},
                     DefectCase{kSharedExpiry, Verdict::kForward, "defect 8"},
-                    DefectCase{kManyCosts},
-                    DefectCase{kManyActions, Verdict::kDrop, "over 128 actions"}),
+                    DefectCase{kManyCosts}, DefectCase{kManyRewrites},
+                    DefectCase{kManyIcmpErrors, Verdict::kDrop, "over 128 packets"}),
     [](const auto& test) { return std::to_string(test.param.defect); });
 
 }  // namespace
