@@ -16,10 +16,7 @@ caused no failure in 3,262 seeds with a partial fault each.
 partition and then a shard hand over. Repeating the instances' full-size probes did not help. The second trigger
 saved 180 ms there.
 
-**Still open.** If no replica of their shards helps, the controller can exceed its 5 s in a chain of several segments
-(seed 350002799 at 040129f).
-
 **Test.** `PartialFaultTest.ShardLeadersOfSeveralSegmentsCutFromAllInstances`. `PartialFaultKnownIssueTest` shows the slow
-network and the controller's case, and `BacklogKnownIssueTest` a load at which no protocol could meet the 3 s.
+network, and `BacklogKnownIssueTest` a load at which no protocol could meet the 3 s.
 
 **Cost.** After such a probe, standbys also send heartbeats to the shards' leaders, for 500 ms.

@@ -20,8 +20,39 @@ constexpr std::size_t kNodesPerSearchStep = 8;
 constexpr Duration kConfirmationDelay = 400ms;
 constexpr Duration kFallbackRetention = 2s;
 
+// Returns, by their position in ClusterView::groups, the shards that stalled partitions cannot use,
+// with the instances that are cut off. A later segment gets no batch, so it reports no wait itself.
+std::set<std::pair<std::size_t, NodeId>> list_blocking_shard_links(const ClusterView& view) {
+  std::set<std::pair<std::size_t, NodeId>> links;
+  if (!view.links.has_failed_links()) return links;
+  const ClusterLayout& layout = view.spec.layout;
+  for (std::size_t partition = 0; partition < layout.partition_count; ++partition) {
+    const PartitionReport* report = view.groups[partition].find_partition_report();
+    if (report == nullptr || report->assignment.size() != layout.segments.size() ||
+        view.groups[partition].stall_duration < kLocalRecoveryTimeout) {
+      continue;
+    }
+    for (std::size_t segment = 0; segment < layout.segments.size(); ++segment) {
+      const std::vector<NodeId>& instances = report->assignment[segment];
+      const std::vector<GroupId> shards = layout.list_shards(layout.segments[segment]);
+      for (std::size_t position = layout.partition_count; position < view.groups.size();
+           ++position) {
+        const GroupView& shard = view.groups[position];
+        const auto is_cut = [&](const NodeId& id) {
+          return view.links.is_cut(id, shard.leader.node);
+        };
+        if (std::ranges::count(shards, shard.group) == 0 || !std::ranges::all_of(instances, is_cut))
+          continue;
+        for (const NodeId& instance : instances) links.emplace(position, instance);
+      }
+    }
+  }
+  return links;
+}
+
 std::set<NodeId> list_stalled_clients(const ClusterView& view) {
   std::set<NodeId> clients;
+  for (const auto& [position, instance] : list_blocking_shard_links(view)) clients.insert(instance);
   for (const GroupView& group : view.groups) {
     for (const WaitingClient& client : group.waiting_clients) {
       if (client.stall->duration >= kLocalRecoveryTimeout) clients.insert(client.node);
@@ -141,14 +172,19 @@ std::optional<NodeId> FallbackReplicas::find_node(const ClusterView& view, const
 }
 
 void relay_waiting_clients(const ClusterView& view, CommandSender& sender) {
+  const auto relay_client = [&](const GroupView& group, const PeerLink& client) {
+    for (const ReplicaView& replica : group.replicas) {
+      sender.send_command(replica.node, RelayedClientWaiting{group.group, client});
+    }
+  };
+  for (const auto& [position, instance] : list_blocking_shard_links(view)) {
+    relay_client(view.groups[position], {instance});
+  }
   for (const GroupView& group : view.groups) {
     for (const WaitingClient& client : group.waiting_clients) {
       if (client.stall->duration < kLocalRecoveryTimeout / 2) continue;
       for (const GroupView* needed : list_needed_groups(view, group)) {
-        for (const ReplicaView& replica : needed->replicas) {
-          sender.send_command(replica.node,
-                              RelayedClientWaiting{needed->group, client.stall->client});
-        }
+        relay_client(*needed, client.stall->client);
       }
     }
   }

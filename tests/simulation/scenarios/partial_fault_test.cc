@@ -282,6 +282,19 @@ TEST_F(LinkHealthTest, PausedEdgeMovesNoLeader) {
   cluster.finish();
 }
 
+using LongChainTest = Scenario;
+
+// No replica reaches an instance, so the partition and a shard of each segment need another one.
+TEST_F(LongChainTest, ControllerMovesTheShardsOfALongChainWithinFiveSeconds) {
+  settings.function_types.assign(8, "digest");
+  settings.partition_count = settings.replica_count = 1;
+  settings.store_count = settings.shard_count = 2;
+  Cluster& cluster = start_cluster();
+  const PartialFault fault{cluster.get_instances(), {wait_for_leader(kFirstPartition).process}};
+  ASSERT_EQ(find_remedy(cluster, fault), Remedy::kController);
+  EXPECT_NO_THROW(check_progress(cluster, fault, false));
+}
+
 using PartialFaultKnownIssueTest = Scenario;
 
 // The partition and then a shard hand over, and each link shows its fault only when it is used.
@@ -306,17 +319,6 @@ TEST_F(PartialFaultKnownIssueTest, LossOfLargePacketsOnASlowNetworkCostsAtMostOn
     }
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(longest_delay, 1s), "longest_delay");
-}
-
-// No replica reaches an instance, so the partition and a shard of each segment need another one.
-TEST_F(PartialFaultKnownIssueTest, ControllerMovesTheShardsOfALongChainWithinFiveSeconds) {
-  settings.function_types.assign(8, "digest");
-  settings.partition_count = settings.replica_count = 1;
-  settings.store_count = settings.shard_count = 2;
-  Cluster& cluster = start_cluster();
-  const PartialFault fault{cluster.get_instances(), {wait_for_leader(kFirstPartition).process}};
-  ASSERT_EQ(find_remedy(cluster, fault), Remedy::kController);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(check_progress(cluster, fault, false)), "over 5000 ms");
 }
 
 using BacklogKnownIssueTest = Scenario;
