@@ -44,10 +44,7 @@ but they cannot tell whether they reach its edges, so a cut would make leadershi
 **A wrong guess.** I wrote that load alone never deschedules a node. On 60 machines with one CPU, each with a
 store node and an instance, busy nodes lost 30 to 69%. Work moved 152 times in 40 s, and p99 rose from about
 110 to 541 ms. Such machines now measure nothing (bafd5d2). Larger machines with more busy processes than CPUs
-can have the same effect: `SlowNodeKnownIssueTest.WorkStaysIfItMakesEveryInstanceSlow` moves one partition 9 times in 40 s.
-An idle node looks healthy, and the penalties of 1 to 16 s only space the moves. Two options were rejected on paper. A longer
-maximum changes nothing in the first 30 s. Comparing with a target's share during its last work would let one pause of the standby
-keep work on a throttled node.
+can have [the same effect](bugs/contention-keeps-work-moving.md).
 
 ## Hedging
 

@@ -133,6 +133,8 @@ void SegmentRouter::switch_to_better_link() {
   NodeCounters& counters = context_.store.counters;
   const bool is_stalled = active_->is_stalled();
   const Slowdown slowdown = context_.store.peers.get_slowdown(active_->get_id());
+  const MonotonicTime now = context_.store.now;
+  slowdowns_.record_sample(active_->get_id(), slowdown, now);
   const bool is_assigned = contains_node(assigned_ids_, active_->get_id());
   bool is_preferred = true;
   for (const auto& link : links_) {
@@ -140,9 +142,11 @@ void SegmentRouter::switch_to_better_link() {
     if (!is_preferred && !is_stalled && !slowdown.has_penalty) return;
     if (link.get() == active_ || !link->is_ready_to_take_over()) continue;
     const Slowdown other_slowdown = context_.store.peers.get_slowdown(link->get_id());
-    const bool may_move = link->has_lost_work() ? slowdown.may_return_work_to(other_slowdown)
-                                                : !other_slowdown.should_yield_to(slowdown);
-    const bool is_slower = slowdown.should_yield_to(other_slowdown);
+    const bool may_move = link->has_lost_work()
+                              ? slowdowns_.may_return_work(slowdown, other_slowdown, now)
+                              : !other_slowdown.should_yield_to(slowdown);
+    const bool is_slower =
+        slowdown.should_yield_to(slowdowns_.predict_slowdown(link->get_id(), other_slowdown, now));
     if (!is_stalled && !is_slower && !(is_preferred && (may_move || !is_assigned))) continue;
     awaits_build_change_ = !builds_.can_activate(*link, dispatched_batch_);
     if (awaits_build_change_) continue;

@@ -7,6 +7,7 @@
 #include "store/dispatch/build_guard.h"
 #include "store/dispatch/crash_tracker.h"
 #include "store/dispatch/instance_link.h"
+#include "store/slowdown_history.h"
 
 namespace chainkeeper {
 
@@ -70,6 +71,7 @@ class SegmentRouter {
   BatchIndex accepted_batch_;
   BatchIndex dispatched_batch_;  // Starts at the last batch that an earlier leader may have sent.
   CrashTracker crashes_;
+  SlowdownHistory slowdowns_;
   BuildGuard builds_{context_, segment_index_};
   // A better instance has another build, so no further batch is dispatched until it takes over.
   bool awaits_build_change_ = false;

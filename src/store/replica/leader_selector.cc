@@ -48,6 +48,15 @@ void LeaderSelector::set_transfer_request(const NodeId& target) {
   transfer_request_->deadline = store_.now + kRequestLifetime;
 }
 
+void LeaderSelector::record_leader_slowdown() {
+  const NodeId& leader = raft_.get_leader();
+  if (leader.is_empty()) return;
+  slowdowns_.record_sample(
+      leader,
+      raft_.is_leader() ? store_.transport.get_slowdown() : store_.peers.get_slowdown(leader),
+      store_.now);
+}
+
 void LeaderSelector::poll(PartitionLeader* leader) {
   const std::uint64_t heartbeat_count = store_.peers.get_heartbeat_count();
   const MonotonicTime now = store_.now;
@@ -206,7 +215,8 @@ std::optional<NodeId> LeaderSelector::find_faster_leader() const {
   if (!slowdown.has_penalty || !raft_.can_propose()) return std::nullopt;
   for (const NodeId& voter : raft_.get_caught_up_voters()) {
     if (voter != store_.transport.get_id() &&
-        slowdown.should_yield_to(store_.peers.get_slowdown(voter))) {
+        slowdown.should_yield_to(
+            slowdowns_.predict_slowdown(voter, store_.peers.get_slowdown(voter), store_.now))) {
       return voter;
     }
   }
@@ -214,8 +224,8 @@ std::optional<NodeId> LeaderSelector::find_faster_leader() const {
 }
 
 bool LeaderSelector::verify_transfer(const PartitionState* partition, TransferRequest& request) {
-  if (!store_.transport.get_slowdown().may_return_work_to(
-          store_.peers.get_slowdown(request.target))) {
+  if (!slowdowns_.may_return_work(store_.transport.get_slowdown(),
+                                  store_.peers.get_slowdown(request.target), store_.now)) {
     return false;
   }
   const auto is_kept = [&](const PeerLink& link) {

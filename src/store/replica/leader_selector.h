@@ -9,6 +9,7 @@
 
 #include "raft/raft.h"
 #include "store/partition/partition_leader.h"
+#include "store/slowdown_history.h"
 #include "store/store_context.h"
 
 namespace chainkeeper {
@@ -26,6 +27,8 @@ class LeaderSelector {
   void record_request(const NodeId& client) { find_or_add_client({client}, /*is_waiting=*/false); }
   void record_waiting_client(const PeerLink& link);
   void request_transfer(const NodeId& target);
+  // For every replica, since each may become the leader.
+  void record_leader_slowdown();
 
   // These two are for the ready leader. `leader` and `partition` are null for a shard.
   void poll(PartitionLeader* leader);
@@ -79,6 +82,7 @@ class LeaderSelector {
   std::vector<PeerLink> missing_links_;
   MonotonicTime best_time_;  // When no follower was last better.
   std::optional<TransferRequest> transfer_request_;
+  SlowdownHistory slowdowns_;
 };
 
 }  // namespace chainkeeper

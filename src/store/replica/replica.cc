@@ -146,6 +146,7 @@ void Replica::handle_disconnect(const NodeId& peer) {
 }
 
 MonotonicTime Replica::poll() {
+  leader_selector_.record_leader_slowdown();
   if (is_leading()) {
     leader_selector_.poll(partition_leader_ ? &*partition_leader_ : nullptr);
   }

@@ -1,7 +1,6 @@
 // Packets do not wait for a node that runs only part of the time, or for TCP on a lossy link.
 #include <algorithm>
-
-#include <gtest/gtest-spi.h>
+#include <functional>
 
 #include "simulation/scenarios/scenario.h"
 #include "store/replica/replica.h"
@@ -186,21 +185,41 @@ TEST_F(DelayTest, MessagesAvoidTcpWhileLinksLosePackets) {
   cluster.finish();
 }
 
-using SlowNodeKnownIssueTest = DelayTest;
-
-// With more busy processes than CPUs, whichever instance has the work is descheduled.
-TEST_F(SlowNodeKnownIssueTest, WorkStaysIfItMakesEveryInstanceSlow) {
-  settings.mean_burst_interval = 20ms;
-  Cluster& cluster = start_cluster();
-  const Process* active = &get_active_instance(0);
+// With more busy processes than CPUs, whichever node has the work is descheduled.
+int count_moves_under_contention(Cluster& cluster, const std::function<Process*()>& get_worker) {
+  const Process* previous = get_worker();
   int move_count = 0;
   for (Duration elapsed{}; elapsed < 40s; elapsed += 10ms) {
-    Process& instance = get_active_instance(0);
-    move_count += std::exchange(active, &instance) != &instance ? 1 : 0;
-    instance.pause(5ms);
+    Process* worker = get_worker();
+    move_count += std::exchange(previous, worker) != worker ? 1 : 0;
+    worker->pause(5ms);
     cluster.run_for(10ms);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(move_count, 2), "move_count");
+  return move_count;
+}
+
+TEST_F(DelayTest, WorkStaysIfItMakesEveryInstanceSlow) {
+  settings.mean_burst_interval = 20ms;
+  EXPECT_LE(count_moves_under_contention(start_cluster(), [&] { return &get_active_instance(0); }),
+            2);
+}
+
+TEST_F(DelayTest, LeadershipStaysIfItMakesEveryReplicaSlow) {
+  settings.mean_burst_interval = 20ms;
+  const auto get_leader = [&] { return wait_for_leader(kFirstPartition).process; };
+  EXPECT_LE(count_moves_under_contention(start_cluster(), get_leader), 6);
+}
+
+TEST_F(DelayTest, OnePauseOfTheStandbyKeepsNoWorkOnASlowInstance) {
+  Cluster& cluster = start_cluster();
+  Process& slow = get_active_instance(0);
+  slow.throttle(25ms, 50ms, 60s);
+  cluster.wait_until("the move", [&] { return &get_active_instance(0) != &slow; });
+  cluster.run_for(400ms);
+  get_active_instance(0).pause(300ms);
+  cluster.run_for(3s);
+  EXPECT_NE(&get_active_instance(0), &slow);
+  cluster.finish();
 }
 
 }  // namespace

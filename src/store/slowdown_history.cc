@@ -1,0 +1,47 @@
+#include "store/slowdown_history.h"
+
+#include <algorithm>
+
+namespace chainkeeper {
+namespace {
+
+// By then Slowdown::descheduled_percent has followed over 80% of a change.
+constexpr Duration kSettlingTime = 700ms;
+constexpr Duration kMinMeasurementDuration = 1s;
+constexpr Duration kMeasurementRetention = 60s;
+
+}  // namespace
+
+void SlowdownHistory::record_sample(const NodeId& node, const Slowdown& slowdown,
+                                    MonotonicTime now) {
+  if (!start_time_ || node != node_) {
+    node_ = node;
+    start_time_ = now;
+    std::erase_if(measurements_, [&](const auto& entry) {
+      return entry.first == node || now - entry.second.time >= kMeasurementRetention;
+    });
+  }
+  if (now - *start_time_ < kSettlingTime) return;
+  Measurement& measurement =
+      measurements_.try_emplace(node, Measurement{slowdown.descheduled_percent}).first->second;
+  measurement = {std::min(measurement.min_descheduled_percent, slowdown.descheduled_percent), now};
+}
+
+bool SlowdownHistory::may_return_work(const Slowdown& source, const Slowdown& target,
+                                      MonotonicTime now) const {
+  const bool is_measuring = start_time_ && now - *start_time_ < kMinMeasurementDuration;
+  return source.may_return_work_to(target) && !(target.has_penalty && is_measuring);
+}
+
+Slowdown SlowdownHistory::predict_slowdown(const NodeId& node, Slowdown slowdown,
+                                           MonotonicTime now) const {
+  const auto found = measurements_.find(node);
+  if (found != measurements_.end() && now - found->second.time < kMeasurementRetention &&
+      found->second.min_descheduled_percent >= kSlowPercent) {
+    slowdown.descheduled_percent =
+        std::max(slowdown.descheduled_percent, found->second.min_descheduled_percent);
+  }
+  return slowdown;
+}
+
+}  // namespace chainkeeper
