@@ -217,6 +217,7 @@ int run_instance(const ProcessOptions& options, const FunctionRegistry& registry
   const EtcdEndpoints etcd = get_etcd_endpoints(options.cluster);
   if (options.checks_libraries) return run_library_check(etcd, registry);
   SocketTransport transport(check_listen_address(options.address), options.allows_fault_injection);
+  transport.enable_hang_notices();
   const std::string role = options.function.empty() ? "instance" : options.function;
   InstanceNode node(transport, registry,
                     {.node = complete_node_options(options.node, role, transport.get_id()),

@@ -153,7 +153,19 @@ void InstanceNode::handle_leader_message(const NodeId& from, const LeaderHeader&
   PartitionCache& cache =
       caches_.try_emplace(header.partition, context_, header.partition).first->second;
   has_leader_input_ = true;
-  if (cache.accept_header(from, header)) run_on_cache(cache, handle);
+  const bool is_new_leader = from != cache.get_leader();
+  if (!cache.accept_header(from, header)) return;
+  if (is_new_leader) update_hang_notice();
+  run_on_cache(cache, handle);
+}
+
+void InstanceNode::update_hang_notice() {
+  std::set<SocketAddress> leaders;
+  for (const auto& [partition, cache] : caches_) leaders.insert(cache.get_leader().address);
+  ByteWriter datagram;
+  datagram.write(HangNotice::kType);
+  encode(datagram, HangNotice{context_.transport.get_id().incarnation});
+  context_.transport.set_hang_notice(leaders, datagram.get_view());
 }
 
 bool InstanceNode::handle_data_message(const NodeId& from, ByteView message) {

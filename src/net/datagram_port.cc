@@ -104,6 +104,13 @@ void DatagramPort::flush() {
   max_padded_byte_count_ = kMaxDatagramBytes;
 }
 
+SharedBytes DatagramPort::encode_payload(const SocketAddress& to, ByteView datagram) const {
+  ByteWriter payload(datagram.size() + get_trailer_byte_count());
+  payload.write_bytes(datagram);
+  write_trailer(to, {datagram}, payload.extend(get_trailer_byte_count()));
+  return payload.release();
+}
+
 void DatagramPort::write_trailer(const SocketAddress& to, const BulkDatagram& datagram,
                                  std::uint8_t* trailer) const {
   store_unaligned(trailer, static_cast<DatagramSize>(datagram.size()));

@@ -34,6 +34,9 @@ class DatagramPort {
   void send(const SocketAddress& to, const BulkDatagram& datagram);
   void flush();
 
+  // Returns the UDP payload that send() would write for `datagram`.
+  SharedBytes encode_payload(const SocketAddress& to, ByteView datagram) const;
+
   // Reads a bounded amount from one of the two sockets, so that it cannot delay other input.
   void receive(int descriptor, MutableByteView scratch, const Handler& handle);
 

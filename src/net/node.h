@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <set>
 
 #include <absl/functional/function_ref.h>
 
@@ -28,6 +29,9 @@ inline constexpr std::uint8_t kFirstBulkDatagramType = 128;
 // A datagram of this type has a short header and then only traffic, so its tag covers few bytes.
 inline constexpr std::uint8_t kContinuationDatagramType = 255;
 inline constexpr std::size_t kAuthenticatedContinuationBytes = 24;
+
+// An event loop that makes no progress for this long, while its process runs, has hung.
+inline constexpr Duration kHangTimeout = 250ms;
 
 // A datagram in two parts.
 struct BulkDatagram {
@@ -87,6 +91,11 @@ class Transport {
   // output, and passes the control datagrams that have arrived to `handle` instead of the Node.
   virtual void interrupt_long_handler(
       absl::FunctionRef<void(const SocketAddress&, ByteView)> /*handle*/) {}
+
+  // Sends `datagram` to `recipients` while the event loop hangs, and when it crashes, but not while
+  // the process is paused. Replaces the previous notice.
+  virtual void set_hang_notice(const std::set<SocketAddress>& /*recipients*/,
+                               ByteView /*datagram*/) {}
 
   // It costs system calls, so it is for a link in doubt.
   virtual StreamStatus get_stream_status(const NodeId& /*peer*/) const { return {}; }

@@ -96,7 +96,19 @@ void SocketTransport::disconnect(const NodeId& peer) {
   }
 }
 
+void SocketTransport::set_hang_notice(const std::set<SocketAddress>& recipients,
+                                      ByteView datagram) {
+  if (!hang_notifier_) return;
+  std::vector<HangNotifier::Notice> notices;
+  notices.reserve(recipients.size());
+  for (const SocketAddress& recipient : recipients) {
+    notices.push_back({to_sockaddr(recipient), datagrams_.encode_payload(recipient, datagram)});
+  }
+  hang_notifier_->set_notices(std::move(notices));
+}
+
 void SocketTransport::run_once(Node& node, Duration max_wait) {
+  if (hang_notifier_) hang_notifier_->record_progress();
   MonotonicTime now = get_monotonic_time();
   close_links_after_pause(now);
   if (now >= link_check_time_) abort_stalled_links(now);
@@ -143,6 +155,7 @@ void SocketTransport::interrupt_long_handler(
   const MonotonicTime now = get_monotonic_time();
   if (now - interruption_time_ <= kMaxOutputDelay) return;
   interruption_time_ = now;
+  if (hang_notifier_) hang_notifier_->record_progress();
   receive_datagrams(sockets_.control_datagrams.get(), handle);
   flush();
 }

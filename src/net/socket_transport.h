@@ -14,6 +14,7 @@
 #include "net/datagram_port.h"
 #include "net/descheduling_meter.h"
 #include "net/handshake.h"
+#include "net/hang_notifier.h"
 #include "net/node.h"
 #include "net/sockets.h"
 
@@ -57,6 +58,10 @@ class SocketTransport final : public Transport {
   void interrupt_long_handler(
       absl::FunctionRef<void(const SocketAddress&, ByteView)> handle) override;
   void disconnect(const NodeId& peer) override;
+  void set_hang_notice(const std::set<SocketAddress>& recipients, ByteView datagram) override;
+
+  // Without this, set_hang_notice has no effect. The calling thread must be that of the event loop.
+  void enable_hang_notices() { hang_notifier_.emplace(sockets_.control_datagrams.get()); }
 
   // Polls `node`, writes its output, waits for input until the node's deadline or at most
   // `max_wait`, and passes the input to the node.
@@ -133,6 +138,7 @@ class SocketTransport final : public Transport {
   std::optional<ClusterKey> key_;
   NodeSockets sockets_;
   DatagramPort datagrams_;
+  std::optional<HangNotifier> hang_notifier_;
   NodeId id_;
   bool allows_fault_injection_;
   FileDescriptor epoll_;

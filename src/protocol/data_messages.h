@@ -128,6 +128,12 @@ struct DetachInstance {
   LeaderHeader header;
 };
 
+// Tells the leaders of an instance's partitions that its event loop hangs, or has crashed.
+struct HangNotice {
+  static constexpr DatagramType kType = DatagramType::kHangNotice;
+  std::uint64_t sender_incarnation = 0;
+};
+
 // Reports a determinism violation.
 struct HaltPartition {
   static constexpr MessageType kType = MessageType::kHaltPartition;

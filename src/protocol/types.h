@@ -227,6 +227,7 @@ enum class DatagramType : std::uint8_t {
   kClockReply,
   kQueryDocumentRevision,
   kDocumentRevision,
+  kHangNotice,
 
   kIngress = 128,
   kEgress,

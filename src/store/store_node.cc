@@ -78,6 +78,14 @@ void StoreNode::handle_datagram(const SocketAddress& from, ByteView datagram, Mo
         if (replica == nullptr) return;
         replica->handle_waiting_client({{notice.client_incarnation, from}, notice.channel});
       },
+      [&](const HangNotice& notice) {
+        replicas_.visit_replicas([&](Replica& replica) {
+          PartitionLeader* leader = replica.get_partition_leader();
+          if (leader == nullptr) return;
+          leader->get_dispatcher().handle_hang({notice.sender_incarnation, from});
+        });
+        replicas_.activate_all();
+      },
       [&](const ClockQuery& query) { store_.clocks.handle_query(from, query, now); },
       [&](const ClockReply& reply) { store_.clocks.handle_reply(reply); },
       [&](const QueryDocumentRevision& query) { answer_revision_query(from, query); },

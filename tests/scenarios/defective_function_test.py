@@ -8,7 +8,7 @@ from ..blackbox.packets import UDP, Packet, encode_packet, read_capture
 from .deployment import DeploymentTest
 
 # The ports of defective_program.cc.
-CRASH_PORT, NONDETERMINISTIC_PORT, HANG_PORT = 9, 13, 17
+CRASH_PORT, NONDETERMINISTIC_PORT, HANG_PORT, PAUSE_PORT = 9, 13, 17, 18
 CONFIG = """cluster.partitions = 2
 network.subscriber_prefixes = ["100.64.0.0/10"]
 function = [{type = "defective", instances = 2}]
@@ -61,6 +61,14 @@ class DefectiveFunctionTest(DeploymentTest):
 
     def test_crash_directory_has_the_packet_that_hangs_instances(self) -> None:
         self.check_suspension(make_packet(0, HANG_PORT))
+
+    def test_pause_of_both_instances_is_no_crash(self) -> None:
+        self.send_packet(make_packet(0, PAUSE_PORT))
+        self.wait_for_status(
+            lambda status: [node["state"] for node in status["nodes"]].count("dead") == 2,
+            "both instances were silent for the node timeout")
+        self.assertNotIn("suspended", str(self.get_status()["problems"]))
+        self.assertFalse(self.crash_directory.exists())
 
     def check_suspension(self, packet: Packet) -> None:
         self.send_packet(packet)

@@ -16,6 +16,7 @@ namespace {
 constexpr std::uint16_t kCrashPort = 9;
 constexpr std::uint16_t kNondeterministicPort = 13;
 constexpr std::uint16_t kHangPort = 17;
+constexpr std::uint16_t kPausePort = 18;
 constexpr std::uint16_t kEventFloodPort = 19;
 constexpr std::uint16_t kRecordFloodPort = 20;
 constexpr std::uint16_t kRowFloodPort = 21;
@@ -44,7 +45,8 @@ class DefectiveFunction : public Function {
     }
     if (packet.flow.remote_port == kRowFloodPort) insert_rows(packet.sequence * kFloodRowCount);
     if (packet.flow.remote_port == kCrashPort) std::raise(SIGKILL);
-    if (packet.flow.remote_port == kHangPort) std::raise(SIGSTOP);
+    while (packet.flow.remote_port == kHangPort) pause();
+    if (packet.flow.remote_port == kPausePort) std::raise(SIGSTOP);
     if (packet.flow.remote_port == kNondeterministicPort) context.call(EchoProcessId{getpid()});
   }
 

@@ -64,6 +64,25 @@ void Process::disconnect(const NodeId& peer) {
   if (other != nullptr && other->is_alive()) network_.close_connection(*this, *other);
 }
 
+void Process::set_hang_notice(const std::set<SocketAddress>& recipients, ByteView datagram) {
+  hang_notice_recipients_ = recipients;
+  hang_notice_ = SharedBytes::copy_from(datagram);
+}
+
+void Process::hang(Duration duration) {
+  if (!is_paused()) schedule_hang_notice();
+  pause(duration);
+}
+
+void Process::schedule_hang_notice() {
+  network_.scheduler_.schedule_after(kHangTimeout, [this] {
+    if (refuses_connections_ || !(is_hung_ || is_paused())) return;
+    for (const SocketAddress& recipient : hang_notice_recipients_) {
+      send_encoded_datagram(recipient, hang_notice_.get_view());
+    }
+  });
+}
+
 MonotonicTime Process::get_time() const {
   return MonotonicTime(network_.scheduler_.get_time() + clock_offset_);
 }
@@ -116,6 +135,7 @@ void Process::run_iteration() {
     if (crash.exit_delay == Duration::zero()) return network_.kill(*this);
     network_.kill(*this, /*is_silent=*/true);
     is_hung_ = true;
+    schedule_hang_notice();
     return network_.scheduler_.schedule_after(crash.exit_delay,
                                               [this] { network_.close_sockets(*this); });
   }

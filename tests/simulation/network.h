@@ -81,6 +81,7 @@ class Process final : public Transport {
   bool has_sent_partial_tag() const { return has_sent_partial_tag_; }
   StreamStatus get_stream_status(const NodeId& peer) const override;
   void disconnect(const NodeId& peer) override;
+  void set_hang_notice(const std::set<SocketAddress>& recipients, ByteView datagram) override;
 
   template <typename NodeType, typename... Arguments>
   NodeType& start(Arguments&&... arguments) {
@@ -104,6 +105,8 @@ class Process final : public Transport {
   // Schedules a poll, for a caller that has used the node directly.
   void wake();
   void pause(Duration duration);
+  // Like pause, but only the event loop stops.
+  void hang(Duration duration);
   // Pauses the process for `pause_duration` of each `period`, until `duration` ends or a heal.
   void throttle(Duration pause_duration, Duration period, Duration duration);
   // Makes the process wait up to `delay` before it handles input, as an overloaded one does.
@@ -117,6 +120,7 @@ class Process final : public Transport {
   bool offer_to_route(const NodeId& to, const MessageBuffer& message) override;
   void wake_at(Duration time);
   void run_iteration();
+  void schedule_hang_notice();
   void record_descheduled_time();
   // Returns the time at which the message's last byte leaves.
   Duration enqueue_message(std::size_t byte_count);
@@ -127,6 +131,8 @@ class Process final : public Transport {
   Duration clock_offset_;
   std::unique_ptr<Node> node_;
   MessageTunnels tunnel_decoder_{*this};  // Shows tunneled input to the delivery observers.
+  std::set<SocketAddress> hang_notice_recipients_;
+  SharedBytes hang_notice_;
   std::deque<Envelope> inputs_;
   std::vector<Scheduler::Task> tasks_;
   Duration wake_time_ = Duration::max();

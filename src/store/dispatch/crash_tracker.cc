@@ -11,7 +11,8 @@ constexpr int kSuspendingCrashCount = 2;
 constexpr Duration kMinSuspension = 100ms;
 constexpr int kMaxSuspensionDoublings = 9;
 constexpr BatchIndex kMaxSavedBatchCount = 16;
-// A shorter silence is common on an overloaded machine, and must raise no alarm.
+// An instance whose host still acknowledges after this long stays a suspect: a killed process
+// closes its connections only after it has freed its memory.
 constexpr Duration kSilenceTimeout = 200ms;
 // A host that is silent for this long is cut off or without power. The errors that follow, as from
 // a missing route or after a reboot, say nothing about the process.
@@ -49,10 +50,11 @@ void CrashTracker::record_replacement() {
   if (crash_count_ > kSuspendingCrashCount) suspension_start_ = context_.store.now;
 }
 
-void CrashTracker::handle_disconnect(const NodeId& peer) {
+void CrashTracker::record_crash_evidence(const NodeId& peer) {
   const auto found = failed_instances_.find(peer);
-  if (found == failed_instances_.end() || found->second.host_answer_time) return;
-  found->second.host_answer_time = context_.store.now;
+  if (found == failed_instances_.end() || found->second.evidence_time) return;
+  found->second.evidence_time = context_.store.now;
+  found->second.is_host_reachable = true;
 }
 
 void CrashTracker::poll() {
@@ -67,7 +69,7 @@ void CrashTracker::poll() {
 bool CrashTracker::is_suspended() const {
   if (context_.store.now < suspension_start_ + suspension_) return true;
   const auto unconfirmed_count = std::ranges::count_if(failed_instances_, [](const auto& entry) {
-    return entry.second.host_answer_time && !entry.second.is_counted;
+    return entry.second.evidence_time && !entry.second.is_counted;
   });
   return unconfirmed_count > 0 && crash_count_ + unconfirmed_count >= kSuspendingCrashCount;
 }
@@ -83,19 +85,18 @@ std::string CrashTracker::describe_crashes() const {
 bool CrashTracker::check_instance(const NodeId& id, FailedInstance& instance) {
   const MonotonicTime now = context_.store.now;
   const Duration silence = now - instance.failure_time;
-  if (!instance.host_answer_time && silence >= kSilenceTimeout &&
-      context_.store.transport.get_stream_status(id).is_acknowledged) {
-    instance.host_answer_time = now;
+  if (!instance.is_host_reachable && silence >= kSilenceTimeout) {
+    instance.is_host_reachable = context_.store.transport.get_stream_status(id).is_acknowledged;
   }
   if (context_.store.peers.has_answered_after(id, instance.heartbeat_count) ||
-      (!instance.host_answer_time && silence >= kHostSilenceTimeout)) {
+      (!instance.is_host_reachable && silence >= kHostSilenceTimeout)) {
     if (instance.is_counted) {
       --crash_count_;
       end_suspension();
     }
     return true;
   }
-  if (now - instance.host_answer_time.value_or(now) >= kProcessAnswerTimeout) count_crash(instance);
+  if (now - instance.evidence_time.value_or(now) >= kProcessAnswerTimeout) count_crash(instance);
   return silence >= kReturnTimeout;
 }
 

@@ -8,9 +8,8 @@
 namespace chainkeeper {
 
 // Suspends a partition's segment, with backoff, while the same batches crash one instance
-// after another. An instance has crashed for as long as its process is silent although its host is
-// not: that closes the connection, or acknowledges data for a process that hangs or dumps core.
-// Behind a cut both are silent.
+// after another. An instance has crashed for as long as it is silent after its host has closed the
+// connection, or after its HangNotice. A paused process gives neither sign.
 class CrashTracker {
  public:
   CrashTracker(LeaderContext& context, std::size_t segment_index)
@@ -21,7 +20,8 @@ class CrashTracker {
   void record_result(BatchIndex batch);
   // An instance has become active after a time without one.
   void record_replacement();
-  void handle_disconnect(const NodeId& peer);
+  // The connection to `peer` has closed, or `peer` has sent a HangNotice.
+  void record_crash_evidence(const NodeId& peer);
   void poll();
 
   bool has_suspect() const { return !failed_instances_.empty(); }
@@ -33,7 +33,8 @@ class CrashTracker {
   struct FailedInstance {
     MonotonicTime failure_time;
     std::uint64_t heartbeat_count = 0;  // At `failure_time`.
-    std::optional<MonotonicTime> host_answer_time;
+    std::optional<MonotonicTime> evidence_time;
+    bool is_host_reachable = false;
     bool is_counted = false;
   };
 

@@ -82,6 +82,10 @@ void Dispatcher::handle_disconnect(const NodeId& peer) {
   for (SegmentRouter& router : routers_) router.handle_disconnect(peer);
 }
 
+void Dispatcher::handle_hang(const NodeId& instance) {
+  for (SegmentRouter& router : routers_) router.handle_hang(instance);
+}
+
 MonotonicTime Dispatcher::poll() {
   while (!in_flight_batches_.empty() &&
          in_flight_batches_.front().commit.batch <= context_.state.get_checkpoint().batch) {

@@ -21,6 +21,7 @@ class Dispatcher {
   void handle_result(const NodeId& from, BatchResult& result);
   void handle_halt(const HaltPartition& halt);
   void handle_disconnect(const NodeId& peer);
+  void handle_hang(const NodeId& instance);
   MonotonicTime poll();
 
   // Returns why the partition is halted or suspended, if it is.

@@ -42,7 +42,14 @@ void SegmentRouter::handle_disconnect(const NodeId& peer) {
     has_lost_instance_ = true;
     switch_to(nullptr);
   }
-  crashes_.handle_disconnect(peer);
+  crashes_.record_crash_evidence(peer);
+}
+
+void SegmentRouter::handle_hang(const NodeId& instance) {
+  // The notice of a crash precedes the failure timeout.
+  InstanceLink* link = find_link(instance);
+  if (link != nullptr && link->has_unfinished_batches()) penalize_link(*link);
+  crashes_.record_crash_evidence(instance);
 }
 
 MonotonicTime SegmentRouter::poll() {

@@ -31,6 +31,7 @@ class SegmentRouter {
   void handle_position(const NodeId& from, const InstancePosition& position);
   void handle_result(const NodeId& from, BatchIndex batch);
   void handle_disconnect(const NodeId& peer);
+  void handle_hang(const NodeId& instance);
   MonotonicTime poll();
 
   // Returns the batch to dispatch next, or nothing if no instance can take one now.

@@ -151,19 +151,19 @@ TEST_F(DefectiveFunctionTest, OtherPartitionsResumeAlthoughInstancesRestartSlowl
   EXPECT_LT(std::ranges::max(std::span(alarm_durations).subspan(1)) / 1s, 8);
 }
 
-TEST_F(DefectiveFunctionTest, PausedInstanceThatResumesEndsTheSuspension) {
+TEST_F(DefectiveFunctionTest, HungInstanceThatResumesEndsTheSuspension) {
   settings.spare_count = 4;
   settings.mean_burst_interval = 1ms;
   Cluster& cluster = start_cluster();
-  bool is_pausing = true;
+  bool is_hanging = true;
   observe<ProcessBatch>([&](const Envelope& envelope, const ProcessBatch& batch) {
-    if (is_pausing && batch.header.partition == 0) envelope.to->pause(3600s);
+    if (is_hanging && batch.header.partition == 0) envelope.to->hang(3600s);
   });
   // This suspension would last at least 800 ms.
-  cluster.wait_until("the fifth pause", [&] {
+  cluster.wait_until("the fifth hang", [&] {
     return get_partition_report(0).alarm.starts_with("suspended: 5 instances");
   });
-  is_pausing = false;
+  is_hanging = false;
   cluster.heal();
   const Duration resume_time = cluster.get_scheduler().get_time();
   wait_for_commits(0);

@@ -1,6 +1,5 @@
 // Faults that must be named as what they are.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "instance/instance_node.h"
 #include "simulation/scenarios/scenario.h"
@@ -70,17 +69,16 @@ TEST_F(FalseAlarmTest, LinkThatCarriesOnlySmallDatagramsOfAnEdgeHasFailed) {
   cluster.finish();
 }
 
-using FalseAlarmKnownIssueTest = Scenario;
-
 // The kernel acknowledges for a stopped process as it does for one whose function hangs.
-TEST_F(FalseAlarmKnownIssueTest, PauseOfBothInstancesIsNoCrash) {
+TEST_F(FalseAlarmTest, PauseOfBothInstancesIsNoCrash) {
   settings.partition_count = 1;
   Cluster& cluster = start_cluster();
   observe<ProcessBatch>(
       [](const Envelope& envelope, const ProcessBatch&) { envelope.to->pause(5s); });
   cluster.run_for(1s);
-  const std::string alarm = get_partition_report(0).alarm;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alarm, ""), "crashed or hung");
+  EXPECT_EQ(get_partition_report(0).alarm, "");
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.get_saved_batch_count(), 0);
 }
 
 }  // namespace

@@ -57,8 +57,8 @@ using AllMessages = MessageList<
     LocateGroup, GroupLocation, StreamLocateGroup, StreamGroupLocation, ClientWaiting,
     RelayedClientWaiting, Ping, Pong, StreamPing, StreamPong, StreamQuery, StreamReport,
     TunnelHeader, LinkQuery, LinkAnswer, FetchPieces, Pieces, RequestSnapshot, SnapshotOffer,
-    ClockQuery, ClockReply, QueryDocumentRevision, DocumentRevision, StateDigest, DivergenceVerdict,
-    RaftEnvelope, RaftSnapshotOffer>;
+    ClockQuery, ClockReply, QueryDocumentRevision, DocumentRevision, HangNotice, StateDigest,
+    DivergenceVerdict, RaftEnvelope, RaftSnapshotOffer>;
 
 TEST(ProtocolFormatTest, MatchesItsVersion) {
   FormatDescription format;
