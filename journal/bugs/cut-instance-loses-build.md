@@ -12,11 +12,11 @@ instance without its shard as a working instance of its build.
 **Fix.** A leader counts only instances that may repeat its uncommitted batches. A build is also lost if its instances reach
 no shard for 1 s, while an instance of another build does.
 
-**Not fixed.** If no replica reaches the old instance, the failover takes that 1 s plus the detection. A shorter wait would
-turn more pauses into lost builds. The oracle allows 5 s for it.
+**Second fix.** That 1 s began after the detection, and the oracle had been loosened to 5 s for it. It is back at 1 s. A build
+is now lost once packets have waited 0.7 s, and it has had no instance for 250 ms. [More outages](returning-build-stays-halted.md) therefore lose a build.
 
-**Test.** `UpgradeTest.LeaderCutFromTheOnlyInstanceOfItsBuildHandsOver`, `BuildIsLostIfItsOnlyInstanceReachesNoReplicaOfItsShard`
-and `OutageOfAShardLosesNoBuild`; `UpgradeKnownIssueTest.FailoverToAnotherBuildTakesAtMostOneSecond`. The combined seeds have up
+**Test.** `UpgradeTest.LeaderCutFromTheOnlyInstanceOfItsBuildHandsOver`, `BuildIsLostIfItsOnlyInstanceReachesNoReplicaOfItsShard`,
+`OutageOfAShardLosesNoBuild` and `FailoverToAnotherBuildTakesAtMostOneSecond`. The combined seeds have up
 to three builds. None of this was run on real processes.
 
 **Cost.** With builds whose operations differ, a cut from the shard now halts the partition, as a cut from the leader does.

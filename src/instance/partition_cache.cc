@@ -160,8 +160,8 @@ void PartitionCache::halt_partition(BatchIndex batch, const FunctionConfig& func
 }
 
 void PartitionCache::send_halt() {
-  context_.transport.send_message(leader_,
-                                  HaltPartition{partition_, header_.generation, halt_reason_});
+  context_.transport.send_message(leader_, HaltPartition{partition_, header_.generation,
+                                                         halt_reason_, header_.lost_build_count});
 }
 
 InstancePosition PartitionCache::make_position(CacheState state) const {

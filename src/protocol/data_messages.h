@@ -25,8 +25,8 @@ struct LeaderHeader {
   BatchIndex checkpoint = 0;  // The last batch whose commit entry is on a majority.
   RecoveryEpoch recovery_epoch = 0;
   // Counts the times that the partition lost a build with uncommitted batches. No cache and no
-  // uncommitted result outlives such a loss. Shards ignore it, so they still detect other
-  // operations.
+  // uncommitted result outlives such a loss. Shards refuse requests from before it, but keep what
+  // they have executed, so they still detect other operations.
   std::uint16_t lost_build_count = 0;
 };
 
@@ -140,6 +140,7 @@ struct HaltPartition {
   std::uint16_t partition = 0;
   Generation generation = 0;
   std::string reason;
+  std::uint16_t lost_build_count = 0;
 };
 
 // Reports that a shard answered from a later generation than the partition uses.
@@ -160,7 +161,7 @@ struct ShardRequestId {
   BatchIndex batch = 0;
   std::uint32_t attempt = 0;           // Counts the times that the instance resent; only echoed.
   bool is_probe = false;               // Sent again after a timeout; only echoed.
-  std::uint16_t lost_build_count = 0;  // Only echoed.
+  std::uint16_t lost_build_count = 0;  // As in LeaderHeader.
 };
 
 struct ShardRequest {
@@ -176,7 +177,7 @@ struct ShardRequest {
 enum class ShardStatus : std::uint8_t {
   kExecuted,  // Now or earlier.
   kGap,       // An earlier request is missing.
-  kStale,     // The batch is committed and its results are forgotten.
+  kStale,     // The batch is committed and its results are forgotten, or it runs again.
   kMismatch,  // An earlier request for these operations had other bytes.
 };
 

@@ -73,8 +73,7 @@ class PlacementSearch {
       const InstanceAssignment& assignment = report.partition->assignment;
       for (std::size_t segment = 0; segment < std::min(assignment.size(), segment_count);
            ++segment) {
-        instance_sides_[group].push_back(list_instance_sides(
-            assignment[segment], segment, report.partition->segments[segment].build));
+        instance_sides_[group].push_back(list_instance_sides(assignment[segment], segment));
       }
     }
   }
@@ -123,14 +122,11 @@ class PlacementSearch {
     return sides;
   }
 
-  Sides list_instance_sides(const std::vector<NodeId>& assigned, std::size_t segment,
-                            BuildId build) const {
+  Sides list_instance_sides(const std::vector<NodeId>& assigned, std::size_t segment) const {
     Sides sides;
     for (const Process* instance : cluster_.get_instances()) {
-      if (uses_controller_
-              ? instance_segments_.at(instance) == segment
-              : contains_node(assigned, instance->get_id()) &&
-                    instance->get_node<InstanceNode>().make_report().version.build == build) {
+      if (uses_controller_ ? instance_segments_.at(instance) == segment
+                           : contains_node(assigned, instance->get_id())) {
         sides.insert(get_side(instance->get_id()));
       }
     }

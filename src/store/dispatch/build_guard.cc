@@ -5,9 +5,12 @@
 namespace chainkeeper {
 namespace {
 
+// A build is lost once packets have waited this long, which leaves the rest of 1 s for the switch.
 // An instance that is only paused or cut off usually returns sooner, and saves a load of all
 // caches.
-constexpr Duration kBuildLossTimeout = 1s;
+constexpr Duration kBuildLossTimeout = 700ms;
+// It must also have had no instance for this long, in which a replica that reaches one takes over.
+constexpr Duration kBuildHandoverTimeout = 250ms;
 
 }  // namespace
 
@@ -18,6 +21,7 @@ bool BuildGuard::can_activate(const InstanceLink& link, BatchIndex dispatched_ba
 
 void BuildGuard::poll(const InstanceLink* active,
                       std::span<const std::unique_ptr<InstanceLink>> links) {
+  if (is_halted_) return propose_untried_build(links);
   if (active != nullptr && !has_logged_build(*active)) {
     loss_time_.reset();
     return propose_build(active->get_build(), /*is_previous_lost=*/false);
@@ -33,17 +37,36 @@ void BuildGuard::poll(const InstanceLink* active,
            !(has_alternative && link->is_cut_from_shard());
   };
   if (std::ranges::any_of(links, may_serve_logged_build)) return loss_time_.reset();
-  loss_time_ = loss_time_.value_or(context_.store.now);
-  if (!has_alternative || context_.store.now - *loss_time_ < kBuildLossTimeout) return;
+  const MonotonicTime now = context_.store.now;
+  loss_time_ = loss_time_.value_or(now);
+  if (!has_alternative || now - *loss_time_ < kBuildHandoverTimeout ||
+      now - std::min(*loss_time_, context_.stall_start.value_or(now)) < kBuildLossTimeout) {
+    return;
+  }
   propose_build((*successor)->get_build(), /*is_previous_lost=*/true);
+}
+
+void BuildGuard::propose_untried_build(std::span<const std::unique_ptr<InstanceLink>> links) {
+  const BatchIndex checkpoint = context_.state.get_checkpoint().batch;
+  auto& halts = context_.halt_checkpoints;
+  halts[{segment_index_, context_.state.get_build(segment_index_)}] = checkpoint;
+  for (const auto& link : links) {
+    const auto halt = halts.find({segment_index_, link->get_build()});
+    if (link->is_warm() && !link->is_cut_from_shard() &&
+        (halt == halts.end() || halt->second < checkpoint)) {
+      return propose_build(link->get_build(), /*is_previous_lost=*/true);
+    }
+  }
 }
 
 void BuildGuard::propose_build(BuildId build, bool is_previous_lost) {
   if (context_.is_changing_build()) return;
   const std::string& segment = context_.state.get_chain().segments[segment_index_].name;
   if (is_previous_lost) {
+    context_.build_loss_checkpoint = context_.state.get_checkpoint().batch;
     spdlog::warn(
-        "partition {}: no {} instance of build {} is left; restarting from the checkpoint with "
+        "partition {}: no {} instance of build {} can continue; restarting from the checkpoint "
+        "with "
         "build {}",
         context_.partition, segment, to_string(context_.state.get_build(segment_index_)),
         to_string(build));

@@ -45,9 +45,8 @@ void Dispatcher::handle_result(const NodeId& from, BatchResult& result) {
   const std::size_t byte_count =
       count_result_bytes(commit.results) + count_result_bytes(result.results);
   if (byte_count > kMaxBatchResultBytes) [[unlikely]] {
-    return handle_halt(
-        {.reason = fmt::format("the results of batch {} have {} bytes, the limit is {}",
-                               result.batch, byte_count, kMaxBatchResultBytes)});
+    return halt_partition(fmt::format("the results of batch {} have {} bytes, the limit is {}",
+                                      result.batch, byte_count, kMaxBatchResultBytes));
   }
   std::ranges::move(result.results, std::back_inserter(commit.results));
   if (!needs_descriptors_) commit.parser_actions = std::move(result.parser_actions);
@@ -71,9 +70,18 @@ void Dispatcher::validate_result(const SegmentConfig& segment, const BatchResult
   }
 }
 
-void Dispatcher::handle_halt(const HaltPartition& halt) {
+void Dispatcher::handle_halt(const NodeId& from, const HaltPartition& halt) {
+  // An instance of a lost build may return, and conflict with its successor's operations.
+  if (halt.lost_build_count != context_.state.get_lost_build_count()) return;
+  for (SegmentRouter& router : routers_) {
+    if (router.has_link(from)) router.record_halt();
+  }
+  halt_partition(halt.reason);
+}
+
+void Dispatcher::halt_partition(std::string_view reason) {
   if (!halt_reason_.empty()) return;
-  halt_reason_ = "halted: " + halt.reason;
+  halt_reason_ = fmt::format("halted: {}", reason);
   spdlog::error("partition {} is {}", context_.partition, halt_reason_);
   context_.store.reports.record_change();
 }

@@ -19,7 +19,7 @@ class Dispatcher {
   void handle_position(const NodeId& from, const InstancePosition& position);
   // Throws DecodeError.
   void handle_result(const NodeId& from, BatchResult& result);
-  void handle_halt(const HaltPartition& halt);
+  void handle_halt(const NodeId& from, const HaltPartition& halt);
   void handle_disconnect(const NodeId& peer);
   void handle_hang(const NodeId& instance);
   MonotonicTime poll();
@@ -36,6 +36,7 @@ class Dispatcher {
   };
 
   void validate_result(const SegmentConfig& segment, const BatchResult& result) const;
+  void halt_partition(std::string_view reason);
   InFlightBatch& get_in_flight_batch(BatchIndex batch);
   // Returns the last batch that is ready for a segment.
   BatchIndex get_input_batch(std::size_t segment_index) const;

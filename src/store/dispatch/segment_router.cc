@@ -75,6 +75,7 @@ std::optional<BatchIndex> SegmentRouter::get_next_batch() const {
   if (active_ == nullptr || crashes_.is_suspended() || !builds_.has_logged_build(*active_))
     return std::nullopt;
   const std::optional<BatchIndex> batch = get_target()->get_next_batch();
+  if (!batch || !builds_.can_dispatch(*batch)) return std::nullopt;
   return awaits_build_change_ && batch > dispatched_batch_ ? std::nullopt : batch;
 }
 

@@ -32,6 +32,7 @@ class SegmentRouter {
   void handle_result(const NodeId& from, BatchIndex batch);
   void handle_disconnect(const NodeId& peer);
   void handle_hang(const NodeId& instance);
+  void record_halt() { builds_.record_halt(); }
   MonotonicTime poll();
 
   // Returns the batch to dispatch next, or nothing if no instance can take one now.

@@ -22,8 +22,12 @@ struct LeaderContext {
   std::vector<SharedBytes> proposals;
   // Of the batches that this leader has proposed and not yet dispatched.
   std::map<BatchIndex, BatchDescription> descriptions;
+  std::optional<MonotonicTime> stall_start;  // Since then a batch waits, and none has committed.
   std::uint32_t last_attempt = 0;
   std::uint32_t build_entry_count = state.get_build_entry_count();  // With the proposed ones.
+  std::optional<BatchIndex> build_loss_checkpoint;  // When this leader last logged a lost build.
+  // The checkpoint at which a build last halted the partition, by segment index and build.
+  std::map<std::pair<std::size_t, BuildId>, BatchIndex> halt_checkpoints;
 
   // While this holds, no batch is dispatched and no commit is proposed.
   bool is_changing_build() const { return build_entry_count != state.get_build_entry_count(); }

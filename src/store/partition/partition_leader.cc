@@ -62,9 +62,9 @@ void PartitionLeader::handle_shard_recovery(const ShardRecovered& report) {
 
 MonotonicTime PartitionLeader::poll() {
   const BatchIndex checkpoint = context_.state.get_checkpoint().batch;
-  if (std::exchange(observed_checkpoint_, checkpoint) != checkpoint) stall_start_.reset();
-  if (!stall_start_ && checkpoint < context_.state.get_stamped().batch) {
-    stall_start_ = context_.store.now;
+  if (std::exchange(observed_checkpoint_, checkpoint) != checkpoint) context_.stall_start.reset();
+  if (!context_.stall_start && checkpoint < context_.state.get_stamped().batch) {
+    context_.stall_start = context_.store.now;
   }
   if (context_.store.is_standby_update_due) context_.state.apply_deferred_deltas();
   context_.store.has_standby_backlog |= context_.state.has_deferred_deltas();
@@ -92,7 +92,7 @@ void PartitionLeader::fill_report(PartitionReport& report) {
     report.alarm =
         "stopped: the event log is full of records, because no collector acknowledges it";
   }
-  if (stall_start_) report.stall_duration = context_.store.now - *stall_start_;
+  if (context_.stall_start) report.stall_duration = context_.store.now - *context_.stall_start;
   report.edge_silence = edges_.compute_edge_silence();
   report.has_edge_contact = edges_.has_edge_contact();
   get_dispatcher().fill_report(report);

@@ -46,7 +46,6 @@ class PartitionLeader {
   ShardGenerations proposed_shard_generations_;
   AlarmEntry proposed_alarm_;  // By this leader.
   BatchIndex observed_checkpoint_ = 0;
-  std::optional<MonotonicTime> stall_start_;  // Since when batches have waited without a commit.
 };
 
 }  // namespace chainkeeper

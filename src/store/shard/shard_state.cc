@@ -20,6 +20,7 @@ void ShardState::Origin::start_epoch(std::pair<Generation, RecoveryEpoch> next_e
   for (ExecutedRequest& request : requests) superseded_requests[request.batch] = std::move(request);
   requests.clear();
   epoch = next_epoch;
+  lost_build_count = 0;
   next_index.reset();
   checkpoint = 0;  // That of a recovered partition can be lower.
 }
@@ -41,6 +42,9 @@ ShardReply ShardState::answer_request(const ShardEntry& entry) {
   const std::pair epoch(id.partition_generation, id.recovery_epoch);
   if (epoch < origin.epoch) return {id, ShardStatus::kStale};
   if (epoch > origin.epoch) origin.start_epoch(epoch);
+  // A lost build's instance may resume, and must not overtake the build that repeats its batches.
+  if (id.lost_build_count < origin.lost_build_count) return {id, ShardStatus::kStale};
+  origin.lost_build_count = id.lost_build_count;
   origin.trim_requests(request.checkpoint);
   if (id.batch <= origin.checkpoint) return {id, ShardStatus::kStale};
 

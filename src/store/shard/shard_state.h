@@ -51,6 +51,7 @@ class ShardState final : public StateMachine {
   // The requests of one partition and phase.
   struct Origin {
     std::pair<Generation, RecoveryEpoch> epoch;
+    std::uint16_t lost_build_count = 0;  // The highest in this epoch.
     // The high-water mark of its operations. It is unknown after a recovery or a restore.
     std::optional<std::uint64_t> next_index = 0;
     BatchIndex checkpoint = 0;

@@ -97,9 +97,9 @@ class UpgradeTest : public Scenario {
   }
 
   // The one segment has an active instance of the old build, and a standby of the new one.
-  Cluster& start_with_standby_of_new_build() {
+  Cluster& start_with_standby_of_new_build(bool changes_operations = false) {
     settings.function_types = {"digest"};
-    settings.builds_change_operations = false;
+    settings.builds_change_operations = changes_operations;
     Cluster& cluster = start_cluster();
     const bool is_first_active = &get_active_instance(0) == cluster.get_instances()[0];
     cluster.start_instance_of_build(is_first_active ? 1 : 0, kNewBuild);
@@ -262,14 +262,44 @@ TEST_F(UpgradeTest, OperationWithoutAHandlerIsReported) {
   cluster.finish();
 }
 
-using UpgradeKnownIssueTest = UpgradeTest;
-
-TEST_F(UpgradeKnownIssueTest, FailoverToAnotherBuildTakesAtMostOneSecond) {
+TEST_F(UpgradeTest, FailoverToAnotherBuildTakesAtMostOneSecond) {
   Cluster& cluster = start_with_standby_of_new_build();
-  const Duration delay = cut_active_instance(cluster, cluster.get_stores());
-  ASSERT_LT(delay, 2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(delay, 1s), "delay");
+  EXPECT_LE(cut_active_instance(cluster, cluster.get_stores()), 1s);
+  cluster.finish();
 }
+
+TEST_F(UpgradeTest, HaltEndsWithoutALossWhenTheOldBuildReturns) {
+  settings.mean_burst_interval = 1ms;
+  Cluster& cluster = start_with_standby_of_new_build(/*changes_operations=*/true);
+  Process& instance = get_active_instance(0);
+  BatchIndex first_lost_batch = UINT64_MAX;
+  observe<ShardRequest>([&](const Envelope&, const ShardRequest& request) {
+    if (first_lost_batch == UINT64_MAX) first_lost_batch = request.id.batch;
+  });
+  drop_if<BatchResult>(
+      [&](const Envelope&, const BatchResult& result) { return result.batch >= first_lost_batch; });
+  cluster.run_for(30ms);
+  instance.pause(3s);
+  cluster.get_network().set_filter({});
+  cluster.run_for(2s);
+  ASSERT_TRUE(get_partition_report(0).is_halted);
+  cluster.run_for(2s);
+  ASSERT_FALSE(get_partition_report(0).is_halted);
+  cluster.finish();
+}
+
+TEST_F(UpgradeTest, ResumedInstanceOfALostBuildDoesNotHaltItsSuccessor) {
+  Cluster& cluster = start_with_standby_of_new_build(/*changes_operations=*/true);
+  get_active_instance(0).pause(1500ms);
+  withhold_commits(2s);  // So the shard still has the batches that wait in the paused instance.
+  cluster.run_for(1400ms);
+  ASSERT_EQ(get_partition_report(0).segments[0].build, kNewBuild);
+  cluster.run_for(1s);
+  ASSERT_FALSE(get_partition_report(0).is_halted);
+  cluster.finish();
+}
+
+using UpgradeKnownIssueTest = UpgradeTest;
 
 TEST_F(UpgradeKnownIssueTest, RefusesAStoreNodeWithAnotherHandler) {
   Cluster& cluster = start_incrementing_chain(/*factor=*/1);
