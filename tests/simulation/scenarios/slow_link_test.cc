@@ -4,6 +4,8 @@
 #include <set>
 #include <tuple>
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/scenario.h"
 
 namespace chainkeeper::simulation {
@@ -111,6 +113,23 @@ TEST_F(SlowLinkTest, StandbyEndsItsPauseWhenTheActiveInstanceDies) {
   cluster.run_for(50ms);
   EXPECT_EQ(request_count, 2);
   cluster.finish();
+}
+
+using SlowLinkKnownIssueTest = Scenario;
+
+// The link carries less than the traffic, but delivers bytes, so no peer counts it as failed.
+TEST_F(SlowLinkKnownIssueTest, LeaderWithAnOverloadedLinkHandsOverWithinOneSecond) {
+  settings.partition_count = 1;
+  settings.mean_burst_interval = 3ms;
+  settings.max_payload_byte_count = 1200;
+  Cluster& cluster = start_cluster();
+  wait_for_leader(kFirstPartition).process->limit_send_rate(/*mbits_per_second=*/5);
+  Duration longest_delay{};
+  for (int step = 0; step < 250; ++step) {
+    cluster.run_for(20ms);
+    longest_delay = std::max(longest_delay, cluster.get_edge(0).get_longest_wait());
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(longest_delay, 1s), "longest_delay");
 }
 
 }  // namespace

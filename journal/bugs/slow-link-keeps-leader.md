@@ -1,0 +1,11 @@
+# A leader with an overloaded link keeps its partitions
+
+**Found by** an independent model-run test of sustained faults.
+
+**Symptom.** With one host's uplink limited to 10 Mbit/s for 7 s, its partitions stalled for the whole fault, and `status` said `unavailable`.
+
+**Cause.** `StreamMonitor` counts a link as failed only if it delivers nothing, so no replica looks better than the leader.
+
+**Not fixed.** No fix was tried. One must tell a node's slow link from an overload of all links, where a handover would only add elections.
+
+**Test.** `SlowLinkKnownIssueTest.LeaderWithAnOverloadedLinkHandsOverWithinOneSecond`.
