@@ -8,7 +8,8 @@ By reading: a suspended `down` could stop the next cluster without saving.
 **Cause.** The supervisor's own `down` waited for neither lock, although only the start lock can be its parent's. It resolved the key's path
 again. `down` signalled whichever supervisor had the directory.
 
-**Fix.** It waits for the other save, gets the resolved path, and signals only the supervisor that it found first.
+**Fix.** It waits for the other save, inherits the open key file, and signals only the supervisor that it found first.
+The first version passed the key's resolved path. An independent model-run test showed that `host` then restarted no node once the link's target was replaced.
 
 **Test.** `planned_stop_test.test_signal_*` and `SavedStateTest.LateStopLeavesTheNextClusterRunning`.
 

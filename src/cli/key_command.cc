@@ -1,3 +1,5 @@
+#include <fcntl.h>
+
 #include <algorithm>
 #include <array>
 #include <cstdlib>
@@ -6,6 +8,7 @@
 
 #include "cli/commands.h"
 #include "net/cluster_key.h"
+#include "net/file_descriptor.h"
 #include "net/packet_authentication.h"
 
 namespace chainkeeper {
@@ -16,6 +19,14 @@ constexpr const char* kKeyFileVariable = "CHAINKEEPER_KEY_FILE";
 
 // These reach no cluster, so they work before the key file exists.
 constexpr std::array kKeylessCommands{"check", "events", "generate", "keygen", "verify"};
+
+// Child processes inherit the open file, so they get this key whatever happens to `path`.
+void export_key_descriptor(const std::filesystem::path& path) {
+  if (!is_regular_file(path)) return;
+  const int descriptor =
+      check_system_call(open(path.c_str(), O_RDONLY), "cannot open " + path.string());
+  setenv(kKeyFileVariable, fmt::format("/proc/self/fd/{}", descriptor).c_str(), 1);
+}
 
 }  // namespace
 
@@ -32,10 +43,7 @@ void add_key_option(Command& program) {
     const char* selected_path = std::getenv(kKeyFileVariable);
     if (selected_path != nullptr && *selected_path != '\0') {
       set_process_key(ClusterKey::read_file(selected_path));
-      // Child processes need the same key after a link in the path has changed.
-      std::error_code error;
-      const std::filesystem::path target = std::filesystem::canonical(selected_path, error);
-      if (!error) setenv(kKeyFileVariable, target.c_str(), 1);
+      export_key_descriptor(selected_path);
     }
     return kExitSuccess;
   });

@@ -198,12 +198,13 @@ class PlannedStopTest(DeploymentTest):
         self.wait_for_stop()
         self.assertIn("192.0.2.1", self.restore_blocks())
 
-    def test_signal_saves_after_a_link_to_the_key_was_removed(self) -> None:
+    def test_signal_saves_after_the_key_and_its_link_were_removed(self) -> None:
         key_path, link_path = self.directory / "other.key", self.directory / "link"
         self.run_command("keygen", key_path)
         link_path.symlink_to(key_path)
         supervisor = self.restart_cluster("--key-file", link_path)
         link_path.unlink()
+        key_path.unlink()
         os.kill(supervisor, signal.SIGTERM)
         self.wait_for_stop()
         self.assertIn("192.0.2.1", self.restore_blocks())
