@@ -6,8 +6,8 @@
 
 **Cause.** Directories were read one after another, and the standby's `cluster_start` cleared the filter of repeats.
 
-**Fix.** A takeover starts a file. Files are read in the order of their start, with one filter per cluster. That needs collectors'
-clocks that differ by less than the 2 s of a takeover.
+**Fix.** A takeover starts a file. Files are read in the order of their first events, with one filter per cluster.
+The first version used the collectors' clocks, and an independent model-run test of it showed the repeats again with a slow one.
 
 **Test.** `PortLookupTest.EventThatAStandbyGotAgainAfterARecoveryIsListedOnce`.
 

@@ -47,20 +47,27 @@ struct EventFile {
   std::string timestamp;  // It never falls within a directory.
 };
 
+// Returns null for a missing or damaged line, which the scan of the file reports.
+Json read_json_line(std::istream& stream) {
+  std::string line;
+  std::getline(stream, line);
+  const Json event = Json::parse(line, nullptr, /*allow_exceptions=*/false);
+  return event.is_object() ? event : Json();
+}
+
 // A takeover and a recovery each start a file, so this is the order of each partition's log.
 std::vector<EventFile> list_files_by_time(const std::vector<std::filesystem::path>& directories) {
   std::vector<EventFile> files;
   for (const std::filesystem::path& directory : directories) {
     EventFile file{.directory = &directory};
     for (const std::filesystem::path& path : list_event_files(directory)) {
-      std::string line;
-      std::getline(std::ifstream(path), line);
-      // The scan of the file reports a damaged first line.
-      Json header = Json::parse(line, nullptr, /*allow_exceptions=*/false);
-      if (header.contains("cluster_id")) {
-        file.cluster_id = header["cluster_id"].dump();
-        file.timestamp = std::max(file.timestamp, header["timestamp"].dump());
-      }
+      std::ifstream stream(path);
+      Json event = read_json_line(stream);
+      if (event.contains("cluster_id")) file.cluster_id = event["cluster_id"].dump();
+      // Events have the cluster's time, and the first line only the collector's.
+      if (event["clock"] == "live") event = read_json_line(stream);
+      if (event.contains("timestamp"))
+        file.timestamp = std::max(file.timestamp, event["timestamp"].dump());
       file.path = path;
       files.push_back(file);
     }

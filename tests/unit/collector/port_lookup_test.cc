@@ -281,6 +281,7 @@ TEST_F(PortLookupTest, StandbyThatRestartsOnItsBackupShowsTheGap) {
 
 TEST_F(PortLookupTest, EventThatAStandbyGotAgainAfterARecoveryIsListedOnce) {
   std::ignore = EventArchive(get_path("standby"), layout, {});
+  std::ignore = EventArchive(get_path("first"), layout, Time(100s));  // Its clock is ahead.
   collect_lines("first", {make_cluster_start(1), make_position(20, 9)},
                 format_block(12, 7, "release", "alice"));
   EventArchive standby(get_path("standby"), layout, {});
