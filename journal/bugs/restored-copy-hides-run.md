@@ -7,7 +7,9 @@
 **Cause.** The marks of a consumed set were lost with the directory, so the copy looked unused.
 
 **Fix.** `origin` records the manifest's inode and change time, which no copy has. Any other set is restored as possibly outdated.
-A disk snapshot keeps both, and is byte for byte a longer planned stop, so that case stays **open**.
+An independent model-run test then found that two saves of one pause were both originals; now neither is, if they ran on one host.
+Two cases stay **open**, because their files are byte for byte those of a longer planned stop: a disk snapshot, and the restore of
+the original after a run from a copy whose events are all lost.
 
 **Test.** `port_lookup_test.test_run_after_a_backup_of_the_cluster_directory_is_unknown`, and
 `PortLookupKnownIssueTest.RunThatADiskSnapshotUndidIsUnknown`.

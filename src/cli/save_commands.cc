@@ -117,6 +117,12 @@ SavedSetId write_set(const EtcdEndpoints& etcd, ControllerClient& client,
     throw std::runtime_error("a `resume` or a `recover` ran at the same time");
   }
   directory.write_manifest(manifest);
+  // A restore marks only its own directory as consumed, so several saves of a pause are all copies.
+  for (const StateLocation& location : after.state_directories) {
+    const StateDirectory other(location.path);
+    if (other.find_directory_id() == location.directory_id) other.remove_origin();
+  }
+  if (after.state_directories.size() == 1) directory.write_origin();
   return manifest.id;
 }
 

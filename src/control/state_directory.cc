@@ -199,15 +199,13 @@ void StateDirectory::write_manifest(const Manifest& manifest) const {
     stored.generations[to_stored_group(manifest.layout, group)] = generation;
   }
   write_checked_file(path_ / kManifestFile, stored);
-  // Without this file the set counts as a copy, so a failed write must not fail the save.
-  std::ofstream(path_ / kOriginFile) << format_file_identity(path_ / kManifestFile) << '\n';
   sync_directory(path_.parent_path());
   remove_unlisted_snapshots();
 }
 
 void StateDirectory::remove_manifest() const {
   std::filesystem::remove(path_ / kManifestFile);
-  std::filesystem::remove(path_ / kOriginFile);
+  remove_origin();
   sync_directory(path_);
 }
 
@@ -237,6 +235,16 @@ bool StateDirectory::is_consumed(const SavedSetId& id) const {
   return std::ranges::any_of(list_consumed_files(), [&](const std::filesystem::path& path) {
     return is_listed(path, id);
   });
+}
+
+// Without this file the set counts as a copy, so a failed write must not fail the save.
+void StateDirectory::write_origin() const {
+  std::ofstream(path_ / kOriginFile) << format_file_identity(path_ / kManifestFile) << '\n';
+}
+
+void StateDirectory::remove_origin() const {
+  std::error_code ignored;  // The directory may be another user's.
+  std::filesystem::remove(path_ / kOriginFile, ignored);
 }
 
 bool StateDirectory::has_original_manifest() const {

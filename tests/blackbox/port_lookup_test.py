@@ -104,6 +104,25 @@ class PortLookupTest(ClusterTest):
         self.assertEqual(self.find_subscribers(port, format_current_time()), [FIRST_SUBSCRIBER])
         self.assertEqual(self.find_subscribers(port, lost_time, expected_status=3), [])
 
+    def test_run_from_another_save_of_the_same_pause_is_unknown(self) -> None:
+        self.write_config(udp_timeout="3600s")
+        self.run_command("up", "--config", self.config_path)
+        self.addCleanup(self.run_command, "down", "--discard-state")
+        port = self.send_packet(Packet(UDP, (FIRST_SUBSCRIBER, 5000), SERVER)).source[1]
+        backup_path = self.directory / "backup"
+        self.run_command("save", "--state-dir", backup_path / "state")
+        self.run_command("down")
+        shutil.copytree(self.cluster_directory / "events", backup_path / "events")
+        self.run_command("up", "--config", self.config_path)
+        lost_time = format_current_time()
+        self.run_command("down")
+
+        shutil.rmtree(self.cluster_directory)
+        backup_path.rename(self.cluster_directory)
+        self.run_command("up", "--config", self.config_path)
+        self.assertEqual(self.find_subscribers(port, format_current_time()), [FIRST_SUBSCRIBER])
+        self.assertEqual(self.find_subscribers(port, lost_time, expected_status=3), [])
+
     def test_lease_of_a_recovered_partition_continues_across_down_and_up(self) -> None:
         self.write_config(udp_timeout="3600s")
         self.run_command("up", "--config", self.config_path)
