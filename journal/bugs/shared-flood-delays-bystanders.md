@@ -20,3 +20,15 @@ congestion would add a round trip and a copy to each failover.
 **Cost:** Up to 16 MiB and 65,536 flows per partition and thread while it is active. `bench` has no such queue, because it relies on the order of its outcomes.
 
 **Open:** The first packet of each flow is still stamped, since nothing else tells it from a bystander's (`CostlyFlowQueueKnownIssueTest`).
+On three CPUs of a busy machine, the reproducer still fails, with 41 s and 45 instance failovers. A trace showed 300 ms of the flood in flight
+before its first outcome, and then one packet for each of 200 flows at each gateway. By reading, the failovers come from
+[answering heartbeats](../busy-instances.md) only once per 32 callbacks, which then take 700 ms. No fix was tried for that.
+
+**Rerun with downloads:** 24 subscribers requested UDP downloads through one gateway, and got 9,600 packets/s for 8 s through another, with
+four costly `pcre` rules. Bystanders sent 3,000 packets/s over asymmetric paths. Each cell is one run, at a load average of 80
+on 32 CPUs. None had a scan event. The first row misses the target of 0.1%, and its cause was not traced.
+
+| Payload, CPUs | Bystanders' loss and longest delay at 2b51db1 | With this fix |
+| --- | --- | --- |
+| Text, 3 | 6.8%, 8.7 s | 0.85%, 9.3 s |
+| Zeros, 2 | 0, 11.4 s | 0, 10.0 s |

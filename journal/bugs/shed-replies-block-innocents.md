@@ -22,7 +22,8 @@ ports 201 of 201. None had a scan event.
 **Starved of CPU time:** With all processes on one or two CPUs, the variant with two gateways still lost 0 to 100% of its replies.
 The allowed load was so low that even their rank was shed. The first packets of flows now have a reserve of 0.5% of a CPU, whatever their
 rank (`LoadShedderTest.AdmitsRepliesWhileThePartitionIsStarvedOfCpuTime`). It has a bound, because a gateway that has not seen the
-attempt cannot tell its reply from a flood's first packet. On two CPUs the reproducer then got 3,600 of 3,600 replies.
+attempt cannot tell its reply from a flood's first packet. On two CPUs the reproducer then got 3,600 of 3,600 replies. On one CPU of a busy machine
+it shows nothing, before and after: no query leaves the backlog within the run.
 
 **Cost:** 1 MiB per gateway thread, and a flag in each ingress header. While a partition loses packets, timeouts there
 convict no scanner.
