@@ -18,7 +18,8 @@ constexpr std::size_t kScratchBytes = std::size_t{64} << 10U;
 constexpr std::size_t kMaxQueuedBytes = 2 * kMaxMessageBytes;
 constexpr std::size_t kMaxHeldMessageCount = 65'536;
 constexpr Duration kHandshakeTimeout = 5s;
-// Applies to the oldest of kMaxUnidentifiedLinkCount links, while another connection waits.
+// Applies to the oldest of kMaxUnidentifiedLinkCount links, while another connection waits. One
+// without a greeting gets no time, so that idle connections cannot fill the listener's queue.
 constexpr Duration kContendedHandshakeTimeout = 250ms;
 // Two peers that connect to each other within this time keep both connections.
 constexpr Duration kSimultaneousOpenInterval = 500ms;
@@ -247,7 +248,7 @@ void SocketTransport::accept_link(MonotonicTime now) {
       unidentified.size() >= kMaxUnidentifiedLinkCount) {
     Link& oldest = *std::ranges::min(unidentified, {}, &Link::creation_time);
     const MonotonicTime deadline = oldest.creation_time + kContendedHandshakeTimeout;
-    if (now < deadline) return pause_listener(deadline);
+    if (oldest.has_sent_greeting && now < deadline) return pause_listener(deadline);
     close_link(oldest, false);
   }
   FileDescriptor socket = accept_connection(sockets_.listener);
@@ -277,6 +278,7 @@ void SocketTransport::queue_message(Link& link, const MessageBuffer& message) {
 
 void SocketTransport::continue_handshake(Link& link, ByteView message) {
   if (const auto reply = link.handshake.handle_message(message)) queue_message(link, *reply);
+  link.has_sent_greeting = true;
   if (link.handshake.is_misdirected()) close_link(link, false);
   if (!link.handshake.is_complete()) return;
   link.peer = link.handshake.get_peer();

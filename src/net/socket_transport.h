@@ -105,6 +105,7 @@ class SocketTransport final : public Transport {
     std::vector<MessageBuffer> held_messages;   // Until the handshake is complete.
     std::optional<MonotonicTime> backoff_time;  // The peer has acknowledged nothing since then.
     std::unique_ptr<TlsSession> tls;            // Null during the handshake, and for plaintext.
+    bool has_sent_greeting = false;             // The peer's first message of the handshake.
     bool awaits_writability = false;
     bool is_closed = false;
   };

@@ -175,6 +175,16 @@ TEST_F(SocketTransportTest, IdleConnectionsNeitherAccumulateNorLockOutAPeer) {
   EXPECT_TRUE(run_until([&] { return count_open() == 0; }));
 }
 
+// A peer abandons a connection that waits in the listener's queue for 300 ms.
+TEST_F(SocketTransportTest, IdleConnectionsNeverPauseTheListener) {
+  std::list<RawConnection> connections;
+  for (int index = 0; index < 400; ++index) {
+    connections.emplace_back(receiver.transport->get_id().address);
+  }
+  for (int index = 0; index < 800; ++index) receiver.transport->run_once(receiver, 0ms);
+  EXPECT_LE(std::ranges::count_if(connections, &RawConnection::is_open), 256);
+}
+
 TEST_F(SocketTransportTest, NeverConnectsToItselfAtThePortOfADeadPeer) {
   // A refused attempt shows a port that the kernel uses as a source port.
   const SocketAddress dead_address = receiver.transport->get_id().address;
