@@ -82,6 +82,7 @@ int run_cli(int argc, const char* const* argv, const FunctionRegistry& registry)
 
   add_key_option(program);
   add_keygen_command(program);
+  program.add_missing_flag("--json", "Has no effect: this command prints only JSON");
 
   return program.run(argc, argv);
 }

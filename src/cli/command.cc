@@ -43,6 +43,11 @@ void Command::add_flag(const std::string& name, bool& value, const std::string& 
   app_.add_flag(name, value, help);
 }
 
+void Command::add_missing_flag(const std::string& name, const std::string& help) {
+  for (Command& subcommand : subcommands_) subcommand.add_missing_flag(name, help);
+  if (subcommands_.empty() && app_.get_option_no_throw(name) == nullptr) app_.add_flag(name, help);
+}
+
 void Command::set_footer(const std::string& text) { app_.footer(text); }
 
 void Command::add_parser(const std::string& name, const std::string& help, bool is_required,

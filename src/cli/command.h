@@ -98,6 +98,9 @@ class Command {
 
   void add_flag(const std::string& name, bool& value, const std::string& help);
 
+  // Adds a flag without an effect to every subcommand so far that lacks one of that name.
+  void add_missing_flag(const std::string& name, const std::string& help);
+
   // Sets the text at the end of --help, such as examples and exit statuses.
   void set_footer(const std::string& text);
 

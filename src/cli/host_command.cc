@@ -1,10 +1,12 @@
 // `host`: all store nodes and instances of one host.
 #include <spdlog/spdlog.h>
+#include <nlohmann/json.hpp>
 
 #include "base/parallel.h"
 #include "cli/cluster_options.h"
 #include "cli/commands.h"
 #include "cli/monitoring_options.h"
+#include "cli/output.h"
 #include "launcher/host_nodes.h"
 #include "monitoring/background_log.h"
 #include "monitoring/json_log.h"
@@ -18,6 +20,7 @@ struct HostCommandOptions {
   MonitoringOptions monitoring;
   std::string failure_domain;
   std::string crash_directory;
+  bool prints_json = false;
 };
 
 void forward_flag(std::string_view flag, const std::string& value,
@@ -46,7 +49,10 @@ int run_host(const HostCommandOptions& options) {
   forward_flag("--crash-dir", options.crash_directory, host.store_arguments);
   start_background_log();
   spdlog::set_formatter(make_json_log_formatter(host.name));
-  run_host_nodes(plan_host_nodes(host));
+  run_host_nodes(plan_host_nodes(host), [&](const std::string& name, const NodeId& id) {
+    options.prints_json ? print_json({{"name", name}, {"id", to_string(id)}})
+                        : fmt::print("{} {}\n", name, to_string(id));
+  });
 }
 
 }  // namespace
@@ -73,6 +79,7 @@ void add_host_command(Command& program) {
   command.add_flag("--dedicated-cpus", host.has_dedicated_cpus,
                    "Pin each node to its own CPU, on which it polls instead of sleeping");
   command.add_option("--crash-dir DIR", options.crash_directory, "As for `store`");
+  command.add_flag("--json", options.prints_json, "Print each name and ID as a line of JSON");
   add_cluster_options(command, options.cluster);
   add_monitoring_options(command, options.monitoring);
   command.add_option("FLAG", host.node_arguments,

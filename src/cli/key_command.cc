@@ -5,8 +5,10 @@
 #include <cstdlib>
 
 #include <fmt/core.h>
+#include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
+#include "cli/output.h"
 #include "net/cluster_key.h"
 #include "net/file_descriptor.h"
 #include "net/packet_authentication.h"
@@ -53,8 +55,11 @@ void add_keygen_command(Command& program) {
   Command& command = program.add_subcommand("keygen", "Write a new cluster key to a new file");
   auto& path = command.create_options<std::filesystem::path>();
   command.add_required_option("FILE", path, "Copy it to every host, readable only by its owner");
-  command.set_action([&path] {
+  bool& prints_json = command.create_options<bool>();
+  command.add_flag("--json", prints_json, "Print the result as JSON");
+  command.set_action([&path, &prints_json] {
     ClusterKey::generate_file(path);
+    if (prints_json) print_json({{"path", path.string()}});
     return kExitSuccess;
   });
 }

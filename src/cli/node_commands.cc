@@ -9,6 +9,7 @@
 #include "cli/cluster_options.h"
 #include "cli/commands.h"
 #include "cli/monitoring_options.h"
+#include "cli/output.h"
 #include "cli/program_version.h"
 #include "cli/status_json.h"
 #include "control/controller_client.h"
@@ -37,6 +38,7 @@ struct ProcessOptions {
   ClusterOptions cluster;
   MonitoringOptions monitoring;
   SocketAddress address = kAnyLoopbackPort;
+  bool prints_json = false;
   bool allows_fault_injection = false;
 
   NodeOptions node;
@@ -62,6 +64,7 @@ ProcessOptions& add_process_options(Command& command) {
                           "The name in commands, logs and metrics (default: ROLE@HOST:PORT)");
   command.add_flag("--allow-fault-injection", options.allows_fault_injection,
                    "Obey the `isolate` and `withhold_commits` faults; only for tests");
+  command.add_flag("--json", options.prints_json, "Print the ID or the result as JSON");
   command.set_footer("Prints the node's ID once it listens, and runs until a signal ends it.");
   return options;
 }
@@ -117,9 +120,11 @@ NodeOptions complete_node_options(NodeOptions node, std::string_view role, const
 }
 
 [[noreturn]] void serve_forever(SocketTransport& transport, Node& node, MetricsServer* metrics,
+                                bool prints_json,
                                 const std::function<MetricsServer::Snapshot()>& take_snapshot) {
   spdlog::info("listening as {}", to_string(transport.get_id()));
-  fmt::print("{}\n", to_string(transport.get_id()));
+  const std::string id = to_string(transport.get_id());
+  prints_json ? print_json({{"id", id}}) : fmt::print("{}\n", id);
   std::fflush(stdout);
   while (true) {
     transport.run_once(node, kMaxNodeWait);
@@ -161,7 +166,8 @@ template <typename ReportingNode>
   use_prefaulted_heap();
   if (options.cpu) pin_thread({*options.cpu});
   prefault_heap(std::size_t{options.prefault_mebibytes} << 20U);
-  serve_forever(transport, node, metrics.get(), [&] { return take_metrics_snapshot(node); });
+  serve_forever(transport, node, metrics.get(), options.prints_json,
+                [&] { return take_metrics_snapshot(node); });
 }
 
 void save_batch(const std::filesystem::path& directory, std::uint32_t partition, BatchIndex batch,
@@ -204,18 +210,20 @@ int run_store(const ProcessOptions& options, const FunctionRegistry& registry) {
   serve_node(transport, node, etcd, options);
 }
 
-int run_library_check(const EtcdEndpoints& etcd, const FunctionRegistry& registry) {
+int run_library_check(const EtcdEndpoints& etcd, const FunctionRegistry& registry,
+                      bool prints_json) {
   const ClusterStatus status = ControllerClient(etcd, kLibraryCheckTimeout).fetch_status();
   if (!status.layout) throw std::runtime_error("there is no cluster; run `init` first");
   check_running_table_layouts(status.table_layouts,
                               describe_libraries(status.layout->functions, registry));
-  fmt::print("This host has the cluster's libraries.\n");
+  prints_json ? print_json({{"libraries_match", true}})
+              : fmt::print("This host has the cluster's libraries.\n");
   return kExitSuccess;
 }
 
 int run_instance(const ProcessOptions& options, const FunctionRegistry& registry) {
   const EtcdEndpoints etcd = get_etcd_endpoints(options.cluster);
-  if (options.checks_libraries) return run_library_check(etcd, registry);
+  if (options.checks_libraries) return run_library_check(etcd, registry, options.prints_json);
   SocketTransport transport(check_listen_address(options.address), options.allows_fault_injection);
   transport.enable_hang_notices();
   const std::string role = options.function.empty() ? "instance" : options.function;
@@ -248,7 +256,7 @@ int run_controller(const ProcessOptions& options, const FunctionRegistry& regist
   controller_options.read_wall_clock = [] { return Time(std::chrono::system_clock::now()); };
   EtcdController controller(transport, etcd, controller_options);
   const InterruptCleanup cleanup([&] { controller.resign(); });
-  serve_forever(transport, controller.get_node(), metrics.get(), [&] {
+  serve_forever(transport, controller.get_node(), metrics.get(), options.prints_json, [&] {
     return [&](MetricSet& samples) {
       add_cluster_metrics(fetch_status_json(etcd, registry), samples);
     };

@@ -85,7 +85,9 @@ std::vector<ProcessSpec> plan_host_nodes(const HostOptions& options) {
   return nodes;
 }
 
-void run_host_nodes(const std::vector<ProcessSpec>& nodes) {
+void run_host_nodes(
+    const std::vector<ProcessSpec>& nodes,
+    const std::function<void(const std::string& name, const NodeId& id)>& handle_start) {
   ProcessGroup group(/*log_directory=*/{}, /*list_path=*/{});
   std::vector<StartedProcess> processes;
   processes.reserve(nodes.size());
@@ -93,7 +95,7 @@ void run_host_nodes(const std::vector<ProcessSpec>& nodes) {
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     const std::optional<NodeId> id = processes[index].read_node_id();
     if (!id) throw std::runtime_error(nodes[index].name + " did not start");
-    fmt::print("{} {}\n", nodes[index].name, to_string(*id));
+    handle_start(nodes[index].name, *id);
   }
   std::fflush(stdout);
   while (true) {

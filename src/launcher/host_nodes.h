@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -30,8 +31,10 @@ std::string get_host_name();
 // the dedicated CPUs.
 std::vector<ProcessSpec> plan_host_nodes(const HostOptions& options);
 
-// Starts `nodes`, prints the name and ID of each, and restarts any that exits, until a signal ends
+// Starts `nodes`, calls `handle_start` for each, and restarts any that exits, until a signal ends
 // this process and them. Throws std::runtime_error if a node fails in its first start.
-[[noreturn]] void run_host_nodes(const std::vector<ProcessSpec>& nodes);
+[[noreturn]] void run_host_nodes(
+    const std::vector<ProcessSpec>& nodes,
+    const std::function<void(const std::string& name, const NodeId& id)>& handle_start);
 
 }  // namespace chainkeeper
