@@ -8,7 +8,16 @@
 - **Remaining:** Data of the peer that acknowledges all bytes still ends a message, for `endswith` and for a growing match. The
   script's segments `get a.exe` and `.txt`, with a reply between them, are the same packets as two requests, of which the first must
   alert. Ending messages only at a FIN would miss that attack, and would let `/login.*/s` count all attempts of a connection as one.
-  A growing match also alerts again in bytes that arrive after a gap. `IdsCutKnownIssueTest` shows both.
+  `IdsCutKnownIssueTest` shows it.
+- **The script:** Its case 2 is wrong. Its `tick` acknowledges all of `get a.exe`, which 2b51db1's `ids-rules.md` defines as the end
+  of a message, and `EachMessageOfAConversationIsDecidedByItsReply` requires the alert on that packet, before `.txt` exists. Suricata
+  inline [inspects new data at once](https://docs.suricata.io/en/suricata-8.0.3/ips/ips-concept.html), in a window that ends with the
+  segment, so it would alert too. That page is of version 8, and Suricata was not run. Case 1 has the same replies, which make its
+  three runs three messages. Case 3 is right.
+  `IdsSegmentCutTest.CrossingDataOfThePeerAtACutChangesNoAlert` replaces it, with the same rules, bytes, cuts and alerts. Each
+  `tick` there is sent before the segment arrives, and a bare acknowledgement follows.
+- **Reordering:** A growing match alerted again in bytes after a gap. Only the gap's bytes tell one occurrence from two, so alert and
+  rate rules that end in a `pcre` of variable length now wait for them (`ARegexMatchThatIsLengthenedOutOfOrderAlertsOnce`).
 - **Test:** `IdsSegmentCutTest.ARegexMatchThatLaterBytesLengthenAlertsOnce` and `AJumpFromTheBeginningFollowsAnUnboundedSearch`.
   On real processes the script passes with acknowledgements instead of data at its cuts, and still fails with data.
-- **Cost:** Those rules retain more bytes.
+- **Cost:** Those rules retain more bytes. After a gap, such a `pcre` alerts only when the gap ends.

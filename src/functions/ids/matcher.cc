@@ -23,6 +23,20 @@ const Literal* find_plain_literal(const MatchPlan& plan) {
                                                                               : &content->literal;
 }
 
+// Returns whether an occurrence after a gap may be part of one that starts earlier, and must then
+// not count. A drop without a rate condition takes effect only once anyway.
+bool may_continue_occurrence(const Rule& rule) {
+  const auto may_grow = [](const Chain& chain) {
+    const Stage& stage = chain.stages.back();
+    const PayloadCheck& check = stage.checks.back();
+    const auto* regex = check.get_if<Regex>();
+    return !chain.is_negated && !stage.is_at_start && !check.is_negated && regex != nullptr &&
+           regex->has_variable_length();
+  };
+  return (rule.action == Action::kAlert || rule.has_rate_condition()) &&
+         std::ranges::any_of(rule.payload_plan.chains, may_grow);
+}
+
 constexpr std::int64_t kSearchSetupStepCount = 12;
 constexpr std::int64_t kScannedBytesPerStep = 3;
 constexpr Position kUnchargedRetainedBytes = 256;
@@ -203,7 +217,7 @@ void Matcher::remove_obsolete_matches(std::vector<PartialMatch>& partial_matches
                 [&](const PartialMatch& item) { return !rules_.find_stream_rule(item.rule_key); });
 }
 
-void Matcher::match_isolated(const Window& window, bool defers_flowbit_rules) {
+void Matcher::match_isolated(const Window& window, bool defers_ordered_rules) {
   isolated_matches_.clear();
   if (!select_rules(window)) return;
   select_stream_rules(isolated_matches_);
@@ -216,9 +230,10 @@ void Matcher::match_isolated(const Window& window, bool defers_flowbit_rules) {
   // A pass rule is never deferred, because it must cancel the other matches of this packet.
   const auto needs_stream_order = [&](std::uint32_t rule_index) {
     const Rule& rule = rules_.get_rule(rule_index);
-    return rule.uses_flow_variables() && rule.action != Action::kPass;
+    return (rule.uses_flow_variables() || may_continue_occurrence(rule)) &&
+           rule.action != Action::kPass;
   };
-  if (defers_flowbit_rules && std::erase_if(stream_rules_, needs_stream_order) > 0) {
+  if (defers_ordered_rules && std::erase_if(stream_rules_, needs_stream_order) > 0) {
     inspection_->get_stream().has_deferred_rules = true;
   }
   advance_rules(window, isolated_matches_);

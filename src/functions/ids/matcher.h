@@ -87,9 +87,9 @@ class Matcher {
   void remove_obsolete_matches(std::vector<PartialMatch>& partial_matches) const;
 
   // Matches a part of a stream without the state of the bytes around it. An open window leaves out
-  // the rules that any earlier byte can refute. If `defers_flowbit_rules`, the rules with flowbits
-  // are left out too, and the stream's has_deferred_rules records that.
-  void match_isolated(const Window& window, bool defers_flowbit_rules = false);
+  // the rules that any earlier byte can refute. If `defers_ordered_rules`, the rules with flowbits
+  // or a growing match are left out too, and the stream's has_deferred_rules records that.
+  void match_isolated(const Window& window, bool defers_ordered_rules = false);
 
   // Matches the selected packet rules against `payload`, which was part of the window of
   // select_rules. A stream rule must match some of `new_bytes`. Returns whether one of those may

@@ -264,7 +264,7 @@ void Reassembler::inspect_held(const Inspection& inspection, const Window& segme
                            .is_continuation = range.begin > run.begin,
                            .is_open = true,
                            .match_span = settings_.match_span},
-                          /*defers_flowbit_rules=*/run.begin > kOrigin);
+                          /*defers_ordered_rules=*/run.begin > kOrigin);
 }
 
 // Returns whether the first held bytes start a message.

@@ -199,7 +199,8 @@ struct Regex::Head {
   std::unique_ptr<const RegexAutomaton> automaton;
 };
 
-Regex::Regex(std::string_view pattern, std::string_view flags) {
+Regex::Regex(std::string_view pattern, std::string_view flags)
+    : has_variable_length_(pattern.find_first_of("*+?{|") != std::string_view::npos) {
   std::uint32_t options = kBaseOptions;
   for (const char flag : flags) options |= get_flag_option(flag);
   const auto tree = (options & PCRE2_EXTENDED) == 0 ? parse_regex(pattern) : std::nullopt;

@@ -57,6 +57,8 @@ class Regex {
   bool has_start_assertion() const { return has_start_assertion_; }
   // Whether later bytes may invalidate a match that reaches the end of the subject.
   bool has_end_assertion() const { return has_end_assertion_; }
+  // Whether the pattern may have a quantifier or an alternation.
+  bool has_variable_length() const { return has_variable_length_; }
   bool ignores_case() const { return ignores_case_; }
   // The number of bytes before a match that the pattern may read.
   Position get_lookbehind() const { return lookbehind_; }
@@ -80,6 +82,7 @@ class Regex {
   bool has_start_assertion_ = false;
   bool has_end_assertion_ = false;
   bool ignores_case_ = false;
+  bool has_variable_length_ = false;
 };
 
 }  // namespace chainkeeper::ids

@@ -104,14 +104,45 @@ TEST(IdsCutKnownIssueTest, DataOfThePeerAtACutChangesNoAlert) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alerts, (AlertCounts{{2, 1}})), "{ (1, 1), (2, 2) }");
 }
 
-TEST(IdsCutKnownIssueTest, ARegexMatchThatIsLengthenedOutOfOrderAlertsOnce) {
-  Detector detector(make_rule("tcp", R"(pcre:"/A{20,}/";)"));
-  const Connection connection = open_connection(detector);
-  for (const int offset : {0, 40, 20}) {
-    detector.send(connection.make_segment(kOut, offset, std::string(20, 'A')));
+TEST(IdsSegmentCutTest, ARegexMatchThatIsLengthenedOutOfOrderAlertsOnce) {
+  for (const char middle : {'A', '-'}) {
+    std::vector offsets{0, 20, 40};
+    do {
+      Detector detector(make_rule("tcp", R"(pcre:"/A{20,}/";)"));
+      const Connection connection = open_connection(detector);
+      for (const int offset : offsets) {
+        detector.send(
+            connection.make_segment(kOut, offset, std::string(20, offset == 20 ? middle : 'A')));
+      }
+      EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, middle == 'A' ? 1 : 2}}));
+    } while (std::ranges::next_permutation(offsets).found);
   }
-  const AlertCounts alerts = detector.take_alerts();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alerts, kOneAlert), "{ (1, 2) }");
+}
+
+// The peer sends at each cut, but before it has the preceding segment, so that is no reply.
+TEST(IdsSegmentCutTest, CrossingDataOfThePeerAtACutChangesNoAlert) {
+  Detector detector(make_rule("tcp", R"(pcre:"/A{20,}/";)") +
+                    make_rule("tcp", R"(content:".exe"; endswith;)", 2) +
+                    make_rule("tcp",
+                              R"(content:"LEN"; byte_jump:1,0,relative,from_beginning;)"
+                              R"(content:"EVIL"; within:4;)",
+                              3));
+  const std::vector<std::vector<std::string>> messages{
+      std::vector(3, std::string(20, 'A')),
+      {"get a.exe", ".txt"},
+      {std::string(100, '.') + "LEN\xc8" + std::string(46, '.'), std::string(50, '.') + "EVIL"}};
+  std::uint16_t port = 2000;
+  for (const std::vector<std::string>& parts : messages) {
+    Connection connection = open_connection(detector, {kClient.address, ++port});
+    for (const std::string& part : parts) {
+      const HarnessInput crossing = connection.make_next_segment(kIn, "tick");
+      detector.send(connection.make_next_segment(kOut, part));
+      detector.send(crossing);
+      detector.send(connection.make_next_segment(kIn, ""));
+    }
+    connection.write(detector, kIn, "tick");
+  }
+  EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}, {3, 1}}));
 }
 
 TEST(IdsSegmentCutTest, AJumpFromTheBeginningFollowsAnUnboundedSearch) {
