@@ -90,7 +90,10 @@ TEST(IdsDropTest, BlockedFlowsKeepNoBuffers) {
   Detector detector(kDropRules);
   Connection connection = open_connection(detector);
   EXPECT_EQ(download_malware(detector, connection, 90000), "drop_rule");
-  // The partial file has a quota of its own, and expires before the flow.
+  // Only the partial file stays: 90,007 bytes in pages of 232, its ranges, head and matches.
+  EXPECT_EQ(detector.count_rows("ids", "partial_files"), 1);
+  EXPECT_EQ(detector.count_rows("ids", "pages"), 388);
+  EXPECT_EQ(detector.count_rows("ids", "blobs"), 3);
   detector.advance_time(21min);
   EXPECT_EQ(detector.count_rows("ids", "flows"), 1);
   EXPECT_EQ(detector.count_buffer_rows(), 0);

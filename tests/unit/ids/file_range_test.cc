@@ -20,20 +20,26 @@ struct RangeClient {
   std::string url = "/file";
   std::size_t segment_size = 1000;
   std::uint16_t port = 2000;
+  IpAddress address = kClient.address;
+  std::string headers;  // Further ones, for each 206 response.
 
   Connection send_request() {
-    Connection connection = open_connection(detector, {kClient.address, ++port});
+    Connection connection = open_connection(detector, {address, ++port});
     connection.write(detector, kOut, "GET " + url + " HTTP/1.1\r\nHost: a\r\n\r\n");
     return connection;
+  }
+
+  std::string make_response(const std::string& file, std::size_t begin, std::size_t end) const {
+    return fmt::format(
+        "HTTP/1.1 206 Partial Content\r\n{}Content-Range: bytes {}-{}/{}\r\n"
+        "Content-Length: {}\r\n\r\n{}",
+        headers, begin, end - 1, file.size(), end - begin, file.substr(begin, end - begin));
   }
 
   // Returns whether all of the response is forwarded.
   bool fetch_range(const std::string& file, std::size_t begin, std::size_t end) {
     Connection connection = send_request();
-    const std::string response = fmt::format(
-        "HTTP/1.1 206 Partial Content\r\nContent-Range: bytes {}-{}/{}\r\n"
-        "Content-Length: {}\r\n\r\n{}",
-        begin, end - 1, file.size(), end - begin, file.substr(begin, end - begin));
+    const std::string response = make_response(file, begin, end);
     for (std::size_t offset = 0; offset < response.size(); offset += segment_size) {
       const std::string bytes = response.substr(offset, segment_size);
       if (!detector.send(connection.make_next_segment(kIn, bytes)).is_forwarded) return false;
@@ -125,24 +131,144 @@ TEST(IdsFileRangeTest, AbandonedFilesHideNoLaterOneAndDropNothing) {
   EXPECT_EQ(detector.take_alerts(), kOneAlert);
 }
 
+TEST(IdsFileRangeTest, AbandonedFilesOfOtherSubscribersHideNoLaterOneAndDropNothing) {
+  Detector detector(kRangeDropRule,
+                    {.settings = "max_buffer_bytes = \"256KiB\"\n"
+                                 "max_buffer_bytes_per_host = \"64KiB\"\nlimit_action = \"drop\""});
+  RangeClient client{detector};
+  for (std::uint32_t index = 0; index < 100; ++index) {
+    client.address = IpAddress::from_ipv4(0x64400100 + index);
+    ASSERT_TRUE(client.fetch_range(std::string(4000, '.'), 0, 200));
+    ASSERT_TRUE(client.fetch_range(std::string(4000, '.'), 1000, 1500));
+  }
+  client.address = kClient.address;
+  const std::string file = std::string(600, '.') + kRangeFile;
+  EXPECT_TRUE(client.fetch_range(file, 0, 610));
+  EXPECT_FALSE(client.fetch_range(file, 610, 622));
+  EXPECT_EQ(detector.take_alerts(), kOneAlert);
+}
+
+TEST(IdsFileRangeTest, AFileAboveTheQuotaIsNotDropped) {
+  Detector detector(make_rule("http", kRangeOptions),
+                    {.settings = "max_buffer_bytes_per_host = \"32KiB\"\nlimit_action = \"drop\""});
+  RangeClient client{detector};
+  const std::string file(60'000, '.');
+  for (std::size_t begin = 0; begin < file.size(); begin += 5000) {
+    EXPECT_TRUE(client.fetch_range(file, begin, begin + 5000));
+  }
+}
+
+TEST(IdsFileRangeTest, ARateRuleCountsEachDownloadOnce) {
+  for (const std::size_t first_begin : {0, 22}) {
+    Detector detector("drop http any any -> any any (" + kRangeOptions +
+                      "detection_filter:track by_dst, count 3, seconds 60; sid:1;)");
+    RangeClient client{detector};
+    const std::string file = kRangeFile + std::string(22, '.');
+    for (int index = 0; index < 4; ++index) {
+      EXPECT_EQ(client.fetch_range(file, first_begin, first_begin + 22) &&
+                    client.fetch_range(file, 22 - first_begin, 44 - first_begin),
+                index < 3);
+    }
+  }
+}
+
+TEST(IdsFileRangeTest, APassRuleInAnEarlierRangeCancelsTheFilesDrop) {
+  for (const std::size_t cut : {12, 21}) {
+    Detector detector(kRangeDropRule +
+                      "\npass http any any -> any any (file.data; content:\"OK\"; sid:2;)");
+    RangeClient client{detector};
+    EXPECT_TRUE(client.fetch_range("OK" + kRangeFile, 0, cut));
+    EXPECT_TRUE(client.fetch_range("OK" + kRangeFile, cut, 24));
+  }
+}
+
+TEST(IdsFileRangeTest, AnotherEtagDiscardsTheLaterBytes) {
+  const std::string harmless = "....evil sister.......";
+  Detector detector(kRangeDropRule);
+  RangeClient client{.detector = detector, .headers = "ETag: \"1\"\r\n"};
+  EXPECT_TRUE(client.fetch_range(kRangeFile, 10, 22));
+  EXPECT_FALSE(client.fetch_range(kRangeFile, 0, 10));
+  client.headers = "ETag: \"2\"\r\n";
+  EXPECT_TRUE(client.fetch_range(harmless, 0, 10));
+  client.url = "/other";
+  EXPECT_TRUE(client.fetch_range(harmless, 10, 22));
+  client.headers = "ETag: \"3\"\r\n";
+  EXPECT_TRUE(client.fetch_range(kRangeFile, 0, 10));
+  client.headers = "ETag: \"4\"\r\n";
+  EXPECT_FALSE(client.fetch_range(kRangeFile, 10, 22));
+}
+
+TEST(IdsFileRangeTest, AResumedDownloadKeepsItsStatusAndFlowbits) {
+  for (const char* condition : {R"(http.stat_code; content:"200";)", "flowbits:isset,exe;"}) {
+    Detector detector(
+        make_rule("http", R"(file.data; content:"MZ"; depth:2; flowbits:set,exe;)", 2) +
+        fmt::format("drop http any any -> any any ({} {} sid:1;)", condition, kRangeOptions));
+    RangeClient client{detector};
+    const std::string file = "MZ" + kRangeFile.substr(2);
+    Connection connection = client.send_request();
+    connection.write(detector, kIn, kWholeFileHead + file.substr(0, 10));
+    EXPECT_FALSE(detector.send(connection.make_next_segment(kIn, file.substr(10))).is_forwarded);
+    for (int index = 0; index < 2; ++index) EXPECT_FALSE(client.fetch_range(file, 10, 22));
+  }
+}
+
+TEST(IdsFileRangeTest, AResetResponseThatCompletesAFileAlerts) {
+  Detector detector(make_rule("http", kRangeOptions));
+  RangeClient client{detector};
+  EXPECT_TRUE(client.fetch_range(kRangeFile, 10, 22));
+  Connection connection = client.send_request();
+  connection.write(detector, kIn, kWholeFileHead + kRangeFile.substr(0, 10));
+  detector.send(connection.make_next_segment(kOut, "", kTcpRst | kTcpAck));
+  EXPECT_EQ(detector.take_alerts(), kOneAlert);
+}
+
+TEST(IdsFileRangeTest, TheRangesOfManyPipelinedRequestsAreJoined) {
+  Detector detector(make_rule("http", kRangeOptions));
+  Connection connection = open_connection(detector);
+  for (std::size_t index = 0; index < kRangeFile.size(); ++index) {
+    connection.write(detector, kOut,
+                     "GET /" + std::string(300, 'a') + " HTTP/1.1\r\nHost: a\r\n\r\n");
+  }
+  for (std::size_t index = 0; index < kRangeFile.size(); ++index) {
+    connection.write(detector, kIn,
+                     RangeClient{detector}.make_response(kRangeFile, index, index + 1));
+  }
+  EXPECT_EQ(detector.take_alerts(), kOneAlert);
+}
+
+TEST(IdsFileRangeTest, ARangeThatIsMalformedByItselfJoinsItsEncodedFile) {
+  // RFC 1951 section 3.2.4. By itself, the second range is a stored block and then an invalid one.
+  const std::string file =
+      std::string("\x01\x1d\x00\xe2\xff\x00\x01\x00\xfe\xff.\x07", 12) + kRangeFile;
+  Detector detector(kRangeDropRule);
+  RangeClient client{
+      .detector = detector, .segment_size = 1, .headers = "Content-Encoding: deflate\r\n"};
+  EXPECT_TRUE(client.fetch_range(file, 0, 5));
+  EXPECT_FALSE(client.fetch_range(file, 5, file.size()));
+}
+
+TEST(IdsFileRangeTest, ThePartsOfAMultipartResponseAreJoined) {
+  const std::string response =
+      "HTTP/1.1 206 Partial Content\r\nContent-Type: multipart/byteranges; boundary=B\r\n\r\n"
+      "--B\r\nContent-Range: bytes 0-7/14\r\n\r\nevil sig\r\n"
+      "--B\r\nContent-Range: bytes 8-13/14\r\n\r\nnature\r\n--B--\r\n";
+  Detector detector(make_rule("http", kRangeOptions));
+  RangeClient client{detector};
+  for (std::size_t size = 1; size <= response.size(); ++size) {
+    Connection connection = client.send_request();
+    for (std::size_t offset = 0; offset < response.size(); offset += size) {
+      connection.write(detector, kIn, response.substr(offset, size));
+    }
+    ASSERT_EQ(detector.take_alerts(), kOneAlert) << size;
+  }
+}
+
 TEST(IdsFileRangeKnownIssueTest, ARangeJoinsAWholeResponseThatIsStillOpen) {
   Detector detector(kRangeDropRule);
   RangeClient client{detector};
   client.send_request().write(detector, kIn, kWholeFileHead + kRangeFile.substr(0, 10));
   const bool is_forwarded = client.fetch_range(kRangeFile, 10, 22);
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_forwarded), "is_forwarded");
-}
-
-TEST(IdsFileRangeKnownIssueTest, ThePartsOfAMultipartResponseAreJoined) {
-  Detector detector(make_rule("http", kRangeOptions));
-  RangeClient{detector}.send_request().write(
-      detector, kIn,
-      "HTTP/1.1 206 Partial Content\r\nContent-Type: multipart/byteranges; boundary=B\r\n\r\n"
-      "--B\r\nContent-Range: bytes 0-7/14\r\n\r\nevil sig\r\n"
-      "--B\r\nContent-Range: bytes 8-13/14\r\n\r\nnature\r\n--B--\r\n");
-  detector.advance_time(std::chrono::hours(3));
-  const AlertCounts alerts = detector.take_alerts();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alerts, kOneAlert), "Which is: {}");
 }
 
 }  // namespace

@@ -81,6 +81,7 @@ void describe_details(std::string_view details, Json& event) {
   while (const std::size_t index = reader.read_number(1)) {
     const std::string_view value = read_detail_value(reader);
     if (value.empty()) return;
+    if (static_cast<Detail>(index) == Detail::kHttpUrlHash) continue;
     Json& field = event[Json::json_pointer(kDetailPaths.at(index))];
     if (static_cast<Detail>(index) == Detail::kHttpStatus) {
       int status = 0;

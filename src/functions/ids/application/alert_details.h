@@ -35,6 +35,7 @@ enum class Detail : std::uint8_t {
   kSshClientSoftware,
   kSshServerSoftware,
   kFileName,
+  kHttpUrlHash,  // Replaces the host and the URL in a long RequestList. It has no EVE field.
 };
 
 // Appends the first 1,024 bytes of `value`, unless it is empty.

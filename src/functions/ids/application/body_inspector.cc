@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "protocol_text.h"
 #include "request_list.h"
 
 namespace chainkeeper::ids {
@@ -16,6 +17,8 @@ constexpr std::int64_t kDecoderSetupStepCount = 500;
 constexpr std::int64_t kRedecodedBytesPerStep = 16;
 constexpr std::int64_t kStepsPerBodyPart = 50;
 constexpr std::int64_t kStepsPerPendingRule = 10;
+constexpr std::int64_t kStepsPerByterangeLine = 2;
+constexpr std::int64_t kStepsPerByterange = 200;
 
 bool grows_with_body(Buffer buffer) {
   return buffer == Buffer::kPayload || get_progress(buffer) >= Progress::kBody;
@@ -84,28 +87,24 @@ void BodyInspector::inspect_texts(std::uint32_t stream_id, HttpMessage* message,
   }
 }
 
+// Returns the positions of the earlier parts in the body's log.
+Range BodyInspector::get_stored_range() const {
+  return {body_->head_size, std::max<Position>(body_->log.size, body_->head_size)};
+}
+
 void BodyInspector::inspect_part(BodyPart part) {
-  old_end_ = get_text_end();
-  const std::int64_t step_count =
-      kStepsPerBodyPart + kStepsPerPendingRule * std::ssize(stream_.pending_rules);
-  if (!stream_.charge_steps(step_count) || !decode_part(part)) return;
-  const bool ends_text = part.is_last || is_truncated_;
-  // Only the decoded text decides what is absent from a message.
-  is_last_ = ends_text && !body_->is_raw;
-  range_ = part.range;
-  has_whole_text_ = false;
-  select_rules();
   const std::size_t first_match_index = matcher_.get_matches().size();
-  const auto is_own = [&](const PendingRule& rule) { return rule.log_index == body_->log.index; };
-  for (std::size_t index = 0; index < stream_.pending_rules.size(); ++index) {
-    PendingRule& pending = stream_.pending_rules[index];
-    if (is_own(pending) && advance_rule(pending)) skip_in_other_text(PendingRule(pending));
-  }
+  if (!body_->is_decided && !match_part(part)) return;
   if (handle_range_ && !body_->is_raw && !stream_.is_to_server()) {
     report_range(part, first_match_index);
   }
-  if (ends_text) {
-    std::erase_if(stream_.pending_rules, is_own);
+  // A range of an encoded file need not be decodable by itself.
+  const bool extends_file =
+      handle_range_ && body_->is_partial &&
+      get_stored_range().get_size() + std::ssize(part.bytes) < settings_.body_depth;
+  if (part.is_last || (body_->is_decided && !extends_file)) {
+    std::erase_if(stream_.pending_rules,
+                  [&](const PendingRule& rule) { return rule.log_index == body_->log.index; });
     stream_.erase_log(body_->log);
     stream_.bodies.erase(stream_.bodies.begin() + (body_ - stream_.bodies.data()));
     return;
@@ -114,8 +113,30 @@ void BodyInspector::inspect_part(BodyPart part) {
   stream_.append_log(body_->log, part.bytes);
 }
 
+// Returns false if the parser has failed.
+bool BodyInspector::match_part(BodyPart& part) {
+  old_end_ = get_text_end();
+  const std::int64_t step_count =
+      kStepsPerBodyPart + kStepsPerPendingRule * std::ssize(stream_.pending_rules);
+  if (!stream_.charge_steps(step_count) || !decode_part(part)) return false;
+  body_->is_decided = part.is_last || is_truncated_;
+  // Only the decoded text decides what is absent from a message.
+  is_last_ = body_->is_decided && !body_->is_raw;
+  range_ = part.range;
+  has_whole_text_ = false;
+  select_rules();
+  for (std::size_t index = 0; index < stream_.pending_rules.size(); ++index) {
+    PendingRule& pending = stream_.pending_rules[index];
+    if (pending.log_index == body_->log.index && advance_rule(pending)) {
+      skip_in_other_text(PendingRule(pending));
+    }
+  }
+  return true;
+}
+
 // Returns whether `message` has some, but not all, of the inspected bytes of its file.
 bool BodyInspector::is_partial_response(const HttpMessage& message) const {
+  if (message.has_byteranges()) return true;
   const std::optional<ContentRange> content = message.find_content_range();
   return content && content->range.begin < settings_.body_depth &&
          (content->range.begin > 0 ||
@@ -124,13 +145,14 @@ bool BodyInspector::is_partial_response(const HttpMessage& message) const {
 
 // A response also becomes partial if a close or a drop interrupts it, since its client may resume.
 void BodyInspector::report_range(const BodyPart& part, std::size_t first_match_index) {
-  const Range stored{body_->head_size, std::max<Position>(body_->log.size, body_->head_size)};
+  const Range stored = get_stored_range();
   const bool may_be_dropped = std::ranges::any_of(
       std::span(matcher_.get_matches()).subspan(first_match_index),
       [&](const Match& match) { return matcher_.get_rule(match).action == Action::kDrop; });
   if (!body_->is_partial && (stored.is_empty() || !(may_be_dropped || part.is_interrupted))) return;
   if (!stream_.get_inspection().has_packet || load_message() == nullptr) return;
   const std::optional<ContentRange> content = message_->find_content_range();
+  if (message_->has_byteranges()) return report_byteranges(part, first_match_index);
   if (!content) return;
   RangePart range_part{*message_,  *content,   content->range.begin + stored.get_size(),
                        part.bytes, part.range, first_match_index};
@@ -147,6 +169,26 @@ void BodyInspector::report_range(const BodyPart& part, std::size_t first_match_i
     range_part.bytes = encoded_bytes_.append(part.bytes);
   }
   handle_range_(range_part);
+}
+
+// RFC 9110 section 14.6. Each Content-Range gives the size of its data, so no boundary is searched.
+void BodyInspector::report_byteranges(const BodyPart& part, std::size_t first_match_index) {
+  encoded_bytes_.clear();
+  if (!stream_.read_log(body_->log, get_stored_range(), encoded_bytes_)) return;
+  std::string_view rest = encoded_bytes_.append(part.bytes);
+  std::optional<ContentRange> content;
+  while (!rest.empty() && stream_.charge_steps(kStepsPerByterangeLine)) {
+    const std::string_view line = take_line(rest);
+    if (starts_ignoring_case(line, "content-range:")) content = parse_content_range(line);
+    if (!content || !line.empty()) continue;
+    const Position old_size = std::max<Position>(std::ssize(rest) - std::ssize(part.bytes), 0);
+    const std::string_view data = take_bytes(rest, content->range.get_size());
+    if (std::ssize(data) > old_size && stream_.charge_steps(kStepsPerByterange)) {
+      handle_range_({*message_, *content, content->range.begin + old_size, data.substr(old_size),
+                     part.range, first_match_index});
+    }
+    content.reset();
+  }
 }
 
 void BodyInspector::keep_partial_files() {
@@ -175,7 +217,7 @@ void BodyInspector::skip_in_other_text(const PendingRule& matched) {
 
 // Extends the text, and sets text_suffix_. The body ends early at its limit or a decoding error.
 bool BodyInspector::decode_part(BodyPart& part) {
-  const Range stored{body_->head_size, std::max<Position>(body_->log.size, body_->head_size)};
+  const Range stored = get_stored_range();
   // A reload may have lowered the limit.
   const Position depth =
       body_->is_raw ? std::min(settings_.match_span, settings_.body_depth) : settings_.body_depth;

@@ -68,8 +68,11 @@ class BodyInspector {
   bool add_body(BodyState body, bool is_complete);
   void inspect_texts(std::uint32_t stream_id, HttpMessage* message, const BodyPart& part);
   void inspect_part(BodyPart part);
+  bool match_part(BodyPart& part);
   bool is_partial_response(const HttpMessage& message) const;
   void report_range(const BodyPart& part, std::size_t first_match_index);
+  void report_byteranges(const BodyPart& part, std::size_t first_match_index);
+  Range get_stored_range() const;
   void skip_in_other_text(const PendingRule& matched);
   bool decode_part(BodyPart& part);
   void select_rules();

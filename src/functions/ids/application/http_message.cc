@@ -9,6 +9,16 @@
 #include "uri.h"
 
 namespace chainkeeper::ids {
+namespace {
+
+constexpr int kOkStatus = 200;
+constexpr int kPartialContentStatus = 206;
+
+Position clamp_to_position(std::uint64_t number) {
+  return static_cast<Position>(std::min<std::uint64_t>(number, kUnbounded));
+}
+
+}  // namespace
 
 bool HttpMessage::parse_head(std::string_view head, bool is_request) {
   clear_values();
@@ -75,30 +85,33 @@ std::optional<std::uint64_t> HttpMessage::find_content_length() const {
   return length;
 }
 
-// RFC 9110 section 14.4. Clients tolerate other separators, and a missing unit.
 std::optional<ContentRange> HttpMessage::find_content_range() const {
-  constexpr int kOk = 200;
-  constexpr int kPartialContent = 206;
-  const auto to_position = [](std::uint64_t number) {
-    return static_cast<Position>(std::min<std::uint64_t>(number, kUnbounded));
-  };
   const int status = is_request_ ? 0 : get_status_code();
-  if (status != kOk && status != kPartialContent) return std::nullopt;
-  const Position length = to_position(find_content_length().value_or(kUnbounded));
-  if (status == kOk) return ContentRange{{0, length}, length};
-  std::string_view text = headers_.find_value("content-range").value_or("");
+  if (status != kOkStatus && status != kPartialContentStatus) return std::nullopt;
+  const Position length = clamp_to_position(find_content_length().value_or(kUnbounded));
+  if (status == kOkStatus) return ContentRange{{0, length}, length};
+  return parse_content_range(headers_.find_value("content-range").value_or(""), length);
+}
+
+bool HttpMessage::has_byteranges() const {
+  return !is_request_ && get_status_code() == kPartialContentStatus && !find_content_range() &&
+         starts_ignoring_case(headers_.find_value("content-type").value_or(""), "multipart/");
+}
+
+// RFC 9110 section 14.4. Clients tolerate other separators, and a missing unit.
+std::optional<ContentRange> parse_content_range(std::string_view text, Position max_size) {
   const auto take_number = [&] {
     take_bytes(text, text.find_first_of("0123456789"));
     std::uint64_t number = kUnbounded;
     take_bytes(text,
                std::from_chars(text.data(), text.data() + text.size(), number).ptr - text.data());
-    return to_position(number);
+    return clamp_to_position(number);
   };
   const Position first = take_number();
   const Position last = take_number();
   const Position file_size = take_number();
   if (first == kUnbounded) return std::nullopt;
-  return ContentRange{{first, std::min({last + 1, first + length, kUnbounded})},
+  return ContentRange{{first, std::min({last + 1, first + max_size, kUnbounded})},
                       file_size > std::max(first, last) ? file_size : kUnbounded};
 }
 

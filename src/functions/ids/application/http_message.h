@@ -31,6 +31,10 @@ struct ContentRange {
   Position file_size = kUnbounded;
 };
 
+// Returns nothing if `text` has no first offset. `max_size` bounds the size of the range.
+std::optional<ContentRange> parse_content_range(std::string_view text,
+                                                Position max_size = kUnbounded);
+
 class HttpMessage : public Transaction {
  public:
   HttpMessage() : Transaction(Application::kHttp) {}
@@ -59,6 +63,9 @@ class HttpMessage : public Transaction {
 
   // Returns nothing unless the status is 200, or 206 with a Content-Range that has a first offset.
   std::optional<ContentRange> find_content_range() const;
+
+  // Returns whether this is a 206 response whose ranges are the parts of a multipart body.
+  bool has_byteranges() const;
 
   void add_details(std::string& details) override;
 

@@ -66,7 +66,8 @@ struct BodyState {
   ContentCoding coding = ContentCoding::kIdentity;
   std::uint8_t is_multipart : 1 = 0;
   std::uint8_t is_partial : 1 = 0;  // Other responses may have the rest of its file.
-  std::uint8_t reserved : 6 = 0;
+  std::uint8_t is_decided : 1 = 0;  // Its text has ended. Later bytes only join its file.
+  std::uint8_t reserved : 5 = 0;
   bool has_unlisted_rules = false;  // The list of pending rules had no room for some.
   bool is_raw = false;  // The text has the body as it was sent. Another state decodes it.
 };

@@ -12,6 +12,13 @@ constexpr Duration kPartialFileTimeout = std::chrono::minutes(20);
 constexpr std::int64_t kFileRowBytes = 104;
 // Allows for a file's row, its list of ranges and its parser state.
 constexpr std::int64_t kFileOverheadBytes = 4096;
+constexpr std::uint32_t kHighFileUsageEighths = 7;
+
+void sort_by_deadline(std::vector<PartialFiles::Row>& rows) {
+  std::ranges::sort(rows, {}, [](const PartialFiles::Row& row) {
+    return std::pair<Time, std::uint64_t>(row.get_deadline(), +row->allocation.id);
+  });
+}
 
 }  // namespace
 
@@ -40,7 +47,30 @@ PartialFiles::Row PartialFiles::find_or_create_file(const Inspection& inspection
   return {};
 }
 
+// Each scan of the table frees an eighth of the account's limit, which bounds their frequency.
+void PartialFiles::reclaim_shared_account(const Row& row, QuotaTable::Scope scope) {
+  const auto get_account = [scope](const PartialFile& file) {
+    return QuotaTable::make_keys(file.make_quota_key(), file.allocation.get_pool(),
+                                 Resource::kFileBytes)[static_cast<std::size_t>(scope)];
+  };
+  const QuotaTable::AccountKey account = get_account(*row);
+  if (!quotas_.exceeds_eighths(account, Resource::kFileBytes, kHighFileUsageEighths)) return;
+  std::vector<Row> others;
+  files_.visit_rows_if(
+      [&](const PartialFile& file) {
+        return file.allocation.id != row->allocation.id && get_account(file) == account;
+      },
+      [&](const Row& other) { others.push_back(other); });
+  sort_by_deadline(others);
+  for (const Row& other : others) {
+    if (!quotas_.exceeds_eighths(account, Resource::kFileBytes, kHighFileUsageEighths - 1)) return;
+    erase_file(other);
+  }
+}
+
 bool PartialFiles::reclaim_bytes(const Row& row, std::int64_t byte_count) {
+  reclaim_shared_account(row, QuotaTable::Scope::kRemote);
+  reclaim_shared_account(row, QuotaTable::Scope::kPartition);
   const FlowKey quota_key = row->make_quota_key();
   const Direction pool = row->allocation.get_pool();
   // The keys of the pages add less than an eighth.
@@ -56,9 +86,7 @@ bool PartialFiles::reclaim_bytes(const Row& row, std::int64_t byte_count) {
       others.push_back(other);
     }
   });
-  std::ranges::sort(others, {}, [](const Row& other) {
-    return std::pair<Time, std::uint64_t>(other.get_deadline(), +other->allocation.id);
-  });
+  sort_by_deadline(others);
   return evict_halves(std::span(others), std::bind_front(&PartialFiles::erase_file, this),
                       has_room);
 }

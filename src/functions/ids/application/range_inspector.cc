@@ -13,14 +13,19 @@ namespace {
 
 constexpr std::uint32_t kFileStreamId = 1U << 31U;  // No stream of HTTP/2 has it.
 
-// The server's address is left out, since a host may have several.
-std::uint64_t hash_url(const Packet& packet, std::string_view request_details) {
-  std::uint64_t hash = packet.get_source_port() * 2U + static_cast<unsigned>(packet.direction);
-  for (const Detail detail : {Detail::kHttpHost, Detail::kHttpUrl}) {
-    const std::string_view value = find_detail(request_details, detail);
-    hash = XXH3_64bits_withSeed(value.data(), value.size(), hash);
-  }
-  return hash;
+std::uint64_t hash_etag(const HttpMessage& response) {
+  const std::optional<std::string_view> etag = response.get_headers().find_value("etag");
+  return etag ? XXH3_64bits(etag->data(), etag->size()) : 0;
+}
+
+// Returns whether a match of `rule` affects later matches, and may be applied any number of times.
+bool is_replayable(const Rule& rule) {
+  const auto is_idempotent = [](const Flowbit& bit) {
+    return bit.is_test() || bit.operation == BitOperation::kSet;
+  };
+  return rule.action == Action::kPass ||
+         (rule.action == Action::kAlert && rule.changes_flow_variables() &&
+          rule.flow_integers.empty() && std::ranges::all_of(rule.flowbits, is_idempotent));
 }
 
 }  // namespace
@@ -29,6 +34,7 @@ RangeInspector::RangeInspector(TableSetup& setup, const Settings& settings, cons
                                QuotaTable& quotas, BufferStore& buffers, Matcher& matcher,
                                ProtocolCounters& counters)
     : settings_(settings),
+      rules_(rules),
       buffers_(buffers),
       matcher_(matcher),
       files_(setup, quotas, buffers),
@@ -36,16 +42,23 @@ RangeInspector::RangeInspector(TableSetup& setup, const Settings& settings, cons
       stream_(buffers, matcher, counters),
       bodies_(settings, rules, matcher, transactions_, stream_) {}
 
-void RangeInspector::inspect_part(RangePart part) {
+// The response is still inspected by itself at a file's limit, so `limit_action` does not apply.
+void RangeInspector::inspect_part(const RangePart& part) {
   Inspection& inspection = matcher_.get_inspection();
-  const std::string_view details = part.response.get_request_details();
+  const bool was_over_limit = inspection.is_over_limit;
+  join_part(inspection, part);
+  inspection.is_over_limit = was_over_limit;
+}
+
+void RangeInspector::join_part(Inspection& inspection, RangePart part) {
+  const Packet& packet = inspection.packet;
+  const std::uint64_t url_hash = hash_request_url(part.response.get_request_details());
   const Position limit = std::min(part.content.file_size, settings_.body_depth);
   part.bytes = part.bytes.substr(0, std::max<Position>(limit - part.offset, 0));
-  if (part.bytes.empty() || !inspection.has_row() ||
-      find_detail(details, Detail::kHttpUrl).empty()) {
-    return;
-  }
-  const Row file = files_.find_or_create_file(inspection, hash_url(inspection.packet, details));
+  if (part.bytes.empty() || !inspection.has_row() || url_hash == 0) return;
+  // The server's address is left out, since a host may have several.
+  const unsigned service = packet.get_source_port() * 2U + static_cast<unsigned>(packet.direction);
+  const Row file = files_.find_or_create_file(inspection, url_hash ^ service);
   if (!file) return inspection.record_limit(&Counters::buffer_limit_hits);
   const FlowKey quota_key = file->make_quota_key();
   const BufferOwner owner = file->get_owner(quota_key);
@@ -62,7 +75,8 @@ void RangeInspector::inspect_part(RangePart part) {
   const bool joins_responses = part.content.range.begin > 0 || size > part.get_range().end;
   if (joins_responses && part.offset < size) {
     // The bytes that one response has delivered from offset 0 have had their alerts.
-    std::size_t first_index = matcher_.get_matches().size();
+    const std::size_t own_match_count = matcher_.get_matches().size();
+    std::size_t first_index = own_match_count;
     bool is_inspected = inspect_prefix(file, owner, part, old_size);
     record_matches(*file, part, first_index);
     remove_repeated_matches(part, first_index);
@@ -71,6 +85,7 @@ void RangeInspector::inspect_part(RangePart part) {
     is_inspected = is_inspected && inspect_prefix(file, owner, part, size);
     remove_repeated_matches(part, first_index);
     record_matches(*file, part, first_index);
+    if (matcher_.get_matches().size() > own_match_count) replay_matches(part);
     if (!is_inspected) return files_.erase_file(file);
   }
   if (size >= limit && file->dropped_range.is_empty()) return files_.erase_file(file);
@@ -89,10 +104,16 @@ void RangeInspector::load_bytes(const BufferOwner& owner, Range range) {
 
 // Returns false if the quota has no room.
 bool RangeInspector::store_part(const Row& file, const BufferOwner& owner, const RangePart& part) {
-  if (buffers_.conflicts_with_held(owner, held_, part.offset, part.bytes)) {
+  const std::uint64_t etag_hash = hash_etag(part.response);
+  const bool has_other_etag =
+      etag_hash != 0 && file->etag_hash != 0 && etag_hash != file->etag_hash;
+  if (etag_hash != 0) file->etag_hash = etag_hash;
+  if (has_other_etag || buffers_.conflicts_with_held(owner, held_, part.offset, part.bytes)) {
     // The file has changed. A client may still append the part to the bytes before it.
     load_bytes(owner, {0, std::min(get_prefix_size(), part.offset)});
+    buffers_.load(owner, BlobKind::kRetainedBytes, head_);
     buffers_.erase_all(owner);
+    buffers_.store(owner, BlobKind::kRetainedBytes, head_);
     held_.intervals.clear();
     reported_rule_hashes_.clear();
     file->inspected_size = 0;
@@ -100,8 +121,16 @@ bool RangeInspector::store_part(const Row& file, const BufferOwner& owner, const
     if (!buffers_.hold(owner, held_, 0, bytes_)) return false;
   }
   // The client requests dropped bytes again, so the rule must match again.
-  if (file->dropped_range.overlaps(part.get_range())) file->inspected_size = 0;
-  return files_.reclaim_bytes(file, std::ssize(part.bytes)) &&
+  if (file->dropped_range.overlaps(part.get_range())) {
+    file->inspected_size = 0;
+    std::erase_if(reported_rule_hashes_, [&](std::uint64_t rule_hash) {
+      const auto index = rules_.find_stream_rule(rule_hash & kRuleKeyMask);
+      return !index || rules_.get_rule(*index).action == Action::kDrop;
+    });
+  }
+  const std::string_view head = part.offset == 0 ? part.response.get_head() : "";
+  return files_.reclaim_bytes(file, std::ssize(head) + std::ssize(part.bytes)) &&
+         (head.empty() || buffers_.store(owner, BlobKind::kRetainedBytes, head)) &&
          buffers_.hold(owner, held_, part.offset, part.bytes);
 }
 
@@ -109,7 +138,8 @@ bool RangeInspector::store_part(const Row& file, const BufferOwner& owner, const
 bool RangeInspector::inspect_prefix(const Row& file, const BufferOwner& owner,
                                     const RangePart& part, Position end) {
   if (end <= file->inspected_size) return true;
-  const std::string_view head = part.response.get_head();
+  buffers_.load(owner, BlobKind::kRetainedBytes, head_);
+  const std::string_view head(head_.data(), head_.size());
   load_bytes(owner, {file->inspected_size, end});
   files_.reclaim_bytes(file, std::ssize(head) + std::ssize(bytes_));
   const BodyPart body{bytes_, end >= part.content.file_size, part.stream_range};
@@ -140,9 +170,20 @@ void RangeInspector::record_matches(PartialFile& file, const RangePart& part,
       const Range range = part.get_range();
       const Range earlier = file.dropped_range.is_empty() ? range : file.dropped_range;
       file.dropped_range = {std::min(earlier.begin, range.begin), std::max(earlier.end, range.end)};
-    } else if (std::ranges::count(reported_rule_hashes_, rule.text_hash) == 0) {
+    }
+    if (std::ranges::count(reported_rule_hashes_, rule.text_hash) == 0) {
       reported_rule_hashes_.push_back(rule.text_hash);
     }
+  }
+}
+
+// The file's earlier matches may have passed another flow, or set its flowbits.
+void RangeInspector::replay_matches(const RangePart& part) {
+  for (const std::uint64_t rule_hash : reported_rule_hashes_) {
+    const auto index = rules_.find_stream_rule(rule_hash & kRuleKeyMask);
+    if (!index || !is_replayable(rules_.get_rule(*index))) continue;
+    matcher_.get_matches().push_back(
+        {*index, MatchSource::kTransaction, part.stream_range, {}, Repetition::kReported});
   }
 }
 
@@ -151,8 +192,10 @@ void RangeInspector::remove_repeated_matches(const RangePart& part, std::size_t 
   std::vector<Match>& matches = matcher_.get_matches();
   const auto earlier = std::span(matches).first(first_index).subspan(part.first_match_index);
   const auto is_repeated = [&](const Match& match) {
+    const Rule& rule = matcher_.get_rule(match);
+    const bool counts_once = rule.action != Action::kDrop || rule.has_rate_condition();
     return std::ranges::count(earlier, match.rule_index, &Match::rule_index) != 0 ||
-           std::ranges::count(reported_rule_hashes_, matcher_.get_rule(match).text_hash) != 0;
+           (counts_once && std::ranges::count(reported_rule_hashes_, rule.text_hash) != 0);
   };
   const auto first = matches.begin() + static_cast<std::ptrdiff_t>(first_index);
   matches.erase(std::remove_if(first, matches.end(), is_repeated), matches.end());

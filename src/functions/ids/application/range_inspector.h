@@ -20,21 +20,24 @@ class RangeInspector {
                  QuotaTable& quotas, BufferStore& buffers, Matcher& matcher,
                  ProtocolCounters& counters);
 
-  void inspect_part(RangePart part);
+  void inspect_part(const RangePart& part);
   void release_subscriber(const IpAddress& subscriber) { files_.release_subscriber(subscriber); }
 
  private:
   using Row = PartialFiles::Row;
 
+  void join_part(Inspection& inspection, RangePart part);
   Position get_prefix_size() const;
   void load_bytes(const BufferOwner& owner, Range range);
   bool store_part(const Row& file, const BufferOwner& owner, const RangePart& part);
   bool inspect_prefix(const Row& file, const BufferOwner& owner, const RangePart& part,
                       Position end);
   void record_matches(PartialFile& file, const RangePart& part, std::size_t first_index);
+  void replay_matches(const RangePart& part);
   void remove_repeated_matches(const RangePart& part, std::size_t first_index);
 
   const Settings& settings_;
+  const RuleSet& rules_;
   BufferStore& buffers_;
   Matcher& matcher_;
   PartialFiles files_;
@@ -45,7 +48,8 @@ class RangeInspector {
 
   // These describe the current file.
   RangeSet held_;
-  std::vector<std::uint64_t> reported_rule_hashes_;  // Without those of drop rules.
+  std::vector<std::uint64_t> reported_rule_hashes_;
+  std::vector<char> head_;
   std::string bytes_;
 };
 

@@ -1,26 +1,53 @@
 #include "request_list.h"
 
+#include <xxhash.h>
+
+#include "alert_details.h"
 #include "chainkeeper/bytes.h"
 #include "field_reader.h"
 
 namespace chainkeeper::ids {
 namespace {
 
-constexpr std::size_t kMaxRequestListBytes = 16 << 10;
+constexpr std::size_t kMaxRequestListBytes = 22 << 10;
 constexpr std::size_t kLongRequestListBytes = 2048;
 constexpr std::size_t kRequestSummaryBytes = 240;
 constexpr std::size_t kShortRequestSummaryBytes = 11;
 constexpr std::size_t kRequestEntryHeaderBytes = sizeof(std::uint32_t) + 1;
 
+// Keeps the method, and the URL's hash if the response may be a range.
+std::string shorten_details(std::string_view details) {
+  std::string summary;
+  if (find_detail(details, Detail::kHttpMethod) == "GET") {
+    const std::uint64_t url_hash = hash_request_url(details);
+    add_detail(summary, Detail::kHttpMethod, "GET");
+    add_detail(summary, Detail::kHttpUrlHash, get_text(get_bytes(url_hash)));
+  } else {
+    summary = details.substr(0, kShortRequestSummaryBytes);
+  }
+  return summary;
+}
+
 }  // namespace
+
+std::uint64_t hash_request_url(std::string_view details) {
+  const std::string_view stored = find_detail(details, Detail::kHttpUrlHash);
+  if (stored.size() == sizeof(std::uint64_t)) {
+    return load_unaligned<std::uint64_t>(get_text_bytes(stored).data());
+  }
+  const std::string_view host = find_detail(details, Detail::kHttpHost);
+  const std::string_view url = find_detail(details, Detail::kHttpUrl);
+  if (url.empty()) return 0;
+  return XXH3_64bits_withSeed(url.data(), url.size(), XXH3_64bits(host.data(), host.size()));
+}
 
 bool RequestList::add_request(std::uint32_t stream_id, std::string_view details) {
   if (bytes_.size() >= kMaxRequestListBytes) return false;
   if (details.empty()) return true;
   const bool is_long = bytes_.size() >= kLongRequestListBytes;
   bytes_ += get_text(get_bytes(stream_id));
-  append_vector(bytes_, 1,
-                details.substr(0, is_long ? kShortRequestSummaryBytes : kRequestSummaryBytes));
+  details = details.substr(0, kRequestSummaryBytes);
+  append_vector(bytes_, 1, is_long ? std::string_view(shorten_details(details)) : details);
   return true;
 }
 

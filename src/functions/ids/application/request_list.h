@@ -26,4 +26,7 @@ class RequestList {
   std::string& bytes_;
 };
 
+// Returns a hash of the host and the URL in the `details` of a RequestList, or 0 without a URL.
+std::uint64_t hash_request_url(std::string_view details);
+
 }  // namespace chainkeeper::ids
