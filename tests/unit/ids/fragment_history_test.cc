@@ -302,6 +302,15 @@ TEST(IdsRateKnownIssueTest, AFloodLetsNoCopyOfTheSameSubscriberPassARateRule) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(dropped_count, 1), "dropped_count");
 }
 
+TEST(IdsFragmentHistoryTest, ALateLastFragmentHidesNoRepeatedDatagram) {
+  Detector detector(R"(alert udp any any -> any any (content:"evil signature"; sid:1;))");
+  const Fragments fragments = make_fragments(3, '.', "evil signature");
+  EXPECT_EQ(count_dropped(detector, {fragments[0], fragments[1]}), 0);
+  detector.advance_time(std::chrono::seconds(3));
+  EXPECT_EQ(count_dropped(detector, {fragments[2], fragments[1], fragments[2], fragments[0]}), 0);
+  EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 2}}));
+}
+
 // Without checksums, the UDP headers of both datagrams are equal.
 TEST(IdsRateKnownIssueTest, ARateRuleDropsNoOtherDatagramWithTheUdpHeaderOfADroppedOne) {
   constexpr std::size_t kChecksumOffset = 26;

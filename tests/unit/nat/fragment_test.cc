@@ -123,6 +123,13 @@ TEST_F(NatTest, N9TranslatesThousandsOfDatagramsWhoseLaterFragmentsAreHeld) {
   }
 }
 
+TEST_F(NatTest, N9BoundsASubscribersIncompleteDatagramsByDefault) {
+  for (std::uint16_t ip_id = 0; ip_id < 5000; ++ip_id) {
+    ASSERT_EQ(get_verdict(send_outbound(build_fragments(kClient, kServer, ip_id)[0])), kForwarded);
+  }
+  EXPECT_EQ(count_rows("fragmented_datagrams"), 4096U);
+}
+
 TEST_F(NatTest, N9LeavesOthersUnharmedByAFragmentFlood) {
   start_chain(
       {"max_fragmented_datagrams_per_subscriber = 50\n"
