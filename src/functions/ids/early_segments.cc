@@ -11,6 +11,11 @@ BufferOwner make_early_owner(const FlowKey& key, Allocation& allocation, Directi
   return {key, allocation, direction, Resource::kEarlyBytes};
 }
 
+Range get_initial_window(const RangeSet& held, const Packet& syn_ack) {
+  const Position origin = unwrap_sequence(held, get_payload_sequence(syn_ack));
+  return {origin, origin + kMaxEarlyDataOffset};
+}
+
 }  // namespace
 
 EarlySegments::EarlySegments(TableSetup& setup, const Settings& settings, BufferStore& buffers)
@@ -45,6 +50,13 @@ bool EarlySegments::add_segment(const Inspection& inspection,
   return true;
 }
 
+bool EarlySegments::has_bytes(const Packet& syn_ack) {
+  const Row row = owners_.find(syn_ack.flow);
+  if (!row) return false;
+  load_state(make_early_owner(syn_ack.flow, *row, syn_ack.direction));
+  return held_.overlaps(get_initial_window(held_, syn_ack));
+}
+
 std::vector<EarlySegments::Run> EarlySegments::take_runs(const Packet& syn_ack,
                                                          std::vector<std::uint64_t>& rule_hashes) {
   std::vector<Run> runs;
@@ -52,8 +64,7 @@ std::vector<EarlySegments::Run> EarlySegments::take_runs(const Packet& syn_ack,
   if (!row) return runs;
   const BufferOwner owner = make_early_owner(syn_ack.flow, *row, syn_ack.direction);
   load_state(owner);
-  const Position origin = unwrap_sequence(held_, get_payload_sequence(syn_ack));
-  const Range window{origin, origin + kMaxEarlyDataOffset};
+  const Range window = get_initial_window(held_, syn_ack);
   for (const Range& held : held_.intervals) {
     const Range range = held.intersect(window);
     if (range.is_empty()) continue;

@@ -27,6 +27,9 @@ class EarlySegments {
   // the quota has no room.
   bool add_segment(const Inspection& inspection, const std::vector<std::uint64_t>& rule_hashes);
 
+  // Returns whether some bytes are in the window after `syn_ack`.
+  bool has_bytes(const Packet& syn_ack);
+
   // Frees the row unless it has other bytes, and returns those in the window after `syn_ack`. If
   // there are any, sets `rule_hashes` to the matches of their segments.
   std::vector<Run> take_runs(const Packet& syn_ack, std::vector<std::uint64_t>& rule_hashes);

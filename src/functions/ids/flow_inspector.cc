@@ -61,6 +61,14 @@ bool has_syn_flags(const Packet& packet, std::uint8_t flags) {
   return (packet.tcp_flags & (kTcpSyn | kTcpAck | kTcpRst)) == flags;
 }
 
+// Returns whether the client may be choosing a SYN-ACK other than that of the server's stream.
+bool acknowledges_other_origin(const Inspection& inspection) {
+  const Packet& packet = inspection.packet;
+  const Stream& peer = inspection.flow.get_stream(reverse_direction(packet.direction));
+  return inspection.flow.is_opening && peer.is_origin_disputed && inspection.is_to_server() &&
+         has_syn_flags(packet, kTcpAck) && packet.tcp_acknowledgement != peer.origin_sequence;
+}
+
 // Returns false for each packet of an ordinary connection.
 bool may_replace_syn(const Packet& packet, const Flow& flow) {
   if (flow.is_blocked) return false;
@@ -112,7 +120,23 @@ void FlowInspector::inspect_packet(Inspection& inspection) {
       inspection.has_row() && flows_.may_precede_syn_ack(flow, packet)) [[unlikely]] {
     return inspect_early_segment(inspection);
   }
+  if (flow.unacknowledged_mask != 0 && inspection.is_origin_pending()) [[unlikely]] {
+    adopt_early_copies(inspection);
+  }
   inspect_in_flow(inspection);
+}
+
+// A saved state without the table of EarlySegments has their bytes only as UnacknowledgedBytes,
+// which the SYN-ACK erases.
+void FlowInspector::adopt_early_copies(const Inspection& inspection) {
+  const Packet& packet = inspection.packet;
+  if (!has_syn_flags(packet, kTcpSyn | kTcpAck) || early_segments_->has_bytes(packet)) return;
+  unacknowledged_.visit_runs(inspection, [&](std::uint32_t sequence, std::string_view bytes) {
+    if (sequence - get_payload_sequence(packet) >= kMaxEarlyDataOffset) return;
+    Packet segment = make_empty_segment(packet, packet.direction, sequence);
+    segment.payload = get_text_bytes(bytes);
+    early_segments_->add_segment(inspection.derive(segment), {});
+  });
 }
 
 void FlowInspector::inspect_early_segment(Inspection& inspection) {
@@ -132,6 +156,7 @@ void FlowInspector::inspect_early_segment(Inspection& inspection) {
 [[gnu::always_inline]] inline bool FlowInspector::inspect_in_flow(Inspection& inspection) {
   const Packet& packet = inspection.packet;
   Flow& flow = inspection.flow;
+  const bool may_move_origin = acknowledges_other_origin(inspection);
   if (packet.protocol == kTcp &&
       (may_replace_syn(packet, flow) || (flow.has_rare_blobs && find_implied_answer(inspection))) &&
       inspection.has_row()) [[unlikely]] {
@@ -139,8 +164,10 @@ void FlowInspector::inspect_early_segment(Inspection& inspection) {
   } else {
     flows_.update_state(inspection);
   }
-  if (packet.protocol == kTcp && has_syn_flags(packet, kTcpSyn | kTcpAck)) {
-    restore_early_data(inspection);
+  if (packet.protocol == kTcp && has_syn_flags(packet, kTcpSyn | kTcpAck) && flow.is_opening) {
+    restore_early_data(inspection, packet.direction, get_payload_sequence(packet));
+  } else if (may_move_origin) [[unlikely]] {
+    restore_early_data(inspection, reverse_direction(packet.direction), packet.tcp_acknowledgement);
   }
   if (flow.unacknowledged_mask != 0) unacknowledged_.release_acknowledged(inspection);
   if (packet.protocol == kTcp &&
@@ -234,8 +261,9 @@ void FlowInspector::inspect_unconfirmed(Inspection& inspection, bool has_bad_che
 [[gnu::always_inline]] inline bool FlowInspector::accept_segment(Inspection& inspection) {
   const Packet& packet = inspection.packet;
   if (inspection.get_stream().get_next_position() - kOrigin >= settings_.stream_depth) return true;
+  // A further SYN-ACK would also make the client accept the unparsed data that has overtaken it.
   if (inspection.has_overlap_conflict && settings_.has_payload_drop_rules &&
-      !proposes_distant_origin(inspection)) [[unlikely]] {
+      (!proposes_distant_origin(inspection) || early_segments_->has_bytes(packet))) [[unlikely]] {
     drop_conflicting_segment(inspection);
     return false;
   }
@@ -314,6 +342,14 @@ void FlowInspector::update_handshake(Inspection& inspection) {
   const bool was_reopening = client.is_reopening;
   const std::uint32_t earlier_origin = client.origin_sequence;
   const bool is_first_answer = is_syn_ack && !is_from_client && flow.awaits_server_syn();
+  if (is_syn && !was_opening && flow.has_server_syn &&
+      get_payload_sequence(packet) != earlier_origin) {
+    // The next connection may repeat the server's sequence number, and must not get this one's
+    // data.
+    const Direction server = reverse_direction(flow.client_direction);
+    early_segments_->take_runs(
+        make_empty_segment(packet, server, flow.get_stream(server).origin_sequence), rule_hashes_);
+  }
   proposed_syns_.load_syns(inspection, direction);
   const auto answer =
       is_syn_ack && !is_from_client ? packet.tcp_acknowledgement : find_implied_answer(inspection);
@@ -354,13 +390,14 @@ void FlowInspector::update_handshake(Inspection& inspection) {
 // A Fast Open server's data may pass here before its SYN-ACK, and still reach the client after it.
 // So it joins the stream that the inspected SYN-ACK has restarted. Without a drop rule no segment
 // that contradicts it is dropped, so it joins only as unconfirmed bytes.
-void FlowInspector::restore_early_data(Inspection& inspection) {
-  const Packet& packet = inspection.packet;
+void FlowInspector::restore_early_data(Inspection& inspection, Direction direction,
+                                       std::uint32_t origin_sequence) {
   const Flow& flow = inspection.flow;
-  if (!flow.is_opening || !flow.has_server_syn || !inspection.has_row() ||
-      inspection.get_stream().origin_sequence != get_payload_sequence(packet)) {
+  if (!flow.has_server_syn || !inspection.has_row() ||
+      flow.get_stream(direction).origin_sequence != origin_sequence) {
     return;
   }
+  const Packet packet = make_empty_segment(inspection.packet, direction, origin_sequence);
   std::vector<std::uint64_t> reported_hashes;
   for (const auto& [sequence, bytes] : early_segments_->take_runs(packet, reported_hashes)) {
     if (flow.is_blocked || flow.is_passed) return;
@@ -523,6 +560,7 @@ void FlowInspector::keep_partial_files(Inspection& cause) {
   Inspection inspection = cause.derive(segment);
   matcher_.start_packet(inspection);
   applications_.keep_partial_files(inspection);
+  if (!cause.flow.is_blocked && !cause.flow.is_passed) apply_matches(inspection);
   cause.is_over_limit |= inspection.is_over_limit;
 }
 

@@ -66,8 +66,10 @@ class FlowInspector {
   std::optional<std::uint32_t> find_implied_answer(const Inspection& inspection) const;
   void update_handshake(Inspection& inspection);
   bool inspect_in_flow(Inspection& inspection);
+  void adopt_early_copies(const Inspection& inspection);
   void inspect_early_segment(Inspection& inspection);
-  void restore_early_data(Inspection& inspection);
+  void restore_early_data(Inspection& inspection, Direction direction,
+                          std::uint32_t origin_sequence);
   void inspect_forwarded_data(Inspection& inspection, Direction direction, std::uint32_t sequence,
                               std::string_view bytes, std::vector<std::uint64_t>* reported_hashes);
   bool record_syn(const Inspection& inspection);

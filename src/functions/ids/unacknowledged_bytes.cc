@@ -61,6 +61,19 @@ void UnacknowledgedBytes::release_acknowledged(const Inspection& inspection) {
   });
 }
 
+void UnacknowledgedBytes::visit_runs(
+    const Inspection& inspection,
+    const std::function<void(std::uint32_t, std::string_view)>& visit) {
+  const Packet& packet = inspection.packet;
+  use_copies(packet.flow, inspection.flow, packet.direction, [&](const BufferOwner& owner) {
+    for (const Range& range : ranges_.intervals) {
+      std::string bytes(range.get_size(), '\0');
+      buffers_.copy_held(owner, ranges_, range, bytes.data());
+      visit(static_cast<std::uint32_t>(range.begin), bytes);
+    }
+  });
+}
+
 void UnacknowledgedBytes::erase_stream(const FlowKey& key, Flow& flow, Direction direction) {
   if ((flow.unacknowledged_mask & get_direction_bit(direction)) == 0) return;
   use_copies(key, flow, direction,

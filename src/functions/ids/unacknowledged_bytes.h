@@ -5,6 +5,8 @@
 // only the first bytes for each position may pass.
 #pragma once
 
+#include <functional>
+
 #include "flow.h"
 
 namespace chainkeeper::ids {
@@ -26,6 +28,10 @@ class UnacknowledgedBytes {
 
   // Frees the peer's bytes that the inspected packet acknowledges.
   void release_acknowledged(const Inspection& inspection);
+
+  // Calls `visit(sequence, bytes)` for each run of the inspected stream's copies.
+  void visit_runs(const Inspection& inspection,
+                  const std::function<void(std::uint32_t, std::string_view)>& visit);
 
   void erase_stream(const FlowKey& key, Flow& flow, Direction direction);
 

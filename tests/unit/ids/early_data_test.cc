@@ -145,6 +145,16 @@ TEST_P(IdsEarlyResponseTest, ALateHandshakeBetweenTheDataAndTheSynAckHidesNothin
                      attack_.head, attack_.client_ack}});
 }
 
+// After the timeout, the rows are those of a saved state without the table early_segments.
+TEST(IdsEarlyCopyTest, UnacknowledgedBytesAreRestoredWithoutAnEarlySegment) {
+  Detector detector(kDropRules);
+  const Exchange attack = make_exchange(1000, 200'000'000, "WARE");
+  EXPECT_EQ(trace_packets(detector, {attack.syn, attack.tail}), "..");
+  detector.advance_time(std::chrono::seconds(20));
+  ASSERT_EQ(detector.count_rows("ids", "early_segments"), 0);
+  EXPECT_EQ(trace_packets(detector, {attack.syn_ack, attack.head}), ".D");
+}
+
 // The first reply is lost behind the detector, and the server has forgotten that connection.
 TEST(IdsSecondSynAckTest, TheAnswerToARepeatedSynIsForwardedAndInspected) {
   for (const std::string tail : {"....", "WARE"}) {
@@ -170,6 +180,65 @@ TEST(IdsSecondSynAckTest, NeitherOriginHidesASignatureBeforeTheClientChooses) {
     Detector detector(kDropRules);
     EXPECT_NE(trace_packets(detector, segments).back(), '.');
   }
+}
+
+TEST(IdsSecondSynAckTest, DataThatOvertakesTheSecondOneHidesNoSignature) {
+  Detector detector(kDropRules);
+  const Exchange lost = make_exchange(1000, 200'000'000);
+  const Exchange repeated = make_exchange(1000, 216'000'000, "WARE");
+  EXPECT_EQ(trace_packets(detector, {lost.syn, lost.syn_ack, lost.head, repeated.syn, repeated.tail,
+                                     repeated.syn_ack}),
+            ".....d");
+}
+
+TEST(IdsSecondSynAckTest, DataOfTheFirstOneAlertsIfTheClientChoosesIt) {
+  Detector detector(R"(alert http any any -> any any (file.data; content:"MALWARE"; sid:1;))");
+  const Exchange first = make_exchange(1000, 200'000'000, "WARE");
+  Connection connection{.initial_sequences = {1000, 200'000'000},
+                        .sent_byte_counts = {std::ssize(kGoodRequest), 0}};
+  EXPECT_EQ(
+      trace_packets(detector,
+                    {first.syn, first.syn_ack, make_exchange(1000, 216'000'000).syn_ack, first.head,
+                     first.tail, connection.make_next_segment(kOut, ""), first.client_ack}),
+      "......a");
+}
+
+TEST(IdsSecondSynAckTest, ReorderedDataAfterItsSynAckJoinsNoLaterConnection) {
+  Detector detector(kDropRules);
+  const Exchange first = make_exchange(1000, 200'000'000, "AAAA");
+  const Exchange second = make_exchange(9'000'000, 200'000'000, "BBBB");
+  EXPECT_EQ(trace_packets(detector, {first.syn, first.syn_ack, first.tail, first.head,
+                                     first.client_ack, first.client_reset, second.syn,
+                                     second.syn_ack, second.head, second.tail}),
+            "..........");
+}
+
+TEST(IdsSecondSynAckKnownIssueTest, ASynAckThatHarmlessDataHasOvertakenIsForwarded) {
+  Detector detector(kDropRules);
+  const Exchange lost = make_exchange(1000, 200'000'000);
+  const Exchange repeated = make_exchange(1000, 216'000'000);
+  const std::string trace = trace_packets(
+      detector, {lost.syn, lost.syn_ack, lost.head, repeated.syn, repeated.tail, repeated.syn_ack});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trace, "......"), ".....d");
+}
+
+TEST(IdsSecondSynAckKnownIssueTest, ADecoyAfterAnotherSynAckReplacesNoEarlyData) {
+  Detector detector(kDropRules);
+  const Exchange attack = make_exchange(1000, 200'000'000, "WARE");
+  const std::string trace =
+      trace_packets(detector, {attack.syn, attack.tail, make_exchange(1000, 216'000'000).syn_ack,
+                               make_exchange(1000, 200'000'000).tail, attack.syn_ack, attack.head});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(trace, "......"), "trace");
+}
+
+TEST(IdsSecondSynAckKnownIssueTest, DataOfAnUnusedSynAckHidesNoAlert) {
+  Detector detector(R"(alert http any any -> any any (file.data; content:"MALWARE"; sid:1;))");
+  const Exchange lost = make_exchange(1000, 216'000'000);
+  const Exchange attack = make_exchange(1000, 200'000'000, "WARE");
+  const std::string trace =
+      trace_packets(detector, {lost.syn, lost.syn_ack, lost.head, attack.syn_ack, attack.head,
+                               attack.tail, attack.client_ack});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(trace, "......."), "trace");
 }
 
 TEST(IdsSecondSynAckKnownIssueTest, ASynAckWithANearbySequenceNumberIsForwarded) {

@@ -1,0 +1,15 @@
+# Early data was restored for the wrong SYN-ACK, or for none
+
+- **Found:** An independent model-run test of 54174ee. Data that overtook a second SYN-ACK passed `drop`. Two SYN-ACKs hid a response
+  from `alert` rules. A closed connection's data stalled the next one with the same server sequence number.
+- **Cause:** 92a7004 restored early data only at a SYN-ACK that set the origin, and also kept data that followed its own SYN-ACK.
+- **Fix:** The client's ACK restores the data of the origin that it chooses. With a `drop` rule, a further SYN-ACK that its data has
+  overtaken is dropped, as in 1c1e9b9. A new SYN frees an established connection's early data.
+- **Test:** `IdsSecondSynAckTest.DataThatOvertakesTheSecondOneHidesNoSignature`, `DataOfTheFirstOneAlertsIfTheClientChoosesIt` and
+  `ReorderedDataAfterItsSynAckJoinsNoLaterConnection`.
+- **Saved state:** 1c1e9b9 kept early data among the unacknowledged bytes, so it was lost in a restore. A SYN-ACK now takes it
+  from there too (`IdsEarlyCopyTest`).
+- **Cost:** That SYN-ACK is dropped even if its data is harmless (`IdsSecondSynAckKnownIssueTest`).
+- **On the way:** Not keeping the data that follows its own SYN-ACK hid a signature in 1 of 30,000 random orders of two SYN-ACKs.
+- **Open:** In those orders, misses fell from 1,754 to 52 with `drop`, and from 4,357 to 2,646 with `alert`. After another SYN-ACK,
+  harmless bytes replace early ones. Alert rules follow only the first SYN-ACK with data. `IdsSecondSynAckKnownIssueTest` shows both.
