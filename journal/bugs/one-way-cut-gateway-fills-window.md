@@ -8,3 +8,5 @@
 - **Test:** `EdgeSessionTest.EdgeThatOnlySendsDoesNotKeepTheWindowFull`.
 - **Rerun:** The script passes.
 - **Cost:** Such a gateway loses those packets, as one that is cut in both directions does.
+  2b51db1 kept them: `EdgeSessionKnownIssueTest.EdgeThatOnlySendsKeepsItsOutcomesInAFullWindow`. Counting a stalled edge's
+  outcomes against only that edge's window should keep them, and has not been tried.

@@ -1,4 +1,6 @@
 // Edges that have exited, or that take no outcomes, must not stop the others.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/scenario.h"
 
 namespace chainkeeper::simulation {
@@ -105,6 +107,19 @@ TEST_F(EdgeSessionTest, FirstEdgeBackFromACutCostsTheOthersNoOutcomes) {
   ASSERT_GT(sum_counter(&NodeCounters::refused_record_count), 0);
   cluster.run_for(1s);
   cluster.finish();
+}
+
+using EdgeSessionKnownIssueTest = EdgeSessionTest;
+
+TEST_F(EdgeSessionKnownIssueTest, EdgeThatOnlySendsKeepsItsOutcomesInAFullWindow) {
+  settings.edge_count = 2;
+  settings.replica_count = settings.store_count = 1;
+  settings.max_burst_packet_count = 20;
+  settings.max_payload_byte_count = 1400;
+  Cluster& cluster = start_cluster();
+  cluster.run_for(2s);
+  cluster.get_network().cut(*cluster.get_stores()[0], *cluster.get_edges()[0], 6s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(cluster.run_for(8s)), "an outcome is lost");
 }
 
 }  // namespace
