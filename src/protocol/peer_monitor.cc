@@ -278,9 +278,10 @@ void PeerMonitor::poll_peer(Peer& peer, Duration local_stall) {
 }
 
 // The datagrams of an edge never shrink below the base size, so a link that drops it has failed.
+// The padding gives that size to the Pong, which is the larger of the two.
 void PeerMonitor::send_ping(const Peer& peer) {
   static const std::vector<std::uint8_t> padding(PathMtu::kBaseBytes - sizeof(DatagramType) -
-                                                 encode_to_bytes(Ping{}).size());
+                                                 encode_to_bytes(Pong{}).size());
   transport_.send_datagram(
       peer.id.address, Ping{peer.id.incarnation, transport_.get_id().incarnation + heartbeat_count_,
                             peer.stream ? ByteView{} : padding});

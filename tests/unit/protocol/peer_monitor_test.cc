@@ -2,22 +2,28 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/path_mtu.h"
+
 namespace chainkeeper {
 namespace {
 
 class PingRecorder : public Transport {
  public:
+  explicit PingRecorder(const NodeId& id = {1}) : id_(id) {}
+
   const NodeId& get_id() const override { return id_; }
   void send_encoded_message(const NodeId&, const MessageBuffer&) override {}
   void send_encoded_datagram(const SocketAddress&, ByteView datagram) override {
     dispatch(datagram, [&](const Ping& ping) { last_nonce = ping.nonce; });
+    last_datagram = SharedBytes::copy_from(datagram);
   }
   void disconnect(const NodeId&) override {}
 
   std::uint64_t last_nonce = 0;
+  SharedBytes last_datagram;
 
  private:
-  NodeId id_{1};
+  NodeId id_;
 };
 
 class PeerMonitorTest : public testing::Test {
@@ -58,6 +64,15 @@ TEST_F(PeerMonitorTest, DoesNotBlameAPeerForALocalPause) {
   run(100ms, true);
   now += 10s;
   EXPECT_TRUE(run(20ms, false));
+}
+
+TEST_F(PeerMonitorTest, HeartbeatOfAnEdgeAndItsAnswerFitTheMinimumMtu) {
+  monitor.is_usable({peer, Channel::kDatagrams});
+  monitor.poll(now);
+  EXPECT_LE(transport.last_datagram.size(), PathMtu::kBaseBytes);
+  PingRecorder edge(peer);
+  ASSERT_TRUE(answer_probe_datagram(edge, {}, transport.last_datagram.get_view()));
+  EXPECT_EQ(edge.last_datagram.size(), PathMtu::kBaseBytes);
 }
 
 TEST_F(PeerMonitorTest, IgnoresAReplayedPong) {
