@@ -21,6 +21,4 @@ same 50 ms, and a shorter wait adds to the delay after the stamp.
 **Cost.** More look-ups exit 3, but only for a port whose lease or session changed during a delay, and only at times within it. That
 includes a failover of over 50 ms.
 
-**Open.** An idle leader is polled only every 100 ms, so it cannot tell a pause of under 150 ms from idleness. A packet that waits in its
-socket that long has no event, unless a later frame of its edge reports the wait (`EventLogKnownIssueTest`). A fix needs the kernel's
-receive time of each datagram, and was not built. An edge also omits a first pass of under 10 ms.
+**Open.** An edge omits a first pass of under 10 ms.

@@ -14,6 +14,7 @@
 #include "runtime/batch.h"
 #include "store/bundle_store.h"
 #include "store/host_clocks.h"
+#include "store/input_delay_tracker.h"
 
 namespace chainkeeper {
 
@@ -62,6 +63,7 @@ struct StoreContext {
   MessageTunnels tunnels{transport};
   RemoteLinks remote_links{transport};
   HostClocks clocks;
+  InputDelayTracker input_delays;
   SnapshotServer snapshots;
   ReportSchedule reports;
   BundleStore bundles;

@@ -108,12 +108,13 @@ MonotonicTime StoreNode::poll(MonotonicTime now) {
   if (store_.reports.try_start_report(store_.now)) {
     store_.transport.send_message(store_.reports.get_controller(), make_report());
   }
-  return pauses_.restore_deadline(
-      std::min(deadline, store_.tunnels.poll(store_.peers, store_.now)));
+  return pauses_.restore_deadline(std::min({deadline, store_.tunnels.poll(store_.peers, store_.now),
+                                            store_.now + InputDelayTracker::kMaxIdleInterval}));
 }
 
 void StoreNode::set_time(MonotonicTime host_time) {
   store_.host_now = host_time;
+  store_.input_delays.record_activity(host_time);
   store_.now = pauses_.filter_time(host_time);
 }
 

@@ -8,9 +8,6 @@
 namespace chainkeeper {
 namespace {
 
-// An idle leader is polled for Raft's heartbeats.
-constexpr Duration kMaxPollInterval = 100ms;
-constexpr Duration kMaxBacklogReadDuration = 100ms;
 constexpr Duration kMaxMeasuredEdgeWait = std::chrono::milliseconds(UINT16_MAX);
 
 }  // namespace
@@ -25,7 +22,6 @@ void DelayReporter::record_oldest_stamp(Time oldest_time) {
   // A packet that was acknowledged since the previous call may have left just now.
   const Time now = context_.clock.get_time(context_.store.host_now);
   Time since = std::min(std::exchange(oldest_time_, oldest_time), oldest_time);
-  measure_pause(now);
   expire_short_waits(now);
   // A packet between two subscribers may have had its first stamp that much earlier.
   const Duration short_wait = std::ranges::max(short_waits_);
@@ -49,21 +45,12 @@ void DelayReporter::expire_short_waits(Time now) {
   short_wait_period_end_ = now + kDelayReportInterval;
 }
 
-// An edge measures a record's wait when it sends the datagram, which may then wait in the socket.
-Duration DelayReporter::measure_pause(Time now) {
-  if (const Time previous_time = std::exchange(activity_time_, now);
-      now - previous_time >= kMaxUnreportedDelay + kMaxPollInterval) {
-    pause_start_ = previous_time;
-    pause_end_ = now;
-  }
-  return now - pause_end_ < kMaxBacklogReadDuration ? now - pause_start_ : Duration::zero();
-}
-
 // The margins let one report cover the following frames, and the departure of their packets.
 void DelayReporter::record_edge_wait(Duration wait, const EdgeSession& session) {
   if (!is_needed()) return;
   const Time now = context_.clock.get_time(context_.store.host_now);
-  wait += measure_pause(now);
+  // An edge measures `wait` when it sends the datagram, which may then wait in the socket.
+  wait += context_.store.input_delays.get_max_delay();
   if (wait <= kMaxUnreportedDelay) {
     expire_short_waits(now);
     short_waits_.front() = std::max(short_waits_.front(), wait);

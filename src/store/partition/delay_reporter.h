@@ -24,8 +24,6 @@ class DelayReporter {
   void record_edge_wait(Duration wait, const EdgeSession& session);
 
  private:
-  // Returns how long a datagram that is read now may have waited for a pause of this leader.
-  Duration measure_pause(Time now);
   void expire_short_waits(Time now);
 
   LeaderContext& context_;
@@ -37,9 +35,6 @@ class DelayReporter {
   // The longest unreported waits of this kDelayReportInterval and of the previous one.
   std::array<Duration, 2> short_waits_{};
   Time short_wait_period_end_;
-  Time activity_time_ = kNever;  // Of the previous measure_pause.
-  Time pause_start_;
-  Time pause_end_;
 };
 
 }  // namespace chainkeeper

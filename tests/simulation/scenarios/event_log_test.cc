@@ -1,5 +1,4 @@
 // What the readers of a partition's events get after a recovery and after a stall.
-#include <gtest/gtest-spi.h>
 #include <nlohmann/json.hpp>
 
 #include "chainkeeper/packet_builder.h"
@@ -191,9 +190,7 @@ TEST_F(EventLogTest, ReportsTwoPassesThatExceedTheLimitOnlyTogether) {
   }
 }
 
-using EventLogKnownIssueTest = EventLogTest;
-
-TEST_F(EventLogKnownIssueTest, ReportsAShortWaitInThePausedLeadersSocket) {
+TEST_F(EventLogTest, ReportsAShortWaitInThePausedLeadersSocket) {
   settings.function_types = {"nat"};
   Cluster& cluster = start_cluster();
   const auto waits = record_events("packets_delayed", /*is_before_stamp=*/true);
@@ -202,7 +199,27 @@ TEST_F(EventLogKnownIssueTest, ReportsAShortWaitInThePausedLeadersSocket) {
   cluster.run_for(30ms);
   for (Process* edge : cluster.get_edges()) edge->pause(2s);
   cluster.run_for(1800ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(waits->empty()), "waits->empty()");
+  EXPECT_FALSE(waits->empty());
+  cluster.finish();
+}
+
+TEST_F(EventLogTest, ReportsAPauseOfTheLeaderOnlyAboveTheLimit) {
+  settings.function_types = {"nat"};
+  Cluster& cluster = start_cluster();
+  const auto waits = record_events("packets_delayed", /*is_before_stamp=*/true);
+  for (const Duration pause_duration : {20ms, 55ms}) {
+    cluster.run_for(1s);
+    waits->clear();
+    for (Process* store : cluster.get_stores()) store->pause(pause_duration);
+    cluster.run_for(15ms);
+    cluster.set_sending(false);
+    if (pause_duration > kMaxUnreportedDelay) {
+      for (Process* edge : cluster.get_edges()) edge->pause(2s);
+    }
+    cluster.run_for(1800ms);
+    EXPECT_EQ(waits->empty(), pause_duration < kMaxUnreportedDelay) << pause_duration / 1ms;
+    cluster.set_sending(true);
+  }
   cluster.finish();
 }
 
