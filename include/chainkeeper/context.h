@@ -14,6 +14,9 @@
 
 namespace chainkeeper {
 
+// Context::has_recent_edge_loss reports the failure of a gateway within this time.
+inline constexpr Duration kMaxEdgeLossReportDelay = std::chrono::milliseconds{1250};
+
 // Nothing that a function does is visible outside the cluster until its state changes are on a
 // majority of replicas. A method that is called where it is not allowed throws std::logic_error.
 class Context {

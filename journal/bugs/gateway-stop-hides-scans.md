@@ -6,11 +6,12 @@
 
 **Cause.** Since 52b35ee a leader takes every gateway that stops answering for a crashed one.
 
-**Fix.** A gateway that has finished its packets, and has had no input since 1 s before its stop, tells its leaders by clearing
-`is_gateway`. With input, routers still send to it, so the stop remains a loss. The next new gateway causes one loss report, because
+**Fix.** A gateway that has finished its packets, and has had no input since 1 s before its stop, tells its leaders by taking the role
+of a client. It repeats that until each has replicated it, for at most 1 s: a first version sent one datagram, whose loss or a later
+election made the stop a crash. With input, routers still send to it, so the stop remains a loss. The next new gateway causes one loss report, because
 answers may have been lost during a restart.
 
-**Test.** `EdgeCrashTest.LosslessStopExcusesNoScan` and `RestartAfterALosslessStopReportsALoss`.
+**Test.** `EdgeCrashTest.LosslessStopExcusesNoScan`, `RestartAfterALosslessStopReportsALoss`,
+`StopWhoseFirstDatagramIsLostExcusesNoScan` and `FailoverAfterALosslessStopExcusesNoScan`.
 
-**Cost.** Answers that a static route sends to an idle gateway after its stop are excused only when a gateway starts. The stop
-still counts as a crash if its one datagram is lost, or for a leader that is elected within 10 s of the gateway's last record.
+**Cost.** Answers that a static route sends to an idle gateway after its stop are excused only when a gateway starts.

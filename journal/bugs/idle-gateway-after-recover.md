@@ -6,9 +6,10 @@
 
 **Cause:** The edge sent them to the old generation, and must not repeat what that may have stamped.
 
-**Fix:** After 2 s without contact, an edge with nothing in flight probes the leader first.
+**Fix:** After 2 s without contact, an edge with nothing in flight probes the leader first. A recovered leader also probes
+each gateway that its state lists.
 
-**Test:** `PartitionRecoveryTest.EdgeThatWasIdleLosesNoLaterPacket`.
+**Test:** `IdleEdgeRecoveryTest.EdgeThatWasIdleLosesNoLaterPacket`.
 
 **Rerun:** The reproducer passes.
 

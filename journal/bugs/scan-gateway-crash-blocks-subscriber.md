@@ -17,9 +17,4 @@
 - **Rerun:** The finder's script passes, and so do runs with a second gateway and with a restart after 6 s.
 - **Cost:** 2.5 probes and replies per second for each idle pair of an edge and a partition, 1 B per ingress header, and 8 B per attempt. A real scan's
   timeouts add no targets for up to 10 s after a gateway has ended.
-- **Remaining:** A leader does not know a gateway that has sent it nothing since 10 s before its election
-  (`EdgeCrashKnownIssueTest`). An independent model-run test of the clients' record showed this on real processes, with
-  replies that waited in a cut-off gateway. Its script passes once that gateway has sent one packet. Every gateway would have
-  to probe each partition, as one with `--announce` does.
-  That suite also shows two cases that a later model-run test repeated: an `attempt_timeout` below the time to detect a failure, and
-  attempts that start over 10 s into a gateway's failure. Without knowing the routes, a longer report would hide real scans instead.
+- **Remaining:** See [scan-unknown-gateway-blocks-subscriber.md](scan-unknown-gateway-blocks-subscriber.md).

@@ -80,6 +80,7 @@ int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry)
     pin_pool_thread(index, thread_count);
   };
   WorkerOptions worker_options = options.worker;
+  if (options.announces) worker_options.role = EdgeRole::kAnnouncingGateway;
   worker_options.initial_plan_expiry = cluster.plan_expiry;
   Gateway gateway(*interfaces, cluster.access, cluster.plan,
                   {thread_count, worker_options, prepare_thread});

@@ -24,7 +24,10 @@ constexpr std::size_t kMaxWaiverEntryCount = 2'000'000;
 constexpr Duration kMaxWaiverClockLag = 100ms;
 // Long enough for the report of a loss to outlast a failover, and to reach a stamped packet.
 constexpr Duration kLossReportDuration = 1s;
-constexpr Duration kLossReportInterval = 50ms;  // For a stream that may have no records to send.
+constexpr Duration kReportInterval = 50ms;  // For a stream that may have no records to send.
+// A leader probes each gateway that it knows more often than this.
+constexpr Duration kRegistrationTimeout = 1s;
+constexpr Duration kLeaderSearchInterval = 250ms;
 // The kernel's buffers bound the backlog of a pause, however long that was.
 constexpr Duration kMaxBacklogReadDuration = 1s;
 // A shorter first pass counts for the whole stream, because separate frames cost throughput.
@@ -48,11 +51,14 @@ EdgeClient::EdgeClient(Transport& transport, GroupLocator& locator, const Cluste
       options_(options),
       streams_(layout.partition_count),
       output_{.transport = transport, .is_authenticated_whole = options.sends_commands} {
+  if (clock_mode_ != ClockMode::kLive) options_.role = EdgeRole::kClient;
+  if (options_.role == EdgeRole::kClient) next_role_report_time_ = MonotonicTime::max();
   if (options.sheds_load && clock_mode_ == ClockMode::kLive) {
     shedder_.emplace(layout.partition_count, transport.get_id().incarnation);
   }
   for (std::size_t index = 0; index < streams_.size(); ++index) {
     streams_[index].partition = index;
+    streams_[index].is_served = options.serves_partition(index);
     set_max_frame_size(streams_[index], kInitialPayloadBytes);
     streams_[index].costly_flows = CostlyFlowQueue(transport.get_id().incarnation);
     if (options.ignores_payload_waivers) continue;
@@ -143,10 +149,16 @@ void EdgeClient::record_loss() {
 }
 
 void EdgeClient::report_stop() {
-  options_.is_gateway = false;
+  options_.role = EdgeRole::kClient;
   for (Stream& stream : streams_) {
-    if (stream.leader) stream.link.send_report(/*is_probe=*/false, prepare_output(stream));
+    if (!stream.leader) continue;
+    stream.registered_role.reset();
+    stream.link.send_report(/*is_probe=*/false, prepare_output(stream));
   }
+}
+
+bool EdgeClient::has_unconfirmed_stop() const {
+  return std::ranges::any_of(streams_, std::bind_front(&EdgeClient::has_unconfirmed_role, this));
 }
 
 void EdgeClient::record_input_delay(Duration duration, MonotonicTime now) {
@@ -207,6 +219,7 @@ void EdgeClient::handle_datagram(const SocketAddress& from, ByteView datagram, M
   report_lost_records(stream, header.base);
   stream.is_window_full = header.is_window_full;
   stream.is_catching_up = header.is_catching_up;
+  stream.registered_role = header.registered_role;
   if (header.reload_end_sequence > stream.reload_end_sequence) withdraw_waivers(stream, header);
   stream.link.handle_datagram(stream_header, reader.get_remaining(), datagram.size(),
                               [&](ByteView frame) {
@@ -232,11 +245,14 @@ MonotonicTime EdgeClient::poll(MonotonicTime now) {
   now_ = now;
   MonotonicTime deadline = MonotonicTime::max();
   for (Stream& stream : streams_) {
-    if (shedder_ && options_.is_gateway) {
+    if (shedder_ && options_.role != EdgeRole::kClient) {
       stream.costly_flows.update_activation(is_congested(stream.partition), now);
       if (stream.costly_flows.is_enabled() && release_held_packets(stream))
         flush_partition(stream.partition);
     }
+    // A probe would replace this reply, and does not show the leader that its datagrams arrive.
+    if (stream.link.is_report_due())
+      stream.link.send_report(/*is_probe=*/false, prepare_output(stream));
     if (stream.closed > stream.received) {
       for (auto frame = stream.frames.rbegin(); frame != stream.frames.rend() && !frame->time;
            ++frame) {
@@ -266,8 +282,7 @@ MonotonicTime EdgeClient::poll(MonotonicTime now) {
       shedder_->get_controller(stream.partition)
           .poll(now - oldest_time, !has_capacity(stream.partition), stream.is_catching_up, now);
     }
-    if (stream.link.is_report_due() ||
-        (stream.feedback_deadline && now >= *stream.feedback_deadline)) {
+    if (stream.feedback_deadline && now >= *stream.feedback_deadline) {
       stream.link.send_report(/*is_probe=*/false, prepare_output(stream));
     }
     if (stream.feedback_deadline) deadline = std::min(deadline, *stream.feedback_deadline);
@@ -279,7 +294,8 @@ MonotonicTime EdgeClient::poll(MonotonicTime now) {
       deadline = std::min(deadline, now + kMaxWaiverClockLag);
     }
   }
-  return deadline;
+  if (now >= next_role_report_time_) report_role();
+  return std::min(deadline, next_role_report_time_);
 }
 
 // A full frame fills the datagrams that one system call can send.
@@ -380,7 +396,7 @@ StreamOutput& EdgeClient::prepare_output(Stream& stream) {
       IngressHeader{cluster_id_, incarnation, stream.partition, stream.generation, stream.term,
                     static_cast<std::uint16_t>(stream.link.get_max_payload_bytes()), stream.stamped,
                     stream.received, options_.sends_commands, get_wait_milliseconds(stream),
-                    now_ < stream.loss_time + kLossReportDuration, options_.is_gateway});
+                    now_ < stream.loss_time + kLossReportDuration, options_.role});
   set_datagram_header(output_.continuation_header,
                       IngressContinuation{incarnation, stream.partition});
   stream.feedback_deadline.reset();
@@ -533,13 +549,36 @@ void EdgeClient::record_hairpin_loss(std::uint32_t partition, std::uint32_t othe
 // Another thread or gateway may send all packets of this partition. Returns the next deadline.
 MonotonicTime EdgeClient::report_hairpin_loss(Stream& stream) {
   if (now_ >= stream.hairpin_loss_time + kLossReportDuration) return MonotonicTime::max();
-  if (now_ - stream.probe_time >= kLossReportInterval) {
+  return probe_leader(stream, kReportInterval);
+}
+
+bool EdgeClient::has_unconfirmed_role(const Stream& stream) const {
+  return stream.registered_role != options_.role && stream.leader &&
+         now_ - stream.contact_time < kRegistrationTimeout;
+}
+
+// A leader can report the failure of a gateway only if it knows it.
+void EdgeClient::report_role() {
+  next_role_report_time_ = now_ + kReportInterval;
+  for (Stream& stream : streams_) {
+    if (has_unconfirmed_role(stream)) {
+      probe_leader(stream, kReportInterval);
+    } else if (options_.role != EdgeRole::kClient && stream.is_served &&
+               (!stream.leader || now_ - stream.contact_time >= kRegistrationTimeout)) {
+      probe_leader(stream, kLeaderSearchInterval);
+    }
+  }
+}
+
+// Sends the ingress header once per `interval`. Returns the next deadline.
+MonotonicTime EdgeClient::probe_leader(Stream& stream, Duration interval) {
+  if (now_ - stream.probe_time >= interval) {
     stream.probe_time = now_;
-    if (!stream.leader || now_ - stream.contact_time >= 2 * kLossReportInterval)
+    if (!stream.leader || now_ - stream.contact_time >= 2 * kReportInterval)
       locator_.refresh(GroupId::for_partition(stream.partition), now_);
     if (stream.leader) stream.link.send_report(/*is_probe=*/true, prepare_output(stream));
   }
-  return stream.probe_time + kLossReportInterval;
+  return stream.probe_time + interval;
 }
 
 void EdgeClient::report_lost_records(Stream& stream, EdgeSequence end) {

@@ -35,7 +35,9 @@ struct EdgeOptions {
   bool sends_commands = false;
   // For a sender that cannot wait, and so calls admit_record. It has no effect in capture time.
   bool sheds_load = false;
-  bool is_gateway = false;  // As in IngressHeader.
+  EdgeRole role = EdgeRole::kClient;  // It has no effect in capture time.
+  // Selects the partitions with which a gateway registers before it has records for them.
+  std::function<bool(std::uint32_t)> serves_partition = [](std::uint32_t) { return true; };
 };
 
 struct EdgeCounters {
@@ -100,6 +102,8 @@ class EdgeClient {
 
   // Tells the leaders that no router sends to this gateway any more, so that its exit is no loss.
   void report_stop();
+  // Returns whether a leader that was recently reachable has not yet replicated that report.
+  bool has_unconfirmed_stop() const;
 
   // Tells the functions that the next records may have waited for `duration` before their caller
   // could read them.
@@ -174,6 +178,7 @@ class EdgeClient {
 
   struct Stream {
     std::uint16_t partition = 0;
+    bool is_served = false;  // As EdgeOptions::serves_partition.
     Generation generation = 0;
     std::uint64_t term = 0;
     std::optional<SocketAddress> leader;
@@ -208,6 +213,7 @@ class EdgeClient {
     std::optional<MonotonicTime> feedback_deadline;
     MonotonicTime progress_time;
     MonotonicTime probe_time;
+    std::optional<EdgeRole> registered_role = EdgeRole::kClient;  // Empty if it is unknown.
     MonotonicTime contact_time;  // When the leader last confirmed `generation`.
     Duration latency{};          // Smoothed, from the closing of a frame to its last outcome.
   };
@@ -231,6 +237,9 @@ class EdgeClient {
   void retire_record(Stream& stream, Visitor visit);
   void report_lost_records(Stream& stream, EdgeSequence end);
   MonotonicTime report_hairpin_loss(Stream& stream);
+  bool has_unconfirmed_role(const Stream& stream) const;
+  void report_role();
+  MonotonicTime probe_leader(Stream& stream, Duration interval);
 
   Transport& transport_;
   GroupLocator& locator_;
@@ -248,6 +257,7 @@ class EdgeClient {
   DelaySummary delays_;
   Duration input_delay_{};
   MonotonicTime input_delay_end_;
+  MonotonicTime next_role_report_time_;
   MonotonicTime now_;
 };
 

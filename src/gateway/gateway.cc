@@ -13,6 +13,7 @@ constexpr std::size_t kHandoffQueueBytes = std::size_t{32} << 20U;
 constexpr Duration kMaxWorkerWait = 50ms;
 // A gateway that has had no packet for this long before its stop is assumed to have no routes.
 constexpr Duration kMinUnroutedDuration = 1s;
+constexpr Duration kStopReportTimeout = 1s;
 
 Json to_json(const TrafficCounter& counter) {
   return {{"packets", counter.packet_count}, {"bytes", counter.byte_count}};
@@ -169,7 +170,19 @@ void Gateway::drain(Duration timeout) {
   bool may_lose_packets = has_packets_in_flight;
   visit_workers(
       [&](GatewayWorker& worker) { may_lose_packets |= worker.has_input_since(idle_start_time); });
-  if (!may_lose_packets) visit_workers(&GatewayWorker::report_stop);
+  if (!may_lose_packets) report_stop();
+}
+
+void Gateway::report_stop() {
+  visit_workers(&GatewayWorker::report_stop);
+  const MonotonicTime deadline = get_monotonic_time() + kStopReportTimeout;
+  for (; get_monotonic_time() < deadline; std::this_thread::sleep_for(1ms)) {
+    bool is_unconfirmed = false;
+    visit_workers([&](GatewayWorker& worker) {
+      is_unconfirmed |= worker.get_client().get_edge().has_unconfirmed_stop();
+    });
+    if (!is_unconfirmed) return;
+  }
 }
 
 Json Gateway::build_report(const FunctionRegistry& registry) {

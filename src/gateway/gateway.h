@@ -68,6 +68,8 @@ class Gateway {
     std::jthread thread;
   };
 
+  void report_stop();
+
   ClusterLayout layout_;
   std::deque<HandoffQueue> queues_;
   std::deque<WorkerThread> threads_;

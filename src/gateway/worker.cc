@@ -207,7 +207,11 @@ void GatewayWorker::open_session(const ClusterAccess& access) {
   const Route route = find_route(/*source_ip=*/0, access.store_addresses.front());
   EdgeOptions options{.ignores_payload_waivers = options_.ignores_payload_waivers,
                       .sheds_load = !options_.queues_overload,
-                      .is_gateway = true};
+                      .role = options_.role};
+  options.serves_partition = [this,
+                              count = access.layout.partition_count](std::uint32_t partition) {
+    return choose_sending_thread({}, partition, count, handoffs_.size()) == index_;
+  };
   options.max_queued_byte_count =
       std::clamp(kTotalQueueBytes / access.layout.partition_count, kMinPartitionQueueBytes,
                  options.max_queued_byte_count);

@@ -16,9 +16,10 @@
 namespace chainkeeper {
 
 struct WorkerOptions {
-  Duration flush_interval = 500us;                           // As in FlushSchedule.
-  bool ignores_payload_waivers = false;                      // As in EdgeOptions.
-  bool queues_overload = false;                              // Instead of shedding it.
+  Duration flush_interval = 500us;       // As in FlushSchedule.
+  bool ignores_payload_waivers = false;  // As in EdgeOptions.
+  bool queues_overload = false;          // Instead of shedding it.
+  EdgeRole role = EdgeRole::kGateway;
   MonotonicTime initial_plan_expiry = MonotonicTime::max();  // As in Forwarder::set_plan.
 };
 

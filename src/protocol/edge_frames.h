@@ -17,6 +17,12 @@ namespace chainkeeper {
 
 using EdgeSequence = std::uint64_t;
 
+enum class EdgeRole : std::uint8_t {
+  kClient,             // No router sends packets to it. A gateway becomes one in a lossless stop.
+  kGateway,            // Its failure loses the packets that routers send to it.
+  kAnnouncingGateway,  // Likewise, until the routing protocol has withdrawn its routes.
+};
+
 // Followed by a StreamHeader.
 struct IngressHeader {
   static constexpr DatagramType kType = DatagramType::kIngress;
@@ -32,8 +38,7 @@ struct IngressHeader {
   bool sends_commands = false;
   std::uint32_t wait_milliseconds = 0;  // Of the oldest record that is not stamped.
   bool has_recent_loss = false;         // As in Context::has_recent_edge_loss.
-  // Its failure loses the packets that routers send to it. A gateway clears it in a lossless stop.
-  bool is_gateway = false;
+  EdgeRole role = EdgeRole::kClient;
 };
 
 // Followed by a SegmentHeader.
@@ -82,6 +87,7 @@ struct EgressHeader {
   // overload.
   bool is_catching_up = false;
   std::uint64_t reload_end_sequence = 0;  // A reload has withdrawn the waivers of earlier stamps.
+  EdgeRole registered_role = EdgeRole::kClient;  // Of the edge, in the replicated state.
 };
 
 // Follows the FrameSize, and is followed by the merged actions of committed records of one run.
@@ -95,7 +101,7 @@ struct EgressFrameHeader {
 // What precedes the segment in a datagram.
 inline constexpr std::size_t kIngressHeaderBytes = 86;
 inline constexpr std::size_t kIngressContinuationBytes = 24;
-inline constexpr std::size_t kEgressHeaderBytes = 87;
+inline constexpr std::size_t kEgressHeaderBytes = 88;
 static_assert(kIngressContinuationBytes <= kAuthenticatedContinuationBytes);
 static_assert(static_cast<std::uint8_t>(IngressContinuation::kType) == kContinuationDatagramType);
 

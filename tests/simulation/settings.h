@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "config/chain_config.h"
+#include "protocol/edge_frames.h"
 #include "protocol/types.h"
 #include "simulation/network.h"
 
@@ -53,7 +54,7 @@ struct Settings {
 
   std::size_t max_datagram_byte_count = 1472;
   bool sends_commands = true;
-  bool edges_are_gateways = false;
+  EdgeRole edge_role = EdgeRole::kClient;
   bool uses_default_scan_timeouts = false;
   Duration mean_burst_interval = 5ms;  // Of each edge.
   int max_burst_packet_count = 8;

@@ -17,7 +17,7 @@ TrafficEdge::TrafficEdge(Transport& transport, const ClusterAccess& access, cons
       client_(transport, access,
               {.max_datagram_byte_count = settings.max_datagram_byte_count,
                .sends_commands = settings.sends_commands,
-               .is_gateway = settings.edges_are_gateways}),
+               .role = settings.edge_role}),
       random_(transport.get_id().incarnation),
       source_(random_.draw(), settings.max_payload_byte_count, settings.max_flow_packet_count),
       pending_records_(plan.partition_count) {

@@ -99,7 +99,8 @@ void AttemptReporter::report_failure(const FlowKey& flow, std::uint32_t sequence
   if ((defers_event || has_subscriber_sources()) && schedule_review(failure.source, now) &&
       defers_event) {
     // The timeout has included the current round trip already.
-    failure.report_time = now + settings_.get_grace_period() - queueing_delay_.get_round_trip();
+    failure.report_time =
+        now + queueing_delay_.get_report_delay(context) - queueing_delay_.get_round_trip();
   }
   call_source(direction_, failure, context);
 }
@@ -170,7 +171,7 @@ void AttemptReporter::review_source(ReviewTable::Row review, Context& context) c
                           *review == kExcusedFailureTime},
               context);
   if (*review == kExcusedFailureTime) return;
-  const Time grace_end = *review + settings_.get_grace_period();
+  const Time grace_end = *review + queueing_delay_.get_report_delay(context);
   if (now < grace_end) {
     review.set_deadline(grace_end);
   } else if (watermark < grace_end) {

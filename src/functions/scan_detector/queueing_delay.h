@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <chrono>
 #include <optional>
+#include <utility>
 
 #include "chainkeeper/context.h"
 #include "chainkeeper/packet.h"
@@ -25,8 +26,9 @@ class QueueingDelay {
     return packet_time != nullptr && now >= *packet_time + kMinIdleTime;
   }
 
-  // Requires the context of a packet. If the packet reports a loss after a grace period without
-  // packets, returns the start of that gap: no earlier report could reach the timeouts in it.
+  // Requires the context of a packet. If the packet reports a loss that may have caused earlier
+  // timeouts, returns the time after which those ran. No report could reach them, because the
+  // partition had no packets for a grace period, or because they preceded the failure's detection.
   std::optional<Time> record_packet(const Packet& packet, const Context& context) {
     if (!context.has_live_clock()) return std::nullopt;
     const Time now = context.get_time();
@@ -35,10 +37,21 @@ class QueueingDelay {
     if (packet_time == nullptr || now >= previous_time + kPacketTimeResolution) {
       *packet_time_.find_or_insert({}) = now;
     }
-    record_delay(packet, context);
-    if (now < previous_time + settings_.get_grace_period() || get_loss_time() != now) [[likely]]
+    if (!record_delay(packet, context)) [[likely]]
       return std::nullopt;
-    return previous_time;
+    const Time previous_loss_time = std::exchange(*loss_time_.find_or_insert({}), now);
+    const Duration lag = get_loss_report_lag();
+    if (now >= previous_time + settings_.get_grace_period() ||
+        (lag > Duration::zero() && now >= previous_loss_time + settings_.attempt_timeout)) {
+      return previous_time - lag;
+    }
+    return std::nullopt;
+  }
+
+  // Returns how long a detection by a timeout waits for late answers and for the report of a loss.
+  Duration get_report_delay(const Context& context) const {
+    return std::max(settings_.get_grace_period(),
+                    context.has_live_clock() ? get_loss_report_lag() : Duration::zero());
   }
 
   // Returns how long a pending attempt and its answer may have waited together.
@@ -66,26 +79,31 @@ class QueueingDelay {
   static constexpr std::chrono::milliseconds kPacketTimeResolution{50};
   static constexpr std::chrono::seconds kMinIdleTime{30};
 
-  void record_delay(const Packet& packet, const Context& context) {
-    if (context.has_recent_edge_loss()) [[unlikely]] {
-      *loss_time_.find_or_insert({}) = context.get_time();
-    }
+  // Returns by how much a timeout can precede the report that its answer was lost.
+  Duration get_loss_report_lag() const {
+    return std::max(kMaxEdgeLossReportDelay - settings_.attempt_timeout, Duration::zero());
+  }
+
+  // Returns whether the packet reports a loss, or a delay that counts as one.
+  bool record_delay(const Packet& packet, const Context& context) {
+    bool has_loss = context.has_recent_edge_loss();
     const Duration delay = context.get_queueing_delay();
     if (delay <= kMaxIgnoredDelay) [[likely]]
-      return;
+      return has_loss;
     // Such a late answer may find neither its target nor its mapping in an earlier NAT, so it has
     // the effect of a lost one.
     if (delay >= std::min<Duration>(
                      {settings_.window, settings_.short_flow_timeout, settings_.attempt_timeout})) {
-      *loss_time_.find_or_insert({}) = context.get_time();
+      has_loss = true;
       // Its delay may be another partition's, and then predicts no delay of later attempts.
-      if (packet.is_hairpin) return;
+      if (packet.is_hairpin) return true;
     }
     const Time deadline = std::chrono::ceil<std::chrono::seconds>(context.get_time() + 2 * delay +
                                                                   settings_.attempt_timeout);
     const auto round_trip = round_trip_.find_or_insert({}, deadline);
     *round_trip = std::max(*round_trip, 2 * delay);
     round_trip.set_deadline(std::max(round_trip.get_deadline(), deadline));
+    return has_loss;
   }
 
   const Settings& settings_;

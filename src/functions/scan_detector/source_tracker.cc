@@ -317,7 +317,8 @@ std::optional<Detection> SourceTracker::detect_scan(SourceRow source,
   const auto usual_count = std::max<std::uint32_t>(answer_count, operation.missing_answer_count);
   if (!operation.rule.exceeds_ratio(source->target_count, usual_count)) return std::nullopt;
   source->block_kind = operation.rule.block_kind;
-  source->block_end = now + operation.rule.block_duration;
+  source->block_end = std::clamp(operation.report_time, now, now + kMaxEdgeLossReportDelay) +
+                      operation.rule.block_duration;
   source->is_provisional = 1;
   refresh_source(source, now);
   const DetectionRow recent = recent_detections_.find_or_insert(source.get_key());

@@ -1,59 +1,63 @@
 #pragma once
 
-#include <utility>
-
 #include "base/monotonic_time.h"
+#include "protocol/edge_frames.h"
+
+#include "chainkeeper/context.h"
 
 namespace chainkeeper {
 
-// Tells an idle edge from one that has crashed, is paused or is cut off. Such an edge cannot report
-// the packets that it loses, so the leader reports them with the packets of the other edges.
+// Tells an idle gateway from one that has crashed, is paused or is cut off. Such a gateway cannot
+// report the packets that it loses, so the leader reports them with the packets of the other edges.
 class EdgeLiveness {
  public:
-  // Any datagram counts. An edge that is back reports its own wait and losses.
+  // A gateway that is back reports its own wait and losses.
   void record_contact(MonotonicTime now) {
     contact_time_ = now;
     next_probe_time_ = now + kProbeInterval;
     probe_count_ = 0;
-    has_unreported_loss_ = has_successor_ = false;
+    has_successor_ = false;
   }
 
-  // A new edge has appeared. Unless this one answers again, the new one has taken its traffic.
+  // Continues the watch of an earlier leader. The first probe is due at once.
+  void resume_watch(bool has_failed) {
+    next_probe_time_ = contact_time_;
+    probe_count_ = has_failed ? kMaxProbeCount + 1 : 0;
+  }
+
+  // A new gateway has appeared on the same host. Unless this one answers again, the new one has
+  // taken its traffic.
   void record_successor() { has_successor_ = true; }
 
   // Returns whether the caller must send a probe. Probes are counted instead of timed, so that a
-  // pause of the leader is no failure of the edge.
+  // pause of the leader is no failure of the gateway.
   bool poll(MonotonicTime now) {
     if (now < next_probe_time_) return false;
-    has_unreported_loss_ |= probe_count_ == kMaxProbeCount;
-    ++probe_count_;
+    if (!has_failed()) ++probe_count_;
     next_probe_time_ = now + (has_failed() ? kProbeInterval : kRetryInterval);
     return true;
   }
 
-  // Returns whether a packet that is stamped at `now` must report a loss.
-  bool take_loss(MonotonicTime now) {
-    return std::exchange(has_unreported_loss_, false) ||
-           (has_failed() && !has_successor_ && now < contact_time_ + kMaxRerouteDuration);
+  bool has_failed() const { return probe_count_ > kMaxProbeCount; }
+
+  // Returns whether a gateway with `role` has failed, and routers no longer send packets to it.
+  bool has_lost_routes(EdgeRole role, MonotonicTime now) const {
+    return has_failed() && (has_successor_ || (role == EdgeRole::kAnnouncingGateway &&
+                                               now >= contact_time_ + kMaxWithdrawalDuration));
   }
 
-  bool awaits_reply() const { return probe_count_ > 0; }
-  MonotonicTime get_contact_time() const { return contact_time_; }
   MonotonicTime get_next_probe_time() const { return next_probe_time_; }
 
  private:
   static constexpr Duration kProbeInterval = 400ms;
   static constexpr Duration kRetryInterval = 100ms;
   static constexpr int kMaxProbeCount = 6;
-  // Routers may send packets to a failed edge for this long.
-  static constexpr Duration kMaxRerouteDuration = 10s;
-
-  bool has_failed() const { return probe_count_ > kMaxProbeCount; }
+  static_assert(kProbeInterval + kMaxProbeCount * kRetryInterval < kMaxEdgeLossReportDelay);
+  static constexpr Duration kMaxWithdrawalDuration = 10s;
 
   MonotonicTime contact_time_;
   MonotonicTime next_probe_time_;
   int probe_count_ = 0;  // Since `contact_time_`.
-  bool has_unreported_loss_ = false;
   bool has_successor_ = false;
 };
 

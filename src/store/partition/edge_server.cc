@@ -1,6 +1,7 @@
 #include "store/partition/edge_server.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "runtime/payload_waiver.h"
 
@@ -43,6 +44,12 @@ EdgeServer::EdgeServer(LeaderContext& context)
       send_report(get_or_add_edge(id, session.address), /*is_probe=*/true);
     }
   }
+  for (const auto& [id, registration] : context_.state.get_gateways().registrations) {
+    Edge& edge = get_or_add_edge(id, registration.address);
+    edge.role = registration.role;
+    edge.registration = registration;
+    edge.liveness.resume_watch(registration.has_failed);
+  }
   report_delay();
 }
 
@@ -55,24 +62,21 @@ void EdgeServer::handle_datagram(const SocketAddress& from, const IngressHeader&
     return;
   }
   const MonotonicTime now = context_.store.now;
-  if (header.is_gateway && !edges_.contains(header.edge_incarnation)) {
-    for (auto& [id, other] : edges_) other.liveness.record_successor();
-    // In a restart, routers may have sent packets while neither process ran.
-    if (std::exchange(has_stopped_gateway_, false)) stamper_.record_loss();
-  }
   Edge& edge = get_or_add_edge(header.edge_incarnation, from);
   edge.address = from;
   edge.sends_commands = header.sends_commands;
-  has_stopped_gateway_ |= edge.is_gateway && !header.is_gateway;
-  edge.is_gateway = header.is_gateway;
+  edge.contact_time = now;
+  // A gateway that receives nothing still sends probes while it holds its packets.
+  if (!stream_header.segment.is_probe || header.wait_milliseconds == 0)
+    edge.liveness.record_contact(now);
+  if (!edge.liveness.has_lost_routes(header.role, now)) record_role(edge, header.role);
   record_condition(
       edge, header,
       edge.max_datagram_byte_count == 0 ? Duration::max() : now - edge.last_frame_time);
   if (get_stall_duration(edge) >= kWorkingEdgeInterval) edge.stall_end_time = now;
-  const bool is_idle_reply = edge.liveness.awaits_reply() && reader.is_at_end() &&
-                             edge.wait == 0s && edge.acknowledged == edge.accepted;
-  if (!is_idle_reply) edge.last_frame_time = now;
-  edge.liveness.record_contact(now);
+  const bool is_idle = edge.is_gateway() && reader.is_at_end() && edge.wait == 0s &&
+                       edge.acknowledged == edge.accepted;
+  if (!is_idle) edge.last_frame_time = now;
   if (header.generation != context_.generation || header.term != context_.term) {
     edge.feedback_deadline = now;
     return;
@@ -133,12 +137,25 @@ EdgeServer::Edge& EdgeServer::get_or_add_edge(EdgeId id, const SocketAddress& ad
     edge.address = address;
     edge.last_frame_time = edge.delivery_time = edge.stall_end_time = context_.store.now;
     edge.liveness.record_contact(context_.store.now);
-    edge.is_gateway = session.has_packets;
+    edge.contact_time = context_.store.now;
     edge.accepted = session.stamped;
     edge.acknowledged = edge.proposed_acknowledged = session.acknowledged;
     edge.stream = DatagramStream(first_stream_offset_);
   }
   return edge;
+}
+
+void EdgeServer::record_role(Edge& edge, EdgeRole role) {
+  if (std::exchange(edge.role, role) == role) return;
+  if (!edge.is_gateway()) {
+    has_stopped_gateway_ = true;
+    return;
+  }
+  for (auto& [id, other] : edges_) {
+    if (id != edge.id && other.address.ip == edge.address.ip) other.liveness.record_successor();
+  }
+  // In a restart, routers may have sent packets while neither process ran.
+  if (std::exchange(has_stopped_gateway_, false)) stamper_.record_loss();
 }
 
 void EdgeServer::record_condition(Edge& edge, const IngressHeader& header, Duration silence) {
@@ -179,8 +196,8 @@ bool EdgeServer::accept_frame(Edge& edge, ByteView frame) {
   }
   delay_reporter_.record_edge_wait(edge.wait + first_pass_wait, get_session(edge.id));
   if (!edge.sends_commands) {
-    for (auto& [id, other] : edges_) {
-      if (other.liveness.take_loss(context_.store.now)) stamper_.record_loss();
+    for (const auto& [id, other] : edges_) {
+      if (other.is_losing_packets()) stamper_.record_loss();
     }
   }
   stamper_.set_edge_condition(edge.wait, first_pass_wait, context_.store.now < loss_report_end_);
@@ -234,11 +251,20 @@ MonotonicTime EdgeServer::poll_edge(Edge& edge) {
 }
 
 MonotonicTime EdgeServer::poll_liveness(Edge& edge) {
-  if (!edge.is_gateway || context_.store.layout.clock_mode != ClockMode::kLive) {
-    return MonotonicTime::max();
-  }
+  if (!edge.is_gateway() && edge.registration.role == edge.role) return MonotonicTime::max();
   if (edge.liveness.poll(context_.store.now)) send_report(edge, /*is_probe=*/true);
+  if (edge.is_losing_packets()) stamper_.record_loss();
+  if (edge.liveness.has_lost_routes(edge.role, context_.store.now)) edge.role = EdgeRole::kClient;
+  update_registration(edge);
   return edge.liveness.get_next_probe_time();
+}
+
+void EdgeServer::update_registration(Edge& edge) {
+  const bool has_failed = edge.is_losing_packets();
+  if (edge.registration.role == edge.role && edge.registration.has_failed == has_failed) return;
+  edge.registration = {edge.address, edge.role, has_failed};
+  context_.propose(GatewayEntry{edge.id, edge.registration, stamper_.has_unreported_loss(),
+                                has_stopped_gateway_});
 }
 
 // P1: a session holds only outcomes whose commit entry is on a majority.
@@ -272,13 +298,17 @@ void EdgeServer::release_frame(Edge& edge, const OutcomeFrame& outcomes) {
 // The caller sends at least one datagram.
 StreamOutput& EdgeServer::prepare_output(Edge& edge) {
   const EdgeSession& session = get_session(edge.id);
+  const auto& registrations = context_.state.get_gateways().registrations;
+  const auto registration = registrations.find(edge.id);
   output_.peer = edge.address;
   output_.is_authenticated_whole = edge.sends_commands;
   set_datagram_header(
       output_.header,
-      EgressHeader{edge.id, context_.partition, context_.generation, context_.term,
-                   session.acknowledged, session.stamped, edge.accepted, edge.is_window_full,
-                   context_.store.now < catch_up_end_, stamper_.get_reload_end_sequence()});
+      EgressHeader{
+          edge.id, context_.partition, context_.generation, context_.term, session.acknowledged,
+          session.stamped, edge.accepted, edge.is_window_full, context_.store.now < catch_up_end_,
+          stamper_.get_reload_end_sequence(),
+          registration == registrations.end() ? EdgeRole::kClient : registration->second.role});
   edge.stream.set_max_payload_bytes(std::min(
       edge.max_datagram_byte_count, output_.transport.get_max_payload_bytes(edge.address)));
   edge.reported_stamped = session.stamped;
@@ -334,7 +364,8 @@ bool EdgeServer::has_edge_contact() const {
 
 // The caller erases `edge`. It forfeits the outcomes that it lacks.
 void EdgeServer::close_edge(Edge& edge) {
-  if (edge.liveness.take_loss(context_.store.now)) stamper_.record_loss();
+  record_role(edge, EdgeRole::kClient);
+  update_registration(edge);
   const EdgeSession& session = get_session(edge.id);
   if (session.acknowledged < session.stamped) {
     context_.propose(AcknowledgeEntry{edge.id, session.stamped});
@@ -346,7 +377,8 @@ void EdgeServer::close_edge(Edge& edge) {
 bool EdgeServer::evict_idle_edge() {
   const auto is_busy = [](const Edge& edge) { return edge.acknowledged < edge.accepted; };
   const auto oldest = std::ranges::min_element(edges_, {}, [&](const auto& entry) {
-    return std::pair(is_busy(entry.second), entry.second.last_frame_time);
+    return std::tuple(is_busy(entry.second), entry.second.is_gateway(),
+                      entry.second.last_frame_time);
   });
   Edge& edge = oldest->second;
   if (is_busy(edge) || context_.state.get_stamped_byte_count() < edge.last_stamp_byte_count)
@@ -357,12 +389,13 @@ bool EdgeServer::evict_idle_edge() {
 }
 
 bool EdgeServer::has_expired(const Edge& edge) {
-  const Duration silence = context_.store.now - edge.liveness.get_contact_time();
+  const Duration silence = context_.store.now - edge.contact_time;
   const Duration timeout = context_.store.options.node.timeouts.edge_timeout;
   if (silence < timeout && get_stall_duration(edge) < kBlockingEdgeTimeout) return false;
   // Its stamps must be applied before it is forgotten, or a resend could be stamped twice.
   if (context_.state.get_stamped_byte_count() < edge.last_stamp_byte_count) return false;
-  if (silence >= timeout) return true;
+  // After a pause of the leader, a gateway has not had its probes yet.
+  if (silence >= timeout) return !edge.is_gateway() || edge.liveness.has_failed();
   if (!stamper_.is_window_half_full() || get_session(edge.id).frames.empty() ||
       context_.store.now < next_blocking_check_time_) {
     return false;

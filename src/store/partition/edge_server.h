@@ -36,10 +36,11 @@ class EdgeServer {
     SocketAddress address;
     std::size_t max_datagram_byte_count = 0;  // 0 until the edge has addressed this leader.
     bool sends_commands = false;
-    bool is_gateway =
-        false;  // Until it has addressed this leader, any edge with packets may be one.
+    EdgeRole role = EdgeRole::kClient;
+    GatewayRegistration registration;  // The latest that is in the log or proposed.
     EdgeLiveness liveness;
-    MonotonicTime last_frame_time;  // Excludes the replies of an idle edge to probes.
+    MonotonicTime contact_time;     // Of its last datagram.
+    MonotonicTime last_frame_time;  // Excludes the probes and replies of an idle gateway.
     MonotonicTime stall_end_time;   // Of its last stall; initially the time of its first contact.
     Duration wait{};                // As in IngressHeader.
     DatagramStream stream;
@@ -57,14 +58,19 @@ class EdgeServer {
         delivery_time;  // When it last acknowledged an outcome, or had none to acknowledge.
     std::optional<MonotonicTime> acknowledge_deadline;
     MonotonicTime last_send_time;
+
+    bool is_gateway() const { return role != EdgeRole::kClient; }
+    bool is_losing_packets() const { return is_gateway() && liveness.has_failed(); }
   };
 
   const EdgeSession& get_session(EdgeId id) const;
   Edge& get_or_add_edge(EdgeId id, const SocketAddress& address);
+  void record_role(Edge& edge, EdgeRole role);
   void record_condition(Edge& edge, const IngressHeader& header, Duration silence);
   bool accept_frame(Edge& edge, ByteView frame);
   MonotonicTime poll_edge(Edge& edge);
   MonotonicTime poll_liveness(Edge& edge);
+  void update_registration(Edge& edge);
   void release_frames(Edge& edge, const EdgeSession& session);
   void release_frame(Edge& edge, const OutcomeFrame& outcomes);
   StreamOutput& prepare_output(Edge& edge);
@@ -86,7 +92,7 @@ class EdgeServer {
   MonotonicTime next_blocking_check_time_;
   MonotonicTime catch_up_end_;
   MonotonicTime loss_report_end_;
-  bool has_stopped_gateway_ = false;  // Since the last new gateway appeared.
+  bool has_stopped_gateway_ = context_.state.get_gateways().has_stopped_gateway;
 };
 
 }  // namespace chainkeeper

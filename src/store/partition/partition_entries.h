@@ -118,9 +118,23 @@ struct AlarmEntry {
   bool is_halt = false;
 };
 
+struct GatewayRegistration {
+  SocketAddress address;
+  EdgeRole role = EdgeRole::kClient;
+  bool has_failed = false;
+};
+
+// Lets later leaders watch a gateway that sends them nothing. EdgeRole::kClient removes it.
+struct GatewayEntry {
+  EdgeId edge = 0;
+  GatewayRegistration registration;
+  bool has_unreported_loss = false;  // The stamp of the next packet must report a loss.
+  bool has_stopped_gateway = false;  // Since the last new gateway appeared.
+};
+
 using PartitionEntry =
     std::variant<StampEntry, CommitEntry, AcknowledgeEntry, AcknowledgeEventsEntry, AssignEntry,
                  PauseEntry, RecoveryEntry, ShardRecoveryEntry, ClockOffsetEntry, ChainEntry,
-                 BuildEntry, DelayEntry, AlarmEntry>;
+                 BuildEntry, DelayEntry, AlarmEntry, GatewayEntry>;
 
 }  // namespace chainkeeper

@@ -9,6 +9,8 @@
 #include "runtime/event.h"
 #include "runtime/outcome.h"
 
+#include "chainkeeper/detail/stamp_delay.h"
+
 namespace chainkeeper {
 namespace {
 
@@ -93,6 +95,8 @@ void PartitionState::apply_stamp(LogIndex index, StampEntry& entry) {
   for (const RecordRun& run : entry.runs) {
     core_.stamped_byte_count += get_window_byte_count(run);
     if (run.edge != 0) add_to_session(run);
+    if (run.has_packets && detail::decode_stamp_loss(run.end_time))
+      core_.gateways.has_unreported_loss = false;
   }
   if (entry.reloaded_version != ConfigVersion{}) {
     core_.reload_end_sequence = start.next_sequence + entry.sequence_count;
@@ -252,6 +256,17 @@ void PartitionState::discard_batches(bool keeps_complete_batches) {
 void PartitionState::apply(const ShardRecoveryEntry& entry) {
   core_.shard_generations[entry.shard] = entry.generation;
   ++core_.recovery_epoch;
+}
+
+void PartitionState::apply(const GatewayEntry& entry) {
+  GatewayRegistry& gateways = core_.gateways;
+  gateways.has_unreported_loss = entry.has_unreported_loss;
+  gateways.has_stopped_gateway = entry.has_stopped_gateway;
+  if (entry.registration.role == EdgeRole::kClient) {
+    gateways.registrations.erase(entry.edge);
+  } else {
+    gateways.registrations[entry.edge] = entry.registration;
+  }
 }
 
 void PartitionState::apply(const DelayEntry& entry) {

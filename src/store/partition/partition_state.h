@@ -45,6 +45,13 @@ struct EdgeSession {
   std::deque<OutcomeFrame> frames;  // Not completely acknowledged.
 };
 
+// The result of all GatewayEntry values.
+struct GatewayRegistry {
+  std::map<EdgeId, GatewayRegistration> registrations;
+  bool has_unreported_loss = false;
+  bool has_stopped_gateway = false;
+};
+
 // The deltas of a committed batch, kept for standbys.
 struct RetainedBatch {
   Time end_time;
@@ -91,6 +98,7 @@ class PartitionState final : public StateMachine {
   }
 
   const std::map<EdgeId, EdgeSession>& get_sessions() const { return core_.sessions; }
+  const GatewayRegistry& get_gateways() const { return core_.gateways; }
   const EventLog& get_event_log() const { return core_.event_log; }
   // Returns the end of what readers may get: the checkpoint, except between a recovery and the
   // commit of its generation's first batch.
@@ -151,6 +159,7 @@ class PartitionState final : public StateMachine {
   struct Core {
     std::deque<StampedBatch> pending_batches;  // Stamped, and not committed.
     std::map<EdgeId, EdgeSession> sessions;
+    GatewayRegistry gateways;
     EventLog event_log;
     Chain chain;
     BatchIndex chain_start = 0;
@@ -200,6 +209,7 @@ class PartitionState final : public StateMachine {
   void apply(const RecoveryEntry& entry);
   void apply(const ShardRecoveryEntry& entry);
   void apply(const DelayEntry& entry);
+  void apply(const GatewayEntry& entry);
   void apply(const ClockOffsetEntry& entry) {
     core_.clock_offsets[get_stamped().batch + 1] = entry;
   }

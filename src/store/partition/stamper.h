@@ -30,6 +30,7 @@ class Stamper {
 
   // The stamp of the next packet reports a loss, however late that packet comes.
   void record_loss() { has_unreported_loss_ = true; }
+  bool has_unreported_loss() const { return has_unreported_loss_; }
 
   // PartitionState::get_stamped_byte_count reaches this once all records added so far are stamped.
   std::uint64_t get_accepted_byte_count() const { return accepted_byte_count_; }
@@ -67,7 +68,7 @@ class Stamper {
   Duration first_pass_wait_{};  // Of the last frame.
   bool needs_new_run_ = false;
   bool has_edge_loss_ = false;
-  bool has_unreported_loss_ = false;
+  bool has_unreported_loss_ = context_.state.get_gateways().has_unreported_loss;
   bool awaits_first_packet_ = true;  // Of this leader.
   Time time_;
   Time clock_report_time_;

@@ -9,9 +9,9 @@ namespace {
 class EdgeCrashTest : public Scenario {
  protected:
   // Both edges have sent packets, and are idle.
-  Cluster& start_idle_cluster(bool edges_are_gateways = true,
+  Cluster& start_idle_cluster(EdgeRole edge_role = EdgeRole::kGateway,
                               bool uses_default_scan_timeouts = true) {
-    settings.edges_are_gateways = edges_are_gateways;
+    settings.edge_role = edge_role;
     settings.function_types = {"scan_detector"};
     settings.uses_default_scan_timeouts = uses_default_scan_timeouts;
     settings.sends_commands = false;
@@ -24,8 +24,8 @@ class EdgeCrashTest : public Scenario {
   }
 
   // Their timeouts are a scan.
-  static void send_attempts(Cluster& cluster) {
-    for (std::uint16_t port = 100; port < 104; ++port) submit_packet(cluster, kTcp, port);
+  static void send_attempts(Cluster& cluster, std::uint16_t first_port = 100) {
+    for (int index = 0; index < 4; ++index) submit_packet(cluster, kTcp, first_port + index);
     cluster.run_for(10ms);
   }
 
@@ -38,11 +38,15 @@ class EdgeCrashTest : public Scenario {
     return count_events("\"100.64.1.1\"");
   }
 
-  static void stop_edge(Cluster& cluster, std::size_t index) {
+  static void stop_edge(Cluster& cluster, std::size_t index, Duration stop_duration = 10ms) {
     cluster.get_edge(index).get_client().report_stop();
     cluster.get_edges()[index]->wake();
-    cluster.run_for(10ms);
+    cluster.run_for(stop_duration);
     cluster.get_network().kill(*cluster.get_edges()[index]);
+  }
+
+  void kill_leader(Cluster& cluster) {
+    cluster.get_network().kill(*wait_for_leader(kFirstPartition).process);
   }
 
   static void restart_first_edge(Cluster& cluster) {
@@ -58,7 +62,7 @@ TEST_F(EdgeCrashTest, IdleEdgeExcusesNoScan) {
 }
 
 TEST_F(EdgeCrashTest, EndOfAReplayExcusesNoScan) {
-  Cluster& cluster = start_idle_cluster(/*edges_are_gateways=*/false);
+  Cluster& cluster = start_idle_cluster(EdgeRole::kClient);
   send_attempts(cluster);
   cluster.get_network().kill(*cluster.get_edges()[1]);
   EXPECT_EQ(count_scans_after_traffic(cluster), 1);
@@ -136,44 +140,138 @@ TEST_F(EdgeCrashTest, RestartAfterALosslessStopReportsALoss) {
   EXPECT_EQ(count_scans_after_traffic(cluster, 2s), 0);
 }
 
-using EdgeCrashKnownIssueTest = EdgeCrashTest;
-
-TEST_F(EdgeCrashKnownIssueTest, CrashWithAShortAttemptTimeoutBlocksNobody) {
-  Cluster& cluster =
-      start_idle_cluster(/*edges_are_gateways=*/true, /*uses_default_scan_timeouts=*/false);
+TEST_F(EdgeCrashTest, StopWhoseFirstDatagramIsLostExcusesNoScan) {
+  Cluster& cluster = start_idle_cluster();
+  cluster.get_network().isolate(*cluster.get_edges()[1], 20ms);
+  stop_edge(cluster, 1, 200ms);
   send_attempts(cluster);
-  cluster.get_network().kill(*cluster.get_edges()[1]);
-  const std::size_t scan_count = count_scans_after_traffic(cluster, 520ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scan_count, 0), "Which is: 1");
+  EXPECT_EQ(count_scans_after_traffic(cluster), 1);
 }
 
-TEST_F(EdgeCrashKnownIssueTest, AnswersThatAreRoutedToAnEdgeLongAfterItsFailureBlockNobody) {
+TEST_F(EdgeCrashTest, FailoverAfterALosslessStopExcusesNoScan) {
+  Cluster& cluster = start_idle_cluster();
+  stop_edge(cluster, 1);
+  kill_leader(cluster);
+  cluster.run_for(500ms);
+  send_attempts(cluster);
+  EXPECT_EQ(count_scans_after_traffic(cluster), 1);
+}
+
+TEST_F(EdgeCrashTest, CrashWithAShortAttemptTimeoutBlocksNobody) {
+  Cluster& cluster = start_idle_cluster(EdgeRole::kGateway, /*uses_default_scan_timeouts=*/false);
+  send_attempts(cluster);
+  cluster.get_network().kill(*cluster.get_edges()[1]);
+  EXPECT_EQ(count_scans_after_traffic(cluster), 0);
+}
+
+TEST_F(EdgeCrashTest, ScanWithAShortAttemptTimeoutIsDetected) {
+  Cluster& cluster = start_idle_cluster(EdgeRole::kGateway, /*uses_default_scan_timeouts=*/false);
+  send_attempts(cluster);
+  EXPECT_EQ(count_scans_after_traffic(cluster, 2s), 1);
+}
+
+TEST_F(EdgeCrashTest, AnswersThatAreRoutedToAnEdgeLongAfterItsFailureBlockNobody) {
   Cluster& cluster = start_idle_cluster();
   cluster.get_network().kill(*cluster.get_edges()[1]);
   ASSERT_EQ(count_scans_after_traffic(cluster, 11s), 0);
   send_attempts(cluster);
-  const std::size_t scan_count = count_scans_after_traffic(cluster);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scan_count, 0), "Which is: 1");
+  ASSERT_EQ(count_scans_after_traffic(cluster, 18s), 0);
+  send_attempts(cluster, 110);
+  EXPECT_EQ(count_scans_after_traffic(cluster), 0);
+  send_attempts(cluster, 120);
+  EXPECT_EQ(count_scans_after_traffic(cluster), 1);
 }
 
-TEST_F(EdgeCrashKnownIssueTest, CrashOfAnEdgeThatWasIdleBeforeAFailoverBlocksNobody) {
+TEST_F(EdgeCrashTest, CrashOfAnEdgeThatWasIdleBeforeAFailoverBlocksNobody) {
   Cluster& cluster = start_idle_cluster();
   ASSERT_EQ(count_scans_after_traffic(cluster, 11s), 0);
-  cluster.get_network().kill(*wait_for_leader(kFirstPartition).process);
+  kill_leader(cluster);
   ASSERT_EQ(count_scans_after_traffic(cluster, 2s), 0);
   send_attempts(cluster);
   cluster.get_network().kill(*cluster.get_edges()[1]);
-  const std::size_t scan_count = count_scans_after_traffic(cluster);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scan_count, 0), "Which is: 1");
+  EXPECT_EQ(count_scans_after_traffic(cluster), 0);
 }
 
-TEST_F(EdgeCrashKnownIssueTest, AnswersThatAnEdgeLosesBeforeItsFirstPacketBlockNobody) {
+TEST_F(EdgeCrashTest, CrashOfAnIdleEdgeTogetherWithTheLeaderBlocksNobody) {
+  Cluster& cluster = start_idle_cluster();
+  ASSERT_EQ(count_scans_after_traffic(cluster, 11s), 0);
+  send_attempts(cluster);
+  kill_leader(cluster);
+  cluster.get_network().kill(*cluster.get_edges()[1]);
+  EXPECT_EQ(count_scans_after_traffic(cluster), 0);
+}
+
+TEST_F(EdgeCrashTest, AnswersThatAnEdgeLosesBeforeItsFirstPacketBlockNobody) {
   Cluster& cluster = start_idle_cluster();
   cluster.start_edge(2);
   cluster.get_edge(2).set_sending(false);
   cluster.run_for(1s);
   send_attempts(cluster);
   cluster.get_network().kill(*cluster.get_edges()[2]);
+  EXPECT_EQ(count_scans_after_traffic(cluster), 0);
+}
+
+TEST_F(EdgeCrashTest, UnreportedLossOfAForgottenEdgeSurvivesAFailover) {
+  settings.timeouts.edge_timeout = 5s;
+  Cluster& cluster = start_idle_cluster();
+  send_attempts(cluster);
+  cluster.get_network().kill(*cluster.get_edges()[1]);
+  cluster.run_for(11s);
+  kill_leader(cluster);
+  cluster.run_for(1s);
+  EXPECT_EQ(count_scans_after_traffic(cluster, 2s), 0);
+}
+
+TEST_F(EdgeCrashTest, FirstPacketOfANewLeaderReportsAFailureThatItsPredecessorDetected) {
+  Cluster& cluster = start_idle_cluster();
+  send_attempts(cluster);
+  cluster.get_network().kill(*cluster.get_edges()[1]);
+  cluster.run_for(6s);
+  kill_leader(cluster);
+  EXPECT_EQ(count_scans_after_traffic(cluster, 2s), 0);
+}
+
+TEST_F(EdgeCrashTest, AnswersThatWaitInAnEdgeThatOnlySendsBlockNobody) {
+  settings.replica_count = settings.store_count = 1;
+  Cluster& cluster = start_idle_cluster();
+  for (const Process* store : cluster.get_stores())
+    cluster.get_network().cut(*store, *cluster.get_edges()[1], 20s);
+  cluster.run_for(3s);
+  send_attempts(cluster);
+  cluster.get_edge(1).submit_record(0, RecordKind::kTick);
+  cluster.get_edges()[1]->wake();
+  EXPECT_EQ(count_scans_after_traffic(cluster), 0);
+}
+
+TEST_F(EdgeCrashTest, CrashOfAnAnnouncingEdgeExcusesNoScanAfterItsRoutesAreWithdrawn) {
+  Cluster& cluster = start_idle_cluster(EdgeRole::kAnnouncingGateway);
+  cluster.get_network().kill(*cluster.get_edges()[1]);
+  send_attempts(cluster);
+  ASSERT_EQ(count_scans_after_traffic(cluster, 11s), 0);
+  kill_leader(cluster);
+  cluster.run_for(500ms);
+  send_attempts(cluster, 110);
+  EXPECT_EQ(count_scans_after_traffic(cluster), 1);
+}
+
+TEST_F(EdgeCrashTest, NewEdgeOnAnotherHostDoesNotEndTheLossReport) {
+  Cluster& cluster = start_idle_cluster();
+  cluster.get_network().kill(*cluster.get_edges()[1]);
+  restart_first_edge(cluster);
+  ASSERT_EQ(count_scans_after_traffic(cluster, 2s), 0);
+  send_attempts(cluster);
+  EXPECT_EQ(count_scans_after_traffic(cluster), 0);
+}
+
+using EdgeCrashKnownIssueTest = EdgeCrashTest;
+
+// The leader gets the same input as from a real scan after the edge's routes were removed.
+TEST_F(EdgeCrashKnownIssueTest, AnswersThatAreRoutedToAForgottenEdgeBlockNobody) {
+  settings.timeouts.edge_timeout = 5s;
+  Cluster& cluster = start_idle_cluster();
+  cluster.get_network().kill(*cluster.get_edges()[1]);
+  ASSERT_EQ(count_scans_after_traffic(cluster, 6s), 0);
+  send_attempts(cluster);
   const std::size_t scan_count = count_scans_after_traffic(cluster);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scan_count, 0), "Which is: 1");
 }

@@ -122,7 +122,14 @@ TEST_F(ShardRecoveryTest, PartitionWithoutLeaderLearnsOfTheRecoveryWithoutContro
 
 using PartitionRecoveryTest = Scenario;
 
-TEST_F(PartitionRecoveryTest, EdgeThatWasIdleLosesNoLaterPacket) {
+class IdleEdgeRecoveryTest : public PartitionRecoveryTest,
+                             public testing::WithParamInterface<EdgeRole> {};
+
+INSTANTIATE_TEST_SUITE_P(Roles, IdleEdgeRecoveryTest,
+                         testing::Values(EdgeRole::kClient, EdgeRole::kGateway));
+
+TEST_P(IdleEdgeRecoveryTest, EdgeThatWasIdleLosesNoLaterPacket) {
+  settings.edge_role = GetParam();
   settings.partition_count = 1;
   settings.edge_count = 1;
   Cluster& cluster = start_cluster();

@@ -316,6 +316,22 @@ TEST(ScanWithdrawalTest, TimeoutsBeforeTheFirstPacketAfterALossKeepNoTargets) {
   }
 }
 
+TEST(ScanWithdrawalTest, ShortTimeoutsBeforeTheDetectionOfAFailureKeepNoTargets) {
+  for (const Duration loss_delay : {1s, 2s}) {
+    ScanChain chain({.detector_keys = "attempt_timeout = '60ms'", .partition_count = 1});
+    chain.set_queueing_delay(0s);
+    chain.send_syns(kSubscriber, kServer, 99);
+    for (Duration time{}; time <= loss_delay; time += 10ms) {
+      chain.set_edge_loss(time == loss_delay);
+      chain.send(make_segment(kSubscriber, kUnusedServer, kTcpAck));
+      chain.advance_time(10ms);
+    }
+    chain.set_edge_loss(false);
+    chain.send_exchanges(kSubscriber, offset_endpoint(kServer, 99), 1, kTcpRst);
+    EXPECT_EQ(chain.get_counters(kSubscriber).blocked, loss_delay > kMaxEdgeLossReportDelay);
+  }
+}
+
 TEST(ScanWithdrawalTest, LossExcusesNoAttemptOfItsOwnStamp) {
   ScanChain chain({.partition_count = 1});
   chain.set_queueing_delay(0s);
