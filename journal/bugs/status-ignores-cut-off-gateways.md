@@ -14,5 +14,4 @@ exited has closed its connection, and is not silent. The last silent gateway is 
 `NodeRegistryTest.KeepsASilentGatewayBeyondFiveMinutesUntilAnotherRuns` and
 `gateway_test.test_status_follows_the_gateway`, which expected `degraded` while the only gateway was paused.
 
-**Cost.** A field in the partition's report. A gateway that is cut off only from the controller counts as an outage
-while it has no packet at all to send, unless it announces routes and therefore probes the partitions.
+**Cost.** A field in the partition's report.

@@ -13,7 +13,4 @@ runs, all partitions count as stopped.
 
 **Rerun:** The reproducer passes with the one-way cut.
 
-**Open:** It still fails when the gateway's packets above 120 bytes are dropped. Probably the reset arrives and no datagram does, so
-only an explicit last report of a stopping gateway could tell that from an exit.
-
 **Cost:** One flag in each partition's report.

@@ -33,7 +33,7 @@ bool is_lost(const GroupStatus& group) { return group.health == GroupHealth::kLo
 bool is_stalled(const GroupStatus& group) { return group.stall_duration >= kMinOutageDuration; }
 
 // A gateway that has stopped has closed its connection, and is not silent. One that is cut off only
-// from the controller still sends packets to the partitions. One with a partial cut can close that
+// from the controller still answers the partitions. One with a partial cut can close that
 // connection too, but some of its datagrams still arrive.
 bool are_gateways_cut_off(const ClusterStatus& status) {
   const bool has_edge_contact = std::ranges::any_of(status.groups, [](const GroupStatus& group) {

@@ -208,13 +208,19 @@ void Controller::handle_message(const NodeId& from, ByteView message, MonotonicT
 }
 
 void Controller::handle_datagram(const SocketAddress& from, ByteView datagram, MonotonicTime now) {
-  const bool is_clock_query = dispatch(datagram, [&](const ClockQuery& query) {
-    if (query.receiver_incarnation != transport_.get_id().incarnation || !options_.read_wall_clock)
-      return;
-    const Time time = options_.read_wall_clock();
-    transport_.send_datagram(from, ClockReply{query, time, time});
-  });
-  if (is_clock_query) return;
+  const bool is_handled = dispatch(
+      datagram,
+      [&](const ClockQuery& query) {
+        if (query.receiver_incarnation != transport_.get_id().incarnation ||
+            !options_.read_wall_clock)
+          return;
+        const Time time = options_.read_wall_clock();
+        transport_.send_datagram(from, ClockReply{query, time, time});
+      },
+      [&](const GatewayHeartbeat& heartbeat) {
+        registry_.record_heartbeat({heartbeat.sender_incarnation, from}, now);
+      });
+  if (is_handled) return;
   if (Node* edge = config_reconciler_ ? config_reconciler_->find_edge() : nullptr) {
     edge->handle_datagram(from, datagram, now);
   }

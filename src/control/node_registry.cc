@@ -84,7 +84,7 @@ void NodeRegistry::record_report(const NodeId& from, NodeReport report, Monotoni
   node.report_time = now;
   restart_timeout(node, now);
   node.is_alive = true;
-  node.is_disconnected = false;
+  node.is_disconnected = node.has_exited = false;
   update_rate(node, now);
   for (const FailedLink& link : node.report.failed_links) {
     const auto peer = nodes_.find(link.peer);
@@ -99,6 +99,11 @@ bool NodeRegistry::record_disconnect(const NodeId& peer, MonotonicTime now) {
   if (found == nodes_.end() || std::exchange(found->second.is_disconnected, true)) return false;
   found->second.expiry_time = std::min(found->second.expiry_time, now + kDisconnectTimeout);
   return true;
+}
+
+void NodeRegistry::record_heartbeat(const NodeId& from, MonotonicTime now) {
+  if (const auto found = nodes_.find(from); found != nodes_.end())
+    found->second.heartbeat_time = now;
 }
 
 void NodeRegistry::record_stalled_repair(const NodeId& id, std::string error,
@@ -119,6 +124,7 @@ void NodeRegistry::expire_nodes(MonotonicTime now) {
   for (auto& [id, node] : nodes_) {
     if (now >= node.repair_error_end) node.repair_error.clear();
     if (now < node.expiry_time) continue;
+    node.has_exited = node.is_disconnected && now >= node.heartbeat_time + kDisconnectTimeout;
     dead_names.insert(node.report.name);
     if (!std::exchange(node.is_alive, false)) continue;
     spdlog::warn("{} at {} is down", node.report.name, to_string(id));
@@ -132,7 +138,7 @@ void NodeRegistry::expire_nodes(MonotonicTime now) {
   std::erase_if(nodes_, [&](const auto& entry) {
     const KnownNode& node = entry.second;
     const bool is_obsolete_gateway =
-        node.report.role == NodeRole::kGateway && (has_live_gateway || node.is_disconnected);
+        node.report.role == NodeRole::kGateway && (has_live_gateway || node.has_exited);
     const Duration retention = is_obsolete_gateway ? kDeadGatewayRetention : kDeadNodeRetention;
     return !node.is_alive &&
            (!dead_names.contains(node.report.name) || now >= node.expiry_time + retention);

@@ -20,7 +20,9 @@ struct KnownNode {
   MonotonicTime silence_start_time;
   MonotonicTime silence_end_time;
   bool is_alive = true;
-  bool is_disconnected = false;  // Since the latest report.
+  bool is_disconnected = false;                         // Since the latest report.
+  MonotonicTime heartbeat_time = MonotonicTime::min();  // Of the last GatewayHeartbeat.
+  bool has_exited = false;  // It is dead and disconnected, and sends no heartbeats.
   // Why a repair onto this node stalled. It gets no replicas while this is not empty.
   std::string repair_error;
   MonotonicTime repair_error_end;
@@ -60,6 +62,8 @@ class NodeRegistry {
   // Shortens the node's timeout, because a closed connection usually means a dead process. Returns
   // true if the caller should ask the node for a report.
   bool record_disconnect(const NodeId& peer, MonotonicTime now);
+
+  void record_heartbeat(const NodeId& from, MonotonicTime now);
 
   // Sets the repair_error of a known node until `end_time`.
   void record_stalled_repair(const NodeId& id, std::string error, MonotonicTime end_time);

@@ -267,7 +267,7 @@ ClusterStatus build_status(const NodeRegistry& registry) {
          .error = report.load_errors.empty() ? "" : report.load_errors.begin()->second,
          .load_percent = static_cast<std::uint8_t>(node.is_alive ? 100 * node.load : 0),
          .gateway = report.gateway,
-         .is_silent = !node.is_alive && !node.is_disconnected,
+         .is_silent = !node.is_alive && !node.has_exited,
          .version = report.version});
   }
   std::ranges::stable_sort(status.nodes, [](const NodeStatus& left, const NodeStatus& right) {

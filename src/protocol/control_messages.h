@@ -63,7 +63,8 @@ struct PartitionReport {
   // Of `assignment` and `segments`. A controller puts all three in the order of its layout.
   std::vector<std::string> segment_names;
   bool is_halted = false;
-  // Since it last exchanged packets with any edge. RADIUS listeners and commands do not count.
+  // Since it last exchanged packets with any edge, or an idle gateway answered a probe. RADIUS
+  // listeners and commands do not count.
   Duration edge_silence{};
   bool has_edge_contact = false;  // Such an edge has sent a datagram in the last second.
 };
@@ -118,6 +119,13 @@ struct GatewayReport {
   Duration mean_delay{};
   Duration max_delay{};
   std::vector<NodeId> worker_ids;  // The edges that store nodes see.
+};
+
+// A gateway whose large packets are lost resets its stalled connection. This small datagram tells
+// the controller that it has not exited.
+struct GatewayHeartbeat {
+  static constexpr DatagramType kType = DatagramType::kGatewayHeartbeat;
+  std::uint64_t sender_incarnation = 0;
 };
 
 // A node sends this to its controller regularly and soon after a change, and answers

@@ -228,6 +228,7 @@ enum class DatagramType : std::uint8_t {
   kQueryDocumentRevision,
   kDocumentRevision,
   kHangNotice,
+  kGatewayHeartbeat,
 
   kIngress = 128,
   kEgress,

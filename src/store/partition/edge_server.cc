@@ -77,6 +77,7 @@ void EdgeServer::handle_datagram(const SocketAddress& from, const IngressHeader&
   const bool is_idle = edge.is_gateway() && reader.is_at_end() && edge.wait == 0s &&
                        edge.acknowledged == edge.accepted;
   if (!is_idle) edge.last_frame_time = now;
+  if (is_idle && !stream_header.segment.is_probe) edge.idle_reply_time = now;
   if (header.generation != context_.generation || header.term != context_.term) {
     edge.feedback_deadline = now;
     return;
@@ -352,6 +353,8 @@ Duration EdgeServer::compute_edge_silence() const {
   for (const auto& [id, edge] : edges_) {
     if (!edge.sends_commands)
       silence = std::min(silence, std::max(get_stall_duration(edge), edge.wait));
+    if (edge.idle_reply_time)
+      silence = std::min(silence, context_.store.now - *edge.idle_reply_time);
   }
   return silence;
 }

@@ -41,8 +41,9 @@ class EdgeServer {
     EdgeLiveness liveness;
     MonotonicTime contact_time;     // Of its last datagram.
     MonotonicTime last_frame_time;  // Excludes the probes and replies of an idle gateway.
-    MonotonicTime stall_end_time;   // Of its last stall; initially the time of its first contact.
-    Duration wait{};                // As in IngressHeader.
+    std::optional<MonotonicTime> idle_reply_time;
+    MonotonicTime stall_end_time;  // Of its last stall; initially the time of its first contact.
+    Duration wait{};               // As in IngressHeader.
     DatagramStream stream;
 
     EdgeSequence accepted = 0;

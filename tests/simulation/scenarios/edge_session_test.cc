@@ -56,6 +56,22 @@ TEST_F(EdgeSessionTest, FinishedCommandsDoNotLockOutAnEdge) {
   EXPECT_EQ(outcome_count, kRoundCount * kCommandsPerRound);
 }
 
+// `status` takes 2 s of edge silence for an outage if no gateway reaches the controller.
+TEST_F(EdgeSessionTest, IdleGatewayIsSilentOnlyIfItAnswersNoProbes) {
+  settings.edge_count = 1;
+  settings.edge_role = EdgeRole::kGateway;
+  settings.sends_commands = false;
+  Cluster& cluster = start_cluster();
+  cluster.set_sending(false);
+  cluster.run_for(5s);
+  EXPECT_LT(get_partition_report(0).edge_silence, 1s);
+  for (const Process* store : cluster.get_stores())
+    cluster.get_network().cut(*store, *cluster.get_edges()[0], 4s);
+  cluster.run_for(3s);
+  EXPECT_GE(get_partition_report(0).edge_silence, 2s);
+  cluster.finish();
+}
+
 TEST_F(EdgeSessionTest, EdgeThatOnlySendsDoesNotKeepTheWindowFull) {
   settings.edge_count = 2;
   settings.allows_lost_outcomes = true;

@@ -1,6 +1,5 @@
 #include "cli/status_json.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <nlohmann/json.hpp>
@@ -71,29 +70,6 @@ TEST(StatusJsonTest, SilentGatewaysAreAnOutageOnlyIfNoneRunsAndNoPacketsArrive) 
   const PartitionReport partly_cut{.edge_silence = 2s, .has_edge_contact = true};
   EXPECT_EQ(count_affected({stopped}, partly_cut), 1);
   EXPECT_EQ(count_affected({stopped, running}, partly_cut), 0);
-}
-
-// Takes what the controller knows of an only gateway that has sent no packet for 2 s.
-std::size_t count_stopped_partitions(bool is_gateway_silent) {
-  const ClusterStatus status{.nodes = {{.role = NodeRole::kGateway,
-                                        .state = NodeState::kDead,
-                                        .is_silent = is_gateway_silent}},
-                             .layout = ClusterLayout{.partition_count = 1},
-                             .config = {.plan = {.partition_count = 1}},
-                             .groups = {{.group = GroupId::for_partition(0),
-                                         .health = GroupHealth::kRedundant,
-                                         .partition = PartitionReport{.edge_silence = 2s}}}};
-  return list_stopped_partitions(status).size();
-}
-
-// It resets its stalled connection, and so looks like a gateway that has exited.
-TEST(StatusKnownIssueTest, GatewayThatLosesItsLargePacketsIsAnOutage) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_stopped_partitions(false), 1), "Which is: 0");
-}
-
-// It reaches the leaders, but sends them nothing.
-TEST(StatusKnownIssueTest, IdleGatewayThatIsCutOffOnlyFromTheControllerIsNoOutage) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_stopped_partitions(true), 0), "Which is: 1");
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "control/status_builder.h"
+
 namespace chainkeeper {
 namespace {
 
@@ -26,6 +28,19 @@ TEST(NodeRegistryTest, ANodeThatReportsRarelyGetsNoExtraTimeIfItIsAlsoSilentToAP
   EXPECT_FALSE(is_alive_at(silent, 2s));
   EXPECT_TRUE(is_alive_at(unreported, 3900ms));
   EXPECT_FALSE(is_alive_at(unreported, 4s));
+}
+
+TEST(NodeRegistryTest, GatewayThatResetsItsConnectionIsSilentWhileItsHeartbeatsArrive) {
+  const NodeId gateway{1, {1, 1}};
+  const MonotonicTime start{100s};
+  NodeRegistry registry(/*node_timeout=*/2s);
+  registry.record_report(gateway, {.role = NodeRole::kGateway}, start);
+  registry.record_disconnect(gateway, start + 1s);
+  registry.record_heartbeat(gateway, start + 3s);
+  registry.expire_nodes(start + 3050ms);
+  EXPECT_TRUE(build_status(registry).nodes.at(0).is_silent);
+  registry.expire_nodes(start + 4s);
+  EXPECT_FALSE(build_status(registry).nodes.at(0).is_silent);
 }
 
 TEST(NodeRegistryTest, KeepsASilentGatewayBeyondFiveMinutesUntilAnotherRuns) {

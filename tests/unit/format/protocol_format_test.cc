@@ -58,7 +58,7 @@ using AllMessages = MessageList<
     RelayedClientWaiting, Ping, Pong, StreamPing, StreamPong, StreamQuery, StreamReport,
     TunnelHeader, LinkQuery, LinkAnswer, FetchPieces, Pieces, RequestSnapshot, SnapshotOffer,
     ClockQuery, ClockReply, QueryDocumentRevision, DocumentRevision, HangNotice, StateDigest,
-    DivergenceVerdict, RaftEnvelope, RaftSnapshotOffer>;
+    DivergenceVerdict, RaftEnvelope, GatewayHeartbeat, RaftSnapshotOffer>;
 
 TEST(ProtocolFormatTest, MatchesItsVersion) {
   FormatDescription format;
