@@ -6,10 +6,14 @@
 - **Fix:** Operations carry their stamp time, which decides the windows of targets and answers.
 - **Test:** `ScanBacklogTest`.
 - **Rerun:** The original script was lost.
-- **Cost:** 8 B per operation. Answered sources keep their rows for a second window. Failures that wait for a whole
-  window add no targets (`ScanBacklogKnownIssueTest`).
+- **Cost:** 8 B per operation. Answered sources keep their rows for a second window. A scan that waited for a whole window
+  was then missed.
 - **Tried for that:** Keeping such a target for a window from its execution detects the scan, and blocks a source with
   90 failures per window (`NinetyFailuresPerWindowAreNoScanAfterALongBacklog`). Restarting the count whenever the
   stamps span a window avoids that, and still blocks a server whose 1,000 answers the shard has forgotten
-  (`FailuresThatOutlastTheirAnswersAreNoScan`). A backlog has no bound, so the shard would have to keep evidence of
-  answers for ever. Until it does, the innocent source wins. A scan that continues is detected.
+  (`FailuresThatOutlastTheirAnswersAreNoScan`).
+- **Second fix:** `BacklogEvidence` counts late rejections and unmapped ports in 32 slices of stamp time per window, so the order of the
+  partitions' backlogs does not matter. It keeps each removed source's number of answers for an hour. Late timeouts stay excused.
+  That costs four appended shard tables, and one row for an hour per answered remote source.
+- **Remaining:** A backlog has no bound, and memory has. If answers of its time are no longer known, the innocent source wins
+  (`ScanBacklogKnownIssueTest`).

@@ -25,9 +25,10 @@ void SharedTables::add_source_operations(SharedSetup& setup) {
 }
 
 SharedTables::SharedTables(SharedSetup& setup)
-    : remote_sources_(setup),
+    : remote_sources_(setup, &backlog_),
       outage_estimators_(setup, "network_outages"),
-      silence_detectors_(setup, "network_silences") {
+      silence_detectors_(setup, "network_silences"),
+      backlog_(setup) {
   add_source_operations<BeginAttempt, RecordAnswer, RecordFailure, RecordRefusal, QueryBlock,
                         SetBlock, WithdrawTarget, ReviewBlock, ImportBlock, TakeBlock>(setup);
   setup.add_operation<ReportOutcomes>(

@@ -21,6 +21,7 @@ class SharedTables final : public SharedState {
   SourceTracker remote_sources_;
   Table<std::uint64_t, OutageEstimator> outage_estimators_;  // By get_ip_version_index.
   Table<std::uint64_t, SilenceDetector> silence_detectors_;  // Likewise.
+  BacklogEvidence backlog_;
 };
 
 }  // namespace chainkeeper::scan_detector

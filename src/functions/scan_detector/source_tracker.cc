@@ -45,8 +45,9 @@ Duration SourceTracker::Source::get_remaining_block_time(Enforcement enforcement
   return is_enforced && is_provisional == 0 ? block_end - now : Duration::zero();
 }
 
-SourceTracker::SourceTracker(TableSetup& setup)
-    : sources_(setup, "sources", kSourceTableOptions),
+SourceTracker::SourceTracker(TableSetup& setup, BacklogEvidence* backlog)
+    : backlog_(backlog),
+      sources_(setup, "sources", kSourceTableOptions),
       targets_(setup, "targets", kSourceTableOptions),
       samples_(setup, "samples", kSourceTableOptions),
       blocks_(setup, "blocks", kSourceTableOptions),
@@ -59,12 +60,13 @@ SourceTracker::SourceTracker(TableSetup& setup)
 
 void SourceTracker::set_expiry_handlers() {
   // A partition can lag the shard by any time. Its outcome sets a deadline again.
-  sources_.set_expiry_handler([](SourceRow source, Context&) {
+  sources_.set_expiry_handler([this](SourceRow source, Context& context) {
     if (source->has_pending_attempts()) return source.set_deadline(kNever);
     // The answers still count for the failures in a backlog, until these are a window old too.
     if (source->answered_count != 0)
       source.set_deadline(source->idle_deadline + source->window +
                           get_removal_delay(source.get_key(), source->window));
+    if (source.get_deadline() <= context.get_time()) forget_answers(source, context.get_time());
   });
   targets_.set_expiry_handler([this](const auto& target, Context&) {
     const SourceRow source = sources_.find(target.get_key().source);
@@ -254,6 +256,7 @@ SourceTracker::SourceRow SourceTracker::find_or_add_source(HostId host,
     if (sources_.get_row_count() >= parameters.max_row_count) return {};
     source = sources_.insert(host, now + parameters.window);
   } else if (source->is_forgotten(now)) {
+    forget_answers(source, now);
     *source = {.answers = source->answers};
   }
   source->window = parameters.window;
@@ -307,15 +310,47 @@ SourceTracker::Samples SourceTracker::record_sample(SourceRow source, const Targ
   return *samples;
 }
 
+void SourceTracker::forget_answers(SourceRow source, Time now) {
+  if (backlog_ == nullptr) return;
+  backlog_->record_forgotten_answers(source.get_key(), source->answered_count,
+                                     source->idle_deadline - source->window, now);
+}
+
+std::optional<SourceTracker::WindowCounts> SourceTracker::find_scan_window(
+    SourceRow source, const RecordFailure& operation, std::uint16_t late_target_count,
+    Time now) const {
+  const DetectionRule& rule = operation.rule;
+  const Time time = std::clamp(operation.partition_time, Time{}, now);
+  if (source->target_count >= rule.threshold) {
+    const std::uint32_t answer_count = source->answers.count_answers(time, source->window);
+    const auto usual_count = std::max<std::uint32_t>(answer_count, operation.missing_answer_count);
+    if (rule.exceeds_ratio(source->target_count, usual_count))
+      return WindowCounts{source->target_count, answer_count};
+  }
+  if (late_target_count == 0 || late_target_count < rule.threshold) return std::nullopt;
+  // The times of the earlier answers are no longer known, so all of them count.
+  const auto forgotten_count =
+      backlog_->count_forgotten_answers(operation.source, time - source->window);
+  if (!forgotten_count) return std::nullopt;
+  const auto answer_count = static_cast<std::uint32_t>(
+      std::min<std::uint64_t>(*forgotten_count + source->answered_count, UINT32_MAX));
+  if (!rule.exceeds_ratio(late_target_count, answer_count)) return std::nullopt;
+  return WindowCounts{late_target_count, answer_count};
+}
+
 std::optional<Detection> SourceTracker::detect_scan(SourceRow source,
                                                     const RecordFailure& operation, Time now) {
-  if (source->target_count + kSampleTargetCount <= operation.rule.threshold) return std::nullopt;
+  // The fault that has delayed a timeout may also have caused it.
+  const std::uint16_t late_target_count = backlog_ != nullptr && operation.attempt_time == Time{}
+                                              ? backlog_->record_failure(operation, now)
+                                              : 0;
+  if (std::max(source->target_count, late_target_count) + kSampleTargetCount <=
+      operation.rule.threshold)
+    return std::nullopt;
   const Samples samples = record_sample(source, operation.target, now);
-  if (source->target_count < operation.rule.threshold) return std::nullopt;
-  const std::uint32_t answer_count = source->answers.count_answers(
-      std::clamp(operation.partition_time, Time{}, now), source->window);
-  const auto usual_count = std::max<std::uint32_t>(answer_count, operation.missing_answer_count);
-  if (!operation.rule.exceeds_ratio(source->target_count, usual_count)) return std::nullopt;
+  const auto counts = find_scan_window(source, operation, late_target_count, now);
+  if (!counts) return std::nullopt;
+  const auto [target_count, answer_count] = *counts;
   source->block_kind = operation.rule.block_kind;
   source->block_end = std::clamp(operation.report_time, now, now + kMaxEdgeLossReportDelay) +
                       operation.rule.block_duration;
@@ -330,12 +365,12 @@ std::optional<Detection> SourceTracker::detect_scan(SourceRow source,
                            .rule = operation.rule,
                            .window = operation.parameters.window,
                            .window_answer_count = answer_count,
-                           .window_target_count = source->target_count,
+                           .window_target_count = target_count,
                            .samples = samples,
                            .event_kind = EventKind::kScan},
              .attempt_time = operation.attempt_time,
              .report_time = operation.report_time,
-             .target_count = source->target_count,
+             .target_count = target_count,
              .answer_count = answer_count};
   return operation.report_time == Time{} ? report_detection(recent, now) : std::nullopt;
 }
@@ -393,6 +428,7 @@ void SourceTracker::end_block(SourceRow source, Time now) {
 
 // With the old targets, the next failure would start a block again.
 void SourceTracker::discard_targets(SourceRow source) {
+  if (backlog_ != nullptr) backlog_->discard_targets(source.get_key());
   ++source->generation;
   source->target_count = 0;
   if (const auto samples = samples_.find(source.get_key())) samples.erase();

@@ -9,6 +9,7 @@
 
 #include "answer_window.h"
 #include "attempt_set.h"
+#include "backlog_evidence.h"
 #include "chainkeeper/table.h"
 #include "operations.h"
 
@@ -18,7 +19,8 @@ namespace chainkeeper::scan_detector {
 // constant number of rows.
 class SourceTracker {
  public:
-  explicit SourceTracker(TableSetup& setup);
+  // Only a shard has a `backlog`. The constructor only stores it, so its tables can follow.
+  explicit SourceTracker(TableSetup& setup, BacklogEvidence* backlog = nullptr);
 
   std::optional<Refusal> execute(const BeginAttempt& operation, Time now);
   std::optional<bool> execute(const RecordAnswer& operation, Time now);
@@ -100,6 +102,11 @@ class SourceTracker {
     std::uint32_t answer_count = 0;  // With the late answers since then.
   };
 
+  struct WindowCounts {
+    std::uint16_t target_count = 0;
+    std::uint32_t answer_count = 0;
+  };
+
   using DetectionRow = Table<HostId, RecentDetection>::Row;
   using SourceRow = Table<HostId, Source>::Row;
   using Samples = std::array<Target, kSampleTargetCount>;
@@ -116,6 +123,9 @@ class SourceTracker {
   bool record_target(SourceRow source, const RecordFailure& operation, Time now);
   Samples record_sample(SourceRow source, const Target& target, Time now);
   std::optional<Detection> detect_scan(SourceRow source, const RecordFailure& operation, Time now);
+  std::optional<WindowCounts> find_scan_window(SourceRow source, const RecordFailure& operation,
+                                               std::uint16_t late_target_count, Time now) const;
+  void forget_answers(SourceRow source, Time now);
   void start_block(SourceRow source, BlockKind kind, Duration duration, Time now);
   bool lift_block(HostId host, Time now);
   void end_block(SourceRow source, Time now);
@@ -128,6 +138,7 @@ class SourceTracker {
   std::optional<Detection> report_detection(DetectionRow recent, Time now);
   std::optional<Detection> withdraw_detection(DetectionRow recent, EventKind event_kind, Time now);
 
+  BacklogEvidence* backlog_;
   Table<HostId, Source> sources_;
   Table<TargetKey, std::uint64_t> targets_;  // The value is Source::generation.
   // These have rows only for current or just expired sources, which bounds them.

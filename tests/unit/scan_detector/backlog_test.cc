@@ -75,11 +75,28 @@ TEST_F(ScanBacklogTest, FailuresThatOutlastTheirAnswersAreNoScan) {
   for (int index = 0; index < 200; ++index) ASSERT_FALSE(record_failure(0s, 130s));
 }
 
+TEST_F(ScanBacklogTest, ScanThatWaitsForAWindowIsDetected) {
+  for (int index = 0; index < 99; ++index) ASSERT_FALSE(record_failure(0s, 61s));
+  EXPECT_TRUE(record_failure(0s, 61s));
+}
+
+TEST_F(ScanBacklogTest, ScanInTheBacklogsOfTwoPartitionsIsDetected) {
+  record_answer(0s);
+  for (int index = 0; index < 99; ++index) ASSERT_FALSE(record_failure(index % 50 * 1s, 600s));
+  EXPECT_TRUE(record_failure(20s, 600s));
+}
+
+TEST_F(ScanBacklogTest, FailuresThatOutlastEveryRecordOfTheirAnswersAreNoScan) {
+  for (int index = 0; index < 1000; ++index) record_answer(0s);
+  for (int index = 0; index < 200; ++index) ASSERT_FALSE(record_failure(0s, 2h));
+}
+
 using ScanBacklogKnownIssueTest = ScanBacklogTest;
 
-TEST_F(ScanBacklogKnownIssueTest, ScanThatWaitsForAWindowIsDetected) {
-  for (int index = 0; index < 99; ++index) ASSERT_FALSE(record_failure(0s, 61s));
-  const bool is_detected = record_failure(0s, 61s);
+TEST_F(ScanBacklogKnownIssueTest, ScanThatWaitsForOverAnHourIsDetected) {
+  record_answer(0s);
+  for (int index = 0; index < 99; ++index) ASSERT_FALSE(record_failure(0s, 2h));
+  const bool is_detected = record_failure(0s, 2h);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_detected), "is_detected");
 }
 
