@@ -15,4 +15,4 @@ without that, the reproducer still failed. A wait would have lifted that partiti
 `EdgeCrashTest.LossThatAnotherEdgeReportsToAnIdlePartitionBlocksNobody`. The reproducer passes, also with a `recover`.
 
 **Cost.** A stamp has one loss flag, so such a report excuses the pending attempts of the whole partition. While packets between it and
-a stalled partition keep arriving, its timeouts add no targets. Rejections still count.
+a stalled partition keep arriving, its timeouts add no targets (`EdgeCrashKnownIssueTest`). Rejections still count.

@@ -9,6 +9,7 @@
 #include "edge/flow_order_buffer.h"
 #include "gateway/flush_schedule.h"
 #include "gateway/forwarder.h"
+#include "gateway/hairpin_reply_delays.h"
 #include "gateway/handoff_queue.h"
 #include "gateway/input_backlog.h"
 #include "net/socket_transport.h"
@@ -69,6 +70,7 @@ class GatewayWorker {
  private:
   struct PartitionProgress {
     MonotonicTime outcome_time = MonotonicTime::min();
+    HairpinReplyDelays reply_delays;
     bool awaits_probe = false;  // The next outcome is that of a tick.
     FlowOrderBuffer<std::monostate> outcomes;
   };

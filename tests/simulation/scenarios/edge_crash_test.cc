@@ -265,6 +265,16 @@ TEST_F(EdgeCrashTest, NewEdgeOnAnotherHostDoesNotEndTheLossReport) {
 
 using EdgeCrashKnownIssueTest = EdgeCrashTest;
 
+// A stamp has one loss flag for the whole partition.
+TEST_F(EdgeCrashKnownIssueTest, OverdueHairpinPacketsOfOtherSubscribersExcuseNoScan) {
+  Cluster& cluster = start_idle_cluster();
+  send_attempts(cluster);
+  cluster.get_edge(1).get_client().record_hairpin_loss(1, /*other_partition=*/0);
+  cluster.get_edges()[1]->wake();
+  const std::size_t scan_count = count_scans_after_traffic(cluster);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scan_count, 1), "Which is: 0");
+}
+
 // The leader gets the same input as from a real scan after the edge's routes were removed.
 TEST_F(EdgeCrashKnownIssueTest, AnswersThatAreRoutedToAForgottenEdgeBlockNobody) {
   settings.timeouts.edge_timeout = 5s;

@@ -1,0 +1,33 @@
+#include "gateway/hairpin_reply_delays.h"
+
+#include <gtest/gtest.h>
+
+#include "chainkeeper/packet_builder.h"
+
+namespace chainkeeper {
+namespace {
+
+TEST(HairpinReplyDelaysTest, OnlyPromptRepliesToTheSenderCarryTheWaitOfItsRequest) {
+  const Endpoint sender = make_endpoint("198.18.0.1", 1000);
+  const Endpoint receiver = make_endpoint("100.64.0.1", 2000);
+  HairpinReplyDelays delays;
+  const auto record_packet = [&](RecordKind kind, PacketBytes packet, Duration wait,
+                                 Duration time) {
+    Outcome outcome;
+    outcome.kind = kind;
+    outcome.verdict = Verdict::kForward;
+    outcome.packet = packet;
+    return delays.record_outcome(outcome, wait, MonotonicTime{100s} + time);
+  };
+  const auto get_reply_wait = [&](const Endpoint& destination, Duration time) {
+    return record_packet(RecordKind::kOutboundPacket, build_packet({receiver, destination}), 1ms,
+                         time);
+  };
+  record_packet(RecordKind::kHairpinPacket, build_packet({sender, receiver}), 2s, 0s);
+  EXPECT_EQ(get_reply_wait(sender, 500ms), 2s);
+  EXPECT_EQ(get_reply_wait(make_endpoint("198.18.0.2", 1000), 500ms), 0s);
+  EXPECT_EQ(get_reply_wait(sender, 1s), 0s);
+}
+
+}  // namespace
+}  // namespace chainkeeper
