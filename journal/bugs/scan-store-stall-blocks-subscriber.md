@@ -13,5 +13,6 @@
   `StallThatOutlastsTheNatsMappingsReportsNobody`, `ReleaseDiscardsAnEventThatWaitsInAnIdlePartition`, and
   the traffic models `StoreStall` and `LongStoreStall`.
 - **Rerun:** The script passes.
-- **Cost:** With a live clock, a scan is reported only after its partition's next packet. Six traffic models ended with
-  a burst into an idle partition, so each source of a model now sends a last ACK.
+- **Cost:** With a live clock, a scan is reported only after its partition's next packet. Six traffic models end with
+  a burst into an idle partition, and need one more packet (`IdleScanKnownIssueTest`). The others must pass without it. A fix
+  needs a new kind of record, by which a leader tells the functions that no gateway holds a packet. It has not been tried.

@@ -84,6 +84,22 @@ TEST_F(NatWaitingPacketTest, ReusedIdEndsTheExpiredDatagram) {
 
 class NatWaitingPacketKnownIssueTest : public NatWaitingPacketTest {};
 
+TEST_F(NatWaitingPacketKnownIssueTest, LaterFragmentFindsItsDatagramAfterManyOthersExpired) {
+  for (std::uint32_t index = 0; index < 65'536; ++index) {
+    send_outbound(fragment_packet(build_packet({make_subscriber(100 + index % 64), kServer, kUdp,
+                                                "0123456789abcdef"}),
+                                  16, index)
+                      .at(0));
+    if (index % 16'384 == 16'383) advance_time(4s);
+  }
+  const std::vector<PacketBytes> fragments = build_two_fragments(kClient, kServer);
+  ASSERT_EQ(get_verdict(send_outbound(fragments.at(0))), kForwarded);
+  wait_in_gateway(5s);
+  const std::string verdict = get_verdict(send_outbound(fragments.at(1)));
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict, kForwarded), "unknown_fragment");
+}
+
 TEST_F(NatWaitingPacketKnownIssueTest, PacketOfAnAlmostExpiredFlowFindsItsMapping) {
   const Endpoint public_end = open_flow(kUdp);
   advance_time(295s);

@@ -60,12 +60,17 @@ class ModelRun {
       }
       chain_.advance_time(kStepDuration);
     }
+    std::map<std::string, SourceCounters> sources = chain_.get_sources();
+    const auto missed_count = std::ranges::count_if(
+        scanners_, [&](const std::string& scanner) { return !sources[scanner].blocked; });
     // A partition without packets may be stalled, so it reports nobody until its next packet.
     for (const auto& [source, attempt] : last_attempts_) {
       chain_.send(make_segment(attempt.source, offset_endpoint(attempt.target, 0, 1), kTcpAck));
     }
     chain_.advance_time(1s);
-    return count_blocks();
+    ModelResult result = count_blocks();
+    result.missed_scanner_count = static_cast<int>(missed_count);
+    return result;
   }
 
  private:
