@@ -1,9 +1,12 @@
-# A stale duplicate fragment makes the next datagram count twice (open)
+# A stale duplicate fragment made the next datagram count twice
 
 - **Found:** An independent model-run test of 392e32d, with a reused identification and a rate rule.
-- **Cause:** A datagram is reassembled both with and without fragments that are over 2 s old. Both versions are equal, and both count.
-- **Failed attempt:** 99e926e skipped the second version if it equalled the first. An independent model-run test of 54174ee then sent
-  one datagram twice, as head, middle, 3 s, tail, middle, tail, head. The second got no alert, and passed `detection_filter` with `count 1`.
-  A miss is worse than an early drop, so the commit was undone.
-- **Test:** `IdsRateKnownIssueTest` has the second count as an expected failure.
-  `IdsFragmentHistoryTest.ALateLastFragmentHidesNoRepeatedDatagram` has the miss.
+- **Cause:** A datagram is reassembled both with and without fragments that are over 2 s old. Both versions were equal, and both counted.
+- **Fix:** The second version is not inspected if it equals the first. The older row starts again with the further fragments, as
+  the receiver does, so a sender cannot get two datagrams for one count.
+- **On the way:** Treating an overlap in the restarted row as a fault dropped good IPv6 fragments, for 1 of 15,000 senders in a random search.
+- **Test:** `IdsFragmentHistoryTest.AStaleDuplicateFragmentDoesNotMakeTheNextDatagramCountTwice`.
+- **Cost:** Such a datagram is stored once more. Two versions that differ and have no bad checksum still both count.
+- **Undone by mistake:** An independent model-run test of 54174ee got one alert for head, middle, 3 s, tail, middle, tail, head, and
+  cca57f6 undid the fix. But the edge holds the late fragments until the second head, so the receiver gets one datagram. In
+  egress order, a model of Linux finds 2 missed alerts in 17,840 sequences with the fix, and 58 without. Excesses of a rate are 107 and 136.

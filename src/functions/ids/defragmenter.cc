@@ -54,6 +54,8 @@ void Defragmenter::add_fragment(const Arrival& arrival, FragmentHistory& history
   if (older && (!newer || newer.get_deadline() < older.get_deadline())) std::swap(newer, older);
   if (!newer || is_stale(newer, fragment.time)) {
     if (older) {
+      // A restarted row lacks some fragments of the newer one.
+      if (newer->has_completed_older) std::swap(newer, older);
       erase_datagram(newer);
     } else {
       older = newer;
@@ -71,6 +73,7 @@ void Defragmenter::add_fragment(const Arrival& arrival, FragmentHistory& history
   }
 
   inspected_data_.clear();
+  older_data_.clear();
   std::array rows{newer, older, last_bytes};
   bool may_be_dropped = false;
   const bool is_blocked = arrival.block_reason || std::ranges::any_of(rows, [](const Row& row) {
@@ -84,11 +87,13 @@ void Defragmenter::add_fragment(const Arrival& arrival, FragmentHistory& history
     const std::optional<Packet> datagram = assemble_datagram(row, fragment);
     const bool may_mix_datagrams =
         is_stale(row, fragment.time) || row.get_key().version == kLastBytesVersion;
-    if (!datagram || (may_mix_datagrams && (std::ranges::count(inspected_data_, data_) != 0 ||
-                                            has_bad_checksum(*datagram)))) {
+    if (!datagram || has_inspected_data(row, fragment.time) ||
+        (may_mix_datagrams &&
+         (std::ranges::count(inspected_data_, data_) != 0 || has_bad_checksum(*datagram)))) {
       continue;
     }
     may_be_dropped |= inspect(*datagram, get_headers(*datagram, fragment));
+    if (&row == &rows[1]) older_data_ = data_;
     if (older || last_bytes || settings_.has_drop_rules) inspected_data_.push_back(data_);
   }
   if (settings_.has_drop_rules && !is_blocked) {
@@ -96,6 +101,7 @@ void Defragmenter::add_fragment(const Arrival& arrival, FragmentHistory& history
         std::ranges::any_of(rows, [](const Row& row) { return static_cast<bool>(row); });
     inspect_history(arrival, history, completes_datagram, may_be_dropped, inspect);
   }
+  const bool may_complete_again = newer && !rows[0] && !older_data_.empty();
   // If the completing fragment is dropped, the receiver keeps the others, and another copy of it
   // would complete them. So the row stays too, unless those were dropped as well.
   for (const Row& row : rows) {
@@ -103,10 +109,37 @@ void Defragmenter::add_fragment(const Arrival& arrival, FragmentHistory& history
     if ((may_be_dropped || row->was_complete) && !row->is_blocked &&
         row->allocation.blob_mask != 0) {
       row->was_complete = true;
-    } else {
+    } else if (!may_complete_again || &row != &rows[1] || !restart_older_row(row, newer)) {
       erase_datagram(row);
     }
   }
+}
+
+// The fragments of `newer` have completed a datagram with stale ones, and may complete it again. A
+// receiver gets it once, and may keep the further fragments, so `older` starts again with those.
+// Returns false if the quota has no room.
+bool Defragmenter::restart_older_row(const Row& older, const Row& newer) {
+  const DatagramKey newer_key = newer.get_key();
+  if (older->is_blocked ||
+      !buffers_.store(get_owner(newer_key, *newer), BlobKind::kRetainedBytes, older_data_)) {
+    return false;
+  }
+  newer->has_completed_older = true;
+  const DatagramKey older_key = older.get_key();
+  buffers_.erase_all(get_owner(older_key, *older));
+  older->byte_count = 0;
+  older->is_later_version = older->is_restarted = true;
+  older.set_deadline(newer.get_deadline() - kStaleFragmentAge - Duration(1));
+  return true;
+}
+
+// Returns whether data_ has been inspected as the datagram of the older row.
+bool Defragmenter::has_inspected_data(const Row& row, Time now) {
+  if (!row->has_completed_older || is_stale(row, now)) return false;
+  const DatagramKey key = row.get_key();
+  std::vector<char> data;
+  buffers_.load(get_owner(key, *row), BlobKind::kRetainedBytes, data);
+  return std::ranges::equal(data, data_);
 }
 
 void Defragmenter::inspect_history(const Arrival& arrival, FragmentHistory& history,
@@ -193,7 +226,7 @@ bool Defragmenter::join_fragment(const Row& row, const Arrival& arrival) {
   const BufferOwner owner = get_owner(key, *row);
   buffers_.load(owner, BlobKind::kHeldRanges, held_.intervals);
   const bool replaces_bytes = key.version == kLastBytesVersion;
-  if (!replaces_bytes && !check_overlap(arrival, owner, *row)) return false;
+  if (!replaces_bytes && !row->is_restarted && !check_overlap(arrival, owner, *row)) return false;
   const bool is_first = fragment.fragment_offset == 0 && !held_.contains(0);
   Datagram joined = *row;
   record_fragment(joined, fragment, is_first);

@@ -66,7 +66,10 @@ class Defragmenter {
     bool uses_fragment_quota = false;       // False only in a row that an older program saved.
     std::uint8_t is_later_version : 1 = 0;  // It is not counted as a datagram.
     std::uint8_t was_complete : 1 = 0;      // With a fragment that may have been dropped.
-    std::uint8_t reserved : 6 = 0;
+    // Its fragments have completed the older row, whose data is then its kRetainedBytes blob.
+    std::uint8_t has_completed_older : 1 = 0;
+    std::uint8_t is_restarted : 1 = 0;  // Its fragments may be delivered, so overlaps are no fault.
+    std::uint8_t reserved : 4 = 0;
   };
 
   using Row = Table<DatagramKey, Datagram>::Row;
@@ -75,6 +78,8 @@ class Defragmenter {
   bool is_stale(const Row& row, Time now) const;
   Row create_row(const DatagramKey& key, const Row& older, const Arrival& arrival);
   Row copy_row(const Row& original, const DatagramKey& key, const Arrival& arrival);
+  bool has_inspected_data(const Row& row, Time now);
+  bool restart_older_row(const Row& older, const Row& newer);
   bool conflicts_with_row(const Row& row, const Packet& fragment);
   bool join_fragment(const Row& row, const Arrival& arrival);
   std::optional<Packet> assemble_datagram(const Row& row, const Packet& fragment);
@@ -99,6 +104,7 @@ class Defragmenter {
   RangeSet missing_;
   std::string data_;                         // Of the latest datagram.
   std::vector<std::string> inspected_data_;  // The versions that the current fragment completes.
+  std::string older_data_;                   // The one of them from the older row, if any.
   bool has_route_ = false;                   // Of the latest datagram.
   std::size_t transport_offset_ = 0;
 };

@@ -302,15 +302,6 @@ TEST(IdsRateKnownIssueTest, AFloodLetsNoCopyOfTheSameSubscriberPassARateRule) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(dropped_count, 1), "dropped_count");
 }
 
-TEST(IdsFragmentHistoryTest, ALateLastFragmentHidesNoRepeatedDatagram) {
-  Detector detector(R"(alert udp any any -> any any (content:"evil signature"; sid:1;))");
-  const Fragments fragments = make_fragments(3, '.', "evil signature");
-  EXPECT_EQ(count_dropped(detector, {fragments[0], fragments[1]}), 0);
-  detector.advance_time(std::chrono::seconds(3));
-  EXPECT_EQ(count_dropped(detector, {fragments[2], fragments[1], fragments[2], fragments[0]}), 0);
-  EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 2}}));
-}
-
 // Without checksums, the UDP headers of both datagrams are equal.
 TEST(IdsRateKnownIssueTest, ARateRuleDropsNoOtherDatagramWithTheUdpHeaderOfADroppedOne) {
   constexpr std::size_t kChecksumOffset = 26;
@@ -326,14 +317,17 @@ TEST(IdsRateKnownIssueTest, ARateRuleDropsNoOtherDatagramWithTheUdpHeaderOfADrop
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(dropped_count, 0), "dropped_count");
 }
 
-TEST(IdsRateKnownIssueTest, AStaleDuplicateFragmentDoesNotMakeTheNextDatagramCountTwice) {
+TEST(IdsFragmentHistoryTest, AStaleDuplicateFragmentDoesNotMakeTheNextDatagramCountTwice) {
   Detector detector(kRateRule);
   const Fragments fragments = make_rate_fragments("......");
   for (int index = 0; index < 2; ++index) EXPECT_EQ(count_dropped(detector, fragments), 0);
   EXPECT_EQ(count_dropped(detector, {fragments[1]}), 0);
   detector.advance_time(std::chrono::seconds(3));
-  const std::size_t dropped_count = count_dropped(detector, fragments);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(dropped_count, 0), "dropped_count");
+  EXPECT_EQ(count_dropped(detector, fragments), 0);
+  // The receiver may have a last fragment left, with which this one is a fourth datagram.
+  EXPECT_EQ(count_dropped(detector, {fragments[0]}), 1);
+  detector.advance_time(std::chrono::hours(1));
+  EXPECT_EQ(detector.count_expiring_rows(), 0);
 }
 
 // The receiver keeps the earlier first fragment, and the copy completes it.
