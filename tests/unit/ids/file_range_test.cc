@@ -132,9 +132,10 @@ TEST(IdsFileRangeTest, AbandonedFilesHideNoLaterOneAndDropNothing) {
 }
 
 TEST(IdsFileRangeTest, AbandonedFilesOfOtherSubscribersHideNoLaterOneAndDropNothing) {
-  Detector detector(kRangeDropRule,
+  Detector detector(make_rule("http", kRangeOptions),
                     {.settings = "max_buffer_bytes = \"256KiB\"\n"
-                                 "max_buffer_bytes_per_host = \"64KiB\"\nlimit_action = \"drop\""});
+                                 "max_buffer_bytes_per_host = \"64KiB\"\nlimit_action = \"drop\"",
+                     .partition_count = 1});
   RangeClient client{detector};
   for (std::uint32_t index = 0; index < 100; ++index) {
     client.address = IpAddress::from_ipv4(0x64400100 + index);
@@ -144,7 +145,7 @@ TEST(IdsFileRangeTest, AbandonedFilesOfOtherSubscribersHideNoLaterOneAndDropNoth
   client.address = kClient.address;
   const std::string file = std::string(600, '.') + kRangeFile;
   EXPECT_TRUE(client.fetch_range(file, 0, 610));
-  EXPECT_FALSE(client.fetch_range(file, 610, 622));
+  EXPECT_TRUE(client.fetch_range(file, 610, 622));
   EXPECT_EQ(detector.take_alerts(), kOneAlert);
 }
 
@@ -260,6 +261,17 @@ TEST(IdsFileRangeTest, ThePartsOfAMultipartResponseAreJoined) {
       connection.write(detector, kIn, response.substr(offset, size));
     }
     ASSERT_EQ(detector.take_alerts(), kOneAlert) << size;
+  }
+}
+
+TEST(IdsFileRangeTest, AWholeResponseIsNotJoinedWithABlockedVersion) {
+  Detector detector(kRangeDropRule);
+  RangeClient client{detector};
+  for (const std::string& tail : {kRangeFile.substr(10), std::string(12, '.')}) {
+    Connection connection = client.send_request();
+    const std::string head = kWholeFileHead + kRangeFile.substr(0, 10);
+    EXPECT_TRUE(detector.send(connection.make_next_segment(kIn, head)).is_forwarded);
+    EXPECT_EQ(detector.send(connection.make_next_segment(kIn, tail)).is_forwarded, tail[0] == '.');
   }
 }
 
