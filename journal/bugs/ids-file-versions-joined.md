@@ -7,3 +7,4 @@
 - **Test:** `IdsFileRangeTest.AnotherEtagDiscardsTheLaterBytes`.
 - **Cost:** Ranges in descending order with differing ETags are not joined: they are the same packets as a replaced file. Without
   ETags, both faults remain.
+  `IdsFileRangeKnownIssueTest` shows them.

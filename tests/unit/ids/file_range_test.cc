@@ -275,6 +275,18 @@ TEST(IdsFileRangeTest, AWholeResponseIsNotJoinedWithABlockedVersion) {
   }
 }
 
+TEST(IdsFileRangeKnownIssueTest, WithoutEtagsAnOldTailIsNotJoinedWithANewVersion) {
+  const std::string harmless = "....evil sister.......";
+  Detector detector(kRangeDropRule);
+  RangeClient client{detector};
+  EXPECT_TRUE(client.fetch_range(kRangeFile, 10, 22));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(client.fetch_range(harmless, 0, 10)), "harmless");
+  client.url = "/other";
+  EXPECT_TRUE(client.fetch_range(harmless, 10, 22));
+  EXPECT_TRUE(client.fetch_range(kRangeFile, 0, 10));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(client.fetch_range(kRangeFile, 10, 22)), "kRangeFile");
+}
+
 TEST(IdsFileRangeKnownIssueTest, ARangeJoinsAWholeResponseThatIsStillOpen) {
   Detector detector(kRangeDropRule);
   RangeClient client{detector};
