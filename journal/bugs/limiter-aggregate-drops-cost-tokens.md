@@ -9,9 +9,12 @@
   moves between shards with a call and a post.
 - **On the way:** a refund to the lower bound is impossible, since no result reaches the process phase. One shard for all
   aggregates would be exact, and would make `shards` useless.
-- **Remaining:** With several shards, the packets of one round trip after a move between two shards' aggregates see
-  only the lower bound. `LimiterKnownIssueTest` shows it.
+- **Second fix:** The packets of one round trip after a move between two shards' aggregates still saw only the lower bound. The new
+  shard now leaves those to the complete phase, which has the exported bucket, and deducts them from the import. Passing them on
+  credit would have exceeded the burst of a subscriber whose bucket was really empty.
 - **Test:** `LimiterPlanChangeTest` and `RateLimiterModelTest.SubscriberBucketsAreExactAcrossMovesBetweenKindsOfPlan`.
   The script passes on real processes.
 - **Cost:** 8 B more per operation. A shard keeps the bucket of a subscriber with drops for the idle timeout. Packets that it
   decides after the change count in the `aggregate_` tables.
+  The second fix appends one table to the partition and one to the shard. During a move, up to one burst of excess packets holds
+  aggregate tokens until its refund.

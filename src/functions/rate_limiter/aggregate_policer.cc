@@ -45,11 +45,20 @@ AggregatePolicer::AggregatePolicer(SharedSetup& setup)
     import_bucket(operation, now);
     return std::nullopt;
   });
+  setup.add_operation<RefundAggregate>([this](const RefundAggregate& operation, Time now) {
+    if (const auto bucket = aggregate_buckets_.get_table().find(operation.key))
+      bucket->add_tokens(operation.byte_count, now);
+    return std::nullopt;
+  });
   setup.add_operation<PolicePacket>(
       [this](const PolicePacket& operation, Time now) { return police_packet(operation, now); });
   setup.add_prefetcher<PolicePacket>([this](const PolicePacket& operation) {
     subscriber_buckets_.prefetch({operation.subscriber, operation.direction});
   });
+}
+
+void AggregatePolicer::declare_reserved_tokens(SharedSetup& setup) {
+  reserved_tokens_.emplace(setup, "reserved_tokens");
 }
 
 Verdict AggregatePolicer::police_packet(const PolicePacket& operation, Time now) {
@@ -68,7 +77,7 @@ Verdict AggregatePolicer::police_packet(const PolicePacket& operation, Time now)
   TokenBucket charged_bucket = bucket;
   Verdict verdict = Verdict::kPass;
   if (!charged_bucket.try_take(operation.byte_count, operation.stamp_time)) {
-    verdict = Verdict::kOverSubscriberRate;
+    verdict = reserve_imported_tokens(operation, now);
   } else if (!take_aggregate_tokens(operation, now)) {
     verdict = Verdict::kOverAggregateRate;
   } else {
@@ -87,6 +96,19 @@ Verdict AggregatePolicer::police_packet(const PolicePacket& operation, Time now)
     row.set_deadline(deadline);
   }
   return verdict;
+}
+
+// Decides a packet for which the shard's bucket has too few tokens.
+Verdict AggregatePolicer::reserve_imported_tokens(const PolicePacket& operation, Time now) {
+  const SubscriberKey key{operation.subscriber, operation.direction};
+  const auto expected = expected_imports_.find(key);
+  if (!expected) return Verdict::kOverSubscriberRate;
+  const auto reserved = reserved_tokens_->find_or_insert(key, expected.get_deadline());
+  if (*reserved + operation.byte_count > operation.lower_bound.get_limit().burst_byte_count)
+    return Verdict::kOverSubscriberRate;
+  if (!take_aggregate_tokens(operation, now)) return Verdict::kOverAggregateRate;
+  *reserved += operation.byte_count;
+  return Verdict::kAwaitsImport;
 }
 
 bool AggregatePolicer::take_aggregate_tokens(const PolicePacket& operation, Time now) {
@@ -136,17 +158,18 @@ void AggregatePolicer::expect_bucket(const ExpectBucket& operation, Time now) {
 void AggregatePolicer::import_bucket(const ImportBucket& operation, Time now) {
   const auto expected = expected_imports_.find(operation.key);
   if (!expected || *expected != operation.stamp_time) return;
-  expected.erase();
+  const std::uint64_t* reserved = reserved_tokens_->peek(operation.key);
+  const std::uint64_t surplus_count = count_surplus_tokens(
+      operation.exported_bucket, operation.lower_bound, reserved == nullptr ? 0 : *reserved, now);
+  cancel_import(operation.key);
   const auto row = subscriber_buckets_.find(operation.key);
   if (!row || row->get_limit() != operation.exported_bucket.get_limit()) return;
-  // The difference at `now` excludes the tokens for which the exported bucket has had no room.
-  const std::uint64_t exact_count = operation.exported_bucket.get_token_count(now);
-  const std::uint64_t lower_count = operation.lower_bound.get_token_count(now);
-  if (exact_count > lower_count) row->add_tokens(exact_count - lower_count, now);
+  if (surplus_count > 0) row->add_tokens(surplus_count, now);
 }
 
 void AggregatePolicer::cancel_import(const SubscriberKey& key) {
   if (const auto expected = expected_imports_.find(key)) expected.erase();
+  if (const auto reserved = reserved_tokens_->find(key)) reserved.erase();
 }
 
 }  // namespace chainkeeper::rate_limiter

@@ -16,7 +16,13 @@ inline std::uint64_t get_plan_shard_key(PlanId plan, Direction direction) {
   return AggregateBuckets::Take{.key = {plan, direction}}.get_shard_key();
 }
 
-enum class Verdict : std::uint8_t { kPass, kOverSubscriberRate, kOverAggregateRate };
+enum class Verdict : std::uint8_t {
+  kPass,
+  kOverSubscriberRate,
+  kOverAggregateRate,
+  // The aggregate has paid, and the packet passes if the tokens of a pending ImportBucket cover it.
+  kAwaitsImport,
+};
 
 struct Backlog {
   Duration delay{};
@@ -73,17 +79,43 @@ using SetBucketLimit = BucketOperation<2>;
 
 // These move a bucket between shards. Results reach only the complete phase, so the new shard
 // starts from the lower bound at ExpectBucket, and adds the remaining tokens at ImportBucket.
+// Meanwhile the complete phase spends those on the packets with Verdict::kAwaitsImport.
 using ExportBucket = BucketOperation<3>;
 using ExpectBucket = BucketOperation<4>;
 using ImportBucket = BucketOperation<5>;
+
+// Returns the aggregate's tokens for a packet with Verdict::kAwaitsImport that was dropped.
+struct RefundAggregate {
+  static constexpr std::uint8_t kCode = 8;
+  using Result = bool;  // Never returned.
+
+  PlanKey key;
+  std::uint64_t byte_count = 0;
+
+  std::uint64_t get_shard_key() const {
+    return get_plan_shard_key(key.get_id(), key.get_direction());
+  }
+};
+
+// Returns by how many tokens `exact` exceeds `lower_bound` and `spent_count` together. The result
+// excludes the tokens for which `exact` has had no room until `now`.
+inline std::uint64_t count_surplus_tokens(const TokenBucket& exact, const TokenBucket& lower_bound,
+                                          std::uint64_t spent_count, Time now) {
+  const std::uint64_t count = exact.get_token_count(now);
+  return count - std::min(count, lower_bound.get_token_count(now) + spent_count);
+}
 
 class AggregatePolicer {
  public:
   explicit AggregatePolicer(SharedSetup& setup);
 
+  // Must be called once. Saved state requires this table to follow the assignments.
+  void declare_reserved_tokens(SharedSetup& setup);
+
  private:
   Verdict police_packet(const PolicePacket& operation, Time now);
   bool take_aggregate_tokens(const PolicePacket& operation, Time now);
+  Verdict reserve_imported_tokens(const PolicePacket& operation, Time now);
   void set_bucket_limit(const SetBucketLimit& operation, Time now);
   std::optional<TokenBucket> export_bucket(const ExportBucket& operation);
   void expect_bucket(const ExpectBucket& operation, Time now);
@@ -97,6 +129,8 @@ class AggregatePolicer {
   RecentDelay recent_lag_;  // Of the results of `lags_`.
   PartitionLags lags_;
   Table<SubscriberKey, Time> expected_imports_;  // The stamp time of ExpectBucket.
+  // The bytes with Verdict::kAwaitsImport since then.
+  std::optional<Table<SubscriberKey, std::uint64_t>> reserved_tokens_;
 };
 
 }  // namespace chainkeeper::rate_limiter

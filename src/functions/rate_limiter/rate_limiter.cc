@@ -10,6 +10,7 @@
 #include "backlog_credit.h"
 #include "counters.h"
 #include "error_policer.h"
+#include "pending_imports.h"
 #include "plan_assignments.h"
 #include "plan_history.h"
 
@@ -38,7 +39,9 @@ struct Subscriber {
 
 class LimiterShard final : public SharedState {
  public:
-  explicit LimiterShard(SharedSetup& setup) : policer_(setup), assignments_(setup) {}
+  explicit LimiterShard(SharedSetup& setup) : policer_(setup), assignments_(setup) {
+    policer_.declare_reserved_tokens(setup);
+  }
 
  private:
   AggregatePolicer policer_;
@@ -62,6 +65,7 @@ class RateLimiter final : public Function {
     credit_.emplace(setup, "backlog_debts", settings.max_bucket_count);
     error_policer_.emplace(setup, settings);
     subscriber_delays_.emplace(setup, settings.max_bucket_count);
+    pending_imports_.emplace(setup, settings.max_bucket_count);
     subscribers_.set_expiry_handler(
         [this](SubscriberRow row, Context& context) { expire_subscriber(row, context); });
     subscribers_.set_describer(
@@ -120,7 +124,10 @@ class RateLimiter final : public Function {
     }
     import_buckets(results.first(results.size() - 1), context);
     const Time now = context.get_time();
-    const Verdict verdict = result.get_result<PolicePacket>().value();
+    Verdict verdict = result.get_result<PolicePacket>().value();
+    if (verdict == Verdict::kAwaitsImport) [[unlikely]] {
+      verdict = pending_imports_->decide_packet(result.get_operation<PolicePacket>(), context);
+    }
     const bool has_passed = verdict == Verdict::kPass;
     if (!has_passed) {
       context.drop(verdict == Verdict::kOverSubscriberRate ? DropReason::kOverSubscriberRate
@@ -324,16 +331,8 @@ class RateLimiter final : public Function {
     subscriber.shared_plan = plan.id;
   }
 
-  static void import_buckets(std::span<const OperationResult> results, Context& context) {
-    for (const OperationResult& result : results) {
-      const auto move = result.get_operation<ExportBucket>();
-      context.post(ImportBucket{
-          .plan = move.next_plan,
-          .key = move.key,
-          .stamp_time = move.stamp_time,
-          .lower_bound = move.lower_bound,
-          .exported_bucket = result.get_result<ExportBucket>().value_or(move.lower_bound)});
-    }
+  void import_buckets(std::span<const OperationResult> results, Context& context) {
+    for (const OperationResult& result : results) pending_imports_->import_bucket(result, context);
   }
 
   [[gnu::noinline]] void police_in_shard(const Packet& packet, Subscriber& subscriber,
@@ -402,6 +401,7 @@ class RateLimiter final : public Function {
   std::optional<BacklogCredit<SubscriberKey>> credit_;
   std::optional<ErrorPolicer> error_policer_;
   std::optional<SubscriberDelays> subscriber_delays_;
+  std::optional<PendingImports> pending_imports_;
   std::pair<HostId, PlanTag> recent_plan_key_;
   const Plan* recent_plan_ = &settings_.get_plan({}, {});
 };

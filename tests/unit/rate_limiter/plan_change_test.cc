@@ -1,9 +1,9 @@
 // The packets that an aggregate has dropped cost a subscriber no tokens when its plan changes.
+#include <algorithm>
 #include <string>
 #include <string_view>
 
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "limiter_chain.h"
@@ -89,15 +89,26 @@ TEST_F(LimiterPlanChangeTest, ThePartitionDecidesAgainOnceTheBucketIsFull) {
   EXPECT_EQ(chain.sum_counter("plans", "own outbound", "passed_bytes"), 100'000U);
 }
 
-using LimiterKnownIssueTest = LimiterPlanChangeTest;
-
 // The packet that moves the bucket reaches the new shard before the old shard's answer does.
-TEST_F(LimiterKnownIssueTest, AReloadToAnAggregateOfAnotherShardDropsNoPacket) {
+TEST_F(LimiterPlanChangeTest, AReloadToAnAggregateOfAnotherShardDropsNoPacket) {
+  for (const int packet_count : {1, 50, 200}) {
+    LimiterChain chain = make_chain_after_drops(64);
+    chain.reload(make_config(make_keys(64, "wide")));
+    const auto passed_count = std::ranges::count_if(
+        chain.send_batch(std::vector(packet_count, make_input(kSubscriber, 1000))),
+        &HarnessResult::is_forwarded);
+    EXPECT_EQ(passed_count, std::min(packet_count, 98));
+    EXPECT_EQ(drain_tokens(chain), 98'000U - 1000U * passed_count);
+  }
+}
+
+TEST_F(LimiterPlanChangeTest, DropsDuringAMoveCostTheNewAggregateNoTokens) {
   LimiterChain chain = make_chain_after_drops(64);
-  chain.reload(make_config(make_keys(64, "wide")));
-  const bool has_passed = chain.send(kSubscriber, 1000).is_forwarded;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_passed), "has_passed");
-  EXPECT_EQ(drain_tokens(chain), 98'000U);
+  std::string keys = make_keys(64, "wide");
+  keys.insert(keys.find(kAmpleAggregate), ", aggregate_burst = 150000");
+  chain.reload(make_config(keys));
+  chain.send_batch(std::vector(200, make_input(kSubscriber, 1000)));
+  EXPECT_EQ(chain.drain_tokens("100.64.0.99", Direction::kOutbound, 1000), 52'000U);
 }
 
 }  // namespace
