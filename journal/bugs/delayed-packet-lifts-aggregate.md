@@ -7,7 +7,8 @@
 **Cause.** An aggregate borrowed for every packet, by the longest recent delay of the partition.
 
 **Fix.** It borrows exactly the tokens of each packet whose own subscriber was delayed. Refilling it only when it is empty would
-have let a backlog use up the tokens of the others.
+have let a backlog use up the tokens of the others. At first a subscriber without a bucket, in a full table, still borrowed for the
+partition's delay. It now borrows for that of its own packet.
 
 **Test.** `AggregateBacklogTest`.
 

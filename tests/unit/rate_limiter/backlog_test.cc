@@ -121,6 +121,16 @@ TEST_F(AggregateBacklogTest, DelayedPacketLendsNothingToOthers) {
   EXPECT_EQ(send_from_network(1), 1900);
 }
 
+TEST_F(AggregateBacklogTest, DelayedPacketLendsNothingToUntrackedSubscribers) {
+  LimiterChain full_chain(std::string(kSlowLimit) + "max_buckets = 20\n" +
+                          make_plan("100.64.0.0/17", "aggregate_rate = '8kbit/s'"));
+  full_chain.set_queueing_delay(9s);
+  for (int host = 1; host <= 200; ++host)
+    full_chain.send("100.64.200." + std::to_string(host), 100);
+  full_chain.set_queueing_delay(0s);
+  EXPECT_EQ(full_chain.drain_tokens(kSubscriber), 2000);
+}
+
 TEST_F(AggregateBacklogTest, BacklogLeavesTheTokensOfOthers) {
   chain.set_queueing_delay(7s);
   EXPECT_EQ(send_from_network(1), 4000);
