@@ -6,4 +6,4 @@
 - **Fix:** For one second, the gateway adds that wait to the partition's packets to the sender's public address.
 - **Test:** `HairpinReplyDelaysTest`.
 - **Cost:** In that second the gateway parses each of the partition's outcomes, and other users of that public address can borrow once.
-- **Remaining:** Another gateway does not know the wait, so replies that it carries can still be dropped.
+- **Remaining:** Another gateway does not know the wait, so replies that it carries can still be dropped (`HairpinReplyKnownIssueTest`).

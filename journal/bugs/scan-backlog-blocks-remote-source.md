@@ -15,5 +15,5 @@
 - **Second fix:** `BacklogEvidence` counts late rejections and unmapped ports in 32 slices of stamp time per window, so the order of the
   partitions' backlogs does not matter. It keeps each removed source's number of answers for an hour. Late timeouts stay excused.
   That costs four appended shard tables, and one row for an hour per answered remote source.
-- **Remaining:** A backlog has no bound, and memory has. If answers of its time are no longer known, the innocent source wins
-  (`ScanBacklogKnownIssueTest`).
+- **Remaining:** A backlog has no bound, and memory has. If answers of its time are no longer known, the innocent source wins.
+  A scan whose timeouts wait for a whole window is missed too. `ScanBacklogKnownIssueTest` shows both.

@@ -13,4 +13,4 @@
 **Cost:** 1 MiB per gateway thread.
 
 **Limit:** The first packet to a port says nothing about its mapping, so a flood that sweeps the ports still ranks with their flows
-until the NAT has dropped a packet of each.
+until the NAT has dropped a packet of each (`LoadShedderKnownIssueTest`).

@@ -31,7 +31,8 @@ struct Group {
   Duration reported_cost{};
   bool gets_replies = false;  // One for each outbound packet.
   bool has_mappings = true;
-  double attempt_share = 0;  // Of its packets are replies to attempts that passed another edge.
+  double attempt_share = 0;   // Of its packets are replies to attempts that passed another edge.
+  bool sweeps_ports = false;  // The packets of `attempt_share` cycle through all even local ports.
 
   struct Counters {
     std::uint64_t offered_count = 0;
@@ -138,8 +139,9 @@ class LoadShedderTest : public testing::Test {
     for (int count = packet_counts(random_); count > 0 && queue_.size() < max_queued_count;
          --count) {
       if (group.attempt_share > 0 && std::bernoulli_distribution(group.attempt_share)(random_)) {
-        replies_.push_back({&group, group.first_subscriber, /*port_offset=*/1, Direction::kInbound,
-                            now_,
+        const auto port_offset =
+            static_cast<std::uint16_t>(group.sweeps_ports ? 2 * last_remote_port_ : 1);
+        replies_.push_back({&group, group.first_subscriber, port_offset, Direction::kInbound, now_,
                             /*remote_port=*/++last_remote_port_});
         continue;
       }
@@ -329,6 +331,18 @@ TEST_F(LoadShedderTest, FloodOfNewFlowsToUnmappedPortsSparesTheFlowsOfThatAddres
 }
 
 using LoadShedderKnownIssueTest = LoadShedderTest;
+
+// A port without an outcome ranks with its address, whether or not it has a mapping.
+TEST_F(LoadShedderKnownIssueTest, SweepOfUnmappedPortsShedsNoPacketsOfMappedPorts) {
+  causers = {causers.first_subscriber, 1, 1.3 * kCapacity};
+  causers.attempt_share = 1;
+  causers.has_mappings = false;
+  causers.sweeps_ports = true;
+  run_for(1s);
+
+  EXPECT_GT(causers.get_shed_share(), 0.5);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(browsers.counters.shed_count, 0), "shed_count");
+}
 
 TEST_F(LoadShedderKnownIssueTest, DownloadsThatStartDuringAFloodAreKept) {
   downloaders.packets_per_second = 0;

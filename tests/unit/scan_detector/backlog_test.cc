@@ -18,11 +18,12 @@ class ScanBacklogTest : public testing::Test {
   }
 
   // Returns whether the failure of a new target is a scan.
-  bool record_failure(Duration stamp_time, Duration shard_time) {
+  bool record_failure(Duration stamp_time, Duration shard_time, bool is_timeout = false) {
     begin_attempt(shard_time);
     RecordFailure failure;
     failure.source = source_;
     failure.partition_time = kStart + stamp_time;
+    if (is_timeout) failure.attempt_time = failure.partition_time - 5s;
     failure.parameters = kParameters;
     failure.rule = {300s, 4000, 100, BlockKind::kAutomatic};
     failure.max_target_row_count = 10'000;
@@ -91,7 +92,21 @@ TEST_F(ScanBacklogTest, FailuresThatOutlastEveryRecordOfTheirAnswersAreNoScan) {
   for (int index = 0; index < 200; ++index) ASSERT_FALSE(record_failure(0s, 2h));
 }
 
+TEST_F(ScanBacklogTest, ScanWhoseTimeoutsWaitForUnderAWindowIsDetected) {
+  for (int index = 0; index < 99; ++index)
+    ASSERT_FALSE(record_failure(0s, 59s, /*is_timeout=*/true));
+  EXPECT_TRUE(record_failure(0s, 59s, /*is_timeout=*/true));
+}
+
 using ScanBacklogKnownIssueTest = ScanBacklogTest;
+
+// The fault that has delayed the timeouts may also have caused them.
+TEST_F(ScanBacklogKnownIssueTest, ScanWhoseTimeoutsWaitForAWindowIsDetected) {
+  for (int index = 0; index < 99; ++index)
+    ASSERT_FALSE(record_failure(0s, 61s, /*is_timeout=*/true));
+  const bool is_detected = record_failure(0s, 61s, /*is_timeout=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_detected), "is_detected");
+}
 
 TEST_F(ScanBacklogKnownIssueTest, ScanThatWaitsForOverAnHourIsDetected) {
   record_answer(0s);
