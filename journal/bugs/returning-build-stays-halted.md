@@ -18,7 +18,7 @@ operations, which changes the old build's later ones; or each build reaches anot
 shards have compared every repeated batch might avoid both, and was not built. If the old build
 never returns, [no result is exact](../rolling-upgrades.md).
 
-**Test.** `UpgradeTest.HaltEndsWithoutALossWhenTheOldBuildReturns` and `ResumedInstanceOfALostBuildDoesNotHaltItsSuccessor`;
+**Test.** `UpgradeTest.HaltEndsWithoutALossWhenTheOldBuildReturns` and `RequestAndHaltOfALostBuildAreRefused`;
 `UpgradeKnownIssueTest.ContinuesAfterTheLossOfABuildWithOtherOperations`. None of this was run on real processes.
 
 **Cost.** With the [shorter timeout](cut-instance-loses-build.md), 6 of 120 outages of 0.9 s need `recover`; such an outage lost no build

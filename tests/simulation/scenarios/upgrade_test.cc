@@ -299,6 +299,33 @@ TEST_F(UpgradeTest, ResumedInstanceOfALostBuildDoesNotHaltItsSuccessor) {
   cluster.finish();
 }
 
+// Whether a resumed instance sends these before it learns of the loss is a race.
+TEST_F(UpgradeTest, RequestAndHaltOfALostBuildAreRefused) {
+  Cluster& cluster = start_with_standby_of_new_build();
+  Process& instance = get_active_instance(0);
+  SharedBytes request_bytes;
+  observe<ShardRequest>([&](const Envelope&, const ShardRequest& sent) {
+    if (sent.id.lost_build_count == 1) request_bytes = encode_to_bytes(sent);
+  });
+  instance.pause(1500ms);
+  cluster.run_for(2s);
+  ASSERT_GT(request_bytes.size(), 0);
+  auto request = decode_from_bytes<ShardRequest>(request_bytes);
+  request.id.lost_build_count = 0;
+  request.id.batch += 1000;
+  const ShardRequestId id = request.id;
+  std::optional<ShardStatus> status;
+  observe<ShardReply>([&](const Envelope&, const ShardReply& reply) {
+    if (reply.id.batch == id.batch) status = reply.status;
+  });
+  instance.send_message(wait_for_leader(id.shard).process->get_id(), request);
+  instance.send_message(wait_for_leader(kFirstPartition).process->get_id(),
+                        HaltPartition{0, id.partition_generation, "conflict"});
+  cluster.run_for(100ms);
+  EXPECT_EQ(status, ShardStatus::kStale);
+  EXPECT_FALSE(get_partition_report(0).is_halted);
+}
+
 using UpgradeKnownIssueTest = UpgradeTest;
 
 TEST_F(UpgradeKnownIssueTest, RefusesAStoreNodeWithAnotherHandler) {
