@@ -7,6 +7,4 @@
   edge's share was rejected: it would halve the window of a single gateway, and two cut threads would still fill it.
 - **Test:** `EdgeSessionTest.EdgeThatOnlySendsDoesNotKeepTheWindowFull`.
 - **Rerun:** The script passes.
-- **Cost:** Such a gateway loses those packets, as one that is cut in both directions does.
-  2b51db1 kept them: `EdgeSessionKnownIssueTest.EdgeThatOnlySendsKeepsItsOutcomesInAFullWindow`. Counting a stalled edge's
-  outcomes against only that edge's window should keep them, and has not been tried.
+- **Cost:** Such a gateway lost those packets, until [each edge had its own window](stalled-edge-loses-outcomes.md).

@@ -14,12 +14,6 @@ namespace {
 constexpr Duration kFeedbackDelay = 3ms;
 constexpr Duration kAcknowledgeDelay = 5ms;
 constexpr Duration kEdgeProbeInterval = 8ms;
-// Silent edges whose outcomes fill half of the window must not stop the other edges for long.
-constexpr Duration kBlockingEdgeTimeout = 2s;
-// A refused edge causes a discard only if it has not stalled for this long, within this long. After
-// a common fault, the other edges return a little later.
-constexpr Duration kWorkingEdgeInterval = 500ms;
-constexpr Duration kBlockingCheckInterval = 50ms;  // A check visits each of their frames.
 // A new leader announces itself to the edges that were active within this time.
 constexpr Duration kRecentSessionAge = 10s;
 constexpr std::size_t kMaxEdgeCount = 4096;
@@ -73,7 +67,6 @@ void EdgeServer::handle_datagram(const SocketAddress& from, const IngressHeader&
   record_condition(
       edge, header,
       edge.max_datagram_byte_count == 0 ? Duration::max() : now - edge.last_frame_time);
-  if (get_stall_duration(edge) >= kWorkingEdgeInterval) edge.stall_end_time = now;
   const bool is_idle = edge.is_gateway() && reader.is_at_end() && edge.wait == 0s &&
                        edge.acknowledged == edge.accepted;
   if (!is_idle) edge.last_frame_time = now;
@@ -136,7 +129,7 @@ EdgeServer::Edge& EdgeServer::get_or_add_edge(EdgeId id, const SocketAddress& ad
     const EdgeSession& session = get_session(id);
     edge.id = id;
     edge.address = address;
-    edge.last_frame_time = edge.delivery_time = edge.stall_end_time = context_.store.now;
+    edge.last_frame_time = edge.delivery_time = context_.store.now;
     edge.liveness.record_contact(context_.store.now);
     edge.contact_time = context_.store.now;
     edge.accepted = session.stamped;
@@ -185,7 +178,7 @@ bool EdgeServer::accept_frame(Edge& edge, ByteView frame) {
     edge.feedback_deadline = context_.store.now;
     return true;
   }
-  if (!stamper_.has_capacity()) {
+  if (!stamper_.has_capacity(edge.id)) {
     edge.is_window_full = true;
     edge.feedback_deadline = context_.store.now;
     context_.store.counters.refused_record_count += count_records(records);
@@ -219,7 +212,7 @@ MonotonicTime EdgeServer::poll_edge(Edge& edge) {
   if (edge.reported_stamped < session.stamped && !edge.feedback_deadline) {
     edge.feedback_deadline = now + std::max(kFeedbackDelay, 2 * stamper_.get_latency());
   }
-  if (edge.is_window_full && stamper_.has_capacity()) {
+  if (edge.is_window_full && stamper_.has_capacity(edge.id)) {
     edge.is_window_full = false;
     edge.feedback_deadline = now;
   }
@@ -240,7 +233,7 @@ MonotonicTime EdgeServer::poll_edge(Edge& edge) {
   if (edge.proposed_acknowledged < edge.acknowledged) {
     if (!edge.acknowledge_deadline) {
       // With a full window, no stamp entry can come before this one has freed a part of it.
-      const Duration batch_delay = stamper_.has_capacity() ? 2 * stamper_.get_latency() : 0s;
+      const Duration batch_delay = stamper_.has_capacity(edge.id) ? 2 * stamper_.get_latency() : 0s;
       edge.acknowledge_deadline = now + std::max(kAcknowledgeDelay, batch_delay);
     }
     if (now < *edge.acknowledge_deadline) return std::min(deadline, *edge.acknowledge_deadline);
@@ -391,36 +384,13 @@ bool EdgeServer::evict_idle_edge() {
   return true;
 }
 
-bool EdgeServer::has_expired(const Edge& edge) {
+bool EdgeServer::has_expired(const Edge& edge) const {
   const Duration silence = context_.store.now - edge.contact_time;
-  const Duration timeout = context_.store.options.node.timeouts.edge_timeout;
-  if (silence < timeout && get_stall_duration(edge) < kBlockingEdgeTimeout) return false;
+  if (silence < context_.store.options.node.timeouts.edge_timeout) return false;
   // Its stamps must be applied before it is forgotten, or a resend could be stamped twice.
   if (context_.state.get_stamped_byte_count() < edge.last_stamp_byte_count) return false;
   // After a pause of the leader, a gateway has not had its probes yet.
-  if (silence >= timeout) return !edge.is_gateway() || edge.liveness.has_failed();
-  if (!stamper_.is_window_half_full() || get_session(edge.id).frames.empty() ||
-      context_.store.now < next_blocking_check_time_) {
-    return false;
-  }
-  const bool has_blocked_edge = std::ranges::any_of(edges_, [&](const auto& other) {
-    return other.second.is_window_full && get_stall_duration(other.second) < kWorkingEdgeInterval &&
-           context_.store.now - other.second.stall_end_time >= kWorkingEdgeInterval;
-  });
-  if (!has_blocked_edge) return false;
-  // If uncommitted batches fill the window, discarding outcomes would help no other edge.
-  if (count_silent_edge_bytes() >= context_.store.layout.window_byte_count / 2) return true;
-  next_blocking_check_time_ = context_.store.now + kBlockingCheckInterval;
-  return false;
-}
-
-std::uint64_t EdgeServer::count_silent_edge_bytes() const {
-  std::uint64_t byte_count = 0;
-  for (const auto& [id, edge] : edges_) {
-    if (get_stall_duration(edge) < kBlockingEdgeTimeout) continue;
-    for (const OutcomeFrame& frame : get_session(id).frames) byte_count += frame.window_byte_count;
-  }
-  return byte_count;
+  return !edge.is_gateway() || edge.liveness.has_failed();
 }
 
 }  // namespace chainkeeper

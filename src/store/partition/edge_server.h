@@ -42,8 +42,7 @@ class EdgeServer {
     MonotonicTime contact_time;     // Of its last datagram.
     MonotonicTime last_frame_time;  // Excludes the probes and replies of an idle gateway.
     std::optional<MonotonicTime> idle_reply_time;
-    MonotonicTime stall_end_time;  // Of its last stall; initially the time of its first contact.
-    Duration wait{};               // As in IngressHeader.
+    Duration wait{};  // As in IngressHeader.
     DatagramStream stream;
 
     EdgeSequence accepted = 0;
@@ -80,8 +79,7 @@ class EdgeServer {
   Duration get_stall_duration(const Edge& edge) const;
   void close_edge(Edge& edge);
   bool evict_idle_edge();
-  bool has_expired(const Edge& edge);
-  std::uint64_t count_silent_edge_bytes() const;
+  bool has_expired(const Edge& edge) const;
 
   LeaderContext& context_;
   Stamper stamper_;
@@ -90,7 +88,6 @@ class EdgeServer {
   StreamOutput output_;
   // Above every offset of an expired edge's stream, which that edge may still remember.
   std::uint64_t first_stream_offset_ = 0;
-  MonotonicTime next_blocking_check_time_;
   MonotonicTime catch_up_end_;
   MonotonicTime loss_report_end_;
   bool has_stopped_gateway_ = context_.state.get_gateways().has_stopped_gateway;

@@ -142,7 +142,10 @@ void PartitionState::apply(const AcknowledgeEntry& entry) {
   EdgeSession& session = found->second;
   session.acknowledged = std::max(session.acknowledged, std::min(entry.sequence, session.stamped));
   while (!session.frames.empty() && session.frames.front().end <= session.acknowledged) {
-    core_.freed_byte_count += session.frames.front().window_byte_count;
+    const std::uint64_t byte_count = session.frames.front().window_byte_count;
+    core_.freed_byte_count += byte_count;
+    outcome_byte_counts_[entry.edge] -= byte_count;
+    total_outcome_byte_count_ -= byte_count;
     session.frames.pop_front();
   }
 }
@@ -370,6 +373,7 @@ void PartitionState::store_outcomes(const StampedBatch& batch, std::span<const A
     if (session == core_.sessions.end() || run.get_edge_end() <= session->second.acknowledged) {
       core_.freed_byte_count += get_window_byte_count(run);
     } else {
+      add_outcome_bytes(run.edge, get_window_byte_count(run));
       for (std::size_t index = stamps.first_record_index; index < end_index;) {
         const EdgeSequence first = run.get_edge_end() - (end_index - index);
         merged_actions_.clear();
@@ -385,6 +389,16 @@ void PartitionState::store_outcomes(const StampedBatch& batch, std::span<const A
   CHECK_INVARIANT(stamps.first_record_index == batch.stamp.record_count,
                   "the runs of batch {} have {} of its {} records", stamps.batch,
                   stamps.first_record_index, batch.stamp.record_count);
+}
+
+void PartitionState::add_outcome_bytes(EdgeId edge, std::uint64_t byte_count) {
+  outcome_byte_counts_[edge] += byte_count;
+  total_outcome_byte_count_ += byte_count;
+}
+
+std::uint64_t PartitionState::get_outcome_byte_count(EdgeId edge) const {
+  const auto found = outcome_byte_counts_.find(edge);
+  return found == outcome_byte_counts_.end() ? 0 : found->second;
 }
 
 void PartitionState::count_drops(ActionList actions) {
@@ -431,6 +445,7 @@ void PartitionState::evict_idle_session() {
     return std::pair(session.acknowledged < session.stamped, session.last_time);
   });
   apply(AcknowledgeEntry{oldest->first, oldest->second.stamped});
+  outcome_byte_counts_.erase(oldest->first);
   core_.sessions.erase(oldest);
 }
 
@@ -486,6 +501,12 @@ void PartitionState::load_piece(SnapshotPiece&& piece) {
     unloaded_buffers_.clear();
     core_ = decode_from_bytes<Core>(piece.bytes);
     tables_.resize(core_.chain.functions.size());
+    outcome_byte_counts_.clear();
+    total_outcome_byte_count_ = 0;
+    for (const auto& [edge, session] : core_.sessions) {
+      for (const OutcomeFrame& frame : session.frames)
+        add_outcome_bytes(edge, frame.window_byte_count);
+    }
     for (SharedBytes* buffer : list_buffers(core_)) unloaded_buffers_.push_back(buffer);
   } else if (piece.kind == PieceKind::kInternal && !unloaded_buffers_.empty()) {
     *unloaded_buffers_.front() = std::move(piece.bytes);

@@ -151,6 +151,9 @@ class PartitionState final : public StateMachine {
   // The window size of all batches that were ever stamped, and of those that are gone again.
   std::uint64_t get_stamped_byte_count() const { return core_.stamped_byte_count; }
   std::uint64_t get_freed_byte_count() const { return core_.freed_byte_count; }
+  // The window size of the committed runs that `edge`, or any edge, has not acknowledged.
+  std::uint64_t get_outcome_byte_count(EdgeId edge) const;
+  std::uint64_t get_total_outcome_byte_count() const { return total_outcome_byte_count_; }
 
   // Returns the end of the last stamped batch that has a reload record, or 0.
   std::uint64_t get_reload_end_sequence() const { return core_.reload_end_sequence; }
@@ -221,6 +224,7 @@ class PartitionState final : public StateMachine {
   ByteWriter make_store_events(const StampedBatch& batch);
   void apply_results(const StampedBatch& batch, const CommitEntry& entry);
   void store_outcomes(const StampedBatch& batch, std::span<const ActionList> stages);
+  void add_outcome_bytes(EdgeId edge, std::uint64_t byte_count);
   void count_drops(ActionList actions);
   void retain_deltas(const CommitEntry& entry);
   void evict_idle_session();
@@ -232,6 +236,9 @@ class PartitionState final : public StateMachine {
   std::deque<RetainedBatch> retained_batches_;
   std::size_t retained_byte_count_ = 0;
   std::uint64_t total_retained_byte_count_ = 0;
+  // Sums of OutcomeFrame::window_byte_count, by session and in all.
+  std::map<EdgeId, std::uint64_t> outcome_byte_counts_;
+  std::uint64_t total_outcome_byte_count_ = 0;
   ByteWriter merged_actions_;
   std::deque<SharedBytes*> unloaded_buffers_;  // Of core_, while a snapshot is being loaded.
 };

@@ -66,13 +66,9 @@ Stamper::Stamper(LeaderContext& context)
       config_version_(context.state.get_stamped().config_version),
       pause_revision_(context.state.get_pause_revision()) {}
 
-bool Stamper::has_capacity() const {
-  return get_window_byte_count() < context_.store.layout.window_byte_count &&
+bool Stamper::has_capacity(EdgeId edge) const {
+  return get_window_byte_count(edge) < context_.store.layout.window_byte_count &&
          !context_.state.get_event_log().is_full() && !is_paused(pause_revision_);
-}
-
-bool Stamper::is_window_half_full() const {
-  return get_window_byte_count() >= context_.store.layout.window_byte_count / 2;
 }
 
 std::size_t Stamper::add_records(const RecordRun& run, ByteView records, bool has_more,
@@ -200,8 +196,10 @@ MonotonicTime Stamper::get_tick_time() const {
          offset;
 }
 
-std::uint64_t Stamper::get_window_byte_count() const {
-  return accepted_byte_count_ - context_.state.get_freed_byte_count();
+std::uint64_t Stamper::get_window_byte_count(EdgeId edge) const {
+  const PartitionState& state = context_.state;
+  return accepted_byte_count_ - state.get_freed_byte_count() -
+         state.get_total_outcome_byte_count() + state.get_outcome_byte_count(edge);
 }
 
 // Also opens a batch with room for `expected_byte_count`, if none is open. With a live clock all

@@ -10,9 +10,10 @@ class Stamper {
  public:
   explicit Stamper(LeaderContext& context);
 
-  // Returns false if the window or the event log is full, or the partition is paused.
-  bool has_capacity() const;
-  bool is_window_half_full() const;
+  // Returns false if the window of `edge` or the event log is full, or the partition is paused.
+  // That window holds all uncommitted batches and the outcomes of `edge` alone, so an edge that
+  // acknowledges nothing stops no other. Edge 0 is the leader itself.
+  bool has_capacity(EdgeId edge = 0) const;
 
   // Adds `records`, which `run` describes up to its record count. Returns their number. With
   // `has_more` the batch waits briefly for further records. Throws DecodeError, as for a command
@@ -49,7 +50,7 @@ class Stamper {
 
  private:
   MonotonicTime get_tick_time() const;
-  std::uint64_t get_window_byte_count() const;
+  std::uint64_t get_window_byte_count(EdgeId edge) const;
   void open_run(const RecordRun& run, std::size_t expected_byte_count);
   void report_clock_offset();
   void close_batch();

@@ -1,6 +1,5 @@
 // Edges that have exited, or that take no outcomes, must not stop the others.
-#include <gtest/gtest-spi.h>
-
+#include "simulation/edge_segment.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace chainkeeper::simulation {
@@ -74,7 +73,6 @@ TEST_F(EdgeSessionTest, IdleGatewayIsSilentOnlyIfItAnswersNoProbes) {
 
 TEST_F(EdgeSessionTest, EdgeThatOnlySendsDoesNotKeepTheWindowFull) {
   settings.edge_count = 2;
-  settings.allows_lost_outcomes = true;
   settings.replica_count = settings.store_count = 1;
   settings.max_burst_packet_count = 20;
   settings.max_payload_byte_count = 1400;
@@ -87,7 +85,7 @@ TEST_F(EdgeSessionTest, EdgeThatOnlySendsDoesNotKeepTheWindowFull) {
     longest_wait = std::max(longest_wait, cluster.get_edge(1).get_longest_wait());
   }
   EXPECT_GT(sum_counter(&NodeCounters::refused_record_count), 0);
-  EXPECT_LT(longest_wait, 2500ms);
+  EXPECT_LT(longest_wait, 100ms);
   cluster.finish();
 }
 
@@ -125,9 +123,7 @@ TEST_F(EdgeSessionTest, FirstEdgeBackFromACutCostsTheOthersNoOutcomes) {
   cluster.finish();
 }
 
-using EdgeSessionKnownIssueTest = EdgeSessionTest;
-
-TEST_F(EdgeSessionKnownIssueTest, EdgeThatOnlySendsKeepsItsOutcomesInAFullWindow) {
+TEST_F(EdgeSessionTest, EdgeThatOnlySendsKeepsItsOutcomesInAFullWindow) {
   settings.edge_count = 2;
   settings.replica_count = settings.store_count = 1;
   settings.max_burst_packet_count = 20;
@@ -135,7 +131,31 @@ TEST_F(EdgeSessionKnownIssueTest, EdgeThatOnlySendsKeepsItsOutcomesInAFullWindow
   Cluster& cluster = start_cluster();
   cluster.run_for(2s);
   cluster.get_network().cut(*cluster.get_stores()[0], *cluster.get_edges()[0], 6s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(cluster.run_for(8s)), "an outcome is lost");
+  EXPECT_NO_THROW(cluster.run_for(8s));
+  cluster.finish();
+}
+
+TEST_F(EdgeSessionTest, ReplicaFromASnapshotLimitsOnlyTheEdgeWithAFullWindow) {
+  settings.edge_count = 2;
+  settings.max_burst_packet_count = 20;
+  settings.max_payload_byte_count = 1400;
+  Cluster& cluster = start_cluster();
+  drop_if<EgressHeader>([&](const Envelope& envelope, const EgressHeader&) {
+    return envelope.to == cluster.get_edges()[0] &&
+           !read_edge_segment<EgressHeader>(envelope).bytes.empty();
+  });
+  cluster.wait_until("a full window",
+                     [&] { return sum_counter(&NodeCounters::refused_record_count) > 0; });
+  for (int index = 0; index < settings.store_count; ++index) {
+    cluster.start_store(index);
+    cluster.run_for(1s);
+    cluster.wait_until("the repair", [&] { return cluster.is_fully_redundant(); });
+  }
+  cluster.run_for(1s);
+  EXPECT_LT(cluster.get_edge(1).get_longest_wait(), 100ms);
+  EXPECT_GT(get_partition_report(0).window_byte_count, settings.window_byte_count * 9 / 10);
+  EXPECT_LT(get_partition_report(0).window_byte_count, settings.window_byte_count * 5 / 4);
+  cluster.finish();
 }
 
 }  // namespace

@@ -175,7 +175,12 @@ TEST_F(StoreTrapTest, DeadEdgeDoesNotBlockTheWindow) {
   cluster.run_for(100ms);
   ASSERT_GT(get_partition_report(0).window_byte_count, settings.window_byte_count * 9 / 10);
 
-  cluster.run_for(2500ms);
+  for (int step = 0; step < 25; ++step) {
+    cluster.run_for(100ms);
+    ASSERT_LT(cluster.get_edge(0).get_longest_wait(), 100ms);
+  }
+  cluster.set_sending(false);
+  cluster.run_for(Timeouts{}.edge_timeout);
   EXPECT_LT(get_partition_report(0).window_byte_count, settings.window_byte_count / 10);
   cluster.finish();
 }
