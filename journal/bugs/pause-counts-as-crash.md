@@ -13,5 +13,5 @@ no progress for 250 ms, and a handler of fatal signals sends one before a core d
 **Test.** `FalseAlarmTest.PauseOfBothInstancesIsNoCrash`, `HangNotifierTest`, and on real processes
 `test_pause_of_both_instances_is_no_crash`. Two tests had used a pause as their model of a hang, and now stop only the event loop.
 
-**Cost.** One thread per instance, which wakes 20 times a second, and a new datagram. A hang behind a filter that drops
-all UDP is not counted.
+**Cost.** One thread per instance, which wakes 20 times a second, and a new datagram. [Behind a filter that drops
+all UDP](hang-without-datagrams.md), a pause still counts.

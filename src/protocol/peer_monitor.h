@@ -27,6 +27,8 @@ class PeerMonitor {
   bool is_alive(const NodeId& peer) { return is_usable({peer, Channel::kStream}); }
   // Returns whether the connection to `peer` works, but is busy with earlier messages.
   bool is_backlogged(const NodeId& peer) { return use_peer({peer}).stream->is_backlogged(now_); }
+  // Returns whether the last answers of `peer` arrived only on its connection.
+  bool are_datagrams_blocked(const NodeId& peer) { return use_peer({peer}).are_datagrams_blocked; }
 
   // Returns whether `link` is usable, and has just proved it. Ask again until it has.
   bool verify(const PeerLink& link);

@@ -87,6 +87,10 @@ bool CrashTracker::check_instance(const NodeId& id, FailedInstance& instance) {
   const Duration silence = now - instance.failure_time;
   if (!instance.is_host_reachable && silence >= kSilenceTimeout) {
     instance.is_host_reachable = context_.store.transport.get_stream_status(id).is_acknowledged;
+    // No HangNotice can arrive, so a hang is indistinguishable from a pause.
+    if (instance.is_host_reachable && context_.store.peers.are_datagrams_blocked(id)) {
+      instance.evidence_time = now;
+    }
   }
   if (context_.store.peers.has_answered_after(id, instance.heartbeat_count) ||
       (!instance.is_host_reachable && silence >= kHostSilenceTimeout)) {

@@ -9,7 +9,8 @@ namespace chainkeeper {
 
 // Suspends a partition's segment, with backoff, while the same batches crash one instance
 // after another. An instance has crashed for as long as it is silent after its host has closed the
-// connection, or after its HangNotice. A paused process gives neither sign.
+// connection, or after its HangNotice. A paused process gives neither sign, and counts only if
+// its datagrams are blocked.
 class CrashTracker {
  public:
   CrashTracker(LeaderContext& context, std::size_t segment_index)

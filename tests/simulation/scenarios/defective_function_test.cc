@@ -121,6 +121,21 @@ TEST_F(DefectiveFunctionTest, HangCountsAsACrashIfTheStallTimeoutExpiresFirst) {
   EXPECT_THAT(get_partition_report(0).alarm, testing::StartsWith("suspended: 2 instances"));
 }
 
+TEST_F(DefectiveFunctionTest, HangCountsAsACrashIfDatagramsAreBlocked) {
+  Cluster& cluster = start_cluster();
+  for (const Process* instance : cluster.get_instances()) {
+    for (const Process* store : cluster.get_stores()) {
+      cluster.get_network().block(*instance, *store, PacketClass::kUdp, 60s);
+    }
+  }
+  cluster.run_for(1s);
+  observe<ProcessBatch>([&](const Envelope& envelope, const ProcessBatch& batch) {
+    if (batch.header.partition == 0) envelope.to->hang(3600s);
+  });
+  cluster.run_for(3s);
+  EXPECT_THAT(get_partition_report(0).alarm, testing::StartsWith("suspended"));
+}
+
 TEST_F(DefectiveFunctionTest, AlarmOutlivesTheLeaderThatRaisedIt) {
   Cluster& cluster = start_with_crashing_packet(0ms);
   cluster.wait_until("the alarm", [&] { return !get_partition_report(0).alarm.empty(); });
