@@ -89,6 +89,20 @@ void add_standby_of_same_build(const ClusterView& view, const std::vector<Candid
   }
 }
 
+// The leader of a halted partition tries each build, since one may repeat the executed operations.
+void add_instance_of_each_build(const ClusterView& view,
+                                const std::function<bool(const NodeId&)>& is_usable,
+                                std::vector<NodeId>& assignment) {
+  for (const KnownNode* instance : view.instances) {
+    const auto has_same_build = [&](const NodeId& id) {
+      return get_build(view, id) == get_build(view, instance->id);
+    };
+    if (is_usable(instance->id) && std::ranges::none_of(assignment, has_same_build)) {
+      assignment.push_back(instance->id);
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<NodeId> get_next_assignment(const InstancePair& plan,
@@ -140,6 +154,7 @@ std::vector<bool> reconcile_assignments(const ClusterView& view, const Placement
         return view.is_cut_off(node, segment, partition);
       };
       add_fallback_instances(view, partition, is_usable, is_cut_off, next.back());
+      if (report->is_halted) add_instance_of_each_build(view, is_usable, next.back());
       if (next.back().empty() && segment_report.is_in_chain) next.back() = current[segment];
       if (next.back() != current[segment] || !is_plan_running(plan, segment_report)) {
         is_converged[segment] = false;

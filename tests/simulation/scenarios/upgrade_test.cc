@@ -123,10 +123,27 @@ class UpgradeTest : public Scenario {
     return delay;
   }
 
+  // Pauses the active instance after shards have executed operations of its uncommitted batches.
+  void pause_after_shard_operations(Cluster& cluster, Duration duration) {
+    Process& instance = get_active_instance(0);
+    observe<ShardRequest>([&](const Envelope&, const ShardRequest& request) {
+      if (first_lost_batch_ == UINT64_MAX) first_lost_batch_ = request.id.batch;
+    });
+    drop_if<BatchResult>([&](const Envelope&, const BatchResult& result) {
+      return result.batch >= first_lost_batch_;
+    });
+    cluster.run_for(30ms);
+    instance.pause(duration);
+    cluster.get_network().set_filter({});
+  }
+
   void wait_for_new_build(Cluster& cluster) {
     cluster.wait_until("the new build",
                        [&] { return get_partition_report(0).segments[0].build == kNewBuild; });
   }
+
+ private:
+  BatchIndex first_lost_batch_ = UINT64_MAX;
 };
 
 TEST_F(UpgradeTest, SwitchesBuildsAtOneStamp) {
@@ -271,19 +288,33 @@ TEST_F(UpgradeTest, FailoverToAnotherBuildTakesAtMostOneSecond) {
 TEST_F(UpgradeTest, HaltEndsWithoutALossWhenTheOldBuildReturns) {
   settings.mean_burst_interval = 1ms;
   Cluster& cluster = start_with_standby_of_new_build(/*changes_operations=*/true);
-  Process& instance = get_active_instance(0);
-  BatchIndex first_lost_batch = UINT64_MAX;
-  observe<ShardRequest>([&](const Envelope&, const ShardRequest& request) {
-    if (first_lost_batch == UINT64_MAX) first_lost_batch = request.id.batch;
-  });
-  drop_if<BatchResult>(
-      [&](const Envelope&, const BatchResult& result) { return result.batch >= first_lost_batch; });
-  cluster.run_for(30ms);
-  instance.pause(3s);
-  cluster.get_network().set_filter({});
+  pause_after_shard_operations(cluster, 3s);
   cluster.run_for(2s);
   ASSERT_TRUE(get_partition_report(0).is_halted);
   cluster.run_for(2s);
+  ASSERT_FALSE(get_partition_report(0).is_halted);
+  cluster.finish();
+}
+
+TEST_F(UpgradeTest, HaltEndsAlthoughTheOldInstanceWasUnassigned) {
+  settings.mean_burst_interval = 1ms;
+  settings.function_types = {"digest"};
+  settings.spare_count = 3;
+  Cluster& cluster = start_cluster();
+  const Process* old_instance = &get_active_instance(0);
+  for (std::size_t index = 0; index < cluster.get_instances().size(); ++index) {
+    if (cluster.get_instances()[index] != old_instance) {
+      cluster.start_instance_of_build(index, kNewBuild);
+    }
+  }
+  cluster.run_for(300ms);
+  cluster.call_controller(ScaleRequest{"digest_0", 5});
+  cluster.wait_for_convergence();
+  ASSERT_EQ(&get_active_instance(0), old_instance);
+  pause_after_shard_operations(cluster, 6s);
+  cluster.run_for(5s);
+  ASSERT_TRUE(get_partition_report(0).is_halted);
+  cluster.run_for(4s);
   ASSERT_FALSE(get_partition_report(0).is_halted);
   cluster.finish();
 }
@@ -327,6 +358,30 @@ TEST_F(UpgradeTest, RequestAndHaltOfALostBuildAreRefused) {
 }
 
 using UpgradeKnownIssueTest = UpgradeTest;
+
+TEST_F(UpgradeKnownIssueTest, FailoverOfFourSegmentsToAnotherBuildTakesAtMostOneSecond) {
+  settings.function_types.assign(4, "digest");
+  settings.builds_change_operations = false;
+  Cluster& cluster = start_cluster();
+  const std::vector<SegmentReport> segments = get_partition_report(0).segments;
+  for (std::size_t index = 0; index < cluster.get_instances().size(); ++index) {
+    const NodeId id = cluster.get_instances()[index]->get_id();
+    if (std::ranges::count(segments, id, &SegmentReport::active_instance) == 0) {
+      cluster.start_instance_of_build(index, kNewBuild);
+    }
+  }
+  cluster.run_for(100ms);
+  cluster.wait_for_convergence();
+  withhold_commits(200ms);  // So each segment has uncommitted batches.
+  cluster.run_for(100ms);
+  for (const SegmentReport& segment : segments) {
+    cluster.get_network().find_process(segment.active_instance)->pause(4s);
+  }
+  cluster.get_network().kill(*wait_for_leader(kFirstPartition).process);
+  cluster.run_for(1200ms);
+  const Duration longest_delay = cluster.get_edge(0).get_longest_wait();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(longest_delay, 1s), "longest_delay");
+}
 
 TEST_F(UpgradeKnownIssueTest, RefusesAStoreNodeWithAnotherHandler) {
   Cluster& cluster = start_incrementing_chain(/*factor=*/1);
