@@ -26,10 +26,10 @@ the last 30 s of every such session would hide the holders of punctual clients.
 
 **Test.** `LookupPropertyTest` (no failure in 48,000 seeds), `OvertakingStopTest`, `LateReportTest` and `RequestOrderTest.Unchanged*`.
 
-**Rerun.** The finder's campaign had 3 and 0 wrong look-ups of about 430 for such clients in two runs, and 10 in one run before. The
-3 are of the open kind.
+**Rerun.** The finder's campaign had 3, 0 and 2 wrong look-ups of about 450 for such clients in three runs, and 10 in one run before.
+Those 5 are of the open kind.
 
-**Cost.** In that campaign, whose sessions last 5 s, 75% and 54% of such a client's look-ups exited with 3, and 48% before.
+**Cost.** In that campaign, whose sessions last 5 s, 54% to 75% of such a client's look-ups exited with 3, and 48% before.
 A Stop without an
 address that matches no session, and lacks a timestamp or a session time, takes a second commit in every partition. If it is a repetition,
 it ends an undated reconnect with its ID on another address that began within 30 s of its own session's start.
