@@ -13,7 +13,8 @@ namespace chainkeeper {
 
 enum class SessionStatus : std::uint8_t { kStart, kInterim, kStop };
 
-// Only a kStop has another scope than kAddress. It has no `subscriber`, and goes to each partition.
+// A report with another scope than kAddress goes to each partition. Except for kPreviousAddress, it
+// is a kStop without a `subscriber`.
 enum class SessionScope : std::uint8_t {
   kAddress,
   kSession,  // Every address of the session.
@@ -21,6 +22,8 @@ enum class SessionScope : std::uint8_t {
   // Repeats a kSession report that no partition has applied. Its session's Start is then missing or
   // was late, so a session with its ID counts as that one unless it has provably started later.
   kUnmatchedSession,
+  // Repeats a kAddress report, to find the IPv4 address that its session had before `subscriber`.
+  kPreviousAddress,
 };
 
 // The packet gateway that has the session. A hash is 0 if the request lacks its attribute.
@@ -82,12 +85,19 @@ struct SessionReport {
 
 // A further report that the listener submits before it responds; see Context::request_follow_up.
 struct SessionFollowUp {
+  enum class Kind : std::uint8_t {
+    kSamePartition,
+    kPreviousAddress,  // The current report is repeated with that scope, once for each request.
+    kRepeatedStop,     // No report follows. An earlier copy of the current one has been applied.
+  };
+
   IpAddress subscriber;
   // The plans to restore. Without any, the current report is repeated as `subscriber`'s kStop.
   std::vector<std::string> plans;
   // If positive, the current kClient report is instead repeated with this as its first_group. So
   // one record ends only some groups of the partition's sessions.
   std::uint16_t next_group = 0;
+  Kind kind = Kind::kSamePartition;
 };
 
 enum class SessionEffect : std::uint8_t {

@@ -1,8 +1,13 @@
-# A session that changed its address keeps the first one's identity
+# A session that changed its address kept the first one's identity
 
 - **Found by:** an independent model-run test of the clients.
 - **Symptom:** Alice moved to another address, and stopped with that one. The first address kept her identity and plan until its next Start.
-- **Cause:** A request with an address goes only to that address's partition.
-- **Open:** No fix was built. That partition's input equals that of a session that continues, so a fix must send every Stop to every
-  partition, or keep a directory of the sessions' addresses.
-- **Test:** `RequestOrderKnownIssueTest.StopWithAnotherAddressEndsTheIdentityOfTheFirst`.
+- **Cause:** A request with an address went only to that address's partition.
+- **Fix:** If a session appears on an IPv4 address without a Start, the listener repeats the report to every partition as
+  `kPreviousAddress`. A partition that has provably earlier reports of that session requests a Stop for their address.
+- **Open:** No partition stores that report, so a first request for the old address that arrives after the change still sets the
+  identity. A session may have several IPv6 prefixes, so a new one ends none. A new address outside `subscriber_prefixes` has no
+  history, and starts no search. `AddressChangeKnownIssueTest` shows the first.
+- **Test:** `AddressChangeTest`, and `LocalListenerTest.test_session_that_moves_between_partitions_keeps_only_its_last_address`.
+- **Cost:** The first request of a session without a Start, and its Stop, each take a record in every partition, and their responses
+  wait for all. A follow-up grows by one byte.

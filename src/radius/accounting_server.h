@@ -66,6 +66,7 @@ class AccountingServer {
     bool is_foreign = false;  // Every address is outside subscriber_prefixes.
     SessionReport report;     // A follow-up repeats it as the Stop of an address.
     bool has_follow_up = false;
+    bool has_searched_previous_address = false;
   };
 
   void submit_request(const SocketAddress& client, AccountingRequest request, MonotonicTime now);

@@ -34,22 +34,24 @@ SessionReport decode_session_report(ByteView body) {
   return decode<SessionReport>(reader);
 }
 
-SessionReport make_follow_up_report(SessionReport cause, ByteView encoded) {
+std::optional<SessionReport> make_follow_up_report(SessionReport cause, ByteView encoded) {
   ByteReader reader(encoded);
-  const auto [subscriber, plans, next_group] = decode<SessionFollowUp>(reader);
+  const auto [subscriber, plans, next_group, kind] = decode<SessionFollowUp>(reader);
+  if (kind == SessionFollowUp::Kind::kRepeatedStop) return std::nullopt;
   cause.first_group = next_group;
   if (next_group > 0) return cause;
   if (plans.empty()) {
+    const bool finds_previous_address = kind == SessionFollowUp::Kind::kPreviousAddress;
     cause.subscriber = subscriber;
-    cause.status = SessionStatus::kStop;
-    cause.scope = SessionScope::kAddress;
+    cause.scope = finds_previous_address ? SessionScope::kPreviousAddress : SessionScope::kAddress;
+    if (!finds_previous_address) cause.status = SessionStatus::kStop;
     return cause;
   }
-  return {.subscriber = subscriber,
-          .status = SessionStatus::kInterim,
-          .plan = plans.front(),
-          .other_plans = {plans.begin() + 1, plans.end()},
-          .restores_plan = true};
+  return SessionReport{.subscriber = subscriber,
+                       .status = SessionStatus::kInterim,
+                       .plan = plans.front(),
+                       .other_plans = {plans.begin() + 1, plans.end()},
+                       .restores_plan = true};
 }
 
 std::optional<Chain> find_next_chain(ByteView body) {

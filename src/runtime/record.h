@@ -144,7 +144,7 @@ std::vector<std::uint8_t> make_command_body(FunctionId function_id, std::string_
 SessionReport decode_session_report(ByteView body);
 
 // Returns the report for an encoded SessionFollowUp in the outcome of `cause`. Throws DecodeError.
-SessionReport make_follow_up_report(SessionReport cause, ByteView encoded);
+std::optional<SessionReport> make_follow_up_report(SessionReport cause, ByteView encoded);
 
 // A reload that takes effect only if its sender had seen every earlier reload of the partition, and
 // the leader has its bundle. Otherwise the leader stamps it with the current version. A delayed

@@ -132,18 +132,27 @@ class Harness::Implementation {
     return std::move(run_batch(partition, records).front());
   }
 
-  // Returns the greatest effect of `report` and its follow-ups.
+  // Returns the greatest effect of `report` and its follow-ups on the addresses of its scope.
   SessionEffect run_session_records(std::size_t partition, const SessionReport& report) {
     SessionEffect effect = SessionEffect::kNone;
-    for (std::vector reports{report}; !reports.empty();) {
-      const SessionReport cause = std::move(reports.back());
+    bool has_searched_previous_address = false;
+    for (std::vector reports{std::pair(partition, report)}; !reports.empty();) {
+      const auto [destination, cause] = std::move(reports.back());
       reports.pop_back();
       const HarnessResult result =
-          run_control_record(partition, RecordKind::kSession, encode_to_bytes(cause).get_view());
-      effect = std::max(effect, full_batch_.get_records()[0].session_effect);
+          run_control_record(destination, RecordKind::kSession, encode_to_bytes(cause).get_view());
+      if (report.scope != SessionScope::kAddress || cause.subscriber == report.subscriber)
+        effect = std::max(effect, full_batch_.get_records()[0].session_effect);
       for (const GeneratedPacket& follow_up : result.generated_packets) {
-        reports.push_back(make_follow_up_report(cause, follow_up.bytes));
         ++follow_up_count;
+        const auto next = make_follow_up_report(cause, follow_up.bytes);
+        if (!next) continue;
+        if (next->scope != SessionScope::kPreviousAddress) {
+          reports.emplace_back(destination, *next);
+        } else if (!std::exchange(has_searched_previous_address, true)) {
+          for (std::size_t index = 0; index < partitions.size(); ++index)
+            reports.emplace_back(index, *next);
+        }
       }
     }
     return effect;

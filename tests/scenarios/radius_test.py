@@ -26,6 +26,7 @@ from .deployment import DeploymentTest
 
 SESSION_COUNT = int(os.environ.get("CHAINKEEPER_SESSION_COUNT", 400))
 ATTACHES_PER_SECOND = 5000
+INTERIM_UPDATE, ACCOUNTING_ON = 3, 7
 FIRST_ADDRESS = int(IPv4Address("100.112.0.0"))
 # The limits of the port look-up in docs/events.md.
 MAX_UNREPORTED_DELAY = timedelta(milliseconds=50)
@@ -194,6 +195,40 @@ class LocalListenerTest(ClusterTest):
         self.send_start("alice")
         self.client.recv(4096)
         self.assertEqual(self.run_command("state", "--json", "--table=sessions"), "")
+
+    def test_session_that_moves_between_partitions_keeps_only_its_last_address(self) -> None:
+        start_time = int(time.time()) - 20
+        for index in range(8):
+            address = IPv4Address(FIRST_ADDRESS + index)
+            attributes = [(40, (INTERIM_UPDATE if index else START).to_bytes(4)), (44, b"alice"),
+                          (1, b"alice"), (8, address.packed), (46, (2 * index).to_bytes(4)),
+                          (55, (start_time + 2 * index).to_bytes(4))]
+            self.client.sendto(encode_attributes(attributes, 0), self.addresses[0])
+            self.client.recv(4096)
+        rows = parse_json_lines(self.run_command("state", "--json", "--table=sessions"))
+        self.assertEqual([row["key"] for row in rows], [str(address)])
+
+    def test_reconnect_during_an_accounting_on_keeps_its_identity(self) -> None:
+        reconnect_count = 20
+        for first_index in range(0, 2000, 50):
+            for index in range(first_index, first_index + 50):
+                self.send_start(str(index), address=FIRST_ADDRESS + index)
+            for _ in range(50):
+                self.client.recv(4096)
+        time.sleep(2)
+        # The paused listener reads the Starts before it gets the reset's first follow-up.
+        self.listeners[0].send_signal(SIGSTOP)
+        os.waitid(os.P_PID, self.listeners[0].pid, os.WSTOPPED)
+        self.client.sendto(encode_attributes([(40, ACCOUNTING_ON.to_bytes(4)), (41, bytes(4))], 0),
+                           self.addresses[0])
+        time.sleep(0.01)
+        for index in range(reconnect_count):
+            self.send_start(str(index), address=FIRST_ADDRESS + index)
+        self.listeners[0].send_signal(SIGCONT)
+        for _ in range(1 + reconnect_count):
+            self.client.recv(4096)
+        rows = parse_json_lines(self.run_command("state", "--json", "--table=sessions"))
+        self.assertCountEqual([get_number(row["value"]) for row in rows], range(reconnect_count))
 
     def test_session_follows_its_requests_while_its_prefix_is_removed(self) -> None:
         self.send_start("alice")

@@ -615,6 +615,35 @@ bool SessionHistory::restore_plan(const SessionReport& report) {
   return true;
 }
 
+bool SessionHistory::may_follow_address_change(const SessionReport& report) {
+  const Entry* entry = find_entry(report);
+  return entry != nullptr && entry->start_datagram_hash == 0 &&
+         get_earliest_repeated_time(report) <= entry->end_time;
+}
+
+bool SessionHistory::is_previous_address(const SessionReport& report) {
+  const Entry* entry = find_entry(report);
+  if (entry == nullptr || (!entry->is_candidate() && !entry->is_owner) || !entry->has_client ||
+      !entry->client.is_same_as(report.client) ||
+      entry->identity_hashes != hash_identity(report.identity)) {
+    return false;
+  }
+  // Another start shows another session with a reused ID.
+  const EventTime time = get_event_time(report);
+  if (report.has_session_time &&
+      (time.latest - report.get_session_time() + kMaxStartTimeError < entry->start_time ||
+       get_earliest_repeated_time(report) - report.get_session_time() - kMaxStartTimeError >
+           entry->latest_start_time)) {
+    return false;
+  }
+  // Without a timestamp, evidence.last_time can precede its report by kMaxUnstatedDelay.
+  const Time last_time =
+      entry->evidence.last_time + (report.has_timestamp ? Duration::zero() : kMaxUnstatedDelay);
+  return get_earliest_repeated_time(report) >
+             std::max({entry->evidence.first_time, last_time, entry->end_time}) &&
+         report.listener_time > entry->evidence.last_listener_time;
+}
+
 bool SessionHistory::is_displaced(const SessionReport& report) {
   const Entry* entry = find_entry(report);
   return entry != nullptr && entry->state != State::kStopped &&

@@ -35,7 +35,8 @@ class SessionHistory {
     bool has_delay = false;
     bool has_session_time = false;
     bool is_unmatched = false;  // See SessionScope::kUnmatchedSession.
-    std::array<std::uint8_t, 3> padding{};
+    bool is_applied = false;    // It has ended a session of this partition.
+    std::array<std::uint8_t, 2> padding{};
 
     static EarlyStop from_report(const SessionReport& stop);
     // Returns the Stop with the address, the ID and the identity of `report`.
@@ -72,6 +73,15 @@ class SessionHistory {
 
   // Returns whether end_sessions or add_early_stop needs `report` repeated as the address's Stop.
   bool needs_follow_up(const SessionReport& report) const;
+
+  // Returns whether the session has no Start, and the added `report` is its Stop or may be its
+  // first report. That stays true for a retransmission, since the listener may fail before a
+  // follow-up.
+  bool may_follow_address_change(const SessionReport& report);
+
+  // Returns whether `report`, of another address, is of the same session and provably follows each
+  // of its reports of this address.
+  bool is_previous_address(const SessionReport& report);
 
   // Returns whether the report's session has lost the address or is disputed, and has not stopped.
   bool is_displaced(const SessionReport& report);

@@ -99,6 +99,13 @@ SessionEffect SessionTable::admit_report(const SessionReport& report) {
   }
   SessionHistory history = read_history(subscriber);
   const HoldingEvidence* client_reset = client_resets_->peek(report.client);
+  // The result must not depend on whether the reset has reached this address's group.
+  if (const IncompleteReset* incomplete = incomplete_resets_->peek(report.client);
+      incomplete != nullptr && client_reset != nullptr) {
+    SessionReport reset = incomplete->stop.make_report(report);
+    reset.scope = SessionScope::kClient;
+    history.end_sessions(reset, *client_reset);
+  }
   std::vector<SessionHistory::EarlyStop> stops;
   if (report.status != SessionStatus::kStop && early_stops_->get_row_count() != 0) {
     early_stops_->visit_group(report.session_id, [&](auto stop) {
@@ -113,6 +120,8 @@ SessionEffect SessionTable::admit_report(const SessionReport& report) {
 }
 
 void SessionTable::apply_report(const SessionReport& report, Context& context) {
+  if (report.scope == SessionScope::kPreviousAddress)
+    return stop_previous_addresses(report, context);
   if (report.scope != SessionScope::kAddress) return apply_report_without_address(report, context);
   if (!admitted_history_) return;
   if (auto plans = admitted_history_->list_lost_plans(); !plans.empty()) {
@@ -137,10 +146,33 @@ void SessionTable::apply_report(const SessionReport& report, Context& context) {
   };
   const bool is_new_candidate =
       is_candidate(*admitted_history_) && !is_candidate(read_history(subscriber));
+  // A session has one IPv4 address at a time (RFC 2866 section 5.13), but may have several
+  // prefixes.
+  if (report.subscriber.is_ipv4() && report.listener_time &&
+      report.status != SessionStatus::kStart &&
+      (is_new_candidate || admitted_history_->may_follow_address_change(report))) {
+    context.request_follow_up(
+        {.subscriber = report.subscriber, .kind = SessionFollowUp::Kind::kPreviousAddress});
+  }
   write_history(subscriber, std::exchange(admitted_history_, {}).value(),
                 find_late_change_time(report, /*is_handover=*/false, context.get_time()), context);
   if (is_new_candidate && !is_active(subscriber)) {
     emit_session_event("conflict", subscriber, report.identity, context);
+  }
+}
+
+void SessionTable::stop_previous_addresses(const SessionReport& report, Context& context) {
+  std::vector<HostId> subscribers;
+  candidates_->visit_group(report.session_id,
+                           [&](auto row) { subscribers.push_back(row.get_key().subscriber); });
+  // An ID with more addresses does not identify a session.
+  if (subscribers.size() > kMaxFollowUpCount) return;
+  for (const HostId subscriber : subscribers) {
+    const IpAddress address = get_host_key(subscriber);
+    if (address.is_ipv4() && address != report.subscriber &&
+        read_history(subscriber).is_previous_address(report)) {
+      context.request_follow_up({address});
+    }
   }
 }
 
@@ -199,17 +231,35 @@ void SessionTable::apply_report_without_address(const SessionReport& report, Con
   }
   // A dated Stop has already spared each known session for good.
   if (report.scope == SessionScope::kUnmatchedSession && !is_undated(report))
-    return store_early_stop(report, context.get_time());
+    return store_early_stop(report, /*is_applied=*/false, context.get_time());
   std::vector<HostId> subscribers;
   candidates_->visit_group(report.session_id,
                            [&](auto row) { subscribers.push_back(row.get_key().subscriber); });
   std::ranges::for_each(subscribers, end_sessions);
-  store_early_stop(report, context.get_time());
   // A row without a history is not in `candidates_`.
   const std::uint64_t* history_count = active_count_.peek(kHistoryCountKey);
-  if (history_count != nullptr && *history_count == sessions_.get_row_count()) return;
-  sessions_.visit_rows_if([&](const Session& session) { return session.id == report.session_id; },
-                          visit_row);
+  if (history_count == nullptr || *history_count != sessions_.get_row_count()) {
+    sessions_.visit_rows_if([&](const Session& session) { return session.id == report.session_id; },
+                            visit_row);
+  }
+  if (follow_up_count == 0 && repeats_applied_stop(report))
+    context.request_follow_up({.kind = SessionFollowUp::Kind::kRepeatedStop});
+  store_early_stop(report, /*is_applied=*/follow_up_count > 0, context.get_time());
+}
+
+bool SessionTable::repeats_applied_stop(const SessionReport& report) {
+  if (!report.is_ambiguous_stop()) return false;
+  const auto stop = SessionHistory::EarlyStop::from_report(report);
+  bool is_repeated = false;
+  early_stops_->visit_group(report.session_id, [&](auto row) {
+    const bool has_same_fields = row->revision == stop.revision &&
+                                 row->identity_hashes == stop.identity_hashes &&
+                                 row->client.is_same_as(stop.client);
+    is_repeated |= row->is_applied &&
+                   stop.listener_time <= row->listener_time + kMaxUnstatedDelay &&
+                   (has_same_fields || row.get_key().datagram_hash == report.datagram_hash);
+  });
+  return is_repeated;
 }
 
 std::optional<HoldingEvidence> SessionTable::store_client_reset(const SessionReport& report,
@@ -252,18 +302,19 @@ void SessionTable::visit_reset_groups(const SessionReport& report, const RowVisi
     context.request_follow_up({.next_group = group});
     if (report.first_group > 0) return;
     if (const auto row = incomplete_resets_->find_or_insert(report.client)) {
-      *row = report.request_hash;
+      *row = {report.request_hash, SessionHistory::EarlyStop::from_report(report)};
       row.set_deadline(context.get_time() + SessionHistory::kRetention);
     }
   } else if (const auto row = incomplete_resets_->find(report.client);
-             row && *row == report.request_hash) {
+             row && row->request_hash == report.request_hash) {
     row.erase();
   }
 }
 
-void SessionTable::store_early_stop(const SessionReport& report, Time now) {
+void SessionTable::store_early_stop(const SessionReport& report, bool is_applied, Time now) {
   const EarlyStopKey key{report.session_id, report.datagram_hash};
   if (const auto row = early_stops_->find(key)) {  // Its first arrival dates it best.
+    row->is_applied |= is_applied;
     row->is_unmatched |= report.scope == SessionScope::kUnmatchedSession;
     return;
   }
@@ -280,8 +331,9 @@ void SessionTable::store_early_stop(const SessionReport& report, Time now) {
       row.erase();
     }
   }
-  *early_stops_->insert(key, now + SessionHistory::kRetention) =
-      SessionHistory::EarlyStop::from_report(report);
+  const auto row = early_stops_->insert(key, now + SessionHistory::kRetention);
+  *row = SessionHistory::EarlyStop::from_report(report);
+  row->is_applied = is_applied;
 }
 
 void SessionTable::record_evicted_stop(const SessionHistory::EarlyStop& stop) {

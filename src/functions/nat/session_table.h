@@ -70,6 +70,12 @@ class SessionTable {
     auto operator<=>(const EarlyStopKey&) const = default;
   };
 
+  // A client's reset that has not reached the last group.
+  struct IncompleteReset {
+    std::uint64_t request_hash = 0;
+    SessionHistory::EarlyStop stop;
+  };
+
   std::optional<Time> find_late_change_time(const SessionReport& report, bool is_handover,
                                             Time now) const;
   void report_overtaken_stop(const SessionReport& report, Context& context) const;
@@ -82,13 +88,16 @@ class SessionTable {
                      Context& context);
   void set_identity(HostId subscriber, const std::string& identity, std::optional<Time> late_since,
                     Context& context);
+  // Changes no table. It requests a Stop for each address that the session has left.
+  void stop_previous_addresses(const SessionReport& report, Context& context);
   void apply_report_without_address(const SessionReport& report, Context& context);
   // Returns the times of the reset's first arrival, or nothing if it has been applied completely.
   std::optional<HoldingEvidence> store_client_reset(const SessionReport& report, Time now);
   // Visits some groups from report.first_group on, and requests a follow-up for the others.
   void visit_reset_groups(const SessionReport& report, const RowVisitor& visit, Context& context);
   // Evicts the oldest rows of early_stops_ if it is full.
-  void store_early_stop(const SessionReport& report, Time now);
+  void store_early_stop(const SessionReport& report, bool is_applied, Time now);
+  bool repeats_applied_stop(const SessionReport& report);
   void record_evicted_stop(const SessionHistory::EarlyStop& stop);
 
   Table<HostId, Session> sessions_;
@@ -100,8 +109,7 @@ class SessionTable {
   std::optional<Table<EarlyStopKey, SessionHistory::EarlyStop>> early_stops_;
   // Each client's latest Stop that early_stops_ has lost.
   std::optional<Table<SessionClient, SessionHistory::EarlyStop>> evicted_stops_;
-  // The request_hash of each reset that has not reached the last group.
-  std::optional<Table<SessionClient, std::uint64_t>> incomplete_resets_;
+  std::optional<Table<SessionClient, IncompleteReset>> incomplete_resets_;
   BlockEventEmitter emit_block_events_;
   std::optional<SessionHistory> admitted_history_;  // Empty between two records.
   SessionReport admitted_report_;                   // Valid with admitted_history_.

@@ -181,6 +181,21 @@ TEST_F(OvertakingStopTest, AppliedStopSparesAnUndatedReconnectOnAnotherAddress) 
   expect_holder("alice", "premium");
 }
 
+TEST_F(OvertakingStopTest, RepetitionsOfAnAppliedStopSpareAnUndatedReconnect) {
+  const RequestFields stop = remove_address({kStop, "alice", {}, 5, 0});
+  send_request({.user = "alice", .delay = 0, .address_offset = 1});
+  for (const double second : {105.1, 107.1}) {
+    advance_to(second);
+    send_request(stop);
+  }
+  advance_to(108.4);
+  send_request({kStart, "alice", {}, {}, 0, "", {"premium"}});
+  expect_holder("alice", "premium");
+  advance_to(109.4);
+  send_request(stop);
+  expect_holder("alice", "premium");
+}
+
 TEST_F(OvertakingStopTest, LateStopThatMatchesAnotherAddressSparesAnUndatedReconnect) {
   send_request({.user = "alice", .delay = 0, .address_offset = 1});
   advance_to(106.3);

@@ -577,14 +577,6 @@ TEST_F(RequestOrderTest, OlderSessionDisputesAHolderThatStartedInTheSameSecond) 
 
 using RequestOrderKnownIssueTest = RequestOrderTest;
 
-// The first address's partition gets none of the later requests.
-TEST_F(RequestOrderKnownIssueTest, StopWithAnotherAddressEndsTheIdentityOfTheFirst) {
-  send_request({kStart, "alice", 0});
-  advance_to(4);
-  send_request({.status = kStop, .user = "alice", .timestamp = 4, .address_offset = 1});
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(look_up_user(), "alice"), "alice");
-}
-
 // The request equals the punctual Start of the next holder.
 TEST_F(RequestOrderKnownIssueTest, UndatedStartFromBeforeAReleaseGivesNoIdentity) {
   advance_to(3);
