@@ -16,6 +16,8 @@ constexpr Duration kTimestampResolution = std::chrono::seconds(1);
 // A start that Acct-Session-Time gives is uncertain by this much, since all times are rounded.
 constexpr Duration kMaxStartTimeError = std::chrono::milliseconds(2100);
 constexpr std::size_t kMaxPlanBytes = 1024;  // So that they fit a SessionFollowUp.
+// Precedes a stored identity that names nobody until a later report. It is whitespace in JSON.
+constexpr char kWithheldPrefix = ' ';
 constexpr std::array kIdentityKeys{"imsi", "calling_station_id", "user_name"};
 
 // Returns the first values of the plan attribute. Each one's length fits a byte.
@@ -424,9 +426,10 @@ SessionEffect SessionHistory::add_report(const SessionReport& report,
   if (is_new || entry->is_candidate()) {
     // A session that may have ended gets the plan, but only a later report gives it the identity.
     const bool may_have_ended =
-        entry->identity.empty() && (may_have_stopped || may_precede_release(report));
+        (entry->identity.empty() || entry->identity.starts_with(kWithheldPrefix)) &&
+        (may_have_stopped || may_precede_release(report));
     entry->merge_identity(report);
-    if (may_have_ended) entry->identity.clear();
+    if (may_have_ended) entry->identity.insert(0, 1, kWithheldPrefix);
   }
   if (report.status == SessionStatus::kStop) return stop_session(*entry, report, time);
   const bool is_start = report.status == SessionStatus::kStart;
@@ -823,8 +826,9 @@ std::size_t SessionHistory::count_candidates() const {
 }
 
 std::string SessionHistory::get_identity() const {
-  return count_candidates() == 1 ? std::ranges::find_if(entries_, &Entry::is_candidate)->identity
-                                 : "";
+  if (count_candidates() != 1) return "";
+  const std::string& identity = std::ranges::find_if(entries_, &Entry::is_candidate)->identity;
+  return identity.starts_with(kWithheldPrefix) ? "" : identity;
 }
 
 std::vector<std::uint64_t> SessionHistory::list_candidate_ids() const {

@@ -565,6 +565,17 @@ TEST_F(RequestOrderTest, UnchangedStartFromBeforeAReleaseGivesNoIdentity) {
   }
 }
 
+TEST_F(RequestOrderTest, WithheldIdentityKeepsTheAttributesThatAnUpdateOmits) {
+  advance_to(3);
+  release_address();
+  advance_to(4);
+  send_request({kStart, "alice", 1, {}, 0, "1"});
+  EXPECT_EQ(look_up_user(), "");
+  advance_to(14);
+  send_request({kInterim, "", 11, 10, 0, "1"});
+  EXPECT_EQ(look_up_user(), "alice");
+}
+
 TEST_F(RequestOrderTest, OlderSessionDisputesAHolderThatStartedInTheSameSecond) {
   send_request({kStart, "alice", 0, {}, 0});
   advance_to(0.5);
