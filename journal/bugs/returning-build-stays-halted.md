@@ -19,7 +19,8 @@ shards have compared every repeated batch might avoid both, and was not built. I
 never returns, [no result is exact](../rolling-upgrades.md).
 
 **Test.** `UpgradeTest.HaltEndsWithoutALossWhenTheOldBuildReturns` and `RequestAndHaltOfALostBuildAreRefused`;
-`UpgradeKnownIssueTest.ContinuesAfterTheLossOfABuildWithOtherOperations`. None of this was run on real processes.
+`UpgradeKnownIssueTest.ContinuesAfterTheLossOfABuildWithOtherOperations` and `HaltEndsAlthoughEachBuildHasReachedAnotherShard`.
+On real processes, the halt ended with one shard, and stayed with three.
 
 **Cost.** With the [shorter timeout](cut-instance-loses-build.md), 6 of 120 outages of 0.9 s need `recover`; such an outage lost no build
 before. `HaltPartition` and a shard's snapshot have one more field.

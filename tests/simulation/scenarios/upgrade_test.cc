@@ -383,6 +383,25 @@ TEST_F(UpgradeKnownIssueTest, FailoverOfFourSegmentsToAnotherBuildTakesAtMostOne
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(longest_delay, 1s), "longest_delay");
 }
 
+TEST_F(UpgradeKnownIssueTest, HaltEndsAlthoughEachBuildHasReachedAnotherShard) {
+  settings.shard_count = 2;
+  Cluster& cluster = start_with_standby_of_new_build(/*changes_operations=*/true);
+  cluster.set_sending(false);
+  cluster.run_for(2s);
+  drop_if<ShardRequest>(
+      [](const Envelope&, const ShardRequest& request) { return request.id.shard.index != 0; });
+  for (std::uint16_t port = 100; port < 150; ++port) submit_packet(cluster, kUdp, port);
+  cluster.run_for(30ms);
+  get_active_instance(0).pause(3s);
+  cluster.run_for(10ms);
+  cluster.get_network().set_filter({});
+  cluster.run_for(2s);
+  ASSERT_TRUE(get_partition_report(0).is_halted);
+  cluster.run_for(4s);
+  const bool is_halted = get_partition_report(0).is_halted;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_halted), "is_halted");
+}
+
 TEST_F(UpgradeKnownIssueTest, RefusesAStoreNodeWithAnotherHandler) {
   Cluster& cluster = start_incrementing_chain(/*factor=*/1);
   static FunctionRegistry registry = settings.registry;
