@@ -136,6 +136,11 @@ class EdgeClient {
     return frame.time.value_or(now_) - frame.input_delay - frame.first_pass_wait;
   }
 
+  // Likewise for that record's wait before this pass, as in IngressFrameHeader.
+  Duration get_first_pass_wait(std::uint32_t partition) const {
+    return streams_[partition].frames.front().first_pass_wait;
+  }
+
   // Queues the packet of an outcome with `refused` again, even without capacity. Only the
   // OutcomeHandler may call it, before it appends another record.
   void resubmit_packet(std::uint32_t partition, const Outcome& outcome);

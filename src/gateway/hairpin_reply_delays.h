@@ -15,9 +15,14 @@ namespace chainkeeper {
 // do their replies. No stamp in the sender's partition shows that wait, so the replies carry it.
 class HairpinReplyDelays {
  public:
-  // Call it for each outcome of one partition, with the time since its record arrived. Returns the
-  // wait of the recent packets that an outbound one may answer.
-  Duration record_outcome(const Outcome& outcome, Duration wait, MonotonicTime now) {
+  // Call it for each outcome of one partition, with the time since its record arrived, which
+  // includes `first_pass_wait`. Returns the wait of the recent packets that an outbound one may
+  // answer.
+  Duration record_outcome(const Outcome& outcome, Duration total_wait, MonotonicTime now,
+                          Duration first_pass_wait = {}) {
+    // `first_pass_wait` can be a result of this function, which two-way traffic would renew
+    // forever.
+    const Duration wait = total_wait - first_pass_wait;
     const bool is_late_request = outcome.kind == RecordKind::kHairpinPacket && wait >= kMinWait;
     if (!is_late_request && waits_.empty()) [[likely]]
       return 0s;

@@ -29,5 +29,24 @@ TEST(HairpinReplyDelaysTest, OnlyPromptRepliesToTheSenderCarryTheWaitOfItsReques
   EXPECT_EQ(get_reply_wait(sender, 1s), 0s);
 }
 
+TEST(HairpinReplyDelaysTest, TwoWayTrafficDoesNotRenewAWait) {
+  const PacketBytes first_pass =
+      build_packet({make_endpoint("100.64.0.1", 2000), make_endpoint("198.18.0.1", 1000)});
+  const PacketBytes second_pass =
+      build_packet({make_endpoint("198.18.0.1", 2000), make_endpoint("100.64.0.2", 1000)});
+  const Outcome first{
+      .kind = RecordKind::kOutboundPacket, .verdict = Verdict::kForward, .packet = first_pass};
+  const Outcome second{
+      .kind = RecordKind::kHairpinPacket, .verdict = Verdict::kForward, .packet = second_pass};
+  const MonotonicTime start{100s};
+  HairpinReplyDelays delays;
+  delays.record_outcome(second, 2s, start);
+  for (Duration elapsed{}; elapsed < 3s; elapsed += 100ms) {
+    const Duration first_pass_wait = delays.record_outcome(first, 1ms, start + elapsed);
+    ASSERT_EQ(first_pass_wait, elapsed < 1s ? 2s : 0s);
+    delays.record_outcome(second, first_pass_wait + 1ms, start + elapsed, first_pass_wait);
+  }
+}
+
 }  // namespace
 }  // namespace chainkeeper
