@@ -27,7 +27,7 @@ AggregatePolicer::AggregatePolicer(SharedSetup& setup)
     : aggregate_buckets_(setup, "aggregate_buckets"),
       subscriber_buckets_(setup, "shared_subscriber_buckets",
                           {.max_row_count = kMaxSubscriberBucketCount}),
-      aggregate_credit_(setup, "aggregate_backlog_debts", kDefaultMaxSharedRowCount),
+      retired_debts_(setup, "aggregate_backlog_debts"),
       recent_lag_(setup, "recent_lag"),
       lags_(setup),
       expected_imports_(setup, "expected_imports", {.max_row_count = kMaxSubscriberBucketCount}) {
@@ -57,8 +57,9 @@ AggregatePolicer::AggregatePolicer(SharedSetup& setup)
   });
 }
 
-void AggregatePolicer::declare_reserved_tokens(SharedSetup& setup) {
+void AggregatePolicer::declare_appended_tables(SharedSetup& setup) {
   reserved_tokens_.emplace(setup, "reserved_tokens");
+  aggregate_credit_.emplace(setup, "aggregate_interval_debts", kDefaultMaxSharedRowCount);
 }
 
 Verdict AggregatePolicer::police_packet(const PolicePacket& operation, Time now) {
@@ -118,9 +119,10 @@ bool AggregatePolicer::take_aggregate_tokens(const PolicePacket& operation, Time
   const Duration lag = now - std::clamp(operation.stamp_time, Time{}, kNever);
   recent_lag_.record_delay(lags_.record_lag(operation.partition, lag, now), now);
   if (const auto bucket = aggregate_buckets_.get_table().find(take.key)) {
-    aggregate_credit_.lend_packet_tokens(take.key, *bucket, take.byte_count,
-                                         operation.backlog.delay, now);
-    aggregate_credit_.lend_tokens(take.key, *bucket, take.byte_count, recent_lag_.get_delay(), now);
+    aggregate_credit_->lend_packet_tokens(take.key, *bucket, take.byte_count,
+                                          operation.backlog.delay, now);
+    aggregate_credit_->lend_tokens(take.key, *bucket, take.byte_count, recent_lag_.get_delay(),
+                                   now);
   }
   return aggregate_buckets_.take_tokens(take, now) == true;
 }

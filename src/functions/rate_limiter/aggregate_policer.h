@@ -109,8 +109,8 @@ class AggregatePolicer {
  public:
   explicit AggregatePolicer(SharedSetup& setup);
 
-  // Must be called once. Saved state requires this table to follow the assignments.
-  void declare_reserved_tokens(SharedSetup& setup);
+  // Must be called once. Saved state requires these tables to follow the assignments.
+  void declare_appended_tables(SharedSetup& setup);
 
  private:
   Verdict police_packet(const PolicePacket& operation, Time now);
@@ -125,12 +125,13 @@ class AggregatePolicer {
   AggregateBuckets aggregate_buckets_;
   // A row may be absent at any time, because PolicePacket::lower_bound replaces it.
   Table<SubscriberKey, TokenBucket> subscriber_buckets_;
-  BacklogCredit<PlanKey> aggregate_credit_;
-  RecentDelay recent_lag_;  // Of the results of `lags_`.
+  Table<PlanKey, TotalDebt> retired_debts_;  // Only older saved states have rows, which expire.
+  RecentDelay recent_lag_;                   // Of the results of `lags_`.
   PartitionLags lags_;
   Table<SubscriberKey, Time> expected_imports_;  // The stamp time of ExpectBucket.
   // The bytes with Verdict::kAwaitsImport since then.
   std::optional<Table<SubscriberKey, std::uint64_t>> reserved_tokens_;
+  std::optional<BacklogCredit<PlanKey, IntervalDebts>> aggregate_credit_;
 };
 
 }  // namespace chainkeeper::rate_limiter

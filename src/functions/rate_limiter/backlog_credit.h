@@ -9,6 +9,7 @@
 #include "chainkeeper/host_id.h"
 #include "chainkeeper/table.h"
 #include "chainkeeper/token_bucket.h"
+#include "token_debt.h"
 
 namespace chainkeeper::rate_limiter {
 
@@ -132,7 +133,7 @@ class PartitionLags {
 // Packets that are stamped within a time T have arrived within T + delay. A bucket that runs empty
 // may therefore borrow rate * delay. It repays with the tokens that it discards when it is full, so
 // a sender above the rate borrows only once.
-template <PlainData Key>
+template <PlainData Key, PlainData Debt = TotalDebt>
 class BacklogCredit {
  public:
   BacklogCredit(TableSetup& setup, std::string_view table_name, std::uint32_t max_row_count)
@@ -166,8 +167,7 @@ class BacklogCredit {
                                               Time now) {
     if (const std::uint64_t discarded_count = bucket.discard_overflow(now); discarded_count > 0) {
       if (const auto debt = debts_.find(key)) {
-        *debt -= std::min(*debt, discarded_count);
-        if (*debt == 0) debt.erase();
+        if (debt->repay_tokens(discarded_count)) debt.erase();
       }
     }
     if (delay == Duration::zero() || max_lent_count == 0) return 0;
@@ -175,17 +175,14 @@ class BacklogCredit {
     if (!debt) return 0;
     if (debt.get_deadline() < now + kRetention / 2) debt.set_deadline(now + kRetention);
     const RateLimit& limit = bucket.get_limit();
-    const auto max_debt = static_cast<std::uint64_t>(std::min<__uint128_t>(
-        __uint128_t{limit.bits_per_second} * delay.count() / 8'000'000'000, UINT64_MAX));
-    const std::uint64_t lent_count =
-        std::min({max_lent_count, max_debt - std::min(max_debt, *debt),
-                  limit.burst_byte_count - bucket.get_token_count(now)});
+    const std::uint64_t lent_count = debt->borrow_tokens(
+        std::min(max_lent_count, limit.burst_byte_count - bucket.get_token_count(now)), limit,
+        delay);
     bucket.add_tokens(lent_count, now);
-    *debt += lent_count;
     return lent_count;
   }
 
-  Table<Key, std::uint64_t> debts_;  // In tokens.
+  Table<Key, Debt> debts_;
 };
 
 }  // namespace chainkeeper::rate_limiter

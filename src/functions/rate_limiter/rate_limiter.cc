@@ -40,7 +40,7 @@ struct Subscriber {
 class LimiterShard final : public SharedState {
  public:
   explicit LimiterShard(SharedSetup& setup) : policer_(setup), assignments_(setup) {
-    policer_.declare_reserved_tokens(setup);
+    policer_.declare_appended_tables(setup);
   }
 
  private:

@@ -131,6 +131,21 @@ TEST_F(AggregateBacklogTest, DelayedPacketLendsNothingToUntrackedSubscribers) {
   EXPECT_EQ(full_chain.drain_tokens(kSubscriber), 2000);
 }
 
+// A backlog leaves its oldest packet first, so its delays fall while the aggregate's debt grows.
+TEST_F(AggregateBacklogTest, BacklogWithFallingDelaysPassesAtTheAggregateRate) {
+  for (int host = 160; host > 0; --host) {
+    chain.set_queueing_delay(host * 100ms - 1ms);
+    ASSERT_TRUE(chain.send("100.64.1." + std::to_string(host), 100).is_forwarded) << host;
+  }
+}
+
+TEST_F(AggregateBacklogTest, LongDelayOfOnePacketLendsNothingToShorterDelays) {
+  chain.set_queueing_delay(9s);
+  for (int index = 0; index < 2; ++index) chain.send("100.64.0.1", 100);
+  chain.set_queueing_delay(400ms);  // Rounds up to 500 ms.
+  EXPECT_EQ(send_from_network(1), 1900 + 500);
+}
+
 TEST_F(AggregateBacklogTest, BacklogLeavesTheTokensOfOthers) {
   chain.set_queueing_delay(7s);
   EXPECT_EQ(send_from_network(1), 4000);
