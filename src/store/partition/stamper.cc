@@ -68,7 +68,20 @@ Stamper::Stamper(LeaderContext& context)
 
 bool Stamper::has_capacity(EdgeId edge) const {
   return get_window_byte_count(edge) < context_.store.layout.window_byte_count &&
-         !context_.state.get_event_log().is_full() && !is_paused(pause_revision_);
+         !context_.state.get_event_log().is_full() && !is_paused(pause_revision_) &&
+         (edge == 0 || !needs_expiry_step());
+}
+
+bool Stamper::needs_expiry_step() const {
+  if (expiry_pacer_.is_active()) return true;
+  if (context_.store.layout.clock_mode != ClockMode::kLive ||
+      context_.clock.get_time(context_.store.host_now) - time_ < ExpiryPacer::kMinLag) {
+    return false;
+  }
+  std::size_t byte_count = 0;
+  for (std::size_t index = 0; index < context_.state.get_chain().functions.size(); ++index)
+    byte_count += context_.state.get_tables(index).count_bytes();
+  return byte_count >= ExpiryPacer::kMinTableBytes;
 }
 
 std::size_t Stamper::add_records(const RecordRun& run, ByteView records, bool has_more,
@@ -179,7 +192,7 @@ MonotonicTime Stamper::poll() {
   const bool is_idle = open_entry_.empty() &&
                        accepted_byte_count_ == context_.state.get_stamped_byte_count() &&
                        context_.state.get_stamped().batch == context_.state.get_checkpoint().batch;
-  const bool is_tick_due = now >= get_tick_time() &&
+  const bool is_tick_due = (now >= get_tick_time() || (is_idle && needs_expiry_step())) &&
                            context_.store.layout.clock_mode == ClockMode::kLive && has_capacity();
   if (is_idle && (is_tick_due || context_.state.needs_batch_for_events()))
     open_run({.end_time = time_}, 0);
@@ -206,7 +219,10 @@ std::uint64_t Stamper::get_window_byte_count(EdgeId edge) const {
 // records of a run have one time, as BatchStamps requires.
 void Stamper::open_run(const RecordRun& run, std::size_t expected_byte_count) {
   if (context_.store.layout.clock_mode == ClockMode::kLive) {
-    time_ = std::max(time_, context_.clock.get_time(context_.store.host_now));
+    const Time clock_time = context_.clock.get_time(context_.store.host_now);
+    const bool is_tick = expected_byte_count == 0;
+    time_ = is_tick && needs_expiry_step() ? expiry_pacer_.advance_time(time_, clock_time)
+                                           : std::max(time_, clock_time);
     if (open_entry_.empty()) report_clock_offset();
     const Duration delay = std::max(get_queueing_delay(context_.state, run.edge, time_),
                                     std::exchange(edge_wait_, {}));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "store/partition/batch_pacer.h"
+#include "store/partition/expiry_pacer.h"
 #include "store/partition/leader_context.h"
 
 namespace chainkeeper {
@@ -12,7 +13,8 @@ class Stamper {
 
   // Returns false if the window of `edge` or the event log is full, or the partition is paused.
   // That window holds all uncommitted batches and the outcomes of `edge` alone, so an edge that
-  // acknowledges nothing stops no other. Edge 0 is the leader itself.
+  // acknowledges nothing stops no other. Edge 0 is the leader itself. Other edges also wait for
+  // the ExpiryPacer.
   bool has_capacity(EdgeId edge = 0) const;
 
   // Adds `records`, which `run` describes up to its record count. Returns their number. With
@@ -49,6 +51,7 @@ class Stamper {
   MonotonicTime poll();
 
  private:
+  bool needs_expiry_step() const;
   MonotonicTime get_tick_time() const;
   std::uint64_t get_window_byte_count(EdgeId edge) const;
   void open_run(const RecordRun& run, std::size_t expected_byte_count);
@@ -59,6 +62,7 @@ class Stamper {
 
   LeaderContext& context_;
   BatchPacer pacer_;
+  ExpiryPacer expiry_pacer_;
   bool is_reload_due_ = context_.state.needs_reload_record();
   StampEntry open_header_;
   ByteWriter open_entry_;  // Starts with room for the encoded header.

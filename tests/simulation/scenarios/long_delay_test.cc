@@ -10,15 +10,19 @@ namespace {
 
 constexpr std::uint16_t kLargeResultPort = 9;
 
-// A packet to kLargeResultPort changes 4 MB of state.
+constexpr std::uint16_t kGrowthPort = kLargeResultPort + 1;
+
+// A packet to kLargeResultPort changes 4 MB of state, and one to kGrowthPort adds 4 MB.
 class LargeResultFunction final : public Function {
  public:
   explicit LargeResultFunction(TableSetup& setup) : rows_(setup, "rows") {}
 
   void process_packet(const Packet& packet, Context& /*context*/) override {
-    if (packet.flow.remote_port != kLargeResultPort) return;
+    const bool adds_rows = packet.flow.remote_port == kGrowthPort;
+    if (!adds_rows && packet.flow.remote_port != kLargeResultPort) return;
+    const std::uint64_t first_key = adds_rows ? rows_.get_row_count() : 0;
     for (std::uint64_t key = 0; key < 16'000; ++key) {
-      rows_.find_or_insert(key)->fill(packet.sequence + 1);
+      rows_.find_or_insert(first_key + key)->fill(packet.sequence + 1);
     }
   }
 
@@ -39,9 +43,10 @@ class LongDelayTest : public Scenario {
     settings.mean_burst_interval = 50ms;
   }
 
-  static void commit_large_results(Cluster& cluster, int count) {
+  static void commit_large_results(Cluster& cluster, int count,
+                                   std::uint16_t port = kLargeResultPort) {
     for (int index = 0; index < count; ++index) {
-      submit_packet(cluster, kUdp, kLargeResultPort);
+      submit_packet(cluster, kUdp, port);
       cluster.run_for(100ms);
     }
   }
@@ -99,6 +104,22 @@ TEST_F(LongDelayTest, EntryThatOutlastsTheElectionTimeoutCommitsInItsTerm) {
   });
   EXPECT_GT(cluster.get_scheduler().get_time() - start_time, 3s);
   EXPECT_EQ(wait_for_leader(kFirstPartition).report.term, term);
+  cluster.finish();
+}
+
+TEST_F(LongDelayTest, LargePartitionRunsTheTimersOfAStopInManyBatches) {
+  settings.function_types = {"large_result"};
+  Cluster& cluster = start_cluster();
+  const auto get_report = [&] { return wait_for_leader(kFirstPartition).report; };
+  commit_large_results(cluster, 9, kGrowthPort);
+  cluster.wait_until("the commits", [&] { return get_report().state_byte_count > 34'000'000; });
+  const ReplicaReport before = get_report();
+  for (Process* store : cluster.get_stores()) store->pause(100s);
+  cluster.run_for(100s);
+  cluster.wait_until("the clock",
+                     [&] { return get_report().state_time > before.state_time + 99s; });
+  EXPECT_GT(get_report().applied_index, before.applied_index + 200);
+  submit_packet(cluster, kUdp, kLargeResultPort);
   cluster.finish();
 }
 
