@@ -32,12 +32,17 @@ bool is_lost(const GroupStatus& group) { return group.health == GroupHealth::kLo
 
 bool is_stalled(const GroupStatus& group) { return group.stall_duration >= kMinOutageDuration; }
 
-// A gateway that has stopped has closed its connection, and is not silent. One that is cut off only
-// from the controller still answers the partitions. One with a partial cut can close that
-// connection too, but some of its datagrams still arrive.
+bool has_edge_silence(const GroupStatus& group) {
+  return group.partition && group.partition->edge_silence >= kMinEdgeSilence;
+}
+
+// Returns whether the partitions with edge silence lack a gateway. A gateway that has stopped has
+// closed its connection, and is not silent. One that is cut off only from the controller still
+// answers the partitions. One with a partial cut can close that connection too, but some of its
+// datagrams still arrive, and those are all that an idle partition needs.
 bool are_gateways_cut_off(const ClusterStatus& status) {
   const bool has_edge_contact = std::ranges::any_of(status.groups, [](const GroupStatus& group) {
-    return group.partition && group.partition->has_edge_contact;
+    return has_edge_silence(group) && group.partition && group.partition->has_edge_contact;
   });
   bool has_silent_gateway = false;
   for (const NodeStatus& node : status.nodes) {
@@ -45,10 +50,7 @@ bool are_gateways_cut_off(const ClusterStatus& status) {
     if (node.state == NodeState::kInUse) return false;
     has_silent_gateway |= node.is_silent || has_edge_contact;
   }
-  return has_silent_gateway && std::ranges::all_of(status.groups, [](const GroupStatus& group) {
-           return !group.group.is_partition() ||
-                  (group.partition && group.partition->edge_silence >= kMinEdgeSilence);
-         });
+  return has_silent_gateway && std::ranges::any_of(status.groups, has_edge_silence);
 }
 
 class ProblemList {
@@ -249,13 +251,14 @@ std::vector<std::uint32_t> list_stopped_partitions(const ClusterStatus& status) 
   const bool has_lost_shard = std::ranges::any_of(status.groups, [](const GroupStatus& group) {
     return !group.group.is_partition() && is_lost(group);
   });
-  const bool are_all_stopped =
-      has_lost_shard || is_paused(status.pause_revision) || are_gateways_cut_off(status);
+  const bool are_all_stopped = has_lost_shard || is_paused(status.pause_revision);
+  const bool has_gateway_cut = are_gateways_cut_off(status);
   std::vector<std::uint32_t> partitions;
   for (const GroupStatus& group : status.groups) {
     if (!group.group.is_partition()) continue;
     const bool is_stopped =
-        are_all_stopped || is_stalled(group) || is_lost(group) ||
+        are_all_stopped || (has_gateway_cut && has_edge_silence(group)) || is_stalled(group) ||
+        is_lost(group) ||
         (group.outage_duration >= kMinOutageDuration && group.health != GroupHealth::kUnreported) ||
         (group.partition && !group.partition->alarm.empty());
     if (is_stopped) partitions.push_back(group.group.index);

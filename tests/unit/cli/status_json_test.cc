@@ -1,5 +1,6 @@
 #include "cli/status_json.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <nlohmann/json.hpp>
@@ -70,6 +71,38 @@ TEST(StatusJsonTest, SilentGatewaysAreAnOutageOnlyIfNoneRunsAndNoPacketsArrive) 
   const PartitionReport partly_cut{.edge_silence = 2s, .has_edge_contact = true};
   EXPECT_EQ(count_affected({stopped}, partly_cut), 1);
   EXPECT_EQ(count_affected({stopped, running}, partly_cut), 0);
+}
+
+// Partition 0 is idle, and gets the gateway's small answers to its probes.
+TEST(StatusJsonTest, IdlePartitionDoesNotHideTheGatewayCutOfAnother) {
+  ClusterStatus status{
+      .nodes = {{.role = NodeRole::kGateway, .state = NodeState::kDead, .is_silent = true}},
+      .layout = ClusterLayout{.partition_count = 2},
+      .config = {.plan = {.partition_count = 2}}};
+  for (const Duration silence : {10ms, 2000ms}) {
+    status.groups.push_back({.group = GroupId::for_partition(status.groups.size()),
+                             .health = GroupHealth::kRedundant,
+                             .partition = PartitionReport{.edge_silence = silence}});
+  }
+  EXPECT_EQ(list_stopped_partitions(status), std::vector<std::uint32_t>{1});
+  EXPECT_EQ(make_status_json(status, {})["health"], "unavailable");
+
+  // The gateway has exited, and another edge sends only to partition 0.
+  status.nodes[0].is_silent = false;
+  status.groups[0].partition = PartitionReport{.has_edge_contact = true};
+  EXPECT_TRUE(list_stopped_partitions(status).empty());
+}
+
+// A controller that starts during the cut gets no report from the gateway. The partition's report
+// alone equals that for an overloaded `bench` in a cluster without gateways.
+TEST(StatusKnownIssueTest, PartialCutOfAnUnreportedGatewayIsAnOutage) {
+  const ClusterStatus status{
+      .layout = ClusterLayout{.partition_count = 1},
+      .config = {.plan = {.partition_count = 1}},
+      .groups = {{.group = GroupId::for_partition(0),
+                  .health = GroupHealth::kRedundant,
+                  .partition = PartitionReport{.edge_silence = 2s, .has_edge_contact = true}}}};
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_stopped_partitions(status).size(), 1), "Which is: 0");
 }
 
 }  // namespace
