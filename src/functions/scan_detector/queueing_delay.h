@@ -81,7 +81,7 @@ class QueueingDelay {
 
   // Returns by how much a timeout can precede the report that its answer was lost.
   Duration get_loss_report_lag() const {
-    return std::max(kMaxEdgeLossReportDelay - settings_.attempt_timeout, Duration::zero());
+    return std::max(settings_.max_loss_report_delay - settings_.attempt_timeout, Duration::zero());
   }
 
   // Returns whether the packet reports a loss, or a delay that counts as one.

@@ -151,9 +151,12 @@ class ScanDetector final : public Function {
   ReloadTracker reloads_;
 };
 
-FunctionFactory load_detector(ConfigReader& config, const AddressPlan& plan) {
-  return [settings = std::make_shared<const Settings>(read_settings(config, plan))](
-             TableSetup& setup, std::uint32_t partition) {
+FunctionFactory load_detector(ConfigReader& config, const AddressPlan& plan,
+                              Duration max_loss_report_delay) {
+  Settings values = read_settings(config, plan);
+  values.max_loss_report_delay = max_loss_report_delay;
+  return [settings = std::make_shared<const Settings>(std::move(values))](TableSetup& setup,
+                                                                          std::uint32_t partition) {
     return std::make_unique<ScanDetector>(setup, *settings, partition);
   };
 }
@@ -161,12 +164,15 @@ FunctionFactory load_detector(ConfigReader& config, const AddressPlan& plan) {
 }  // namespace
 }  // namespace scan_detector
 
-FunctionType make_scan_detector_type() {
+FunctionType make_scan_detector_type(Duration max_loss_report_delay) {
   return {
       .name = "scan_detector",
       .drop_reasons = {"source_blocked"},
       .sees_dropped_packets = true,
-      .load = scan_detector::load_detector,
+      .load =
+          [=](ConfigReader& config, const AddressPlan& plan) {
+            return scan_detector::load_detector(config, plan, max_loss_report_delay);
+          },
       .create_shared_state =
           [](SharedSetup& setup) { return std::make_unique<scan_detector::SharedTables>(setup); },
       .state_version = 2,

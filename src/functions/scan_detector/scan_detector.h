@@ -5,6 +5,7 @@
 
 namespace chainkeeper {
 
-FunctionType make_scan_detector_type();
+// A simulation that scales the default timeouts down must scale `max_loss_report_delay` too.
+FunctionType make_scan_detector_type(Duration max_loss_report_delay = kMaxEdgeLossReportDelay);
 
 }  // namespace chainkeeper

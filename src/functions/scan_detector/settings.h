@@ -22,6 +22,7 @@ struct Settings {
   Milliseconds block_duration{};
   Milliseconds udp_timeout{};
   Milliseconds short_flow_timeout{};
+  Duration max_loss_report_delay{};  // No key sets it.
   bool is_alert_only = false;
   std::vector<HostRange> allowlist;
   std::uint32_t max_subscriber_flow_count = 0;  // Per partition.

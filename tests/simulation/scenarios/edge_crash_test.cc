@@ -1,6 +1,7 @@
 // An edge that crashes loses the answers that were routed to it, and cannot report that.
 #include <gtest/gtest-spi.h>
 
+#include "chainkeeper/program.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace chainkeeper::simulation {
@@ -11,6 +12,7 @@ class EdgeCrashTest : public Scenario {
   // Both edges have sent packets, and are idle.
   Cluster& start_idle_cluster(EdgeRole edge_role = EdgeRole::kGateway,
                               bool uses_default_scan_timeouts = true) {
+    settings.registry = get_builtin_functions();
     settings.edge_role = edge_role;
     settings.function_types = {"scan_detector"};
     settings.uses_default_scan_timeouts = uses_default_scan_timeouts;
