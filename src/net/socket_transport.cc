@@ -18,6 +18,7 @@ constexpr std::size_t kScratchBytes = std::size_t{64} << 10U;
 constexpr std::size_t kMaxQueuedBytes = 2 * kMaxMessageBytes;
 constexpr std::size_t kMaxHeldMessageCount = 65'536;
 constexpr Duration kHandshakeTimeout = 5s;
+constexpr Duration kHandshakeLogInterval = 10s;
 // Applies to the oldest of kMaxUnidentifiedLinkCount links, while another connection waits. One
 // without a greeting gets no time, so that idle connections cannot fill the listener's queue.
 constexpr Duration kContendedHandshakeTimeout = 250ms;
@@ -382,8 +383,12 @@ void SocketTransport::receive_messages(Link& link, Node& node, MonotonicTime now
     try {
       handle_link_message(link, message, node, now);
     } catch (const DecodeError& error) {
-      spdlog::warn("closing the connection to {}: {}", to_string(link.handshake.get_peer()),
-                   error.what());
+      // Anybody can connect, and must not be able to fill the log.
+      if (!link.peer.is_empty() || now >= next_handshake_log_time_) {
+        if (link.peer.is_empty()) next_handshake_log_time_ = now + kHandshakeLogInterval;
+        spdlog::warn("closing the connection to {}: {}", to_string(link.handshake.get_peer()),
+                     error.what());
+      }
       close_link(link, true);
     }
   });

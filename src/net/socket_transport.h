@@ -162,6 +162,7 @@ class SocketTransport final : public Transport {
   MonotonicTime isolation_end_;
   MonotonicTime link_check_time_;
   MonotonicTime route_check_time_;
+  MonotonicTime next_handshake_log_time_;
   MonotonicTime accept_retry_time_ = MonotonicTime::max();  // Until then the listener is ignored.
   bool lends_pages_ = false;
   std::optional<PacketAuthentication> packet_authentication_;

@@ -6,9 +6,12 @@
 #include <fstream>
 #include <list>
 #include <random>
+#include <sstream>
 #include <thread>
 
 #include <gtest/gtest.h>
+#include <spdlog/sinks/ostream_sink.h>
+#include <spdlog/spdlog.h>
 
 #include "chainkeeper/config.h"
 #include "support/loopback_address.h"
@@ -183,6 +186,22 @@ TEST_F(SocketTransportTest, IdleConnectionsNeverPauseTheListener) {
   }
   for (int index = 0; index < 800; ++index) receiver.transport->run_once(receiver, 0ms);
   EXPECT_LE(std::ranges::count_if(connections, &RawConnection::is_open), 256);
+}
+
+TEST_F(SocketTransportTest, InvalidHandshakesCannotFillTheLog) {
+  std::ostringstream log;
+  auto& sinks = spdlog::default_logger()->sinks();
+  sinks.push_back(std::make_shared<spdlog::sinks::ostream_sink_st>(log));
+  for (int index = 0; index < 20; ++index) {
+    Connection connection(start_connection(receiver.transport->get_id().address),
+                          /*lends_pages=*/false);
+    MessageBuffer greeting;
+    greeting.write_bytes(get_text_bytes("invalid"));
+    connection.queue_message(greeting);
+    EXPECT_TRUE(run_until([&] { return !connection.flush() || !connection.discard_input(); }));
+  }
+  sinks.pop_back();
+  EXPECT_EQ(std::ranges::count(log.str(), '\n'), 1);
 }
 
 TEST_F(SocketTransportTest, NeverConnectsToItselfAtThePortOfADeadPeer) {
