@@ -300,6 +300,19 @@ TEST_F(PortLookupTest, EventThatAStandbyGotAgainAfterARecoveryIsListedOnce) {
   }
 }
 
+// A standby of commit 2b51db1 wrote its first range into the file of its cluster_start.
+TEST_F(PortLookupTest, ClusterStartInTheMiddleOfTheLogIsNotItsStart) {
+  write_unhashed_file("");
+  const fs::path coverage_path = get_path("events/coverage-00000001.json");
+  Json coverage = Json::parse(read_text(coverage_path));
+  coverage["partitions"][0]["from"] = {0, 10, 1, format_second(10)};
+  std::ofstream(coverage_path) << coverage << '\n';
+  EXPECT_EQ(find_holder(15), "unknown");
+  collect_lines("first", {make_cluster_start(1), make_position(10, 1)},
+                format_block(5, 0, "allocate", "alice"));
+  EXPECT_EQ(find_holder(15), "alice");
+}
+
 TEST_F(PortLookupTest, RemovalOfTheNatEndsItsLeases) {
   const auto format_change = [](int second, int sequence, const char* type) {
     return format_line(second, "chain_changed", sequence,
