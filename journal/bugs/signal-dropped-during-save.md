@@ -10,6 +10,7 @@ again. `down` signalled whichever supervisor had the directory.
 
 **Fix.** It waits for the other save, inherits the open key file, and signals only the supervisor that it found first.
 The first version passed the key's resolved path. An independent model-run test showed that `host` then restarted no node once the link's target was replaced.
+It also showed a `down` that failed because an interrupted `save` to another directory resumed the cluster. The supervisor now tries three times.
 
 **Test.** `planned_stop_test.test_signal_*` and `SavedStateTest.LateStopLeavesTheNextClusterRunning`.
 

@@ -22,6 +22,7 @@ constexpr Duration kMinRestartInterval = 125ms;
 constexpr Duration kMaxRestartInterval = 32s;
 constexpr Duration kRequestTimeout = 120s;
 constexpr Duration kStopTimeout = 20s;
+constexpr int kMaxDownAttemptCount = 3;
 
 // Stops a running cluster without saving. A repeated interrupt must not do that, because `timeout`
 // and a closing terminal send theirs twice.
@@ -114,8 +115,12 @@ class DownProcess {
 
   bool is_running() const { return group_.is_running(process_.pid); }
 
-  void start_unless_running() {
-    if (is_running()) return;
+  // An attempt fails if another command resumes the cluster meanwhile.
+  void request_stop() { remaining_attempt_count_ = kMaxDownAttemptCount; }
+
+  void start_if_due() {
+    if (remaining_attempt_count_ == 0 || is_running()) return;
+    --remaining_attempt_count_;
     spdlog::info("saving the state before the cluster stops; SIGQUIT (Ctrl-\\) stops it without");
     process_ = group_.start_process(spec_);
   }
@@ -126,6 +131,7 @@ class DownProcess {
   ProcessSpec spec_;
   ProcessGroup group_;
   StartedProcess process_;
+  int remaining_attempt_count_ = 0;
 };
 
 // Each crash is kept and logged, so a collector that keeps failing starts ever less often.
@@ -155,7 +161,8 @@ void log_new_errors(const std::vector<std::string>& errors, std::size_t& logged_
 // A full disk or process table must not end the cluster, whose state is only in memory.
 void start_due_processes(LocalCluster& cluster, DownProcess& down, CollectorRestarter& collector) {
   try {
-    if (is_down_requested.exchange(false)) down.start_unless_running();
+    if (is_down_requested.exchange(false)) down.request_stop();
+    down.start_if_due();
     collector.restart_if_due(cluster, get_monotonic_time());
   } catch (const std::system_error& error) {
     spdlog::error("{}", error.what());

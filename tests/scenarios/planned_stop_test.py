@@ -198,6 +198,18 @@ class PlannedStopTest(DeploymentTest):
         self.wait_for_stop()
         self.assertIn("192.0.2.1", self.restore_blocks())
 
+    def test_signal_repeats_a_failed_down(self) -> None:
+        supervisor = self.restart_cluster()
+        obstacle_path = self.state_path / "manifest.partial"
+        obstacle_path.mkdir()
+        os.kill(supervisor, signal.SIGTERM)
+        log_path = self.cluster_directory / "logs/supervisor.log"
+        wait_until(lambda: log_path.read_text().count("saving the state before") == 3,
+                   "`down` started three times")
+        obstacle_path.rmdir()
+        self.run_command("down")
+        self.assertIn("192.0.2.1", self.restore_blocks())
+
     def test_signal_saves_after_the_key_and_its_link_were_removed(self) -> None:
         key_path, link_path = self.directory / "other.key", self.directory / "link"
         self.run_command("keygen", key_path)
