@@ -203,9 +203,9 @@ class PlannedStopTest(DeploymentTest):
         obstacle_path = self.state_path / "manifest.partial"
         obstacle_path.mkdir()
         os.kill(supervisor, signal.SIGTERM)
-        log_path = self.cluster_directory / "logs/supervisor.log"
-        wait_until(lambda: log_path.read_text().count("saving the state before") == 3,
-                   "`down` started three times")
+        log_path = self.cluster_directory / "logs/down.log"
+        wait_until(lambda: log_path.exists() and log_path.read_text().count("still up") == 3,
+                   "`down` failed three times")
         obstacle_path.rmdir()
         self.run_command("down")
         self.assertIn("192.0.2.1", self.restore_blocks())
