@@ -9,7 +9,8 @@ namespace {
 
 constexpr Duration kMinCostlyPacketCost = 20us;
 constexpr Duration kActivationDuration = 1s;
-// A packet is dropped if it has waited for this much work of costly flows. A stall does not count.
+// A packet is dropped if it has waited for this much work of costly flows, beyond the work that a
+// load within the capacity can have queued during a stall.
 constexpr Duration kMaxAwaitedCost = 1s;
 constexpr std::size_t kMaxCostlyQueueBytes = std::size_t{16} << 20U;
 constexpr std::size_t kMaxTrackedFlowCount = 65'536;
@@ -46,6 +47,7 @@ bool CostlyFlowQueue::hold_packet(const Record& record, const OtherPass& origin)
 }
 
 void CostlyFlowQueue::update_activation(bool is_congested, MonotonicTime now) {
+  update_stall_duration(is_congested, now);
   if ((is_congested && excess_cost_ >= kActivationCost) || !schedule_.empty()) {
     is_active_ = true;
     activation_end_ = now + kActivationDuration;
@@ -62,6 +64,17 @@ void CostlyFlowQueue::update_activation(bool is_congested, MonotonicTime now) {
   baseline_count_ += count - baseline_count_ / kCostPeriodCount;
   baseline_cost_ += cost - baseline_cost_ / kCostPeriodCount;
   normal_cost_ = kMinNormalCost + 2 * baseline_cost_ / (baseline_count_ + kPriorPacketCount);
+}
+
+// A stall is congestion without outcomes, or a pause of the edge between two calls.
+void CostlyFlowQueue::update_stall_duration(bool is_congested, MonotonicTime now) {
+  if (held_count_ == 0 && now >= stall_end_time_ + kActivationDuration) stall_duration_ = {};
+  if (const Duration duration = now - progress_time_.value_or(now); duration > stall_duration_) {
+    stall_duration_ = duration;
+    stall_end_time_ = now;
+  }
+  if (std::exchange(progress_outcome_count_, outcome_count_) != outcome_count_ || !is_congested)
+    progress_time_ = now;
 }
 
 void CostlyFlowQueue::release_packets(PacketSender send_packet, DropHandler drop_packet) {
@@ -148,8 +161,8 @@ void CostlyFlowQueue::release_costly_packets(PacketSender send_packet, DropHandl
     virtual_time_ = time;
     Flow& flow = flows_.at(flow_hash);
     flow.is_scheduled = false;
-    while (flow.packets.size() > 1 &&
-           released_cost_ - flow.packets.front().released_cost > kMaxAwaitedCost) {
+    while (flow.packets.size() > 1 && released_cost_ - flow.packets.front().released_cost >
+                                          kMaxAwaitedCost + stall_duration_) {
       drop_packet(take_packet(flow));
     }
     if (flow.packets.empty()) continue;

@@ -75,6 +75,7 @@ class CostlyFlowQueue {
   };
 
   std::optional<std::uint64_t> hash_flow(const Record& record, bool* is_fragment = nullptr) const;
+  void update_stall_duration(bool is_congested, MonotonicTime now);
   Flow* add_flow(std::uint64_t flow_hash);
   bool is_costly(const Flow& flow) const;
   void update_flow_cost(std::uint64_t flow_hash, Duration cost);
@@ -96,6 +97,11 @@ class CostlyFlowQueue {
   std::int64_t baseline_count_ = 0;
   bool is_active_ = false;
   MonotonicTime activation_end_;
+
+  std::optional<MonotonicTime> progress_time_;
+  EdgeSequence progress_outcome_count_ = 0;
+  Duration stall_duration_{};  // Of the longest stall whose backlog may still be held.
+  MonotonicTime stall_end_time_;
 
   absl::flat_hash_map<std::uint64_t, Flow> flows_;
   std::size_t held_count_ = 0;

@@ -98,6 +98,40 @@ TEST_F(CostlyFlowQueueTest, StallDropsNothingAndTheQueueThenEnds) {
   EXPECT_FALSE(queue_.is_enabled());
 }
 
+TEST_F(CostlyFlowQueueTest, LongStallDropsNothingOfALoadWithinTheCapacity) {
+  activate_queue();
+  for (int index = 0; index < 500; ++index) {
+    offer_packets(1, 1);
+    advance_time(20ms);
+  }
+  for (int index = 0; !packets_in_flight_.empty(); ++index) {
+    offer_packets(1, index % 2);
+    finish_packet(10ms);
+  }
+  EXPECT_EQ(dropped_numbers_.size(), 0);
+}
+
+TEST_F(CostlyFlowQueueTest, PauseOfTheEdgeDropsNothingOfALoadWithinTheCapacity) {
+  activate_queue();
+  advance_time(10s, /*is_congested=*/false);
+  activate_queue();
+  offer_packets(1, 500);
+  while (!packets_in_flight_.empty()) finish_packet(10ms);
+  EXPECT_EQ(dropped_numbers_.size(), 0);
+}
+
+TEST_F(CostlyFlowQueueTest, EarlierStallAndIdleTimeDoNotExtendTheWaitOfAFlood) {
+  activate_queue();
+  offer_packets(1, 1);
+  advance_time(20s);
+  finish_packet(0s);
+  for (int index = 0; index < 2000; ++index) advance_time(10ms, /*is_congested=*/false);
+  activate_queue();
+  offer_packets(1, 500);
+  while (!packets_in_flight_.empty()) finish_packet(10ms);
+  EXPECT_LT(sent_numbers_.size(), 120);
+}
+
 TEST_F(CostlyFlowQueueTest, BacklogOfTrafficThatWasAlwaysCostlyIsNotHeld) {
   for (int index = 0; index < 20'000; ++index) {
     offer_packets(1, 1);
