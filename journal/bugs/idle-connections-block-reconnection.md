@@ -9,6 +9,6 @@
 **Fix.** A connection that has sent no greeting gives way at once. A flood of valid greetings still has the old effect, because
 the many peers of a large cluster need that time.
 
-**Test.** `SocketTransportTest.IdleConnectionsNeverPauseTheListener`.
+**Test.** `SocketTransportTest.IdleConnectionsNeverPauseTheListener`. `SocketTransportKnownIssueTest` shows the **open** case.
 
 **Cost.** A peer that is descheduled between its connection and its greeting, while 256 others connect, must connect again.

@@ -9,6 +9,7 @@
 #include <sstream>
 #include <thread>
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <spdlog/sinks/ostream_sink.h>
 #include <spdlog/spdlog.h>
@@ -425,6 +426,27 @@ TEST_F(ClusterKeyTest, RefusesARecordedDatagramFromAnotherAddress) {
                    byte_count, 0, reinterpret_cast<const sockaddr*>(&native), sizeof(native)),
             byte_count);
   expect_nothing_received();
+}
+
+using SocketTransportKnownIssueTest = ClusterKeyTest;
+
+TEST_F(SocketTransportKnownIssueTest, GreetingsWithoutAProofNeverPauseTheListener) {
+  const NodeId receiver_id = receiver.transport->get_id();
+  const ClusterKey other_key = generate_key();
+  const MessageBuffer greeting = Handshake({1}, receiver_id, &other_key).start();
+  const MonotonicTime start_time = get_monotonic_time();
+  std::list<Connection> connections;
+  for (int index = 0; index < 257; ++index) {
+    connections.emplace_back(start_connection(receiver_id.address), /*lends_pages=*/false);
+    connections.back().queue_message(greeting);
+    ASSERT_TRUE(connections.back().flush());
+    if (connections.back().get_queued_byte_count() > 0) GTEST_SKIP() << "a connection was slow";
+    for (int round = 0; round < 2; ++round) receiver.transport->run_once(receiver, 0ms);
+  }
+  if (get_monotonic_time() - start_time >= 250ms) GTEST_SKIP() << "the pause would have ended";
+  ASSERT_TRUE(connections.front().discard_input());  // The challenge.
+  const bool is_oldest_open = connections.front().discard_input();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_oldest_open), "is_oldest_open");
 }
 
 TEST_F(ClusterKeyTest, RefusesARecordedHandshake) {
