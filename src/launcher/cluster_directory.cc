@@ -50,6 +50,8 @@ bool ClusterDirectory::is_starting() const { return is_locked(get_log_directory(
 
 bool ClusterDirectory::is_saving() const { return is_locked(get_state_directory()); }
 
+bool ClusterDirectory::is_restarting() const { return is_locked(get_restart_path()); }
+
 FileDescriptor ClusterDirectory::acquire_lock() const {
   std::filesystem::create_directories(get_log_directory());
   const std::string lock_path = path_ / kLockFile;

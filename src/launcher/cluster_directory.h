@@ -40,6 +40,7 @@ class ClusterDirectory {
   // These return whether a process holds the start lock, and the lock of the saved state.
   bool is_starting() const;
   bool is_saving() const;
+  bool is_restarting() const;  // See RestartLock.
 
   // Makes this process the supervisor until it ends or closes the result. Throws InputError if
   // there is one already.

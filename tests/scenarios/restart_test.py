@@ -41,6 +41,13 @@ class RestartTest(ClusterTest):
         self.run_command("restart", "--timeout=60s")
         self.run_command("unblock", "192.0.2.1")
 
+    def test_scale_waits_for_a_restart(self) -> None:
+        restart = self.stop_restart_during_drain()
+        self.run_command("scale", "scan_detector", 3, "--timeout=1s", expected_status=2)
+        restart.send_signal(signal.SIGCONT)
+        self.run_command("scale", "scan_detector", 3, "--timeout=100s")
+        self.assertEqual(restart.wait(), 0)
+
     def test_restart_after_a_timed_out_reload_that_removed_a_segment(self) -> None:
         chain = Chain(("scan_detector",), 2, instance_count=2, has_live_clock=True)
         self.write_input(replace(chain, functions=("scan_detector", "rate_limiter")), [])
