@@ -6,7 +6,7 @@
 
 **Cause.** The limit of 256 unproven connections gave each 250 ms. A peer waited 4 s in the listener's queue, and abandoned its connection first.
 
-**Fix.** A connection that has sent no greeting gives way at once. A flood of valid greetings still has the old effect, because
+**Fix.** A connection that has sent no greeting gives way at once. A flood of recorded greetings still has the old effect, because
 the many peers of a large cluster need that time.
 
 **Test.** `SocketTransportTest.IdleConnectionsNeverPauseTheListener`. `SocketTransportKnownIssueTest` shows the **open** case.

@@ -430,10 +430,9 @@ TEST_F(ClusterKeyTest, RefusesARecordedDatagramFromAnotherAddress) {
 
 using SocketTransportKnownIssueTest = ClusterKeyTest;
 
-TEST_F(SocketTransportKnownIssueTest, GreetingsWithoutAProofNeverPauseTheListener) {
+TEST_F(SocketTransportKnownIssueTest, RecordedGreetingsNeverPauseTheListener) {
   const NodeId receiver_id = receiver.transport->get_id();
-  const ClusterKey other_key = generate_key();
-  const MessageBuffer greeting = Handshake({1}, receiver_id, &other_key).start();
+  const MessageBuffer greeting = Handshake({1}, receiver_id, &key).start();
   const MonotonicTime start_time = get_monotonic_time();
   std::list<Connection> connections;
   for (int index = 0; index < 257; ++index) {
