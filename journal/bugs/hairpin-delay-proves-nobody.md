@@ -21,4 +21,4 @@ same 50 ms, and a shorter wait adds to the delay after the stamp.
 **Cost.** More look-ups exit 3, but only for a port whose lease or session changed during a delay, and only at times within it. That
 includes a failover of over 50 ms.
 
-**Open.** An edge omits a first pass of under 10 ms.
+**Open.** An edge omits a first pass of under 10 ms (`EdgeHairpinKnownIssueTest`).

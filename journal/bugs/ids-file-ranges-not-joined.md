@@ -7,6 +7,7 @@
 - **Remaining:** A `200` response whose connection is still open is not joined (`IdsFileRangeKnownIssueTest`).
   Keeping every `200` response as a file fixed that test, and dropped a harmless page that starts like its blocked version
   (`AWholeResponseIsNotJoinedWithABlockedVersion`). A separate copy of each open response is untried; it would replicate each body twice.
+  That suite also shows that a file above its quota is not joined, and that `flowint`, `unset` and `toggle` are not replayed.
 - **Test:** `IdsFileRangeTest`, and the public case, which is no exception any more.
 - **Cost:** A partial file's first `body_depth` bytes are replicated up to twice more and matched once more, and take a further quota of
   `max_buffer_bytes` for up to 20 minutes. `IdsDropTest.BlockedFlowsKeepNoBuffers` therefore counts rows after that timeout.

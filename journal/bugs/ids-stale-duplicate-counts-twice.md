@@ -6,7 +6,8 @@
   the receiver does, so a sender cannot get two datagrams for one count.
 - **On the way:** Treating an overlap in the restarted row as a fault dropped good IPv6 fragments, for 1 of 15,000 senders in a random search.
 - **Test:** `IdsFragmentHistoryTest.AStaleDuplicateFragmentDoesNotMakeTheNextDatagramCountTwice`.
-- **Cost:** Such a datagram is stored once more. Two versions that differ and have no bad checksum still both count.
+- **Cost:** Such a datagram is stored once more. Two versions that differ and have no bad checksum still both count
+  (`IdsRateKnownIssueTest`).
 - **Undone by mistake:** An independent model-run test of 54174ee got one alert for head, middle, 3 s, tail, middle, tail, head, and
   cca57f6 undid the fix. But the edge holds the late fragments until the second head, so the receiver gets one datagram. In
   egress order, a model of Linux finds 2 missed alerts in 17,840 sequences with the fix, and 58 without. Excesses of a rate are 107 and 136.

@@ -1,5 +1,9 @@
 // Pauses and transfers that outlast the timeouts of other nodes.
 #include <array>
+#include <functional>
+#include <set>
+
+#include <gtest/gtest-spi.h>
 
 #include "instance/instance_node.h"
 #include "simulation/scenarios/scenario.h"
@@ -120,6 +124,69 @@ TEST_F(LongDelayTest, LargePartitionRunsTheTimersOfAStopInManyBatches) {
                      [&] { return get_report().state_time > before.state_time + 99s; });
   EXPECT_GT(get_report().applied_index, before.applied_index + 200);
   submit_packet(cluster, kUdp, kLargeResultPort);
+  cluster.finish();
+}
+
+// A packet to kGrowthPort adds 4 MB of rows. Their timers are 1 us apart, from 8 s after the first
+// such packet, and each rewrites its row.
+class DenseTimerFunction final : public Function {
+ public:
+  static constexpr int kRowsPerPacket = 16'000;
+  static constexpr int kMaxRowCount = 9 * kRowsPerPacket;
+
+  DenseTimerFunction(TableSetup& setup, const std::function<void()>& record_expiry)
+      : rows_(setup, "rows") {
+    rows_.set_expiry_handler([record_expiry](const auto& row, Context& /*context*/) {
+      row->fill(1);
+      row.set_deadline(kNever);
+      record_expiry();
+    });
+  }
+
+  void process_packet(const Packet& packet, Context& /*context*/) override {
+    if (packet.flow.remote_port != kGrowthPort || rows_.get_row_count() == kMaxRowCount) return;
+    const auto first_row = rows_.find(0);
+    const Time first_deadline = first_row ? first_row.get_deadline() : packet.time + 8s;
+    for (int index = 0; index < kRowsPerPacket; ++index) {
+      const auto key = static_cast<std::int64_t>(rows_.get_row_count());
+      rows_.insert(key, first_deadline + key * 1us);
+    }
+  }
+
+ private:
+  Table<std::int64_t, std::array<std::uint64_t, 30>> rows_;
+};
+
+class TimerBatchKnownIssueTest : public LongDelayTest {};
+
+// A batch runs at one simulated time. Eight times as many timers would exceed kMaxBatchResultBytes.
+TEST_F(TimerBatchKnownIssueTest, TimersOfOneStepThatChange34MegabytesUseSeveralBatches) {
+  int expiry_count = 0;
+  std::set<Duration> batch_times;
+  const Scheduler* scheduler = nullptr;
+  const auto record_expiry = [&] {
+    ++expiry_count;
+    batch_times.insert(scheduler->get_time());
+  };
+  settings.registry.push_back(
+      {.name = "dense_timer", .load = [&](ConfigReader&, const AddressPlan&) -> FunctionFactory {
+         return [&](TableSetup& setup, std::uint32_t) {
+           return std::make_unique<DenseTimerFunction>(setup, record_expiry);
+         };
+       }});
+  settings.function_types = {"dense_timer"};
+  Cluster& cluster = start_cluster();
+  scheduler = &cluster.get_scheduler();
+  commit_large_results(cluster, 9, kGrowthPort);
+  cluster.wait_until("the commits", [&] {
+    return wait_for_leader(kFirstPartition).report.state_byte_count > 34'000'000;
+  });
+  ASSERT_EQ(expiry_count, 0);
+  for (Process* store : cluster.get_stores()) store->pause(12s);
+  cluster.run_for(12s);
+  cluster.wait_until("the timers",
+                     [&] { return expiry_count >= DenseTimerFunction::kMaxRowCount; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(batch_times.size(), 1), "batch_times");
   cluster.finish();
 }
 

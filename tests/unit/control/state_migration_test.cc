@@ -1,6 +1,9 @@
 #include "control/state_migration.h"
 
+#include <set>
+
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "chainkeeper/flow_key_table.h"
 #include "chainkeeper/program.h"
@@ -156,6 +159,31 @@ TEST_F(NatMigrationTest, SetsATimerForEachSavedBlock) {
     ASSERT_TRUE(timers.find(block));
     EXPECT_EQ(timers.find(block).get_deadline(), save_time);
   });
+}
+
+class RestoredBlockKnownIssueTest : public NatMigrationTest {};
+
+// One batch runs all timers with one deadline, and each of these emits a record.
+TEST_F(RestoredBlockKnownIssueTest, ManySavedBlocksHaveSeveralDeadlines) {
+  constexpr std::uint32_t kBlockCount = 100'000;
+  access_snapshots([&](const SavedFunctionState& state) {
+    Table<nat::PortBlock, std::array<std::uint32_t, 4>> blocks(*state.partitions[0], "blocks");
+    for (std::uint32_t address = 0; address < kBlockCount; ++address) {
+      blocks.insert({address, 1024, 512})->back() = 1;  // BlockOwner::mapping_count.
+    }
+  });
+
+  migrate_snapshots(chain, saved_layouts, snapshots, Time{std::chrono::hours{1}});
+
+  std::set<Time> deadlines;
+  access_snapshots([&](const SavedFunctionState& state) {
+    Table<nat::PortBlock, std::uint8_t> timers(*state.partitions[0], "restored_blocks");
+    ASSERT_EQ(timers.get_row_count(), kBlockCount);
+    for (std::uint32_t address = 0; address < kBlockCount; ++address) {
+      deadlines.insert(timers.find({address, 1024, 512}).get_deadline());
+    }
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(deadlines.size(), 1), "deadlines");
 }
 
 }  // namespace

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "edge/cluster_client.h"
@@ -100,6 +101,17 @@ TEST_F(EdgeHairpinTest, OverdueSecondPassIsReportedForOnlyOneSecond) {
   submit_second_pass(1, 0s);
   edge.poll(start + 1s);
   EXPECT_FALSE(probe_loss_flag(2100ms));
+}
+
+class EdgeHairpinKnownIssueTest : public EdgeHairpinTest {};
+
+TEST_F(EdgeHairpinKnownIssueTest, ReportedWaitIncludesAFirstPassUnder10Milliseconds) {
+  submit_second_pass(0, 9ms);
+  announce_leader(edge, leader, start + 200ms);
+  transport.flush();
+  const auto reported_wait = receive_reported_wait(leader);
+  ASSERT_GE(reported_wait, 200ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(reported_wait, 209ms), "reported_wait");
 }
 
 TEST(HairpinTrackerTest, WaitEndsWithTheStampOfItsRecord) {

@@ -295,5 +295,43 @@ TEST(IdsFileRangeKnownIssueTest, ARangeJoinsAWholeResponseThatIsStillOpen) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_forwarded), "is_forwarded");
 }
 
+TEST(IdsFileRangeKnownIssueTest, AFileAboveTheQuotaIsJoined) {
+  const auto count_alerts = [](std::string_view quota) {
+    Detector detector(make_rule("http", kRangeOptions),
+                      {.settings = fmt::format("max_buffer_bytes_per_host = '{}'", quota)});
+    RangeClient client{detector};
+    std::string file(60'000, '.');
+    file.replace(54'990, kRangeFile.size(), kRangeFile);  // It spans the last two ranges.
+    for (std::size_t begin = 0; begin < file.size(); begin += 5000) {
+      EXPECT_TRUE(client.fetch_range(file, begin, begin + 5000));
+    }
+    return detector.take_alerts()[1];
+  };
+  ASSERT_EQ(count_alerts("1MiB"), 1);
+  const int alert_count = count_alerts("32KiB");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alert_count, 1), "alert_count");
+}
+
+TEST(IdsFileRangeKnownIssueTest, AJoinedFileKeepsEachChangeOfAFlowVariable) {
+  const std::string file = "MZ" + kRangeFile.substr(2);
+  for (const auto& [change, condition] :
+       {std::pair("flowint:exe,=,1;", "flowint:exe,==,1;"),
+        std::pair("flowbits:toggle,exe;", "flowbits:isset,exe;"),
+        std::pair("flowbits:unset,trusted;", "flowbits:isnotset,trusted;")}) {
+    SCOPED_TRACE(change);
+    Detector detector(
+        make_rule("http", condition + kRangeOptions) +
+        make_rule("http", fmt::format(R"(file.data; content:"MZ"; {} noalert;)", change), 2) +
+        make_rule("http", R"(http.method; content:"GET"; flowbits:set,trusted; noalert;)", 3));
+    RangeClient client{detector};
+    EXPECT_TRUE(client.fetch_range(file, 0, 22));
+    ASSERT_EQ(detector.take_alerts(), kOneAlert);
+    EXPECT_TRUE(client.fetch_range(file, 0, 10));
+    EXPECT_TRUE(client.fetch_range(file, 10, 22));
+    const int alert_count = detector.take_alerts()[1];
+    EXPECT_NONFATAL_FAILURE(EXPECT_NE(alert_count, 0), "alert_count");
+  }
+}
+
 }  // namespace
 }  // namespace chainkeeper::ids_testing

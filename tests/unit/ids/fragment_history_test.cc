@@ -330,6 +330,27 @@ TEST(IdsFragmentHistoryTest, AStaleDuplicateFragmentDoesNotMakeTheNextDatagramCo
   EXPECT_EQ(detector.count_expiring_rows(), 0);
 }
 
+// Without a checksum, the third datagram is valid with either last fragment. A receiver gets one.
+TEST(IdsRateKnownIssueTest, DifferingReassembliesOfADatagramCountOnce) {
+  constexpr std::size_t kChecksumOffset = 26;
+  Fragments fragments = make_rate_fragments("......");
+  store_big_endian16(&fragments[0][kChecksumOffset], 0);
+  const auto count_drops_after_stale_fragment = [&](std::uint8_t last_byte) {
+    Detector detector(kRateRule);
+    for (int index = 0; index < 2; ++index) EXPECT_EQ(count_dropped(detector, fragments), 0);
+    PacketBytes stale_fragment = fragments[1];
+    stale_fragment.back() = last_byte;
+    EXPECT_EQ(count_dropped(detector, {stale_fragment}), 0);
+    detector.advance_time(std::chrono::seconds(3));
+    return std::ranges::count_if(fragments, [&](const PacketBytes& bytes) {
+      return detector.send_packet(kOut, bytes).drop_reason == "drop_rule";
+    });
+  };
+  ASSERT_EQ(count_drops_after_stale_fragment('.'), 0);
+  const auto dropped_count = count_drops_after_stale_fragment('x');
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(dropped_count, 0), "dropped_count");
+}
+
 // The receiver keeps the earlier first fragment, and the copy completes it.
 TEST(IdsDecoyKnownIssueTest, AnotherFirstFragmentLetsNoCopyPassARateRule) {
   Detector detector(kRateRule);

@@ -1,4 +1,5 @@
 // The bounds on depth, memory and replicated bytes.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -290,6 +291,35 @@ TEST(IdsLimitTest, AFlowWithoutMatchesHasOneRowAndSmallDeltas) {
   detector.send_batch(batch);
   EXPECT_LE((detector.count_delta_bytes() - initial_delta_bytes) / kFlowCount, 32);
   EXPECT_LE(detector.count_state_bytes() / kFlowCount, 120);
+}
+
+// Fills `max_buffer_bytes` with idle flows. Returns the most buffer rows that one packet frees.
+std::int64_t count_max_reclaimed_rows(std::uint32_t max_buffer_bytes) {
+  Detector detector(make_evil_rule(),
+                    {.settings = fmt::format("max_buffer_bytes = '{}KiB'\n"
+                                             "max_buffer_bytes_per_host = '64KiB'",
+                                             max_buffer_bytes / 1024),
+                     .partition_count = 1});
+  const std::string payload(200, '.');
+  std::int64_t row_count = 0;
+  std::int64_t max_reclaimed_count = 0;
+  for (std::uint32_t index = 0; index < max_buffer_bytes / payload.size(); ++index) {
+    const Connection connection = open_connection(
+        detector, {IpAddress::from_ipv4(0x64400001 + index), 4000}, make_forged_source(index));
+    detector.send(connection.make_segment(kOut, 100, payload));
+    const std::int64_t previous_count =
+        std::exchange(row_count, static_cast<std::int64_t>(detector.count_buffer_rows()));
+    max_reclaimed_count = std::max(max_reclaimed_count, previous_count - row_count);
+    detector.advance_time(std::chrono::milliseconds(4));
+  }
+  return max_reclaimed_count;
+}
+
+TEST(IdsBufferQuotaKnownIssueTest, TheWorkOfOnePacketDoesNotGrowWithTheQuota) {
+  const std::int64_t baseline_count = count_max_reclaimed_rows(512 * 1024);
+  ASSERT_GT(baseline_count, 0);
+  const std::int64_t reclaimed_count = count_max_reclaimed_rows(2048 * 1024);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(reclaimed_count, 2 * baseline_count), "reclaimed_count");
 }
 
 }  // namespace
