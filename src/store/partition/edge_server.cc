@@ -178,7 +178,7 @@ bool EdgeServer::accept_frame(Edge& edge, ByteView frame) {
     edge.feedback_deadline = context_.store.now;
     return true;
   }
-  if (!stamper_.has_capacity(edge.id)) {
+  if (!stamper_.can_accept(edge.id, records)) {
     edge.is_window_full = true;
     edge.feedback_deadline = context_.store.now;
     context_.store.counters.refused_record_count += count_records(records);

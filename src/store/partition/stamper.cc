@@ -72,6 +72,13 @@ bool Stamper::has_capacity(EdgeId edge) const {
          (edge == 0 || !needs_expiry_step());
 }
 
+bool Stamper::can_accept(EdgeId edge, ByteView records) const {
+  if (has_capacity(edge)) return true;
+  if (is_paused(pause_revision_) || !needs_expiry_step()) return false;
+  ByteReader reader(records);
+  return read_record(reader).kind == RecordKind::kReload && reader.is_at_end();
+}
+
 bool Stamper::needs_expiry_step() const {
   if (expiry_pacer_.is_active()) return true;
   if (context_.store.layout.clock_mode != ClockMode::kLive ||
@@ -221,8 +228,9 @@ void Stamper::open_run(const RecordRun& run, std::size_t expected_byte_count) {
   if (context_.store.layout.clock_mode == ClockMode::kLive) {
     const Time clock_time = context_.clock.get_time(context_.store.host_now);
     const bool is_tick = expected_byte_count == 0;
-    time_ = is_tick && needs_expiry_step() ? expiry_pacer_.advance_time(time_, clock_time)
-                                           : std::max(time_, clock_time);
+    time_ = (is_tick || run.edge != 0) && needs_expiry_step()
+                ? expiry_pacer_.advance_time(time_, clock_time)
+                : std::max(time_, clock_time);
     if (open_entry_.empty()) report_clock_offset();
     const Duration delay = std::max(get_queueing_delay(context_.state, run.edge, time_),
                                     std::exchange(edge_wait_, {}));

@@ -16,6 +16,9 @@ class Stamper {
   // acknowledges nothing stops no other. Edge 0 is the leader itself. Other edges also wait for
   // the ExpiryPacer.
   bool has_capacity(EdgeId edge = 0) const;
+  // A reload does not wait for the ExpiryPacer, whose events may need a collector that starts
+  // later.
+  bool can_accept(EdgeId edge, ByteView records) const;
 
   // Adds `records`, which `run` describes up to its record count. Returns their number. With
   // `has_more` the batch waits briefly for further records. Throws DecodeError, as for a command

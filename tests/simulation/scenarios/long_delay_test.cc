@@ -190,6 +190,30 @@ TEST_F(TimerBatchKnownIssueTest, TimersOfOneStepThatChange34MegabytesUseSeveralB
   cluster.finish();
 }
 
+// `up` starts the collector only after its reload, and the timers' events can fill the event log.
+TEST_F(LongDelayTest, ReloadDoesNotWaitForTheTimersOfAStop) {
+  settings.function_types = {"large_result", "scan_detector"};
+  Cluster& cluster = start_cluster();
+  const auto get_report = [&] { return wait_for_leader(kFirstPartition).report; };
+  commit_large_results(cluster, 9, kGrowthPort);
+  cluster.wait_until("the commits", [&] { return get_report().state_byte_count > 34'000'000; });
+  const Process* controller = cluster.get_control_plane().find_elected_controller();
+  bool is_held = true;
+  drop_if<IngressHeader>([&](const Envelope& envelope, const IngressHeader&) {
+    return envelope.from == controller && is_held;
+  });
+  const ConfigVersion version = start_reload();
+  cluster.run_for(1s);
+  const Time state_time = get_report().state_time;
+  for (Process* store : cluster.get_stores()) store->pause(100s);
+  cluster.run_for(100s);
+  is_held = false;
+  cluster.wait_until("the reload",
+                     [&] { return get_partition_report(0).config_version == version; });
+  EXPECT_LT(get_report().state_time, state_time + 90s);
+  cluster.finish();
+}
+
 TEST_F(LongDelayTest, NoLogIsKeptForADeadFollower) {
   settings.function_types = {"large_result"};
   Cluster& cluster = start_cluster();
