@@ -7,8 +7,10 @@
 **Cause.** An aggregate borrowed for every packet, by the longest recent delay of the partition.
 
 **Fix.** It borrows exactly the tokens of each packet whose own subscriber was delayed. Refilling it only when it is empty would
-have let a backlog use up the tokens of the others. At first a subscriber without a bucket, in a full table, still borrowed for the
-partition's delay. It now borrows for that of its own packet.
+have let a backlog use up the tokens of the others.
+
+**Open.** A subscriber without a bucket, in a full table, still borrows for the partition's delay (`AggregateBacklogKnownIssueTest`).
+9b85189 used only its packet's delay. An independent model-run test then lost 24 to 29% of the replies to a backlog, so that is undone.
 
 **Test.** `AggregateBacklogTest`.
 

@@ -237,7 +237,7 @@ class RateLimiter final : public Function {
     PlanTable::Value& plan_row = plans_.get_value({plan.id, packet.direction}, now);
     Subscriber untracked{.bucket = TokenBucket(plan.limit, now)};
     if (!plan.aggregate_limit) ++plan_row.untracked_packet_count;
-    police_packet(packet, untracked, plan, plan_row, {context.get_queueing_delay()}, context);
+    police_packet(packet, untracked, plan, plan_row, {recent_delay_->get_delay()}, context);
   }
 
   [[gnu::noinline]] void police_foreign_error(const Packet& packet, PlanTag assigned_plan,
