@@ -48,6 +48,8 @@ std::string format_function_keys(const Settings& settings, std::string_view type
     return settings.uses_default_scan_timeouts ? fmt::format("threshold = {}\n", 4 + revision)
                                                : fmt::format(kScanDetectorKeys, 4 + revision);
   }
+  if (type == "rate_limiter" && !settings.rate_limiter_keys.empty())
+    return settings.rate_limiter_keys;
   if (type == "rate_limiter") return fmt::format(kRateLimiterKeys, 40 + 8 * revision);
   if (type == "ids") return "rules = [\"simulation.rules\"]\n";
   if (type != "digest") return "";

@@ -29,6 +29,7 @@ struct RequestFields {
   std::uint8_t identifier = 0;  // Of the RADIUS header.
   bool has_ipv6_prefix = false;
   std::uint32_t address_offset = 0;  // From the address that the chain looks up.
+  std::string calling_station_id;
 };
 
 class AccountingChain {
@@ -41,11 +42,16 @@ class AccountingChain {
 
   // The request has been in a listener's socket for `queued_seconds`.
   SessionEffect send_request(const RequestFields& fields, double queued_seconds = 0) {
+    return harness.report_session(make_report(fields, queued_seconds));
+  }
+
+  SessionReport make_report(const RequestFields& fields, double queued_seconds = 0) const {
     Attributes attributes{
         {40, encode_integer(static_cast<int>(fields.status))},
         {44, "id-" + (fields.session_id.empty() ? fields.user : fields.session_id)},
         {32, fields.client}};
     if (!fields.user.empty()) attributes.emplace_back(1, fields.user);
+    if (!fields.calling_station_id.empty()) attributes.emplace_back(31, fields.calling_station_id);
     if (fields.has_address)
       attributes.emplace_back(8, encode_integer(kAddress + fields.address_offset));
     if (fields.has_ipv6_prefix)
@@ -59,7 +65,7 @@ class AccountingChain {
     const auto request =
         parse_accounting_request(encode_request(attributes, fields.identifier), {"secret"},
                                  harness.get_time() - to_duration(queued_seconds));
-    return harness.report_session(request.value().reports.at(0));
+    return request.value().reports.at(0);
   }
 
   void release_address() { harness.release_subscriber(IpAddress::from_ipv4(kAddress)); }

@@ -1,0 +1,109 @@
+// A subscriber's tokens across plan changes and pauses of the store nodes.
+#include <gtest/gtest-spi.h>
+#include <nlohmann/json.hpp>
+
+#include "chainkeeper/packet_builder.h"
+#include "runtime/record.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace chainkeeper::simulation {
+namespace {
+
+class LimiterScenarioTest : public Scenario {
+ protected:
+  Cluster& start_idle_cluster(std::string_view rate_limiter_keys) {
+    settings.function_types = {"rate_limiter"};
+    settings.rate_limiter_keys = rate_limiter_keys;
+    settings.partition_count = 1;
+    Cluster& cluster = start_cluster();
+    cluster.set_sending(false);
+    cluster.run_for(1s);
+    return cluster;
+  }
+
+  // Each packet has 1,000 IP bytes.
+  static void send_packets(Cluster& cluster, int packet_count, Duration interval) {
+    const std::string payload(972, 'x');
+    for (int index = 0; index < packet_count; ++index) {
+      cluster.get_edge(0).submit_record(
+          0, RecordKind::kOutboundPacket,
+          build_packet({.source = make_endpoint(kSubscriber, 5000),
+                        .destination = make_endpoint("203.0.113.200", 9),
+                        .payload = payload}));
+      cluster.get_edges()[0]->wake();
+      cluster.run_for(interval);
+    }
+  }
+
+  // An aggregate passes 1 of 100 packets, so 99 kB of the subscriber's tokens remain. Returns the
+  // drops among 99 packets after two plan changes that are `change_interval` apart.
+  std::uint64_t count_drops_after_plan_changes(Duration change_interval) {
+    settings.shard_count = 16;
+    Cluster& cluster = start_idle_cluster(R"(rate = "80bit/s"
+burst = "100kB"
+plan = [{name = "narrow", aggregate_rate = "80bit/s", aggregate_burst = 1500},
+        {name = "p0", aggregate_rate = "100Mbit/s"}, {name = "p1", aggregate_rate = "100Mbit/s"}]
+)");
+    const auto set_plan = [&](std::string_view plan) {
+      const Json command{{"action", "set_plan"}, {"address", kSubscriber}, {"plan", plan}};
+      cluster.get_edge(0).submit_record(0, RecordKind::kCommand,
+                                        make_command_body(0, command.dump()));
+      cluster.get_edges()[0]->wake();
+    };
+    set_plan("narrow");
+    send_packets(cluster, 100, 1ms);
+    cluster.run_for(500ms);
+    EXPECT_EQ(count_drops("over_aggregate_rate"), 99U);
+    set_plan("p0");
+    cluster.run_for(change_interval);
+    set_plan("p1");
+    cluster.run_for(500ms);
+    send_packets(cluster, 99, 1ms);
+    return count_drops_and_finish(cluster);
+  }
+
+  // Sends at 70% of the subscriber's rate before, during and after a pause of all store nodes.
+  std::uint64_t count_drops_after_pause(Duration pause_duration) {
+    Cluster& cluster = start_idle_cluster("rate = '200kbit/s'\nburst = '6kB'\n");
+    send_packets(cluster, 20, 57ms);
+    EXPECT_EQ(count_drops("over_subscriber_rate"), 0U);
+    for (Process* store : cluster.get_stores()) store->pause(pause_duration);
+    send_packets(cluster, 60, 57ms);
+    return count_drops_and_finish(cluster);
+  }
+
+ private:
+  static constexpr std::string_view kSubscriber = "100.64.1.1";
+
+  std::uint64_t count_drops_and_finish(Cluster& cluster) {
+    cluster.run_for(500ms);
+    const std::uint64_t drop_count = count_drops("over_subscriber_rate");
+    cluster.finish();
+    return drop_count;
+  }
+};
+
+TEST_F(LimiterScenarioTest, TwoSeparatePlanChangesKeepTheTokens) {
+  EXPECT_EQ(count_drops_after_plan_changes(500ms), 0U);
+}
+
+TEST_F(LimiterScenarioTest, ShortPauseOfAllStoreNodesDropsNoPacketBelowTheRate) {
+  EXPECT_EQ(count_drops_after_pause(100ms), 0U);
+}
+
+using LimiterKnownIssueTest = LimiterScenarioTest;
+
+TEST_F(LimiterKnownIssueTest, TwoPlanChangesWithinOneRoundTripKeepTheTokens) {
+  const std::uint64_t drop_count = count_drops_after_plan_changes(0ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 0U), "drop_count");
+}
+
+using PausedLeaderKnownIssueTest = LimiterScenarioTest;
+
+TEST_F(PausedLeaderKnownIssueTest, LongPauseOfAllStoreNodesDropsNoPacketBelowTheRate) {
+  const std::uint64_t drop_count = count_drops_after_pause(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 0U), "drop_count");
+}
+
+}  // namespace
+}  // namespace chainkeeper::simulation
