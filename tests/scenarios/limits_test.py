@@ -3,6 +3,7 @@
 import re
 import socket
 import subprocess
+from itertools import takewhile
 from pathlib import Path
 
 from ..blackbox.fixture import PROGRAM, ProductTest
@@ -21,8 +22,9 @@ class LimitsTest(ProductTest):
         self.assertTrue(store.stdout and store.stdout.readline(), "the store printed no node ID")
         self.assertRegex(Path(f"/proc/{store.pid}/limits").read_text(), r"open files +512 +512")
 
-        store.kill()
+        # A thread writes the log, so the warnings can follow the ID.
+        log = "".join(takewhile(lambda line: "listening as" not in line, store.stderr))
         limits = {name: Path(f"/proc/sys/net/core/{name}").read_text().strip()
                   for name in ("rmem_max", "wmem_max")}
-        self.assertEqual(dict(re.findall(r"net\.core\.(\w+) is (\d+)", store.communicate()[1])),
+        self.assertEqual(dict(re.findall(r"net\.core\.(\w+) is (\d+)", log)),
                          {name: value for name, value in limits.items() if int(value) < 2**25})

@@ -6,6 +6,7 @@ import subprocess
 import threading
 import time
 from collections import Counter
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from datetime import UTC, datetime
@@ -15,12 +16,15 @@ from typing import NamedTuple
 from ..blackbox.chain import DEFAULT_PLAN_RANGE, format_address
 from ..blackbox.fixture import wait_until
 from ..blackbox.packets import UDP, Endpoint, Packet, decode_packet
+from ..blackbox.record import parse_json_lines
 from ..blackbox.router import INSIDE_HEADER
 from .deployment import DeploymentTest
 
 LEASE_SECONDS = 0.8
 SEND_INTERVAL_SECONDS = 0.05
 MAX_CLOCK_OFFSET_SECONDS = 0.05
+TIME_RESOLUTION_SECONDS = 2e-6
+MIN_ANSWERED_LEASE_FRACTION = 0.8
 PARTITION_COUNT = 2
 UNKNOWN = "unknown"
 
@@ -38,6 +42,13 @@ udp_timeout = "{round(LEASE_SECONDS * 1000)}ms"
 """
 
 
+class Delay(NamedTuple):
+    """A packet that left between the two times may be an earlier holder's."""
+
+    start_seconds: float
+    end_seconds: float
+
+
 class Translation(NamedTuple):
     """The lease started between the two times."""
 
@@ -46,10 +57,15 @@ class Translation(NamedTuple):
     send_seconds: float
     receive_seconds: float
 
-    def list_certain_times(self) -> list[float]:
-        """Returns the first and the last time that must be in the lease, if any must."""
+    def list_certain_times(self, delays: Sequence[Delay] = ()) -> list[float]:
+        """Returns the first and the last time outside `delays` that must be in the lease, if any
+        must."""
         first = self.receive_seconds + MAX_CLOCK_OFFSET_SECONDS
         last = self.send_seconds + LEASE_SECONDS - MAX_CLOCK_OFFSET_SECONDS
+        for start, end in sorted(delays):
+            first = end if start < first < end else first
+        for start, end in sorted(delays, key=lambda delay: -delay.end_seconds):
+            last = start if start < last < end else last
         return [first, last] if first < last else []
 
 
@@ -110,10 +126,21 @@ class PortRecordTest(DeploymentTest):
         lease = json.loads(process.stdout)
         return Answer(lease["subscriber_ip"], datetime.fromisoformat(lease["start"]).timestamp())
 
-    def count_answers(self, directories: list[Path]) -> Counter[str]:
+    def read_delays(self, directories: list[Path]) -> list[Delay]:
+        events = parse_json_lines(self.run_command(
+            "events", "--type=packets_delayed",
+            *(f"--events-dir={directory}" for directory in directories)))
+        return [Delay(datetime.fromisoformat(event["since"]).timestamp(),
+                      datetime.fromisoformat(event["until"]).timestamp() + TIME_RESOLUTION_SECONDS)
+                for event in events]
+
+    def list_queries(self, delays: Sequence[Delay] = ()) -> list[tuple[Translation, float]]:
+        return [(translation, seconds) for translation in self.translations
+                for seconds in translation.list_certain_times(delays)]
+
+    def count_answers(self, directories: list[Path], delays: Sequence[Delay] = ()) -> Counter[str]:
         """Looks up both ends of every lease, and counts right, unknown and wrong answers."""
-        queries = [(translation, seconds) for translation in self.translations
-                   for seconds in translation.list_certain_times()]
+        queries = self.list_queries(delays)
         with ThreadPoolExecutor(4) as executor:
             answers = executor.map(
                 lambda query: self.look_up_holder(directories, query[0].endpoint, query[1]),
@@ -139,7 +166,13 @@ class PortRecordTest(DeploymentTest):
         partial_counts = [self.count_answers([directory]) for directory in directories]
         for counts in partial_counts:
             self.assertEqual(counts.keys(), {"right", UNKNOWN})
-        self.assertEqual(self.count_answers(directories).keys(), {"right"})
+        self.assertNotIn("wrong", self.count_answers(directories))
+        # A fault or a starved process can delay packets across a handover. The answer must then be
+        # right from the end of that delay on.
+        delays = self.read_delays(directories)
+        self.assertEqual(self.count_answers(directories, delays).keys(), {"right"})
+        self.assertGreater(len(self.list_queries(delays)),
+                           MIN_ANSWERED_LEASE_FRACTION * len(self.list_queries()))
         for offset_seconds in -86_400, 150 * 86_400:
             self.assertEqual(self.look_up_holder(directories, self.translations[-1].endpoint,
                                                  time.time() + offset_seconds).holder, UNKNOWN)

@@ -1,0 +1,15 @@
+# Two tests fail now and then on a slow machine
+
+**Found by** repeating the tests on real processes beside heavy load, after a CI run of 54d92a3 failed. The end of that run's log
+did not name the failed test, so `scripts/test` now repeats each failure last.
+
+**`port_record_test`** failed in three of four runs at a load average of 150 to 200: 1 to 5 of about 170 look-ups exited with 3. None was wrong.
+
+*Cause.* It required an answer 50 ms after the client had received a lease's first packet. If the cluster still reported a delay that
+spanned the handover then, the documented status is 3. A stall of 100 ms in any partition was enough.
+
+*Fix.* No look-up at the original times may be wrong, as before. A time inside a reported delay must be answered from that delay's
+end on, and delays may cover at most a fifth of the leases entirely.
+
+**`limits_test`** killed the store node when it had printed its ID, and a thread had not always written the warnings by then. It now reads
+the log up to the line that follows them.
