@@ -14,10 +14,15 @@ It serves only a packet whose stamp reports a wait since before the expiry, and 
 **On the way:** Longer timeouts were rejected: a DNS lookup would hold its port three times as long, and lost fragments
 would use up the quotas.
 
-**Open:** Any other flow can still expire while its next packet waits, if it had been idle for almost its whole timeout. Keeping
-those too would add an insertion to each expiry, and an outbound packet would need its port and its lease back.
-Each table also has at most 65,536 rows per partition. `NatWaitingPacketKnownIssueTest` shows the first.
+**Second fix:** Any other flow could still expire while its next packet waited. With a live clock, each unfinished flow now leaves
+its state and its mapping too. A waiting packet of either direction takes the port back, and starts a lease if the block was released.
 
-**Test:** `NatWaitingPacketTest`.
+**Open:** Each table has at most 500,000 rows per partition, up from 65,536. Without a bound, 4 million flows that expire in one batch
+after a stop would exceed the size of its result. `NatWaitingPacketKnownIssueTest` shows it. The subscriber's own new flows can take the
+free port first. Holding it would break the promised timeouts and leases.
+
+**Test:** `NatWaitingPacketTest` and `NatExpiredFlowTest`.
 
 **Cost:** Up to two rows for 30 s per unanswered DNS flow or incomplete datagram, and one more look-up per first fragment.
+Each other expiry writes four rows, two of them shared by the subscriber's flows. A reported delay is an upper bound, so a packet that
+arrived just after the timeout can restore its flow too.

@@ -8,19 +8,20 @@
 
 namespace chainkeeper::nat {
 
+struct ExpiredTranslation {
+  std::uint32_t subscriber_address = 0;
+  std::uint32_t translated_address = 0;
+  std::uint64_t port_or_ip_id = 0;
+  Time expiry_time;
+};
+
 // Rows expire by stamp time, but a cut-off gateway may hold a packet that reached it before then.
-// This table has the translations of the expired rows that still awaited a packet. They hold no
+// This table has the translations of the expired rows that could still get a packet. They hold no
 // port and no quota, and serve only packets that may have waited since the expiry.
-template <typename Key>
+// `Entry` has the members `subscriber_address` and `expiry_time`.
+template <typename Key, typename Entry = ExpiredTranslation>
 class ExpiredTranslations {
  public:
-  struct Entry {
-    std::uint32_t subscriber_address = 0;
-    std::uint32_t translated_address = 0;
-    std::uint64_t port_or_ip_id = 0;
-    Time expiry_time;
-  };
-
   ExpiredTranslations(TableSetup& setup, const std::string& name)
       : entries_(setup, name, {.max_row_count = kMaxRowCount}),
         holders_(setup, name + "_holders") {}
@@ -54,7 +55,8 @@ class ExpiredTranslations {
   }
 
  private:
-  static constexpr std::uint32_t kMaxRowCount = 65'536;
+  // Also bounds the delta of a batch in which all flows expire.
+  static constexpr std::uint32_t kMaxRowCount = 500'000;
   // The longest cut that loses no packet.
   static constexpr Duration kRetention = std::chrono::seconds(30);
 

@@ -15,6 +15,7 @@ namespace {
 
 constexpr std::uint16_t kDnsPort = 53;
 constexpr std::uint8_t kIcmpEchoRequest = 8;
+constexpr std::uint16_t kMaxMappingFlowCount = std::numeric_limits<std::uint16_t>::max();
 
 // Flows are grouped by ranges of this many public ports, so that a port block's flows can be found.
 constexpr std::uint32_t kGroupPortCount = 64;
@@ -64,10 +65,7 @@ FlowTable::FlowTable(TableSetup& setup, const NatConfig& config, SubscriberTable
       reverse_mappings_(setup, "reverse_mappings"),
       peers_(setup, "peers") {
   flows_.set_expiry_handler([this](const FlowRow& flow, Context& context) {
-    if (flow->state.awaits_dns_reply()) {
-      expired_queries_->add_entry(flow.get_key(), {flow->inside_address, flow->inside_address,
-                                                   flow->inside_port, context.get_time()});
-    }
+    record_expired_flow(flow, context);
     expire_flow(flow, context);
   });
   flows_.set_expiry_prefetcher(
@@ -86,6 +84,11 @@ void FlowTable::declare_moved_mappings(TableSetup& setup) {
 
 void FlowTable::declare_expired_queries(TableSetup& setup) {
   expired_queries_.emplace(setup, "expired_queries");
+}
+
+void FlowTable::declare_expired_flows(TableSetup& setup) {
+  expired_flows_.emplace(setup, "expired_flows");
+  expired_mappings_.emplace(setup, "expired_mappings");
 }
 
 void FlowTable::set_describers() {
@@ -118,7 +121,18 @@ PublicFlowKey FlowTable::make_outbound_key(const Packet& packet, const Mapping& 
 Translation FlowTable::translate_outbound(const Packet& packet, Context& context) {
   // RFC 4787 REQ-1: the key has no destination, so the mapping is endpoint-independent.
   const Mapping* existing_mapping = mappings_.peek(get_local_end(packet));
-  if (existing_mapping == nullptr) return create_mapping(packet, context);
+  if (existing_mapping == nullptr) {
+    if (const auto* entry = expired_mappings_->find_entry(get_local_end(packet), context)) {
+      const Mapping expired{entry->translated_address,
+                            static_cast<std::uint16_t>(entry->port_or_ip_id)};
+      if ((packet.protocol == kTcp || can_start_flow(packet)) &&
+          restore_flow(make_outbound_key(packet, expired), get_local_end(packet),
+                       find_initial_state(packet, expired, context), packet, context)) {
+        return {expired.public_address, expired.public_port};
+      }
+    }
+    return create_mapping(packet, context);
+  }
   const Mapping mapping = *existing_mapping;
   if (must_leave_address(mapping.public_address, packet.flow.protocol)) {
     moved_mappings_->find_or_insert(
@@ -126,10 +140,10 @@ Translation FlowTable::translate_outbound(const Packet& packet, Context& context
     const Translation translation = create_mapping(packet, context);
     if (!translation.is_dropped()) return translation;
   }
-  return use_mapping(packet, mapping);
+  return use_mapping(packet, mapping, context);
 }
 
-Translation FlowTable::translate_inbound(const Packet& packet, const Context& context) {
+Translation FlowTable::translate_inbound(const Packet& packet, Context& context) {
   const PublicFlowKey key = make_inbound_key(packet);
   if (const FlowRow flow = flows_.find(key)) {
     // RFC 5508 REQ-6: an ICMP error neither refreshes nor ends a flow.
@@ -138,6 +152,13 @@ Translation FlowTable::translate_inbound(const Packet& packet, const Context& co
   }
   if (const auto* entry = expired_queries_->find_entry(key, context))
     return {entry->translated_address, static_cast<std::uint16_t>(entry->port_or_ip_id)};
+  if (const ExpiredFlow* flow = expired_flows_->find_entry(key, context)) {
+    const TransportAddress inside{flow->subscriber_address, flow->subscriber_port,
+                                  key.public_end.protocol};
+    if (!packet.is_icmp_error && !has_tcp_flag(packet, kTcpRst) && !flow->state.is_superseded())
+      restore_flow(key, inside, flow->state, packet, context);
+    return {inside.address, inside.port};
+  }
   // An unsolicited packet changes no state (RFC 7857 section 7).
   const ReverseMapping* mapping = reverse_mappings_.peek(key.public_end);
   if (mapping == nullptr) return Translation::from_drop(DropReason::kNoMapping);
@@ -167,9 +188,8 @@ FlowTable::FlowRow FlowTable::find_predecessor(const Packet& packet) {
 }
 
 // RFC 6888 REQ-11: at a limit, the new flow is refused and no existing one is evicted.
-DropReason FlowTable::check_flow_limits(const Packet& packet) {
-  if (subscribers_.is_at_flow_quota(packet.flow.local_address.to_ipv4()) &&
-      !find_predecessor(packet)) {
+DropReason FlowTable::check_flow_limits(std::uint32_t subscriber_address, const Packet& packet) {
+  if (subscribers_.is_at_flow_quota(subscriber_address) && !find_predecessor(packet)) {
     return DropReason::kFlowQuota;
   }
   return flows_.is_full() ? DropReason::kTableFull : DropReason::kNone;
@@ -178,7 +198,8 @@ DropReason FlowTable::check_flow_limits(const Packet& packet) {
 Translation FlowTable::create_mapping(const Packet& packet, Context& context) {
   if (!can_start_flow(packet)) return Translation::from_drop(DropReason::kNoMapping);
   const TransportAddress inside = get_local_end(packet);
-  if (const DropReason limit = check_flow_limits(packet); limit != DropReason::kNone) {
+  if (const DropReason limit = check_flow_limits(inside.address, packet);
+      limit != DropReason::kNone) {
     return Translation::from_drop(limit);
   }
   const Translation translation = subscribers_.allocate_port(inside, context);
@@ -190,14 +211,77 @@ Translation FlowTable::create_mapping(const Packet& packet, Context& context) {
   // The port was unknown until now. Overlap the cache misses of the two rows that it selects.
   flows_.prepare_insert(key);
   reverse_mappings_.prepare_insert(key.public_end);
-  *mappings_.find_or_insert(inside) = mapping;
-  ReverseMapping& reverse_mapping = *reverse_mappings_.insert(key.public_end);
-  reverse_mapping = {inside.address, inside.port};
-  insert_flow(key, reverse_mapping, packet, mapping.is_dns_only);
+  insert_flow(key, insert_mapping(inside, mapping), packet,
+              find_initial_state(packet, mapping, context));
   return translation;
 }
 
-Translation FlowTable::use_mapping(const Packet& packet, Mapping mapping) {
+FlowTable::ReverseMapping& FlowTable::insert_mapping(const TransportAddress& inside,
+                                                     const Mapping& mapping) {
+  *mappings_.find_or_insert(inside) = mapping;
+  return *reverse_mappings_.insert({mapping.public_address, mapping.public_port,
+                                    inside.protocol}) = {inside.address, inside.port};
+}
+
+void FlowTable::record_expired_flow(const FlowRow& flow, const Context& context) {
+  const Time now = context.get_time();
+  const PublicFlowKey key = flow.get_key();
+  const TransportAddress inside{flow->inside_address, flow->inside_port, key.public_end.protocol};
+  if (flow->state.awaits_dns_reply()) {
+    expired_queries_->add_entry(key, {inside.address, inside.address, inside.port, now});
+  } else if (context.has_live_clock() &&
+             flow->state.get_reclaim_idle_time(inside.protocol) != Duration::zero()) {
+    expired_flows_->add_entry(key, {.subscriber_address = inside.address,
+                                    .subscriber_port = inside.port,
+                                    .state = flow->state,
+                                    .expiry_time = now});
+    if (flow->state.is_superseded()) return;
+    expired_mappings_->add_entry(
+        inside, {inside.address, key.public_end.address, key.public_end.port, now});
+  }
+}
+
+// Returns the state before the outbound `packet`, which has no flow in `mapping`.
+FlowState FlowTable::find_initial_state(const Packet& packet, const Mapping& mapping,
+                                        const Context& context) const {
+  const TransportAddress inside = get_local_end(packet);
+  const ExpiredFlow* flow =
+      inside.protocol == kTcp
+          ? expired_flows_->find_entry(make_outbound_key(packet, mapping), context)
+          : nullptr;
+  if (flow != nullptr && flow->subscriber_address == inside.address &&
+      flow->subscriber_port == inside.port) {
+    return flow->state;
+  }
+  FlowState state;
+  state.set_dns_only(mapping.is_dns_only);
+  return state;
+}
+
+// `packet` may have arrived in time to refresh the expired flow. Returns false if a limit refuses
+// the flow, or if either of its ends has another mapping by now.
+bool FlowTable::restore_flow(const PublicFlowKey& key, const TransportAddress& inside,
+                             FlowState state, const Packet& packet, Context& context) {
+  const TransportAddress& public_end = key.public_end;
+  if (check_flow_limits(inside.address, packet) != DropReason::kNone ||
+      (packet.is_outbound() && must_leave_address(public_end.address, inside.protocol))) {
+    return false;
+  }
+  if (const Mapping* mapping = mappings_.peek(inside)) {
+    if (mapping->public_address != public_end.address || mapping->public_port != public_end.port ||
+        mapping->is_dns_only ||
+        reverse_mappings_.peek(public_end)->flow_count == kMaxMappingFlowCount) {
+      return false;
+    }
+  } else {
+    if (!subscribers_.restore_port(inside.address, public_end, context)) return false;
+    insert_mapping(inside, {public_end.address, public_end.port});
+  }
+  insert_flow(key, *reverse_mappings_.find(public_end), packet, state);
+  return true;
+}
+
+Translation FlowTable::use_mapping(const Packet& packet, Mapping mapping, const Context& context) {
   const Translation translation{mapping.public_address, mapping.public_port};
   if (packet.is_icmp_error) return translation;
   if (packet.protocol == kIcmp && !can_start_flow(packet)) {
@@ -213,23 +297,23 @@ Translation FlowTable::use_mapping(const Packet& packet, Mapping mapping) {
   if (!can_start_flow(packet)) return translation;
 
   ReverseMapping& reverse_mapping = *reverse_mappings_.find(key.public_end);
-  const DropReason limit = reverse_mapping.flow_count == std::numeric_limits<std::uint16_t>::max()
+  const DropReason limit = reverse_mapping.flow_count == kMaxMappingFlowCount
                                ? DropReason::kFlowQuota
-                               : check_flow_limits(packet);
+                               : check_flow_limits(reverse_mapping.inside_address, packet);
   if (limit != DropReason::kNone) return Translation::from_drop(limit);
   if (mapping.is_dns_only && packet.flow.remote_port != kDnsPort) {
     mapping.is_dns_only = false;
     *mappings_.find(get_local_end(packet)) = mapping;
   }
-  insert_flow(key, reverse_mapping, packet, mapping.is_dns_only);
+  insert_flow(key, reverse_mapping, packet, find_initial_state(packet, mapping, context));
   return translation;
 }
 
 void FlowTable::insert_flow(const PublicFlowKey& key, ReverseMapping& reverse_mapping,
-                            const Packet& packet, bool is_dns_only) {
+                            const Packet& packet, FlowState state) {
   Flow flow{.inside_address = reverse_mapping.inside_address,
-            .inside_port = reverse_mapping.inside_port};
-  flow.state.set_dns_only(is_dns_only);
+            .inside_port = reverse_mapping.inside_port,
+            .state = state};
   flow.state.add_packet(packet);
   const Duration timeout = flow.state.get_timeout(packet.protocol, config_.timeouts);
   flow.timeout_generation = timeouts_.find_or_start_generation();
@@ -286,6 +370,8 @@ void FlowTable::release_subscriber(std::uint32_t subscriber_address, Context& co
   visit_subscriber_flows(subscriber_address,
                          [&](const FlowRow& flow) { end_flow(flow.get_key(), context); });
   expired_queries_->release_subscriber(subscriber_address);
+  expired_flows_->release_subscriber(subscriber_address);
+  expired_mappings_->release_subscriber(subscriber_address);
 }
 
 void FlowTable::end_flow(const PublicFlowKey& key, Context& context) {

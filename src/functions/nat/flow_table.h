@@ -37,10 +37,11 @@ class FlowTable {
   // Each must be called once, in the order of tables that saved state requires.
   void declare_moved_mappings(TableSetup& setup);
   void declare_expired_queries(TableSetup& setup);
+  void declare_expired_flows(TableSetup& setup);
 
   // Both require an IPv4 packet that has ports.
   Translation translate_outbound(const Packet& packet, Context& context);
-  Translation translate_inbound(const Packet& packet, const Context& context);
+  Translation translate_inbound(const Packet& packet, Context& context);
 
   FlowRow find_flow(const PublicFlowKey& key) { return flows_.find(key); }
 
@@ -79,16 +80,30 @@ class FlowTable {
     TransportAddress public_end;
   };
 
+  struct ExpiredFlow {
+    std::uint32_t subscriber_address = 0;
+    std::uint16_t subscriber_port = 0;
+    FlowState state;
+    std::uint8_t reserved = 0;
+    Time expiry_time;
+  };
+
   static PublicFlowKey make_inbound_key(const Packet& packet);
   static PublicFlowKey make_outbound_key(const Packet& packet, const Mapping& mapping);
 
   bool must_leave_address(std::uint32_t public_address, std::uint8_t protocol) const;
   FlowRow find_predecessor(const Packet& packet);
-  DropReason check_flow_limits(const Packet& packet);
+  DropReason check_flow_limits(std::uint32_t subscriber_address, const Packet& packet);
   Translation create_mapping(const Packet& packet, Context& context);
-  Translation use_mapping(const Packet& packet, Mapping mapping);
+  Translation use_mapping(const Packet& packet, Mapping mapping, const Context& context);
+  ReverseMapping& insert_mapping(const TransportAddress& inside, const Mapping& mapping);
   void insert_flow(const PublicFlowKey& key, ReverseMapping& reverse_mapping, const Packet& packet,
-                   bool is_dns_only);
+                   FlowState state);
+  void record_expired_flow(const FlowRow& flow, const Context& context);
+  FlowState find_initial_state(const Packet& packet, const Mapping& mapping,
+                               const Context& context) const;
+  bool restore_flow(const PublicFlowKey& key, const TransportAddress& inside, FlowState state,
+                    const Packet& packet, Context& context);
   void count_flow_in_peer(const PublicFlowKey& key, Flow& flow);
   void refresh_flow(const FlowRow& flow, const Packet& packet) const;
   void prefetch_for_expiry(const PublicFlowKey& key, const Flow& flow);
@@ -109,6 +124,9 @@ class FlowTable {
   std::optional<Table<MovedMappingKey, bool>> moved_mappings_;
   // The DNS flows that have expired with an unanswered query.
   std::optional<ExpiredTranslations<PublicFlowKey>> expired_queries_;
+  // With a live clock, the other flows that have expired unfinished, and their mappings.
+  std::optional<ExpiredTranslations<PublicFlowKey, ExpiredFlow>> expired_flows_;
+  std::optional<ExpiredTranslations<TransportAddress>> expired_mappings_;
 };
 
 }  // namespace chainkeeper::nat

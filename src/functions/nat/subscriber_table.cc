@@ -99,9 +99,33 @@ Translation SubscriberTable::allocate_from_blocks(Subscriber& subscriber,
     *row_to_activate = {.next_block = subscriber.first_block, .subscriber_address = inside.address};
     subscriber.first_block = block;
   }
-  row_to_activate.set_deadline(kNever);
-  emit_block_event("allocate", row_to_activate.get_key(), inside.address, context);
+  activate_block(row_to_activate, context);
   return allocate_from_block(row_to_activate, inside.protocol, context);
+}
+
+void SubscriberTable::activate_block(const BlockRow& row, Context& context) {
+  row.set_deadline(kNever);
+  emit_block_event("allocate", row.get_key(), row->subscriber_address, context);
+}
+
+bool SubscriberTable::restore_port(std::uint32_t subscriber_address,
+                                   const TransportAddress& public_end, Context& context) {
+  BlockRow row;
+  std::uint32_t active_block_count = 0;
+  for (const PortBlock& block : list_blocks(subscriber_address)) {
+    if (block.address != public_end.address) continue;
+    if (blocks_.peek(block)->mapping_count != 0) ++active_block_count;
+    if (public_end.port >= block.first_port && public_end.port <= block.get_last_port())
+      row = blocks_.find(block);
+  }
+  if (!row ||
+      (row->mapping_count == 0 && active_block_count >= config_.max_blocks_per_subscriber) ||
+      !ports_.allocate_index({public_end.address, public_end.protocol}, public_end.port,
+                             /*count=*/1, /*random=*/0)) {
+    return false;
+  }
+  if (row->mapping_count++ == 0) activate_block(row, context);
+  return true;
 }
 
 Translation SubscriberTable::allocate_from_block(const BlockRow& row, std::uint8_t protocol,

@@ -28,6 +28,11 @@ class SubscriberTable {
   // Returns a public address and port for `inside`, or the limit that refuses it.
   Translation allocate_port(const TransportAddress& inside, Context& context);
 
+  // Allocates `public_end` again. Returns false if that port is in use, if its block is no longer
+  // the subscriber's, or if the block would exceed the quota.
+  bool restore_port(std::uint32_t subscriber_address, const TransportAddress& public_end,
+                    Context& context);
+
   void release_port(const TransportAddress& public_end, Context& context);
 
   std::vector<PortBlock> list_blocks(std::uint32_t subscriber_address) const;
@@ -76,6 +81,7 @@ class SubscriberTable {
   Translation allocate_from_blocks(Subscriber& subscriber, const TransportAddress& inside,
                                    Context& context);
   Translation allocate_from_block(const BlockRow& row, std::uint8_t protocol, Context& context);
+  void activate_block(const BlockRow& row, Context& context);
   void return_block_to_pool(const BlockRow& row, Context& context);
   Json format_lease(const PortBlock& block, std::uint32_t subscriber_address) const;
   void emit_block_event(std::string_view action, const PortBlock& block,

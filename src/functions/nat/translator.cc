@@ -26,6 +26,7 @@ Translator::Translator(TableSetup& setup, const NatConfig& config, std::uint32_t
   flows_.declare_expired_queries(setup);
   fragments_.declare_expired_datagrams(setup);
   sessions_.declare_client_tables(setup);
+  flows_.declare_expired_flows(setup);
 }
 
 void Translator::process_packet(const Packet& packet, Context& context) {

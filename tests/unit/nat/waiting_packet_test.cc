@@ -82,9 +82,7 @@ TEST_F(NatWaitingPacketTest, ReusedIdEndsTheExpiredDatagram) {
   EXPECT_EQ(get_verdict(send_inbound(fragments.at(1))), "unknown_fragment");
 }
 
-class NatWaitingPacketKnownIssueTest : public NatWaitingPacketTest {};
-
-TEST_F(NatWaitingPacketKnownIssueTest, LaterFragmentFindsItsDatagramAfterManyOthersExpired) {
+TEST_F(NatWaitingPacketTest, LaterFragmentFindsItsDatagramAfterManyOthersExpired) {
   for (std::uint32_t index = 0; index < 65'536; ++index) {
     send_outbound(fragment_packet(build_packet({make_subscriber(100 + index % 64), kServer, kUdp,
                                                 "0123456789abcdef"}),
@@ -95,12 +93,116 @@ TEST_F(NatWaitingPacketKnownIssueTest, LaterFragmentFindsItsDatagramAfterManyOth
   const std::vector<PacketBytes> fragments = build_two_fragments(kClient, kServer);
   ASSERT_EQ(get_verdict(send_outbound(fragments.at(0))), kForwarded);
   wait_in_gateway(5s);
-  const std::string verdict = get_verdict(send_outbound(fragments.at(1)));
-
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict, kForwarded), "unknown_fragment");
+  EXPECT_EQ(get_verdict(send_outbound(fragments.at(1))), kForwarded);
 }
 
-TEST_F(NatWaitingPacketKnownIssueTest, PacketOfAnAlmostExpiredFlowFindsItsMapping) {
+class NatExpiredFlowTest : public NatWaitingPacketTest {
+ protected:
+  NatExpiredFlowTest() { end_wait(); }
+
+  void end_wait() { harness_->set_queueing_delay(0s); }
+
+  void restart_chain(const std::string& nat_keys) {
+    start_chain({nat_keys});
+    end_wait();
+  }
+
+  // The next packets have arrived 5 s before `timeout`.
+  void wait_beyond_timeout(Duration timeout) {
+    advance_time(timeout - 5s);
+    wait_in_gateway(25s);
+    ASSERT_EQ(count_rows("flows"), 0);
+    harness_->fail_over();
+  }
+};
+
+TEST_F(NatExpiredFlowTest, InboundPacketRestoresTheFlowAndItsLease) {
+  const Endpoint public_end = open_flow(kUdp);
+  wait_beyond_timeout(300s);
+  take_events("nat_block");
+  EXPECT_EQ(send_inbound(build_packet({kServer, public_end})).bytes,
+            build_packet({kServer, kClient}));
+  const std::vector<Json> events = take_events("nat_block");
+  ASSERT_EQ(events.size(), 1);
+  EXPECT_EQ(events[0].at("action"), "allocate");
+  end_wait();
+  expect_expiry_after(300s, kUdp, public_end);
+  advance_time(1h);
+  expect_empty_tables();
+}
+
+TEST_F(NatExpiredFlowTest, OutboundPacketKeepsItsPort) {
+  for (const auto& [protocol, timeout] : {std::pair{kUdp, 300s}, {kIcmp, 60s}, {kTcp, 240s}}) {
+    restart_chain("filtering = 'address_dependent'");
+    const Endpoint public_end = open_flow(protocol);
+    wait_beyond_timeout(timeout);
+    EXPECT_EQ(open_flow(protocol).port, public_end.port);
+    end_wait();
+    EXPECT_EQ(send_inbound(protocol, public_end), kForwarded);
+    advance_time(3h);
+    expect_empty_tables();
+  }
+}
+
+TEST_F(NatExpiredFlowTest, ConnectionStaysEstablished) {
+  for (const bool is_outbound : {false, true}) {
+    restart_chain("");
+    const Endpoint public_end = open_connection();
+    wait_beyond_timeout(7440s);
+    EXPECT_EQ(is_outbound ? send_outbound(kTcp, kClient) : send_inbound(kTcp, public_end),
+              kForwarded);
+    end_wait();
+    expect_expiry_after(7440s, kTcp, public_end);
+  }
+}
+
+TEST_F(NatExpiredFlowTest, PacketThatArrivedAfterTheTimeoutRestoresNothing) {
+  const Endpoint public_end = open_flow(kUdp);
+  advance_time(305s);
+  wait_in_gateway(1s);
+  EXPECT_EQ(send_inbound(kUdp, public_end), "no_mapping");
+}
+
+TEST_F(NatExpiredFlowTest, NextHolderOfTheAddressInheritsNoFlow) {
+  const Endpoint public_end = open_flow(kUdp);
+  wait_beyond_timeout(300s);
+  harness_->release_subscriber(kClient.address);
+  EXPECT_EQ(send_inbound(kUdp, public_end), "no_mapping");
+  EXPECT_NE(open_flow(kUdp).port, public_end.port);
+}
+
+TEST_F(NatExpiredFlowTest, PortOfAnotherMappingIsNotRestored) {
+  restart_chain("port_block_size = 1");
+  const Endpoint public_end = open_flow(kUdp);
+  wait_beyond_timeout(300s);
+  ASSERT_EQ(open_flow(kUdp, replace_port(kClient, 1), kOtherServer).port, public_end.port);
+  EXPECT_EQ(send_inbound(build_packet({kServer, public_end})).bytes,
+            build_packet({kServer, kClient}));
+  EXPECT_NE(open_flow(kUdp).port, public_end.port);
+  advance_time(1h);
+  expect_empty_tables();
+}
+
+TEST_F(NatExpiredFlowTest, BlockThatHasReturnedToThePoolIsNotRestored) {
+  restart_chain("block_reuse_delay = '1s'");
+  const Endpoint public_end = open_flow(kUdp);
+  wait_beyond_timeout(300s);
+  EXPECT_EQ(send_inbound(kUdp, public_end), kForwarded);
+  EXPECT_EQ(count_rows("flows") + count_rows("blocks"), 0);
+}
+
+using NatWaitingPacketKnownIssueTest = NatExpiredFlowTest;
+
+TEST_F(NatWaitingPacketKnownIssueTest, PacketFindsItsFlowAfterHalfAMillionOthersExpired) {
+  for (std::uint32_t index = 100; index < 200; ++index) {
+    std::vector<HarnessInput> packets;
+    for (std::uint16_t port = 1000; port < 6000; ++port) {
+      packets.push_back({Direction::kOutbound,
+                         build_packet({make_subscriber(index), replace_port(kServer, port)})});
+    }
+    harness_->send_batch(packets);
+  }
+  advance_time(1s);
   const Endpoint public_end = open_flow(kUdp);
   advance_time(295s);
   wait_in_gateway(10s);
