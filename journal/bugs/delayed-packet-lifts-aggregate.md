@@ -9,9 +9,10 @@
 **Fix.** It borrows exactly the tokens of each packet whose own subscriber was delayed. Refilling it only when it is empty would
 have let a backlog use up the tokens of the others.
 
-**Open.** A subscriber without a bucket, in a full table, still borrows for the partition's delay (`AggregateBacklogKnownIssueTest`).
-9b85189 used only its packet's delay. An independent model-run test then lost 24 to 29% of the replies to a backlog, so that is undone.
+**Second fix.** A subscriber without a bucket, in a full table, still borrowed for the partition's delay. 9b85189 used only its
+packet's delay, and an independent model-run test then lost 24 to 29% of the replies to a backlog. Such subscribers now keep their
+delays in 262,144 rows, selected by a hash. A collision can only lend tokens.
 
-**Test.** `AggregateBacklogTest`.
+**Test.** `AggregateBacklogTest` and `UntrackedBacklogTest`.
 
 **Cost.** Each delayed packet under an aggregate writes the row of its debt.

@@ -40,8 +40,8 @@ class RecentDelay {
 // without a backlog.
 class SubscriberDelays {
  public:
-  SubscriberDelays(TableSetup& setup, std::uint32_t max_row_count)
-      : delays_(setup, "subscriber_delays", {.max_row_count = max_row_count}) {}
+  SubscriberDelays(TableSetup& setup, std::string_view table_name, std::uint32_t max_row_count)
+      : delays_(setup, table_name, {.max_row_count = max_row_count}) {}
 
   // Returns the longest delay of `subscriber` in about the last second, including `delay`.
   // A stamp cannot tell how long its own packet will wait. If the subscriber's last packet was

@@ -22,6 +22,9 @@ enum class DropReason : std::uint8_t { kOverSubscriberRate, kOverAggregateRate }
 
 constexpr std::array kDirections{Direction::kOutbound, Direction::kInbound};
 
+// Subscribers without a bucket share this many rows of delays, so that table is never full.
+constexpr std::uint32_t kUntrackedDelaySlotCount = 1U << 18U;
+
 struct Subscriber {
   std::uint32_t generation = 0;
   PlanTag assigned_plan{};  // A copy from PlanAssignments, so that a packet reads no other row.
@@ -64,8 +67,9 @@ class RateLimiter final : public Function {
     recent_delay_.emplace(setup, "recent_delay");
     credit_.emplace(setup, "backlog_debts", settings.max_bucket_count);
     error_policer_.emplace(setup, settings);
-    subscriber_delays_.emplace(setup, settings.max_bucket_count);
+    subscriber_delays_.emplace(setup, "subscriber_delays", settings.max_bucket_count);
     pending_imports_.emplace(setup, settings.max_bucket_count);
+    untracked_delays_.emplace(setup, "untracked_delays", kUntrackedDelaySlotCount);
     subscribers_.set_expiry_handler(
         [this](SubscriberRow row, Context& context) { expire_subscriber(row, context); });
     subscribers_.set_describer(
@@ -237,7 +241,13 @@ class RateLimiter final : public Function {
     PlanTable::Value& plan_row = plans_.get_value({plan.id, packet.direction}, now);
     Subscriber untracked{.bucket = TokenBucket(plan.limit, now)};
     if (!plan.aggregate_limit) ++plan_row.untracked_packet_count;
-    police_packet(packet, untracked, plan, plan_row, {recent_delay_->get_delay()}, context);
+    // The subscriber may have a bucket for the other direction, or have had one.
+    const Duration tracked_delay =
+        subscriber_delays_->record_delay(host, {}, recent_delay_->get_delay(), now);
+    const Duration delay = untracked_delays_->record_delay(
+        HostId{hash_value(host) % kUntrackedDelaySlotCount}, context.get_queueing_delay(),
+        recent_delay_->get_delay(), now);
+    police_packet(packet, untracked, plan, plan_row, {std::max(tracked_delay, delay)}, context);
   }
 
   [[gnu::noinline]] void police_foreign_error(const Packet& packet, PlanTag assigned_plan,
@@ -402,6 +412,7 @@ class RateLimiter final : public Function {
   std::optional<ErrorPolicer> error_policer_;
   std::optional<SubscriberDelays> subscriber_delays_;
   std::optional<PendingImports> pending_imports_;
+  std::optional<SubscriberDelays> untracked_delays_;
   std::pair<HostId, PlanTag> recent_plan_key_;
   const Plan* recent_plan_ = &settings_.get_plan({}, {});
 };

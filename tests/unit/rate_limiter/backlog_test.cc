@@ -1,5 +1,4 @@
 // Packets that the cluster has delayed, and then stamps together.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "functions/rate_limiter/aggregate_policer.h"
@@ -122,16 +121,27 @@ TEST_F(AggregateBacklogTest, DelayedPacketLendsNothingToOthers) {
   EXPECT_EQ(send_from_network(1), 1900);
 }
 
-using AggregateBacklogKnownIssueTest = AggregateBacklogTest;
+class UntrackedBacklogTest : public testing::Test {
+ protected:
+  UntrackedBacklogTest() {
+    chain.set_queueing_delay(9s);
+    for (int host = 1; host <= 200; ++host) chain.send("100.64.200." + std::to_string(host), 100);
+  }
 
-TEST_F(AggregateBacklogKnownIssueTest, DelayedPacketLendsNothingToUntrackedSubscribers) {
-  LimiterChain full_chain(std::string(kSlowLimit) + "max_buckets = 20\n" +
-                          make_plan("100.64.0.0/17", "aggregate_rate = '8kbit/s'"));
-  full_chain.set_queueing_delay(9s);
-  for (int host = 1; host <= 200; ++host)
-    full_chain.send("100.64.200." + std::to_string(host), 100);
-  full_chain.set_queueing_delay(0s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(full_chain.drain_tokens(kSubscriber), 2000), "drain_tokens");
+  LimiterChain chain{std::string(kSlowLimit) + "max_buckets = 20\n" +
+                     make_plan("100.64.0.0/17", "aggregate_rate = '8kbit/s'")};
+};
+
+TEST_F(UntrackedBacklogTest, DelayedPacketLendsNothingToOthers) {
+  chain.set_queueing_delay(0s);
+  EXPECT_EQ(chain.drain_tokens(kSubscriber), 2000);
+}
+
+TEST_F(UntrackedBacklogTest, RepliesBorrowForTheDelayOfTheirRequests) {
+  chain.send(kSubscriber, 100);
+  chain.set_queueing_delay(0s);
+  // The delay rounds up to 16 s.
+  EXPECT_EQ(chain.drain_tokens(kSubscriber, Direction::kInbound), 2000 + 16'000);
 }
 
 // A backlog leaves its oldest packet first, so its delays fall while the aggregate's debt grows.
