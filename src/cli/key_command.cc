@@ -1,5 +1,3 @@
-#include <fcntl.h>
-
 #include <algorithm>
 #include <array>
 #include <cstdlib>
@@ -10,7 +8,6 @@
 #include "cli/commands.h"
 #include "cli/output.h"
 #include "net/cluster_key.h"
-#include "net/file_descriptor.h"
 #include "net/packet_authentication.h"
 
 namespace chainkeeper {
@@ -21,14 +18,6 @@ constexpr const char* kKeyFileVariable = "CHAINKEEPER_KEY_FILE";
 
 // These reach no cluster, so they work before the key file exists.
 constexpr std::array kKeylessCommands{"check", "events", "generate", "keygen", "verify"};
-
-// Child processes inherit the open file, so they get this key whatever happens to `path`.
-void export_key_descriptor(const std::filesystem::path& path) {
-  if (!is_regular_file(path)) return;
-  const int descriptor =
-      check_system_call(open(path.c_str(), O_RDONLY), "cannot open " + path.string());
-  setenv(kKeyFileVariable, fmt::format("/proc/self/fd/{}", descriptor).c_str(), 1);
-}
 
 }  // namespace
 
@@ -45,7 +34,8 @@ void add_key_option(Command& program) {
     const char* selected_path = std::getenv(kKeyFileVariable);
     if (selected_path != nullptr && *selected_path != '\0') {
       set_process_key(ClusterKey::read_file(selected_path));
-      export_key_descriptor(selected_path);
+      // Child processes need this key, whatever happens to the file.
+      setenv(kKeyFileVariable, get_process_key()->create_inherited_file().c_str(), 1);
     }
     return kExitSuccess;
   });

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <sodium.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
 
 #include <fmt/core.h>
 
@@ -40,14 +42,24 @@ void ClusterKey::generate_file(const std::filesystem::path& path) {
   initialize_sodium();
   ClusterKey key;
   randombytes_buf(key.secret_.data(), key.secret_.size());
-  std::array<char, 2 * sizeof(key.secret_) + 1> text{};
-  sodium_bin2hex(text.data(), text.size(), key.secret_.data(), key.secret_.size());
-  text.back() = '\n';
   const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  if (!file.is_open() || write(file.get(), text.data(), text.size()) != std::ssize(text) ||
-      fsync(file.get()) != 0) {
+  if (!file.is_open() || !key.write_text(file.get()) || fsync(file.get()) != 0) {
     reject_file(path, std::generic_category().message(errno));
   }
+}
+
+std::filesystem::path ClusterKey::create_inherited_file() const {
+  const int descriptor = check_system_call(memfd_create("key", 0), "memfd_create");
+  check_system_call(fchmod(descriptor, S_IRUSR), "fchmod");
+  check_system_call(write_text(descriptor) ? 0 : -1, "cannot copy the cluster key");
+  return fmt::format("/proc/self/fd/{}", descriptor);
+}
+
+bool ClusterKey::write_text(int descriptor) const {
+  std::array<char, 2 * sizeof(secret_) + 1> text{};
+  sodium_bin2hex(text.data(), text.size(), secret_.data(), secret_.size());
+  text.back() = '\n';
+  return write(descriptor, text.data(), text.size()) == std::ssize(text);
 }
 
 AuthenticationTag ClusterKey::compute_tag(Purpose purpose,

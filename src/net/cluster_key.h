@@ -25,11 +25,17 @@ class ClusterKey {
   // Writes a new random key to a new file that only its owner can read. Throws InputError.
   static void generate_file(const std::filesystem::path& path);
 
+  // Copies the key to a file in memory. Returns its path, which is valid in this process and its
+  // children. Throws std::system_error.
+  std::filesystem::path create_inherited_file() const;
+
   // Keyed BLAKE2b of `purpose` and the joined `parts`.
   AuthenticationTag compute_tag(Purpose purpose, std::initializer_list<ByteView> parts) const;
 
  private:
   ClusterKey() = default;
+
+  bool write_text(int descriptor) const;
 
   std::array<std::uint8_t, 32> secret_{};
 };
