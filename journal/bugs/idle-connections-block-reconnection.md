@@ -6,9 +6,9 @@
 
 **Cause.** The limit of 256 unproven connections gave each 250 ms. A peer waited 4 s in the listener's queue, and abandoned its connection first.
 
-**Fix.** A connection that has sent no greeting gives way at once. A flood of recorded greetings still has the old effect, because
-the many peers of a large cluster need that time.
+**Fix.** A connection that has sent no greeting gives way at once. The others keep that time, which the many peers of a large
+cluster need. At first a recorded or truncated greeting got it too. Now TLS must have verified the greeting's binder, and its nonce must be new.
 
-**Test.** `SocketTransportTest.IdleConnectionsNeverPauseTheListener`. `SocketTransportKnownIssueTest` shows the **open** case.
+**Test.** `SocketTransportTest.IdleConnectionsNeverPauseTheListener` and `ClusterKeyTest.RecordedOrTruncatedGreetingsNeverPauseTheListener`.
 
-**Cost.** A peer that is descheduled between its connection and its greeting, while 256 others connect, must connect again.
+**Cost.** A peer that is descheduled between its connection and its greeting, while 256 others connect, must connect again. The nonces take up to 2.4 MB per process.

@@ -32,6 +32,11 @@ class Handshake {
   bool is_misdirected() const { return state_ == State::kMisdirected; }
   const NodeId& get_peer() const { return peer_; }
 
+  // As in TlsSession.
+  std::optional<std::uint64_t> find_client_nonce() const {
+    return tls_ ? tls_->find_client_nonce() : std::nullopt;
+  }
+
   // Returns the session for all later messages, or null for plaintext. Requires is_complete().
   std::unique_ptr<TlsSession> take_tls_session() { return std::move(tls_); }
 

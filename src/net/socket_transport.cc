@@ -20,7 +20,8 @@ constexpr std::size_t kMaxHeldMessageCount = 65'536;
 constexpr Duration kHandshakeTimeout = 5s;
 constexpr Duration kHandshakeLogInterval = 10s;
 // Applies to the oldest of kMaxUnidentifiedLinkCount links, while another connection waits. One
-// without a greeting gets no time, so that idle connections cannot fill the listener's queue.
+// without a new greeting gets no time, so that clients without the key cannot fill the listener's
+// queue.
 constexpr Duration kContendedHandshakeTimeout = 250ms;
 // Two peers that connect to each other within this time keep both connections.
 constexpr Duration kSimultaneousOpenInterval = 500ms;
@@ -249,7 +250,7 @@ void SocketTransport::accept_link(MonotonicTime now) {
       unidentified.size() >= kMaxUnidentifiedLinkCount) {
     Link& oldest = *std::ranges::min(unidentified, {}, &Link::creation_time);
     const MonotonicTime deadline = oldest.creation_time + kContendedHandshakeTimeout;
-    if (oldest.has_sent_greeting && now < deadline) return pause_listener(deadline);
+    if (oldest.has_new_greeting && now < deadline) return pause_listener(deadline);
     close_link(oldest, false);
   }
   FileDescriptor socket = accept_connection(sockets_.listener);
@@ -279,7 +280,8 @@ void SocketTransport::queue_message(Link& link, const MessageBuffer& message) {
 
 void SocketTransport::continue_handshake(Link& link, ByteView message) {
   if (const auto reply = link.handshake.handle_message(message)) queue_message(link, *reply);
-  link.has_sent_greeting = true;
+  if (const auto nonce = link.handshake.find_client_nonce(); nonce && link.peer.is_empty())
+    link.has_new_greeting |= greeting_nonces_.insert_nonce(*nonce);
   if (link.handshake.is_misdirected()) close_link(link, false);
   if (!link.handshake.is_complete()) return;
   link.peer = link.handshake.get_peer();

@@ -16,6 +16,7 @@
 #include "net/handshake.h"
 #include "net/hang_notifier.h"
 #include "net/node.h"
+#include "net/nonce_history.h"
 #include "net/sockets.h"
 
 namespace chainkeeper {
@@ -105,7 +106,7 @@ class SocketTransport final : public Transport {
     std::vector<MessageBuffer> held_messages;   // Until the handshake is complete.
     std::optional<MonotonicTime> backoff_time;  // The peer has acknowledged nothing since then.
     std::unique_ptr<TlsSession> tls;            // Null during the handshake, and for plaintext.
-    bool has_sent_greeting = false;             // The peer's first message of the handshake.
+    bool has_new_greeting = false;  // The peer's first message has the key, and is no replay.
     bool awaits_writability = false;
     bool is_closed = false;
   };
@@ -163,6 +164,7 @@ class SocketTransport final : public Transport {
   MonotonicTime link_check_time_;
   MonotonicTime route_check_time_;
   MonotonicTime next_handshake_log_time_;
+  NonceHistory greeting_nonces_;
   MonotonicTime accept_retry_time_ = MonotonicTime::max();  // Until then the listener is ignored.
   bool lends_pages_ = false;
   std::optional<PacketAuthentication> packet_authentication_;

@@ -104,6 +104,13 @@ bool TlsSession::continue_handshake(ByteView input, MessageBuffer& output) {
   return result == 1;
 }
 
+std::optional<std::uint64_t> TlsSession::find_client_nonce() const {
+  if (SSL_session_reused(ssl_.get()) != 1) return std::nullopt;
+  std::array<std::uint8_t, sizeof(std::uint64_t)> nonce{};
+  SSL_get_client_random(ssl_.get(), nonce.data(), nonce.size());
+  return load_unaligned<std::uint64_t>(nonce.data());
+}
+
 bool TlsSession::has_negotiated_plaintext() const {
   const unsigned char* protocol = nullptr;
   unsigned size = 0;

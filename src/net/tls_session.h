@@ -3,6 +3,7 @@
 #include <openssl/types.h>
 
 #include <memory>
+#include <optional>
 
 #include "net/cluster_key.h"
 #include "net/message_buffer.h"
@@ -25,6 +26,10 @@ class TlsSession {
   // Appends the records for the peer to `output`. Returns true once the peer has proved that it has
   // the key. Throws DecodeError.
   bool continue_handshake(ByteView input, MessageBuffer& output);
+
+  // Returns a part of the client's random value, once the key has authenticated a ClientHello
+  // (RFC 8446 section 4.2.11.2). A recorded ClientHello gives the same result again.
+  std::optional<std::uint64_t> find_client_nonce() const;
 
   // The remaining methods require a complete handshake.
 

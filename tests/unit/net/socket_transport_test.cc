@@ -9,7 +9,6 @@
 #include <sstream>
 #include <thread>
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <spdlog/sinks/ostream_sink.h>
 #include <spdlog/spdlog.h>
@@ -428,24 +427,29 @@ TEST_F(ClusterKeyTest, RefusesARecordedDatagramFromAnotherAddress) {
   expect_nothing_received();
 }
 
-using SocketTransportKnownIssueTest = ClusterKeyTest;
-
-TEST_F(SocketTransportKnownIssueTest, RecordedGreetingsNeverPauseTheListener) {
-  const NodeId receiver_id = receiver.transport->get_id();
-  const MessageBuffer greeting = Handshake({1}, receiver_id, &key).start();
-  const MonotonicTime start_time = get_monotonic_time();
-  std::list<Connection> connections;
-  for (int index = 0; index < 257; ++index) {
-    connections.emplace_back(start_connection(receiver_id.address), /*lends_pages=*/false);
-    connections.back().queue_message(greeting);
-    ASSERT_TRUE(connections.back().flush());
-    if (connections.back().get_queued_byte_count() > 0) GTEST_SKIP() << "a connection was slow";
-    for (int round = 0; round < 2; ++round) receiver.transport->run_once(receiver, 0ms);
+TEST_F(ClusterKeyTest, RecordedOrTruncatedGreetingsNeverPauseTheListener) {
+  for (const bool is_truncated : {false, true}) {
+    receiver.transport.emplace(kLoopback, false, key);
+    const NodeId receiver_id = receiver.transport->get_id();
+    ByteWriter bytes;
+    Handshake({1}, receiver_id, &key).start().visit_parts([&](ByteView part) {
+      bytes.write_bytes(part);
+    });
+    MessageBuffer greeting;
+    greeting.write_bytes(bytes.get_view().first(bytes.size() - (is_truncated ? 1 : 0)));
+    std::list<Connection> connections;
+    for (int index = 0; index < 258; ++index) {
+      connections.emplace_back(start_connection(receiver_id.address), /*lends_pages=*/false);
+      connections.back().queue_message(greeting);
+      ASSERT_TRUE(connections.back().flush());
+      if (connections.back().get_queued_byte_count() > 0) GTEST_SKIP() << "a connection was slow";
+      const Duration max_wait = index == 0 || index == 257 ? 10ms : 0ms;
+      for (int round = 0; round < 4; ++round) receiver.transport->run_once(receiver, max_wait);
+      if (index == 0) connections.clear();  // The original.
+    }
+    // The first call may read the challenge.
+    EXPECT_FALSE(connections.front().discard_input() && connections.front().discard_input());
   }
-  if (get_monotonic_time() - start_time >= 250ms) GTEST_SKIP() << "the pause would have ended";
-  ASSERT_TRUE(connections.front().discard_input());  // The challenge.
-  const bool is_oldest_open = connections.front().discard_input();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_oldest_open), "is_oldest_open");
 }
 
 TEST_F(ClusterKeyTest, RefusesARecordedHandshake) {
