@@ -7,17 +7,14 @@ and `down` advised a stop without saving.
 
 **Cause.** etcd reads its certificate at each handshake, and had a path that led through the working directory.
 
-**Fix.** The cluster directory's path is resolved once. If that directory itself has moved, `down` says where it must return.
-The reproducer passes.
+**Fix.** The cluster directory's path is resolved once. The supervisor, the collector, etcd and its clients then reach the directory through an open
+descriptor, so it can be renamed too. The reproducer passes.
 
-**Test.** `planned_stop_test.test_down_saves_after_the_working_directory_of_up_was_renamed` and
-`test_down_names_the_old_path_of_a_renamed_cluster_directory`.
+**Test.** `planned_stop_test.test_down_saves_after_the_working_directory_of_up_was_renamed`,
+`test_signal_saves_after_the_cluster_directory_was_renamed` and `MovedDirectoryTest`.
 
 **What failed.** 51d6ecf resolved only each `..`, so that a link's target could be renamed. An independent model-run test showed
 that a link could then not be changed, and that SIGTERM could stop another cluster behind it. That is worse, so links are resolved again
 (`test_down_saves_after_a_link_of_up_was_removed`).
 
-**Cost.** Commands print the resolved path.
-
-**Open.** After a link's target is renamed, `down` refuses to save until it is back. 2b51db1 saved then.
-`MovedDirectoryKnownIssueTest` shows it.
+**Cost.** Commands print the resolved path. The command lines and errors of etcd and the collector name files under `/proc/self/fd`.

@@ -19,7 +19,6 @@
 #include "cli/output.h"
 #include "cli/save_commands.h"
 #include "control/etcd_schema.h"
-#include "launcher/local_credentials.h"
 #include "launcher/supervisor.h"
 #include "monitoring/background_log.h"
 #include "net/socket_transport.h"
@@ -167,14 +166,7 @@ void check_local_key(const EtcdEndpoint& endpoint) {
   }
 }
 
-std::string make_save_advice(const std::optional<LocalEndpoints>& endpoints,
-                             const StateDirectory& state, pid_t supervisor) {
-  // etcd reads its certificate from the original path at each handshake.
-  if (const auto credentials =
-          endpoints ? find_credentials_directory(endpoints->etcd.address) : std::nullopt;
-      credentials && access(credentials->c_str(), F_OK) != 0) {
-    return fmt::format("first move its directory back to {}", credentials->parent_path().string());
-  }
+std::string make_save_advice(const StateDirectory& state, pid_t supervisor) {
   if (!state.has_manifest()) return "`down --discard-state` stops it without saving";
   return fmt::format(
       "`kill -QUIT {}` stops it without saving, and keeps only the earlier set in {}", supervisor,
@@ -197,7 +189,7 @@ FileDescriptor save_local_state(const ClusterDirectory& directory, pid_t supervi
   const auto make_error = [&](const std::exception& error) {
     return std::runtime_error(fmt::format(
         "cannot save the state: {}\nThe cluster is still up, so `down` can be repeated; {}",
-        error.what(), make_save_advice(endpoints, state, supervisor)));
+        error.what(), make_save_advice(state, supervisor)));
   };
   FileDescriptor lock;
   try {

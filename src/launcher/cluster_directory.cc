@@ -28,11 +28,10 @@ bool is_locked(const std::filesystem::path& directory) {
 
 }  // namespace
 
-std::filesystem::path ClusterDirectory::resolve_path(const std::filesystem::path& path) {
-  const std::filesystem::path absolute = std::filesystem::absolute(path);
-  std::error_code error;  // The first use of the directory reports it.
-  const std::filesystem::path resolved = std::filesystem::weakly_canonical(absolute, error);
-  return error ? absolute : resolved;
+ClusterDirectory ClusterDirectory::follow_renames() const {
+  ClusterDirectory directory = *this;
+  directory.path_ = open_descriptor_path(path_);
+  return directory;
 }
 
 FileDescriptor ClusterDirectory::acquire_start_lock() const {

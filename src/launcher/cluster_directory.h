@@ -9,6 +9,7 @@
 #include "base/node_id.h"
 #include "base/protocol_version.h"
 #include "control/etcd_client.h"
+#include "launcher/descriptor_path.h"
 #include "net/file_descriptor.h"
 
 namespace chainkeeper {
@@ -24,6 +25,9 @@ class ClusterDirectory {
  public:
   // The supervisor outlives the working directory and the links through which `path` leads.
   explicit ClusterDirectory(const std::filesystem::path& path) : path_(resolve_path(path)) {}
+
+  // The paths of the result are as those of open_descriptor_path.
+  ClusterDirectory follow_renames() const;
 
   const std::filesystem::path& get_path() const { return path_; }
   std::filesystem::path get_log_directory() const { return path_ / "logs"; }
@@ -62,8 +66,6 @@ class ClusterDirectory {
   void act_as_owner() const;
 
  private:
-  static std::filesystem::path resolve_path(const std::filesystem::path& path);
-
   std::filesystem::path path_;
 };
 

@@ -10,6 +10,7 @@
 
 #include "chainkeeper/address.h"
 #include "chainkeeper/config.h"
+#include "launcher/descriptor_path.h"
 #include "launcher/self_signed_certificate.h"
 #include "net/atomic_file.h"
 #include "net/cluster_key.h"
@@ -75,10 +76,10 @@ LocalCredentials::~LocalCredentials() {
 
 // The path is no secret: the directory's permissions protect its files.
 void LocalCredentials::serve_directory_path() const {
-  const std::string& path = directory_.native();
   while (true) {
     const FileDescriptor client(accept4(listener_.get(), nullptr, nullptr, SOCK_CLOEXEC));
     if (client.is_open()) {
+      const std::string path = resolve_path(directory_);
       send(client.get(), path.data(), path.size(), MSG_NOSIGNAL);
     } else if (errno == EINVAL) {
       return;  // The listener is shut down.
@@ -118,7 +119,9 @@ EtcdEndpoint adopt_credentials(const std::filesystem::path& directory,
   }
   EtcdEndpoint endpoint(etcd_address);
   endpoint.tls_host = format_host(etcd_address);
-  endpoint.tls_files = {certificate_path, certificate_path, directory / kPrivateKeyFile};
+  // etcd and its clients read these files again for later connections.
+  const std::filesystem::path path = open_descriptor_path(directory);
+  endpoint.tls_files = {path / kCertificateFile, path / kCertificateFile, path / kPrivateKeyFile};
   return endpoint;
 }
 

@@ -213,9 +213,10 @@ void serve_until_stopped(LocalCluster& cluster, SocketTransport& transport, Down
 
 }  // namespace
 
-void run_supervisor(const LoadedChain& chain, const ClusterDirectory& directory,
+void run_supervisor(const LoadedChain& chain, const ClusterDirectory& initial_directory,
                     LocalClusterOptions options, FileDescriptor& start_lock,
                     const std::function<void(const SocketAddress& etcd)>& handle_ready) {
+  const ClusterDirectory directory = initial_directory.follow_renames();
   const absl::Cleanup remove_files = [&] { directory.remove_runtime_files(); };
   const InterruptCleanup cleanup([&] { directory.remove_runtime_files(); });
   options.log_directory = directory.get_log_directory();

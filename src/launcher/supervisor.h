@@ -15,7 +15,7 @@ namespace chainkeeper {
 //
 // SIGINT, SIGTERM and SIGHUP end the process while the cluster starts. Later they run `down`.
 // `start_lock` is closed once the cluster is ready, and no such `down` is due or running.
-void run_supervisor(const LoadedChain& chain, const ClusterDirectory& directory,
+void run_supervisor(const LoadedChain& chain, const ClusterDirectory& initial_directory,
                     LocalClusterOptions options, FileDescriptor& start_lock,
                     const std::function<void(const SocketAddress& etcd)>& handle_ready);
 

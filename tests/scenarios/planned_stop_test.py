@@ -210,11 +210,12 @@ class PlannedStopTest(DeploymentTest):
         self.run_command("down")
         self.assertIn("192.0.2.1", self.restore_blocks())
 
-    def test_signal_saves_after_the_key_and_its_link_were_removed(self) -> None:
+    def test_signal_saves_after_the_key_was_overwritten_and_removed(self) -> None:
         key_path, link_path = self.directory / "other.key", self.directory / "link"
         self.run_command("keygen", key_path)
         link_path.symlink_to(key_path)
         supervisor = self.restart_cluster("--key-file", link_path)
+        key_path.write_text("0" * 64)
         link_path.unlink()
         key_path.unlink()
         os.kill(supervisor, signal.SIGTERM)
@@ -231,14 +232,16 @@ class PlannedStopTest(DeploymentTest):
         self.run_command("down")
         self.assertTrue((self.state_path / "manifest").exists())
 
-    def test_down_names_the_old_path_of_a_renamed_cluster_directory(self) -> None:
+    def test_signal_saves_after_the_cluster_directory_was_renamed(self) -> None:
+        supervisor = self.restart_cluster()
         moved_path = self.cluster_directory.rename(self.directory / "moved")
-        status = self.start_command("down", "down", "--cluster-dir", moved_path,
-                                    "--timeout=1s").wait()
-        moved_path.rename(self.cluster_directory)
-        self.assertEqual(status, 1)
-        self.assertIn(f"back to {self.cluster_directory.resolve()}",
-                      (self.directory / "down.log").read_text())
+        os.kill(supervisor, signal.SIGTERM)
+        try:
+            wait_until(lambda: not (moved_path / "endpoints").exists(), "the cluster has stopped")
+        finally:
+            moved_path.rename(self.cluster_directory)
+        self.wait_for_stop()
+        self.assertIn("192.0.2.1", self.restore_blocks())
 
     def test_down_names_another_protocol_version(self) -> None:
         path = self.cluster_directory / "endpoints"
