@@ -7,6 +7,7 @@
 #include "cli/output.h"
 #include "cli/status_problems.h"
 #include "control/state_restorer.h"
+#include "launcher/restart_lock.h"
 #include "launcher/supervisor.h"
 
 namespace chainkeeper {
@@ -182,8 +183,13 @@ int run_reload(const ConfigOptions& options, const FunctionRegistry& registry) {
   }
   print_warnings(list_ignored_changes(current, chain.config));
 
-  session.client.send_request(make_reload_request(chain, current_version));
   const std::optional<LocalEndpoints> local = find_local_endpoints(options.cluster);
+  // A `restart` lists the segments once, after it has waited for any pending reload.
+  FileDescriptor restart_lock;
+  if (local && current.functions != chain.config.functions)
+    restart_lock = exclude_restart(get_cluster_directory(options.cluster), options.get_timeout());
+  session.client.send_request(make_reload_request(chain, current_version));
+  restart_lock = {};
   start_new_segments(session.client, local, current, chain.config);
   const auto is_done = [&](const ClusterStatus& status) {
     return is_reload_abandoned(status, chain.version) || is_reload_complete(status, chain.version);

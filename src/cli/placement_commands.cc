@@ -1,11 +1,11 @@
 // `scale`, `move` and `drain`. Each waits until the change is complete.
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
-#include <thread>
 
 #include "cli/commands.h"
 #include "cli/operator_options.h"
 #include "control/spec_changes.h"
+#include "launcher/restart_lock.h"
 #include "launcher/supervisor.h"
 #include "raft/membership.h"
 
@@ -42,19 +42,10 @@ std::vector<std::size_t> list_moved_partitions(const SegmentPlacement& before,
   return moved;
 }
 
-// A `restart` has counted the instances that it replaces.
-void wait_for_restart(const PlacementOptions& options) {
-  if (!find_local_endpoints(options.cluster)) return;
-  const MonotonicTime deadline = get_monotonic_time() + options.get_timeout();
-  while (get_cluster_directory(options.cluster).is_restarting()) {
-    if (get_monotonic_time() >= deadline)
-      throw InputError("a `restart` is running; repeat `scale` after it");
-    std::this_thread::sleep_for(50ms);
-  }
-}
-
 int run_scale(const PlacementOptions& options) {
-  wait_for_restart(options);
+  // A `restart` has counted the instances that it replaces.
+  if (find_local_endpoints(options.cluster))
+    exclude_restart(get_cluster_directory(options.cluster), options.get_timeout());
   OperatorSession session(options);
   const std::uint8_t segment = get_segment_index(*session.status.layout, options.segment);
   const ScaleRequest request{options.segment, options.instance_count};

@@ -21,4 +21,8 @@ class RestartLock {
   FileDescriptor file_;
 };
 
+// Waits until no `restart` runs. A new one waits until the result is closed. Throws InputError
+// after `timeout`.
+FileDescriptor exclude_restart(const ClusterDirectory& directory, Duration timeout);
+
 }  // namespace chainkeeper

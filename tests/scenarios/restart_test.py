@@ -41,10 +41,13 @@ class RestartTest(ClusterTest):
         self.run_command("restart", "--timeout=60s")
         self.run_command("unblock", "192.0.2.1")
 
-    def test_scale_waits_for_a_restart(self) -> None:
+    def test_scale_and_a_chain_change_wait_for_a_restart(self) -> None:
         restart = self.stop_restart_during_drain()
         self.run_command("scale", "scan_detector", 3, "--timeout=1s", expected_status=2)
+        self.write_input(replace(self.chain, functions=("scan_detector", "rate_limiter")), [])
+        self.run_command("reload", "--config", self.config_path, "--timeout=5s", expected_status=2)
         restart.send_signal(signal.SIGCONT)
+        self.run_command("reload", "--config", self.config_path, "--timeout=100s")
         self.run_command("scale", "scan_detector", 3, "--timeout=100s")
         self.assertEqual(restart.wait(), 0)
 
