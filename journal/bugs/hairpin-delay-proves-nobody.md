@@ -12,13 +12,13 @@ reproducer: a paused leader stamped the packet from its socket, with the wait th
 leader now adds its own pause to the waits that it logs.
 
 A wait for a stamp was at first logged only from 500 ms on, which still omitted the sender after a shorter one. The limit is now the
-same 50 ms, and a shorter wait adds to the delay after the stamp.
+same 50 ms, and a shorter wait adds to the delay after the stamp. The edge also omitted a first pass of under 10 ms, and a refused
+packet's pass of under 250 ms. It now measures from the packet's arrival, and rounds up.
 
 **Test.** `PortLookupTest.PacketThatWaitedInTheReceiversPartitionMayBeAnEarlierHolders`, and in `EventLogTest`,
 `ReportsAPacketThatWaitsInThePausedLeadersSocket`, `ReportsAShortWaitForAStamp` and `ReportsTwoPassesThatExceedTheLimitOnlyTogether`.
-`HandoverTest` accepted either status during a delay. It now derives one status for each look-up.
+`HandoverTest` accepted either status during a delay. It now derives one status for each look-up. `EdgeHairpinTest` has
+`ReportedWaitIncludesAFirstPassUnder10Milliseconds` and `ArrivalTimeOfAnOutcomeIncludesAShortEarlierPass`.
 
 **Cost.** More look-ups exit 3, but only for a port whose lease or session changed during a delay, and only at times within it. That
 includes a failover of over 50 ms.
-
-**Open.** An edge omits a first pass of under 10 ms (`EdgeHairpinKnownIssueTest`).

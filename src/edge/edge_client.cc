@@ -408,7 +408,9 @@ std::uint32_t EdgeClient::get_wait_milliseconds(const Stream& stream) const {
   const Frame& frame = stream.frames[stream.stamped_frame_count];
   const Duration wait =
       now_ - frame.time.value_or(now_) + std::max(frame.input_delay, get_input_delay());
-  return to_wire_milliseconds(std::max(wait, stream.hairpins.get_wait(now_)));
+  const Duration hairpin_wait =
+      std::chrono::ceil<std::chrono::milliseconds>(stream.hairpins.get_wait(now_));
+  return to_wire_milliseconds(std::max(wait, hairpin_wait));
 }
 
 // Returns false if a newer leader is known.

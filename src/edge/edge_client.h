@@ -132,13 +132,15 @@ class EdgeClient {
   // Returns the earliest time at which the edge may have received the record whose outcome is being
   // handled. Only the OutcomeHandler may call it.
   MonotonicTime get_arrival_time(std::uint32_t partition) const {
-    const Frame& frame = streams_[partition].frames.front();
-    return frame.time.value_or(now_) - frame.input_delay - frame.first_pass_wait;
+    const Stream& stream = streams_[partition];
+    const Frame& frame = stream.frames.front();
+    return std::min(get_pass_start_time(frame) - frame.first_pass_wait,
+                    stream.hairpins.get_arrival_time(stream.received - 1));
   }
 
-  // Likewise for that record's wait before this pass, as in IngressFrameHeader.
+  // Likewise for that record's wait before this pass.
   Duration get_first_pass_wait(std::uint32_t partition) const {
-    return streams_[partition].frames.front().first_pass_wait;
+    return get_pass_start_time(streams_[partition].frames.front()) - get_arrival_time(partition);
   }
 
   // Queues the packet of an outcome with `refused` again, even without capacity. Only the
@@ -231,6 +233,9 @@ class EdgeClient {
   void send_frame(Stream& stream, Frame& frame);
   StreamOutput& prepare_output(Stream& stream);
   Duration get_input_delay() const { return now_ < input_delay_end_ ? input_delay_ : 0s; }
+  MonotonicTime get_pass_start_time(const Frame& frame) const {
+    return frame.time.value_or(now_) - frame.input_delay;
+  }
   std::uint32_t get_wait_milliseconds(const Stream& stream) const;
   bool adopt_leader(Stream& stream, Generation generation, std::uint64_t term,
                     const SocketAddress& leader);

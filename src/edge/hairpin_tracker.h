@@ -21,8 +21,7 @@ class HairpinTracker {
  public:
   // Call it in the order of `sequence`.
   void add_record(EdgeSequence sequence, const OtherPass& other_pass, MonotonicTime now) {
-    pending_records_.push_back({sequence, other_pass.partition, now});
-    if (now - other_pass.arrival_time < kMinReportedWait) return;
+    pending_records_.push_back({sequence, other_pass, now});
     while (!arrivals_.empty() && arrivals_.back().time >= other_pass.arrival_time)
       arrivals_.pop_back();
     arrivals_.push_back({sequence, other_pass.arrival_time});
@@ -32,9 +31,18 @@ class HairpinTracker {
     while (!arrivals_.empty() && arrivals_.front().sequence < stamped) arrivals_.pop_front();
   }
 
-  // Returns the longest time since the arrival of an unstamped record whose first pass was delayed.
+  // Returns the longest time since the arrival of an unstamped record.
   Duration get_wait(MonotonicTime now) const {
     return arrivals_.empty() ? 0s : std::max<Duration>(now - arrivals_.front().time, 0s);
+  }
+
+  // Returns MonotonicTime::max() unless the record `sequence` was added and not yet removed.
+  MonotonicTime get_arrival_time(EdgeSequence sequence) const {
+    const auto record =
+        std::ranges::lower_bound(pending_records_, sequence, {}, &PendingRecord::sequence);
+    return record != pending_records_.end() && record->sequence == sequence
+               ? record->other_pass.arrival_time
+               : MonotonicTime::max();
   }
 
   // Removes the records before `end`, and calls `visit(partition)` for the other pass of each.
@@ -42,7 +50,7 @@ class HairpinTracker {
   void remove_records(EdgeSequence end, Visitor visit) {
     for (; !pending_records_.empty() && pending_records_.front().sequence < end;
          pending_records_.pop_front()) {
-      visit(pending_records_.front().other_partition);
+      visit(pending_records_.front().other_pass.partition);
     }
   }
 
@@ -54,13 +62,12 @@ class HairpinTracker {
   }
 
  private:
-  static constexpr Duration kMinReportedWait = 10ms;
   // Longer than a failover, and shorter than the timeouts of functions that await a reply.
   static constexpr Duration kOverdueTimeout = 750ms;
 
   struct PendingRecord {
     EdgeSequence sequence = 0;
-    std::uint32_t other_partition = 0;
+    OtherPass other_pass;
     MonotonicTime time;
   };
 

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "edge/cluster_client.h"
@@ -66,6 +65,19 @@ class EdgeHairpinTest : public testing::Test {
     return receive_ingress_header(leader).value().has_recent_loss;
   }
 
+  // Forwards the first `record_count` records of partition 0.
+  void deliver_outcomes(std::uint16_t record_count) {
+    ByteWriter datagram;
+    set_datagram_header(datagram, EgressHeader{.edge_incarnation = transport.get_id().incarnation,
+                                               .term = 1,
+                                               .stamped = record_count,
+                                               .accepted = record_count});
+    encode(datagram, StreamHeader{});
+    datagram.write(FrameSize{kEgressFrameHeaderBytes});
+    encode(datagram, EgressFrameHeader{.record_count = record_count});
+    edge.handle_datagram(get_local_address(leader), datagram.get_view(), start);
+  }
+
   FileDescriptor leader = open_shared_datagram_socket({get_process_loopback_ip(), 0});
   SocketTransport transport{{get_process_loopback_ip(), 0}};
   ClusterClient client{transport,
@@ -103,15 +115,25 @@ TEST_F(EdgeHairpinTest, OverdueSecondPassIsReportedForOnlyOneSecond) {
   EXPECT_FALSE(probe_loss_flag(2100ms));
 }
 
-class EdgeHairpinKnownIssueTest : public EdgeHairpinTest {};
-
-TEST_F(EdgeHairpinKnownIssueTest, ReportedWaitIncludesAFirstPassUnder10Milliseconds) {
-  submit_second_pass(0, 9ms);
+TEST_F(EdgeHairpinTest, ReportedWaitIncludesAFirstPassUnder10Milliseconds) {
+  submit_second_pass(0, 8500us);
   announce_leader(edge, leader, start + 200ms);
   transport.flush();
-  const auto reported_wait = receive_reported_wait(leader);
-  ASSERT_GE(reported_wait, 200ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(reported_wait, 209ms), "reported_wait");
+  EXPECT_EQ(receive_reported_wait(leader), 209ms);
+}
+
+// A refused packet between two subscribers has a third pass, which must report both earlier ones.
+TEST_F(EdgeHairpinTest, ArrivalTimeOfAnOutcomeIncludesAShortEarlierPass) {
+  std::vector<Duration> waits;
+  edge.set_outcome_handler([&](std::uint32_t partition, const Outcome&) {
+    waits.push_back(start - edge.get_arrival_time(partition));
+    EXPECT_EQ(edge.get_first_pass_wait(partition), waits.back());
+  });
+  announce_leader(edge, leader, start);
+  edge.submit_record(0, {RecordKind::kTick});
+  submit_second_pass(0, 40ms);
+  deliver_outcomes(2);
+  EXPECT_EQ(waits, (std::vector<Duration>{0ms, 40ms}));
 }
 
 TEST(HairpinTrackerTest, WaitEndsWithTheStampOfItsRecord) {
