@@ -77,7 +77,12 @@ class Context {
   // Returns whether an edge may have lost packets of the partition in about the last second or
   // since the previous packet, as by shedding or a crash. A missing reply to an earlier packet is
   // then no evidence against its sender or its receiver.
-  bool has_recent_edge_loss() const { return has_live_clock_ && detail::decode_stamp_loss(time_); }
+  bool has_recent_edge_loss() const { return get_recent_edge_loss() != EdgeLoss::kNone; }
+
+  // Returns which packets that loss can include.
+  EdgeLoss get_recent_edge_loss() const {
+    return has_live_clock_ ? detail::decode_stamp_loss(time_) : EdgeLoss::kNone;
+  }
 
   // Requests complete_packet for a packet that calls no operation.
   virtual void defer() = 0;

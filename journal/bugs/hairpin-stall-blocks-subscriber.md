@@ -14,5 +14,4 @@ without that, the reproducer still failed. A wait would have lifted that partiti
 **Test.** `EdgeHairpinTest`, `GatewayWorkerTest.OverduePacketToASubscriberIsALossInTheReceiversPartition` and
 `EdgeCrashTest.LossThatAnotherEdgeReportsToAnIdlePartitionBlocksNobody`. The reproducer passes, also with a `recover`.
 
-**Cost.** A stamp has one loss flag, so such a report excuses the pending attempts of the whole partition. While packets between it and
-a stalled partition keep arriving, its timeouts add no targets (`EdgeCrashKnownIssueTest`). Rejections still count.
+**Cost.** At first such a report [hid the scans of the whole partition](hairpin-loss-hides-scans.md).

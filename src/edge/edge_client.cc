@@ -144,6 +144,10 @@ void EdgeClient::resubmit_packet(std::uint32_t partition, const Outcome& outcome
   track_other_pass(streams_[partition], {partition, arrival_time}, wait);
 }
 
+void EdgeClient::record_loss(std::uint32_t partition, EdgeLoss loss) {
+  streams_[partition].recent_loss.record_loss(loss, now_ + kLossReportDuration);
+}
+
 void EdgeClient::record_loss() {
   for (const Stream& stream : streams_) record_loss(stream.partition);
 }
@@ -396,7 +400,7 @@ StreamOutput& EdgeClient::prepare_output(Stream& stream) {
       IngressHeader{cluster_id_, incarnation, stream.partition, stream.generation, stream.term,
                     static_cast<std::uint16_t>(stream.link.get_max_payload_bytes()), stream.stamped,
                     stream.received, options_.sends_commands, get_wait_milliseconds(stream),
-                    now_ < stream.loss_time + kLossReportDuration, options_.role});
+                    stream.recent_loss.get_loss(now_), options_.role});
   set_datagram_header(output_.continuation_header,
                       IngressContinuation{incarnation, stream.partition});
   stream.feedback_deadline.reset();
@@ -544,7 +548,7 @@ std::optional<Time> EdgeClient::get_live_time(Duration offset) const {
 // `partition` learns of its own waits and losses from its own records.
 void EdgeClient::record_hairpin_loss(std::uint32_t partition, std::uint32_t other_partition) {
   if (other_partition == partition) return;
-  record_loss(other_partition);
+  record_loss(other_partition, EdgeLoss::kHairpinPackets);
   streams_[other_partition].hairpin_loss_time = now_;
 }
 

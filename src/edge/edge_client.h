@@ -14,6 +14,7 @@
 #include "protocol/datagram_stream.h"
 #include "protocol/edge_frames.h"
 #include "protocol/group_locator.h"
+#include "protocol/recent_loss.h"
 #include "runtime/outcome.h"
 #include "runtime/waiver_table.h"
 
@@ -97,7 +98,7 @@ class EdgeClient {
 
   // Tells the functions that packets of one or of any partition were lost for the cluster's own
   // reasons. The client does so itself for those that it refuses, or reports as lost.
-  void record_loss(std::uint32_t partition) { streams_[partition].loss_time = now_; }
+  void record_loss(std::uint32_t partition, EdgeLoss loss = EdgeLoss::kAnyPackets);
   void record_loss();
 
   // Tells the leaders that no router sends to this gateway any more, so that its exit is no loss.
@@ -207,7 +208,7 @@ class EdgeClient {
     DatagramStream link;
     bool is_window_full = false;  // The leader's.
     bool is_catching_up = false;  // As in EgressHeader.
-    MonotonicTime loss_time = MonotonicTime::min();
+    RecentLoss recent_loss;
     CostlyFlowQueue costly_flows;
     HairpinTracker hairpins;
     MonotonicTime hairpin_loss_time = MonotonicTime::min();  // Of a record of another stream.

@@ -13,6 +13,8 @@
 #include "net/node.h"
 #include "protocol/types.h"
 
+#include "chainkeeper/edge_loss.h"
+
 namespace chainkeeper {
 
 using EdgeSequence = std::uint64_t;
@@ -36,8 +38,8 @@ struct IngressHeader {
   EdgeSequence received = 0;                  // It has the outcomes before this one.
   // The datagrams of both directions are authenticated whole. Only then may they hold commands.
   bool sends_commands = false;
-  std::uint32_t wait_milliseconds = 0;  // Of the oldest record that is not stamped.
-  bool has_recent_loss = false;         // As in Context::has_recent_edge_loss.
+  std::uint32_t wait_milliseconds = 0;     // Of the oldest record that is not stamped.
+  EdgeLoss recent_loss = EdgeLoss::kNone;  // As in Context::get_recent_edge_loss.
   EdgeRole role = EdgeRole::kClient;
 };
 

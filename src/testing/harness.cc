@@ -177,7 +177,7 @@ class Harness::Implementation {
   std::vector<Json> events;
   std::size_t follow_up_count = 0;
   Time time = kStartTime;
-  bool has_edge_loss = false;
+  EdgeLoss edge_loss = EdgeLoss::kNone;
   std::optional<Duration> queueing_delay;  // Without one, the clock is that of a capture.
   std::size_t delta_byte_count = 0;
 
@@ -277,7 +277,7 @@ void Harness::advance_time(Duration duration) {
   implementation_->time += std::max(duration, Duration::zero());
   if (const std::optional<Duration> delay = implementation_->queueing_delay) {
     implementation_->time =
-        detail::encode_stamp_delay(get_time(), *delay, implementation_->has_edge_loss);
+        detail::encode_stamp_delay(get_time(), *delay, implementation_->edge_loss);
   }
   for (std::size_t partition = 0; partition < implementation_->partitions.size(); ++partition) {
     implementation_->run_control_record(partition, RecordKind::kTick, {});
@@ -292,12 +292,11 @@ Time Harness::get_time() const { return implementation_->time; }
 void Harness::set_queueing_delay(Duration delay) {
   // An executor's clock is fixed at its construction.
   if (!std::exchange(implementation_->queueing_delay, delay)) fail_over();
-  implementation_->time =
-      detail::encode_stamp_delay(get_time(), delay, implementation_->has_edge_loss);
+  implementation_->time = detail::encode_stamp_delay(get_time(), delay, implementation_->edge_loss);
 }
 
-void Harness::set_edge_loss(bool has_loss) {
-  implementation_->has_edge_loss = has_loss;
+void Harness::set_edge_loss(bool has_loss, EdgeLoss scope) {
+  implementation_->edge_loss = has_loss ? scope : EdgeLoss::kNone;
   set_queueing_delay(implementation_->queueing_delay.value_or(Duration::zero()));
 }
 

@@ -5,17 +5,24 @@ namespace chainkeeper::scan_detector {
 AttemptReporter::AttemptReporter(TableSetup& setup, const Settings& settings,
                                  std::uint32_t partition, Direction direction,
                                  OutageMonitor& outage_monitor, const QueueingDelay& queueing_delay,
-                                 const ReloadTracker& reloads)
+                                 const ReloadTracker& reloads,
+                                 HairpinTimeoutTable& hairpin_timeouts)
     : settings_(settings),
       partition_(static_cast<std::uint16_t>(partition)),
       direction_(direction),
       outage_monitor_(outage_monitor),
       queueing_delay_(queueing_delay),
       reloads_(reloads),
+      hairpin_timeouts_(hairpin_timeouts),
       reviews_(setup, has_subscriber_sources() ? "subscriber_reviews" : "remote_reviews",
                {.max_row_count = settings.get_max_flow_count(direction)}) {
   reviews_.set_expiry_handler(
       [this](ReviewTable::Row review, Context& context) { review_source(review, context); });
+}
+
+bool AttemptReporter::is_hairpin(const FlowKey& flow) const {
+  return has_subscriber_sources() && (settings_.plan.is_subscriber(flow.remote_address) ||
+                                      settings_.plan.find_public_index(flow.remote_address));
 }
 
 void AttemptReporter::report_attempt(const Packet& packet, bool is_tracked,
@@ -29,7 +36,7 @@ void AttemptReporter::report_attempt(const Packet& packet, bool is_tracked,
                            settings_.get_enforcement(source),
                            is_tracked,
                            packet.time - queueing_delay_.get_round_trip(),
-                           queueing_delay_.get_loss_time()},
+                           queueing_delay_.get_loss_time(has_hairpin_timeout(source))},
               context);
 }
 
@@ -96,8 +103,11 @@ void AttemptReporter::report_failure(const FlowKey& flow, std::uint32_t sequence
   }
   const bool defers_event =
       cause == FailureCause::kTimeout && settings_.get_grace_period() < settings_.block_duration;
-  if ((defers_event || has_subscriber_sources()) && schedule_review(failure.source, now) &&
-      defers_event) {
+  const bool has_review =
+      (defers_event || has_subscriber_sources()) && schedule_review(failure.source, now);
+  if (has_review && cause == FailureCause::kTimeout && is_hairpin(flow))
+    *hairpin_timeouts_.find_or_insert(failure.source) = now;
+  if (has_review && defers_event) {
     // The timeout has included the current round trip already.
     failure.report_time =
         now + queueing_delay_.get_report_delay(context) - queueing_delay_.get_round_trip();
@@ -116,13 +126,16 @@ void AttemptReporter::resume_reviews(Time now) {
                          [&](ReviewTable::Row review) { review.set_deadline(now); });
 }
 
-void AttemptReporter::excuse_failures(Time start, Time now) {
+void AttemptReporter::excuse_failures(const LateLossReport& report, Time now) {
   if (reviews_.get_row_count() == 0) return;
-  reviews_.visit_rows_if([start](Time failure_time) { return failure_time > start; },
-                         [&](ReviewTable::Row review) {
-                           *review = kExcusedFailureTime;
-                           review.set_deadline(now);
-                         });
+  reviews_.visit_rows_if(
+      [&](Time failure_time) { return failure_time > report.start; },
+      [&](ReviewTable::Row review) {
+        if (report.loss == EdgeLoss::kHairpinPackets && !has_hairpin_timeout(review.get_key()))
+          return;
+        *review = kExcusedFailureTime;
+        review.set_deadline(now);
+      });
 }
 
 HostId AttemptReporter::get_source(const FlowKey& flow) const {
@@ -165,11 +178,16 @@ void AttemptReporter::review_source(ReviewTable::Row review, Context& context) c
   call_source(direction_,
               ReviewBlock{{source},
                           watermark,
-                          queueing_delay_.get_loss_time(),
+                          queueing_delay_.get_loss_time(has_hairpin_timeout(source)),
                           {outage_monitor_.find_address_outage(source)},
                           settings_.get_enforcement(source),
                           *review == kExcusedFailureTime},
               context);
+  if (const auto timeout = hairpin_timeouts_.find(source);
+      timeout && (*review == kExcusedFailureTime ||
+                  watermark >= *timeout + queueing_delay_.get_report_delay(context))) {
+    timeout.erase();
+  }
   if (*review == kExcusedFailureTime) return;
   const Time grace_end = *review + queueing_delay_.get_report_delay(context);
   if (now < grace_end) {

@@ -27,9 +27,17 @@ void call_source(Direction direction, const Operation& operation, Context& conte
 // `sequence` is always that of an attempt's first packet.
 class AttemptReporter {
  public:
+  // For the subscribers in the review table, the time of their last timeout of an attempt to
+  // another subscriber, while a report of EdgeLoss::kHairpinPackets can still excuse that.
+  using HairpinTimeoutTable = Table<HostId, Time>;
+
   AttemptReporter(TableSetup& setup, const Settings& settings, std::uint32_t partition,
                   Direction direction, OutageMonitor& outage_monitor,
-                  const QueueingDelay& queueing_delay, const ReloadTracker& reloads);
+                  const QueueingDelay& queueing_delay, const ReloadTracker& reloads,
+                  HairpinTimeoutTable& hairpin_timeouts);
+
+  // Returns whether the attempt of `flow` is from one subscriber to another.
+  bool is_hairpin(const FlowKey& flow) const;
 
   void report_attempt(const Packet& packet, bool is_tracked, Context& context) const;
   void report_dropped_attempt(const Packet& packet, Context& context) const;
@@ -43,8 +51,8 @@ class AttemptReporter {
   void discard_attempt(const FlowKey& flow, std::uint32_t sequence, Context& context) const;
   // Call it for the packet that ends the partition's idle time.
   void resume_reviews(Time now);
-  // Discards the targets of the sources that have had a timeout after `start`.
-  void excuse_failures(Time start, Time now);
+  // Discards the targets of the sources that have had a timeout that `report` may explain.
+  void excuse_failures(const LateLossReport& report, Time now);
 
  private:
   // The value is the time of the last failure, or kExcusedFailureTime.
@@ -54,6 +62,9 @@ class AttemptReporter {
   bool has_subscriber_sources() const { return direction_ == Direction::kOutbound; }
   HostId get_source(const FlowKey& flow) const;
   Target get_target(const FlowKey& flow) const;
+  bool has_hairpin_timeout(HostId source) const {
+    return hairpin_timeouts_.get_row_count() > 0 && hairpin_timeouts_.peek(source) != nullptr;
+  }
   RecordFailure make_failure(const FlowKey& flow, Time now) const;
 
   // Returns false if the table is full.
@@ -66,6 +77,7 @@ class AttemptReporter {
   OutageMonitor& outage_monitor_;
   const QueueingDelay& queueing_delay_;
   const ReloadTracker& reloads_;
+  HairpinTimeoutTable& hairpin_timeouts_;
   // The sources that a recent failure may have blocked wrongly. This phase cannot know whether it
   // did.
   ReviewTable reviews_;

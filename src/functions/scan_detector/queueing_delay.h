@@ -12,6 +12,12 @@
 
 namespace chainkeeper::scan_detector {
 
+// A loss that may have caused the timeouts that ran after `start`.
+struct LateLossReport {
+  Time start;
+  EdgeLoss loss = EdgeLoss::kNone;
+};
+
 class QueueingDelay {
  public:
   QueueingDelay(TableSetup& setup, const Settings& settings)
@@ -26,10 +32,10 @@ class QueueingDelay {
     return packet_time != nullptr && now >= *packet_time + kMinIdleTime;
   }
 
-  // Requires the context of a packet. If the packet reports a loss that may have caused earlier
-  // timeouts, returns the time after which those ran. No report could reach them, because the
-  // partition had no packets for a grace period, or because they preceded the failure's detection.
-  std::optional<Time> record_packet(const Packet& packet, const Context& context) {
+  // Requires the context of a packet. Returns the packet's loss if that may have caused earlier
+  // timeouts. No report could reach them, because the partition had no packets for a grace period,
+  // or because they preceded the failure's detection.
+  std::optional<LateLossReport> record_packet(const Packet& packet, const Context& context) {
     if (!context.has_live_clock()) return std::nullopt;
     const Time now = context.get_time();
     const Time* packet_time = packet_time_.peek({});
@@ -37,13 +43,16 @@ class QueueingDelay {
     if (packet_time == nullptr || now >= previous_time + kPacketTimeResolution) {
       *packet_time_.find_or_insert({}) = now;
     }
-    if (!record_delay(packet, context)) [[likely]]
+    const EdgeLoss loss =
+        record_delay(packet, context) ? EdgeLoss::kAnyPackets : context.get_recent_edge_loss();
+    if (loss == EdgeLoss::kNone) [[likely]]
       return std::nullopt;
-    const Time previous_loss_time = std::exchange(*loss_time_.find_or_insert({}), now);
+    const Time previous_loss_time =
+        std::exchange(*loss_time_.find_or_insert(loss == EdgeLoss::kHairpinPackets), now);
     const Duration lag = get_loss_report_lag();
     if (now >= previous_time + settings_.get_grace_period() ||
         (lag > Duration::zero() && now >= previous_loss_time + settings_.attempt_timeout)) {
-      return previous_time - lag;
+      return LateLossReport{previous_time - lag, loss};
     }
     return std::nullopt;
   }
@@ -61,9 +70,13 @@ class QueueingDelay {
   }
 
   // An edge may have lost an attempt that began before the returned time, or its answer.
-  Time get_loss_time() const {
-    const Time* loss_time = loss_time_.peek({});
-    return loss_time == nullptr ? Time{} : *loss_time;
+  // `is_hairpin` means that the attempt's source and target are subscribers.
+  Time get_loss_time(bool is_hairpin) const {
+    const auto read_time = [this](bool key) {
+      const Time* loss_time = loss_time_.peek(key);
+      return loss_time == nullptr ? Time{} : *loss_time;
+    };
+    return is_hairpin ? std::max(read_time(false), read_time(true)) : read_time(false);
   }
 
   // Returns the time until which no answer can still be waiting inside the cluster. Only packets
@@ -84,20 +97,18 @@ class QueueingDelay {
     return std::max(settings_.max_loss_report_delay - settings_.attempt_timeout, Duration::zero());
   }
 
-  // Returns whether the packet reports a loss, or a delay that counts as one.
+  // Returns whether the packet reports a delay that counts as a loss.
   bool record_delay(const Packet& packet, const Context& context) {
-    bool has_loss = context.has_recent_edge_loss();
     const Duration delay = context.get_queueing_delay();
     if (delay <= kMaxIgnoredDelay) [[likely]]
-      return has_loss;
+      return false;
     // Such a late answer may find neither its target nor its mapping in an earlier NAT, so it has
     // the effect of a lost one.
-    if (delay >= std::min<Duration>(
-                     {settings_.window, settings_.short_flow_timeout, settings_.attempt_timeout})) {
-      has_loss = true;
-      // Its delay may be another partition's, and then predicts no delay of later attempts.
-      if (packet.is_hairpin) return true;
-    }
+    const bool has_loss =
+        delay >= std::min<Duration>(
+                     {settings_.window, settings_.short_flow_timeout, settings_.attempt_timeout});
+    // Its delay may be another partition's, and then predicts no delay of later attempts.
+    if (has_loss && packet.is_hairpin) return true;
     const Time deadline = std::chrono::ceil<std::chrono::seconds>(context.get_time() + 2 * delay +
                                                                   settings_.attempt_timeout);
     const auto round_trip = round_trip_.find_or_insert({}, deadline);
@@ -108,7 +119,7 @@ class QueueingDelay {
 
   const Settings& settings_;
   Table<bool, Duration> round_trip_;  // One row.
-  Table<bool, Time> loss_time_;       // One row.
+  Table<bool, Time> loss_time_;       // The key is true for EdgeLoss::kHairpinPackets.
   Table<bool, Time> packet_time_;     // One row, with a live clock.
 };
 

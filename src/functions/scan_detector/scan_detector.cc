@@ -29,16 +29,17 @@ class ScanDetector final : public Function {
         completion_handler_(setup, settings, block_filter_),
         outage_monitor_(setup, settings, services_, silence_samples_),
         subscriber_reporter_(setup, settings, partition, Direction::kOutbound, outage_monitor_,
-                             queueing_delay_, reloads_),
+                             queueing_delay_, reloads_, hairpin_timeouts_),
         remote_reporter_(setup, settings, partition, Direction::kInbound, outage_monitor_,
-                         queueing_delay_, reloads_),
+                         queueing_delay_, reloads_, hairpin_timeouts_),
         late_replies_(setup, settings, udp_servers_),
         queueing_delay_(setup, settings),
         services_(setup, settings),
         silence_samples_(setup, "silence_report"),
         fragment_filter_(setup, settings),
         udp_servers_(setup, "udp_servers", {.max_row_count = settings.max_remote_flow_count}),
-        reloads_(setup, settings) {}
+        reloads_(setup, settings),
+        hairpin_timeouts_(setup, "hairpin_timeouts") {}
 
   bool prefetch_rows(const Packet& packet, int /*round*/) override {
     const PacketKind kind = classify_packet(packet);
@@ -60,9 +61,9 @@ class ScanDetector final : public Function {
       subscriber_reporter_.resume_reviews(context.get_time());
       remote_reporter_.resume_reviews(context.get_time());
     }
-    if (const auto gap_start = queueing_delay_.record_packet(packet, context)) [[unlikely]] {
-      subscriber_reporter_.excuse_failures(*gap_start, context.get_time());
-      remote_reporter_.excuse_failures(*gap_start, context.get_time());
+    if (const auto report = queueing_delay_.record_packet(packet, context)) [[unlikely]] {
+      subscriber_reporter_.excuse_failures(*report, context.get_time());
+      remote_reporter_.excuse_failures(*report, context.get_time());
     }
     reloads_.record_packet(packet.time);
     // Only the complete phase knows the refused flows. Its table is small, so a lookup there costs
@@ -149,6 +150,7 @@ class ScanDetector final : public Function {
   FragmentFilter fragment_filter_;
   LateReplyFilter::ServerTable udp_servers_;
   ReloadTracker reloads_;
+  AttemptReporter::HairpinTimeoutTable hairpin_timeouts_;
 };
 
 FunctionFactory load_detector(ConfigReader& config, const AddressPlan& plan,

@@ -155,10 +155,9 @@ void EdgeServer::record_role(Edge& edge, EdgeRole role) {
 void EdgeServer::record_condition(Edge& edge, const IngressHeader& header, Duration silence) {
   const MonotonicTime now = context_.store.now;
   edge.wait = std::chrono::milliseconds{header.wait_milliseconds};
-  if (header.has_recent_loss) {
-    loss_report_end_ = now + kLossReportLifetime;
-    stamper_.record_loss();  // The partition may be idle for longer than the edge reports it.
-  }
+  const EdgeLoss loss = std::min(header.recent_loss, EdgeLoss::kAnyPackets);
+  recent_loss_.record_loss(loss, now + kLossReportLifetime);
+  stamper_.record_loss(loss);  // The partition may be idle for longer than the edge reports it.
   if (const Duration fault_duration = std::min(edge.wait, silence);
       fault_duration >= kMinFaultSilence && !header.sends_commands) {
     catch_up_end_ =
@@ -194,7 +193,8 @@ bool EdgeServer::accept_frame(Edge& edge, ByteView frame) {
       if (other.is_losing_packets()) stamper_.record_loss();
     }
   }
-  stamper_.set_edge_condition(edge.wait, first_pass_wait, context_.store.now < loss_report_end_);
+  stamper_.set_edge_condition(edge.wait, first_pass_wait,
+                              recent_loss_.get_loss(context_.store.now));
   edge.accepted += stamper_.add_records({edge.id, edge.address, edge.accepted, edge.acknowledged},
                                         records, header.has_more, edge.sends_commands);
   edge.last_stamp_byte_count = stamper_.get_accepted_byte_count();
@@ -257,7 +257,7 @@ void EdgeServer::update_registration(Edge& edge) {
   const bool has_failed = edge.is_losing_packets();
   if (edge.registration.role == edge.role && edge.registration.has_failed == has_failed) return;
   edge.registration = {edge.address, edge.role, has_failed};
-  context_.propose(GatewayEntry{edge.id, edge.registration, stamper_.has_unreported_loss(),
+  context_.propose(GatewayEntry{edge.id, edge.registration, stamper_.get_unreported_loss(),
                                 has_stopped_gateway_});
 }
 

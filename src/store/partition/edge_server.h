@@ -5,6 +5,7 @@
 
 #include "protocol/datagram_stream.h"
 #include "protocol/edge_frames.h"
+#include "protocol/recent_loss.h"
 #include "store/partition/delay_reporter.h"
 #include "store/partition/edge_liveness.h"
 #include "store/partition/stamper.h"
@@ -89,7 +90,7 @@ class EdgeServer {
   // Above every offset of an expired edge's stream, which that edge may still remember.
   std::uint64_t first_stream_offset_ = 0;
   MonotonicTime catch_up_end_;
-  MonotonicTime loss_report_end_;
+  RecentLoss recent_loss_;
   bool has_stopped_gateway_ = context_.state.get_gateways().has_stopped_gateway;
 };
 

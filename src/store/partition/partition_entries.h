@@ -128,8 +128,8 @@ struct GatewayRegistration {
 struct GatewayEntry {
   EdgeId edge = 0;
   GatewayRegistration registration;
-  bool has_unreported_loss = false;  // The stamp of the next packet must report a loss.
-  bool has_stopped_gateway = false;  // Since the last new gateway appeared.
+  EdgeLoss unreported_loss = EdgeLoss::kNone;  // The stamp of the next packet must report it.
+  bool has_stopped_gateway = false;            // Since the last new gateway appeared.
 };
 
 using PartitionEntry =

@@ -95,8 +95,9 @@ void PartitionState::apply_stamp(LogIndex index, StampEntry& entry) {
   for (const RecordRun& run : entry.runs) {
     core_.stamped_byte_count += get_window_byte_count(run);
     if (run.edge != 0) add_to_session(run);
-    if (run.has_packets && detail::decode_stamp_loss(run.end_time))
-      core_.gateways.has_unreported_loss = false;
+    if (run.has_packets &&
+        detail::decode_stamp_loss(run.end_time) >= core_.gateways.unreported_loss)
+      core_.gateways.unreported_loss = EdgeLoss::kNone;
   }
   if (entry.reloaded_version != ConfigVersion{}) {
     core_.reload_end_sequence = start.next_sequence + entry.sequence_count;
@@ -263,7 +264,7 @@ void PartitionState::apply(const ShardRecoveryEntry& entry) {
 
 void PartitionState::apply(const GatewayEntry& entry) {
   GatewayRegistry& gateways = core_.gateways;
-  gateways.has_unreported_loss = entry.has_unreported_loss;
+  gateways.unreported_loss = entry.unreported_loss;
   gateways.has_stopped_gateway = entry.has_stopped_gateway;
   if (entry.registration.role == EdgeRole::kClient) {
     gateways.registrations.erase(entry.edge);

@@ -48,7 +48,7 @@ struct EdgeSession {
 // The result of all GatewayEntry values.
 struct GatewayRegistry {
   std::map<EdgeId, GatewayRegistration> registrations;
-  bool has_unreported_loss = false;
+  EdgeLoss unreported_loss = EdgeLoss::kNone;
   bool has_stopped_gateway = false;
 };
 

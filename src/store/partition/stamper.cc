@@ -139,7 +139,8 @@ std::size_t Stamper::add_records(const RecordRun& run, ByteView records, bool ha
   last_run.end_time = time_;
   last_run.has_packets |= has_packets;
   awaits_first_packet_ &= !has_packets;
-  if (has_packets && detail::decode_stamp_loss(time_)) has_unreported_loss_ = false;
+  if (has_packets && detail::decode_stamp_loss(time_) >= unreported_loss_)
+    unreported_loss_ = EdgeLoss::kNone;
   open_header_.record_count += record_count;
   open_header_.sequence_count += next_sequence_ - first_sequence;
   // A reload may change the chain, and ReloadStamp gives it the time of its batch's end.
@@ -237,9 +238,9 @@ void Stamper::open_run(const RecordRun& run, std::size_t expected_byte_count) {
     // Nobody can report what a planned stop has lost, or an edge that failed under another leader.
     const bool may_replace_edge =
         awaits_first_packet_ && run.edge != 0 && !has_sent_packets(context_.state, run.edge);
-    const bool has_loss =
-        std::exchange(has_edge_loss_, false) || has_unreported_loss_ || may_replace_edge;
-    time_ = detail::encode_stamp_delay(time_, delay, has_loss);
+    const EdgeLoss loss = std::max({std::exchange(edge_loss_, EdgeLoss::kNone), unreported_loss_,
+                                    may_replace_edge ? EdgeLoss::kAnyPackets : EdgeLoss::kNone});
+    time_ = detail::encode_stamp_delay(time_, delay, loss);
   }
   open_header_.runs.push_back(run);
   accepted_byte_count_ += kRunOverheadBytes;

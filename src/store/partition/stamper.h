@@ -26,17 +26,19 @@ class Stamper {
   std::size_t add_records(const RecordRun& run, ByteView records, bool has_more,
                           bool allows_commands);
 
-  // The stamps of the next records report `wait` and `has_loss`, which are as in IngressHeader.
-  void set_edge_condition(Duration wait, Duration first_pass_wait, bool has_loss) {
+  // The stamps of the next records report `wait` and `loss`, which are as in IngressHeader.
+  void set_edge_condition(Duration wait, Duration first_pass_wait, EdgeLoss loss) {
     edge_wait_ = wait + first_pass_wait;
     // The records of a run share one delay.
     needs_new_run_ |= std::exchange(first_pass_wait_, first_pass_wait) != first_pass_wait;
-    has_edge_loss_ = has_loss;
+    edge_loss_ = loss;
   }
 
-  // The stamp of the next packet reports a loss, however late that packet comes.
-  void record_loss() { has_unreported_loss_ = true; }
-  bool has_unreported_loss() const { return has_unreported_loss_; }
+  // The stamp of the next packet reports `loss`, however late that packet comes.
+  void record_loss(EdgeLoss loss = EdgeLoss::kAnyPackets) {
+    unreported_loss_ = std::max(unreported_loss_, loss);
+  }
+  EdgeLoss get_unreported_loss() const { return unreported_loss_; }
 
   // PartitionState::get_stamped_byte_count reaches this once all records added so far are stamped.
   std::uint64_t get_accepted_byte_count() const { return accepted_byte_count_; }
@@ -75,8 +77,8 @@ class Stamper {
   Duration edge_wait_{};
   Duration first_pass_wait_{};  // Of the last frame.
   bool needs_new_run_ = false;
-  bool has_edge_loss_ = false;
-  bool has_unreported_loss_ = context_.state.get_gateways().has_unreported_loss;
+  EdgeLoss edge_loss_ = EdgeLoss::kNone;
+  EdgeLoss unreported_loss_ = context_.state.get_gateways().unreported_loss;
   bool awaits_first_packet_ = true;  // Of this leader.
   Time time_;
   Time clock_report_time_;

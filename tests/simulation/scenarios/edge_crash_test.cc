@@ -31,6 +31,11 @@ class EdgeCrashTest : public Scenario {
     cluster.run_for(10ms);
   }
 
+  static void send_hairpin_attempts(Cluster& cluster) {
+    for (int index = 0; index < 4; ++index) submit_packet(cluster, kTcp, 100 + index, "100.64.1.2");
+    cluster.run_for(10ms);
+  }
+
   // The packets belong to one flow, and confirm a waiting detection.
   std::size_t count_scans_after_traffic(Cluster& cluster, Duration duration = 5s) {
     for (Duration time{}; time < duration; time += 40ms) {
@@ -108,7 +113,7 @@ TEST_F(EdgeCrashTest, NewLeaderReportsTheLossThatItsPredecessorDetected) {
 
 TEST_F(EdgeCrashTest, LossThatAnotherEdgeReportsToAnIdlePartitionBlocksNobody) {
   Cluster& cluster = start_idle_cluster();
-  send_attempts(cluster);
+  send_hairpin_attempts(cluster);
   cluster.get_edge(1).get_client().record_hairpin_loss(1, /*other_partition=*/0);
   cluster.get_edges()[1]->wake();
   cluster.run_for(6s);
@@ -265,17 +270,32 @@ TEST_F(EdgeCrashTest, NewEdgeOnAnotherHostDoesNotEndTheLossReport) {
   EXPECT_EQ(count_scans_after_traffic(cluster), 0);
 }
 
-using EdgeCrashKnownIssueTest = EdgeCrashTest;
-
-// A stamp has one loss flag for the whole partition.
-TEST_F(EdgeCrashKnownIssueTest, OverdueHairpinPacketsOfOtherSubscribersExcuseNoScan) {
+TEST_F(EdgeCrashTest, OverdueHairpinPacketsOfOtherSubscribersExcuseNoScan) {
   Cluster& cluster = start_idle_cluster();
   send_attempts(cluster);
   cluster.get_edge(1).get_client().record_hairpin_loss(1, /*other_partition=*/0);
   cluster.get_edges()[1]->wake();
-  const std::size_t scan_count = count_scans_after_traffic(cluster);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scan_count, 1), "Which is: 0");
+  EXPECT_EQ(count_scans_after_traffic(cluster), 1);
 }
+
+TEST_F(EdgeCrashTest, HairpinLossDoesNotHideTheCrashOfAnEdge) {
+  Cluster& cluster = start_idle_cluster();
+  send_attempts(cluster);
+  cluster.get_network().kill(*cluster.get_edges()[1]);
+  for (int index = 0; index < 10; ++index) {
+    cluster.get_edge(0).get_client().record_hairpin_loss(1, /*other_partition=*/0);
+    EXPECT_EQ(count_scans_after_traffic(cluster, 500ms), 0);
+  }
+}
+
+TEST_F(EdgeCrashTest, ScanOfAnotherSubscriberIsDetected) {
+  Cluster& cluster = start_idle_cluster();
+  send_hairpin_attempts(cluster);
+  cluster.run_for(6s);
+  EXPECT_EQ(count_scans_after_traffic(cluster, 2s), 1);
+}
+
+using EdgeCrashKnownIssueTest = EdgeCrashTest;
 
 // The leader gets the same input as from a real scan after the edge's routes were removed.
 TEST_F(EdgeCrashKnownIssueTest, AnswersThatAreRoutedToAForgottenEdgeBlockNobody) {

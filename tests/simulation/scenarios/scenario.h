@@ -14,7 +14,8 @@ inline const GroupId kFirstPartition = GroupId::for_partition(0);
 inline const GroupId kFirstShard = GroupId::for_shard(0, 0);
 
 // Submits a packet from the subscriber 100.64.1.1 to partition 0.
-void submit_packet(Cluster& cluster, std::uint8_t protocol, std::uint16_t remote_port);
+void submit_packet(Cluster& cluster, std::uint8_t protocol, std::uint16_t remote_port,
+                   std::string_view remote_address = "203.0.113.200");
 
 // A test changes `settings`, calls start_cluster, creates its condition, asserts that it arose, and
 // ends with Cluster::finish, which throws unless the whole history is verified.

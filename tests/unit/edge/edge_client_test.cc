@@ -62,7 +62,7 @@ class EdgeHairpinTest : public testing::Test {
     edge.flush();
     announce_leader(edge, leader, start + elapsed);
     transport.flush();
-    return receive_ingress_header(leader).value().has_recent_loss;
+    return receive_ingress_header(leader).value().recent_loss != EdgeLoss::kNone;
   }
 
   // Forwards the first `record_count` records of partition 0.
@@ -100,7 +100,7 @@ TEST_F(EdgeHairpinTest, OverdueSecondPassIsALossForAnIdleFirstPartition) {
   edge.poll(start + 1010ms);
   transport.flush();
   const IngressHeader header = receive_ingress_header(leader).value();
-  EXPECT_TRUE(header.has_recent_loss);
+  EXPECT_EQ(header.recent_loss, EdgeLoss::kHairpinPackets);
   EXPECT_EQ(header.wait_milliseconds, 0);  // A wait would lift the partition's rate limits.
 }
 

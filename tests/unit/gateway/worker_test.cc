@@ -283,7 +283,7 @@ TEST(GatewayWorkerTest, OverduePacketToASubscriberIsALossInTheReceiversPartition
   edge.poll(later);
   edge.poll(later + 10ms);
   worker.run_once(0s);
-  EXPECT_TRUE(receive_ingress_header(leader).value().has_recent_loss);
+  EXPECT_EQ(receive_ingress_header(leader).value().recent_loss, EdgeLoss::kHairpinPackets);
 }
 
 TEST(InputBacklogTest, BacklogEndsAfterOneSecondOfReading) {
