@@ -11,5 +11,8 @@
   from there too (`IdsEarlyCopyTest`).
 - **Cost:** That SYN-ACK is dropped even if its data is harmless (`IdsSecondSynAckKnownIssueTest`).
 - **On the way:** Not keeping the data that follows its own SYN-ACK hid a signature in 1 of 30,000 random orders of two SYN-ACKs.
-- **Open:** In those orders, misses fell from 1,754 to 52 with `drop`, and from 4,357 to 2,646 with `alert`. After another SYN-ACK,
-  harmless bytes replace early ones. Alert rules follow only the first SYN-ACK with data. `IdsSecondSynAckKnownIssueTest` shows both.
+- **Decoys:** In those orders, misses with `drop` fell from 1,754 to 52. In the rest, harmless bytes replaced early ones after another SYN-ACK.
+  An early segment that contradicts early bytes for the same SYN is now dropped, which leaves none
+  (`IdsSecondSynAckTest.ADecoyAfterAnotherSynAckReplacesNoEarlyData`). That takes 24 bytes per early segment.
+- **Open:** With `alert`, misses fell from 4,357 to 2,646. Alert rules follow only the first SYN-ACK with data
+  (`IdsSecondSynAckKnownIssueTest`).

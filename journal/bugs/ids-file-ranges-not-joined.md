@@ -4,10 +4,10 @@
 - **Cause:** Each `206` response was a body of its own. `Content-Range` was not read, so nothing matched across two.
 - **Fix:** `PartialFiles` keeps ranges by subscriber and URL, and `RangeInspector` matches the bytes from offset 0 as one more body.
   A `200` response joins them when a FIN, a RST or a drop interrupts it, since a client that resumed a blocked download got all of it.
-- **Remaining:** A `200` response whose connection is still open is not joined (`IdsFileRangeKnownIssueTest`).
-  Keeping every `200` response as a file fixed that test, and dropped a harmless page that starts like its blocked version
-  (`AWholeResponseIsNotJoinedWithABlockedVersion`). A separate copy of each open response is untried; it would replicate each body twice.
-  That suite also shows that a file above its quota is not joined, and that `flowint`, `unset` and `toggle` are not replayed.
+- **Open responses:** Keeping every `200` response as a file dropped a harmless page that starts like its blocked version
+  (`AWholeResponseIsNotJoinedWithABlockedVersion`). Instead, a range that needs earlier bytes searches the subscriber's connections for one
+  (`OpenResponses`). That takes 4 steps per flow, and is skipped above 4,096 flows.
+- **Remaining:** A file above its quota is not joined, nor is an open `200` response that starts after the range (`IdsFileRangeKnownIssueTest`).
 - **Test:** `IdsFileRangeTest`, and the public case, which is no exception any more.
 - **Cost:** A partial file's first `body_depth` bytes are replicated up to twice more and matched once more, and take a further quota of
   `max_buffer_bytes` for up to 20 minutes. `IdsDropTest.BlockedFlowsKeepNoBuffers` therefore counts rows after that timeout.

@@ -8,4 +8,4 @@
   silently, with each new match. The file keeps the head of offset 0.
 - **Test:** `IdsFileRangeTest.ARateRuleCountsEachDownloadOnce`, `APassRuleInAnEarlierRangeCancelsTheFilesDrop` and
   `AResumedDownloadKeepsItsStatusAndFlowbits`.
-- **Cost:** One head per file. Rules with `flowint`, `unset` or `toggle` are not applied again.
+- **Cost:** One head per file. The fix was [incomplete](ids-file-matches-lack-offsets.md).

@@ -8,5 +8,4 @@
   and each part is a range.
 - **Test:** `IdsFileRangeTest.TheRangesOfManyPipelinedRequestsAreJoined`, `ARangeThatIsMalformedByItselfJoinsItsEncodedFile`,
   `AResetResponseThatCompletesAFileAlerts` and `ThePartsOfAMultipartResponseAreJoined`.
-- **Cost:** The request list takes up to 22 KiB instead of 16. Each segment of a multipart range response reads the earlier body again,
-  and is charged steps for it.
+- **Cost:** The request list takes up to 22 KiB instead of 16.

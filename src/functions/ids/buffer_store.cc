@@ -172,22 +172,27 @@ bool BufferStore::conflicts_with_held(const BufferOwner& owner, const RangeSet& 
 
 void BufferStore::release_held(const BufferOwner& owner, RangeSet& held, Position position) {
   if (held.is_empty() || held.intervals[0].begin >= position) return;
-  const std::int64_t old_byte_count = count_page_bytes(held);
-  const auto kept =
-      std::ranges::find_if(held.intervals, [&](Range range) { return range.end > position; });
-  const Position first_kept_index =
-      kept == held.intervals.end() ? kUnbounded : std::max(kept->begin, position) / kPageBytes;
-  for (const Range& range : held.intervals) {
-    if (range.begin >= position) break;
-    visit_pages(get_held_page(owner), range.intersect({0, position}),
-                [&](const PageKey& key, Position /*offset*/, Range /*part*/) {
-                  if (key.index >= first_kept_index) return;
-                  if (const auto page = pages_.find(key)) page.erase();
-                });
+  release_ranges(owner, held, std::array{Range{0, position}});
+}
+
+bool BufferStore::release_ranges(const BufferOwner& owner, RangeSet& held,
+                                 std::span<const Range> ranges) {
+  RangeSet& kept = scratch_ranges_;
+  kept = held;
+  for (const Range& range : ranges) kept.remove(range);
+  if (!store(owner, BlobKind::kHeldRanges, kept.intervals)) return false;
+  const auto erase_page = [&](const PageKey& key, Position /*offset*/, Range /*part*/) {
+    if (kept.overlaps({key.index * kPageBytes, (key.index + 1) * kPageBytes})) return;
+    if (const auto page = pages_.find(key)) page.erase();
+  };
+  for (const Range& range : ranges) {
+    for (const Range& held_range : held.intervals) {
+      visit_pages(get_held_page(owner), held_range.intersect(range), erase_page);
+    }
   }
-  held.remove({0, position});
-  charge(owner, count_page_bytes(held) - old_byte_count);
-  store(owner, BlobKind::kHeldRanges, held.intervals);
+  charge(owner, count_page_bytes(kept) - count_page_bytes(held));
+  std::swap(held, kept);
+  return true;
 }
 
 }  // namespace chainkeeper::ids

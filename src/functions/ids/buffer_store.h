@@ -164,6 +164,9 @@ class BufferStore {
   // Frees the bytes before `position`.
   void release_held(const BufferOwner& owner, RangeSet& held, Position position);
 
+  // Frees the bytes within `ranges`.
+  bool release_ranges(const BufferOwner& owner, RangeSet& held, std::span<const Range> ranges);
+
  private:
   static constexpr Position kPageBytes = 232;
   static constexpr std::size_t kMinPrefetchedChunkCount = 2048;

@@ -1,11 +1,16 @@
 #include "early_segments.h"
 
+#include <algorithm>
+
+#include "stage_search.h"
 #include "unacknowledged_bytes.h"
 
 namespace chainkeeper::ids {
 namespace {
 
 constexpr std::size_t kMaxEarlyMatchCount = 1024;
+// Once this many headers are stored, all bytes count as those of the current connection.
+constexpr std::size_t kMaxEarlySegmentCount = 128;
 
 BufferOwner make_early_owner(const FlowKey& key, Allocation& allocation, Direction direction) {
   return {key, allocation, direction, Resource::kEarlyBytes};
@@ -47,7 +52,37 @@ bool EarlySegments::add_segment(const Inspection& inspection,
     if (matches_.size() < kMaxEarlyMatchCount) matches_.push_back({begin, rule_hash});
   }
   if (!rule_hashes.empty()) buffers_.store(owner, BlobKind::kReportedMatches, matches_);
-  return true;
+  const SegmentHeader header{{begin, begin + std::ssize(packet.payload)},
+                             packet.tcp_acknowledgement};
+  if (!settings_.has_payload_drop_rules || packet.payload.empty() ||
+      std::ranges::count(headers_, header) != 0)
+    return true;
+  headers_.push_back(header);
+  return headers_.size() > kMaxEarlySegmentCount ||
+         buffers_.store(owner, BlobKind::kAcknowledgement, headers_);
+}
+
+// A late segment of an earlier connection acknowledges none of the client's current bytes.
+bool EarlySegments::conflicts_with_segment(const Inspection& inspection) {
+  const Packet& packet = inspection.packet;
+  const Row row = owners_.find(packet.flow);
+  if (!row || packet.payload.empty()) return false;
+  const BufferOwner owner = make_early_owner(packet.flow, *row, packet.direction);
+  load_state(owner);
+  const Window segment{.bytes = get_text(packet.payload),
+                       .begin = unwrap_sequence(held_, packet.tcp_sequence)};
+  if (!buffers_.conflicts_with_held(owner, held_, segment.begin, segment.bytes)) return false;
+  const Stream& client = inspection.flow.get_stream(reverse_direction(packet.direction));
+  return headers_.size() == kMaxEarlySegmentCount ||
+         std::ranges::any_of(headers_, [&](const SegmentHeader& header) {
+           const auto acknowledgement = static_cast<std::uint32_t>(header.acknowledgement);
+           const bool is_current = acknowledgement == packet.tcp_acknowledgement ||
+                                   (client.has_origin &&
+                                    acknowledgement - client.origin_sequence < kMaxEarlyDataOffset);
+           const Range range = header.range.intersect({segment.begin, segment.get_end()});
+           return is_current && !range.is_empty() &&
+                  buffers_.conflicts_with_held(owner, held_, range.begin, segment.get_bytes(range));
+         });
 }
 
 bool EarlySegments::has_bytes(const Packet& syn_ack) {
@@ -90,6 +125,7 @@ void EarlySegments::release_subscriber(const IpAddress& subscriber) {
 void EarlySegments::load_state(const BufferOwner& owner) {
   buffers_.load(owner, BlobKind::kHeldRanges, held_.intervals);
   buffers_.load(owner, BlobKind::kReportedMatches, matches_);
+  buffers_.load(owner, BlobKind::kAcknowledgement, headers_);
 }
 
 void EarlySegments::erase_row(const Row& row) {

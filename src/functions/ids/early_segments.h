@@ -27,6 +27,9 @@ class EarlySegments {
   // the quota has no room.
   bool add_segment(const Inspection& inspection, const std::vector<std::uint64_t>& rule_hashes);
 
+  // Returns whether the inspected payload differs from bytes that its receiver may accept instead.
+  bool conflicts_with_segment(const Inspection& inspection);
+
   // Returns whether some bytes are in the window after `syn_ack`.
   bool has_bytes(const Packet& syn_ack);
 
@@ -42,6 +45,13 @@ class EarlySegments {
     std::uint64_t rule_hash = 0;
   };
 
+  struct SegmentHeader {
+    Range range;
+    std::uint64_t acknowledgement = 0;
+
+    friend bool operator==(const SegmentHeader&, const SegmentHeader&) = default;
+  };
+
   using Row = FlowKeyTable<Allocation>::Row;
 
   void load_state(const BufferOwner& owner);
@@ -52,6 +62,7 @@ class EarlySegments {
   FlowKeyTable<Allocation> owners_;
   RangeSet held_;  // Unwrapped sequence numbers.
   std::vector<EarlyMatch> matches_;
+  std::vector<SegmentHeader> headers_;  // Stored only with a drop rule on TCP payload.
 };
 
 }  // namespace chainkeeper::ids

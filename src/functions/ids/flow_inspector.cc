@@ -101,7 +101,7 @@ FlowInspector::FlowInspector(TableSetup& setup, const Settings& settings, const 
 
 void FlowInspector::declare_appended_tables(TableSetup& setup, const RuleSet& rules,
                                             QuotaTable& quotas) {
-  applications_.declare_file_table(setup, settings_, rules, quotas, buffers_, matcher_);
+  applications_.declare_file_table(setup, settings_, rules, quotas, buffers_, flows_, matcher_);
   early_segments_.emplace(setup, settings_, buffers_);
 }
 
@@ -141,6 +141,10 @@ void FlowInspector::adopt_early_copies(const Inspection& inspection) {
 
 void FlowInspector::inspect_early_segment(Inspection& inspection) {
   const bool is_ignored = ignores_payload(inspection.packet, inspection.flow);
+  if (settings_.has_payload_drop_rules && !is_ignored &&
+      early_segments_->conflicts_with_segment(inspection)) {
+    return drop_conflicting_segment(inspection);
+  }
   early_rule_hashes_.emplace();
   const bool is_dropped = !inspect_in_flow(inspection) && inspection.may_be_dropped;
   const std::vector<std::uint64_t> rule_hashes = *std::exchange(early_rule_hashes_, std::nullopt);

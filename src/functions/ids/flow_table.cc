@@ -250,6 +250,12 @@ void FlowTable::visit_undecided_flows(const std::function<void(const FlowKey&, F
   }
 }
 
+void FlowTable::visit_tcp_flows(const IpAddress& subscriber,
+                                const std::function<void(const FlowKey&, Flow&)>& visit) {
+  tcp_flows_.visit_subscriber_rows(subscriber,
+                                   [&](const TcpRow& row) { visit(row.get_key(), *row); });
+}
+
 void FlowTable::visit_buffered_flows(
     const IpAddress* subscriber, Time now,
     const std::function<void(const FlowKey&, Flow&, Duration)>& visit) {

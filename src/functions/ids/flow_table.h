@@ -53,6 +53,9 @@ class FlowTable {
   // Calls `visit` for each flow that may match at its expiry. Reads the whole table.
   void visit_undecided_flows(const std::function<void(const FlowKey&, Flow&)>& visit);
 
+  void visit_tcp_flows(const IpAddress& subscriber,
+                       const std::function<void(const FlowKey&, Flow&)>& visit);
+
   // Calls `visit(key, flow, idle_time)` for each TCP flow with buffers: those of `subscriber`, or
   // all if that is null.
   void visit_buffered_flows(const IpAddress* subscriber, Time now,

@@ -59,6 +59,16 @@ std::array<QuotaTable::AccountKey, 3> QuotaTable::make_keys(const FlowKey& key, 
            {get_host_id(key.remote_address), Scope::kRemote, pool_index, resource_index}}};
 }
 
+std::int64_t QuotaTable::count_subscriber_flows(const FlowKey& key) const {
+  std::int64_t flow_count = 0;
+  for (const Direction pool : {Direction::kOutbound, Direction::kInbound}) {
+    const Usage* usage = accounts_.peek(
+        make_keys(key, pool, Resource::kFlows)[static_cast<std::size_t>(Scope::kSubscriber)]);
+    if (usage != nullptr) flow_count += (*usage)[0];
+  }
+  return flow_count;
+}
+
 bool QuotaTable::exceeds_eighths(const AccountKey& account, Resource resource,
                                  std::uint32_t count) const {
   const Usage* usage = accounts_.peek(account);

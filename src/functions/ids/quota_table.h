@@ -48,6 +48,9 @@ class QuotaTable {
   // Returns the accounts that `charge` uses, in the order of Scope.
   static std::array<AccountKey, 3> make_keys(const FlowKey& key, Direction pool, Resource resource);
 
+  // Counts both pools of the local host of `key`.
+  std::int64_t count_subscriber_flows(const FlowKey& key) const;
+
   // Returns whether the bytes of `account` exceed that many eighths of their limit.
   bool exceeds_eighths(const AccountKey& account, Resource resource, std::uint32_t count) const;
 

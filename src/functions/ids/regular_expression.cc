@@ -123,6 +123,12 @@ void replace_counted_dots(const RegexNode& node, std::string_view pattern, std::
     replace_counted_dots(node.children[index], pattern, source);
 }
 
+bool may_vary_in_length(const RegexNode& node) {
+  return node.is_optional || node.is_repeated || node.kind == RegexNode::Kind::kAlternation ||
+         node.kind == RegexNode::Kind::kUnknown ||
+         std::ranges::any_of(node.children, may_vary_in_length);
+}
+
 struct StepCounter {
   std::int64_t& step_budget;
   std::size_t offset;  // At the previous callout.
@@ -199,11 +205,12 @@ struct Regex::Head {
   std::unique_ptr<const RegexAutomaton> automaton;
 };
 
-Regex::Regex(std::string_view pattern, std::string_view flags)
-    : has_variable_length_(pattern.find_first_of("*+?{|") != std::string_view::npos) {
+Regex::Regex(std::string_view pattern, std::string_view flags) {
   std::uint32_t options = kBaseOptions;
   for (const char flag : flags) options |= get_flag_option(flag);
   const auto tree = (options & PCRE2_EXTENDED) == 0 ? parse_regex(pattern) : std::nullopt;
+  has_variable_length_ = pattern.find_first_of("*+?{|") != std::string_view::npos &&
+                         (!tree || may_vary_in_length(*tree));
   std::string source(pattern);
   if (tree && (options & PCRE2_DOTALL) != 0) replace_counted_dots(*tree, pattern, source);
   code_ = compile_pattern(source, options);

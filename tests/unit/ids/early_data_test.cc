@@ -222,13 +222,13 @@ TEST(IdsSecondSynAckKnownIssueTest, ASynAckThatHarmlessDataHasOvertakenIsForward
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trace, "......"), ".....d");
 }
 
-TEST(IdsSecondSynAckKnownIssueTest, ADecoyAfterAnotherSynAckReplacesNoEarlyData) {
+TEST(IdsSecondSynAckTest, ADecoyAfterAnotherSynAckReplacesNoEarlyData) {
   Detector detector(kDropRules);
   const Exchange attack = make_exchange(1000, 200'000'000, "WARE");
   const std::string trace =
       trace_packets(detector, {attack.syn, attack.tail, make_exchange(1000, 216'000'000).syn_ack,
                                make_exchange(1000, 200'000'000).tail, attack.syn_ack, attack.head});
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(trace, "......"), "trace");
+  EXPECT_EQ(trace, "...d.D");
 }
 
 TEST(IdsSecondSynAckKnownIssueTest, DataOfAnUnusedSynAckHidesNoAlert) {

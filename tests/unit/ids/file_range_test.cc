@@ -22,9 +22,15 @@ struct RangeClient {
   std::uint16_t port = 2000;
   IpAddress address = kClient.address;
   std::string headers;  // Further ones, for each 206 response.
+  Endpoint server = kServer;
+
+  void select_mirror(std::uint32_t index) {
+    server.address = IpAddress::from_ipv4(kServer.address.to_ipv4() + index);
+    headers = fmt::format("ETag: \"mirror-{}\"\r\n", index);
+  }
 
   Connection send_request() {
-    Connection connection = open_connection(detector, {address, ++port});
+    Connection connection = open_connection(detector, {address, ++port}, server);
     connection.write(detector, kOut, "GET " + url + " HTTP/1.1\r\nHost: a\r\n\r\n");
     return connection;
   }
@@ -275,6 +281,229 @@ TEST(IdsFileRangeTest, AWholeResponseIsNotJoinedWithABlockedVersion) {
   }
 }
 
+TEST(IdsFileRangeTest, AJoinedFileKeepsEachChangeOfAFlowVariable) {
+  const std::string file = "MZ" + kRangeFile.substr(2);
+  for (const auto& [change, condition] :
+       {std::pair("flowint:exe,=,1;", "flowint:exe,==,1;"),
+        std::pair("flowbits:toggle,exe;", "flowbits:isset,exe;"),
+        std::pair("flowbits:unset,trusted;", "flowbits:isnotset,trusted;")}) {
+    SCOPED_TRACE(change);
+    Detector detector(
+        make_rule("http", condition + kRangeOptions) +
+        make_rule("http", fmt::format(R"(file.data; content:"MZ"; {} noalert;)", change), 2) +
+        make_rule("http", R"(http.method; content:"GET"; flowbits:set,trusted; noalert;)", 3));
+    RangeClient client{detector};
+    EXPECT_TRUE(client.fetch_range(file, 0, 22));
+    ASSERT_EQ(detector.take_alerts(), kOneAlert);
+    for (const std::size_t cut : {2, 10}) {
+      EXPECT_TRUE(client.fetch_range(file, 0, cut));
+      EXPECT_TRUE(client.fetch_range(file, cut, 22));
+      EXPECT_EQ(detector.take_alerts(), kOneAlert) << cut;
+    }
+  }
+}
+
+TEST(IdsFileRangeTest, AMatchChangesTheFlowintOfItsOwnConnectionOnce) {
+  Detector detector(make_rule("http", "flowint:exe,==,1;" + kRangeOptions) +
+                    make_rule("http", R"(file.data; content:"MZ"; flowint:exe,+,1; noalert;)", 2));
+  RangeClient client{detector};
+  Connection connection = client.send_request();
+  connection.write(detector, kIn, client.make_response("MZ" + kRangeFile, 0, 10));
+  connection.write(detector, kOut, "GET /file HTTP/1.1\r\nHost: a\r\n\r\n");
+  connection.write(detector, kIn, client.make_response("MZ" + kRangeFile, 10, 24));
+  EXPECT_EQ(detector.take_alerts(), kOneAlert);
+}
+
+TEST(IdsFileRangeTest, ASignatureWithinOneRangeHasTheFlowbitOfAnEarlierRange) {
+  Detector detector(make_rule("http", R"(file.data; content:"MZ"; flowbits:set,exe;)", 2) +
+                    "drop http any any -> any any (flowbits:isset,exe;" + kRangeOptions +
+                    " sid:1;)");
+  RangeClient client{detector};
+  EXPECT_TRUE(client.fetch_range("MZ" + kRangeFile, 0, 2));
+  for (int index = 0; index < 2; ++index) {
+    EXPECT_FALSE(client.fetch_range("MZ" + kRangeFile, 2, 24));
+  }
+}
+
+TEST(IdsFileRangeTest, AOneByteRangeSetsTheFlowbitForTheBytesThatItJoins) {
+  Detector detector(make_rule("http", R"(file.data; content:"MZ"; flowbits:set,exe;)", 2) +
+                    "drop http any any -> any any (flowbits:isset,exe;" + kRangeOptions +
+                    " sid:1;)");
+  RangeClient client{detector};
+  EXPECT_TRUE(client.fetch_range("MZ" + kRangeFile, 1, 24));
+  EXPECT_FALSE(client.fetch_range("MZ" + kRangeFile, 0, 1));
+}
+
+TEST(IdsFileRangeTest, ARangeJoinsAWholeResponseThatIsStillOpen) {
+  Detector detector(kRangeDropRule);
+  RangeClient client{detector};
+  client.send_request().write(detector, kIn, kWholeFileHead + kRangeFile.substr(0, 10));
+  detector.fail_over();
+  client.url = "/other";
+  EXPECT_TRUE(client.fetch_range(kRangeFile, 10, 22));
+  EXPECT_EQ(detector.count_rows("ids", "partial_files"), 1);
+  client.url = "/file";
+  EXPECT_FALSE(client.fetch_range(kRangeFile, 10, 22));
+}
+
+TEST(IdsFileRangeTest, AnOpenWholeResponseIsDroppedWhereItReachesARange) {
+  for (const std::size_t size : {0, 5}) {
+    Detector detector(kRangeDropRule);
+    RangeClient client{detector};
+    Connection connection = client.send_request();
+    connection.write(detector, kIn, kWholeFileHead + kRangeFile.substr(0, size));
+    EXPECT_TRUE(client.fetch_range(kRangeFile, 10, 22));
+    detector.fail_over();
+    const std::string bytes = kRangeFile.substr(size, 10 - size);
+    EXPECT_FALSE(detector.send(connection.make_next_segment(kIn, bytes)).is_forwarded) << size;
+  }
+}
+
+TEST(IdsFileRangeTest, MirrorsWithDifferingEtagsHideNoSignature) {
+  for (const bool shares_address : {false, true}) {
+    Detector detector(kRangeDropRule);
+    RangeClient client{detector};
+    for (std::uint32_t index = 0; index < 5; ++index) {
+      client.select_mirror(index % 3);
+      if (shares_address) {
+        client.server = kServer;
+        client.headers += "Last-Modified: Mon, 01 Jan 2024 00:00:00 GMT\r\n";
+      }
+      if (index == 0) {
+        EXPECT_TRUE(client.fetch_range(kRangeFile, 10, 22));
+      } else {
+        EXPECT_FALSE(client.fetch_range(kRangeFile, 0, 10)) << shares_address << index;
+      }
+    }
+  }
+}
+
+TEST(IdsFileRangeTest, EachDownloadFromMirrorsAlertsOnce) {
+  std::vector<std::uint32_t> order{0, 1, 2};
+  do {
+    Detector detector(make_rule("http", kRangeOptions));
+    RangeClient client{detector};
+    for (int round = 0; round < 4; ++round) {
+      for (const std::size_t index : order) {
+        client.select_mirror(index);
+        EXPECT_TRUE(client.fetch_range(kRangeFile + "........", index * 10, index * 10 + 10));
+      }
+      EXPECT_EQ(detector.take_alerts(), kOneAlert) << testing::PrintToString(order) << round;
+    }
+    detector.advance_time(std::chrono::hours(3));
+    EXPECT_EQ(detector.count_buffer_rows() + detector.count_rows("ids", "quotas"), 0);
+  } while (std::ranges::next_permutation(order).found);
+}
+
+TEST(IdsFileRangeTest, AHarmlessVersionOnAMirrorIsNotJoinedWithDroppedBytes) {
+  Detector detector(kRangeDropRule);
+  RangeClient client{detector};
+  client.select_mirror(0);
+  EXPECT_TRUE(client.fetch_range(kRangeFile, 0, 10));
+  EXPECT_FALSE(client.fetch_range(kRangeFile, 10, 22));
+  client.select_mirror(1);
+  client.segment_size = 1;
+  EXPECT_TRUE(client.fetch_range("....evil sister.......", 10, 22));
+}
+
+TEST(IdsFileRangeTest, TheHeadOfANewVersionKeepsTheTailOfThatVersion) {
+  Detector detector(kRangeDropRule);
+  RangeClient client{.detector = detector, .headers = "ETag: \"1\"\r\n"};
+  EXPECT_TRUE(client.fetch_range(std::string(22, '-'), 0, 10));
+  client.headers = "ETag: \"2\"\r\n";
+  EXPECT_TRUE(client.fetch_range(kRangeFile, 10, 22));
+  EXPECT_FALSE(client.fetch_range(kRangeFile, 0, 10));
+}
+
+TEST(IdsFileRangeTest, ManySmallPartsInSmallSegmentsStayWithinTheStepBudget) {
+  const std::string file = std::string(1500, '.') + kRangeFile;
+  std::string response =
+      "HTTP/1.1 206 Partial Content\r\nContent-Type: multipart/byteranges; boundary=B\r\n\r\n";
+  for (std::size_t offset = 0; offset < file.size(); ++offset) {
+    response += fmt::format("--B\r\nContent-Range: bytes {0}-{0}/{1}\r\n\r\n{2}\r\n", offset,
+                            file.size(), file[offset]);
+  }
+  Detector detector(make_rule("http", kRangeOptions));
+  RangeClient client{detector};
+  for (int index = 0; index < 4; ++index) {
+    client.send_request().write(detector, kIn, response, /*segment_size=*/100);
+    EXPECT_EQ(detector.take_alerts(), kOneAlert) << index;
+  }
+}
+
+TEST(IdsFileRangeTest, ARangeAlertsIfEarlierBytesSetItsFlowbitLater) {
+  Detector detector(make_rule("http", "flowbits:isset,exe;" + kRangeOptions) +
+                    make_rule("http", R"(file.data; content:"MZ"; flowbits:set,exe; noalert;)", 2));
+  RangeClient client{detector};
+  EXPECT_TRUE(client.fetch_range("MZ" + kRangeFile, 2, 24));
+  EXPECT_TRUE(client.fetch_range("MZ" + kRangeFile, 0, 2));
+  EXPECT_EQ(detector.take_alerts(), kOneAlert);
+}
+
+TEST(IdsFileRangeTest, TheCloseOfAnInterruptedDownloadRepeatsNoAlert) {
+  for (const std::size_t second_size : {10, 19}) {
+    Detector detector(make_rule("http", kRangeOptions));
+    RangeClient client{detector};
+    for (const std::size_t size : {std::size_t{21}, second_size}) {
+      Connection connection = client.send_request();
+      connection.write(detector, kIn, kWholeFileHead + kRangeFile.substr(0, size));
+      detector.send(connection.make_next_segment(kIn, "", kTcpFin | kTcpAck));
+    }
+    EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, second_size == 10 ? 1 : 2}}));
+  }
+}
+
+TEST(IdsFileRangeTest, ARateRuleCountsDownloadsWithDifferingBoundariesOnce) {
+  for (const std::size_t segment_size : {1, 7, 1000}) {
+    Detector detector("drop http any any -> any any (" + kRangeOptions +
+                      "detection_filter:track by_dst, count 20, seconds 60; sid:1;)");
+    RangeClient client{.detector = detector, .segment_size = segment_size};
+    for (std::size_t cut = 21; cut > 0; --cut) {
+      EXPECT_EQ(client.fetch_range(kRangeFile, 0, cut) && client.fetch_range(kRangeFile, cut, 22),
+                cut > 1)
+          << "segment_size " << segment_size << ", cut " << cut;
+    }
+  }
+}
+
+TEST(IdsFileRangeTest, AnInactiveDropRuleHidesNoAlertOfALaterDownload) {
+  for (const std::size_t first_begin : {0, 11}) {
+    Detector detector(
+        make_rule("http", kRangeOptions) +
+        R"(drop http any any -> any any (flowbits:isset,exe; file.data; content:"ure"; sid:3;))"
+        "\n" +
+        make_rule("http", R"(file.data; content:"MZ"; flowbits:set,exe;)", 2));
+    RangeClient client{.detector = detector, .segment_size = 2};
+    for (int index = 0; index < 3; ++index) {
+      EXPECT_TRUE(client.fetch_range(kRangeFile, first_begin, first_begin + 11));
+      EXPECT_TRUE(client.fetch_range(kRangeFile, 11 - first_begin, 22 - first_begin));
+      EXPECT_EQ(detector.take_alerts(), kOneAlert) << index;
+    }
+  }
+}
+
+TEST(IdsFileRangeTest, NoSequenceOfRangesFromMirrorsCompletesABlockedFile) {
+  Detector detector(make_rule("http", R"(file.data; content:"MZ"; flowbits:set,exe; noalert;)", 2) +
+                    "drop http any any -> any any (flowbits:isset,exe;" + kRangeOptions +
+                    " sid:1;)");
+  const std::string file = "MZ" + kRangeFile;
+  std::mt19937 random(1);
+  for (std::uint32_t round = 0; round < 150; ++round) {
+    RangeClient client{.detector = detector, .address = IpAddress::from_ipv4(0x64400100 + round)};
+    std::string received(file.size(), '?');
+    std::string history;
+    for (int index = 0; index < 40; ++index) {
+      const std::size_t begin = random() % 2 == 0 ? received.find('?') : random() % file.size();
+      const std::size_t size = std::min(1 + random() % (2 + round % 20), file.size() - begin);
+      if (round % 2 == 0) client.select_mirror(random() % 3);
+      const bool is_forwarded = client.fetch_range(file, begin, begin + size);
+      history += fmt::format(" {}-{}{}", begin, begin + size, is_forwarded ? "" : " (dropped)");
+      if (is_forwarded) received.replace(begin, size, file, begin, size);
+      ASSERT_NE(received, file) << history;
+    }
+  }
+}
+
 TEST(IdsFileRangeKnownIssueTest, WithoutEtagsAnOldTailIsNotJoinedWithANewVersion) {
   const std::string harmless = "....evil sister.......";
   Detector detector(kRangeDropRule);
@@ -287,12 +516,22 @@ TEST(IdsFileRangeKnownIssueTest, WithoutEtagsAnOldTailIsNotJoinedWithANewVersion
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(client.fetch_range(kRangeFile, 10, 22)), "kRangeFile");
 }
 
-TEST(IdsFileRangeKnownIssueTest, ARangeJoinsAWholeResponseThatIsStillOpen) {
+// A replaced file has the same packets.
+TEST(IdsFileRangeKnownIssueTest, DifferingEtagsOfOneAddressHideNoSignature) {
+  Detector detector(kRangeDropRule);
+  RangeClient client{.detector = detector, .headers = "ETag: \"1\"\r\n"};
+  EXPECT_TRUE(client.fetch_range(kRangeFile, 10, 22));
+  client.headers = "ETag: \"2\"\r\n";
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(client.fetch_range(kRangeFile, 0, 10)), "kRangeFile");
+}
+
+TEST(IdsFileRangeKnownIssueTest, AnOpenWholeResponseJoinsAnEarlierRange) {
   Detector detector(kRangeDropRule);
   RangeClient client{detector};
-  client.send_request().write(detector, kIn, kWholeFileHead + kRangeFile.substr(0, 10));
-  const bool is_forwarded = client.fetch_range(kRangeFile, 10, 22);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_forwarded), "is_forwarded");
+  EXPECT_TRUE(client.fetch_range(kRangeFile, 10, 22));
+  const HarnessInput head =
+      client.send_request().make_next_segment(kIn, kWholeFileHead + kRangeFile.substr(0, 10));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(detector.send(head).is_forwarded), "is_forwarded");
 }
 
 TEST(IdsFileRangeKnownIssueTest, AFileAboveTheQuotaIsJoined) {
@@ -310,27 +549,6 @@ TEST(IdsFileRangeKnownIssueTest, AFileAboveTheQuotaIsJoined) {
   ASSERT_EQ(count_alerts("1MiB"), 1);
   const int alert_count = count_alerts("32KiB");
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alert_count, 1), "alert_count");
-}
-
-TEST(IdsFileRangeKnownIssueTest, AJoinedFileKeepsEachChangeOfAFlowVariable) {
-  const std::string file = "MZ" + kRangeFile.substr(2);
-  for (const auto& [change, condition] :
-       {std::pair("flowint:exe,=,1;", "flowint:exe,==,1;"),
-        std::pair("flowbits:toggle,exe;", "flowbits:isset,exe;"),
-        std::pair("flowbits:unset,trusted;", "flowbits:isnotset,trusted;")}) {
-    SCOPED_TRACE(change);
-    Detector detector(
-        make_rule("http", condition + kRangeOptions) +
-        make_rule("http", fmt::format(R"(file.data; content:"MZ"; {} noalert;)", change), 2) +
-        make_rule("http", R"(http.method; content:"GET"; flowbits:set,trusted; noalert;)", 3));
-    RangeClient client{detector};
-    EXPECT_TRUE(client.fetch_range(file, 0, 22));
-    ASSERT_EQ(detector.take_alerts(), kOneAlert);
-    EXPECT_TRUE(client.fetch_range(file, 0, 10));
-    EXPECT_TRUE(client.fetch_range(file, 10, 22));
-    const int alert_count = detector.take_alerts()[1];
-    EXPECT_NONFATAL_FAILURE(EXPECT_NE(alert_count, 0), "alert_count");
-  }
 }
 
 }  // namespace

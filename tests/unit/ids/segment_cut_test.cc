@@ -1,5 +1,4 @@
 // Rules with negative distances or patterns of variable length, in whole and in cut streams.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -90,8 +89,7 @@ TEST(IdsSegmentCutTest, AGrowingMatchEndsWithItsMessageAndSurvivesAFailover) {
   }
 }
 
-// The same bytes, as two messages with a reply between them, must give these alerts.
-TEST(IdsCutKnownIssueTest, DataOfThePeerAtACutChangesNoAlert) {
+TEST(IdsSegmentCutTest, AReplyAtACutEndsTheMessage) {
   Detector detector(make_rule("tcp", R"(content:".exe"; endswith;)") +
                     make_rule("tcp", R"(pcre:"/A{20,}/";)", 2));
   Connection connection = open_connection(detector);
@@ -100,8 +98,7 @@ TEST(IdsCutKnownIssueTest, DataOfThePeerAtACutChangesNoAlert) {
     connection.write(detector, kOut, part);
     connection.write(detector, kIn, "tick");
   }
-  const AlertCounts alerts = detector.take_alerts();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alerts, (AlertCounts{{2, 1}})), "{ (1, 1), (2, 2) }");
+  EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}, {2, 2}}));
 }
 
 TEST(IdsSegmentCutTest, ARegexMatchThatIsLengthenedOutOfOrderAlertsOnce) {
@@ -119,13 +116,41 @@ TEST(IdsSegmentCutTest, ARegexMatchThatIsLengthenedOutOfOrderAlertsOnce) {
   }
 }
 
-// The peer sends at each cut, but before it has the preceding segment, so that is no reply.
-TEST(IdsSegmentCutTest, CrossingDataOfThePeerAtACutChangesNoAlert) {
-  Detector detector(make_rule("tcp", R"(pcre:"/A{20,}/";)") +
-                    make_rule("tcp", R"(content:".exe"; endswith;)", 2) +
+// The receiver cannot read the matching bytes before it has those of the gap.
+TEST(IdsSegmentCutTest, ARateRuleDropsTheSegmentThatFillsTheGapBeforeAGrowingMatch) {
+  Detector detector(R"(drop tcp any any -> any any (pcre:"/A{20,}/";)"
+                    "detection_filter:track by_src, count 2, seconds 60; sid:1;)");
+  for (std::uint16_t port = 2000; port < 2004; ++port) {
+    const Connection connection = open_connection(detector, {kClient.address, port});
+    for (const int offset : {10, 25, 40}) {
+      detector.send(connection.make_segment(kOut, offset, std::string(15, 'A')));
+    }
+    const HarnessInput first = connection.make_segment(kOut, 0, std::string(10, '.'));
+    for (int copy_index = 0; copy_index < 2; ++copy_index) {
+      EXPECT_EQ(detector.send(first).is_forwarded, port < 2002) << port;
+    }
+  }
+}
+
+TEST(IdsSegmentCutTest, ARegexOfFixedLengthDoesNotWaitForAGap) {
+  for (const char* pattern : {R"(a\?b)", "a[?*]b", R"((?:a)\x3fb)"}) {
+    Detector detector(make_rule("tcp", fmt::format(R"(pcre:"/{}/";)", pattern)));
+    const Connection connection = open_connection(detector);
+    detector.send(connection.make_segment(kOut, 10, "a?"));
+    detector.send(connection.make_segment(kOut, 12, "b"));
+    EXPECT_EQ(detector.take_alerts(), kOneAlert) << pattern;
+  }
+}
+
+// Sends three messages in parts, with data of the peer at each cut. Unless `acknowledges_part`, the
+// peer sends it before it has the preceding part, so it is no reply.
+AlertCounts collect_alerts_with_peer_data(bool acknowledges_part) {
+  const std::string flow = "flow:established,to_server;";
+  Detector detector(make_rule("tcp", flow + R"(pcre:"/A{20,}/";)") +
+                    make_rule("tcp", flow + R"(content:".exe"; endswith;)", 2) +
                     make_rule("tcp",
-                              R"(content:"LEN"; byte_jump:1,0,relative,from_beginning;)"
-                              R"(content:"EVIL"; within:4;)",
+                              flow + R"(content:"LEN"; byte_jump:1,0,relative,from_beginning;)"
+                                     R"(content:"EVIL"; within:4;)",
                               3));
   const std::vector<std::vector<std::string>> messages{
       std::vector(3, std::string(20, 'A')),
@@ -135,14 +160,32 @@ TEST(IdsSegmentCutTest, CrossingDataOfThePeerAtACutChangesNoAlert) {
   for (const std::vector<std::string>& parts : messages) {
     Connection connection = open_connection(detector, {kClient.address, ++port});
     for (const std::string& part : parts) {
+      if (acknowledges_part) {
+        connection.write(detector, kOut, part);
+        connection.write(detector, kIn, "tick");
+        continue;
+      }
       const HarnessInput crossing = connection.make_next_segment(kIn, "tick");
       detector.send(connection.make_next_segment(kOut, part));
       detector.send(crossing);
       detector.send(connection.make_next_segment(kIn, ""));
     }
-    connection.write(detector, kIn, "tick");
+    if (!acknowledges_part) connection.write(detector, kIn, "tick");
+    for (const Direction direction : {kOut, kIn}) {
+      detector.send(connection.make_next_segment(direction, "", kTcpFin | kTcpAck));
+    }
   }
-  EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}, {3, 1}}));
+  return detector.take_alerts();
+}
+
+TEST(IdsSegmentCutTest, CrossingDataOfThePeerAtACutChangesNoAlert) {
+  EXPECT_EQ(collect_alerts_with_peer_data(/*acknowledges_part=*/false),
+            (AlertCounts{{1, 1}, {3, 1}}));
+}
+
+TEST(IdsSegmentCutTest, AReplyAtEachCutDecidesEachPartAndHidesNoMatchAcrossParts) {
+  EXPECT_EQ(collect_alerts_with_peer_data(/*acknowledges_part=*/true),
+            (AlertCounts{{1, 3}, {2, 1}, {3, 1}}));
 }
 
 TEST(IdsSegmentCutTest, AJumpFromTheBeginningFollowsAnUnboundedSearch) {

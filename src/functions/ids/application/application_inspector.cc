@@ -116,11 +116,10 @@ ApplicationInspector::~ApplicationInspector() = default;
 
 void ApplicationInspector::declare_file_table(TableSetup& setup, const Settings& settings,
                                               const RuleSet& rules, QuotaTable& quotas,
-                                              BufferStore& buffers, Matcher& matcher) {
-  RangeInspector& ranges = parsers_->ranges.emplace(setup, settings, rules, quotas, buffers,
-                                                    matcher, parsers_->counters);
-  parsers_->http_inspector.set_range_handler(
-      std::bind_front(&RangeInspector::inspect_part, &ranges));
+                                              BufferStore& buffers, FlowTable& flows,
+                                              Matcher& matcher) {
+  parsers_->http_inspector.set_range_handler(parsers_->ranges.emplace(
+      setup, settings, rules, quotas, buffers, flows, matcher, parsers_->counters));
 }
 
 void ApplicationInspector::release_subscriber(const IpAddress& subscriber) {

@@ -9,6 +9,8 @@
 
 namespace chainkeeper::ids {
 
+class FlowTable;
+
 // Each method applies to the stream of the inspected packet, which the Matcher has started.
 class ApplicationInspector {
  public:
@@ -18,7 +20,8 @@ class ApplicationInspector {
 
   // Completes the construction. The order of the tables is part of the saved state.
   void declare_file_table(TableSetup& setup, const Settings& settings, const RuleSet& rules,
-                          QuotaTable& quotas, BufferStore& buffers, Matcher& matcher);
+                          QuotaTable& quotas, BufferStore& buffers, FlowTable& flows,
+                          Matcher& matcher);
 
   void release_subscriber(const IpAddress& subscriber);
 

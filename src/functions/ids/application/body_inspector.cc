@@ -40,6 +40,7 @@ void BodyInspector::start_body(std::uint32_t stream_id, HttpMessage& message,
                        .coding = get_body_coding(message.get_headers()),
                        .is_multipart = message.is_multipart_request(),
                        .is_partial = is_partial_response(message)};
+  if (body.is_partial && range_handler_ != nullptr) start_range(message);
   if (!add_body(body, part.is_last)) return;
   if (stream_id == 0 && (message.is_chunked() || body.coding != ContentCoding::kIdentity) &&
       transactions_.get_rules(Application::kHttp).has_raw_body_rules) {
@@ -95,16 +96,21 @@ Range BodyInspector::get_stored_range() const {
 void BodyInspector::inspect_part(BodyPart part) {
   const std::size_t first_match_index = matcher_.get_matches().size();
   if (!body_->is_decided && !match_part(part)) return;
-  if (handle_range_ && !body_->is_raw && !stream_.is_to_server()) {
+  if (range_handler_ != nullptr && !body_->is_raw && !stream_.is_to_server()) {
     report_range(part, first_match_index);
   }
   // A range of an encoded file need not be decodable by itself.
   const bool extends_file =
-      handle_range_ && body_->is_partial &&
+      range_handler_ != nullptr && body_->is_partial &&
       get_stored_range().get_size() + std::ssize(part.bytes) < settings_.body_depth;
   if (part.is_last || (body_->is_decided && !extends_file)) {
     std::erase_if(stream_.pending_rules,
                   [&](const PendingRule& rule) { return rule.log_index == body_->log.index; });
+    if (!body_->is_raw) {
+      std::erase_if(stream_.byterange_cursors, [&](const ByterangeCursor& cursor) {
+        return cursor.stream_id == body_->stream_id;
+      });
+    }
     stream_.erase_log(body_->log);
     stream_.bodies.erase(stream_.bodies.begin() + (body_ - stream_.bodies.data()));
     return;
@@ -143,6 +149,24 @@ bool BodyInspector::is_partial_response(const HttpMessage& message) const {
           content->range.end < std::min(content->file_size, settings_.body_depth));
 }
 
+// The client may have the earlier bytes from a 200 response that is still open.
+void BodyInspector::start_range(const HttpMessage& response) {
+  const std::optional<ContentRange> content = response.find_content_range();
+  const Position offset = content ? content->range.begin : settings_.body_depth;
+  const std::uint64_t url_hash = hash_request_url(response.get_request_details());
+  if (offset == 0 || url_hash == 0) return;
+  keep_partial_files(url_hash);
+  range_handler_->start_range(url_hash, offset);
+}
+
+void BodyInspector::report_part(RangePart part) {
+  const BufferOwner owner = stream_.get_owner();
+  part.server = stream_.get_inspection().packet.is_outbound() ? owner.key.local_address
+                                                              : owner.key.remote_address;
+  part.flow_id = owner.allocation.id;
+  range_handler_->inspect_part(part);
+}
+
 // A response also becomes partial if a close or a drop interrupts it, since its client may resume.
 void BodyInspector::report_range(const BodyPart& part, std::size_t first_match_index) {
   const Range stored = get_stored_range();
@@ -168,34 +192,62 @@ void BodyInspector::report_range(const BodyPart& part, std::size_t first_match_i
     range_part.offset = content->range.begin;
     range_part.bytes = encoded_bytes_.append(part.bytes);
   }
-  handle_range_(range_part);
+  report_part(range_part);
 }
 
 // RFC 9110 section 14.6. Each Content-Range gives the size of its data, so no boundary is searched.
 void BodyInspector::report_byteranges(const BodyPart& part, std::size_t first_match_index) {
+  std::vector<ByterangeCursor>& cursors = stream_.byterange_cursors;
+  auto cursor = std::ranges::find(cursors, body_->stream_id, &ByterangeCursor::stream_id);
+  if (cursor == cursors.end()) cursor = cursors.insert(cursor, {.stream_id = body_->stream_id});
+  // An incomplete line stays in the log, and is read once, when it ends.
+  if (cursor->is_in_data == 0 && part.bytes.find('\n') == std::string_view::npos) return;
+  const Range stored = get_stored_range();
   encoded_bytes_.clear();
-  if (!stream_.read_log(body_->log, get_stored_range(), encoded_bytes_)) return;
+  if (!stream_.read_log(body_->log, {stored.begin + cursor->body_offset, stored.end},
+                        encoded_bytes_))
+    return;
   std::string_view rest = encoded_bytes_.append(part.bytes);
-  std::optional<ContentRange> content;
-  while (!rest.empty() && stream_.charge_steps(kStepsPerByterangeLine)) {
-    const std::string_view line = take_line(rest);
-    if (starts_ignoring_case(line, "content-range:")) content = parse_content_range(line);
-    if (!content || !line.empty()) continue;
-    const Position old_size = std::max<Position>(std::ssize(rest) - std::ssize(part.bytes), 0);
-    const std::string_view data = take_bytes(rest, content->range.get_size());
-    if (std::ssize(data) > old_size && stream_.charge_steps(kStepsPerByterange)) {
-      handle_range_({*message_, *content, content->range.begin + old_size, data.substr(old_size),
-                     part.range, first_match_index});
+  while (!rest.empty() && stream_.charge_steps(cursor->is_in_data != 0 ? kStepsPerByterange
+                                                                       : kStepsPerByterangeLine)) {
+    if (cursor->is_in_data != 0) {
+      const std::string_view data = take_bytes(rest, cursor->range.end - cursor->file_offset);
+      report_part({*message_,
+                   {cursor->range, cursor->file_size},
+                   cursor->file_offset,
+                   data,
+                   part.range,
+                   first_match_index});
+      cursor->file_offset += std::ssize(data);
+      cursor->is_in_data = cursor->file_offset < cursor->range.end;
+      continue;
     }
-    content.reset();
+    if (rest.find('\n') == std::string_view::npos) break;
+    const std::string_view line = take_line(rest);
+    if (starts_ignoring_case(line, "content-range:")) {
+      const ContentRange content = parse_content_range(line).value_or(ContentRange{});
+      cursor->range = content.range;
+      cursor->file_size = content.file_size;
+      cursor->file_offset = content.range.begin;
+    }
+    cursor->is_in_data = line.empty() && cursor->file_offset < cursor->range.end;
   }
+  cursor->body_offset += std::ssize(encoded_bytes_) - std::ssize(rest);
 }
 
-void BodyInspector::keep_partial_files() {
+void BodyInspector::keep_partial_files(std::optional<std::uint64_t> url_hash) {
   for (BodyState& body : stream_.bodies) {
+    if (body.is_raw || body.is_partial ||
+        (url_hash &&
+         *url_hash !=
+             hash_request_url(RequestList(stream_.requests).find_details(body.stream_id)))) {
+      continue;
+    }
     body_ = &body;
     message_ = nullptr;
-    if (!body.is_raw && !body.is_partial) {
+    if (url_hash && get_stored_range().is_empty()) {
+      body.is_partial = load_message() != nullptr && message_->find_content_range().has_value();
+    } else {
       report_range({.is_interrupted = true}, matcher_.get_matches().size());
     }
   }

@@ -6,7 +6,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -34,11 +33,20 @@ struct RangePart {
   std::string_view bytes;
   Range stream_range;
   std::size_t first_match_index = 0;  // The Matcher's later matches are those of `bytes`.
+  IpAddress server;
+  std::uint64_t flow_id = 0;
 
   Range get_range() const { return {offset, offset + std::ssize(bytes)}; }
 };
 
-using RangeHandler = std::function<void(const RangePart&)>;
+class RangeHandler {
+ public:
+  virtual ~RangeHandler() = default;
+
+  // Precedes the parts of a response that lacks the bytes of its file before `offset`.
+  virtual void start_range(std::uint64_t url_hash, Position offset) = 0;
+  virtual void inspect_part(const RangePart& part) = 0;
+};
 
 // Offsets count in the *text* of a message: its head, followed by its decoded body. If an HTTP/1
 // body has a coding, its first `match_span` bytes also form a *raw* text, for payload keywords.
@@ -52,7 +60,7 @@ class BodyInspector {
         transactions_(transactions),
         stream_(stream) {}
 
-  void set_range_handler(RangeHandler handler) { handle_range_ = std::move(handler); }
+  void set_range_handler(RangeHandler& handler) { range_handler_ = &handler; }
 
   // Call right after TransactionMatcher has matched the head of `message`.
   void start_body(std::uint32_t stream_id, HttpMessage& message, const BodyPart& part);
@@ -61,7 +69,8 @@ class BodyInspector {
   void continue_body(std::uint32_t stream_id, const BodyPart& part);
 
   // Passes the bytes of the incomplete responses to the RangeHandler. They may still continue.
-  void keep_partial_files();
+  // `url_hash` selects those for one URL.
+  void keep_partial_files(std::optional<std::uint64_t> url_hash = std::nullopt);
 
  private:
   BodyState* find_body(std::uint32_t stream_id, bool is_raw);
@@ -70,6 +79,8 @@ class BodyInspector {
   void inspect_part(BodyPart part);
   bool match_part(BodyPart& part);
   bool is_partial_response(const HttpMessage& message) const;
+  void start_range(const HttpMessage& response);
+  void report_part(RangePart part);
   void report_range(const BodyPart& part, std::size_t first_match_index);
   void report_byteranges(const BodyPart& part, std::size_t first_match_index);
   Range get_stored_range() const;
@@ -92,7 +103,7 @@ class BodyInspector {
   Matcher& matcher_;
   TransactionMatcher& transactions_;
   ParserStream& stream_;
-  RangeHandler handle_range_;  // Empty in the inspector of joined ranges.
+  RangeHandler* range_handler_ = nullptr;  // Null in the inspector of joined ranges.
 
   // The remaining members describe the current part.
   BodyState* body_ = nullptr;

@@ -77,9 +77,11 @@ void Http2Parser::parse_payload(std::string_view& bytes) {
   }
   const std::string_view payload = take_bytes(bytes, range.get_size());
   if (type == kDataFrame) parse_data(payload, range);
-  if (type == kResetFrame)
+  if (type == kResetFrame) {
     inspector_.continue_body(state_.number,
                              {.is_last = true, .range = range, .is_interrupted = true});
+    if (range.end == state_.end_position) inspector_.cancel_peer_stream(state_.number);
+  }
 }
 
 // RFC 9113 section 6.1.
@@ -130,6 +132,7 @@ void Http2Parser::inspect_header_block(std::string_view block, Range range) {
   // Trailers have no pseudo-headers (section 8.1). Like a promise, they have only header buffers.
   const bool starts_message =
       state_.message_flags != kIsPromiseFlag && head_[head_.find('\n') + 1] == ':';
+  if (starts_message) inspector_.finish_cancelled_streams(stream_id, range.begin);
   if (inspector_.inspect_head(stream_id, head_, range,
                               starts_message ? Progress::kStart : Progress::kHeaders,
                               Progress::kHeaders) == nullptr) {

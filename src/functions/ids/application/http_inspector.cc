@@ -1,5 +1,6 @@
 #include "http_inspector.h"
 
+#include <algorithm>
 #include <string>
 
 #include <fmt/format.h>
@@ -12,6 +13,7 @@ namespace {
 
 constexpr std::uint32_t kUpgradeStreamId = 1;
 constexpr std::int64_t kStepsPerHttpHead = 100;
+constexpr std::int64_t kStepsPerStreamReset = 20;
 
 }  // namespace
 
@@ -55,6 +57,37 @@ void HttpInspector::start_body(std::uint32_t stream_id, const BodyPart& part) {
 void HttpInspector::continue_body(std::uint32_t stream_id, const BodyPart& part) {
   bodies_.continue_body(stream_id, part);
   finish_part(stream_id, part);
+}
+
+void HttpInspector::cancel_peer_stream(std::uint32_t stream_id) {
+  load_peer();
+  if (!stream_.charge_steps(kStepsPerStreamReset) ||
+      !stream_.charge_copied_bytes(std::ssize(peer_.requests)))
+    return;
+  const RequestList requests(peer_.requests);
+  const bool is_open = !requests.find_details(stream_id).empty() ||
+                       std::ranges::count(peer_.bodies, stream_id, &BodyState::stream_id) != 0;
+  if (stream_id == 0 || !is_open ||
+      std::ranges::count(peer_.cancelled_streams, stream_id, &CancelledStream::stream_id) != 0) {
+    return;
+  }
+  peer_.cancelled_streams.push_back({stream_id, requests.find_max_stream_id()});
+  peer_.store_state();
+}
+
+// A server that answers a later request has read the reset. Pushed streams have even IDs, and
+// answer no request (RFC 9113 section 5.1.1). A cancelled body also ends if its log is needed.
+void HttpInspector::finish_cancelled_streams(std::uint32_t stream_id, Position position) {
+  std::erase_if(stream_.cancelled_streams, [&](const CancelledStream& cancelled) {
+    const bool has_ended = stream_id % 2 != 0 && cancelled.max_request_id < stream_id;
+    const bool is_evicted =
+        stream_.bodies.size() >= Log::kIndexCount - kFirstBodyLogIndex &&
+        std::ranges::count(stream_.bodies, cancelled.stream_id, &BodyState::stream_id) != 0;
+    if (!has_ended && !is_evicted) return false;
+    continue_body(cancelled.stream_id,
+                  {.is_last = true, .range = {position, position}, .is_interrupted = true});
+    return true;
+  });
 }
 
 std::string_view HttpInspector::find_request_method(std::uint32_t stream_id) const {

@@ -22,7 +22,7 @@ class HttpInspector {
         peer_(stream),
         bodies_(settings, rules, matcher, transactions, stream) {}
 
-  void set_range_handler(RangeHandler handler) { bodies_.set_range_handler(std::move(handler)); }
+  void set_range_handler(RangeHandler& handler) { bodies_.set_range_handler(handler); }
 
   // Parses `head` and matches the rules from `first` to `last`. Returns null if the parser has
   // stopped instead.
@@ -32,6 +32,12 @@ class HttpInspector {
   // Call once after inspect_head has received a whole head, even if the message has no body.
   void start_body(std::uint32_t stream_id, const BodyPart& part);
   void continue_body(std::uint32_t stream_id, const BodyPart& part);
+
+  // For a RST_STREAM, after which the peer sends no END_STREAM (RFC 9113 section 6.4).
+  void cancel_peer_stream(std::uint32_t stream_id);
+
+  // Call before the head of the message `stream_id`. Ends the cancelled messages that precede it.
+  void finish_cancelled_streams(std::uint32_t stream_id, Position position);
 
   void keep_partial_files() { bodies_.keep_partial_files(); }
 

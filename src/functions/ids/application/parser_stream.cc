@@ -52,9 +52,9 @@ void ParserStream::load_state(Inspection& inspection, Direction direction,
   }
 }
 
-void ParserStream::load_file_state(Inspection& inspection, const BufferOwner& owner) {
+void ParserStream::load_owner_state(Inspection& inspection, const BufferOwner& owner) {
   inspection_ = &inspection;
-  file_owner_ = &owner;
+  other_owner_ = &owner;
   direction_ = inspection.packet.direction;
   has_failed_ = false;
   parser_ = Parser::kHttp;
@@ -76,7 +76,7 @@ void ParserStream::store_state() {
     stop_dns_parser();
     buffers_.erase(get_owner(), BlobKind::kParserState);
   }
-  if (file_owner_ != nullptr) return;
+  if (other_owner_ != nullptr) return;
   Stream& stream = inspection_->flow.get_stream(direction_);
   stream.parser = static_cast<std::uint8_t>(parser_);
   stream.is_unparsed = parser_ == Parser::kNone;
@@ -91,6 +91,8 @@ void ParserStream::decode_state() {
   decode_state_list(reader, saved_bytes);
   decode_state_list(reader, requests);
   decode_state_list(reader, pending_rules);
+  decode_state_list(reader, byterange_cursors);
+  decode_state_list(reader, cancelled_streams);
 }
 
 void ParserStream::encode_state() {
@@ -104,6 +106,10 @@ void ParserStream::encode_state() {
   encode_state_list(saved_bytes, new_blob_);
   encode_state_list(requests, new_blob_);
   encode_state_list(pending_rules, new_blob_);
+  // A missing list is decoded as an empty one.
+  if (byterange_cursors.empty() && cancelled_streams.empty()) return;
+  encode_state_list(byterange_cursors, new_blob_);
+  encode_state_list(cancelled_streams, new_blob_);
 }
 
 void ParserStream::start_parser(Parser parser) {
@@ -113,9 +119,11 @@ void ParserStream::start_parser(Parser parser) {
   state = {};
   bodies.clear();
   pending_rules.clear();
+  byterange_cursors.clear();
   saved_bytes.clear();
   if (parser != Parser::kDetection && parser != Parser::kHttp && parser != Parser::kHttp2) {
     requests.clear();
+    cancelled_streams.clear();
   }
   parser_ = parser;
 }

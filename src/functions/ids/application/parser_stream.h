@@ -72,6 +72,22 @@ struct BodyState {
   bool is_raw = false;  // The text has the body as it was sent. Another state decodes it.
 };
 
+// The progress in a multipart/byteranges body.
+struct ByterangeCursor {
+  std::uint32_t stream_id = 0;
+  std::uint32_t is_in_data = 0;
+  Position body_offset = 0;  // Of the first byte that is not consumed.
+  Position file_offset = 0;  // Of the next data.
+  Range range;               // These two are from the current part's Content-Range.
+  Position file_size = 0;
+};
+
+// An HTTP/2 stream that the receiver has reset. Its sender continues until it has read that frame.
+struct CancelledStream {
+  std::uint32_t stream_id = 0;
+  std::uint32_t max_request_id = 0;  // Of the requests that were open at the reset.
+};
+
 // A rule whose prefilter literal has occurred in a message that has not ended.
 struct PendingRule {
   enum Status : std::uint8_t {
@@ -102,14 +118,17 @@ class ParserStream {
   void load_state(Inspection& inspection, Direction direction, std::size_t new_byte_count = 0);
   void store_state();
 
-  // Replaces load_state in an object that serves only partial files. `owner` must outlive the call
-  // of store_state.
-  void load_file_state(Inspection& inspection, const BufferOwner& owner);
+  // Replaces load_state in an object that serves only partial files, or the responses of flows
+  // other than the inspected one. `owner` must outlive the call of store_state.
+  void load_owner_state(Inspection& inspection, const BufferOwner& owner);
 
   Inspection& get_inspection() const { return *inspection_; }
   ProtocolCounters& get_counters() const { return counters_; }
   bool is_to_server() const { return direction_ == inspection_->flow.client_direction; }
   Parser get_parser() const { return parser_; }
+  BufferOwner get_owner() const {
+    return other_owner_ != nullptr ? *other_owner_ : inspection_->get_owner(direction_);
+  }
 
   // Returns the position of `rest`, which are the last of the new bytes.
   Position get_position(std::string_view rest) const { return end_position_ - std::ssize(rest); }
@@ -147,13 +166,12 @@ class ParserStream {
   DnsState dns_state;
   std::vector<BodyState> bodies;
   std::vector<PendingRule> pending_rules;
+  std::vector<ByterangeCursor> byterange_cursors;
+  std::vector<CancelledStream> cancelled_streams;
   std::string requests;     // In a server's stream: see request_list.h.
   std::string saved_bytes;  // The bytes that detection has seen, or an HPACK dynamic table.
 
  private:
-  BufferOwner get_owner() const {
-    return file_owner_ != nullptr ? *file_owner_ : inspection_->get_owner(direction_);
-  }
   void decode_state();
   void encode_state();
 
@@ -161,7 +179,7 @@ class ParserStream {
   Matcher& matcher_;
   ProtocolCounters& counters_;
   Inspection* inspection_ = nullptr;
-  const BufferOwner* file_owner_ = nullptr;
+  const BufferOwner* other_owner_ = nullptr;
   Direction direction_ = Direction::kOutbound;
   Position end_position_ = 0;
   Parser parser_ = Parser::kNone;

@@ -7,15 +7,20 @@
 
 namespace chainkeeper::ids {
 
+// A file's owner is no stream, so these kinds are free.
+inline constexpr BlobKind kFileValidatorsBlob = BlobKind::kPartialMatches;
+inline constexpr BlobKind kStaleRangesBlob = BlobKind::kSkippedRanges;
+
 // The held bytes of the file's owner have their file offsets as positions. Its retained bytes are
 // the head of the response that has delivered offset 0.
 struct PartialFile {
   Allocation allocation;
   IpAddress local_address;  // The quotas of these two hosts are charged.
   IpAddress remote_address;
-  Position inspected_size = 0;  // The bytes that the owner's parser state has consumed.
-  std::uint64_t etag_hash = 0;  // 0 until a response has an ETag.
-  Range dropped_range;          // Encloses the parts in which a drop rule has matched.
+  Position inspected_size = 0;          // The bytes that the owner's parser state has consumed.
+  Position recorded_size = 0;           // The bytes whose matches FileMatches has.
+  std::uint64_t head_flow_id : 63 = 0;  // Of the response that has delivered offset 0.
+  std::uint64_t has_mixed_versions : 1 = 0;  // It may have had bytes of two versions at once.
 
   FlowKey make_quota_key() const {
     return {.local_address = local_address, .remote_address = remote_address};
@@ -34,6 +39,10 @@ class PartialFiles {
   using Row = Table<Key, PartialFile>::Row;
 
   PartialFiles(TableSetup& setup, QuotaTable& quotas, BufferStore& buffers);
+
+  Row find_file(const Inspection& inspection, std::uint64_t url_hash) {
+    return files_.find({get_host_id(inspection.packet.flow.local_address), url_hash});
+  }
 
   // Restarts the file's timeout. Returns no row if the quota has no room.
   Row find_or_create_file(const Inspection& inspection, std::uint64_t url_hash);

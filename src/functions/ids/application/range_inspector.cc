@@ -1,9 +1,6 @@
 #include "range_inspector.h"
 
 #include <algorithm>
-#include <span>
-
-#include <xxhash.h>
 
 #include "alert_details.h"
 #include "request_list.h"
@@ -12,35 +9,39 @@ namespace chainkeeper::ids {
 namespace {
 
 constexpr std::uint32_t kFileStreamId = 1U << 31U;  // No stream of HTTP/2 has it.
+constexpr std::size_t kMaxStaleRangeCount = 2048;
 
-std::uint64_t hash_etag(const HttpMessage& response) {
-  const std::optional<std::string_view> etag = response.get_headers().find_value("etag");
-  return etag ? XXH3_64bits(etag->data(), etag->size()) : 0;
-}
-
-// Returns whether a match of `rule` affects later matches, and may be applied any number of times.
-bool is_replayable(const Rule& rule) {
-  const auto is_idempotent = [](const Flowbit& bit) {
-    return bit.is_test() || bit.operation == BitOperation::kSet;
-  };
-  return rule.action == Action::kPass ||
-         (rule.action == Action::kAlert && rule.changes_flow_variables() &&
-          rule.flow_integers.empty() && std::ranges::all_of(rule.flowbits, is_idempotent));
+// The server's address is left out, since a host may have several.
+std::uint64_t hash_file_name(const Packet& packet, std::uint64_t url_hash) {
+  return url_hash ^ (packet.get_source_port() * 2U + static_cast<unsigned>(packet.direction));
 }
 
 }  // namespace
 
 RangeInspector::RangeInspector(TableSetup& setup, const Settings& settings, const RuleSet& rules,
-                               QuotaTable& quotas, BufferStore& buffers, Matcher& matcher,
-                               ProtocolCounters& counters)
+                               QuotaTable& quotas, BufferStore& buffers, FlowTable& flows,
+                               Matcher& matcher, ProtocolCounters& counters)
     : settings_(settings),
-      rules_(rules),
       buffers_(buffers),
       matcher_(matcher),
       files_(setup, quotas, buffers),
       transactions_(rules, matcher),
       stream_(buffers, matcher, counters),
-      bodies_(settings, rules, matcher, transactions_, stream_) {}
+      bodies_(settings, rules, matcher, transactions_, stream_),
+      open_responses_(settings, rules, quotas, buffers, flows, matcher, counters, *this),
+      validators_(buffers),
+      matches_(rules, buffers, matcher) {}
+
+void RangeInspector::start_range(std::uint64_t url_hash, Position offset) {
+  const Inspection& inspection = matcher_.get_inspection();
+  if (!inspection.has_row() || !inspection.has_packet) return;
+  if (const Row file = files_.find_file(inspection, hash_file_name(inspection.packet, url_hash))) {
+    const FlowKey quota_key = file->make_quota_key();
+    buffers_.load(file->get_owner(quota_key), BlobKind::kHeldRanges, held_.intervals);
+    if (get_prefix_size() >= offset) return;
+  }
+  open_responses_.report_responses(url_hash);
+}
 
 // The response is still inspected by itself at a file's limit, so `limit_action` does not apply.
 void RangeInspector::inspect_part(const RangePart& part) {
@@ -51,45 +52,33 @@ void RangeInspector::inspect_part(const RangePart& part) {
 }
 
 void RangeInspector::join_part(Inspection& inspection, RangePart part) {
-  const Packet& packet = inspection.packet;
   const std::uint64_t url_hash = hash_request_url(part.response.get_request_details());
   const Position limit = std::min(part.content.file_size, settings_.body_depth);
   part.bytes = part.bytes.substr(0, std::max<Position>(limit - part.offset, 0));
   if (part.bytes.empty() || !inspection.has_row() || url_hash == 0) return;
-  // The server's address is left out, since a host may have several.
-  const unsigned service = packet.get_source_port() * 2U + static_cast<unsigned>(packet.direction);
-  const Row file = files_.find_or_create_file(inspection, url_hash ^ service);
+  const Row file =
+      files_.find_or_create_file(inspection, hash_file_name(inspection.packet, url_hash));
   if (!file) return inspection.record_limit(&Counters::buffer_limit_hits);
   const FlowKey quota_key = file->make_quota_key();
   const BufferOwner owner = file->get_owner(quota_key);
   buffers_.load(owner, BlobKind::kHeldRanges, held_.intervals);
-  buffers_.load(owner, BlobKind::kReportedMatches, reported_rule_hashes_);
-  const Position old_size = std::min(get_prefix_size(), part.offset);
-  if (!store_part(file, owner, part)) {
+  matches_.load_records(owner, part);
+  const bool has_room = update_version(*file, owner, part);
+  const Position old_size = get_prefix_size();
+  const bool fills_gap =
+      part.offset <= old_size && held_.overlaps({old_size, part.get_range().end + 1});
+  if (!has_room || !store_part(file, owner, part)) {
     inspection.record_limit(&Counters::buffer_limit_hits);
     return files_.erase_file(file);
   }
-  record_matches(*file, part, part.first_match_index);
-
-  const Position size = get_prefix_size();
-  const bool joins_responses = part.content.range.begin > 0 || size > part.get_range().end;
-  if (joins_responses && part.offset < size) {
-    // The bytes that one response has delivered from offset 0 have had their alerts.
-    const std::size_t own_match_count = matcher_.get_matches().size();
-    std::size_t first_index = own_match_count;
-    bool is_inspected = inspect_prefix(file, owner, part, old_size);
-    record_matches(*file, part, first_index);
-    remove_repeated_matches(part, first_index);
-
-    first_index = matcher_.get_matches().size();
-    is_inspected = is_inspected && inspect_prefix(file, owner, part, size);
-    remove_repeated_matches(part, first_index);
-    record_matches(*file, part, first_index);
-    if (matcher_.get_matches().size() > own_match_count) replay_matches(part);
-    if (!is_inspected) return files_.erase_file(file);
-  }
-  if (size >= limit && file->dropped_range.is_empty()) return files_.erase_file(file);
-  buffers_.store(owner, BlobKind::kReportedMatches, reported_rule_hashes_);
+  matches_.remove_anticipated_matches();
+  const bool is_inspected = match_file(file, owner, part, old_size);
+  matches_.record_matches(fills_gap ? std::optional(old_size) : std::nullopt);
+  // The client may still request the bytes that were dropped, or that it has in another version.
+  const bool is_finished =
+      get_prefix_size() >= limit && !matches_.has_drop_match() && file->has_mixed_versions == 0;
+  if (!is_inspected || is_finished) return files_.erase_file(file);
+  if (!matches_.store_records(owner)) inspection.record_limit(&Counters::buffer_limit_hits);
 }
 
 Position RangeInspector::get_prefix_size() const {
@@ -97,41 +86,79 @@ Position RangeInspector::get_prefix_size() const {
   return prefix != nullptr ? prefix->end : 0;
 }
 
-void RangeInspector::load_bytes(const BufferOwner& owner, Range range) {
-  bytes_.resize(range.get_size());
-  buffers_.copy_held(owner, held_, range, bytes_.data());
+// Discards the bytes of earlier versions from the offset of `part` on, if it shows that the file
+// has changed. A client may still append it to the bytes before it. Returns false at the quota's
+// limit.
+bool RangeInspector::update_version(PartialFile& file, const BufferOwner& owner,
+                                    const RangePart& part) {
+  const VersionChange change = validators_.add_response(owner, part.server, part.response);
+  const bool has_conflict = buffers_.conflicts_with_held(owner, held_, part.offset, part.bytes);
+  buffers_.load(owner, kStaleRangesBlob, stale_.intervals);
+  if (change != VersionChange::kNone || (has_conflict && !stale_.overlaps(part.get_range()))) {
+    stale_ = held_;
+  }
+  if (change == VersionChange::kReplaced || has_conflict) {
+    RangeSet discarded = stale_;
+    discarded.remove({0, part.offset});
+    if (!buffers_.release_ranges(owner, held_, discarded.intervals)) return false;
+    stale_.remove({part.offset, kUnbounded});
+    matches_.erase_records(discarded);
+    file.inspected_size = file.recorded_size = 0;
+  }
+  if (stale_.intervals.size() < kMaxStaleRangeCount) stale_.remove(part.get_range());
+  if (!stale_.is_empty()) file.has_mixed_versions = 1;
+  return buffers_.store(owner, kStaleRangesBlob, stale_.intervals);
 }
 
 // Returns false if the quota has no room.
 bool RangeInspector::store_part(const Row& file, const BufferOwner& owner, const RangePart& part) {
-  const std::uint64_t etag_hash = hash_etag(part.response);
-  const bool has_other_etag =
-      etag_hash != 0 && file->etag_hash != 0 && etag_hash != file->etag_hash;
-  if (etag_hash != 0) file->etag_hash = etag_hash;
-  if (has_other_etag || buffers_.conflicts_with_held(owner, held_, part.offset, part.bytes)) {
-    // The file has changed. A client may still append the part to the bytes before it.
-    load_bytes(owner, {0, std::min(get_prefix_size(), part.offset)});
-    buffers_.load(owner, BlobKind::kRetainedBytes, head_);
-    buffers_.erase_all(owner);
-    buffers_.store(owner, BlobKind::kRetainedBytes, head_);
-    held_.intervals.clear();
-    reported_rule_hashes_.clear();
-    file->inspected_size = 0;
-    file->dropped_range = file->dropped_range.intersect({0, part.offset});
-    if (!buffers_.hold(owner, held_, 0, bytes_)) return false;
-  }
-  // The client requests dropped bytes again, so the rule must match again.
-  if (file->dropped_range.overlaps(part.get_range())) {
-    file->inspected_size = 0;
-    std::erase_if(reported_rule_hashes_, [&](std::uint64_t rule_hash) {
-      const auto index = rules_.find_stream_rule(rule_hash & kRuleKeyMask);
-      return !index || rules_.get_rule(*index).action == Action::kDrop;
-    });
-  }
   const std::string_view head = part.offset == 0 ? part.response.get_head() : "";
+  if (part.offset == 0) file->head_flow_id = part.flow_id;
   return files_.reclaim_bytes(file, std::ssize(head) + std::ssize(part.bytes)) &&
          (head.empty() || buffers_.store(owner, BlobKind::kRetainedBytes, head)) &&
          buffers_.hold(owner, held_, part.offset, part.bytes);
+}
+
+// Adds the matches that need bytes of other responses. `old_size` is the size of the file's prefix
+// without `part`. Returns false, having counted it, at a limit.
+bool RangeInspector::match_file(const Row& file, const BufferOwner& owner, const RangePart& part,
+                                Position old_size) {
+  using enum FileMatches::MatchEnd;
+  const Range range = part.get_range();
+  const Position size = get_prefix_size();
+  const bool repeats_later_match = matches_.repeats_match(/*needs_later_bytes=*/true);
+  const bool needs_later_bytes = size > range.end && (size > old_size || repeats_later_match);
+  // A response from offset 0 has had the matches of its bytes by itself.
+  const bool needs_earlier_bytes = part.content.range.begin > 0 || part.response.has_byteranges();
+  if (range.begin >= size || (!needs_earlier_bytes && !needs_later_bytes)) return true;
+
+  bool is_inspected = true;
+  // Returns the index of the first new match.
+  const auto inspect_until = [&](Position end) {
+    const std::size_t first_index = matcher_.get_matches().size();
+    is_inspected = is_inspected && inspect_prefix(file, owner, part, end);
+    return first_index;
+  };
+  if (file->recorded_size < old_size) {
+    matches_.adopt_matches(inspect_until(old_size), {file->recorded_size, old_size},
+                           file->head_flow_id);
+  }
+  if (file->inspected_size > range.begin &&
+      (repeats_later_match || matches_.repeats_match(/*needs_later_bytes=*/false))) {
+    file->inspected_size = 0;
+  }
+  matches_.filter_matches(inspect_until(range.begin), kBeforePart);
+  if (needs_earlier_bytes) {
+    matches_.filter_matches(inspect_until(range.end), kInPart);
+  } else {
+    matches_.adopt_matches(inspect_until(range.end), range, part.flow_id);
+  }
+  if (needs_later_bytes) {
+    matches_.filter_matches(inspect_until(size), size > old_size ? kAfterGap : kAfterPart);
+  }
+  file->recorded_size = size;
+  matches_.replay_matches();
+  return is_inspected;
 }
 
 // Extends the file's body to the offset `end`. Returns false, having counted it, at a limit.
@@ -140,10 +167,13 @@ bool RangeInspector::inspect_prefix(const Row& file, const BufferOwner& owner,
   if (end <= file->inspected_size) return true;
   buffers_.load(owner, BlobKind::kRetainedBytes, head_);
   const std::string_view head(head_.data(), head_.size());
-  load_bytes(owner, {file->inspected_size, end});
+  bytes_.resize(end - file->inspected_size);
+  buffers_.copy_held(owner, held_, {file->inspected_size, end}, bytes_.data());
   files_.reclaim_bytes(file, std::ssize(head) + std::ssize(bytes_));
-  const BodyPart body{bytes_, end >= part.content.file_size, part.stream_range};
-  stream_.load_file_state(matcher_.get_inspection(), owner);
+  BodyPart body{bytes_, end >= part.content.file_size, part.stream_range};
+  // RuleActions must test the flowbits of later bytes after the changes of even a one-byte part.
+  if (end > part.get_range().end && !body.range.is_empty()) ++body.range.end;
+  stream_.load_owner_state(matcher_.get_inspection(), owner);
   stream_.charge_copied_bytes(std::ssize(bytes_));
   if (file->inspected_size == 0) {
     stream_.start_parser(Parser::kHttp);
@@ -159,46 +189,6 @@ bool RangeInspector::inspect_prefix(const Row& file, const BufferOwner& owner,
   stream_.store_state();
   file->inspected_size = end;
   return !stream_.has_failed();
-}
-
-// Records the Matcher's matches from `first_index` on.
-void RangeInspector::record_matches(PartialFile& file, const RangePart& part,
-                                    std::size_t first_index) {
-  for (const Match& match : std::span(matcher_.get_matches()).subspan(first_index)) {
-    const Rule& rule = matcher_.get_rule(match);
-    if (rule.action == Action::kDrop) {
-      const Range range = part.get_range();
-      const Range earlier = file.dropped_range.is_empty() ? range : file.dropped_range;
-      file.dropped_range = {std::min(earlier.begin, range.begin), std::max(earlier.end, range.end)};
-    }
-    if (std::ranges::count(reported_rule_hashes_, rule.text_hash) == 0) {
-      reported_rule_hashes_.push_back(rule.text_hash);
-    }
-  }
-}
-
-// The file's earlier matches may have passed another flow, or set its flowbits.
-void RangeInspector::replay_matches(const RangePart& part) {
-  for (const std::uint64_t rule_hash : reported_rule_hashes_) {
-    const auto index = rules_.find_stream_rule(rule_hash & kRuleKeyMask);
-    if (!index || !is_replayable(rules_.get_rule(*index))) continue;
-    matcher_.get_matches().push_back(
-        {*index, MatchSource::kTransaction, part.stream_range, {}, Repetition::kReported});
-  }
-}
-
-// Removes the matches from `first_index` on that the file or `part` has already had.
-void RangeInspector::remove_repeated_matches(const RangePart& part, std::size_t first_index) {
-  std::vector<Match>& matches = matcher_.get_matches();
-  const auto earlier = std::span(matches).first(first_index).subspan(part.first_match_index);
-  const auto is_repeated = [&](const Match& match) {
-    const Rule& rule = matcher_.get_rule(match);
-    const bool counts_once = rule.action != Action::kDrop || rule.has_rate_condition();
-    return std::ranges::count(earlier, match.rule_index, &Match::rule_index) != 0 ||
-           (counts_once && std::ranges::count(reported_rule_hashes_, rule.text_hash) != 0);
-  };
-  const auto first = matches.begin() + static_cast<std::ptrdiff_t>(first_index);
-  matches.erase(std::remove_if(first, matches.end(), is_repeated), matches.end());
 }
 
 }  // namespace chainkeeper::ids

@@ -10,17 +10,21 @@
 #include <vector>
 
 #include "body_inspector.h"
+#include "file_matches.h"
+#include "file_validators.h"
+#include "open_responses.h"
 #include "partial_files.h"
 
 namespace chainkeeper::ids {
 
-class RangeInspector {
+class RangeInspector : public RangeHandler {
  public:
   RangeInspector(TableSetup& setup, const Settings& settings, const RuleSet& rules,
-                 QuotaTable& quotas, BufferStore& buffers, Matcher& matcher,
+                 QuotaTable& quotas, BufferStore& buffers, FlowTable& flows, Matcher& matcher,
                  ProtocolCounters& counters);
 
-  void inspect_part(const RangePart& part);
+  void start_range(std::uint64_t url_hash, Position offset) override;
+  void inspect_part(const RangePart& part) override;
   void release_subscriber(const IpAddress& subscriber) { files_.release_subscriber(subscriber); }
 
  private:
@@ -28,16 +32,14 @@ class RangeInspector {
 
   void join_part(Inspection& inspection, RangePart part);
   Position get_prefix_size() const;
-  void load_bytes(const BufferOwner& owner, Range range);
+  bool update_version(PartialFile& file, const BufferOwner& owner, const RangePart& part);
   bool store_part(const Row& file, const BufferOwner& owner, const RangePart& part);
+  bool match_file(const Row& file, const BufferOwner& owner, const RangePart& part,
+                  Position old_size);
   bool inspect_prefix(const Row& file, const BufferOwner& owner, const RangePart& part,
                       Position end);
-  void record_matches(PartialFile& file, const RangePart& part, std::size_t first_index);
-  void replay_matches(const RangePart& part);
-  void remove_repeated_matches(const RangePart& part, std::size_t first_index);
 
   const Settings& settings_;
-  const RuleSet& rules_;
   BufferStore& buffers_;
   Matcher& matcher_;
   PartialFiles files_;
@@ -45,10 +47,13 @@ class RangeInspector {
   ParserStream stream_;
   BodyInspector bodies_;
   HttpMessage message_;
+  OpenResponses open_responses_;
+  FileValidators validators_;
 
   // These describe the current file.
   RangeSet held_;
-  std::vector<std::uint64_t> reported_rule_hashes_;
+  RangeSet stale_;  // The held bytes that may be of an earlier version.
+  FileMatches matches_;
   std::vector<char> head_;
   std::string bytes_;
 };

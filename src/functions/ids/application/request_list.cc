@@ -64,6 +64,15 @@ std::string_view RequestList::find_details(std::uint32_t stream_id) const {
   return {};
 }
 
+std::uint32_t RequestList::find_max_stream_id() const {
+  std::uint32_t max_id = 0;
+  for (FieldReader reader(bytes_); reader.has_bytes(); reader.read_vector(1)) {
+    const ByteView id_bytes = get_text_bytes(reader.read_bytes(sizeof(max_id)));
+    max_id = std::max(max_id, load_unaligned<std::uint32_t>(id_bytes.data()));
+  }
+  return max_id;
+}
+
 void RequestList::erase_request(std::uint32_t stream_id) {
   const std::string_view details = find_details(stream_id);
   if (details.empty()) return;

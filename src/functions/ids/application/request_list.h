@@ -22,6 +22,9 @@ class RequestList {
 
   void erase_request(std::uint32_t stream_id);
 
+  // Returns 0 if the list is empty.
+  std::uint32_t find_max_stream_id() const;
+
  private:
   std::string& bytes_;
 };
