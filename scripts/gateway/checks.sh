@@ -180,16 +180,29 @@ check_download_through_planned_stop() {
   report curl "$(describe_download) down and up"
 }
 
+# get_max_wait_seconds EVENT_COUNT: prints the longest wait for a stamp that a packets_delayed event
+# after the first EVENT_COUNT reports, or 0.
+get_max_wait_seconds() {
+  list_events packets_delayed | jq --slurp --argjson first "$1" '
+    def parse_time: (.[:19] + "Z" | fromdate) + ("0" + .[19:26] | tonumber);
+    [0, (.[$first:][] | select(.before_stamp) | (.until | parse_time) - (.since | parse_time))] | max'
+}
+
 check_rate_limit() {
-  local direction result rates=() port=5200
+  local direction result event_count rates=() port=5200
   add_subscriber $plan_subscriber
   for direction in "" --reverse; do
     start_iperf_server $((++port))
+    event_count=$(list_events packets_delayed | wc -l)
+    # UDP, because TCP's rate behind a policer depends on the host's congestion control and jitter.
     result=$(run_in handsets iperf3 --client "$server_address" --port $port --bind $plan_subscriber \
-      --time 6 --json $direction) || fail "iperf3 $direction: $result"
-    # The policer's bound is burst + rate * time. TCP, with its headers, gets somewhat less.
+      --udp --bitrate $((2 * plan_bits_per_second)) --length 600 --window 2M --time 6 --json $direction) ||
+      fail "iperf3 $direction: $result"
+    # The policer's bound is burst + rate * (time + 2 * wait). The headers take 4.5% of that.
     jq --exit-status --argjson rate $plan_bits_per_second --argjson burst $plan_burst_bits \
-      '.end.sum_received | .bytes * 8 <= $burst + $rate * .seconds and .bits_per_second >= 0.7 * $rate' \
+      --argjson wait "$(get_max_wait_seconds "$event_count")" \
+      '([.end | .sum_sent, .sum_received | .seconds] | max + 2 * $wait) as $seconds | .end.sum_received
+      | .bytes * 8 <= $burst + $rate * $seconds and .bits_per_second >= 0.8 * $rate' \
       <<<"$result" >/dev/null || fail "iperf3 $direction is not held to 20 Mbit/s: $(jq -c .end.sum_received <<<"$result")"
     rates+=("$(jq '.end.sum_received.bits_per_second / 1e5 | round / 10' <<<"$result")")
   done

@@ -1,4 +1,4 @@
-# Two tests fail now and then on a slow machine
+# Three tests fail now and then on a slow machine
 
 **Found by** repeating the tests on real processes beside heavy load, after a CI run of 54d92a3 failed. The end of that run's log
 did not name the failed test, so `scripts/test` now repeats each failure last.
@@ -13,3 +13,9 @@ end on, and delays may cover at most a fifth of the leases entirely.
 
 **`limits_test`** killed the store node when it had printed its ID, and a thread had not always written the warnings by then. It now reads
 the log up to the line that follows them.
+
+**`GatewayDemo`** required 14 Mbit/s of one TCP connection on a plan of 20 Mbit/s. With 20 to 40% of CPU steal it got 6 to 11 in six
+runs, and 8 to 17 with 2b51db1: the host's congestion control, BBR, backs off behind a policer with jitter.
+
+*Fix.* It sends UDP at twice the rate and requires 16 Mbit/s. The upper bound is unchanged unless the cluster reports a wait, and then
+it is the documented one. It passed 24 of 24 runs under such load.
