@@ -1,4 +1,4 @@
-# Three tests fail now and then on a slow machine
+# Tests fail now and then on a slow machine
 
 **Found by** repeating the tests on real processes beside heavy load, after a CI run of 54d92a3 failed. The end of that run's log
 did not name the failed test, so `scripts/test` now repeats each failure last.
@@ -8,8 +8,8 @@ did not name the failed test, so `scripts/test` now repeats each failure last.
 *Cause.* It required an answer 50 ms after the client had received a lease's first packet. If the cluster still reported a delay that
 spanned the handover then, the documented status is 3. A stall of 100 ms in any partition was enough.
 
-*Fix.* No look-up at the original times may be wrong, as before. A time inside a reported delay must be answered from that delay's
-end on, and delays may cover at most a fifth of the leases entirely.
+*Fix.* Status 3 is accepted only if a reported delay spans both the handover and the look-up's time, and for under half of the look-ups.
+A first repair moved the times out of every delay. An independent model-run review showed that it excused too much and still failed.
 
 **`limits_test`** killed the store node when it had printed its ID, and a thread had not always written the warnings by then. It now reads
 the log up to the line that follows them.
@@ -19,3 +19,8 @@ runs, and 8 to 17 with 2b51db1: the host's congestion control, BBR, backs off be
 
 *Fix.* It sends UDP at twice the rate and requires 16 Mbit/s. The upper bound is unchanged unless the cluster reports a wait, and then
 it is the documented one. It passed 24 of 24 runs under such load.
+
+**`GatewayDemo`'s `traceroute --icmp`** showed no third hop in about 1% of runs. The replies had arrived intact. `strace` showed traceroute in a
+loop of `POLLERR` with an empty error queue: Linux queues an ICMP error before it sets the socket's error. Each hop now has its own process.
+
+**`saturation_test`** starts 96 nodes on all CPUs, which stalled the tests beside it. It now runs alone.

@@ -47,8 +47,12 @@ check_ping() {
 check_traceroute() {
   local protocol hops expected_hops="100.64.0.1 $1 $server_address"
   for protocol in "" --icmp --tcp; do
-    hops=$(run_in handsets traceroute -n -q 1 -N 1 -m 5 -w 10,0,0 $protocol "$server_address" |
-      awk 'NR > 1 {print $2}' | xargs)
+    # One process per hop: Linux can set a socket's error after traceroute has read it, and
+    # traceroute then reads no further reply. The process ID, 1, is the probes' ICMP identifier.
+    hops=$(for ttl in 1 2 3; do
+      run_in handsets unshare --pid --fork traceroute -n -q 1 -f $ttl -m $ttl -w 10,0,0 $protocol \
+        "$server_address" | awk 'NR > 1 {print $2}'
+    done | xargs)
     [[ $hops =~ ^$expected_hops$ ]] || fail "traceroute $protocol shows $hops, expected $expected_hops"
   done
   report traceroute "UDP, ICMP and TCP: $hops"

@@ -23,8 +23,6 @@ from .deployment import DeploymentTest
 LEASE_SECONDS = 0.8
 SEND_INTERVAL_SECONDS = 0.05
 MAX_CLOCK_OFFSET_SECONDS = 0.05
-TIME_RESOLUTION_SECONDS = 2e-6
-MIN_ANSWERED_LEASE_FRACTION = 0.8
 PARTITION_COUNT = 2
 UNKNOWN = "unknown"
 
@@ -42,13 +40,6 @@ udp_timeout = "{round(LEASE_SECONDS * 1000)}ms"
 """
 
 
-class Delay(NamedTuple):
-    """A packet that left between the two times may be an earlier holder's."""
-
-    start_seconds: float
-    end_seconds: float
-
-
 class Translation(NamedTuple):
     """The lease started between the two times."""
 
@@ -57,16 +48,23 @@ class Translation(NamedTuple):
     send_seconds: float
     receive_seconds: float
 
-    def list_certain_times(self, delays: Sequence[Delay] = ()) -> list[float]:
-        """Returns the first and the last time outside `delays` that must be in the lease, if any
-        must."""
+    def list_certain_times(self) -> list[float]:
+        """Returns the first and the last time that must be in the lease, if any must."""
         first = self.receive_seconds + MAX_CLOCK_OFFSET_SECONDS
         last = self.send_seconds + LEASE_SECONDS - MAX_CLOCK_OFFSET_SECONDS
-        for start, end in sorted(delays):
-            first = end if start < first < end else first
-        for start, end in sorted(delays, key=lambda delay: -delay.end_seconds):
-            last = start if start < last < end else last
         return [first, last] if first < last else []
+
+
+class Delay(NamedTuple):
+    """A packet that left between the two times may have been sent at the first."""
+
+    start_seconds: float
+    end_seconds: float
+
+    def spans_handover(self, translation: Translation, seconds: float) -> bool:
+        """Returns whether a packet of the previous holder may have left at `seconds`."""
+        return (self.start_seconds - MAX_CLOCK_OFFSET_SECONDS <= translation.receive_seconds
+                and seconds < self.end_seconds)
 
 
 class Answer(NamedTuple):
@@ -127,31 +125,39 @@ class PortRecordTest(DeploymentTest):
         return Answer(lease["subscriber_ip"], datetime.fromisoformat(lease["start"]).timestamp())
 
     def read_delays(self, directories: list[Path]) -> list[Delay]:
+        """Returns the reported delays. Those that overlap are one."""
         events = parse_json_lines(self.run_command(
             "events", "--type=packets_delayed",
             *(f"--events-dir={directory}" for directory in directories)))
-        return [Delay(datetime.fromisoformat(event["since"]).timestamp(),
-                      datetime.fromisoformat(event["until"]).timestamp() + TIME_RESOLUTION_SECONDS)
-                for event in events]
-
-    def list_queries(self, delays: Sequence[Delay] = ()) -> list[tuple[Translation, float]]:
-        return [(translation, seconds) for translation in self.translations
-                for seconds in translation.list_certain_times(delays)]
+        delays: list[Delay] = []
+        for event in sorted(events, key=lambda event: event["since"]):
+            start, end = (datetime.fromisoformat(event[key]).timestamp()
+                          for key in ("since", "until"))
+            if delays and start <= delays[-1].end_seconds:
+                start, previous_end = delays.pop()
+                end = max(end, previous_end)
+            delays.append(Delay(start, end))
+        return delays
 
     def count_answers(self, directories: list[Path], delays: Sequence[Delay] = ()) -> Counter[str]:
-        """Looks up both ends of every lease, and counts right, unknown and wrong answers."""
-        queries = self.list_queries(delays)
+        """Looks up both ends of every lease, and counts right, unknown and wrong answers. An
+        unknown one counts as delayed if one of `delays` spans the handover and its time."""
+        queries = [(translation, seconds) for translation in self.translations
+                   for seconds in translation.list_certain_times()]
         with ThreadPoolExecutor(4) as executor:
             answers = executor.map(
                 lambda query: self.look_up_holder(directories, query[0].endpoint, query[1]),
                 queries)
         counts: Counter[str] = Counter()
         max_offset = 0.0
-        for (translation, _), (holder, start_seconds) in zip(queries, answers):
+        for (translation, seconds), (holder, start_seconds) in zip(queries, answers):
             if holder == translation.subscriber:
                 counts["right"] += 1
                 max_offset = max(max_offset, translation.send_seconds - start_seconds,
                                  start_seconds - translation.receive_seconds)
+            elif holder == UNKNOWN and any(delay.spans_handover(translation, seconds)
+                                           for delay in delays):
+                counts["delayed"] += 1
             else:
                 counts[UNKNOWN if holder == UNKNOWN else "wrong"] += 1
         print(f"\n{[directory.name for directory in directories]}: {dict(counts)}; the stamps of "
@@ -166,13 +172,9 @@ class PortRecordTest(DeploymentTest):
         partial_counts = [self.count_answers([directory]) for directory in directories]
         for counts in partial_counts:
             self.assertEqual(counts.keys(), {"right", UNKNOWN})
-        self.assertNotIn("wrong", self.count_answers(directories))
-        # A fault or a starved process can delay packets across a handover. The answer must then be
-        # right from the end of that delay on.
-        delays = self.read_delays(directories)
-        self.assertEqual(self.count_answers(directories, delays).keys(), {"right"})
-        self.assertGreater(len(self.list_queries(delays)),
-                           MIN_ANSWERED_LEASE_FRACTION * len(self.list_queries()))
+        counts = self.count_answers(directories, self.read_delays(directories))
+        self.assertEqual(counts.keys() - {"delayed"}, {"right"})
+        self.assertGreater(counts["right"], counts["delayed"])
         for offset_seconds in -86_400, 150 * 86_400:
             self.assertEqual(self.look_up_holder(directories, self.translations[-1].endpoint,
                                                  time.time() + offset_seconds).holder, UNKNOWN)
