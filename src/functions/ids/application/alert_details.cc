@@ -67,6 +67,19 @@ void add_detail(std::string& details, Detail detail, std::string_view value) {
   append_vector(details, 2, value.substr(0, kMaxDetailBytes));
 }
 
+std::string prepend_path_detail(std::string_view path, std::string_view details) {
+  std::string result(1, static_cast<char>(Detail::kHttpPath));
+  append_vector(result, 2, path.substr(0, UINT16_MAX));
+  return result.append(details);
+}
+
+std::string_view take_path_detail(std::string_view& details) {
+  FieldReader reader(details);
+  if (static_cast<Detail>(reader.read_number(1)) != Detail::kHttpPath) return {};
+  read_detail_value(reader);
+  return take_bytes(details, details.size() - reader.get_rest().size());
+}
+
 std::string_view find_detail(std::string_view details, Detail detail) {
   for (FieldReader reader(details); reader.has_bytes();) {
     const bool is_found = static_cast<Detail>(reader.read_number(1)) == detail;

@@ -36,10 +36,17 @@ enum class Detail : std::uint8_t {
   kSshServerSoftware,
   kFileName,
   kHttpUrlHash,  // Replaces the host and the URL in a long RequestList. It has no EVE field.
+  kHttpPath,  // The uncut target without its query. It is first in its list, and has no EVE field.
 };
 
 // Appends the first 1,024 bytes of `value`, unless it is empty.
 void add_detail(std::string& details, Detail detail, std::string_view value);
+
+// Returns `details` after a kHttpPath with the first 65,535 bytes of `path`.
+std::string prepend_path_detail(std::string_view path, std::string_view details);
+
+// Removes a leading kHttpPath from `details`, and returns it with its header.
+std::string_view take_path_detail(std::string_view& details);
 
 // Returns no bytes if `details` lacks `detail`.
 std::string_view find_detail(std::string_view details, Detail detail);

@@ -1,6 +1,7 @@
 #include "body_inspector.h"
 
 #include <algorithm>
+#include <array>
 #include <span>
 
 #include "protocol_text.h"
@@ -130,6 +131,10 @@ bool BodyInspector::match_part(BodyPart& part) {
   is_last_ = body_->is_decided && !body_->is_raw;
   range_ = part.range;
   has_whole_text_ = false;
+  completes_file_buffer_ =
+      std::ranges::any_of(std::array{Buffer::kFileName, Buffer::kFileMagic}, [&](Buffer buffer) {
+        return !is_buffer_known(buffer, old_end_) && is_buffer_known(buffer, get_text_end());
+      });
   select_rules();
   for (std::size_t index = 0; index < stream_.pending_rules.size(); ++index) {
     PendingRule& pending = stream_.pending_rules[index];
@@ -304,14 +309,28 @@ bool BodyInspector::decode_part(BodyPart& part) {
   return stream_.charge_steps(new_size / kDecompressedBytesPerStep);
 }
 
+// Returns whether no byte after `text_end` changes `buffer`. A file exists from its first byte on.
+bool BodyInspector::is_buffer_known(Buffer buffer, Position text_end) const {
+  const Position file_size = body_->is_multipart || body_->is_raw ? 0 : text_end - body_->head_size;
+  return (buffer == Buffer::kFileName && file_size > 0) ||
+         (buffer == Buffer::kFileMagic && file_size >= kDescribedFileBytes);
+}
+
 // Lists the candidates as pending rules.
 void BodyInspector::select_rules() {
   const MessageRules& rules = transactions_.get_rules(Application::kHttp);
   Position begin = get_text_end() > old_end_ ? old_end_ - kOverlapBytes : get_text_end();
-  if (is_last_ && (body_->has_unlisted_rules || rules.needs_progress(Progress::kEnd))) {
+  const bool relists_rules = is_last_ && body_->has_unlisted_rules;
+  if (relists_rules ||
+      ((is_last_ || completes_file_buffer_) && rules.needs_progress(Progress::kEnd))) {
+    const bool selects_magic_rules =
+        relists_rules || (!body_->has_selected_magic_rules &&
+                          (is_last_ || is_buffer_known(Buffer::kFileMagic, get_text_end())));
+    body_->has_selected_magic_rules |= selects_magic_rules;
     HttpMessage* const message = load_whole_message();
-    if (message != nullptr) transactions_.select_rules(*message, Progress::kEnd);
-    if (body_->has_unlisted_rules) begin = 0;
+    if (message != nullptr)
+      transactions_.select_rules(*message, Progress::kEnd, !selects_magic_rules);
+    if (relists_rules) begin = 0;
   }
   transactions_.select_body_rules(load_text(std::max<Position>(begin, 0)).value_or(""));
   std::vector<PendingRule>& list = stream_.pending_rules;
@@ -336,7 +355,7 @@ void BodyInspector::select_rules() {
 
 // Returns whether the rule has matched.
 bool BodyInspector::advance_rule(PendingRule& pending) {
-  if (pending.status == PendingRule::kAwaitingEnd && is_last_) {
+  if (pending.status == PendingRule::kAwaitingEnd && (is_last_ || completes_file_buffer_)) {
     pending.status = PendingRule::kUntried;
   }
   if (pending.status > PendingRule::kSearching) return false;
@@ -344,6 +363,11 @@ bool BodyInspector::advance_rule(PendingRule& pending) {
   const std::optional<std::uint32_t> rule_index = rules_.find_stream_rule(pending.rule_key);
   if (!rule_index) return false;
   const Rule& rule = rules_.get_rule(*rule_index);
+  // Later bytes may set a flowbit that a rule on the file's name or type needs.
+  if (rule.progress == Progress::kEnd && !is_last_ && !stream_.passes_flow_tests(rule)) {
+    pending.status = PendingRule::kUntried;
+    return false;
+  }
   if (pending.status == PendingRule::kSearching) resume_rule(rule, pending);
   if (pending.status != PendingRule::kUntried || !try_rule(rule, pending)) return false;
   transactions_.add_match(*rule_index, *message_, range_);
@@ -378,6 +402,11 @@ bool BodyInspector::try_open_sections(const Rule& rule, PendingRule& pending) {
   for (std::size_t section_index = 0; section_index < rule.sections.size(); ++section_index) {
     const BufferSection& section = rule.sections[section_index];
     if (!grows_with_body(section.buffer)) continue;
+    if (is_buffer_known(section.buffer, get_text_end()) && !section.pattern.imports_variables()) {
+      HttpMessage* const message = load_whole_message();
+      if (message == nullptr || !transactions_.matches_section(section, *message)) return false;
+      continue;
+    }
     if (!is_searchable(section)) {
       needs_end = true;
       continue;

@@ -86,6 +86,7 @@ class BodyInspector {
   Range get_stored_range() const;
   void skip_in_other_text(const PendingRule& matched);
   bool decode_part(BodyPart& part);
+  bool is_buffer_known(Buffer buffer, Position text_end) const;
   void select_rules();
   bool advance_rule(PendingRule& pending);
   void resume_rule(const Rule& rule, PendingRule& pending);
@@ -110,7 +111,8 @@ class BodyInspector {
   HttpMessage* message_ = nullptr;  // Null until the stored head is parsed.
   bool has_whole_text_ = false;     // Whether message_ has.
   bool is_last_ = false;
-  bool is_truncated_ = false;  // By the limit or by a decoding error.
+  bool completes_file_buffer_ = false;  // The file's name or type has become known.
+  bool is_truncated_ = false;           // By the limit or by a decoding error.
   Range range_;
   Position old_end_ = 0;          // Of the text before this part.
   std::string_view text_suffix_;  // As much of the text as has been loaded.

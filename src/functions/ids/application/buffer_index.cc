@@ -98,6 +98,8 @@ void BufferIndex::add_rule(const Rule& rule, std::uint32_t rule_index) {
       MessageRules& rules = rules_[index][is_to_server];
       rules.last_progress = std::max(rules.last_progress, std::optional(rule.progress));
       rules.has_raw_body_rules |= matches_raw_body(rule);
+      rules.has_file_name_rules |=
+          std::ranges::count(rule.sections, Buffer::kFileName, &BufferSection::buffer) != 0;
       add_message_rule(choice, rule_index, is_http, rules);
     }
   }

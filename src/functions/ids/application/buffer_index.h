@@ -42,6 +42,7 @@ struct MessageRules {
   std::vector<std::uint32_t> unfiltered_rules;
   std::optional<Progress> last_progress;  // The latest that a rule needs. Nothing without rules.
   bool has_raw_body_rules = false;
+  bool has_file_name_rules = false;
 
   bool needs_progress(Progress progress) const { return last_progress >= progress; }
 };

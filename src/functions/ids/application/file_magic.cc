@@ -15,8 +15,6 @@
 namespace chainkeeper::ids {
 namespace {
 
-constexpr std::size_t kDescribedFileBytes = 1024;
-
 // Without a path, libmagic would also read files of the user, which differ between hosts.
 constexpr const char* kMagicDatabasePath = "/usr/share/misc/magic.mgc";
 

@@ -7,6 +7,9 @@
 
 namespace chainkeeper::ids {
 
+// Later bytes do not change a description.
+inline constexpr std::uint32_t kDescribedFileBytes = 1024;
+
 // Returns what `description` has cost its subscriber. libmagic stops at the first signature that
 // matches, after about 70 microseconds. All of them take 300, and those for text up to 700 more.
 inline std::int64_t count_description_steps(std::string_view description) {

@@ -45,9 +45,17 @@ void HttpInspector::start_body(std::uint32_t stream_id, const BodyPart& part) {
     load_peer();
     // A server's stream that has lost its message boundaries finds them again in this response.
     if (peer_.get_parser() == Parser::kNone) peer_.start_parser(Parser::kDetection);
+    std::string_view target = message_.get_value(Buffer::kHttpRawUri);
+    const bool needs_path =
+        transactions_.get_rules(Application::kHttp, /*is_to_server=*/false).has_file_name_rules;
+    const std::string_view summary = message_.summarize_request();
+    const bool is_listed =
+        RequestList(peer_.requests)
+            .add_request(stream_id, needs_path ? std::string_view(prepend_path_detail(
+                                                     take_until(target, '?'), summary))
+                                               : summary);
     // In HTTP/1, the responses from the missing one on would be framed by the wrong methods.
-    if (!RequestList(peer_.requests).add_request(stream_id, message_.summarize_request()) &&
-        stream_id == 0) {
+    if (!is_listed && (stream_id == 0 || needs_path)) {
       stream_.get_counters().record_message_limit(stream_.get_inspection());
     }
     peer_.store_state();

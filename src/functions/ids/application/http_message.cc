@@ -125,7 +125,9 @@ void HttpMessage::add_details(std::string& details) {
     add_detail(details, Detail::kHttpStatus, status_code_);
     std::string_view content_type = get_value(Buffer::kHttpContentType);
     add_detail(details, Detail::kHttpContentType, take_until(content_type, ';'));
-    details += request_details_;  // Last, because they may be cut.
+    std::string_view summary = request_details_;
+    take_path_detail(summary);
+    details += summary;  // Last, because they may be cut.
   }
 }
 
@@ -233,7 +235,8 @@ void HttpMessage::compute_body_values(Buffer buffer, Values& values) {
     values.add_view(*name);
   } else {
     std::string_view target =
-        is_request_ ? target_ : find_detail(request_details_, Detail::kHttpUrl);
+        is_request_ ? target_ : find_detail(request_details_, Detail::kHttpPath);
+    if (target.empty()) target = find_detail(request_details_, Detail::kHttpUrl);
     normalize_resource(split_request_target(take_until(target, '?')).resource, values.text);
     values.add_text();
   }

@@ -9,6 +9,8 @@ namespace {
 
 constexpr std::size_t kMaxLineBytes = 16 << 10;
 constexpr Position kLogBytesPerStep = 32;
+// Only a RequestList with paths is longer.
+constexpr Position kUnchargedRequestBytes = 32 << 10;
 
 constexpr std::size_t kListLengthBytes = 4;
 
@@ -63,6 +65,8 @@ void ParserStream::load_owner_state(Inspection& inspection, const BufferOwner& o
 }
 
 void ParserStream::store_state() {
+  if (std::ssize(requests) > kUnchargedRequestBytes)
+    charge_copied_bytes(std::ssize(requests) - kUnchargedRequestBytes);
   if (!has_failed_) {
     encode_state();
     if (new_blob_ != std::string_view(loaded_blob_.data(), loaded_blob_.size()) &&
@@ -110,6 +114,12 @@ void ParserStream::encode_state() {
   if (byterange_cursors.empty() && cancelled_streams.empty()) return;
   encode_state_list(byterange_cursors, new_blob_);
   encode_state_list(cancelled_streams, new_blob_);
+}
+
+bool ParserStream::passes_flow_tests(const Rule& rule) {
+  if (!rule.tests_flow_variables()) return true;
+  variables_.load(buffers_, *inspection_);
+  return variables_.passes_tests(rule);
 }
 
 void ParserStream::start_parser(Parser parser) {

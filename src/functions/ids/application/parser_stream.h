@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "../flow_variables.h"
 #include "../matcher.h"
 #include "content_decoder.h"
 #include "protocol_counters.h"
@@ -67,7 +68,8 @@ struct BodyState {
   std::uint8_t is_multipart : 1 = 0;
   std::uint8_t is_partial : 1 = 0;  // Other responses may have the rest of its file.
   std::uint8_t is_decided : 1 = 0;  // Its text has ended. Later bytes only join its file.
-  std::uint8_t reserved : 5 = 0;
+  std::uint8_t has_selected_magic_rules : 1 = 0;
+  std::uint8_t reserved : 4 = 0;
   bool has_unlisted_rules = false;  // The list of pending rules had no room for some.
   bool is_raw = false;  // The text has the body as it was sent. Another state decodes it.
 };
@@ -133,6 +135,9 @@ class ParserStream {
   // Returns the position of `rest`, which are the last of the new bytes.
   Position get_position(std::string_view rest) const { return end_position_ - std::ssize(rest); }
 
+  // Tests the flow's variables as they were before the inspected packet.
+  bool passes_flow_tests(const Rule& rule);
+
   // Discards the state of the previous parser. Parser::kNone leaves only raw inspection.
   void start_parser(Parser parser);
   void stop_dns_parser();
@@ -184,6 +189,7 @@ class ParserStream {
   Position end_position_ = 0;
   Parser parser_ = Parser::kNone;
   bool has_failed_ = false;
+  FlowVariables variables_;
   std::vector<char> loaded_blob_;
   std::string new_blob_;
   std::string joined_bytes_;

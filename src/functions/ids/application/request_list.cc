@@ -1,5 +1,7 @@
 #include "request_list.h"
 
+#include <algorithm>
+
 #include <xxhash.h>
 
 #include "alert_details.h"
@@ -13,7 +15,44 @@ constexpr std::size_t kMaxRequestListBytes = 22 << 10;
 constexpr std::size_t kLongRequestListBytes = 2048;
 constexpr std::size_t kRequestSummaryBytes = 240;
 constexpr std::size_t kShortRequestSummaryBytes = 11;
-constexpr std::size_t kRequestEntryHeaderBytes = sizeof(std::uint32_t) + 1;
+constexpr std::size_t kMaxListedPathBytes = 128 << 10;
+// This value of an entry's length byte means that a length of kLongLengthBytes follows.
+constexpr std::uint8_t kLongLengthMarker = 255;
+constexpr std::size_t kLongLengthBytes = 3;
+
+struct RequestEntry {
+  std::uint32_t stream_id = 0;
+  std::string_view details;
+  std::string_view bytes;  // With the header.
+};
+
+RequestEntry take_request_entry(std::string_view& list) {
+  FieldReader reader(list);
+  const auto stream_id = load_unaligned<std::uint32_t>(
+      get_text_bytes(reader.read_bytes(sizeof(std::uint32_t))).data());
+  const std::size_t length = reader.read_number(1);
+  const std::string_view details = length == kLongLengthMarker
+                                       ? reader.read_vector(kLongLengthBytes)
+                                       : reader.read_bytes(length);
+  return {stream_id, details, take_bytes(list, list.size() - reader.get_rest().size())};
+}
+
+RequestEntry find_request_entry(std::string_view list, std::uint32_t stream_id) {
+  while (!list.empty()) {
+    if (const RequestEntry entry = take_request_entry(list); entry.stream_id == stream_id)
+      return entry;
+  }
+  return {};
+}
+
+std::size_t count_path_bytes(std::string_view list) {
+  std::size_t byte_count = 0;
+  while (!list.empty()) {
+    std::string_view details = take_request_entry(list).details;
+    byte_count += take_path_detail(details).size();
+  }
+  return byte_count;
+}
 
 // Keeps the method, and the URL's hash if the response may be a range.
 std::string shorten_details(std::string_view details) {
@@ -42,42 +81,46 @@ std::uint64_t hash_request_url(std::string_view details) {
 }
 
 bool RequestList::add_request(std::uint32_t stream_id, std::string_view details) {
-  if (bytes_.size() >= kMaxRequestListBytes) return false;
+  std::string_view path = take_path_detail(details);
+  const std::size_t path_byte_count = path.empty() ? 0 : count_path_bytes(bytes_);
+  if (bytes_.size() - path_byte_count >= kMaxRequestListBytes) return false;
   if (details.empty()) return true;
-  const bool is_long = bytes_.size() >= kLongRequestListBytes;
-  bytes_ += get_text(get_bytes(stream_id));
+  const bool is_long = bytes_.size() - path_byte_count >= kLongRequestListBytes;
+  if (!is_long && details.size() <= kRequestSummaryBytes) path = {};
+  const bool has_room = path_byte_count + path.size() <= kMaxListedPathBytes;
+  if (!has_room) path = {};
   details = details.substr(0, kRequestSummaryBytes);
-  append_vector(bytes_, 1, is_long ? std::string_view(shorten_details(details)) : details);
-  return true;
+  const std::string short_details = is_long ? shorten_details(details) : "";
+  if (is_long) details = short_details;
+  bytes_ += get_text(get_bytes(stream_id));
+  if (path.empty()) {
+    append_vector(bytes_, 1, details);
+  } else {
+    bytes_ += static_cast<char>(kLongLengthMarker);
+    append_vector(bytes_, kLongLengthBytes, std::string(path).append(details));
+  }
+  return has_room;
 }
 
 bool RequestList::has_one_request() const {
-  return bytes_.size() == kRequestEntryHeaderBytes + find_details(0).size();
+  return !bytes_.empty() && find_request_entry(bytes_, 0).bytes.size() == bytes_.size();
 }
 
 std::string_view RequestList::find_details(std::uint32_t stream_id) const {
-  for (FieldReader reader(bytes_); reader.has_bytes();) {
-    const bool is_found = reader.read_bytes(sizeof(stream_id)) == get_text(get_bytes(stream_id));
-    const std::string_view details = reader.read_vector(1);
-    if (is_found) return details;
-  }
-  return {};
+  return find_request_entry(bytes_, stream_id).details;
 }
 
 std::uint32_t RequestList::find_max_stream_id() const {
   std::uint32_t max_id = 0;
-  for (FieldReader reader(bytes_); reader.has_bytes(); reader.read_vector(1)) {
-    const ByteView id_bytes = get_text_bytes(reader.read_bytes(sizeof(max_id)));
-    max_id = std::max(max_id, load_unaligned<std::uint32_t>(id_bytes.data()));
+  for (std::string_view list = bytes_; !list.empty();) {
+    max_id = std::max(max_id, take_request_entry(list).stream_id);
   }
   return max_id;
 }
 
 void RequestList::erase_request(std::uint32_t stream_id) {
-  const std::string_view details = find_details(stream_id);
-  if (details.empty()) return;
-  bytes_.erase(details.data() - bytes_.data() - kRequestEntryHeaderBytes,
-               kRequestEntryHeaderBytes + details.size());
+  const std::string_view entry = find_request_entry(bytes_, stream_id).bytes;
+  if (!entry.empty()) bytes_.erase(entry.data() - bytes_.data(), entry.size());
 }
 
 }  // namespace chainkeeper::ids

@@ -12,7 +12,8 @@ class RequestList {
  public:
   explicit RequestList(std::string& bytes) : bytes_(bytes) {}
 
-  // A long list keeps little more than the method, and a full one returns false.
+  // A long list keeps little more than the method, and a full one returns false. A leading
+  // Detail::kHttpPath is kept if the URL is not, and the result is false if it has no room.
   bool add_request(std::uint32_t stream_id, std::string_view details);
 
   bool has_one_request() const;  // In HTTP/1.

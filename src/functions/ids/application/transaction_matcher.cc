@@ -20,11 +20,12 @@ void TransactionMatcher::match_transaction(Transaction& transaction, Range range
   }
 }
 
-void TransactionMatcher::select_rules(Transaction& transaction, Progress last) {
+void TransactionMatcher::select_rules(Transaction& transaction, Progress last, bool omits_magic) {
   const MessageRules& rules = get_rules(transaction.get_application());
   candidates_ = rules.unfiltered_rules;
   for (const auto& [buffer, prefilter] : rules.prefilters) {
     if (get_progress(buffer) > last) break;
+    if (omits_magic && buffer == Buffer::kFileMagic) continue;
     for (const std::string_view value : load_values(transaction, buffer)) {
       prefilter.select_rules(value, literal_indexes_, candidates_);
     }

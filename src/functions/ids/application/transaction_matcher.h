@@ -33,7 +33,7 @@ class TransactionMatcher {
   const std::vector<std::uint32_t>& get_candidates() const { return candidates_; }
 
   // Replaces the candidates with those of the buffers up to `last`, apart from an HTTP body.
-  void select_rules(Transaction& transaction, Progress last);
+  void select_rules(Transaction& transaction, Progress last, bool omits_magic = false);
 
   void clear_candidates() { candidates_.clear(); }
 
