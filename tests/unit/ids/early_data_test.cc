@@ -213,6 +213,20 @@ TEST(IdsSecondSynAckTest, ReorderedDataAfterItsSynAckJoinsNoLaterConnection) {
             "..........");
 }
 
+// The server acknowledges the first SYN's data, and has forgotten it when the second SYN arrives.
+TEST(IdsSecondSynAckKnownIssueTest, ARepeatedClientSequenceNumberHidesNoRequest) {
+  for (const bool is_reset : {false, true}) {
+    Detector detector(kDropRules);
+    const Exchange first = make_exchange(1000, 200'000'000);
+    EXPECT_EQ(trace_packets(detector, {first.syn, first.syn_ack, first.head, first.tail}), "....");
+    if (is_reset) detector.send(first.client_reset);
+    Connection connection{.initial_sequences = {1000, 216'000'000}};
+    connection.open(detector);
+    const HarnessInput request = connection.make_next_segment(kOut, kEvilRequest);
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(detector.send(request).is_forwarded), "is_forwarded");
+  }
+}
+
 TEST(IdsSecondSynAckKnownIssueTest, ASynAckThatHarmlessDataHasOvertakenIsForwarded) {
   Detector detector(kDropRules);
   const Exchange lost = make_exchange(1000, 200'000'000);
