@@ -7,7 +7,8 @@
 - **Fix:** `FileMatches` records each match with the offsets that completed it, its flow, and the result of its tests. It takes effect
   again when those offsets are sent again. Any match of a joined part replays the earlier changes of flow variables, in the file's order.
 - **On the way:** Recording a gap's last offset let a client complete the file with a shorter range, which a random search found.
-  The record now has the first offset that the client lacks.
+  The record now has the first offset that the client lacks. ff3aa5e still dropped a passed file, because `pass` leaves the rest of its
+  range unstored. That match now also applies beyond a gap (`APassRuleAppliesBeyondTheBytesThatItLeavesUninspected`).
 - **Test:** `IdsFileRangeTest.ASignatureWithinOneRangeHasTheFlowbitOfAnEarlierRange`, `TheCloseOfAnInterruptedDownloadRepeatsNoAlert`,
   `ARateRuleCountsDownloadsWithDifferingBoundariesOnce`, `AnInactiveDropRuleHidesNoAlertOfALaterDownload`,
   `AJoinedFileKeepsEachChangeOfAFlowVariable` and `NoSequenceOfRangesFromMirrorsCompletesABlockedFile`.

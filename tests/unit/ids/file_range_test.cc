@@ -189,6 +189,16 @@ TEST(IdsFileRangeTest, APassRuleInAnEarlierRangeCancelsTheFilesDrop) {
   }
 }
 
+TEST(IdsFileRangeTest, APassRuleAppliesBeyondTheBytesThatItLeavesUninspected) {
+  Detector detector(kRangeDropRule +
+                    "\npass http any any -> any any (file.data; content:\"OK\"; sid:2;)");
+  RangeClient client{.detector = detector, .segment_size = 1};
+  EXPECT_TRUE(client.fetch_range("OK" + kRangeFile, 0, 5));
+  EXPECT_TRUE(client.fetch_range("OK" + kRangeFile, 5, 24));
+  EXPECT_TRUE(client.fetch_range("NO" + kRangeFile, 0, 5));
+  EXPECT_FALSE(client.fetch_range("NO" + kRangeFile, 5, 24));
+}
+
 TEST(IdsFileRangeTest, AnotherEtagDiscardsTheLaterBytes) {
   const std::string harmless = "....evil sister.......";
   Detector detector(kRangeDropRule);

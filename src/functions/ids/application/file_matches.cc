@@ -52,10 +52,10 @@ const Rule* FileMatches::find_rule(const Record& record) const {
   return index ? &rules_.get_rule(*index) : nullptr;
 }
 
-bool FileMatches::has_drop_match() const {
+bool FileMatches::has_match(Action action) const {
   return std::ranges::any_of(records_, [&](const Record& record) {
     const Rule* rule = find_rule(record);
-    return rule != nullptr && rule->action == Action::kDrop;
+    return rule != nullptr && rule->action == action;
   });
 }
 

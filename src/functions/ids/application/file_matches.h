@@ -33,7 +33,7 @@ class FileMatches {
   // Erases the records that may depend on the bytes at `offsets`.
   void erase_records(const RangeSet& offsets);
 
-  bool has_drop_match() const;
+  bool has_match(Action action) const;
 
   // Returns whether the part has completed a match before, with or without later bytes.
   bool repeats_match(bool needs_later_bytes) const;

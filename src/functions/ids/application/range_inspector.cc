@@ -75,8 +75,8 @@ void RangeInspector::join_part(Inspection& inspection, RangePart part) {
   const bool is_inspected = match_file(file, owner, part, old_size);
   matches_.record_matches(fills_gap ? std::optional(old_size) : std::nullopt);
   // The client may still request the bytes that were dropped, or that it has in another version.
-  const bool is_finished =
-      get_prefix_size() >= limit && !matches_.has_drop_match() && file->has_mixed_versions == 0;
+  const bool is_finished = get_prefix_size() >= limit && !matches_.has_match(Action::kDrop) &&
+                           file->has_mixed_versions == 0;
   if (!is_inspected || is_finished) return files_.erase_file(file);
   if (!matches_.store_records(owner)) inspection.record_limit(&Counters::buffer_limit_hits);
 }
@@ -130,7 +130,12 @@ bool RangeInspector::match_file(const Row& file, const BufferOwner& owner, const
   const bool needs_later_bytes = size > range.end && (size > old_size || repeats_later_match);
   // A response from offset 0 has had the matches of its bytes by itself.
   const bool needs_earlier_bytes = part.content.range.begin > 0 || part.response.has_byteranges();
-  if (range.begin >= size || (!needs_earlier_bytes && !needs_later_bytes)) return true;
+  if (!needs_earlier_bytes && !needs_later_bytes) return true;
+  if (range.begin >= size) {
+    // The bytes that follow a pass match in its flow are not inspected, and leave a gap.
+    if (matches_.has_match(Action::kPass)) matches_.replay_matches();
+    return true;
+  }
 
   bool is_inspected = true;
   // Returns the index of the first new match.
