@@ -41,8 +41,8 @@ AggregatePolicer::AggregatePolicer(SharedSetup& setup)
     expect_bucket(operation, now);
     return std::nullopt;
   });
-  setup.add_operation<ImportBucket>([this](const ImportBucket& operation, Time now) {
-    import_bucket(operation, now);
+  setup.add_operation<ImportBucket>([this](const ImportBucket& operation, Time) {
+    import_bucket(operation);
     return std::nullopt;
   });
   setup.add_operation<RefundAggregate>([this](const RefundAggregate& operation, Time now) {
@@ -60,6 +60,7 @@ AggregatePolicer::AggregatePolicer(SharedSetup& setup)
 void AggregatePolicer::declare_appended_tables(SharedSetup& setup) {
   reserved_tokens_.emplace(setup, "reserved_tokens");
   aggregate_credit_.emplace(setup, "aggregate_interval_debts", kDefaultMaxSharedRowCount);
+  import_capacities_.emplace(setup, "import_capacities");
 }
 
 Verdict AggregatePolicer::police_packet(const PolicePacket& operation, Time now) {
@@ -72,6 +73,8 @@ Verdict AggregatePolicer::police_packet(const PolicePacket& operation, Time now)
     bucket = *row;
     if (const std::uint64_t count = operation.backlog.lent_token_count; count > 0)
       bucket.add_tokens(count, operation.stamp_time);
+    if (const auto capacity = import_capacities_->find(key))
+      capacity->record_bucket(bucket, operation.stamp_time);
   }
   const bool is_lower_bound_exact =
       std::ranges::equal(get_bytes(bucket), get_bytes(operation.lower_bound));
@@ -102,13 +105,11 @@ Verdict AggregatePolicer::police_packet(const PolicePacket& operation, Time now)
 // Decides a packet for which the shard's bucket has too few tokens.
 Verdict AggregatePolicer::reserve_imported_tokens(const PolicePacket& operation, Time now) {
   const SubscriberKey key{operation.subscriber, operation.direction};
-  const auto expected = expected_imports_.find(key);
-  if (!expected) return Verdict::kOverSubscriberRate;
-  const auto reserved = reserved_tokens_->find_or_insert(key, expected.get_deadline());
-  if (*reserved + operation.byte_count > operation.lower_bound.get_limit().burst_byte_count)
-    return Verdict::kOverSubscriberRate;
+  const auto capacity = import_capacities_->find(key);
+  if (!capacity || capacity->byte_count < operation.byte_count) return Verdict::kOverSubscriberRate;
   if (!take_aggregate_tokens(operation, now)) return Verdict::kOverAggregateRate;
-  *reserved += operation.byte_count;
+  capacity->byte_count -= operation.byte_count;
+  *reserved_tokens_->find_or_insert(key, capacity.get_deadline()) += operation.byte_count;
   return Verdict::kAwaitsImport;
 }
 
@@ -130,18 +131,23 @@ bool AggregatePolicer::take_aggregate_tokens(const PolicePacket& operation, Time
 void AggregatePolicer::set_bucket_limit(const SetBucketLimit& operation, Time now) {
   const auto row = subscriber_buckets_.find(operation.key);
   if (!row) return;
+  const auto capacity = import_capacities_->find(operation.key);
+  if (capacity) capacity->record_bucket(*row, operation.stamp_time);
   row->set_limit(operation.lower_bound.get_limit(), operation.stamp_time);
+  if (capacity) capacity->record_bucket(*row, operation.stamp_time);
   row.set_deadline(
       get_inexact_deadline(operation.lower_bound, operation.stamp_time, kMaxRowIdleDuration, now));
 }
 
-std::optional<TokenBucket> AggregatePolicer::export_bucket(const ExportBucket& operation) {
+std::optional<ExportedBucket> AggregatePolicer::export_bucket(const ExportBucket& operation) {
+  const auto capacity = import_capacities_->find(operation.key);
+  const std::uint64_t import_capacity = capacity ? capacity->byte_count : 0;
   cancel_import(operation.key);
   const auto row = subscriber_buckets_.find(operation.key);
   if (!row) return std::nullopt;
   const TokenBucket bucket = *row;
   row.erase();
-  return bucket;
+  return ExportedBucket{bucket, import_capacity};
 }
 
 void AggregatePolicer::expect_bucket(const ExpectBucket& operation, Time now) {
@@ -154,24 +160,28 @@ void AggregatePolicer::expect_bucket(const ExpectBucket& operation, Time now) {
   cancel_import(operation.key);
   if (const auto expected = expected_imports_.insert(operation.key, deadline)) {
     *expected = operation.stamp_time;
+    *import_capacities_->insert(operation.key, deadline) = {UINT64_MAX, operation.stamp_time};
   }
 }
 
-void AggregatePolicer::import_bucket(const ImportBucket& operation, Time now) {
+void AggregatePolicer::import_bucket(const ImportBucket& operation) {
   const auto expected = expected_imports_.find(operation.key);
   if (!expected || *expected != operation.stamp_time) return;
   const std::uint64_t* reserved = reserved_tokens_->peek(operation.key);
-  const std::uint64_t surplus_count = count_surplus_tokens(
-      operation.exported_bucket, operation.lower_bound, reserved == nullptr ? 0 : *reserved, now);
-  cancel_import(operation.key);
+  const std::uint64_t surplus_count =
+      count_surplus_tokens(operation.exported_bucket, operation.lower_bound,
+                           reserved == nullptr ? 0 : *reserved, operation.stamp_time);
   const auto row = subscriber_buckets_.find(operation.key);
-  if (!row || row->get_limit() != operation.exported_bucket.get_limit()) return;
-  if (surplus_count > 0) row->add_tokens(surplus_count, now);
+  const auto capacity = import_capacities_->find(operation.key);
+  if (row && capacity && surplus_count > 0)
+    row->add_tokens(std::min(surplus_count, capacity->byte_count), capacity->stamp_time);
+  cancel_import(operation.key);
 }
 
 void AggregatePolicer::cancel_import(const SubscriberKey& key) {
   if (const auto expected = expected_imports_.find(key)) expected.erase();
   if (const auto reserved = reserved_tokens_->find(key)) reserved.erase();
+  if (const auto capacity = import_capacities_->find(key)) capacity.erase();
 }
 
 }  // namespace chainkeeper::rate_limiter

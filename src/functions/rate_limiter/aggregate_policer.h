@@ -58,11 +58,16 @@ struct PolicePacket {
   std::uint64_t get_shard_key() const { return get_plan_shard_key(plan, direction); }
 };
 
+struct ExportedBucket {
+  TokenBucket bucket;
+  std::uint64_t import_capacity = 0;  // For the tokens of an ImportBucket that has not arrived.
+};
+
 // An operation on a subscriber's bucket in the shard of `plan`.
 template <std::uint8_t Code>
 struct BucketOperation {
   static constexpr std::uint8_t kCode = Code;
-  using Result = TokenBucket;  // Only ExportBucket has one.
+  using Result = ExportedBucket;  // Only ExportBucket has one.
 
   PlanId plan{};
   SubscriberKey key;
@@ -97,8 +102,7 @@ struct RefundAggregate {
   }
 };
 
-// Returns by how many tokens `exact` exceeds `lower_bound` and `spent_count` together. The result
-// excludes the tokens for which `exact` has had no room until `now`.
+// Returns by how many tokens `exact` exceeds `lower_bound` and `spent_count` together at `now`.
 inline std::uint64_t count_surplus_tokens(const TokenBucket& exact, const TokenBucket& lower_bound,
                                           std::uint64_t spent_count, Time now) {
   const std::uint64_t count = exact.get_token_count(now);
@@ -113,13 +117,26 @@ class AggregatePolicer {
   void declare_appended_tables(SharedSetup& setup);
 
  private:
+  // The most tokens that a pending import can still add. The bucket would have discarded the rest
+  // if it had had them from the start, whatever limits have applied since.
+  struct ImportCapacity {
+    std::uint64_t byte_count = 0;
+    Time stamp_time;  // Of the last operation on the bucket.
+
+    void record_bucket(const TokenBucket& bucket, Time time) {
+      stamp_time = time;
+      byte_count =
+          std::min(byte_count, bucket.get_limit().burst_byte_count - bucket.get_token_count(time));
+    }
+  };
+
   Verdict police_packet(const PolicePacket& operation, Time now);
   bool take_aggregate_tokens(const PolicePacket& operation, Time now);
   Verdict reserve_imported_tokens(const PolicePacket& operation, Time now);
   void set_bucket_limit(const SetBucketLimit& operation, Time now);
-  std::optional<TokenBucket> export_bucket(const ExportBucket& operation);
+  std::optional<ExportedBucket> export_bucket(const ExportBucket& operation);
   void expect_bucket(const ExpectBucket& operation, Time now);
-  void import_bucket(const ImportBucket& operation, Time now);
+  void import_bucket(const ImportBucket& operation);
   void cancel_import(const SubscriberKey& key);
 
   AggregateBuckets aggregate_buckets_;
@@ -132,6 +149,7 @@ class AggregatePolicer {
   // The bytes with Verdict::kAwaitsImport since then.
   std::optional<Table<SubscriberKey, std::uint64_t>> reserved_tokens_;
   std::optional<BacklogCredit<PlanKey, IntervalDebts>> aggregate_credit_;
+  std::optional<Table<SubscriberKey, ImportCapacity>> import_capacities_;
 };
 
 }  // namespace chainkeeper::rate_limiter

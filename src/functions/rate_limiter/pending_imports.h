@@ -16,7 +16,13 @@ class PendingImports {
   // Requires the result of an ExportBucket.
   void import_bucket(const OperationResult& result, Context& context) {
     const auto move = result.get_operation<ExportBucket>();
-    const TokenBucket exported = result.get_result<ExportBucket>().value_or(move.lower_bound);
+    auto [exported, import_capacity] =
+        result.get_result<ExportBucket>().value_or(ExportedBucket{move.lower_bound});
+    // The exporting shard may not have received the tokens of the previous move.
+    if (const auto previous = imports_.find(move.key); previous && import_capacity > 0) {
+      exported.add_tokens(std::min(import_capacity, count_unspent_tokens(previous)),
+                          move.stamp_time);
+    }
     context.post(ImportBucket{.plan = move.next_plan,
                               .key = move.key,
                               .stamp_time = move.stamp_time,
@@ -24,16 +30,14 @@ class PendingImports {
                               .exported_bucket = exported});
     if (const auto row = imports_.find_or_insert(move.key)) {
       *row = {exported, move.lower_bound};
-      row.set_deadline(context.get_time() + kRetention);
+      row.set_deadline(move.stamp_time + kRetention);
     }
   }
 
   // Returns the final verdict for Verdict::kAwaitsImport.
   Verdict decide_packet(const PolicePacket& operation, Context& context) {
     const auto row = imports_.find({operation.subscriber, operation.direction});
-    if (row && row->exported_bucket.get_limit() == operation.lower_bound.get_limit() &&
-        count_surplus_tokens(row->exported_bucket, row->lower_bound, row->spent_count,
-                             operation.stamp_time) >= operation.byte_count) {
+    if (row && count_unspent_tokens(row) >= operation.byte_count) {
       row->spent_count += operation.byte_count;
       return Verdict::kPass;
     }
@@ -51,7 +55,15 @@ class PendingImports {
     std::uint64_t spent_count = 0;
   };
 
-  Table<SubscriberKey, Import> imports_;
+  using ImportTable = Table<SubscriberKey, Import>;
+
+  static std::uint64_t count_unspent_tokens(const ImportTable::Row& row) {
+    const Time move_time = row.get_deadline() - kRetention;
+    return count_surplus_tokens(row->exported_bucket, row->lower_bound, row->spent_count,
+                                move_time);
+  }
+
+  ImportTable imports_;
 };
 
 }  // namespace chainkeeper::rate_limiter

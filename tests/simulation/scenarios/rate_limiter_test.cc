@@ -37,11 +37,13 @@ class LimiterScenarioTest : public Scenario {
 
   // An aggregate passes 1 of 100 packets, so 99 kB of the subscriber's tokens remain. Returns the
   // drops among 99 packets after two plan changes that are `change_interval` apart.
-  std::uint64_t count_drops_after_plan_changes(Duration change_interval) {
+  std::uint64_t count_drops_after_plan_changes(Duration change_interval,
+                                               std::string_view intermediate_plan = "p0") {
     settings.shard_count = 16;
     Cluster& cluster = start_idle_cluster(R"(rate = "80bit/s"
 burst = "100kB"
 plan = [{name = "narrow", aggregate_rate = "80bit/s", aggregate_burst = 1500},
+        {name = "small", burst = "50kB", aggregate_rate = "100Mbit/s"},
         {name = "p0", aggregate_rate = "100Mbit/s"}, {name = "p1", aggregate_rate = "100Mbit/s"}]
 )");
     const auto set_plan = [&](std::string_view plan) {
@@ -54,7 +56,7 @@ plan = [{name = "narrow", aggregate_rate = "80bit/s", aggregate_burst = 1500},
     send_packets(cluster, 100, 1ms);
     cluster.run_for(500ms);
     EXPECT_EQ(count_drops("over_aggregate_rate"), 99U);
-    set_plan("p0");
+    set_plan(intermediate_plan);
     cluster.run_for(change_interval);
     set_plan("p1");
     cluster.run_for(500ms);
@@ -93,9 +95,12 @@ TEST_F(LimiterScenarioTest, ShortPauseOfAllStoreNodesDropsNoPacketBelowTheRate) 
 
 using LimiterKnownIssueTest = LimiterScenarioTest;
 
-TEST_F(LimiterKnownIssueTest, TwoPlanChangesWithinOneRoundTripKeepTheTokens) {
-  const std::uint64_t drop_count = count_drops_after_plan_changes(0ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 0U), "drop_count");
+TEST_F(LimiterScenarioTest, TwoPlanChangesWithinOneRoundTripKeepTheTokens) {
+  EXPECT_EQ(count_drops_after_plan_changes(0ms), 0U);
+}
+
+TEST_F(LimiterScenarioTest, PlanChangesWithinOneRoundTripApplyEachBurst) {
+  EXPECT_EQ(count_drops_after_plan_changes(0ms, "small"), 99U - 50U);
 }
 
 using PausedLeaderKnownIssueTest = LimiterScenarioTest;
