@@ -13,7 +13,10 @@
   stamps span a window avoids that, and still blocks a server whose 1,000 answers the shard has forgotten
   (`FailuresThatOutlastTheirAnswersAreNoScan`).
 - **Second fix:** `BacklogEvidence` counts late rejections and unmapped ports in 32 slices of stamp time per window, so the order of the
-  partitions' backlogs does not matter. It keeps each removed source's number of answers for an hour. Late timeouts stay excused.
+  partitions' backlogs does not matter. It keeps each removed source's number of answers for an hour.
   That costs four appended shard tables, and one row for an hour per answered remote source.
-- **Remaining:** A backlog has no bound, and memory has. If answers of its time are no longer known, the innocent source wins.
-  A scan whose timeouts wait for a whole window is missed too. `ScanBacklogKnownIssueTest` shows both.
+- **Third fix:** An independent model-run test found a missed scan that straddled the start of an outage: its early targets had expired,
+  and only late failures were in the slices. Now every failure is, timeouts too, and a late answer withdraws its target there. The partition
+  excuses the timeouts that a fault has caused, as it does for a short backlog. That costs a second row per remote target, for up to an hour.
+- **Remaining:** A backlog has no bound, and memory has. Once the answers of its time are forgotten, a scanner and a busy server have the
+  same state, and the innocent source wins. `ScanBacklogKnownIssueTest` shows it.

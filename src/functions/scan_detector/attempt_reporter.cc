@@ -76,7 +76,9 @@ void AttemptReporter::report_answer(const Packet& packet, std::uint32_t sequence
 void AttemptReporter::report_late_answer(const FlowKey& flow, Context& context) const {
   if (has_subscriber_sources())
     outage_monitor_.record_late_answer(get_source(flow), context.get_time());
-  call_source(direction_, WithdrawTarget{{get_source(flow)}, get_target(flow)}, context);
+  call_source(direction_,
+              WithdrawTarget{{get_source(flow)}, get_target(flow), {}, context.get_time()},
+              context);
 }
 
 void AttemptReporter::report_failure(const FlowKey& flow, std::uint32_t sequence, Time attempt_time,

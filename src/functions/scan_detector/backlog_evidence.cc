@@ -9,7 +9,7 @@ namespace {
 
 constexpr int kBacklogSliceCount = 32;  // Per window.
 constexpr std::uint32_t kMaxForgottenSourceCount = 1'000'000;
-constexpr std::chrono::hours kForgottenAnswerRetention{1};
+constexpr std::chrono::hours kRetention{1};
 
 }  // namespace
 
@@ -30,20 +30,32 @@ std::uint16_t BacklogEvidence::record_failure(const RecordFailure& failure, Time
   const Duration window = failure.parameters.window;
   const Duration slice = window / kBacklogSliceCount;
   const Time time = std::clamp(failure.partition_time, Time{}, now);
-  if (now - time <= slice || slice == Duration::zero()) [[likely]]
-    return 0;
+  if (slice == Duration::zero()) return 0;
+  const bool is_late = now - time > slice;
+  const std::size_t row_limit = failure.max_target_row_count;
   const SliceKey key{failure.source, time - time.time_since_epoch() % slice};
   auto target = targets_.find({failure.source, failure.target});
   if (target) {
     remove_target({failure.source, *target});
   } else {
-    if (targets_.get_row_count() >= failure.max_target_row_count) return 0;
+    if (targets_.get_row_count() >= (is_late ? row_limit : row_limit / 2)) return 0;
     target = targets_.insert({failure.source, failure.target});
   }
   *target = key.start;
-  target.set_deadline(now + window);
+  // The shorter retention keeps capacity for the latest targets.
+  const bool is_sparse = targets_.get_row_count() <= row_limit / 8;
+  target.set_deadline(now + window + (is_sparse ? kRetention : window));
   ++*slices_.find_or_insert(key);
-  return count_targets(key, slice);
+  return is_late ? count_targets(key, slice) : 0;
+}
+
+std::optional<Time> BacklogEvidence::withdraw_target(HostId source, const Target& target) {
+  const auto row = targets_.find({source, target});
+  if (!row) return std::nullopt;
+  const Time slice_start = *row;
+  remove_target({source, slice_start});
+  row.erase();
+  return slice_start;
 }
 
 void BacklogEvidence::discard_targets(HostId source) {
@@ -59,7 +71,7 @@ void BacklogEvidence::record_forgotten_answers(HostId source, std::uint64_t answ
   const auto answers = answers_.find_or_insert(source);
   if (!answers) return record_unknown_answers(last_time);
   *answers = {answers->count + answer_count, last_time};
-  answers.set_deadline(now + kForgottenAnswerRetention);
+  answers.set_deadline(now + kRetention);
 }
 
 std::optional<std::uint64_t> BacklogEvidence::count_forgotten_answers(HostId source,

@@ -17,8 +17,11 @@ class BacklogEvidence {
   explicit BacklogEvidence(TableSetup& setup);
 
   // Returns 0 unless `failure` is late by a slice. Otherwise returns a lower bound on the distinct
-  // targets of its source's late failures, in the fullest window that contains this one.
+  // targets of its source, in the fullest window that contains this one. Call it for every failure.
   std::uint16_t record_failure(const RecordFailure& failure, Time now);
+
+  // Returns a lower bound on the stamp time of the target's last failure, if that was recorded.
+  std::optional<Time> withdraw_target(HostId source, const Target& target);
 
   // Takes over `answer_count` answers, none of which is later than `last_time`.
   void record_forgotten_answers(HostId source, std::uint64_t answer_count, Time last_time,

@@ -190,6 +190,7 @@ struct WithdrawTarget : SourceOperation {
 
   Target target;
   std::array<std::uint8_t, 6> reserved{};
+  Time partition_time;
 };
 
 // Withdraws a recent block that one of `outages` caused, or else reports it if that is due.

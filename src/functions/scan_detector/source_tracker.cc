@@ -183,9 +183,16 @@ std::optional<bool> SourceTracker::execute(const SetBlock& operation, Time now) 
 std::optional<Detection> SourceTracker::execute(const WithdrawTarget& operation, Time now) {
   const SourceRow source = sources_.find(operation.source);
   const auto target = targets_.find({operation.source, operation.target});
-  if (!source || !target || *target != source->generation) return std::nullopt;
-  target.erase();
-  --source->target_count;
+  const std::optional<Time> failure_time =
+      backlog_ == nullptr ? std::nullopt
+                          : backlog_->withdraw_target(operation.source, operation.target);
+  if (!source) return std::nullopt;
+  if (target && *target == source->generation) {
+    target.erase();
+    --source->target_count;
+  } else if (!failure_time || *failure_time + source->window <= operation.partition_time) {
+    return std::nullopt;
+  }
   const DetectionRow recent = recent_detections_.find(operation.source);
   if (!recent) return std::nullopt;
   const DetectionRule& rule = recent->detection.rule;
@@ -340,10 +347,8 @@ std::optional<SourceTracker::WindowCounts> SourceTracker::find_scan_window(
 
 std::optional<Detection> SourceTracker::detect_scan(SourceRow source,
                                                     const RecordFailure& operation, Time now) {
-  // The fault that has delayed a timeout may also have caused it.
-  const std::uint16_t late_target_count = backlog_ != nullptr && operation.attempt_time == Time{}
-                                              ? backlog_->record_failure(operation, now)
-                                              : 0;
+  const std::uint16_t late_target_count =
+      backlog_ == nullptr ? 0 : backlog_->record_failure(operation, now);
   if (std::max(source->target_count, late_target_count) + kSampleTargetCount <=
       operation.rule.threshold)
     return std::nullopt;

@@ -31,6 +31,15 @@ class ScanBacklogTest : public testing::Test {
     return execute_operation(failure, shard_time);
   }
 
+  // Returns whether the answer ends a block.
+  bool record_late_answer(std::uint16_t port, Duration stamp_time, Duration shard_time) {
+    return execute_operation(
+        WithdrawTarget{{source_}, {kSubscriber.address, port}, {}, kStart + stamp_time},
+        shard_time);
+  }
+
+  void repeat_targets() { target_port_ = 0; }
+
  private:
   static constexpr Time kStart{1000h};
   static constexpr SourceParameters kParameters{60s, 1000};
@@ -98,15 +107,41 @@ TEST_F(ScanBacklogTest, ScanWhoseTimeoutsWaitForUnderAWindowIsDetected) {
   EXPECT_TRUE(record_failure(0s, 59s, /*is_timeout=*/true));
 }
 
-using ScanBacklogKnownIssueTest = ScanBacklogTest;
-
-// The fault that has delayed the timeouts may also have caused them.
-TEST_F(ScanBacklogKnownIssueTest, ScanWhoseTimeoutsWaitForAWindowIsDetected) {
+TEST_F(ScanBacklogTest, ScanWhoseTimeoutsWaitForAWindowIsDetected) {
   for (int index = 0; index < 99; ++index)
     ASSERT_FALSE(record_failure(0s, 61s, /*is_timeout=*/true));
-  const bool is_detected = record_failure(0s, 61s, /*is_timeout=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_detected), "is_detected");
+  EXPECT_TRUE(record_failure(0s, 61s, /*is_timeout=*/true));
 }
+
+TEST_F(ScanBacklogTest, LateAnswersInABacklogWithdrawTargetsAndEndTheBlock) {
+  for (int index = 0; index < 99; ++index)
+    ASSERT_FALSE(record_failure(0s, 70s, /*is_timeout=*/true));
+  ASSERT_FALSE(record_late_answer(99, 1s, 70s));
+  ASSERT_FALSE(record_failure(1s, 70s));
+  ASSERT_TRUE(record_failure(1s, 70s));
+  for (std::uint16_t port = 1; port < 20; ++port) ASSERT_FALSE(record_late_answer(port, 2s, 70s));
+  EXPECT_TRUE(record_late_answer(20, 2s, 70s));
+}
+
+TEST_F(ScanBacklogTest, ScanThatStraddlesTheStartOfABacklogIsDetected) {
+  for (int index = 0; index < 75; ++index) ASSERT_FALSE(record_failure(0s, 0s));
+  for (int index = 0; index < 24; ++index) ASSERT_FALSE(record_failure(55s, 600s));
+  EXPECT_TRUE(record_failure(55s, 600s));
+}
+
+TEST_F(ScanBacklogTest, ScanOfAStalledAndARunningPartitionIsDetected) {
+  for (int index = 0; index < 75; ++index) ASSERT_FALSE(record_failure(40s, 40s));
+  for (int index = 0; index < 24; ++index) ASSERT_FALSE(record_failure(0s, 70s));
+  EXPECT_TRUE(record_failure(0s, 70s));
+}
+
+TEST_F(ScanBacklogTest, TargetsThatABacklogRepeatsCountOnce) {
+  for (int index = 0; index < 99; ++index) ASSERT_FALSE(record_failure(0s, 0s));
+  repeat_targets();
+  for (int index = 0; index < 99; ++index) ASSERT_FALSE(record_failure(30s, 100s));
+}
+
+using ScanBacklogKnownIssueTest = ScanBacklogTest;
 
 TEST_F(ScanBacklogKnownIssueTest, ScanThatWaitsForOverAnHourIsDetected) {
   record_answer(0s);
