@@ -44,7 +44,8 @@ class Oracle {
     SharedBytes record;         // With its stamp time.
     SharedBytes history_entry;  // Empty if no edge received the outcome.
   };
-  using RecordMap = std::map<std::uint64_t, StampedRecord>;  // By sequence.
+  using WatermarkMap = std::map<StampPosition, SharedBytes>;  // Encoded ticks.
+  using RecordMap = std::map<std::uint64_t, StampedRecord>;   // By sequence.
 
   // For the first segment that needs payload, or else the first.
   struct DispatchedMessage {
@@ -69,7 +70,8 @@ class Oracle {
   class Source;
 
   void record_build(const ProcessBatch& message, const Chain& chain, BuildId build);
-  RecordMap complete_records(std::uint32_t partition, std::uint64_t end_sequence) const;
+  RecordMap complete_records(std::uint32_t partition, std::uint64_t end_sequence,
+                             WatermarkMap& watermarks) const;
 
   ClusterLayout layout_;
 

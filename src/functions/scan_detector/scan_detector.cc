@@ -57,10 +57,7 @@ class ScanDetector final : public Function {
   }
 
   void process_packet(const Packet& packet, Context& context) override {
-    if (queueing_delay_.is_idle(context.get_time())) [[unlikely]] {
-      subscriber_reporter_.resume_reviews(context.get_time());
-      remote_reporter_.resume_reviews(context.get_time());
-    }
+    resume_reviews(context.get_time());
     if (const auto report = queueing_delay_.record_packet(packet, context)) [[unlikely]] {
       subscriber_reporter_.excuse_failures(*report, context.get_time());
       remote_reporter_.excuse_failures(*report, context.get_time());
@@ -113,6 +110,11 @@ class ScanDetector final : public Function {
     execute_command(command, settings_, partition_, reloads_, context);
   }
 
+  void process_watermark(Time watermark, Context& context) override {
+    resume_reviews(context.get_time());
+    queueing_delay_.record_watermark(watermark);
+  }
+
   void process_partition_start(Context& /*context*/) override { reloads_.record_partition_start(); }
   void process_reload(Context& context) override { reloads_.record_reload(context); }
 
@@ -128,6 +130,13 @@ class ScanDetector final : public Function {
   }
 
  private:
+  void resume_reviews(Time now) {
+    if (!queueing_delay_.is_idle(now)) [[likely]]
+      return;
+    subscriber_reporter_.resume_reviews(now);
+    remote_reporter_.resume_reviews(now);
+  }
+
   AttemptTracker::Dependencies get_dependencies(Direction direction) {
     return {direction == Direction::kOutbound ? subscriber_reporter_ : remote_reporter_,
             late_replies_, queueing_delay_};
