@@ -121,9 +121,9 @@ class Context {
   // never from a clock. Calls add up, to at most 1 s. It has no effect in capture time.
   virtual void report_cost(Duration /*cost*/) {}
 
-  // Only in process_session and process_withheld_session, for an address of this partition. If the
-  // listener fails, the client repeats its request, so the function must then ask again. The
-  // follow-ups of one report may total 1,500 bytes: 22 each, and 4 more than each plan's length.
+  // Only in process_session and process_withheld_session. If the listener fails, the client repeats
+  // its request, so the function must then ask again. The follow-ups of one report may total 1,500
+  // bytes: 23 each, 4 more than each plan's length, and 34 for a `step` with an event.
   virtual void request_follow_up(const SessionFollowUp& /*follow_up*/) {
     throw std::logic_error("Context::request_follow_up requires a session");
   }

@@ -1,9 +1,11 @@
 // What the access network reports about the holder of a subscriber address.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <variant>
 #include <vector>
 
 #include "chainkeeper/address.h"
@@ -13,8 +15,8 @@ namespace chainkeeper {
 
 enum class SessionStatus : std::uint8_t { kStart, kInterim, kStop };
 
-// A report with another scope than kAddress goes to each partition. Except for kPreviousAddress, it
-// is a kStop without a `subscriber`.
+// A report with another scope than kAddress or kDirectory goes to each partition. It is a kStop
+// without a `subscriber`.
 enum class SessionScope : std::uint8_t {
   kAddress,
   kSession,  // Every address of the session.
@@ -22,8 +24,7 @@ enum class SessionScope : std::uint8_t {
   // Repeats a kSession report that no partition has applied. Its session's Start is then missing or
   // was late, so a session with its ID counts as that one unless it has provably started later.
   kUnmatchedSession,
-  // Repeats a kAddress report, to find the IPv4 address that its session had before `subscriber`.
-  kPreviousAddress,
+  kDirectory,  // Its `step` is an AddressClaim or an AddressSearch.
 };
 
 // The packet gateway that has the session. A hash is 0 if the request lacks its attribute.
@@ -44,6 +45,42 @@ struct SessionClient {
                                     (has_same_address && address_hash != 0));
   }
 };
+
+// The fields of a SessionReport that date it.
+struct SessionEvent {
+  Time start_time;
+  Time listener_time;
+  std::uint32_t revision = 0;
+  SessionStatus status = SessionStatus::kStart;
+  bool has_zero_delay = false;
+  bool has_timestamp = false;
+  bool has_delay = false;
+  bool has_session_time = false;
+  std::array<std::uint8_t, 7> padding{};
+};
+
+// No report follows. An earlier copy of the current one has been applied.
+struct RepeatedStop {};
+
+// Tells the partition of the session's ID that the session had `subscriber` at `event`.
+struct AddressClaim {
+  SessionEvent event;
+  bool is_exclusive = false;    // See SessionReport::is_exclusive.
+  bool may_have_moved = false;  // The session may have got the address without a Start.
+};
+
+// Asks every partition for an AddressClaim of each other address of the session.
+struct AddressSearch {};
+
+// Tells the partition of `subscriber` that the session had another address at `event`.
+struct AddressChange {
+  SessionEvent event;
+  bool is_exclusive = false;  // The session cannot have both addresses at once.
+  bool is_certain = false;    // Otherwise only the identity ends, and the flows and the plan stay.
+};
+
+using SessionStep =
+    std::variant<std::monostate, RepeatedStop, AddressClaim, AddressSearch, AddressChange>;
 
 struct SessionReport {
   IpAddress subscriber;  // An IPv4 address or an IPv6 /64.
@@ -72,6 +109,32 @@ struct SessionReport {
   // The request has IPv4 and IPv6, so the session may have got `subscriber` after its start.
   bool is_dual_stack = false;
   std::uint16_t first_group = 0;  // See SessionFollowUp::next_group.
+  // `subscriber` is the request's only IPv4 address, and so the session's (RFC 2866 section 5.13).
+  bool is_exclusive = false;
+  SessionStep step;  // That of the SessionFollowUp from which it stems.
+
+  static SessionReport from_event(const SessionEvent& event) {
+    SessionReport report;
+    report.set_event(event);
+    return report;
+  }
+
+  // Requires a `listener_time`.
+  SessionEvent get_event() const {
+    return {start_time,     listener_time.value(), revision,  status,
+            has_zero_delay, has_timestamp,         has_delay, has_session_time};
+  }
+
+  void set_event(const SessionEvent& event) {
+    start_time = event.start_time;
+    listener_time = event.listener_time;
+    revision = event.revision;
+    status = event.status;
+    has_zero_delay = event.has_zero_delay;
+    has_timestamp = event.has_timestamp;
+    has_delay = event.has_delay;
+    has_session_time = event.has_session_time;
+  }
 
   // Returns whether it is repeated as kUnmatchedSession if no partition requests a follow-up.
   bool is_ambiguous_stop() const {
@@ -85,19 +148,13 @@ struct SessionReport {
 
 // A further report that the listener submits before it responds; see Context::request_follow_up.
 struct SessionFollowUp {
-  enum class Kind : std::uint8_t {
-    kSamePartition,
-    kPreviousAddress,  // The current report is repeated with that scope, once for each request.
-    kRepeatedStop,     // No report follows. An earlier copy of the current one has been applied.
-  };
-
   IpAddress subscriber;
   // The plans to restore. Without any, the current report is repeated as `subscriber`'s kStop.
   std::vector<std::string> plans;
   // If positive, the current kClient report is instead repeated with this as its first_group. So
   // one record ends only some groups of the partition's sessions.
   std::uint16_t next_group = 0;
-  Kind kind = Kind::kSamePartition;
+  SessionStep step;  // Without one, the report goes to the current partition.
 };
 
 enum class SessionEffect : std::uint8_t {

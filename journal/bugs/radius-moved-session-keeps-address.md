@@ -5,9 +5,7 @@
 - **Cause:** A request with an address went only to that address's partition.
 - **Fix:** If a session appears on an IPv4 address without a Start, the listener repeats the report to every partition as
   `kPreviousAddress`. A partition that has provably earlier reports of that session requests a Stop for their address.
-- **Open:** No partition stores that report, so a first request for the old address that arrives after the change still sets the
-  identity. A session may have several IPv6 prefixes, so a new one ends none. A new address outside `subscriber_prefixes` has no
-  history, and starts no search. `AddressChangeKnownIssueTest` shows the first.
+  That missed reordered requests, IPv6 prefixes and foreign addresses, so [a directory](radius-previous-address-keeps-identity.md) replaced it.
 - **Test:** `AddressChangeTest`, and `LocalListenerTest.test_session_that_moves_between_partitions_keeps_only_its_last_address`.
 - **Cost:** The first request of a session without a Start, and its Stop, each take a record in every partition, and their responses
   wait for all. A follow-up grows by one byte.

@@ -215,7 +215,12 @@ std::vector<SessionReport> make_reports(const AttributeList& attributes,
     return {report};
   }
   std::vector<SessionReport> reports;
-  for (const IpAddress& address : addresses) reports.emplace_back(report).subscriber = address;
+  const bool has_one_ipv4_address = std::ranges::count_if(addresses, &IpAddress::is_ipv4) == 1;
+  for (const IpAddress& address : addresses) {
+    report.subscriber = address;
+    report.is_exclusive = has_one_ipv4_address && address.is_ipv4();
+    reports.push_back(report);
+  }
   return reports;
 }
 

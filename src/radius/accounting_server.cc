@@ -113,25 +113,20 @@ void AccountingServer::handle_outcome(std::uint32_t partition, const Outcome& ou
     }
     append_report(destination, encode_to_bytes(report), request);
     ++request->record_count;
-  };
-  const auto broadcast_report = [&](const SessionReport& report) {
-    for (std::uint32_t destination = 0; destination < plan_.partition_count; ++destination) {
-      submit_report(destination, report);
-      edge_.flush_partition(destination);
-    }
+    edge_.flush_partition(destination);
   };
   visit_generated_packets(outcome, [&](Direction, ByteView follow_up) {
     request->has_follow_up = true;
     const auto report = make_follow_up_report(request->report, follow_up);
     if (!report) return;
-    if (report->scope != SessionScope::kPreviousAddress) return submit_report(partition, *report);
-    if (!std::exchange(request->has_searched_previous_address, true)) broadcast_report(*report);
+    for (const std::uint32_t destination : list_follow_up_partitions(*report, partition, plan_))
+      submit_report(destination, *report);
   });
-  if (!outcome.generated.empty()) edge_.flush_partition(partition);
   if (request->record_count == 1 && request->report.is_ambiguous_stop() &&
       !request->has_follow_up && request->result < AccountingResult::kFailed) {
     request->report.scope = SessionScope::kUnmatchedSession;
-    broadcast_report(request->report);
+    for (std::uint32_t destination = 0; destination < plan_.partition_count; ++destination)
+      submit_report(destination, request->report);
   }
   if (--request->record_count == 0) {
     finish_request(*request, outcome.verdict == Verdict::kLost

@@ -64,9 +64,8 @@ class AccountingServer {
     std::size_t record_count = 0;  // Without an outcome.
     AccountingResult result = AccountingResult::kNoSubscriber;
     bool is_foreign = false;  // Every address is outside subscriber_prefixes.
-    SessionReport report;     // A follow-up repeats it as the Stop of an address.
+    SessionReport report;     // Each follow-up derives from it.
     bool has_follow_up = false;
-    bool has_searched_previous_address = false;
   };
 
   void submit_request(const SocketAddress& client, AccountingRequest request, MonotonicTime now);

@@ -1,5 +1,7 @@
 #include "runtime/record.h"
 
+#include <numeric>
+
 #include "base/codec.h"
 
 namespace chainkeeper {
@@ -37,15 +39,21 @@ SessionReport decode_session_report(ByteView body) {
 
 std::optional<SessionReport> make_follow_up_report(SessionReport cause, ByteView encoded) {
   ByteReader reader(encoded);
-  const auto [subscriber, plans, next_group, kind] = decode<SessionFollowUp>(reader);
-  if (kind == SessionFollowUp::Kind::kRepeatedStop) return std::nullopt;
+  const auto [subscriber, plans, next_group, step] = decode<SessionFollowUp>(reader);
+  if (std::holds_alternative<RepeatedStop>(step)) return std::nullopt;
   cause.first_group = next_group;
+  cause.step = step;
   if (next_group > 0) return cause;
   if (plans.empty()) {
-    const bool finds_previous_address = kind == SessionFollowUp::Kind::kPreviousAddress;
+    const bool is_for_directory =
+        std::holds_alternative<AddressClaim>(step) || std::holds_alternative<AddressSearch>(step);
+    if (const auto* change = std::get_if<AddressChange>(&step)) {
+      cause.set_event(change->event);
+      cause.datagram_hash = 0;
+    }
     cause.subscriber = subscriber;
-    cause.scope = finds_previous_address ? SessionScope::kPreviousAddress : SessionScope::kAddress;
-    if (!finds_previous_address) cause.status = SessionStatus::kStop;
+    cause.scope = is_for_directory ? SessionScope::kDirectory : SessionScope::kAddress;
+    cause.status = SessionStatus::kStop;
     return cause;
   }
   return SessionReport{.subscriber = subscriber,
@@ -53,6 +61,18 @@ std::optional<SessionReport> make_follow_up_report(SessionReport cause, ByteView
                        .plan = plans.front(),
                        .other_plans = {plans.begin() + 1, plans.end()},
                        .restores_plan = true};
+}
+
+std::vector<std::uint32_t> list_follow_up_partitions(const SessionReport& report,
+                                                     std::uint32_t source_partition,
+                                                     const AddressPlan& plan) {
+  if (report.scope == SessionScope::kAddress) return {plan.get_partition(report.subscriber)};
+  if (std::holds_alternative<AddressClaim>(report.step))  // The ID's lowest bit is always set.
+    return {static_cast<std::uint32_t>(report.session_id / 2 % plan.partition_count)};
+  if (!std::holds_alternative<AddressSearch>(report.step)) return {source_partition};
+  std::vector<std::uint32_t> partitions(plan.partition_count);
+  std::iota(partitions.begin(), partitions.end(), 0U);
+  return partitions;
 }
 
 std::optional<Chain> find_next_chain(ByteView body) {

@@ -135,7 +135,6 @@ class Harness::Implementation {
   // Returns the greatest effect of `report` and its follow-ups on the addresses of its scope.
   SessionEffect run_session_records(std::size_t partition, const SessionReport& report) {
     SessionEffect effect = SessionEffect::kNone;
-    bool has_searched_previous_address = false;
     for (std::vector reports{std::pair(partition, report)}; !reports.empty();) {
       const auto [destination, cause] = std::move(reports.back());
       reports.pop_back();
@@ -147,12 +146,8 @@ class Harness::Implementation {
         ++follow_up_count;
         const auto next = make_follow_up_report(cause, follow_up.bytes);
         if (!next) continue;
-        if (next->scope != SessionScope::kPreviousAddress) {
-          reports.emplace_back(destination, *next);
-        } else if (!std::exchange(has_searched_previous_address, true)) {
-          for (std::size_t index = 0; index < partitions.size(); ++index)
-            reports.emplace_back(index, *next);
-        }
+        for (const auto index : list_follow_up_partitions(*next, destination, chain.config.plan))
+          reports.emplace_back(index, *next);
       }
     }
     return effect;

@@ -108,6 +108,25 @@ bool ReportRevision::supersedes(const ReportRevision& other, bool is_known) cons
   return lead > -kMaxDelayError;
 }
 
+SessionEvent ReportRevision::make_event(const HoldingEvidence& evidence) const {
+  SessionEvent event{.listener_time = event_time_,
+                     .revision = session_seconds_,
+                     .status = is_interim_ ? SessionStatus::kInterim : SessionStatus::kStart,
+                     .has_zero_delay = has_delay_,
+                     .has_timestamp = has_timestamp_,
+                     .has_delay = has_delay_,
+                     .has_session_time = has_session_time_};
+  if (has_timestamp_) {
+    event.listener_time = evidence.last_listener_time + kMaxDelayError;
+  } else if (!has_session_time_ && evidence.last_time > event_time_ - kMaxDelayError) {
+    // Of equal reports only the first has a revision. The others count by their earliest time.
+    event.listener_time = evidence.last_time + kMaxUnstatedDelay;
+  }
+  event.start_time = std::chrono::floor<std::chrono::seconds>(event_time_) -
+                     SessionReport::from_event(event).get_session_time();
+  return event;
+}
+
 Time get_earliest_repeated_time(const SessionReport& report) {
   const EventTime time = get_event_time(report);
   return report.has_timestamp ? time.earliest : time.latest - kMaxUnstatedDelay;
@@ -119,6 +138,46 @@ Time get_proven_time(const SessionReport& report, const EventTime& time, Time st
   if (report.status != SessionStatus::kStart && !report.has_session_time) return arrival_bound;
   const Time session_bound = std::min(time.earliest, start_time + report.get_session_time());
   return report.has_delay ? std::max(session_bound, arrival_bound) : session_bound;
+}
+
+EventTime get_possible_start_time(const SessionEvent& event) {
+  const SessionReport report = SessionReport::from_event(event);
+  const EventTime time = get_possible_event_time(report);
+  if (event.status == SessionStatus::kStart) return time;
+  if (!event.has_session_time) return {Time{}, time.latest};
+  // A stale session's Stop is common after a reconnect, so a Stop must match more closely.
+  const Duration error =
+      event.status == SessionStatus::kStop ? std::chrono::seconds(1) : kMaxStartTimeError;
+  return {time.earliest - report.get_session_time() - error,
+          std::min(time.latest, time.latest - report.get_session_time() + error)};
+}
+
+bool precedes_event(const SessionEvent& first, const SessionEvent& second) {
+  const SessionReport first_report = SessionReport::from_event(first);
+  const SessionReport second_report = SessionReport::from_event(second);
+  const Time first_time = get_event_time(first_report).latest;
+  const EventTime second_time = get_possible_event_time(second_report);
+  const auto has_age = [](const SessionEvent& event) {
+    return event.status == SessionStatus::kStart || event.has_session_time;
+  };
+  if (!has_age(first) || !has_age(second)) {
+    const bool has_clock_conflict =
+        first.has_delay && first.listener_time > second.listener_time + kMaxDelayError;
+    return first_time < second_time.earliest && !has_clock_conflict;
+  }
+  const Duration age_lead = second_report.get_session_time() - first_report.get_session_time();
+  if (age_lead < Duration::zero()) return false;
+  if (first_time < second_time.earliest) return true;
+  if (age_lead == Duration::zero()) return false;
+  // A Start or a Stop may be that of an adjacent session with the same ID, unless both times agree.
+  const Duration lead = second_time.latest - first_time;
+  return (first.status == SessionStatus::kInterim && second.status == SessionStatus::kInterim) ||
+         (lead > Duration::zero() && std::chrono::abs(lead - age_lead) <= kMaxDelayError);
+}
+
+bool may_follow_event(const AddressChange& change, const SessionEvent& event) {
+  return change.is_exclusive ? !precedes_event(change.event, event)
+                             : precedes_event(event, change.event);
 }
 
 }  // namespace chainkeeper::nat

@@ -16,10 +16,17 @@ inline constexpr Duration kMinReportedLateness = std::chrono::milliseconds(500);
 // of RFC 5080 section 2.2.1.
 inline constexpr Duration kMaxUnstatedDelay = std::chrono::seconds(30);
 
+// A start that Acct-Session-Time gives is uncertain by this much, since all times are rounded.
+inline constexpr Duration kMaxStartTimeError = std::chrono::milliseconds(2100);
+
 // The bounds of the time of a report's event. With a timestamp they are on the client's clock.
 struct EventTime {
   Time earliest;
   Time latest;
+
+  bool overlaps(const EventTime& other) const {
+    return earliest <= other.latest && other.earliest <= latest;
+  }
 };
 
 EventTime get_event_time(const SessionReport& report);
@@ -68,6 +75,9 @@ class ReportRevision {
   // `is_known` tells whether a report with the same attributes has arrived before.
   bool supersedes(const ReportRevision& other, bool is_known) const;
 
+  // Returns an event that is no earlier than the report's. `evidence` is that of its session.
+  SessionEvent make_event(const HoldingEvidence& evidence) const;
+
  private:
   Time event_time_;  // The latest.
   std::uint32_t session_seconds_ = 0;
@@ -83,5 +93,14 @@ Time get_earliest_repeated_time(const SessionReport& report);
 // Returns the earliest time of a report that may be a repetition. `start_time` is the earliest time
 // of its session's start.
 Time get_proven_time(const SessionReport& report, const EventTime& time, Time start_time);
+
+// Returns the bounds of the start of the event's session. Those of one session overlap.
+EventTime get_possible_start_time(const SessionEvent& event);
+
+// Returns whether `first` provably precedes `second`, if both are of one session.
+bool precedes_event(const SessionEvent& first, const SessionEvent& second);
+
+// Returns whether `change` puts an address in doubt whose last report has `event`.
+bool may_follow_event(const AddressChange& change, const SessionEvent& event);
 
 }  // namespace chainkeeper::nat

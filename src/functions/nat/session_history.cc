@@ -13,8 +13,6 @@ namespace {
 constexpr std::size_t kMinRetainedSessionCount = 3;
 constexpr std::size_t kMaxRetainedSessionCount = 64;
 constexpr Duration kTimestampResolution = std::chrono::seconds(1);
-// A start that Acct-Session-Time gives is uncertain by this much, since all times are rounded.
-constexpr Duration kMaxStartTimeError = std::chrono::milliseconds(2100);
 constexpr std::size_t kMaxPlanBytes = 1024;  // So that they fit a SessionFollowUp.
 // Precedes a stored identity that names nobody until a later report. It is whitespace in JSON.
 constexpr char kWithheldPrefix = ' ';
@@ -69,11 +67,20 @@ std::uint64_t hash_arrival(const SessionReport& report) {
   return hash_value(fields) | 1U;
 }
 
-bool is_compatible(std::uint32_t left_hash, std::uint32_t right_hash) {
-  return left_hash == right_hash || left_hash == 0 || right_hash == 0;
+}  // namespace
+
+bool SessionHistory::are_compatible(const IdentityHashes& left, const IdentityHashes& right) {
+  return std::ranges::equal(left, right, [](std::uint32_t left_hash, std::uint32_t right_hash) {
+    return left_hash == right_hash || left_hash == 0 || right_hash == 0;
+  });
 }
 
-}  // namespace
+bool SessionHistory::have_common_attribute(const IdentityHashes& left, const IdentityHashes& right) {
+  const auto lacks_attribute = [](std::uint32_t left_hash, std::uint32_t right_hash) {
+    return left_hash == 0 || right_hash == 0;
+  };
+  return left == right || !std::ranges::equal(left, right, lacks_attribute);
+}
 
 SessionHistory::EarlyStop SessionHistory::EarlyStop::from_report(const SessionReport& stop) {
   return {.start_time = stop.start_time,
@@ -104,7 +111,7 @@ SessionReport SessionHistory::EarlyStop::make_report(const SessionReport& report
 
 bool SessionHistory::EarlyStop::ends_session(const SessionReport& report) const {
   if (client.differs_from(report.client) ||
-      !std::ranges::equal(identity_hashes, hash_identity(report.identity), is_compatible)) {
+      !are_compatible(identity_hashes, hash_identity(report.identity))) {
     return false;
   }
   const SessionReport stop = make_report(report);
@@ -218,7 +225,7 @@ SessionHistory::Entry* SessionHistory::find_entry(const SessionReport& report) {
   for (Entry& entry : entries_) {
     if (entry.id != report.session_id || !entry.matches_imported_identity(report)) continue;
     const bool is_current = entry.is_candidate() && time.latest >= entry.start_time;
-    if (std::ranges::equal(entry.identity_hashes, hashes, is_compatible)) {
+    if (are_compatible(entry.identity_hashes, hashes)) {
       if (found == nullptr || is_current) found = &entry;
     }
   }
@@ -624,27 +631,31 @@ bool SessionHistory::may_follow_address_change(const SessionReport& report) {
          get_earliest_repeated_time(report) <= entry->end_time;
 }
 
-bool SessionHistory::is_previous_address(const SessionReport& report) {
+std::optional<SessionEvent> SessionHistory::find_last_event(const SessionReport& report,
+                                                            bool needs_common_attribute) {
   const Entry* entry = find_entry(report);
-  if (entry == nullptr || (!entry->is_candidate() && !entry->is_owner) || !entry->has_client ||
-      !entry->client.is_same_as(report.client) ||
-      entry->identity_hashes != hash_identity(report.identity)) {
-    return false;
+  if (entry == nullptr || (!entry->is_candidate() && !entry->is_owner) ||
+      entry->client.differs_from(report.client) ||
+      (needs_common_attribute &&
+       !have_common_attribute(entry->identity_hashes, hash_identity(report.identity)))) {
+    return std::nullopt;
   }
-  // Another start shows another session with a reused ID.
-  const EventTime time = get_event_time(report);
-  if (report.has_session_time &&
-      (time.latest - report.get_session_time() + kMaxStartTimeError < entry->start_time ||
-       get_earliest_repeated_time(report) - report.get_session_time() - kMaxStartTimeError >
-           entry->latest_start_time)) {
-    return false;
+  return entry->revision.make_event(entry->evidence);
+}
+
+std::optional<SessionEffect> SessionHistory::apply_address_change(const SessionReport& stop,
+                                                                  const AddressChange& change) {
+  // Reports of this address may have been stamped since the directory requested the change.
+  const std::optional<SessionEvent> event = find_last_event(stop, change.is_certain);
+  if (!event || !may_follow_event(change, *event) ||
+      !get_possible_start_time(*event).overlaps(get_possible_start_time(change.event))) {
+    return std::nullopt;
   }
-  // Without a timestamp, evidence.last_time can precede its report by kMaxUnstatedDelay.
-  const Time last_time =
-      entry->evidence.last_time + (report.has_timestamp ? Duration::zero() : kMaxUnstatedDelay);
-  return get_earliest_repeated_time(report) >
-             std::max({entry->evidence.first_time, last_time, entry->end_time}) &&
-         report.listener_time > entry->evidence.last_listener_time;
+  if (change.is_certain && precedes_event(*event, change.event)) return add_report(stop, nullptr);
+  Entry& entry = *find_entry(stop);
+  if (!entry.is_candidate() || entry.identity.starts_with(kWithheldPrefix)) return std::nullopt;
+  entry.identity.insert(0, 1, kWithheldPrefix);
+  return SessionEffect::kNone;
 }
 
 bool SessionHistory::is_displaced(const SessionReport& report) {

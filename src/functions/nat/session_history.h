@@ -47,6 +47,12 @@ class SessionHistory {
     bool follows_report(const SessionReport& report) const;
   };
 
+  static IdentityHashes hash_identity(const std::string& identity);
+  // Returns whether each attribute that both have is equal.
+  static bool are_compatible(const IdentityHashes& left, const IdentityHashes& right);
+  // Also true if neither has any. Otherwise they may be two users with one session ID.
+  static bool have_common_attribute(const IdentityHashes& left, const IdentityHashes& right);
+
   SessionHistory() = default;
   explicit SessionHistory(ByteView encoded);
   std::vector<std::uint8_t> encode_entries() const;
@@ -79,9 +85,15 @@ class SessionHistory {
   // follow-up.
   bool may_follow_address_change(const SessionReport& report);
 
-  // Returns whether `report`, of another address, is of the same session and provably follows each
-  // of its reports of this address.
-  bool is_previous_address(const SessionReport& report);
+  // Returns the last event of the report's session, if it is a candidate or has the address's flows.
+  // With `needs_common_attribute`, an identity without one in common is another session's.
+  std::optional<SessionEvent> find_last_event(const SessionReport& report,
+                                              bool needs_common_attribute);
+
+  // Applies `stop`, or withholds its session's identity, unless that session has a later report.
+  // Returns nothing if the history is unchanged.
+  std::optional<SessionEffect> apply_address_change(const SessionReport& stop,
+                                                    const AddressChange& change);
 
   // Returns whether the report's session has lost the address or is disputed, and has not stopped.
   bool is_displaced(const SessionReport& report);
@@ -158,7 +170,6 @@ class SessionHistory {
     bool advance_revision(const SessionReport& report);
   };
 
-  static IdentityHashes hash_identity(const std::string& identity);
   Entry* find_entry(const SessionReport& report);
   Entry* find_entry_with_lost_plan();
   bool is_stop_of_previous_session(const SessionReport& report) const;

@@ -39,6 +39,13 @@ std::optional<Time> find_late_start_time(const SessionReport& report, Time now) 
   return time ? std::optional(*time - session_time) : std::nullopt;
 }
 
+void request_claim(const SessionReport& report, bool may_have_moved, Context& context) {
+  if (!report.listener_time || std::holds_alternative<AddressChange>(report.step)) return;
+  context.request_follow_up(
+      {.subscriber = report.subscriber,
+       .step = AddressClaim{report.get_event(), report.is_exclusive, may_have_moved}});
+}
+
 }  // namespace
 
 SessionTable::SessionTable(TableSetup& setup, const NatConfig& config)
@@ -80,6 +87,10 @@ void SessionTable::declare_client_tables(TableSetup& setup) {
   early_stops_->set_expiry_handler([this](auto row, Context&) { record_evicted_stop(*row); });
 }
 
+void SessionTable::declare_directory(TableSetup& setup, const NatConfig& config) {
+  directory_.emplace(setup, config.max_sessions_per_partition);
+}
+
 SessionEffect SessionTable::admit_report(const SessionReport& report) {
   if (!Json::accept(report.identity)) throw InputError("the session's identity is not JSON");
   if (report.scope != SessionScope::kAddress) return SessionEffect::kNone;
@@ -91,6 +102,14 @@ SessionEffect SessionTable::admit_report(const SessionReport& report) {
     admitted_history_ = std::move(history);
     admitted_report_ = report;
     return SessionEffect::kUpdate;
+  }
+  if (const auto* change = std::get_if<AddressChange>(&report.step)) {
+    SessionHistory history = read_history(subscriber);
+    const std::optional<SessionEffect> effect = history.apply_address_change(report, *change);
+    if (!effect) return SessionEffect::kNone;
+    admitted_history_ = std::move(history);
+    admitted_report_ = report;
+    return *effect;
   }
   if (sessions_.peek(subscriber) == nullptr && sessions_.is_full()) {
     throw InputError(
@@ -120,10 +139,15 @@ SessionEffect SessionTable::admit_report(const SessionReport& report) {
 }
 
 void SessionTable::apply_report(const SessionReport& report, Context& context) {
-  if (report.scope == SessionScope::kPreviousAddress)
-    return stop_previous_addresses(report, context);
+  if (const auto* claim = std::get_if<AddressClaim>(&report.step))
+    return directory_->add_claim(report, *claim, context);
+  if (report.scope == SessionScope::kDirectory) return answer_address_search(report, context);
   if (report.scope != SessionScope::kAddress) return apply_report_without_address(report, context);
-  if (!admitted_history_) return;
+  if (!admitted_history_) {
+    // A network whose IPv6 prefixes are all foreign must not search for each restored session.
+    if (report.is_foreign) request_claim(report, /*may_have_moved=*/report.is_exclusive, context);
+    return;
+  }
   if (auto plans = admitted_history_->list_lost_plans(); !plans.empty()) {
     context.request_follow_up({report.subscriber, std::move(plans)});
   }
@@ -146,14 +170,7 @@ void SessionTable::apply_report(const SessionReport& report, Context& context) {
   };
   const bool is_new_candidate =
       is_candidate(*admitted_history_) && !is_candidate(read_history(subscriber));
-  // A session has one IPv4 address at a time (RFC 2866 section 5.13), but may have several
-  // prefixes.
-  if (report.subscriber.is_ipv4() && report.listener_time &&
-      report.status != SessionStatus::kStart &&
-      (is_new_candidate || admitted_history_->may_follow_address_change(report))) {
-    context.request_follow_up(
-        {.subscriber = report.subscriber, .kind = SessionFollowUp::Kind::kPreviousAddress});
-  }
+  request_claim(report, is_new_candidate || admitted_history_->may_follow_address_change(report), context);
   write_history(subscriber, std::exchange(admitted_history_, {}).value(),
                 find_late_change_time(report, /*is_handover=*/false, context.get_time()), context);
   if (is_new_candidate && !is_active(subscriber)) {
@@ -161,17 +178,26 @@ void SessionTable::apply_report(const SessionReport& report, Context& context) {
   }
 }
 
-void SessionTable::stop_previous_addresses(const SessionReport& report, Context& context) {
+std::vector<HostId> SessionTable::list_addresses(std::uint64_t session_id) {
   std::vector<HostId> subscribers;
-  candidates_->visit_group(report.session_id,
+  candidates_->visit_group(session_id,
                            [&](auto row) { subscribers.push_back(row.get_key().subscriber); });
+  return subscribers;
+}
+
+void SessionTable::answer_address_search(const SessionReport& report, Context& context) {
+  const std::vector<HostId> subscribers = list_addresses(report.session_id);
   // An ID with more addresses does not identify a session.
   if (subscribers.size() > kMaxFollowUpCount) return;
+  std::size_t claim_count = 0;
   for (const HostId subscriber : subscribers) {
     const IpAddress address = get_host_key(subscriber);
-    if (address.is_ipv4() && address != report.subscriber &&
-        read_history(subscriber).is_previous_address(report)) {
-      context.request_follow_up({address});
+    if (address == report.subscriber) continue;
+    const std::optional<SessionEvent> event =
+        read_history(subscriber).find_last_event(report, /*needs_common_attribute=*/true);
+    if (event && ++claim_count <= SessionDirectory::kMaxFollowUpCount) {
+      context.request_follow_up(
+          {.subscriber = address, .step = AddressClaim{.event = *event, .is_exclusive = address.is_ipv4()}});
     }
   }
 }
@@ -232,10 +258,7 @@ void SessionTable::apply_report_without_address(const SessionReport& report, Con
   // A dated Stop has already spared each known session for good.
   if (report.scope == SessionScope::kUnmatchedSession && !is_undated(report))
     return store_early_stop(report, /*is_applied=*/false, context.get_time());
-  std::vector<HostId> subscribers;
-  candidates_->visit_group(report.session_id,
-                           [&](auto row) { subscribers.push_back(row.get_key().subscriber); });
-  std::ranges::for_each(subscribers, end_sessions);
+  std::ranges::for_each(list_addresses(report.session_id), end_sessions);
   // A row without a history is not in `candidates_`.
   const std::uint64_t* history_count = active_count_.peek(kHistoryCountKey);
   if (history_count == nullptr || *history_count != sessions_.get_row_count()) {
@@ -243,7 +266,7 @@ void SessionTable::apply_report_without_address(const SessionReport& report, Con
                             visit_row);
   }
   if (follow_up_count == 0 && repeats_applied_stop(report))
-    context.request_follow_up({.kind = SessionFollowUp::Kind::kRepeatedStop});
+    context.request_follow_up({.step = RepeatedStop{}});
   store_early_stop(report, /*is_applied=*/follow_up_count > 0, context.get_time());
 }
 
@@ -357,6 +380,8 @@ void SessionTable::end_session(HostId subscriber, Context& context) {
 std::optional<Time> SessionTable::find_late_change_time(const SessionReport& report,
                                                         bool is_handover, Time now) const {
   if (report.restores_plan) return std::nullopt;
+  if (std::holds_alternative<AddressChange>(report.step) && !is_handover)
+    return std::min(get_possible_event_time(report).earliest, now);
   SessionHistory history = read_history(get_host_id(report.subscriber));
   const std::vector<std::uint64_t> ids = history.list_candidate_ids();
   if (std::ranges::count(ids, report.session_id) != 0) {

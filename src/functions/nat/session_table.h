@@ -12,6 +12,7 @@
 #include "chainkeeper/host_id.h"
 #include "chainkeeper/session.h"
 #include "nat_config.h"
+#include "session_directory.h"
 #include "session_history.h"
 
 namespace chainkeeper::nat {
@@ -27,6 +28,7 @@ class SessionTable {
   // Completes the construction. Saved state requires these tables to follow the older ones.
   void declare_histories(TableSetup& setup, BlockEventEmitter emit_block_events);
   void declare_client_tables(TableSetup& setup);
+  void declare_directory(TableSetup& setup, const NatConfig& config);
 
   // Changes no table. Throws InputError if the table is full or the identity is invalid.
   SessionEffect admit_report(const SessionReport& report);
@@ -88,8 +90,9 @@ class SessionTable {
                      Context& context);
   void set_identity(HostId subscriber, const std::string& identity, std::optional<Time> late_since,
                     Context& context);
-  // Changes no table. It requests a Stop for each address that the session has left.
-  void stop_previous_addresses(const SessionReport& report, Context& context);
+  // Omits the rows without a history.
+  std::vector<HostId> list_addresses(std::uint64_t session_id);
+  void answer_address_search(const SessionReport& report, Context& context);
   void apply_report_without_address(const SessionReport& report, Context& context);
   // Returns the times of the reset's first arrival, or nothing if it has been applied completely.
   std::optional<HoldingEvidence> store_client_reset(const SessionReport& report, Time now);
@@ -110,6 +113,7 @@ class SessionTable {
   // Each client's latest Stop that early_stops_ has lost.
   std::optional<Table<SessionClient, SessionHistory::EarlyStop>> evicted_stops_;
   std::optional<Table<SessionClient, IncompleteReset>> incomplete_resets_;
+  std::optional<SessionDirectory> directory_;
   BlockEventEmitter emit_block_events_;
   std::optional<SessionHistory> admitted_history_;  // Empty between two records.
   SessionReport admitted_report_;                   // Valid with admitted_history_.

@@ -27,6 +27,7 @@ Translator::Translator(TableSetup& setup, const NatConfig& config, std::uint32_t
   fragments_.declare_expired_datagrams(setup);
   sessions_.declare_client_tables(setup);
   flows_.declare_expired_flows(setup);
+  sessions_.declare_directory(setup, config);
 }
 
 void Translator::process_packet(const Packet& packet, Context& context) {

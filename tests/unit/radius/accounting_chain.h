@@ -16,6 +16,9 @@ namespace chainkeeper {
 
 enum class StatusType : std::uint8_t { kStart = 1, kStop, kInterim, kAccountingOn = 7 };
 
+// An address_offset that is outside subscriber_prefixes.
+inline constexpr std::uint32_t kForeignOffset = 1U << 24U;
+
 struct RequestFields {
   StatusType status = StatusType::kStart;
   std::string user;
@@ -30,6 +33,7 @@ struct RequestFields {
   bool has_ipv6_prefix = false;
   std::uint32_t address_offset = 0;  // From the address that the chain looks up.
   std::string calling_station_id;
+  std::vector<char> prefix_indexes;  // Of further /64s in fd00::/56.
 };
 
 class AccountingChain {
@@ -46,6 +50,12 @@ class AccountingChain {
   }
 
   SessionReport make_report(const RequestFields& fields, double queued_seconds = 0) const {
+    SessionReport report = make_reports(fields, queued_seconds).at(0);
+    report.is_foreign = fields.address_offset == kForeignOffset;
+    return report;
+  }
+
+  std::vector<SessionReport> make_reports(const RequestFields& fields, double queued_seconds = 0) const {
     Attributes attributes{
         {40, encode_integer(static_cast<int>(fields.status))},
         {44, "id-" + (fields.session_id.empty() ? fields.user : fields.session_id)},
@@ -54,8 +64,9 @@ class AccountingChain {
     if (!fields.calling_station_id.empty()) attributes.emplace_back(31, fields.calling_station_id);
     if (fields.has_address)
       attributes.emplace_back(8, encode_integer(kAddress + fields.address_offset));
-    if (fields.has_ipv6_prefix)
-      attributes.emplace_back(97, std::string("\0\x40\xfd\0\0\0\0\0\0\1", 10));
+    const std::string prefix_head("\0\x40\xfd\0\0\0\0\0\0", 9);
+    if (fields.has_ipv6_prefix) attributes.emplace_back(97, prefix_head + '\1');
+    for (const char index : fields.prefix_indexes) attributes.emplace_back(97, prefix_head + index);
     for (const std::string& plan : fields.plans) attributes.emplace_back(11, plan);
     if (fields.timestamp) {
       attributes.emplace_back(55, encode_integer(kCreationSeconds + *fields.timestamp));
@@ -65,7 +76,7 @@ class AccountingChain {
     const auto request =
         parse_accounting_request(encode_request(attributes, fields.identifier), {"secret"},
                                  harness.get_time() - to_duration(queued_seconds));
-    return request.value().reports.at(0);
+    return request.value().reports;
   }
 
   void release_address() { harness.release_subscriber(IpAddress::from_ipv4(kAddress)); }
@@ -93,7 +104,7 @@ class AccountingChain {
 
   Harness harness{get_builtin_functions(), R"(
     cluster.partitions = 1
-    network.subscriber_prefixes = ["100.64.0.0/10"]
+    network.subscriber_prefixes = ["100.64.0.0/10", "fd00::/56"]
     [[function]]
     type = "nat"
     public_prefixes = ["198.18.0.0/30"]

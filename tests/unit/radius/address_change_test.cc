@@ -1,6 +1,9 @@
-// A session that moves to another IPv4 address, without a Stop for the first.
-#include <gtest/gtest-spi.h>
-#include <gtest/gtest.h>
+// A session that moves to another address, without a Stop for the first.
+#include <map>
+#include <random>
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
 
 #include "base/codec.h"
 #include "runtime/record.h"
@@ -9,6 +12,17 @@
 namespace chainkeeper {
 namespace {
 
+using testing::ElementsAre;
+using testing::UnorderedElementsAre;
+
+std::vector<std::string> list_keys(AccountingChain& chain, std::string_view table) {
+  std::vector<std::string> keys;
+  for (const Json& row : chain.harness.get_state()) {
+    if (row["table"] == table) keys.push_back(row["key"]);
+  }
+  return keys;
+}
+
 class AddressChangeTest : public testing::Test, public AccountingChain {
  protected:
   using enum StatusType;
@@ -16,6 +30,13 @@ class AddressChangeTest : public testing::Test, public AccountingChain {
   void report_other_address(RequestFields fields) {
     fields.address_offset = 1;
     send_request(fields);
+  }
+
+  void report_prefixes(RequestFields fields, std::vector<char> prefix_indexes) {
+    fields.has_address = false;
+    fields.prefix_indexes = std::move(prefix_indexes);
+    fields.plans = {"premium"};
+    for (const SessionReport& report : make_reports(fields)) harness.report_session(report);
   }
 };
 
@@ -71,27 +92,25 @@ TEST_F(AddressChangeTest, AnotherSessionWithTheSameIdReleasesNothing) {
   EXPECT_EQ(look_up_user(), "alice");
 }
 
-class AddressChangeKnownIssueTest : public AddressChangeTest {};
-
-TEST_F(AddressChangeKnownIssueTest, StartThatTheChangeOvertookGivesNoIdentity) {
+TEST_F(AddressChangeTest, StartThatTheChangeOvertookGivesNoIdentity) {
   advance_to(4);
   report_other_address({kStop, "alice", 4, 4});
   send_request({kStart, "alice", 0});
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(look_up_user(), "alice"), "alice");
+  EXPECT_NE(look_up_user(), "alice");
 }
 
-TEST_F(AddressChangeKnownIssueTest, StopOfAnOlderSessionWithTheSameIdSparesTheCurrentAddress) {
+TEST_F(AddressChangeTest, StopOfAnOlderSessionWithTheSameIdSparesTheCurrentAddress) {
   report_other_address({kInterim, "alice", 0, {}, 0});
   advance_to(4);
   send_request({kStart, "alice", 4, {}, 0});
   advance_to(8);
   ASSERT_EQ(look_up_user(), "alice");
   report_other_address({kStop, "alice", 8, {}, 0});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(look_up_user(), "alice"), "look_up_user()");
+  EXPECT_EQ(look_up_user(), "alice");
 }
 
 // The harness runs a request's records consecutively, so the test submits the follow-up itself.
-TEST_F(AddressChangeKnownIssueTest, FollowUpOfALateUpdateSparesTheCurrentAddress) {
+TEST_F(AddressChangeTest, FollowUpOfALateUpdateSparesTheCurrentAddress) {
   send_request({kStart, "alice", 0, {}, 0});
   advance_to(6);
   RequestFields late_fields{kInterim, "alice", 3, 3, 3};
@@ -101,25 +120,180 @@ TEST_F(AddressChangeKnownIssueTest, FollowUpOfALateUpdateSparesTheCurrentAddress
   const SessionReport current_update = make_report({kInterim, "alice", 6, 6, 0});
   harness.report_session(current_update);
   ASSERT_EQ(look_up_user(), "alice");
-  const auto follow_up = encode_to_bytes(SessionFollowUp{current_update.subscriber});
+  const auto follow_up = encode_to_bytes(SessionFollowUp{.subscriber = current_update.subscriber, .step = AddressChange{.event = late_update.get_event(), .is_exclusive = true, .is_certain = true}});
   harness.report_session(make_follow_up_report(late_update, follow_up.get_view()).value());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(look_up_user(), "alice"), "look_up_user()");
+  EXPECT_EQ(look_up_user(), "alice");
 }
 
-TEST_F(AddressChangeKnownIssueTest, UpdateThatOmitsAnAttributeReleasesThePreviousAddress) {
+TEST_F(AddressChangeTest, UpdateThatOmitsAnAttributeReleasesThePreviousAddress) {
   send_request({.user = "alice", .timestamp = 0, .delay = 0, .calling_station_id = "555"});
   advance_to(4);
   report_other_address({kInterim, "alice", 4, 4, 0});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(look_up_user(), ""), "alice");
+  EXPECT_EQ(look_up_user(), "");
 }
 
-TEST_F(AddressChangeKnownIssueTest, StopWithTheFirstAddressReleasesTheSecond) {
+TEST_F(AddressChangeTest, StopWithTheFirstAddressReleasesTheSecond) {
   report_other_address({kStart, "alice", 0, {}, 0});
   advance_to(4);
   send_request({kInterim, "alice", 4, 4, 0});
   advance_to(8);
   report_other_address({kStop, "alice", 8, 8, 0});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(look_up_user(), ""), "alice");
+  EXPECT_EQ(look_up_user(), "");
+}
+
+TEST_F(AddressChangeTest, LateUpdateOfAnIntermediateAddressLeavesItNothing) {
+  report_other_address({kStart, "alice", 0, {}, 0});
+  advance_to(8);
+  report_other_address({kStop, "alice", 8, 8, 0});
+  send_request({kInterim, "alice", 4, 4, 4, "", {"premium"}});
+  EXPECT_EQ(look_up_user(), "");
+  EXPECT_EQ(get_plan(), "");
+}
+
+TEST_F(AddressChangeTest, ForeignAddressReleasesThePreviousOne) {
+  send_request({kStart, "alice", 0});
+  advance_to(4);
+  send_request({.status = kInterim, .user = "alice", .timestamp = 4, .address_offset = kForeignOffset});
+  EXPECT_EQ(look_up_user(), "");
+}
+
+TEST_F(AddressChangeTest, SessionTimeOrdersUndatedRequests) {
+  send_request({kStart, "alice", {}, {}, {}, "", {"premium"}});
+  advance_to(5);
+  report_other_address({kInterim, "alice", {}, 5});
+  advance_to(7);
+  send_request({kStart, "alice", {}, {}, {}, "", {"premium"}});
+  EXPECT_THAT(list_keys(*this, "sessions"), ElementsAre("100.64.0.8"));
+  EXPECT_EQ(get_plan(), "");
+}
+
+TEST_F(AddressChangeTest, TieWithholdsBothIdentitiesAndEndsNoFlow) {
+  report_other_address({kInterim, "alice", 0, 100, 0});
+  look_up_user();
+  advance_to(0.5);
+  send_request({kInterim, "alice", 0, 100, 0, "", {"premium"}});
+  EXPECT_THAT(list_keys(*this, "sessions"), ElementsAre());
+  EXPECT_EQ(harness.count_rows("nat", "flows"), 1);
+  advance_to(4);
+  send_request({kInterim, "alice", 4, 104, 0});
+  EXPECT_THAT(list_keys(*this, "sessions"), ElementsAre("100.64.0.7"));
+  EXPECT_EQ(get_plan(), "premium");
+}
+
+TEST_F(AddressChangeTest, SessionsWithOneIdAndTheirOwnStartsKeepBothAddresses) {
+  send_request({kStart, "alice", 0});
+  report_other_address({kStart, "alice", 0});
+  advance_to(4);
+  report_other_address({kInterim, "alice", 4, 4});
+  EXPECT_EQ(list_keys(*this, "sessions").size(), 2);
+}
+
+TEST_F(AddressChangeTest, UpdateWithoutAnIdentityEndsOnlyTheIdentity) {
+  send_request({kStart, "alice", 0, {}, 0, "1", {"premium"}});
+  advance_to(4);
+  report_other_address({kInterim, "", 4, 4, 0, "1"});
+  EXPECT_EQ(look_up_user(), "");
+  EXPECT_EQ(get_plan(), "premium");
+}
+
+// Restored state of an older program has no rows in the directory either.
+TEST_F(AddressChangeTest, SearchFindsASessionThatTheDirectoryHasForgotten) {
+  send_request({kStart, "alice", 0, {}, 0, "", {"premium"}});
+  advance_to(90'000);
+  ASSERT_EQ(harness.count_rows("nat", "session_directory"), 0);
+  report_other_address({kInterim, "alice", 90'000, 90'000, 0});
+  EXPECT_THAT(list_keys(*this, "sessions"), ElementsAre("100.64.0.8"));
+  EXPECT_EQ(get_plan(), "");
+}
+
+TEST_F(AddressChangeTest, StopWithoutAnAddressLeavesNoRowAfterTheRetention) {
+  send_request({kStart, "alice", 0});
+  advance_to(4);
+  report_other_address({kInterim, "alice", 4, 4});
+  advance_to(8);
+  send_request({.status = kStop, .user = "alice", .timestamp = 8, .has_address = false});
+  advance_to(609);
+  EXPECT_EQ(harness.count_rows("nat", "session_directory"), 0);
+}
+
+TEST_F(AddressChangeTest, UsersWithOneSessionIdKeepTheirAddressesAndBoundedRows) {
+  for (const int second : {0, 60}) {
+    advance_to(second);
+    for (std::uint32_t offset = 0; offset < 100; ++offset) {
+      send_request({.status = kInterim, .user = std::to_string(offset), .timestamp = second,
+                    .session_id = "1", .address_offset = offset});
+    }
+  }
+  EXPECT_EQ(list_keys(*this, "sessions").size(), 100);
+  EXPECT_EQ(harness.count_rows("nat", "session_directory"), 64);
+}
+
+TEST_F(AddressChangeTest, SessionWithManyChangesKeepsOnlyItsLastAddress) {
+  for (int second = 0; second < 100; ++second) {
+    advance_to(second);
+    send_request({.status = kInterim, .user = "alice", .timestamp = second,
+                  .address_offset = static_cast<std::uint32_t>(99 - second)});
+  }
+  EXPECT_THAT(list_keys(*this, "sessions"), ElementsAre("100.64.0.7"));
+}
+
+TEST_F(AddressChangeTest, OmittedPrefixLosesItsIdentityAndEndsWithTheStop) {
+  report_prefixes({kStart, "alice", 0}, {1, 2});
+  advance_to(4);
+  report_prefixes({kInterim, "alice", 4, 4}, {2, 3});
+  EXPECT_THAT(list_keys(*this, "sessions"),
+              UnorderedElementsAre("fd00:0:0:2::/64", "fd00:0:0:3::/64"));
+  EXPECT_EQ(list_keys(*this, "assigned_plans").size(), 3);
+  advance_to(8);
+  report_prefixes({kStop, "alice", 8, 8}, {2, 3});
+  EXPECT_THAT(list_keys(*this, "assigned_plans"), ElementsAre());
+}
+
+// One session moves among four addresses. Every request arrives, up to twice and up to 25 s late.
+// Each seed selects the attributes.
+TEST(AddressChangePropertyTest, OnlyTheLastAddressKeepsTheIdentityInAnyOrder) {
+  using enum StatusType;
+  for (int seed = 0; seed < 1200 && !HasFailure(); ++seed) {
+    std::mt19937 random(seed);
+    const bool has_timestamp = seed % 2 == 0;
+    const bool has_session_time = seed / 2 % 2 == 0;
+    const bool has_stop = seed / 4 % 2 == 0;
+    const bool has_delay = seed % 3 != 0;
+    const bool increases_delay = seed % 3 == 1;
+    const int last_index = 1 + static_cast<int>(random() % 4);
+    std::multimap<double, RequestFields> deliveries;
+    RequestFields fields{.user = "alice", .plans = {"premium"}};
+    for (int index = 0; index <= last_index; ++index) {
+      const int second = 5 * index;
+      if (index > 0) fields.status = has_stop && index == last_index ? kStop : kInterim;
+      if (has_timestamp) fields.timestamp = second;
+      if (has_session_time && index > 0) fields.session_time = second;
+      fields.address_offset = std::array{0U, 1U, 2U, kForeignOffset}[random() % 4];
+      ++fields.identifier;
+      for (auto count = 1 + random() % 2; count > 0; --count) {
+        const int delay = random() % 2 == 0 ? 0 : static_cast<int>(random() % 25);
+        if (has_delay) fields.delay = increases_delay ? delay : 0;
+        deliveries.emplace(second + delay + 0.1, fields);
+      }
+    }
+    AccountingChain chain;
+    std::string trace = fmt::format("seed {}\n", seed);
+    for (const auto& [time, request] : deliveries) {
+      chain.advance_to(time);
+      chain.send_request(request);
+      trace += fmt::format("{}: request {}, status {}, address_offset {}\n", time, request.identifier,
+                           static_cast<int>(request.status), request.address_offset);
+    }
+    std::vector<std::string> expected;
+    if (!has_stop && fields.address_offset != kForeignOffset)
+      expected.push_back(fmt::format("100.64.0.{}", 7 + fields.address_offset));
+    EXPECT_THAT(list_keys(chain, "sessions"), testing::IsSubsetOf(expected)) << trace;
+    // A false Acct-Delay-Time equals a clock that was set back, unless Acct-Session-Time refutes that.
+    const bool has_false_delays = has_delay && !increases_delay;
+    if (!has_timestamp || (has_false_delays && !has_session_time)) continue;
+    EXPECT_EQ(list_keys(chain, "sessions"), expected) << trace;
+    EXPECT_EQ(list_keys(chain, "assigned_plans"), expected) << trace;
+  }
 }
 
 }  // namespace

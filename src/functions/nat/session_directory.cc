@@ -1,0 +1,158 @@
+#include "session_directory.h"
+
+#include <algorithm>
+#include <chrono>
+#include <functional>
+#include <utility>
+
+namespace chainkeeper::nat {
+namespace {
+
+// It exceeds the usual intervals of Interim-Updates, and bounds the rows whose Stop is lost.
+constexpr Duration kIdleTimeout = std::chrono::hours(24);
+// An ID with more addresses does not identify a session.
+constexpr std::size_t kMaxAssignmentCount = 64;
+// Ended sessions and addresses outside subscriber_prefixes have rows too.
+constexpr std::uint64_t kRowsPerSession = 4;
+
+// Returns whether `next` is the better bound of the last event of an address.
+bool replaces_event(const SessionEvent& next, const SessionEvent& last) {
+  if (precedes_event(last, next)) return true;
+  if (precedes_event(next, last)) return false;
+  if (next.status != last.status) return next.status > last.status;
+  return next.status == SessionStatus::kInterim &&
+         (next.has_session_time != last.has_session_time || next.revision > last.revision);
+}
+
+}  // namespace
+
+SessionDirectory::SessionDirectory(TableSetup& setup, std::uint32_t max_session_count)
+    : max_row_count_(std::min<std::uint64_t>(kRowsPerSession * max_session_count, UINT32_MAX)),
+      assignments_(setup, "session_directory", {.max_row_count = max_row_count_}) {
+  assignments_.set_group_function([](const Key& key) { return key.session_id; });
+}
+
+bool SessionDirectory::Assignment::may_have_same_user(const Assignment& other) const {
+  return !client.differs_from(other.client) &&
+         SessionHistory::are_compatible(identity_hashes, other.identity_hashes);
+}
+
+// Returns whether `next` has the same address, and is no reconnect with a reused ID.
+bool SessionDirectory::Assignment::is_continued_by(const Assignment& next) const {
+  if (subscriber != next.subscriber || !may_have_same_user(next) ||
+      !session_start.overlaps(next.session_start)) {
+    return false;
+  }
+  if (last_event.status != SessionStatus::kStop) return true;
+  return has_start && next.has_start ? precedes_event(next.last_event, last_event)
+                                     : !precedes_event(last_event, next.last_event);
+}
+
+// Returns whether `other` is another address of the same session and IP version.
+bool SessionDirectory::Assignment::competes_with(const Assignment& other) const {
+  return subscriber != other.subscriber &&
+         get_host_key(subscriber).is_ipv4() == get_host_key(other.subscriber).is_ipv4() &&
+         may_have_same_user(other) && !(has_start && other.has_start) &&
+         session_start.overlaps(other.session_start);
+}
+
+void SessionDirectory::Assignment::merge_assignment(const Assignment& next) {
+  session_start = {std::max(session_start.earliest, next.session_start.earliest),
+                   std::min(session_start.latest, next.session_start.latest)};
+  std::ranges::transform(identity_hashes, next.identity_hashes, identity_hashes.begin(),
+                         std::bit_or{});
+  client.name_hash |= next.client.name_hash;
+  client.address_hash |= next.client.address_hash;
+  has_start |= next.has_start;
+  if (!replaces_event(next.last_event, last_event)) return;
+  last_event = next.last_event;
+  is_exclusive = next.is_exclusive;
+}
+
+std::optional<AddressChange> SessionDirectory::Assignment::find_change(
+    const Assignment& other) const {
+  AddressChange change{.event = other.last_event,
+                       .is_exclusive = is_exclusive && other.is_exclusive};
+  if (!may_follow_event(change, last_event)) return std::nullopt;
+  change.is_certain = SessionHistory::have_common_attribute(identity_hashes, other.identity_hashes) && precedes_event(last_event, change.event) &&
+                      (change.is_exclusive || change.event.status == SessionStatus::kStop);
+  return change;
+}
+
+std::vector<SessionDirectory::StoredAssignment> SessionDirectory::list_assignments(
+    std::uint64_t session_id) {
+  std::vector<StoredAssignment> known;
+  assignments_.visit_group(
+      session_id, [&](auto row) { known.push_back({*row, row.get_key(), row.get_deadline()}); });
+  std::ranges::sort(known, std::greater{}, [](const StoredAssignment& assignment) {
+    return std::pair(assignment.session_start.latest, assignment.key.index);
+  });
+  return known;
+}
+
+bool SessionDirectory::store_assignment(std::uint64_t session_id, Assignment& assignment,
+                                        const std::vector<StoredAssignment>& known, Time now) {
+  const auto own = std::ranges::find_if(
+      known, [&](const Assignment& other) { return other.is_continued_by(assignment); });
+  if (own != known.end()) assignment.merge_assignment(std::exchange(assignment, *own));
+  const bool is_stopped = assignment.last_event.status == SessionStatus::kStop;
+  const Time short_deadline = now + SessionHistory::kRetention;
+  Key unused_key{session_id};
+  for (const StoredAssignment& other : known) {
+    unused_key.index = std::max(unused_key.index, other.key.index + 1);
+    if (other.subscriber == assignment.subscriber ||
+        (is_stopped && other.competes_with(assignment)))
+      assignments_.find(other.key).set_deadline(std::min(other.deadline, short_deadline));
+  }
+  const bool needs_eviction = own == known.end() && known.size() >= kMaxAssignmentCount;
+  if (needs_eviction)
+    assignments_.find(std::ranges::min(known, {}, &StoredAssignment::deadline).key).erase();
+  // Half of the table is reserved for recent reports, which a late one may still contradict.
+  const bool is_half_full = assignments_.get_row_count() > max_row_count_ / 2;
+  const auto row = assignments_.find_or_insert(own != known.end() ? own->key : unused_key);
+  if (!row) return false;
+  *row = assignment;
+  row.set_deadline(is_stopped || is_half_full ? short_deadline : now + kIdleTimeout);
+  return !needs_eviction;
+}
+
+void SessionDirectory::add_claim(const SessionReport& report, const AddressClaim& claim,
+                                 Context& context) {
+  const SessionReport event_report = SessionReport::from_event(claim.event);
+  Assignment own{.subscriber = get_host_id(report.subscriber),
+                 .session_start = get_possible_start_time(claim.event),
+                 .first_event_time = get_event_time(event_report).latest,
+                 .last_event = claim.event,
+                 .client = report.client,
+                 .identity_hashes = SessionHistory::hash_identity(report.identity),
+                 .has_start = claim.event.status == SessionStatus::kStart,
+                 .is_exclusive = claim.is_exclusive};
+  const std::vector<StoredAssignment> known = list_assignments(report.session_id);
+  const bool is_stored = store_assignment(report.session_id, own, known, context.get_time());
+
+  std::vector<SessionFollowUp> follow_ups;
+  std::optional<AddressChange> own_change;
+  bool needs_search = claim.may_have_moved && is_stored && !own.has_start &&
+                      get_earliest_repeated_time(event_report) <= own.first_event_time;
+  for (auto other = known.begin(); other != known.end(); ++other) {
+    // The directory has then seen the session from its start.
+    if (other->has_start && other->may_have_same_user(own) &&
+        other->session_start.overlaps(own.session_start)) {
+      needs_search = false;
+    }
+    if (!other->competes_with(own)) continue;
+    if (const auto change = own.find_change(*other); change && (!own_change || change->is_certain))
+      own_change = change;
+    const bool has_reconnect = std::any_of(known.begin(), other, [&](const Assignment& newer) {
+      return newer.subscriber == other->subscriber && newer.may_have_same_user(*other);
+    });
+    if (const auto change = other->find_change(own); change && !has_reconnect)
+      follow_ups.push_back({.subscriber = get_host_key(other->subscriber), .step = *change});
+  }
+  follow_ups.resize(std::min(follow_ups.size(), kMaxFollowUpCount - 2));
+  if (own_change) follow_ups.push_back({.subscriber = report.subscriber, .step = *own_change});
+  if (needs_search) follow_ups.push_back({.subscriber = report.subscriber, .step = AddressSearch{}});
+  for (const SessionFollowUp& follow_up : follow_ups) context.request_follow_up(follow_up);
+}
+
+}  // namespace chainkeeper::nat
