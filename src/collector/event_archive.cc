@@ -93,6 +93,10 @@ std::vector<std::filesystem::path> list_coverage_files(const std::filesystem::pa
   return kCoverageFiles.list_files(directory);
 }
 
+std::filesystem::path get_coverage_path(const std::filesystem::path& event_path) {
+  return kCoverageFiles.get_path(event_path.parent_path(), kEventFiles.get_number(event_path));
+}
+
 EventArchive::EventArchive(std::filesystem::path directory, const ClusterLayout& layout, Time now,
                            std::uint64_t max_file_byte_count)
     : directory_(std::move(directory)), max_file_byte_count_(max_file_byte_count) {

@@ -23,6 +23,7 @@ inline constexpr std::string_view kFileStartEvent = "file_start";
 // These return files of `directory`, oldest first. They throw InputError if it does not exist.
 std::vector<std::filesystem::path> list_event_files(const std::filesystem::path& directory);
 std::vector<std::filesystem::path> list_coverage_files(const std::filesystem::path& directory);
+std::filesystem::path get_coverage_path(const std::filesystem::path& event_path);
 
 // Appends each event exactly once, whenever the process or the machine stops.
 //

@@ -10,6 +10,7 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
+#include "collector/coverage.h"
 #include "collector/event_archive.h"
 #include "collector/event_line.h"
 #include "collector/event_scanner.h"
@@ -55,17 +56,45 @@ Json read_json_line(std::istream& stream) {
   return event.is_object() ? event : Json();
 }
 
+// Advances `generations`, by partition, to the end of an event file. Returns whether one has
+// increased, and false if the coverage file is missing or damaged.
+bool advance_generations(const std::filesystem::path& path, std::map<std::uint32_t, Generation>& generations) {
+  try {
+    bool has_increased = false;
+    for (const auto& [partition, range] : read_coverage(get_coverage_path(path)).ranges)
+      has_increased |= std::exchange(generations[partition], range.end.generation) < range.end.generation;
+    return has_increased;
+  } catch (const InputError&) {
+    return false;
+  }
+}
+
+// Returns the next kPartitionRecoveredEvent, or null.
+Json find_recovery_event(std::istream& stream) {
+  for (std::string line; std::getline(stream, line);) {
+    if (RepeatFilter::is_boundary(line)) return Json::parse(line, nullptr, /*allow_exceptions=*/false);
+  }
+  return {};
+}
+
 // A takeover and a recovery each start a file, so this is the order of each partition's log.
 std::vector<EventFile> list_files_by_time(const std::vector<std::filesystem::path>& directories) {
   std::vector<EventFile> files;
   for (const std::filesystem::path& directory : directories) {
     EventFile file{.directory = &directory};
+    std::map<std::uint32_t, Generation> generations;
     for (const std::filesystem::path& path : list_event_files(directory)) {
       std::ifstream stream(path);
       Json event = read_json_line(stream);
       if (event.contains("cluster_id")) file.cluster_id = event["cluster_id"].dump();
       // Events have the cluster's time, and the first line only the collector's.
-      if (event["clock"] == "live") event = read_json_line(stream);
+      if (event["clock"] == "live") {
+        event = read_json_line(stream);
+        // The events before a recovery can precede those that another collector has of the lost batches.
+        if (advance_generations(path, generations) && event["event_type"] != kPartitionRecoveredEvent) {
+          if (Json recovery = find_recovery_event(stream); recovery.is_object()) event = std::move(recovery);
+        }
+      }
       if (event.contains("timestamp"))
         file.timestamp = std::max(file.timestamp, event["timestamp"].dump());
       file.path = path;

@@ -300,6 +300,20 @@ TEST_F(PortLookupTest, EventThatAStandbyGotAgainAfterARecoveryIsListedOnce) {
   }
 }
 
+// The returning collector's file starts with an event that precedes the standby's first.
+TEST_F(PortLookupTest, EventThatAReturningCollectorGotAgainAfterARecoveryIsListedOnce) {
+  collect_lines("standby", {make_position(9, 4), make_position(20, 9)},
+                format_block(12, 7, "release", "alice"));
+  const Json recovery{{"generation", 1}, {"kept_sequence", 5}, {"kept_until", format_second(10)}};
+  collect_lines("first", {make_position(7, 3, 1), make_position(30, 6, 1)},
+                format_block(8, 3, "allocate", "alice") +
+                    format_line(25, "partition_recovered", 5, recovery) +
+                    format_block(12, 5, "release", "alice"));
+  int line_count = 0;
+  visit_events(list_directories(), {.event_type = "nat_block"}, [&](std::string_view) { ++line_count; });
+  EXPECT_EQ(line_count, 2);
+}
+
 // A standby of commit 2b51db1 wrote its first range into the file of its cluster_start.
 TEST_F(PortLookupTest, ClusterStartInTheMiddleOfTheLogIsNotItsStart) {
   write_unhashed_file("");
