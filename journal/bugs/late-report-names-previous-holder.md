@@ -13,7 +13,8 @@ exits with 3 for that identity from then on. `packets_delayed` was rejected for 
 handover of its partition in doubt.
 
 **Open.** A look-up that runs before the late report has arrived still names the previous holder, since
-the files then equal those of a session that continues. `LateReportKnownIssueTest` shows it.
+the files then equal those of a session that continues. `LateReportKnownIssueTest.PacketDuringAnAccountingOutage*` shows a case that
+could be told apart, by its overdue Interim-Updates.
 
 No complete fix exists. Take two runs with the same packets: in one Alice keeps the address, and in the other it goes to
 Bob while the network drops the Stop and the Start. The cluster gets the same input in both until a repetition arrives,

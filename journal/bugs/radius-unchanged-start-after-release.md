@@ -6,9 +6,12 @@
 - **Cause:** Acct-Delay-Time decides the order against a release, whose time is not on the client's clock.
 - **Fix:** The request equals a punctual Start from [a slow clock](radius-slow-clock-after-release.md), so it gives no identity.
   It sets the plan, and a request that is dated after the release gives the identity.
-- **Open:** Without Event-Timestamp, a Start from before the release that is repeated unchanged has the bytes and the arrival time of
-  the next holder's punctual Start. Doubting both would leave each such holder without an identity.
-  `RequestOrderKnownIssueTest.UndatedStartFromBeforeAReleaseGivesNoIdentity` shows it.
-- **Test:** `RequestOrderTest.UnchangedStartFromBeforeAReleaseGivesNoIdentity`.
+  The same holds for an undated request within 30 s after the release.
+- **Open:** The plan. The repeated Start has the bytes and the arrival time of the next holder's punctual Start, which must set it.
+  `RequestOrderKnownIssueTest.UndatedStartFromBeforeAReleaseGivesNoPlan` shows it.
+- **Test:** `RequestOrderTest.UnchangedStartFromBeforeAReleaseGivesNoIdentity` and `UndatedStartFromBeforeAReleaseGivesNoIdentity`.
 - **Cost:** If a client's clock is N s slow, and N is below 30, a session that starts within N s after a release has no identity until
   its next request. `DelayOrdersAStartAndAReleaseDespiteASlowClock` demanded that identity, and now names those cases.
+  Its earlier expectation cannot return. With a release at 0.1 s, its Start has the timestamp -3 s and arrives at 0.2 s. So does the unchanged
+  repetition of the released person's Start from a correct clock. No other request proves a slow clock, since it may be equally late.
+  A session of a client without timestamps that starts within 30 s after a release has no identity until a request after those 30 s.

@@ -15,12 +15,14 @@ The Stop is evicted after 3,840 to 4,096 later ones. It does not name its partit
 10 minutes of 1,000 Stops per second would take 490 million rows in 816 partitions. A partition therefore keeps the time of each
 client's latest evicted or expired Stop. A request from before that time gives no identity.
 
-**Open.** Such a session keeps its plan until the next holder. An undated Start still gets the identity: without its evicted Stop
-it equals a punctual Start, and doubting those would leave every session of a busy client without an identity.
-`StopWithoutAddressKnownIssueTest` shows it. The same holds for a request without an Acct-Delay-Time whose timestamp is over
-300 s old, which equals one from a clock that was set back.
+An undated Start has no such time. So an evicted Stop that matched no session leaves its time under 20 bits of its ID for a minute,
+and an undated request with those bits gives no identity within 30 s of it.
 
-**Test.** `EarlyStopTest`.
+**Open.** Such a session keeps its plan until the next holder, which `StopWithoutAddressKnownIssueTest` shows. Without the Stop's row it
+equals a live session of the same client, or with the same 20 bits. An undated Start that is over 30 s late equals a reconnect, and gets the
+identity. So does a request without an Acct-Delay-Time whose timestamp is over 300 s old, which equals one from a clock that was set back.
+
+**Test.** `EarlyStopTest` and `EvictedStopTest`.
 
 **Cost.** Up to 4,096 rows in each partition, for 10 minutes, and one scan of them for every 256 Stops without an address. One row
 per client in `session_evicted_stops`. A Start that is later than that retention waits for an Interim-Update for its identity.

@@ -434,7 +434,7 @@ SessionEffect SessionHistory::add_report(const SessionReport& report,
     // A session that may have ended gets the plan, but only a later report gives it the identity.
     const bool may_have_ended =
         (entry->identity.empty() || entry->identity.starts_with(kWithheldPrefix)) &&
-        (may_have_stopped || may_precede_release(report));
+        (may_have_stopped || may_precede_release(report, /*is_reconnect=*/may_be_repeated));
     entry->merge_identity(report);
     if (may_have_ended) entry->identity.insert(0, 1, kWithheldPrefix);
   }
@@ -470,12 +470,12 @@ SessionEffect SessionHistory::add_report(const SessionReport& report,
 
 SessionEffect SessionHistory::add_report_with_stops(const SessionReport& report,
                                                     std::span<const EarlyStop> stops,
-                                                    const EarlyStop* evicted_stop,
+                                                    bool may_have_stopped,
                                                     const HoldingEvidence* client_reset) {
   for (const EarlyStop& stop : stops) add_early_stop(stop, report, client_reset);
   const std::size_t entry_count = entries_.size();
   const SessionEffect effect = add_report(
-      report, client_reset, evicted_stop != nullptr && evicted_stop->follows_report(report));
+      report, client_reset, may_have_stopped);
   if (entries_.size() == entry_count) return effect;
   // If only `report` shows that the ID was reused, add_early_stop has matched the previous session.
   Entry& entry = entries_.back();
@@ -519,12 +519,13 @@ void SessionHistory::apply_earlier_ends(Entry& entry, const SessionReport& repor
   }
 }
 
-// Returns whether the report is either from a slow clock, or an unchanged repetition from before a
-// release command.
-bool SessionHistory::may_precede_release(const SessionReport& report) const {
+// Returns whether the report may be an unchanged repetition from before a release command. With
+// `is_reconnect`, it is known to differ from the datagram of its ID's previous Start.
+bool SessionHistory::may_precede_release(const SessionReport& report, bool is_reconnect) const {
   return std::ranges::any_of(entries_, [&](const Entry& entry) {
-    return entry.id == 0 && entry.state == State::kReleased &&
-           get_event_time(report).latest < entry.end_time && report.has_zero_delay &&
+    if (entry.id != 0 || entry.state != State::kReleased) return false;
+    if (is_undated(report)) return !is_reconnect && get_earliest_repeated_time(report) < entry.end_time;
+    return get_event_time(report).latest < entry.end_time && report.has_zero_delay &&
            report.listener_time < get_event_time(report).latest + kMaxUnstatedDelay;
   });
 }

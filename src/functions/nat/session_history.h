@@ -67,9 +67,8 @@ class SessionHistory {
 
   // Like add_report, but also adds `stops` as if they had the address. ends_session(report) is true
   // of each. If one releases the address, that takes the follow-up of `report`.
-  // `evicted_stop` is the client's latest Stop that is no longer stored, or null.
   SessionEffect add_report_with_stops(const SessionReport& report, std::span<const EarlyStop> stops,
-                                      const EarlyStop* evicted_stop,
+                                      bool may_have_stopped,
                                       const HoldingEvidence* client_reset);
 
   // Returns the plans of the session that has regained the address, until restore_plan.
@@ -180,7 +179,7 @@ class SessionHistory {
                           const HoldingEvidence* client_reset);
   void add_early_stop(const EarlyStop& stop, const SessionReport& report,
                       const HoldingEvidence* client_reset);
-  bool may_precede_release(const SessionReport& report) const;
+  bool may_precede_release(const SessionReport& report, bool is_reconnect) const;
   void displace_candidates();
   SessionEffect stop_session(Entry& entry, const SessionReport& report, const EventTime& time);
   SessionEffect update_owner(Entry& entry, const SessionReport& report, bool is_new_start);

@@ -39,6 +39,9 @@ std::optional<Time> find_late_start_time(const SessionReport& report, Time now) 
   return time ? std::optional(*time - session_time) : std::nullopt;
 }
 
+// Its 20 bits bound the table. Equal keys only withhold more identities.
+std::uint32_t get_unmatched_stop_key(std::uint64_t session_id) { return session_id >> 44U; }
+
 void request_claim(const SessionReport& report, bool may_have_moved, Context& context) {
   if (!report.listener_time || std::holds_alternative<AddressChange>(report.step)) return;
   context.request_follow_up(
@@ -89,6 +92,7 @@ void SessionTable::declare_client_tables(TableSetup& setup) {
 
 void SessionTable::declare_directory(TableSetup& setup, const NatConfig& config) {
   directory_.emplace(setup, config.max_sessions_per_partition);
+  unmatched_stop_times_.emplace(setup, "session_unmatched_stop_times");
 }
 
 SessionEffect SessionTable::admit_report(const SessionReport& report) {
@@ -132,7 +136,7 @@ SessionEffect SessionTable::admit_report(const SessionReport& report) {
     });
   }
   const SessionEffect effect = history.add_report_with_stops(
-      report, stops, evicted_stops_->peek(report.client), client_reset);
+      report, stops, may_precede_evicted_stop(report), client_reset);
   admitted_history_ = std::move(history);
   admitted_report_ = report;
   return effect;
@@ -351,6 +355,11 @@ void SessionTable::store_early_stop(const SessionReport& report, bool is_applied
     for (const auto& [deadline, oldest_key] : rows) {
       const auto row = early_stops_->find(oldest_key);
       record_evicted_stop(*row);
+      if (row->is_unmatched && !row->has_timestamp) {
+        const auto time = unmatched_stop_times_->find_or_insert(get_unmatched_stop_key(oldest_key.session_id));
+        *time = std::max(*time, row->listener_time);
+        time.set_deadline(now + 2 * kMaxUnstatedDelay);  // The Start may also wait in a listener.
+      }
       row.erase();
     }
   }
@@ -362,6 +371,13 @@ void SessionTable::store_early_stop(const SessionReport& report, bool is_applied
 void SessionTable::record_evicted_stop(const SessionHistory::EarlyStop& stop) {
   const auto row = evicted_stops_->find_or_insert(stop.client);
   if (row && row->listener_time <= stop.listener_time) *row = stop;
+}
+
+bool SessionTable::may_precede_evicted_stop(const SessionReport& report) const {
+  const SessionHistory::EarlyStop* stop = evicted_stops_->peek(report.client);
+  const Time* time = unmatched_stop_times_->peek(get_unmatched_stop_key(report.session_id));
+  return (stop != nullptr && stop->follows_report(report)) ||
+         (time != nullptr && is_undated(report) && get_earliest_repeated_time(report) < *time);
 }
 
 void SessionTable::end_session(HostId subscriber, Context& context) {

@@ -102,6 +102,7 @@ class SessionTable {
   void store_early_stop(const SessionReport& report, bool is_applied, Time now);
   bool repeats_applied_stop(const SessionReport& report);
   void record_evicted_stop(const SessionHistory::EarlyStop& stop);
+  bool may_precede_evicted_stop(const SessionReport& report) const;
 
   Table<HostId, Session> sessions_;
   BlobTable<HostId> identities_;                     // Of the active sessions.
@@ -114,6 +115,8 @@ class SessionTable {
   std::optional<Table<SessionClient, SessionHistory::EarlyStop>> evicted_stops_;
   std::optional<Table<SessionClient, IncompleteReset>> incomplete_resets_;
   std::optional<SessionDirectory> directory_;
+  // The latest listener_time of the evicted Stops that matched no session, by bits of their IDs.
+  std::optional<Table<std::uint32_t, Time>> unmatched_stop_times_;
   BlockEventEmitter emit_block_events_;
   std::optional<SessionHistory> admitted_history_;  // Empty between two records.
   SessionReport admitted_report_;                   // Valid with admitted_history_.

@@ -134,6 +134,23 @@ TEST_F(LateReportTest, UnchangedStopWithoutATimestampHasItsSessionTime) {
   }
 }
 
+// Beyond the 30 s of a repeated Start, only Acct-Session-Time gives `late_since`.
+TEST_F(LateReportTest, UnchangedStopWithoutATimestampAfter30SecondsHasItsSessionTime) {
+  for (const bool has_address : {true, false}) {
+    const int start_second = has_address ? 100 : 200;
+    advance_to(start_second);
+    const char* user = has_address ? "bob" : "carol";
+    send_request({.status = kStart, .user = user, .delay = 0});
+    advance_to(start_second + 49);
+    harness.take_events();
+    send_request(
+        {.status = kStop, .user = user, .session_time = 3, .delay = 0, .has_address = has_address});
+    EXPECT_THAT(take_late_ends(),
+                ElementsAre(testing::Pair(
+                    user, format_time(harness.get_time() - std::chrono::milliseconds(47'100)))));
+  }
+}
+
 TEST_F(LateReportTest, PunctualStopWithoutATimestampIsNotLate) {
   send_request({.status = kStart, .user = "bob", .delay = 0});
   advance_to(109);
@@ -309,15 +326,35 @@ TEST_F(LateReportTest, StopOfADisputedSessionIsReported) {
       ElementsAre(testing::Pair("bob", format_time(harness.get_time() - std::chrono::seconds(7)))));
 }
 
-class StopWithoutAddressKnownIssueTest : public EarlyStopTest {};
+// Carol's undated Stop has been evicted before her Start arrives.
+class EvictedStopTest : public EarlyStopTest {
+ protected:
+  EvictedStopTest() {
+    send_request({kStop, "carol", {}, 4, 0, "", {}, "gateway", /*has_address=*/false});
+    advance_to(101);
+    for (int index = 0; index < 4096; ++index) send_stop_without_address(std::to_string(index));
+  }
+};
 
-// Without the evicted Stop, the Start equals a punctual one.
-TEST_F(StopWithoutAddressKnownIssueTest, EvictedStopEndsTheSessionOfAnUndatedStart) {
-  send_request({kStop, "carol", {}, 4, 0, "", {}, "gateway", /*has_address=*/false});
-  advance_to(101);
-  for (int index = 0; index < 4096; ++index) send_stop_without_address(std::to_string(index));
+TEST_F(EvictedStopTest, UndatedStartGetsNoIdentity) {
   send_request({kStart, "carol", {}, {}, 0});
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(look_up_user(), "carol"), "carol");
+  EXPECT_EQ(look_up_user(), "");
+  advance_to(162);
+  EXPECT_EQ(harness.count_rows("nat", "session_unmatched_stop_times"), 0);
+  send_request({kInterim, "carol", {}, 61, 0});  // So the Start was a reconnect.
+  EXPECT_EQ(look_up_user(), "carol");
+}
+
+TEST_F(EvictedStopTest, UndatedStartOfAnotherSessionGetsItsIdentity) {
+  send_request({kStart, "dave", {}, {}, 0});
+  EXPECT_EQ(look_up_user(), "dave");
+}
+
+class StopWithoutAddressKnownIssueTest : public EvictedStopTest {};
+
+TEST_F(StopWithoutAddressKnownIssueTest, EvictedStopEndsThePlanOfAnUndatedStart) {
+  send_request({kStart, "carol", {}, {}, 0, "", {"premium"}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_plan(), ""), "premium");
 }
 
 class LateReportKnownIssueTest : public LateReportTest {};
@@ -331,9 +368,16 @@ TEST_F(LateReportKnownIssueTest, EquallyLateStartAndStopAreReported) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(take_late_ends().empty()), "take_late_ends");
 }
 
-// The address has passed to Bob, but no listener has received the requests yet.
-TEST_F(LateReportKnownIssueTest, PacketBeforeTheReportDoesNotNameThePreviousHolder) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(look_up_user(), "alice"), "alice");
+// The address has passed to Bob at 150, but no request has reached a listener since 140. Alice's
+// overdue Interim-Updates distinguish that from a session that continues.
+TEST_F(LateReportKnownIssueTest, PacketDuringAnAccountingOutageDoesNotNameThePreviousHolder) {
+  for (int second = 100; second <= 140; second += 10) {
+    advance_to(second);
+    send_request({kInterim, "alice", second, second, 0});
+    ASSERT_EQ(look_up_user(), "alice");
+  }
+  advance_to(240);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(look_up_user(), ""), "alice");
 }
 
 }  // namespace

@@ -586,15 +586,28 @@ TEST_F(RequestOrderTest, OlderSessionDisputesAHolderThatStartedInTheSameSecond) 
   EXPECT_EQ(look_up_user(), "alice");
 }
 
-using RequestOrderKnownIssueTest = RequestOrderTest;
-
-// The request equals the punctual Start of the next holder.
-TEST_F(RequestOrderKnownIssueTest, UndatedStartFromBeforeAReleaseGivesNoIdentity) {
+// The request equals the punctual Start of the next holder, so it sets the plan.
+TEST_F(RequestOrderTest, UndatedStartFromBeforeAReleaseGivesNoIdentity) {
   advance_to(3);
   release_address();
   advance_to(5);
-  send_request({kStart, "alice", {}, {}, 0});
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(look_up_user(), "alice"), "alice");
+  send_request({kStart, "alice", {}, {}, 0, "", {"premium"}});
+  EXPECT_EQ(look_up_user(), "");
+  EXPECT_EQ(get_plan(), "premium");
+  advance_to(34);
+  send_request({kInterim, "alice", {}, 29, 0});
+  EXPECT_EQ(look_up_user(), "alice");
+}
+
+using RequestOrderKnownIssueTest = RequestOrderTest;
+
+// The request equals the punctual Start of the next holder, who must get its plan.
+TEST_F(RequestOrderKnownIssueTest, UndatedStartFromBeforeAReleaseGivesNoPlan) {
+  advance_to(3);
+  release_address();
+  advance_to(5);
+  send_request({kStart, "alice", {}, {}, 0, "", {"premium"}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_plan(), ""), "premium");
 }
 
 // On arrival the reconnect's Start equals an unchanged repetition of the first Start.
