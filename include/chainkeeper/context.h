@@ -123,7 +123,7 @@ class Context {
 
   // Only in process_session and process_withheld_session. If the listener fails, the client repeats
   // its request, so the function must then ask again. The follow-ups of one report may total 1,500
-  // bytes: 23 each, 4 more than each plan's length, and 34 for a `step` with an event.
+  // bytes: 23 each, 4 more than each plan's length, and up to 35 for a `step`.
   virtual void request_follow_up(const SessionFollowUp& /*follow_up*/) {
     throw std::logic_error("Context::request_follow_up requires a session");
   }

@@ -15,6 +15,9 @@
   fill the directory, for restored and long silent sessions.
 - **Rejected:** Searching in more cases. Each Interim-Update of a foreign address would then take a record in every partition, and every
   partition would have to store each search for a late Start.
+- **What failed:** In a campaign of 2,400 histories, the first version left 7 more reconnects without an identity. They reuse an ID on another
+  address, and equal a move until both Starts have arrived. The second Start now withdraws the change. If an undated request's delay makes it
+  equal a punctual move, the reconnect is released, and has no identity until its next Interim-Update.
 - **Test:** `AddressChangeTest` and `AddressChangePropertyTest`.
 - **Cost:** A request takes two consecutive commits, usually in two partitions, and is unanswered while either is down. Its effect on its own
   address needs only the first. Each address of a session has a row of 104 bytes in `session_directory`.

@@ -90,11 +90,7 @@ std::vector<SessionDirectory::StoredAssignment> SessionDirectory::list_assignmen
   return known;
 }
 
-bool SessionDirectory::store_assignment(std::uint64_t session_id, Assignment& assignment,
-                                        const std::vector<StoredAssignment>& known, Time now) {
-  const auto own = std::ranges::find_if(
-      known, [&](const Assignment& other) { return other.is_continued_by(assignment); });
-  if (own != known.end()) assignment.merge_assignment(std::exchange(assignment, *own));
+bool SessionDirectory::store_assignment(std::uint64_t session_id, const Assignment& assignment, const Key* key, const std::vector<StoredAssignment>& known, Time now) {
   const bool is_stopped = assignment.last_event.status == SessionStatus::kStop;
   const Time short_deadline = now + SessionHistory::kRetention;
   Key unused_key{session_id};
@@ -104,12 +100,12 @@ bool SessionDirectory::store_assignment(std::uint64_t session_id, Assignment& as
         (is_stopped && other.competes_with(assignment)))
       assignments_.find(other.key).set_deadline(std::min(other.deadline, short_deadline));
   }
-  const bool needs_eviction = own == known.end() && known.size() >= kMaxAssignmentCount;
+  const bool needs_eviction = key == nullptr && known.size() >= kMaxAssignmentCount;
   if (needs_eviction)
     assignments_.find(std::ranges::min(known, {}, &StoredAssignment::deadline).key).erase();
   // Half of the table is reserved for recent reports, which a late one may still contradict.
   const bool is_half_full = assignments_.get_row_count() > max_row_count_ / 2;
-  const auto row = assignments_.find_or_insert(own != known.end() ? own->key : unused_key);
+  const auto row = assignments_.find_or_insert(key != nullptr ? *key : unused_key);
   if (!row) return false;
   *row = assignment;
   row.set_deadline(is_stopped || is_half_full ? short_deadline : now + kIdleTimeout);
@@ -128,7 +124,11 @@ void SessionDirectory::add_claim(const SessionReport& report, const AddressClaim
                  .has_start = claim.event.status == SessionStatus::kStart,
                  .is_exclusive = claim.is_exclusive};
   const std::vector<StoredAssignment> known = list_assignments(report.session_id);
-  const bool is_stored = store_assignment(report.session_id, own, known, context.get_time());
+  const auto previous = std::ranges::find_if(
+      known, [&](const Assignment& other) { return other.is_continued_by(own); });
+  const bool is_known = previous != known.end();
+  if (is_known) own.merge_assignment(std::exchange(own, *previous));
+  const bool is_stored = store_assignment(report.session_id, own, is_known ? &previous->key : nullptr, known, context.get_time());
 
   std::vector<SessionFollowUp> follow_ups;
   std::optional<AddressChange> own_change;
@@ -140,7 +140,13 @@ void SessionDirectory::add_claim(const SessionReport& report, const AddressClaim
         other->session_start.overlaps(own.session_start)) {
       needs_search = false;
     }
-    if (!other->competes_with(own)) continue;
+    if (!other->competes_with(own)) {
+      if (is_known && other->competes_with(*previous) && other->find_change(*previous)) {
+        follow_ups.push_back({.subscriber = get_host_key(other->subscriber),
+                              .step = AddressChange{.event = other->last_event, .is_exclusive = other->is_exclusive, .is_withdrawn = true}});
+      }
+      continue;
+    }
     if (const auto change = own.find_change(*other); change && (!own_change || change->is_certain))
       own_change = change;
     const bool has_reconnect = std::any_of(known.begin(), other, [&](const Assignment& newer) {

@@ -58,9 +58,8 @@ class SessionDirectory {
 
   // Newest first.
   std::vector<StoredAssignment> list_assignments(std::uint64_t session_id);
-  // Merges `assignment` with its row of `known`, or adds a row. Returns false if there was no room
-  // for that, or only after an eviction.
-  bool store_assignment(std::uint64_t session_id, Assignment& assignment,
+  // Adds a row if `key` is null. Returns false if there was no room, or only after an eviction.
+  bool store_assignment(std::uint64_t session_id, const Assignment& assignment, const Key* key,
                         const std::vector<StoredAssignment>& known, Time now);
 
   std::uint32_t max_row_count_;

@@ -16,7 +16,13 @@ constexpr Duration kTimestampResolution = std::chrono::seconds(1);
 constexpr std::size_t kMaxPlanBytes = 1024;  // So that they fit a SessionFollowUp.
 // Precedes a stored identity that names nobody until a later report. It is whitespace in JSON.
 constexpr char kWithheldPrefix = ' ';
+// Likewise while the session may have another address.
+constexpr char kMovedPrefix = '\t';
 constexpr std::array kIdentityKeys{"imsi", "calling_station_id", "user_name"};
+
+bool is_withheld(const std::string& identity) {
+  return identity.starts_with(kWithheldPrefix) || identity.starts_with(kMovedPrefix);
+}
 
 // Returns the first values of the plan attribute. Each one's length fits a byte.
 std::vector<std::string> list_plans(const SessionReport& report) {
@@ -648,14 +654,20 @@ std::optional<SessionEffect> SessionHistory::apply_address_change(const SessionR
                                                                   const AddressChange& change) {
   // Reports of this address may have been stamped since the directory requested the change.
   const std::optional<SessionEvent> event = find_last_event(stop, change.is_certain);
-  if (!event || !may_follow_event(change, *event) ||
+  if (!event) return std::nullopt;
+  Entry& entry = *find_entry(stop);
+  if (change.is_withdrawn) {
+    if (!entry.identity.starts_with(kMovedPrefix)) return std::nullopt;
+    entry.identity.erase(0, 1);
+    return SessionEffect::kNone;
+  }
+  if (!may_follow_event(change, *event) ||
       !get_possible_start_time(*event).overlaps(get_possible_start_time(change.event))) {
     return std::nullopt;
   }
   if (change.is_certain && precedes_event(*event, change.event)) return add_report(stop, nullptr);
-  Entry& entry = *find_entry(stop);
-  if (!entry.is_candidate() || entry.identity.starts_with(kWithheldPrefix)) return std::nullopt;
-  entry.identity.insert(0, 1, kWithheldPrefix);
+  if (!entry.is_candidate() || is_withheld(entry.identity)) return std::nullopt;
+  entry.identity.insert(0, 1, kMovedPrefix);
   return SessionEffect::kNone;
 }
 
@@ -840,7 +852,7 @@ std::size_t SessionHistory::count_candidates() const {
 std::string SessionHistory::get_identity() const {
   if (count_candidates() != 1) return "";
   const std::string& identity = std::ranges::find_if(entries_, &Entry::is_candidate)->identity;
-  return identity.starts_with(kWithheldPrefix) ? "" : identity;
+  return is_withheld(identity) ? "" : identity;
 }
 
 std::vector<std::uint64_t> SessionHistory::list_candidate_ids() const {

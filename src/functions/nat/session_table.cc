@@ -152,13 +152,18 @@ void SessionTable::apply_report(const SessionReport& report, Context& context) {
     if (report.is_foreign) request_claim(report, /*may_have_moved=*/report.is_exclusive, context);
     return;
   }
+  const HostId subscriber = get_host_id(report.subscriber);
+  if (const auto* change = std::get_if<AddressChange>(&report.step); change != nullptr && change->is_withdrawn) {
+    // A third address may still compete with this one.
+    context.request_follow_up({.subscriber = report.subscriber, .step = AddressClaim{change->event, change->is_exclusive}});
+    return write_history(subscriber, std::exchange(admitted_history_, {}).value(), /*late_since=*/std::nullopt, context);
+  }
   if (auto plans = admitted_history_->list_lost_plans(); !plans.empty()) {
     context.request_follow_up({report.subscriber, std::move(plans)});
   }
   if (report.status != SessionStatus::kStop && admitted_history_->needs_follow_up(report)) {
     context.request_follow_up({report.subscriber});
   }
-  const HostId subscriber = get_host_id(report.subscriber);
   if (report.status != SessionStatus::kStop && !report.restores_plan &&
       early_stops_->get_row_count() != 0) {
     early_stops_->visit_group(report.session_id, [&](auto stop) {

@@ -188,6 +188,26 @@ TEST_F(AddressChangeTest, SessionsWithOneIdAndTheirOwnStartsKeepBothAddresses) {
   EXPECT_EQ(list_keys(*this, "sessions").size(), 2);
 }
 
+TEST_F(AddressChangeTest, LateStartOfThePreviousSessionRestoresAReconnectsIdentity) {
+  advance_to(4);
+  report_other_address({kStop, "alice", {}, 4, 0});
+  send_request({kStart, "alice", {}, {}, 0, "", {"premium"}});
+  EXPECT_EQ(look_up_user(), "");
+  advance_to(8);
+  report_other_address({kStart, "alice", {}, {}, 0});
+  EXPECT_EQ(look_up_user(), "alice");
+  EXPECT_EQ(get_plan(), "premium");
+}
+
+// The second update is late, or that of a reconnect whose Start is missing.
+TEST_F(AddressChangeTest, UndatedUpdateWithAShorterSessionTimeReleasesNothing) {
+  report_other_address({kInterim, "alice", {}, 8, 0, "", {"premium"}});
+  advance_to(5);
+  send_request({kInterim, "alice", {}, 2, 0, "", {"premium"}});
+  EXPECT_THAT(list_keys(*this, "sessions"), ElementsAre());
+  EXPECT_EQ(list_keys(*this, "assigned_plans").size(), 2);
+}
+
 TEST_F(AddressChangeTest, UpdateWithoutAnIdentityEndsOnlyTheIdentity) {
   send_request({kStart, "alice", 0, {}, 0, "1", {"premium"}});
   advance_to(4);
