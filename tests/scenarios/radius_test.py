@@ -11,6 +11,7 @@ import time
 from collections.abc import Callable, Generator, Iterator
 from datetime import UTC, datetime, timedelta
 from ipaddress import IPv4Address
+from itertools import pairwise
 from signal import SIGCONT, SIGKILL, SIGSTOP
 from socket import SOCK_DGRAM, socket
 from threading import Timer
@@ -30,6 +31,7 @@ INTERIM_UPDATE, ACCOUNTING_ON = 3, 7
 FIRST_ADDRESS = int(IPv4Address("100.112.0.0"))
 # The limits of the port look-up in docs/events.md.
 MAX_UNREPORTED_DELAY = timedelta(milliseconds=50)
+DELAY_REPORT_INTERVAL = timedelta(milliseconds=100)
 MAX_CLOCK_OFFSET = timedelta(milliseconds=50)
 MIN_REPORTED_LATENESS = timedelta(milliseconds=500)
 MAX_DELAY_ERROR = timedelta(milliseconds=1100)
@@ -391,10 +393,22 @@ class HandoverTest(RadiusTest):
         for event in delays:
             if event.get("before_stamp"):
                 self.assertGreater(max_wait, MAX_UNREPORTED_DELAY, event)
+                self.check_wait(Interval(parse_time(event, "since"), parse_time(event, "until")))
             # A failover can delay the acknowledgement of a packet that has left.
             end = min(parse_time(event, "until"), self.exchanges[-1].end)
             self.assertLess(end - parse_time(event, "since"), max_wait + MAX_FAILOVER_TIME, event)
         return delays
+
+    def check_wait(self, logged: Interval) -> None:
+        """The client must have waited for a comparable duration, during the `logged` wait."""
+        gaps = [Interval(first.end, second.end) for first, second in pairwise(self.exchanges)]
+        if logged.start < gaps[0].start or logged.end > gaps[-1].end:
+            return  # The client's record does not cover it.
+        max_wait = max(wait.get_duration() for wait in self.exchanges + gaps
+                       if wait.start <= logged.end and logged.start <= wait.end)
+        margins = MAX_UNREPORTED_DELAY + DELAY_REPORT_INTERVAL + MAX_CLOCK_OFFSET
+        # The event adds the edge's wait and the leader's, which can overlap.
+        self.assertLess(logged.get_duration() - margins, 2 * max_wait, logged)
 
     def has_change_during_wait(self, allocation: Json, events: list[Json]) -> bool:
         """Returns whether a wait for a stamp contains the time of `allocation`, a lease of
@@ -501,7 +515,9 @@ class HandoverTest(RadiusTest):
             if self.get_expected_status(allocations[number][0], blocks[number]) == 0}
         resolved_numbers = self.tied_session_numbers - anonymous_numbers
         self.assertTrue(anonymous_numbers and resolved_numbers)
-        sample = self.random.sample(sorted(certain_numbers), 10)
+        sample = self.random.sample(sorted(untied_numbers), 10)
+        sample += self.random.sample(sorted(certain_numbers - set(sample)),
+                                     len(set(sample) - certain_numbers))
         for numbers in (anonymous_numbers, resolved_numbers, untied_numbers - certain_numbers):
             sample += sorted(numbers)[:3]
         for number in sample:
