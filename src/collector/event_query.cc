@@ -58,11 +58,13 @@ Json read_json_line(std::istream& stream) {
 
 // Advances `generations`, by partition, to the end of an event file. Returns whether one has
 // increased, and false if the coverage file is missing or damaged.
-bool advance_generations(const std::filesystem::path& path, std::map<std::uint32_t, Generation>& generations) {
+bool advance_generations(const std::filesystem::path& path,
+                         std::map<std::uint32_t, Generation>& generations) {
   try {
     bool has_increased = false;
     for (const auto& [partition, range] : read_coverage(get_coverage_path(path)).ranges)
-      has_increased |= std::exchange(generations[partition], range.end.generation) < range.end.generation;
+      has_increased |=
+          std::exchange(generations[partition], range.end.generation) < range.end.generation;
     return has_increased;
   } catch (const InputError&) {
     return false;
@@ -72,7 +74,8 @@ bool advance_generations(const std::filesystem::path& path, std::map<std::uint32
 // Returns the next kPartitionRecoveredEvent, or null.
 Json find_recovery_event(std::istream& stream) {
   for (std::string line; std::getline(stream, line);) {
-    if (RepeatFilter::is_boundary(line)) return Json::parse(line, nullptr, /*allow_exceptions=*/false);
+    if (RepeatFilter::is_boundary(line))
+      return Json::parse(line, nullptr, /*allow_exceptions=*/false);
   }
   return {};
 }
@@ -90,9 +93,12 @@ std::vector<EventFile> list_files_by_time(const std::vector<std::filesystem::pat
       // Events have the cluster's time, and the first line only the collector's.
       if (event["clock"] == "live") {
         event = read_json_line(stream);
-        // The events before a recovery can precede those that another collector has of the lost batches.
-        if (advance_generations(path, generations) && event["event_type"] != kPartitionRecoveredEvent) {
-          if (Json recovery = find_recovery_event(stream); recovery.is_object()) event = std::move(recovery);
+        // The events before a recovery can precede those that another collector has of the lost
+        // batches.
+        if (advance_generations(path, generations) &&
+            event["event_type"] != kPartitionRecoveredEvent) {
+          if (Json recovery = find_recovery_event(stream); recovery.is_object())
+            event = std::move(recovery);
         }
       }
       if (event.contains("timestamp"))

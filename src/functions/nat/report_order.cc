@@ -169,11 +169,12 @@ bool precedes_event(const SessionEvent& first, const SessionEvent& second) {
   if (age_lead < Duration::zero()) return false;
   if (first_time < second_time.earliest) return true;
   if (age_lead == Duration::zero()) return false;
-  // They may be of adjacent sessions with one ID, unless their times agree with their session times.
+  // They may be of adjacent sessions with one ID, unless both kinds of time agree.
   const Duration lead = second_time.latest - first_time;
   const bool are_updates =
       first.status == SessionStatus::kInterim && second.status == SessionStatus::kInterim;
-  return lead > Duration::zero() && (are_updates || std::chrono::abs(lead - age_lead) <= kMaxDelayError);
+  return lead > Duration::zero() &&
+         (are_updates || std::chrono::abs(lead - age_lead) <= kMaxDelayError);
 }
 
 bool may_follow_event(const AddressChange& change, const SessionEvent& event) {

@@ -74,23 +74,28 @@ std::optional<AddressChange> SessionDirectory::Assignment::find_change(
   AddressChange change{.event = other.last_event,
                        .is_exclusive = is_exclusive && other.is_exclusive};
   if (!may_follow_event(change, last_event)) return std::nullopt;
-  change.is_certain = SessionHistory::have_common_attribute(identity_hashes, other.identity_hashes) && precedes_event(last_event, change.event) &&
-                      (change.is_exclusive || change.event.status == SessionStatus::kStop);
+  change.is_certain =
+      SessionHistory::have_common_attribute(identity_hashes, other.identity_hashes) &&
+      precedes_event(last_event, change.event) &&
+      (change.is_exclusive || change.event.status == SessionStatus::kStop);
   return change;
 }
 
 std::vector<SessionDirectory::StoredAssignment> SessionDirectory::list_assignments(
     std::uint64_t session_id) {
   std::vector<StoredAssignment> known;
-  assignments_.visit_group(
-      session_id, [&](auto row) { known.push_back({*row, row.get_key(), row.get_deadline()}); });
+  assignments_.visit_group(session_id, [&](auto row) {
+    known.push_back({*row, row.get_key(), row.get_deadline()});
+  });
   std::ranges::sort(known, std::greater{}, [](const StoredAssignment& assignment) {
     return std::pair(assignment.session_start.latest, assignment.key.index);
   });
   return known;
 }
 
-bool SessionDirectory::store_assignment(std::uint64_t session_id, const Assignment& assignment, const Key* key, const std::vector<StoredAssignment>& known, Time now) {
+bool SessionDirectory::store_assignment(std::uint64_t session_id, const Assignment& assignment,
+                                        const Key* key, const std::vector<StoredAssignment>& known,
+                                        Time now) {
   const bool is_stopped = assignment.last_event.status == SessionStatus::kStop;
   const Time short_deadline = now + SessionHistory::kRetention;
   Key unused_key{session_id};
@@ -128,7 +133,8 @@ void SessionDirectory::add_claim(const SessionReport& report, const AddressClaim
       known, [&](const Assignment& other) { return other.is_continued_by(own); });
   const bool is_known = previous != known.end();
   if (is_known) own.merge_assignment(std::exchange(own, *previous));
-  const bool is_stored = store_assignment(report.session_id, own, is_known ? &previous->key : nullptr, known, context.get_time());
+  const bool is_stored = store_assignment(
+      report.session_id, own, is_known ? &previous->key : nullptr, known, context.get_time());
 
   std::vector<SessionFollowUp> follow_ups;
   std::optional<AddressChange> own_change;
@@ -141,9 +147,11 @@ void SessionDirectory::add_claim(const SessionReport& report, const AddressClaim
       needs_search = false;
     }
     if (!other->competes_with(own)) {
-      if (is_known && other->competes_with(*previous) && other->find_change(*previous)) {
+      if (is_known && other->competes_with(*previous)) {
         follow_ups.push_back({.subscriber = get_host_key(other->subscriber),
-                              .step = AddressChange{.event = other->last_event, .is_exclusive = other->is_exclusive, .is_withdrawn = true}});
+                              .step = AddressChange{.event = other->last_event,
+                                                    .is_exclusive = other->is_exclusive,
+                                                    .is_withdrawn = true}});
       }
       continue;
     }
@@ -157,7 +165,8 @@ void SessionDirectory::add_claim(const SessionReport& report, const AddressClaim
   }
   follow_ups.resize(std::min(follow_ups.size(), kMaxFollowUpCount - 2));
   if (own_change) follow_ups.push_back({.subscriber = report.subscriber, .step = *own_change});
-  if (needs_search) follow_ups.push_back({.subscriber = report.subscriber, .step = AddressSearch{}});
+  if (needs_search)
+    follow_ups.push_back({.subscriber = report.subscriber, .step = AddressSearch{}});
   for (const SessionFollowUp& follow_up : follow_ups) context.request_follow_up(follow_up);
 }
 

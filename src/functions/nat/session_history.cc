@@ -81,7 +81,8 @@ bool SessionHistory::are_compatible(const IdentityHashes& left, const IdentityHa
   });
 }
 
-bool SessionHistory::have_common_attribute(const IdentityHashes& left, const IdentityHashes& right) {
+bool SessionHistory::have_common_attribute(const IdentityHashes& left,
+                                           const IdentityHashes& right) {
   const auto lacks_attribute = [](std::uint32_t left_hash, std::uint32_t right_hash) {
     return left_hash == 0 || right_hash == 0;
   };
@@ -480,8 +481,7 @@ SessionEffect SessionHistory::add_report_with_stops(const SessionReport& report,
                                                     const HoldingEvidence* client_reset) {
   for (const EarlyStop& stop : stops) add_early_stop(stop, report, client_reset);
   const std::size_t entry_count = entries_.size();
-  const SessionEffect effect = add_report(
-      report, client_reset, may_have_stopped);
+  const SessionEffect effect = add_report(report, client_reset, may_have_stopped);
   if (entries_.size() == entry_count) return effect;
   // If only `report` shows that the ID was reused, add_early_stop has matched the previous session.
   Entry& entry = entries_.back();
@@ -530,7 +530,8 @@ void SessionHistory::apply_earlier_ends(Entry& entry, const SessionReport& repor
 bool SessionHistory::may_precede_release(const SessionReport& report, bool is_reconnect) const {
   return std::ranges::any_of(entries_, [&](const Entry& entry) {
     if (entry.id != 0 || entry.state != State::kReleased) return false;
-    if (is_undated(report)) return !is_reconnect && get_earliest_repeated_time(report) < entry.end_time;
+    if (is_undated(report))
+      return !is_reconnect && get_earliest_repeated_time(report) < entry.end_time;
     return get_event_time(report).latest < entry.end_time && report.has_zero_delay &&
            report.listener_time < get_event_time(report).latest + kMaxUnstatedDelay;
   });

@@ -68,8 +68,7 @@ class SessionHistory {
   // Like add_report, but also adds `stops` as if they had the address. ends_session(report) is true
   // of each. If one releases the address, that takes the follow-up of `report`.
   SessionEffect add_report_with_stops(const SessionReport& report, std::span<const EarlyStop> stops,
-                                      bool may_have_stopped,
-                                      const HoldingEvidence* client_reset);
+                                      bool may_have_stopped, const HoldingEvidence* client_reset);
 
   // Returns the plans of the session that has regained the address, until restore_plan.
   std::vector<std::string> list_lost_plans();
@@ -84,8 +83,8 @@ class SessionHistory {
   // follow-up.
   bool may_follow_address_change(const SessionReport& report);
 
-  // Returns the last event of the report's session, if it is a candidate or has the address's flows.
-  // With `needs_common_attribute`, an identity without one in common is another session's.
+  // Returns the last event of the report's session, if it is a candidate or has the address's
+  // flows. With `needs_common_attribute`, an identity without one in common is another session's.
   std::optional<SessionEvent> find_last_event(const SessionReport& report,
                                               bool needs_common_attribute);
 

@@ -135,8 +135,8 @@ SessionEffect SessionTable::admit_report(const SessionReport& report) {
       if (stop->ends_session(report)) stops.push_back(*stop);
     });
   }
-  const SessionEffect effect = history.add_report_with_stops(
-      report, stops, may_precede_evicted_stop(report), client_reset);
+  const SessionEffect effect =
+      history.add_report_with_stops(report, stops, may_precede_evicted_stop(report), client_reset);
   admitted_history_ = std::move(history);
   admitted_report_ = report;
   return effect;
@@ -153,10 +153,13 @@ void SessionTable::apply_report(const SessionReport& report, Context& context) {
     return;
   }
   const HostId subscriber = get_host_id(report.subscriber);
-  if (const auto* change = std::get_if<AddressChange>(&report.step); change != nullptr && change->is_withdrawn) {
+  if (const auto* change = std::get_if<AddressChange>(&report.step);
+      change != nullptr && change->is_withdrawn) {
     // A third address may still compete with this one.
-    context.request_follow_up({.subscriber = report.subscriber, .step = AddressClaim{change->event, change->is_exclusive}});
-    return write_history(subscriber, std::exchange(admitted_history_, {}).value(), /*late_since=*/std::nullopt, context);
+    context.request_follow_up({.subscriber = report.subscriber,
+                               .step = AddressClaim{change->event, change->is_exclusive}});
+    return write_history(subscriber, std::exchange(admitted_history_, {}).value(),
+                         /*late_since=*/std::nullopt, context);
   }
   if (auto plans = admitted_history_->list_lost_plans(); !plans.empty()) {
     context.request_follow_up({report.subscriber, std::move(plans)});
@@ -179,7 +182,8 @@ void SessionTable::apply_report(const SessionReport& report, Context& context) {
   };
   const bool is_new_candidate =
       is_candidate(*admitted_history_) && !is_candidate(read_history(subscriber));
-  request_claim(report, is_new_candidate || admitted_history_->may_follow_address_change(report), context);
+  request_claim(report, is_new_candidate || admitted_history_->may_follow_address_change(report),
+                context);
   write_history(subscriber, std::exchange(admitted_history_, {}).value(),
                 find_late_change_time(report, /*is_handover=*/false, context.get_time()), context);
   if (is_new_candidate && !is_active(subscriber)) {
@@ -206,7 +210,8 @@ void SessionTable::answer_address_search(const SessionReport& report, Context& c
         read_history(subscriber).find_last_event(report, /*needs_common_attribute=*/true);
     if (event && ++claim_count <= SessionDirectory::kMaxFollowUpCount) {
       context.request_follow_up(
-          {.subscriber = address, .step = AddressClaim{.event = *event, .is_exclusive = address.is_ipv4()}});
+          {.subscriber = address,
+           .step = AddressClaim{.event = *event, .is_exclusive = address.is_ipv4()}});
     }
   }
 }
@@ -361,7 +366,8 @@ void SessionTable::store_early_stop(const SessionReport& report, bool is_applied
       const auto row = early_stops_->find(oldest_key);
       record_evicted_stop(*row);
       if (row->is_unmatched && !row->has_timestamp) {
-        const auto time = unmatched_stop_times_->find_or_insert(get_unmatched_stop_key(oldest_key.session_id));
+        const auto time =
+            unmatched_stop_times_->find_or_insert(get_unmatched_stop_key(oldest_key.session_id));
         *time = std::max(*time, row->listener_time);
         time.set_deadline(now + 2 * kMaxUnstatedDelay);  // The Start may also wait in a listener.
       }

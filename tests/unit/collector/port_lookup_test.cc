@@ -310,7 +310,8 @@ TEST_F(PortLookupTest, EventThatAReturningCollectorGotAgainAfterARecoveryIsListe
                     format_line(25, "partition_recovered", 5, recovery) +
                     format_block(12, 5, "release", "alice"));
   int line_count = 0;
-  visit_events(list_directories(), {.event_type = "nat_block"}, [&](std::string_view) { ++line_count; });
+  visit_events(list_directories(), {.event_type = "nat_block"},
+               [&](std::string_view) { ++line_count; });
   EXPECT_EQ(line_count, 2);
 }
 

@@ -55,7 +55,8 @@ class AccountingChain {
     return report;
   }
 
-  std::vector<SessionReport> make_reports(const RequestFields& fields, double queued_seconds = 0) const {
+  std::vector<SessionReport> make_reports(const RequestFields& fields,
+                                          double queued_seconds = 0) const {
     Attributes attributes{
         {40, encode_integer(static_cast<int>(fields.status))},
         {44, "id-" + (fields.session_id.empty() ? fields.user : fields.session_id)},

@@ -120,7 +120,10 @@ TEST_F(AddressChangeTest, FollowUpOfALateUpdateSparesTheCurrentAddress) {
   const SessionReport current_update = make_report({kInterim, "alice", 6, 6, 0});
   harness.report_session(current_update);
   ASSERT_EQ(look_up_user(), "alice");
-  const auto follow_up = encode_to_bytes(SessionFollowUp{.subscriber = current_update.subscriber, .step = AddressChange{.event = late_update.get_event(), .is_exclusive = true, .is_certain = true}});
+  const auto follow_up = encode_to_bytes(SessionFollowUp{
+      .subscriber = current_update.subscriber,
+      .step = AddressChange{
+          .event = late_update.get_event(), .is_exclusive = true, .is_certain = true}});
   harness.report_session(make_follow_up_report(late_update, follow_up.get_view()).value());
   EXPECT_EQ(look_up_user(), "alice");
 }
@@ -153,7 +156,8 @@ TEST_F(AddressChangeTest, LateUpdateOfAnIntermediateAddressLeavesItNothing) {
 TEST_F(AddressChangeTest, ForeignAddressReleasesThePreviousOne) {
   send_request({kStart, "alice", 0});
   advance_to(4);
-  send_request({.status = kInterim, .user = "alice", .timestamp = 4, .address_offset = kForeignOffset});
+  send_request(
+      {.status = kInterim, .user = "alice", .timestamp = 4, .address_offset = kForeignOffset});
   EXPECT_EQ(look_up_user(), "");
 }
 
@@ -240,8 +244,11 @@ TEST_F(AddressChangeTest, UsersWithOneSessionIdKeepTheirAddressesAndBoundedRows)
   for (const int second : {0, 60}) {
     advance_to(second);
     for (std::uint32_t offset = 0; offset < 100; ++offset) {
-      send_request({.status = kInterim, .user = std::to_string(offset), .timestamp = second,
-                    .session_id = "1", .address_offset = offset});
+      send_request({.status = kInterim,
+                    .user = std::to_string(offset),
+                    .timestamp = second,
+                    .session_id = "1",
+                    .address_offset = offset});
     }
   }
   EXPECT_EQ(list_keys(*this, "sessions").size(), 100);
@@ -251,7 +258,9 @@ TEST_F(AddressChangeTest, UsersWithOneSessionIdKeepTheirAddressesAndBoundedRows)
 TEST_F(AddressChangeTest, SessionWithManyChangesKeepsOnlyItsLastAddress) {
   for (int second = 0; second < 100; ++second) {
     advance_to(second);
-    send_request({.status = kInterim, .user = "alice", .timestamp = second,
+    send_request({.status = kInterim,
+                  .user = "alice",
+                  .timestamp = second,
                   .address_offset = static_cast<std::uint32_t>(99 - second)});
   }
   EXPECT_THAT(list_keys(*this, "sessions"), ElementsAre("100.64.0.7"));
@@ -301,14 +310,16 @@ TEST(AddressChangePropertyTest, OnlyTheLastAddressKeepsTheIdentityInAnyOrder) {
     for (const auto& [time, request] : deliveries) {
       chain.advance_to(time);
       chain.send_request(request);
-      trace += fmt::format("{}: request {}, status {}, address_offset {}\n", time, request.identifier,
-                           static_cast<int>(request.status), request.address_offset);
+      trace +=
+          fmt::format("{}: request {}, status {}, address_offset {}\n", time, request.identifier,
+                      static_cast<int>(request.status), request.address_offset);
     }
     std::vector<std::string> expected;
     if (!has_stop && fields.address_offset != kForeignOffset)
       expected.push_back(fmt::format("100.64.0.{}", 7 + fields.address_offset));
     EXPECT_THAT(list_keys(chain, "sessions"), testing::IsSubsetOf(expected)) << trace;
-    // A false Acct-Delay-Time equals a clock that was set back, unless Acct-Session-Time refutes that.
+    // A false Acct-Delay-Time equals a clock that was set back, unless Acct-Session-Time refutes
+    // that.
     const bool has_false_delays = has_delay && !increases_delay;
     if (!has_timestamp || (has_false_delays && !has_session_time)) continue;
     EXPECT_EQ(list_keys(chain, "sessions"), expected) << trace;
