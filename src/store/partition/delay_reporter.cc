@@ -49,8 +49,6 @@ void DelayReporter::expire_short_waits(Time now) {
 void DelayReporter::record_edge_wait(Duration wait, const EdgeSession& session) {
   if (!is_needed()) return;
   const Time now = context_.clock.get_time(context_.store.host_now);
-  // An edge measures `wait` when it sends the datagram, which may then wait in the socket.
-  wait += context_.store.input_delays.get_max_delay();
   if (wait <= kMaxUnreportedDelay) {
     expire_short_waits(now);
     short_waits_.front() = std::max(short_waits_.front(), wait);

@@ -199,15 +199,16 @@ bool EdgeServer::accept_frame(Edge& edge, ByteView frame) {
   if (first_pass_wait > 0s) {
     catch_up_end_ = std::max(catch_up_end_, context_.store.now + kMinCatchUpDuration);
   }
-  delay_reporter_.record_edge_wait(edge.wait + first_pass_wait, get_session(edge.id));
+  // An edge measures its wait when it sends the datagram, which may then wait in the socket.
+  const Duration wait = edge.wait + context_.store.input_delays.get_max_delay();
+  delay_reporter_.record_edge_wait(wait + first_pass_wait, get_session(edge.id));
   if (!edge.sends_commands) {
     reported_watermark_ = {};
     for (const auto& [id, other] : edges_) {
       if (other.is_losing_packets()) stamper_.record_loss();
     }
   }
-  stamper_.set_edge_condition(edge.wait, first_pass_wait,
-                              recent_loss_.get_loss(context_.store.now));
+  stamper_.set_edge_condition(wait, first_pass_wait, recent_loss_.get_loss(context_.store.now));
   edge.accepted += stamper_.add_records({edge.id, edge.address, edge.accepted, edge.acknowledged},
                                         records, header.has_more, edge.sends_commands);
   edge.last_stamp_byte_count = stamper_.get_accepted_byte_count();

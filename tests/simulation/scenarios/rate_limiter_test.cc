@@ -93,6 +93,10 @@ TEST_F(LimiterScenarioTest, ShortPauseOfAllStoreNodesDropsNoPacketBelowTheRate) 
   EXPECT_EQ(count_drops_after_pause(100ms), 0U);
 }
 
+TEST_F(LimiterScenarioTest, LongPauseOfAllStoreNodesDropsNoPacketBelowTheRate) {
+  EXPECT_EQ(count_drops_after_pause(2s), 0U);
+}
+
 using LimiterKnownIssueTest = LimiterScenarioTest;
 
 TEST_F(LimiterScenarioTest, TwoPlanChangesWithinOneRoundTripKeepTheTokens) {
@@ -101,13 +105,6 @@ TEST_F(LimiterScenarioTest, TwoPlanChangesWithinOneRoundTripKeepTheTokens) {
 
 TEST_F(LimiterScenarioTest, PlanChangesWithinOneRoundTripApplyEachBurst) {
   EXPECT_EQ(count_drops_after_plan_changes(0ms, "small"), 99U - 50U);
-}
-
-using PausedLeaderKnownIssueTest = LimiterScenarioTest;
-
-TEST_F(PausedLeaderKnownIssueTest, LongPauseOfAllStoreNodesDropsNoPacketBelowTheRate) {
-  const std::uint64_t drop_count = count_drops_after_pause(2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 0U), "drop_count");
 }
 
 }  // namespace
