@@ -4,6 +4,9 @@
 
 **Cause.** Each lost build replaces the dispatcher, so the next segment reloads its caches and waits another 250 ms.
 
-**Not fixed.** No fix was tried.
+**Fix.** The leader keeps the start of each segment's wait, so the waits overlap. An instance that has not named its build yet
+postpones the decision, and no longer restarts the wait.
 
-**Test.** `UpgradeKnownIssueTest.FailoverOfFourSegmentsToAnotherBuildTakesAtMostOneSecond`.
+**Cost.** None. Each lost build still reloads the partition's caches.
+
+**Test.** `UpgradeTest.FailoverOfFourSegmentsToAnotherBuildTakesAtMostOneSecond`.

@@ -22,8 +22,9 @@ bool BuildGuard::can_activate(const InstanceLink& link, BatchIndex dispatched_ba
 void BuildGuard::poll(const InstanceLink* active,
                       std::span<const std::unique_ptr<InstanceLink>> links) {
   if (is_halted_) return propose_untried_build(links);
+  std::optional<MonotonicTime>& loss_time = context_.build_loss_times[segment_index_];
   if (active != nullptr && !has_logged_build(*active)) {
-    loss_time_.reset();
+    loss_time.reset();
     return propose_build(active->get_build(), /*is_previous_lost=*/false);
   }
   // If no instance reaches the shard, another build would not help.
@@ -31,16 +32,18 @@ void BuildGuard::poll(const InstanceLink* active,
     return !has_logged_build(*link) && link->is_warm() && !link->is_cut_from_shard();
   });
   const bool has_alternative = successor != links.end();
-  const auto may_serve_logged_build = [&](const auto& link) {
-    return (has_logged_build(*link) || link->get_build() == BuildId{}) &&
-           context_.store.peers.is_alive(link->get_id()) &&
-           !(has_alternative && link->is_cut_from_shard());
+  const auto has_usable_instance = [&](BuildId build) {
+    return std::ranges::any_of(links, [&](const auto& link) {
+      return link->get_build() == build && context_.store.peers.is_alive(link->get_id()) &&
+             !(has_alternative && link->is_cut_from_shard());
+    });
   };
-  if (std::ranges::any_of(links, may_serve_logged_build)) return loss_time_.reset();
+  if (has_usable_instance(context_.state.get_build(segment_index_))) return loss_time.reset();
+  if (has_usable_instance(BuildId{})) return;  // It has not named its build yet.
   const MonotonicTime now = context_.store.now;
-  loss_time_ = loss_time_.value_or(now);
-  if (!has_alternative || now - *loss_time_ < kBuildHandoverTimeout ||
-      now - std::min(*loss_time_, context_.stall_start.value_or(now)) < kBuildLossTimeout) {
+  loss_time = loss_time.value_or(now);
+  if (!has_alternative || now - *loss_time < kBuildHandoverTimeout ||
+      now - std::min(*loss_time, context_.stall_start.value_or(now)) < kBuildLossTimeout) {
     return;
   }
   propose_build((*successor)->get_build(), /*is_previous_lost=*/true);
@@ -71,6 +74,7 @@ void BuildGuard::propose_build(BuildId build, bool is_previous_lost) {
         context_.partition, segment, to_string(context_.state.get_build(segment_index_)),
         to_string(build));
   }
+  context_.build_loss_times[segment_index_].reset();
   context_.propose(BuildEntry{segment, build, is_previous_lost});
   ++context_.build_entry_count;
 }

@@ -44,7 +44,6 @@ class BuildGuard {
 
   LeaderContext& context_;
   std::size_t segment_index_;
-  std::optional<MonotonicTime> loss_time_;
   bool is_halted_ = false;
 };
 

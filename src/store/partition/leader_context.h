@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <vector>
 
@@ -26,6 +27,9 @@ struct LeaderContext {
   std::uint32_t last_attempt = 0;
   std::uint32_t build_entry_count = state.get_build_entry_count();  // With the proposed ones.
   std::optional<BatchIndex> build_loss_checkpoint;  // When this leader last logged a lost build.
+  // Since when the logged build has had no instance, by segment index. It outlives the loss of
+  // another segment's build.
+  std::array<std::optional<MonotonicTime>, kMaxFunctionCount> build_loss_times;
   // The checkpoint at which a build last halted the partition, by segment index and build.
   std::map<std::pair<std::size_t, BuildId>, BatchIndex> halt_checkpoints;
 

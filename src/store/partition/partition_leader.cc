@@ -29,6 +29,7 @@ void PartitionLeader::prefer_local_instances() {
 
 Dispatcher& PartitionLeader::get_dispatcher() {
   const std::pair origin{context_.state.get_chain_start(), context_.state.get_lost_build_count()};
+  if (origin.first != dispatcher_origin_.first) context_.build_loss_times = {};
   if (std::exchange(dispatcher_origin_, origin) != origin) dispatcher_.emplace(context_);
   return *dispatcher_;
 }

@@ -357,9 +357,7 @@ TEST_F(UpgradeTest, RequestAndHaltOfALostBuildAreRefused) {
   EXPECT_FALSE(get_partition_report(0).is_halted);
 }
 
-using UpgradeKnownIssueTest = UpgradeTest;
-
-TEST_F(UpgradeKnownIssueTest, FailoverOfFourSegmentsToAnotherBuildTakesAtMostOneSecond) {
+TEST_F(UpgradeTest, FailoverOfFourSegmentsToAnotherBuildTakesAtMostOneSecond) {
   settings.function_types.assign(4, "digest");
   settings.builds_change_operations = false;
   Cluster& cluster = start_cluster();
@@ -378,10 +376,13 @@ TEST_F(UpgradeKnownIssueTest, FailoverOfFourSegmentsToAnotherBuildTakesAtMostOne
     cluster.get_network().find_process(segment.active_instance)->pause(4s);
   }
   cluster.get_network().kill(*wait_for_leader(kFirstPartition).process);
-  cluster.run_for(1200ms);
-  const Duration longest_delay = cluster.get_edge(0).get_longest_wait();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(longest_delay, 1s), "longest_delay");
+  for (int step = 0; step < 120; ++step) {
+    cluster.run_for(10ms);
+    ASSERT_LE(cluster.get_edge(0).get_longest_wait(), 1s) << step;
+  }
 }
+
+using UpgradeKnownIssueTest = UpgradeTest;
 
 TEST_F(UpgradeKnownIssueTest, HaltEndsAlthoughEachBuildHasReachedAnotherShard) {
   settings.shard_count = 2;
