@@ -22,7 +22,8 @@ congestion would add a round trip and a copy to each failover.
 **Open:** The first packet of each flow is still stamped, since nothing else tells it from a bystander's (`CostlyFlowQueueKnownIssueTest`).
 On three CPUs of a busy machine, the reproducer still fails, with 41 s and 45 instance failovers. A trace showed 300 ms of the flood in flight
 before its first outcome, and then one packet for each of 200 flows at each gateway. By reading, the failovers come from
-[answering heartbeats](../busy-instances.md) only once per 32 callbacks, which then take 700 ms. No fix was tried for that.
+[answering heartbeats](../busy-instances.md) only once per 32 callbacks, which then take 700 ms. An instance now also answers
+after each packet that reports a cost of 30 µs (`BusyResponderTest.ExecutorReportsProgressForEachCostlyPacket`).
 
 **Rerun with downloads:** 24 subscribers requested UDP downloads through one gateway, and got 9,600 packets/s for 8 s through another, with
 four costly `pcre` rules. Bystanders sent 3,000 packets/s over asymmetric paths. Each cell is one run, at a load average of 80

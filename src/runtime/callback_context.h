@@ -19,7 +19,8 @@ struct FunctionPosition {
   std::uint32_t shard_count = 0;
   std::uint64_t random_seed = 0;  // The cluster's key for Context::generate_random.
   bool has_live_clock = false;
-  // If set, it runs after every few callbacks and events. It must not affect any result.
+  // If set, it runs after every few callbacks and events, and for each costly packet. It must not
+  // affect any result.
   std::function<void()> report_progress;
 };
 

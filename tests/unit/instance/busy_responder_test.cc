@@ -14,6 +14,15 @@ class ForwardingFunction final : public Function {
   void process_packet(const Packet& /*packet*/, Context& /*context*/) override {}
 };
 
+ByteWriter make_packet_records(int packet_count) {
+  const PacketBytes packet =
+      build_packet({make_endpoint("100.64.0.7", 4000), make_endpoint("192.0.2.1", 53)});
+  ByteWriter records;
+  for (int index = 0; index < packet_count; ++index)
+    write_record(records, {RecordKind::kOutboundPacket, {}, packet});
+  return records;
+}
+
 TEST(BusyResponderTest, AnswersAHeartbeatDuringBatchesAndDefersOtherDatagrams) {
   SocketTransport instance({.ip = 0x7f000001});
   SocketTransport leader({.ip = 0x7f000001});
@@ -26,11 +35,7 @@ TEST(BusyResponderTest, AnswersAHeartbeatDuringBatchesAndDefersOtherDatagrams) {
       type, {.report_progress = [&] { responder.answer_heartbeats(); }},
       [&](ConfigVersion) { return std::make_shared<FunctionFactory>(factory); }, {},
       /*tracks_changes=*/false);
-  const PacketBytes packet =
-      build_packet({make_endpoint("100.64.0.7", 4000), make_endpoint("192.0.2.1", 53)});
-  ByteWriter records;
-  for (int index = 0; index < 100; ++index)
-    write_record(records, {RecordKind::kOutboundPacket, {}, packet});
+  const ByteWriter records = make_packet_records(100);
   ParsedBatch batch;
   batch.parse_records(records.get_view(), 0, {});
 
@@ -48,6 +53,31 @@ TEST(BusyResponderTest, AnswersAHeartbeatDuringBatchesAndDefersOtherDatagrams) {
   }
   EXPECT_EQ(nonce, 7);
   EXPECT_EQ(responder.take_deferred_datagrams().size(), 1);
+}
+
+class CostlyFunction final : public Function {
+  void process_packet(const Packet& /*packet*/, Context& context) override {
+    context.report_cost(20ms);
+  }
+};
+
+TEST(BusyResponderTest, ExecutorReportsProgressForEachCostlyPacket) {
+  constexpr int kPacketCount = 10;
+  const FunctionType type;
+  const FunctionFactory factory = [](TableSetup&, std::uint32_t) {
+    return std::make_unique<CostlyFunction>();
+  };
+  int report_count = 0;
+  FunctionExecutor executor(
+      type, {.report_progress = [&] { ++report_count; }},
+      [&](ConfigVersion) { return std::make_shared<FunctionFactory>(factory); }, {},
+      /*tracks_changes=*/false);
+  const ByteWriter records = make_packet_records(kPacketCount);
+  ParsedBatch batch;
+  batch.parse_records(records.get_view(), 0, {});
+  FunctionOutput output;
+  executor.process_batch(batch, output);
+  EXPECT_GE(report_count, kPacketCount);
 }
 
 }  // namespace
