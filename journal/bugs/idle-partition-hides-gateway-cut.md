@@ -7,5 +7,3 @@
 - **Test:** `StatusJsonTest.IdlePartitionDoesNotHideTheGatewayCutOfAnother`.
 - **Rerun:** The reproducer passes.
 - **Cost:** None.
-- **Remaining:** A controller that starts during the cut knows no gateway, and `status` says `healthy` (`StatusKnownIssueTest`).
-  No fix was tried. The heartbeat could register the gateway if it carried its name.

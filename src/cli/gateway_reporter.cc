@@ -37,7 +37,8 @@ void GatewayReporter::run_for(Duration duration) {
         [&](const LimitReports& command) { reports_.set_min_interval(command.min_interval); });
   });
   if (const NodeId& controller = reports_.get_controller(); !controller.is_empty())
-    transport_.send_datagram(controller.address, GatewayHeartbeat{transport_.get_id().incarnation});
+    transport_.send_datagram(controller.address,
+                             GatewayHeartbeat{transport_.get_id().incarnation, name_});
   MonotonicTime now = get_monotonic_time();
   for (const MonotonicTime end = now + duration; now < end; now = get_monotonic_time()) {
     if (reports_.try_start_report(now))

@@ -218,7 +218,7 @@ void Controller::handle_datagram(const SocketAddress& from, ByteView datagram, M
         transport_.send_datagram(from, ClockReply{query, time, time});
       },
       [&](const GatewayHeartbeat& heartbeat) {
-        registry_.record_heartbeat({heartbeat.sender_incarnation, from}, now);
+        registry_.record_heartbeat({heartbeat.sender_incarnation, from}, heartbeat.name, now);
       });
   if (is_handled) return;
   if (Node* edge = config_reconciler_ ? config_reconciler_->find_edge() : nullptr) {

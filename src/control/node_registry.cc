@@ -101,9 +101,20 @@ bool NodeRegistry::record_disconnect(const NodeId& peer, MonotonicTime now) {
   return true;
 }
 
-void NodeRegistry::record_heartbeat(const NodeId& from, MonotonicTime now) {
-  if (const auto found = nodes_.find(from); found != nodes_.end())
-    found->second.heartbeat_time = now;
+void NodeRegistry::record_heartbeat(const NodeId& from, const std::string& name,
+                                    MonotonicTime now) {
+  if (!nodes_.contains(from)) {
+    auto& [first_time, last_time] = unreported_gateways_.try_emplace(from, now, now).first->second;
+    last_time = now;
+    if (now - first_time < node_timeout_) return;
+    nodes_[from] = {.id = from,
+                    .report = {.role = NodeRole::kGateway, .name = name},
+                    .report_time = first_time,
+                    .expiry_time = now,
+                    .is_alive = false,
+                    .is_disconnected = true};
+  }
+  nodes_.at(from).heartbeat_time = now;
 }
 
 void NodeRegistry::record_stalled_repair(const NodeId& id, std::string error,
@@ -120,6 +131,8 @@ void NodeRegistry::extend_timeouts(MonotonicTime now) {
 }
 
 void NodeRegistry::expire_nodes(MonotonicTime now) {
+  std::erase_if(unreported_gateways_,
+                [&](const auto& entry) { return now - entry.second.second >= node_timeout_; });
   std::set<std::string> dead_names;
   for (auto& [id, node] : nodes_) {
     if (now >= node.repair_error_end) node.repair_error.clear();

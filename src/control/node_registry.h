@@ -63,7 +63,8 @@ class NodeRegistry {
   // true if the caller should ask the node for a report.
   bool record_disconnect(const NodeId& peer, MonotonicTime now);
 
-  void record_heartbeat(const NodeId& from, MonotonicTime now);
+  // A gateway that sends only heartbeats for a node timeout becomes known, as a dead one.
+  void record_heartbeat(const NodeId& from, const std::string& name, MonotonicTime now);
 
   // Sets the repair_error of a known node until `end_time`.
   void record_stalled_repair(const NodeId& id, std::string error, MonotonicTime end_time);
@@ -94,6 +95,8 @@ class NodeRegistry {
   Duration node_timeout_;
   std::vector<SegmentConfig> segments_;
   std::map<NodeId, KnownNode> nodes_;
+  // The times of the first and the last heartbeat of each gateway that has sent no report.
+  std::map<NodeId, std::pair<MonotonicTime, MonotonicTime>> unreported_gateways_;
 };
 
 // Orders "store:9" before "store:10".

@@ -126,6 +126,7 @@ struct GatewayReport {
 struct GatewayHeartbeat {
   static constexpr DatagramType kType = DatagramType::kGatewayHeartbeat;
   std::uint64_t sender_incarnation = 0;
+  std::string name;  // For a controller that gets no report.
 };
 
 // A node sends this to its controller regularly and soon after a change, and answers

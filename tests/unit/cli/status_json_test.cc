@@ -1,12 +1,13 @@
 #include "cli/status_json.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <nlohmann/json.hpp>
 
 #include "cli/status_problems.h"
 #include "runtime/action.h"
+
+#include "control/status_builder.h"
 
 namespace chainkeeper {
 namespace {
@@ -93,16 +94,19 @@ TEST(StatusJsonTest, IdlePartitionDoesNotHideTheGatewayCutOfAnother) {
   EXPECT_TRUE(list_stopped_partitions(status).empty());
 }
 
-// A controller that starts during the cut gets no report from the gateway. The partition's report
-// alone equals that for an overloaded `bench` in a cluster without gateways.
-TEST(StatusKnownIssueTest, PartialCutOfAnUnreportedGatewayIsAnOutage) {
+// A controller that starts during the cut gets only the gateway's heartbeats.
+TEST(StatusJsonTest, PartialCutOfAnUnreportedGatewayIsAnOutage) {
+  NodeRegistry registry(/*node_timeout=*/2s);
+  for (const Duration time : {1s, 2s, 3s})
+    registry.record_heartbeat({1}, "edge", MonotonicTime(time));
   const ClusterStatus status{
+      .nodes = build_status(registry).nodes,
       .layout = ClusterLayout{.partition_count = 1},
       .config = {.plan = {.partition_count = 1}},
       .groups = {{.group = GroupId::for_partition(0),
                   .health = GroupHealth::kRedundant,
                   .partition = PartitionReport{.edge_silence = 2s, .has_edge_contact = true}}}};
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_stopped_partitions(status).size(), 1), "Which is: 0");
+  EXPECT_EQ(list_stopped_partitions(status).size(), 1);
 }
 
 }  // namespace

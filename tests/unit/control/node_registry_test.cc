@@ -36,11 +36,28 @@ TEST(NodeRegistryTest, GatewayThatResetsItsConnectionIsSilentWhileItsHeartbeatsA
   NodeRegistry registry(/*node_timeout=*/2s);
   registry.record_report(gateway, {.role = NodeRole::kGateway}, start);
   registry.record_disconnect(gateway, start + 1s);
-  registry.record_heartbeat(gateway, start + 3s);
+  registry.record_heartbeat(gateway, "", start + 3s);
   registry.expire_nodes(start + 3050ms);
   EXPECT_TRUE(build_status(registry).nodes.at(0).is_silent);
   registry.expire_nodes(start + 4s);
   EXPECT_FALSE(build_status(registry).nodes.at(0).is_silent);
+}
+
+TEST(NodeRegistryTest, GatewayThatSendsOnlyHeartbeatsIsSilentAfterTheNodeTimeout) {
+  const NodeId gateway{1, {1, 1}};
+  const MonotonicTime start{100s};
+  NodeRegistry registry(/*node_timeout=*/2s);
+  for (MonotonicTime now = start; now <= start + 2s; now += 100ms) {
+    ASSERT_TRUE(registry.get_nodes().empty());
+    registry.record_heartbeat(gateway, "edge", now);
+    registry.expire_nodes(now);
+  }
+  const NodeStatus node = build_status(registry).nodes.at(0);
+  EXPECT_EQ(node.name, "edge");
+  EXPECT_EQ(node.role, NodeRole::kGateway);
+  EXPECT_TRUE(node.is_silent);
+  registry.record_report(gateway, {.role = NodeRole::kGateway, .name = "edge"}, start + 3s);
+  EXPECT_NE(registry.find_live_node(gateway), nullptr);
 }
 
 TEST(NodeRegistryTest, KeepsASilentGatewayBeyondFiveMinutesUntilAnotherRuns) {
