@@ -72,6 +72,11 @@ class BatchPool {
   std::size_t record_count_ = 0;  // The sum of their peaks.
 };
 
+// Returns the tag for Transport::set_hang_tag while a function runs a batch of `partition`.
+inline std::uint32_t get_hang_tag(std::optional<std::uint16_t> partition) {
+  return partition ? *partition + 1U : 0;
+}
+
 // What the partitions of one instance share.
 struct InstanceContext {
   Transport& transport;

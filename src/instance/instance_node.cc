@@ -160,12 +160,20 @@ void InstanceNode::handle_leader_message(const NodeId& from, const LeaderHeader&
 }
 
 void InstanceNode::update_hang_notice() {
+  std::vector<TaggedDatagram> notices;
+  const auto add_notice = [&](const SocketAddress& leader, std::optional<std::uint16_t> partition) {
+    ByteWriter datagram;
+    datagram.write(HangNotice::kType);
+    encode(datagram, HangNotice{context_.transport.get_id().incarnation, partition});
+    notices.push_back({leader, datagram.release(), get_hang_tag(partition)});
+  };
   std::set<SocketAddress> leaders;
-  for (const auto& [partition, cache] : caches_) leaders.insert(cache.get_leader().address);
-  ByteWriter datagram;
-  datagram.write(HangNotice::kType);
-  encode(datagram, HangNotice{context_.transport.get_id().incarnation});
-  context_.transport.set_hang_notice(leaders, datagram.get_view());
+  for (const auto& [partition, cache] : caches_) {
+    const SocketAddress& leader = cache.get_leader().address;
+    add_notice(leader, partition);
+    if (leaders.insert(leader).second) add_notice(leader, std::nullopt);
+  }
+  context_.transport.set_hang_notices(notices);
 }
 
 bool InstanceNode::handle_data_message(const NodeId& from, ByteView message) {

@@ -64,7 +64,9 @@ void HangNotifier::set_notices(std::vector<Notice> notices) {
 
 void HangNotifier::send_notices() {
   if (is_locked_.test_and_set()) return;
+  const std::uint32_t tag = tag_.load(std::memory_order_relaxed);
   for (const Notice& notice : notices_) {
+    if (notice.tag != tag) continue;
     sendto(descriptor_, notice.payload.data(), notice.payload.size(), 0,
            reinterpret_cast<const sockaddr*>(&notice.recipient), sizeof(notice.recipient));
   }

@@ -19,6 +19,7 @@ class HangNotifier {
   struct Notice {
     sockaddr_in recipient{};
     SharedBytes payload;
+    std::uint32_t tag = 0;  // It is sent only while this is the current tag.
   };
 
   // `descriptor` is a UDP socket that outlives the object.
@@ -28,6 +29,7 @@ class HangNotifier {
   HangNotifier& operator=(const HangNotifier&) = delete;
 
   void set_notices(std::vector<Notice> notices);
+  void set_tag(std::uint32_t tag) { tag_.store(tag, std::memory_order_relaxed); }
   void record_progress() { has_progress_.store(true, std::memory_order_relaxed); }
 
   // Async-signal-safe, and callable from any thread.
@@ -38,6 +40,7 @@ class HangNotifier {
 
   int descriptor_;
   std::atomic<bool> has_progress_ = true;
+  std::atomic<std::uint32_t> tag_ = 0;
   std::atomic_flag is_locked_;  // Guards notices_; a signal handler cannot use a mutex.
   std::vector<Notice> notices_;
   std::jthread watchdog_;

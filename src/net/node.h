@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <set>
+#include <vector>
 
 #include <absl/functional/function_ref.h>
 
@@ -28,6 +29,12 @@ inline constexpr std::uint8_t kFirstBulkDatagramType = 128;
 
 // A datagram of this type has a short header and then only traffic, so its tag covers few bytes.
 inline constexpr std::uint8_t kContinuationDatagramType = 255;
+
+struct TaggedDatagram {
+  SocketAddress recipient;
+  SharedBytes bytes;
+  std::uint32_t tag = 0;
+};
 inline constexpr std::size_t kAuthenticatedContinuationBytes = 24;
 
 // An event loop that makes no progress for this long, while its process runs, has hung.
@@ -92,10 +99,11 @@ class Transport {
   virtual void interrupt_long_handler(
       absl::FunctionRef<void(const SocketAddress&, ByteView)> /*handle*/) {}
 
-  // Sends `datagram` to `recipients` while the event loop hangs, and when it crashes, but not while
-  // the process is paused. Replaces the previous notice.
-  virtual void set_hang_notice(const std::set<SocketAddress>& /*recipients*/,
-                               ByteView /*datagram*/) {}
+  // Sends those of `notices` that have the current tag while the event loop hangs, and when it
+  // crashes, but not while the process is paused. Replaces the previous notices.
+  virtual void set_hang_notices(const std::vector<TaggedDatagram>& /*notices*/) {}
+  // The tag is initially 0. This costs no system call.
+  virtual void set_hang_tag(std::uint32_t /*tag*/) {}
 
   // It costs system calls, so it is for a link in doubt.
   virtual StreamStatus get_stream_status(const NodeId& /*peer*/) const { return {}; }

@@ -59,9 +59,12 @@ class SocketTransport final : public Transport {
   void interrupt_long_handler(
       absl::FunctionRef<void(const SocketAddress&, ByteView)> handle) override;
   void disconnect(const NodeId& peer) override;
-  void set_hang_notice(const std::set<SocketAddress>& recipients, ByteView datagram) override;
+  void set_hang_notices(const std::vector<TaggedDatagram>& notices) override;
+  void set_hang_tag(std::uint32_t tag) override {
+    if (hang_notifier_) hang_notifier_->set_tag(tag);
+  }
 
-  // Without this, set_hang_notice has no effect. The calling thread must be that of the event loop.
+  // Without this, set_hang_notices has no effect. The caller must be the event loop's thread.
   void enable_hang_notices() { hang_notifier_.emplace(sockets_.control_datagrams.get()); }
 
   // Polls `node`, writes its output, waits for input until the node's deadline or at most

@@ -132,6 +132,7 @@ struct DetachInstance {
 struct HangNotice {
   static constexpr DatagramType kType = DatagramType::kHangNotice;
   std::uint64_t sender_incarnation = 0;
+  std::optional<std::uint16_t> partition;  // Whose batch a function is running, if any.
 };
 
 // Reports a determinism violation.

@@ -82,7 +82,7 @@ void StoreNode::handle_datagram(const SocketAddress& from, ByteView datagram, Mo
         replicas_.visit_replicas([&](Replica& replica) {
           PartitionLeader* leader = replica.get_partition_leader();
           if (leader == nullptr) return;
-          leader->get_dispatcher().handle_hang({notice.sender_incarnation, from});
+          leader->get_dispatcher().handle_hang({notice.sender_incarnation, from}, notice.partition);
         });
         replicas_.activate_all();
       },

@@ -64,11 +64,6 @@ void Process::disconnect(const NodeId& peer) {
   if (other != nullptr && other->is_alive()) network_.close_connection(*this, *other);
 }
 
-void Process::set_hang_notice(const std::set<SocketAddress>& recipients, ByteView datagram) {
-  hang_notice_recipients_ = recipients;
-  hang_notice_ = SharedBytes::copy_from(datagram);
-}
-
 void Process::hang(Duration duration) {
   if (!is_paused()) schedule_hang_notice();
   pause(duration);
@@ -77,9 +72,10 @@ void Process::hang(Duration duration) {
 void Process::schedule_hang_notice() {
   network_.scheduler_.schedule_after(kHangTimeout, [this] {
     if (refuses_connections_ || !(is_hung_ || is_paused())) return;
-    for (const SocketAddress& recipient : hang_notice_recipients_) {
-      send_encoded_datagram(recipient, hang_notice_.get_view());
+    for (const TaggedDatagram& notice : hang_notices_) {
+      if (notice.tag == hang_tag_) send_encoded_datagram(notice.recipient, notice.bytes.get_view());
     }
+    schedule_hang_notice();
   });
 }
 

@@ -81,7 +81,10 @@ class Process final : public Transport {
   bool has_sent_partial_tag() const { return has_sent_partial_tag_; }
   StreamStatus get_stream_status(const NodeId& peer) const override;
   void disconnect(const NodeId& peer) override;
-  void set_hang_notice(const std::set<SocketAddress>& recipients, ByteView datagram) override;
+  void set_hang_notices(const std::vector<TaggedDatagram>& notices) override {
+    hang_notices_ = notices;
+  }
+  void set_hang_tag(std::uint32_t tag) override { hang_tag_ = tag; }
 
   template <typename NodeType, typename... Arguments>
   NodeType& start(Arguments&&... arguments) {
@@ -131,8 +134,8 @@ class Process final : public Transport {
   Duration clock_offset_;
   std::unique_ptr<Node> node_;
   MessageTunnels tunnel_decoder_{*this};  // Shows tunneled input to the delivery observers.
-  std::set<SocketAddress> hang_notice_recipients_;
-  SharedBytes hang_notice_;
+  std::vector<TaggedDatagram> hang_notices_;
+  std::uint32_t hang_tag_ = 0;
   std::deque<Envelope> inputs_;
   std::vector<Scheduler::Task> tasks_;
   Duration wake_time_ = Duration::max();

@@ -22,6 +22,7 @@ constexpr Duration kProcessAnswerTimeout = 50ms;
 constexpr Duration kCrashCheckInterval = 5ms;
 // Bounds the number of dead instances that get heartbeats.
 constexpr Duration kReturnTimeout = 60s;
+constexpr Duration kHangNoticeLifetime = 1s;
 
 }  // namespace
 
@@ -57,6 +58,12 @@ void CrashTracker::record_crash_evidence(const NodeId& peer) {
   found->second.is_host_reachable = true;
 }
 
+void CrashTracker::record_hanging_batch(const NodeId& instance) {
+  const auto found = failed_instances_.find(instance);
+  if (found == failed_instances_.end()) return;
+  found->second.hang_end_time = context_.store.now + kHangNoticeLifetime;
+}
+
 void CrashTracker::poll() {
   if (failed_instances_.empty() || context_.store.now < next_check_time_) return;
   next_check_time_ = context_.store.now + kCrashCheckInterval;
@@ -68,6 +75,10 @@ void CrashTracker::poll() {
 
 bool CrashTracker::is_suspended() const {
   if (context_.store.now < suspension_start_ + suspension_) return true;
+  const auto is_hanging = [&](const auto& entry) {
+    return context_.store.now < entry.second.hang_end_time;
+  };
+  if (has_alarm() && std::ranges::any_of(failed_instances_, is_hanging)) return true;
   const auto unconfirmed_count = std::ranges::count_if(failed_instances_, [](const auto& entry) {
     return entry.second.evidence_time && !entry.second.is_counted;
   });
@@ -101,7 +112,7 @@ bool CrashTracker::check_instance(const NodeId& id, FailedInstance& instance) {
     return true;
   }
   if (now - instance.evidence_time.value_or(now) >= kProcessAnswerTimeout) count_crash(instance);
-  return silence >= kReturnTimeout;
+  return silence >= kReturnTimeout && now >= instance.hang_end_time;
 }
 
 void CrashTracker::count_crash(FailedInstance& instance) {

@@ -23,6 +23,9 @@ class CrashTracker {
   void record_replacement();
   // The connection to `peer` has closed, or `peer` has sent a HangNotice.
   void record_crash_evidence(const NodeId& peer);
+  // `instance` is still running a batch of this partition. While such notices continue after an
+  // alarm, no other instance gets that batch, since nothing restarts a process that hangs.
+  void record_hanging_batch(const NodeId& instance);
   void poll();
 
   bool has_suspect() const { return !failed_instances_.empty(); }
@@ -35,6 +38,7 @@ class CrashTracker {
     MonotonicTime failure_time;
     std::uint64_t heartbeat_count = 0;  // At `failure_time`.
     std::optional<MonotonicTime> evidence_time;
+    MonotonicTime hang_end_time = MonotonicTime::min();  // Unless it sends another notice.
     bool is_host_reachable = false;
     bool is_counted = false;
   };

@@ -90,8 +90,9 @@ void Dispatcher::handle_disconnect(const NodeId& peer) {
   for (SegmentRouter& router : routers_) router.handle_disconnect(peer);
 }
 
-void Dispatcher::handle_hang(const NodeId& instance) {
-  for (SegmentRouter& router : routers_) router.handle_hang(instance);
+void Dispatcher::handle_hang(const NodeId& instance, std::optional<std::uint16_t> partition) {
+  if (partition && *partition != context_.partition) return;
+  for (SegmentRouter& router : routers_) router.handle_hang(instance, partition.has_value());
 }
 
 MonotonicTime Dispatcher::poll() {

@@ -121,6 +121,19 @@ TEST_F(DefectiveFunctionTest, HangCountsAsACrashIfTheStallTimeoutExpiresFirst) {
   EXPECT_THAT(get_partition_report(0).alarm, testing::StartsWith("suspended: 2 instances"));
 }
 
+TEST_F(DefectiveFunctionTest, HangingPacketCostsOnlyTwoInstancesIfNoneRestarts) {
+  settings.partition_count = 4;
+  settings.spare_count = 4;
+  Cluster& cluster = start_with_crashing_packet(3600s);
+  cluster.run_for(70s);
+  ASSERT_EQ(std::ranges::count(cluster.get_instances(), false, &Process::is_alive), 2);
+  EXPECT_THAT(get_partition_report(0).alarm, testing::StartsWith("suspended: 2 instances"));
+  for (std::uint32_t partition = 1; partition < 4; ++partition) {
+    wait_for_commits(partition);
+    EXPECT_EQ(get_partition_report(partition).alarm, "");
+  }
+}
+
 TEST_F(DefectiveFunctionTest, HangCountsAsACrashIfDatagramsAreBlocked) {
   Cluster& cluster = start_cluster();
   for (const Process* instance : cluster.get_instances()) {
