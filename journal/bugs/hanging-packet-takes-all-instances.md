@@ -8,4 +8,5 @@
   dispatches nothing while those notices continue.
 - **Remaining:** A new leader tries two more instances. Retries still follow a crash, or a hang with blocked UDP.
 - **Test:** `DefectiveFunctionTest.HangingPacketCostsOnlyTwoInstancesIfNoneRestarts`.
+- **Rerun:** Two of six instances hang, and one of six partitions stops.
 - **Cost:** `HangNotice` has one more field. The partition stays suspended until the hung processes answer or are ended.

@@ -7,4 +7,5 @@
   Listing it at once would show each starting gateway as dead for a moment.
 - **Test:** `StatusJsonTest.PartialCutOfAnUnreportedGatewayIsAnOutage`, and
   `NodeRegistryTest.GatewayThatSendsOnlyHeartbeatsIsSilentAfterTheNodeTimeout`.
+- **Rerun:** The new controller's first answer is `unavailable`.
 - **Cost:** `GatewayHeartbeat` has one more field.

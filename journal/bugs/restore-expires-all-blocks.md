@@ -4,14 +4,18 @@
 - **Symptom:** 200,000 subscribers of one partition had four port blocks and an identity each. `up` followed `down` after
   `udp_timeout`, and the partition halted with a result of 274 MB. With 500,000 blocks, it stalled for about 10 s.
 - **Cause:** The first batch ran every timer of the stop, and each block's release is a record.
-- **Fix:** If a partition with 32 MiB of tables is 10 s behind its clock, its leader stamps only ticks until it has caught up. Each
-  advances time by 500 ms, or by 1/512 of the time covered so far.
-- **Open:** Timers within one step still share a batch. So do all `restored_nat_block` records of a save of 2b51db1, and the timers
-  before the reload of a `recover` that changes the configuration. `TimerBatchKnownIssueTest` and `RestoredBlockKnownIssueTest`
-  show the first two.
-- **Test:** `ExpiryPacerTest`, and `LongDelayTest.LargePartitionRunsTheTimersOfAStopInManyBatches`.
-- **Rerun:** The same restore is healthy, and logs all 800,000 releases.
-- **Cost:** Packets wait for about 600 further commits after a stop of 5 minutes, and for 3,500 after a day.
+- **Fix:** Before a leader's first stamp, or one that is 500 ms after the previous, it samples the deadline of one row per page. If over
+  32,768 rows are due, it stamps only ticks until it has caught up, and each covers about that many. A reload does not advance the time
+  meanwhile. The `restored_nat_block` timers of a save of 2b51db1 have one deadline for each 4,096 blocks.
+- **What failed:** dd90917 took steps of 500 ms or more in partitions of 32 MiB. That bounded no batch, took 4 to 7 s after a stop of
+  days, and [misled port look-ups](backdated-batches-hide-lost-time.md).
+- **Rejected:** If instances stopped after a number of timers, the checkpoint's time would pass events that are not yet in the log.
+- **Open:** Timers with one deadline share a batch (`TimerBatchKnownIssueTest`), since no stamp time separates them. So do those of up to
+  500 ms in a running partition. A shard runs all overdue timers at once: they have no result, so they delay its node and halt nothing.
+- **Test:** `ExpiryPacerTest`, `TimerBacklogTest` and `NatMigrationTest.ManySavedBlocksHaveSeveralDeadlines`.
+- **Rerun:** A restore logs all 240,000 releases. With 600,000 flows and a stop of three days, the first packet left 2.5 to 7.2 s after `up`
+  in five runs, against 7.3 s in one run of 54d92a3. The load average was about 100 on 32 CPUs.
+- **Cost:** Packets wait for one commit per step. An idle partition whose ticks are 500 ms apart samples at each.
 
 ## The rest of the audit
 

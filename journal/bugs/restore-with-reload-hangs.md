@@ -6,8 +6,8 @@
 
 **Cause.** The reload waited for the timers of the stop. Their records filled the event log, and the collector starts after the reload.
 
-**Fix.** A reload is stamped between the steps of those timers.
+**Fix.** A reload is stamped between the steps of those timers, and even if the event log is full.
 
-**Test.** `LongDelayTest.ReloadDoesNotWaitForTheTimersOfAStop`.
+**Test.** `TimerBacklogTest.ReloadNeitherAwaitsNorRunsTheTimersOfAStop`.
 
 **Cost.** That reload's stamp time is within the stop, and the later timers run with the new file.

@@ -79,7 +79,7 @@ Json read_header(const std::filesystem::path& path) {
 
 bool is_store_event(std::string_view type) {
   return type == kPartitionRecoveredEvent || type == kClockOffsetEvent ||
-         type == kChainChangedEvent || type == kPacketsDelayedEvent;
+         type == kChainChangedEvent || type == kPacketsDelayedEvent || type == kTimerBacklogEvent;
 }
 
 // What the lines of one partition show about their own start and end.

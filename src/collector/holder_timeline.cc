@@ -6,11 +6,26 @@
 
 #include "collector/event_archive.h"
 #include "collector/event_query.h"
+#include "runtime/event.h"
 
 namespace chainkeeper {
 namespace {
 
 constexpr const char* kUncoveredCause = "the files do not cover that time";
+
+// Batches that only run overdue timers have times in the past, at which a lost generation or
+// another cluster may have run. Returns the first time from `stamp_time` on that is not of those.
+Time skip_timer_backlogs(const GenerationLog& log, Time stamp_time) {
+  for (const LogRun& run : log.runs) {
+    for (const Json& event : run.events) {
+      if (event.at("event_type") == kTimerBacklogEvent &&
+          parse_time_field(event, "since") <= stamp_time) {
+        stamp_time = std::max(stamp_time, parse_time_field(event, "until"));
+      }
+    }
+  }
+  return stamp_time;
+}
 
 }  // namespace
 
@@ -105,7 +120,8 @@ HolderTimeline::ClusterHistory HolderTimeline::make_history(const ArchivedCluste
     const PortHolder holder =
         log.recovery ? history.find_recovered_holder(*log.recovery)
                      : PortHolder{.unknown_cause = "the files begin after a `recover`"};
-    LeaseHistory leases(log, {generation, 0, time - kTimestampResolution}, holder, time);
+    LeaseHistory leases(log, {generation, 0, time - kTimestampResolution}, holder,
+                        skip_timer_backlogs(log, time));
     history.generations.emplace(generation, std::move(leases));
   }
   return history;
@@ -126,7 +142,7 @@ void HolderTimeline::add_first_generation(const ArchivedCluster& cluster, std::u
     origin.generation = 0;
   }
   if (history.is_live) {
-    history.start_time = std::max(origin.time, log.start_time);
+    history.start_time = skip_timer_backlogs(log, std::max(origin.time, log.start_time));
     if (log.has_start && !saved_id.empty() && cluster.start_event->at("outdated") == false) {
       history.planned_stop = {origin.time, history.start_time};
     }

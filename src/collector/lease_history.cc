@@ -67,7 +67,7 @@ void LeaseHistory::handle_run(const LogRun& run) {
       if (parse_time_field(event, "timestamp") <= run.end.time) handle_chain_change(event);
     } else if (type == kPacketsDelayedEvent) {
       handle_delay(event, run.end.time);
-    } else {
+    } else if (type == kClockOffsetEvent) {
       clock_offsets_.push_back(parse_clock_offset(event));
     }
   }

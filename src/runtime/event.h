@@ -30,6 +30,10 @@ inline constexpr std::string_view kClockOffsetEvent = "clock_offset";
 inline constexpr Duration kMaxClockOffset = std::chrono::milliseconds(50);
 inline constexpr Duration kClockOffsetInterval = std::chrono::seconds(10);
 
+// The event_type with which the store reports that the next batches only run overdue timers, and
+// have times in the past.
+inline constexpr std::string_view kTimerBacklogEvent = "timer_backlog";
+
 // The event_type with which the store reports that packets may have left more than
 // kMaxUnreportedDelay after their stamps. It is repeated every kDelayReportInterval while that
 // lasts.

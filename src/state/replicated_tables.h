@@ -28,6 +28,8 @@ class ReplicatedTables {
   void append_page(std::size_t table_index, SharedBytes page);
   // First applies all deferred deltas.
   std::vector<RowStore>& get_tables();
+  // Lacks the deferred deltas.
+  const std::vector<RowStore>& peek_tables() const { return tables_; }
   std::size_t count_bytes() const;
 
  private:

@@ -4,6 +4,8 @@ namespace chainkeeper::nat {
 namespace {
 
 constexpr std::string_view kTimerTableName = "restored_blocks";
+// One batch runs all timers with one deadline.
+constexpr std::int64_t kBlocksPerDeadline = 4096;
 
 }  // namespace
 
@@ -18,7 +20,8 @@ void RestoredBlockLog::schedule_blocks(const SavedFunctionState& state) {
   for (SavedTables* partition : state.partitions) {
     TimerTable timers(*partition, kTimerTableName);
     partition->visit_rows(SubscriberTable::kBlockTableName, [&](ByteView key, ByteView /*value*/) {
-      timers.insert(load_unaligned<PortBlock>(key.data()), state.save_time);
+      const std::chrono::microseconds delay(timers.get_row_count() / kBlocksPerDeadline);
+      timers.insert(load_unaligned<PortBlock>(key.data()), state.save_time + delay);
     });
   }
 }

@@ -132,9 +132,15 @@ struct GatewayEntry {
   bool has_stopped_gateway = false;            // Since the last new gateway appeared.
 };
 
+// Ticks advance the time to `end_time` in steps, and no packet is stamped earlier. Gives the next
+// batch a kTimerBacklogEvent.
+struct TimerBacklogEntry {
+  Time end_time;
+};
+
 using PartitionEntry =
     std::variant<StampEntry, CommitEntry, AcknowledgeEntry, AcknowledgeEventsEntry, AssignEntry,
                  PauseEntry, RecoveryEntry, ShardRecoveryEntry, ClockOffsetEntry, ChainEntry,
-                 BuildEntry, DelayEntry, AlarmEntry, GatewayEntry>;
+                 BuildEntry, DelayEntry, AlarmEntry, GatewayEntry, TimerBacklogEntry>;
 
 }  // namespace chainkeeper

@@ -59,7 +59,7 @@ PartitionSummary PartitionState::get_stamped() const {
 bool PartitionState::is_flushed() const {
   const EventLog& log = core_.event_log;
   return core_.pending_batches.empty() && log.unacknowledged_byte_count == 0 &&
-         !needs_batch_for_events() &&
+         !needs_batch_for_events() && checkpoint_.time >= core_.timer_backlog_end &&
          (log.collector == 0 || log.acknowledged == get_event_position());
 }
 
@@ -239,6 +239,8 @@ void PartitionState::apply(const RecoveryEntry& entry) {
   core_.recoveries = {{first_batch, entry}};
   core_.clock_offsets.erase(core_.clock_offsets.lower_bound(first_batch),
                             core_.clock_offsets.end());
+  core_.timer_backlogs.erase(core_.timer_backlogs.lower_bound(first_batch),
+                             core_.timer_backlogs.end());
 }
 
 // An incomplete batch reached the survivor without its records, and its commit entry is lost. The
@@ -271,6 +273,11 @@ void PartitionState::apply(const GatewayEntry& entry) {
   } else {
     gateways.registrations[entry.edge] = entry.registration;
   }
+}
+
+void PartitionState::apply(const TimerBacklogEntry& entry) {
+  core_.timer_backlog_end = entry.end_time;
+  core_.timer_backlogs[get_stamped().batch + 1] = entry;
 }
 
 void PartitionState::apply(const DelayEntry& entry) {
@@ -320,6 +327,10 @@ ByteWriter PartitionState::make_store_events(const StampedBatch& batch) {
   }
   if (const auto clock = core_.clock_offsets.extract(batch.get_index())) {
     write_event(kClockOffsetEvent, {{"offset_seconds", to_seconds(clock.mapped().offset)}});
+  }
+  if (const auto backlog = core_.timer_backlogs.extract(batch.get_index())) {
+    write_event(kTimerBacklogEvent, {{"since", format_time(batch.start.time)},
+                                     {"until", format_time(backlog.mapped().end_time)}});
   }
   for (const BuildEntry& entry : std::exchange(core_.unreported_builds, {})) {
     write_event(kBuildChangedEvent, {{"segment", entry.segment},

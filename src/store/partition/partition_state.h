@@ -119,6 +119,7 @@ class PartitionState final : public StateMachine {
   }
   // Returns whether a recovery has changed the configuration, and no function has been told yet.
   bool needs_reload_record() const { return core_.needs_reload_record; }
+  Time get_timer_backlog_end() const { return core_.timer_backlog_end; }
   RecoveryEpoch get_recovery_epoch() const { return core_.recovery_epoch; }
   const ShardGenerations& get_shard_generations() const { return core_.shard_generations; }
 
@@ -194,6 +195,8 @@ class PartitionState final : public StateMachine {
     ShardGenerations shard_generations;
     AlarmEntry alarm;
     bool needs_reload_record = false;
+    Time timer_backlog_end;
+    std::map<BatchIndex, TimerBacklogEntry> timer_backlogs;  // Of uncommitted batches.
   };
 
  private:
@@ -213,6 +216,7 @@ class PartitionState final : public StateMachine {
   void apply(const ShardRecoveryEntry& entry);
   void apply(const DelayEntry& entry);
   void apply(const GatewayEntry& entry);
+  void apply(const TimerBacklogEntry& entry);
   void apply(const ClockOffsetEntry& entry) {
     core_.clock_offsets[get_stamped().batch + 1] = entry;
   }

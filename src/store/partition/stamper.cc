@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/event.h"
+#include "store/partition/expiry_pacer.h"
 
 #include "chainkeeper/detail/stamp_delay.h"
 
@@ -17,6 +18,8 @@ constexpr Duration kMaxBurstDuration = 300us;
 constexpr Duration kTickSlotDuration = 100ms;
 constexpr std::uint32_t kPartitionsPerTickSlot = 100;
 constexpr std::uint32_t kMaxTickSlotCount = 10;
+// Stamps that are closer together cost no sample of the deadlines.
+constexpr Duration kMinSampledInterval = 500ms;
 
 // The encoded size of a StampEntry before its records, which is the same for all.
 std::size_t get_header_byte_count() {
@@ -66,29 +69,57 @@ Stamper::Stamper(LeaderContext& context)
       config_version_(context.state.get_stamped().config_version),
       pause_revision_(context.state.get_pause_revision()) {}
 
-bool Stamper::has_capacity(EdgeId edge) const {
+bool Stamper::has_open_window(EdgeId edge) const {
   return get_window_byte_count(edge) < context_.store.layout.window_byte_count &&
-         !context_.state.get_event_log().is_full() && !is_paused(pause_revision_) &&
-         (edge == 0 || !needs_expiry_step());
+         !is_paused(pause_revision_);
+}
+
+bool Stamper::has_capacity(EdgeId edge) const {
+  return has_open_window(edge) && !context_.state.get_event_log().is_full() &&
+         (edge == 0 || !has_timer_backlog());
 }
 
 bool Stamper::can_accept(EdgeId edge, ByteView records) const {
   if (has_capacity(edge)) return true;
-  if (is_paused(pause_revision_) || !needs_expiry_step()) return false;
   ByteReader reader(records);
-  return read_record(reader).kind == RecordKind::kReload && reader.is_at_end();
+  return has_open_window(edge) && read_record(reader).kind == RecordKind::kReload &&
+         reader.is_at_end();
 }
 
-bool Stamper::needs_expiry_step() const {
-  if (expiry_pacer_.is_active()) return true;
-  if (context_.store.layout.clock_mode != ClockMode::kLive ||
-      context_.clock.get_time(context_.store.host_now) - time_ < ExpiryPacer::kMinLag) {
-    return false;
+Time Stamper::get_clock_time() const {
+  return std::max({time_, timer_backlog_end_, context_.clock.get_time(context_.store.host_now)});
+}
+
+Time Stamper::find_step_end() const {
+  const std::pair start(context_.state.get_checkpoint().batch, time_);
+  if (std::exchange(step_start_, start) == start) return step_end_;
+  ExpiryPacer pacer(time_);
+  for (std::size_t index = 0; index < context_.state.get_chain().functions.size(); ++index) {
+    for (const RowStore& rows : context_.state.get_tables(index).peek_tables())
+      pacer.sample_rows(rows);
   }
-  std::size_t byte_count = 0;
-  for (std::size_t index = 0; index < context_.state.get_chain().functions.size(); ++index)
-    byte_count += context_.state.get_tables(index).count_bytes();
-  return byte_count >= ExpiryPacer::kMinTableBytes;
+  return step_end_ = pacer.find_step_end();
+}
+
+// The first run counts however short the stop seems, since the clock may be behind a saved time.
+bool Stamper::has_timer_backlog() const {
+  if (context_.store.layout.clock_mode != ClockMode::kLive) return false;
+  const Time clock_time = get_clock_time();
+  return time_ < timer_backlog_end_ ||
+         ((awaits_first_run_ || clock_time - time_ >= kMinSampledInterval) &&
+          find_step_end() < clock_time);
+}
+
+// Only a tick takes a step, because no timer can then be changing the sampled deadlines.
+void Stamper::advance_time(bool is_tick) {
+  Time next_time = get_clock_time();
+  if (has_timer_backlog()) {
+    if (awaits_first_run_ || time_ >= timer_backlog_end_) timer_backlog_end_ = next_time;
+    context_.propose(TimerBacklogEntry{timer_backlog_end_});
+    next_time = is_tick ? std::min(next_time, find_step_end()) : time_;
+  }
+  time_ = next_time;
+  awaits_first_run_ = false;
 }
 
 std::size_t Stamper::add_records(const RecordRun& run, ByteView records, bool has_more,
@@ -200,9 +231,17 @@ MonotonicTime Stamper::poll() {
   const bool is_idle = open_entry_.empty() &&
                        accepted_byte_count_ == context_.state.get_stamped_byte_count() &&
                        context_.state.get_stamped().batch == context_.state.get_checkpoint().batch;
-  const bool is_tick_due = (now >= get_tick_time() || (is_idle && needs_expiry_step())) &&
+  const bool is_step_due =
+      is_idle && !context_.state.get_event_log().is_full() &&
+      (is_paused(pause_revision_) ? time_ < timer_backlog_end_ : has_timer_backlog());
+  if (is_step_due && context_.state.has_deferred_deltas()) {
+    context_.state.apply_deferred_deltas();
+    step_start_.reset();
+    return now;
+  }
+  const bool is_tick_due = now >= get_tick_time() &&
                            context_.store.layout.clock_mode == ClockMode::kLive && has_capacity();
-  if (is_idle && (is_tick_due || context_.state.needs_batch_for_events()))
+  if (is_idle && (is_step_due || is_tick_due || context_.state.needs_batch_for_events()))
     open_run({.end_time = time_}, 0);
   close_batch();
   return MonotonicTime::max();
@@ -227,11 +266,7 @@ std::uint64_t Stamper::get_window_byte_count(EdgeId edge) const {
 // records of a run have one time, as BatchStamps requires.
 void Stamper::open_run(const RecordRun& run, std::size_t expected_byte_count) {
   if (context_.store.layout.clock_mode == ClockMode::kLive) {
-    const Time clock_time = context_.clock.get_time(context_.store.host_now);
-    const bool is_tick = expected_byte_count == 0;
-    time_ = (is_tick || run.edge != 0) && needs_expiry_step()
-                ? expiry_pacer_.advance_time(time_, clock_time)
-                : std::max(time_, clock_time);
+    advance_time(/*is_tick=*/expected_byte_count == 0);
     if (open_entry_.empty()) report_clock_offset();
     const Duration delay = std::max(get_queueing_delay(context_.state, run.edge, time_),
                                     std::exchange(edge_wait_, {}));

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "store/partition/batch_pacer.h"
-#include "store/partition/expiry_pacer.h"
 #include "store/partition/leader_context.h"
 
 namespace chainkeeper {
@@ -14,10 +13,10 @@ class Stamper {
   // Returns false if the window of `edge` or the event log is full, or the partition is paused.
   // That window holds all uncommitted batches and the outcomes of `edge` alone, so an edge that
   // acknowledges nothing stops no other. Edge 0 is the leader itself. Other edges also wait for
-  // the ExpiryPacer.
+  // a backlog of timers.
   bool has_capacity(EdgeId edge = 0) const;
-  // A reload does not wait for the ExpiryPacer, whose events may need a collector that starts
-  // later.
+  // A reload waits neither for timers nor for the event log, whose collector may start only after
+  // it.
   bool can_accept(EdgeId edge, ByteView records) const;
 
   // Adds `records`, which `run` describes up to its record count. Returns their number. With
@@ -56,7 +55,11 @@ class Stamper {
   MonotonicTime poll();
 
  private:
-  bool needs_expiry_step() const;
+  bool has_open_window(EdgeId edge) const;
+  Time get_clock_time() const;
+  Time find_step_end() const;
+  bool has_timer_backlog() const;
+  void advance_time(bool is_tick);
   MonotonicTime get_tick_time() const;
   std::uint64_t get_window_byte_count(EdgeId edge) const;
   void open_run(const RecordRun& run, std::size_t expected_byte_count);
@@ -67,7 +70,11 @@ class Stamper {
 
   LeaderContext& context_;
   BatchPacer pacer_;
-  ExpiryPacer expiry_pacer_;
+  Time timer_backlog_end_ = context_.state.get_timer_backlog_end();
+  bool awaits_first_run_ = true;  // Of this leader.
+  // The result of find_step_end, and the checkpoint and the stamp time that it is for.
+  mutable Time step_end_;
+  mutable std::optional<std::pair<BatchIndex, Time>> step_start_;
   bool is_reload_due_ = context_.state.needs_reload_record();
   StampEntry open_header_;
   ByteWriter open_entry_;  // Starts with room for the encoded header.

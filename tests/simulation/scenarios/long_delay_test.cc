@@ -1,9 +1,5 @@
 // Pauses and transfers that outlast the timeouts of other nodes.
 #include <array>
-#include <functional>
-#include <set>
-
-#include <gtest/gtest-spi.h>
 
 #include "instance/instance_node.h"
 #include "simulation/scenarios/scenario.h"
@@ -14,19 +10,15 @@ namespace {
 
 constexpr std::uint16_t kLargeResultPort = 9;
 
-constexpr std::uint16_t kGrowthPort = kLargeResultPort + 1;
-
-// A packet to kLargeResultPort changes 4 MB of state, and one to kGrowthPort adds 4 MB.
+// A packet to kLargeResultPort changes 4 MB of state.
 class LargeResultFunction final : public Function {
  public:
   explicit LargeResultFunction(TableSetup& setup) : rows_(setup, "rows") {}
 
   void process_packet(const Packet& packet, Context& /*context*/) override {
-    const bool adds_rows = packet.flow.remote_port == kGrowthPort;
-    if (!adds_rows && packet.flow.remote_port != kLargeResultPort) return;
-    const std::uint64_t first_key = adds_rows ? rows_.get_row_count() : 0;
+    if (packet.flow.remote_port != kLargeResultPort) return;
     for (std::uint64_t key = 0; key < 16'000; ++key) {
-      rows_.find_or_insert(first_key + key)->fill(packet.sequence + 1);
+      rows_.find_or_insert(key)->fill(packet.sequence + 1);
     }
   }
 
@@ -47,10 +39,9 @@ class LongDelayTest : public Scenario {
     settings.mean_burst_interval = 50ms;
   }
 
-  static void commit_large_results(Cluster& cluster, int count,
-                                   std::uint16_t port = kLargeResultPort) {
+  static void commit_large_results(Cluster& cluster, int count) {
     for (int index = 0; index < count; ++index) {
-      submit_packet(cluster, kUdp, port);
+      submit_packet(cluster, kUdp, kLargeResultPort);
       cluster.run_for(100ms);
     }
   }
@@ -108,109 +99,6 @@ TEST_F(LongDelayTest, EntryThatOutlastsTheElectionTimeoutCommitsInItsTerm) {
   });
   EXPECT_GT(cluster.get_scheduler().get_time() - start_time, 3s);
   EXPECT_EQ(wait_for_leader(kFirstPartition).report.term, term);
-  cluster.finish();
-}
-
-TEST_F(LongDelayTest, LargePartitionRunsTheTimersOfAStopInManyBatches) {
-  settings.function_types = {"large_result"};
-  Cluster& cluster = start_cluster();
-  const auto get_report = [&] { return wait_for_leader(kFirstPartition).report; };
-  commit_large_results(cluster, 9, kGrowthPort);
-  cluster.wait_until("the commits", [&] { return get_report().state_byte_count > 34'000'000; });
-  const ReplicaReport before = get_report();
-  for (Process* store : cluster.get_stores()) store->pause(100s);
-  cluster.run_for(100s);
-  cluster.wait_until("the clock",
-                     [&] { return get_report().state_time > before.state_time + 99s; });
-  EXPECT_GT(get_report().applied_index, before.applied_index + 200);
-  submit_packet(cluster, kUdp, kLargeResultPort);
-  cluster.finish();
-}
-
-// A packet to kGrowthPort adds 4 MB of rows. Their timers are 1 us apart, from 8 s after the first
-// such packet, and each rewrites its row.
-class DenseTimerFunction final : public Function {
- public:
-  static constexpr int kRowsPerPacket = 16'000;
-  static constexpr int kMaxRowCount = 9 * kRowsPerPacket;
-
-  DenseTimerFunction(TableSetup& setup, const std::function<void()>& record_expiry)
-      : rows_(setup, "rows") {
-    rows_.set_expiry_handler([record_expiry](const auto& row, Context& /*context*/) {
-      row->fill(1);
-      row.set_deadline(kNever);
-      record_expiry();
-    });
-  }
-
-  void process_packet(const Packet& packet, Context& /*context*/) override {
-    if (packet.flow.remote_port != kGrowthPort || rows_.get_row_count() == kMaxRowCount) return;
-    const auto first_row = rows_.find(0);
-    const Time first_deadline = first_row ? first_row.get_deadline() : packet.time + 8s;
-    for (int index = 0; index < kRowsPerPacket; ++index) {
-      const auto key = static_cast<std::int64_t>(rows_.get_row_count());
-      rows_.insert(key, first_deadline + key * 1us);
-    }
-  }
-
- private:
-  Table<std::int64_t, std::array<std::uint64_t, 30>> rows_;
-};
-
-class TimerBatchKnownIssueTest : public LongDelayTest {};
-
-// A batch runs at one simulated time. Eight times as many timers would exceed kMaxBatchResultBytes.
-TEST_F(TimerBatchKnownIssueTest, TimersOfOneStepThatChange34MegabytesUseSeveralBatches) {
-  int expiry_count = 0;
-  std::set<Duration> batch_times;
-  const Scheduler* scheduler = nullptr;
-  const auto record_expiry = [&] {
-    ++expiry_count;
-    batch_times.insert(scheduler->get_time());
-  };
-  settings.registry.push_back(
-      {.name = "dense_timer", .load = [&](ConfigReader&, const AddressPlan&) -> FunctionFactory {
-         return [&](TableSetup& setup, std::uint32_t) {
-           return std::make_unique<DenseTimerFunction>(setup, record_expiry);
-         };
-       }});
-  settings.function_types = {"dense_timer"};
-  Cluster& cluster = start_cluster();
-  scheduler = &cluster.get_scheduler();
-  commit_large_results(cluster, 9, kGrowthPort);
-  cluster.wait_until("the commits", [&] {
-    return wait_for_leader(kFirstPartition).report.state_byte_count > 34'000'000;
-  });
-  ASSERT_EQ(expiry_count, 0);
-  for (Process* store : cluster.get_stores()) store->pause(12s);
-  cluster.run_for(12s);
-  cluster.wait_until("the timers",
-                     [&] { return expiry_count >= DenseTimerFunction::kMaxRowCount; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(batch_times.size(), 1), "batch_times");
-  cluster.finish();
-}
-
-// `up` starts the collector only after its reload, and the timers' events can fill the event log.
-TEST_F(LongDelayTest, ReloadDoesNotWaitForTheTimersOfAStop) {
-  settings.function_types = {"large_result", "scan_detector"};
-  Cluster& cluster = start_cluster();
-  const auto get_report = [&] { return wait_for_leader(kFirstPartition).report; };
-  commit_large_results(cluster, 9, kGrowthPort);
-  cluster.wait_until("the commits", [&] { return get_report().state_byte_count > 34'000'000; });
-  const Process* controller = cluster.get_control_plane().find_elected_controller();
-  bool is_held = true;
-  drop_if<IngressHeader>([&](const Envelope& envelope, const IngressHeader&) {
-    return envelope.from == controller && is_held;
-  });
-  const ConfigVersion version = start_reload();
-  cluster.run_for(1s);
-  const Time state_time = get_report().state_time;
-  for (Process* store : cluster.get_stores()) store->pause(100s);
-  cluster.run_for(100s);
-  is_held = false;
-  cluster.wait_until("the reload",
-                     [&] { return get_partition_report(0).config_version == version; });
-  EXPECT_LT(get_report().state_time, state_time + 90s);
   cluster.finish();
 }
 

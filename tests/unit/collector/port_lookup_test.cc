@@ -761,6 +761,45 @@ TEST_F(PortLookupTest, EmptyRecoveryKeepsWhatAnotherCollectorHas) {
   EXPECT_EQ(find_holder(35), "nobody");
 }
 
+TEST_F(PortLookupTest, TimerBacklogAfterARecoveryDoesNotCoverTheLostBatches) {
+  collect_lines("events", {make_cluster_start(1), make_position(10, 1)},
+                format_block(5, 0, "allocate", "alice"));
+  collect_lines("events", {make_position(10, 1), make_position(40, 1, 1)},
+                format_line(12, "partition_recovered", 1,
+                            {{"generation", 1}, {"kept_until", format_second(10)}}) +
+                    format_line(12, "timer_backlog", 1,
+                                {{"since", format_second(10)}, {"until", format_second(30)}}) +
+                    format_block(15, 1, "release", "alice"));
+  EXPECT_EQ(find_holder(7), "alice");
+  for (const int second : {13, 25}) EXPECT_EQ(find_holder(second), "unknown") << second;
+  EXPECT_EQ(find_holder(35), "nobody");
+}
+
+class TimerBacklogLookupTest : public PortLookupTest {
+ protected:
+  // Returns the holders at two times of a stop, and after it.
+  std::vector<std::string> find_holders_of_restore(bool is_outdated) {
+    collect_lines("events", {make_cluster_start(1), make_position(10, 1)},
+                  format_block(5, 0, "allocate", "alice"));
+    restore_cluster({0, 1, Time(10s)}, is_outdated, 30);
+    collect_lines("events", {make_cluster_start(12), make_position(40, 1)},
+                  format_line(12, "timer_backlog", 1,
+                              {{"since", format_second(10)}, {"until", format_second(30)}}) +
+                      format_block(15, 1, "release", "alice"));
+    return {find_holder(13), find_holder(25), find_holder(35)};
+  }
+};
+
+TEST_F(TimerBacklogLookupTest, PlannedStopIsCovered) {
+  EXPECT_THAT(find_holders_of_restore(/*is_outdated=*/false),
+              testing::ElementsAre("alice", "nobody", "nobody"));
+}
+
+TEST_F(TimerBacklogLookupTest, TimeBeforeAnOutdatedRestoreIsNotCovered) {
+  EXPECT_THAT(find_holders_of_restore(/*is_outdated=*/true),
+              testing::ElementsAre("unknown", "unknown", "nobody"));
+}
+
 // Commit 2b51db1 wrote this after it had recovered a deposed leader.
 TEST_F(PortLookupTest, KeptTimeThatContradictsTheSequenceProvesNoHolder) {
   collect_lines("events", {make_cluster_start(1), make_position(20, 4)},

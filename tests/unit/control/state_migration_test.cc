@@ -3,7 +3,6 @@
 #include <set>
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "chainkeeper/flow_key_table.h"
 #include "chainkeeper/program.h"
@@ -161,10 +160,8 @@ TEST_F(NatMigrationTest, SetsATimerForEachSavedBlock) {
   });
 }
 
-class RestoredBlockKnownIssueTest : public NatMigrationTest {};
-
 // One batch runs all timers with one deadline, and each of these emits a record.
-TEST_F(RestoredBlockKnownIssueTest, ManySavedBlocksHaveSeveralDeadlines) {
+TEST_F(NatMigrationTest, ManySavedBlocksHaveSeveralDeadlines) {
   constexpr std::uint32_t kBlockCount = 100'000;
   access_snapshots([&](const SavedFunctionState& state) {
     Table<nat::PortBlock, std::array<std::uint32_t, 4>> blocks(*state.partitions[0], "blocks");
@@ -183,7 +180,7 @@ TEST_F(RestoredBlockKnownIssueTest, ManySavedBlocksHaveSeveralDeadlines) {
       deadlines.insert(timers.find({address, 1024, 512}).get_deadline());
     }
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(deadlines.size(), 1), "deadlines");
+  EXPECT_GT(deadlines.size(), 20);
 }
 
 }  // namespace
