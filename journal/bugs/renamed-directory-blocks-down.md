@@ -8,7 +8,8 @@ and `down` advised a stop without saving.
 **Cause.** etcd reads its certificate at each handshake, and had a path that led through the working directory.
 
 **Fix.** The cluster directory's path is resolved once. The supervisor, the collector, etcd and its clients then reach the directory through an open
-descriptor, so it can be renamed too. The reproducer passes.
+descriptor, so it can be renamed too. The reproducer passes. After a rename during its own save, `down` exited with 0 and left the
+cluster paused. It now fails and names the new path.
 
 **Test.** `planned_stop_test.test_down_saves_after_the_working_directory_of_up_was_renamed`,
 `test_signal_saves_after_the_cluster_directory_was_renamed` and `MovedDirectoryTest`.

@@ -237,9 +237,16 @@ int run_down(const UpOptions& options) {
   const std::optional<pid_t> supervisor = directory.find_supervisor();
   const bool was_running = supervisor.has_value();
   const bool saves_state = was_running && !options.discards_state;
+  const std::filesystem::path open_path =
+      saves_state ? open_descriptor_path(directory.get_path()) : directory.get_path();
   const FileDescriptor lock = saves_state
                                   ? save_local_state(directory, *supervisor, options.save_timeout)
                                   : FileDescriptor();
+  if (const std::filesystem::path path = resolve_path(open_path); path != directory.get_path()) {
+    throw std::runtime_error(fmt::format(
+        "the cluster's directory has moved to {} during the save; repeat `down` with that path",
+        path.string()));
+  }
   if (supervisor) stop_supervisor(directory, *supervisor);
   if (was_running && options.discards_state)
     StateDirectory(directory.get_state_directory()).discard_set();
