@@ -4,6 +4,7 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/codec.h"
 #include "runtime/record.h"
@@ -276,6 +277,16 @@ TEST_F(AddressChangeTest, OmittedPrefixLosesItsIdentityAndEndsWithTheStop) {
   advance_to(8);
   report_prefixes({kStop, "alice", 8, 8}, {2, 3});
   EXPECT_THAT(list_keys(*this, "assigned_plans"), ElementsAre());
+}
+
+class AddressChangeKnownIssueTest : public AddressChangeTest {};
+
+// The previous session's Start is lost, and its update is late. That equals a punctual move.
+TEST_F(AddressChangeKnownIssueTest, UndatedUpdateOfThePreviousSessionSparesAReconnect) {
+  send_request({kStart, "alice"});
+  advance_to(2);
+  report_other_address({kInterim, "alice", {}, 2});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(look_up_user(), "alice"), "alice");
 }
 
 // One session moves among four addresses. Every request arrives, up to twice and up to 25 s late.
