@@ -26,6 +26,8 @@ class BufferReclaimer {
     FlowKey key;
   };
 
+  void evict_indexed_flows(const Inspection& inspection, const QuotaTable::AccountKey& account,
+                           Resource resource);
   void reclaim_account(const Inspection& inspection, const QuotaTable::AccountKey& account,
                        Resource resource);
 

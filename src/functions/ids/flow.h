@@ -135,6 +135,25 @@ struct Flow {
            has_displaced_connection;
   }
 
+  // Returns whether FlowTable::free_buffers may free any of `resource`. It keeps the flowbits.
+  bool has_reclaimable_buffers(Resource resource) const {
+    constexpr unsigned kMask = (1U << get_blob_slot(BlobKind::kFlowbits, Direction::kOutbound)) - 1;
+    return has_displaced_connection ||
+           (resource == Resource::kUnacknowledgedBytes
+                ? unacknowledged_mask != 0
+                : (allocation.blob_mask & kMask) != 0 || has_rare_blobs);
+  }
+
+  bool has_reclaimable_buffers() const {
+    return has_reclaimable_buffers(Resource::kBufferBytes) ||
+           has_reclaimable_buffers(Resource::kUnacknowledgedBytes);
+  }
+
+  bool has_large_buffers() const {
+    constexpr unsigned kMask = 3U << get_blob_slot(BlobKind::kRetainedBytes, Direction::kOutbound);
+    return may_match_at_expiry() || (allocation.blob_mask & kMask) != 0;
+  }
+
   bool may_match_at_expiry() const {
     return is_undecided(Direction::kOutbound) || is_undecided(Direction::kInbound) ||
            has_rare_blobs;

@@ -103,6 +103,7 @@ void FlowInspector::declare_appended_tables(TableSetup& setup, const RuleSet& ru
                                             QuotaTable& quotas) {
   applications_.declare_file_table(setup, settings_, rules, quotas, buffers_, flows_, matcher_);
   early_segments_.emplace(setup, settings_, buffers_);
+  flows_.declare_idle_index(setup);
 }
 
 void FlowInspector::release_subscriber(const IpAddress& subscriber) {
@@ -258,6 +259,9 @@ void FlowInspector::inspect_unconfirmed(Inspection& inspection, bool has_bad_che
   rule_hashes_.clear();
   if (!matcher_.get_matches().empty()) actions_.append_rule_hashes(rule_hashes_);
   unconfirmed_.add_segment(inspection, has_bad_checksum, rule_hashes_);
+  // Such a segment bypasses FlowTable::update_flow.
+  if (has_bad_checksum)
+    flows_.get_idle_index().record_activity(inspection.packet.flow, inspection.packet.time);
   update_public_endpoint(inspection);
 }
 

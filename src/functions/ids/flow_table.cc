@@ -299,6 +299,7 @@ bool FlowTable::free_buffers(const FlowKey& key, Resource resource, Context& con
 FlowTable::TcpRow FlowTable::find_or_create_tcp_row(const Packet& packet, Counters& counters) {
   if (const TcpRow row = tcp_flows_.find(packet.flow)) return row;
   if (!quotas_.charge(packet.flow, packet.direction, Resource::kFlows, 1)) return {};
+  if (tcp_flows_.get_row_count() == 0) idle_index_->mark_complete();
   const TcpRow row = tcp_flows_.insert(packet.flow, packet.time + settings_.unanswered_timeout);
   *row = make_tracked_flow(packet, counters);
   return row;
@@ -327,6 +328,7 @@ void FlowTable::expire_tcp_row(const TcpRow& row, Context& context) {
   *row = *displaced;
   row.set_deadline(displaced.get_deadline());
   displaced.erase();
+  idle_index_->record_activity(key, context.get_time());
 }
 
 void FlowTable::release_flow(const FlowKey& key, Flow flow, Context& context) {
@@ -334,6 +336,7 @@ void FlowTable::release_flow(const FlowKey& key, Flow flow, Context& context) {
     if (const TcpRow displaced = displaced_flows_->find(key))
       erase_displaced_row(displaced, context);
   }
+  if (key.protocol == kTcp) idle_index_->erase_flow(key);
   handle_expiry_(key, flow, context);
   erase_buffers(key, flow);
   quotas_.charge(key, flow.allocation.get_pool(), Resource::kFlows, -1);

@@ -7,6 +7,7 @@
 #include "chainkeeper/flow_key_table.h"
 #include "connectionless_flow.h"
 #include "flow.h"
+#include "idle_flow_index.h"
 #include "settings.h"
 #include "unacknowledged_bytes.h"
 
@@ -20,8 +21,11 @@ class FlowTable {
   FlowTable(TableSetup& setup, const Settings& settings, QuotaTable& quotas, BufferStore& buffers,
             ExpiryHandler handle_expiry);
 
-  // Completes the construction. The order of the tables is part of the saved state.
+  // These complete the construction. The order of the tables is part of the saved state.
   void declare_displaced_table(TableSetup& setup);
+  void declare_idle_index(TableSetup& setup) { idle_index_.emplace(setup, tcp_flows_); }
+
+  IdleFlowIndex& get_idle_index() { return *idle_index_; }
 
   bool prefetch_rows(const Packet& packet, int round);
   std::optional<Flow> read_flow(const FlowKey& key) const;
@@ -75,12 +79,18 @@ class FlowTable {
     if (packet.flow.protocol == kTcp) {
       const TcpRow row = find_or_create_tcp_row(packet, counters);
       if (!row) return false;
+      const bool had_buffers = row->has_reclaimable_buffers();
+      const Time old_deadline = row.get_deadline();
       if (row->has_displaced_connection && belongs_to_displaced_connection(*row, packet))
           [[unlikely]] {
         swap_connections(*row, packet);
       }
       inspect(*row);
       finish_packet(row, *row, packet);
+      // The deadline of a flow with buffers moves several times within kMinReclaimedIdleTime.
+      if (had_buffers ? row.get_deadline() != old_deadline : row->has_reclaimable_buffers()) {
+        idle_index_->record_activity(packet.flow, packet.time);
+      }
       return true;
     }
     const ConnectionlessRow row = find_or_create_connectionless_row(packet, counters);
@@ -149,6 +159,7 @@ class FlowTable {
   // A handshake may consist of late or forged segments, so the connection that it replaces is kept.
   // Each segment goes to the connection that it fits, which then has the row in tcp_flows_.
   std::optional<FlowKeyTable<Flow>> displaced_flows_;
+  std::optional<IdleFlowIndex> idle_index_;
 };
 
 // Returns the state of a flow whose first packet is `packet`, before that packet is applied.

@@ -137,6 +137,22 @@ TEST(IdsFileRangeTest, AbandonedFilesHideNoLaterOneAndDropNothing) {
   EXPECT_EQ(detector.take_alerts(), kOneAlert);
 }
 
+TEST(IdsFileRangeTest, AFullSharedAccountEvictsOnlyAsManyFilesAsItAdds) {
+  Detector detector(make_rule("http", kRangeOptions),
+                    {.settings = "max_buffer_bytes = '1MiB'", .partition_count = 1});
+  RangeClient client{detector};
+  constexpr std::uint32_t kFileCount = 400;
+  for (std::uint32_t index = 0; index < kFileCount; ++index) {
+    const std::size_t previous_count = detector.count_rows("ids", "partial_files");
+    client.address = IpAddress::from_ipv4(0x64400100 + index);
+    ASSERT_TRUE(client.fetch_range(std::string(4000, '.'), 0, 500));
+    ASSERT_GE(detector.count_rows("ids", "partial_files") + 2, previous_count);
+  }
+  EXPECT_LT(detector.count_rows("ids", "partial_files"), kFileCount);
+  detector.advance_time(std::chrono::hours(3));
+  EXPECT_EQ(detector.count_expiring_rows(), 0);
+}
+
 TEST(IdsFileRangeTest, AbandonedFilesOfOtherSubscribersHideNoLaterOneAndDropNothing) {
   Detector detector(make_rule("http", kRangeOptions),
                     {.settings = "max_buffer_bytes = \"256KiB\"\n"

@@ -100,7 +100,8 @@ class Detector : public Harness {
   // The rows that must be gone once every timeout has passed.
   std::size_t count_expiring_rows() const {
     return count_buffer_rows() + count_rows("ids", "flows") + count_rows("ids", "datagrams") +
-           count_rows("ids", "quotas");
+           count_rows("ids", "quotas") + count_rows("ids", "idle_flow_queues") +
+           count_rows("ids", "partial_file_queues");
   }
 };
 

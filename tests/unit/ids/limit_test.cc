@@ -1,5 +1,4 @@
 // The bounds on depth, memory and replicated bytes.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -302,6 +301,7 @@ std::int64_t count_max_reclaimed_rows(std::uint32_t max_buffer_bytes) {
                      .partition_count = 1});
   const std::string payload(200, '.');
   std::int64_t row_count = 0;
+  std::int64_t rows_per_flow = 0;
   std::int64_t max_reclaimed_count = 0;
   for (std::uint32_t index = 0; index < max_buffer_bytes / payload.size(); ++index) {
     const Connection connection = open_connection(
@@ -309,17 +309,59 @@ std::int64_t count_max_reclaimed_rows(std::uint32_t max_buffer_bytes) {
     detector.send(connection.make_segment(kOut, 100, payload));
     const std::int64_t previous_count =
         std::exchange(row_count, static_cast<std::int64_t>(detector.count_buffer_rows()));
-    max_reclaimed_count = std::max(max_reclaimed_count, previous_count - row_count);
+    if (index == 0) rows_per_flow = row_count;
+    max_reclaimed_count = std::max(max_reclaimed_count, previous_count + rows_per_flow - row_count);
     detector.advance_time(std::chrono::milliseconds(4));
   }
   return max_reclaimed_count;
 }
 
-TEST(IdsBufferQuotaKnownIssueTest, TheWorkOfOnePacketDoesNotGrowWithTheQuota) {
+TEST(IdsBufferQuotaTest, TheWorkOfOnePacketDoesNotGrowWithTheQuota) {
   const std::int64_t baseline_count = count_max_reclaimed_rows(512 * 1024);
   ASSERT_GT(baseline_count, 0);
-  const std::int64_t reclaimed_count = count_max_reclaimed_rows(2048 * 1024);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(reclaimed_count, 2 * baseline_count), "reclaimed_count");
+  EXPECT_LT(count_max_reclaimed_rows(2048 * 1024), 2 * baseline_count);
+}
+
+// All flows share the account of kServer. The oldest one stays active, at either interval.
+TEST(IdsBufferQuotaTest, ASharedAccountEvictsTheLongestIdleFlowsFirst) {
+  for (const std::uint32_t activity_interval : {3, 15}) {
+    Detector detector(make_evil_rule(),
+                      {.settings = "max_buffer_bytes = '64KiB'", .partition_count = 1});
+    std::vector<Connection> connections;
+    for (std::uint32_t index = 0; index < 200; ++index) {
+      connections.push_back(
+          open_connection(detector, {IpAddress::from_ipv4(0x64400001 + index), 4000}));
+      detector.send(connections.back().make_segment(kOut, 4, " signature"));
+      if (index % activity_interval == 0) detector.send(connections[0].make_segment(kOut, 0, ""));
+      detector.advance_time(std::chrono::milliseconds(100));
+      if (index % 20 == 0) detector.fail_over();
+    }
+    for (const std::size_t index : {0, 1, 100, 180, 199}) {
+      detector.send(connections[index].make_segment(kOut, 0, "evil"));
+      EXPECT_EQ(detector.take_alerts().empty(), index == 1 || index == 100) << index;
+    }
+    detector.advance_time(std::chrono::hours(3));
+    EXPECT_EQ(detector.count_expiring_rows(), 0);
+    EXPECT_EQ(detector.count_rows("ids", "buffered_flows"), 0);
+  }
+}
+
+// No flow is idle while the account fills, so the inspected flow is then the first in its queue.
+TEST(IdsBufferQuotaTest, APacketDoesNotEvictItsOwnFlow) {
+  Detector detector(make_evil_rule(),
+                    {.settings = "max_buffer_bytes = '64KiB'", .partition_count = 1});
+  const Connection oldest = open_connection(detector);
+  detector.send(oldest.make_segment(kOut, 4, " signature"));
+  for (std::uint32_t index = 0; index < 100; ++index) {
+    detector.advance_time(std::chrono::milliseconds(1));
+    const Connection connection =
+        open_connection(detector, {IpAddress::from_ipv4(0x64400100 + index), 4000});
+    detector.send(connection.make_segment(kOut, 4, " signature"));
+  }
+  detector.advance_time(std::chrono::seconds(2));
+  detector.send(oldest.make_segment(kOut, 0, "evil"));
+  EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}}));
+  EXPECT_EQ(detector.count_rows("ids", "reclaimed_quotas"), 0) << "a table scan has run";
 }
 
 }  // namespace

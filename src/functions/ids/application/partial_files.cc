@@ -23,7 +23,10 @@ void sort_by_deadline(std::vector<PartialFiles::Row>& rows) {
 }  // namespace
 
 PartialFiles::PartialFiles(TableSetup& setup, QuotaTable& quotas, BufferStore& buffers)
-    : quotas_(quotas), buffers_(buffers), files_(setup, "partial_files") {
+    : quotas_(quotas),
+      buffers_(buffers),
+      files_(setup, "partial_files"),
+      queues_(setup, "partial_file_queues") {
   files_.set_group_function([](const Key& key) { return hash_value(key.subscriber); });
   files_.set_expiry_handler([this](Row row, Context& /*context*/) { erase_file(row); });
 }
@@ -35,35 +38,35 @@ PartialFiles::Row PartialFiles::find_or_create_file(const Inspection& inspection
   const Time deadline = inspection.packet.time + kPartialFileTimeout;
   if (const Row row = files_.find(key)) {
     row.set_deadline(deadline);
+    requeue_file(row);
     return row;
   }
   const Direction pool = inspection.flow.allocation.get_pool();
   const Row row = files_.insert(key, deadline);
   *row = {buffers_.create_allocation(pool), flow.local_address, flow.remote_address};
   if (reclaim_bytes(row, 0) && quotas_.charge(flow, pool, Resource::kFileBytes, kFileRowBytes)) {
+    requeue_file(row);
     return row;
   }
+  queues_.remove_owner(row->make_accounts(), row->allocation.id);
   row.erase();
   return {};
 }
 
-// Each scan of the table frees an eighth of the account's limit, which bounds their frequency.
+void PartialFiles::requeue_file(const Row& row) {
+  const auto accounts = row->make_accounts();
+  queues_.remove_owner(accounts, row->allocation.id);
+  queues_.append_owner(accounts, row->allocation.id, row.get_key(), /*is_evicted_first=*/true);
+}
+
 void PartialFiles::reclaim_shared_account(const Row& row, QuotaTable::Scope scope) {
-  const auto get_account = [scope](const PartialFile& file) {
-    return QuotaTable::make_keys(file.make_quota_key(), file.allocation.get_pool(),
-                                 Resource::kFileBytes)[static_cast<std::size_t>(scope)];
-  };
-  const QuotaTable::AccountKey account = get_account(*row);
-  if (!quotas_.exceeds_eighths(account, Resource::kFileBytes, kHighFileUsageEighths)) return;
-  std::vector<Row> others;
-  files_.visit_rows_if(
-      [&](const PartialFile& file) {
-        return file.allocation.id != row->allocation.id && get_account(file) == account;
-      },
-      [&](const Row& other) { others.push_back(other); });
-  sort_by_deadline(others);
-  for (const Row& other : others) {
-    if (!quotas_.exceeds_eighths(account, Resource::kFileBytes, kHighFileUsageEighths - 1)) return;
+  const QuotaTable::AccountKey account = row->make_accounts()[static_cast<std::size_t>(scope)];
+  for (int count = 0; count < kMaxEvictedOwnerCount &&
+                      quotas_.exceeds_eighths(account, Resource::kFileBytes, kHighFileUsageEighths);
+       ++count) {
+    if (count == 0) requeue_file(row);
+    const Row other = files_.find(queues_.find_first_owner(account).value_or(row.get_key()));
+    if (other->allocation.id == row->allocation.id) return;
     erase_file(other);
   }
 }
@@ -93,6 +96,7 @@ bool PartialFiles::reclaim_bytes(const Row& row, std::int64_t byte_count) {
 
 void PartialFiles::erase_file(const Row& row) {
   const FlowKey quota_key = row->make_quota_key();
+  queues_.remove_owner(row->make_accounts(), row->allocation.id);
   buffers_.erase_all(row->get_owner(quota_key));
   quotas_.charge(quota_key, row->allocation.get_pool(), Resource::kFileBytes, -kFileRowBytes);
   row.erase();

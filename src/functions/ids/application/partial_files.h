@@ -1,8 +1,10 @@
 // The bytes of files that HTTP responses have delivered in part, by subscriber and URL.
 #pragma once
 
+#include <array>
 #include <cstdint>
 
+#include "../eviction_queues.h"
 #include "../flow.h"
 
 namespace chainkeeper::ids {
@@ -24,6 +26,9 @@ struct PartialFile {
 
   FlowKey make_quota_key() const {
     return {.local_address = local_address, .remote_address = remote_address};
+  }
+  std::array<QuotaTable::AccountKey, 3> make_accounts() const {
+    return QuotaTable::make_keys(make_quota_key(), allocation.get_pool(), Resource::kFileBytes);
   }
   BufferOwner get_owner(const FlowKey& quota_key) {
     return {quota_key, allocation, Direction::kOutbound, Resource::kFileBytes};
@@ -55,11 +60,13 @@ class PartialFiles {
   void release_subscriber(const IpAddress& subscriber);
 
  private:
+  void requeue_file(const Row& row);
   void reclaim_shared_account(const Row& row, QuotaTable::Scope scope);
 
   QuotaTable& quotas_;
   BufferStore& buffers_;
   Table<Key, PartialFile> files_;
+  EvictionQueues<Key> queues_;
 };
 
 }  // namespace chainkeeper::ids
