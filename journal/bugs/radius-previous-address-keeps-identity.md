@@ -18,9 +18,7 @@
 - **What failed:** In a campaign of 2,400 histories, the first version left 7 more reconnects without an identity. They reuse an ID on another
   address, and equal a move until both Starts have arrived. The second Start now withdraws the change. If an undated request's delay makes it
   equal a punctual move, the reconnect is released, and has no identity until its next Interim-Update.
-- **Open:** That last case, which `AddressChangeKnownIssueTest` shows. The search does not find a session from a save of 2b51db1 before its
-  address's next request, and none starts for an IPv6 prefix outside `subscriber_prefixes`. No fix of those two was attempted: the first
-  would scan every session for each search, and the second would search for every restored session of a network without IPv6 prefixes.
+- **Open:** That last case, which `AddressChangeKnownIssueTest` shows.
 - **Test:** `AddressChangeTest` and `AddressChangePropertyTest`.
 - **Cost:** A request takes two consecutive commits, usually in two partitions, and is unanswered while either is down. Its effect on its own
   address needs only the first. Each address of a session has a row of 104 bytes in `session_directory`.

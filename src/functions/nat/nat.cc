@@ -5,6 +5,7 @@
 #include "nat_config.h"
 #include "pool_alarm.h"
 #include "restored_block_log.h"
+#include "session_table.h"
 #include "translation.h"
 #include "translator.h"
 
@@ -24,9 +25,13 @@ FunctionType make_nat_type() {
   type.create_shared_state = [](SharedSetup& setup) {
     return std::make_unique<nat::SharedPoolUsage>(setup);
   };
-  // Version 1 uses bits and tables that are empty in version 0, so no row needs a conversion.
-  type.state_version = 1;
-  type.migrate_state = nat::RestoredBlockLog::schedule_blocks;
+  type.state_version = 2;
+  type.migrate_state = [](const SavedFunctionState& state) {
+    // Version 1 uses bits and tables that are empty in version 0, so no row needs a conversion.
+    if (state.state_version == 0) nat::RestoredBlockLog::schedule_blocks(state);
+    for (SavedTables* partition : state.partitions)
+      nat::SessionTable::index_imported_sessions(*partition);
+  };
   return type;
 }
 

@@ -11,7 +11,8 @@
 namespace chainkeeper::nat {
 namespace {
 
-constexpr std::uint8_t kHistoryCountKey = 1;
+constexpr std::string_view kSessionTableName = "sessions";
+constexpr std::string_view kCandidateTableName = "session_candidates";
 constexpr std::uint32_t kMaxClientResetCount = 4096;
 // Every partition stores each Stop without an address, so this is small.
 constexpr std::uint32_t kMaxEarlyStopCount = 4096;
@@ -52,9 +53,12 @@ void request_claim(const SessionReport& report, bool may_have_moved, Context& co
 }  // namespace
 
 SessionTable::SessionTable(TableSetup& setup, const NatConfig& config)
-    : sessions_(setup, "sessions", {.max_row_count = config.max_sessions_per_partition}),
+    : sessions_(setup, kSessionTableName, {.max_row_count = config.max_sessions_per_partition}),
       identities_(setup, "session_identities"),
-      active_count_(setup, "session_count") {
+      active_count_(setup, "session_count"),
+      has_ipv6_subscribers_(
+          std::ranges::any_of(config.plan.subscriber_prefixes,
+                              [](const Prefix& prefix) { return !prefix.address.is_ipv4(); })) {
   sessions_.set_describer([this](HostId subscriber, const Session&, Time, Json& key, Json& value) {
     if (!is_active(subscriber)) return;
     key = to_string(subscriber);
@@ -65,7 +69,7 @@ SessionTable::SessionTable(TableSetup& setup, const NatConfig& config)
 void SessionTable::declare_histories(TableSetup& setup, BlockEventEmitter emit_block_events) {
   emit_block_events_ = std::move(emit_block_events);
   histories_.emplace(setup, "session_histories");
-  candidates_.emplace(setup, "session_candidates");
+  candidates_.emplace(setup, kCandidateTableName);
   client_resets_.emplace(setup, "session_client_resets", TableOptions{kMaxClientResetCount});
   early_stops_.emplace(setup, "session_early_stops", TableOptions{kMaxEarlyStopCount});
   sessions_.set_group_function(
@@ -73,13 +77,10 @@ void SessionTable::declare_histories(TableSetup& setup, BlockEventEmitter emit_b
   candidates_->set_group_function([](const CandidateKey& key) { return key.session_id; });
   early_stops_->set_group_function([](const EarlyStopKey& key) { return key.session_id; });
   sessions_.set_expiry_handler([this](Table<HostId, Session>::Row row, Context&) {
-    if (row->id != 0) return;
     for (const std::uint64_t id : read_history(row.get_key()).list_stoppable_ids()) {
       if (const auto candidate = candidates_->find({id, row.get_key()})) candidate.erase();
     }
     histories_->erase(row.get_key());
-    const auto count = active_count_.find(kHistoryCountKey);
-    if (--*count == 0) count.erase();
   });
 }
 
@@ -93,6 +94,15 @@ void SessionTable::declare_client_tables(TableSetup& setup) {
 void SessionTable::declare_directory(TableSetup& setup, const NatConfig& config) {
   directory_.emplace(setup, config.max_sessions_per_partition);
   unmatched_stop_times_.emplace(setup, "session_unmatched_stop_times");
+}
+
+void SessionTable::index_imported_sessions(SavedTables& partition) {
+  Table<CandidateKey, std::uint8_t> candidates(partition, kCandidateTableName);
+  partition.visit_rows(kSessionTableName, [&](ByteView key, ByteView value) {
+    const auto session = load_unaligned<Session>(value.data());
+    if (session.id != 0)
+      candidates.find_or_insert({session.id, load_unaligned<HostId>(key.data())});
+  });
 }
 
 SessionEffect SessionTable::admit_report(const SessionReport& report) {
@@ -149,7 +159,11 @@ void SessionTable::apply_report(const SessionReport& report, Context& context) {
   if (report.scope != SessionScope::kAddress) return apply_report_without_address(report, context);
   if (!admitted_history_) {
     // A network whose IPv6 prefixes are all foreign must not search for each restored session.
-    if (report.is_foreign) request_claim(report, /*may_have_moved=*/report.is_exclusive, context);
+    if (report.is_foreign) {
+      request_claim(report, /*may_have_moved=*/report.subscriber.is_ipv4() ? report.is_exclusive
+                                                                           : has_ipv6_subscribers_,
+                    context);
+    }
     return;
   }
   const HostId subscriber = get_host_id(report.subscriber);
@@ -273,12 +287,6 @@ void SessionTable::apply_report_without_address(const SessionReport& report, Con
   if (report.scope == SessionScope::kUnmatchedSession && !is_undated(report))
     return store_early_stop(report, /*is_applied=*/false, context.get_time());
   std::ranges::for_each(list_addresses(report.session_id), end_sessions);
-  // A row without a history is not in `candidates_`.
-  const std::uint64_t* history_count = active_count_.peek(kHistoryCountKey);
-  if (history_count == nullptr || *history_count != sessions_.get_row_count()) {
-    sessions_.visit_rows_if([&](const Session& session) { return session.id == report.session_id; },
-                            visit_row);
-  }
   if (follow_up_count == 0 && repeats_applied_stop(report))
     context.request_follow_up({.step = RepeatedStop{}});
   store_early_stop(report, /*is_applied=*/follow_up_count > 0, context.get_time());
@@ -446,8 +454,6 @@ void SessionTable::write_history(HostId subscriber, SessionHistory history,
     if (const auto row = candidates_->find({id, subscriber})) row.erase();
   }
   for (const std::uint64_t id : ids) candidates_->find_or_insert({id, subscriber});
-  if (histories_->get_byte_count(subscriber) == 0)
-    ++*active_count_.find_or_insert(kHistoryCountKey);
   histories_->write(subscriber, history.encode_entries());
   const auto session = sessions_.find_or_insert(subscriber);
   *session = {};

@@ -10,6 +10,7 @@
 #include "chainkeeper/blob_table.h"
 #include "chainkeeper/context.h"
 #include "chainkeeper/host_id.h"
+#include "chainkeeper/migration.h"
 #include "chainkeeper/session.h"
 #include "nat_config.h"
 #include "session_directory.h"
@@ -29,6 +30,9 @@ class SessionTable {
   void declare_histories(TableSetup& setup, BlockEventEmitter emit_block_events);
   void declare_client_tables(TableSetup& setup);
   void declare_directory(TableSetup& setup, const NatConfig& config);
+
+  // Adds each session without a history to `candidates_`. State versions below 2 omit those.
+  static void index_imported_sessions(SavedTables& partition);
 
   // Changes no table. Throws InputError if the table is full or the identity is invalid.
   SessionEffect admit_report(const SessionReport& report);
@@ -90,7 +94,6 @@ class SessionTable {
                      Context& context);
   void set_identity(HostId subscriber, const std::string& identity, std::optional<Time> late_since,
                     Context& context);
-  // Omits the rows without a history.
   std::vector<HostId> list_addresses(std::uint64_t session_id);
   void answer_address_search(const SessionReport& report, Context& context);
   void apply_report_without_address(const SessionReport& report, Context& context);
@@ -106,7 +109,8 @@ class SessionTable {
 
   Table<HostId, Session> sessions_;
   BlobTable<HostId> identities_;                     // Of the active sessions.
-  Table<std::uint8_t, std::uint64_t> active_count_;  // Key 0: identities. Key 1: histories.
+  Table<std::uint8_t, std::uint64_t> active_count_;  // Key 0: identities. Key 1 is unused.
+  bool has_ipv6_subscribers_;
   std::optional<BlobTable<HostId>> histories_;
   std::optional<Table<CandidateKey, std::uint8_t>> candidates_;  // See list_stoppable_ids.
   std::optional<Table<SessionClient, HoldingEvidence>> client_resets_;

@@ -39,6 +39,15 @@ class AddressChangeTest : public testing::Test, public AccountingChain {
     fields.plans = {"premium"};
     for (const SessionReport& report : make_reports(fields)) harness.report_session(report);
   }
+
+  void report_foreign_prefix(RequestFields fields) {
+    fields.has_address = false;
+    fields.has_ipv6_prefix = true;
+    SessionReport report = make_report(fields);
+    report.subscriber = parse_address("fd01::").value();
+    report.is_foreign = true;
+    harness.report_session(report);
+  }
 };
 
 TEST_F(AddressChangeTest, StopWithAnotherAddressEndsTheIdentityOfTheFirst) {
@@ -204,6 +213,19 @@ TEST_F(AddressChangeTest, LateStartOfThePreviousSessionRestoresAReconnectsIdenti
   EXPECT_EQ(get_plan(), "premium");
 }
 
+TEST_F(AddressChangeTest, LateStartRestoresAReconnectsIdentityAfterAStopWithoutAnAddress) {
+  advance_to(2);
+  report_other_address({kInterim, "alice", {}, 2, 0});
+  advance_to(4);
+  send_request({kStart, "alice", {}, {}, 0});
+  send_request(
+      {.status = kStop, .user = "alice", .session_time = 4, .delay = 0, .has_address = false});
+  ASSERT_EQ(look_up_user(), "");
+  advance_to(8);
+  report_other_address({kStart, "alice", {}, {}, 0});
+  EXPECT_EQ(look_up_user(), "alice");
+}
+
 // The second update is late, or that of a reconnect whose Start is missing.
 TEST_F(AddressChangeTest, UndatedUpdateWithAShorterSessionTimeReleasesNothing) {
   report_other_address({kInterim, "alice", {}, 8, 0, "", {"premium"}});
@@ -277,6 +299,29 @@ TEST_F(AddressChangeTest, OmittedPrefixLosesItsIdentityAndEndsWithTheStop) {
   advance_to(8);
   report_prefixes({kStop, "alice", 8, 8}, {2, 3});
   EXPECT_THAT(list_keys(*this, "assigned_plans"), ElementsAre());
+}
+
+TEST_F(AddressChangeTest, SearchFindsAForgottenSessionThatMovesToAForeignPrefix) {
+  report_prefixes({kStart, "alice", 0}, {1});
+  advance_to(90'000);
+  ASSERT_EQ(harness.count_rows("nat", "session_directory"), 0);
+  report_foreign_prefix({kInterim, "alice", 90'000, 90'000});
+  EXPECT_THAT(list_keys(*this, "sessions"), ElementsAre());
+  advance_to(90'004);
+  report_foreign_prefix({kStop, "alice", 90'004, 90'004});
+  EXPECT_THAT(list_keys(*this, "assigned_plans"), ElementsAre());
+}
+
+TEST_F(AddressChangeTest, SearchForAForeignPrefixSparesAnotherPrefixOfTheSameRequest) {
+  report_prefixes({kStart, "alice", 0}, {1});
+  advance_to(90'000);
+  report_foreign_prefix({kInterim, "alice", 90'000, 90'000});
+  report_prefixes({kInterim, "alice", 90'000, 90'000}, {1});
+  EXPECT_THAT(list_keys(*this, "sessions"), ElementsAre("fd00:0:0:1::/64"));
+  advance_to(180'000);
+  report_prefixes({kInterim, "alice", 180'000, 180'000}, {1});
+  report_foreign_prefix({kInterim, "alice", 180'000, 180'000});
+  EXPECT_THAT(list_keys(*this, "sessions"), ElementsAre("fd00:0:0:1::/64"));
 }
 
 class AddressChangeKnownIssueTest : public AddressChangeTest {};
