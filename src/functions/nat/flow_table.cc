@@ -91,6 +91,10 @@ void FlowTable::declare_expired_flows(TableSetup& setup) {
   expired_mappings_.emplace(setup, "expired_mappings");
 }
 
+void FlowTable::declare_expired_filters(TableSetup& setup) {
+  expired_filters_.emplace(setup, "expired_filters");
+}
+
 void FlowTable::set_describers() {
   mappings_.set_describer(
       [](const TransportAddress& inside, const Mapping& mapping, Time, Json& key, Json& value) {
@@ -118,6 +122,12 @@ PublicFlowKey FlowTable::make_outbound_key(const Packet& packet, const Mapping& 
           packet.flow.remote_port};
 }
 
+// Returns `key` without the fields that the filter ignores.
+PublicFlowKey FlowTable::make_filter_key(const PublicFlowKey& key) const {
+  return config_.has_address_dependent_filtering ? key.get_peer_key()
+                                                 : PublicFlowKey{key.public_end};
+}
+
 Translation FlowTable::translate_outbound(const Packet& packet, Context& context) {
   // RFC 4787 REQ-1: the key has no destination, so the mapping is endpoint-independent.
   const Mapping* existing_mapping = mappings_.peek(get_local_end(packet));
@@ -125,6 +135,7 @@ Translation FlowTable::translate_outbound(const Packet& packet, Context& context
     if (const auto* entry = expired_mappings_->find_entry(get_local_end(packet), context)) {
       const Mapping expired{entry->translated_address,
                             static_cast<std::uint16_t>(entry->port_or_ip_id)};
+      if (packet.is_icmp_error) return {expired.public_address, expired.public_port};
       if ((packet.protocol == kTcp || can_start_flow(packet)) &&
           restore_flow(make_outbound_key(packet, expired), get_local_end(packet),
                        find_initial_state(packet, expired, context), packet, context)) {
@@ -161,11 +172,14 @@ Translation FlowTable::translate_inbound(const Packet& packet, Context& context)
   }
   // An unsolicited packet changes no state (RFC 7857 section 7).
   const ReverseMapping* mapping = reverse_mappings_.peek(key.public_end);
-  if (mapping == nullptr) return Translation::from_drop(DropReason::kNoMapping);
-  if (config_.has_address_dependent_filtering && peers_.peek(key.get_peer_key()) == nullptr) {
-    return Translation::from_drop(DropReason::kFiltered);
+  if (mapping != nullptr &&
+      (!config_.has_address_dependent_filtering || peers_.peek(key.get_peer_key()) != nullptr)) {
+    return {mapping->inside_address, mapping->inside_port};
   }
-  return {mapping->inside_address, mapping->inside_port};
+  if (const auto* entry = expired_filters_->find_entry(make_filter_key(key), context))
+    return {entry->translated_address, static_cast<std::uint16_t>(entry->port_or_ip_id)};
+  return Translation::from_drop(mapping == nullptr ? DropReason::kNoMapping
+                                                   : DropReason::kFiltered);
 }
 
 // Keepalives would hold a UDP mapping on a drained address forever, and UDP applications survive a
@@ -235,6 +249,8 @@ void FlowTable::record_expired_flow(const FlowRow& flow, const Context& context)
                                     .subscriber_port = inside.port,
                                     .state = flow->state,
                                     .expiry_time = now});
+    expired_filters_->add_entry(make_filter_key(key),
+                                {inside.address, inside.address, inside.port, now});
     if (flow->state.is_superseded()) return;
     expired_mappings_->add_entry(
         inside, {inside.address, key.public_end.address, key.public_end.port, now});
@@ -372,6 +388,7 @@ void FlowTable::release_subscriber(std::uint32_t subscriber_address, Context& co
   expired_queries_->release_subscriber(subscriber_address);
   expired_flows_->release_subscriber(subscriber_address);
   expired_mappings_->release_subscriber(subscriber_address);
+  expired_filters_->release_subscriber(subscriber_address);
 }
 
 void FlowTable::end_flow(const PublicFlowKey& key, Context& context) {

@@ -38,6 +38,7 @@ class FlowTable {
   void declare_moved_mappings(TableSetup& setup);
   void declare_expired_queries(TableSetup& setup);
   void declare_expired_flows(TableSetup& setup);
+  void declare_expired_filters(TableSetup& setup);
 
   // Both require an IPv4 packet that has ports.
   Translation translate_outbound(const Packet& packet, Context& context);
@@ -90,6 +91,7 @@ class FlowTable {
 
   static PublicFlowKey make_inbound_key(const Packet& packet);
   static PublicFlowKey make_outbound_key(const Packet& packet, const Mapping& mapping);
+  PublicFlowKey make_filter_key(const PublicFlowKey& key) const;
 
   bool must_leave_address(std::uint32_t public_address, std::uint8_t protocol) const;
   FlowRow find_predecessor(const Packet& packet);
@@ -127,6 +129,8 @@ class FlowTable {
   // With a live clock, the other flows that have expired unfinished, and their mappings.
   std::optional<ExpiredTranslations<PublicFlowKey, ExpiredFlow>> expired_flows_;
   std::optional<ExpiredTranslations<TransportAddress>> expired_mappings_;
+  // The inside ends of those flows, by make_filter_key, for inbound packets without a flow.
+  std::optional<ExpiredTranslations<PublicFlowKey>> expired_filters_;
 };
 
 }  // namespace chainkeeper::nat

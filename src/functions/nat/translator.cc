@@ -28,6 +28,7 @@ Translator::Translator(TableSetup& setup, const NatConfig& config, std::uint32_t
   sessions_.declare_client_tables(setup);
   flows_.declare_expired_flows(setup);
   sessions_.declare_directory(setup, config);
+  flows_.declare_expired_filters(setup);
 }
 
 void Translator::process_packet(const Packet& packet, Context& context) {

@@ -131,6 +131,8 @@ void NatTest::expect_empty_tables() {
                                        "fragmented_datagrams",
                                        "fragmented_datagram_counts",
                                        "ip_id_counters",
+                                       "expired_filters",
+                                       "expired_filters_holders",
                                        "expired_flows",
                                        "expired_flows_holders",
                                        "expired_mappings",

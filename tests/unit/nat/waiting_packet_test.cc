@@ -191,14 +191,63 @@ TEST_F(NatExpiredFlowTest, BlockThatHasReturnedToThePoolIsNotRestored) {
   EXPECT_EQ(count_rows("flows") + count_rows("blocks"), 0);
 }
 
+TEST_F(NatExpiredFlowTest, NewPeerReachesTheExpiredMappingAndRestoresNothing) {
+  const Endpoint public_end = open_flow(kUdp);
+  wait_beyond_timeout(300s);
+  EXPECT_EQ(send_inbound(build_packet({kOtherServer, public_end})).bytes,
+            build_packet({kOtherServer, kClient}));
+  EXPECT_EQ(count_rows("flows") + count_rows("mappings"), 0);
+  end_wait();
+  EXPECT_EQ(send_inbound(kUdp, public_end, kOtherServer), "no_mapping");
+}
+
+TEST_F(NatExpiredFlowTest, NewPeerDoesNotReachTheNextHolderOfTheAddress) {
+  const Endpoint public_end = open_flow(kUdp);
+  wait_beyond_timeout(300s);
+  harness_->release_subscriber(kClient.address);
+  EXPECT_EQ(send_inbound(kUdp, public_end, kOtherServer), "no_mapping");
+}
+
+TEST_F(NatExpiredFlowTest, FilterAdmitsOnlyTheAddressOfTheExpiredFlow) {
+  restart_chain("filtering = 'address_dependent'");
+  const Endpoint public_end = open_flow(kUdp);
+  wait_beyond_timeout(300s);
+  EXPECT_EQ(send_inbound(kUdp, public_end, replace_port(kServer, 1)), kForwarded);
+  EXPECT_EQ(send_inbound(kUdp, public_end, kOtherServer), "no_mapping");
+  ASSERT_EQ(open_flow(kUdp, kClient, replace_port(kRouter, 1)).port, public_end.port);
+  EXPECT_EQ(send_inbound(kUdp, public_end, replace_port(kServer, 1)), kForwarded);
+  EXPECT_EQ(send_inbound(kUdp, public_end, kOtherServer), "filtered");
+}
+
+TEST_F(NatExpiredFlowTest, OutboundIcmpErrorIsTranslatedAndRestoresNothing) {
+  const Endpoint public_end = open_flow(kUdp);
+  wait_beyond_timeout(300s);
+  EXPECT_EQ(
+      send_outbound(build_icmp_error(kClient, kServer, 3, 3, build_packet({kServer, kClient})))
+          .bytes,
+      build_icmp_error(public_end, kServer, 3, 3, build_packet({kServer, public_end})));
+  EXPECT_EQ(count_rows("flows") + count_rows("mappings"), 0);
+}
+
 using NatWaitingPacketKnownIssueTest = NatExpiredFlowTest;
 
+TEST_F(NatWaitingPacketKnownIssueTest, SecondDnsQueryKeepsThePortOfAnAnsweredOne) {
+  const Endpoint resolver = replace_port(kServer, 53);
+  const Endpoint public_end = open_flow(kUdp, kClient, resolver);
+  ASSERT_EQ(send_inbound(kUdp, public_end, resolver), kForwarded);
+  wait_in_gateway(25s);
+  const std::uint16_t second_port = open_flow(kUdp, kClient, resolver).port;
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(second_port, public_end.port), "second_port");
+}
+
 TEST_F(NatWaitingPacketKnownIssueTest, PacketFindsItsFlowAfterHalfAMillionOthersExpired) {
+  restart_chain("filtering = 'address_dependent'");
   for (std::uint32_t index = 100; index < 200; ++index) {
     std::vector<HarnessInput> packets;
-    for (std::uint16_t port = 1000; port < 6000; ++port) {
-      packets.push_back({Direction::kOutbound,
-                         build_packet({make_subscriber(index), replace_port(kServer, port)})});
+    for (std::uint32_t offset = 0; offset < 5000; ++offset) {
+      const Endpoint remote{IpAddress::from_ipv4(kServer.address.to_ipv4() + offset), kServer.port};
+      packets.push_back({Direction::kOutbound, build_packet({make_subscriber(index), remote})});
     }
     harness_->send_batch(packets);
   }
