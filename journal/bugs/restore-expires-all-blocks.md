@@ -21,7 +21,7 @@
 
 | Work | Result |
 | --- | --- |
-| The IDS reclaims buffers for a full partition quota | Open: one packet took 140 to 370 ms of CPU in the harness, with 200,000 to 900,000 flows (`IdsBufferQuotaKnownIssueTest`) |
+| The IDS reclaims buffers for a full partition quota | [Fixed](ids-buffer-quota-stalls-partition.md) |
 | 1,000,000 scan attempts time out at one instant | 6.4 s of CPU in the harness. Live, they would have to share one step |
 | The scan detector's reviews after an idle time or a loss, and its reload | They read tables of up to 2,000,000 rows. Not measured with those tables full |
 | A Stop without an address, while sessions of 2b51db1 remain | It reads every session. Not measured |

@@ -37,7 +37,7 @@ TEST(IdsFileKeywordDropTest, TheSegmentThatDecidesARuleIsDropped) {
       {R"(fileext:"pdf"; filemagic:"PDF document";)", 800},
       {R"(fileext:"pdf"; file.data; content:"MARK";)", 2000},
       {R"(file.data; content:"%PDF"; filemagic:"PDF document";)", 800},
-      {R"(flowbits:isset,mark; fileext:"pdf";)", 2400}};
+      {R"(flowbits:isset,mark; fileext:"pdf";)", 2000}};
   for (const auto& [options, expected_count] : cases) {
     Detector detector(make_download_drop_rule(options) +
                       make_rule("http", R"(file.data; content:"MARK"; flowbits:set,mark;)", 2));
@@ -56,6 +56,17 @@ TEST(IdsFileKeywordDropTest, ALongPathHidesNoFileName) {
     EXPECT_EQ(count_downloaded_bytes(detector, connection), 0) << size;
     EXPECT_EQ(detector.take_alerts(), kOneAlert);
   }
+}
+
+TEST(IdsFileKeywordDropTest, ALongPathHidesNoFileNameOfAJoinedFile) {
+  Detector detector(make_download_drop_rule(R"(fileext:"pdf"; file.data; content:"MARK";)"));
+  Connection connection = open_connection(detector);
+  const std::string request = make_download_request("/" + std::string(230, 'a') + "/report.pdf");
+  const std::string head = "HTTP/1.1 206 OK\r\nContent-Length: 2\r\nContent-Range: bytes ";
+  connection.write(detector, kOut, request + request);
+  connection.write(detector, kIn, head + "0-1/4\r\n\r\nMA");
+  EXPECT_FALSE(
+      detector.send(connection.make_next_segment(kIn, head + "2-3/4\r\n\r\nRK")).is_forwarded);
 }
 
 TEST(IdsFileKeywordDropTest, PipelinedRequestsHideNoFileName) {

@@ -42,6 +42,19 @@ struct RangeClient {
         headers, begin, end - 1, file.size(), end - begin, file.substr(begin, end - begin));
   }
 
+  // Sends the first `size` bytes of a 200 response.
+  Connection start_response(const std::string& file, std::size_t size) {
+    Connection connection = send_request();
+    connection.write(detector, kIn,
+                     fmt::format("HTTP/1.1 200 OK\r\n{}Content-Length: {}\r\n\r\n{}", headers,
+                                 file.size(), file.substr(0, size)));
+    return connection;
+  }
+
+  void interrupt_response(const std::string& file, std::size_t size) {
+    detector.send(start_response(file, size).make_next_segment(kOut, "", kTcpRst | kTcpAck));
+  }
+
   // Returns whether all of the response is forwarded.
   bool fetch_range(const std::string& file, std::size_t begin, std::size_t end) {
     Connection connection = send_request();
@@ -528,6 +541,73 @@ TEST(IdsFileRangeTest, NoSequenceOfRangesFromMirrorsCompletesABlockedFile) {
       ASSERT_NE(received, file) << history;
     }
   }
+}
+
+TEST(IdsFileRangeTest, AStalledResponseDoesNotReplaceANewerVersion) {
+  for (const std::string_view head_kind : {"range", "open", "interrupted"}) {
+    Detector detector(kRangeDropRule);
+    RangeClient client{detector};
+    client.start_response(std::string(22, '-'), 3);
+    client.port = 1500;  // The order of the flows' keys differs from that of their IDs.
+    if (head_kind == "range") client.fetch_range(kRangeFile, 0, 8);
+    if (head_kind == "open") client.start_response(kRangeFile, 8);
+    if (head_kind == "interrupted") client.interrupt_response(kRangeFile, 8);
+    EXPECT_TRUE(client.fetch_range(kRangeFile, 14, 22));
+    EXPECT_FALSE(client.fetch_range(kRangeFile, 8, 14)) << head_kind;
+  }
+}
+
+TEST(IdsFileRangeTest, AnOpenResponseReplacesTheLongerPrefixOfAnOlderVersion) {
+  Detector detector(kRangeDropRule);
+  RangeClient client{detector};
+  EXPECT_TRUE(client.fetch_range(std::string(22, '-'), 0, 15));
+  client.start_response(kRangeFile, 10);
+  EXPECT_FALSE(client.fetch_range(kRangeFile, 10, 22));
+}
+
+const std::string kRangePassRules =
+    kRangeDropRule + "\npass http any any -> any any (file.data; content:\"OK\"; sid:2;)";
+
+TEST(IdsFileRangeTest, APassMatchAppliesOnlyToTheRangesOfItsVersion) {
+  const std::string file = "OK" + kRangeFile;
+  for (const bool is_interrupted : {false, true}) {
+    Detector detector(kRangePassRules);
+    RangeClient client{.detector = detector, .headers = "ETag: \"1\"\r\n"};
+    if (is_interrupted) {
+      client.interrupt_response(file, 3);
+    } else {
+      client.fetch_range(file, 0, 3);
+    }
+    EXPECT_TRUE(client.fetch_range(file, 5, 24)) << is_interrupted;
+    client.headers = "ETag: \"2\"\r\n";
+    EXPECT_FALSE(client.fetch_range("NO" + kRangeFile, 5, 24)) << is_interrupted;
+  }
+}
+
+TEST(IdsFileRangeTest, TheResumedRetryOfABlockedDownloadIsDropped) {
+  Detector detector(kRangeDropRule);
+  RangeClient client{detector};
+  EXPECT_TRUE(client.fetch_range(kRangeFile, 10, 22));
+  EXPECT_FALSE(client.fetch_range(kRangeFile, 0, 10));
+  client.interrupt_response(kRangeFile, 13);
+  EXPECT_FALSE(client.fetch_range(kRangeFile, 13, 22));
+}
+
+TEST(IdsFileRangeKnownIssueTest, AResumedResponseWithoutAnEtagKeepsItsPassMatch) {
+  Detector detector(kRangePassRules);
+  RangeClient client{detector};
+  client.interrupt_response("OK" + kRangeFile, 5);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(client.fetch_range("OK" + kRangeFile, 5, 24)), "kRangeFile");
+}
+
+TEST(IdsFileRangeKnownIssueTest, ADownloadAfterAReorderedOneCountsOnce) {
+  Detector detector("drop http any any -> any any (" + kRangeOptions +
+                    "detection_filter:track by_dst, count 2, seconds 60; sid:1;)");
+  RangeClient client{detector};
+  EXPECT_TRUE(client.fetch_range(kRangeFile, 10, 22));
+  EXPECT_TRUE(client.fetch_range(kRangeFile, 0, 10));
+  EXPECT_TRUE(client.fetch_range(kRangeFile, 0, 2));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(client.fetch_range(kRangeFile, 2, 22)), "kRangeFile");
 }
 
 TEST(IdsFileRangeKnownIssueTest, WithoutEtagsAnOldTailIsNotJoinedWithANewVersion) {

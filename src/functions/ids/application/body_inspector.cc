@@ -136,11 +136,17 @@ bool BodyInspector::match_part(BodyPart& part) {
         return !is_buffer_known(buffer, old_end_) && is_buffer_known(buffer, get_text_end());
       });
   select_rules();
-  for (std::size_t index = 0; index < stream_.pending_rules.size(); ++index) {
-    PendingRule& pending = stream_.pending_rules[index];
-    if (pending.log_index == body_->log.index && advance_rule(pending)) {
-      skip_in_other_text(PendingRule(pending));
+  // The second round is for the rules whose tests of flow variables need a match of the first.
+  const std::size_t old_match_count = matcher_.get_matches().size();
+  for (const bool is_first_round : {true, false}) {
+    for (std::size_t index = 0; index < stream_.pending_rules.size(); ++index) {
+      PendingRule& pending = stream_.pending_rules[index];
+      if (pending.log_index == body_->log.index &&
+          (is_first_round || pending.status == PendingRule::kUntried) && advance_rule(pending)) {
+        skip_in_other_text(PendingRule(pending));
+      }
     }
+    if (is_last_ || matcher_.get_matches().size() == old_match_count) break;
   }
   return true;
 }
@@ -156,12 +162,12 @@ bool BodyInspector::is_partial_response(const HttpMessage& message) const {
 
 // The client may have the earlier bytes from a 200 response that is still open.
 void BodyInspector::start_range(const HttpMessage& response) {
+  const std::uint64_t url_hash = hash_request_url(response.get_request_details());
+  if (url_hash == 0) return;
   const std::optional<ContentRange> content = response.find_content_range();
   const Position offset = content ? content->range.begin : settings_.body_depth;
-  const std::uint64_t url_hash = hash_request_url(response.get_request_details());
-  if (offset == 0 || url_hash == 0) return;
+  range_handler_->join_open_responses(url_hash, offset, UINT64_MAX);
   keep_partial_files(url_hash);
-  range_handler_->start_range(url_hash, offset);
 }
 
 void BodyInspector::report_part(RangePart part) {
@@ -175,11 +181,19 @@ void BodyInspector::report_part(RangePart part) {
 // A response also becomes partial if a close or a drop interrupts it, since its client may resume.
 void BodyInspector::report_range(const BodyPart& part, std::size_t first_match_index) {
   const Range stored = get_stored_range();
-  const bool may_be_dropped = std::ranges::any_of(
-      std::span(matcher_.get_matches()).subspan(first_match_index),
-      [&](const Match& match) { return matcher_.get_rule(match).action == Action::kDrop; });
-  if (!body_->is_partial && (stored.is_empty() || !(may_be_dropped || part.is_interrupted))) return;
+  const auto has_match = [&](Action action) {
+    return std::ranges::any_of(
+        std::span(matcher_.get_matches()).subspan(first_match_index),
+        [&](const Match& match) { return matcher_.get_rule(match).action == action; });
+  };
+  const bool may_be_dropped = has_match(Action::kDrop);
+  const bool is_partial =
+      body_->is_partial || (!stored.is_empty() && (may_be_dropped || part.is_interrupted));
+  // A passed flow is not parsed, so its interruption would go unnoticed.
+  if (!is_partial && (part.is_last || !has_match(Action::kPass))) return;
   if (!stream_.get_inspection().has_packet || load_message() == nullptr) return;
+  // Without an ETag, the pass match would also apply to the ranges of a later version.
+  if (!is_partial && !message_->get_headers().find_value("etag")) return;
   const std::optional<ContentRange> content = message_->find_content_range();
   if (message_->has_byteranges()) return report_byteranges(part, first_match_index);
   if (!content) return;
@@ -196,6 +210,8 @@ void BodyInspector::report_range(const BodyPart& part, std::size_t first_match_i
     body_->is_partial = true;
     range_part.offset = content->range.begin;
     range_part.bytes = encoded_bytes_.append(part.bytes);
+    range_handler_->join_open_responses(hash_request_url(message_->get_request_details()),
+                                        range_part.offset, stream_.get_owner().allocation.id);
   }
   report_part(range_part);
 }
@@ -364,7 +380,8 @@ bool BodyInspector::advance_rule(PendingRule& pending) {
   if (!rule_index) return false;
   const Rule& rule = rules_.get_rule(*rule_index);
   // Later bytes may set a flowbit that a rule on the file's name or type needs.
-  if (rule.progress == Progress::kEnd && !is_last_ && !stream_.passes_flow_tests(rule)) {
+  if (rule.progress == Progress::kEnd && !is_last_ &&
+      !stream_.passes_flow_tests(rule, range_.end)) {
     pending.status = PendingRule::kUntried;
     return false;
   }

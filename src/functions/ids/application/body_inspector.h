@@ -43,8 +43,10 @@ class RangeHandler {
  public:
   virtual ~RangeHandler() = default;
 
-  // Precedes the parts of a response that lacks the bytes of its file before `offset`.
-  virtual void start_range(std::uint64_t url_hash, Position offset) = 0;
+  // Precedes the first part of a response at `offset`, so that a file's versions join in the order
+  // of their responses. Applies to the other flows whose ID is at most `max_flow_id`.
+  virtual void join_open_responses(std::uint64_t url_hash, Position offset,
+                                   std::uint64_t max_flow_id) = 0;
   virtual void inspect_part(const RangePart& part) = 0;
 };
 

@@ -46,6 +46,13 @@ void FileMatches::erase_records(const RangeSet& offsets) {
   });
 }
 
+void FileMatches::erase_pass_records() {
+  std::erase_if(records_, [&](const Record& record) {
+    const Rule* rule = find_rule(record);
+    return rule != nullptr && rule->action == Action::kPass;
+  });
+}
+
 // Returns null if a reload has removed the rule.
 const Rule* FileMatches::find_rule(const Record& record) const {
   const auto index = rules_.find_stream_rule(record.rule_hash & kRuleKeyMask);
@@ -63,6 +70,14 @@ bool FileMatches::repeats_match(bool needs_later_bytes) const {
   return std::ranges::any_of(records_, [&](const Record& record) {
     return (record.needs_later_bytes != 0) == needs_later_bytes &&
            record.offsets.overlaps(offsets_);
+  });
+}
+
+bool FileMatches::may_end_drop_match() const {
+  return std::ranges::any_of(records_, [&](const Record& record) {
+    if (record.needs_later_bytes == 0 || record.offsets.begin >= offsets_.end) return false;
+    const Rule* rule = find_rule(record);
+    return rule != nullptr && drops_each_match(*rule);
   });
 }
 

@@ -33,10 +33,15 @@ class FileMatches {
   // Erases the records that may depend on the bytes at `offsets`.
   void erase_records(const RangeSet& offsets);
 
+  void erase_pass_records();
+
   bool has_match(Action action) const;
 
   // Returns whether the part has completed a match before, with or without later bytes.
   bool repeats_match(bool needs_later_bytes) const;
+
+  // Returns whether the part follows the gap of a drop match, whose end has no record.
+  bool may_end_drop_match() const;
 
   // Removes the part's own matches that the file has had during the same response.
   void remove_anticipated_matches();

@@ -25,8 +25,10 @@ class OpenResponses {
   }
 
   // Makes those with the inspected packet's direction and source port partial, and passes their
-  // bytes to the RangeHandler.
-  void report_responses(std::uint64_t url_hash);
+  // bytes to the RangeHandler, by ascending flow ID up to `max_flow_id`. Does nothing in a nested
+  // call, or if the subscriber has over `max_flow_count` flows.
+  void report_responses(std::uint64_t url_hash, std::uint64_t max_flow_id,
+                        std::int64_t max_flow_count);
 
  private:
   const QuotaTable& quotas_;
@@ -35,6 +37,7 @@ class OpenResponses {
   TransactionMatcher transactions_;
   ParserStream stream_;
   BodyInspector bodies_;
+  bool is_reporting_ = false;
 };
 
 }  // namespace chainkeeper::ids

@@ -116,9 +116,16 @@ void ParserStream::encode_state() {
   encode_state_list(cancelled_streams, new_blob_);
 }
 
-bool ParserStream::passes_flow_tests(const Rule& rule) {
+bool ParserStream::passes_flow_tests(const Rule& rule, Position end) {
   if (!rule.tests_flow_variables()) return true;
   variables_.load(buffers_, *inspection_);
+  for (const Match& match : matcher_.get_matches()) {
+    const Rule& writer = matcher_.get_rule(match);
+    if (match.range.end <= end && match.repetition != Repetition::kRetransmitted &&
+        variables_.passes_tests(writer)) {
+      variables_.apply_changes(writer);
+    }
+  }
   return variables_.passes_tests(rule);
 }
 

@@ -135,8 +135,8 @@ class ParserStream {
   // Returns the position of `rest`, which are the last of the new bytes.
   Position get_position(std::string_view rest) const { return end_position_ - std::ssize(rest); }
 
-  // Tests the flow's variables as they were before the inspected packet.
-  bool passes_flow_tests(const Rule& rule);
+  // Tests the flow's variables with the changes of the packet's matches up to the position `end`.
+  bool passes_flow_tests(const Rule& rule, Position end);
 
   // Discards the state of the previous parser. Parser::kNone leaves only raw inspection.
   void start_parser(Parser parser);

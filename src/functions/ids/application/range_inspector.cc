@@ -11,6 +11,10 @@ namespace {
 constexpr std::uint32_t kFileStreamId = 1U << 31U;  // No stream of HTTP/2 has it.
 constexpr std::size_t kMaxStaleRangeCount = 2048;
 
+// These bound the steps of a search for open responses. The second kind runs for every range.
+constexpr std::int64_t kMaxGapSearchFlowCount = 4096;
+constexpr std::int64_t kMaxVersionSearchFlowCount = 256;
+
 // The server's address is left out, since a host may have several.
 std::uint64_t hash_file_name(const Packet& packet, std::uint64_t url_hash) {
   return url_hash ^ (packet.get_source_port() * 2U + static_cast<unsigned>(packet.direction));
@@ -32,15 +36,18 @@ RangeInspector::RangeInspector(TableSetup& setup, const Settings& settings, cons
       validators_(buffers),
       matches_(rules, buffers, matcher) {}
 
-void RangeInspector::start_range(std::uint64_t url_hash, Position offset) {
+void RangeInspector::join_open_responses(std::uint64_t url_hash, Position offset,
+                                         std::uint64_t max_flow_id) {
   const Inspection& inspection = matcher_.get_inspection();
-  if (!inspection.has_row() || !inspection.has_packet) return;
+  if (url_hash == 0 || !inspection.has_row() || !inspection.has_packet) return;
+  bool lacks_bytes = offset > 0;
   if (const Row file = files_.find_file(inspection, hash_file_name(inspection.packet, url_hash))) {
     const FlowKey quota_key = file->make_quota_key();
     buffers_.load(file->get_owner(quota_key), BlobKind::kHeldRanges, held_.intervals);
-    if (get_prefix_size() >= offset) return;
+    lacks_bytes = get_prefix_size() < offset;
   }
-  open_responses_.report_responses(url_hash);
+  open_responses_.report_responses(
+      url_hash, max_flow_id, lacks_bytes ? kMaxGapSearchFlowCount : kMaxVersionSearchFlowCount);
 }
 
 // The response is still inspected by itself at a file's limit, so `limit_action` does not apply.
@@ -105,6 +112,7 @@ bool RangeInspector::update_version(PartialFile& file, const BufferOwner& owner,
     matches_.erase_records(discarded);
     file.inspected_size = file.recorded_size = 0;
   }
+  if (change == VersionChange::kReplaced) matches_.erase_pass_records();
   if (stale_.intervals.size() < kMaxStaleRangeCount) stale_.remove(part.get_range());
   if (!stale_.is_empty()) file.has_mixed_versions = 1;
   return buffers_.store(owner, kStaleRangesBlob, stale_.intervals);
@@ -149,7 +157,8 @@ bool RangeInspector::match_file(const Row& file, const BufferOwner& owner, const
                            file->head_flow_id);
   }
   if (file->inspected_size > range.begin &&
-      (repeats_later_match || matches_.repeats_match(/*needs_later_bytes=*/false))) {
+      (repeats_later_match || matches_.repeats_match(/*needs_later_bytes=*/false) ||
+       matches_.may_end_drop_match())) {
     file->inspected_size = 0;
   }
   matches_.filter_matches(inspect_until(range.begin), kBeforePart);

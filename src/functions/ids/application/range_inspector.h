@@ -23,7 +23,8 @@ class RangeInspector : public RangeHandler {
                  QuotaTable& quotas, BufferStore& buffers, FlowTable& flows, Matcher& matcher,
                  ProtocolCounters& counters);
 
-  void start_range(std::uint64_t url_hash, Position offset) override;
+  void join_open_responses(std::uint64_t url_hash, Position offset,
+                           std::uint64_t max_flow_id) override;
   void inspect_part(const RangePart& part) override;
   void release_subscriber(const IpAddress& subscriber) { files_.release_subscriber(subscriber); }
 

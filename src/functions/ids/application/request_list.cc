@@ -86,7 +86,10 @@ bool RequestList::add_request(std::uint32_t stream_id, std::string_view details)
   if (bytes_.size() - path_byte_count >= kMaxRequestListBytes) return false;
   if (details.empty()) return true;
   const bool is_long = bytes_.size() - path_byte_count >= kLongRequestListBytes;
-  if (!is_long && details.size() <= kRequestSummaryBytes) path = {};
+  // `details` may come from another list, which has already cut or shortened it.
+  if (!is_long && details.size() < kRequestSummaryBytes &&
+      !find_detail(details, Detail::kHttpUrl).empty())
+    path = {};
   const bool has_room = path_byte_count + path.size() <= kMaxListedPathBytes;
   if (!has_room) path = {};
   details = details.substr(0, kRequestSummaryBytes);
