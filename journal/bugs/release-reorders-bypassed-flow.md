@@ -19,6 +19,4 @@ refused flows in the function would leak rows when a gateway crashes.
 **Cost:** A record flag, and so protocol 4. One more hash lookup per omitted packet in a gateway or `replay`; speed not measured.
 After a refusal, a flow's packets travel twice until it pauses for a round trip or is waived again.
 
-**Open:** A fragmented segment still overtakes (`PayloadBypassKnownIssueTest`). Its later fragments name no flow, and if only
-the first were refused, a NAT behind the IDS would drop them. By reading, the frames that a reload sends again whole also overtake a
-packet whose refusal is still on its way to the edge.
+**Later:** [Fragments, and the frames that a reload sends again](fragment-overtakes-refused-packet.md), still overtook.

@@ -373,7 +373,8 @@ void EdgeClient::send_frame(Stream& stream, Frame& frame) {
     if (frame.sent_bytes.data() != frame.bytes.data())
       frame.min_waiver_sequence = stream.reload_end_sequence;
   } else if (frame.min_waiver_sequence < stream.reload_end_sequence) {
-    frame.sent_bytes = frame.bytes;
+    frame.sent_bytes =
+        stream.waivers.restore_payloads(frame.bytes, frame.sent_bytes, kIngressFrameHeaderBytes);
     frame.min_waiver_sequence = kNoOmission;
   }
   if (frame.end <= stream.transmitted) counters_.resent_record_count += frame.end - frame.first;
@@ -446,7 +447,10 @@ bool EdgeClient::adopt_leader(Stream& stream, Generation generation, std::uint64
 void EdgeClient::withdraw_waivers(Stream& stream, const EgressHeader& header) {
   stream.reload_end_sequence = header.reload_end_sequence;
   stream.waivers.withdraw_all();
-  stream.waivers.forget_omissions();
+  const bool may_await_refusal = std::ranges::any_of(stream.frames, [&](const Frame& frame) {
+    return frame.first < header.accepted && frame.sent_bytes.data() != frame.bytes.data();
+  });
+  if (!may_await_refusal) stream.waivers.forget_omissions();
   const auto discarded = std::ranges::find_if(stream.frames, [&](const Frame& frame) {
     return frame.first >= header.accepted && frame.min_waiver_sequence != kNoOmission;
   });
@@ -527,7 +531,8 @@ void EdgeClient::receive_outcomes(Stream& stream, ByteView frame) {
                                     header.payload_stage_mask);
       }
       if (outcome.refused != nullptr) [[unlikely]] {
-        stream.waivers.add_resubmission(*outcome.waiver, stream.appended);
+        stream.waivers.add_resubmission(outcome.refused->bytes, get_direction(outcome.kind),
+                                        stream.appended);
       }
       handle_outcome_(stream.partition, outcome);
     });

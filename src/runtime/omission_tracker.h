@@ -9,10 +9,12 @@
 namespace chainkeeper {
 
 // The flows of one edge stream in which a packet could overtake a refused one. Record numbers are
-// the edge's own.
+// the edge's own. Later fragments name no flow, so their datagram's hash is passed as `flow_hash`.
 class OmissionTracker {
  public:
   bool has_pending_flows() const { return outcome_count_ < max_record_number_; }
+
+  bool has_pending_resubmissions() const { return outcome_count_ < last_resubmission_number_; }
 
   // Returns whether an earlier packet of the flow is, or may be, sent again after `record_number`.
   bool can_overtake(std::uint64_t flow_hash, std::uint64_t record_number) const {
@@ -23,12 +25,21 @@ class OmissionTracker {
 
   // For a packet that a function may refuse.
   void add_refusable_packet(std::uint64_t flow_hash, std::uint64_t record_number) {
-    find_or_add_flow(flow_hash, record_number + 1).refusable_end = record_number + 1;
+    update_flow(flow_hash, &Flow::refusable_end, record_number + 1);
+  }
+
+  // Likewise for a first fragment. What is added for its datagram then applies to its flow too.
+  void add_first_fragment(std::uint64_t datagram_hash, std::uint64_t flow_hash,
+                          std::uint64_t record_number) {
+    find_or_add_flow(datagram_hash, record_number + 1) = {.refusable_end = record_number + 1,
+                                                          .parent_hash = flow_hash};
+    add_refusable_packet(flow_hash, record_number);
   }
 
   // A refused packet is sent again as `record_number`.
   void add_resubmission(std::uint64_t flow_hash, std::uint64_t record_number) {
-    find_or_add_flow(flow_hash, record_number).resubmission_number = record_number;
+    update_flow(flow_hash, &Flow::resubmission_number, record_number);
+    last_resubmission_number_ = record_number;
   }
 
   // The records before `outcome_count` have outcomes, and their resubmissions have been added.
@@ -40,7 +51,16 @@ class OmissionTracker {
   struct Flow {
     std::uint64_t refusable_end = 0;
     std::uint64_t resubmission_number = 0;
+    std::uint64_t parent_hash = 0;  // For a datagram, that of its flow.
   };
+
+  void update_flow(std::uint64_t flow_hash, std::uint64_t Flow::*field,
+                   std::uint64_t record_number) {
+    Flow& flow = find_or_add_flow(flow_hash, record_number);
+    flow.*field = record_number;
+    if (flow.parent_hash != 0)
+      find_or_add_flow(flow.parent_hash, record_number).*field = record_number;
+  }
 
   Flow& find_or_add_flow(std::uint64_t flow_hash, std::uint64_t record_number) {
     max_record_number_ = std::max(max_record_number_, record_number);
@@ -57,6 +77,7 @@ class OmissionTracker {
   absl::flat_hash_map<std::uint64_t, Flow> flows_;
   std::size_t sweep_size_ = kMinSweepSize;
   std::uint64_t outcome_count_ = 0;
+  std::uint64_t last_resubmission_number_ = 0;
   std::uint64_t max_record_number_ = 0;  // In `flows_`.
 };
 

@@ -48,6 +48,21 @@ SharedBytes WaiverTable::omit_payloads(const SharedBytes& frame, std::size_t pre
   return omissions_.empty() ? frame : copy_without_omissions(frame, prefix_byte_count, counters);
 }
 
+SharedBytes WaiverTable::restore_payloads(const SharedBytes& frame, const SharedBytes& shortened,
+                                          std::size_t prefix_byte_count) const {
+  if (!tracker_.has_pending_flows()) return frame;
+  SharedBytes result = SharedBytes::copy_from(frame.get_view());
+  ByteReader shortened_reader(shortened.get_view().subspan(prefix_byte_count));
+  for (ByteReader reader(frame.get_view().subspan(prefix_byte_count)); !reader.is_at_end();) {
+    const ByteView body = read_record(reader).body;
+    const Record sent = read_record(shortened_reader);
+    if (sent.is_payload_omitted || sent.follows_omission)
+      mark_follows_omission(
+          {result.get_mutable_data() + (body.data() - frame.data()), body.size()});
+  }
+  return result;
+}
+
 void WaiverTable::apply_waiver(const PayloadWaiver& waiver, std::uint64_t record_number, Time time,
                                std::uint32_t payload_stage_mask) {
   const std::uint64_t flow_hash = hash_flow(waiver.flow, waiver.direction);
@@ -89,6 +104,15 @@ std::uint64_t WaiverTable::hash_address_pair(const IpAddress& local,
   return hash_value(std::array{local, remote}, hash_seed_);
 }
 
+// RFC 8200 section 4.5: the protocol identifies no IPv6 datagram.
+std::uint64_t WaiverTable::hash_datagram(const Packet& fragment) const {
+  const std::array<std::uint32_t, 3> key{fragment.ip_id,
+                                         fragment.is_ipv4() ? fragment.protocol : 0U,
+                                         static_cast<std::uint32_t>(fragment.direction)};
+  return hash_value(key,
+                    hash_address_pair(fragment.flow.local_address, fragment.flow.remote_address));
+}
+
 void WaiverTable::read_candidate(ByteReader& reader, Candidate& candidate) const {
   auto& [record, packet, flow_hash, is_parsed] = candidate;
   record = read_record(reader);
@@ -114,21 +138,26 @@ void WaiverTable::examine_packet(const Candidate& candidate) {
   if (tracker_.has_pending_flows()) order_whole_packet(candidate);
 }
 
-// A SYN or RST would be refused even if no earlier packet was. The later fragments of a datagram
-// name no flow, and must not overtake the first.
+std::uint64_t WaiverTable::hash_flow_or_datagram(const Packet& packet) const {
+  return packet.fragment_offset == 0 ? hash_flow(packet.flow, packet.direction)
+                                     : hash_datagram(packet);
+}
+
+// A SYN or RST would be refused even if no earlier packet was.
 void WaiverTable::order_whole_packet(const Candidate& candidate) {
   const Packet& packet = candidate.packet;
   const std::size_t byte_count = candidate.record.body.size();
-  if (candidate.record.is_resumed || packet.is_fragment() || packet.is_icmp_error ||
+  if (candidate.record.is_resumed || packet.is_icmp_error ||
       (packet.tcp_flags & (kTcpSyn | kTcpRst)) != 0 ||
       byte_count + sizeof(Resumption) > kMaxPacketBytes) {
     return;
   }
-  const std::uint64_t flow_hash =
-      candidate.flow_hash ? *candidate.flow_hash : hash_flow(packet.flow, packet.direction);
-  if (tracker_.can_overtake(flow_hash, next_record_number_ - 1)) {
-    add_omission(candidate.record, flow_hash, byte_count);
-  }
+  const std::uint64_t hash =
+      candidate.flow_hash ? *candidate.flow_hash : hash_flow_or_datagram(packet);
+  if (!tracker_.can_overtake(hash, next_record_number_ - 1)) return;
+  add_omission(candidate.record, hash, byte_count);
+  if (packet.has_more_fragments && packet.fragment_offset == 0)
+    tracker_.add_first_fragment(hash_datagram(packet), hash, next_record_number_ - 1);
 }
 
 void WaiverTable::add_omission(const Record& record, std::uint64_t flow_hash,
@@ -139,9 +168,13 @@ void WaiverTable::add_omission(const Record& record, std::uint64_t flow_hash,
   if (orders_refusals_) tracker_.add_refusable_packet(flow_hash, next_record_number_ - 1);
 }
 
-void WaiverTable::add_resubmission(const PayloadWaiver& waiver, std::uint64_t record_number) {
-  if (orders_refusals_)
-    tracker_.add_resubmission(hash_flow(waiver.flow, waiver.direction), record_number);
+void WaiverTable::add_resubmission(ByteView bytes, Direction direction,
+                                   std::uint64_t record_number) {
+  Packet packet;
+  if (!orders_refusals_ || parse_packet(bytes, direction, packet) != ParseError::kNone) return;
+  if (packet.fragment_offset == 0)
+    tracker_.add_resubmission(hash_flow(packet.flow, direction), record_number);
+  if (packet.is_fragment()) tracker_.add_resubmission(hash_datagram(packet), record_number);
 }
 
 bool WaiverTable::is_waived(std::uint64_t flow_hash, std::uint32_t tcp_sequence) const {

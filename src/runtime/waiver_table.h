@@ -49,11 +49,18 @@ class WaiverTable {
   void apply_waiver(const PayloadWaiver& waiver, std::uint64_t record_number, Time time,
                     std::uint32_t payload_stage_mask);
 
-  // Both as in OmissionTracker. `waiver` is that of the refused packet's outcome.
-  void add_resubmission(const PayloadWaiver& waiver, std::uint64_t record_number);
+  // Both as in OmissionTracker. `bytes` is the refused packet.
+  void add_resubmission(ByteView bytes, Direction direction, std::uint64_t record_number);
   void set_outcome_count(std::uint64_t count) { tracker_.set_outcome_count(count); }
-  // Call it when the frames in flight are sent again whole.
-  void forget_omissions() { tracker_ = {}; }
+  // Call it when all frames with omissions that are in flight will be sent again whole.
+  void forget_omissions() {
+    if (!tracker_.has_pending_resubmissions()) tracker_ = {};
+  }
+
+  // Returns `frame` to be sent again whole, after omit_payloads has returned `shortened` for it.
+  // Unless the omissions were forgotten, their records get Record::follows_omission.
+  SharedBytes restore_payloads(const SharedBytes& frame, const SharedBytes& shortened,
+                               std::size_t prefix_byte_count) const;
 
   // Frees the table once all its entries have expired.
   void advance_time(Time time);
@@ -87,6 +94,8 @@ class WaiverTable {
 
   std::uint64_t hash_flow(const FlowKey& flow, Direction direction) const;
   std::uint64_t hash_address_pair(const IpAddress& local, const IpAddress& remote) const;
+  std::uint64_t hash_datagram(const Packet& fragment) const;
+  std::uint64_t hash_flow_or_datagram(const Packet& packet) const;
   void read_candidate(ByteReader& reader, Candidate& candidate) const;
   void examine_packet(const Candidate& candidate);
   void order_whole_packet(const Candidate& candidate);

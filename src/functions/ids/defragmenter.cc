@@ -351,6 +351,15 @@ BufferOwner Defragmenter::get_owner(const DatagramKey& key, Datagram& datagram) 
           datagram.uses_fragment_quota ? Resource::kFragmentBytes : Resource::kBufferBytes};
 }
 
+bool Defragmenter::has_first_fragment(const Packet& fragment) const {
+  for (DatagramKey key = make_datagram_key(fragment); key.version < kLastBytesVersion;
+       ++key.version) {
+    const Datagram* datagram = datagrams_.peek(key);
+    if (datagram != nullptr && datagram->protocol != 0) return true;
+  }
+  return false;
+}
+
 bool Defragmenter::is_stale(const Row& row, Time now) const {
   return now > row.get_deadline() - settings_.fragment_timeout + kStaleFragmentAge;
 }

@@ -42,6 +42,9 @@ class Defragmenter {
   void add_fragment(const Arrival& arrival, FragmentHistory& history,
                     const DatagramHandler& inspect);
 
+  // Returns whether the first fragment of the datagram of `fragment` awaits reassembly.
+  bool has_first_fragment(const Packet& fragment) const;
+
   // `datagram` is being passed to a DatagramHandler. A checksum that is absent, or that covers the
   // final destination of a source route, is not bad.
   bool has_bad_checksum(const Packet& datagram) const;

@@ -58,6 +58,8 @@ class IntrusionDetector : public Function {
   }
 
   bool accepts_omitted_payload(const Packet& packet) const override {
+    // A later fragment is refused together with the first one.
+    if (packet.fragment_offset != 0) return defragmenter_.has_first_fragment(packet);
     const std::optional<Flow> flow = flows_.read_flow(packet.flow);
     return flow && inspector_.ignores_payload(packet, *flow) &&
            !flows_.belongs_to_displaced_connection(*flow, packet);

@@ -1,7 +1,5 @@
 // The verifier executes each accepted header-only record with its payload, so every run here also
 // shows that the omissions changed no verdict, event or row.
-#include <gtest/gtest-spi.h>
-
 #include "simulation/fault_injector.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -54,6 +52,16 @@ class PayloadBypass : public Scenario {
         0, RecordKind::kOutboundPacket,
         build_packet({kClient, kServer, kTcp, payload, kTcpAck, next_sequence_, 1}));
     next_sequence_ += byte_count;
+    cluster.get_edges()[0]->wake();
+    cluster.run_for(1ms);
+  }
+
+  void submit_fragmented_segment(Cluster& cluster) const {
+    const std::string payload(100, '.');
+    const PacketBytes segment =
+        build_packet({kClient, kServer, kTcp, payload, kTcpAck, next_sequence_, 1});
+    for (const PacketBytes& fragment : fragment_packet(segment, 64, 1))
+      cluster.get_edge(0).submit_record(0, RecordKind::kOutboundPacket, fragment);
     cluster.get_edges()[0]->wake();
     cluster.run_for(1ms);
   }
@@ -177,19 +185,35 @@ TEST_F(PayloadBypass, WholeSegmentsBehindAcceptedOmissionsAreNotRefused) {
   cluster.finish();
 }
 
-using PayloadBypassKnownIssueTest = PayloadBypass;
-
-TEST_F(PayloadBypassKnownIssueTest, FragmentedSegmentFollowsTheRefusedOnes) {
+TEST_F(PayloadBypass, FragmentedSegmentFollowsTheRefusedOnes) {
   settings.edge_count = 2;
   Cluster& cluster = cut_edge_with_frames();
-  const std::string payload(100, '.');
-  const PacketBytes segment = build_packet({kClient, kServer, kTcp, payload, kTcpAck, 1731, 1});
-  for (const PacketBytes& fragment : fragment_packet(segment, 64, 1)) {
-    cluster.get_edge(0).submit_record(0, RecordKind::kOutboundPacket, fragment);
-  }
+  submit_fragmented_segment(cluster);
   release_subscriber(cluster);
-  const int overtaking_count = count_overtaking_segments(cluster, /*pending_count=*/7);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(overtaking_count, 0), "overtaking_count");
+  EXPECT_EQ(count_overtaking_segments(cluster, /*pending_count=*/7), 0);
+  EXPECT_TRUE(has_refusal());
+  cluster.finish();
+}
+
+TEST_F(PayloadBypass, FragmentsBehindAcceptedOmissionsAreNotRefused) {
+  Cluster& cluster = cut_edge_with_frames();
+  submit_fragmented_segment(cluster);
+  count_overtaking_segments(cluster, /*pending_count=*/7);
+  EXPECT_FALSE(has_refusal());
+  cluster.finish();
+}
+
+TEST_F(PayloadBypass, FramesThatAReloadSendsAgainFollowAnEarlierRefusal) {
+  settings.edge_count = 2;
+  settings.replica_count = settings.store_count = 1;
+  Cluster& cluster = start_waived_connection();
+  release_subscriber(cluster);
+  cluster.get_network().cut(*cluster.get_stores()[0], *cluster.get_edges()[0], 1500ms);
+  submit_segment(cluster, 100);
+  raise_stream_depth(cluster);
+  for (const std::size_t byte_count : {100, 10}) submit_segment(cluster, byte_count);
+  EXPECT_EQ(count_overtaking_segments(cluster, /*pending_count=*/3), 0);
+  EXPECT_TRUE(has_refusal());
   cluster.finish();
 }
 
