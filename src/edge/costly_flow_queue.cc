@@ -12,6 +12,8 @@ constexpr Duration kActivationDuration = 1s;
 // A packet is dropped if it has waited for this much work of costly flows, beyond the work that a
 // load within the capacity can have queued during a stall.
 constexpr Duration kMaxAwaitedCost = 1s;
+// Beyond the work in flight. A shorter time without outcomes can be a normal round trip.
+constexpr Duration kMinSummedStallDuration = 100ms;
 constexpr std::size_t kMaxCostlyQueueBytes = std::size_t{16} << 20U;
 constexpr std::size_t kMaxTrackedFlowCount = 65'536;
 
@@ -68,13 +70,17 @@ void CostlyFlowQueue::update_activation(bool is_congested, MonotonicTime now) {
 
 // A stall is congestion without outcomes, or a pause of the edge between two calls.
 void CostlyFlowQueue::update_stall_duration(bool is_congested, MonotonicTime now) {
-  if (held_count_ == 0 && now >= stall_end_time_ + kActivationDuration) stall_duration_ = {};
-  if (const Duration duration = now - progress_time_.value_or(now); duration > stall_duration_) {
-    stall_duration_ = duration;
+  if (held_count_ == 0 && now >= stall_end_time_ + kActivationDuration)
+    stall_duration_ = ended_stall_duration_ = {};
+  const Duration duration = now - progress_time_.value_or(now);
+  if (ended_stall_duration_ + duration > stall_duration_) {
+    stall_duration_ = ended_stall_duration_ + duration;
     stall_end_time_ = now;
   }
-  if (std::exchange(progress_outcome_count_, outcome_count_) != outcome_count_ || !is_congested)
-    progress_time_ = now;
+  if (std::exchange(progress_outcome_count_, outcome_count_) == outcome_count_ && is_congested)
+    return;
+  progress_time_ = now;
+  if (duration >= cost_in_flight_ + kMinSummedStallDuration) ended_stall_duration_ += duration;
 }
 
 void CostlyFlowQueue::release_packets(PacketSender send_packet, DropHandler drop_packet) {

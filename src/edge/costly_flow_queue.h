@@ -100,7 +100,8 @@ class CostlyFlowQueue {
 
   std::optional<MonotonicTime> progress_time_;
   EdgeSequence progress_outcome_count_ = 0;
-  Duration stall_duration_{};  // Of the longest stall whose backlog may still be held.
+  Duration stall_duration_{};        // Of all stalls whose backlog may still be held.
+  Duration ended_stall_duration_{};  // The same without the current one.
   MonotonicTime stall_end_time_;
 
   absl::flat_hash_map<std::uint64_t, Flow> flows_;

@@ -111,6 +111,21 @@ TEST_F(CostlyFlowQueueTest, LongStallDropsNothingOfALoadWithinTheCapacity) {
   EXPECT_EQ(dropped_numbers_.size(), 0);
 }
 
+TEST_F(CostlyFlowQueueTest, RepeatedStallsDropNothingOfALoadWithinTheCapacity) {
+  activate_queue();
+  for (int index = 0; index < 1360; ++index) {
+    offer_packets(1, 1);
+    if (index % 80 < 75) {
+      advance_time(20ms);
+    } else {
+      finish_packet(10ms);
+      finish_packet(10ms);
+    }
+  }
+  while (!packets_in_flight_.empty()) finish_packet(10ms);
+  EXPECT_EQ(dropped_numbers_.size(), 0);
+}
+
 TEST_F(CostlyFlowQueueTest, PauseOfTheEdgeDropsNothingOfALoadWithinTheCapacity) {
   activate_queue();
   advance_time(10s, /*is_congested=*/false);
