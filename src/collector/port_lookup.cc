@@ -84,10 +84,12 @@ std::set<std::uint16_t> list_range_starts(const FileSummaries& files) {
 std::vector<TimeInterval> list_hairpin_delays(const std::vector<ArchivedClusters>& cluster_sets) {
   std::vector<TimeInterval> delays;
   std::map<std::uint32_t, TimeInterval> edge_waits;  // The last series of each partition.
-  const auto add_line = [&](std::uint32_t partition, const LogLine& line) {
+  const auto add_line = [&](std::uint32_t partition, bool has_address, const LogLine& line) {
     if (!contains_text(line.text, kPacketsDelayedEvent)) return;
     const Json event = Json::parse(line.text);
     if (event.at("event_type") != kPacketsDelayedEvent) return;
+    // The events of earlier releases lack this field.
+    if (!has_address && !event.value("second_pass", true)) return;
     TimeInterval delay{parse_time_field(event, "since"),
                        parse_time_field(event, "until") + kTimestampResolution};
     TimeInterval& wait = edge_waits.try_emplace(partition, TimeInterval{{}, {}}).first->second;
@@ -101,7 +103,8 @@ std::vector<TimeInterval> list_hairpin_delays(const std::vector<ArchivedClusters
   for (const auto& [id, cluster] : cluster_sets | std::views::join) {
     for (const FileSummary* file : cluster.files) {
       for (const auto& [partition, segment] : file->segments) {
-        for (const LogLine& line : segment.lines) add_line(partition, line);
+        for (const LogLine& line : segment.lines)
+          add_line(partition, partition == cluster.address_partition, line);
       }
     }
   }

@@ -434,6 +434,8 @@ class HandoverTest(RadiusTest):
         starts = []
         waits: dict[int, Interval] = {}
         for event in self.delays:
+            if event["partition"] != allocation["partition"] and not event["second_pass"]:
+                continue
             start, end = parse_time(event, "since"), parse_time(event, "until")
             wait = waits.get(event["partition"])
             if event["before_stamp"]:

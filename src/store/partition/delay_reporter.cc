@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "runtime/event.h"
+#include "store/partition/second_pass.h"
 
 namespace chainkeeper {
 namespace {
@@ -18,7 +19,7 @@ bool DelayReporter::is_needed() {
   return has_leases_ && context_.store.layout.clock_mode == ClockMode::kLive;
 }
 
-void DelayReporter::record_oldest_stamp(Time oldest_time) {
+void DelayReporter::record_oldest_stamp(Time oldest_time, bool has_second_pass) {
   // A packet that was acknowledged since the previous call may have left just now.
   const Time now = context_.clock.get_time(context_.store.host_now);
   Time since = std::min(std::exchange(oldest_time_, oldest_time), oldest_time);
@@ -26,8 +27,12 @@ void DelayReporter::record_oldest_stamp(Time oldest_time) {
   // A packet between two subscribers may have had its first stamp that much earlier.
   const Duration short_wait = std::ranges::max(short_waits_);
   if (since != kNever) since -= short_wait;
-  if (now - since > kMaxUnreportedDelay)
-    unreported_ = {unreported_ ? unreported_->since : since, now};
+  const bool had_second_pass = std::exchange(had_second_pass_, has_second_pass);
+  if (now - since > kMaxUnreportedDelay) {
+    if (!unreported_) unreported_ = {since};
+    unreported_->until = now;
+    unreported_->has_second_pass |= had_second_pass || has_second_pass;
+  }
   // The margin keeps a delay near the limit from ending, and being reported, with every batch.
   const bool has_ended =
       oldest_time == kNever || now - oldest_time + short_wait < kMaxUnreportedDelay / 2;
@@ -46,7 +51,7 @@ void DelayReporter::expire_short_waits(Time now) {
 }
 
 // The margins let one report cover the following frames, and the departure of their packets.
-void DelayReporter::record_edge_wait(Duration wait, const EdgeSession& session) {
+void DelayReporter::record_edge_wait(Duration wait, const EdgeSession& session, ByteView records) {
   if (!is_needed()) return;
   const Time now = context_.clock.get_time(context_.store.host_now);
   if (wait <= kMaxUnreportedDelay) {
@@ -57,10 +62,12 @@ void DelayReporter::record_edge_wait(Duration wait, const EdgeSession& session) 
   Time since = now - wait;
   if (wait >= kMaxMeasuredEdgeWait && session.last_time != Time{})
     since = std::min(since, session.last_time);
-  if (since >= reported_wait_.since && now + kMaxUnreportedDelay < reported_wait_.until) return;
-  reported_wait_ = {since - kMaxUnreportedDelay, now + kDelayReportInterval,
-                    /*is_before_stamp=*/true};
-  context_.propose(reported_wait_);
+  const bool has_second_pass = contains_second_pass(records);
+  DelayEntry& reported_wait = reported_waits_[has_second_pass ? 1 : 0];
+  if (since >= reported_wait.since && now + kMaxUnreportedDelay < reported_wait.until) return;
+  reported_wait = {since - kMaxUnreportedDelay, now + kDelayReportInterval,
+                   /*is_before_stamp=*/true, has_second_pass};
+  context_.propose(reported_wait);
 }
 
 }  // namespace chainkeeper

@@ -17,21 +17,23 @@ class DelayReporter {
   bool is_needed();
 
   // Takes the time of the oldest stamp whose packet may not have left, or kNever. Call it before
-  // the stamper's poll, so that a report precedes the later stamps.
-  void record_oldest_stamp(Time oldest_time);
+  // the stamper's poll, so that a report precedes the later stamps. `has_second_pass` tells whether
+  // any packet that may not have left is_second_pass.
+  void record_oldest_stamp(Time oldest_time, bool has_second_pass);
 
   // Call it for a frame that is being stamped, whose edge's oldest record has waited for `wait`.
-  void record_edge_wait(Duration wait, const EdgeSession& session);
+  void record_edge_wait(Duration wait, const EdgeSession& session, ByteView records);
 
  private:
   void expire_short_waits(Time now);
 
   LeaderContext& context_;
   bool has_leases_ = false;
-  Time oldest_time_ = kNever;  // Of the previous call.
+  Time oldest_time_ = kNever;     // Of the previous call.
+  bool had_second_pass_ = false;  // Likewise.
   std::optional<DelayEntry> unreported_;
   Time next_report_time_;
-  DelayEntry reported_wait_;
+  std::array<DelayEntry, 2> reported_waits_{};  // By has_second_pass.
   // The longest unreported waits of this kDelayReportInterval and of the previous one.
   std::array<Duration, 2> short_waits_{};
   Time short_wait_period_end_;

@@ -201,7 +201,7 @@ bool EdgeServer::accept_frame(Edge& edge, ByteView frame) {
   }
   // An edge measures its wait when it sends the datagram, which may then wait in the socket.
   const Duration wait = edge.wait + context_.store.input_delays.get_max_delay();
-  delay_reporter_.record_edge_wait(wait + first_pass_wait, get_session(edge.id));
+  delay_reporter_.record_edge_wait(wait + first_pass_wait, get_session(edge.id), records);
   if (!edge.sends_commands) {
     reported_watermark_ = {};
     for (const auto& [id, other] : edges_) {
@@ -343,14 +343,17 @@ void EdgeServer::report_delay() {
       if (run.edge != 0) oldest_time = std::min(oldest_time, run.end_time);
     }
   }
+  bool has_second_pass = false;
   for (const auto& [id, edge] : edges_) {
+    const EdgeSession& session = get_session(id);
+    has_second_pass |= edge.acknowledged < session.second_pass_end;
     // Only the session shows a new leader that an edge which has exited sent commands.
-    if (edge.sends_commands || !get_session(id).has_packets) continue;
-    const std::deque<OutcomeFrame>& frames = get_session(id).frames;
+    if (edge.sends_commands || !session.has_packets) continue;
+    const std::deque<OutcomeFrame>& frames = session.frames;
     const auto frame = std::ranges::upper_bound(frames, edge.acknowledged, {}, &OutcomeFrame::end);
     if (frame != frames.end()) oldest_time = std::min(oldest_time, frame->stamps.max_time);
   }
-  delay_reporter_.record_oldest_stamp(oldest_time);
+  delay_reporter_.record_oldest_stamp(oldest_time, has_second_pass);
 }
 
 // Only the time in which every gateway was idle counts, because the last packets may have left the

@@ -25,6 +25,7 @@ struct RecordRun {
   std::uint32_t record_byte_count = 0;
   Time end_time;
   bool has_packets = false;
+  bool has_second_pass = false;  // See is_second_pass.
 
   EdgeSequence get_edge_end() const { return first_edge_sequence + record_count; }
 };
@@ -109,6 +110,7 @@ struct DelayEntry {
   Time since;
   Time until;
   bool is_before_stamp = false;  // Instead, records that edges got from `since` on had to wait.
+  bool has_second_pass = false;  // Among the delayed records; see is_second_pass.
 };
 
 // Why `batch` does not commit, so that the next leader reports it too. It has no other effect.

@@ -120,6 +120,7 @@ void PartitionState::add_to_session(const RecordRun& run) {
   session.stamped = run.get_edge_end();
   session.last_time = run.end_time;
   session.has_packets |= run.has_packets;
+  if (run.has_second_pass) session.second_pass_end = session.stamped;
   apply(AcknowledgeEntry{run.edge, has_skipped ? run.first_edge_sequence : run.acknowledged});
 }
 
@@ -286,6 +287,7 @@ void PartitionState::apply(const DelayEntry& entry) {
           .first->second;
   delay.since = std::min(delay.since, entry.since);
   delay.until = std::max(delay.until, entry.until);
+  delay.has_second_pass |= entry.has_second_pass;
 }
 
 // A recovery's event waits for the generation's first batch, because a partition that restarts
@@ -323,7 +325,8 @@ ByteWriter PartitionState::make_store_events(const StampedBatch& batch) {
     const DelayEntry delay = core_.delays.extract(core_.delays.begin()).mapped();
     write_event(kPacketsDelayedEvent, {{"since", format_time(delay.since)},
                                        {"until", format_time(delay.until)},
-                                       {"before_stamp", delay.is_before_stamp}});
+                                       {"before_stamp", delay.is_before_stamp},
+                                       {"second_pass", delay.has_second_pass}});
   }
   if (const auto clock = core_.clock_offsets.extract(batch.get_index())) {
     write_event(kClockOffsetEvent, {{"offset_seconds", to_seconds(clock.mapped().offset)}});

@@ -42,7 +42,8 @@ struct EdgeSession {
   EdgeSequence acknowledged = 0;
   Time last_time;
   bool has_packets = false;  // Otherwise it is of a command, whose process has probably exited.
-  std::deque<OutcomeFrame> frames;  // Not completely acknowledged.
+  std::deque<OutcomeFrame> frames;   // Not completely acknowledged.
+  EdgeSequence second_pass_end = 0;  // That of its last run with a second pass.
 };
 
 // The result of all GatewayEntry values.

@@ -4,6 +4,7 @@
 
 #include "runtime/event.h"
 #include "store/partition/expiry_pacer.h"
+#include "store/partition/second_pass.h"
 
 #include "chainkeeper/detail/stamp_delay.h"
 
@@ -147,6 +148,7 @@ std::size_t Stamper::add_records(const RecordRun& run, ByteView records, bool ha
   const bool is_live = context_.store.layout.clock_mode == ClockMode::kLive;
   bool has_reload = false;
   bool has_packets = false;
+  bool has_second_pass = false;
   std::uint8_t* copy = open_entry_.extend(records.size());
   std::memcpy(copy, records.data(), records.size());
   for (ByteReader reader(records); !reader.is_at_end();) {
@@ -157,6 +159,7 @@ std::size_t Stamper::add_records(const RecordRun& run, ByteView records, bool ha
     if (record.kind == RecordKind::kTick) continue;
     ++next_sequence_;
     has_packets |= is_packet(record.kind);
+    has_second_pass |= is_second_pass(record);
     if (record.kind == RecordKind::kReload) {
       has_reload = true;
       stamp_reload({copy + offset + kRecordHeaderBytes, record.body.size()}, reader.is_at_end());
@@ -169,6 +172,7 @@ std::size_t Stamper::add_records(const RecordRun& run, ByteView records, bool ha
   last_run.record_byte_count += records.size();
   last_run.end_time = time_;
   last_run.has_packets |= has_packets;
+  last_run.has_second_pass |= has_second_pass;
   awaits_first_packet_ &= !has_packets;
   if (has_packets && detail::decode_stamp_loss(time_) >= unreported_loss_)
     unreported_loss_ = EdgeLoss::kNone;

@@ -190,6 +190,64 @@ TEST_F(EventLogTest, ReportsTwoPassesThatExceedTheLimitOnlyTogether) {
   }
 }
 
+// The parameter tells whether the delayed packets include a second pass.
+class SecondPassDelayTest : public EventLogTest, public testing::WithParamInterface<bool> {
+ protected:
+  // An earlier second pass has left the cluster.
+  Cluster& start_idle_cluster() {
+    settings.function_types = {"nat"};
+    settings.sends_commands = false;
+    settings.edge_count = 1;
+    Cluster& cluster = start_cluster();
+    cluster.set_sending(false);
+    submit_packets(cluster, /*has_second_pass=*/true);
+    cluster.run_for(1s);
+    return cluster;
+  }
+
+  static void submit_packets(Cluster& cluster, bool has_second_pass = GetParam()) {
+    submit_packet(cluster, kUdp, 200);
+    cluster.run_for(5ms);
+    cluster.get_edge(0).submit_record(
+        0, has_second_pass ? RecordKind::kHairpinPacket : RecordKind::kInboundPacket,
+        build_packet({make_endpoint("198.18.0.1", 5000), make_endpoint("198.18.0.2", 5000)}));
+    submit_packet(cluster, kUdp, 200);
+    cluster.run_for(5ms);
+  }
+
+  static bool has_second_pass(const std::map<EventPosition, Json>& events, Time min_end = {}) {
+    EXPECT_FALSE(events.empty());
+    return std::ranges::any_of(events, [&](const auto& entry) {
+      return entry.second.at("second_pass") && entry.second.at("until") >= format_time(min_end);
+    });
+  }
+};
+
+TEST_P(SecondPassDelayTest, DelayAfterTheStampKeepsItsMarkInAFailover) {
+  Cluster& cluster = start_idle_cluster();
+  const auto delays = record_events("packets_delayed");
+  const Time start = cluster.get_wall_time();
+  for (Process* instance : cluster.get_instances()) instance->pause(30ms);
+  submit_packets(cluster);
+  cluster.get_edges()[0]->pause(2s);
+  cluster.run_for(500ms);
+  cluster.get_network().kill(*wait_for_leader(kFirstPartition).process);
+  cluster.run_for(3s);
+  EXPECT_EQ(has_second_pass(*delays), GetParam());
+  EXPECT_EQ(has_second_pass(*delays, start + 1900ms), GetParam());
+}
+
+TEST_P(SecondPassDelayTest, WaitForTheStampIsMarkedForAnyOfItsFrames) {
+  Cluster& cluster = start_idle_cluster();
+  const auto waits = record_events("packets_delayed", /*is_before_stamp=*/true);
+  cluster.get_network().isolate(*cluster.get_edges()[0], 300ms);
+  submit_packets(cluster);
+  cluster.run_for(2s);
+  EXPECT_EQ(has_second_pass(*waits), GetParam());
+}
+
+INSTANTIATE_TEST_SUITE_P(Packets, SecondPassDelayTest, testing::Bool());
+
 TEST_F(EventLogTest, ReportsAShortWaitInThePausedLeadersSocket) {
   settings.function_types = {"nat"};
   Cluster& cluster = start_cluster();

@@ -507,6 +507,32 @@ TEST_F(PortLookupTest, PacketThatWaitedInTheReceiversPartitionMayBeAnEarlierHold
   EXPECT_THAT(history.unknown_intervals.at(0).cause, testing::HasSubstr(format_second(10)));
 }
 
+TEST_F(PortLookupTest, DelayOfAnotherPartitionCountsOnlyWithASecondPass) {
+  layout.partition_count = 2;
+  const EventRange range{make_cluster_start(1), make_position(50, 9)};
+  collect_lines("events", range,
+                format_block(5, 0, "allocate", "alice") + format_block(15, 2, "release", "alice") +
+                    format_block(25, 3, "allocate", "bob") + format_block(35, 4, "release", "bob"));
+  std::string lines;
+  for (const int since_second : {10, 30}) {
+    for (const bool is_before_stamp : {true, false}) {
+      lines += format_event(Time((since_second + 10) * 1s), "packets_delayed", 1, 1,
+                            {{"since", format_second(since_second)},
+                             {"until", format_second(since_second + 10)},
+                             {"before_stamp", is_before_stamp},
+                             {"second_pass", since_second == 30}}) +
+               '\n';
+    }
+  }
+  {
+    EventArchive archive(get_path("events"), layout, {});
+    archive.add_events(1, range, lines, {});
+    archive.commit_events({});
+  }
+  EXPECT_EQ(find_holder(17), "nobody");
+  EXPECT_EQ(find_holder(37), "unknown");
+}
+
 TEST_F(PortLookupTest, HandoverDuringAWaitInAnEdgeLeavesTheHolderUnknown) {
   const auto format_wait = [](int second, int sequence) {
     return format_line(second, "packets_delayed", sequence,
