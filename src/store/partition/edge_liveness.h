@@ -20,7 +20,8 @@ class EdgeLiveness {
   }
 
   // Continues the watch of an earlier leader. The first probe is due at once.
-  void resume_watch(bool has_failed) {
+  void resume_watch(bool has_failed, MonotonicTime contact_time) {
+    contact_time_ = contact_time;
     next_probe_time_ = contact_time_;
     probe_count_ = has_failed ? kMaxProbeCount + 1 : 0;
   }
@@ -28,6 +29,7 @@ class EdgeLiveness {
   // A new gateway has appeared on the same host. Unless this one answers again, the new one has
   // taken its traffic.
   void record_successor() { has_successor_ = true; }
+  bool has_successor() const { return has_successor_; }
 
   // Returns whether the caller must send a probe. Probes are counted instead of timed, so that a
   // pause of the leader is no failure of the gateway.

@@ -26,6 +26,7 @@ constexpr Duration kLossReportLifetime = 100ms;  // For the records of the other
 // Each watermark costs a batch, so its steps grow with the idle time.
 constexpr Duration kMinWatermarkStep = 750ms;
 constexpr int kWatermarkStepDivisor = 16;
+constexpr Duration kContactTimeResolution = 1s;  // Of GatewayRegistration.
 
 // One frame must hold the actions of the parser and of all functions for one record.
 static_assert(kEgressFrameHeaderBytes + (kMaxFunctionCount + 1) * kMaxRecordActionBytes <=
@@ -45,7 +46,12 @@ EdgeServer::EdgeServer(LeaderContext& context)
     Edge& edge = get_or_add_edge(id, registration.address);
     edge.role = registration.role;
     edge.registration = registration;
-    edge.liveness.resume_watch(registration.has_failed);
+    if (registration.has_failed) {
+      const Time time = context_.clock.get_time(context_.store.host_now);
+      edge.silence_start -= std::max<Duration>(time - registration.contact_time, 0s);
+    }
+    edge.liveness.resume_watch(registration.has_failed, edge.silence_start);
+    if (registration.has_successor) edge.liveness.record_successor();
   }
   if (has_stopped_gateway_) reported_watermark_ = kNever;
   report_delay();
@@ -63,7 +69,7 @@ void EdgeServer::handle_datagram(const SocketAddress& from, const IngressHeader&
   Edge& edge = get_or_add_edge(header.edge_incarnation, from);
   edge.address = from;
   edge.sends_commands = header.sends_commands;
-  edge.contact_time = now;
+  edge.contact_time = edge.silence_start = now;
   // A gateway that receives nothing still sends probes while it holds its packets.
   if (!stream_header.segment.is_probe || header.wait_milliseconds == 0)
     edge.liveness.record_contact(now);
@@ -142,7 +148,7 @@ EdgeServer::Edge& EdgeServer::get_or_add_edge(EdgeId id, const SocketAddress& ad
     edge.address = address;
     edge.last_frame_time = edge.delivery_time = context_.store.now;
     edge.liveness.record_contact(context_.store.now);
-    edge.contact_time = context_.store.now;
+    edge.contact_time = edge.silence_start = context_.store.now;
     edge.accepted = session.stamped;
     edge.acknowledged = edge.proposed_acknowledged = session.acknowledged;
     edge.stream = DatagramStream(first_stream_offset_);
@@ -266,14 +272,28 @@ MonotonicTime EdgeServer::poll_liveness(Edge& edge) {
   }
   if (edge.is_losing_packets()) stamper_.record_loss();
   if (edge.liveness.has_lost_routes(edge.role, context_.store.now)) edge.role = EdgeRole::kClient;
+  if (edge.is_losing_packets() && context_.store.now - edge.silence_start >=
+                                      context_.store.options.node.timeouts.edge_timeout) {
+    record_role(edge, EdgeRole::kClient);
+  }
   update_registration(edge);
   return edge.liveness.get_next_probe_time();
 }
 
 void EdgeServer::update_registration(Edge& edge) {
-  const bool has_failed = edge.is_losing_packets();
-  if (edge.registration.role == edge.role && edge.registration.has_failed == has_failed) return;
-  edge.registration = {edge.address, edge.role, has_failed};
+  GatewayRegistration current{edge.address, edge.role, edge.is_losing_packets(),
+                              edge.is_gateway() && edge.liveness.has_successor()};
+  if (current.has_failed) {
+    current.contact_time = context_.clock.get_time(context_.store.host_now) -
+                           (context_.store.now - edge.silence_start);
+  }
+  const GatewayRegistration& logged = edge.registration;
+  if (logged.role == current.role && logged.has_failed == current.has_failed &&
+      logged.has_successor == current.has_successor &&
+      current.contact_time - logged.contact_time < kContactTimeResolution) {
+    return;
+  }
+  edge.registration = current;
   context_.propose(GatewayEntry{edge.id, edge.registration, stamper_.get_unreported_loss(),
                                 has_stopped_gateway_});
 }

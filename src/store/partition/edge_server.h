@@ -43,6 +43,7 @@ class EdgeServer {
     EdgeLiveness liveness;
     IdleInterval idle_interval;
     MonotonicTime contact_time;     // Of its last datagram.
+    MonotonicTime silence_start;    // Earlier than that, if it failed under an earlier leader.
     MonotonicTime last_frame_time;  // Excludes the probes and replies of an idle gateway.
     std::optional<MonotonicTime> idle_reply_time;
     Duration wait{};  // As in IngressHeader.

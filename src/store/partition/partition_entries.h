@@ -124,6 +124,8 @@ struct GatewayRegistration {
   SocketAddress address;
   EdgeRole role = EdgeRole::kClient;
   bool has_failed = false;
+  bool has_successor = false;  // See EdgeLiveness::record_successor.
+  Time contact_time;           // Of its last datagram. It is kept current only with `has_failed`.
 };
 
 // Lets later leaders watch a gateway that sends them nothing. EdgeRole::kClient removes it.

@@ -295,6 +295,30 @@ TEST_F(EdgeCrashTest, ScanOfAnotherSubscriberIsDetected) {
   EXPECT_EQ(count_scans_after_traffic(cluster, 2s), 1);
 }
 
+TEST_F(EdgeCrashTest, FailoverDoesNotProlongTheLossReport) {
+  settings.timeouts.edge_timeout = 12s;
+  Cluster& cluster = start_idle_cluster();
+  cluster.get_network().kill(*cluster.get_edges()[1]);
+  ASSERT_EQ(count_scans_after_traffic(cluster, 9s), 0);
+  kill_leader(cluster);
+  ASSERT_EQ(count_scans_after_traffic(cluster, 2s), 0);
+  send_attempts(cluster);
+  EXPECT_EQ(count_scans_after_traffic(cluster), 0);
+  send_attempts(cluster, 110);
+  EXPECT_EQ(count_scans_after_traffic(cluster), 1);
+}
+
+TEST_F(EdgeCrashTest, FailoverJustAfterARestartKeepsTheSuccessor) {
+  Cluster& cluster = start_idle_cluster();
+  cluster.get_network().kill(*cluster.get_edges()[0]);
+  restart_first_edge(cluster);
+  ASSERT_EQ(count_scans_after_traffic(cluster, 300ms), 0);
+  kill_leader(cluster);
+  ASSERT_EQ(count_scans_after_traffic(cluster, 2s), 0);
+  send_attempts(cluster);
+  EXPECT_EQ(count_scans_after_traffic(cluster), 1);
+}
+
 using EdgeCrashKnownIssueTest = EdgeCrashTest;
 
 // The leader gets the same input as from a real scan after the edge's routes were removed.
