@@ -4,8 +4,10 @@
 - **Symptom:** While any subscriber exchanged packets with a stalled partition, no timeout in its own partition counted toward a scan.
 - **Cause:** A stamp had one loss flag, which excused every pending attempt.
 - **Fix:** A report and a stamp carry an `EdgeLoss`, which can be limited to packets between subscribers. Such a loss excuses only
-  attempts to subscribers and public addresses. It can be reported after their timeouts, so the new table `hairpin_timeouts` names the
-  sources whose waiting detection it still cancels.
+  the timeouts of the sources in the new table `hairpin_sources`: those with a recent or a lost attempt to a subscriber.
+- **On the way:** 99a1447 excused only the attempts to subscribers. An independent model-run test showed that their missing answers raise
+  the failure ratio of the source's other attempts (`ScanLostAnswerTest`).
+- **Remaining:** That still holds for attempts after the last report of any loss (`ScanLostAnswerKnownIssueTest`). No fix was tried.
 - **Test:** `EdgeCrashTest.OverdueHairpinPacketsOfOtherSubscribersExcuseNoScan` and `ScanHairpinLossTest`.
   `LossThatAnotherEdgeReportsToAnIdlePartitionBlocksNobody` expected such a loss to excuse attempts to a remote host, which is this bug.
   Its attempts now go to a subscriber, and `ScanOfAnotherSubscriberIsDetected` shows that they are a scan without the report.

@@ -5,15 +5,14 @@ namespace chainkeeper::scan_detector {
 AttemptReporter::AttemptReporter(TableSetup& setup, const Settings& settings,
                                  std::uint32_t partition, Direction direction,
                                  OutageMonitor& outage_monitor, const QueueingDelay& queueing_delay,
-                                 const ReloadTracker& reloads,
-                                 HairpinTimeoutTable& hairpin_timeouts)
+                                 const ReloadTracker& reloads, HairpinSources& hairpin_sources)
     : settings_(settings),
       partition_(static_cast<std::uint16_t>(partition)),
       direction_(direction),
       outage_monitor_(outage_monitor),
       queueing_delay_(queueing_delay),
       reloads_(reloads),
-      hairpin_timeouts_(hairpin_timeouts),
+      hairpin_sources_(hairpin_sources),
       reviews_(setup, has_subscriber_sources() ? "subscriber_reviews" : "remote_reviews",
                {.max_row_count = settings.get_max_flow_count(direction)}) {
   reviews_.set_expiry_handler(
@@ -28,6 +27,10 @@ bool AttemptReporter::is_hairpin(const FlowKey& flow) const {
 void AttemptReporter::report_attempt(const Packet& packet, bool is_tracked,
                                      Context& context) const {
   const HostId source = get_source(packet.flow);
+  if (context.has_live_clock() && is_hairpin(packet.flow)) {
+    hairpin_sources_.add_source(source, packet.time + settings_.attempt_timeout +
+                                            queueing_delay_.get_report_delay(context));
+  }
   call_source(direction_,
               BeginAttempt{{source},
                            settings_.get_source_parameters(),
@@ -36,7 +39,7 @@ void AttemptReporter::report_attempt(const Packet& packet, bool is_tracked,
                            settings_.get_enforcement(source),
                            is_tracked,
                            packet.time - queueing_delay_.get_round_trip(),
-                           queueing_delay_.get_loss_time(has_hairpin_timeout(source))},
+                           queueing_delay_.get_loss_time(is_hairpin_source(source))},
               context);
 }
 
@@ -86,6 +89,8 @@ void AttemptReporter::report_failure(const FlowKey& flow, std::uint32_t sequence
   const Time now = context.get_time();
   RecordFailure failure = make_failure(flow, now);
   failure.attempt = {sequence, partition_};
+  if (cause == FailureCause::kLossInCluster && is_hairpin(flow))
+    hairpin_sources_.add_source(failure.source, now + settings_.window);
   // A datagram in the middle of a flow needs no answer.
   if (cause == FailureCause::kLossInCluster ||
       (cause == FailureCause::kTimeout && reloads_.may_be_older_flow(flow, attempt_time))) {
@@ -107,8 +112,6 @@ void AttemptReporter::report_failure(const FlowKey& flow, std::uint32_t sequence
       cause == FailureCause::kTimeout && settings_.get_grace_period() < settings_.block_duration;
   const bool has_review =
       (defers_event || has_subscriber_sources()) && schedule_review(failure.source, now);
-  if (has_review && cause == FailureCause::kTimeout && is_hairpin(flow))
-    *hairpin_timeouts_.find_or_insert(failure.source) = now;
   if (has_review && defers_event) {
     // The timeout has included the current round trip already.
     failure.report_time =
@@ -133,7 +136,7 @@ void AttemptReporter::excuse_failures(const LateLossReport& report, Time now) {
   reviews_.visit_rows_if(
       [&](Time failure_time) { return failure_time > report.start; },
       [&](ReviewTable::Row review) {
-        if (report.loss == EdgeLoss::kHairpinPackets && !has_hairpin_timeout(review.get_key()))
+        if (report.loss == EdgeLoss::kHairpinPackets && !is_hairpin_source(review.get_key()))
           return;
         *review = kExcusedFailureTime;
         review.set_deadline(now);
@@ -180,16 +183,11 @@ void AttemptReporter::review_source(ReviewTable::Row review, Context& context) c
   call_source(direction_,
               ReviewBlock{{source},
                           watermark,
-                          queueing_delay_.get_loss_time(has_hairpin_timeout(source)),
+                          queueing_delay_.get_loss_time(is_hairpin_source(source)),
                           {outage_monitor_.find_address_outage(source)},
                           settings_.get_enforcement(source),
                           *review == kExcusedFailureTime},
               context);
-  if (const auto timeout = hairpin_timeouts_.find(source);
-      timeout && (*review == kExcusedFailureTime ||
-                  watermark >= *timeout + queueing_delay_.get_report_delay(context))) {
-    timeout.erase();
-  }
   if (*review == kExcusedFailureTime) return;
   const Time grace_end = *review + queueing_delay_.get_report_delay(context);
   if (now < grace_end) {

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "chainkeeper/context.h"
+#include "hairpin_sources.h"
 #include "outage_monitor.h"
 #include "queueing_delay.h"
 #include "reload_tracker.h"
@@ -27,17 +28,15 @@ void call_source(Direction direction, const Operation& operation, Context& conte
 // `sequence` is always that of an attempt's first packet.
 class AttemptReporter {
  public:
-  // For the subscribers in the review table, the time of their last timeout of an attempt to
-  // another subscriber, while a report of EdgeLoss::kHairpinPackets can still excuse that.
-  using HairpinTimeoutTable = Table<HostId, Time>;
-
   AttemptReporter(TableSetup& setup, const Settings& settings, std::uint32_t partition,
                   Direction direction, OutageMonitor& outage_monitor,
                   const QueueingDelay& queueing_delay, const ReloadTracker& reloads,
-                  HairpinTimeoutTable& hairpin_timeouts);
+                  HairpinSources& hairpin_sources);
 
-  // Returns whether the attempt of `flow` is from one subscriber to another.
-  bool is_hairpin(const FlowKey& flow) const;
+  // As in QueueingDelay, for the attempt of `flow`.
+  Time get_loss_time(const FlowKey& flow) const {
+    return queueing_delay_.get_loss_time(is_hairpin(flow) || is_hairpin_source(get_source(flow)));
+  }
 
   void report_attempt(const Packet& packet, bool is_tracked, Context& context) const;
   void report_dropped_attempt(const Packet& packet, Context& context) const;
@@ -62,8 +61,10 @@ class AttemptReporter {
   bool has_subscriber_sources() const { return direction_ == Direction::kOutbound; }
   HostId get_source(const FlowKey& flow) const;
   Target get_target(const FlowKey& flow) const;
-  bool has_hairpin_timeout(HostId source) const {
-    return hairpin_timeouts_.get_row_count() > 0 && hairpin_timeouts_.peek(source) != nullptr;
+  // Returns whether the attempt of `flow` is from one subscriber to another.
+  bool is_hairpin(const FlowKey& flow) const;
+  bool is_hairpin_source(HostId source) const {
+    return has_subscriber_sources() && hairpin_sources_.may_contain_source(source);
   }
   RecordFailure make_failure(const FlowKey& flow, Time now) const;
 
@@ -77,7 +78,7 @@ class AttemptReporter {
   OutageMonitor& outage_monitor_;
   const QueueingDelay& queueing_delay_;
   const ReloadTracker& reloads_;
-  HairpinTimeoutTable& hairpin_timeouts_;
+  HairpinSources& hairpin_sources_;
   // The sources that a recent failure may have blocked wrongly. This phase cannot know whether it
   // did.
   ReviewTable reviews_;

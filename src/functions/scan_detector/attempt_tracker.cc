@@ -191,8 +191,7 @@ void AttemptTracker::report_failure(FlowRow flow, FailureCause cause, Context& c
   const Time attempt_time = flow.get_deadline() - settings_.attempt_timeout -
                             flow->extension_count * settings_.get_grace_period();
   if (cause == FailureCause::kTimeout &&
-      attempt_time < dependencies_.queueing_delay.get_loss_time(
-                         dependencies_.reporter.is_hairpin(flow.get_key()))) {
+      attempt_time < dependencies_.reporter.get_loss_time(flow.get_key())) {
     cause = FailureCause::kLossInCluster;
   }
   dependencies_.reporter.report_failure(flow.get_key(), flow->attempt_sequence, attempt_time, cause,

@@ -77,7 +77,7 @@ class QueueingDelay {
   }
 
   // An edge may have lost an attempt that began before the returned time, or its answer.
-  // `is_hairpin` means that the attempt's source and target are subscribers.
+  // With `is_hairpin`, EdgeLoss::kHairpinPackets counts too.
   Time get_loss_time(bool is_hairpin) const {
     const auto read_time = [this](bool key) {
       const Time* loss_time = loss_time_.peek(key);

@@ -29,9 +29,9 @@ class ScanDetector final : public Function {
         completion_handler_(setup, settings, block_filter_),
         outage_monitor_(setup, settings, services_, silence_samples_),
         subscriber_reporter_(setup, settings, partition, Direction::kOutbound, outage_monitor_,
-                             queueing_delay_, reloads_, hairpin_timeouts_),
+                             queueing_delay_, reloads_, hairpin_sources_),
         remote_reporter_(setup, settings, partition, Direction::kInbound, outage_monitor_,
-                         queueing_delay_, reloads_, hairpin_timeouts_),
+                         queueing_delay_, reloads_, hairpin_sources_),
         late_replies_(setup, settings, udp_servers_),
         queueing_delay_(setup, settings),
         services_(setup, settings),
@@ -39,7 +39,7 @@ class ScanDetector final : public Function {
         fragment_filter_(setup, settings),
         udp_servers_(setup, "udp_servers", {.max_row_count = settings.max_remote_flow_count}),
         reloads_(setup, settings),
-        hairpin_timeouts_(setup, "hairpin_timeouts") {}
+        hairpin_sources_(setup, settings, queueing_delay_) {}
 
   bool prefetch_rows(const Packet& packet, int /*round*/) override {
     const PacketKind kind = classify_packet(packet);
@@ -159,7 +159,7 @@ class ScanDetector final : public Function {
   FragmentFilter fragment_filter_;
   LateReplyFilter::ServerTable udp_servers_;
   ReloadTracker reloads_;
-  AttemptReporter::HairpinTimeoutTable hairpin_timeouts_;
+  HairpinSources hairpin_sources_;
 };
 
 FunctionFactory load_detector(ConfigReader& config, const AddressPlan& plan,

@@ -1,4 +1,5 @@
 // A loss in another partition explains only the timeouts of attempts between subscribers.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "scan_chain.h"
@@ -19,6 +20,21 @@ class ScanHairpinLossTest : public testing::TestWithParam<bool> {
       chain.send(make_segment(kSubscriber, kServer, kTcpAck));
       chain.advance_time(10ms);
     }
+  }
+
+  // With the answers of the 40 subscribers, the 110 timeouts would be no scan. `offset` is the time
+  // from the attempts to subscribers to the others.
+  static bool is_blocked_after_lost_answers(Duration offset, bool does_loss_continue) {
+    ScanChain chain({.partition_count = 1});
+    chain.set_queueing_delay(0s);
+    if (offset < 0s) chain.send_syns(kSubscriber, kServer, 110);
+    send_traffic(chain, -offset, /*has_loss=*/false);
+    chain.send_syns(kSubscriber, make_endpoint("100.64.9.1", 443), 40);
+    send_traffic(chain, offset, /*has_loss=*/true);
+    chain.set_edge_loss(does_loss_continue, EdgeLoss::kHairpinPackets);
+    if (offset >= 0s) chain.send_syns(kSubscriber, kServer, 110);
+    send_traffic(chain, 5s, does_loss_continue);
+    return is_blocked(chain);
   }
 
   static bool is_blocked(ScanChain& chain) { return chain.get_counters(kSubscriber).blocked; }
@@ -76,6 +92,21 @@ TEST_P(ScanHairpinLossTest, PublicAddressesAreSubscribers) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Targets, ScanHairpinLossTest, testing::Bool());
+
+class ScanLostAnswerTest : public ScanHairpinLossTest {};
+
+TEST_F(ScanLostAnswerTest, LossOfAnswersFromSubscribersExcusesTheSourcesOtherTimeouts) {
+  for (const Duration offset : {-2s, 0s, 2s, 10s})
+    EXPECT_FALSE(is_blocked_after_lost_answers(offset, /*does_loss_continue=*/true))
+        << offset.count();
+}
+
+class ScanLostAnswerKnownIssueTest : public ScanHairpinLossTest {};
+
+TEST_F(ScanLostAnswerKnownIssueTest, LostAnswersCountForTheFailureRatioAfterTheLoss) {
+  const bool has_block = is_blocked_after_lost_answers(2s, /*does_loss_continue=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_block), "has_block");
+}
 
 }  // namespace
 }  // namespace chainkeeper::scan_detector
