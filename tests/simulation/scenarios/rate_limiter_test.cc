@@ -97,8 +97,6 @@ TEST_F(LimiterScenarioTest, LongPauseOfAllStoreNodesDropsNoPacketBelowTheRate) {
   EXPECT_EQ(count_drops_after_pause(2s), 0U);
 }
 
-using LimiterKnownIssueTest = LimiterScenarioTest;
-
 TEST_F(LimiterScenarioTest, TwoPlanChangesWithinOneRoundTripKeepTheTokens) {
   EXPECT_EQ(count_drops_after_plan_changes(0ms), 0U);
 }
