@@ -13,6 +13,8 @@
   another reason, can exceed the 16 that are inspected; `IdsDecoyKnownIssueTest` shows it. So can fragments that overlap
   in part, or enough other fragments to fill the quota. Alert rules do not see the combinations, since a reused
   identification without a checksum would repeat their alerts.
+- **Tried:** Dropping each fragment whose combinations exceed the bound, whatever its TTL. That stops those decoys, but four tests of
+  `IdsFragmentHistoryTest` then lose good fragments.
 - **Test:** `IdsFragmentHistoryTest`, also for false drops with reused identifications and a full quota.
 - **Cost:** With a drop rule each fragment is replicated, and takes a further quota of `max_buffer_bytes`. A sender loses
   good fragments if its fragments arrive with unequal TTLs, and it also reuses a kept identification beyond the bound.

@@ -9,3 +9,5 @@
 - **Cost:** Up to 131,072 rows per partition, and a table of row counts.
 - **Open:** Beyond its share, the flooding subscriber's own copies pass, and no counter shows it. Inbound, the share is the receiver's.
   `IdsRateKnownIssueTest.AFloodLetsNoCopyOfTheSameSubscriberPassARateRule` shows it.
+- **Tried:** Dropping the subscriber's fragments while its share is full. That drops good ones too, and inbound any remote host could cause it.
+  Without a row, a copy of a dropped last fragment looks like a good datagram whose last fragment comes first. That test has both inputs.

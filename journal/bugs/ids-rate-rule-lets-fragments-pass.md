@@ -16,3 +16,4 @@
   `fragment_timeout` can lose a fragment. Beyond [a subscriber's share of the table](ids-flood-fills-dropped-datagrams.md), copies pass the rate rule.
 - **Open:** A differing first fragment ends the record, so a copy then passes the rate rule. `IdsDecoyKnownIssueTest` shows it.
   Those two fragments are also a good datagram with a reused identification. Dropping only an exact copy would not stop a sender who changes a byte.
+- **Tried:** Keeping the record. That drops the copy, and fails `ARateRuleDropsNoOtherDatagramWithTheIdentificationOfADroppedOne`.

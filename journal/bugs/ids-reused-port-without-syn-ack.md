@@ -7,4 +7,6 @@
 - **On the way:** Doing so after the server's payload had been waived dropped the new response as `payload_omitted`. That case is excluded.
 - **Remaining:** With a lower acknowledgement number the segments are valid in both connections, and a forged SYN would hide them if they
   selected it (`IdsHandshakeKnownIssueTest`). Late segments also still cause misses in that search.
+- **Tried:** Selecting the SYN with any acknowledgement number. `IdsPortReuseTest.AnIgnoredSynHidesNoOutOfOrderData` then loses its alert,
+  and the known issue's test still fails. Both start with the same headers; only the unseen SYN-ACK tells them apart.
 - **Test:** `IdsPortReuseTest.TheClientsDataAcceptsItsSynWithoutASynAck`.

@@ -8,6 +8,9 @@
 - **Test:** `IdsFragmentHistoryTest.AStaleDuplicateFragmentDoesNotMakeTheNextDatagramCountTwice`.
 - **Cost:** Such a datagram is stored once more. Two versions that differ and have no bad checksum still both count
   (`IdsRateKnownIssueTest`).
+- **Tried:** Not counting the second version for the rate rules that the first has matched. That test then passes, but a duplicated first
+  fragment delivers both versions for one count: excesses of a rate rose from 291 to 344 in 17,840 sequences, modelled in input order.
+  Excluding the sequences in which the restarted row completes too is left to try.
 - **Undone by mistake:** An independent model-run test of 54174ee got one alert for head, middle, 3 s, tail, middle, tail, head, and
   cca57f6 undid the fix. But the edge holds the late fragments until the second head, so the receiver gets one datagram. In
   egress order, a model of Linux finds 2 missed alerts in 17,840 sequences with the fix, and 58 without. Excesses of a rate are 107 and 136.

@@ -299,6 +299,9 @@ TEST(IdsRateKnownIssueTest, AFloodLetsNoCopyOfTheSameSubscriberPassARateRule) {
   const Fragments fragments = fragment_packet(datagram.bytes, 16, 7);
   ASSERT_EQ(count_dropped(detector, fragments), 1);
   const std::size_t dropped_count = count_dropped(detector, {fragments[1]});
+  const HarnessInput harmless = make_datagram("good signature", kOut, kClientV6, kServerV6);
+  const Fragments harmless_fragments = fragment_packet(harmless.bytes, 16, 8);
+  EXPECT_EQ(count_dropped(detector, {harmless_fragments[1], harmless_fragments[0]}), 0);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(dropped_count, 1), "dropped_count");
 }
 

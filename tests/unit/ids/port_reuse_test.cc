@@ -480,6 +480,18 @@ TEST(IdsPortReuseTest, TheClientsDataAcceptsItsSynWithoutASynAck) {
   }
 }
 
+// Its first packets have the headers of the next test, but the server ignores the SYN.
+TEST(IdsPortReuseTest, AnIgnoredSynHidesNoOutOfOrderData) {
+  Detector detector(make_evil_rule());
+  Connection connection{.initial_sequences = {1'000'000, 5'000'000}};
+  connection.open(detector);
+  Connection forged{.initial_sequences = {1'020'000, 4'980'000}};
+  detector.send(forged.make_segment(kOut, -1, "", kTcpSyn));
+  detector.send(forged.make_next_segment(kOut, " signature"));
+  connection.write(detector, kOut, std::string(19'996, '.') + "evil");
+  EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}}));
+}
+
 // The earlier connection's server would accept these segments too.
 TEST(IdsHandshakeKnownIssueTest, ALowerServerSequenceNumberWithoutASynAckHidesNoRequest) {
   const std::string trace = trace_unanswered_reuse(4'980'000, /*is_reset=*/false);
