@@ -610,6 +610,18 @@ TEST(IdsFileRangeKnownIssueTest, ADownloadAfterAReorderedOneCountsOnce) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(client.fetch_range(kRangeFile, 2, 22)), "kRangeFile");
 }
 
+TEST(IdsFileRangeKnownIssueTest, AResumedShortResponseMatchesItsFileTypeOnce) {
+  Detector detector(make_rule("http", R"(flow:to_client; filemagic:"PDF document";)"));
+  RangeClient client{detector};
+  const std::string file = "%PDF-1.4\n" + std::string(1500, '.');
+  Connection connection = client.start_response(file, 500);
+  for (const Direction direction : {kOut, kIn}) {
+    detector.send(connection.make_next_segment(direction, "", kTcpFin | kTcpAck));
+  }
+  EXPECT_TRUE(client.fetch_range(file, 500, file.size()));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(detector.take_alerts(), kOneAlert), "{ (1, 2) }");
+}
+
 TEST(IdsFileRangeKnownIssueTest, WithoutEtagsAnOldTailIsNotJoinedWithANewVersion) {
   const std::string harmless = "....evil sister.......";
   Detector detector(kRangeDropRule);
