@@ -8,6 +8,6 @@
 
 **Fix.** `scale` waits for a running `restart`.
 
-**Test.** `restart_test.test_scale_and_a_chain_change_wait_for_a_restart`.
+**Test.** `restart_test.test_scale_waits_for_a_restart`.
 
 **Cost.** `scale` is refused if the `restart` outlasts its `--timeout`.

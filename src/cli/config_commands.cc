@@ -14,6 +14,7 @@ namespace chainkeeper {
 namespace {
 
 constexpr Duration kNodeStartTime = 5s;
+constexpr const char* kReplacedReloadError = "a later reload has replaced this one";
 
 struct ConfigOptions : OperatorOptions {
   std::filesystem::path config_path;
@@ -49,7 +50,7 @@ bool is_reload_abandoned(const ClusterStatus& status, ConfigVersion version) {
 void check_reload_not_abandoned(const ClusterStatus& status, ConfigVersion version) {
   if (!is_reload_abandoned(status, version)) return;
   throw std::runtime_error(status.reload_error.empty()
-                               ? "a later reload has replaced this one"
+                               ? kReplacedReloadError
                                : "the configuration is unchanged: " + status.reload_error);
 }
 
@@ -184,12 +185,16 @@ int run_reload(const ConfigOptions& options, const FunctionRegistry& registry) {
   print_warnings(list_ignored_changes(current, chain.config));
 
   const std::optional<LocalEndpoints> local = find_local_endpoints(options.cluster);
-  // A `restart` lists the segments once, after it has waited for any pending reload.
-  FileDescriptor restart_lock;
-  if (local && current.functions != chain.config.functions)
-    restart_lock = exclude_restart(get_cluster_directory(options.cluster), options.get_timeout());
+  const std::string version = format_version(chain.version);
+  std::optional<ReloadLock> lock;
+  if (local) {
+    lock.emplace(get_cluster_directory(options.cluster), version, options.get_timeout());
+    // A `restart` lists the segments once, after it has waited for any pending reload.
+    if (current.functions != chain.config.functions && !lock->wait_for_restart())
+      throw std::runtime_error(kReplacedReloadError);
+  }
   session.client.send_request(make_reload_request(chain, current_version));
-  restart_lock = {};
+  lock.reset();
   start_new_segments(session.client, local, current, chain.config);
   const auto is_done = [&](const ClusterStatus& status) {
     return is_reload_abandoned(status, chain.version) || is_reload_complete(status, chain.version);
@@ -199,7 +204,6 @@ int run_reload(const ConfigOptions& options, const FunctionRegistry& registry) {
   if (local) stop_removed_segments(session.client, local->supervisor);
   check_reload_not_abandoned(status, chain.version);
   const bool has_changed = chain.version != current_version;
-  const std::string version = format_version(chain.version);
   return print_result(options, {{"version", version}, {"changed", has_changed}},
                       fmt::format("Every partition {} uses configuration {}.",
                                   has_changed ? "now" : "already", version));

@@ -41,14 +41,27 @@ class RestartTest(ClusterTest):
         self.run_command("restart", "--timeout=60s")
         self.run_command("unblock", "192.0.2.1")
 
-    def test_scale_and_a_chain_change_wait_for_a_restart(self) -> None:
+    def test_scale_waits_for_a_restart(self) -> None:
         restart = self.stop_restart_during_drain()
         self.run_command("scale", "scan_detector", 3, "--timeout=1s", expected_status=2)
+        restart.send_signal(signal.SIGCONT)
+        self.run_command("scale", "scan_detector", 3, "--timeout=100s")
+        self.assertEqual(restart.wait(), 0)
+
+    def test_chain_change_waits_for_a_restart_unless_the_old_file_cancels_it(self) -> None:
+        restart = self.stop_restart_during_drain()
+        old_path = shutil.copyfile(self.config_path, self.config_path.with_name("old.toml"))
         self.write_input(replace(self.chain, functions=("scan_detector", "rate_limiter")), [])
+        reload = self.start_command("reload", "reload", "--config", self.config_path)
+        wait_until(lambda: any(self.cluster_directory.glob(".waiting-reload-*")),
+                   "the reload was waiting")
+        self.run_command("reload", "--config", old_path)
+        self.assertEqual(reload.wait(), 1)
+        self.assertIn("a later reload has replaced", (self.directory / "reload.log").read_text())
+
         self.run_command("reload", "--config", self.config_path, "--timeout=5s", expected_status=2)
         restart.send_signal(signal.SIGCONT)
         self.run_command("reload", "--config", self.config_path, "--timeout=100s")
-        self.run_command("scale", "scan_detector", 3, "--timeout=100s")
         self.assertEqual(restart.wait(), 0)
 
     def test_restart_after_a_timed_out_reload_that_removed_a_segment(self) -> None:
