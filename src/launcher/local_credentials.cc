@@ -119,8 +119,11 @@ EtcdEndpoint adopt_credentials(const std::filesystem::path& directory,
   }
   EtcdEndpoint endpoint(etcd_address);
   endpoint.tls_host = format_host(etcd_address);
-  // etcd and its clients read these files again for later connections.
-  const std::filesystem::path path = open_descriptor_path(directory);
+  // etcd and its clients read these files again for later connections. By then the parent can have
+  // another name, and a copy can have replaced `directory`.
+  const std::filesystem::path path =
+      open_descriptor_path(std::filesystem::absolute(directory).parent_path()) /
+      directory.filename();
   endpoint.tls_files = {path / kCertificateFile, path / kCertificateFile, path / kPrivateKeyFile};
   return endpoint;
 }

@@ -1,5 +1,6 @@
 """A cluster directory that moves while its cluster runs."""
 
+import shutil
 import signal
 
 from ..blackbox.chain import Chain
@@ -15,6 +16,17 @@ class MovedDirectoryTest(ClusterTest):
         self.run_command("block", "192.0.2.1")
         self.cluster_directory.unlink()
         self.cluster_directory.symlink_to(target_path.rename(moved_path))
+        self.run_command("down")
+        self.run_command("up", "--config", self.config_path)
+        self.assertIn("192.0.2.1", self.run_command("state", "--table=blocks"))
+
+    def test_down_saves_after_a_copy_replaced_the_credentials(self) -> None:
+        self.start_cluster(Chain(("scan_detector",), 2, instance_count=1, has_live_clock=True), [])
+        self.run_command("block", "192.0.2.1")
+        path, copy_path = self.cluster_directory / "credentials", self.directory / "copy"
+        shutil.copytree(path, copy_path)
+        shutil.rmtree(path)
+        copy_path.rename(path)
         self.run_command("down")
         self.run_command("up", "--config", self.config_path)
         self.assertIn("192.0.2.1", self.run_command("state", "--table=blocks"))
