@@ -428,6 +428,7 @@ TEST_F(ClusterKeyTest, RefusesARecordedDatagramFromAnotherAddress) {
 }
 
 TEST_F(ClusterKeyTest, RecordedOrTruncatedGreetingsNeverPauseTheListener) {
+  bool is_conclusive = true;
   for (const bool is_truncated : {false, true}) {
     receiver.transport.emplace(kLoopback, false, key);
     const NodeId receiver_id = receiver.transport->get_id();
@@ -437,6 +438,7 @@ TEST_F(ClusterKeyTest, RecordedOrTruncatedGreetingsNeverPauseTheListener) {
     });
     MessageBuffer greeting;
     greeting.write_bytes(bytes.get_view().first(bytes.size() - (is_truncated ? 1 : 0)));
+    const MonotonicTime start_time = get_monotonic_time();
     std::list<Connection> connections;
     for (int index = 0; index < 258; ++index) {
       connections.emplace_back(start_connection(receiver_id.address), /*lends_pages=*/false);
@@ -449,7 +451,9 @@ TEST_F(ClusterKeyTest, RecordedOrTruncatedGreetingsNeverPauseTheListener) {
     }
     // The first call may read the challenge.
     EXPECT_FALSE(connections.front().discard_input() && connections.front().discard_input());
+    is_conclusive &= get_monotonic_time() - start_time < 250ms;
   }
+  if (!is_conclusive && !HasFailure()) GTEST_SKIP() << "a pause of 250 ms would have ended";
 }
 
 TEST_F(ClusterKeyTest, RefusesARecordedHandshake) {
