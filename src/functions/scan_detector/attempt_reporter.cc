@@ -193,8 +193,7 @@ void AttemptReporter::review_source(ReviewTable::Row review, Context& context) c
   if (now < grace_end) {
     review.set_deadline(grace_end);
   } else if (watermark < grace_end) {
-    review.set_deadline(
-        now + (queueing_delay_.is_idle(now) ? kMaxReviewInterval : settings_.get_grace_period()));
+    review.set_deadline(now + queueing_delay_.get_poll_interval(context));
   } else if (has_subscriber_sources()) {
     review.set_deadline(*review + settings_.attempt_timeout);
   }

@@ -14,11 +14,9 @@ class HairpinSources {
   HairpinSources(TableSetup& setup, const Settings& settings, const QueueingDelay& queueing_delay)
       : end_times_(setup, "hairpin_sources", {.max_row_count = settings.max_source_count}) {
     // Only a packet can report a loss.
-    end_times_.set_expiry_handler([&settings, &queueing_delay](const auto& row, Context& context) {
+    end_times_.set_expiry_handler([&queueing_delay](const auto& row, Context& context) {
       if (queueing_delay.get_watermark(context) >= *row) return;
-      const Time now = context.get_time();
-      row.set_deadline(
-          now + (queueing_delay.is_idle(now) ? kMaxReviewInterval : settings.get_grace_period()));
+      row.set_deadline(context.get_time() + queueing_delay.get_poll_interval(context));
     });
   }
 
@@ -27,6 +25,12 @@ class HairpinSources {
     if (!row) return;
     *row = std::max(*row, end_time);
     row.set_deadline(*row);
+  }
+
+  // Ends the long poll intervals of an idle partition.
+  void resume_polling(Time now) {
+    end_times_.visit_rows_if([&](Time end_time) { return end_time < now; },
+                             [&](Table<HostId, Time>::Row row) { row.set_deadline(now); });
   }
 
   bool may_contain_source(HostId source) const {

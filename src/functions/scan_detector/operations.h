@@ -24,8 +24,14 @@ inline constexpr std::uint16_t kMaxTargetsPerSource = 65535;
 
 inline constexpr std::size_t kSampleTargetCount = 5;
 
-// A provisional block gets a ReviewBlock at least this often.
-inline constexpr Duration kMaxReviewInterval = std::chrono::hours(1);
+// Returns the time within which a provisional block gets its next ReviewBlock. It grows with the
+// age of `watermark`, because one batch can run all reviews of a planned stop.
+inline Duration get_max_review_interval(Time watermark, Time now) {
+  constexpr int kAgeFactor = 7;
+  constexpr Duration kMaxAge = std::chrono::days(365);
+  const Duration age = watermark == Time{} ? Duration{} : now - std::clamp(watermark, {}, now);
+  return std::max<Duration>(std::chrono::hours(1), kAgeFactor * std::min(age, kMaxAge));
+}
 
 // In order of precedence: a block replaces only a block of a lower kind.
 enum class BlockKind : std::uint8_t {

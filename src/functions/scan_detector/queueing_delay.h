@@ -8,6 +8,7 @@
 
 #include "chainkeeper/context.h"
 #include "chainkeeper/packet.h"
+#include "operations.h"
 #include "settings.h"
 
 namespace chainkeeper::scan_detector {
@@ -30,7 +31,15 @@ class QueueingDelay {
   // wasteful.
   bool is_idle(Time now) const {
     const Time* packet_time = packet_time_.peek({});
-    return packet_time != nullptr && now >= *packet_time + kMinIdleTime;
+    return packet_time != nullptr && now >= *packet_time + kMinIdleTime &&
+           now >= *packet_time + kMaxIdlePollCount * settings_.get_grace_period();
+  }
+
+  // Returns when a timer that waits for the watermark must check it again.
+  Duration get_poll_interval(const Context& context) const {
+    const Time now = context.get_time();
+    return is_idle(now) ? get_max_review_interval(get_watermark(context), now)
+                        : settings_.get_grace_period();
   }
 
   // Requires the context of a packet. Returns the packet's loss if that may have caused earlier
@@ -97,7 +106,8 @@ class QueueingDelay {
  private:
   static constexpr std::chrono::milliseconds kMaxIgnoredDelay{250};
   static constexpr std::chrono::milliseconds kPacketTimeResolution{50};
-  static constexpr std::chrono::seconds kMinIdleTime{30};
+  static constexpr std::chrono::seconds kMinIdleTime{1};
+  static constexpr int kMaxIdlePollCount = 8;
 
   // Returns by how much a timeout can precede the report that its answer was lost.
   Duration get_loss_report_lag() const {

@@ -135,6 +135,7 @@ class ScanDetector final : public Function {
       return;
     subscriber_reporter_.resume_reviews(now);
     remote_reporter_.resume_reviews(now);
+    hairpin_sources_.resume_polling(now);
   }
 
   AttemptTracker::Dependencies get_dependencies(Direction direction) {

@@ -219,7 +219,8 @@ std::optional<Detection> SourceTracker::execute(const ReviewBlock& operation, Ti
   }
   // The event may have to wait for longer than the block lasts.
   if (recent->detection.event_kind != EventKind::kNone) {
-    recent.set_deadline(std::max(recent.get_deadline(), now + 2 * kMaxReviewInterval));
+    recent.set_deadline(std::max(recent.get_deadline(),
+                                 now + 2 * get_max_review_interval(operation.watermark, now)));
   }
   return confirm_detection(recent, operation, now);
 }

@@ -3,8 +3,10 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "simulation/planned_stop.h"
 #include "simulation/scenarios/scenario.h"
 #include "store/partition/expiry_pacer.h"
+#include "store/replica/replica.h"
 
 namespace chainkeeper::simulation {
 namespace {
@@ -17,7 +19,9 @@ struct TimerLog {
   const Scheduler* scheduler = nullptr;
   std::map<Duration, int> counts;  // By simulated time, which is constant during a batch.
   int total_count = 0;
+  int row_count = kTimerCount;
   std::optional<int> count_at_reload;
+  std::uint64_t repeat_count = 0;  // Each handler sets its timer again this often, 1 s later.
 
   int get_max_count() const {
     return std::ranges::max_element(counts, {}, [](const auto& entry) { return entry.second; })
@@ -25,12 +29,13 @@ struct TimerLog {
   }
 };
 
-// A packet to kTimerPort sets kTimerCount timers, `interval` apart from 8 s later on.
+// A packet to kTimerPort sets `log.row_count` timers, `interval` apart from 8 s later on.
 class DenseTimerFunction final : public Function {
  public:
   DenseTimerFunction(TableSetup& setup, Duration interval, TimerLog& log)
       : rows_(setup, "rows"), interval_(interval), log_(log) {
-    rows_.set_expiry_handler([this](const auto& /*row*/, Context& /*context*/) {
+    rows_.set_expiry_handler([this](const auto& row, Context& context) {
+      if ((*row)++ < log_.repeat_count) row.set_deadline(context.get_time() + 1s);
       ++log_.total_count;
       ++log_.counts[log_.scheduler->get_time()];
     });
@@ -38,7 +43,7 @@ class DenseTimerFunction final : public Function {
 
   void process_packet(const Packet& packet, Context& /*context*/) override {
     if (packet.flow.remote_port != kTimerPort || rows_.get_row_count() > 0) return;
-    for (std::int64_t key = 0; key < kTimerCount; ++key) {
+    for (std::int64_t key = 0; key < log_.row_count; ++key) {
       rows_.insert(key, packet.time + 8s + key * interval_);
     }
   }
@@ -124,7 +129,53 @@ TEST_F(TimerBacklogTest, ReloadNeitherAwaitsNorRunsTheTimersOfAStop) {
   cluster.finish();
 }
 
+TEST_F(TimerBacklogTest, SaveWaitsForTheLastStep) {
+  Cluster& cluster = start_with_timers();
+  pause_stores(cluster, 8s);
+  wait_for_timers(cluster, 1);
+  withhold_commits(2s);
+  PlannedStop stop(cluster);
+  cluster.run_for(1s);
+  ASSERT_LT(log.total_count, kTimerCount);
+  ASSERT_TRUE(stop.finish_save());
+  EXPECT_GE(log.total_count, kTimerCount);
+  stop.resume();
+  cluster.finish();
+}
+
+TEST_F(TimerBacklogTest, ReloadOfARecoveryDoesNotRunTheOverdueTimers) {
+  settings.absent_functions = {{}, {1}};
+  Cluster& cluster = start_with_timers();
+  const Process* survivor = cluster.get_stores()[2];
+  drop_if<RaftEnvelope>([&](const Envelope& envelope, const RaftEnvelope&) {
+    return envelope.to == survivor || envelope.from == survivor;
+  });
+  start_reload();
+  cluster.wait_until("the removal", [&] { return cluster.get_layout().functions.size() == 1; });
+  cluster.record_data_loss();
+  for (const std::size_t index : {0, 1}) cluster.get_network().kill(*cluster.get_stores()[index]);
+  cluster.run_for(10s);
+  ASSERT_EQ(log.total_count, 0);
+  log.count_at_reload.reset();
+
+  cluster.heal();
+  cluster.recover_lost_groups();
+  wait_for_timers(cluster);
+  EXPECT_EQ(log.count_at_reload, 0);
+  EXPECT_LE(log.get_max_count(), kMaxTimersPerBatch);
+  cluster.require_progress();
+}
+
 using TimerBatchKnownIssueTest = TimerBacklogTest;
+
+TEST_F(TimerBatchKnownIssueTest, PeriodicTimersUseBoundedBatches) {
+  log.row_count = 10'000;
+  log.repeat_count = 9;
+  Cluster& cluster = start_with_timers();
+  pause_stores(cluster, 20s);
+  wait_for_timers(cluster, 100'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(log.get_max_count(), kMaxTimersPerBatch), "get_max_count");
+}
 
 TEST_F(TimerBatchKnownIssueTest, TimersWithOneDeadlineUseBoundedBatches) {
   Cluster& cluster = start_with_timers(/*interval=*/0s);

@@ -203,6 +203,30 @@ TEST(ScanWithdrawalTest, ReleaseDiscardsAnEventThatWaitsInAnIdlePartition) {
   EXPECT_THAT(chain.take_scan_events(), IsEmpty());
 }
 
+// One batch can run all reviews of a planned stop.
+TEST(ScanWithdrawalTest, WeekWithoutAPacketHasFewReviews) {
+  constexpr int kSourceCount = 200;
+  ScanChain chain({.partition_count = 1});
+  chain.set_queueing_delay(0s);
+  for (int index = 1; index <= kSourceCount; ++index)
+    chain.send_syns(offset_endpoint(kServer, index), kSubscriber, 1);
+  chain.send_syns(kServer, kSubscriber, 100);
+  int update_count = 0;
+  for (Duration time{}; time < 7 * 24h;) {
+    const Duration step = time < 1min ? Duration{1s} : 1h;
+    const std::size_t byte_count = chain.count_delta_bytes();
+    chain.advance_time(step);
+    time += step;
+    if (chain.count_delta_bytes() >= byte_count + kSourceCount * sizeof(Time)) ++update_count;
+  }
+  EXPECT_GT(update_count, 0);
+  EXPECT_LE(update_count, 12);
+  EXPECT_THAT(chain.take_scan_events(), IsEmpty());
+  chain.send(make_segment(kSubscriber, kUnusedServer, kTcpAck));
+  chain.advance_time(1s);
+  EXPECT_THAT(chain.take_scan_events(), SizeIs(1));
+}
+
 TEST(ScanWithdrawalTest, IdlePartitionReportsAScanWithoutAPacket) {
   for (const auto& [source, target] : {std::pair{kSubscriber, kServer}, {kServer, kSubscriber}}) {
     for (const auto idle_time : {5s, 35s}) {
