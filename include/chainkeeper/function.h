@@ -91,11 +91,6 @@ class Function {
   // run, so the function reports what it still awaits.
   virtual void process_capture_end(Context& /*context*/) {}
 
-  // Process phase. Runs up to a few times per second while a partition that gateways serve has no
-  // packets. Every packet that reached a gateway before `watermark` has been processed, and every
-  // loss has been reported. It never runs during a stall, which timers cannot tell from idle time.
-  virtual void process_watermark(Time /*watermark*/, Context& /*context*/) {}
-
   // Runs between batches, for the instance's metrics. It must be quick, and must not throw.
   virtual std::vector<ResourceUsage> get_usage() const { return {}; }
 

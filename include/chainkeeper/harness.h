@@ -61,9 +61,6 @@ class Harness {
   // The same for Context::has_recent_edge_loss and get_recent_edge_loss.
   void set_edge_loss(bool has_loss, EdgeLoss scope = EdgeLoss::kAnyPackets);
 
-  // Runs process_watermark in every partition.
-  void report_watermark(Time watermark);
-
   // With false, the functions get every payload, also those that they have waived.
   void set_payload_bypass(bool is_enabled);
 

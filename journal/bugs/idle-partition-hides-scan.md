@@ -1,14 +1,15 @@
-# A scan of silent targets waited for its partition's next packet
+# A scan of silent targets waits for its partition's next packet
 
 - **Found by:** six traffic models, after the fix of [scan-store-stall-blocks-subscriber.md](scan-store-stall-blocks-subscriber.md).
-- **Symptom:** A burst into an otherwise idle partition was neither reported nor blocked.
-- **Cause:** An idle partition and a stalled one had the same records.
-- **Fix:** The leader stamps ticks that carry a watermark. It advances only by the time in which every gateway answered probes and had no
-  packet in flight, and not while a loss is unreported, or a gateway has stopped since the last packet.
-  The detector treats it as a packet without a delay.
-- **Rejected:** A record with a sequence number would have counted as a packet in `status`. Records from the gateways would have made
-  each stall of an idle partition a reported delay.
-- **Test:** `IdleScanTest` and `ScanWithdrawalTest.IdlePartitionReportsAScanWithoutAPacket`. The traffic models send no extra packet any more.
-- **Cost:** Such a scan is reported about 2 s later than at 2b51db1. Each watermark is a batch: one per 800 ms at first, and ever fewer.
-  A tick can have a body of 8 bytes.
-- **Open:** The traffic of `replay` on a live clock gets no watermark, because its verifier sees no ticks (`IdleScanKnownIssueTest`).
+- **Symptom:** A burst into an otherwise idle partition is neither reported nor blocked until the next packet.
+- **Cause:** An idle partition and a stalled one have the same records.
+- **Failed fix:** In 2a8a925 the leader stamped ticks with a watermark, which advanced while every gateway answered probes and had no
+  packet in flight. An independent model-run test of that commit found two worse bugs, so it was reverted:
+  - A subscriber was blocked while its answers went to a restarting gateway. A packet through another gateway had resumed the
+    watermarks, and one confirmed the block before the restart reported the loss.
+  - `verify` failed a correct run if an idle gateway had forwarded a packet earlier. Watermarks changed the table `last_packet`,
+    and a record directory has no ticks.
+- **Open:** Another attempt must withhold watermarks while any gateway is stopped, and write each one to the event log for the verifier.
+  That changes the protocol and the record format.
+- **Test:** `IdleScanKnownIssueTest` shows this bug. `IdleScanTest.RestartingGatewayMayLoseTheAnswersOfLaterAttempts` covers the
+  first regression. The simulator's oracle, like `verify`, gets no ticks, which covers the second.

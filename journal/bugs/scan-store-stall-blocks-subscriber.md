@@ -13,5 +13,6 @@
   `StallThatOutlastsTheNatsMappingsReportsNobody`, `ReleaseDiscardsAnEventThatWaitsInAnIdlePartition`, and
   the traffic models `StoreStall` and `LongStoreStall`.
 - **Rerun:** The script passes.
-- **Cost:** With a live clock, a scan was then reported only after its partition's next packet; see
-  [idle-partition-hides-scan.md](idle-partition-hides-scan.md).
+- **Cost:** With a live clock, a scan is reported only after its partition's next packet. Six traffic models end with
+  a burst into an idle partition, and need one more packet (`IdleScanKnownIssueTest`). The others must pass without it.
+  [idle-partition-hides-scan.md](idle-partition-hides-scan.md) describes a failed fix.

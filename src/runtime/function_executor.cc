@@ -258,9 +258,6 @@ void FunctionExecutor::process_control_record(const ParsedRecord& record, Callba
     if (is_kept) select_config(get_reload_version(body));
     output.functions.push_back(current_);
     if (is_kept) run_guarded(context, [&] { current_->function->process_reload(context); });
-  } else if (record.kind == RecordKind::kTick && !body.empty()) {
-    const Time watermark = std::clamp(load_unaligned<Time>(body.data()), {}, record.packet.time);
-    run_guarded(context, [&] { current_->function->process_watermark(watermark, context); });
   } else if (record.kind == RecordKind::kCaptureEnd) {
     run_guarded(context, [&] { current_->function->process_capture_end(context); });
   } else if (record.kind == RecordKind::kRelease) {

@@ -11,7 +11,6 @@ void check_record(RecordKind kind, ByteView body) {
   const bool is_valid =
       is_packet(kind) || kind == RecordKind::kSession ||
       ((kind == RecordKind::kTick || kind == RecordKind::kCaptureEnd) && body_byte_count == 0) ||
-      (kind == RecordKind::kTick && body_byte_count == sizeof(Time)) ||
       (kind == RecordKind::kCommand && body_byte_count > 1) ||
       (kind == RecordKind::kRelease && body_byte_count == sizeof(IpAddress)) ||
       (kind == RecordKind::kReload && body_byte_count >= sizeof(ConfigVersion));

@@ -16,7 +16,7 @@ enum class RecordKind : std::uint8_t {
   kOutboundPacket,
   kInboundPacket,
   kHairpinPacket,  // An inbound packet that a subscriber sent.
-  kTick,           // Advances the time and takes no sequence number. Any body is a watermark Time.
+  kTick,           // Only advances the time; has no body and takes no sequence number.
   kCommand,        // The body is a FunctionId and JSON text.
   kReload,         // The body is a ConfigVersion or a ConditionalReload.
   kRelease,        // The body is a subscriber's host key, an IpAddress.

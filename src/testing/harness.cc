@@ -295,12 +295,6 @@ void Harness::set_edge_loss(bool has_loss, EdgeLoss scope) {
   set_queueing_delay(implementation_->queueing_delay.value_or(Duration::zero()));
 }
 
-void Harness::report_watermark(Time watermark) {
-  for (std::size_t partition = 0; partition < implementation_->partitions.size(); ++partition) {
-    implementation_->run_control_record(partition, RecordKind::kTick, get_bytes(watermark));
-  }
-}
-
 void Harness::set_payload_bypass(bool is_enabled) {
   for (auto& partition : implementation_->partitions) {
     partition.waivers = WaiverTable(is_enabled ? kMaxWaiverEntryCount : 0);

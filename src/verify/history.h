@@ -19,19 +19,15 @@ class Violation : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// The stamped records of one partition and their received outcomes, in stamp order. Ticks without a
-// watermark change no result, so they are left out. Only a partition with a gateway's packets gets
-// the others. The verifier reads ahead of the outcomes that it checks, and may do the two at once
-// in two threads.
+// The stamped records of one partition and their received outcomes, in stamp order. Ticks change
+// no result, so they are left out. The verifier reads ahead of the outcomes that it checks, and may
+// do the two at once in two threads.
 class PartitionSource {
  public:
   virtual ~PartitionSource() = default;
 
   // Appends at most `max_record_count` records with their stamp times, and none only at the end.
   virtual void read_records(ByteWriter& records, std::size_t max_record_count) = 0;
-
-  // Appends the unread ticks up to `end_time` that precede the next other record.
-  virtual void read_watermarks(ByteWriter& /*records*/, Time /*end_time*/) {}
 
   // Throws Violation unless the next received outcome equals `expected`.
   virtual void check_outcome(const Outcome& expected) = 0;

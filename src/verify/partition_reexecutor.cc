@@ -162,7 +162,6 @@ void PartitionReexecutor::read_batch(Batch& batch) {
   } else {
     boundaries_.pop_front();
     position_.time = std::max(position_.time, boundary.time);
-    if (unread_records_.empty()) source_.read_watermarks(batch.records, position_.time);
     batch.ends_at_snapshot =
         batch.precedes_snapshot &&
         boundary == StampPosition{final_summary_.next_sequence, final_summary_.time};
@@ -207,10 +206,7 @@ void PartitionReexecutor::read_records(Batch& batch) {
 bool PartitionReexecutor::check_stamps(ByteReader& reader) {
   while (!reader.is_at_end()) {
     const Record record = read_record(reader);
-    if (record.kind == RecordKind::kTick) {
-      if (record.body.empty()) throw DecodeError("the records include a tick");
-      continue;
-    }
+    if (record.kind == RecordKind::kTick) throw DecodeError("the records include a tick");
     if (record.time < position_.time || record.time >= kNever) {
       throw Violation(fmt::format("sequence {}: the stamp time {} does not follow {}",
                                   position_.next_sequence, format_time(record.time),
@@ -323,7 +319,6 @@ void PartitionReexecutor::check_outcomes(Batch& batch) {
   std::uint64_t sequence = batch.first_sequence;
   std::uint64_t record_count = 0;
   visit_outcomes(batch.records, stages, sequence, [&](const Outcome& outcome) {
-    if (outcome.kind == RecordKind::kTick) return;
     source_.check_outcome(outcome);
     record_count +=
         outcome.kind == RecordKind::kCaptureEnd ? 0 : 1;  // It is not part of the input.

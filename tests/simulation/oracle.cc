@@ -29,20 +29,11 @@ bool is_same_record(ByteView encoded, const Record& record, bool has_packet_body
 
 class Oracle::Source final : public PartitionSource {
  public:
-  Source(RecordMap records, WatermarkMap watermarks)
-      : records_(std::move(records)), watermarks_(std::move(watermarks)) {}
-
-  void read_watermarks(ByteWriter& records, Time end_time) override {
-    while (!watermarks_.empty() &&
-           watermarks_.begin()->first <= StampPosition{next_sequence_, end_time}) {
-      records.write_bytes(watermarks_.extract(watermarks_.begin()).mapped().get_view());
-    }
-  }
+  explicit Source(RecordMap records) : records_(std::move(records)) {}
 
   void read_records(ByteWriter& records, std::size_t max_record_count) override {
     for (; max_record_count > 0 && next_sequence_ < records_.size(); --max_record_count) {
       require(records_.contains(next_sequence_), "sequence {} is missing", next_sequence_);
-      read_watermarks(records, kNever);
       records.write_bytes(records_[next_sequence_++].record.get_view());
     }
   }
@@ -56,7 +47,6 @@ class Oracle::Source final : public PartitionSource {
 
  private:
   RecordMap records_;
-  WatermarkMap watermarks_;
   std::uint64_t next_sequence_ = 0;
 };
 
@@ -144,9 +134,7 @@ VerificationResult Oracle::verify(std::span<const LoadedChain* const> chains,
   for (std::uint32_t partition = 0; partition < partitions_.size(); ++partition) {
     const auto summary = read_summary<PartitionSummary>(
         history.final_snapshots.at(GroupId::for_partition(partition)));
-    WatermarkMap watermarks;
-    RecordMap records = complete_records(partition, summary.next_sequence, watermarks);
-    sources.push_back(&storage.emplace_back(std::move(records), std::move(watermarks)));
+    sources.push_back(&storage.emplace_back(complete_records(partition, summary.next_sequence)));
   }
   ClusterLayout layout = layout_;
   layout.functions = functions;
@@ -157,8 +145,8 @@ VerificationResult Oracle::verify(std::span<const LoadedChain* const> chains,
 
 // Adds the dispatched records before `end_sequence` that no edge has an outcome for, and
 // compares the others: an edge forwards its own copy, so no outcome shows what a function saw.
-Oracle::RecordMap Oracle::complete_records(std::uint32_t partition, std::uint64_t end_sequence,
-                                           WatermarkMap& watermarks) const {
+Oracle::RecordMap Oracle::complete_records(std::uint32_t partition,
+                                           std::uint64_t end_sequence) const {
   RecordMap records = partitions_[partition].records;
   std::uint64_t added_count = 0;
   ParsedBatch batch;
@@ -171,8 +159,6 @@ Oracle::RecordMap Oracle::complete_records(std::uint32_t partition, std::uint64_
                                 ? read_record(reader)
                                 : Record{parsed.kind, parsed.packet.time, parsed.packet.bytes};
       const std::uint64_t sequence = parsed.packet.sequence;
-      if (record.kind == RecordKind::kTick && !record.body.empty())
-        watermarks[{sequence, record.time}] = encode_record(record);
       if (record.kind == RecordKind::kTick || sequence >= end_sequence) continue;
       if (const auto found = records.find(sequence); found != records.end()) {
         require(is_same_record(found->second.record.get_view(), record, has_payload),

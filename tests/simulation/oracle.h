@@ -44,8 +44,7 @@ class Oracle {
     SharedBytes record;         // With its stamp time.
     SharedBytes history_entry;  // Empty if no edge received the outcome.
   };
-  using WatermarkMap = std::map<StampPosition, SharedBytes>;  // Encoded ticks.
-  using RecordMap = std::map<std::uint64_t, StampedRecord>;   // By sequence.
+  using RecordMap = std::map<std::uint64_t, StampedRecord>;  // By sequence.
 
   // For the first segment that needs payload, or else the first.
   struct DispatchedMessage {
@@ -70,8 +69,7 @@ class Oracle {
   class Source;
 
   void record_build(const ProcessBatch& message, const Chain& chain, BuildId build);
-  RecordMap complete_records(std::uint32_t partition, std::uint64_t end_sequence,
-                             WatermarkMap& watermarks) const;
+  RecordMap complete_records(std::uint32_t partition, std::uint64_t end_sequence) const;
 
   ClusterLayout layout_;
 

@@ -27,8 +27,7 @@ class QueueingDelay {
         loss_time_(setup, "edge_loss"),
         packet_time_(setup, "last_packet") {}
 
-  // Returns whether the partition has had no packet or watermark for so long that polling is
-  // wasteful.
+  // Returns whether the partition has had no packet for so long that polling for one is wasteful.
   bool is_idle(Time now) const {
     const Time* packet_time = packet_time_.peek({});
     return packet_time != nullptr && now >= *packet_time + kMinIdleTime &&
@@ -67,12 +66,6 @@ class QueueingDelay {
     return std::nullopt;
   }
 
-  // A watermark has the effect of a packet at that time that reports no delay and no loss.
-  void record_watermark(Time watermark) {
-    const Time* packet_time = packet_time_.peek({});
-    if (packet_time != nullptr && *packet_time < watermark) *packet_time_.find({}) = watermark;
-  }
-
   // Returns how long a detection by a timeout waits for late answers and for the report of a loss.
   Duration get_report_delay(const Context& context) const {
     return std::max(settings_.get_grace_period(),
@@ -95,8 +88,8 @@ class QueueingDelay {
     return is_hairpin ? std::max(read_time(false), read_time(true)) : read_time(false);
   }
 
-  // Returns the time until which no answer can still be waiting inside the cluster. A partition
-  // that gets neither packets nor watermarks may be stalled.
+  // Returns the time until which no answer can still be waiting inside the cluster. Only packets
+  // report a delay, so a partition without packets may be stalled instead of idle.
   Time get_watermark(const Context& context) const {
     const Time* packet_time = packet_time_.peek({});
     if (packet_time != nullptr) return *packet_time - get_round_trip();

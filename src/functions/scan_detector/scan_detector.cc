@@ -110,11 +110,6 @@ class ScanDetector final : public Function {
     execute_command(command, settings_, partition_, reloads_, context);
   }
 
-  void process_watermark(Time watermark, Context& context) override {
-    resume_reviews(context.get_time());
-    queueing_delay_.record_watermark(watermark);
-  }
-
   void process_partition_start(Context& /*context*/) override { reloads_.record_partition_start(); }
   void process_reload(Context& context) override { reloads_.record_reload(context); }
 

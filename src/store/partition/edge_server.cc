@@ -23,9 +23,6 @@ constexpr Duration kMinFaultSilence = 150ms;
 constexpr int kCatchUpFactor = 4;
 constexpr Duration kMinCatchUpDuration = 1s;
 constexpr Duration kLossReportLifetime = 100ms;  // For the records of the other edges.
-// Each watermark costs a batch, so its steps grow with the idle time.
-constexpr Duration kMinWatermarkStep = 750ms;
-constexpr int kWatermarkStepDivisor = 16;
 constexpr Duration kContactTimeResolution = 1s;  // Of GatewayRegistration.
 
 // One frame must hold the actions of the parser and of all functions for one record.
@@ -53,7 +50,6 @@ EdgeServer::EdgeServer(LeaderContext& context)
     edge.liveness.resume_watch(registration.has_failed, edge.silence_start);
     if (registration.has_successor) edge.liveness.record_successor();
   }
-  if (has_stopped_gateway_) reported_watermark_ = kNever;
   report_delay();
 }
 
@@ -80,13 +76,7 @@ void EdgeServer::handle_datagram(const SocketAddress& from, const IngressHeader&
   const bool is_idle = edge.is_gateway() && reader.is_at_end() && edge.wait == 0s &&
                        edge.acknowledged == edge.accepted;
   if (!is_idle) edge.last_frame_time = now;
-  if (!is_idle) edge.idle_interval = {};
-  if (is_idle && !stream_header.segment.is_probe) {
-    edge.idle_reply_time = now;
-    edge.idle_interval.record_idle_reply(now);
-  }
-  if (!has_gateway_packets_ && edge.is_gateway())
-    has_gateway_packets_ = get_session(edge.id).has_packets;
+  if (is_idle && !stream_header.segment.is_probe) edge.idle_reply_time = now;
   if (header.generation != context_.generation || header.term != context_.term) {
     edge.feedback_deadline = now;
     return;
@@ -117,7 +107,6 @@ void EdgeServer::handle_continuation(const IngressContinuation& header, ByteRead
 
 MonotonicTime EdgeServer::poll() {
   report_delay();
-  report_watermark();
   MonotonicTime deadline = stamper_.poll();
   for (auto entry = edges_.begin(); entry != edges_.end();) {
     Edge& edge = entry->second;
@@ -160,7 +149,6 @@ void EdgeServer::record_role(Edge& edge, EdgeRole role) {
   if (std::exchange(edge.role, role) == role) return;
   if (!edge.is_gateway()) {
     has_stopped_gateway_ = true;
-    reported_watermark_ = kNever;  // Until the next packet: a restart would report a loss.
     return;
   }
   for (auto& [id, other] : edges_) {
@@ -209,7 +197,6 @@ bool EdgeServer::accept_frame(Edge& edge, ByteView frame) {
   const Duration wait = edge.wait + context_.store.input_delays.get_max_delay();
   delay_reporter_.record_edge_wait(wait + first_pass_wait, get_session(edge.id), records);
   if (!edge.sends_commands) {
-    reported_watermark_ = {};
     for (const auto& [id, other] : edges_) {
       if (other.is_losing_packets()) stamper_.record_loss();
     }
@@ -266,10 +253,7 @@ MonotonicTime EdgeServer::poll_edge(Edge& edge) {
 
 MonotonicTime EdgeServer::poll_liveness(Edge& edge) {
   if (!edge.is_gateway() && edge.registration.role == edge.role) return MonotonicTime::max();
-  if (edge.liveness.poll(context_.store.now)) {
-    edge.idle_interval.record_probe(context_.store.now);
-    send_report(edge, /*is_probe=*/true);
-  }
+  if (edge.liveness.poll(context_.store.now)) send_report(edge, /*is_probe=*/true);
   if (edge.is_losing_packets()) stamper_.record_loss();
   if (edge.liveness.has_lost_routes(edge.role, context_.store.now)) edge.role = EdgeRole::kClient;
   if (edge.is_losing_packets() && context_.store.now - edge.silence_start >=
@@ -374,42 +358,6 @@ void EdgeServer::report_delay() {
     if (frame != frames.end()) oldest_time = std::min(oldest_time, frame->stamps.max_time);
   }
   delay_reporter_.record_oldest_stamp(oldest_time, has_second_pass);
-}
-
-// Only the time in which every gateway was idle counts, because the last packets may have left the
-// cluster long after their stamps.
-void EdgeServer::report_watermark() {
-  // The verifier of a replay sees no tick.
-  if (!has_gateway_packets_ || stamper_.get_unreported_loss() != EdgeLoss::kNone) return;
-  MonotonicTime idle_start = MonotonicTime::min();
-  MonotonicTime idle_end = MonotonicTime::max();
-  Time last_stamp_time;
-  for (const auto& [id, edge] : edges_) {
-    if (edge.sends_commands) continue;
-    if (edge.acknowledged < edge.accepted) return;
-    last_stamp_time = std::max(last_stamp_time, get_session(id).last_time);
-    if (!edge.is_gateway()) {
-      idle_start = std::max(idle_start, edge.last_frame_time);
-      continue;
-    }
-    idle_start = std::max(idle_start, edge.idle_interval.get_start());
-    idle_end = std::min(idle_end, edge.idle_interval.get_end());
-    if (idle_end <= idle_start || !stamper_.has_capacity(id)) return;
-  }
-  if (idle_end == MonotonicTime::max() || idle_end <= idle_start) return;
-  const Duration idle_duration = idle_end - idle_start;
-  const Time watermark =
-      last_stamp_time - detail::decode_stamp_delay(last_stamp_time) + idle_duration;
-  const PartitionState& state = context_.state;
-  if (watermark < std::max(reported_watermark_, last_stamp_time) +
-                      std::max(kMinWatermarkStep, idle_duration / kWatermarkStepDivisor) ||
-      state.get_stamped().batch != state.get_checkpoint().batch) {
-    return;
-  }
-  reported_watermark_ = watermark;
-  ByteWriter record;
-  write_record(record, {RecordKind::kTick, {}, get_bytes(watermark)});
-  stamper_.add_records({}, record.get_view(), /*has_more=*/false, /*allows_commands=*/true);
 }
 
 // An edge that can send but not receive takes as few outcomes as a silent one.

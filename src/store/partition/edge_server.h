@@ -8,7 +8,6 @@
 #include "protocol/recent_loss.h"
 #include "store/partition/delay_reporter.h"
 #include "store/partition/edge_liveness.h"
-#include "store/partition/idle_interval.h"
 #include "store/partition/stamper.h"
 
 namespace chainkeeper {
@@ -41,7 +40,6 @@ class EdgeServer {
     EdgeRole role = EdgeRole::kClient;
     GatewayRegistration registration;  // The latest that is in the log or proposed.
     EdgeLiveness liveness;
-    IdleInterval idle_interval;
     MonotonicTime contact_time;     // Of its last datagram.
     MonotonicTime silence_start;    // Earlier than that, if it failed under an earlier leader.
     MonotonicTime last_frame_time;  // Excludes the probes and replies of an idle gateway.
@@ -80,7 +78,6 @@ class EdgeServer {
   StreamOutput& prepare_output(Edge& edge);
   void send_report(Edge& edge, bool is_probe);
   void report_delay();
-  void report_watermark();
   Duration get_stall_duration(const Edge& edge) const;
   void close_edge(Edge& edge);
   bool evict_idle_edge();
@@ -95,8 +92,6 @@ class EdgeServer {
   std::uint64_t first_stream_offset_ = 0;
   MonotonicTime catch_up_end_;
   RecentLoss recent_loss_;
-  Time reported_watermark_;
-  bool has_gateway_packets_ = false;
   bool has_stopped_gateway_ = context_.state.get_gateways().has_stopped_gateway;
 };
 

@@ -1,6 +1,4 @@
 // A scan of silent targets, after which its partition has no packet.
-#include <gtest/gtest-spi.h>
-
 #include "chainkeeper/program.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -15,9 +13,9 @@ class IdleScanTest : public Scenario {
     cluster.run_for(10ms);
   }
 
-  Cluster& start_idle_cluster(EdgeRole edge_role = EdgeRole::kGateway) {
+  Cluster& start_idle_cluster() {
     settings.registry = get_builtin_functions();
-    settings.edge_role = edge_role;
+    settings.edge_role = EdgeRole::kGateway;
     settings.function_types = {"scan_detector"};
     settings.uses_default_scan_timeouts = true;
     settings.sends_commands = false;
@@ -33,21 +31,18 @@ class IdleScanTest : public Scenario {
     cluster.run_for(duration);
     return count_events("\"100.64.1.1\"");
   }
+
+  std::size_t count_scans_after_next_packet(Cluster& cluster) {
+    submit_packet(cluster, kUdp, 200);
+    return count_scans_after(cluster, 2s);
+  }
 };
 
-TEST_F(IdleScanTest, ScanIsReportedAfterItsGracePeriod) {
+TEST_F(IdleScanTest, ScanIsReportedAfterTheNextPacket) {
   Cluster& cluster = start_idle_cluster();
   send_attempts(cluster);
-  EXPECT_EQ(count_scans_after(cluster, 3700ms), 0);
-  EXPECT_EQ(count_scans_after(cluster, 2500ms), 1);
-}
-
-TEST_F(IdleScanTest, NewLeaderReportsTheScan) {
-  Cluster& cluster = start_idle_cluster();
-  send_attempts(cluster);
-  cluster.run_for(1s);
-  cluster.get_network().kill(*wait_for_leader(kFirstPartition).process);
-  EXPECT_EQ(count_scans_after(cluster, 7s), 1);
+  cluster.run_for(5s);
+  EXPECT_EQ(count_scans_after_next_packet(cluster), 1);
 }
 
 TEST_F(IdleScanTest, CutOffGatewayMayHoldTheAnswers) {
@@ -58,29 +53,18 @@ TEST_F(IdleScanTest, CutOffGatewayMayHoldTheAnswers) {
   EXPECT_EQ(count_scans_after(cluster, 19s), 0);
 }
 
-TEST_F(IdleScanTest, UnreportedLossWithholdsTheWatermark) {
+TEST_F(IdleScanTest, RestartingGatewayMayLoseTheAnswersOfLaterAttempts) {
   Cluster& cluster = start_idle_cluster();
+  cluster.get_edge(1).get_client().report_stop();
+  cluster.get_edges()[1]->wake();
+  cluster.run_for(10ms);
+  cluster.get_network().kill(*cluster.get_edges()[1]);
   send_attempts(cluster);
-  cluster.get_edge(1).get_client().record_loss();
-  EXPECT_EQ(count_scans_after(cluster, 10s), 0);
-}
-
-TEST_F(IdleScanTest, TimeoutStartsWhenTheAttemptsLeaveTheCluster) {
-  Cluster& cluster = start_idle_cluster();
-  for (Process* instance : cluster.get_instances()) cluster.get_network().isolate(*instance, 5s);
-  send_attempts(cluster);
-  EXPECT_EQ(count_scans_after(cluster, 8700ms), 0);
-  EXPECT_EQ(count_scans_after(cluster, 10s), 1);
-}
-
-using IdleScanKnownIssueTest = IdleScanTest;
-
-// A leader does not probe the edge of a replay, whose verifier could not see a watermark.
-TEST_F(IdleScanKnownIssueTest, ScanAtTheEndOfAReplayIsReported) {
-  Cluster& cluster = start_idle_cluster(EdgeRole::kClient);
-  send_attempts(cluster);
-  const std::size_t scan_count = count_scans_after(cluster, 10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scan_count, 1), "Which is: 0");
+  EXPECT_EQ(count_scans_after(cluster, 8s), 0);
+  cluster.start_edge(1);
+  cluster.get_edge(1).set_sending(false);
+  cluster.run_for(1s);
+  EXPECT_EQ(count_scans_after_next_packet(cluster), 0);
 }
 
 }  // namespace

@@ -7,11 +7,12 @@
 #include <random>
 #include <set>
 
+#include "chainkeeper/host_id.h"
+
 namespace chainkeeper::scan_detector {
 namespace {
 
-constexpr Duration kStepDuration = 50ms;        // Also the usual round trip.
-constexpr Duration kWatermarkInterval = 400ms;  // That of a leader's probes of an idle gateway.
+constexpr Duration kStepDuration = 50ms;  // Also the usual round trip.
 
 // Each host or target index is another IPv4 address, or another IPv6 /64.
 Endpoint make_indexed_endpoint(const char* base_address, int index, int port) {
@@ -58,10 +59,18 @@ class ModelRun {
         send_attempt(attempts_.extract(attempts_.begin()).mapped());
       }
       chain_.advance_time(kStepDuration);
-      if (now_ % kWatermarkInterval == 0s && !stall.contains(now_))
-        chain_.report_watermark(chain_.get_time() - 2 * kWatermarkInterval);
     }
-    return count_blocks();
+    std::map<std::string, SourceCounters> sources = chain_.get_sources();
+    const auto missed_count = std::ranges::count_if(
+        scanners_, [&](const std::string& scanner) { return !sources[scanner].blocked; });
+    // A partition without packets may be stalled, so it reports nobody until its next packet.
+    for (const auto& [source, attempt] : last_attempts_) {
+      chain_.send(make_segment(attempt.source, offset_endpoint(attempt.target, 0, 1), kTcpAck));
+    }
+    chain_.advance_time(1s);
+    ModelResult result = count_blocks();
+    result.missed_scanner_count = static_cast<int>(missed_count);
+    return result;
   }
 
  private:
@@ -101,6 +110,7 @@ class ModelRun {
 
   void send_attempt(const Attempt& attempt) {
     const HostGroup& group = *attempt.group;
+    last_attempts_[get_host_id(attempt.source.address)] = attempt;
     const HarnessResult result =
         chain_.send(group.protocol == kIcmp ? make_icmp_message(attempt.source, attempt.target, 8)
                                             : build_packet({.source = attempt.source,
@@ -172,6 +182,7 @@ class ModelRun {
   Duration now_{};
   std::map<int, int> source_port_counts_;  // By host.
   std::multimap<Duration, Attempt> attempts_;
+  std::map<HostId, Attempt> last_attempts_;  // By source.
   std::multimap<Duration, PacketBytes> replies_;
   std::optional<IpAddress> first_public_address_;
   std::set<std::string> scanners_;

@@ -64,6 +64,8 @@ struct ModelResult {
   int scanner_count = 0;
   int blocked_scanner_count = 0;   // With a `scan` event, and still blocked at the end.
   int blocked_innocent_count = 0;  // With a `scan` event, or with an attempt that a block dropped.
+  // Not blocked by the model's own traffic. The counts above follow one more packet per source.
+  int missed_scanner_count = 0;
 };
 
 ModelResult run_traffic_model(const TrafficModel& model, std::uint32_t seed);

@@ -3,8 +3,10 @@
 
 #include <cstdlib>
 #include <ostream>
+#include <set>
 
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace chainkeeper::scan_detector {
@@ -312,6 +314,17 @@ std::vector<TrafficModel> list_scanner_models() {
   };
 }
 
+// In these models a scanner's partition has no packet after the scan's timeouts.
+bool has_idle_scanner_partition(const TrafficModel& model) {
+  return std::set<std::string>{"LoneBurst",
+                               "ScanOfAnotherPortAfterBrowsing",
+                               "SimultaneousBursts",
+                               "BurstBeforeAStoreStall",
+                               "BurstJustAfterAnOutage",
+                               "BurstAfterTheLastTraffic"}
+      .contains(model.name);
+}
+
 class ScanTrafficModelTest : public testing::TestWithParam<TrafficModel> {};
 
 // CHAINKEEPER_SEED_COUNT selects a longer run.
@@ -323,6 +336,9 @@ TEST_P(ScanTrafficModelTest, BlocksEveryScannerAndNobodyElse) {
     const ModelResult result = run_traffic_model(GetParam(), seed);
     EXPECT_EQ(result.blocked_innocent_count, 0) << "seed " << seed;
     EXPECT_EQ(result.blocked_scanner_count, result.scanner_count) << "seed " << seed;
+    if (!has_idle_scanner_partition(GetParam())) {
+      EXPECT_EQ(result.missed_scanner_count, 0) << "seed " << seed;
+    }
     total.blocked_innocent_count += result.blocked_innocent_count;
     total.blocked_scanner_count += result.blocked_scanner_count;
     total.scanner_count += result.scanner_count;
@@ -334,6 +350,14 @@ TEST_P(ScanTrafficModelTest, BlocksEveryScannerAndNobodyElse) {
 INSTANTIATE_TEST_SUITE_P(Innocent, ScanTrafficModelTest, testing::ValuesIn(list_innocent_models()));
 INSTANTIATE_TEST_SUITE_P(Fault, ScanTrafficModelTest, testing::ValuesIn(list_fault_models()));
 INSTANTIATE_TEST_SUITE_P(Scanner, ScanTrafficModelTest, testing::ValuesIn(list_scanner_models()));
+
+TEST(IdleScanKnownIssueTest, ScannerIsBlockedWithoutALaterPacket) {
+  for (const TrafficModel& model : list_scanner_models()) {
+    if (!has_idle_scanner_partition(model)) continue;
+    const int missed_count = run_traffic_model(model, /*seed=*/1).missed_scanner_count;
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missed_count, 0), "missed_count");
+  }
+}
 
 }  // namespace
 }  // namespace chainkeeper::scan_detector

@@ -227,26 +227,6 @@ TEST(ScanWithdrawalTest, WeekWithoutAPacketHasFewReviews) {
   EXPECT_THAT(chain.take_scan_events(), SizeIs(1));
 }
 
-TEST(ScanWithdrawalTest, IdlePartitionReportsAScanWithoutAPacket) {
-  for (const auto& [source, target] : {std::pair{kSubscriber, kServer}, {kServer, kSubscriber}}) {
-    for (const auto idle_time : {5s, 35s}) {
-      ScanChain chain({.partition_count = 1});
-      chain.set_queueing_delay(0s);
-      const Time report_time = chain.get_time() + kReportDelay;
-      chain.send_syns(source, target, 100);
-      chain.advance_time(idle_time);
-      chain.report_watermark(report_time - 1ms);
-      chain.advance_time(1s);
-      EXPECT_THAT(chain.take_scan_events(), IsEmpty());
-      chain.report_watermark(report_time);
-      chain.fail_over();
-      chain.advance_time(1s);
-      EXPECT_THAT(chain.take_scan_events(), SizeIs(1));
-      EXPECT_TRUE(chain.get_counters(source).blocked);
-    }
-  }
-}
-
 TEST(ScanWithdrawalTest, IdlePartitionReportsAScanAfterItsNextPacket) {
   for (const auto& [source, target] : {std::pair{kSubscriber, kServer}, {kServer, kSubscriber}}) {
     for (const auto idle_time : {5s, 35s, 10'000s}) {
