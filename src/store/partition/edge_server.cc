@@ -24,6 +24,8 @@ constexpr int kCatchUpFactor = 4;
 constexpr Duration kMinCatchUpDuration = 1s;
 constexpr Duration kLossReportLifetime = 100ms;  // For the records of the other edges.
 constexpr Duration kContactTimeResolution = 1s;  // Of GatewayRegistration.
+// From this delay on, a stamp's upper bound exceeds the scan detector's default attempt_timeout.
+constexpr Duration kMinLateDeliveryDelay = 2s;
 
 // One frame must hold the actions of the parser and of all functions for one record.
 static_assert(kEgressFrameHeaderBytes + (kMaxFunctionCount + 1) * kMaxRecordActionBytes <=
@@ -89,6 +91,7 @@ void EdgeServer::handle_datagram(const SocketAddress& from, const IngressHeader&
       received > edge.acknowledged) {
     edge.acknowledged = received;
     edge.delivery_time = now;
+    if (received == edge.accepted && reader.is_at_end()) report_late_delivery(edge);
   }
   edge.stream.handle_datagram(stream_header, reader.get_remaining(), datagram_byte_count,
                               [&](ByteView frame) { return accept_frame(edge, frame); });
@@ -169,6 +172,17 @@ void EdgeServer::record_condition(Edge& edge, const IngressHeader& header, Durat
     catch_up_end_ =
         std::max(catch_up_end_, now + kMinCatchUpDuration + kCatchUpFactor * fault_duration);
   }
+}
+
+// A stamp reports only the delay of packets that are still in the cluster. Once all packets of
+// `edge` have left, the next stamp reports a long delay of the last ones as a loss instead.
+void EdgeServer::report_late_delivery(const Edge& edge) {
+  if (edge.sends_commands || context_.store.layout.clock_mode != ClockMode::kLive) return;
+  const EdgeSession& session = get_session(edge.id);
+  const Duration delay = context_.clock.get_time(context_.store.host_now) - session.last_time;
+  if (!session.has_packets || delay < kMinLateDeliveryDelay) return;
+  stamper_.record_loss();
+  propose_gateway_entry(edge);
 }
 
 // Returns false if the edge must send `frame` again later.
@@ -278,6 +292,10 @@ void EdgeServer::update_registration(Edge& edge) {
     return;
   }
   edge.registration = current;
+  propose_gateway_entry(edge);
+}
+
+void EdgeServer::propose_gateway_entry(const Edge& edge) {
   context_.propose(GatewayEntry{edge.id, edge.registration, stamper_.get_unreported_loss(),
                                 has_stopped_gateway_});
 }

@@ -73,11 +73,13 @@ class EdgeServer {
   MonotonicTime poll_edge(Edge& edge);
   MonotonicTime poll_liveness(Edge& edge);
   void update_registration(Edge& edge);
+  void propose_gateway_entry(const Edge& edge);
   void release_frames(Edge& edge, const EdgeSession& session);
   void release_frame(Edge& edge, const OutcomeFrame& outcomes);
   StreamOutput& prepare_output(Edge& edge);
   void send_report(Edge& edge, bool is_probe);
   void report_delay();
+  void report_late_delivery(const Edge& edge);
   Duration get_stall_duration(const Edge& edge) const;
   void close_edge(Edge& edge);
   bool evict_idle_edge();

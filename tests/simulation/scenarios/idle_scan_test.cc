@@ -67,5 +67,31 @@ TEST_F(IdleScanTest, RestartingGatewayMayLoseTheAnswersOfLaterAttempts) {
   EXPECT_EQ(count_scans_after_next_packet(cluster), 0);
 }
 
+TEST_F(IdleScanTest, AttemptsThatTimeOutInsideTheClusterAreNoScan) {
+  Cluster& cluster = start_idle_cluster();
+  for (Process* instance : cluster.get_instances()) cluster.get_network().isolate(*instance, 12s);
+  send_attempts(cluster);
+  cluster.run_for(14s);
+  EXPECT_EQ(count_scans_after_next_packet(cluster), 0);
+}
+
+TEST_F(IdleScanTest, NewLeaderReportsTheDelayOfTheLastAttempts) {
+  Cluster& cluster = start_idle_cluster();
+  for (Process* instance : cluster.get_instances()) cluster.get_network().isolate(*instance, 12s);
+  send_attempts(cluster);
+  cluster.run_for(14s);
+  cluster.get_network().kill(*wait_for_leader(kFirstPartition).process);
+  cluster.run_for(900ms);
+  EXPECT_EQ(count_scans_after_next_packet(cluster), 0);
+}
+
+TEST_F(IdleScanTest, ShortStallExcusesNoScan) {
+  Cluster& cluster = start_idle_cluster();
+  for (Process* instance : cluster.get_instances()) cluster.get_network().isolate(*instance, 1s);
+  send_attempts(cluster);
+  cluster.run_for(8s);
+  EXPECT_EQ(count_scans_after_next_packet(cluster), 1);
+}
+
 }  // namespace
 }  // namespace chainkeeper::simulation
