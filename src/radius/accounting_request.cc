@@ -46,6 +46,8 @@ constexpr std::uint8_t kDelegatedIpv6Prefix = 123;
 constexpr std::uint8_t kFramedIpv6Address = 168;
 constexpr std::uint32_t kAccountingOn = 7;
 constexpr std::uint32_t kAccountingOff = 8;
+// RFC 2865 section 5.8. The next value leaves the choice to the user.
+constexpr std::uint32_t kNasSelectedAddress = 0xfffffffe;
 // 3GPP TS 29.061.
 constexpr std::uint32_t k3gppVendorId = 10415;
 constexpr std::uint8_t k3gppImsi = 1;
@@ -96,12 +98,14 @@ class AttributeList {
   std::vector<Attribute> attributes_;
 };
 
-// Returns nothing for other attributes, and for a prefix that has several /64s.
+// Returns nothing for other attributes, for a placeholder, and for a prefix that has several /64s.
 std::optional<IpAddress> find_framed_address(const Attribute& attribute) {
   ByteView bytes = attribute.value;
   if (attribute.type == kFramedIpAddress) {
     AttributeList::check_value_size(attribute, 4, 4);
-    return IpAddress::from_ipv4(load_big_endian32(bytes.data()));
+    const std::uint32_t address = load_big_endian32(bytes.data());
+    if (address == 0 || address >= kNasSelectedAddress) return std::nullopt;
+    return IpAddress::from_ipv4(address);
   }
   if (attribute.type == kFramedIpv6Prefix) {
     AttributeList::check_value_size(attribute, 2, 18);  // A reserved byte, the length, the prefix.
@@ -114,7 +118,7 @@ std::optional<IpAddress> find_framed_address(const Attribute& attribute) {
   }
   IpAddress network;
   std::ranges::copy(bytes.first(std::min<std::size_t>(bytes.size(), 8)), network.bytes.begin());
-  return network;
+  return network == IpAddress{} ? std::nullopt : std::optional(network);
 }
 
 std::string format_identity(const AttributeList& attributes) {

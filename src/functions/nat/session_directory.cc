@@ -136,6 +136,13 @@ void SessionDirectory::add_claim(const SessionReport& report, const AddressClaim
   const bool is_stored = store_assignment(
       report.session_id, own, is_known ? &previous->key : nullptr, known, context.get_time());
 
+  // An overtaken report may date a change earlier than the address's last one does.
+  std::vector<Assignment> observations{own};
+  if (precedes_event(claim.event, own.last_event)) {
+    observations.push_back(own);
+    observations.back().last_event = claim.event;
+    observations.back().is_exclusive = claim.is_exclusive;
+  }
   std::vector<SessionFollowUp> follow_ups;
   std::optional<AddressChange> own_change;
   bool needs_search = claim.may_have_moved && is_stored && !own.has_start &&
@@ -160,8 +167,10 @@ void SessionDirectory::add_claim(const SessionReport& report, const AddressClaim
     const bool has_reconnect = std::any_of(known.begin(), other, [&](const Assignment& newer) {
       return newer.subscriber == other->subscriber && newer.may_have_same_user(*other);
     });
-    if (const auto change = other->find_change(own); change && !has_reconnect)
-      follow_ups.push_back({.subscriber = get_host_key(other->subscriber), .step = *change});
+    for (const Assignment& observation : observations) {
+      if (const auto change = other->find_change(observation); change && !has_reconnect)
+        follow_ups.push_back({.subscriber = get_host_key(other->subscriber), .step = *change});
+    }
   }
   follow_ups.resize(std::min(follow_ups.size(), kMaxFollowUpCount - 2));
   if (own_change) follow_ups.push_back({.subscriber = report.subscriber, .step = *own_change});

@@ -568,7 +568,12 @@ SessionEffect SessionHistory::stop_session(Entry& entry, const SessionReport& re
   entry.evidence.add_report(report, {std::min(start_time, entry.start_time), time.latest});
   displace_candidates();
   if (is_repeated) {
-    if (report.has_timestamp) entry.end_time = std::max(entry.end_time, time.latest);
+    // An AddressChange has no datagram. The session may have returned since then.
+    const bool follows_move = entry.datagram_hashes.front() == 0;
+    if (follows_move)
+      entry.datagram_hashes.front() = static_cast<std::uint32_t>(report.datagram_hash);
+    if (report.has_timestamp || follows_move)
+      entry.end_time = std::max(entry.end_time, time.latest);
     return std::exchange(entry.is_owner, false) ? SessionEffect::kHandover : SessionEffect::kNone;
   }
   const bool is_late = entry.state == State::kDisplaced ||
@@ -670,6 +675,12 @@ std::optional<SessionEffect> SessionHistory::apply_address_change(const SessionR
   if (!entry.is_candidate() || is_withheld(entry.identity)) return std::nullopt;
   entry.identity.insert(0, 1, kMovedPrefix);
   return SessionEffect::kNone;
+}
+
+bool SessionHistory::is_stopped_after(const SessionReport& report) {
+  const Entry* entry = find_entry(report);
+  return entry != nullptr && entry->state == State::kStopped &&
+         get_reconciled_time(report).latest < entry->end_time;
 }
 
 bool SessionHistory::is_displaced(const SessionReport& report) {

@@ -96,6 +96,9 @@ class SessionHistory {
   // Returns whether the report's session has lost the address or is disputed, and has not stopped.
   bool is_displaced(const SessionReport& report);
 
+  // Returns whether the report's session has stopped, at a later time than that of `report`.
+  bool is_stopped_after(const SessionReport& report);
+
   // Like find_late_event_time. Without a timestamp, it also dates the Stop `report` by its
   // session's start and its Acct-Session-Time, which shows an unchanged repetition.
   std::optional<Time> find_late_stop_time(const SessionReport& report, Time now);

@@ -158,6 +158,7 @@ void SessionTable::apply_report(const SessionReport& report, Context& context) {
   if (report.scope == SessionScope::kDirectory) return answer_address_search(report, context);
   if (report.scope != SessionScope::kAddress) return apply_report_without_address(report, context);
   if (!admitted_history_) {
+    report_overtaken_change(report, context);
     // A network whose IPv6 prefixes are all foreign must not search for each restored session.
     if (report.is_foreign) {
       request_claim(report, /*may_have_moved=*/report.subscriber.is_ipv4() ? report.is_exclusive
@@ -244,6 +245,18 @@ void SessionTable::report_overtaken_stop(const SessionReport& report, Context& c
                        get_possible_event_time(report).earliest - report.get_session_time(),
                        *until);
   }
+}
+
+// A later report has ended the identity, but the session may have left the address at this one.
+void SessionTable::report_overtaken_change(const SessionReport& report, Context& context) const {
+  const auto* change = std::get_if<AddressChange>(&report.step);
+  const HostId subscriber = get_host_id(report.subscriber);
+  if (change == nullptr || change->is_withdrawn ||
+      !read_history(subscriber).is_stopped_after(report)) {
+    return;
+  }
+  emit_session_event("late_stop", subscriber, report.identity, context,
+                     find_late_change_time(report, /*is_handover=*/false, context.get_time()));
 }
 
 // The identities that have ended since this session's start may have named its packets.

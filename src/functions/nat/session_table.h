@@ -85,6 +85,7 @@ class SessionTable {
   std::optional<Time> find_late_change_time(const SessionReport& report, bool is_handover,
                                             Time now) const;
   void report_overtaken_stop(const SessionReport& report, Context& context) const;
+  void report_overtaken_change(const SessionReport& report, Context& context) const;
   void report_overtaken_start(const SessionReport& report, const SessionHistory& updated,
                               Context& context) const;
   std::string read_identity(HostId subscriber) const;

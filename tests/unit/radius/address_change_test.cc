@@ -171,6 +171,49 @@ TEST_F(AddressChangeTest, ForeignAddressReleasesThePreviousOne) {
   EXPECT_EQ(look_up_user(), "");
 }
 
+TEST_F(AddressChangeTest, PlaceholderAddressReleasesNothing) {
+  send_request({kStart, "alice", 0});
+  advance_to(4);
+  const std::uint32_t own_address = make_report({kStart, "alice"}).subscriber.to_ipv4();
+  for (const std::uint32_t address : {0U, 0xfffffffeU, 0xffffffffU}) {
+    send_request({.status = kInterim,
+                  .user = "alice",
+                  .timestamp = 4,
+                  .has_ipv6_prefix = true,
+                  .address_offset = address - own_address});
+    EXPECT_EQ(look_up_user(), "alice") << "Framed-IP-Address " << address;
+  }
+}
+
+TEST_F(AddressChangeTest, UndatedReturnThatItsStopOvertookGivesNoIdentity) {
+  send_request({kStart, "alice", {}, {}, 0});
+  advance_to(3);
+  report_other_address({kInterim, "alice", {}, 3, 0});
+  advance_to(9);
+  send_request({kStop, "alice", {}, 9, 0});
+  advance_to(12);
+  send_request({kInterim, "alice", {}, 6, 6});
+  EXPECT_EQ(look_up_user(), "");
+}
+
+TEST_F(AddressChangeTest, OnlyAnOvertakenMoveDatesTheEndOfThePreviousAddressAgain) {
+  const Time move_time = harness.get_time() + std::chrono::seconds(3);
+  send_request({kStart, "alice", 0, {}, 0});
+  advance_to(10);
+  report_other_address({kInterim, "alice", 10, 10, 0});
+  harness.take_events();
+  advance_to(11);
+  report_other_address({kInterim, "alice", 10, 10, 1});
+  report_other_address({kInterim, "alice", 11, 11, 0});
+  EXPECT_THAT(harness.take_events(), ElementsAre());
+  report_other_address({kInterim, "alice", 3, 3, 8});
+  const std::vector<Json> events = harness.take_events();
+  ASSERT_EQ(events.size(), 1);
+  EXPECT_EQ(events[0].at("action"), "late_stop");
+  EXPECT_EQ(events[0].at("subscriber_ip"), "100.64.0.7");
+  EXPECT_LE(events[0].at("late_since").get<std::string>(), format_time(move_time));
+}
+
 TEST_F(AddressChangeTest, SessionTimeOrdersUndatedRequests) {
   send_request({kStart, "alice", {}, {}, {}, "", {"premium"}});
   advance_to(5);
@@ -331,6 +374,33 @@ TEST_F(AddressChangeKnownIssueTest, UndatedUpdateOfThePreviousSessionSparesAReco
   send_request({kStart, "alice"});
   advance_to(2);
   report_other_address({kInterim, "alice", {}, 2});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(look_up_user(), "alice"), "alice");
+}
+
+// The previous session's Start is unknown. That equals one session that moves and stops at once.
+TEST_F(AddressChangeKnownIssueTest, StopWithoutASessionTimeSparesAReconnectInItsSecond) {
+  advance_to(4);
+  report_other_address({kStop, "alice", 4, {}, 0});
+  advance_to(4.3);
+  send_request({kStart, "alice", 4, {}, 0});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(look_up_user(), "alice"), "alice");
+}
+
+// Without their Starts, they equal one session that moves.
+TEST_F(AddressChangeKnownIssueTest, ConcurrentSessionsWithOneIdAndUserKeepTheirIdentities) {
+  send_request({kInterim, "alice", 0, 100, 0});
+  advance_to(5);
+  report_other_address({kInterim, "alice", 5, 105, 0});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(look_up_user(), "alice"), "alice");
+}
+
+// That equals a late update of an address that the stopped session had in between.
+TEST_F(AddressChangeKnownIssueTest, UndatedUpdateAfterAStopIsAReconnect) {
+  report_other_address({kStart, "alice", {}, {}, 0});
+  advance_to(6);
+  report_other_address({kStop, "alice", {}, 6, 0});
+  advance_to(9);
+  send_request({kInterim, "alice", {}, 2, 0});
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(look_up_user(), "alice"), "alice");
 }
 
