@@ -5,4 +5,5 @@
 - **Cause:** The directory sent only B's last event to A, and a stopped session ignored any change.
 - **Fix:** The directory sends an overtaken event too. If that precedes the session's end on A, it gives a `late_stop` event.
 - **Test:** `AddressChangeTest.OnlyAnOvertakenMoveDatesTheEndOfThePreviousAddressAgain`.
-- **Cost:** An overtaken request takes one more record for each previous address.
+- **Cost:** An overtaken request takes one more record for each previous address. In a campaign of 1,885 look-ups with late requests,
+  those without a proven result rose from 421 to 441.

@@ -84,6 +84,28 @@ TEST_F(ImportedSessionTest, StartWithoutATimestampAfterItsStopIsAReconnect) {
 
 using ImportedSessionKnownIssueTest = ImportedSessionTest;
 
+// The saved start has whole seconds, so the undated update could be another session's.
+TEST_F(ImportedSessionKnownIssueTest, UndatedMoveWithin30SecondsEndsTheIdentityOfAPrefix) {
+  history_.import_session(1, kStartTime, kStartTime, kAliceIdentity);
+  const AddressChange change{.event = {.start_time = kStartTime - 1s,
+                                       .listener_time = kStartTime + 7700ms,
+                                       .revision = 8,
+                                       .status = SessionStatus::kInterim,
+                                       .has_zero_delay = true,
+                                       .has_delay = true,
+                                       .has_session_time = true}};
+  history_.apply_address_change({.status = SessionStatus::kStop, .identity = kAliceIdentity},
+                                change);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(history_.get_identity(), ""), "alice");
+
+  AddressChange later_change = change;
+  later_change.event.listener_time += 30s;
+  later_change.event.revision += 30;
+  history_.apply_address_change({.status = SessionStatus::kStop, .identity = kAliceIdentity},
+                                later_change);
+  EXPECT_EQ(history_.get_identity(), "");
+}
+
 // The saved row does not name its client.
 TEST_F(ImportedSessionKnownIssueTest, AccountingOnOfAnotherClientKeepsTheIdentity) {
   history_.import_session(1, kStartTime, kStartTime, kAliceIdentity);
