@@ -164,6 +164,9 @@ void EdgeServer::record_role(Edge& edge, EdgeRole role) {
 void EdgeServer::record_condition(Edge& edge, const IngressHeader& header, Duration silence) {
   const MonotonicTime now = context_.store.now;
   edge.wait = std::chrono::milliseconds{header.wait_milliseconds};
+  edge.min_arrival_time =
+      std::max(edge.min_arrival_time,
+               context_.store.host_now - edge.wait - context_.store.input_delays.get_max_delay());
   const EdgeLoss loss = std::min(header.recent_loss, EdgeLoss::kAnyPackets);
   recent_loss_.record_loss(loss, now + kLossReportLifetime);
   stamper_.record_loss(loss);  // The partition may be idle for longer than the edge reports it.
@@ -215,7 +218,11 @@ bool EdgeServer::accept_frame(Edge& edge, ByteView frame) {
       if (other.is_losing_packets()) stamper_.record_loss();
     }
   }
-  stamper_.set_edge_condition(wait, first_pass_wait, recent_loss_.get_loss(context_.store.now));
+  // The edge's wait already includes a pause of this node if it sent the datagram after that.
+  const MonotonicTime host_time = context_.store.host_now;
+  const Duration max_age = host_time - std::max(host_time - wait, edge.min_arrival_time);
+  stamper_.set_edge_condition(std::max(edge.wait, max_age), first_pass_wait,
+                              recent_loss_.get_loss(context_.store.now));
   edge.accepted += stamper_.add_records({edge.id, edge.address, edge.accepted, edge.acknowledged},
                                         records, header.has_more, edge.sends_commands);
   edge.last_stamp_byte_count = stamper_.get_accepted_byte_count();

@@ -45,6 +45,8 @@ class EdgeServer {
     MonotonicTime last_frame_time;  // Excludes the probes and replies of an idle gateway.
     std::optional<MonotonicTime> idle_reply_time;
     Duration wait{};  // As in IngressHeader.
+    // No record that is not stamped reached the edge before this host time.
+    MonotonicTime min_arrival_time = MonotonicTime::min();
     DatagramStream stream;
 
     EdgeSequence accepted = 0;
