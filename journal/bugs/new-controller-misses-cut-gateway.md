@@ -9,3 +9,5 @@
   `NodeRegistryTest.GatewayThatSendsOnlyHeartbeatsIsSilentAfterTheNodeTimeout`.
 - **Rerun:** The new controller's first answer is `unavailable`.
 - **Cost:** `GatewayHeartbeat` has one more field.
+- **Open:** If the cut includes etcd and the controller has a new address, no heartbeat arrives (`StatusKnownIssueTest`). The leaders' reports
+  then equal those for an overloaded `bench`. No fix has been tried.
