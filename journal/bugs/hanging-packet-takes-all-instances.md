@@ -6,7 +6,7 @@
   another instance, and nothing restarts a process that hangs.
 - **Fix:** A `HangNotice` names the partition whose batch is running, and counts only against that one. After the alarm, its leader
   dispatches nothing while those notices continue.
-- **Remaining:** A new leader tries two more instances. Retries still follow a crash, or a hang with blocked UDP.
+- **Remaining:** A new leader tries two more instances (`HangingBatchKnownIssueTest`). Retries still follow a crash, or a hang with blocked UDP.
 - **Test:** `DefectiveFunctionTest.HangingPacketCostsOnlyTwoInstancesIfNoneRestarts`.
 - **Rerun:** Two of six instances hang, and one of six partitions stops.
 - **Cost:** `HangNotice` has one more field. The partition stays suspended until the hung processes answer or are ended.

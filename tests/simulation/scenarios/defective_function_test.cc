@@ -1,5 +1,6 @@
 // Functions that crash, hang or are not deterministic.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/scenario.h"
 
@@ -132,6 +133,18 @@ TEST_F(DefectiveFunctionTest, HangingPacketCostsOnlyTwoInstancesIfNoneRestarts) 
     wait_for_commits(partition);
     EXPECT_EQ(get_partition_report(partition).alarm, "");
   }
+}
+
+using HangingBatchKnownIssueTest = DefectiveFunctionTest;
+
+TEST_F(HangingBatchKnownIssueTest, NewLeaderGivesTheBatchToNoFurtherInstance) {
+  settings.spare_count = 4;
+  Cluster& cluster = start_with_crashing_packet(3600s);
+  cluster.run_for(5s);
+  cluster.get_network().kill(*wait_for_leader(kFirstPartition).process);
+  cluster.run_for(10s);
+  const auto hang_count = std::ranges::count(cluster.get_instances(), false, &Process::is_alive);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(hang_count, 2), "hang_count");
 }
 
 TEST_F(DefectiveFunctionTest, HangCountsAsACrashIfDatagramsAreBlocked) {
