@@ -10,3 +10,6 @@
 - **Test:** `DefectiveFunctionTest.HangingPacketCostsOnlyTwoInstancesIfNoneRestarts`.
 - **Rerun:** Two of six instances hang, and one of six partitions stops.
 - **Cost:** `HangNotice` has one more field. The partition stays suspended until the hung processes answer or are ended.
+- **Attempt for new leaders:** Leaders told instances the partition's members, notices went to all members, and a new leader kept a logged
+  suspension while they arrived. Only two instances then hung after kills, pauses and drains. It is not merged, because its timing makes
+  `UpgradeTest.HaltEndsAlthoughTheOldInstanceWasUnassigned` fail: both builds halt at one batch. Without it, 4 of 30 other seeds fail that assertion too.
