@@ -192,25 +192,33 @@ get_max_wait_seconds() {
     [0, (.[$first:][] | select(.before_stamp) | (.until | parse_time) - (.since | parse_time))] | max'
 }
 
+# measure_rate PORT MIN_BITS_PER_SECOND IPERF_FLAG...: appends the Mbit/s to rates.
+measure_rate() {
+  local result event_count
+  start_iperf_server "$1"
+  event_count=$(list_events packets_delayed | wc -l)
+  result=$(run_in handsets iperf3 --client "$server_address" --port "$1" --bind $plan_subscriber \
+    --json "${@:3}") || fail "iperf3 ${*:3}: $result"
+  # The policer's bound is burst + rate * (time + 2 * wait). The headers take about 4% of that.
+  jq --exit-status --argjson rate $plan_bits_per_second --argjson burst $plan_burst_bits \
+    --argjson minimum "$2" --argjson wait "$(get_max_wait_seconds "$event_count")" \
+    '([.end | .sum_sent, .sum_received | .seconds] | max + 2 * ([$wait, 1] | min)) as $seconds
+    | .end.sum_received | .bytes * 8 <= $burst + $rate * $seconds and .bits_per_second >= $minimum' \
+    <<<"$result" >/dev/null || fail "iperf3 ${*:3} is not held to 20 Mbit/s: $(jq -c .end.sum_received <<<"$result")"
+  rates+=("$(jq '.end.sum_received.bits_per_second / 1e5 | round / 10' <<<"$result")")
+}
+
 check_rate_limit() {
-  local direction result event_count rates=() port=5200
+  local direction rates=() port=5200
   add_subscriber $plan_subscriber
   for direction in "" --reverse; do
-    start_iperf_server $((++port))
-    event_count=$(list_events packets_delayed | wc -l)
-    # UDP, because TCP's rate behind a policer depends on the host's congestion control and jitter.
-    result=$(run_in handsets iperf3 --client "$server_address" --port $port --bind $plan_subscriber \
-      --udp --bitrate $((2 * plan_bits_per_second)) --length 600 --window 2M --time 6 --json $direction) ||
-      fail "iperf3 $direction: $result"
-    # The policer's bound is burst + rate * (time + 2 * wait). The headers take 4.5% of that.
-    jq --exit-status --argjson rate $plan_bits_per_second --argjson burst $plan_burst_bits \
-      --argjson wait "$(get_max_wait_seconds "$event_count")" \
-      '([.end | .sum_sent, .sum_received | .seconds] | max + 2 * $wait) as $seconds | .end.sum_received
-      | .bytes * 8 <= $burst + $rate * $seconds and .bits_per_second >= 0.8 * $rate' \
-      <<<"$result" >/dev/null || fail "iperf3 $direction is not held to 20 Mbit/s: $(jq -c .end.sum_received <<<"$result")"
-    rates+=("$(jq '.end.sum_received.bits_per_second / 1e5 | round / 10' <<<"$result")")
+    # TCP's rate behind a policer depends on the host's congestion control and jitter, so UDP shows
+    # that the whole rate is available.
+    measure_rate $((++port)) $((plan_bits_per_second / 5)) --time 6 $direction
+    measure_rate $((++port)) $((plan_bits_per_second * 4 / 5)) --time 3 $direction \
+      --udp --bitrate $((2 * plan_bits_per_second)) --length 600
   done
-  report iperf3 "${rates[0]} Mbit/s up and ${rates[1]} down, on a plan of 20 Mbit/s with a 1 MB burst"
+  report iperf3 "${rates[0]} Mbit/s up and ${rates[2]} down, on a plan of 20 Mbit/s with a 1 MB burst"
 }
 
 check_signature_request() {

@@ -79,26 +79,35 @@ std::set<std::uint16_t> list_range_starts(const FileSummaries& files) {
   return ports;
 }
 
+// Returns the union of `intervals`, in ascending order.
+std::vector<TimeInterval> merge_intervals(std::vector<TimeInterval> intervals) {
+  std::ranges::sort(intervals, {}, &TimeInterval::start);
+  std::vector<TimeInterval> merged;
+  for (const TimeInterval& interval : intervals) {
+    if (merged.empty() || !merged.back().overlaps(interval)) merged.push_back(interval);
+    merged.back().end = std::max(merged.back().end, interval.end);
+  }
+  return merged;
+}
+
 // A packet between two subscribers gets its public port in the sender's partition. It can then wait
 // in any partition, before and after its second stamp.
 std::vector<TimeInterval> list_hairpin_delays(const std::vector<ArchivedClusters>& cluster_sets) {
-  std::vector<TimeInterval> delays;
-  std::map<std::uint32_t, TimeInterval> edge_waits;  // The last series of each partition.
+  struct PartitionDelays {
+    std::vector<TimeInterval> before_stamp;
+    std::vector<TimeInterval> after_stamp;
+  };
+  std::map<std::uint32_t, PartitionDelays> partitions;
   const auto add_line = [&](std::uint32_t partition, bool has_address, const LogLine& line) {
     if (!contains_text(line.text, kPacketsDelayedEvent)) return;
     const Json event = Json::parse(line.text);
     if (event.at("event_type") != kPacketsDelayedEvent) return;
     // The events of earlier releases lack this field.
     if (!has_address && !event.value("second_pass", true)) return;
-    TimeInterval delay{parse_time_field(event, "since"),
-                       parse_time_field(event, "until") + kTimestampResolution};
-    TimeInterval& wait = edge_waits.try_emplace(partition, TimeInterval{{}, {}}).first->second;
-    if (event.value("before_stamp", false)) {
-      wait = {wait.overlaps(delay) ? std::min(wait.start, delay.start) : delay.start, delay.end};
-    } else {
-      delay.start = wait.contains(delay.start) ? wait.start : delay.start - kMaxUnreportedDelay;
-    }
-    delays.push_back(delay);
+    auto& [before_stamp, after_stamp] = partitions[partition];
+    (event.value("before_stamp", false) ? before_stamp : after_stamp)
+        .push_back({parse_time_field(event, "since"),
+                    parse_time_field(event, "until") + kTimestampResolution});
   };
   for (const auto& [id, cluster] : cluster_sets | std::views::join) {
     for (const FileSummary* file : cluster.files) {
@@ -106,6 +115,16 @@ std::vector<TimeInterval> list_hairpin_delays(const std::vector<ArchivedClusters
         for (const LogLine& line : segment.lines)
           add_line(partition, partition == cluster.address_partition, line);
       }
+    }
+  }
+  std::vector<TimeInterval> delays;
+  for (auto& [before_stamp, after_stamp] : partitions | std::views::values) {
+    std::ranges::copy(before_stamp, std::back_inserter(delays));
+    const std::vector<TimeInterval> waits = merge_intervals(std::move(before_stamp));
+    for (const TimeInterval& delay : after_stamp) {
+      const auto wait = std::ranges::upper_bound(waits, delay.start, {}, &TimeInterval::end);
+      const bool follows_wait = wait != waits.end() && wait->contains(delay.start);
+      delays.push_back({follows_wait ? wait->start : delay.start - kMaxUnreportedDelay, delay.end});
     }
   }
   return delays;

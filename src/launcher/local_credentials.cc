@@ -97,11 +97,13 @@ std::optional<std::filesystem::path> find_credentials_directory(const SocketAddr
   ucred owner{};
   socklen_t owner_size = sizeof(owner);
   std::array<char, PATH_MAX + 1> path{};
-  // Any user can bind the name, so only this user's answer counts.
-  if (connect(connection.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) !=
-          0 ||
+  // Any user can bind the name, so only this user's answer counts. With a timeout, even SIGCONT
+  // interrupts a call.
+  if (TEMP_FAILURE_RETRY(connect(connection.get(), reinterpret_cast<const sockaddr*>(&address),
+                                 sizeof(address))) != 0 ||
       getsockopt(connection.get(), SOL_SOCKET, SO_PEERCRED, &owner, &owner_size) != 0 ||
-      owner.uid != geteuid() || recv(connection.get(), path.data(), PATH_MAX, 0) <= 0) {
+      owner.uid != geteuid() ||
+      TEMP_FAILURE_RETRY(recv(connection.get(), path.data(), PATH_MAX, 0)) <= 0) {
     return std::nullopt;
   }
   return path.data();

@@ -58,13 +58,14 @@ class Translation(NamedTuple):
 class Delay(NamedTuple):
     """A packet that left between the two times may have been sent at the first."""
 
+    public_address: str
     start_seconds: float
     end_seconds: float
 
     def spans_handover(self, translation: Translation, seconds: float) -> bool:
         """Returns whether a packet of the previous holder may have left at `seconds`."""
         return (self.start_seconds - MAX_CLOCK_OFFSET_SECONDS <= translation.receive_seconds
-                and seconds < self.end_seconds)
+                and seconds < self.end_seconds and self.public_address == translation.endpoint[0])
 
 
 class Answer(NamedTuple):
@@ -125,18 +126,19 @@ class PortRecordTest(DeploymentTest):
         return Answer(lease["subscriber_ip"], datetime.fromisoformat(lease["start"]).timestamp())
 
     def read_delays(self, directories: list[Path]) -> list[Delay]:
-        """Returns the reported delays. Those that overlap are one."""
+        """Returns the reported delays. Those of a partition that overlap are one."""
         events = parse_json_lines(self.run_command(
             "events", "--type=packets_delayed",
             *(f"--events-dir={directory}" for directory in directories)))
         delays: list[Delay] = []
-        for event in sorted(events, key=lambda event: event["since"]):
+        for event in sorted(events, key=lambda event: (event["partition"], event["since"])):
+            address = f"198.18.0.{event['partition']}"
             start, end = (datetime.fromisoformat(event[key]).timestamp()
                           for key in ("since", "until"))
-            if delays and start <= delays[-1].end_seconds:
-                start, previous_end = delays.pop()
+            if delays and delays[-1].public_address == address and start <= delays[-1].end_seconds:
+                _, start, previous_end = delays.pop()
                 end = max(end, previous_end)
-            delays.append(Delay(start, end))
+            delays.append(Delay(address, start, end))
         return delays
 
     def count_answers(self, directories: list[Path], delays: Sequence[Delay] = ()) -> Counter[str]:

@@ -533,6 +533,22 @@ TEST_F(PortLookupTest, DelayOfAnotherPartitionCountsOnlyWithASecondPass) {
   EXPECT_EQ(find_holder(37), "unknown");
 }
 
+TEST_F(PortLookupTest, LaterWaitDoesNotHideTheWaitOfADelayedPacket) {
+  const auto format_delay = [](int since_second, int until_second, bool is_before_stamp) {
+    return format_line(until_second, "packets_delayed", until_second,
+                       {{"since", format_second(since_second)},
+                        {"until", format_second(until_second)},
+                        {"before_stamp", is_before_stamp},
+                        {"second_pass", true}});
+  };
+  collect_lines("events", {make_cluster_start(1), make_position(50, 50)},
+                format_block(5, 0, "allocate", "alice") + format_block(12, 1, "release", "alice") +
+                    format_block(14, 2, "allocate", "bob") + format_delay(10, 21, true) +
+                    format_delay(24, 25, true) + format_delay(20, 30, false));
+  EXPECT_EQ(find_holder(28), "unknown");
+  EXPECT_EQ(find_holder(31), "bob");
+}
+
 TEST_F(PortLookupTest, HandoverDuringAWaitInAnEdgeLeavesTheHolderUnknown) {
   const auto format_wait = [](int second, int sequence) {
     return format_line(second, "packets_delayed", sequence,

@@ -49,10 +49,11 @@ struct Group {
 
 // Models a partition as a FIFO queue in front of a NAT. Each public address has subscribers of
 // every group.
-class LoadShedderTest : public testing::Test {
+class GatewayLoadShedderTest : public testing::Test {
  protected:
   // Starts at 70% of the capacity. Each of `downloaders` has more load than each of `causers` will.
-  LoadShedderTest() {
+  explicit GatewayLoadShedderTest(bool holds_costly_flows = true)
+      : holds_costly_flows_(holds_costly_flows) {
     run_for(2s);
     reset_counters();
   }
@@ -68,7 +69,7 @@ class LoadShedderTest : public testing::Test {
       process_packets();
       shedder_.get_controller(0).poll(queue_.empty() ? 0s : now_ - queue_.front().time,
                                       /*is_queue_full=*/false, is_catching_up, now_);
-      costly_flows_.update_activation(shedder_.is_congested(0), now_);
+      if (holds_costly_flows_) costly_flows_.update_activation(shedder_.is_congested(0), now_);
       release_held_packets();
     }
   }
@@ -239,6 +240,7 @@ class LoadShedderTest : public testing::Test {
   }
 
   LoadShedder shedder_{/*partition_count=*/1, /*seed=*/7};
+  bool holds_costly_flows_;
   CostlyFlowQueue costly_flows_;
   std::map<std::uint32_t, QueuedPacket> held_packets_;
   std::uint32_t last_held_key_ = 0;
@@ -252,7 +254,17 @@ class LoadShedderTest : public testing::Test {
   std::deque<QueuedPacket> replies_;
 };
 
-TEST_F(LoadShedderTest, ShedsAPacketFloodFromItsSubscribersAndThenRecovers) {
+// The parameter is `holds_costly_flows`: `bench` uses the shedder without a CostlyFlowQueue.
+class LoadShedderTest : public testing::WithParamInterface<bool>, public GatewayLoadShedderTest {
+ protected:
+  LoadShedderTest() : GatewayLoadShedderTest(GetParam()) {}
+};
+
+INSTANTIATE_TEST_SUITE_P(, LoadShedderTest, testing::Bool());
+
+using LoadShedderKnownIssueTest = GatewayLoadShedderTest;
+
+TEST_P(LoadShedderTest, ShedsAPacketFloodFromItsSubscribersAndThenRecovers) {
   causers.packets_per_second = 1.3 * kCapacity;
   run_for(5s);
 
@@ -268,7 +280,7 @@ TEST_F(LoadShedderTest, ShedsAPacketFloodFromItsSubscribersAndThenRecovers) {
   EXPECT_LE(browsers.counters.max_delay, 2ms);
 }
 
-TEST_F(LoadShedderTest, ShedsCostlyPacketsOfASubscriberWhoSendsFew) {
+TEST_P(LoadShedderTest, ShedsCostlyPacketsOfASubscriberWhoSendsFew) {
   causers = {causers.first_subscriber, 1, 260, /*outbound_share=*/0, /*reported_cost=*/5ms};
   browsers.packets_per_second *= 1.1;
   run_for(5s);
@@ -279,7 +291,7 @@ TEST_F(LoadShedderTest, ShedsCostlyPacketsOfASubscriberWhoSendsFew) {
   EXPECT_LT(browsers.counters.max_delay, 100ms);
 }
 
-TEST_F(LoadShedderTest, ShedsASuddenFloodOfVeryCostlyPacketsAfterItsFirstBatch) {
+TEST_P(LoadShedderTest, ShedsASuddenFloodOfVeryCostlyPacketsAfterItsFirstBatch) {
   run_costly_flood();
 
   EXPECT_LT(browsers.counters.max_delay, 1s);
@@ -289,14 +301,14 @@ TEST_F(LoadShedderTest, ShedsASuddenFloodOfVeryCostlyPacketsAfterItsFirstBatch) 
   EXPECT_LT(browsers.counters.max_delay, 100ms);
 }
 
-TEST_F(LoadShedderTest, SuddenFloodOfVeryCostlyPacketsKeepsTheDelayBelowTheHighestTarget) {
+TEST_F(GatewayLoadShedderTest, SuddenFloodOfVeryCostlyPacketsKeepsTheDelayBelowTheHighestTarget) {
   run_costly_flood();
 
   EXPECT_LT(browsers.counters.max_delay, 250ms);
 }
 
 // Each subscriber's cost is unknown until its own first outcome.
-TEST_F(LoadShedderTest, CostlyFloodOfManySubscribersDelaysOthersByUnderTwoSeconds) {
+TEST_F(GatewayLoadShedderTest, CostlyFloodOfManySubscribersDelaysOthersByUnderTwoSeconds) {
   max_batch_count = 1000;
   browsers.packets_per_second = 3000;
   downloaders.packets_per_second = 0;
@@ -308,7 +320,7 @@ TEST_F(LoadShedderTest, CostlyFloodOfManySubscribersDelaysOthersByUnderTwoSecond
   EXPECT_LT(browsers.counters.max_delay, 2s);
 }
 
-TEST_F(LoadShedderTest, AdmitsRepliesWhileThePartitionIsStarvedOfCpuTime) {
+TEST_P(LoadShedderTest, AdmitsRepliesWhileThePartitionIsStarvedOfCpuTime) {
   causers = {causers.first_subscriber, 1, 1.3 * kCapacity, /*outbound_share=*/0};
   causers.attempt_share = 0.001;
   speed = 0.01;
@@ -319,7 +331,7 @@ TEST_F(LoadShedderTest, AdmitsRepliesWhileThePartitionIsStarvedOfCpuTime) {
 }
 
 // An edge learns the NAT's mappings only from outcomes.
-TEST_F(LoadShedderTest, FloodOfNewFlowsToUnmappedPortsSparesTheFlowsOfThatAddress) {
+TEST_P(LoadShedderTest, FloodOfNewFlowsToUnmappedPortsSparesTheFlowsOfThatAddress) {
   causers = {causers.first_subscriber, 1, 1.3 * kCapacity};
   causers.attempt_share = 1;
   causers.has_mappings = false;
@@ -329,8 +341,6 @@ TEST_F(LoadShedderTest, FloodOfNewFlowsToUnmappedPortsSparesTheFlowsOfThatAddres
   EXPECT_LT(browsers.get_shed_share(), 0.01);
   EXPECT_EQ(browsers.counters.shed_count, 0);
 }
-
-using LoadShedderKnownIssueTest = LoadShedderTest;
 
 // A port without an outcome ranks with its address, whether or not it has a mapping.
 TEST_F(LoadShedderKnownIssueTest, SweepOfUnmappedPortsShedsNoPacketsOfMappedPorts) {
@@ -357,7 +367,7 @@ TEST_F(LoadShedderKnownIssueTest, DownloadsThatStartDuringAFloodAreKept) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(downloaders.get_shed_share(), 0.001), "get_shed_share");
 }
 
-TEST_F(LoadShedderTest, ShedsCostlyPayloadFromItsSubscribers) {
+TEST_P(LoadShedderTest, ShedsCostlyPayloadFromItsSubscribers) {
   causers.reported_cost = 9 * kPacketCost;
   causers.packets_per_second = 0.13 * kCapacity;
   run_for(5s);
@@ -366,7 +376,7 @@ TEST_F(LoadShedderTest, ShedsCostlyPayloadFromItsSubscribers) {
   EXPECT_NEAR(causers.get_shed_share(), 1 / 1.3, 0.03);
 }
 
-TEST_F(LoadShedderTest, KeepsDownloadsThatThePartitionCarriedShortlyBeforeAFlood) {
+TEST_P(LoadShedderTest, KeepsDownloadsThatThePartitionCarriedShortlyBeforeAFlood) {
   downloaders.packets_per_second = 0;
   run_for(8s);
   downloaders.packets_per_second = 0.2 * kCapacity;
@@ -380,7 +390,7 @@ TEST_F(LoadShedderTest, KeepsDownloadsThatThePartitionCarriedShortlyBeforeAFlood
   EXPECT_LT(browsers.get_shed_share(), 0.001);
 }
 
-TEST_F(LoadShedderTest, DrainsTheBacklogAlthoughTheBystandersCostsAreUnderestimated) {
+TEST_P(LoadShedderTest, DrainsTheBacklogAlthoughTheBystandersCostsAreUnderestimated) {
   // A subscriber's estimate has whole microseconds, so it never includes this.
   browsers.reported_cost = downloaders.reported_cost = std::chrono::nanoseconds(400);
   run_for(2s);
@@ -392,7 +402,7 @@ TEST_F(LoadShedderTest, DrainsTheBacklogAlthoughTheBystandersCostsAreUnderestima
   expect_protected_bystanders();
 }
 
-TEST_F(LoadShedderTest, ShedsAFloodOfUnmappedPortsWithoutTheSubscribersOfThatAddress) {
+TEST_P(LoadShedderTest, ShedsAFloodOfUnmappedPortsWithoutTheSubscribersOfThatAddress) {
   causers = {causers.first_subscriber, 4, 1.3 * kCapacity, /*outbound_share=*/0};
   causers.has_mappings = false;
   run_for(5s);
@@ -400,7 +410,7 @@ TEST_F(LoadShedderTest, ShedsAFloodOfUnmappedPortsWithoutTheSubscribersOfThatAdd
   expect_protected_bystanders();
 }
 
-TEST_F(LoadShedderTest, AdmitsTheRepliesToAdmittedAttempts) {
+TEST_P(LoadShedderTest, AdmitsTheRepliesToAdmittedAttempts) {
   causers.packets_per_second = 1.3 * kCapacity;
   causers.gets_replies = true;
   run_for(2s);
@@ -410,7 +420,7 @@ TEST_F(LoadShedderTest, AdmitsTheRepliesToAdmittedAttempts) {
   EXPECT_LT(causers.counters.shed_reply_count, causers.counters.reply_count / 100);
 }
 
-TEST_F(LoadShedderTest, AdmitsRepliesThatShareThePortOfAShedDownloadAndPassedAnotherEdge) {
+TEST_P(LoadShedderTest, AdmitsRepliesThatShareThePortOfAShedDownloadAndPassedAnotherEdge) {
   causers = {causers.first_subscriber, 1, 1.3 * kCapacity, /*outbound_share=*/0};
   causers.attempt_share = 0.001;
   run_for(2s);
@@ -420,7 +430,7 @@ TEST_F(LoadShedderTest, AdmitsRepliesThatShareThePortOfAShedDownloadAndPassedAno
   EXPECT_EQ(causers.counters.shed_reply_count, 0);
 }
 
-TEST_F(LoadShedderTest, AdmitsRepliesBesideAFloodOfFewCostlyPackets) {
+TEST_P(LoadShedderTest, AdmitsRepliesBesideAFloodOfFewCostlyPackets) {
   causers = {causers.first_subscriber, 1, 400, /*outbound_share=*/0, /*reported_cost=*/5ms};
   causers.attempt_share = 0.3;
   run_for(2s);
@@ -430,7 +440,7 @@ TEST_F(LoadShedderTest, AdmitsRepliesBesideAFloodOfFewCostlyPackets) {
   EXPECT_EQ(causers.counters.shed_reply_count, 0);
 }
 
-TEST_F(LoadShedderTest, ShedsCostlyPacketsOfSparseFlows) {
+TEST_P(LoadShedderTest, ShedsCostlyPacketsOfSparseFlows) {
   causers = {causers.first_subscriber, 4, 1300, /*outbound_share=*/1, /*reported_cost=*/500us};
   causers.gets_replies = true;  // Each packet has one of 510 ports.
   run_for(2s);
@@ -441,7 +451,7 @@ TEST_F(LoadShedderTest, ShedsCostlyPacketsOfSparseFlows) {
   expect_protected_bystanders();
 }
 
-TEST_F(LoadShedderTest, ShedsNothingOfABurstWhileARepairSlowsThePartition) {
+TEST_P(LoadShedderTest, ShedsNothingOfABurstWhileARepairSlowsThePartition) {
   speed = 0.5;
   run_for(300ms);
   causers.packets_per_second = 0.7 * kCapacity;
@@ -454,7 +464,7 @@ TEST_F(LoadShedderTest, ShedsNothingOfABurstWhileARepairSlowsThePartition) {
   expect_no_shedding();
 }
 
-TEST_F(LoadShedderTest, ShedsNothingOfTheRepliesToTheBacklogOfAnotherEdge) {
+TEST_P(LoadShedderTest, ShedsNothingOfTheRepliesToTheBacklogOfAnotherEdge) {
   browsers.packets_per_second = downloaders.packets_per_second = 0;
   run_for(3s);
   is_catching_up = true;
@@ -466,7 +476,7 @@ TEST_F(LoadShedderTest, ShedsNothingOfTheRepliesToTheBacklogOfAnotherEdge) {
   expect_no_shedding();
 }
 
-TEST_F(LoadShedderTest, ShedsNothingOfNewTrafficWhileAnIdlePartitionIsBrieflySlow) {
+TEST_P(LoadShedderTest, ShedsNothingOfNewTrafficWhileAnIdlePartitionIsBrieflySlow) {
   browsers.packets_per_second = downloaders.packets_per_second = 100;
   run_for(10s);
   causers.packets_per_second = 0.7 * kCapacity;
@@ -478,7 +488,7 @@ TEST_F(LoadShedderTest, ShedsNothingOfNewTrafficWhileAnIdlePartitionIsBrieflySlo
   expect_no_shedding();
 }
 
-TEST_F(LoadShedderTest, ShedsNothingInFailovers) {
+TEST_P(LoadShedderTest, ShedsNothingInFailovers) {
   for (const Duration stall : {15ms, 70ms, 300ms, 300ms, 4000ms}) {
     speed = 0;
     run_for(stall);
@@ -491,7 +501,7 @@ TEST_F(LoadShedderTest, ShedsNothingInFailovers) {
   EXPECT_GT(browsers.counters.max_delay, 4s);
 }
 
-TEST_F(LoadShedderTest, ShedsNothingIfTheLoadRisesWithinTheCapacityDuringAFailover) {
+TEST_P(LoadShedderTest, ShedsNothingIfTheLoadRisesWithinTheCapacityDuringAFailover) {
   causers.packets_per_second = 0.7 * kCapacity;
   speed = 0;
   run_for(300ms);
@@ -501,7 +511,7 @@ TEST_F(LoadShedderTest, ShedsNothingIfTheLoadRisesWithinTheCapacityDuringAFailov
   expect_no_shedding();
 }
 
-TEST_F(LoadShedderTest, ShedsNothingWhileASlowNodeIsReplaced) {
+TEST_P(LoadShedderTest, ShedsNothingWhileASlowNodeIsReplaced) {
   speed = 0.1;
   run_for(2s);
   speed = 1;
@@ -510,14 +520,14 @@ TEST_F(LoadShedderTest, ShedsNothingWhileASlowNodeIsReplaced) {
   expect_no_shedding();
 }
 
-TEST_F(LoadShedderTest, ShedsNothingOnASlowPath) {
+TEST_P(LoadShedderTest, ShedsNothingOnASlowPath) {
   path_delay = 150ms;
   run_for(8s);
 
   expect_no_shedding();
 }
 
-TEST_F(LoadShedderTest, ShedsNothingFromSendersThatWaitForTheirWindow) {
+TEST_P(LoadShedderTest, ShedsNothingFromSendersThatWaitForTheirWindow) {
   max_queued_count = 1000;
   browsers.packets_per_second = downloaders.packets_per_second = 0;
   run_for(3s);
@@ -531,7 +541,7 @@ TEST_F(LoadShedderTest, ShedsNothingFromSendersThatWaitForTheirWindow) {
   EXPECT_GT(causers.counters.max_delay, 200ms);
 }
 
-TEST_F(LoadShedderTest, ShedsNothingWhenTheLoadRaisesTheJitterOfASlowPath) {
+TEST_P(LoadShedderTest, ShedsNothingWhenTheLoadRaisesTheJitterOfASlowPath) {
   path_delay = 8ms;
   browsers.packets_per_second = downloaders.packets_per_second = 100;
   run_for(10s);
@@ -547,7 +557,7 @@ TEST_F(LoadShedderTest, ShedsNothingWhenTheLoadRaisesTheJitterOfASlowPath) {
   expect_no_shedding();
 }
 
-TEST_F(LoadShedderTest, ShedsNothingWhileAPausedEdgeCatchesUp) {
+TEST_P(LoadShedderTest, ShedsNothingWhileAPausedEdgeCatchesUp) {
   const auto run_at_share = [&](double share, Duration duration) {
     browsers.packets_per_second = share * 0.5 * kCapacity;
     downloaders.packets_per_second = share * 0.2 * kCapacity;
@@ -562,7 +572,7 @@ TEST_F(LoadShedderTest, ShedsNothingWhileAPausedEdgeCatchesUp) {
   expect_no_shedding();
 }
 
-TEST_F(LoadShedderTest, KeepsBystandersThroughAFailoverDuringAnOverload) {
+TEST_P(LoadShedderTest, KeepsBystandersThroughAFailoverDuringAnOverload) {
   causers.packets_per_second = 1.3 * kCapacity;
   run_for(1s);
   reset_counters();
@@ -575,7 +585,7 @@ TEST_F(LoadShedderTest, KeepsBystandersThroughAFailoverDuringAnOverload) {
   EXPECT_LT(downloaders.get_shed_share(), 0.001);
 }
 
-TEST_F(LoadShedderTest, ShedsFromTheHeaviestAfterALastingLossOfCapacity) {
+TEST_P(LoadShedderTest, ShedsFromTheHeaviestAfterALastingLossOfCapacity) {
   speed = 0.6;
   run_for(11s);
   EXPECT_LT(browsers.counters.max_delay, 700ms);

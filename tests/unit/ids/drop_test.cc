@@ -89,6 +89,16 @@ TEST(IdsDropTest, AKeepaliveFollowsAnAcknowledgedFinThatEndedAMessage) {
 TEST(IdsDropTest, BlockedFlowsKeepNoBuffers) {
   Detector detector(kDropRules);
   Connection connection = open_connection(detector);
+  connection.write(detector, kOut, std::string(90000, '\1'));
+  ASSERT_GT(detector.count_buffer_rows(), 0);
+  EXPECT_EQ(send_divided(detector, connection, kOut, "ATTACK"), "drop_rule");
+  EXPECT_EQ(detector.count_rows("ids", "flows"), 1);
+  EXPECT_EQ(detector.count_buffer_rows(), 0);
+}
+
+TEST(IdsDropTest, BlockedDownloadsKeepOnlyTheirPartialFile) {
+  Detector detector(kDropRules);
+  Connection connection = open_connection(detector);
   EXPECT_EQ(download_malware(detector, connection, 90000), "drop_rule");
   // Only the partial file stays: 90,007 bytes in pages of 232, its ranges, head and matches.
   EXPECT_EQ(detector.count_rows("ids", "partial_files"), 1);

@@ -1,4 +1,4 @@
-// Traffic that has ended holds no quota against new traffic. All settings are the defaults.
+// Traffic that has ended holds no quota against new traffic.
 #include <algorithm>
 #include <random>
 #include <string>
@@ -118,23 +118,31 @@ class NatFragmentStreamTest : public NatTest, public testing::WithParamInterface
       return !harness_->send_packet(GetParam(), fragment).is_forwarded;
     });
   }
+
+  void expect_lossless_gigabit_tunnel(std::size_t max_row_count) {
+    std::mt19937 random(1);
+    std::size_t drop_count = 0;
+    for (std::uint16_t ip_id = 0; ip_id < 20'000; ++ip_id) {
+      std::vector<PacketBytes> fragments = build_datagram(kClient, 552, ip_id);
+      std::shuffle(fragments.begin() + 1, fragments.end(), random);
+      if (random() % 10 == 0) fragments.pop_back();
+      drop_count += count_drops(fragments);
+      advance_time(12us);
+    }
+    EXPECT_EQ(drop_count, 0U);
+    EXPECT_LE(count_rows("fragmented_datagrams"), max_row_count);
+    advance_time(1h);
+    expect_empty_tables();
+  }
 };
 
 TEST_P(NatFragmentStreamTest, N9ForwardsATunnelAtAGigabitWithReorderedAndLostFragments) {
+  expect_lossless_gigabit_tunnel(/*max_row_count=*/4096);
+}
+
+TEST_P(NatFragmentStreamTest, N9ForwardsATunnelAtAGigabitWithinAConfiguredQuota) {
   start_chain({"max_fragmented_datagrams_per_subscriber = 512"});
-  std::mt19937 random(1);
-  std::size_t drop_count = 0;
-  for (std::uint16_t ip_id = 0; ip_id < 20'000; ++ip_id) {
-    std::vector<PacketBytes> fragments = build_datagram(kClient, 552, ip_id);
-    std::shuffle(fragments.begin() + 1, fragments.end(), random);
-    if (random() % 10 == 0) fragments.pop_back();
-    drop_count += count_drops(fragments);
-    advance_time(12us);
-  }
-  EXPECT_EQ(drop_count, 0U);
-  EXPECT_LE(count_rows("fragmented_datagrams"), 512U);
-  advance_time(1h);
-  expect_empty_tables();
+  expect_lossless_gigabit_tunnel(/*max_row_count=*/512);
 }
 
 TEST_P(NatFragmentStreamTest, N9ForwardsTheTunnelsOfManySubscribers) {
