@@ -23,7 +23,7 @@ class LimitsTest(ProductTest):
         self.assertRegex(Path(f"/proc/{store.pid}/limits").read_text(), r"open files +512 +512")
 
         # A thread writes the log, so the warnings can follow the ID.
-        log = "".join(takewhile(lambda line: "listening as" not in line, store.stderr))
+        log = "".join(takewhile(lambda line: "listening as" not in line, store.stderr or []))
         limits = {name: Path(f"/proc/sys/net/core/{name}").read_text().strip()
                   for name in ("rmem_max", "wmem_max")}
         self.assertEqual(dict(re.findall(r"net\.core\.(\w+) is (\d+)", log)),
