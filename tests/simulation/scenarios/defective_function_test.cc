@@ -171,6 +171,21 @@ TEST_F(DefectiveFunctionTest, AlarmOutlivesTheLeaderThatRaisedIt) {
   EXPECT_THAT(get_partition_report(0).alarm, testing::StartsWith("suspended: 2 instances"));
 }
 
+using CrashCountKnownIssueTest = DefectiveFunctionTest;
+
+// Only the leader knows its suspects, and only it gets their HangNotices.
+TEST_F(CrashCountKnownIssueTest, HangsRaiseAnAlarmDespiteALeaderChangeBeforeTheirNotices) {
+  Cluster& cluster = start_with_crashing_packet(3600s);
+  cluster.wait_until("two hangs", [&] {
+    return std::ranges::count(cluster.get_instances(), false, &Process::is_alive) == 2;
+  });
+  cluster.get_network().kill(*wait_for_leader(kFirstPartition).process);
+  cluster.run_for(10s);
+  ASSERT_EQ(std::ranges::count(cluster.get_instances(), true, &Process::is_alive), 0);
+  const std::string alarm = get_partition_report(0).alarm;
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(alarm, testing::StartsWith("suspended")), "alarm");
+}
+
 TEST_F(DefectiveFunctionTest, OtherPartitionsResumeAlthoughInstancesRestartSlowly) {
   settings.partition_count = 4;
   Cluster& cluster = start_with_crashing_packet(1s);

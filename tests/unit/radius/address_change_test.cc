@@ -369,6 +369,22 @@ TEST_F(AddressChangeTest, SearchForAForeignPrefixSparesAnotherPrefixOfTheSameReq
 
 class AddressChangeKnownIssueTest : public AddressChangeTest {};
 
+TEST_F(AddressChangeKnownIssueTest, StopWithAPlaceholderAndAPrefixEndsTheIpv4Identity) {
+  send_request({.status = kStart, .user = "alice", .timestamp = 0, .has_ipv6_prefix = true});
+  ASSERT_EQ(look_up_user(), "alice");
+  advance_to(4);
+  const std::uint32_t own_address = make_report({kStart, "alice"}).subscriber.to_ipv4();
+  for (const SessionReport& report : make_reports({.status = kStop,
+                                     .user = "alice",
+                                     .timestamp = 4,
+                                     .has_ipv6_prefix = true,
+                                     .address_offset = 0U - own_address})) {
+    harness.report_session(report);
+  }
+  const std::string user = look_up_user();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(user, ""), "alice");
+}
+
 // The previous session's Start is lost, and its update is late. That equals a punctual move.
 TEST_F(AddressChangeKnownIssueTest, UndatedUpdateOfThePreviousSessionSparesAReconnect) {
   send_request({kStart, "alice"});
