@@ -4,7 +4,8 @@ namespace chainkeeper::ids {
 
 void BlockTable::record_block(const Inspection& inspection, const Rule& rule) {
   const Packet& packet = inspection.packet;
-  if (!inspection.has_row()) return;
+  // Without a packet the flow has ended, and another connection may own the row of its key.
+  if (!inspection.has_row() || !inspection.has_packet) return;
   if (packet.protocol == kTcp && rule.inspects_payload()) return erase_row(packet.flow);
   const auto row = blocks_.find(packet.flow);
   *(row ? row : blocks_.insert(packet.flow)) = {rule.text_hash, rules_.get_verdict_hash(),

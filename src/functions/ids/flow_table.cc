@@ -184,8 +184,7 @@ void FlowTable::declare_displaced_table(TableSetup& setup) {
   displaced_flows_.emplace(setup, "displaced_flows");
   displaced_flows_->set_expiry_handler([this](const TcpRow& row, Context& context) {
     tcp_flows_.find(row.get_key())->has_displaced_connection = row->has_displaced_connection;
-    row->has_displaced_connection = false;
-    release_flow(row.get_key(), *row, context);
+    erase_displaced_row(row, context);
   });
 }
 
@@ -331,6 +330,7 @@ void FlowTable::expire_tcp_row(const TcpRow& row, Context& context) {
   idle_index_->record_activity(key, context.get_time());
 }
 
+// Also erases the rows that are stored by `key`, so `flow` must not be a displaced one.
 void FlowTable::release_flow(const FlowKey& key, Flow flow, Context& context) {
   if (flow.has_displaced_connection) [[unlikely]] {
     if (const TcpRow displaced = displaced_flows_->find(key))

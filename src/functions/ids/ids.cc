@@ -218,9 +218,10 @@ class IntrusionDetector : public Function {
     return true;
   }
 
+  // The final matches may block a displaced `flow`, which does not own the block row of `key`.
   void finish_flow(const FlowKey& key, Flow& flow, Context& context) {
-    inspector_.finish_matches(key, flow, context, counters_.get_counters());
     inspector_.erase_rows(key, flow);
+    inspector_.finish_matches(key, flow, context, counters_.get_counters());
   }
 
   void report_fragment_overlap(const Packet& fragment, Context& context) {

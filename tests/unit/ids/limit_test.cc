@@ -346,6 +346,29 @@ TEST(IdsBufferQuotaTest, ASharedAccountEvictsTheLongestIdleFlowsFirst) {
   }
 }
 
+// Each flow displaces a reset connection, which expires while the flow is idle.
+TEST(IdsBufferQuotaTest, ASharedAccountEvictsIdleFlowsOnReusedPorts) {
+  Detector detector(make_evil_rule(),
+                    {.settings = "max_buffer_bytes = '64KiB'", .partition_count = 1});
+  for (std::uint32_t index = 0; index < 100; ++index) {
+    Connection earlier =
+        open_connection(detector, {IpAddress::from_ipv4(0x64400100 + index), 4000});
+    detector.send(earlier.make_next_segment(kOut, "", kTcpRst | kTcpAck));
+    const Connection later{earlier.local, kServer, {100'000'000, 200'000'000}};
+    later.open(detector);
+    detector.send(later.make_segment(kOut, 4, " signature"));
+  }
+  ASSERT_EQ(detector.count_rows("ids", "displaced_flows"), 100);
+  detector.advance_time(std::chrono::seconds(20));
+  ASSERT_EQ(detector.count_rows("ids", "displaced_flows"), 0);
+  const Connection connection = open_connection(detector);
+  detector.send(connection.make_segment(kOut, 4, " signature"));
+  detector.send(connection.make_segment(kOut, 0, "evil"));
+  EXPECT_EQ(detector.take_alerts(), kOneAlert);
+  detector.advance_time(std::chrono::hours(3));
+  EXPECT_EQ(detector.count_expiring_rows() + detector.count_rows("ids", "buffered_flows"), 0);
+}
+
 // No flow is idle while the account fills, so the inspected flow is then the first in its queue.
 TEST(IdsBufferQuotaTest, APacketDoesNotEvictItsOwnFlow) {
   Detector detector(make_evil_rule(),

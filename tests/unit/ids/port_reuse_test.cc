@@ -510,6 +510,24 @@ TEST(IdsHandshakeKnownIssueTest, ACopyOfAFastOpenSynAfterTheCloseRaisesNoSecondA
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alerts, (AlertCounts{{1, 1}})), "{ (1, 2) }");
 }
 
+// The block ends the displaced connection, whose incomplete body then matches.
+TEST(IdsPortReuseTest, ADropMatchOfTheDisplacedConnectionKeepsNoBlockAfterItsRuleIsRemoved) {
+  const std::string body_rule =
+      "drop http any any -> any any (file.data; content:\"MAL\"; endswith; sid:1;)\n";
+  Detector detector(body_rule);
+  Connection earlier = open_connection(detector);
+  earlier.write(detector, kOut, kGoodRequest);
+  earlier.write(detector, kIn, kResponseHead + "MAL");
+  Connection later{.initial_sequences = {300'000'000, 400'000'000}};
+  later.open(detector);
+  detector.reload_rules(body_rule + "drop tcp any any -> any 80 (sid:2;)");
+  EXPECT_FALSE(detector.send(later.make_segment(kOut, 0, kGoodRequest)).is_forwarded);
+  detector.advance_time(std::chrono::seconds(1));
+  ASSERT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}, {2, 1}}));
+  detector.reload_rules(body_rule);
+  EXPECT_TRUE(detector.send(later.make_segment(kOut, 0, kGoodRequest)).is_forwarded);
+}
+
 TEST(IdsPortReuseTest, ALateHandshakeEvictsNoConnectionThatOpenedLater) {
   Detector detector(kDropRules);
   const Connection late{.initial_sequences = {100'000'000, 200'000'000}};
