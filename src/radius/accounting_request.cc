@@ -98,6 +98,11 @@ class AttributeList {
   std::vector<Attribute> attributes_;
 };
 
+// Clients send zeros for an address or a prefix that is not assigned.
+bool is_unspecified(std::string_view address) {
+  return address.find_first_not_of('\0') == std::string_view::npos;
+}
+
 // Returns nothing for other attributes, for a placeholder, and for a prefix that has several /64s.
 std::optional<IpAddress> find_framed_address(const Attribute& attribute) {
   ByteView bytes = attribute.value;
@@ -157,20 +162,23 @@ std::uint64_t hash_attribute(std::string_view value, std::uint64_t seed = 0) {
 }
 
 SessionClient identify_client(const AttributeList& attributes) {
-  const std::string_view ipv4_address = attributes.get_string(kNasIpAddress);
+  std::string_view address = attributes.get_string(kNasIpAddress);
+  if (is_unspecified(address)) address = attributes.get_string(kNasIpv6Address);
   return {static_cast<std::uint32_t>(hash_attribute(attributes.get_string(kNasIdentifier))),
-          static_cast<std::uint32_t>(hash_attribute(
-              ipv4_address.empty() ? attributes.get_string(kNasIpv6Address) : ipv4_address))};
+          static_cast<std::uint32_t>(is_unspecified(address) ? 0 : hash_attribute(address))};
 }
 
 bool is_dual_stack(const AttributeList& attributes) {
-  const auto has_attribute = [&](std::uint8_t type) {
-    return !attributes.get_string(type).empty();
+  const auto is_ipv4 = [](const Attribute& attribute) {
+    return attribute.type == kFramedIpAddress && find_framed_address(attribute);
   };
-  return has_attribute(kFramedIpAddress) &&
-         std::ranges::any_of(
-             std::array{kFramedIpv6Prefix, kDelegatedIpv6Prefix, kFramedIpv6Address},
-             has_attribute);
+  const auto is_ipv6 = [](const Attribute& attribute) {
+    if (attribute.type == kFramedIpv6Address) return find_framed_address(attribute).has_value();
+    // A prefix of any length counts. It follows a reserved byte and its length.
+    return (attribute.type == kFramedIpv6Prefix || attribute.type == kDelegatedIpv6Prefix) &&
+           attribute.value.size() > 2 && !is_unspecified(get_text(attribute.value.subspan(2)));
+  };
+  return std::ranges::any_of(attributes, is_ipv4) && std::ranges::any_of(attributes, is_ipv6);
 }
 
 std::vector<SessionReport> make_reports(const AttributeList& attributes,

@@ -210,6 +210,16 @@ class LocalListenerTest(ClusterTest):
         rows = parse_json_lines(self.run_command("state", "--json", "--table=sessions"))
         self.assertEqual([row["key"] for row in rows], [str(address)])
 
+    def test_stop_with_only_a_prefix_ends_the_ipv4_identity(self) -> None:
+        for index in range(8):
+            address = (FIRST_ADDRESS + index).to_bytes(4)
+            for status, framed_address in ((START, address), (STOP, bytes(4))):
+                attributes = [(40, status.to_bytes(4)), (44, b"%d" % index), (1, b"alice"),
+                              (8, framed_address), (97, bytes([0, 64, 0xfd, 0, 0, 1, 0, index]))]
+                self.client.sendto(encode_attributes(attributes, 0), self.addresses[0])
+                self.client.recv(4096)
+        self.assertEqual(self.run_command("state", "--json", "--table=sessions"), "")
+
     def test_reconnect_during_an_accounting_on_keeps_its_identity(self) -> None:
         reconnect_count = 20
         for first_index in range(0, 2000, 50):

@@ -43,17 +43,29 @@ bool SessionDirectory::Assignment::is_continued_by(const Assignment& next) const
       !session_start.overlaps(next.session_start)) {
     return false;
   }
-  if (last_event.status != SessionStatus::kStop) return true;
+  if (!is_stopped()) return true;
   return has_start && next.has_start ? precedes_event(next.last_event, last_event)
                                      : !precedes_event(last_event, next.last_event);
 }
 
-// Returns whether `other` is another address of the same session and IP version.
-bool SessionDirectory::Assignment::competes_with(const Assignment& other) const {
-  return subscriber != other.subscriber &&
-         get_host_key(subscriber).is_ipv4() == get_host_key(other.subscriber).is_ipv4() &&
-         may_have_same_user(other) && !(has_start && other.has_start) &&
+// Returns whether `other` is another address of the same session.
+bool SessionDirectory::Assignment::has_same_session(const Assignment& other) const {
+  const bool has_other_start =
+      has_start && other.has_start && (start_hash == 0 || start_hash != other.start_hash);
+  return subscriber != other.subscriber && may_have_same_user(other) && !has_other_start &&
          session_start.overlaps(other.session_start);
+}
+
+// A session keeps both IP versions, and all addresses of its Start, at the same time.
+bool SessionDirectory::Assignment::may_be_replaced_by(const Assignment& other) const {
+  return get_host_key(subscriber).is_ipv4() == get_host_key(other.subscriber).is_ipv4() &&
+         !(has_start && other.has_start);
+}
+
+// Returns whether a report of either address can end the other. A Stop ends each of its session's.
+bool SessionDirectory::Assignment::competes_with(const Assignment& other) const {
+  return has_same_session(other) &&
+         (may_be_replaced_by(other) || is_stopped() || other.is_stopped());
 }
 
 void SessionDirectory::Assignment::merge_assignment(const Assignment& next) {
@@ -63,6 +75,7 @@ void SessionDirectory::Assignment::merge_assignment(const Assignment& next) {
                          std::bit_or{});
   client.name_hash |= next.client.name_hash;
   client.address_hash |= next.client.address_hash;
+  if (!has_start) start_hash = next.start_hash;
   has_start |= next.has_start;
   if (!replaces_event(next.last_event, last_event)) return;
   last_event = next.last_event;
@@ -71,8 +84,10 @@ void SessionDirectory::Assignment::merge_assignment(const Assignment& next) {
 
 std::optional<AddressChange> SessionDirectory::Assignment::find_change(
     const Assignment& other) const {
+  const bool needs_stop = !may_be_replaced_by(other);
+  if (needs_stop && (is_stopped() || !other.is_stopped())) return std::nullopt;
   AddressChange change{.event = other.last_event,
-                       .is_exclusive = is_exclusive && other.is_exclusive};
+                       .is_exclusive = needs_stop || (is_exclusive && other.is_exclusive)};
   if (!may_follow_event(change, last_event)) return std::nullopt;
   change.is_certain =
       SessionHistory::have_common_attribute(identity_hashes, other.identity_hashes) &&
@@ -93,28 +108,51 @@ std::vector<SessionDirectory::StoredAssignment> SessionDirectory::list_assignmen
   return known;
 }
 
+// The address's history has then applied that Stop, and recognizes a reconnect by its datagram.
+bool SessionDirectory::is_named_by_stop(const Assignment& assignment, const Assignment& stopped,
+                                        const std::vector<StoredAssignment>& known) {
+  return stopped.is_stopped() && std::ranges::any_of(known, [&](const Assignment& other) {
+           return other.subscriber == assignment.subscriber && other.is_stopped() &&
+                  other.last_event.listener_time == stopped.last_event.listener_time;
+         });
+}
+
 bool SessionDirectory::store_assignment(std::uint64_t session_id, const Assignment& assignment,
                                         const Key* key, const std::vector<StoredAssignment>& known,
                                         Time now) {
-  const bool is_stopped = assignment.last_event.status == SessionStatus::kStop;
   const Time short_deadline = now + SessionHistory::kRetention;
   Key unused_key{session_id};
   for (const StoredAssignment& other : known) {
     unused_key.index = std::max(unused_key.index, other.key.index + 1);
     if (other.subscriber == assignment.subscriber ||
-        (is_stopped && other.competes_with(assignment)))
+        (assignment.is_stopped() && other.competes_with(assignment)))
       assignments_.find(other.key).set_deadline(std::min(other.deadline, short_deadline));
   }
   const bool needs_eviction = key == nullptr && known.size() >= kMaxAssignmentCount;
   if (needs_eviction)
     assignments_.find(std::ranges::min(known, {}, &StoredAssignment::deadline).key).erase();
-  // Half of the table is reserved for recent reports, which a late one may still contradict.
-  const bool is_half_full = assignments_.get_row_count() > max_row_count_ / 2;
+  const Time deadline = assignment.is_stopped() ? short_deadline : get_idle_deadline(now);
   const auto row = assignments_.find_or_insert(key != nullptr ? *key : unused_key);
   if (!row) return false;
   *row = assignment;
-  row.set_deadline(is_stopped || is_half_full ? short_deadline : now + kIdleTimeout);
+  row.set_deadline(deadline);
   return !needs_eviction;
+}
+
+// Half of the table is reserved for recent reports, which a late one may still contradict.
+Time SessionDirectory::get_idle_deadline(Time now) const {
+  const bool is_half_full = assignments_.get_row_count() > max_row_count_ / 2;
+  return now + (is_half_full ? SessionHistory::kRetention : kIdleTimeout);
+}
+
+// The Stop of a session whose Start is known causes no search, so it needs their rows.
+void SessionDirectory::retain_omitted_addresses(const Assignment& assignment,
+                                                const std::vector<StoredAssignment>& known,
+                                                Time now) {
+  for (const StoredAssignment& other : known) {
+    if (other.has_same_session(assignment) && !other.competes_with(assignment))
+      assignments_.find(other.key).set_deadline(std::max(other.deadline, get_idle_deadline(now)));
+  }
 }
 
 void SessionDirectory::add_claim(const SessionReport& report, const AddressClaim& claim,
@@ -128,11 +166,13 @@ void SessionDirectory::add_claim(const SessionReport& report, const AddressClaim
                  .identity_hashes = SessionHistory::hash_identity(report.identity),
                  .has_start = claim.event.status == SessionStatus::kStart,
                  .is_exclusive = claim.is_exclusive};
+  if (own.has_start) own.start_hash = static_cast<std::uint16_t>(report.request_hash >> 48U) | 1U;
   const std::vector<StoredAssignment> known = list_assignments(report.session_id);
   const auto previous = std::ranges::find_if(
       known, [&](const Assignment& other) { return other.is_continued_by(own); });
   const bool is_known = previous != known.end();
   if (is_known) own.merge_assignment(std::exchange(own, *previous));
+  if (!report.is_dual_stack) retain_omitted_addresses(own, known, context.get_time());
   const bool is_stored = store_assignment(
       report.session_id, own, is_known ? &previous->key : nullptr, known, context.get_time());
 
@@ -145,8 +185,11 @@ void SessionDirectory::add_claim(const SessionReport& report, const AddressClaim
   }
   std::vector<SessionFollowUp> follow_ups;
   std::optional<AddressChange> own_change;
-  bool needs_search = claim.may_have_moved && is_stored && !own.has_start &&
-                      get_earliest_repeated_time(event_report) <= own.first_event_time;
+  const bool is_stop_without_ipv4 = claim.event.status == SessionStatus::kStop &&
+                                    !report.subscriber.is_ipv4() && !report.is_dual_stack;
+  const bool may_be_first = get_earliest_repeated_time(event_report) <= own.first_event_time;
+  bool needs_search = is_stored && !own.has_start &&
+                      (is_stop_without_ipv4 || (claim.may_have_moved && may_be_first));
   for (auto other = known.begin(); other != known.end(); ++other) {
     // The directory has then seen the session from its start.
     if (other->has_start && other->may_have_same_user(own) &&
@@ -162,8 +205,14 @@ void SessionDirectory::add_claim(const SessionReport& report, const AddressClaim
       }
       continue;
     }
+    if (!own.may_be_replaced_by(*other) &&
+        (is_named_by_stop(own, *other, known) || is_named_by_stop(*other, own, known))) {
+      continue;
+    }
     if (const auto change = own.find_change(*other); change && (!own_change || change->is_certain))
       own_change = change;
+    // Such a request has its own report for the other IP version.
+    if (report.is_dual_stack && own.is_stopped() && !other->may_be_replaced_by(own)) continue;
     const bool has_reconnect = std::any_of(known.begin(), other, [&](const Assignment& newer) {
       return newer.subscriber == other->subscriber && newer.may_have_same_user(*other);
     });

@@ -40,11 +40,14 @@ class SessionDirectory {
     SessionClient client;
     SessionHistory::IdentityHashes identity_hashes{};
     bool has_start = false;
-    bool is_exclusive = false;  // See SessionReport::is_exclusive.
-    std::array<std::uint8_t, 2> padding{};
+    bool is_exclusive = false;     // See SessionReport::is_exclusive.
+    std::uint16_t start_hash = 0;  // Equal for the addresses of one Start. 0 if it is unknown.
 
+    bool is_stopped() const { return last_event.status == SessionStatus::kStop; }
     bool may_have_same_user(const Assignment& other) const;
     bool is_continued_by(const Assignment& next) const;
+    bool has_same_session(const Assignment& other) const;
+    bool may_be_replaced_by(const Assignment& other) const;
     bool competes_with(const Assignment& other) const;
     void merge_assignment(const Assignment& next);
     // Returns nothing unless `other` shows that the session may have left `subscriber`.
@@ -58,9 +61,15 @@ class SessionDirectory {
 
   // Newest first.
   std::vector<StoredAssignment> list_assignments(std::uint64_t session_id);
+  // Returns whether the Stop of `stopped` also had the address of `assignment`.
+  static bool is_named_by_stop(const Assignment& assignment, const Assignment& stopped,
+                               const std::vector<StoredAssignment>& known);
   // Adds a row if `key` is null. Returns false if there was no room, or only after an eviction.
   bool store_assignment(std::uint64_t session_id, const Assignment& assignment, const Key* key,
                         const std::vector<StoredAssignment>& known, Time now);
+  void retain_omitted_addresses(const Assignment& assignment,
+                                const std::vector<StoredAssignment>& known, Time now);
+  Time get_idle_deadline(Time now) const;
 
   std::uint32_t max_row_count_;
   Table<Key, Assignment> assignments_;

@@ -251,10 +251,10 @@ void SessionTable::report_overtaken_stop(const SessionReport& report, Context& c
 void SessionTable::report_overtaken_change(const SessionReport& report, Context& context) const {
   const auto* change = std::get_if<AddressChange>(&report.step);
   const HostId subscriber = get_host_id(report.subscriber);
-  if (change == nullptr || change->is_withdrawn ||
-      !read_history(subscriber).is_stopped_after(report)) {
-    return;
-  }
+  if (change == nullptr || change->is_withdrawn) return;
+  if (change->is_certain && change->event.status == SessionStatus::kStop)
+    report_overtaken_stop(report, context);
+  if (!read_history(subscriber).is_stopped_after(report)) return;
   emit_session_event("late_stop", subscriber, report.identity, context,
                      find_late_change_time(report, /*is_handover=*/false, context.get_time()));
 }

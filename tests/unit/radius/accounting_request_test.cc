@@ -52,6 +52,32 @@ TEST(AccountingRequestTest, PadsAShortenedIpv6PrefixWithZeros) {
   EXPECT_EQ(parse_report({{97, std::string{0, 64, 0x20, 1}}}).subscriber, *parse_address("2001::"));
 }
 
+TEST(AccountingRequestTest, PlaceholderMakesNoRequestDualStack) {
+  const std::string prefix{0, 56, 0x20, 1};
+  const std::string zeros(16, '\0');
+  for (const std::uint8_t type : {97, 123}) {
+    EXPECT_TRUE(parse_report({{type, prefix}}).is_dual_stack);
+    EXPECT_FALSE(parse_report({{type, std::string{0, 64} + zeros}}).is_dual_stack);
+    EXPECT_FALSE(parse_report({{type, std::string{0, 0}}}).is_dual_stack);
+  }
+  EXPECT_FALSE(parse_report({{168, zeros}}).is_dual_stack);
+  for (const std::uint32_t address : {0U, 0xfffffffeU, 0xffffffffU}) {
+    const Bytes packet = encode_request({{40, encode_integer(3)},
+                                         {44, "session"},
+                                         {8, encode_integer(address)},
+                                         {97, std::string{0, 64, 0x20, 1}}});
+    EXPECT_FALSE(parse_request(packet).value().reports.at(0).is_dual_stack) << address;
+  }
+}
+
+TEST(AccountingRequestTest, PlaceholderIsNoAddressOfTheClient) {
+  const Attributes::value_type placeholder{4, encode_integer(0)};
+  EXPECT_EQ(parse_report({placeholder, {95, std::string(16, '\0')}}).client.address_hash, 0);
+  EXPECT_TRUE(
+      parse_report({placeholder, {95, std::string(16, 'a')}})
+          .client.differs_from(parse_report({placeholder, {95, std::string(16, 'b')}}).client));
+}
+
 TEST(AccountingRequestTest, IgnoresPaddingAndRefusesAnyAlteredByte) {
   Bytes packet = make_request({});
   const std::size_t length = packet.size();

@@ -35,6 +35,10 @@ class AddressChangeTest : public testing::Test, public AccountingChain {
 
   void report_prefixes(RequestFields fields, std::vector<char> prefix_indexes) {
     fields.has_address = false;
+    report_dual_stack(std::move(fields), std::move(prefix_indexes));
+  }
+
+  void report_dual_stack(RequestFields fields, std::vector<char> prefix_indexes) {
     fields.prefix_indexes = std::move(prefix_indexes);
     fields.plans = {"premium"};
     for (const SessionReport& report : make_reports(fields)) harness.report_session(report);
@@ -367,9 +371,7 @@ TEST_F(AddressChangeTest, SearchForAForeignPrefixSparesAnotherPrefixOfTheSameReq
   EXPECT_THAT(list_keys(*this, "sessions"), ElementsAre("fd00:0:0:1::/64"));
 }
 
-class AddressChangeKnownIssueTest : public AddressChangeTest {};
-
-TEST_F(AddressChangeKnownIssueTest, StopWithAPlaceholderAndAPrefixEndsTheIpv4Identity) {
+TEST_F(AddressChangeTest, StopWithAPlaceholderAndAPrefixEndsTheIpv4Identity) {
   send_request({.status = kStart, .user = "alice", .timestamp = 0, .has_ipv6_prefix = true});
   ASSERT_EQ(look_up_user(), "alice");
   advance_to(4);
@@ -382,8 +384,116 @@ TEST_F(AddressChangeKnownIssueTest, StopWithAPlaceholderAndAPrefixEndsTheIpv4Ide
     harness.report_session(report);
   }
   const std::string user = look_up_user();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(user, ""), "alice");
+  EXPECT_EQ(user, "");
 }
+
+TEST_F(AddressChangeTest, StopWithOneAddressEndsAllAddressesOfItsStart) {
+  for (const bool has_ipv4_address : {true, false}) {
+    const int base = has_ipv4_address ? 0 : 100;
+    advance_to(base);
+    report_dual_stack({kStart, "alice", base}, {1, 2});
+    ASSERT_EQ(list_keys(*this, "assigned_plans").size(), 3);
+    advance_to(base + 4);
+    const RequestFields stop{kStop, "alice", base + 4, 4};
+    if (has_ipv4_address) {
+      send_request(stop);
+    } else {
+      report_prefixes(stop, {1});
+    }
+    EXPECT_THAT(list_keys(*this, "sessions"), ElementsAre()) << has_ipv4_address;
+    EXPECT_THAT(list_keys(*this, "assigned_plans"), ElementsAre()) << has_ipv4_address;
+  }
+}
+
+TEST_F(AddressChangeTest, StopWithOnlyAPrefixEndsTheIdentityOfAStartThatItOvertook) {
+  advance_to(4);
+  report_prefixes({kStop, "alice", 4, 4}, {1});
+  report_dual_stack({kStart, "alice", 0}, {1});
+  EXPECT_EQ(look_up_user(), "");
+  EXPECT_EQ(get_plan(), "");
+}
+
+TEST_F(AddressChangeTest, StopWithOnlyAPrefixInTheSecondOfAnUpdateEndsTheIpv4Identity) {
+  report_dual_stack({kInterim, "alice", 0, 100}, {1});
+  report_prefixes({kStop, "alice", 0, 100}, {1});
+  EXPECT_EQ(look_up_user(), "");
+}
+
+TEST_F(AddressChangeTest, StopWithOnlyAPrefixFindsASessionThatTheDirectoryHasForgotten) {
+  report_dual_stack({kStart, "alice", 0}, {1});
+  advance_to(90'000);
+  ASSERT_EQ(harness.count_rows("nat", "session_directory"), 0);
+  report_prefixes({kStop, "alice", 90'000, 90'000}, {1});
+  EXPECT_EQ(look_up_user(), "");
+}
+
+TEST_F(AddressChangeTest, StopWithOnlyAPrefixEndsAnIpv4AddressThatUpdatesOmittedForADay) {
+  report_dual_stack({kStart, "alice", 0}, {1});
+  advance_to(50'000);
+  report_prefixes({kInterim, "alice", 50'000, 50'000}, {1});
+  ASSERT_THAT(list_keys(*this, "sessions"), testing::Contains("100.64.0.7"));
+  advance_to(100'000);
+  report_prefixes({kStop, "alice", 100'000, 100'000}, {1});
+  EXPECT_EQ(look_up_user(), "");
+}
+
+TEST_F(AddressChangeTest, StopWithOnlyAForeignPrefixEndsTheIpv4Identity) {
+  send_request({kStart, "alice", 0});
+  advance_to(4);
+  report_foreign_prefix({kStop, "alice", 4, 4});
+  EXPECT_EQ(look_up_user(), "");
+}
+
+TEST_F(AddressChangeTest, LateStopWithOnlyAPrefixDatesTheEndOfADisplacedIpv4Identity) {
+  report_dual_stack({kStart, "alice", 0}, {1});
+  advance_to(10);
+  send_request({kStart, "bob", 10});
+  harness.take_events();
+  report_prefixes({kStop, "alice", 4, 4}, {1});
+  EXPECT_THAT(harness.take_events(), testing::Contains(testing::Truly([](const Json& event) {
+                return event.value("action", "") == "late_stop" &&
+                       event["subscriber_ip"] == "100.64.0.7";
+              })));
+  EXPECT_EQ(look_up_user(), "bob");
+}
+
+TEST_F(AddressChangeTest, StopOfAnIpv6SessionSparesAnIpv4SessionWithItsIdAndAnotherStart) {
+  send_request({kStart, "alice", 0});
+  report_prefixes({kStart, "alice", 0}, {1});
+  advance_to(4);
+  report_prefixes({kStop, "alice", 4, 4}, {1});
+  EXPECT_EQ(look_up_user(), "alice");
+}
+
+TEST_F(AddressChangeTest, RepeatedStopWithOnlyAPrefixSparesAnUndatedReconnect) {
+  report_dual_stack({.user = "alice", .address_offset = 1}, {1});
+  advance_to(4);
+  report_prefixes({kStop, "alice", {}, 4}, {1});
+  report_dual_stack({kStart, "alice"}, {2});
+  advance_to(8);
+  report_prefixes({kStop, "alice", {}, 4}, {1});
+  EXPECT_EQ(look_up_user(), "alice");
+}
+
+TEST_F(AddressChangeTest, UndatedReconnectWithBothAddressesKeepsItsIdentities) {
+  for (const bool has_address : {true, false}) {
+    const int base = has_address ? 0 : 100;
+    const char* user = has_address ? "alice" : "bob";
+    advance_to(base);
+    report_dual_stack({kStart, user, {}, {}, 0}, {1});
+    advance_to(base + 4);
+    report_dual_stack({kStop, user, {}, 4, 0, "", {}, "gateway", has_address},
+                      has_address ? std::vector<char>{1} : std::vector<char>{});
+    advance_to(base + 8);
+    report_dual_stack({.user = user, .delay = 0, .identifier = 1}, {1});
+    EXPECT_EQ(list_keys(*this, "sessions").size(), 2) << has_address;
+    advance_to(base + 12);
+    report_prefixes({kStop, user, {}, 4, 0}, {1});
+    EXPECT_THAT(list_keys(*this, "sessions"), ElementsAre()) << has_address;
+  }
+}
+
+class AddressChangeKnownIssueTest : public AddressChangeTest {};
 
 // The previous session's Start is lost, and its update is late. That equals a punctual move.
 TEST_F(AddressChangeKnownIssueTest, UndatedUpdateOfThePreviousSessionSparesAReconnect) {
