@@ -4,7 +4,5 @@
   And the prefix of an older version kept an open response from joining.
 - **Cause:** An open response joined only when a range lacked earlier bytes, and then counted as the newest version.
 - **Fix:** Before any response joins a file, the open ones do, by ascending flow ID.
-- **Remaining:** Above 256 flows of a subscriber, only a range that lacks earlier bytes searches for them, which protects the step budget.
-  Two open responses join in the order of their connections, not of their requests.
+- **Replaced:** That order [caused two regressions](old-response-erases-new-version.md), and applied only up to 256 flows of a subscriber.
 - **Test:** `IdsFileRangeTest.AStalledResponseDoesNotReplaceANewerVersion`, `AnOpenResponseReplacesTheLongerPrefixOfAnOlderVersion`.
-- **Cost:** Each range and each interrupted response visits up to 256 flows.

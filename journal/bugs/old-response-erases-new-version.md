@@ -1,7 +1,29 @@
-# An old version of a file erases a newer one
+# An old version of a file erased a newer one
 
-**Open.** **Found by** an independent model-run test of 57023be. No fix was tried.
+- **Found:** An independent model-run test of 57023be. A blocked file arrived if a stalled old response continued after the first range, or if the
+  newer version was reset on an older connection. Regressions of c514031.
+- **Cause:** The latest bytes to join a file counted as its newest version. c514031 tried to make that true by joining all open responses
+  first, by flow ID. But a joined response can continue, and a keep-alive connection's ID is older than its response.
+- **Fix:** Each response stores when its head passed, and `FileSources` records which response delivered which offsets. No response
+  replaces or discards the bytes of a later one, or discards those with its own ETag. The order of joining then does not matter, so the ordering by flow ID is gone.
+- **The limit of 256 flows** is gone too. A `200` response marks its stored file, so a range without a gap searches only after such a mark.
+- **On the way:** Joining the newer version's later bytes to an outdated response dropped harmless old versions that share the gap's bytes,
+  in 14 of 2,932 random orders with ETags. Such a match is now only recorded.
+- **Measured:** 12,000 random orders of two downloads on real processes, with the file replaced between their starts or unchanged:
 
-- **Symptom:** A blocked file arrives if a stalled old response continues after the first range, or the newer one is reset on an older connection. Regressions of c514031.
-- **Cause:** By reading: a range from offset 0 joins a stalled response, and `report_responses` orders by flow ID.
-- **Test:** None yet.
+  | Blocked version | ETags | Orders | Missed before | Missed now | False drops before | False drops now |
+  | --- | --- | --- | --- | --- | --- | --- |
+  | The newer | Yes | 2,932 | 359 | 0 | 0 | 0 |
+  | The newer | No | 3,086 | 430 | 177 | 10 | 9 |
+  | The older | Yes | 1,472 | 68 | 70 | 0 | 0 |
+  | The older | No | 1,492 | 38 | 40 | 15 | 14 |
+  | The only one | None or one | 2,074 | 0 | 0 | | |
+  | The only one | Two at one address | 944 | 210 | 163 | | |
+
+- **Open:** A file stores one byte per offset, so the ranges of a replaced version that are still in flight are not joined
+  (`IdsFileRangeKnownIssueTest.AStalledRangeIsJoinedWithItsOwnReplacedVersion`). Storing both versions was not tried.
+  [Without ETags](ids-file-versions-joined.md), bytes that overlap nothing have no known version.
+- **Test:** `IdsFileRangeTest.AStalledResponseThatContinuesErasesNoNewerVersion`, `AStalledRangeThatFillsAGapErasesNoNewerVersion`,
+  `ANewerVersionOnAnOlderConnectionReplacesAStalledResponse`, `AnOpenResponseReplacesAnOlderVersionAmongManyFlows` and
+  `AStalledResponseWithAnOlderEtagIsNotDroppedForANewerVersion`.
+- **Cost:** An incomplete response takes 28 more bytes and one lookup, and a partial file 40 bytes for each of up to 256 ranges.

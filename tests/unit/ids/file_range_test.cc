@@ -565,6 +565,100 @@ TEST(IdsFileRangeTest, AnOpenResponseReplacesTheLongerPrefixOfAnOlderVersion) {
   EXPECT_FALSE(client.fetch_range(kRangeFile, 10, 22));
 }
 
+// The old version has the first `shared_size` bytes of the new one.
+TEST(IdsFileRangeTest, AStalledResponseThatContinuesErasesNoNewerVersion) {
+  for (const bool has_etags : {false, true}) {
+    for (const std::size_t shared_size : {0, 3, 8}) {
+      for (const std::size_t end : {6, 12, 22}) {
+        SCOPED_TRACE(fmt::format("{} {} {}", has_etags, shared_size, end));
+        std::string old_file = kRangeFile.substr(0, shared_size);
+        old_file.resize(kRangeFile.size(), '-');
+        Detector detector(kRangeDropRule);
+        RangeClient client{.detector = detector, .headers = has_etags ? "ETag: \"1\"\r\n" : ""};
+        Connection stalled = client.start_response(old_file, 3);
+        if (has_etags) client.headers = "ETag: \"2\"\r\n";
+        EXPECT_TRUE(client.fetch_range(kRangeFile, 0, 4) && client.fetch_range(kRangeFile, 4, 8));
+        detector.fail_over();
+        EXPECT_TRUE(detector.send(stalled.make_next_segment(kIn, old_file.substr(3, end - 3)))
+                        .is_forwarded);
+        EXPECT_FALSE(client.fetch_range(kRangeFile, 8, 22));
+      }
+    }
+  }
+}
+
+TEST(IdsFileRangeTest, AStalledRangeThatFillsAGapErasesNoNewerVersion) {
+  for (const std::size_t shared_size : {0, 3, 8}) {
+    for (const std::size_t segment_size : {1, 100}) {
+      std::string old_file = kRangeFile.substr(0, shared_size);
+      old_file.resize(kRangeFile.size(), '-');
+      // Only its ETag shows that a response without a differing byte is of the old version.
+      const bool has_etags = shared_size == 8;
+      Detector detector(kRangeDropRule);
+      RangeClient client{.detector = detector, .headers = has_etags ? "ETag: \"1\"\r\n" : ""};
+      Connection stalled = client.send_request();
+      const std::string response = client.make_response(old_file, 0, 13);
+      stalled.write(detector, kIn, response.substr(0, response.size() - 10));
+      if (has_etags) client.headers = "ETag: \"2\"\r\n";
+      EXPECT_TRUE(client.fetch_range(kRangeFile, 0, 8) && client.fetch_range(kRangeFile, 14, 22));
+      stalled.write(detector, kIn, response.substr(response.size() - 10), segment_size);
+      EXPECT_FALSE(client.fetch_range(kRangeFile, 8, 14)) << shared_size << " " << segment_size;
+    }
+  }
+}
+
+// The harmless old version has the bytes of the gap, but its client has not requested the new tail.
+TEST(IdsFileRangeTest, AStalledResponseWithAnOlderEtagIsNotDroppedForANewerVersion) {
+  const std::string harmless = "....evil sister.......";
+  Detector detector(kRangeDropRule);
+  RangeClient client{.detector = detector, .headers = "ETag: \"1\"\r\n"};
+  Connection stalled = client.start_response(harmless, 3);
+  client.headers = "ETag: \"2\"\r\n";
+  EXPECT_TRUE(client.fetch_range(kRangeFile, 10, 22));
+  for (const std::string& bytes : {harmless.substr(3, 7), harmless.substr(10)}) {
+    EXPECT_TRUE(detector.send(stalled.make_next_segment(kIn, bytes)).is_forwarded);
+  }
+  EXPECT_FALSE(client.fetch_range(kRangeFile, 0, 10));
+}
+
+TEST(IdsFileRangeKnownIssueTest, AStalledRangeIsJoinedWithItsOwnReplacedVersion) {
+  Detector detector(kRangeDropRule);
+  RangeClient client{.detector = detector, .headers = "ETag: \"1\"\r\n"};
+  EXPECT_TRUE(client.fetch_range(kRangeFile, 0, 10));
+  Connection stalled = client.send_request();
+  const std::string response = client.make_response(kRangeFile, 10, 22);
+  stalled.write(detector, kIn, response.substr(0, response.size() - 10));
+  client.headers = "ETag: \"2\"\r\n";
+  EXPECT_TRUE(client.fetch_range(std::string(22, '-'), 0, 10));
+  const HarnessInput tail = stalled.make_next_segment(kIn, kRangeFile.substr(12));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(detector.send(tail).is_forwarded), "is_forwarded");
+}
+
+TEST(IdsFileRangeTest, ANewerVersionOnAnOlderConnectionReplacesAStalledResponse) {
+  for (const bool is_reset : {false, true}) {
+    Detector detector(kRangeDropRule);
+    RangeClient client{detector};
+    Connection keep_alive = client.send_request();
+    client.start_response(std::string(22, '-'), 6);
+    keep_alive.write(detector, kIn, kWholeFileHead + kRangeFile.substr(0, 8));
+    if (is_reset) detector.send(keep_alive.make_next_segment(kOut, "", kTcpRst | kTcpAck));
+    EXPECT_TRUE(client.fetch_range(kRangeFile, 14, 22));
+    EXPECT_FALSE(client.fetch_range(kRangeFile, 8, 14)) << is_reset;
+  }
+}
+
+TEST(IdsFileRangeTest, AnOpenResponseReplacesAnOlderVersionAmongManyFlows) {
+  Detector detector(kRangeDropRule);
+  for (std::uint16_t port = 10000; port < 10300; ++port) {
+    open_connection(detector, {kClient.address, port});
+  }
+  RangeClient client{detector};
+  EXPECT_TRUE(client.fetch_range(std::string(22, '-'), 0, 10));
+  EXPECT_TRUE(client.fetch_range(std::string(22, '-'), 10, 15));
+  client.start_response(kRangeFile, 10);
+  EXPECT_FALSE(client.fetch_range(kRangeFile, 10, 22));
+}
+
 const std::string kRangePassRules =
     kRangeDropRule + "\npass http any any -> any any (file.data; content:\"OK\"; sid:2;)";
 

@@ -41,8 +41,12 @@ void BodyInspector::start_body(std::uint32_t stream_id, HttpMessage& message,
                        .coding = get_body_coding(message.get_headers()),
                        .is_multipart = message.is_multipart_request(),
                        .is_partial = is_partial_response(message)};
-  if (body.is_partial && range_handler_ != nullptr) start_range(message);
+  const bool may_join_file = range_handler_ != nullptr && !stream_.is_to_server();
+  if (may_join_file) start_response(message, body, part.is_last);
   if (!add_body(body, part.is_last)) return;
+  if (may_join_file) {
+    stream_.response_starts.push_back({stream_id, stream_.get_inspection().counters.payload_bytes});
+  }
   if (stream_id == 0 && (message.is_chunked() || body.coding != ContentCoding::kIdentity) &&
       transactions_.get_rules(Application::kHttp).has_raw_body_rules) {
     add_body({.head_size = body.head_size, .is_raw = true}, part.is_last);
@@ -111,6 +115,9 @@ void BodyInspector::inspect_part(BodyPart part) {
       std::erase_if(stream_.byterange_cursors, [&](const ByterangeCursor& cursor) {
         return cursor.stream_id == body_->stream_id;
       });
+      std::erase_if(stream_.response_starts, [&](const ResponseStart& start) {
+        return start.stream_id == body_->stream_id;
+      });
     }
     stream_.erase_log(body_->log);
     stream_.bodies.erase(stream_.bodies.begin() + (body_ - stream_.bodies.data()));
@@ -160,14 +167,22 @@ bool BodyInspector::is_partial_response(const HttpMessage& message) const {
           content->range.end < std::min(content->file_size, settings_.body_depth));
 }
 
-// The client may have the earlier bytes from a 200 response that is still open.
-void BodyInspector::start_range(const HttpMessage& response) {
+// The client may have the bytes before a range from a 200 response that is still open.
+void BodyInspector::start_response(const HttpMessage& response, const BodyState& body,
+                                   bool is_complete) {
+  if (is_complete && !body.is_partial) return;
   const std::uint64_t url_hash = hash_request_url(response.get_request_details());
   if (url_hash == 0) return;
+  if (!body.is_partial) return range_handler_->record_open_response(url_hash);
   const std::optional<ContentRange> content = response.find_content_range();
   const Position offset = content ? content->range.begin : settings_.body_depth;
-  range_handler_->join_open_responses(url_hash, offset, UINT64_MAX);
-  keep_partial_files(url_hash);
+  keep_partial_files(range_handler_->join_open_responses(url_hash, offset));
+}
+
+std::uint64_t BodyInspector::find_response_ordinal(std::uint32_t stream_id) const {
+  const auto start =
+      std::ranges::find(stream_.response_starts, stream_id, &ResponseStart::stream_id);
+  return start != stream_.response_starts.end() ? start->ordinal : 0;
 }
 
 void BodyInspector::report_part(RangePart part) {
@@ -175,6 +190,7 @@ void BodyInspector::report_part(RangePart part) {
   part.server = stream_.get_inspection().packet.is_outbound() ? owner.key.local_address
                                                               : owner.key.remote_address;
   part.flow_id = owner.allocation.id;
+  part.ordinal = find_response_ordinal(body_->stream_id);
   range_handler_->inspect_part(part);
 }
 
@@ -210,8 +226,6 @@ void BodyInspector::report_range(const BodyPart& part, std::size_t first_match_i
     body_->is_partial = true;
     range_part.offset = content->range.begin;
     range_part.bytes = encoded_bytes_.append(part.bytes);
-    range_handler_->join_open_responses(hash_request_url(message_->get_request_details()),
-                                        range_part.offset, stream_.get_owner().allocation.id);
   }
   report_part(range_part);
 }
@@ -256,17 +270,18 @@ void BodyInspector::report_byteranges(const BodyPart& part, std::size_t first_ma
   cursor->body_offset += std::ssize(encoded_bytes_) - std::ssize(rest);
 }
 
-void BodyInspector::keep_partial_files(std::optional<std::uint64_t> url_hash) {
+void BodyInspector::keep_partial_files(std::optional<ResponseFilter> filter) {
   for (BodyState& body : stream_.bodies) {
     if (body.is_raw || body.is_partial ||
-        (url_hash &&
-         *url_hash !=
-             hash_request_url(RequestList(stream_.requests).find_details(body.stream_id)))) {
+        (filter &&
+         (find_response_ordinal(body.stream_id) < filter->min_ordinal ||
+          filter->url_hash !=
+              hash_request_url(RequestList(stream_.requests).find_details(body.stream_id))))) {
       continue;
     }
     body_ = &body;
     message_ = nullptr;
-    if (url_hash && get_stored_range().is_empty()) {
+    if (filter && get_stored_range().is_empty()) {
       body.is_partial = load_message() != nullptr && message_->find_content_range().has_value();
     } else {
       report_range({.is_interrupted = true}, matcher_.get_matches().size());

@@ -35,18 +35,27 @@ struct RangePart {
   std::size_t first_match_index = 0;  // The Matcher's later matches are those of `bytes`.
   IpAddress server;
   std::uint64_t flow_id = 0;
+  std::uint64_t ordinal = 0;  // See ResponseStart.
 
   Range get_range() const { return {offset, offset + std::ssize(bytes)}; }
+};
+
+struct ResponseFilter {
+  std::uint64_t url_hash = 0;
+  std::uint64_t min_ordinal = 0;  // See ResponseStart.
 };
 
 class RangeHandler {
  public:
   virtual ~RangeHandler() = default;
 
-  // Precedes the first part of a response at `offset`, so that a file's versions join in the order
-  // of their responses. Applies to the other flows whose ID is at most `max_flow_id`.
-  virtual void join_open_responses(std::uint64_t url_hash, Position offset,
-                                   std::uint64_t max_flow_id) = 0;
+  // For the start of a response that is not partial, and continues in later packets.
+  virtual void record_open_response(std::uint64_t url_hash) = 0;
+
+  // Precedes the first part of a range at `offset`. Joins the open responses of other flows that it
+  // needs, and returns the filter that selects those of the inspected flow.
+  virtual ResponseFilter join_open_responses(std::uint64_t url_hash, Position offset) = 0;
+
   virtual void inspect_part(const RangePart& part) = 0;
 };
 
@@ -71,8 +80,7 @@ class BodyInspector {
   void continue_body(std::uint32_t stream_id, const BodyPart& part);
 
   // Passes the bytes of the incomplete responses to the RangeHandler. They may still continue.
-  // `url_hash` selects those for one URL.
-  void keep_partial_files(std::optional<std::uint64_t> url_hash = std::nullopt);
+  void keep_partial_files(std::optional<ResponseFilter> filter = std::nullopt);
 
  private:
   BodyState* find_body(std::uint32_t stream_id, bool is_raw);
@@ -81,7 +89,8 @@ class BodyInspector {
   void inspect_part(BodyPart part);
   bool match_part(BodyPart& part);
   bool is_partial_response(const HttpMessage& message) const;
-  void start_range(const HttpMessage& response);
+  void start_response(const HttpMessage& response, const BodyState& body, bool is_complete);
+  std::uint64_t find_response_ordinal(std::uint32_t stream_id) const;
   void report_part(RangePart part);
   void report_range(const BodyPart& part, std::size_t first_match_index);
   void report_byteranges(const BodyPart& part, std::size_t first_match_index);

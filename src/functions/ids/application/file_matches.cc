@@ -184,6 +184,12 @@ void FileMatches::record_matches(std::optional<Position> gap_offset) {
   }
 }
 
+// They are the last ones, since replay_matches inserts before the part's own.
+void FileMatches::remove_later_matches() {
+  std::vector<Match>& matches = matcher_.get_matches();
+  matches.resize(matches.size() - later_rule_hashes_.size());
+}
+
 void FileMatches::add_record(const Rule& rule, bool passes_tests,
                              std::optional<Position> gap_offset) {
   // After a drop, the client may request only the bytes of the gap.

@@ -60,6 +60,9 @@ class FileMatches {
   // bytes to the prefix, and is then its first new offset.
   void record_matches(std::optional<Position> gap_offset);
 
+  // Removes the part's matches that end after it. Their records stay.
+  void remove_later_matches();
+
  private:
   struct Record {
     std::uint64_t rule_hash = 0;

@@ -11,12 +11,12 @@ namespace {
 
 constexpr std::size_t kMaxValidatorCount = 16;
 
+}  // namespace
+
 std::uint64_t hash_header_value(const HttpMessage& response, std::string_view name) {
   const std::optional<std::string_view> value = response.get_headers().find_value(name);
   return value ? XXH3_64bits(value->data(), value->size()) : 0;
 }
-
-}  // namespace
 
 VersionChange FileValidators::add_response(const BufferOwner& owner, const IpAddress& server,
                                            const HttpMessage& response) {

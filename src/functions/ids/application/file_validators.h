@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 #include <vector>
 
 #include "../buffer_store.h"
@@ -16,6 +17,9 @@ enum class VersionChange : std::uint8_t {
   kPossible,  // The ETag is new, and may be that of a mirror.
   kReplaced,  // A server has changed its ETag, and has not kept its Last-Modified.
 };
+
+// Returns 0 if `response` has no such header.
+std::uint64_t hash_header_value(const HttpMessage& response, std::string_view name);
 
 class FileValidators {
  public:

@@ -3,8 +3,6 @@
 // A download manager reads a file's start from such a response, and requests the rest as ranges.
 #pragma once
 
-#include <cstdint>
-
 #include "../flow_table.h"
 #include "body_inspector.h"
 
@@ -25,10 +23,8 @@ class OpenResponses {
   }
 
   // Makes those with the inspected packet's direction and source port partial, and passes their
-  // bytes to the RangeHandler, by ascending flow ID up to `max_flow_id`. Does nothing in a nested
-  // call, or if the subscriber has over `max_flow_count` flows.
-  void report_responses(std::uint64_t url_hash, std::uint64_t max_flow_id,
-                        std::int64_t max_flow_count);
+  // bytes to the RangeHandler. Returns false if a limit may have hidden some.
+  bool report_responses(const ResponseFilter& filter);
 
  private:
   const QuotaTable& quotas_;
@@ -37,7 +33,6 @@ class OpenResponses {
   TransactionMatcher transactions_;
   ParserStream stream_;
   BodyInspector bodies_;
-  bool is_reporting_ = false;
 };
 
 }  // namespace chainkeeper::ids

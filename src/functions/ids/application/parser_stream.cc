@@ -97,6 +97,7 @@ void ParserStream::decode_state() {
   decode_state_list(reader, pending_rules);
   decode_state_list(reader, byterange_cursors);
   decode_state_list(reader, cancelled_streams);
+  decode_state_list(reader, response_starts);
 }
 
 void ParserStream::encode_state() {
@@ -111,9 +112,10 @@ void ParserStream::encode_state() {
   encode_state_list(requests, new_blob_);
   encode_state_list(pending_rules, new_blob_);
   // A missing list is decoded as an empty one.
-  if (byterange_cursors.empty() && cancelled_streams.empty()) return;
+  if (byterange_cursors.empty() && cancelled_streams.empty() && response_starts.empty()) return;
   encode_state_list(byterange_cursors, new_blob_);
   encode_state_list(cancelled_streams, new_blob_);
+  encode_state_list(response_starts, new_blob_);
 }
 
 bool ParserStream::passes_flow_tests(const Rule& rule, Position end) {
@@ -137,6 +139,7 @@ void ParserStream::start_parser(Parser parser) {
   bodies.clear();
   pending_rules.clear();
   byterange_cursors.clear();
+  response_starts.clear();
   saved_bytes.clear();
   if (parser != Parser::kDetection && parser != Parser::kHttp && parser != Parser::kHttp2) {
     requests.clear();

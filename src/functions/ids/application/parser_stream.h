@@ -84,6 +84,12 @@ struct ByterangeCursor {
   Position file_size = 0;
 };
 
+// Orders the HTTP responses of a partition by the packets that have completed their heads.
+struct ResponseStart {
+  std::uint64_t stream_id = 0;
+  std::uint64_t ordinal = 0;  // Counters::payload_bytes at that packet.
+};
+
 // An HTTP/2 stream that the receiver has reset. Its sender continues until it has read that frame.
 struct CancelledStream {
   std::uint32_t stream_id = 0;
@@ -173,7 +179,8 @@ class ParserStream {
   std::vector<PendingRule> pending_rules;
   std::vector<ByterangeCursor> byterange_cursors;
   std::vector<CancelledStream> cancelled_streams;
-  std::string requests;     // In a server's stream: see request_list.h.
+  std::vector<ResponseStart> response_starts;  // For `bodies`. A restored one may have none.
+  std::string requests;                        // In a server's stream: see request_list.h.
   std::string saved_bytes;  // The bytes that detection has seen, or an HPACK dynamic table.
 
  private:

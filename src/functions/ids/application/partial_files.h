@@ -12,6 +12,7 @@ namespace chainkeeper::ids {
 // A file's owner is no stream, so these kinds are free.
 inline constexpr BlobKind kFileValidatorsBlob = BlobKind::kPartialMatches;
 inline constexpr BlobKind kStaleRangesBlob = BlobKind::kSkippedRanges;
+inline constexpr BlobKind kFileSourcesBlob = BlobKind::kAcknowledgement;
 
 // The held bytes of the file's owner have their file offsets as positions. Its retained bytes are
 // the head of the response that has delivered offset 0.
@@ -21,7 +22,9 @@ struct PartialFile {
   IpAddress remote_address;
   Position inspected_size = 0;          // The bytes that the owner's parser state has consumed.
   Position recorded_size = 0;           // The bytes whose matches FileMatches has.
-  std::uint64_t head_flow_id : 63 = 0;  // Of the response that has delivered offset 0.
+  std::uint64_t head_flow_id : 62 = 0;  // Of the response that has delivered offset 0.
+  // The open responses for its URL were searched, and none has started since.
+  std::uint64_t is_searched : 1 = 0;
   std::uint64_t has_mixed_versions : 1 = 0;  // It may have had bytes of two versions at once.
 
   FlowKey make_quota_key() const {

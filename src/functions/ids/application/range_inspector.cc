@@ -11,10 +11,6 @@ namespace {
 constexpr std::uint32_t kFileStreamId = 1U << 31U;  // No stream of HTTP/2 has it.
 constexpr std::size_t kMaxStaleRangeCount = 2048;
 
-// These bound the steps of a search for open responses. The second kind runs for every range.
-constexpr std::int64_t kMaxGapSearchFlowCount = 4096;
-constexpr std::int64_t kMaxVersionSearchFlowCount = 256;
-
 // The server's address is left out, since a host may have several.
 std::uint64_t hash_file_name(const Packet& packet, std::uint64_t url_hash) {
   return url_hash ^ (packet.get_source_port() * 2U + static_cast<unsigned>(packet.direction));
@@ -34,20 +30,38 @@ RangeInspector::RangeInspector(TableSetup& setup, const Settings& settings, cons
       bodies_(settings, rules, matcher, transactions_, stream_),
       open_responses_(settings, rules, quotas, buffers, flows, matcher, counters, *this),
       validators_(buffers),
-      matches_(rules, buffers, matcher) {}
+      matches_(rules, buffers, matcher),
+      sources_(buffers) {}
 
-void RangeInspector::join_open_responses(std::uint64_t url_hash, Position offset,
-                                         std::uint64_t max_flow_id) {
+RangeInspector::Row RangeInspector::find_file(std::uint64_t url_hash) {
   const Inspection& inspection = matcher_.get_inspection();
-  if (url_hash == 0 || !inspection.has_row() || !inspection.has_packet) return;
-  bool lacks_bytes = offset > 0;
-  if (const Row file = files_.find_file(inspection, hash_file_name(inspection.packet, url_hash))) {
+  return files_.find_file(inspection, hash_file_name(inspection.packet, url_hash));
+}
+
+void RangeInspector::record_open_response(std::uint64_t url_hash) {
+  if (const Row file = find_file(url_hash)) file->is_searched = 0;
+}
+
+// If the file has the bytes before `offset`, only a later response than its own may replace them.
+ResponseFilter RangeInspector::join_open_responses(std::uint64_t url_hash, Position offset) {
+  ResponseFilter filter{url_hash, /*min_ordinal=*/offset > 0 ? 0 : UINT64_MAX};
+  bool needs_search = offset > 0;
+  if (const Row file = find_file(url_hash)) {
     const FlowKey quota_key = file->make_quota_key();
-    buffers_.load(file->get_owner(quota_key), BlobKind::kHeldRanges, held_.intervals);
-    lacks_bytes = get_prefix_size() < offset;
+    const BufferOwner owner = file->get_owner(quota_key);
+    buffers_.load(owner, BlobKind::kHeldRanges, held_.intervals);
+    if (get_prefix_size() >= offset) {
+      sources_.load_sources(owner);
+      filter.min_ordinal = sources_.get_max_ordinal();
+      needs_search = file->is_searched == 0;
+    }
   }
-  open_responses_.report_responses(
-      url_hash, max_flow_id, lacks_bytes ? kMaxGapSearchFlowCount : kMaxVersionSearchFlowCount);
+  const Inspection& inspection = matcher_.get_inspection();
+  if (needs_search && inspection.has_row() && inspection.has_packet &&
+      open_responses_.report_responses(filter)) {
+    if (const Row file = find_file(url_hash)) file->is_searched = 1;
+  }
+  return filter;
 }
 
 // The response is still inspected by itself at a file's limit, so `limit_action` does not apply.
@@ -69,6 +83,12 @@ void RangeInspector::join_part(Inspection& inspection, RangePart part) {
   const FlowKey quota_key = file->make_quota_key();
   const BufferOwner owner = file->get_owner(quota_key);
   buffers_.load(owner, BlobKind::kHeldRanges, held_.intervals);
+  sources_.load_sources(owner);
+  sources_.resolve_conflicts(owner, held_, part);
+  if (part.bytes.empty()) {
+    if (!sources_.store_sources(owner)) inspection.record_limit(&Counters::buffer_limit_hits);
+    return;
+  }
   matches_.load_records(owner, part);
   const bool has_room = update_version(*file, owner, part);
   const Position old_size = get_prefix_size();
@@ -81,6 +101,8 @@ void RangeInspector::join_part(Inspection& inspection, RangePart part) {
   matches_.remove_anticipated_matches();
   const bool is_inspected = match_file(file, owner, part, old_size);
   matches_.record_matches(fills_gap ? std::optional(old_size) : std::nullopt);
+  // A client that still reads an older version does not append the newer one's bytes to it.
+  if (sources_.is_outdated(part.ordinal)) matches_.remove_later_matches();
   // The client may still request the bytes that were dropped, or that it has in another version.
   const bool is_finished = get_prefix_size() >= limit && !matches_.has_match(Action::kDrop) &&
                            file->has_mixed_versions == 0;
@@ -104,25 +126,46 @@ bool RangeInspector::update_version(PartialFile& file, const BufferOwner& owner,
   if (change != VersionChange::kNone || (has_conflict && !stale_.overlaps(part.get_range()))) {
     stale_ = held_;
   }
-  if (change == VersionChange::kReplaced || has_conflict) {
-    RangeSet discarded = stale_;
-    discarded.remove({0, part.offset});
-    if (!buffers_.release_ranges(owner, held_, discarded.intervals)) return false;
-    stale_.remove({part.offset, kUnbounded});
-    matches_.erase_records(discarded);
-    file.inspected_size = file.recorded_size = 0;
+  const bool is_etag_replaced = change == VersionChange::kReplaced;
+  if (is_etag_replaced) sources_.compare_etags(part);
+  if ((is_etag_replaced || has_conflict) && !discard_stale_bytes(file, owner, part)) return false;
+  if (is_etag_replaced) matches_.erase_pass_records();
+  if (stale_.intervals.size() < kMaxStaleRangeCount) {
+    if (sources_.is_outdated(part.ordinal)) {
+      RangeSet gaps{{part.get_range()}};
+      gaps.remove(held_);
+      stale_.add(gaps);
+    } else {
+      stale_.remove(part.get_range());
+    }
   }
-  if (change == VersionChange::kReplaced) matches_.erase_pass_records();
-  if (stale_.intervals.size() < kMaxStaleRangeCount) stale_.remove(part.get_range());
   if (!stale_.is_empty()) file.has_mixed_versions = 1;
   return buffers_.store(owner, kStaleRangesBlob, stale_.intervals);
+}
+
+// Returns false at the quota's limit.
+bool RangeInspector::discard_stale_bytes(PartialFile& file, const BufferOwner& owner,
+                                         const RangePart& part) {
+  RangeSet discarded = stale_;
+  discarded.remove({0, part.offset});
+  stale_.remove({part.offset, kUnbounded});
+  discarded.remove(sources_.find_retained_offsets(part));
+  // The file's matches still hold, and may be those of a newer version.
+  if (discarded.is_empty() && sources_.get_max_ordinal() > part.ordinal) return true;
+  if (!buffers_.release_ranges(owner, held_, discarded.intervals)) return false;
+  sources_.discard_offsets(discarded);
+  matches_.erase_records(discarded);
+  file.inspected_size = file.recorded_size = 0;
+  return true;
 }
 
 // Returns false if the quota has no room.
 bool RangeInspector::store_part(const Row& file, const BufferOwner& owner, const RangePart& part) {
   const std::string_view head = part.offset == 0 ? part.response.get_head() : "";
   if (part.offset == 0) file->head_flow_id = part.flow_id;
+  sources_.add_part(part);
   return files_.reclaim_bytes(file, std::ssize(head) + std::ssize(part.bytes)) &&
+         sources_.store_sources(owner) &&
          (head.empty() || buffers_.store(owner, BlobKind::kRetainedBytes, head)) &&
          buffers_.hold(owner, held_, part.offset, part.bytes);
 }

@@ -11,6 +11,7 @@
 
 #include "body_inspector.h"
 #include "file_matches.h"
+#include "file_sources.h"
 #include "file_validators.h"
 #include "open_responses.h"
 #include "partial_files.h"
@@ -23,17 +24,19 @@ class RangeInspector : public RangeHandler {
                  QuotaTable& quotas, BufferStore& buffers, FlowTable& flows, Matcher& matcher,
                  ProtocolCounters& counters);
 
-  void join_open_responses(std::uint64_t url_hash, Position offset,
-                           std::uint64_t max_flow_id) override;
+  void record_open_response(std::uint64_t url_hash) override;
+  ResponseFilter join_open_responses(std::uint64_t url_hash, Position offset) override;
   void inspect_part(const RangePart& part) override;
   void release_subscriber(const IpAddress& subscriber) { files_.release_subscriber(subscriber); }
 
  private:
   using Row = PartialFiles::Row;
 
+  Row find_file(std::uint64_t url_hash);
   void join_part(Inspection& inspection, RangePart part);
   Position get_prefix_size() const;
   bool update_version(PartialFile& file, const BufferOwner& owner, const RangePart& part);
+  bool discard_stale_bytes(PartialFile& file, const BufferOwner& owner, const RangePart& part);
   bool store_part(const Row& file, const BufferOwner& owner, const RangePart& part);
   bool match_file(const Row& file, const BufferOwner& owner, const RangePart& part,
                   Position old_size);
@@ -55,6 +58,7 @@ class RangeInspector : public RangeHandler {
   RangeSet held_;
   RangeSet stale_;  // The held bytes that may be of an earlier version.
   FileMatches matches_;
+  FileSources sources_;
   std::vector<char> head_;
   std::string bytes_;
 };
