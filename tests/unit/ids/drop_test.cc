@@ -100,10 +100,11 @@ TEST(IdsDropTest, BlockedDownloadsKeepOnlyTheirPartialFile) {
   Detector detector(kDropRules);
   Connection connection = open_connection(detector);
   EXPECT_EQ(download_malware(detector, connection, 90000), "drop_rule");
-  // Only the partial file stays: 90,007 bytes in pages of 232, its ranges, head and matches.
+  // Only the partial file stays: 90,007 bytes in pages of 232, its ranges, head, matches and
+  // sources.
   EXPECT_EQ(detector.count_rows("ids", "partial_files"), 1);
   EXPECT_EQ(detector.count_rows("ids", "pages"), 388);
-  EXPECT_EQ(detector.count_rows("ids", "blobs"), 3);
+  EXPECT_EQ(detector.count_rows("ids", "blobs"), 4);
   detector.advance_time(21min);
   EXPECT_EQ(detector.count_rows("ids", "flows"), 1);
   EXPECT_EQ(detector.count_buffer_rows(), 0);
