@@ -45,6 +45,7 @@ drop udp any any -> any any (msg:"datagram"; content:"{0} signature"; sid:2;)
 std::string format_function_keys(const Settings& settings, std::string_view type, int revision) {
   if (type == "nat") return fmt::format(kNatKeys, 150 + 10 * revision);
   if (type == "scan_detector") {
+    if (!settings.scan_detector_keys.empty()) return settings.scan_detector_keys;
     return settings.uses_default_scan_timeouts ? fmt::format("threshold = {}\n", 4 + revision)
                                                : fmt::format(kScanDetectorKeys, 4 + revision);
   }

@@ -56,6 +56,7 @@ struct Settings {
   bool sends_commands = true;
   EdgeRole edge_role = EdgeRole::kClient;
   bool uses_default_scan_timeouts = false;
+  std::string scan_detector_keys;      // If not empty, this TOML replaces the default keys.
   std::string rate_limiter_keys;       // If not empty, this TOML replaces the default keys.
   Duration mean_burst_interval = 5ms;  // Of each edge.
   int max_burst_packet_count = 8;

@@ -24,8 +24,12 @@ constexpr int kCatchUpFactor = 4;
 constexpr Duration kMinCatchUpDuration = 1s;
 constexpr Duration kLossReportLifetime = 100ms;  // For the records of the other edges.
 constexpr Duration kContactTimeResolution = 1s;  // Of GatewayRegistration.
-// From this delay on, a stamp's upper bound exceeds the scan detector's default attempt_timeout.
+// The delay of an edge's last packets counts as a loss from the first of these on, and is reported
+// as a delay from the second on. The scan detector waits for at least that long after a timeout.
 constexpr Duration kMinLateDeliveryDelay = 2s;
+constexpr Duration kMinUnreportedDelay = 250ms;
+// A timeout of over this many times a delay has a grace period that covers it.
+constexpr int kUnreportedDelayLifetimeFactor = 4;
 
 // One frame must hold the actions of the parser and of all functions for one record.
 static_assert(kEgressFrameHeaderBytes + (kMaxFunctionCount + 1) * kMaxRecordActionBytes <=
@@ -178,13 +182,22 @@ void EdgeServer::record_condition(Edge& edge, const IngressHeader& header, Durat
 }
 
 // A stamp reports only the delay of packets that are still in the cluster. Once all packets of
-// `edge` have left, the next stamp reports a long delay of the last ones as a loss instead.
+// `edge` have left, the next stamp reports the delay of the last ones. It reports a long one as a
+// loss instead, which neither prolongs the NAT's mappings nor lifts rate limits.
 void EdgeServer::report_late_delivery(const Edge& edge) {
   if (edge.sends_commands || context_.store.layout.clock_mode != ClockMode::kLive) return;
   const EdgeSession& session = get_session(edge.id);
-  const Duration delay = context_.clock.get_time(context_.store.host_now) - session.last_time;
-  if (!session.has_packets || delay < kMinLateDeliveryDelay) return;
-  stamper_.record_loss();
+  if (!session.has_packets) return;
+  const Time time = context_.clock.get_time(context_.store.host_now);
+  // Excludes the time up to another edge's packet, whose subscribers must not borrow for it.
+  const Duration delay = time - std::max(session.last_time, stamper_.get_packet_time());
+  if (time - session.last_time >= kMinLateDeliveryDelay) {
+    stamper_.record_loss();
+  } else if (delay >= kMinUnreportedDelay) {
+    stamper_.set_unreported_delay({delay, time + kUnreportedDelayLifetimeFactor * delay});
+  } else {
+    return;
+  }
   propose_gateway_entry(edge);
 }
 
@@ -304,7 +317,7 @@ void EdgeServer::update_registration(Edge& edge) {
 
 void EdgeServer::propose_gateway_entry(const Edge& edge) {
   context_.propose(GatewayEntry{edge.id, edge.registration, stamper_.get_unreported_loss(),
-                                has_stopped_gateway_});
+                                has_stopped_gateway_, stamper_.get_unreported_delay()});
 }
 
 // P1: a session holds only outcomes whose commit entry is on a majority.

@@ -128,12 +128,19 @@ struct GatewayRegistration {
   Time contact_time;           // Of its last datagram. It is kept current only with `has_failed`.
 };
 
+// A queueing delay that ended before any packet's stamp could report it.
+struct UnreportedDelay {
+  Duration duration{};
+  Time expiry_time;  // The next packet reports `duration` if it is stamped before this time.
+};
+
 // Lets later leaders watch a gateway that sends them nothing. EdgeRole::kClient removes it.
 struct GatewayEntry {
   EdgeId edge = 0;
   GatewayRegistration registration;
   EdgeLoss unreported_loss = EdgeLoss::kNone;  // The stamp of the next packet must report it.
   bool has_stopped_gateway = false;            // Since the last new gateway appeared.
+  UnreportedDelay unreported_delay;
 };
 
 // Ticks advance the time to `end_time` in steps, and no packet is stamped earlier. Gives the next

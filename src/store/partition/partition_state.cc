@@ -269,6 +269,7 @@ void PartitionState::apply(const GatewayEntry& entry) {
   GatewayRegistry& gateways = core_.gateways;
   gateways.unreported_loss = entry.unreported_loss;
   gateways.has_stopped_gateway = entry.has_stopped_gateway;
+  gateways.unreported_delay = entry.unreported_delay;
   if (entry.registration.role == EdgeRole::kClient) {
     gateways.registrations.erase(entry.edge);
   } else {

@@ -51,6 +51,7 @@ struct GatewayRegistry {
   std::map<EdgeId, GatewayRegistration> registrations;
   EdgeLoss unreported_loss = EdgeLoss::kNone;
   bool has_stopped_gateway = false;
+  UnreportedDelay unreported_delay;
 };
 
 // The deltas of a committed batch, kept for standbys.

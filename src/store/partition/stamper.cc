@@ -173,9 +173,11 @@ std::size_t Stamper::add_records(const RecordRun& run, ByteView records, bool ha
   last_run.end_time = time_;
   last_run.has_packets |= has_packets;
   last_run.has_second_pass |= has_second_pass;
-  awaits_first_packet_ &= !has_packets;
-  if (has_packets && detail::decode_stamp_loss(time_) >= unreported_loss_)
-    unreported_loss_ = EdgeLoss::kNone;
+  if (has_packets) {
+    packet_time_ = time_;
+    if (detail::decode_stamp_loss(time_) >= unreported_loss_) unreported_loss_ = EdgeLoss::kNone;
+    if (detail::decode_stamp_delay(time_) >= unreported_delay_.duration) unreported_delay_ = {};
+  }
   open_header_.record_count += record_count;
   open_header_.sequence_count += next_sequence_ - first_sequence;
   // A reload may change the chain, and ReloadStamp gives it the time of its batch's end.
@@ -272,11 +274,12 @@ void Stamper::open_run(const RecordRun& run, std::size_t expected_byte_count) {
   if (context_.store.layout.clock_mode == ClockMode::kLive) {
     advance_time(/*is_tick=*/expected_byte_count == 0);
     if (open_entry_.empty()) report_clock_offset();
-    const Duration delay = std::max(get_queueing_delay(context_.state, run.edge, time_),
-                                    std::exchange(edge_wait_, {}));
+    const Duration delay = std::max(
+        {get_queueing_delay(context_.state, run.edge, time_), std::exchange(edge_wait_, {}),
+         time_ < unreported_delay_.expiry_time ? unreported_delay_.duration : 0s});
     // Nobody can report what a planned stop has lost, or an edge that failed under another leader.
     const bool may_replace_edge =
-        awaits_first_packet_ && run.edge != 0 && !has_sent_packets(context_.state, run.edge);
+        packet_time_ == Time{} && run.edge != 0 && !has_sent_packets(context_.state, run.edge);
     const EdgeLoss loss = std::max({std::exchange(edge_loss_, EdgeLoss::kNone), unreported_loss_,
                                     may_replace_edge ? EdgeLoss::kAnyPackets : EdgeLoss::kNone});
     time_ = detail::encode_stamp_delay(time_, delay, loss);

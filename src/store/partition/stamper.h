@@ -39,6 +39,12 @@ class Stamper {
   }
   EdgeLoss get_unreported_loss() const { return unreported_loss_; }
 
+  void set_unreported_delay(const UnreportedDelay& delay) { unreported_delay_ = delay; }
+  const UnreportedDelay& get_unreported_delay() const { return unreported_delay_; }
+
+  // Returns the stamp time of this leader's latest packet, or zero.
+  Time get_packet_time() const { return packet_time_; }
+
   // PartitionState::get_stamped_byte_count reaches this once all records added so far are stamped.
   std::uint64_t get_accepted_byte_count() const { return accepted_byte_count_; }
 
@@ -86,7 +92,8 @@ class Stamper {
   bool needs_new_run_ = false;
   EdgeLoss edge_loss_ = EdgeLoss::kNone;
   EdgeLoss unreported_loss_ = context_.state.get_gateways().unreported_loss;
-  bool awaits_first_packet_ = true;  // Of this leader.
+  UnreportedDelay unreported_delay_ = context_.state.get_gateways().unreported_delay;
+  Time packet_time_;
   Time time_;
   Time clock_report_time_;
   Duration reported_clock_offset_{};

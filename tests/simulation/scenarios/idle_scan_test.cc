@@ -1,4 +1,6 @@
 // A scan of silent targets, after which its partition has no packet.
+#include "chainkeeper/detail/stamp_delay.h"
+#include "chainkeeper/packet_builder.h"
 #include "chainkeeper/program.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -91,6 +93,84 @@ TEST_F(IdleScanTest, ShortStallExcusesNoScan) {
   send_attempts(cluster);
   cluster.run_for(8s);
   EXPECT_EQ(count_scans_after_next_packet(cluster), 1);
+}
+
+class IdleStallTest : public IdleScanTest {
+ protected:
+  // The attempts leave the cluster after about `duration`.
+  Cluster& stall_attempts(Duration duration) {
+    Cluster& cluster = start_idle_cluster();
+    cluster.get_edge(0).set_outcome_observer([this](std::uint32_t, const Outcome& outcome) {
+      stamp_delays.push_back(detail::decode_stamp_delay(outcome.time));
+    });
+    withhold_commits(duration);
+    send_attempts(cluster);
+    cluster.wait_until("the outcomes", [this] { return stamp_delays.size() == 4; });
+    cluster.run_for(100ms);
+    return cluster;
+  }
+
+  Duration get_next_stamp_delay(Cluster& cluster) {
+    submit_packet(cluster, kUdp, 200);
+    cluster.run_for(100ms);
+    return stamp_delays.back();
+  }
+
+  std::vector<Duration> stamp_delays;
+};
+
+TEST_F(IdleStallTest, StallOfOverAShortAttemptTimeoutIsNoScan) {
+  settings.scan_detector_keys = "threshold = 4\nattempt_timeout = '1s'\n";
+  EXPECT_EQ(count_scans_after_next_packet(stall_attempts(1700ms)), 0);
+}
+
+TEST_F(IdleStallTest, NewLeaderReportsAShortStall) {
+  settings.scan_detector_keys = "threshold = 4\nattempt_timeout = '1s'\n";
+  Cluster& cluster = stall_attempts(1700ms);
+  cluster.get_network().kill(*wait_for_leader(kFirstPartition).process);
+  cluster.run_for(600ms);
+  EXPECT_EQ(count_scans_after_next_packet(cluster), 0);
+}
+
+// The attempts left 2.3 s before the packet, so their answers can still be in time.
+TEST_F(IdleStallTest, StallBelowTheAttemptTimeoutPostponesTheScan) {
+  Cluster& cluster = stall_attempts(1700ms);
+  cluster.run_for(2200ms);
+  submit_packet(cluster, kUdp, 200);
+  EXPECT_EQ(count_scans_after(cluster, 700ms), 0);
+  cluster.run_for(4s);
+  EXPECT_EQ(count_scans_after_next_packet(cluster), 1);
+}
+
+TEST_F(IdleStallTest, OnlyTheNextPacketReportsTheDelay) {
+  Cluster& cluster = stall_attempts(700ms);
+  EXPECT_EQ(get_next_stamp_delay(cluster), 1s);
+  EXPECT_EQ(get_next_stamp_delay(cluster), 0s);
+}
+
+TEST_F(IdleStallTest, MuchLaterPacketReportsNoDelay) {
+  Cluster& cluster = stall_attempts(700ms);
+  cluster.run_for(4s);
+  EXPECT_EQ(get_next_stamp_delay(cluster), 0s);
+}
+
+TEST_F(IdleScanTest, PacketsOfABusyEdgeReportNoDelayOfAnotherEdge) {
+  Cluster& cluster = start_idle_cluster();
+  Duration max_delay{};
+  cluster.get_edge(0).set_outcome_observer([&](std::uint32_t, const Outcome& outcome) {
+    max_delay = std::max(max_delay, detail::decode_stamp_delay(outcome.time));
+  });
+  for (const Process* store : cluster.get_stores())
+    cluster.get_network().cut(*store, *cluster.get_edges()[1], 700ms);
+  cluster.get_edge(1).submit_record(
+      0, RecordKind::kOutboundPacket,
+      build_packet({make_endpoint("100.64.1.2", 5000), make_endpoint("203.0.113.200", 200)}));
+  cluster.get_edges()[1]->wake();
+  for (int index = 0; index < 50; ++index) {
+    submit_packet(cluster, kUdp, 200);
+    cluster.run_for(40ms);
+  }
+  EXPECT_LT(max_delay, 250ms);
 }
 
 }  // namespace
