@@ -48,7 +48,7 @@ class AttemptReporter {
   void report_failure(const FlowKey& flow, std::uint32_t sequence, Time attempt_time,
                       FailureCause cause, Context& context);
   void discard_attempt(const FlowKey& flow, std::uint32_t sequence, Context& context) const;
-  // Call it for the packet that ends the partition's idle time.
+  // Call it for a packet or a reload that can end the partition's idle time.
   void resume_reviews(Time now);
   // Discards the targets of the sources that have had a timeout that `report` may explain.
   void excuse_failures(const LateLossReport& report, Time now);

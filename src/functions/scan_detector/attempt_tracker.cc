@@ -188,8 +188,11 @@ void AttemptTracker::set_state(FlowRow flow, State state, Time now) const {
 }
 
 void AttemptTracker::report_failure(FlowRow flow, FailureCause cause, Context& context) const {
-  const Time attempt_time = flow.get_deadline() - settings_.attempt_timeout -
-                            flow->extension_count * settings_.get_grace_period();
+  // The deadline may be that of a longer attempt_timeout before a reload. A pending flow's
+  // refresh_second follows its last transmission.
+  const Time attempt_time = std::min(flow.get_deadline() - settings_.attempt_timeout -
+                                         flow->extension_count * settings_.get_grace_period(),
+                                     Time{seconds{flow->refresh_second}});
   if (cause == FailureCause::kTimeout &&
       attempt_time < dependencies_.reporter.get_loss_time(flow.get_key())) {
     cause = FailureCause::kLossInCluster;

@@ -29,9 +29,14 @@ class QueueingDelay {
 
   // Returns whether the partition has had no packet for so long that polling for one is wasteful.
   bool is_idle(Time now) const {
+    return has_packet_gap(now, kMaxIdlePollCount * settings_.get_grace_period());
+  }
+
+  // Without `min_duration`, returns whether the partition can be idle under some attempt_timeout.
+  bool has_packet_gap(Time now, Duration min_duration = {}) const {
     const Time* packet_time = packet_time_.peek({});
-    return packet_time != nullptr && now >= *packet_time + kMinIdleTime &&
-           now >= *packet_time + kMaxIdlePollCount * settings_.get_grace_period();
+    return packet_time != nullptr &&
+           now >= *packet_time + std::max<Duration>(min_duration, kMinIdleTime);
   }
 
   // Returns when a timer that waits for the watermark must check it again.

@@ -57,7 +57,8 @@ class ScanDetector final : public Function {
   }
 
   void process_packet(const Packet& packet, Context& context) override {
-    resume_reviews(context.get_time());
+    if (queueing_delay_.is_idle(context.get_time())) [[unlikely]]
+      resume_reviews(context.get_time());
     if (const auto report = queueing_delay_.record_packet(packet, context)) [[unlikely]] {
       subscriber_reporter_.excuse_failures(*report, context.get_time());
       remote_reporter_.excuse_failures(*report, context.get_time());
@@ -111,7 +112,11 @@ class ScanDetector final : public Function {
   }
 
   void process_partition_start(Context& /*context*/) override { reloads_.record_partition_start(); }
-  void process_reload(Context& context) override { reloads_.record_reload(context); }
+  void process_reload(Context& context) override {
+    reloads_.record_reload(context);
+    // With a longer attempt_timeout the partition may no longer be idle, so no packet would do it.
+    if (queueing_delay_.has_packet_gap(context.get_time())) resume_reviews(context.get_time());
+  }
 
   void process_release(const IpAddress& subscriber, Context& context) override {
     reloads_.fetch_block(get_host_id(subscriber), context);
@@ -126,8 +131,6 @@ class ScanDetector final : public Function {
 
  private:
   void resume_reviews(Time now) {
-    if (!queueing_delay_.is_idle(now)) [[likely]]
-      return;
     subscriber_reporter_.resume_reviews(now);
     remote_reporter_.resume_reviews(now);
     hairpin_sources_.resume_polling(now);

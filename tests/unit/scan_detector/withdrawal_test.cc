@@ -399,6 +399,38 @@ TEST(ScanWithdrawalTest, WaitingDetectionFollowsAReloadOfTheAllowlistOrTheMode) 
   }
 }
 
+TEST(ScanWithdrawalTest, LongerAttemptTimeoutInAnIdlePartitionPostponesNoReview) {
+  for (const auto& [source, target] : {std::pair{kSubscriber, kServer}, {kServer, kSubscriber}}) {
+    // Only after the longer time is the partition idle under the new setting too.
+    for (const Duration idle_time : {0s, 5s, 100s}) {
+      ScanChain chain({.partition_count = 1});
+      chain.set_queueing_delay(0s);
+      chain.send_syns(source, target, 100);
+      chain.advance_time(10s);
+      chain.reload(make_config({.detector_keys = "attempt_timeout = '10s'", .partition_count = 1}));
+      chain.advance_time(idle_time);
+      chain.send(make_segment(kSubscriber, kUnusedServer, kTcpAck));
+      chain.advance_time(2500ms);  // The new grace period.
+      EXPECT_THAT(chain.take_scan_events(), SizeIs(1)) << idle_time.count();
+    }
+  }
+}
+
+TEST(ScanWithdrawalTest, LossExcusesAnAttemptThatIsPendingWhenItsTimeoutIsShortened) {
+  for (const bool has_loss : {false, true}) {
+    ScanChain chain({.detector_keys = "attempt_timeout = '30s'", .partition_count = 1});
+    chain.set_queueing_delay(0s);
+    chain.send_syns(kSubscriber, kServer, 100);
+    for (int step = 1; step <= 80; ++step) {
+      chain.advance_time(500ms);
+      chain.set_edge_loss(has_loss && step == 4);
+      chain.send(make_segment(kSubscriber, kUnusedServer, kTcpAck));
+      if (step == 10) chain.reload(make_config({.partition_count = 1}));
+    }
+    EXPECT_THAT(chain.take_scan_events(), SizeIs(has_loss ? 0 : 1));
+  }
+}
+
 TEST(ScanWithdrawalTest, OnlyTheExactReplyToAnExpiredMappingIsNoAttempt) {
   ScanChain chain({.earlier_functions = make_nat_config()});
   const Endpoint resolver = make_endpoint("192.0.2.53", 53);
