@@ -376,6 +376,10 @@ void FlowInspector::update_handshake(Inspection& inspection) {
     inspect_forwarded_data(inspection, direction, answered->origin_sequence, answered->payload,
                            /*reported_hashes=*/nullptr);
   }
+  if (was_opening && flow.has_server_syn && client.origin_sequence == earlier_origin &&
+      (is_syn_ack || (is_syn && !packet.payload.empty()))) {
+    restore_syn_copies(inspection, direction);
+  }
   // A copy of this connection's SYN-ACK withdraws no proposal of another one.
   if (was_reopening && is_syn_ack && !is_first_answer && client.origin_sequence == earlier_origin &&
       !answered && proposed_syns_.find_latest_syn(earlier_origin)) {
@@ -393,6 +397,20 @@ void FlowInspector::update_handshake(Inspection& inspection) {
   }
   // Without its record, any SYN-ACK may be the answer to a SYN.
   if (!proposed_syns_.store_syns(inspection) || !is_recorded) client.is_reopening = true;
+}
+
+// A server may acknowledge a SYN's data, forget the connection, and then accept other bytes for the
+// same sequence numbers. So each further SYN or SYN-ACK revokes the earlier acknowledgement.
+void FlowInspector::restore_syn_copies(const Inspection& inspection, Direction client_direction) {
+  const Stream& client = inspection.flow.get_stream(client_direction);
+  const auto syn = proposed_syns_.find_answered_syn(client.origin_sequence);
+  if (!settings_.has_payload_drop_rules || !syn || syn->origin_sequence != client.origin_sequence)
+    return;
+  Packet segment = make_empty_segment(inspection.packet, client_direction, syn->origin_sequence);
+  segment.payload = get_text_bytes(syn->payload);
+  const Position end = std::min(client.get_next_position(), kOrigin + settings_.stream_depth);
+  if (!unacknowledged_.add_segment(inspection.derive(segment), {kOrigin, end}))
+    ++inspection.counters.buffer_limit_hits;
 }
 
 // A Fast Open server's data may pass here before its SYN-ACK, and still reach the client after it.

@@ -68,6 +68,7 @@ class FlowInspector {
   bool inspect_in_flow(Inspection& inspection);
   void adopt_early_copies(const Inspection& inspection);
   void inspect_early_segment(Inspection& inspection);
+  void restore_syn_copies(const Inspection& inspection, Direction client_direction);
   void restore_early_data(Inspection& inspection, Direction direction,
                           std::uint32_t origin_sequence);
   void inspect_forwarded_data(Inspection& inspection, Direction direction, std::uint32_t sequence,

@@ -214,7 +214,7 @@ TEST(IdsSecondSynAckTest, ReorderedDataAfterItsSynAckJoinsNoLaterConnection) {
 }
 
 // The server acknowledges the first SYN's data, and has forgotten it when the second SYN arrives.
-TEST(IdsSecondSynAckKnownIssueTest, ARepeatedClientSequenceNumberHidesNoRequest) {
+TEST(IdsSecondSynAckTest, ARepeatedClientSequenceNumberHidesNoRequest) {
   for (const bool is_reset : {false, true}) {
     Detector detector(kDropRules);
     const Exchange first = make_exchange(1000, 200'000'000);
@@ -223,8 +223,41 @@ TEST(IdsSecondSynAckKnownIssueTest, ARepeatedClientSequenceNumberHidesNoRequest)
     Connection connection{.initial_sequences = {1000, 216'000'000}};
     connection.open(detector);
     const HarnessInput request = connection.make_next_segment(kOut, kEvilRequest);
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(detector.send(request).is_forwarded), "is_forwarded");
+    EXPECT_FALSE(detector.send(request).is_forwarded);
   }
+}
+
+TEST(IdsSecondSynAckTest, ASynWithARepeatedSequenceNumberHidesNoRequest) {
+  Detector detector(kDropRules);
+  const Exchange first = make_exchange(1000, 200'000'000);
+  const HarnessInput syn = Connection{}.make_segment(kOut, -1, kEvilRequest, kTcpSyn);
+  trace_packets(detector, {first.syn, first.syn_ack, first.head, first.client_reset});
+  EXPECT_FALSE(detector.send(syn).is_forwarded);
+}
+
+// RFC 9293 section 3.8.4. The server sends nothing between the client's ACK and the keepalive.
+TEST(IdsSecondSynAckTest, AKeepaliveAfterAcknowledgedSynDataIsForwarded) {
+  Detector detector(kDropRules);
+  const Exchange exchange = make_exchange(1000, 200'000'000);
+  const Connection connection{.initial_sequences = {1000, 200'000'000}};
+  EXPECT_EQ(
+      trace_packets(detector, {exchange.syn, exchange.syn_ack, exchange.syn, exchange.syn_ack,
+                               connection.make_segment(kOut, std::ssize(kGoodRequest), ""),
+                               connection.make_segment(kOut, std::ssize(kGoodRequest) - 1, "?")}),
+      "......");
+}
+
+// The first reply is lost behind the detector, and Linux repeats its SYN without the data.
+TEST(IdsSecondSynAckTest, ARequestThatIsRepeatedAfterItsSynIsForwarded) {
+  Detector detector(kDropRules);
+  const Exchange lost = make_exchange(1000, 200'000'000);
+  EXPECT_EQ(trace_packets(detector, {lost.syn, lost.syn_ack, lost.head}), "...");
+  Connection connection{.initial_sequences = {1000, 216'000'000}};
+  connection.open(detector);
+  EXPECT_EQ(trace_packets(detector, {connection.make_next_segment(kOut, kGoodRequest),
+                                     connection.make_next_segment(kIn, kResponseHead + "MAL"),
+                                     connection.make_next_segment(kIn, "WARE")}),
+            "..D");
 }
 
 TEST(IdsSecondSynAckKnownIssueTest, ASynAckThatHarmlessDataHasOvertakenIsForwarded) {
