@@ -45,9 +45,9 @@ void FunctionPipeline::process_batch(OpenBatch& batch) {
                   batch.index, get_processed_batch());
   open_batches_.push_back(&batch);
   executor_.select_config(batch.config_version);
-  context_.transport.set_hang_tag(get_hang_tag(partition_));
+  context_.hangs.begin_batch(partition_, batch.index);
   executor_.process_batch(batch.parsed, get_part(batch).output);
-  context_.transport.set_hang_tag(get_hang_tag(std::nullopt));
+  context_.hangs.end_batch();
   add_requests(batch, Phase::kProcess);
 }
 
@@ -198,9 +198,9 @@ void FunctionPipeline::complete_batch(OpenBatch& batch) {
   for (const FunctionBatch::Request& request : get_part(batch).requests) {
     shard_results_[request.shard] = request.reply->results.get_view();
   }
-  context_.transport.set_hang_tag(get_hang_tag(partition_));
+  context_.hangs.begin_batch(partition_, batch.index);
   executor_.complete_batch(batch.parsed, shard_results_, get_part(batch).output);
-  context_.transport.set_hang_tag(get_hang_tag(std::nullopt));
+  context_.hangs.end_batch();
   if (part_index_ + 1 < batch.functions.size()) {
     batch.parsed.apply_actions(get_part(batch).output.get_action_list());
   }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "instance/busy_responder.h"
+#include "instance/hang_reporter.h"
 #include "instance/segment_loader.h"
 #include "instance/shard_links.h"
 #include "instance/shard_request_sender.h"
@@ -72,11 +73,6 @@ class BatchPool {
   std::size_t record_count_ = 0;  // The sum of their peaks.
 };
 
-// Returns the tag for Transport::set_hang_tag while a function runs a batch of `partition`.
-inline std::uint32_t get_hang_tag(std::optional<std::uint16_t> partition) {
-  return partition ? *partition + 1U : 0;
-}
-
 // What the partitions of one instance share.
 struct InstanceContext {
   Transport& transport;
@@ -90,6 +86,7 @@ struct InstanceContext {
   ShardRequestSender shard_requests{transport};
   MessageTunnels tunnels{transport};
   BusyResponder busy_responder{transport};
+  HangReporter hangs{transport, build};
   NodeCounters counters;
   MonotonicTime now;  // Without this node's long pauses and long batches.
   BatchPool free_batches;

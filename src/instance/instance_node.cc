@@ -153,27 +153,7 @@ void InstanceNode::handle_leader_message(const NodeId& from, const LeaderHeader&
   PartitionCache& cache =
       caches_.try_emplace(header.partition, context_, header.partition).first->second;
   has_leader_input_ = true;
-  const bool is_new_leader = from != cache.get_leader();
-  if (!cache.accept_header(from, header)) return;
-  if (is_new_leader) update_hang_notice();
-  run_on_cache(cache, handle);
-}
-
-void InstanceNode::update_hang_notice() {
-  std::vector<TaggedDatagram> notices;
-  const auto add_notice = [&](const SocketAddress& leader, std::optional<std::uint16_t> partition) {
-    ByteWriter datagram;
-    datagram.write(HangNotice::kType);
-    encode(datagram, HangNotice{context_.transport.get_id().incarnation, partition});
-    notices.push_back({leader, datagram.release(), get_hang_tag(partition)});
-  };
-  std::set<SocketAddress> leaders;
-  for (const auto& [partition, cache] : caches_) {
-    const SocketAddress& leader = cache.get_leader().address;
-    add_notice(leader, partition);
-    if (leaders.insert(leader).second) add_notice(leader, std::nullopt);
-  }
-  context_.transport.set_hang_notices(notices);
+  if (cache.accept_header(from, header)) run_on_cache(cache, handle);
 }
 
 bool InstanceNode::handle_data_message(const NodeId& from, ByteView message) {
@@ -194,8 +174,10 @@ bool InstanceNode::handle_data_message(const NodeId& from, ByteView message) {
         run_on_cache(found->second, [&](PartitionCache& cache) { cache.handle_reply(reply); });
       },
       [&](const ProbeInstance& probe) {
-        handle_leader_message(from, probe.header,
-                              [&](PartitionCache& cache) { cache.handle_probe(probe); });
+        handle_leader_message(from, probe.header, [&](PartitionCache& cache) {
+          context_.hangs.handle_probe(from, probe);
+          cache.handle_probe(probe);
+        });
       },
       [&](const LoadState& load) {
         handle_leader_message(from, load.header,

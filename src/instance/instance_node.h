@@ -43,7 +43,6 @@ class InstanceNode final : public Node {
   void handle_location(const GroupLocation& location);
   void update_routes(const UpdateRoutes& command);
   void resend_shard_requests();
-  void update_hang_notice();
 
   // Runs `handle` on the cache of the header's partition, unless the header is outdated.
   template <typename Handler>

@@ -104,11 +104,14 @@ void DatagramPort::flush() {
   max_padded_byte_count_ = kMaxDatagramBytes;
 }
 
-SharedBytes DatagramPort::encode_payload(const SocketAddress& to, ByteView datagram) const {
-  ByteWriter payload(datagram.size() + get_trailer_byte_count());
-  payload.write_bytes(datagram);
-  write_trailer(to, {datagram}, payload.extend(get_trailer_byte_count()));
-  return payload.release();
+void DatagramPort::send_at_once(const SocketAddress& to, const BulkDatagram& datagram) const {
+  std::array<std::uint8_t, kDatagramTrailerBytes> trailer;
+  write_trailer(to, datagram, trailer.data());
+  std::array parts{to_iovec(datagram.header), to_iovec(datagram.body),
+                   iovec{trailer.data(), get_trailer_byte_count()}};
+  sockaddr_in address = to_sockaddr(to);
+  const msghdr header{&address, sizeof(address), parts.data(), parts.size()};
+  sendmsg(sockets_.control_datagrams.get(), &header, 0);
 }
 
 void DatagramPort::write_trailer(const SocketAddress& to, const BulkDatagram& datagram,

@@ -34,8 +34,8 @@ class DatagramPort {
   void send(const SocketAddress& to, const BulkDatagram& datagram);
   void flush();
 
-  // Returns the UDP payload that send() would write for `datagram`.
-  SharedBytes encode_payload(const SocketAddress& to, ByteView datagram) const;
+  // Sends a control datagram. Async-signal-safe, and callable from any thread.
+  void send_at_once(const SocketAddress& to, const BulkDatagram& datagram) const;
 
   // Reads a bounded amount from one of the two sockets, so that it cannot delay other input.
   void receive(int descriptor, MutableByteView scratch, const Handler& handle);

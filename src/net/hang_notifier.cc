@@ -1,7 +1,5 @@
 #include "net/hang_notifier.h"
 
-#include <sys/socket.h>
-
 #include <array>
 #include <csignal>
 #include <mutex>
@@ -45,9 +43,8 @@ void install_signal_stack() {
 
 }  // namespace
 
-HangNotifier::HangNotifier(int descriptor)
-    : descriptor_(descriptor),
-      watchdog_([this](const std::stop_token& stop) { watch_progress(stop); }) {
+HangNotifier::HangNotifier(const DatagramPort& port)
+    : port_(port), watchdog_([this](const std::stop_token& stop) { watch_progress(stop); }) {
   thread_notifier = this;
   install_signal_stack();
   static std::once_flag installation;
@@ -56,7 +53,7 @@ HangNotifier::HangNotifier(int descriptor)
 
 HangNotifier::~HangNotifier() { thread_notifier = nullptr; }
 
-void HangNotifier::set_notices(std::vector<Notice> notices) {
+void HangNotifier::set_notices(std::vector<TaggedDatagram> notices) {
   while (is_locked_.test_and_set()) std::this_thread::yield();
   notices_.swap(notices);
   is_locked_.clear();
@@ -65,10 +62,10 @@ void HangNotifier::set_notices(std::vector<Notice> notices) {
 void HangNotifier::send_notices() {
   if (is_locked_.test_and_set()) return;
   const std::uint32_t tag = tag_.load(std::memory_order_relaxed);
-  for (const Notice& notice : notices_) {
+  const std::uint64_t suffix = suffix_.load(std::memory_order_relaxed);
+  for (const TaggedDatagram& notice : notices_) {
     if (notice.tag != tag) continue;
-    sendto(descriptor_, notice.payload.data(), notice.payload.size(), 0,
-           reinterpret_cast<const sockaddr*>(&notice.recipient), sizeof(notice.recipient));
+    port_.send_at_once(notice.recipient, {notice.bytes.get_view(), get_bytes(suffix)});
   }
   is_locked_.clear();
 }

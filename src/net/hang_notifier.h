@@ -1,13 +1,11 @@
 #pragma once
 
-#include <netinet/in.h>
-
 #include <atomic>
 #include <cstdint>
 #include <thread>
 #include <vector>
 
-#include "base/shared_bytes.h"
+#include "net/datagram_port.h"
 
 namespace chainkeeper {
 
@@ -16,20 +14,18 @@ namespace chainkeeper {
 // Only that thread may use and destroy the object.
 class HangNotifier {
  public:
-  struct Notice {
-    sockaddr_in recipient{};
-    SharedBytes payload;
-    std::uint32_t tag = 0;  // It is sent only while this is the current tag.
-  };
-
-  // `descriptor` is a UDP socket that outlives the object.
-  explicit HangNotifier(int descriptor);
+  // `port` must outlive the object.
+  explicit HangNotifier(const DatagramPort& port);
   ~HangNotifier();
   HangNotifier(const HangNotifier&) = delete;
   HangNotifier& operator=(const HangNotifier&) = delete;
 
-  void set_notices(std::vector<Notice> notices);
-  void set_tag(std::uint32_t tag) { tag_.store(tag, std::memory_order_relaxed); }
+  // These two are as in Transport. The notices must be small control datagrams.
+  void set_notices(std::vector<TaggedDatagram> notices);
+  void set_tag(std::uint32_t tag, std::uint64_t suffix) {
+    tag_.store(tag, std::memory_order_relaxed);
+    suffix_.store(suffix, std::memory_order_relaxed);
+  }
   void record_progress() { has_progress_.store(true, std::memory_order_relaxed); }
 
   // Async-signal-safe, and callable from any thread.
@@ -38,11 +34,12 @@ class HangNotifier {
  private:
   void watch_progress(const std::stop_token& stop);
 
-  int descriptor_;
+  const DatagramPort& port_;
   std::atomic<bool> has_progress_ = true;
   std::atomic<std::uint32_t> tag_ = 0;
+  std::atomic<std::uint64_t> suffix_ = 0;
   std::atomic_flag is_locked_;  // Guards notices_; a signal handler cannot use a mutex.
-  std::vector<Notice> notices_;
+  std::vector<TaggedDatagram> notices_;
   std::jthread watchdog_;
 };
 

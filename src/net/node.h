@@ -102,8 +102,9 @@ class Transport {
   // Sends those of `notices` that have the current tag while the event loop hangs, and when it
   // crashes, but not while the process is paused. Replaces the previous notices.
   virtual void set_hang_notices(const std::vector<TaggedDatagram>& /*notices*/) {}
-  // The tag is initially 0. This costs no system call.
-  virtual void set_hang_tag(std::uint32_t /*tag*/) {}
+  // Each notice is sent with the 8 bytes of `suffix` appended. Both values are initially 0. This
+  // costs no system call.
+  virtual void set_hang_tag(std::uint32_t /*tag*/, std::uint64_t /*suffix*/) {}
 
   // It costs system calls, so it is for a link in doubt.
   virtual StreamStatus get_stream_status(const NodeId& /*peer*/) const { return {}; }

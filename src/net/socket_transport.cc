@@ -100,14 +100,7 @@ void SocketTransport::disconnect(const NodeId& peer) {
 }
 
 void SocketTransport::set_hang_notices(const std::vector<TaggedDatagram>& notices) {
-  if (!hang_notifier_) return;
-  std::vector<HangNotifier::Notice> encoded_notices;
-  encoded_notices.reserve(notices.size());
-  for (const auto& [recipient, bytes, tag] : notices) {
-    encoded_notices.push_back(
-        {to_sockaddr(recipient), datagrams_.encode_payload(recipient, bytes.get_view()), tag});
-  }
-  hang_notifier_->set_notices(std::move(encoded_notices));
+  if (hang_notifier_) hang_notifier_->set_notices(notices);
 }
 
 void SocketTransport::run_once(Node& node, Duration max_wait) {

@@ -60,12 +60,12 @@ class SocketTransport final : public Transport {
       absl::FunctionRef<void(const SocketAddress&, ByteView)> handle) override;
   void disconnect(const NodeId& peer) override;
   void set_hang_notices(const std::vector<TaggedDatagram>& notices) override;
-  void set_hang_tag(std::uint32_t tag) override {
-    if (hang_notifier_) hang_notifier_->set_tag(tag);
+  void set_hang_tag(std::uint32_t tag, std::uint64_t suffix) override {
+    if (hang_notifier_) hang_notifier_->set_tag(tag, suffix);
   }
 
   // Without this, set_hang_notices has no effect. The caller must be the event loop's thread.
-  void enable_hang_notices() { hang_notifier_.emplace(sockets_.control_datagrams.get()); }
+  void enable_hang_notices() { hang_notifier_.emplace(datagrams_); }
 
   // Polls `node`, writes its output, waits for input until the node's deadline or at most
   // `max_wait`, and passes the input to the node.

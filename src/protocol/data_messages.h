@@ -40,7 +40,8 @@ struct ProbeInstance {
   // What the leader has sent so far, so that the instance can tell whether it lost a message.
   BatchIndex last_followed_batch = 0;
   BatchIndex last_dispatched_batch = 0;
-  bool is_urgent = false;  // Packets wait for an instance.
+  bool is_urgent = false;      // Packets wait for an instance.
+  std::vector<NodeId> voters;  // They get the instance's HangNotices.
 };
 
 enum class CacheState : std::uint8_t { kUnavailable, kAbsent, kLoading, kLoaded };
@@ -128,11 +129,24 @@ struct DetachInstance {
   LeaderHeader header;
 };
 
-// Tells the leaders of an instance's partitions that its event loop hangs, or has crashed.
+// Reports that an instance's event loop hangs, or has crashed. With a `partition` it goes to that
+// group's voters, and otherwise to the leaders of all the instance's partitions.
 struct HangNotice {
   static constexpr DatagramType kType = DatagramType::kHangNotice;
   std::uint64_t sender_incarnation = 0;
   std::optional<std::uint16_t> partition;  // Whose batch a function is running, if any.
+  // The other fields require a `partition`.
+  Generation generation = 0;
+  FunctionId function_id = 0;  // Of the segment's first function.
+  BuildId build{};
+  BatchIndex batch = 0;  // It must be last, since the transport appends it.
+};
+
+// For the members that a group has gained since the instance began to hang.
+struct RelayedHangNotice {
+  static constexpr DatagramType kType = DatagramType::kRelayedHangNotice;
+  NodeId instance;
+  HangNotice notice;
 };
 
 // Reports a determinism violation.

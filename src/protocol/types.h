@@ -229,6 +229,7 @@ enum class DatagramType : std::uint8_t {
   kDocumentRevision,
   kHangNotice,
   kGatewayHeartbeat,
+  kRelayedHangNotice,
 
   kIngress = 128,
   kEgress,

@@ -79,17 +79,43 @@ void StoreNode::handle_datagram(const SocketAddress& from, ByteView datagram, Mo
         replica->handle_waiting_client({{notice.client_incarnation, from}, notice.channel});
       },
       [&](const HangNotice& notice) {
-        replicas_.visit_replicas([&](Replica& replica) {
-          PartitionLeader* leader = replica.get_partition_leader();
-          if (leader == nullptr) return;
-          leader->get_dispatcher().handle_hang({notice.sender_incarnation, from}, notice.partition);
-        });
-        replicas_.activate_all();
+        handle_hang({notice.sender_incarnation, from}, notice);
+      },
+      [&](const RelayedHangNotice& relayed) {
+        if (relayed.notice.partition) handle_hanging_batch(relayed.instance, relayed.notice);
       },
       [&](const ClockQuery& query) { store_.clocks.handle_query(from, query, now); },
       [&](const ClockReply& reply) { store_.clocks.handle_reply(reply); },
       [&](const QueryDocumentRevision& query) { answer_revision_query(from, query); },
       [&](const LocateGroup& query) { answer_location_query(from, query); });
+}
+
+void StoreNode::handle_hang(const NodeId& instance, const HangNotice& notice) {
+  if (!notice.partition) {
+    replicas_.visit_replicas([&](Replica& replica) {
+      if (PartitionLeader* leader = replica.get_partition_leader())
+        leader->get_dispatcher().handle_hang(instance, notice);
+    });
+    return replicas_.activate_all();
+  }
+  handle_hanging_batch(instance, notice);
+  for (const NodeId& member : list_members(GroupId::for_partition(*notice.partition))) {
+    if (member == store_.transport.get_id()) continue;
+    store_.transport.send_datagram(member.address, RelayedHangNotice{instance, notice});
+  }
+}
+
+void StoreNode::handle_hanging_batch(const NodeId& instance, const HangNotice& notice) {
+  if (Replica* replica = find_replica(GroupId::for_partition(*notice.partition)))
+    replica->handle_hang(instance, notice);
+}
+
+std::vector<NodeId> StoreNode::list_members(const GroupId& group) {
+  Replica* replica = replicas_.wake_replica(group);
+  if (replica != nullptr && !replica->get_raft().is_empty())
+    return replica->get_raft().get_membership().get_members();
+  const auto route = routes_.find(group);
+  return route == routes_.end() ? std::vector<NodeId>() : route->second;
 }
 
 void StoreNode::handle_disconnect(const NodeId& peer, MonotonicTime now) {

@@ -34,6 +34,10 @@ class StoreNode final : public Node {
   bool handle_snapshot_message(const NodeId& from, ByteView message);
   bool handle_link_message(const NodeId& from, ByteView message);
   void handle_control_message(const NodeId& from, ByteView message);
+  void handle_hang(const NodeId& instance, const HangNotice& notice);
+  // Requires a notice with a partition.
+  void handle_hanging_batch(const NodeId& instance, const HangNotice& notice);
+  std::vector<NodeId> list_members(const GroupId& group);
   void join_cluster(const JoinCluster& command);
   void store_bundle(StoredBundle bundle);
   void answer_revision_query(const SocketAddress& from, const QueryDocumentRevision& query);

@@ -1,5 +1,6 @@
 """A function that crashes, hangs or is not deterministic stops only one partition."""
 
+import shutil
 from pathlib import Path
 from signal import SIGKILL
 
@@ -61,6 +62,15 @@ class DefectiveFunctionTest(DeploymentTest):
 
     def test_crash_directory_has_the_packet_that_hangs_instances(self) -> None:
         self.check_suspension(make_packet(0, HANG_PORT))
+
+    def test_new_leader_keeps_the_suspension_of_a_hang(self) -> None:
+        self.check_suspension(make_packet(0, HANG_PORT))
+        shutil.rmtree(self.crash_directory)
+        leader = self.get_status()["partitions"][0]["leader"]
+        self.send_signal(SIGKILL, leader)
+        # No instance is left, so only the notices of the hung ones can cause another capture.
+        self.wait_for_status(lambda _: any(self.crash_directory.glob("partition-0-batch-*.pcap")),
+                             "the new leader had saved the batch")
 
     def test_pause_of_both_instances_is_no_crash(self) -> None:
         self.send_packet(make_packet(0, PAUSE_PORT))

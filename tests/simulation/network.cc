@@ -73,7 +73,9 @@ void Process::schedule_hang_notice() {
   network_.scheduler_.schedule_after(kHangTimeout, [this] {
     if (refuses_connections_ || !(is_hung_ || is_paused())) return;
     for (const TaggedDatagram& notice : hang_notices_) {
-      if (notice.tag == hang_tag_) send_encoded_datagram(notice.recipient, notice.bytes.get_view());
+      if (notice.tag != hang_tag_) continue;
+      Transport::send_bulk_datagram(notice.recipient,
+                                    {notice.bytes.get_view(), get_bytes(hang_suffix_)});
     }
     schedule_hang_notice();
   });

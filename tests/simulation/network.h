@@ -84,7 +84,10 @@ class Process final : public Transport {
   void set_hang_notices(const std::vector<TaggedDatagram>& notices) override {
     hang_notices_ = notices;
   }
-  void set_hang_tag(std::uint32_t tag) override { hang_tag_ = tag; }
+  void set_hang_tag(std::uint32_t tag, std::uint64_t suffix) override {
+    hang_tag_ = tag;
+    hang_suffix_ = suffix;
+  }
 
   template <typename NodeType, typename... Arguments>
   NodeType& start(Arguments&&... arguments) {
@@ -136,6 +139,7 @@ class Process final : public Transport {
   MessageTunnels tunnel_decoder_{*this};  // Shows tunneled input to the delivery observers.
   std::vector<TaggedDatagram> hang_notices_;
   std::uint32_t hang_tag_ = 0;
+  std::uint64_t hang_suffix_ = 0;
   std::deque<Envelope> inputs_;
   std::vector<Scheduler::Task> tasks_;
   Duration wake_time_ = Duration::max();

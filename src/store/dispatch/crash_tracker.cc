@@ -26,6 +26,20 @@ constexpr Duration kHangNoticeLifetime = 1s;
 
 }  // namespace
 
+CrashTracker::CrashTracker(LeaderContext& context, std::size_t segment_index)
+    : context_(context),
+      segment_index_(segment_index),
+      first_batch_(context.state.get_checkpoint().batch + 1) {
+  // A replica that has just joined the group may not have received a notice yet.
+  if (const AlarmEntry* alarm = context.state.find_alarm(); alarm != nullptr && !alarm->is_halt) {
+    suspension_start_ = context.store.now;
+    suspension_ = 2 * kHangTimeout;
+  }
+  for (const HangHistory::Entry& hang : context.hangs.get_entries()) {
+    if (context.store.now - hang.time < kReturnTimeout) record_hanging_batch(hang);
+  }
+}
+
 void CrashTracker::record_failure(const NodeId& instance, BatchIndex first_batch,
                                   BatchIndex last_batch) {
   if (first_batch > last_batch) return;
@@ -58,10 +72,23 @@ void CrashTracker::record_crash_evidence(const NodeId& peer) {
   found->second.is_host_reachable = true;
 }
 
-void CrashTracker::record_hanging_batch(const NodeId& instance) {
-  const auto found = failed_instances_.find(instance);
-  if (found == failed_instances_.end()) return;
-  found->second.hang_end_time = context_.store.now + kHangNoticeLifetime;
+void CrashTracker::record_hanging_batch(const HangHistory::Entry& hang) {
+  if (!failed_instances_.contains(hang.instance)) {
+    if (!needs_result(hang.notice)) return;
+    record_failure(hang.instance, first_batch_, hang.notice.batch);
+    record_crash_evidence(hang.instance);
+  }
+  failed_instances_.at(hang.instance).hang_end_time = hang.time + kHangNoticeLifetime;
+}
+
+// Returns whether this segment has yet to pass the batch of `notice`, with the same build.
+bool CrashTracker::needs_result(const HangNotice& notice) const {
+  const PartitionState& state = context_.state;
+  const Chain& chain = state.get_chain();
+  return notice.generation == context_.generation && notice.batch >= first_batch_ &&
+         notice.batch <= state.get_last_batch_of_chain() &&
+         notice.function_id == chain.functions[chain.segments[segment_index_].first_function].id &&
+         notice.build == state.get_build(segment_index_);
 }
 
 void CrashTracker::poll() {

@@ -13,8 +13,8 @@ namespace chainkeeper {
 // its datagrams are blocked.
 class CrashTracker {
  public:
-  CrashTracker(LeaderContext& context, std::size_t segment_index)
-      : context_(context), segment_index_(segment_index) {}
+  // Starts with the suspects of the replica's HangHistory.
+  CrashTracker(LeaderContext& context, std::size_t segment_index);
 
   // The active `instance` failed or stalled without returning `first_batch` to `last_batch`.
   void record_failure(const NodeId& instance, BatchIndex first_batch, BatchIndex last_batch);
@@ -23,9 +23,10 @@ class CrashTracker {
   void record_replacement();
   // The connection to `peer` has closed, or `peer` has sent a HangNotice.
   void record_crash_evidence(const NodeId& peer);
-  // `instance` is still running a batch of this partition. While such notices continue after an
-  // alarm, no other instance gets that batch, since nothing restarts a process that hangs.
-  void record_hanging_batch(const NodeId& instance);
+  // An instance is still running a batch of this partition, from any leader. While such notices
+  // continue after an alarm, no other instance gets that batch, since nothing restarts a process
+  // that hangs.
+  void record_hanging_batch(const HangHistory::Entry& hang);
   void poll();
 
   bool has_suspect() const { return !failed_instances_.empty(); }
@@ -43,6 +44,7 @@ class CrashTracker {
     bool is_counted = false;
   };
 
+  bool needs_result(const HangNotice& notice) const;
   // Returns whether the instance needs no further check.
   bool check_instance(const NodeId& id, FailedInstance& instance);
   void count_crash(FailedInstance& instance);
@@ -55,7 +57,7 @@ class CrashTracker {
   int crash_count_ = 0;
   MonotonicTime next_check_time_;
   // The suspected batches, which have no result yet.
-  BatchIndex first_batch_ = 0;
+  BatchIndex first_batch_;
   BatchIndex last_batch_ = 0;
   MonotonicTime suspension_start_;
   Duration suspension_{};

@@ -90,9 +90,8 @@ void Dispatcher::handle_disconnect(const NodeId& peer) {
   for (SegmentRouter& router : routers_) router.handle_disconnect(peer);
 }
 
-void Dispatcher::handle_hang(const NodeId& instance, std::optional<std::uint16_t> partition) {
-  if (partition && *partition != context_.partition) return;
-  for (SegmentRouter& router : routers_) router.handle_hang(instance, partition.has_value());
+void Dispatcher::handle_hang(const NodeId& instance, const HangNotice& notice) {
+  for (SegmentRouter& router : routers_) router.handle_hang(instance, notice);
 }
 
 MonotonicTime Dispatcher::poll() {

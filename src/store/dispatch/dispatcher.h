@@ -21,8 +21,8 @@ class Dispatcher {
   void handle_result(const NodeId& from, BatchResult& result);
   void handle_halt(const NodeId& from, const HaltPartition& halt);
   void handle_disconnect(const NodeId& peer);
-  // `partition` is as in HangNotice.
-  void handle_hang(const NodeId& instance, std::optional<std::uint16_t> partition);
+  // Requires a notice for this partition, or for none.
+  void handle_hang(const NodeId& instance, const HangNotice& notice);
   MonotonicTime poll();
 
   // Returns why the partition is halted or suspended, if it is.

@@ -132,7 +132,10 @@ MonotonicTime InstanceLink::detect_pause() {
 MonotonicTime InstanceLink::get_next_probe_time(BatchIndex accepted_batch) const {
   const std::optional<MonotonicTime> probe_time = health_.get_probe_time();
   if (!probe_time) return context_.store.now;
-  // An active instance that returns results needs no probes.
+  // An active instance that returns results needs no probes, except to learn of new voters.
+  if (is_active_ && probed_membership_index_ != context_.raft.get_membership().index) {
+    return context_.store.now;
+  }
   const MonotonicTime last_time = is_active_ && !health_.is_cut_from_shard()
                                       ? std::max(*probe_time, get_wait_start())
                                       : *probe_time;
@@ -156,11 +159,14 @@ void InstanceLink::send_probe() {
   const PartitionSummary& checkpoint = context_.state.get_checkpoint();
   if (is_warm()) send_deltas();
   const Chain& chain = context_.state.get_chain();
+  const Membership& membership = context_.raft.get_membership();
+  probed_membership_index_ = membership.index;
   health_.record_probe(checkpoint.batch, context_.store.now);
   context_.store.transport.send_message(
-      id_, ProbeInstance{cache_.make_header(), chain.list_functions(chain.segments[segment_index_]),
-                         checkpoint.config_version, is_warm() ? cache_.get_followed_batch() : 0,
-                         is_warm() ? window_.get_dispatched_batch() : 0, is_urgent_});
+      id_,
+      ProbeInstance{cache_.make_header(), chain.list_functions(chain.segments[segment_index_]),
+                    checkpoint.config_version, is_warm() ? cache_.get_followed_batch() : 0,
+                    is_warm() ? window_.get_dispatched_batch() : 0, is_urgent_, membership.voters});
 }
 
 }  // namespace chainkeeper

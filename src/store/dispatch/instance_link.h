@@ -66,6 +66,7 @@ class InstanceLink {
   BuildId build_{};
   bool is_active_ = false;
   bool is_urgent_ = false;
+  LogIndex probed_membership_index_ = 0;
   MonotonicTime work_start_time_;  // Of the activation, or the last dispatch to an empty window.
   CacheReplicator cache_;
   DispatchWindow window_;  // Empty unless active.

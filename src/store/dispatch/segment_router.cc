@@ -45,12 +45,12 @@ void SegmentRouter::handle_disconnect(const NodeId& peer) {
   crashes_.record_crash_evidence(peer);
 }
 
-void SegmentRouter::handle_hang(const NodeId& instance, bool is_in_own_batch) {
+void SegmentRouter::handle_hang(const NodeId& instance, const HangNotice& notice) {
   // The notice of a crash precedes the failure timeout.
   InstanceLink* link = find_link(instance);
   if (link != nullptr && link->has_unfinished_batches()) penalize_link(*link);
   crashes_.record_crash_evidence(instance);
-  if (is_in_own_batch) crashes_.record_hanging_batch(instance);
+  if (notice.partition) crashes_.record_hanging_batch({instance, notice, context_.store.now});
 }
 
 MonotonicTime SegmentRouter::poll() {

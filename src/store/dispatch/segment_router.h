@@ -31,7 +31,7 @@ class SegmentRouter {
   void handle_position(const NodeId& from, const InstancePosition& position);
   void handle_result(const NodeId& from, BatchIndex batch);
   void handle_disconnect(const NodeId& peer);
-  void handle_hang(const NodeId& instance, bool is_in_own_batch);
+  void handle_hang(const NodeId& instance, const HangNotice& notice);
   void record_halt() { builds_.record_halt(); }
   MonotonicTime poll();
 

@@ -4,7 +4,9 @@
 #include <map>
 #include <vector>
 
+#include "raft/raft.h"
 #include "store/partition/batch_description.h"
+#include "store/partition/hang_history.h"
 #include "store/partition/partition_state.h"
 #include "store/replica/group_clock.h"
 #include "store/store_context.h"
@@ -16,6 +18,8 @@ struct LeaderContext {
   StoreContext& store;
   PartitionState& state;
   const GroupClock& clock;
+  const Raft& raft;
+  const HangHistory& hangs;
   std::uint16_t partition = 0;
   Generation generation = 0;
   std::uint64_t term = 0;

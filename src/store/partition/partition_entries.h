@@ -113,7 +113,7 @@ struct DelayEntry {
   bool has_second_pass = false;  // Among the delayed records; see is_second_pass.
 };
 
-// Why `batch` does not commit, so that the next leader reports it too. It has no other effect.
+// Why `batch` does not commit, so that the next leader reports it too, and waits for HangNotices.
 struct AlarmEntry {
   BatchIndex batch = 0;  // 0 ends the alarm.
   std::string text;

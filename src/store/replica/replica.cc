@@ -139,6 +139,12 @@ void Replica::handle_waiting_client(const PeerLink& client) {
   store_.transport.send_message(raft_.get_leader(), RelayedClientWaiting{group_, client});
 }
 
+void Replica::handle_hang(const NodeId& instance, const HangNotice& notice) {
+  hangs_.add_entry({instance, notice, store_.now});
+  if (PartitionLeader* leader = get_partition_leader())
+    leader->get_dispatcher().handle_hang(instance, notice);
+}
+
 void Replica::handle_disconnect(const NodeId& peer) {
   raft_.handle_disconnect(peer);
   if (PartitionLeader* leader = get_partition_leader())
@@ -315,8 +321,8 @@ void Replica::update_role() {
   previous_leader_ = {};
   if (group_.is_partition()) {
     partition_leader_ = std::make_unique<PartitionLeader>(
-        LeaderContext{store_, static_cast<PartitionState&>(*state_), clock_, group_.index,
-                      generation_, leading_term_});
+        LeaderContext{store_, static_cast<PartitionState&>(*state_), clock_, raft_, hangs_,
+                      group_.index, generation_, leading_term_});
     set_pause_revision(min_pause_revision_);
   } else {
     announce_shard_leader();

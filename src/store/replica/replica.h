@@ -62,6 +62,8 @@ class Replica final : private RaftHost {
   void handle_shard_request(const NodeId& from, const ShardRequest& request);
   void answer_location_query(const SocketAddress& from);
   void handle_waiting_client(const PeerLink& client);
+  // Requires a notice for this partition.
+  void handle_hang(const NodeId& instance, const HangNotice& notice);
   void handle_disconnect(const NodeId& peer);
   MonotonicTime poll();
 
@@ -126,6 +128,7 @@ class Replica final : private RaftHost {
   DivergenceDetector divergence_detector_{store_, raft_, group_};
   std::unique_ptr<StateMachine> state_;  // Null while the replica is empty.
   GroupClock clock_;
+  HangHistory hangs_;
 
   Term leading_term_ = 0;   // 0 unless this replica is the ready leader.
   Term recovery_term_ = 0;  // In which this replica proposed a RecoveryEntry.

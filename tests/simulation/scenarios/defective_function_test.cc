@@ -1,7 +1,7 @@
 // Functions that crash, hang or are not deterministic.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
+#include "raft/membership.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace chainkeeper::simulation {
@@ -103,6 +103,8 @@ class DefectiveFunctionTest : public Scenario {
     cluster.finish();
   }
 
+  void set_crash(std::optional<ProcessCrash> crash) { crash_ = crash; }
+
  private:
   std::optional<ProcessCrash> crash_;
   std::set<std::uint32_t> saved_partitions_;
@@ -135,16 +137,74 @@ TEST_F(DefectiveFunctionTest, HangingPacketCostsOnlyTwoInstancesIfNoneRestarts) 
   }
 }
 
-using HangingBatchKnownIssueTest = DefectiveFunctionTest;
-
-TEST_F(HangingBatchKnownIssueTest, NewLeaderGivesTheBatchToNoFurtherInstance) {
+TEST_F(DefectiveFunctionTest, NewLeaderGivesTheBatchToNoFurtherInstance) {
   settings.spare_count = 4;
   Cluster& cluster = start_with_crashing_packet(3600s);
   cluster.run_for(5s);
   cluster.get_network().kill(*wait_for_leader(kFirstPartition).process);
   cluster.run_for(10s);
   const auto hang_count = std::ranges::count(cluster.get_instances(), false, &Process::is_alive);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(hang_count, 2), "hang_count");
+  EXPECT_LE(hang_count, 2);
+}
+
+TEST_F(DefectiveFunctionTest, LeaderThatJoinedAfterTheHangsKeepsTheSuspension) {
+  settings.spare_count = 4;
+  settings.store_count = 5;
+  Cluster& cluster = start_with_crashing_packet(3600s);
+  cluster.run_for(2s);
+  const std::vector<NodeId> first_voters = wait_for_leader(kFirstPartition).report.voters;
+  for (const NodeId& voter : std::span(first_voters).first(2)) {
+    cluster.get_network().kill(*cluster.get_network().find_process(voter));
+    cluster.wait_until("the repair", [&] {
+      const ReplicaReport report = wait_for_leader(kFirstPartition).report;
+      return report.is_membership_stable && !contains_node(report.voters, voter);
+    });
+  }
+  cluster.get_network().kill(*cluster.get_control_plane().find_elected_controller());
+  const HostedReplica leader = wait_for_leader(kFirstPartition);
+  const NodeId target = *std::ranges::find_if(leader.report.voters, [&](const NodeId& id) {
+    return !contains_node(first_voters, id) && id != leader.process->get_id();
+  });
+  cluster.send_command(*leader.process, TransferLeadership{cluster.get_layout().cluster_id,
+                                                           kFirstPartition, target});
+  cluster.run_for(5s);
+  ASSERT_EQ(wait_for_leader(kFirstPartition).process->get_id(), target);
+  EXPECT_EQ(std::ranges::count(cluster.get_instances(), false, &Process::is_alive), 2);
+  wait_for_commits(1);
+}
+
+TEST_F(DefectiveFunctionTest, NewLeaderIgnoresHangsInBatchesThatHaveCommitted) {
+  settings.spare_count = 4;
+  Cluster& cluster = start_with_crashing_packet(3600s);
+  for (const int hang_count : {1, 2}) {
+    cluster.wait_until("a hang", [&] {
+      return std::ranges::count(cluster.get_instances(), false, &Process::is_alive) == hang_count;
+    });
+    set_crash(std::nullopt);
+    cluster.run_for(5s);
+    if (hang_count == 2) break;
+    set_crash(ProcessCrash{3600s});
+    submit_packet(cluster, kUdp, 9);
+  }
+  withhold_commits(100ms);
+  cluster.run_for(50ms);
+  cluster.get_network().kill(*wait_for_leader(kFirstPartition).process);
+  cluster.run_for(1s);
+  EXPECT_EQ(get_partition_report(0).alarm, "");
+  wait_for_commits(0);
+}
+
+TEST_F(DefectiveFunctionTest, SuspensionOfANewLeaderEndsWithTheHungProcesses) {
+  settings.spare_count = 4;
+  Cluster& cluster = start_with_crashing_packet(6s);
+  cluster.run_for(2s);
+  set_crash(std::nullopt);
+  cluster.get_network().kill(*wait_for_leader(kFirstPartition).process);
+  cluster.run_for(3s);
+  EXPECT_THAT(get_partition_report(0).alarm, testing::StartsWith("suspended: 2 instances"));
+  cluster.run_for(3s);
+  EXPECT_EQ(get_partition_report(0).alarm, "");
+  cluster.finish();
 }
 
 TEST_F(DefectiveFunctionTest, HangCountsAsACrashIfDatagramsAreBlocked) {
@@ -171,10 +231,7 @@ TEST_F(DefectiveFunctionTest, AlarmOutlivesTheLeaderThatRaisedIt) {
   EXPECT_THAT(get_partition_report(0).alarm, testing::StartsWith("suspended: 2 instances"));
 }
 
-using CrashCountKnownIssueTest = DefectiveFunctionTest;
-
-// Only the leader knows its suspects, and only it gets their HangNotices.
-TEST_F(CrashCountKnownIssueTest, HangsRaiseAnAlarmDespiteALeaderChangeBeforeTheirNotices) {
+TEST_F(DefectiveFunctionTest, HangsRaiseAnAlarmDespiteALeaderChangeBeforeTheirNotices) {
   Cluster& cluster = start_with_crashing_packet(3600s);
   cluster.wait_until("two hangs", [&] {
     return std::ranges::count(cluster.get_instances(), false, &Process::is_alive) == 2;
@@ -183,7 +240,7 @@ TEST_F(CrashCountKnownIssueTest, HangsRaiseAnAlarmDespiteALeaderChangeBeforeThei
   cluster.run_for(10s);
   ASSERT_EQ(std::ranges::count(cluster.get_instances(), true, &Process::is_alive), 0);
   const std::string alarm = get_partition_report(0).alarm;
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(alarm, testing::StartsWith("suspended")), "alarm");
+  EXPECT_THAT(alarm, testing::StartsWith("suspended"));
 }
 
 TEST_F(DefectiveFunctionTest, OtherPartitionsResumeAlthoughInstancesRestartSlowly) {

@@ -58,7 +58,7 @@ using AllMessages = MessageList<
     RelayedClientWaiting, Ping, Pong, StreamPing, StreamPong, StreamQuery, StreamReport,
     TunnelHeader, LinkQuery, LinkAnswer, FetchPieces, Pieces, RequestSnapshot, SnapshotOffer,
     ClockQuery, ClockReply, QueryDocumentRevision, DocumentRevision, HangNotice, StateDigest,
-    DivergenceVerdict, RaftEnvelope, GatewayHeartbeat, RaftSnapshotOffer>;
+    DivergenceVerdict, RaftEnvelope, GatewayHeartbeat, RaftSnapshotOffer, RelayedHangNotice>;
 
 TEST(ProtocolFormatTest, MatchesItsVersion) {
   FormatDescription format;

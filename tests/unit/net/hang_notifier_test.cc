@@ -24,9 +24,10 @@ class HangNotifierTest : public testing::Test {
     if (child != 0) return child;
     const rlimit no_core_dump{};
     setrlimit(RLIMIT_CORE, &no_core_dump);
-    HangNotifier notifier(sockets_.control_datagrams.get());
+    const DatagramPort port(sockets_, /*key=*/nullptr);
+    HangNotifier notifier(port);
     notifier.set_notices(
-        {{to_sockaddr(get_local_address(sockets_.listener)), encode_to_bytes(std::uint8_t{1})}});
+        {{get_local_address(sockets_.listener), encode_to_bytes(std::uint8_t{1})}});
     body(notifier);
     _exit(0);
   }
