@@ -687,6 +687,28 @@ TEST(IdsFileRangeTest, TheResumedRetryOfABlockedDownloadIsDropped) {
   EXPECT_FALSE(client.fetch_range(kRangeFile, 13, 22));
 }
 
+// A response that is restored from 2b51db1 has the same state: its file type was never matched.
+TEST(IdsFileRangeTest, AResumedDownloadIsDroppedIfItsRuleWasAddedAfterTheMatchingBytes) {
+  const std::string file = "%PDF-1.4\n" + kRangeFile + std::string(2000, '.');
+  for (const std::string& options : {std::string(R"(filemagic:"PDF document";)"), kRangeOptions}) {
+    Detector detector(make_rule("http", R"(file.data; content:"absent";)", 2));
+    RangeClient client{detector};
+    Connection connection = client.start_response(file, 1200);
+    detector.reload_rules("drop http any any -> any any (" + options + " sid:1;)");
+    detector.send(connection.make_next_segment(kOut, "", kTcpRst | kTcpAck));
+    for (int index = 0; index < 2; ++index) {
+      EXPECT_FALSE(client.fetch_range(file, 1200, file.size())) << options;
+    }
+  }
+}
+
+TEST(IdsFileRangeTest, ARangeOfAHarmlessVersionIsNotDroppedForTheBlockedBytesBeforeIt) {
+  Detector detector(kRangeDropRule);
+  RangeClient client{detector};
+  EXPECT_FALSE(client.fetch_range(kRangeFile, 0, 21));
+  EXPECT_TRUE(client.fetch_range(std::string(22, '-'), 19, 22));
+}
+
 TEST(IdsFileRangeKnownIssueTest, AResumedResponseWithoutAnEtagKeepsItsPassMatch) {
   Detector detector(kRangePassRules);
   RangeClient client{detector};

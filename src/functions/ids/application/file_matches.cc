@@ -93,16 +93,25 @@ void FileMatches::remove_anticipated_matches() {
   });
 }
 
-void FileMatches::adopt_matches(std::size_t first_index, Range offsets, std::uint64_t flow_id) {
-  for (const Match& match : std::span(matcher_.get_matches()).subspan(first_index)) {
-    const std::uint64_t rule_hash = matcher_.get_rule(match).text_hash;
-    if (std::ranges::none_of(records_, [&](const Record& record) {
-          return record.rule_hash == rule_hash && record.offsets.begin < offsets.end;
+// A response records its own drop matches, unless a test of flow variables has failed. It has
+// missed the others: a reload has added their rules, or a restored response had not decided them.
+void FileMatches::adopt_matches(std::size_t first_index, Range offsets, std::uint64_t flow_id,
+                                bool keeps_missed_drops) {
+  std::vector<Match>& matches = matcher_.get_matches();
+  const auto earlier = std::span(matches).first(first_index).subspan(first_match_index_);
+  erase_matches_if(matches, first_index, [&](const Match& match) {
+    const Rule& rule = matcher_.get_rule(match);
+    if (std::ranges::any_of(records_, [&](const Record& record) {
+          return record.rule_hash == rule.text_hash && record.offsets.begin < offsets.end;
         })) {
-      records_.push_back({rule_hash, offsets, flow_id});
+      return true;
     }
-  }
-  matcher_.get_matches().resize(first_index);
+    if (keeps_missed_drops && drops_each_match(rule) && !rule.tests_flow_variables()) {
+      return std::ranges::count(earlier, match.rule_index, &Match::rule_index) != 0;
+    }
+    records_.push_back({rule.text_hash, offsets, flow_id});
+    return true;
+  });
 }
 
 bool FileMatches::takes_effect(const Rule& rule, MatchEnd end) const {

@@ -48,8 +48,10 @@ class FileMatches {
 
   // The next two take the Matcher's matches from `first_index` on, which the file has just had.
 
-  // Records and removes matches at `offsets`, which a response in `flow_id` has had by itself.
-  void adopt_matches(std::size_t first_index, Range offsets, std::uint64_t flow_id);
+  // Records and removes matches at `offsets`, which a response in `flow_id` has had by itself. If
+  // `keeps_missed_drops`, a drop match without a record stays as a match of the part.
+  void adopt_matches(std::size_t first_index, Range offsets, std::uint64_t flow_id,
+                     bool keeps_missed_drops = false);
   // Removes the matches that must not take effect again.
   void filter_matches(std::size_t first_index, MatchEnd end);
 

@@ -197,7 +197,8 @@ bool RangeInspector::match_file(const Row& file, const BufferOwner& owner, const
   };
   if (file->recorded_size < old_size) {
     matches_.adopt_matches(inspect_until(old_size), {file->recorded_size, old_size},
-                           file->head_flow_id);
+                           file->head_flow_id,
+                           /*keeps_missed_drops=*/file->has_mixed_versions == 0);
   }
   if (file->inspected_size > range.begin &&
       (repeats_later_match || matches_.repeats_match(/*needs_later_bytes=*/false) ||
