@@ -9,10 +9,16 @@
   `ReorderedDataAfterItsSynAckJoinsNoLaterConnection`.
 - **Saved state:** 1c1e9b9 kept early data among the unacknowledged bytes, so it was lost in a restore. A SYN-ACK now takes it
   from there too (`IdsEarlyCopyTest`).
-- **Cost:** That SYN-ACK is dropped even if its data is harmless (`IdsSecondSynAckKnownIssueTest`).
+- **Cost:** That SYN-ACK is dropped even if its data is harmless.
+- **Narrowed later:** It is dropped only if the first byte has overtaken it, since the client cannot read past a gap, and the gap's bytes are
+  dropped until its ACK (`IdsSecondSynAckTest.ASynAckThatHarmlessDataHasOvertakenIsForwarded`). In 20,000 random orders on real processes,
+  harmless connections that lost a segment for good fell from 2,663 to 1,549, and none of 12,008 attacks arrived. The rest would need a second
+  parser for the server's stream, which was not tried (`IdsSecondSynAckKnownIssueTest.ASynAckThatAHarmlessMessageStartHasOvertakenIsForwarded`).
 - **On the way:** Not keeping the data that follows its own SYN-ACK hid a signature in 1 of 30,000 random orders of two SYN-ACKs.
 - **Decoys:** In those orders, misses with `drop` fell from 1,754 to 52. In the rest, harmless bytes replaced early ones after another SYN-ACK.
   An early segment that contradicts early bytes for the same SYN is now dropped, which leaves none
   (`IdsSecondSynAckTest.ADecoyAfterAnotherSynAckReplacesNoEarlyData`). That takes 24 bytes per early segment.
 - **Open:** With `alert`, misses fell from 4,357 to 2,646. Alert rules follow only the first SYN-ACK with data
-  (`IdsSecondSynAckKnownIssueTest`).
+  (`IdsSecondSynAckKnownIssueTest.DataOfAnUnusedSynAckHidesNoAlert`), if the client's first ACK is lost before the detector. Taking the start of the
+  acknowledged early bytes for the origin was rejected by analysis: a server could move it by sending bytes before its SYN-ACK's number.
+  Recording each SYN-ACK's number was not tried.

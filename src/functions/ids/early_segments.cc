@@ -92,6 +92,10 @@ bool EarlySegments::has_bytes(const Packet& syn_ack) {
   return held_.overlaps(get_initial_window(held_, syn_ack));
 }
 
+bool EarlySegments::has_first_byte(const Packet& syn_ack) {
+  return has_bytes(syn_ack) && held_.contains(get_initial_window(held_, syn_ack).begin);
+}
+
 std::vector<EarlySegments::Run> EarlySegments::take_runs(const Packet& syn_ack,
                                                          std::vector<std::uint64_t>& rule_hashes) {
   std::vector<Run> runs;

@@ -269,9 +269,11 @@ void FlowInspector::inspect_unconfirmed(Inspection& inspection, bool has_bad_che
 [[gnu::always_inline]] inline bool FlowInspector::accept_segment(Inspection& inspection) {
   const Packet& packet = inspection.packet;
   if (inspection.get_stream().get_next_position() - kOrigin >= settings_.stream_depth) return true;
-  // A further SYN-ACK would also make the client accept the unparsed data that has overtaken it.
+  // A further SYN-ACK would also make the client read the unparsed data that has overtaken it. Data
+  // after a gap is not read before the client's ACK has restored it.
   if (inspection.has_overlap_conflict && settings_.has_payload_drop_rules &&
-      (!proposes_distant_origin(inspection) || early_segments_->has_bytes(packet))) [[unlikely]] {
+      (!proposes_distant_origin(inspection) || early_segments_->has_first_byte(packet)))
+      [[unlikely]] {
     drop_conflicting_segment(inspection);
     return false;
   }

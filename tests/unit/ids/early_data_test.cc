@@ -260,12 +260,21 @@ TEST(IdsSecondSynAckTest, ARequestThatIsRepeatedAfterItsSynIsForwarded) {
             "..D");
 }
 
-TEST(IdsSecondSynAckKnownIssueTest, ASynAckThatHarmlessDataHasOvertakenIsForwarded) {
+TEST(IdsSecondSynAckTest, ASynAckThatHarmlessDataHasOvertakenIsForwarded) {
   Detector detector(kDropRules);
   const Exchange lost = make_exchange(1000, 200'000'000);
   const Exchange repeated = make_exchange(1000, 216'000'000);
   const std::string trace = trace_packets(
       detector, {lost.syn, lost.syn_ack, lost.head, repeated.syn, repeated.tail, repeated.syn_ack});
+  EXPECT_EQ(trace, "......");
+}
+
+TEST(IdsSecondSynAckKnownIssueTest, ASynAckThatAHarmlessMessageStartHasOvertakenIsForwarded) {
+  Detector detector(kDropRules);
+  const Exchange lost = make_exchange(1000, 200'000'000);
+  const Exchange repeated = make_exchange(1000, 216'000'000);
+  const std::string trace = trace_packets(
+      detector, {lost.syn, lost.syn_ack, lost.head, repeated.syn, repeated.head, repeated.syn_ack});
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trace, "......"), ".....d");
 }
 
