@@ -183,12 +183,18 @@ TEST(IdsSecondSynAckTest, NeitherOriginHidesASignatureBeforeTheClientChooses) {
 }
 
 TEST(IdsSecondSynAckTest, DataThatOvertakesTheSecondOneHidesNoSignature) {
-  Detector detector(kDropRules);
   const Exchange lost = make_exchange(1000, 200'000'000);
   const Exchange repeated = make_exchange(1000, 216'000'000, "WARE");
-  EXPECT_EQ(trace_packets(detector, {lost.syn, lost.syn_ack, lost.head, repeated.syn, repeated.tail,
-                                     repeated.syn_ack}),
-            ".....d");
+  const Connection connection{.initial_sequences = {1000, 216'000'000}};
+  const HarnessInput client_ack = connection.make_segment(kOut, std::ssize(kGoodRequest), "");
+  const std::vector<std::pair<Segments, std::string>> cases{
+      {{repeated.tail, repeated.syn_ack, repeated.head, client_ack, repeated.head}, "..d.D"},
+      {{repeated.tail, repeated.head, repeated.syn_ack}, "..d"}};
+  for (const auto& [segments, expected_trace] : cases) {
+    Detector detector(kDropRules);
+    EXPECT_EQ(trace_packets(detector, {lost.syn, lost.syn_ack, lost.head, repeated.syn}), "....");
+    EXPECT_EQ(trace_packets(detector, segments), expected_trace);
+  }
 }
 
 TEST(IdsSecondSynAckTest, DataOfTheFirstOneAlertsIfTheClientChoosesIt) {
