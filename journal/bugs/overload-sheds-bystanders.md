@@ -35,3 +35,7 @@ is HTTP. A transfer that starts during an overload and is as heavy as a causer r
 `LoadShedderKnownIssueTest.DownloadsThatStartDuringAFloodAreKept` shows that. Its four downloaders and four causers that join
 late send the same packets at the same times, so no rule keeps the former and sheds the latter. Dropping from the heaviest sender of a full queue
 would hit them first: each has four times the load of a causer.
+
+**Attempt:** Subscribers whose first packet of the episode came during shedding were ranked as if their load were their baseline. The late
+downloads then lost nothing instead of 64%. But a second flood of 100 late subscribers cost the established downloads 60% instead of nothing,
+so it was dropped.

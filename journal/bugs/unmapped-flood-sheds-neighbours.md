@@ -12,5 +12,4 @@
 
 **Cost:** 1 MiB per gateway thread.
 
-**Limit:** The first packet to a port says nothing about its mapping, so a flood that sweeps the ports still ranks with their flows
-until the NAT has dropped a packet of each (`LoadShedderKnownIssueTest`).
+A sweep of the ports needed [a further fix](port-sweep-sheds-bystanders.md).

@@ -25,6 +25,11 @@ constexpr Duration kReserveBurstDuration = 1s;
 std::uint32_t get_endpoint_tag(std::uint64_t hash) { return hash >> 36U; }
 std::uint16_t get_flow_tag(std::uint64_t hash) { return hash >> 49U; }
 
+// Returns whether `received` is inbound, and names a local endpoint.
+bool has_destination_port(const Packet& received) {
+  return !received.is_outbound() && received.has_ports;
+}
+
 void update_mean_cost(std::uint16_t& mean_microseconds, Duration cost) {
   mean_microseconds = std::min<std::int64_t>((mean_microseconds + cost / 1us) / 2, UINT16_MAX);
 }
@@ -71,14 +76,13 @@ bool LoadShedder::admit_packet(std::uint32_t partition, const Record& record, Mo
     return is_admitted;
   }
   Endpoint* endpoint = find_destination(packet);
-  SubscriberLoad* load = loads_.find(identify_subscriber(packet, endpoint), now);
+  SubscriberLoad* load = find_load(packet, endpoint, controller, now);
   const bool may_be_reply =
       is_new_flow(packet) && (packet.tcp_flags & (kTcpSyn | kTcpAck)) != kTcpSyn;
   const bool is_sparse = visit_sparse_flow(packet, now);
   float recent_load = 0;
   float usual_load = 0;
   if (load != nullptr) {
-    enter_episode(*load, controller);
     cost +=
         static_cast<float>(is_sparse ? load->mean_sparse_reported_cost : load->mean_reported_cost);
     float recent_cost = load->recent_cost;
@@ -106,6 +110,28 @@ bool LoadShedder::admit_packet(std::uint32_t partition, const Record& record, Mo
   // An admitted packet is charged with its outcome, which has its actual cost.
   if (!is_admitted && load != nullptr) charge_in_episode(*load, controller, cost);
   return is_admitted;
+}
+
+// Returns the load by which `received` is ranked, or null if it has none. That is the heaviest of
+// those that learn_endpoint or learn_drop may charge with its outcome.
+SubscriberLoad* LoadShedder::find_load(const Packet& received, const Endpoint* endpoint,
+                                       const OverloadController& controller, MonotonicTime now) {
+  SubscriberLoad* heaviest = nullptr;
+  const auto compare_load = [&](SubscriberHash subscriber) {
+    SubscriberLoad* load = loads_.find(subscriber, now);
+    if (load == nullptr) return;
+    enter_episode(*load, controller);
+    if (heaviest == nullptr || load->recent_cost > heaviest->recent_cost) heaviest = load;
+  };
+  compare_load(identify_subscriber(received, endpoint));
+  if (!has_destination_port(received)) return heaviest;
+  if (!was_flow_forwarded(received)) {
+    compare_load(hash_host(received, HostAccount::kUnknownPorts));
+    if (is_port_unmapped(received)) compare_load(hash_host(received, HostAccount::kUnmappedPorts));
+  } else if (endpoint == nullptr) {
+    compare_load(hash_endpoint(received.flow));
+  }
+  return heaviest;
 }
 
 // Records the packet, and returns whether its flow was sparse in its direction.
@@ -191,28 +217,50 @@ SubscriberHash LoadShedder::learn_endpoint(const Packet& received, const Packet&
 }
 
 SubscriberHash LoadShedder::learn_drop(const Packet& received) {
-  const Endpoint* endpoint = find_destination(received);
-  if (endpoint == nullptr && !received.is_outbound() && received.has_ports) {
-    const std::uint64_t hash = hash_endpoint(received.flow);
-    unmapped_tags_[hash % kEndpointCount] = get_endpoint_tag(hash);
+  if (!has_destination_port(received)) return identify_subscriber(received, /*endpoint=*/nullptr);
+  const std::uint64_t hash = hash_endpoint(received.flow);
+  if (was_flow_forwarded(received)) {
+    const Endpoint* endpoint = find_destination(received);
+    // The port stands for its unknown subscriber.
+    return endpoint != nullptr ? endpoint->subscriber : static_cast<SubscriberHash>(hash);
   }
-  return identify_subscriber(received, endpoint);
+  const bool was_unmapped = is_port_unmapped(received);
+  unmapped_tags_[hash % kEndpointCount] = get_endpoint_tag(hash);
+  return hash_host(received,
+                   was_unmapped ? HostAccount::kUnmappedPorts : HostAccount::kUnknownPorts);
 }
 
-// Without `endpoint`, a public address stands for two subscribers: one with the ports that are
-// known to be unmapped, and one with the others.
+bool LoadShedder::is_port_unmapped(const Packet& received) const {
+  const std::uint64_t hash = hash_endpoint(received.flow);
+  return unmapped_tags_[hash % kEndpointCount] == get_endpoint_tag(hash);
+}
+
+SubscriberHash LoadShedder::hash_host(const Packet& packet, HostAccount account) const {
+  return hash_value(get_host_key(packet.flow.local_address),
+                    seed_ + static_cast<std::uint64_t>(account));
+}
+
+std::optional<std::uint64_t> LoadShedder::hash_flow(ByteView bytes, Direction direction) const {
+  Packet packet;
+  if (parse_packet(bytes, direction, packet) != ParseError::kNone) return std::nullopt;
+  return hash_value(packet.flow, seed_);
+}
+
+void LoadShedder::record_forwarded_flow(const Outcome& outcome, MonotonicTime now) {
+  const std::optional<std::uint64_t> hash = outcome.kind == RecordKind::kOutboundPacket
+                                                ? hash_flow(outcome.packet, Direction::kOutbound)
+                                                : inbound_flow_hash_;
+  if (hash) forwarded_flows_.insert(*hash, now);
+}
+
 SubscriberHash LoadShedder::identify_subscriber(const Packet& received,
                                                 const Endpoint* endpoint) const {
-  if (endpoint != nullptr) return endpoint->subscriber;
-  const std::uint64_t hash = hash_endpoint(received.flow);
-  const bool is_unmapped =
-      !received.is_outbound() && unmapped_tags_[hash % kEndpointCount] == get_endpoint_tag(hash);
-  return hash_value(get_host_key(received.flow.local_address), seed_ + (is_unmapped ? 1 : 0));
+  return endpoint != nullptr ? endpoint->subscriber : hash_host(received, HostAccount::kSubscriber);
 }
 
 // Returns null unless `received` is an inbound packet to a known endpoint.
 LoadShedder::Endpoint* LoadShedder::find_destination(const Packet& received) {
-  if (received.is_outbound() || !received.has_ports) return nullptr;
+  if (!has_destination_port(received)) return nullptr;
   const std::uint64_t hash = hash_endpoint(received.flow);
   Endpoint& endpoint = endpoints_[hash % kEndpointCount];
   return endpoint.tag == get_endpoint_tag(hash) ? &endpoint : nullptr;

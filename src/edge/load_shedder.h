@@ -1,16 +1,18 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "edge/overload_controller.h"
+#include "edge/recent_flows.h"
 #include "edge/subscriber_loads.h"
 #include "runtime/outcome.h"
 
 namespace chainkeeper {
 
 // Attributes the load of each partition to subscribers, and selects the packets that an overloaded
-// partition does not get. While a partition is not congested, it sees only a sample of the
+// partition does not get. While a partition is not congested, it charges only a sample of the
 // outcomes.
 class LoadShedder {
  public:
@@ -28,6 +30,8 @@ class LoadShedder {
   // Call both for each outcome: the first before the actions rewrite `record`, and the second
   // afterwards, with the result of the first.
   bool sample_record(std::uint32_t partition, const Record& record) {
+    if (record.kind != RecordKind::kOutboundPacket && is_packet(record.kind))
+      inbound_flow_hash_ = hash_flow(record.body, Direction::kInbound);
     return (is_congested(partition) || --sample_countdown_ == 0) && begin_sample(record);
   }
   void record_outcome(std::uint32_t partition, const Record& record, const Outcome& outcome,
@@ -35,6 +39,7 @@ class LoadShedder {
     const Duration cost = estimate_base_cost(record) + outcome.reported_cost;
     controllers_[partition].record_outcome(cost);
     if (is_sampled) charge_sample(controllers_[partition], outcome, cost, now);
+    if (!outcome.packet.empty()) record_forwarded_flow(outcome, now);
   }
 
  private:
@@ -45,6 +50,13 @@ class LoadShedder {
     // This many inbound packets of sparse flows are never shed, so that admitted attempts succeed.
     std::uint32_t expected_reply_count : 4 = 0;
     SubscriberHash subscriber = 0;
+  };
+
+  // The loads that are kept for one local address.
+  enum class HostAccount : std::uint8_t {
+    kSubscriber,
+    kUnmappedPorts,  // The dropped packets of flows that were not forwarded, to `unmapped_tags_`.
+    kUnknownPorts,   // The same to other ports, as in a sweep.
   };
 
   // The last packet of one direction of a flow, while its partition was congested.
@@ -64,7 +76,16 @@ class LoadShedder {
   bool visit_sparse_flow(const Packet& packet, MonotonicTime now);
   bool is_new_flow(const Packet& packet) const;
   bool take_reserve(std::uint32_t partition, float cost, MonotonicTime now);
+  SubscriberLoad* find_load(const Packet& received, const Endpoint* endpoint,
+                            const OverloadController& controller, MonotonicTime now);
   SubscriberHash learn_drop(const Packet& received);
+  bool is_port_unmapped(const Packet& received) const;
+  SubscriberHash hash_host(const Packet& packet, HostAccount account) const;
+  std::optional<std::uint64_t> hash_flow(ByteView bytes, Direction direction) const;
+  void record_forwarded_flow(const Outcome& outcome, MonotonicTime now);
+  bool was_flow_forwarded(const Packet& received) const {
+    return forwarded_flows_.contains(hash_value(received.flow, seed_));
+  }
   bool was_flow_sparse(const Packet& packet) const;
   std::uint64_t hash_directed_flow(const Packet& packet) const;
   bool begin_sample(const Record& record);
@@ -85,8 +106,11 @@ class LoadShedder {
   SubscriberLoads loads_;
   std::vector<Endpoint> endpoints_ = std::vector<Endpoint>(kEndpointCount);       // Direct-mapped.
   std::vector<FlowVisit> flow_visits_ = std::vector<FlowVisit>(kFlowVisitCount);  // Likewise.
-  // The tags of endpoints without a known subscriber, whose inbound packets the chain has dropped.
+  // The tags of endpoints at which the chain has dropped a flow that is not in `forwarded_flows_`.
   std::vector<std::uint32_t> unmapped_tags_ = std::vector<std::uint32_t>(kEndpointCount);
+  // As the outside sees them. They come from all outcomes, because a sample misses light flows.
+  RecentFlows forwarded_flows_{SubscriberLoad::kBaselinePeriod};
+  std::optional<std::uint64_t> inbound_flow_hash_;  // Of the last inbound record, as received.
 };
 
 }  // namespace chainkeeper

@@ -342,8 +342,7 @@ TEST_P(LoadShedderTest, FloodOfNewFlowsToUnmappedPortsSparesTheFlowsOfThatAddres
   EXPECT_EQ(browsers.counters.shed_count, 0);
 }
 
-// A port without an outcome ranks with its address, whether or not it has a mapping.
-TEST_F(LoadShedderKnownIssueTest, SweepOfUnmappedPortsShedsNoPacketsOfMappedPorts) {
+TEST_P(LoadShedderTest, SweepOfUnmappedPortsShedsNoPacketsOfMappedPorts) {
   causers = {causers.first_subscriber, 1, 1.3 * kCapacity};
   causers.attempt_share = 1;
   causers.has_mappings = false;
@@ -351,7 +350,27 @@ TEST_F(LoadShedderKnownIssueTest, SweepOfUnmappedPortsShedsNoPacketsOfMappedPort
   run_for(1s);
 
   EXPECT_GT(causers.get_shed_share(), 0.5);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(browsers.counters.shed_count, 0), "shed_count");
+  EXPECT_EQ(browsers.counters.shed_count, 0);
+}
+
+TEST_F(GatewayLoadShedderTest, SweepOfExpiredMappingsShedsNoPacketsOfTheirFormerSubscriber) {
+  browsers.packets_per_second = 0;
+  causers = {downloaders.first_subscriber, 1, 1.3 * kCapacity};
+  causers.attempt_share = 1;
+  causers.sweeps_ports = true;
+  run_for(500ms);
+  causers.packets_per_second = 0;
+  downloaders.packets_per_second = 0.02 * kCapacity;
+  run_for(21s);
+  downloaders.packets_per_second = 0.2 * kCapacity;
+  run_for(2s);
+  reset_counters();
+  causers.packets_per_second = 1.3 * kCapacity;
+  causers.has_mappings = false;
+  run_for(1s);
+
+  EXPECT_GT(causers.get_shed_share(), 0.1);
+  EXPECT_EQ(downloaders.counters.shed_count, 0);
 }
 
 TEST_F(LoadShedderKnownIssueTest, DownloadsThatStartDuringAFloodAreKept) {
