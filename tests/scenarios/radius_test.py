@@ -210,6 +210,18 @@ class LocalListenerTest(ClusterTest):
         rows = parse_json_lines(self.run_command("state", "--json", "--table=sessions"))
         self.assertEqual([row["key"] for row in rows], [str(address)])
 
+    def test_reconnect_that_moves_to_its_predecessors_address_keeps_only_that(self) -> None:
+        start_time = int(time.time()) - 20
+        for status, offset, second in ((START, 0, 0), (START, 1, 8), (INTERIM_UPDATE, 0, 12),
+                                       (STOP, 0, 4)):
+            attributes = [(40, status.to_bytes(4)), (44, b"1"), (1, b"alice"),
+                          (8, (FIRST_ADDRESS + offset).to_bytes(4)),
+                          (55, (start_time + second).to_bytes(4))]
+            self.client.sendto(encode_attributes(attributes, 0), self.addresses[0])
+            self.client.recv(4096)
+        self.assertNotIn(str(IPv4Address(FIRST_ADDRESS + 1)),
+                         self.run_command("state", "--json", "--table=sessions"))
+
     def test_stop_with_only_a_prefix_ends_the_ipv4_identity(self) -> None:
         for index in range(8):
             address = (FIRST_ADDRESS + index).to_bytes(4)

@@ -48,11 +48,10 @@ bool SessionDirectory::Assignment::is_continued_by(const Assignment& next) const
                                      : !precedes_event(last_event, next.last_event);
 }
 
-// Returns whether `other` is another address of the same session.
 bool SessionDirectory::Assignment::has_same_session(const Assignment& other) const {
   const bool has_other_start =
       has_start && other.has_start && (start_hash == 0 || start_hash != other.start_hash);
-  return subscriber != other.subscriber && may_have_same_user(other) && !has_other_start &&
+  return may_have_same_user(other) && !has_other_start &&
          session_start.overlaps(other.session_start);
 }
 
@@ -64,7 +63,7 @@ bool SessionDirectory::Assignment::may_be_replaced_by(const Assignment& other) c
 
 // Returns whether a report of either address can end the other. A Stop ends each of its session's.
 bool SessionDirectory::Assignment::competes_with(const Assignment& other) const {
-  return has_same_session(other) &&
+  return subscriber != other.subscriber && has_same_session(other) &&
          (may_be_replaced_by(other) || is_stopped() || other.is_stopped());
 }
 
@@ -84,15 +83,13 @@ void SessionDirectory::Assignment::merge_assignment(const Assignment& next) {
 
 std::optional<AddressChange> SessionDirectory::Assignment::find_change(
     const Assignment& other) const {
-  const bool needs_stop = !may_be_replaced_by(other);
-  if (needs_stop && (is_stopped() || !other.is_stopped())) return std::nullopt;
+  if (!may_be_replaced_by(other) && (is_stopped() || !other.is_stopped())) return std::nullopt;
   AddressChange change{.event = other.last_event,
-                       .is_exclusive = needs_stop || (is_exclusive && other.is_exclusive)};
+                       .is_exclusive = other.is_stopped() || (is_exclusive && other.is_exclusive)};
   if (!may_follow_event(change, last_event)) return std::nullopt;
   change.is_certain =
       SessionHistory::have_common_attribute(identity_hashes, other.identity_hashes) &&
-      precedes_event(last_event, change.event) &&
-      (change.is_exclusive || change.event.status == SessionStatus::kStop);
+      precedes_event(last_event, change.event) && change.is_exclusive;
   return change;
 }
 
@@ -106,6 +103,35 @@ std::vector<SessionDirectory::StoredAssignment> SessionDirectory::list_assignmen
     return std::pair(assignment.session_start.latest, assignment.key.index);
   });
   return known;
+}
+
+// Returns whether the session of `assignment` has a Stop that the Interim-Update `next` may follow.
+// A later session with its ID may then have moved to the address.
+bool SessionDirectory::may_end_before(const Assignment& assignment, const SessionEvent& next,
+                                      const std::vector<StoredAssignment>& known) {
+  if (next.status != SessionStatus::kInterim) return false;
+  if (assignment.is_stopped()) return !precedes_event(next, assignment.last_event);
+  return std::ranges::any_of(known, [&](const Assignment& other) {
+    const SessionEvent& stop = other.last_event;
+    if (!other.is_stopped() || !other.has_same_session(assignment) || precedes_event(next, stop) ||
+        precedes_event(stop, assignment.last_event)) {
+      return false;
+    }
+    // The updates whose order against the Stop is open share one row.
+    return assignment.has_start || precedes_event(assignment.last_event, stop) ||
+           precedes_event(stop, next);
+  });
+}
+
+// Returns whether the last report of `assignment` may be a late one of a stopped session.
+bool SessionDirectory::may_be_late(const Assignment& assignment,
+                                   const std::vector<StoredAssignment>& known) {
+  return assignment.last_event.status == SessionStatus::kInterim &&
+         std::ranges::any_of(known, [&](const Assignment& other) {
+           return other.is_stopped() && other.may_have_same_user(assignment) &&
+                  other.session_start.overlaps(assignment.session_start) &&
+                  !precedes_event(other.last_event, assignment.last_event);
+         });
 }
 
 // The address's history has then applied that Stop, and recognizes a reconnect by its datagram.
@@ -150,7 +176,8 @@ void SessionDirectory::retain_omitted_addresses(const Assignment& assignment,
                                                 const std::vector<StoredAssignment>& known,
                                                 Time now) {
   for (const StoredAssignment& other : known) {
-    if (other.has_same_session(assignment) && !other.competes_with(assignment))
+    if (other.subscriber != assignment.subscriber && other.has_same_session(assignment) &&
+        !other.competes_with(assignment))
       assignments_.find(other.key).set_deadline(std::max(other.deadline, get_idle_deadline(now)));
   }
 }
@@ -168,10 +195,20 @@ void SessionDirectory::add_claim(const SessionReport& report, const AddressClaim
                  .is_exclusive = claim.is_exclusive};
   if (own.has_start) own.start_hash = static_cast<std::uint16_t>(report.request_hash >> 48U) | 1U;
   const std::vector<StoredAssignment> known = list_assignments(report.session_id);
-  const auto previous = std::ranges::find_if(
-      known, [&](const Assignment& other) { return other.is_continued_by(own); });
+  const auto previous = std::ranges::find_if(known, [&](const Assignment& other) {
+    return other.is_continued_by(own) && !may_end_before(other, claim.event, known);
+  });
   const bool is_known = previous != known.end();
   if (is_known) own.merge_assignment(std::exchange(own, *previous));
+  std::vector<SessionFollowUp> follow_ups;
+  // The Stop shows that the address's last report was a later session's.
+  if (claim.event.status == SessionStatus::kStop &&
+      own.last_event.status == SessionStatus::kInterim &&
+      precedes_event(claim.event, own.last_event)) {
+    follow_ups.push_back(
+        {.subscriber = report.subscriber, .step = AddressClaim{own.last_event, own.is_exclusive}});
+    own.last_event = claim.event;
+  }
   if (!report.is_dual_stack) retain_omitted_addresses(own, known, context.get_time());
   const bool is_stored = store_assignment(
       report.session_id, own, is_known ? &previous->key : nullptr, known, context.get_time());
@@ -183,8 +220,12 @@ void SessionDirectory::add_claim(const SessionReport& report, const AddressClaim
     observations.back().last_event = claim.event;
     observations.back().is_exclusive = claim.is_exclusive;
   }
-  std::vector<SessionFollowUp> follow_ups;
   std::optional<AddressChange> own_change;
+  const auto find_change = [&](const Assignment& assignment, const Assignment& other) {
+    std::optional<AddressChange> change = assignment.find_change(other);
+    if (change && may_be_late(other, known)) change->is_certain = false;
+    return change;
+  };
   const bool is_stop_without_ipv4 = claim.event.status == SessionStatus::kStop &&
                                     !report.subscriber.is_ipv4() && !report.is_dual_stack;
   const bool may_be_first = get_earliest_repeated_time(event_report) <= own.first_event_time;
@@ -197,7 +238,9 @@ void SessionDirectory::add_claim(const SessionReport& report, const AddressClaim
       needs_search = false;
     }
     if (!other->competes_with(own)) {
-      if (is_known && other->competes_with(*previous)) {
+      // If `other` was reported first, this Start may be a reconnect after the session has left it.
+      if (is_known && other->competes_with(*previous) &&
+          other->first_event_time >= previous->first_event_time) {
         follow_ups.push_back({.subscriber = get_host_key(other->subscriber),
                               .step = AddressChange{.event = other->last_event,
                                                     .is_exclusive = other->is_exclusive,
@@ -209,7 +252,7 @@ void SessionDirectory::add_claim(const SessionReport& report, const AddressClaim
         (is_named_by_stop(own, *other, known) || is_named_by_stop(*other, own, known))) {
       continue;
     }
-    if (const auto change = own.find_change(*other); change && (!own_change || change->is_certain))
+    if (const auto change = find_change(own, *other); change && (!own_change || change->is_certain))
       own_change = change;
     // Such a request has its own report for the other IP version.
     if (report.is_dual_stack && own.is_stopped() && !other->may_be_replaced_by(own)) continue;
@@ -217,7 +260,7 @@ void SessionDirectory::add_claim(const SessionReport& report, const AddressClaim
       return newer.subscriber == other->subscriber && newer.may_have_same_user(*other);
     });
     for (const Assignment& observation : observations) {
-      if (const auto change = other->find_change(observation); change && !has_reconnect)
+      if (const auto change = find_change(*other, observation); change && !has_reconnect)
         follow_ups.push_back({.subscriber = get_host_key(other->subscriber), .step = *change});
     }
   }

@@ -273,6 +273,13 @@ bool SessionHistory::Entry::may_be_reused_by(const SessionReport& report,
           (state == State::kReleased && time.earliest > end_time));
 }
 
+// Without a timestamp, the Stop of a later session with this ID looks like a repetition.
+bool SessionHistory::Entry::may_precede_second_stop(const SessionReport& report) const {
+  return state == State::kStopped && !report.has_timestamp &&
+         request_time > end_time + kMaxStartTimeError &&
+         get_possible_event_time(report).earliest < request_time;
+}
+
 // Returns whether this ended session lacks its Start, and began so recently that its client may
 // still repeat that Start unchanged.
 bool SessionHistory::Entry::is_own_late_start(const SessionReport& report) const {
@@ -306,6 +313,16 @@ bool SessionHistory::is_stop_of_previous_session(const SessionReport& report) co
          report.datagram_hash != 0 && std::ranges::any_of(entries_, [&](const Entry& entry) {
            return entry.id == 0 && entry.state == State::kStopped &&
                   entry.datagram_hashes.front() == static_cast<std::uint32_t>(report.datagram_hash);
+         });
+}
+
+// An undated Start may have been late, so a longer Acct-Session-Time does not prove that a new Stop
+// is the previous session's.
+bool SessionHistory::may_follow_late_start(const Entry& entry, const SessionReport& stop) const {
+  return stop.status == SessionStatus::kStop && is_undated(stop) && entry.is_candidate() &&
+         stop.listener_time > entry.evidence.first_listener_time &&
+         std::ranges::none_of(entries_, [&](const Entry& other) {
+           return other.datagram_hashes.front() == static_cast<std::uint32_t>(stop.datagram_hash);
          });
 }
 
@@ -406,7 +423,11 @@ SessionEffect SessionHistory::add_report(const SessionReport& report,
   if (is_new) {
     entry = &entries_.emplace_back();
   } else {
-    if (entry->is_of_previous_session(report, time)) return SessionEffect::kNone;
+    if (entry->is_of_previous_session(report, time)) {
+      if (may_follow_late_start(*entry, report) && !is_withheld(entry->identity))
+        entry->identity.insert(0, 1, kWithheldPrefix);
+      return SessionEffect::kNone;
+    }
     const Time proven_time =
         get_proven_time(report, time, std::min(entry->start_time, entry->latest_start_time));
     const bool is_own_start = entry->is_own_late_start(report);
@@ -415,6 +436,7 @@ SessionEffect SessionHistory::add_report(const SessionReport& report,
                       entry->may_be_reused_by(report, time);
     is_new = is_reused || may_be_repeated;
     if (is_new) {
+      may_have_stopped |= entry->may_precede_second_stop(report);
       // An entry without an ID keeps the ownership, so that the new session inherits nothing.
       entry->id = 0;
       entry->state = State::kStopped;
@@ -574,6 +596,10 @@ SessionEffect SessionHistory::stop_session(Entry& entry, const SessionReport& re
       entry.datagram_hashes.front() = static_cast<std::uint32_t>(report.datagram_hash);
     if (report.has_timestamp || follows_move)
       entry.end_time = std::max(entry.end_time, time.latest);
+    if (!report.has_timestamp &&
+        entry.datagram_hashes.front() != static_cast<std::uint32_t>(report.datagram_hash)) {
+      entry.request_time = std::max(entry.request_time, time.latest);
+    }
     return std::exchange(entry.is_owner, false) ? SessionEffect::kHandover : SessionEffect::kNone;
   }
   const bool is_late = entry.state == State::kDisplaced ||
@@ -667,11 +693,12 @@ std::optional<SessionEffect> SessionHistory::apply_address_change(const SessionR
     entry.identity.erase(0, 1);
     return SessionEffect::kNone;
   }
-  if (!may_follow_event(change, *event) ||
-      !get_possible_start_time(*event).overlaps(get_possible_start_time(change.event))) {
-    return std::nullopt;
-  }
-  if (change.is_certain && precedes_event(*event, change.event)) return add_report(stop, nullptr);
+  // An entry that a session with its ID has resumed can still have its previous session's event.
+  const bool has_same_start =
+      get_possible_start_time(*event).overlaps(get_possible_start_time(change.event));
+  const bool is_later = precedes_event(*event, change.event);
+  if (!may_follow_event(change, *event) || !(has_same_start || is_later)) return std::nullopt;
+  if (change.is_certain && has_same_start && is_later) return add_report(stop, nullptr);
   if (!entry.is_candidate() || is_withheld(entry.identity)) return std::nullopt;
   entry.identity.insert(0, 1, kMovedPrefix);
   return SessionEffect::kNone;
@@ -687,6 +714,15 @@ bool SessionHistory::is_displaced(const SessionReport& report) {
   const Entry* entry = find_entry(report);
   return entry != nullptr && entry->state != State::kStopped &&
          (!entry->is_candidate() || count_candidates() > 1);
+}
+
+bool SessionHistory::may_precede_successor(const SessionReport& report) {
+  const Entry* own = find_entry(report);
+  const Time time = get_possible_event_time(report).earliest;
+  return is_displaced(report) && std::ranges::any_of(entries_, [&](const Entry& other) {
+           return &other != own && other.start_time != kNever &&
+                  other.evidence.first_listener_time > time;
+         });
 }
 
 std::optional<Time> SessionHistory::find_late_stop_time(const SessionReport& report, Time now) {

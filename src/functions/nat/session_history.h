@@ -96,6 +96,9 @@ class SessionHistory {
   // Returns whether the report's session has lost the address or is disputed, and has not stopped.
   bool is_displaced(const SessionReport& report);
 
+  // Returns whether is_displaced, and `report` may precede another session's first one.
+  bool may_precede_successor(const SessionReport& report);
+
   // Returns whether the report's session has stopped, at a later time than that of `report`.
   bool is_stopped_after(const SessionReport& report);
 
@@ -139,7 +142,7 @@ class SessionHistory {
     Time reuse_time;    // Earlier reports belong to a previous session with this ID.
     Time dispute_time;  // Set if another candidate has appeared since its last report.
     Time update_time;   // A stamp's. Zero until evict_entries.
-    Time request_time;  // The listener_time of the first of request_hashes.
+    Time request_time;  // The listener_time of the first of request_hashes, or of a second Stop.
     std::uint64_t start_datagram_hash = 0;
     std::uint64_t end_arrival_hash = 0;  // Of the report whose follow-up completes its end.
     ReportRevision revision;
@@ -161,6 +164,7 @@ class SessionHistory {
     bool is_candidate() const { return state == State::kCandidate; }
     bool is_reused_by(const SessionReport& report, Time proven_time) const;
     bool may_be_reused_by(const SessionReport& report, const EventTime& time) const;
+    bool may_precede_second_stop(const SessionReport& report) const;
     bool is_own_late_start(const SessionReport& report) const;
     bool is_of_previous_session(const SessionReport& report, const EventTime& time) const;
     bool matches_imported_identity(const SessionReport& report) const;
@@ -174,6 +178,7 @@ class SessionHistory {
   Entry* find_entry(const SessionReport& report);
   Entry* find_entry_with_lost_plan();
   bool is_stop_of_previous_session(const SessionReport& report) const;
+  bool may_follow_late_start(const Entry& entry, const SessionReport& stop) const;
   bool is_stoppable(const Entry& entry);
   bool stop_session_without_address(const SessionReport& report);
   EventTime get_reconciled_time(const SessionReport& report) const;

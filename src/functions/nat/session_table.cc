@@ -236,7 +236,12 @@ void SessionTable::report_overtaken_stop(const SessionReport& report, Context& c
   if (report.status != SessionStatus::kStop) return;
   const HostId subscriber = get_host_id(report.subscriber);
   SessionHistory history = read_history(subscriber);
-  const std::optional<Time> since = history.find_late_stop_time(report, context.get_time());
+  std::optional<Time> since = history.find_late_stop_time(report, context.get_time());
+  // Nothing dates such a Stop, but its successor's report has overtaken it.
+  if (!since && is_undated(report) && !report.has_session_time &&
+      history.may_precede_successor(report)) {
+    since = get_possible_event_time(report).earliest;
+  }
   if (since && history.is_displaced(report)) {
     emit_session_event("late_stop", subscriber, report.identity, context, since);
   }
@@ -252,9 +257,8 @@ void SessionTable::report_overtaken_change(const SessionReport& report, Context&
   const auto* change = std::get_if<AddressChange>(&report.step);
   const HostId subscriber = get_host_id(report.subscriber);
   if (change == nullptr || change->is_withdrawn) return;
-  if (change->is_certain && change->event.status == SessionStatus::kStop)
-    report_overtaken_stop(report, context);
-  if (!read_history(subscriber).is_stopped_after(report)) return;
+  SessionHistory history = read_history(subscriber);
+  if (!history.is_stopped_after(report) && !history.may_precede_successor(report)) return;
   emit_session_event("late_stop", subscriber, report.identity, context,
                      find_late_change_time(report, /*is_handover=*/false, context.get_time()));
 }

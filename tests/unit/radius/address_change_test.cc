@@ -493,7 +493,112 @@ TEST_F(AddressChangeTest, UndatedReconnectWithBothAddressesKeepsItsIdentities) {
   }
 }
 
+TEST_F(AddressChangeTest, UndatedUpdateThatAStopWithoutAnAddressOvertookGivesNoIdentity) {
+  report_other_address({kStart, "alice"});
+  advance_to(9);
+  send_request({.status = kStop, .user = "alice", .has_address = false});
+  advance_to(13);
+  send_request({kInterim, "alice"});
+  EXPECT_EQ(look_up_user(), "");
+}
+
+TEST_F(AddressChangeTest, ReconnectMovesToTheAddressOfAStopThatItOvertook) {
+  report_other_address({kStart, "alice", 0});
+  advance_to(90);
+  send_request({kStart, "alice", 90});
+  advance_to(96);
+  report_other_address({kInterim, "alice", 96});
+  advance_to(100);
+  report_other_address({kStop, "alice", 86});
+  EXPECT_EQ(look_up_user(), "");
+}
+
+TEST_F(AddressChangeTest, ReconnectMovesToAnAddressThatItsPredecessorHadLeft) {
+  report_other_address({kStart, "alice", 0});
+  advance_to(10);
+  send_request({kStop, "alice", 10});
+  advance_to(20);
+  send_request({kStart, "alice", 20});
+  advance_to(30);
+  report_other_address({kInterim, "alice", 30});
+  EXPECT_THAT(list_keys(*this, "sessions"), ElementsAre("100.64.0.8"));
+}
+
+// The update is late, or the reconnect has moved.
+TEST_F(AddressChangeTest, UndatedUpdateOfAStoppedAddressEndsOnlyTheIdentityOfAReconnect) {
+  report_other_address({kStart, "alice", {}, {}, 0});
+  advance_to(5);
+  report_other_address({kStop, "alice", {}, 5, 0});
+  advance_to(10);
+  send_request({kStart, "alice", {}, {}, 0, "", {"premium"}});
+  advance_to(13);
+  report_other_address({kInterim, "alice", {}, 3, 0});
+  EXPECT_EQ(look_up_user(), "");
+  EXPECT_EQ(get_plan(), "premium");
+  advance_to(70);
+  send_request({kInterim, "alice", {}, 60, 0});
+  EXPECT_EQ(look_up_user(), "alice");
+}
+
+TEST_F(AddressChangeTest, UndatedReconnectRestoresNoIdentityOfAnEarlierAddress) {
+  send_request({kStart, "alice"});
+  advance_to(6);
+  report_other_address({kInterim, "alice"});
+  advance_to(10);
+  report_other_address({kStop, "alice"});
+  advance_to(14);
+  report_other_address({kStart, "alice"});
+  EXPECT_EQ(look_up_user(), "");
+}
+
+TEST_F(AddressChangeTest, ReconnectLeavesAnAddressThatItGotAtItsPredecessorsSessionTime) {
+  for (const int base : {0, 72}) {
+    advance_to(base);
+    report_other_address({kStart, "alice", {}, {}, 0});
+    advance_to(base + 60);
+    send_request({kInterim, "alice", {}, 60, 0});
+    if (base != 0) break;
+    advance_to(66);
+    send_request({kStop, "alice", {}, 66, 0});
+  }
+  advance_to(196);
+  report_other_address({kInterim, "alice", {}, 124, 0});
+  EXPECT_THAT(list_keys(*this, "sessions"), ElementsAre("100.64.0.8"));
+}
+
+TEST_F(AddressChangeTest, MoveThatTheNextHoldersStartOvertookIsReported) {
+  send_request({kStart, "alice", 0});
+  const Time move_time = harness.get_time() + std::chrono::seconds(4);
+  advance_to(10);
+  send_request({kStart, "bob", 10});
+  harness.take_events();
+  const auto take_late_times = [&] {
+    std::vector<std::string> times;
+    for (const Json& event : harness.take_events()) {
+      if (event["action"] == "late_stop") times.push_back(event["late_since"]);
+    }
+    return times;
+  };
+  report_other_address({kInterim, "alice", 4, 4});
+  EXPECT_THAT(take_late_times(), ElementsAre(format_time(move_time)));
+  advance_to(60);
+  report_other_address({kInterim, "alice", 60, 60});
+  EXPECT_THAT(take_late_times(), ElementsAre());
+}
+
 class AddressChangeKnownIssueTest : public AddressChangeTest {};
+
+// The session has moved and stopped, and its Start is late. The Start on the other address is a
+// reconnect. That equals LateStartOfThePreviousSessionRestoresAReconnectsIdentity.
+TEST_F(AddressChangeKnownIssueTest, UndatedReconnectLeavesNoNameOnTheAddressOfALateStart) {
+  advance_to(4);
+  report_other_address({kStop, "alice", {}, 4, 0});
+  send_request({kStart, "alice", {}, {}, 0});
+  advance_to(8);
+  report_other_address({kStart, "alice", {}, {}, 0});
+  const std::string user = look_up_user();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(user, ""), "alice");
+}
 
 // The previous session's Start is lost, and its update is late. That equals a punctual move.
 TEST_F(AddressChangeKnownIssueTest, UndatedUpdateOfThePreviousSessionSparesAReconnect) {

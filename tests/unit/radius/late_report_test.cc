@@ -80,6 +80,14 @@ TEST_F(LateReportTest, StopThatAStartOvertookIsReportedOnce) {
   EXPECT_THAT(take_late_ends(), ElementsAre());
 }
 
+TEST_F(LateReportTest, StopWithoutAnyTimeThatAStartOvertookIsReported) {
+  send_request({kStart, "carol"});
+  advance_to(103);
+  harness.take_events();
+  send_request({kStop, "alice"});
+  expect_late_end(std::chrono::seconds(30));
+}
+
 TEST_F(LateReportTest, UnchangedRepetitionHasItsTimestamp) {
   send_request({kStop, "alice", 90, 90, 1});
   expect_late_end(std::chrono::seconds(10));
@@ -366,6 +374,15 @@ TEST_F(LateReportKnownIssueTest, EquallyLateStartAndStopAreReported) {
   harness.take_events();
   send_request({.status = kStop, .user = "bob", .session_time = 5, .delay = 0});
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(take_late_ends().empty()), "take_late_ends");
+}
+
+// The address has passed to Bob at 90, and both requests are still on their way. The cluster has
+// had the same input as if Alice's session continued.
+TEST_F(LateReportKnownIssueTest, LookUpBeforeADelayedRequestDoesNotNameThePreviousHolder) {
+  const std::string user = look_up_user();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(user, "alice"), "alice");
+  send_request({kStop, "alice", 90, 90, 10});
+  expect_late_end(std::chrono::milliseconds(11'100));
 }
 
 // The address has passed to Bob at 150, but no request has reached a listener since 140. Alice's

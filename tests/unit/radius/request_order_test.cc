@@ -599,6 +599,37 @@ TEST_F(RequestOrderTest, UndatedStartFromBeforeAReleaseGivesNoIdentity) {
   EXPECT_EQ(look_up_user(), "alice");
 }
 
+// The second Stop is a repetition, or has overtaken the Start of its session.
+TEST_F(RequestOrderTest, UndatedStartAfterASecondStopWithItsIdGivesNoIdentity) {
+  send_request({kStart, "alice", {}, {}, 0});
+  advance_to(60);
+  send_request({kStop, "alice", {}, 60, 0});
+  advance_to(70);
+  send_request({kStop, "alice", {}, 6, 0});
+  advance_to(74);
+  send_request({.user = "alice", .delay = 0, .plans = {"premium"}, .identifier = 1});
+  EXPECT_EQ(look_up_user(), "");
+  EXPECT_EQ(get_plan(), "premium");
+  advance_to(134);
+  send_request({kInterim, "alice", {}, 60, 0});
+  EXPECT_EQ(look_up_user(), "alice");
+}
+
+// The reconnect's Start is 4 s late.
+TEST_F(RequestOrderTest, NewUndatedStopWithALongerSessionTimeEndsTheIdentityOfAReconnect) {
+  send_request({kStart, "alice", {}, {}, 0});
+  advance_to(4);
+  send_request({kStop, "alice", {}, 4, 0});
+  advance_to(12);
+  send_request({.user = "alice", .delay = 0, .identifier = 1});
+  advance_to(13);
+  send_request({kStop, "alice", {}, 4, 0});  // The same datagram.
+  ASSERT_EQ(look_up_user(), "alice");
+  advance_to(20);
+  send_request({kStop, "alice", {}, 12, 0});
+  EXPECT_EQ(look_up_user(), "");
+}
+
 using RequestOrderKnownIssueTest = RequestOrderTest;
 
 // The request equals the punctual Start of the next holder, who must get its plan.
