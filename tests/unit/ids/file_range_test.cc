@@ -726,7 +726,7 @@ TEST(IdsFileRangeKnownIssueTest, ADownloadAfterAReorderedOneCountsOnce) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(client.fetch_range(kRangeFile, 2, 22)), "kRangeFile");
 }
 
-TEST(IdsFileRangeKnownIssueTest, AResumedShortResponseMatchesItsFileTypeOnce) {
+TEST(IdsFileRangeTest, AResumedShortResponseMatchesItsFileTypeOnce) {
   Detector detector(make_rule("http", R"(flow:to_client; filemagic:"PDF document";)"));
   RangeClient client{detector};
   const std::string file = "%PDF-1.4\n" + std::string(1500, '.');
@@ -735,6 +735,16 @@ TEST(IdsFileRangeKnownIssueTest, AResumedShortResponseMatchesItsFileTypeOnce) {
     detector.send(connection.make_next_segment(direction, "", kTcpFin | kTcpAck));
   }
   EXPECT_TRUE(client.fetch_range(file, 500, file.size()));
+  EXPECT_EQ(detector.take_alerts(), kOneAlert);
+}
+
+TEST(IdsFileRangeKnownIssueTest, AShortResponseThatItsClientResetsMatchesItsFileTypeOnce) {
+  Detector detector(make_rule("http", R"(flow:to_client; filemagic:"PDF document";)"));
+  RangeClient client{detector};
+  const std::string file = "%PDF-1.4\n" + std::string(1500, '.');
+  client.interrupt_response(file, 500);
+  EXPECT_TRUE(client.fetch_range(file, 500, file.size()));
+  detector.advance_time(std::chrono::minutes(1));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(detector.take_alerts(), kOneAlert), "{ (1, 2) }");
 }
 

@@ -30,6 +30,8 @@ void erase_matches_if(std::vector<Match>& matches, std::size_t first_index, Pred
 void FileMatches::load_records(const BufferOwner& owner, const RangePart& part) {
   buffers_.load(owner, BlobKind::kReportedMatches, records_);
   offsets_ = part.get_range();
+  // The matches at the end of a response count for its last byte.
+  if (offsets_.is_empty()) --offsets_.begin;
   response_offset_ = part.content.range.begin;
   flow_id_ = part.flow_id;
   first_match_index_ = part.first_match_index;

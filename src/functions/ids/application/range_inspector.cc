@@ -75,8 +75,9 @@ void RangeInspector::inspect_part(const RangePart& part) {
 void RangeInspector::join_part(Inspection& inspection, RangePart part) {
   const std::uint64_t url_hash = hash_request_url(part.response.get_request_details());
   const Position limit = std::min(part.content.file_size, settings_.body_depth);
-  part.bytes = part.bytes.substr(0, std::max<Position>(limit - part.offset, 0));
-  if (part.bytes.empty() || !inspection.has_row() || url_hash == 0) return;
+  if (!inspection.has_row() || url_hash == 0 || part.offset >= limit) return;
+  part.bytes = part.bytes.substr(0, limit - part.offset);
+  if (part.bytes.empty()) return record_final_matches(url_hash, part);
   const Row file =
       files_.find_or_create_file(inspection, hash_file_name(inspection.packet, url_hash));
   if (!file) return inspection.record_limit(&Counters::buffer_limit_hits);
@@ -108,6 +109,23 @@ void RangeInspector::join_part(Inspection& inspection, RangePart part) {
                            file->has_mixed_versions == 0;
   if (!is_inspected || is_finished) return files_.erase_file(file);
   if (!matches_.store_records(owner)) inspection.record_limit(&Counters::buffer_limit_hits);
+}
+
+// The end of a response may follow its last byte in another packet.
+void RangeInspector::record_final_matches(std::uint64_t url_hash, const RangePart& part) {
+  if (matcher_.get_matches().size() == part.first_match_index ||
+      part.offset == part.content.range.begin)
+    return;
+  const Row file = find_file(url_hash);
+  if (!file) return;
+  const FlowKey quota_key = file->make_quota_key();
+  const BufferOwner owner = file->get_owner(quota_key);
+  sources_.load_sources(owner);
+  // A later response may have delivered another version.
+  if (sources_.get_max_ordinal() != part.ordinal) return;
+  matches_.load_records(owner, part);
+  matches_.record_matches(std::nullopt);
+  matches_.store_records(owner);
 }
 
 Position RangeInspector::get_prefix_size() const {

@@ -34,6 +34,7 @@ class RangeInspector : public RangeHandler {
 
   Row find_file(std::uint64_t url_hash);
   void join_part(Inspection& inspection, RangePart part);
+  void record_final_matches(std::uint64_t url_hash, const RangePart& part);
   Position get_prefix_size() const;
   bool update_version(PartialFile& file, const BufferOwner& owner, const RangePart& part);
   bool discard_stale_bytes(PartialFile& file, const BufferOwner& owner, const RangePart& part);
