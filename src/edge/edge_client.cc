@@ -36,10 +36,6 @@ constexpr Duration kMinSeparateFirstPassWait = 250ms;
 // Returns the part of `wait` that a frame reports for its own records only.
 Duration get_separate_wait(Duration wait) { return wait >= kMinSeparateFirstPassWait ? wait : 0s; }
 
-std::uint32_t to_wire_milliseconds(Duration duration) {
-  return std::clamp<std::int64_t>(duration / 1ms, 0, UINT32_MAX);
-}
-
 }  // namespace
 
 EdgeClient::EdgeClient(Transport& transport, GroupLocator& locator, const ClusterLayout& layout,
@@ -224,6 +220,7 @@ void EdgeClient::handle_datagram(const SocketAddress& from, ByteView datagram, M
   stream.is_window_full = header.is_window_full;
   stream.is_catching_up = header.is_catching_up;
   stream.registered_role = header.registered_role;
+  stream.relayed_hairpin_wait = header.hairpin_wait;
   if (header.reload_end_sequence > stream.reload_end_sequence) withdraw_waivers(stream, header);
   stream.link.handle_datagram(stream_header, reader.get_remaining(), datagram.size(),
                               [&](ByteView frame) {
@@ -401,7 +398,8 @@ StreamOutput& EdgeClient::prepare_output(Stream& stream) {
       IngressHeader{cluster_id_, incarnation, stream.partition, stream.generation, stream.term,
                     static_cast<std::uint16_t>(stream.link.get_max_payload_bytes()), stream.stamped,
                     stream.received, options_.sends_commands, get_wait_milliseconds(stream),
-                    stream.recent_loss.get_loss(now_), options_.role});
+                    stream.recent_loss.get_loss(now_), options_.role,
+                    stream.reported_hairpin_wait.get_wait(now_)});
   set_datagram_header(output_.continuation_header,
                       IngressContinuation{incarnation, stream.partition});
   stream.feedback_deadline.reset();
@@ -555,6 +553,14 @@ void EdgeClient::record_hairpin_loss(std::uint32_t partition, std::uint32_t othe
   if (other_partition == partition) return;
   record_loss(other_partition, EdgeLoss::kHairpinPackets);
   streams_[other_partition].hairpin_loss_time = now_;
+}
+
+void EdgeClient::report_hairpin_wait(std::uint32_t partition, const HairpinWait& wait) {
+  Stream& stream = streams_[partition];
+  const HairpinWait known = stream.reported_hairpin_wait.get_wait(now_);
+  stream.reported_hairpin_wait.record_wait(wait, now_);
+  // The report must reach the leader before it releases the outcomes of the replies.
+  if (stream.reported_hairpin_wait.get_wait(now_) != known) stream.feedback_deadline = now_;
 }
 
 // Another thread or gateway may send all packets of this partition. Returns the next deadline.

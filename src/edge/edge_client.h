@@ -130,6 +130,13 @@ class EdgeClient {
   // Tells `other_partition` of a loss, if `partition` has lost a pass of the same packet.
   void record_hairpin_loss(std::uint32_t partition, std::uint32_t other_partition);
 
+  // Tells the other edges of the wait of a second pass. Only the OutcomeHandler may call it.
+  void report_hairpin_wait(std::uint32_t partition, const HairpinWait& wait);
+  // Returns the waits that all edges had reported when the leader sent the latest outcomes.
+  const HairpinWait& get_hairpin_wait(std::uint32_t partition) const {
+    return streams_[partition].relayed_hairpin_wait;
+  }
+
   // Returns the earliest time at which the edge may have received the record whose outcome is being
   // handled. Only the OutcomeHandler may call it.
   MonotonicTime get_arrival_time(std::uint32_t partition) const {
@@ -212,6 +219,9 @@ class EdgeClient {
     CostlyFlowQueue costly_flows;
     HairpinTracker hairpins;
     MonotonicTime hairpin_loss_time = MonotonicTime::min();  // Of a record of another stream.
+    // The leader requests a lost acknowledgement again well within the retention.
+    RecentHairpinWait reported_hairpin_wait{/*retention=*/100ms};
+    HairpinWait relayed_hairpin_wait;
 
     EdgeSequence received = 0;
     std::size_t received_offset = kIngressFrameHeaderBytes;  // In the first frame.

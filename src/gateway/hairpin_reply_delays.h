@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "base/monotonic_time.h"
 #include "packet/parser.h"
+#include "protocol/edge_frames.h"
 #include "runtime/outcome.h"
 
 #include "chainkeeper/host_id.h"
@@ -15,6 +17,12 @@ namespace chainkeeper {
 // do their replies. No stamp in the sender's partition shows that wait, so the replies carry it.
 class HairpinReplyDelays {
  public:
+  // Sets the waits that other edges have measured, for the next outcomes.
+  void set_relayed_wait(const HairpinWait& wait) { relayed_wait_ = wait; }
+
+  // Returns the waits of the late requests since the last call, which other edges must learn.
+  HairpinWait take_measured_wait() { return std::exchange(measured_wait_, {}); }
+
   // Call it for each outcome of one partition, with the time since its record arrived, which
   // includes `first_pass_wait`. Returns the wait of the recent packets that an outbound one may
   // answer.
@@ -24,7 +32,7 @@ class HairpinReplyDelays {
     // forever.
     const Duration wait = total_wait - first_pass_wait;
     const bool is_late_request = outcome.kind == RecordKind::kHairpinPacket && wait >= kMinWait;
-    if (!is_late_request && waits_.empty()) [[likely]]
+    if (!is_late_request && waits_.empty() && relayed_wait_.sender_mask == 0) [[likely]]
       return 0s;
     if (now >= next_cleanup_time_) {
       std::erase_if(waits_, [now](const auto& entry) { return now >= entry.second.end_time; });
@@ -41,7 +49,10 @@ class HairpinReplyDelays {
         found != waits_.end() && now < found->second.end_time ? found->second.duration : 0s;
     if (is_late_request && wait >= known && waits_.size() < kMaxPeerCount)
       waits_[peer] = {wait, now + kRetention};
-    return packet.is_outbound() ? known : 0s;
+    if (is_late_request) {
+      measured_wait_.merge_wait({to_wire_milliseconds(wait), HairpinWait::get_sender_bit(peer)});
+    }
+    return packet.is_outbound() ? std::max(known, relayed_wait_.get_request_wait(peer)) : 0s;
   }
 
  private:
@@ -56,6 +67,8 @@ class HairpinReplyDelays {
 
   std::map<HostId, Wait> waits_;  // By the sender's address after its translation.
   MonotonicTime next_cleanup_time_;
+  HairpinWait measured_wait_;
+  HairpinWait relayed_wait_;
 };
 
 }  // namespace chainkeeper

@@ -239,9 +239,14 @@ void GatewayWorker::handle_outcome(std::uint32_t partition, const Outcome& outco
   progress.outcome_time = now_;
   if (std::exchange(progress.awaits_probe, false)) return;
   first_pass_arrival_time_ = get_edge().get_arrival_time(partition);
+  progress.reply_delays.set_relayed_wait(get_edge().get_hairpin_wait(partition));
   const Duration request_wait = progress.reply_delays.record_outcome(
       outcome, now_ - first_pass_arrival_time_, now_, get_edge().get_first_pass_wait(partition));
   first_pass_arrival_time_ = std::min(first_pass_arrival_time_, now_ - request_wait);
+  if (const HairpinWait wait = progress.reply_delays.take_measured_wait(); wait.sender_mask != 0)
+      [[unlikely]] {
+    get_edge().report_hairpin_wait(partition, wait);
+  }
   if (outcome.refused != nullptr) [[unlikely]] {
     get_edge().resubmit_packet(partition, outcome);
     session_->flushes.add_record(partition);

@@ -8,9 +8,11 @@
 // releases for it.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "net/node.h"
+#include "protocol/hairpin_wait.h"
 #include "protocol/types.h"
 
 #include "chainkeeper/edge_loss.h"
@@ -41,6 +43,7 @@ struct IngressHeader {
   std::uint32_t wait_milliseconds = 0;     // Of the oldest record that is not stamped.
   EdgeLoss recent_loss = EdgeLoss::kNone;  // As in Context::get_recent_edge_loss.
   EdgeRole role = EdgeRole::kClient;
+  HairpinWait hairpin_wait;  // Of the edge's latest outcomes.
 };
 
 // Followed by a SegmentHeader.
@@ -90,6 +93,7 @@ struct EgressHeader {
   bool is_catching_up = false;
   std::uint64_t reload_end_sequence = 0;  // A reload has withdrawn the waivers of earlier stamps.
   EdgeRole registered_role = EdgeRole::kClient;  // Of the edge, in the replicated state.
+  HairpinWait hairpin_wait;  // As all edges have reported it in about the last second.
 };
 
 // Follows the FrameSize, and is followed by the merged actions of committed records of one run.
@@ -101,9 +105,9 @@ struct EgressFrameHeader {
 };
 
 // What precedes the segment in a datagram.
-inline constexpr std::size_t kIngressHeaderBytes = 86;
+inline constexpr std::size_t kIngressHeaderBytes = 98;
 inline constexpr std::size_t kIngressContinuationBytes = 24;
-inline constexpr std::size_t kEgressHeaderBytes = 88;
+inline constexpr std::size_t kEgressHeaderBytes = 100;
 static_assert(kIngressContinuationBytes <= kAuthenticatedContinuationBytes);
 static_assert(static_cast<std::uint8_t>(IngressContinuation::kType) == kContinuationDatagramType);
 
@@ -112,6 +116,10 @@ inline constexpr std::size_t kIngressFrameHeaderBytes = 25;
 inline constexpr std::size_t kEgressFrameHeaderBytes = 52;
 inline constexpr std::size_t kMaxEgressActionBytes =
     kMaxDatagramBytes - kDatagramTrailerBytes - kEgressHeaderBytes - kEgressFrameHeaderBytes;
+
+inline std::uint32_t to_wire_milliseconds(Duration duration) {
+  return std::clamp<std::int64_t>(duration / 1ms, 0, UINT32_MAX);
+}
 
 // Replaces the content of `writer`.
 template <typename Header>

@@ -174,6 +174,7 @@ void EdgeServer::record_condition(Edge& edge, const IngressHeader& header, Durat
   const EdgeLoss loss = std::min(header.recent_loss, EdgeLoss::kAnyPackets);
   recent_loss_.record_loss(loss, now + kLossReportLifetime);
   stamper_.record_loss(loss);  // The partition may be idle for longer than the edge reports it.
+  hairpin_wait_.record_wait(header.hairpin_wait, now);
   if (const Duration fault_duration = std::min(edge.wait, silence);
       fault_duration >= kMinFaultSilence && !header.sends_commands) {
     catch_up_end_ =
@@ -361,7 +362,8 @@ StreamOutput& EdgeServer::prepare_output(Edge& edge) {
           edge.id, context_.partition, context_.generation, context_.term, session.acknowledged,
           session.stamped, edge.accepted, edge.is_window_full, context_.store.now < catch_up_end_,
           stamper_.get_reload_end_sequence(),
-          registration == registrations.end() ? EdgeRole::kClient : registration->second.role});
+          registration == registrations.end() ? EdgeRole::kClient : registration->second.role,
+          hairpin_wait_.get_wait(context_.store.now)});
   edge.stream.set_max_payload_bytes(std::min(
       edge.max_datagram_byte_count, output_.transport.get_max_payload_bytes(edge.address)));
   edge.reported_stamped = session.stamped;

@@ -96,6 +96,7 @@ class EdgeServer {
   std::uint64_t first_stream_offset_ = 0;
   MonotonicTime catch_up_end_;
   RecentLoss recent_loss_;
+  RecentHairpinWait hairpin_wait_{/*retention=*/1s};
   bool has_stopped_gateway_ = context_.state.get_gateways().has_stopped_gateway;
 };
 

@@ -10,12 +10,12 @@ namespace {
 
 class HairpinWaitTest : public Scenario {
  protected:
-  Cluster& start_idle_cluster() {
+  Cluster& start_idle_cluster(int edge_count = 1) {
     settings.function_types = {"scan_detector"};
     settings.uses_default_scan_timeouts = true;
     settings.sends_commands = false;
     settings.partition_count = 1;
-    settings.edge_count = 1;
+    settings.edge_count = edge_count;
     Cluster& cluster = start_cluster();
     cluster.set_sending(false);
     cluster.run_for(1s);
@@ -66,6 +66,28 @@ TEST_F(HairpinWaitTest, LongFirstPassDelaysNoLaterScanEvent) {
     cluster.run_for(40ms);
   }
   EXPECT_EQ(count_events("\"100.64.1.1\""), 1);
+}
+
+TEST_F(HairpinWaitTest, LeaderRelaysTheWaitOfASecondPassToAnotherEdgeForASecond) {
+  Cluster& cluster = start_idle_cluster(/*edge_count=*/2);
+  const HairpinWait reported{3000, 4};
+  std::vector<HairpinWait> relayed;
+  cluster.get_edge(0).set_outcome_observer([&](std::uint32_t partition, const Outcome&) {
+    cluster.get_edge(0).get_client().report_hairpin_wait(partition, reported);
+  });
+  cluster.get_edge(1).set_outcome_observer([&](std::uint32_t partition, const Outcome&) {
+    relayed.push_back(cluster.get_edge(1).get_client().get_hairpin_wait(partition));
+  });
+  submit_second_pass(cluster, 0s);
+  for (const Duration interval : {10ms, 900ms, 300ms}) {
+    cluster.run_for(interval);
+    cluster.get_edge(1).submit_record(
+        0, RecordKind::kOutboundPacket,
+        build_packet({make_endpoint("100.64.2.2", 5000), make_endpoint("100.64.2.1", 5000)}));
+    cluster.get_edges()[1]->wake();
+  }
+  cluster.run_for(100ms);
+  EXPECT_THAT(relayed, testing::ElementsAre(reported, reported, HairpinWait{}));
 }
 
 }  // namespace

@@ -48,5 +48,35 @@ TEST(HairpinReplyDelaysTest, TwoWayTrafficDoesNotRenewAWait) {
   }
 }
 
+TEST(HairpinReplyDelaysTest, RelayedWaitAppliesOnlyToRepliesAndIsNotReportedAgain) {
+  const Endpoint sender = make_endpoint("198.18.0.1", 1000);
+  const Endpoint receiver = make_endpoint("100.64.0.1", 2000);
+  HairpinReplyDelays delays;
+  const auto record_packet = [&](RecordKind kind, PacketBytes packet) {
+    return delays.record_outcome({.kind = kind, .verdict = Verdict::kForward, .packet = packet},
+                                 1ms, MonotonicTime{100s});
+  };
+  delays.set_relayed_wait({2000, HairpinWait::get_sender_bit(get_host_id(sender.address))});
+  EXPECT_EQ(record_packet(RecordKind::kOutboundPacket, build_packet({receiver, sender})), 2s);
+  EXPECT_EQ(record_packet(RecordKind::kOutboundPacket,
+                          build_packet({receiver, make_endpoint("198.18.0.2", 1000)})),
+            0s);
+  EXPECT_EQ(record_packet(RecordKind::kHairpinPacket, build_packet({sender, receiver})), 0s);
+  EXPECT_EQ(delays.take_measured_wait(), HairpinWait{});
+}
+
+TEST(HairpinReplyDelaysTest, LaterShorterWaitsDoNotRenewALongOne) {
+  const MonotonicTime start{100s};
+  RecentHairpinWait waits(/*retention=*/1s);
+  waits.record_wait({5000, 1}, start);
+  for (Duration elapsed{}; elapsed < 3s; elapsed += 100ms) {
+    waits.record_wait({200, 2}, start + elapsed);
+    if (elapsed >= 1s && elapsed < 2s) continue;
+    const HairpinWait expected = elapsed < 1s ? HairpinWait{5000, 3} : HairpinWait{200, 2};
+    EXPECT_EQ(waits.get_wait(start + elapsed), expected);
+  }
+  EXPECT_EQ(waits.get_wait(start + 4s), HairpinWait{});
+}
+
 }  // namespace
 }  // namespace chainkeeper

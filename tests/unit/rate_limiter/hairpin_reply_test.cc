@@ -1,7 +1,6 @@
 // Requests between subscribers wait in the receiver's partition, so their replies arrive together.
 #include <array>
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "gateway/hairpin_reply_delays.h"
@@ -27,6 +26,7 @@ int count_dropped_replies(std::size_t reply_gateway_index) {
     forward_packet(0, RecordKind::kHairpinPacket, build_packet({sender, receiver}),
                    4s - index * 100ms);
   }
+  gateways[1].set_relayed_wait(gateways[0].take_measured_wait());  // As the leader does.
   LimiterChain chain(kSlowLimit);
   int dropped_count = 0;
   for (int index = 0; index < kRequestCount; ++index) {
@@ -41,10 +41,9 @@ TEST(HairpinReplyTest, RepliesThroughTheGatewayOfTheirRequestsPass) {
   EXPECT_EQ(count_dropped_replies(/*reply_gateway_index=*/0), 0);
 }
 
-// Only the gateway of the requests knows their wait.
-TEST(HairpinReplyKnownIssueTest, RepliesThroughAnotherGatewayPass) {
+TEST(HairpinReplyTest, RepliesThroughAnotherGatewayPass) {
   const int dropped_count = count_dropped_replies(/*reply_gateway_index=*/1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(dropped_count, 0), "Which is: 20");
+  EXPECT_EQ(dropped_count, 0);
 }
 
 }  // namespace
