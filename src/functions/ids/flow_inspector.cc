@@ -627,12 +627,12 @@ void FlowInspector::inspect_acknowledgement(Inspection& inspection) {
   reassembler_.record_acknowledgement(inspection);
   if (inspection.flow.is_undecided(direction)) {
     if (const auto sequence = find_replied_sequence(packet, peer)) {
-      finish_message(inspection, direction, *sequence, peer.has_fin);
+      // A FIN may follow a gap, so only its acknowledgement shows that the stream ends here.
+      finish_message(inspection, direction, *sequence, acknowledges_fin(packet, peer));
     }
   }
   // A keepalive may follow an acknowledged FIN, with a garbage byte at its position.
-  if (has_unconfirmed_close(peer) && peer.has_fin && (packet.tcp_flags & kTcpAck) != 0 &&
-      peer.get_position(packet.tcp_acknowledgement) > peer.get_next_position()) {
+  if (has_unconfirmed_close(peer) && acknowledges_fin(packet, peer)) {
     peer.parser = static_cast<std::uint8_t>(Parser::kNone);
   }
 }

@@ -19,14 +19,17 @@ inline std::uint32_t get_end_sequence(const Packet& packet) {
          ((packet.tcp_flags & kTcpRst) != 0 ? 0 : packet.payload.size());
 }
 
+inline bool acknowledges_fin(const Packet& packet, const Stream& peer) {
+  return peer.has_fin && (packet.tcp_flags & kTcpAck) != 0 &&
+         peer.get_position(packet.tcp_acknowledgement) > peer.get_next_position();
+}
+
 // Returns the sequence number after the message of `peer` that `packet` replies to, if any.
 inline std::optional<std::uint32_t> find_replied_sequence(const Packet& packet,
                                                           const Stream& peer) {
   if ((packet.tcp_flags & kTcpAck) == 0) return std::nullopt;
   // The FIN may have overtaken the last data, and then it is its acknowledgement that tells.
-  if (peer.has_fin && peer.get_position(packet.tcp_acknowledgement) > peer.get_next_position()) {
-    return packet.tcp_acknowledgement - 1;
-  }
+  if (acknowledges_fin(packet, peer)) return packet.tcp_acknowledgement - 1;
   if (packet.payload.empty() && !closes_stream(packet)) return std::nullopt;
   return packet.tcp_acknowledgement;
 }

@@ -65,6 +65,40 @@ TEST(IdsDropTest, ACloseWithinAMessageHidesNoSignature) {
   }
 }
 
+// The segment before the server's last one is lost before the detector.
+TEST(IdsDropTest, AReplyToAFinBehindAGapEndsNoMessage) {
+  for (const std::string lost_bytes : {"WARE", "...."}) {
+    for (const std::string last_bytes : {"", "last"}) {
+      for (const auto& [reply, flags] : std::vector<std::pair<std::string, std::uint8_t>>{
+               {kGoodRequest, kTcpAck}, {"", kTcpFin | kTcpAck}, {"", kTcpRst | kTcpAck}}) {
+        Detector detector(kDropRules);
+        Connection connection = open_connection(detector);
+        connection.write(detector, kOut, kGoodRequest);
+        connection.write(detector, kIn, kResponseHead + "MAL");
+        const std::int64_t offset = std::ssize(kResponseHead) + 3;
+        EXPECT_EQ(trace_packets(detector, {connection.make_segment(kIn, offset + 4, last_bytes,
+                                                                   kTcpFin | kTcpAck),
+                                           connection.make_next_segment(kOut, reply, flags),
+                                           connection.make_next_segment(kIn, lost_bytes)}),
+                  lost_bytes == "WARE" ? "..D" : "...")
+            << "last_bytes " << last_bytes << ", flags " << +flags;
+      }
+    }
+  }
+}
+
+// The server's FIN is lost behind the detector.
+TEST(IdsDropTest, ARequestAfterACloseWithinAResponseHidesNoSignature) {
+  Detector detector(kDropRules);
+  Connection connection = open_connection(detector);
+  connection.write(detector, kOut, kGoodRequest);
+  EXPECT_EQ(trace_packets(detector, {connection.make_next_segment(kIn, kResponseHead + "MAL"),
+                                     connection.make_next_segment(kIn, "", kTcpFin | kTcpAck),
+                                     connection.make_next_segment(kOut, kGoodRequest),
+                                     connection.make_next_segment(kIn, "WARE")}),
+            "...d");
+}
+
 TEST(IdsDropTest, DataThatAResetHasOvertakenPassesAndTheMessageEndsAtExpiry) {
   Detector detector(kDropRules + make_rule("http", R"(http.host; content:"cut"; endswith;)", 4));
   Connection connection = open_connection(detector);

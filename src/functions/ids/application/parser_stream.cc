@@ -65,6 +65,11 @@ void ParserStream::load_owner_state(Inspection& inspection, const BufferOwner& o
 }
 
 void ParserStream::store_state() {
+  // The other direction's messages must not restart a parser that a close has stopped.
+  if (direction_ != inspection_->packet.direction &&
+      static_cast<Parser>(inspection_->flow.get_stream(direction_).parser) == Parser::kClosed) {
+    return;
+  }
   if (std::ssize(requests) > kUnchargedRequestBytes)
     charge_copied_bytes(std::ssize(requests) - kUnchargedRequestBytes);
   if (!has_failed_) {
