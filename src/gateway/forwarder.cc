@@ -1,6 +1,7 @@
 #include "gateway/forwarder.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "chainkeeper/packet_builder.h"
 #include "packet/headers.h"
@@ -68,8 +69,11 @@ void Forwarder::set_plan(AddressPlan plan, MonotonicTime expiry) {
   // Even an expired plan accepts the later packets of a flow, so the held ones must precede them.
   if (now_ >= plan_expiry_ && !has_changed) return;
   held_byte_count_ = 0;
-  for (const HeldPacket& held : std::exchange(held_packets_, {}))
+  for (const HeldPacket& held : std::exchange(held_packets_, {})) {
+    hold_delay_ = std::max(now_ - input_delay_ - held.arrival_time, Duration{});
     dispatch_packet(held.side, held.bytes);
+  }
+  hold_delay_ = {};
 }
 
 void Forwarder::advance_time(MonotonicTime now) {
@@ -86,7 +90,7 @@ void Forwarder::handle_received_packet(Side side, ByteView bytes) {
 // it, and hands it off before the flow's later packets.
 void Forwarder::dispatch_packet(Side side, ByteView bytes) {
   if (!try_hand_off_ || must_hold_packet(side, bytes) || !try_hand_off_(side, bytes)) {
-    accept_packet(side, bytes);
+    check_and_submit_packet(side, bytes);
   }
 }
 
@@ -97,7 +101,13 @@ bool Forwarder::must_hold_packet(Side side, ByteView bytes) const {
          check_addresses(packet).has_value();
 }
 
-void Forwarder::accept_packet(Side side, ByteView bytes) {
+void Forwarder::accept_packet(Side side, ByteView bytes, Duration hold_delay) {
+  hold_delay_ = hold_delay;
+  check_and_submit_packet(side, bytes);
+  hold_delay_ = {};
+}
+
+void Forwarder::check_and_submit_packet(Side side, ByteView bytes) {
   const Direction direction = get_ingress_direction(side);
   Packet packet;
   if (parse_packet(bytes, direction, packet) != ParseError::kNone) {
@@ -115,20 +125,23 @@ void Forwarder::accept_packet(Side side, ByteView bytes) {
 
 // The tag is the fragment's arrival time, less the orderer's time.
 void Forwarder::order_fragment(ByteView bytes, Direction direction) {
-  orderer_.submit_packet(bytes, direction, (total_pause_duration_ - input_delay_).count(),
+  orderer_.submit_packet(bytes, direction,
+                         (total_pause_duration_ - input_delay_ - hold_delay_).count(),
                          get_orderer_time());
 }
 
 void Forwarder::submit_fragment(ByteView bytes, Direction direction, std::uint64_t tag) {
   const Duration delay = total_pause_duration_ - Duration{static_cast<std::int64_t>(tag)};
-  fragment_delay_ = std::max(delay - input_delay_, Duration{});
+  const Duration outer_delay =
+      std::exchange(hold_delay_, std::max(delay - input_delay_, Duration{}));
   submit_packet(get_record_kind(direction), bytes);
-  fragment_delay_ = {};
+  hold_delay_ = outer_delay;
 }
 
 void Forwarder::refuse_packet(Side side, ByteView bytes, GatewayDrop reason) {
   if (now_ < plan_expiry_) return counters_.add_drops(reason);
-  held_packets_.push_back({side, reason, {bytes.begin(), bytes.end()}});
+  held_packets_.push_back(
+      {side, reason, {bytes.begin(), bytes.end()}, now_ - input_delay_ - hold_delay_});
   held_byte_count_ += bytes.size() + kHeldPacketOverheadBytes;
   for (; held_byte_count_ > kMaxHeldBytes; held_packets_.pop_front()) {
     held_byte_count_ -= held_packets_.front().bytes.size() + kHeldPacketOverheadBytes;

@@ -37,11 +37,12 @@ class Forwarder {
   void record_pause(Duration duration) { total_pause_duration_ += duration; }
   // The next packets may have waited for `delay` before they were read. The caller reports that.
   void set_input_delay(Duration delay) { input_delay_ = delay; }
-  // For the RecordSink: returns by how much more than that pauses have delayed a held fragment.
-  Duration get_fragment_delay() const { return fragment_delay_; }
+  // For the RecordSink and the PacketHandoff: returns by how much more than that the packet was
+  // delayed, by a wait for a plan or by the pauses during a fragment's hold.
+  Duration get_hold_delay() const { return hold_delay_; }
   void handle_received_packet(Side side, ByteView bytes);
   // For a packet that another forwarder has received and handed off.
-  void accept_packet(Side side, ByteView bytes);
+  void accept_packet(Side side, ByteView bytes, Duration hold_delay = {});
   void handle_outcome(const Outcome& outcome);
   // handle_outcome includes this.
   void deliver_generated_packets(const Outcome& outcome);
@@ -61,9 +62,11 @@ class Forwarder {
     Side side = Side::kInside;
     GatewayDrop reason{};  // By the expired plan.
     std::vector<std::uint8_t> bytes;
+    Duration arrival_time{};
   };
 
   void dispatch_packet(Side side, ByteView bytes);
+  void check_and_submit_packet(Side side, ByteView bytes);
   bool must_hold_packet(Side side, ByteView bytes) const;
   void order_fragment(ByteView bytes, Direction direction);
   void submit_fragment(ByteView bytes, Direction direction, std::uint64_t tag);
@@ -90,7 +93,7 @@ class Forwarder {
   Duration now_{};
   Duration total_pause_duration_{};
   Duration input_delay_{};
-  Duration fragment_delay_{};
+  Duration hold_delay_{};
   Duration error_bucket_full_time_{};
 };
 

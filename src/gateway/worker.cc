@@ -51,8 +51,9 @@ GatewayWorker::GatewayWorker(std::size_t index, std::deque<HandoffQueue>& queues
   if (queues.size() > 1) {
     forwarder_.set_handoff([this](Side side, ByteView packet) {
       const Direction direction = get_ingress_direction(side);
+      // Between threads, the time of such a record is its hold delay.
       return try_hand_off(steer_packet(forwarder_.get_plan(), packet, direction),
-                          {get_record_kind(direction), Time(), packet});
+                          {get_record_kind(direction), Time{forwarder_.get_hold_delay()}, packet});
     });
   }
   forwarder_.set_plan(plan, options.initial_plan_expiry);
@@ -284,7 +285,8 @@ void GatewayWorker::receive_handoffs() {
         first_pass_arrival_time_ = MonotonicTime{record.time.time_since_epoch()};
         forwarder_.submit_packet(record.kind, record.body);
       } else {
-        forwarder_.accept_packet(get_ingress_side(get_direction(record.kind)), record.body);
+        forwarder_.accept_packet(get_ingress_side(get_direction(record.kind)), record.body,
+                                 record.time.time_since_epoch());
       }
     }
   });
@@ -310,7 +312,7 @@ bool GatewayWorker::submit_record(std::uint32_t partition, const Record& record)
   return get_edge().submit_hairpin_record(partition, record, *other_pass, get_monotonic_time());
 }
 
-// Returns nothing unless `record` is a packet between two subscribers, or a delayed fragment.
+// Returns nothing unless `record` is a packet between two subscribers, or one that was held.
 std::optional<OtherPass> GatewayWorker::find_other_pass(std::uint32_t partition,
                                                         const Record& record) const {
   if (record.kind == RecordKind::kHairpinPacket) {
@@ -318,7 +320,7 @@ std::optional<OtherPass> GatewayWorker::find_other_pass(std::uint32_t partition,
                      first_pass_arrival_time_};
   }
   const std::optional<std::uint32_t> receiver = forwarder_.find_receiver_partition(record);
-  const Duration delay = forwarder_.get_fragment_delay();
+  const Duration delay = forwarder_.get_hold_delay();
   if (!receiver && delay == 0s) return std::nullopt;
   return OtherPass{receiver.value_or(partition), get_monotonic_time() - delay};
 }

@@ -115,12 +115,23 @@ class GatewayPauseTest : public testing::Test {
   static constexpr Duration kPause = 300ms;
 
   GatewayPauseTest() {
-    const ClusterAccess access{{.cluster_id = 1, .partition_count = 2},
-                               {get_local_address(leader_)}};
-    const AddressPlan plan{2, {*parse_prefix("100.64.0.0/10")}, {*parse_prefix("198.18.0.0/24")}};
     while (queues_.size() < inputs_.size()) queues_.emplace_back(1U << 20U);
     while (workers.size() < inputs_.size())
-      workers.emplace_back(workers.size(), queues_, *interfaces_, access, plan, WorkerOptions{});
+      workers.emplace_back(workers.size(), queues_, *interfaces_, access_, plan_, WorkerOptions{});
+  }
+
+  // Worker `index` reads packets for a pool that only the next plan has, and holds them for kPause.
+  void hold_packets_for_plan(std::size_t index) {
+    AddressPlan old_plan = plan_;
+    old_plan.public_prefixes = {*parse_prefix("198.19.0.0/24")};
+    workers[index].update_cluster(access_, old_plan, MonotonicTime::min());
+    read_packets(index);
+    for (std::size_t other = 0; other < workers.size(); ++other) empty_kernel_queue(other);
+    for (const MonotonicTime end = get_monotonic_time() + kPause; get_monotonic_time() < end;) {
+      for (GatewayWorker& worker : workers) worker.run_once(1ms);
+    }
+    workers[index].update_cluster(access_, plan_, MonotonicTime::max());
+    workers[0].run_once(0s);
   }
 
   void empty_kernel_queue(std::size_t index) {
@@ -154,6 +165,14 @@ class GatewayPauseTest : public testing::Test {
     return receive_reported_wait(leader_);
   }
 
+  // Returns what the leader takes for the whole wait of the first frame.
+  Duration get_reported_frame_wait() {
+    send_records();
+    IngressFrameHeader frame;
+    const IngressHeader header = receive_ingress_header(leader_, &frame).value_or(IngressHeader{});
+    return std::chrono::milliseconds(header.wait_milliseconds + frame.first_pass_wait_milliseconds);
+  }
+
   Duration get_reported_first_pass_wait() {
     send_records();
     IngressFrameHeader frame;
@@ -163,6 +182,8 @@ class GatewayPauseTest : public testing::Test {
 
  private:
   FileDescriptor leader_ = open_shared_datagram_socket({get_process_loopback_ip(), 0});
+  ClusterAccess access_{{.cluster_id = 1, .partition_count = 2}, {get_local_address(leader_)}};
+  AddressPlan plan_{2, {*parse_prefix("100.64.0.0/10")}, {*parse_prefix("198.18.0.0/24")}};
   std::array<std::vector<PacketBytes>, 2> inputs_;
   std::unique_ptr<InterfaceSet> interfaces_ =
       make_interface_set([this](const ThreadShare& share, GatewayCounters&) {
@@ -220,6 +241,16 @@ TEST_F(GatewayPauseTest, HeldFragmentReportsThePausesBeforeAndDuringItsHold) {
     workers[0].run_once(0s);
   }
   EXPECT_GE(get_reported_first_pass_wait(), 2 * kPause);
+}
+
+TEST_F(GatewayPauseTest, PacketThatWasHeldForAPlanReportsThatWait) {
+  hold_packets_for_plan(0);
+  EXPECT_GE(get_reported_frame_wait(), kPause - 2ms);  // Both fields are rounded down.
+}
+
+TEST_F(GatewayPauseTest, PacketThatAnotherThreadHeldForAPlanReportsThatWait) {
+  hold_packets_for_plan(1);
+  EXPECT_GE(get_reported_frame_wait(), kPause - 2ms);
 }
 
 TEST_F(GatewayPauseTest, StopSubmitsTheHeldFragments) {
