@@ -31,8 +31,8 @@ No option is both exact and available. Other partitions have seen the old operat
 shard cannot undo them; and only the lost build can compute the rest of those batches. Dropping their packets would leave
 their shared operations applied without their other changes.
 
-That check has its old limit: if the new build issues no operation where the old one did, the halt comes only with
-the next operation. All caches of the partition are loaded again, so the leader first waits 0.7 s. To make the case rare, the
+The new build is [compared](bugs/returning-build-stays-halted.md) before it changes anything, so the old one can always continue.
+All caches of the partition are loaded again, so the leader first waits 0.7 s. To make the case rare, the
 controller assigns a standby of the same build, and `restart --upgrade` starts the new instances before it drains the old.
 
 Shared operations run on every replica, so no stamp can separate two builds of them. A change of their effect needs a

@@ -5,22 +5,21 @@
 **Symptom.** Only `recover`, which loses data, ended the halt. An old instance that resumed could also halt a new build that
 had conflicted with nothing.
 
-**Cause.** A halted leader never chose another build. Neither shards nor the leader refused the messages of a lost build.
+**Cause.** A halted leader never chose another build, and neither shards nor the leader refused the messages of a lost build. The new
+build also left traces before it halted: it committed a batch without operations, which changed the old build's later ones, or it
+executed operations on a shard that the old one had not reached. Both builds then halted.
 
-**Fix.** After a lost build, a halted leader tries each other warm build once per checkpoint. Requests and halts from before the
-loss are refused.
+**Fix.** After a lost build, the partition executes no new operation and commits nothing until all its segments have repeated the executed
+operations. A build that fails this comparison has changed nothing, and the leader tries the other warm builds. Requests and halts from
+before the loss are refused.
 
-**What failed.** With only that, 15 of 21 halts stayed: the new build had run ahead, and its later operations halted the old one.
-It now starts with one batch in flight.
+**What failed.** Starting the new build with one batch in flight left 5 of 120 outages halted; that limit is removed. The first version of the
+comparison never resent a lost request behind a withheld one, which a random simulator seed showed.
 
-**Not fixed.** Of 120 outages of 3 s, 5 still need `recover`, against 21 before. The likely causes: the new build commits a batch without
-operations, which changes the old build's later ones; or each build reaches another shard. Holding commits and operations until all
-shards have compared every repeated batch might avoid both, and was not built. If the old build
-never returns, [no result is exact](../rolling-upgrades.md).
+**Not fixed.** If the old build never returns, [no result is exact](../rolling-upgrades.md): `UpgradeKnownIssueTest.ContinuesAfterTheLossOfABuildWithOtherOperations`.
 
-**Test.** `UpgradeTest.HaltEndsWithoutALossWhenTheOldBuildReturns` and `RequestAndHaltOfALostBuildAreRefused`;
-`UpgradeKnownIssueTest.ContinuesAfterTheLossOfABuildWithOtherOperations` and `HaltEndsAlthoughEachBuildHasReachedAnotherShard`.
-On real processes, the halt ended with one shard, and stayed with three.
+**Test.** `UpgradeTest.HaltEndsAlthoughEachBuildHasReachedAnotherShard`, `ComparisonResendsALostRequestThatFollowsAWithheldOne` and
+`BuildOutageTest`. Of its first 60 seeds 10 failed before; 400 of 400 pass now. `HaltEndsAlthoughTheOldInstanceWasUnassigned` failed with
+4 of 30 seeds, and now with none.
 
-**Cost.** With the [shorter timeout](cut-instance-loses-build.md), 6 of 120 outages of 0.9 s need `recover`; such an outage lost no build
-before. `HaltPartition` and a shard's snapshot have one more field.
+**Cost.** The loss of a build takes two more commits and up to 20 ms, and waits for every shard of the chain. Protocol version 6.

@@ -15,6 +15,7 @@ constexpr Duration kMaxLocateDelay = 400ms;
 // A new leader or a closed connection causes a resend at once; this covers the remaining losses.
 constexpr Duration kResendTimeout = 200ms;
 constexpr Duration kMaxResendInterval = 1600ms;
+constexpr Duration kQueryInterval = 100ms;
 
 }  // namespace
 
@@ -38,7 +39,11 @@ FunctionPipeline::FunctionPipeline(InstanceContext& context, const LeaderHeader&
           /*tracks_changes=*/true),
       finished_(start.checkpoint),
       completed_(finished_),
-      shard_results_(function_.shard_count) {}
+      shard_results_(function_.shard_count) {
+  if (!start.is_comparing) return;
+  comparator_.emplace(function_.shard_count);
+  resend_requests();
+}
 
 void FunctionPipeline::process_batch(OpenBatch& batch) {
   CHECK_INVARIANT(batch.index == get_processed_batch() + 1, "batch {} does not follow batch {}",
@@ -65,6 +70,7 @@ void FunctionPipeline::follow_batch(BatchIndex batch, const PhaseDeltas& deltas,
 void FunctionPipeline::handle_reply(ShardReply& reply) {
   const ShardRequestId id = reply.id;
   const ShardStatus status = reply.status;
+  if (status == ShardStatus::kQueried && comparator_) return comparator_->record_answer(reply);
   if (id.batch > finished_ && id.batch <= get_processed_batch()) {
     if (status == ShardStatus::kExecuted) accept_reply(reply);
     if (status == ShardStatus::kStale) stale_batch_ = std::max(stale_batch_, id.batch);
@@ -92,6 +98,7 @@ void FunctionPipeline::accept_reply(ShardReply& reply) {
 void FunctionPipeline::resend_requests() {
   ++attempt_;
   resend_time_ = context_.now;
+  if (awaits_query()) return send_queries();
   std::set<std::pair<Phase, std::uint16_t>> started_streams;
   for (OpenBatch* batch : open_batches_) {
     for (FunctionBatch::Request& request : get_part(*batch).requests) {
@@ -99,6 +106,32 @@ void FunctionPipeline::resend_requests() {
       send_request(*batch, request, started_streams.emplace(request.phase, request.shard).second);
     }
   }
+}
+
+void FunctionPipeline::send_queries() {
+  for (const Phase phase : {Phase::kProcess, Phase::kComplete}) {
+    for (std::uint16_t shard = 0; shard < function_.shard_count; ++shard) {
+      if (comparator_->get_executed_batch(phase, shard)) continue;
+      context_.locator->refresh(GroupId::for_shard(function_.id, shard), context_.now);
+      send_to_shard(phase, shard, /*batch=*/0, {});
+    }
+  }
+}
+
+OperationComparison FunctionPipeline::get_comparison() const {
+  const bool awaits_reply = std::ranges::any_of(open_batches_, [&](OpenBatch* batch) {
+    return std::ranges::any_of(get_part(*batch).requests,
+                               [&](const FunctionBatch::Request& request) {
+                                 return !request.reply && !is_withheld(*batch, request);
+                               });
+  });
+  return comparator_->get_comparison(get_processed_batch(), completed_, awaits_reply);
+}
+
+void FunctionPipeline::end_comparison() {
+  comparator_.reset();
+  progress_time_ = context_.now;
+  resend_requests();
 }
 
 // A shard that is only slow must not get its whole backlog again, so a timeout repeats just the
@@ -109,7 +142,9 @@ void FunctionPipeline::send_probes() {
   std::set<std::uint16_t> probed_shards;
   for (OpenBatch* batch : open_batches_) {
     for (FunctionBatch::Request& request : get_part(*batch).requests) {
-      if (request.reply || !probed_shards.insert(request.shard).second) continue;
+      if (request.reply || is_withheld(*batch, request) ||
+          !probed_shards.insert(request.shard).second)
+        continue;
       send_request(*batch, request, /*is_oldest=*/true, /*is_probe=*/true);
     }
   }
@@ -127,6 +162,10 @@ bool FunctionPipeline::has_lost_request(std::uint16_t shard) const {
 }
 
 MonotonicTime FunctionPipeline::poll() {
+  if (awaits_query()) {
+    if (context_.now >= resend_time_ + kQueryInterval) resend_requests();
+    return resend_time_ + kQueryInterval;
+  }
   if (unanswered_count_ == 0) return MonotonicTime::max();
   // A stale batch is committed, so it waits for the deltas of the partition's leader, not a shard.
   if (finished_ < stale_batch_) {
@@ -152,6 +191,7 @@ MonotonicTime FunctionPipeline::poll() {
 void FunctionPipeline::add_requests(OpenBatch& batch, Phase phase) {
   const std::vector<ShardOperations>& shards = get_part(batch).output.operations[to_index(phase)];
   for (std::size_t shard = 0; shard < shards.size(); ++shard) {
+    if (comparator_) comparator_->record_phase(phase, shard, batch.index, shards[shard].count > 0);
     if (shards[shard].count == 0) continue;
     if (unanswered_count_ == 0) progress_time_ = context_.now;
     get_part(batch).requests.push_back({phase, static_cast<std::uint16_t>(shard)});
@@ -164,20 +204,26 @@ void FunctionPipeline::add_requests(OpenBatch& batch, Phase phase) {
 void FunctionPipeline::send_request(OpenBatch& batch, FunctionBatch::Request& request,
                                     bool is_oldest, bool is_probe) {
   request.attempt = attempt_;
-  const GroupId shard = GroupId::for_shard(function_.id, request.shard);
-  const NodeId& leader = context_.locator->get_location(shard).leader;
-  if (leader.is_empty()) return context_.locator->refresh(shard, context_.now);
+  if (is_withheld(batch, request)) return;
   const ShardOperations& operations =
       get_part(batch).output.operations[to_index(request.phase)][request.shard];
-  context_.shard_requests.send_request(
-      leader,
-      ShardRequest{{shard, partition_, generation_, recovery_epoch_, request.phase, batch.index,
-                    attempt_, is_probe, lost_build_count_},
-                   operations.first_index,
-                   checkpoint_,
-                   is_oldest,
-                   operations.bytes.get_view()},
-      context_.now);
+  send_to_shard(request.phase, request.shard, batch.index,
+                {.id = {.is_probe = is_probe},
+                 .first_index = operations.first_index,
+                 .is_oldest = is_oldest,
+                 .operations = operations.bytes.get_view()});
+}
+
+// Fills in the rest of the ID of `request`, and its checkpoint.
+void FunctionPipeline::send_to_shard(Phase phase, std::uint16_t shard, BatchIndex batch,
+                                     ShardRequest request) {
+  const GroupId group = GroupId::for_shard(function_.id, shard);
+  const NodeId& leader = context_.locator->get_location(group).leader;
+  if (leader.is_empty()) return context_.locator->refresh(group, context_.now);
+  request.id = {group, partition_, generation_,         recovery_epoch_,  phase,
+                batch, attempt_,   request.id.is_probe, lost_build_count_};
+  request.checkpoint = checkpoint_;
+  context_.shard_requests.send_request(leader, request, context_.now);
 }
 
 void FunctionPipeline::advance() {

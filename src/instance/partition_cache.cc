@@ -30,6 +30,7 @@ bool PartitionCache::accept_header(const NodeId& from, const LeaderHeader& heade
   contact_time_ = context_.now;
   while (!results_.empty() && results_.front().batch <= header.checkpoint) results_.pop_front();
   if (pipeline_) pipeline_->set_checkpoint(header.checkpoint);
+  if (pipeline_ && !header.is_comparing) pipeline_->end_comparison();
   return true;
 }
 
@@ -180,6 +181,7 @@ void PartitionCache::send_position(bool has_gap) {
     position.finished_batch = pipeline_->get_finished_batch();
     position.processed_batch = pipeline_->get_processed_batch();
     position.has_gap = has_gap;
+    position.comparison = pipeline_->get_comparison();
     position.is_cut_from_shard = context_.shard_links->is_cut_off(context_.now);
   }
   context_.transport.send_message(leader_, position);

@@ -28,6 +28,10 @@ struct LeaderHeader {
   // uncommitted result outlives such a loss. Shards refuse requests from before it, but keep what
   // they have executed, so they still detect other operations.
   std::uint16_t lost_build_count = 0;
+  // Holds from such a loss until the instances have repeated every operation that shards executed
+  // for uncommitted batches. Meanwhile they send no other operation and nothing commits, so a build
+  // that issues other operations leaves no trace.
+  bool is_comparing = false;
 };
 
 // Asks for an InstancePosition.
@@ -46,6 +50,14 @@ struct ProbeInstance {
 
 enum class CacheState : std::uint8_t { kUnavailable, kAbsent, kLoading, kLoaded };
 
+// How the operations of a function or a segment compare with those that its shards have executed.
+struct OperationComparison {
+  bool has_conflict = false;  // A shard's kMismatch is reported by HaltPartition instead.
+  bool is_complete = false;   // All executed operations are repeated.
+  BatchIndex last_executed_batch = 0;
+  BatchIndex first_withheld_batch = UINT64_MAX;  // It has an operation that no shard has executed.
+};
+
 struct InstancePosition {
   static constexpr MessageType kType = MessageType::kInstancePosition;
   std::uint16_t partition = 0;
@@ -58,6 +70,7 @@ struct InstancePosition {
   bool has_gap = false;            // A message of this attempt is missing.
   bool is_cut_from_shard = false;
   BuildId build{};
+  OperationComparison comparison;  // Only with LeaderHeader::is_comparing.
 };
 
 // Replaces the instance's cache by the segment's tables as of the header's checkpoint.
@@ -187,6 +200,9 @@ struct ShardRequest {
   BatchIndex checkpoint = 0;  // The shard may forget the results of batches up to here.
   bool is_oldest = false;     // Every earlier request is known to have been executed.
   ByteView operations;
+
+  // A query has no operations, and asks for ShardReply::last_executed_batch.
+  bool is_query() const { return id.batch == 0; }
 };
 
 enum class ShardStatus : std::uint8_t {
@@ -194,6 +210,7 @@ enum class ShardStatus : std::uint8_t {
   kGap,       // An earlier request is missing.
   kStale,     // The batch is committed and its results are forgotten, or it runs again.
   kMismatch,  // An earlier request for these operations had other bytes.
+  kQueried,   // The shard now refuses the requests of lost builds.
 };
 
 // Sent only after the request is committed.
@@ -205,7 +222,8 @@ struct ShardReply {
   std::optional<Time> time;
   SharedBytes results;
   Generation shard_generation = 0;
-  ShardErrors errors;  // Since the previous request that the shard executed.
+  ShardErrors errors;                  // Since the previous request that the shard executed.
+  BatchIndex last_executed_batch = 0;  // With kQueried: of that partition and phase, or 0.
 };
 
 }  // namespace chainkeeper

@@ -172,7 +172,7 @@ bool StoreNode::handle_data_message(const NodeId& from, ByteView message) {
       },
       [&](const HaltPartition& halt) {
         if (Dispatcher* dispatcher = find_dispatcher(halt.partition, halt.generation))
-          dispatcher->handle_halt(from, halt);
+          dispatcher->handle_halt(halt);
       },
       [&](const ShardRecovered& report) {
         if (PartitionLeader* leader = find_leader(report.partition))

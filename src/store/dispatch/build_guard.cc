@@ -21,7 +21,7 @@ bool BuildGuard::can_activate(const InstanceLink& link, BatchIndex dispatched_ba
 
 void BuildGuard::poll(const InstanceLink* active,
                       std::span<const std::unique_ptr<InstanceLink>> links) {
-  if (is_halted_) return propose_untried_build(links);
+  if (is_halted_ && context_.state.is_comparing()) return propose_untried_build(links);
   std::optional<MonotonicTime>& loss_time = context_.build_loss_times[segment_index_];
   if (active != nullptr && !has_logged_build(*active)) {
     loss_time.reset();
@@ -50,6 +50,8 @@ void BuildGuard::poll(const InstanceLink* active,
 }
 
 void BuildGuard::propose_untried_build(std::span<const std::unique_ptr<InstanceLink>> links) {
+  const BuildId original = context_.state.get_original_build(segment_index_);
+  if (context_.state.get_build(segment_index_) == original) return;
   const BatchIndex checkpoint = context_.state.get_checkpoint().batch;
   auto& halts = context_.halt_checkpoints;
   halts[{segment_index_, context_.state.get_build(segment_index_)}] = checkpoint;
@@ -66,7 +68,6 @@ void BuildGuard::propose_build(BuildId build, bool is_previous_lost) {
   if (context_.is_changing_build()) return;
   const std::string& segment = context_.state.get_chain().segments[segment_index_].name;
   if (is_previous_lost) {
-    context_.build_loss_checkpoint = context_.state.get_checkpoint().batch;
     spdlog::warn(
         "partition {}: no {} instance of build {} can continue; restarting from the checkpoint "
         "with "

@@ -22,21 +22,13 @@ class BuildGuard {
   // `dispatched_batch` is the last one that any instance of the segment may have received.
   bool can_activate(const InstanceLink& link, BatchIndex dispatched_batch) const;
 
-  // After a lost build, the number of batches in flight starts at 1 and grows with each commit. A
-  // build that halts has then not executed later operations, which would halt the other build too.
-  bool can_dispatch(BatchIndex batch) const {
-    const BatchIndex checkpoint = context_.state.get_checkpoint().batch;
-    return !context_.build_loss_checkpoint ||
-           batch <= 2 * checkpoint - *context_.build_loss_checkpoint + 1;
-  }
-
   // Logs the build of `active`, which may be null. If the logged build has had no instance with
   // working links for some time, it logs the build of a warm one of `links`.
   void poll(const InstanceLink* active, std::span<const std::unique_ptr<InstanceLink>> links);
 
-  // An instance of the logged build has halted the partition. If a build was lost before, poll
-  // then tries the others, since one of them may have issued the operations that shards executed.
-  void record_halt() { is_halted_ = context_.state.get_lost_build_count() > 0; }
+  // The partition has halted. During a comparison, poll then returns to the original build, or
+  // tries the others, since one of them may issue the operations that shards have executed.
+  void record_halt() { is_halted_ = context_.state.is_comparing(); }
 
  private:
   void propose_untried_build(std::span<const std::unique_ptr<InstanceLink>> links);

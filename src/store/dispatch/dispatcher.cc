@@ -70,18 +70,16 @@ void Dispatcher::validate_result(const SegmentConfig& segment, const BatchResult
   }
 }
 
-void Dispatcher::handle_halt(const NodeId& from, const HaltPartition& halt) {
+void Dispatcher::handle_halt(const HaltPartition& halt) {
   // An instance of a lost build may return, and conflict with its successor's operations.
   if (halt.lost_build_count != context_.state.get_lost_build_count()) return;
-  for (SegmentRouter& router : routers_) {
-    if (router.has_link(from)) router.record_halt();
-  }
   halt_partition(halt.reason);
 }
 
 void Dispatcher::halt_partition(std::string_view reason) {
   if (!halt_reason_.empty()) return;
   halt_reason_ = fmt::format("halted: {}", reason);
+  for (SegmentRouter& router : routers_) router.record_halt();
   spdlog::error("partition {} is {}", context_.partition, halt_reason_);
   context_.store.reports.record_change();
 }
@@ -106,7 +104,11 @@ MonotonicTime Dispatcher::poll() {
   for (std::size_t segment = 0; segment < routers_.size(); ++segment) {
     has_more_work |= dispatch_batches(segment);
   }
-  has_more_work |= propose_commits();
+  if (context_.state.is_comparing()) {
+    evaluate_comparison();
+  } else {
+    has_more_work |= propose_commits();
+  }
   return has_more_work ? context_.store.now : deadline;
 }
 
@@ -181,6 +183,23 @@ bool Dispatcher::dispatch_batches(std::size_t segment_index) {
     message_.input = {};
   }
   return true;
+}
+
+void Dispatcher::evaluate_comparison() {
+  if (has_proposed_comparison_) return;
+  bool is_complete = true;
+  BatchIndex withheld_batch = UINT64_MAX;  // The later segments cannot get this one.
+  for (const SegmentRouter& router : routers_) {
+    const OperationComparison comparison = router.get_comparison();
+    if (comparison.has_conflict || comparison.last_executed_batch >= withheld_batch) {
+      return halt_partition("a lost build issued other shared operations than its successor");
+    }
+    is_complete &= comparison.is_complete;
+    withheld_batch = std::min(withheld_batch, comparison.first_withheld_batch);
+  }
+  if (!is_complete) return;
+  has_proposed_comparison_ = true;
+  context_.propose(ComparisonEntry{context_.state.get_lost_build_count()});
 }
 
 bool Dispatcher::propose_commits() {

@@ -59,6 +59,7 @@ void InstanceLink::handle_position(const InstancePosition& position, BatchIndex 
   }
   if (!cache_.check_position(position, is_urgent_)) return health_.record_answer(std::nullopt);
 
+  comparison_ = position.comparison;
   // Results precede the position on the connection, so a missing one is lost.
   const bool has_lost_result =
       std::min(position.finished_batch, window_.get_dispatched_batch()) > accepted_batch;
@@ -132,10 +133,12 @@ MonotonicTime InstanceLink::detect_pause() {
 MonotonicTime InstanceLink::get_next_probe_time(BatchIndex accepted_batch) const {
   const std::optional<MonotonicTime> probe_time = health_.get_probe_time();
   if (!probe_time) return context_.store.now;
-  // An active instance that returns results needs no probes, except to learn of new voters.
-  if (is_active_ && probed_membership_index_ != context_.raft.get_membership().index) {
+  if (is_active_ && (probed_membership_index_ != context_.raft.get_membership().index ||
+                     was_comparing_ != context_.state.is_comparing())) {
     return context_.store.now;
   }
+  if (is_active_ && was_comparing_) return *probe_time + InstanceHealth::kProbeInterval;
+  // An active instance that returns results needs no other probes.
   const MonotonicTime last_time = is_active_ && !health_.is_cut_from_shard()
                                       ? std::max(*probe_time, get_wait_start())
                                       : *probe_time;
@@ -161,6 +164,7 @@ void InstanceLink::send_probe() {
   const Chain& chain = context_.state.get_chain();
   const Membership& membership = context_.raft.get_membership();
   probed_membership_index_ = membership.index;
+  was_comparing_ = context_.state.is_comparing();
   health_.record_probe(checkpoint.batch, context_.store.now);
   context_.store.transport.send_message(
       id_,

@@ -76,7 +76,6 @@ std::optional<BatchIndex> SegmentRouter::get_next_batch() const {
   if (active_ == nullptr || crashes_.is_suspended() || !builds_.has_logged_build(*active_))
     return std::nullopt;
   const std::optional<BatchIndex> batch = get_target()->get_next_batch();
-  if (!batch || !builds_.can_dispatch(*batch)) return std::nullopt;
   return awaits_build_change_ && batch > dispatched_batch_ ? std::nullopt : batch;
 }
 
@@ -85,6 +84,11 @@ void SegmentRouter::dispatch(ProcessBatch& message, std::size_t record_count) {
     context_.store.counters.replayed_record_count += record_count;
   dispatched_batch_ = std::max(dispatched_batch_, message.batch);
   get_target()->dispatch(message);
+}
+
+OperationComparison SegmentRouter::get_comparison() const {
+  const bool is_known = active_ != nullptr && builds_.has_logged_build(*active_);
+  return is_known ? active_->get_comparison() : OperationComparison{};
 }
 
 void SegmentRouter::fill_report(SegmentReport& report) const {

@@ -44,6 +44,7 @@ class SegmentRouter {
   // batches, unless there are no others.
   std::vector<NodeId> list_eligible_instances() const;
   const CrashTracker& get_crashes() const { return crashes_; }
+  OperationComparison get_comparison() const;
   void fill_report(SegmentReport& report) const;
 
  private:

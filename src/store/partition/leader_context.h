@@ -30,11 +30,10 @@ struct LeaderContext {
   std::optional<MonotonicTime> stall_start;  // Since then a batch waits, and none has committed.
   std::uint32_t last_attempt = 0;
   std::uint32_t build_entry_count = state.get_build_entry_count();  // With the proposed ones.
-  std::optional<BatchIndex> build_loss_checkpoint;  // When this leader last logged a lost build.
   // Since when the logged build has had no instance, by segment index. It outlives the loss of
   // another segment's build.
   std::array<std::optional<MonotonicTime>, kMaxFunctionCount> build_loss_times;
-  // The checkpoint at which a build last halted the partition, by segment index and build.
+  // The checkpoint at which a build last failed the comparison, by segment index and build.
   std::map<std::pair<std::size_t, BuildId>, BatchIndex> halt_checkpoints;
 
   // While this holds, no batch is dispatched and no commit is proposed.

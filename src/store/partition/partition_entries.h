@@ -84,6 +84,11 @@ struct BuildEntry {
   bool is_previous_lost = false;  // The previous build may have run some of them.
 };
 
+// Ends LeaderHeader::is_comparing: the logged builds have repeated the operations of the lost ones.
+struct ComparisonEntry {
+  std::uint16_t lost_build_count = 0;
+};
+
 // Precedes the first stamp of a generation above 0.
 struct RecoveryEntry {
   Generation generation = 0;
@@ -152,6 +157,7 @@ struct TimerBacklogEntry {
 using PartitionEntry =
     std::variant<StampEntry, CommitEntry, AcknowledgeEntry, AcknowledgeEventsEntry, AssignEntry,
                  PauseEntry, RecoveryEntry, ShardRecoveryEntry, ClockOffsetEntry, ChainEntry,
-                 BuildEntry, DelayEntry, AlarmEntry, GatewayEntry, TimerBacklogEntry>;
+                 BuildEntry, DelayEntry, AlarmEntry, GatewayEntry, TimerBacklogEntry,
+                 ComparisonEntry>;
 
 }  // namespace chainkeeper

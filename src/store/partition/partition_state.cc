@@ -177,11 +177,18 @@ void PartitionState::apply(ChainEntry& entry) {
 
 void PartitionState::apply(const BuildEntry& entry) {
   ++core_.build_entry_count;
-  if (entry.is_previous_lost) ++core_.lost_build_count;
+  if (entry.is_previous_lost) {
+    ++core_.lost_build_count;
+    if (!is_comparing()) core_.original_builds = core_.builds;
+  }
   const std::optional<std::uint8_t> index = find_segment(core_.chain.segments, entry.segment);
   if (index && std::exchange(core_.builds[*index], entry.build) != BuildId{}) {
     core_.unreported_builds.push_back(entry);
   }
+}
+
+void PartitionState::apply(const ComparisonEntry& entry) {
+  if (entry.lost_build_count == core_.lost_build_count) core_.original_builds.clear();
 }
 
 // Takes effect at the checkpoint. A new function gets no rows, and no deltas in the retained
@@ -233,6 +240,7 @@ void PartitionState::apply(const RecoveryEntry& entry) {
     core_.needs_reload_record = true;
   }
   core_.alarm = {};
+  core_.original_builds.clear();
   // Only committed batches are acknowledged.
   core_.kept_position =
       std::min(get_event_position(), std::max(entry.kept, core_.event_log.acknowledged));

@@ -142,6 +142,13 @@ class PartitionState final : public StateMachine {
   std::uint32_t get_build_entry_count() const { return core_.build_entry_count; }
   std::uint16_t get_lost_build_count() const { return core_.lost_build_count; }
 
+  // As in LeaderHeader.
+  bool is_comparing() const { return !core_.original_builds.empty(); }
+  // Returns the build that first ran the uncommitted batches. Requires is_comparing().
+  BuildId get_original_build(std::size_t segment_index) const {
+    return core_.original_builds[segment_index];
+  }
+
   const InstanceAssignment& get_assignment() const { return core_.assignment; }
   const NamedAssignment& get_named_assignment() const { return core_.named_assignment; }
   ReplicatedTables& get_tables(std::size_t function_index) { return tables_[function_index]; }
@@ -173,6 +180,7 @@ class PartitionState final : public StateMachine {
     std::optional<BatchIndex> chain_end;        // The uncommitted batch of that reload.
     std::vector<BuildId> builds;                // By segment.
     std::vector<BuildEntry> unreported_builds;  // The next commit gives each an event.
+    std::vector<BuildId> original_builds;       // Empty unless is_comparing().
     std::uint32_t build_entry_count = 0;
     std::uint16_t lost_build_count = 0;
     NamedAssignment named_assignment;
@@ -212,6 +220,7 @@ class PartitionState final : public StateMachine {
   void apply(AssignEntry& entry);
   void apply(ChainEntry& entry);
   void apply(const BuildEntry& entry);
+  void apply(const ComparisonEntry& entry);
   void apply(const PauseEntry& entry) { core_.pause_revision = entry.revision; }
   void apply(AlarmEntry& entry) { core_.alarm = std::move(entry); }
   void apply(const RecoveryEntry& entry);

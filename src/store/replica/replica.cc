@@ -118,7 +118,8 @@ void Replica::handle_snapshot_request(const NodeId& from, const RequestSnapshot&
 
 void Replica::handle_shard_request(const NodeId& from, const ShardRequest& request) {
   if (group_.is_partition() || !is_leading() || !raft_.can_propose()) return;
-  if (count_operations(request.operations) == 0 || request.id.phase > Phase::kComplete ||
+  if ((count_operations(request.operations) == 0) != request.is_query() ||
+      request.id.phase > Phase::kComplete ||
       request.id.partition >= store_.layout.partition_count) {
     throw DecodeError("shard request has no operations, or an unknown origin");
   }

@@ -46,6 +46,11 @@ ShardReply ShardState::answer_request(const ShardEntry& entry) {
   if (id.lost_build_count < origin.lost_build_count) return {id, ShardStatus::kStale};
   origin.lost_build_count = id.lost_build_count;
   origin.trim_requests(request.checkpoint);
+  if (request.is_query()) {
+    return {.id = id,
+            .status = ShardStatus::kQueried,
+            .last_executed_batch = origin.requests.empty() ? 0 : origin.requests.back().batch};
+  }
   if (id.batch <= origin.checkpoint) return {id, ShardStatus::kStale};
 
   const std::uint64_t digest = XXH3_64bits(request.operations.data(), request.operations.size());
@@ -57,6 +62,7 @@ ShardReply ShardState::answer_request(const ShardEntry& entry) {
     }
     summary_.suppressed_operation_count += operation_count;
   } else {
+    if (executed != origin.requests.end()) return {id, ShardStatus::kMismatch};
     if (!origin.next_index && request.is_oldest) origin.next_index = request.first_index;
     if (!origin.next_index || request.first_index > *origin.next_index) {
       return {id, ShardStatus::kGap};

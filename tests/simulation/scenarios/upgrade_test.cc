@@ -382,9 +382,7 @@ TEST_F(UpgradeTest, FailoverOfFourSegmentsToAnotherBuildTakesAtMostOneSecond) {
   }
 }
 
-using UpgradeKnownIssueTest = UpgradeTest;
-
-TEST_F(UpgradeKnownIssueTest, HaltEndsAlthoughEachBuildHasReachedAnotherShard) {
+TEST_F(UpgradeTest, HaltEndsAlthoughEachBuildHasReachedAnotherShard) {
   settings.shard_count = 2;
   Cluster& cluster = start_with_standby_of_new_build(/*changes_operations=*/true);
   cluster.set_sending(false);
@@ -400,8 +398,69 @@ TEST_F(UpgradeKnownIssueTest, HaltEndsAlthoughEachBuildHasReachedAnotherShard) {
   ASSERT_TRUE(get_partition_report(0).is_halted);
   cluster.run_for(4s);
   const bool is_halted = get_partition_report(0).is_halted;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_halted), "is_halted");
+  EXPECT_FALSE(is_halted);
+  cluster.finish();
 }
+
+TEST_F(UpgradeTest, ComparisonResendsALostRequestThatFollowsAWithheldOne) {
+  settings.mean_burst_interval = 1ms;
+  Cluster& cluster = start_with_standby_of_new_build();
+  std::optional<BatchIndex> blocked_batch;
+  bool loses_requests = true;
+  drop_if<ShardRequest>([&](const Envelope&, const ShardRequest& request) {
+    if (request.id.lost_build_count > 0) return loses_requests && request.id.batch > blocked_batch;
+    if (request.id.phase == Phase::kProcess) return false;
+    blocked_batch = blocked_batch.value_or(request.id.batch);
+    return true;
+  });
+  cluster.run_for(50ms);
+  cluster.get_network().kill(get_active_instance(0));
+  wait_for_new_build(cluster);
+  cluster.run_for(50ms);
+  loses_requests = false;
+  cluster.run_for(1s);
+  EXPECT_EQ(get_partition_report(0).stall_duration / 500ms, 0);
+  cluster.finish();
+}
+
+// The outage starts at another point of the batches in flight for each seed.
+class BuildOutageTest : public UpgradeTest, public testing::WithParamInterface<int> {};
+
+TEST_P(BuildOutageTest, PartitionContinuesExactlyWhenTheOldBuildReturns) {
+  settings.seed = GetParam();
+  settings.mean_burst_interval = GetParam() % 2 == 0 ? 500us : 3ms;
+  settings.shard_count = 1 + GetParam() % 3;
+  if (GetParam() % 4 == 3) settings.joined_functions = {1};
+  Cluster& cluster = start_cluster();
+  std::vector<Process*> old_instances;
+  for (std::size_t segment = 0; segment < settings.count_segments(); ++segment) {
+    old_instances.push_back(&get_active_instance(0, segment));
+  }
+  for (std::size_t index = 0; index < cluster.get_instances().size(); ++index) {
+    if (std::ranges::count(old_instances, cluster.get_instances()[index]) == 0) {
+      cluster.start_instance_of_build(index, kNewBuild);
+    }
+  }
+  cluster.run_for(100ms);
+  cluster.wait_for_convergence();
+  cluster.get_network().kill(*cluster.get_control_plane().find_elected_controller());
+  if (GetParam() % 5 < 3) withhold_commits(100ms);
+  cluster.run_for(GetParam() % 7 * 3ms);
+  cluster.set_sending(false);
+  old_instances.front()->pause(2s);
+  if (GetParam() % 8 < 2) old_instances.back()->pause(2500ms);
+  cluster.run_for(1500ms);
+  if (GetParam() % 5 == 0)
+    cluster.start_store(get_store_index(*wait_for_leader(kFirstPartition).process));
+  cluster.set_sending(true);
+  cluster.run_for(2s);
+  ASSERT_FALSE(get_partition_report(0).is_halted);
+  cluster.finish();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, BuildOutageTest, testing::Range(15, 36));
+
+using UpgradeKnownIssueTest = UpgradeTest;
 
 TEST_F(UpgradeKnownIssueTest, RefusesAStoreNodeWithAnotherHandler) {
   Cluster& cluster = start_incrementing_chain(/*factor=*/1);
