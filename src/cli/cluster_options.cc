@@ -127,6 +127,18 @@ std::optional<LocalEndpoints> find_local_endpoints(const ClusterOptions& options
       directory.get_path().string()));
 }
 
+std::optional<ClusterDirectory> find_local_directory(const ClusterOptions& options) {
+  if (find_local_endpoints(options)) return get_cluster_directory(options);
+  for (const EtcdEndpoint& endpoint : get_etcd_endpoints(options)) {
+    const auto credentials_directory = find_credentials_directory(endpoint.address);
+    if (!credentials_directory) continue;
+    // The clusters of `run` and `bench` keep their credentials in a temporary directory.
+    ClusterDirectory directory(credentials_directory->parent_path());
+    if (directory.get_credentials_directory() == credentials_directory) return directory;
+  }
+  return std::nullopt;
+}
+
 EtcdEndpoints get_etcd_endpoints(const ClusterOptions& options) {
   if (const auto local = find_local_endpoints(options)) return {local->etcd};
   EtcdEndpoints endpoints;

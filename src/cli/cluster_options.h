@@ -31,6 +31,9 @@ ClusterDirectory get_cluster_directory(const ClusterOptions& options);
 // cluster is running.
 std::optional<LocalEndpoints> find_local_endpoints(const ClusterOptions& options);
 
+// Returns the directory of the cluster of `up` that `options` selects, also by its etcd's address.
+std::optional<ClusterDirectory> find_local_directory(const ClusterOptions& options);
+
 // Returns --etcd, or else the etcd of the local cluster that `up` started. Throws if there is
 // neither. Pass the result to the functions of control/cluster_lookup.h.
 // The key of a local cluster becomes the process's key, so call this before creating a transport.

@@ -187,8 +187,8 @@ int run_reload(const ConfigOptions& options, const FunctionRegistry& registry) {
   const std::optional<LocalEndpoints> local = find_local_endpoints(options.cluster);
   const std::string version = format_version(chain.version);
   std::optional<ReloadLock> lock;
-  if (local) {
-    lock.emplace(get_cluster_directory(options.cluster), version, options.get_timeout());
+  if (const auto directory = find_local_directory(options.cluster)) {
+    lock.emplace(*directory, version, options.get_timeout());
     // A `restart` lists the segments once, after it has waited for any pending reload.
     if (current.functions != chain.config.functions && !lock->wait_for_restart())
       throw std::runtime_error(kReplacedReloadError);

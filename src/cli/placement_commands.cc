@@ -44,8 +44,8 @@ std::vector<std::size_t> list_moved_partitions(const SegmentPlacement& before,
 
 int run_scale(const PlacementOptions& options) {
   // A `restart` has counted the instances that it replaces.
-  if (find_local_endpoints(options.cluster))
-    exclude_restart(get_cluster_directory(options.cluster), options.get_timeout());
+  if (const auto directory = find_local_directory(options.cluster))
+    exclude_restart(*directory, options.get_timeout());
   OperatorSession session(options);
   const std::uint8_t segment = get_segment_index(*session.status.layout, options.segment);
   const ScaleRequest request{options.segment, options.instance_count};

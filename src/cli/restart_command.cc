@@ -46,24 +46,30 @@ void drain_nodes(ControllerClient& client, const RestartLock& lock, const std::v
                          goal);
 }
 
-void restart_node(ControllerClient& client, const RestartLock& lock, const NodeId& supervisor,
-                  const NodeStatus& node, std::uint32_t replica_count) {
+// Returns false, and leaves `node` running, if the cluster has changed since its health check.
+bool try_restart_node(ControllerClient& client, const RestartLock& lock, const NodeId& supervisor,
+                      RestartProcess request, const NodeStatus& node, std::uint32_t replica_count) {
   try {
     drain_nodes(client, lock, {node.id}, node.name + " was drained");
+    request.must_be_drained = true;
   } catch (const InputError&) {
     if (node.role == NodeRole::kStore && replica_count == 1) {
       lock.write_drained_nodes({});
       throw InputError(fmt::format(
           "{} has the only copy of its state; start another store node first", node.name));
     }
+    // The supervisor does not notice a node that is paused, or that it has not started.
+    if (!is_healthy(client.fetch_status())) return false;
   }
-  const NodeId new_id = request_restart(supervisor, node.name);
+  const std::optional<NodeId> new_id = request_restart(supervisor, request);
+  if (!new_id) return false;
   client.wait_for_status(
       [&](const ClusterStatus& status) {
-        return status.find_node(node.id) == nullptr && status.find_node(new_id) != nullptr &&
+        return status.find_node(node.id) == nullptr && status.find_node(*new_id) != nullptr &&
                is_healthy(status);
       },
       fmt::format("the cluster was healthy after the restart of {}; see `status`", node.name));
+  return true;
 }
 
 // An interrupted `restart` can leave nodes drained, with which the cluster never becomes healthy.
@@ -71,6 +77,27 @@ void cancel_drains(ControllerClient& client, const RestartLock& lock) {
   const std::vector<NodeId> ids = lock.read_drained_nodes();
   if (!ids.empty()) client.send_request(DrainRequest{ids, /*is_cancelled=*/true});
   lock.write_drained_nodes({});
+}
+
+void restart_when_healthy(const RestartOptions& options, const LocalEndpoints& local,
+                          const RestartLock& lock, const std::string& name) {
+  ControllerClient client({local.etcd}, options.get_timeout());
+  while (true) {
+    const RestartProcess request{name, request_ended_nodes(local.supervisor)};
+    const ClusterStatus status = wait_until_healthy(
+        client, local.supervisor,
+        fmt::format("the cluster was healthy enough to restart {}; see `status`", name));
+    request_library_check(local.supervisor);
+    if (!options.prints_json) fmt::print(stderr, "Restarting {}\n", name);
+    const auto node = std::ranges::find(status.nodes, name, &NodeStatus::name);
+    if (node == status.nodes.end() ? request_restart(local.supervisor, request).has_value()
+                                   : try_restart_node(client, lock, local.supervisor, request,
+                                                      *node, status.replica_count)) {
+      return;
+    }
+    print_warnings({fmt::format("the cluster has changed, so {} keeps running for now", name)});
+    cancel_drains(client, lock);
+  }
 }
 
 // Makes the supervisor use this program. Throws InputError if that cannot run the cluster's chain.
@@ -138,18 +165,7 @@ int run_restart(const RestartOptions& options, const FunctionRegistry& registry)
     print_warnings({"waiting until the cluster is healthy; `status` shows why it is not"});
   }
   for (const std::string& name : names) {
-    ControllerClient client({local->etcd}, options.get_timeout());
-    const ClusterStatus status = wait_until_healthy(
-        client, local->supervisor,
-        fmt::format("the cluster was healthy enough to restart {}; see `status`", name));
-    request_library_check(local->supervisor);
-    if (!options.prints_json) fmt::print(stderr, "Restarting {}\n", name);
-    const auto node = std::ranges::find(status.nodes, name, &NodeStatus::name);
-    if (node == status.nodes.end()) {
-      request_restart(local->supervisor, name);
-    } else {
-      restart_node(client, lock, local->supervisor, *node, status.replica_count);
-    }
+    restart_when_healthy(options, *local, lock, name);
   }
   for (const SegmentConfig& segment : initial.config.chain.segments) {
     if (!options.upgrades) break;

@@ -184,8 +184,8 @@ ClusterStatus end_consumed_pause(ControllerClient& client, ClusterStatus status,
                                to_string(get_set_id(status)), directory.get_path().string()));
 }
 
-// The files of a local cluster are private in any directory.
 StateDirectory get_state_directory(const SaveOptions& options) {
+  umask(S_IRWXG | S_IRWXO);  // The files have subscribers' addresses.
   if (!find_local_endpoints(options.cluster)) {
     if (options.state_directory.empty()) throw InputError("--state-dir is required with --etcd");
     return StateDirectory(options.state_directory);
@@ -196,7 +196,6 @@ StateDirectory get_state_directory(const SaveOptions& options) {
     StateDirectory named(options.state_directory);
     if (std::filesystem::weakly_canonical(named.get_path()) !=
         std::filesystem::weakly_canonical(own.get_path())) {
-      umask(S_IRWXG | S_IRWXO);
       return named;
     }
   }
@@ -209,7 +208,7 @@ int run_save(const SaveOptions& options) {
   const FileDescriptor lock = directory.acquire_lock();
   const std::string id = to_string(
       save_state(get_etcd_endpoints(options.cluster), directory, options.get_timeout(),
-                 /*expects_collector=*/find_local_endpoints(options.cluster).has_value()));
+                 /*expects_collector=*/find_local_directory(options.cluster).has_value()));
   const std::string path = directory.get_path();
   return print_result(
       options, {{"set", id}, {"directory", path}},

@@ -173,9 +173,10 @@ std::string make_save_advice(const StateDirectory& state, pid_t supervisor) {
       state.get_path().string());
 }
 
-// Returns the lock of the saved state, which keeps `resume` from consuming it before the stop.
-FileDescriptor save_local_state(const ClusterDirectory& directory, pid_t supervisor,
-                                Duration timeout) {
+// Returns the lock of the saved state, which keeps `resume` from consuming it before the stop, or
+// nothing if another command holds it.
+std::optional<FileDescriptor> try_save_local_state(const ClusterDirectory& directory,
+                                                   pid_t supervisor, Duration timeout) {
   const std::optional<LocalEndpoints> endpoints = directory.find_endpoints();
   if (endpoints && endpoints->protocol_version != kProtocolVersion) {
     throw InputError(fmt::format(
@@ -194,8 +195,8 @@ FileDescriptor save_local_state(const ClusterDirectory& directory, pid_t supervi
   FileDescriptor lock;
   try {
     lock = state.acquire_lock();
-  } catch (const InputError& error) {
-    throw std::runtime_error(fmt::format("{}; repeat `down` after that", error.what()));
+  } catch (const InputError&) {
+    return std::nullopt;
   } catch (const std::exception& error) {
     throw make_error(error);
   }
@@ -215,33 +216,42 @@ FileDescriptor save_local_state(const ClusterDirectory& directory, pid_t supervi
 }
 
 // An interrupted `up` stops its cluster itself, and saves through a `down` that is its child.
-void wait_for_other_commands(const ClusterDirectory& directory, Duration timeout) {
+// Returns false if one still runs at `deadline`.
+bool wait_for_other_commands(const ClusterDirectory& directory, MonotonicTime deadline) {
   const bool is_child = directory.find_supervisor() == getppid();
   const auto is_busy = [&] {
     return directory.is_saving() || (!is_child && directory.is_starting());
   };
-  if (!is_busy()) return;
+  if (!is_busy()) return true;
   spdlog::info("waiting for another command that starts or saves {}",
                directory.get_path().string());
-  const MonotonicTime deadline = get_monotonic_time() + timeout;
-  // Nobody repeats a signal's `down`.
-  while (is_busy() && (is_child || get_monotonic_time() < deadline)) {
+  while (is_busy()) {
+    // Nobody repeats a signal's `down`.
+    if (!is_child && get_monotonic_time() >= deadline) return false;
     std::this_thread::sleep_for(10ms);
   }
+  return true;
 }
 
-int run_down(const UpOptions& options) {
+// Returns false if another command has started a save since the wait.
+bool try_stop_cluster(const UpOptions& options, MonotonicTime wait_deadline) {
   const ClusterDirectory directory = get_cluster_directory(options.cluster);
   directory.act_as_owner();
-  if (!options.discards_state) wait_for_other_commands(directory, options.save_timeout);
+  const bool is_idle = options.discards_state || wait_for_other_commands(directory, wait_deadline);
   const std::optional<pid_t> supervisor = directory.find_supervisor();
   const bool was_running = supervisor.has_value();
   const bool saves_state = was_running && !options.discards_state;
   const std::filesystem::path open_path =
       saves_state ? open_descriptor_path(directory.get_path()) : directory.get_path();
-  const FileDescriptor lock = saves_state
-                                  ? save_local_state(directory, *supervisor, options.save_timeout)
-                                  : FileDescriptor();
+  const std::optional<FileDescriptor> lock =
+      saves_state ? try_save_local_state(directory, *supervisor, options.save_timeout)
+                  : FileDescriptor();
+  if (!lock && is_idle) return false;
+  if (!lock) {
+    throw std::runtime_error(fmt::format(
+        "another `save` or `down` is writing to {}, or a `resume`; repeat `down` after that",
+        directory.get_state_directory().string()));
+  }
   if (const std::filesystem::path path = resolve_path(open_path); path != directory.get_path()) {
     throw std::runtime_error(fmt::format(
         "the cluster's directory has moved to {} during the save; repeat `down` with that path",
@@ -262,6 +272,12 @@ int run_down(const UpOptions& options) {
       fmt::print("Its saved state remains; `up --discard-state` deletes it.\n");
     }
   }
+  return true;
+}
+
+int run_down(const UpOptions& options) {
+  const MonotonicTime wait_deadline = get_monotonic_time() + options.save_timeout;
+  while (!try_stop_cluster(options, wait_deadline)) std::this_thread::sleep_for(10ms);
   return kExitSuccess;
 }
 

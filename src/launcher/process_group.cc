@@ -72,7 +72,7 @@ std::uint64_t read_resident_byte_count(pid_t pid) {
 
 }  // namespace
 
-// The node prints its ID in one write.
+// The node prints its ID in one write, with --json as the key `id`.
 std::optional<NodeId> StartedProcess::read_node_id() const {
   pollfd request{.fd = output.get(), .events = POLLIN};
   std::array<char, 64> line{};
@@ -81,6 +81,8 @@ std::optional<NodeId> StartedProcess::read_node_id() const {
     return std::nullopt;
   }
   const std::string_view text = line.data();
+  const auto json = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
+  if (json.is_object()) return parse_node_id(json.value("id", ""));
   return parse_node_id(text.substr(0, text.find('\n')));
 }
 

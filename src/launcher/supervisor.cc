@@ -11,7 +11,6 @@
 #include <nlohmann/json.hpp>
 
 #include "control/controller_client.h"
-#include "launcher/supervisor_messages.h"
 #include "monitoring/target_file.h"
 
 namespace chainkeeper {
@@ -45,6 +44,21 @@ SupervisorReply stop_processes(LocalCluster& cluster, const StopProcesses& reque
   return reply;
 }
 
+// Only the supervisor can check this directly before the kill: a request can wait for long.
+bool can_restart(const LocalCluster& cluster, const RestartProcess& request, const NodeId& id) {
+  if (request.must_be_drained &&
+      !ControllerClient(cluster.get_etcd_endpoints(), kRequestTimeout / 2)
+           .fetch_status()
+           .are_drained({id})) {
+    return false;
+  }
+  return std::ranges::all_of(cluster.list_processes(), [&](const LocalProcess& process) {
+    return (process.kind != ProcessKind::kStore && process.kind != ProcessKind::kInstance) ||
+           cluster.is_running(process) || std::ranges::count(request.ended_ids, process.id) > 0 ||
+           process.id == id;
+  });
+}
+
 SupervisorReply restart_process(LocalCluster& cluster, const RestartProcess& request,
                                 std::vector<NodeId>& replaced_ids) {
   const auto list_named = [&] {
@@ -53,8 +67,11 @@ SupervisorReply restart_process(LocalCluster& cluster, const RestartProcess& req
                   [&](const LocalProcess& process) { return process.spec.name != request.name; });
     return processes;
   };
-  for (const LocalProcess& process : list_named()) replaced_ids.push_back(process.id);
-  cluster.kill_processes(list_named());
+  const std::vector<LocalProcess> named = list_named();
+  if (named.empty()) throw std::runtime_error(fmt::format("`up` did not start {}", request.name));
+  if (!can_restart(cluster, request, named.front().id)) return {};
+  replaced_ids.push_back(named.front().id);
+  cluster.kill_processes(named);
   cluster.restart_process(request.name);
   SupervisorReply reply;
   for (const LocalProcess& process : list_named()) reply.ids.push_back(process.id);
@@ -262,9 +279,9 @@ std::vector<NodeId> request_instances(const NodeId& supervisor, const std::strin
   return call_supervisor(supervisor, StartInstances{segment, count});
 }
 
-NodeId request_restart(const NodeId& supervisor, const std::string& name) {
-  const std::vector<NodeId> ids = call_supervisor(supervisor, RestartProcess{name});
-  if (ids.empty()) throw std::runtime_error(fmt::format("`up` did not start {}", name));
+std::optional<NodeId> request_restart(const NodeId& supervisor, const RestartProcess& request) {
+  const std::vector<NodeId> ids = call_supervisor(supervisor, request);
+  if (ids.empty()) return std::nullopt;
   return ids.front();
 }
 

@@ -6,6 +6,7 @@
 
 #include "launcher/cluster_directory.h"
 #include "launcher/local_cluster.h"
+#include "launcher/supervisor_messages.h"
 
 namespace chainkeeper {
 
@@ -26,8 +27,9 @@ void stop_supervisor(const ClusterDirectory& directory, pid_t supervisor);
 std::vector<NodeId> request_instances(const NodeId& supervisor, const std::string& segment,
                                       std::uint32_t count);
 
-// Makes the supervisor kill a process and start it again. Returns its new ID, if it has one.
-NodeId request_restart(const NodeId& supervisor, const std::string& name);
+// Makes the supervisor kill a process and start it again. Returns its new ID, which is empty for a
+// collector, or nothing if a condition of `request` no longer holds.
+std::optional<NodeId> request_restart(const NodeId& supervisor, const RestartProcess& request);
 
 // Makes the supervisor kill those of `ids` that it has started, and returns them.
 std::vector<NodeId> request_stop(const NodeId& supervisor, const std::vector<NodeId>& ids);

@@ -18,9 +18,12 @@ struct SupervisorReply {
   std::string error;
 };
 
+// The reply has no ID if the cluster has changed, so that the process must keep running.
 struct RestartProcess {
   static constexpr MessageType kType = MessageType::kRequestReport;
   std::string name;
+  std::vector<NodeId> ended_ids;  // No other store node or instance may have ended.
+  bool must_be_drained = false;
 };
 
 // Starts etcd and the controllers again, if they have exited.

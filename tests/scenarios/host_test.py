@@ -55,6 +55,13 @@ class HostTest(DeploymentTest):
         wait_until(lambda: not any(Path(f"/proc/{pid}").exists() for pid in children),
                    "the nodes ended with their host command")
 
+    def test_host_starts_nodes_that_print_json(self) -> None:
+        self.start_etcd(self.reserve_etcd_urls())
+        self.start_node("controller:0")
+        self.pids["a"] = self.start_command("a", "host", "--name=a", "--listen=127.0.1.1:0",
+                                            "--stores=1", "--instances=1", "--", "--json").pid
+        self.wait_for_status(lambda status: len(status["nodes"]) == 2, "both nodes registered")
+
     def test_host_fails_if_a_node_cannot_start(self) -> None:
         self.reserve_etcd_urls()
         self.run_command("host", "--listen=127.0.0.1:65535", expected_status=2)

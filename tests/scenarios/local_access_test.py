@@ -58,6 +58,15 @@ class LocalAccessTest(ProductTest):
                                  env=self.environment, text=True, capture_output=True, check=False)
         self.assertIn("the cluster has a different key", process.stderr)
 
+    def test_save_through_etcd_writes_private_files(self) -> None:
+        address = self.start_cluster()
+        self.addCleanup(os.umask, os.umask(0o022))
+        state_directory = self.directory / "saved"
+        self.run_command("save", "--etcd", address, "--state-dir", state_directory)
+        paths = [state_directory, *state_directory.iterdir()]
+        self.assertIn(".cksnapshot", [path.suffix for path in paths])
+        self.assertEqual([path for path in paths if path.stat().st_mode & 0o077], [])
+
     def test_run_admits_no_client_without_credentials(self) -> None:
         self.config_path = self.directory / "chain.toml"
         self.run_command("generate", "--output", self.input_path, "--write-config",

@@ -126,6 +126,24 @@ class PlannedStopTest(DeploymentTest):
         self.run_command("up", "--config", self.config_path)
         self.assertIn("192.0.2.1", self.run_command("state", "--table=blocks"))
 
+    def test_down_waits_for_a_save_that_starts_after_its_check(self) -> None:
+        self.state_path.mkdir(exist_ok=True)
+        self.pause_processes("etcd")
+        down = self.start_command("down", "down")
+        # Its first socket is for etcd, between the check and the lock.
+        wait_until(lambda: any(os.path.realpath(path).rpartition("/")[2].startswith("socket:")
+                               for path in Path(f"/proc/{down.pid}/fd").iterdir()),
+                   "`down` was waiting for etcd")
+        descriptor = os.open(self.state_path, os.O_RDONLY)
+        with suppress(BlockingIOError):  # On a slow host, `down` has the lock already.
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        self.send_signal(signal.SIGCONT, "etcd")
+        wait_until(lambda: down.poll() is not None
+                   or "waiting for another" in (self.directory / "down.log").read_text(),
+                   "`down` had tried the lock")
+        os.close(descriptor)
+        self.assertEqual(down.wait(), 0)
+
     def test_down_names_the_step_past_a_damaged_manifest(self) -> None:
         self.run_command("save")
         self.run_command("resume")

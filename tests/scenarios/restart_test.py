@@ -64,6 +64,23 @@ class RestartTest(ClusterTest):
         self.run_command("reload", "--config", self.config_path, "--timeout=100s")
         self.assertEqual(restart.wait(), 0)
 
+    def test_commands_with_the_etcd_flag_wait_for_a_restart_and_cancel_a_reload(self) -> None:
+        restart = self.stop_restart_during_drain()
+        etcd = "--etcd=" + (self.cluster_directory / "endpoints").read_text().split()[1]
+        old_path = shutil.copyfile(self.config_path, self.config_path.with_name("old.toml"))
+        self.write_input(replace(self.chain, functions=("scan_detector", "rate_limiter")), [])
+        reload = self.start_command("reload", "reload", "--config", self.config_path,
+                                    "--timeout=60s")
+        wait_until(lambda: any(self.cluster_directory.glob(".waiting-reload-*")),
+                   "the reload was waiting")
+        self.run_command("reload", "--config", old_path, etcd)
+        self.assertEqual(reload.wait(), 1)
+
+        for command in (("reload", "--config", self.config_path), ("scale", "scan_detector", 2)):
+            self.run_command(*command, etcd, "--timeout=5s", expected_status=2)
+        restart.send_signal(signal.SIGCONT)
+        self.assertEqual(restart.wait(), 0)
+
     def test_restart_after_a_timed_out_reload_that_removed_a_segment(self) -> None:
         chain = Chain(("scan_detector",), 2, instance_count=2, has_live_clock=True)
         self.write_input(replace(chain, functions=("scan_detector", "rate_limiter")), [])
