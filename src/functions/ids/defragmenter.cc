@@ -74,6 +74,15 @@ void Defragmenter::add_fragment(const Arrival& arrival, FragmentHistory& history
 
   inspected_data_.clear();
   older_data_.clear();
+  counted_matches_.clear();
+  // If the restarted row completes too, a receiver may get both versions.
+  const bool follows_counted_version = newer && newer->has_completed_older &&
+                                       !is_stale(newer, fragment.time) &&
+                                       !(older && completes_row(older, fragment));
+  if (follows_counted_version) {
+    const DatagramKey newer_key = newer.get_key();
+    buffers_.load(get_owner(newer_key, *newer), BlobKind::kReportedMatches, counted_matches_);
+  }
   std::array rows{newer, older, last_bytes};
   bool may_be_dropped = false;
   const bool is_blocked = arrival.block_reason || std::ranges::any_of(rows, [](const Row& row) {
@@ -92,7 +101,9 @@ void Defragmenter::add_fragment(const Arrival& arrival, FragmentHistory& history
          (std::ranges::count(inspected_data_, data_) != 0 || has_bad_checksum(*datagram)))) {
       continue;
     }
-    may_be_dropped |= inspect(*datagram, get_headers(*datagram, fragment));
+    PacketHeaders headers = get_headers(*datagram, fragment);
+    headers.counted_matches = &counted_matches_;
+    may_be_dropped |= inspect(*datagram, headers);
     if (&row == &rows[1]) older_data_ = data_;
     if (older || last_bytes || settings_.has_drop_rules) inspected_data_.push_back(data_);
   }
@@ -124,6 +135,7 @@ bool Defragmenter::restart_older_row(const Row& older, const Row& newer) {
       !buffers_.store(get_owner(newer_key, *newer), BlobKind::kRetainedBytes, older_data_)) {
     return false;
   }
+  buffers_.store(get_owner(newer_key, *newer), BlobKind::kReportedMatches, counted_matches_);
   newer->has_completed_older = true;
   const DatagramKey older_key = older.get_key();
   buffers_.erase_all(get_owner(older_key, *older));
@@ -214,6 +226,21 @@ void Defragmenter::record_fragment(Datagram& datagram, const Packet& fragment, b
     datagram.byte_count = get_range(fragment).end;
 }
 
+// Requires that held_ has the ranges of `datagram`.
+bool Defragmenter::completes_held_ranges(Datagram datagram, const Packet& fragment) {
+  record_fragment(datagram, fragment, /*is_first=*/false);
+  missing_.assign({0, datagram.byte_count});
+  missing_.remove(held_);
+  missing_.remove(get_range(fragment));
+  return datagram.byte_count != 0 && missing_.is_empty();
+}
+
+bool Defragmenter::completes_row(const Row& row, const Packet& fragment) {
+  const DatagramKey key = row.get_key();
+  buffers_.load(get_owner(key, *row), BlobKind::kHeldRanges, held_.intervals);
+  return completes_held_ranges(*row, fragment);
+}
+
 // Returns true, without storing the fragment, if it completes the datagram.
 bool Defragmenter::join_fragment(const Row& row, const Arrival& arrival) {
   const Packet& fragment = arrival.fragment;
@@ -228,12 +255,7 @@ bool Defragmenter::join_fragment(const Row& row, const Arrival& arrival) {
   const bool replaces_bytes = key.version == kLastBytesVersion;
   if (!replaces_bytes && !row->is_restarted && !check_overlap(arrival, owner, *row)) return false;
   const bool is_first = fragment.fragment_offset == 0 && !held_.contains(0);
-  Datagram joined = *row;
-  record_fragment(joined, fragment, is_first);
-  missing_.assign({0, joined.byte_count});
-  missing_.remove(held_);
-  missing_.remove(get_range(fragment));
-  if (joined.byte_count != 0 && missing_.is_empty()) return true;
+  if (completes_held_ranges(*row, fragment)) return true;
   const auto hold_bytes = [&] {
     return buffers_.hold(owner, held_, fragment.fragment_offset, get_text(fragment.payload),
                          replaces_bytes);

@@ -84,6 +84,8 @@ class Defragmenter {
   bool has_inspected_data(const Row& row, Time now);
   bool restart_older_row(const Row& older, const Row& newer);
   bool conflicts_with_row(const Row& row, const Packet& fragment);
+  bool completes_held_ranges(Datagram datagram, const Packet& fragment);
+  bool completes_row(const Row& row, const Packet& fragment);
   bool join_fragment(const Row& row, const Arrival& arrival);
   std::optional<Packet> assemble_datagram(const Row& row, const Packet& fragment);
   std::optional<Packet> parse_datagram(const Datagram& joined, const Packet& fragment);
@@ -105,10 +107,11 @@ class Defragmenter {
   std::vector<Row> evictable_rows_;
   RangeSet held_;
   RangeSet missing_;
-  std::string data_;                         // Of the latest datagram.
-  std::vector<std::string> inspected_data_;  // The versions that the current fragment completes.
-  std::string older_data_;                   // The one of them from the older row, if any.
-  bool has_route_ = false;                   // Of the latest datagram.
+  std::string data_;                            // Of the latest datagram.
+  std::vector<std::string> inspected_data_;     // The versions that the current fragment completes.
+  std::string older_data_;                      // The one of them from the older row, if any.
+  std::vector<std::uint64_t> counted_matches_;  // See PacketHeaders.
+  bool has_route_ = false;                      // Of the latest datagram.
   std::size_t transport_offset_ = 0;
 };
 

@@ -3,6 +3,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <vector>
 
 #include "chainkeeper/packet.h"
 
@@ -19,6 +20,9 @@ struct PacketHeaders {
   bool has_unknown_checksum = false;  // It may be bad or cover a source route's destination.
   // The datagram may join fragments of several. Only drop rules act on it.
   bool is_speculative = false;
+  // If set, a receiver gets only one of several versions of the datagram. The list identifies the
+  // matches of rate rules that one of them has counted.
+  std::vector<std::uint64_t>* counted_matches = nullptr;
 };
 
 // Requires `packet.bytes`.

@@ -11,6 +11,15 @@ bool acts_on_flow(const Rule& rule, const Match& match, const Packet& packet) {
          (packet.protocol == kTcp && rule.matches_streams());
 }
 
+// Returns false if another version of the inspected datagram has had this match in the same flow.
+bool record_counted_match(const Inspection& inspection, const Rule& rule) {
+  std::vector<std::uint64_t>& hashes = *inspection.headers.counted_matches;
+  const std::uint64_t hash = hash_value(inspection.packet.flow, rule.text_hash);
+  if (std::ranges::count(hashes, hash) != 0) return false;
+  hashes.push_back(hash);
+  return true;
+}
+
 bool contains_ipv4_part(const NumberSet& set, const NumberSet& subset) {
   return std::ranges::all_of(subset.intervals, [&](const auto& addresses) {
     if (!addresses.overlaps(kIpv4Addresses)) return true;
@@ -33,6 +42,10 @@ const Rule* RuleActions::apply_matches(Inspection& inspection, std::vector<Match
     // A speculative datagram may never have been sent, so it must not add to a threshold's count.
     if (inspection.headers.is_speculative &&
         (rule.action != Action::kDrop || rule.has_rate_condition())) {
+      continue;
+    }
+    if (inspection.headers.counted_matches != nullptr && rule.has_rate_condition() &&
+        !record_counted_match(inspection, rule)) {
       continue;
     }
     const bool is_hairpin = is_translated_hairpin(inspection) && !rule.uses_shared_state();

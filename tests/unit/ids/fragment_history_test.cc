@@ -334,7 +334,7 @@ TEST(IdsFragmentHistoryTest, AStaleDuplicateFragmentDoesNotMakeTheNextDatagramCo
 }
 
 // Without a checksum, the third datagram is valid with either last fragment. A receiver gets one.
-TEST(IdsRateKnownIssueTest, DifferingReassembliesOfADatagramCountOnce) {
+TEST(IdsFragmentHistoryTest, DifferingReassembliesOfADatagramCountOnce) {
   constexpr std::size_t kChecksumOffset = 26;
   Fragments fragments = make_rate_fragments("......");
   store_big_endian16(&fragments[0][kChecksumOffset], 0);
@@ -351,7 +351,22 @@ TEST(IdsRateKnownIssueTest, DifferingReassembliesOfADatagramCountOnce) {
   };
   ASSERT_EQ(count_drops_after_stale_fragment('.'), 0);
   const auto dropped_count = count_drops_after_stale_fragment('x');
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(dropped_count, 0), "dropped_count");
+  EXPECT_EQ(dropped_count, 0);
+}
+
+// The receiver joins one first fragment with the stale last one, and the other with the new one.
+TEST(IdsFragmentHistoryTest, DifferingReassembliesWithADuplicatedFirstFragmentCountTwice) {
+  constexpr std::size_t kChecksumOffset = 26;
+  Fragments fragments = make_rate_fragments("......");
+  store_big_endian16(&fragments[0][kChecksumOffset], 0);
+  Detector detector(kRateRule);
+  for (int index = 0; index < 2; ++index) EXPECT_EQ(count_dropped(detector, fragments), 0);
+  PacketBytes stale_fragment = fragments[1];
+  stale_fragment.back() = 'x';
+  EXPECT_EQ(count_dropped(detector, {stale_fragment}), 0);
+  detector.advance_time(std::chrono::seconds(3));
+  EXPECT_EQ(count_dropped(detector, {fragments[0], fragments[0]}), 0);
+  EXPECT_EQ(detector.send_packet(kOut, fragments[1]).drop_reason, "drop_rule");
 }
 
 // The receiver keeps the earlier first fragment, and the copy completes it.
