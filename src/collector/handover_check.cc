@@ -48,8 +48,10 @@ void HandoverCheck::mark_late_session_ends(PortHistory& history) const {
 void HandoverCheck::mark_handovers(PortHistory& history) {
   // A packet that leaves in the range may have been stamped at the start of a delay.
   TimeInterval stamps = range_;
-  for (const TimeInterval& delay : history.delays) {
-    if (delay.contains(range_.start)) stamps.start = std::min(stamps.start, delay.start);
+  for (const auto* delays : {&history.delays, &history.second_pass_delays}) {
+    for (const TimeInterval& delay : *delays) {
+      if (delay.contains(range_.start)) stamps.start = std::min(stamps.start, delay.start);
+    }
   }
   std::erase_if(history.edge_waits,
                 [&](const TimeInterval& wait) { return !wait.overlaps(stamps); });

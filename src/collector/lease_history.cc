@@ -148,7 +148,7 @@ void LeaseHistory::handle_delay(const Json& event, Time run_end_time) {
   if (delay.end + 2 * kDelayReportInterval > run_end_time) {
     delay.end = std::max(delay.end, run_end_time + kTimestampResolution);
   }
-  delays_.push_back(delay);
+  delays_.push_back({delay.start, delay.end + kMaxDepartureLag});
 }
 
 // Events after the current position are missing.

@@ -59,9 +59,11 @@ void mark_delayed_packets(const TimeInterval& range, const std::vector<TimeInter
   }
 }
 
-// A wait in an edge can begin before the cluster does, so a second pass concerns only known leases.
+// A wait for a first stamp can begin before the cluster does, so it concerns only known leases.
 void mark_delayed_packets(const TimeInterval& range, PortHistory& history) {
   mark_delayed_packets(range, history.delays, /*includes_unknown_holders=*/true, history);
+  mark_delayed_packets(range, history.second_pass_delays, /*includes_unknown_holders=*/true,
+                       history);
   mark_delayed_packets(range, history.hairpin_delays, /*includes_unknown_holders=*/false, history);
 }
 

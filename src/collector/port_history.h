@@ -1,6 +1,7 @@
 // The answer of a port look-up.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -8,6 +9,10 @@
 #include "chainkeeper/time.h"
 
 namespace chainkeeper {
+
+// A reported delay ends with a gateway's acknowledgement, which can precede the departure of its
+// last packets by this much.
+inline constexpr Duration kMaxDepartureLag = std::chrono::milliseconds(50);
 
 struct TimeInterval {
   Time start;
@@ -58,6 +63,8 @@ struct PortHistory {
   std::vector<TimeInterval> delays;
   // Likewise for a packet to another subscriber, whose second pass may be in any partition.
   std::vector<TimeInterval> hairpin_delays;
+  // Those of `hairpin_delays` that are known to include a second pass.
+  std::vector<TimeInterval> second_pass_delays;
   // The records that edges got in one of these may have been stamped in another order.
   std::vector<TimeInterval> edge_waits;
   // Only of live clusters, whose packets leave after their stamps.

@@ -91,8 +91,10 @@ std::vector<TimeInterval> merge_intervals(std::vector<TimeInterval> intervals) {
 }
 
 // A packet between two subscribers gets its public port in the sender's partition. It can then wait
-// in any partition, before and after its second stamp.
-std::vector<TimeInterval> list_hairpin_delays(const std::vector<ArchivedClusters>& cluster_sets) {
+// in any partition, before and after its second stamp. With `includes_first_passes`, every
+// delay of the sender's partition counts.
+std::vector<TimeInterval> list_hairpin_delays(const std::vector<ArchivedClusters>& cluster_sets,
+                                              bool includes_first_passes) {
   struct PartitionDelays {
     std::vector<TimeInterval> before_stamp;
     std::vector<TimeInterval> after_stamp;
@@ -103,7 +105,7 @@ std::vector<TimeInterval> list_hairpin_delays(const std::vector<ArchivedClusters
     const Json event = Json::parse(line.text);
     if (event.at("event_type") != kPacketsDelayedEvent) return;
     // The events of earlier releases lack this field.
-    if (!has_address && !event.value("second_pass", true)) return;
+    if (!(has_address && includes_first_passes) && !event.value("second_pass", true)) return;
     auto& [before_stamp, after_stamp] = partitions[partition];
     (event.value("before_stamp", false) ? before_stamp : after_stamp)
         .push_back({parse_time_field(event, "since"),
@@ -124,7 +126,8 @@ std::vector<TimeInterval> list_hairpin_delays(const std::vector<ArchivedClusters
     for (const TimeInterval& delay : after_stamp) {
       const auto wait = std::ranges::upper_bound(waits, delay.start, {}, &TimeInterval::end);
       const bool follows_wait = wait != waits.end() && wait->contains(delay.start);
-      delays.push_back({follows_wait ? wait->start : delay.start - kMaxUnreportedDelay, delay.end});
+      delays.push_back({follows_wait ? wait->start : delay.start - kMaxUnreportedDelay,
+                        delay.end + kMaxDepartureLag});
     }
   }
   return delays;
@@ -143,12 +146,16 @@ PortHistory answer_query(const std::vector<std::filesystem::path>& directories,
       query.time ? TimeInterval{*query.time, *query.time + Duration{1}} : query.range;
   HandoverCheck handovers(directories, files, range);
   const std::vector<ArchivedClusters> clusters = select_clusters(files);
-  const std::vector<TimeInterval> hairpin_delays = list_hairpin_delays(clusters);
+  const std::vector<TimeInterval> hairpin_delays =
+      list_hairpin_delays(clusters, /*includes_first_passes=*/true);
+  const std::vector<TimeInterval> second_pass_delays =
+      list_hairpin_delays(clusters, /*includes_first_passes=*/false);
   PortHistory answer;
   std::vector<LeaseEnd> recent_ends;
   for (const std::uint16_t port : query.port ? std::set{*query.port} : list_range_starts(files)) {
     PortHistory history = make_port_history(clusters, port);
     history.hairpin_delays = hairpin_delays;
+    history.second_pass_delays = second_pass_delays;
     handovers.mark_handovers(history);
     std::ranges::move(history.list_recent_lease_ends(range.start), std::back_inserter(recent_ends));
     query.time ? history.restrict_to_time(*query.time) : history.restrict_to_range(query.range);

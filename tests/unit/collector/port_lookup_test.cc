@@ -507,6 +507,19 @@ TEST_F(PortLookupTest, PacketThatWaitedInTheReceiversPartitionMayBeAnEarlierHold
   EXPECT_THAT(history.unknown_intervals.at(0).cause, testing::HasSubstr(format_second(10)));
 }
 
+TEST_F(PortLookupTest, PacketsOfADelayLeaveUpTo50MillisecondsAfterItsEnd) {
+  collect_lines("events", {make_cluster_start(1), make_position(50, 9)},
+                format_block(5, 0, "allocate", "alice") + format_block(15, 1, "release", "alice") +
+                    format_line(30, "packets_delayed", 2,
+                                {{"since", format_second(10)}, {"until", format_second(30)}}));
+  const auto is_unknown = [&](Duration time) {
+    return !find_port_history(list_directories(), {*parse_address("198.18.0.1"), 1024, Time(time)})
+                .unknown_intervals.empty();
+  };
+  EXPECT_TRUE(is_unknown(30'050ms));
+  EXPECT_FALSE(is_unknown(30'051ms));
+}
+
 TEST_F(PortLookupTest, DelayOfAnotherPartitionCountsOnlyWithASecondPass) {
   layout.partition_count = 2;
   const EventRange range{make_cluster_start(1), make_position(50, 9)};
@@ -581,6 +594,44 @@ TEST_F(PortLookupTest, SessionStartDuringAWaitInAnEdgeLeavesTheHolderUnknown) {
           format_block(10, 1, "allocate", "100.64.0.7"));
   EXPECT_EQ(find_holder(10), "unknown");
   EXPECT_EQ(find_holder(12), "100.64.0.7");
+}
+
+// The lease begins at 10. Its holder is in doubt until 11, or from 30 to 32 for its identity.
+TEST_F(PortLookupTest, PacketThatWaitedInTheReceiversPartitionKeepsTheDoubtOfItsFirstStamp) {
+  layout.partition_count = 2;
+  const EventRange range{make_cluster_start(1), make_position(50, 9)};
+  Json lease = Json::parse(format_block(10, 1, "allocate", "100.64.0.7"));
+  for (const char* key : {"timestamp", "event_type", "partition", "sequence"}) lease.erase(key);
+  lease["identity"] = {{"user_name", "bob"}};
+  collect_lines(
+      "events", range,
+      format_line(7, "session", 0, {{"action", "start"}, {"subscriber_ip", "100.64.0.7"}}) +
+          format_line(10, "packets_delayed", 1,
+                      {{"since", format_second(5)},
+                       {"until", format_second(11)},
+                       {"before_stamp", true},
+                       {"second_pass", false}}) +
+          format_line(10, "nat_block", 1, lease) +
+          format_line(32, "session", 2,
+                      {{"action", "late_start"},
+                       {"subscriber_ip", "100.64.0.7"},
+                       {"late_since", format_second(30)}}));
+  std::string lines;
+  for (const auto& [since_second, is_before_stamp] : {std::pair{6, true}, {31, false}}) {
+    lines += format_event(Time((since_second + 10) * 1s), "packets_delayed", 1, 1,
+                          {{"since", format_second(since_second)},
+                           {"until", format_second(since_second + 10)},
+                           {"before_stamp", is_before_stamp},
+                           {"second_pass", true}}) +
+             '\n';
+  }
+  {
+    EventArchive archive(get_path("events"), layout, {});
+    archive.add_events(1, range, lines, {});
+    archive.commit_events({});
+  }
+  for (const int second : {15, 40}) EXPECT_EQ(find_holder(second), "unknown") << second;
+  for (const int second : {17, 42}) EXPECT_EQ(find_holder(second), "100.64.0.7") << second;
 }
 
 TEST_F(PortLookupTest, LateReportLeavesTheIdentityUnknownSinceItsEvent) {
