@@ -740,7 +740,7 @@ std::optional<Time> SessionHistory::find_late_stop_time(const SessionReport& rep
 }
 
 std::optional<Time> SessionHistory::find_overlap_end(const SessionReport& report,
-                                                     const SessionHistory& updated) {
+                                                     const SessionHistory& updated, Time since) {
   const Entry* known = find_entry(report);
   const bool follows_its_stop =
       known != nullptr && known->start_time == kNever && report.status != SessionStatus::kStop;
@@ -762,7 +762,9 @@ std::optional<Time> SessionHistory::find_overlap_end(const SessionReport& report
       has_overlap |= count_candidates() > 1 || (is_undated(report) && &entry != known &&
                                                 updated.get_identity() == entry.identity);
     } else {
-      has_overlap |= entry.state != State::kStopped || entry.id == 0 || entry.end_time > start_time;
+      // The identity has lasted until the Stop's stamp, whose delay may have had no event.
+      has_overlap |= entry.state != State::kStopped || entry.id == 0 ||
+                     entry.end_time > start_time || entry.update_time > since;
     }
   }
   return has_overlap ? std::optional(end_time) : std::nullopt;

@@ -107,8 +107,10 @@ class SessionHistory {
   std::optional<Time> find_late_stop_time(const SessionReport& report, Time now);
 
   // If `report` first shows that a session may have started while an ended one had the identity,
-  // returns the listener time of the next session's start, or kNever. `updated` has the report.
-  std::optional<Time> find_overlap_end(const SessionReport& report, const SessionHistory& updated);
+  // returns the listener time of the next session's start, or kNever. `updated` has the report,
+  // and `since` is the earliest time of its session's start.
+  std::optional<Time> find_overlap_end(const SessionReport& report, const SessionHistory& updated,
+                                       Time since);
 
   // Likewise if an undated `stop` first shows that an earlier session's Start may have been
   // repeated unchanged during the stopped session.

@@ -269,7 +269,8 @@ void SessionTable::report_overtaken_start(const SessionReport& report,
   const std::optional<Time> since = find_late_start_time(report, context.get_time());
   if (!since || report.restores_plan) return;
   const HostId subscriber = get_host_id(report.subscriber);
-  const std::optional<Time> until = read_history(subscriber).find_overlap_end(report, updated);
+  const std::optional<Time> until =
+      read_history(subscriber).find_overlap_end(report, updated, *since);
   if (until > since)
     emit_session_event("late_start", subscriber, report.identity, context, since, *until);
 }

@@ -214,6 +214,18 @@ TEST_F(LateReportTest, StartAfterThePreviousStopIsNotReported) {
   EXPECT_THAT(take_late_ends(), ElementsAre());
 }
 
+// Bob's packets may have preceded the Stop, which was too prompt for an event.
+TEST_F(LateReportTest, LateStartInTheSecondOfAPromptStopIsReported) {
+  advance_to(100.5);
+  send_request({kStop, "alice", 100, 100, 0});
+  advance_to(102);
+  harness.take_events();
+  send_request({kStart, "bob", 100, {}, 1});
+  EXPECT_THAT(take_late_ends(),
+              ElementsAre(testing::Pair(
+                  "bob", format_time(harness.get_time() - std::chrono::milliseconds(2100)))));
+}
+
 // The request equals a punctual one from a client whose clock is 400 s slow.
 TEST_F(LateReportTest, UnchangedRepetitionAfterFiveMinutesHasItsTimestamp) {
   advance_to(500);
