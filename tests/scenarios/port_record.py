@@ -23,6 +23,7 @@ from .deployment import DeploymentTest
 LEASE_SECONDS = 0.8
 SEND_INTERVAL_SECONDS = 0.05
 MAX_CLOCK_OFFSET_SECONDS = 0.05
+MAX_DEPARTURE_LAG_SECONDS = 0.05
 PARTITION_COUNT = 2
 UNKNOWN = "unknown"
 
@@ -135,6 +136,7 @@ class PortRecordTest(DeploymentTest):
             address = f"198.18.0.{event['partition']}"
             start, end = (datetime.fromisoformat(event[key]).timestamp()
                           for key in ("since", "until"))
+            end += 0 if event["before_stamp"] else MAX_DEPARTURE_LAG_SECONDS
             if delays and delays[-1].public_address == address and start <= delays[-1].end_seconds:
                 _, start, previous_end = delays.pop()
                 end = max(end, previous_end)

@@ -31,6 +31,7 @@ INTERIM_UPDATE, ACCOUNTING_ON = 3, 7
 FIRST_ADDRESS = int(IPv4Address("100.112.0.0"))
 # The limits of the port look-up in docs/events.md.
 MAX_UNREPORTED_DELAY = timedelta(milliseconds=50)
+MAX_DEPARTURE_LAG = timedelta(milliseconds=50)
 DELAY_REPORT_INTERVAL = timedelta(milliseconds=100)
 MAX_CLOCK_OFFSET = timedelta(milliseconds=50)
 MIN_REPORTED_LATENESS = timedelta(milliseconds=500)
@@ -390,6 +391,8 @@ class HandoverTest(RadiusTest):
         for event in self.session_events:
             if "late_since" in event:
                 number = int(event["identity"]["user_name"])
+                if event["action"] == "late_start":  # It puts the previous holder in doubt.
+                    number -= SESSION_COUNT
                 since = parse_time(event, "late_since")
                 late_ends[number] = Interval(
                     min(since, late_ends[number].start) if number in late_ends else since,
@@ -459,6 +462,8 @@ class HandoverTest(RadiusTest):
             if event["partition"] != allocation["partition"] and not event["second_pass"]:
                 continue
             start, end = parse_time(event, "since"), parse_time(event, "until")
+            if not event["before_stamp"]:
+                end += MAX_DEPARTURE_LAG
             wait = waits.get(event["partition"])
             if event["before_stamp"]:
                 waits[event["partition"]] = Interval(
