@@ -11,5 +11,5 @@
   `AddressChangeTest.SearchFindsAForgottenSessionThatMovesToAForeignPrefix`.
 - **Cost:** The NAT's `state_version` is 2. In a network with IPv6 subscribers, the first request with a foreign prefix of a session whose
   Start is unknown takes a record in every partition.
-- **Open:** That save has whole seconds. So a move without Event-Timestamp, within 30 s of the last saved request, can leave an IPv6 prefix
-  its identity (`ImportedSessionKnownIssueTest`).
+- **Second fix:** That save has whole seconds, so an undated move within 30 s of the last saved request had no proven order, and left an IPv6 prefix its
+  identity. A longer Acct-Session-Time now suffices to withhold it (`ImportedSessionTest.UndatedMoveWithin30Seconds*`).

@@ -178,8 +178,13 @@ bool precedes_event(const SessionEvent& first, const SessionEvent& second) {
 }
 
 bool may_follow_event(const AddressChange& change, const SessionEvent& event) {
-  return change.is_exclusive ? !precedes_event(change.event, event)
-                             : precedes_event(event, change.event);
+  if (change.is_exclusive) return !precedes_event(change.event, event);
+  // A doubt needs no proof that both are of one session.
+  const bool has_longer_session_time =
+      change.event.has_session_time &&
+      (event.has_session_time || event.status == SessionStatus::kStart) &&
+      change.event.revision > event.revision;
+  return has_longer_session_time || precedes_event(event, change.event);
 }
 
 }  // namespace chainkeeper::nat

@@ -220,23 +220,24 @@ void SessionDirectory::add_claim(const SessionReport& report, const AddressClaim
     observations.back().last_event = claim.event;
     observations.back().is_exclusive = claim.is_exclusive;
   }
+  const bool knows_start =
+      own.has_start || std::ranges::any_of(known, [&](const Assignment& other) {
+        return other.has_start && other.has_same_session(own);
+      });
   std::optional<AddressChange> own_change;
   const auto find_change = [&](const Assignment& assignment, const Assignment& other) {
     std::optional<AddressChange> change = assignment.find_change(other);
-    if (change && may_be_late(other, known)) change->is_certain = false;
+    // Without a Start, the updates of two concurrent sessions look like a move.
+    const bool may_be_concurrent = !knows_start && !other.is_stopped();
+    if (change && (may_be_concurrent || may_be_late(other, known))) change->is_certain = false;
     return change;
   };
   const bool is_stop_without_ipv4 = claim.event.status == SessionStatus::kStop &&
                                     !report.subscriber.is_ipv4() && !report.is_dual_stack;
   const bool may_be_first = get_earliest_repeated_time(event_report) <= own.first_event_time;
-  bool needs_search = is_stored && !own.has_start &&
-                      (is_stop_without_ipv4 || (claim.may_have_moved && may_be_first));
+  const bool needs_search =
+      is_stored && !knows_start && (is_stop_without_ipv4 || (claim.may_have_moved && may_be_first));
   for (auto other = known.begin(); other != known.end(); ++other) {
-    // The directory has then seen the session from its start.
-    if (other->has_start && other->may_have_same_user(own) &&
-        other->session_start.overlaps(own.session_start)) {
-      needs_search = false;
-    }
     if (!other->competes_with(own)) {
       // If `other` was reported first, this Start may be a reconnect after the session has left it.
       if (is_known && other->competes_with(*previous) &&
@@ -254,6 +255,12 @@ void SessionDirectory::add_claim(const SessionReport& report, const AddressClaim
     }
     if (const auto change = find_change(own, *other); change && (!own_change || change->is_certain))
       own_change = change;
+    // A late Start makes the changes among the other addresses certain.
+    if (claim.event.status == SessionStatus::kStart && !(is_known && previous->has_start) &&
+        other->last_event.status == SessionStatus::kInterim) {
+      follow_ups.push_back({.subscriber = get_host_key(other->subscriber),
+                            .step = AddressClaim{other->last_event, other->is_exclusive}});
+    }
     // Such a request has its own report for the other IP version.
     if (report.is_dual_stack && own.is_stopped() && !other->may_be_replaced_by(own)) continue;
     const bool has_reconnect = std::any_of(known.begin(), other, [&](const Assignment& newer) {

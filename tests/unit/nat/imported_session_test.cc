@@ -82,10 +82,8 @@ TEST_F(ImportedSessionTest, StartWithoutATimestampAfterItsStopIsAReconnect) {
   EXPECT_EQ(history_.get_identity(), kAliceIdentity);
 }
 
-using ImportedSessionKnownIssueTest = ImportedSessionTest;
-
 // The saved start has whole seconds, so the undated update could be another session's.
-TEST_F(ImportedSessionKnownIssueTest, UndatedMoveWithin30SecondsEndsTheIdentityOfAPrefix) {
+TEST_F(ImportedSessionTest, UndatedMoveWithin30SecondsEndsTheIdentityOfAPrefix) {
   history_.import_session(1, kStartTime, kStartTime, kAliceIdentity);
   const AddressChange change{.event = {.start_time = kStartTime - 1s,
                                        .listener_time = kStartTime + 7700ms,
@@ -96,7 +94,7 @@ TEST_F(ImportedSessionKnownIssueTest, UndatedMoveWithin30SecondsEndsTheIdentityO
                                        .has_session_time = true}};
   history_.apply_address_change({.status = SessionStatus::kStop, .identity = kAliceIdentity},
                                 change);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(history_.get_identity(), ""), "alice");
+  EXPECT_EQ(history_.get_identity(), "");
 
   AddressChange later_change = change;
   later_change.event.listener_time += 30s;
@@ -105,6 +103,8 @@ TEST_F(ImportedSessionKnownIssueTest, UndatedMoveWithin30SecondsEndsTheIdentityO
                                 later_change);
   EXPECT_EQ(history_.get_identity(), "");
 }
+
+using ImportedSessionKnownIssueTest = ImportedSessionTest;
 
 // The saved row does not name its client.
 TEST_F(ImportedSessionKnownIssueTest, AccountingOnOfAnotherClientKeepsTheIdentity) {

@@ -586,6 +586,20 @@ TEST_F(AddressChangeTest, MoveThatTheNextHoldersStartOvertookIsReported) {
   EXPECT_THAT(take_late_times(), ElementsAre());
 }
 
+// They equal one session that moves, so only the last one to report has its identity.
+TEST_F(AddressChangeTest, ConcurrentSessionsWithOneIdAndUserKeepTheirFlowsAndPlans) {
+  send_request({kInterim, "alice", 0, {}, 0, "", {"premium"}});
+  look_up_user();
+  advance_to(5);
+  report_other_address({kInterim, "alice", 5, {}, 0, "", {"premium"}});
+  EXPECT_THAT(list_keys(*this, "sessions"), ElementsAre("100.64.0.8"));
+  EXPECT_EQ(harness.count_rows("nat", "flows"), 1);
+  advance_to(60);
+  EXPECT_EQ(send_request({kInterim, "alice", 60, {}, 0}), SessionEffect::kUpdate);
+  EXPECT_EQ(look_up_user(), "alice");
+  EXPECT_EQ(list_keys(*this, "assigned_plans").size(), 2);
+}
+
 class AddressChangeKnownIssueTest : public AddressChangeTest {};
 
 // The session has moved and stopped, and its Start is late. The Start on the other address is a
