@@ -276,7 +276,7 @@ MonotonicTime EdgeClient::poll(MonotonicTime now) {
       }
       deadline = std::min(deadline, now + kProbeInterval / 4);
     }
-    deadline = std::min(deadline, report_hairpin_loss(stream));
+    deadline = std::min({deadline, report_hairpin_loss(stream), report_egress_delay(stream)});
     if (shedder_) {
       const MonotonicTime oldest_time =
           stream.frames.empty() ? now : stream.frames.front().time.value_or(now);
@@ -399,7 +399,8 @@ StreamOutput& EdgeClient::prepare_output(Stream& stream) {
                     static_cast<std::uint16_t>(stream.link.get_max_payload_bytes()), stream.stamped,
                     stream.received, options_.sends_commands, get_wait_milliseconds(stream),
                     stream.recent_loss.get_loss(now_), options_.role,
-                    stream.reported_hairpin_wait.get_wait(now_)});
+                    stream.reported_hairpin_wait.get_wait(now_),
+                    to_wire_milliseconds(stream.egress_delay.get_delay(now_))});
   set_datagram_header(output_.continuation_header,
                       IngressContinuation{incarnation, stream.partition});
   stream.feedback_deadline.reset();
@@ -561,6 +562,15 @@ void EdgeClient::report_hairpin_wait(std::uint32_t partition, const HairpinWait&
   stream.reported_hairpin_wait.record_wait(wait, now_);
   // The report must reach the leader before it releases the outcomes of the replies.
   if (stream.reported_hairpin_wait.get_wait(now_) != known) stream.feedback_deadline = now_;
+}
+
+// Returns the next deadline.
+MonotonicTime EdgeClient::report_egress_delay(Stream& stream) {
+  if (options_.role == EdgeRole::kClient) return MonotonicTime::max();
+  stream.egress_delay.poll(stream.frames.empty() ? now_ : stream.frames.front().time.value_or(now_),
+                           stream.received, stream.transmitted, stream.contact_time, now_);
+  return stream.egress_delay.is_reporting() ? probe_leader(stream, kReportInterval)
+                                            : MonotonicTime::max();
 }
 
 // Another thread or gateway may send all packets of this partition. Returns the next deadline.

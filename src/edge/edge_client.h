@@ -9,6 +9,7 @@
 
 #include "edge/costly_flow_queue.h"
 #include "edge/delay_summary.h"
+#include "edge/egress_delay_tracker.h"
 #include "edge/hairpin_tracker.h"
 #include "edge/load_shedder.h"
 #include "protocol/datagram_stream.h"
@@ -216,6 +217,7 @@ class EdgeClient {
     bool is_window_full = false;  // The leader's.
     bool is_catching_up = false;  // As in EgressHeader.
     RecentLoss recent_loss;
+    EgressDelayTracker egress_delay;
     CostlyFlowQueue costly_flows;
     HairpinTracker hairpins;
     MonotonicTime hairpin_loss_time = MonotonicTime::min();  // Of a record of another stream.
@@ -257,6 +259,7 @@ class EdgeClient {
   template <typename Visitor>
   void retire_record(Stream& stream, Visitor visit);
   void report_lost_records(Stream& stream, EdgeSequence end);
+  MonotonicTime report_egress_delay(Stream& stream);
   MonotonicTime report_hairpin_loss(Stream& stream);
   bool has_unconfirmed_role(const Stream& stream) const;
   void report_role();

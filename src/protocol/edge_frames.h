@@ -44,6 +44,9 @@ struct IngressHeader {
   EdgeLoss recent_loss = EdgeLoss::kNone;  // As in Context::get_recent_edge_loss.
   EdgeRole role = EdgeRole::kClient;
   HairpinWait hairpin_wait;  // Of the edge's latest outcomes.
+  // If positive, a gateway has resumed from a pause, and may just have sent packets whose stamps
+  // are that old. The leader may have discarded their outcomes, or be of a later generation.
+  std::uint32_t egress_delay_milliseconds = 0;
 };
 
 // Followed by a SegmentHeader.
@@ -105,7 +108,7 @@ struct EgressFrameHeader {
 };
 
 // What precedes the segment in a datagram.
-inline constexpr std::size_t kIngressHeaderBytes = 98;
+inline constexpr std::size_t kIngressHeaderBytes = 102;
 inline constexpr std::size_t kIngressContinuationBytes = 24;
 inline constexpr std::size_t kEgressHeaderBytes = 100;
 static_assert(kIngressContinuationBytes <= kAuthenticatedContinuationBytes);

@@ -171,6 +171,9 @@ void EdgeServer::record_condition(Edge& edge, const IngressHeader& header, Durat
   edge.min_arrival_time =
       std::max(edge.min_arrival_time,
                context_.store.host_now - edge.wait - context_.store.input_delays.get_max_delay());
+  const Duration egress_delay = std::chrono::milliseconds{header.egress_delay_milliseconds};
+  edge.late_stamp_time =
+      egress_delay > 0s ? context_.clock.get_time(context_.store.host_now) - egress_delay : kNever;
   const EdgeLoss loss = std::min(header.recent_loss, EdgeLoss::kAnyPackets);
   recent_loss_.record_loss(loss, now + kLossReportLifetime);
   stamper_.record_loss(loss);  // The partition may be idle for longer than the edge reports it.
@@ -391,6 +394,11 @@ void EdgeServer::report_delay() {
   for (const auto& [id, edge] : edges_) {
     const EdgeSession& session = get_session(id);
     has_second_pass |= edge.acknowledged < session.second_pass_end;
+    if (edge.late_stamp_time != kNever &&
+        context_.store.now - edge.contact_time < kLossReportLifetime) {
+      oldest_time = std::min(oldest_time, edge.late_stamp_time);
+      has_second_pass = true;  // The gateway does not say.
+    }
     // Only the session shows a new leader that an edge which has exited sent commands.
     if (edge.sends_commands || !session.has_packets) continue;
     const std::deque<OutcomeFrame>& frames = session.frames;

@@ -47,6 +47,7 @@ class EdgeServer {
     Duration wait{};  // As in IngressHeader.
     // No record that is not stamped reached the edge before this host time.
     MonotonicTime min_arrival_time = MonotonicTime::min();
+    Time late_stamp_time = kNever;  // From IngressHeader::egress_delay_milliseconds.
     DatagramStream stream;
 
     EdgeSequence accepted = 0;

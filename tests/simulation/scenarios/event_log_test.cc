@@ -90,6 +90,32 @@ TEST_F(EventLogTest, ReportsPacketsThatWaitForAnInstanceOrAnEdge) {
   cluster.finish();
 }
 
+TEST_F(EventLogTest, ReportsPacketsThatLeaveAGatewayAfterItsSessionHasExpired) {
+  settings.function_types = {"nat"};
+  settings.sends_commands = false;
+  settings.edge_count = 1;
+  settings.edge_role = EdgeRole::kGateway;
+  Cluster& cluster = start_cluster();
+  const auto delays = record_events("packets_delayed");
+  cluster.run_for(1s);
+  cluster.wait_until(
+      "a pending packet",
+      [&] {
+        const PartitionReport report = get_partition_report(0);
+        return report.stamped_record_count > report.committed_record_count;
+      },
+      20us);
+  const Time start = cluster.get_wall_time();
+  cluster.set_sending(false);
+  cluster.get_edges().front()->pause(34s);
+  cluster.run_for(37s);
+  EXPECT_TRUE(std::ranges::any_of(*delays, [&](const auto& entry) {
+    return entry.second.at("since") <= format_time(start + 40ms) &&
+           entry.second.at("until") >= format_time(start + 34s);
+  }));
+  EXPECT_LE(delays->rbegin()->second.at("until"), format_time(start + 35'500ms));
+}
+
 // Like a RADIUS listener, the edge has sent no packet. It dies before it has its last outcome.
 TEST_F(EventLogTest, NewLeaderReportsNoDelayForADeadEdgeWithoutPackets) {
   settings.function_types = {"nat", "digest"};

@@ -1,0 +1,14 @@
+# After a gateway's long pause, the look-up proved "nobody" for packets that it sent
+
+- **Found by:** an independent model-run test of the clients' record.
+- **Symptom:** A gateway resumed from a pause of 34 s, and sent the packets whose outcomes had waited in its socket. Their leases had ended 19 s
+  earlier, and the look-up exited with 1 for 10 of 12. A `recover` during a shorter pause had the same effect.
+- **Cause:** Only the leader reported delays. It stopped when it discarded the silent gateway's outcomes after `--edge-timeout`, or
+  lost them in a recovery.
+- **Fix:** A gateway that finds a gap of 1 s between two polls tells each partition that had packets in flight how old their stamps may be.
+  It repeats that until it has heard from the leader a second later. The leader logs `packets_delayed`.
+- **Rejected:** Discarding the datagrams that waited. A loaded gateway is often paused between reading an outcome and sending its packet.
+- **Test:** `EventLogTest.ReportsPacketsThatLeaveAGatewayAfterItsSessionHasExpired`.
+- **Rerun:** None of 45 look-ups is wrong, and none of 97 with `recover`.
+- **Cost:** Four bytes in `IngressHeader`. For a second after such a pause, a port that changed hands during it has status 3.
+- **Limit:** The report needs the gateway to reach that cluster again. One that is killed at once, or whose cluster was replaced, reports nothing.
