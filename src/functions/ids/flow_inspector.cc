@@ -257,7 +257,8 @@ void FlowInspector::inspect_alone(const Inspection& inspection, Flow temporary_f
 void FlowInspector::inspect_unconfirmed(Inspection& inspection, bool has_bad_checksum) {
   inspect_alone(inspection, inspection.flow);
   rule_hashes_.clear();
-  if (!matcher_.get_matches().empty()) actions_.append_rule_hashes(rule_hashes_);
+  if (!matcher_.get_matches().empty() && !inspection.may_be_repeated)
+    actions_.append_rule_hashes(rule_hashes_);
   unconfirmed_.add_segment(inspection, has_bad_checksum, rule_hashes_);
   // Such a segment bypasses FlowTable::update_flow.
   if (has_bad_checksum)
@@ -293,6 +294,7 @@ void FlowInspector::inspect_unconfirmed(Inspection& inspection, bool has_bad_che
   if (settings_.has_payload_drop_rules || (age != TimestampAge::kStale && !lacks_ack)) {
     return copy_payload(inspection, is_doubtful);
   }
+  inspection.may_be_repeated |= unconfirmed_.repeats_bytes(inspection);
   inspect_unconfirmed(inspection, /*has_bad_checksum=*/false);
   return false;
 }
@@ -557,9 +559,14 @@ void FlowInspector::drop_conflicting_segment(const Inspection& inspection) {
 
 [[gnu::always_inline]] inline void FlowInspector::match_packet(Inspection& inspection) {
   const Packet& packet = inspection.packet;
+  const bool retransmits_matches =
+      inspection.flow.has_rare_blobs && unconfirmed_.retransmits_matches(inspection);
   matcher_.start_packet(inspection);
   matcher_.match_headers(packet.protocol == kTcp ? reassembler_.inspect_segment(inspection)
                                                  : inspect_payload(inspection));
+  if (retransmits_matches) [[unlikely]] {
+    unconfirmed_.mark_retransmitted_matches(inspection, matcher_);
+  }
   if (inspection.has_overlap_conflict) [[unlikely]] {
     reporter_.report_overlap(packet, inspection.context, inspection.counters,
                              "stream.overlap_different_data");

@@ -17,14 +17,18 @@ Position count_positions_before(const RangeSet& ranges, Position position) {
   return count;
 }
 
+Window get_segment(const Inspection& inspection) {
+  return {.bytes = get_text(inspection.packet.payload),
+          .begin = inspection.get_stream().get_position(get_payload_sequence(inspection.packet))};
+}
+
 }  // namespace
 
 void UnconfirmedBytes::add_segment(Inspection& inspection, bool has_bad_checksum,
                                    const std::vector<std::uint64_t>& rule_hashes) {
   Stream& stream = inspection.get_stream();
   if (!stream.has_origin || (inspection.packet.tcp_flags & kTcpRst) != 0) return;
-  const Window segment{.bytes = get_text(inspection.packet.payload),
-                       .begin = stream.get_position(get_payload_sequence(inspection.packet))};
+  const Window segment = get_segment(inspection);
   load(inspection);
   // In a stream that was joined midway, the next position is 0 until delivery starts.
   const Position next = stream.get_next_position();
@@ -68,6 +72,46 @@ Window UnconfirmedBytes::take_bytes(const Inspection& inspection, Position end) 
 
 void UnconfirmedBytes::mark_reported_matches(const Inspection& inspection, Matcher& matcher) {
   matcher.mark_reported_matches(rule_hashes_);
+  store(inspection);
+}
+
+bool UnconfirmedBytes::repeats_bytes(const Inspection& inspection) {
+  const Window segment = get_segment(inspection);
+  const auto contains_segment = [&](const RangeSet& ranges) {
+    const Range* range = ranges.find(segment.begin);
+    return range != nullptr && range->end >= segment.get_end();
+  };
+  buffers_.load(inspection.get_owner(), BlobKind::kHeldRanges, held_.intervals);
+  if (contains_segment(held_)) {
+    return !buffers_.conflicts_with_held(inspection.get_owner(), held_, segment.begin,
+                                         segment.bytes);
+  }
+  load(inspection);
+  return contains_segment(ranges_) && std::string_view(bytes_.data(), bytes_.size())
+                                          .substr(count_positions_before(ranges_, segment.begin))
+                                          .starts_with(segment.bytes);
+}
+
+bool UnconfirmedBytes::retransmits_matches(const Inspection& inspection) {
+  const Window segment = get_segment(inspection);
+  if (segment.bytes.empty()) return false;
+  load(inspection);
+  return !rule_hashes_.empty() && ranges_.overlaps({segment.begin, segment.get_end()});
+}
+
+// A drop rule must count again, since a repeated match gets no verdict from the shared state.
+void UnconfirmedBytes::mark_retransmitted_matches(const Inspection& inspection, Matcher& matcher) {
+  for (Match& match : matcher.get_matches()) {
+    const Rule& rule = matcher.get_rule(match);
+    const auto found = std::ranges::find(rule_hashes_, rule.text_hash);
+    if (found == rule_hashes_.end() || match.repetition != Repetition::kNone ||
+        !rule.inspects_payload() || rule.action == Action::kDrop ||
+        (match.source != MatchSource::kPacket && !ranges_.overlaps(match.range))) {
+      continue;
+    }
+    rule_hashes_.erase(found);
+    match.repetition = Repetition::kReported;
+  }
   store(inspection);
 }
 

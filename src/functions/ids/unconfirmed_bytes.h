@@ -28,12 +28,21 @@ class UnconfirmedBytes {
   // removes those that apply to single packets.
   void mark_reported_matches(const Inspection& inspection, Matcher& matcher);
 
+  // Returns whether the inspected payload equals kept or held bytes, which have had their alerts.
+  bool repeats_bytes(const Inspection& inspection);
+
+  // Returns whether the inspected valid segment overlaps kept bytes that may have had matches. Must
+  // precede its reassembly, which mark_retransmitted_matches then follows.
+  bool retransmits_matches(const Inspection& inspection);
+  void mark_retransmitted_matches(const Inspection& inspection, Matcher& matcher);
+
  private:
   void load(const Inspection& inspection);
   bool store(const Inspection& inspection);
 
   BufferStore& buffers_;
   RangeSet ranges_;
+  RangeSet held_;
   std::vector<char> bytes_;       // Those of ranges_, one after the other.
   std::vector<Position> bounds_;  // The stored form of ranges_, without the last end.
   std::vector<char> taken_bytes_;

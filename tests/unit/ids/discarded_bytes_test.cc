@@ -139,6 +139,50 @@ TEST(IdsDiscardedBytesTest, StaleSegmentsInAnyOrderJoinTheStreamWhenAcknowledged
   }
 }
 
+// Each segment is sent up to three times, with stale and current timestamps.
+TEST(IdsDiscardedBytesTest, StaleSegmentsAndTheirRetransmissionsAlertOnce) {
+  const std::string text = "evil signature..evil signature..............evil signature......";
+  constexpr std::int64_t kSegmentBytes = 16;
+  for (unsigned seed = 0; seed < 300; ++seed) {
+    std::mt19937 random(seed);
+    Detector detector(make_evil_rule());
+    open_with_timestamps(detector, 1000);
+    std::vector<HarnessInput> segments;
+    for (std::int64_t offset = 0; offset < std::ssize(text); offset += kSegmentBytes) {
+      for (unsigned copy_count = 1 + random() % 3; copy_count > 0; --copy_count) {
+        segments.push_back(make_timestamped_segment(
+            {}, kOut, offset, random() % 2 == 0 ? 1000 : 500, text.substr(offset, kSegmentBytes)));
+      }
+    }
+    std::ranges::shuffle(segments, random);
+    for (const HarnessInput& segment : segments) detector.send(segment);
+    detector.send(
+        make_timestamped_segment({.sent_byte_counts = {std::ssize(text), 0}}, kIn, 0, 6, ""));
+    ASSERT_EQ(detector.take_alerts(), (AlertCounts{{1, 3}})) << "seed " << seed;
+    expect_no_rows_after_expiry(detector);
+  }
+}
+
+TEST(IdsDiscardedBytesTest, AStaleSegmentHidesNoAlertForOtherPositions) {
+  Detector detector(make_evil_rule());
+  open_with_timestamps(detector, 1000);
+  EXPECT_EQ(
+      trace_packets(detector, {make_timestamped_segment({}, kOut, 14, 500, "evil signature"),
+                               make_timestamped_segment({}, kOut, 0, 1000, "evil signature"),
+                               make_timestamped_segment({}, kOut, 14, 1000, "evil signature"),
+                               make_timestamped_segment({}, kOut, 28, 1000, "evil signature")}),
+      "aa.a");
+}
+
+TEST(IdsStaleSegmentKnownIssueTest, AStaleSegmentThatOverlapsHeldBytesInPartAlertsOnce) {
+  Detector detector(make_evil_rule());
+  open_with_timestamps(detector, 1000);
+  const std::string trace =
+      trace_packets(detector, {make_timestamped_segment({}, kOut, 5, 1000, "evil signature"),
+                               make_timestamped_segment({}, kOut, 4, 500, ".evil signature")});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trace, "a."), "aa");
+}
+
 // The acknowledgement with the high timestamp is lost behind the detector.
 TEST(IdsDiscardedBytesTest, ADropRuleStopsSegmentsThatOnlySeemStale) {
   Detector detector(R"(drop tcp any any -> any any (content:"evil signature"; sid:1;))");
