@@ -3,6 +3,7 @@
 #include <cmath>
 #include <map>
 #include <random>
+#include <set>
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>
@@ -39,7 +40,8 @@ class ClientModel {
   }
 
   std::vector<Delivery> deliveries;
-  std::vector<std::string> users;  // By holder.
+  std::vector<std::string> users;   // By holder.
+  std::vector<double> start_times;  // Likewise.
   // Likewise: the session is single-stack and older than its address, so it looks like a stale one.
   std::vector<bool> stale_session_flags;
 
@@ -56,6 +58,7 @@ class ClientModel {
     // A session can get the address long after its start.
     const bool has_start = draw_flag(0.85);
     const double start_time = has_start ? now_ : now_ - 3600;
+    start_times.push_back(start_time);
     fields.has_ipv6_prefix = !has_start && is_dual_stack_;
     stale_session_flags.push_back(!has_start && !is_dual_stack_);
     const auto report_event = [&](StatusType status) {
@@ -118,11 +121,22 @@ void check_identities(bool is_dual_stack) {
     AccountingChain chain;
     std::array<HolderKnowledge, kHolderCount> holders;
     std::vector<const Delivery*> delivered;
+    std::set<std::string> started_users;
     int newest_index = -1;  // Of the holders with a Start or an Interim-Update.
     std::string trace = fmt::format("seed {}\n", seed);
     for (const Delivery& delivery : model.deliveries) {
       const RequestFields& fields = delivery.fields;
       chain.advance_to(delivery.processing_time);
+      // A dual-stack session's Start has had only its prefix.
+      if (fields.has_ipv6_prefix && started_users.insert(fields.user).second) {
+        const double start_time = model.start_times[delivery.holder_index];
+        chain.send_request({.user = fields.user,
+                            .timestamp = static_cast<int>(std::floor(start_time)),
+                            .delay = static_cast<int>(delivery.processing_time - start_time),
+                            .session_id = fields.session_id,
+                            .has_address = false,
+                            .has_ipv6_prefix = true});
+      }
       chain.send_request(fields, delivery.queued_seconds);
       if (delivered.size() % 16 == 15) chain.harness.fail_over();
       delivered.push_back(&delivery);

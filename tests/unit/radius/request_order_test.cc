@@ -81,6 +81,7 @@ TEST_F(RequestOrderTest, DelayRevealsASmallStepOfTheClock) {
 }
 
 TEST_F(RequestOrderTest, AddressMovesToAnOlderSession) {
+  send_request(make_dual_stack({.user = "bob", .timestamp = -3540, .has_address = false}));
   send_request({kStart, "alice", 0});
   advance_to(60);
   EXPECT_EQ(send_request(make_dual_stack({kInterim, "bob", 60, 3600})), kHandover);
@@ -391,7 +392,11 @@ TEST_F(RequestOrderTest, ReconnectWithTheSameIdAfterAReleaseIsANewSession) {
   advance_to(6);
   EXPECT_EQ(send_request(start), kNone);  // The same datagram.
   start.identifier = 1;
-  send_request(start);
+  send_request(start);  // It equals the first Start's repetition to another listener.
+  EXPECT_EQ(look_up_user(), "");
+  EXPECT_EQ(get_plan(), "premium");
+  advance_to(33);
+  send_request({kInterim, "alice", {}, 27, 0});
   EXPECT_EQ(look_up_user(), "alice");
   EXPECT_EQ(get_plan(), "premium");
 }
@@ -630,6 +635,33 @@ TEST_F(RequestOrderTest, NewUndatedStopWithALongerSessionTimeEndsTheIdentityOfAR
   EXPECT_EQ(look_up_user(), "");
 }
 
+TEST_F(RequestOrderTest, StaleUpdateOfAnUnknownDualStackSessionDoesNotNameItsUser) {
+  send_request({kStart, "alice", 0});
+  advance_to(60);
+  send_request(make_dual_stack({kInterim, "bob", 60, 3600}));
+  EXPECT_NE(look_up_user(), "bob");
+}
+
+TEST_F(RequestOrderTest, UnknownOlderDualStackSessionIsNamedOnlyWithItsNextUpdate) {
+  send_request({kStart, "alice", 0});
+  for (const int second : {60, 65}) {
+    advance_to(second);
+    send_request(make_dual_stack({kInterim, "bob", 60, 3600, second - 60, "", {"premium"}}));
+    EXPECT_EQ(look_up_user(), "") << second;
+    EXPECT_EQ(get_plan(), "premium") << second;
+  }
+  advance_to(120);
+  send_request(make_dual_stack({kInterim, "bob", 120, 3660, 0}));
+  EXPECT_EQ(look_up_user(), "bob");
+}
+
+TEST_F(RequestOrderTest, DualStackSessionWhoseStartIsLostReplacesAnOlderHolder) {
+  send_request({kStart, "alice", 0});
+  advance_to(60);
+  send_request(make_dual_stack({kInterim, "bob", 60, 30}));
+  EXPECT_EQ(look_up_user(), "bob");
+}
+
 using RequestOrderKnownIssueTest = RequestOrderTest;
 
 // The request equals the punctual Start of the next holder, who must get its plan.
@@ -661,12 +693,24 @@ TEST_F(RequestOrderKnownIssueTest, AddressMovesToAnOlderSingleStackSession) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(look_up_user(), "bob"), "bob");
 }
 
-// The requests equal those of AddressMovesToAnOlderSession.
-TEST_F(RequestOrderKnownIssueTest, StaleUpdateOfAnUnknownDualStackSessionDoesNotNameItsUser) {
+// The requests equal those of a reconnect, whose user must be named.
+TEST_F(RequestOrderKnownIssueTest, UndatedStartWithANewIdentifierAfterItsStopGivesNoIdentity) {
+  send_request({kStart, "alice", {}, {}, 0});
+  advance_to(3);
+  send_request({kStop, "alice", {}, 3, 0});
+  advance_to(8);
+  send_request({.user = "alice", .delay = 0, .identifier = 1});
+  const std::string user = look_up_user();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(user, ""), "alice");
+}
+
+// The requests equal those of a handover whose Stop and Start are lost.
+TEST_F(RequestOrderKnownIssueTest, StaleUpdateWithoutASessionTimeDoesNotNameItsUser) {
   send_request({kStart, "alice", 0});
   advance_to(60);
-  send_request(make_dual_stack({kInterim, "bob", 60, 3600}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(look_up_user(), "bob"), "bob");
+  send_request({kInterim, "bob", 60});
+  const std::string user = look_up_user();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(user, "bob"), "bob");
 }
 
 // The requests equal those of a later session from a client whose clock was set back.
