@@ -77,7 +77,7 @@ struct AddressChange {
   SessionEvent event;
   bool is_exclusive = false;  // The session cannot have both addresses at once.
   bool is_certain = false;    // Otherwise only the identity ends, and the flows and the plan stay.
-  // The other address has turned out to be another session's. `event` is then `subscriber`'s last.
+  // No other address competes with `subscriber`, so a doubt ends. `event` is then its last.
   bool is_withdrawn = false;
 };
 

@@ -8,15 +8,15 @@
 - **Fix:** A single-stack session has had its address since its start, which Acct-Session-Time gives. So its order is the
   same with and without its Start: the identity is unknown, and the holder keeps its flows and plan. The rule does not
   apply while the client's clock may have been set back, where it would leave the previous user.
-- **Open:** A stale dual-stack session still takes the address, until the holder's next Interim-Update disputes it. The
-  address's partition receives "Start of A, then Interim-Update of an older B" both if B is stale, and if A has returned
-  the address and B has got it. No rule names the holder in both. Naming nobody would undo the fix of
-  [the second case](radius-start-time-order.md). A's requests without the address go to another partition, or to none. The
-  same holds for an Interim-Update without Acct-Session-Time, which equals one of a newer session whose Start was lost.
+- **Second fix:** The address's partition receives "Start of A, then Interim-Update of an older dual-stack B" both if B is stale, and if B has got
+  A's address. It now withholds B's identity. The directory gives it back within the same request if it has B's Start without that address, which keeps the fix of
+  [the second case](radius-start-time-order.md). Otherwise B's next request does, unless the holder's has disputed it.
+- **Open:** A stale dual-stack session still ends the holder's flows, and is named after a second update if the holder sends none in between. An Interim-Update without
+  Acct-Session-Time equals one of a newer session whose Start was lost, which must be named (`RequestOrderKnownIssueTest.StaleUpdateWithout*`).
 - **Test:** `IdentityPropertyTest.StaleSessionNeverGetsTheIdentityOrEndsTheHoldersState`,
   `RequestOrderTest.UpdateOfAnUnknownOlderSession*`, `RequestOrderTest.StartThatAStaleUpdateOvertook*` and
-  `RequestOrderKnownIssueTest.StaleUpdateOfAnUnknownDualStackSession*`.
+  `RequestOrderTest.StaleUpdateOfAnUnknownDualStackSession*`.
 - **Rerun:** The finder's probe keeps the mapping and the plan on real processes.
 - **Cost:** One byte per report. If an address does move to an older session whose requests have one address family, it
   has no identity until the previous holder's Stop and its own next Interim-Update. The dual-stack sessions of
-  `AddressMovesToAnOlderSession` and of the first property test now send their IPv6 prefix.
+  `AddressMovesToAnOlderSession` and of the first property test now send their IPv6 prefix, and a Start with only that.

@@ -6,7 +6,10 @@
 - **Cause:** Acct-Delay-Time decides the order against a release, whose time is not on the client's clock.
 - **Fix:** The request equals a punctual Start from [a slow clock](radius-slow-clock-after-release.md), so it gives no identity.
   It sets the plan, and a request that is dated after the release gives the identity.
-  The same holds for an undated request within 30 s after the release.
+  The same holds for an undated request within 30 s after the release. At first a known Start with a new Identifier was exempt, as a reconnect.
+  It equals a repetition to another listener, so it no longer is, and `ReconnectWithTheSameIdAfterARelease*` expects the identity with the next update.
+- **Open:** After the session's own Stop, such a Start equals every ordinary reconnect of a client without timestamps, so it is named
+  (`RequestOrderKnownIssueTest.UndatedStartWithANewIdentifier*`).
 - **Open:** The plan. The repeated Start has the bytes and the arrival time of the next holder's punctual Start, which must set it.
   `RequestOrderKnownIssueTest.UndatedStartFromBeforeAReleaseGivesNoPlan` shows it.
 - **Test:** `RequestOrderTest.UnchangedStartFromBeforeAReleaseGivesNoIdentity` and `UndatedStartFromBeforeAReleaseGivesNoIdentity`.

@@ -273,6 +273,14 @@ void SessionDirectory::add_claim(const SessionReport& report, const AddressClaim
   }
   follow_ups.resize(std::min(follow_ups.size(), kMaxFollowUpCount - 2));
   if (own_change) follow_ups.push_back({.subscriber = report.subscriber, .step = *own_change});
+  // The session has started without this address, so its update is not a stale one.
+  if (!own_change && report.is_dual_stack && claim.may_have_moved && knows_start &&
+      !own.has_start && !own.is_stopped()) {
+    follow_ups.push_back(
+        {.subscriber = report.subscriber,
+         .step = AddressChange{
+             .event = own.last_event, .is_exclusive = own.is_exclusive, .is_withdrawn = true}});
+  }
   if (needs_search)
     follow_ups.push_back({.subscriber = report.subscriber, .step = AddressSearch{}});
   for (const SessionFollowUp& follow_up : follow_ups) context.request_follow_up(follow_up);

@@ -463,7 +463,7 @@ SessionEffect SessionHistory::add_report(const SessionReport& report,
     // A session that may have ended gets the plan, but only a later report gives it the identity.
     const bool may_have_ended =
         (entry->identity.empty() || entry->identity.starts_with(kWithheldPrefix)) &&
-        (may_have_stopped || may_precede_release(report, /*is_reconnect=*/may_be_repeated));
+        (may_have_stopped || may_precede_release(report));
     entry->merge_identity(report);
     if (may_have_ended) entry->identity.insert(0, 1, kWithheldPrefix);
   }
@@ -493,6 +493,8 @@ SessionEffect SessionHistory::add_report(const SessionReport& report,
   entry->evidence.add_report(report, time);
   displace_candidates();
   if (!entry->is_candidate()) return SessionEffect::kNone;
+  if (may_be_stale(*entry, report) && !is_withheld(entry->identity))
+    entry->identity.insert(0, 1, kMovedPrefix);
   return update_owner(*entry, report,
                       is_new && is_start && (!may_be_repeated || count_candidates() == 1));
 }
@@ -547,16 +549,25 @@ void SessionHistory::apply_earlier_ends(Entry& entry, const SessionReport& repor
   }
 }
 
-// Returns whether the report may be an unchanged repetition from before a release command. With
-// `is_reconnect`, it is known to differ from the datagram of its ID's previous Start.
-bool SessionHistory::may_precede_release(const SessionReport& report, bool is_reconnect) const {
+// Returns whether the report may be an unchanged repetition from before a release command.
+bool SessionHistory::may_precede_release(const SessionReport& report) const {
   return std::ranges::any_of(entries_, [&](const Entry& entry) {
     if (entry.id != 0 || entry.state != State::kReleased) return false;
-    if (is_undated(report))
-      return !is_reconnect && get_earliest_repeated_time(report) < entry.end_time;
+    if (is_undated(report)) return get_earliest_repeated_time(report) < entry.end_time;
     return get_event_time(report).latest < entry.end_time && report.has_zero_delay &&
            report.listener_time < get_event_time(report).latest + kMaxUnstatedDelay;
   });
+}
+
+// Returns whether `report` may be the first of a dual-stack session that has displaced a younger
+// one. That session may instead be the holder. The directory knows whether this one has moved.
+bool SessionHistory::may_be_stale(const Entry& entry, const SessionReport& report) const {
+  return report.is_dual_stack && report.status == SessionStatus::kInterim &&
+         entry.start_datagram_hash == 0 && get_earliest_repeated_time(report) <= entry.end_time &&
+         std::ranges::any_of(entries_, [&](const Entry& other) {
+           return other.state == State::kDisplaced &&
+                  other.evidence.last_time > entry.latest_start_time + kTimestampResolution;
+         });
 }
 
 // Two sessions that each had the address before the other both remain: either the address has

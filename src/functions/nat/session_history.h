@@ -188,7 +188,8 @@ class SessionHistory {
                           const HoldingEvidence* client_reset);
   void add_early_stop(const EarlyStop& stop, const SessionReport& report,
                       const HoldingEvidence* client_reset);
-  bool may_precede_release(const SessionReport& report, bool is_reconnect) const;
+  bool may_precede_release(const SessionReport& report) const;
+  bool may_be_stale(const Entry& entry, const SessionReport& report) const;
   void displace_candidates();
   SessionEffect stop_session(Entry& entry, const SessionReport& report, const EventTime& time);
   SessionEffect update_owner(Entry& entry, const SessionReport& report, bool is_new_start);
