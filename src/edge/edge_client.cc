@@ -28,6 +28,8 @@ constexpr Duration kReportInterval = 50ms;  // For a stream that may have no rec
 // A leader probes each gateway that it knows more often than this.
 constexpr Duration kRegistrationTimeout = 1s;
 constexpr Duration kLeaderSearchInterval = 250ms;
+// A gateway that cannot get a current address plan goes on forwarding after this time.
+constexpr Duration kMaxPlanWait = 2s;
 // The kernel's buffers bound the backlog of a pause, however long that was.
 constexpr Duration kMaxBacklogReadDuration = 1s;
 // A shorter first pass counts for the whole stream, because separate frames cost throughput.
@@ -221,11 +223,15 @@ void EdgeClient::handle_datagram(const SocketAddress& from, ByteView datagram, M
   stream.is_catching_up = header.is_catching_up;
   stream.registered_role = header.registered_role;
   stream.relayed_hairpin_wait = header.hairpin_wait;
-  if (header.reload_end_sequence > stream.reload_end_sequence) withdraw_waivers(stream, header);
+  if (header.reload_end_sequence > stream.reload_end_sequence) {
+    withdraw_waivers(stream, header);
+    stream.plan_wait_end = now + kMaxPlanWait;
+  }
+  const bool awaits_plan = must_await_plan(stream);
   stream.link.handle_datagram(stream_header, reader.get_remaining(), datagram.size(),
                               [&](ByteView frame) {
-                                receive_outcomes(stream, frame);
-                                return true;
+                                if (!awaits_plan) receive_outcomes(stream, frame);
+                                return !awaits_plan;
                               });
   // The leader has discarded a frame that was corrupted, or has forgotten what it accepted.
   if (stream_header.feedback.received == stream.link.get_end_offset() &&
@@ -491,6 +497,18 @@ void EdgeClient::retire_record(Stream& stream, Visitor visit) {
   --stream.stamped_frame_count;
   stream.received_offset = kIngressFrameHeaderBytes;
   if (stream.received == stream.appended) stream.block = {};  // An idle stream holds no memory.
+}
+
+// Refused outcomes stay with the leader, which reports their delay and sends them again.
+bool EdgeClient::must_await_plan(Stream& stream) const {
+  if (now_ >= stream.plan_wait_end) [[likely]]
+    return false;
+  if (now_ < options_.get_plan_expiry()) {
+    stream.plan_wait_end = MonotonicTime::min();
+    return false;
+  }
+  stream.progress_time = now_;  // Otherwise the wait would count against the leader.
+  return true;
 }
 
 void EdgeClient::receive_outcomes(Stream& stream, ByteView frame) {

@@ -40,6 +40,9 @@ struct EdgeOptions {
   EdgeRole role = EdgeRole::kClient;  // It has no effect in capture time.
   // Selects the partitions with which a gateway registers before it has records for them.
   std::function<bool(std::uint32_t)> serves_partition = [](std::uint32_t) { return true; };
+  // Returns the time from which a reload may have replaced the caller's address plan. The outcomes
+  // after a reload wait for a current plan, which decides whether their packets leave.
+  std::function<MonotonicTime()> get_plan_expiry = [] { return MonotonicTime::max(); };
 };
 
 struct EdgeCounters {
@@ -230,6 +233,7 @@ class EdgeClient {
     BatchStamps stamps;  // Advanced past the records of that batch that have outcomes.
     WaiverTable waivers;
     std::uint64_t reload_end_sequence = 0;
+    MonotonicTime plan_wait_end = MonotonicTime::min();
     std::optional<MonotonicTime> feedback_deadline;
     MonotonicTime progress_time;
     MonotonicTime probe_time;
@@ -254,6 +258,7 @@ class EdgeClient {
                     const SocketAddress& leader);
   static void withdraw_waivers(Stream& stream, const EgressHeader& header);
   static void record_stamped_frames(Stream& stream, EdgeSequence stamped);
+  bool must_await_plan(Stream& stream) const;
   void receive_outcomes(Stream& stream, ByteView frame);
   std::optional<Time> get_live_time(Duration offset = {}) const;
   template <typename Visitor>

@@ -30,6 +30,7 @@ class Forwarder {
   // until a later plan accepts it or a current one refuses it.
   void set_plan(AddressPlan plan, MonotonicTime expiry);
   const AddressPlan& get_plan() const { return plan_; }
+  MonotonicTime get_plan_expiry() const { return MonotonicTime{plan_expiry_}; }
 
   void advance_time(MonotonicTime now);
   // Excludes `duration`, in which no input was read, from the timeouts of fragments. Call it

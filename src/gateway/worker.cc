@@ -213,6 +213,7 @@ void GatewayWorker::open_session(const ClusterAccess& access) {
                               count = access.layout.partition_count](std::uint32_t partition) {
     return choose_sending_thread({}, partition, count, handoffs_.size()) == index_;
   };
+  options.get_plan_expiry = [this] { return forwarder_.get_plan_expiry(); };
   options.max_queued_byte_count =
       std::clamp(kTotalQueueBytes / access.layout.partition_count, kMinPartitionQueueBytes,
                  options.max_queued_byte_count);

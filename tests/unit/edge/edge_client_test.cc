@@ -66,22 +66,26 @@ class EdgeHairpinTest : public testing::Test {
   }
 
   // Forwards the first `record_count` records of partition 0.
-  void deliver_outcomes(std::uint16_t record_count) {
+  void deliver_outcomes(std::uint16_t record_count, std::uint64_t reload_end_sequence = 0,
+                        Duration elapsed = 0s) {
     ByteWriter datagram;
     set_datagram_header(datagram, EgressHeader{.edge_incarnation = transport.get_id().incarnation,
                                                .term = 1,
                                                .stamped = record_count,
-                                               .accepted = record_count});
+                                               .accepted = record_count,
+                                               .reload_end_sequence = reload_end_sequence});
     encode(datagram, StreamHeader{});
     datagram.write(FrameSize{kEgressFrameHeaderBytes});
     encode(datagram, EgressFrameHeader{.record_count = record_count});
-    edge.handle_datagram(get_local_address(leader), datagram.get_view(), start);
+    edge.handle_datagram(get_local_address(leader), datagram.get_view(), start + elapsed);
   }
 
   FileDescriptor leader = open_shared_datagram_socket({get_process_loopback_ip(), 0});
   SocketTransport transport{{get_process_loopback_ip(), 0}};
+  MonotonicTime plan_expiry = MonotonicTime::max();
   ClusterClient client{transport,
-                       {{.cluster_id = 1, .partition_count = 2}, {get_local_address(leader)}}};
+                       {{.cluster_id = 1, .partition_count = 2}, {get_local_address(leader)}},
+                       {.get_plan_expiry = [this] { return plan_expiry; }}};
   EdgeClient& edge = client.get_edge();
   MonotonicTime start = get_monotonic_time();
 };
@@ -134,6 +138,38 @@ TEST_F(EdgeHairpinTest, ArrivalTimeOfAnOutcomeIncludesAShortEarlierPass) {
   submit_second_pass(0, 40ms);
   deliver_outcomes(2);
   EXPECT_EQ(waits, (std::vector<Duration>{0ms, 40ms}));
+}
+
+// An expired plan may not show that a packet is for a subscriber.
+class EdgeExpiredPlanTest : public EdgeHairpinTest {
+ protected:
+  EdgeExpiredPlanTest() {
+    plan_expiry = start;
+    announce_leader(edge, leader, start);
+    edge.submit_record(0, {RecordKind::kTick});
+    edge.flush();
+  }
+};
+
+TEST_F(EdgeExpiredPlanTest, OutcomesAfterAReloadWaitForACurrentPlan) {
+  deliver_outcomes(1, /*reload_end_sequence=*/5);
+  EXPECT_EQ(edge.get_pending_count(0), 1);
+  plan_expiry = start + 1s;
+  deliver_outcomes(1, /*reload_end_sequence=*/5);
+  EXPECT_EQ(edge.get_pending_count(0), 0);
+}
+
+TEST_F(EdgeExpiredPlanTest, WaitForAPlanHasATimeout) {
+  deliver_outcomes(1, /*reload_end_sequence=*/5);
+  deliver_outcomes(1, /*reload_end_sequence=*/5, /*elapsed=*/1900ms);
+  EXPECT_EQ(edge.get_pending_count(0), 1);
+  deliver_outcomes(1, /*reload_end_sequence=*/5, /*elapsed=*/2s);
+  EXPECT_EQ(edge.get_pending_count(0), 0);
+}
+
+TEST_F(EdgeExpiredPlanTest, OutcomesWithoutAReloadDoNotWait) {
+  deliver_outcomes(1);
+  EXPECT_EQ(edge.get_pending_count(0), 0);
 }
 
 TEST(HairpinTrackerTest, WaitEndsWithTheStampOfItsRecord) {
