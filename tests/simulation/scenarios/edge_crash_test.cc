@@ -31,6 +31,13 @@ class EdgeCrashTest : public Scenario {
     cluster.run_for(10ms);
   }
 
+  // Likewise, from a subscriber that has no earlier attempt whose answer may have been lost.
+  static void send_attempts_of_new_subscriber(Cluster& cluster) {
+    for (int index = 0; index < 4; ++index)
+      submit_packet(cluster, kTcp, 100 + index, "203.0.113.200", "100.64.1.3");
+    cluster.run_for(10ms);
+  }
+
   static void send_hairpin_attempts(Cluster& cluster) {
     for (int index = 0; index < 4; ++index) submit_packet(cluster, kTcp, 100 + index, "100.64.1.2");
     cluster.run_for(10ms);
@@ -42,7 +49,7 @@ class EdgeCrashTest : public Scenario {
       submit_packet(cluster, kUdp, 200);
       cluster.run_for(40ms);
     }
-    return count_events("\"100.64.1.1\"");
+    return count_events("\"100.64.1.1\"") + count_events("\"100.64.1.3\"");
   }
 
   static void stop_edge(Cluster& cluster, std::size_t index, Duration stop_duration = 10ms) {
@@ -125,7 +132,7 @@ TEST_F(EdgeCrashTest, ScanSoonAfterARestartIsDetected) {
   cluster.get_network().kill(*cluster.get_edges()[0]);
   restart_first_edge(cluster);
   ASSERT_EQ(count_scans_after_traffic(cluster, 1200ms), 0);
-  send_attempts(cluster);
+  send_attempts_of_new_subscriber(cluster);
   EXPECT_EQ(count_scans_after_traffic(cluster), 1);
 }
 
@@ -185,7 +192,7 @@ TEST_F(EdgeCrashTest, AnswersThatAreRoutedToAnEdgeLongAfterItsFailureBlockNobody
   ASSERT_EQ(count_scans_after_traffic(cluster, 18s), 0);
   send_attempts(cluster, 110);
   EXPECT_EQ(count_scans_after_traffic(cluster), 0);
-  send_attempts(cluster, 120);
+  send_attempts_of_new_subscriber(cluster);
   EXPECT_EQ(count_scans_after_traffic(cluster), 1);
 }
 
@@ -257,7 +264,7 @@ TEST_F(EdgeCrashTest, CrashOfAnAnnouncingEdgeExcusesNoScanAfterItsRoutesAreWithd
   ASSERT_EQ(count_scans_after_traffic(cluster, 11s), 0);
   kill_leader(cluster);
   cluster.run_for(500ms);
-  send_attempts(cluster, 110);
+  send_attempts_of_new_subscriber(cluster);
   EXPECT_EQ(count_scans_after_traffic(cluster), 1);
 }
 
@@ -304,7 +311,7 @@ TEST_F(EdgeCrashTest, FailoverDoesNotProlongTheLossReport) {
   ASSERT_EQ(count_scans_after_traffic(cluster, 2s), 0);
   send_attempts(cluster);
   EXPECT_EQ(count_scans_after_traffic(cluster), 0);
-  send_attempts(cluster, 110);
+  send_attempts_of_new_subscriber(cluster);
   EXPECT_EQ(count_scans_after_traffic(cluster), 1);
 }
 
@@ -315,7 +322,7 @@ TEST_F(EdgeCrashTest, FailoverJustAfterARestartKeepsTheSuccessor) {
   ASSERT_EQ(count_scans_after_traffic(cluster, 300ms), 0);
   kill_leader(cluster);
   ASSERT_EQ(count_scans_after_traffic(cluster, 2s), 0);
-  send_attempts(cluster);
+  send_attempts_of_new_subscriber(cluster);
   EXPECT_EQ(count_scans_after_traffic(cluster), 1);
 }
 
@@ -327,7 +334,7 @@ TEST_F(EdgeCrashKnownIssueTest, AnswersThatAreRoutedToAForgottenEdgeBlockNobody)
   Cluster& cluster = start_idle_cluster();
   cluster.get_network().kill(*cluster.get_edges()[1]);
   ASSERT_EQ(count_scans_after_traffic(cluster, 6s), 0);
-  send_attempts(cluster);
+  send_attempts_of_new_subscriber(cluster);
   const std::size_t scan_count = count_scans_after_traffic(cluster);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(scan_count, 0), "Which is: 1");
 }

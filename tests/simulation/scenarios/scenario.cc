@@ -8,10 +8,10 @@
 namespace chainkeeper::simulation {
 
 void submit_packet(Cluster& cluster, std::uint8_t protocol, std::uint16_t remote_port,
-                   std::string_view remote_address) {
+                   std::string_view remote_address, std::string_view subscriber_address) {
   cluster.get_edge(0).submit_record(
       0, RecordKind::kOutboundPacket,
-      build_packet({.source = make_endpoint("100.64.1.1", 5000),
+      build_packet({.source = make_endpoint(subscriber_address, 5000),
                     .destination = make_endpoint(remote_address, remote_port),
                     .protocol = protocol,
                     .tcp_flags = kTcpSyn}));

@@ -15,7 +15,8 @@ inline const GroupId kFirstShard = GroupId::for_shard(0, 0);
 
 // Submits a packet from the subscriber 100.64.1.1 to partition 0.
 void submit_packet(Cluster& cluster, std::uint8_t protocol, std::uint16_t remote_port,
-                   std::string_view remote_address = "203.0.113.200");
+                   std::string_view remote_address = "203.0.113.200",
+                   std::string_view subscriber_address = "100.64.1.1");
 
 // A test changes `settings`, calls start_cluster, creates its condition, asserts that it arose, and
 // ends with Cluster::finish, which throws unless the whole history is verified.

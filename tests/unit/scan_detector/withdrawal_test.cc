@@ -299,10 +299,15 @@ TEST(ScanWithdrawalTest, TimeoutsAreNoEvidenceWhileAnEdgeLosesPackets) {
   chain.advance_time(10s);
   EXPECT_EQ(chain.get_counters(kSubscriber), (SourceCounters{.attempts = 100, .failed = 100}));
 
-  chain.send_syns(kSubscriber, offset_endpoint(kServer, 100), 100);
+  // Another subscriber of that partition, because the lost answers count for the first one's ratio.
+  const AddressPlan plan{.partition_count = 16};
+  Endpoint scanner = offset_endpoint(kSubscriber, 1);
+  while (plan.get_partition(scanner.address) != plan.get_partition(kSubscriber.address))
+    scanner = offset_endpoint(scanner, 1);
+  chain.send_syns(scanner, offset_endpoint(kServer, 100), 100);
   chain.advance_time(10s);
-  EXPECT_EQ(chain.send_syns(kSubscriber, kUnusedServer, 1), 0);
-  EXPECT_TRUE(chain.get_counters(kSubscriber).blocked);
+  EXPECT_EQ(chain.send_syns(scanner, kUnusedServer, 1), 0);
+  EXPECT_TRUE(chain.get_counters(scanner).blocked);
 }
 
 TEST(ScanWithdrawalTest, AttemptThatReportsALossDoesNotConfirmItsSourcesBlock) {
