@@ -7,9 +7,7 @@
   the timeouts of the sources in the new table `hairpin_sources`: those with a recent or a lost attempt to a subscriber.
 - **On the way:** 99a1447 excused only the attempts to subscribers. An independent model-run test showed that their missing answers raise
   the failure ratio of the source's other attempts (`ScanLostAnswerTest`).
-- **Remaining:** That still holds for attempts after the last report of any loss (`ScanLostAnswerKnownIssueTest`).
-  Counting each lost attempt as an answer fixed that case, but a scanner's lost attempts then hid its later ones.
-  Six ordinary tests failed, among them `EdgeCrashTest.ScanSoonAfterARestartIsDetected`, so the change was not kept.
+  [scan-lost-answers-raise-ratio.md](scan-lost-answers-raise-ratio.md) covers the attempts after the last report of a loss.
 - **Test:** `EdgeCrashTest.OverdueHairpinPacketsOfOtherSubscribersExcuseNoScan` and `ScanHairpinLossTest`.
   `LossThatAnotherEdgeReportsToAnIdlePartitionBlocksNobody` expected such a loss to excuse attempts to a remote host, which is this bug.
   Its attempts now go to a subscriber, and `ScanOfAnotherSubscriberIsDetected` shows that they are a scan without the report.

@@ -17,3 +17,5 @@
 - **Remaining:** A static route that still points at a gateway after `--edge-timeout` (`EdgeCrashKnownIssueTest`). The cluster gets
   the same packets from an innocent subscriber whose answers take that route, and from a scanner after the route was removed. An
   unbounded report would end the detection of timeouts for good after any gateway's removal.
+  The last scan of `EdgeCrashTest.AnswersThatAreRoutedToAnEdgeLongAfterItsFailureBlockNobody` is that scanner, so no change passes both tests.
+  A subscriber that made attempts during the report now has [their presumed answers](scan-lost-answers-raise-ratio.md) for another `window`.

@@ -15,10 +15,10 @@ namespace chainkeeper::scan_detector {
 // block and cannot cause one.
 class AnswerWindow {
  public:
-  void add_answer(Time now, Duration window) {
+  void add_answers(std::uint16_t count, Time now, Duration window) {
     advance_slices(now, window);
     // No source has more targets, so saturation changes no decision at a ratio of 1 or more.
-    if (counts_[0] < kMaxTargetsPerSource) ++counts_[0];
+    counts_[0] = std::min<int>(counts_[0] + count, kMaxTargetsPerSource);
   }
 
   std::uint32_t count_answers(Time now, Duration window) {

@@ -79,9 +79,10 @@ void AttemptReporter::report_answer(const Packet& packet, std::uint32_t sequence
 void AttemptReporter::report_late_answer(const FlowKey& flow, Context& context) const {
   if (has_subscriber_sources())
     outage_monitor_.record_late_answer(get_source(flow), context.get_time());
-  call_source(direction_,
-              WithdrawTarget{{get_source(flow)}, get_target(flow), {}, context.get_time()},
-              context);
+  WithdrawTarget withdrawal{{get_source(flow)}, get_target(flow)};
+  withdrawal.is_delayed = queueing_delay_.get_round_trip() > Duration::zero();
+  withdrawal.partition_time = context.get_time();
+  call_source(direction_, withdrawal, context);
 }
 
 void AttemptReporter::report_failure(const FlowKey& flow, std::uint32_t sequence, Time attempt_time,
@@ -89,6 +90,7 @@ void AttemptReporter::report_failure(const FlowKey& flow, std::uint32_t sequence
   const Time now = context.get_time();
   RecordFailure failure = make_failure(flow, now);
   failure.attempt = {sequence, partition_};
+  failure.is_lost = cause == FailureCause::kLossInCluster;
   if (cause == FailureCause::kLossInCluster && is_hairpin(flow))
     hairpin_sources_.add_source(failure.source, now + settings_.window);
   // A datagram in the middle of a flow needs no answer.

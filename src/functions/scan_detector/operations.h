@@ -154,7 +154,8 @@ struct RecordFailure : SourceOperation {
   std::uint32_t max_target_row_count = 0;
   Target target;
   std::uint8_t is_new_attempt = 0;  // If not 0, the attempt failed on its first packet.
-  std::array<std::uint8_t, 3> reserved{};
+  std::uint8_t is_lost = 0;  // If not 0, the cluster may have lost the attempt or its answer.
+  std::array<std::uint8_t, 2> reserved{};
   // As ServiceHistory::get_missing_answer_count. It replaces a lower count of answers.
   std::uint16_t missing_answer_count = 0;
 };
@@ -195,7 +196,8 @@ struct WithdrawTarget : SourceOperation {
   using Result = Detection;
 
   Target target;
-  std::array<std::uint8_t, 6> reserved{};
+  std::uint8_t is_delayed = 0;  // If not 0, the cluster may have made the answer late.
+  std::array<std::uint8_t, 5> reserved{};
   Time partition_time;
 };
 

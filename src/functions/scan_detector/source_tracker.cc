@@ -99,7 +99,9 @@ template <typename Operation>
 std::optional<Detection> SourceTracker::confirm_detection(DetectionRow recent,
                                                           const Operation& operation, Time now) {
   if (recent->detection.event_kind == EventKind::kNone) return std::nullopt;
-  if (operation.enforcement == Enforcement::kNone || recent->attempt_time < operation.loss_time) {
+  const bool has_loss = recent->attempt_time < operation.loss_time;
+  if (has_loss) presume_answers(sources_.find(recent.get_key()), now);
+  if (operation.enforcement == Enforcement::kNone || has_loss) {
     return withdraw_detection(recent, EventKind::kWithdrawnByOutage, now);
   }
   if (operation.watermark < recent->report_time) return std::nullopt;
@@ -132,7 +134,7 @@ std::optional<bool> SourceTracker::execute(const RecordAnswer& operation, Time n
   const SourceRow source = find_pending_source(operation.source, operation.attempt, now);
   if (!source) return std::nullopt;
   ++source->answered_count;
-  source->answers.add_answer(std::clamp(operation.partition_time, Time{}, now), source->window);
+  source->add_answer(operation.partition_time, now);
   return std::nullopt;
 }
 
@@ -144,6 +146,7 @@ std::optional<Detection> SourceTracker::execute(const RecordFailure& operation, 
   if (!source) return std::nullopt;
   if (is_new_attempt) ++source->attempt_count;
   ++source->failed_count;
+  if (operation.is_lost != 0) source->add_answer(operation.partition_time, now);
   if (operation.rule.block_kind == BlockKind::kNone) return std::nullopt;
   if (source->get_block_kind(now) < operation.rule.block_kind) {
     record_target(source, operation, now);
@@ -193,6 +196,7 @@ std::optional<Detection> SourceTracker::execute(const WithdrawTarget& operation,
   } else if (!failure_time || *failure_time + source->window <= operation.partition_time) {
     return std::nullopt;
   }
+  if (operation.is_delayed != 0) source->add_answer(operation.partition_time, now);
   const DetectionRow recent = recent_detections_.find(operation.source);
   if (!recent) return std::nullopt;
   const DetectionRule& rule = recent->detection.rule;
@@ -207,7 +211,10 @@ std::optional<Detection> SourceTracker::execute(const WithdrawTarget& operation,
 std::optional<Detection> SourceTracker::execute(const ReviewBlock& operation, Time now) {
   if (operation.discards_targets != 0) {
     const SourceRow source = sources_.find(operation.source);
-    if (source && source->get_block_kind(now) == BlockKind::kNone) discard_targets(source);
+    if (source && source->get_block_kind(now) == BlockKind::kNone) {
+      presume_answers(source, now);
+      discard_targets(source);
+    }
   }
   const DetectionRow recent = recent_detections_.find(operation.source);
   if (!recent) return std::nullopt;
@@ -336,12 +343,14 @@ std::optional<SourceTracker::WindowCounts> SourceTracker::find_scan_window(
       return WindowCounts{source->target_count, answer_count};
   }
   if (late_target_count == 0 || late_target_count < rule.threshold) return std::nullopt;
-  // The times of the earlier answers are no longer known, so all of them count.
+  // The times of the earlier answers are no longer known, so all of them count. Only
+  // `answers` has the presumed ones.
   const auto forgotten_count =
       backlog_->count_forgotten_answers(operation.source, time - source->window);
   if (!forgotten_count) return std::nullopt;
   const auto answer_count = static_cast<std::uint32_t>(
-      std::min<std::uint64_t>(*forgotten_count + source->answered_count, UINT32_MAX));
+      std::clamp<std::uint64_t>(*forgotten_count + source->answered_count,
+                                source->answers.count_answers(time, source->window), UINT32_MAX));
   if (!rule.exceeds_ratio(late_target_count, answer_count)) return std::nullopt;
   return WindowCounts{late_target_count, answer_count};
 }
@@ -430,6 +439,13 @@ void SourceTracker::end_block(SourceRow source, Time now) {
   refresh_source(source, now);
   if (const auto block = blocks_.find(source.get_key())) block.erase();
   if (const DetectionRow recent = recent_detections_.find(source.get_key())) recent.erase();
+}
+
+// Without the loss, these targets might have answered and so offset the source's later failures.
+void SourceTracker::presume_answers(SourceRow source, Time now) {
+  if (!source || source->target_count == 0) return;
+  source->answers.add_answers(source->target_count, now, source->window);
+  refresh_source(source, now);
 }
 
 // With the old targets, the next failure would start a block again.

@@ -66,8 +66,11 @@ class SourceTracker {
     std::uint8_t is_provisional = 0;
     BlockKind block_kind = BlockKind::kNone;
     std::uint64_t generation = 0;  // Incremented to discard the source's targets.
-    AnswerWindow answers;
+    AnswerWindow answers;          // Also those that the cluster may have lost or made late.
 
+    void add_answer(Time partition_time, Time now) {
+      answers.add_answers(1, std::clamp(partition_time, Time{}, now), window);
+    }
     bool has_pending_attempts() const {
       return attempt_count > answered_count + failed_count + refused_count;
     }
@@ -129,6 +132,8 @@ class SourceTracker {
   void start_block(SourceRow source, BlockKind kind, Duration duration, Time now);
   bool lift_block(HostId host, Time now);
   void end_block(SourceRow source, Time now);
+  // Call it before the targets of `source` are discarded for a loss in the cluster.
+  static void presume_answers(SourceRow source, Time now);
   void discard_targets(SourceRow source);
   // Reports or cancels a detection that has no event yet, or lets it wait. `operation` is a
   // BeginAttempt or a ReviewBlock.

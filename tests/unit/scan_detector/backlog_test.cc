@@ -34,7 +34,7 @@ class ScanBacklogTest : public testing::Test {
   // Returns whether the answer ends a block.
   bool record_late_answer(std::uint16_t port, Duration stamp_time, Duration shard_time) {
     return execute_operation(
-        WithdrawTarget{{source_}, {kSubscriber.address, port}, {}, kStart + stamp_time},
+        WithdrawTarget{{source_}, {kSubscriber.address, port}, 0, {}, kStart + stamp_time},
         shard_time);
   }
 

@@ -1,5 +1,4 @@
 // A loss in another partition explains only the timeouts of attempts between subscribers.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "scan_chain.h"
@@ -101,11 +100,9 @@ TEST_F(ScanLostAnswerTest, LossOfAnswersFromSubscribersExcusesTheSourcesOtherTim
         << offset.count();
 }
 
-class ScanLostAnswerKnownIssueTest : public ScanHairpinLossTest {};
-
-TEST_F(ScanLostAnswerKnownIssueTest, LostAnswersCountForTheFailureRatioAfterTheLoss) {
+TEST_F(ScanLostAnswerTest, LostAnswersCountForTheFailureRatioAfterTheLoss) {
   const bool has_block = is_blocked_after_lost_answers(2s, /*does_loss_continue=*/false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_block), "has_block");
+  EXPECT_FALSE(has_block);
 }
 
 }  // namespace
