@@ -12,7 +12,8 @@ Two cases stay **open**, because their files are byte for byte those of a longer
 the original after a run from a copy whose events are all lost. A later save on another host is such a copy, because it cannot reach the
 first directory. Refusing it would lose the state if the first host has failed, so it only warns.
 
-**Test.** `port_lookup_test.test_run_after_a_backup_of_the_cluster_directory_is_unknown`, and
+**Test.** `port_lookup_test.test_run_after_a_backup_of_the_cluster_directory_is_unknown`,
+`SavedStateKnownIssueTest.SaveOnAnotherHostMakesTheFirstSetACopy`, and
 `PortLookupKnownIssueTest.RunThatADiskSnapshotUndidIsUnknown`.
 
 **Cost.** Look-ups that include the stop exit with 3 after the restore of a copy or of a released set.

@@ -58,6 +58,7 @@ std::vector<HolderInterval> HolderTimeline::list_intervals() const {
 void HolderTimeline::append_time_errors(PortHistory& history) const {
   for (const auto& [id, cluster] : histories_) {
     if (!cluster) continue;
+    if (cluster->planned_stop) history.planned_stops.push_back(*cluster->planned_stop);
     for (const auto& [generation, leases] : cluster->generations) {
       std::ranges::copy(leases.get_clock_offsets(), std::back_inserter(history.clock_offsets));
       std::ranges::copy(leases.get_delays(), std::back_inserter(history.delays));

@@ -75,6 +75,17 @@ void erase_outside(const TimeInterval& range, PortHistory& history) {
 
 }  // namespace
 
+void PortHistory::extend_delays_over_stops() {
+  for (auto* intervals : {&delays, &hairpin_delays, &second_pass_delays}) {
+    for (TimeInterval& delay : *intervals) {
+      for (const TimeInterval& stop : planned_stops) {
+        if (delay.start <= stop.start && delay.end + 2 * kDelayReportInterval > stop.start)
+          delay.end = std::max(delay.end, stop.end);
+      }
+    }
+  }
+}
+
 std::vector<LeaseEnd> PortHistory::list_recent_lease_ends(Time time) const {
   std::vector<LeaseEnd> recent_ends;
   const auto append_ends = [&](Time stamp_time) {

@@ -67,8 +67,13 @@ struct PortHistory {
   std::vector<TimeInterval> second_pass_delays;
   // The records that edges got in one of these may have been stamped in another order.
   std::vector<TimeInterval> edge_waits;
+  // From a save until the start of the cluster that has restored its original set.
+  std::vector<TimeInterval> planned_stops;
   // Only of live clusters, whose packets leave after their stamps.
   std::vector<LeaseEnd> lease_ends;
+
+  // Extends each delay that may have lasted until a save, since a paused partition reports none.
+  void extend_delays_over_stops();
 
   // Returns the ends of the leases whose packets may have left at `time` without a reported delay.
   std::vector<LeaseEnd> list_recent_lease_ends(Time time) const;

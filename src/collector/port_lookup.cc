@@ -156,6 +156,7 @@ PortHistory answer_query(const std::vector<std::filesystem::path>& directories,
     PortHistory history = make_port_history(clusters, port);
     history.hairpin_delays = hairpin_delays;
     history.second_pass_delays = second_pass_delays;
+    history.extend_delays_over_stops();
     handovers.mark_handovers(history);
     std::ranges::move(history.list_recent_lease_ends(range.start), std::back_inserter(recent_ends));
     query.time ? history.restrict_to_time(*query.time) : history.restrict_to_range(query.range);

@@ -520,6 +520,29 @@ TEST_F(PortLookupTest, PacketsOfADelayLeaveUpTo50MillisecondsAfterItsEnd) {
   EXPECT_FALSE(is_unknown(30'051ms));
 }
 
+// A paused partition still delivers outcomes, but has no batch for an event.
+TEST_F(PortLookupTest, DelayAtASaveLastsThroughThePlannedStop) {
+  for (const bool is_open : {true, false}) {
+    const int base = is_open ? 0 : 100;
+    const int until_second = base + (is_open ? 20 : 18);
+    fs::remove_all(get_path("events"));
+    layout.restored_cluster_id = 0;
+    layout.restore_point = {};
+    collect_lines("events", {make_cluster_start(base + 1), make_position(base + 20, 3)},
+                  format_block(base + 5, 0, "allocate", "alice") +
+                      format_block(base + 15, 1, "release", "alice") +
+                      format_line(until_second, "packets_delayed", 2,
+                                  {{"since", format_second(base + 10)},
+                                   {"until", format_second(until_second)}}));
+    restore_cluster({0, 3, Time((base + 20) * 1s)}, /*is_outdated=*/false, base + 40);
+    collect_lines(
+        "events",
+        {{.next_sequence = 3, .time = Time((base + 40) * 1s)}, make_position(base + 50, 4)}, "");
+    EXPECT_EQ(find_holder(base + 30), is_open ? "unknown" : "nobody");
+    EXPECT_EQ(find_holder(base + 41), "nobody");
+  }
+}
+
 TEST_F(PortLookupTest, DelayOfAnotherPartitionCountsOnlyWithASecondPass) {
   layout.partition_count = 2;
   const EventRange range{make_cluster_start(1), make_position(50, 9)};
