@@ -11,5 +11,8 @@
     and a record directory has no ticks.
 - **Open:** Another attempt must withhold watermarks while any gateway is stopped, and write each one to the event log for the verifier.
   That changes the protocol and the record format.
+- **Models:** The detector alone cannot pass them with a live clock. `LongStoreStall` and `LoneBurst` both give it one burst of SYNs and then
+  only ticks for over 70 s, and only the latter is a scan. Four of the six passed without a further packet at 2b51db1, which blocked in a stall.
+  The five without a stall must still do so in capture time. All other models must have their block and their event before the further packet.
 - **Test:** `IdleScanKnownIssueTest` shows this bug. `IdleScanTest.RestartingGatewayMayLoseTheAnswersOfLaterAttempts` covers the
   first regression. The simulator's oracle, like `verify`, gets no ticks, which covers the second.

@@ -41,16 +41,16 @@ class ModelRun {
     }
   }
 
-  ModelResult run_model() {
+  ModelResults run_model() {
     for (; now_ < model_.duration; now_ += kStepDuration) {
       const Interval& stall = model_.cluster_stall;
-      chain_.set_queueing_delay(stall.contains(now_) ? now_ - stall.start : 0s);
+      set_queueing_delay(stall.contains(now_) ? now_ - stall.start : 0s);
       if (model_.store_stall.contains(now_)) {
         chain_.advance_time(kStepDuration);
         continue;
       }
       if (model_.store_stall.contains(now_ - kStepDuration)) {
-        chain_.set_queueing_delay(now_ - model_.store_stall.start);
+        set_queueing_delay(now_ - model_.store_stall.start);
       }
       while (!replies_.empty() && replies_.begin()->first <= now_) {
         chain_.send(replies_.extract(replies_.begin()).mapped());
@@ -60,17 +60,13 @@ class ModelRun {
       }
       chain_.advance_time(kStepDuration);
     }
-    std::map<std::string, SourceCounters> sources = chain_.get_sources();
-    const auto missed_count = std::ranges::count_if(
-        scanners_, [&](const std::string& scanner) { return !sources[scanner].blocked; });
+    const ModelResult at_end = count_blocks();
     // A partition without packets may be stalled, so it reports nobody until its next packet.
     for (const auto& [source, attempt] : last_attempts_) {
       chain_.send(make_segment(attempt.source, offset_endpoint(attempt.target, 0, 1), kTcpAck));
     }
     chain_.advance_time(1s);
-    ModelResult result = count_blocks();
-    result.missed_scanner_count = static_cast<int>(missed_count);
-    return result;
+    return {at_end, count_blocks()};
   }
 
  private:
@@ -79,6 +75,10 @@ class ModelRun {
     Endpoint source;
     Endpoint target;
   };
+
+  void set_queueing_delay(Duration delay) {
+    if (model_.has_live_clock) chain_.set_queueing_delay(delay);
+  }
 
   double draw_fraction() { return static_cast<double>(random_()) / 0x1p32; }
 
@@ -160,9 +160,9 @@ class ModelRun {
   }
 
   ModelResult count_blocks() {
-    std::set<std::string> reported_sources;
     for (const Json& event : chain_.take_scan_events())
-      reported_sources.insert(event.at("src_ip").get<std::string>());
+      reported_sources_.insert(event.at("src_ip").get<std::string>());
+    std::set<std::string> reported_sources = reported_sources_;
     ModelResult result{.scanner_count = static_cast<int>(scanners_.size())};
     std::map<std::string, SourceCounters> sources = chain_.get_sources();
     for (const std::string& scanner : scanners_) {
@@ -170,7 +170,7 @@ class ModelRun {
         ++result.blocked_scanner_count;
       refused_sources_.erase(scanner);
     }
-    reported_sources.merge(refused_sources_);
+    reported_sources.insert(refused_sources_.begin(), refused_sources_.end());
     result.blocked_innocent_count = static_cast<int>(reported_sources.size());
     return result;
   }
@@ -186,12 +186,13 @@ class ModelRun {
   std::multimap<Duration, PacketBytes> replies_;
   std::optional<IpAddress> first_public_address_;
   std::set<std::string> scanners_;
+  std::set<std::string> reported_sources_;
   std::set<std::string> refused_sources_;
 };
 
 }  // namespace
 
-ModelResult run_traffic_model(const TrafficModel& model, std::uint32_t seed) {
+ModelResults run_traffic_model(const TrafficModel& model, std::uint32_t seed) {
   return ModelRun(model, seed).run_model();
 }
 

@@ -58,16 +58,20 @@ struct TrafficModel {
   Interval store_stall;    // Packets wait at the edge, and are stamped at its end.
   Duration duration = 70s;
   std::string public_prefix = "198.18.0.0/20";
+  bool has_live_clock = true;  // Otherwise no stamp reports a delay.
 };
 
 struct ModelResult {
   int scanner_count = 0;
   int blocked_scanner_count = 0;   // With a `scan` event, and still blocked at the end.
   int blocked_innocent_count = 0;  // With a `scan` event, or with an attempt that a block dropped.
-  // Not blocked by the model's own traffic. The counts above follow one more packet per source.
-  int missed_scanner_count = 0;
 };
 
-ModelResult run_traffic_model(const TrafficModel& model, std::uint32_t seed);
+struct ModelResults {
+  ModelResult at_end;              // Of the model's own traffic.
+  ModelResult after_next_packets;  // One per source, which is no attempt.
+};
+
+ModelResults run_traffic_model(const TrafficModel& model, std::uint32_t seed);
 
 }  // namespace chainkeeper::scan_detector

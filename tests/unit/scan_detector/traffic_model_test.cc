@@ -325,6 +325,16 @@ bool has_idle_scanner_partition(const TrafficModel& model) {
       .contains(model.name);
 }
 
+// Capture time has no stalls, so these models need no further packet there.
+std::vector<TrafficModel> list_capture_time_models() {
+  std::vector<TrafficModel> models = list_scanner_models();
+  std::erase_if(models, [](const TrafficModel& model) {
+    return !has_idle_scanner_partition(model) || model.store_stall.end != 0s;
+  });
+  for (TrafficModel& model : models) model.has_live_clock = false;
+  return models;
+}
+
 class ScanTrafficModelTest : public testing::TestWithParam<TrafficModel> {};
 
 // CHAINKEEPER_SEED_COUNT selects a longer run.
@@ -333,11 +343,11 @@ TEST_P(ScanTrafficModelTest, BlocksEveryScannerAndNobodyElse) {
   const std::uint32_t seed_count = seed_count_text == nullptr ? 1 : std::stoul(seed_count_text);
   ModelResult total;
   for (std::uint32_t seed = 1; seed <= seed_count; ++seed) {
-    const ModelResult result = run_traffic_model(GetParam(), seed);
+    const auto [at_end, result] = run_traffic_model(GetParam(), seed);
     EXPECT_EQ(result.blocked_innocent_count, 0) << "seed " << seed;
     EXPECT_EQ(result.blocked_scanner_count, result.scanner_count) << "seed " << seed;
-    if (!has_idle_scanner_partition(GetParam())) {
-      EXPECT_EQ(result.missed_scanner_count, 0) << "seed " << seed;
+    if (!GetParam().has_live_clock || !has_idle_scanner_partition(GetParam())) {
+      EXPECT_EQ(at_end.blocked_scanner_count, at_end.scanner_count) << "seed " << seed;
     }
     total.blocked_innocent_count += result.blocked_innocent_count;
     total.blocked_scanner_count += result.blocked_scanner_count;
@@ -350,11 +360,14 @@ TEST_P(ScanTrafficModelTest, BlocksEveryScannerAndNobodyElse) {
 INSTANTIATE_TEST_SUITE_P(Innocent, ScanTrafficModelTest, testing::ValuesIn(list_innocent_models()));
 INSTANTIATE_TEST_SUITE_P(Fault, ScanTrafficModelTest, testing::ValuesIn(list_fault_models()));
 INSTANTIATE_TEST_SUITE_P(Scanner, ScanTrafficModelTest, testing::ValuesIn(list_scanner_models()));
+INSTANTIATE_TEST_SUITE_P(CaptureTime, ScanTrafficModelTest,
+                         testing::ValuesIn(list_capture_time_models()));
 
 TEST(IdleScanKnownIssueTest, ScannerIsBlockedWithoutALaterPacket) {
   for (const TrafficModel& model : list_scanner_models()) {
     if (!has_idle_scanner_partition(model)) continue;
-    const int missed_count = run_traffic_model(model, /*seed=*/1).missed_scanner_count;
+    const ModelResult result = run_traffic_model(model, /*seed=*/1).at_end;
+    const int missed_count = result.scanner_count - result.blocked_scanner_count;
     EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missed_count, 0), "missed_count");
   }
 }
