@@ -18,5 +18,8 @@
 - **Third fix:** An independent model-run test found a missed scan that straddled the start of an outage: its early targets had expired,
   and only late failures were in the slices. Now every failure is, timeouts too, and a late answer withdraws its target there. The partition
   excuses the timeouts that a fault has caused, as it does for a short backlog. That costs a second row per remote target, for up to an hour.
+- **Fourth fix:** One source's answers that were forgotten after an hour ended the detection of all others in that backlog. The counts of
+  250,000 sources now stay for another day, in one more appended table. A longer retention in the first table would add earlier hours' answers to
+  a recent one, and so hide scans in short backlogs (`AnswersOfEarlierHoursExcuseNoScanInABacklog`). This was tested on a shard, not on real processes.
 - **Remaining:** A backlog has no bound, and memory has. Once the answers of its time are forgotten, a scanner and a busy server have the
   same state, and the innocent source wins. `ScanBacklogKnownIssueTest` shows it.

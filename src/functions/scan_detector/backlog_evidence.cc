@@ -10,6 +10,8 @@ namespace {
 constexpr int kBacklogSliceCount = 32;  // Per window.
 constexpr std::uint32_t kMaxForgottenSourceCount = 1'000'000;
 constexpr std::chrono::hours kRetention{1};
+constexpr std::uint32_t kMaxOldSourceCount = 250'000;
+constexpr std::chrono::days kOldAnswerRetention{1};
 
 }  // namespace
 
@@ -17,12 +19,16 @@ BacklogEvidence::BacklogEvidence(TableSetup& setup)
     : targets_(setup, "late_targets"),
       slices_(setup, "late_target_counts"),
       answers_(setup, "forgotten_answers", {.max_row_count = kMaxForgottenSourceCount}),
-      unknown_answer_time_(setup, "unknown_answer_time") {
+      unknown_answer_time_(setup, "unknown_answer_time"),
+      old_answers_(setup, "old_answers", {.max_row_count = kMaxOldSourceCount}) {
   targets_.set_group_function([](const TargetKey& key) { return key.source; });
   targets_.set_expiry_handler([this](const auto& target, Context&) {
     remove_target({target.get_key().source, *target});
   });
-  answers_.set_expiry_handler(
+  answers_.set_expiry_handler([this](const auto& answers, Context& context) {
+    record_old_answers(answers.get_key(), *answers, context.get_time());
+  });
+  old_answers_.set_expiry_handler(
       [this](const auto& answers, Context&) { record_unknown_answers(answers->last_time); });
 }
 
@@ -79,7 +85,9 @@ std::optional<std::uint64_t> BacklogEvidence::count_forgotten_answers(HostId sou
   const Time* unknown_time = unknown_answer_time_.peek({});
   if (unknown_time != nullptr && *unknown_time >= start) return std::nullopt;
   const Answers* answers = answers_.peek(source);
-  return answers == nullptr ? 0 : answers->count;
+  const Answers* old_answers = old_answers_.peek(source);
+  return (answers == nullptr ? 0 : answers->count) +
+         (old_answers == nullptr || old_answers->last_time < start ? 0 : old_answers->count);
 }
 
 std::uint16_t BacklogEvidence::count_targets(const SliceKey& key, Duration slice) const {
@@ -98,6 +106,13 @@ std::uint16_t BacklogEvidence::count_targets(const SliceKey& key, Duration slice
 
 void BacklogEvidence::remove_target(const SliceKey& key) {
   if (const auto count = slices_.find(key); count && --*count == 0) count.erase();
+}
+
+void BacklogEvidence::record_old_answers(HostId source, const Answers& answers, Time now) {
+  const auto row = old_answers_.find_or_insert(source);
+  if (!row) return record_unknown_answers(answers.last_time);
+  *row = {row->count + answers.count, answers.last_time};
+  row.set_deadline(now + kOldAnswerRetention);
 }
 
 void BacklogEvidence::record_unknown_answers(Time last_time) {

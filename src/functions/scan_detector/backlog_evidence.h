@@ -52,12 +52,14 @@ class BacklogEvidence {
 
   std::uint16_t count_targets(const SliceKey& key, Duration slice) const;
   void remove_target(const SliceKey& key);
+  void record_old_answers(HostId source, const Answers& answers, Time now);
   void record_unknown_answers(Time last_time);
 
   Table<TargetKey, Time> targets_;         // The start of the slice in which the target counts.
   Table<SliceKey, std::uint32_t> slices_;  // The number of those targets.
   Table<HostId, Answers> answers_;
-  Table<bool, Time> unknown_answer_time_;  // One row: the latest answer that `answers_` lacks.
+  Table<bool, Time> unknown_answer_time_;  // One row: the latest answer that no table has.
+  Table<HostId, Answers> old_answers_;     // The expired rows of `answers_`.
 };
 
 }  // namespace chainkeeper::scan_detector

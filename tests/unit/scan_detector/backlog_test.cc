@@ -141,12 +141,31 @@ TEST_F(ScanBacklogTest, TargetsThatABacklogRepeatsCountOnce) {
   for (int index = 0; index < 99; ++index) ASSERT_FALSE(record_failure(30s, 100s));
 }
 
-using ScanBacklogKnownIssueTest = ScanBacklogTest;
-
-TEST_F(ScanBacklogKnownIssueTest, ScanThatWaitsForOverAnHourIsDetected) {
+TEST_F(ScanBacklogTest, ScanThatWaitsForOverAnHourIsDetected) {
   record_answer(0s);
   for (int index = 0; index < 99; ++index) ASSERT_FALSE(record_failure(0s, 2h));
   const bool is_detected = record_failure(0s, 2h);
+  EXPECT_TRUE(is_detected);
+}
+
+TEST_F(ScanBacklogTest, AnswersOfEarlierHoursExcuseNoScanInABacklog) {
+  for (int index = 0; index < 1000; ++index) record_answer(0s);
+  record_answer(3h);
+  for (int index = 0; index < 99; ++index) ASSERT_FALSE(record_failure(3h, 3h + 600s));
+  EXPECT_TRUE(record_failure(3h, 3h + 600s));
+}
+
+TEST_F(ScanBacklogTest, FailuresThatOutlastTheirAnswersByDaysAreNoScan) {
+  for (int index = 0; index < 1000; ++index) record_answer(0s);
+  for (int index = 0; index < 200; ++index) ASSERT_FALSE(record_failure(0s, 48h));
+}
+
+using ScanBacklogKnownIssueTest = ScanBacklogTest;
+
+TEST_F(ScanBacklogKnownIssueTest, ScanThatWaitsForOverADayIsDetected) {
+  record_answer(0s);
+  for (int index = 0; index < 99; ++index) ASSERT_FALSE(record_failure(0s, 48h));
+  const bool is_detected = record_failure(0s, 48h);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_detected), "is_detected");
 }
 
