@@ -21,13 +21,16 @@ its state and its mapping too. A waiting packet of either direction takes the po
 9108ac4 reports that wait in stamps, which left 16. An inbound packet from a new peer found no expired flow, and an outbound ICMP error
 could restore none. Both now use the expired mapping, and change no state.
 
-**Open:** A DNS query after an answered one still gets a new port, which its reply reaches. Remembering every answered lookup would
-displace the unfinished flows. Each table has at most 500,000 rows per partition, up from 65,536. Without a bound, 4 million flows that expire in one batch
-after a stop would exceed the size of its result. `NatWaitingPacketKnownIssueTest` shows it. The subscriber's own new flows can take the
-free port first. Holding it would break the promised timeouts and leases.
+**Fourth fix:** A DNS query after an answered one got a new port, and a full table of 500,000 rows refused every further flow for 30 s. A DNS flow
+now leaves its mapping too, and the tables may be as large as the flow table. Beyond 500,000 rows they take 250,000 flows per 500 ms. Without that
+bound, the flows that expire in one batch could exceed the size of its result and halt the partition.
+
+**Open:** Faster expiries are not remembered. The subscriber's own new flows can take the free port first. Holding it would break the promised
+timeouts and leases.
 
 **Test:** `NatWaitingPacketTest` and `NatExpiredFlowTest`.
 
 **Cost:** Up to two rows for 30 s per unanswered DNS flow or incomplete datagram, and one more look-up per first fragment.
 Each other expiry writes six rows, three of them shared by the subscriber's flows. A reported delay is an upper bound, so a packet that
 arrived just after the timeout can restore its flow too.
+A DNS flow's expiry writes three rows, two of them shared. That was not measured.

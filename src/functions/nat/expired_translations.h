@@ -22,8 +22,12 @@ struct ExpiredTranslation {
 template <typename Key, typename Entry = ExpiredTranslation>
 class ExpiredTranslations {
  public:
-  ExpiredTranslations(TableSetup& setup, const std::string& name)
-      : entries_(setup, name, {.max_row_count = kMaxRowCount}),
+  // It bounds the delta of a batch in which all rows expire.
+  static constexpr std::uint32_t kDefaultMaxRowCount = 500'000;
+
+  ExpiredTranslations(TableSetup& setup, const std::string& name,
+                      std::uint32_t max_row_count = kDefaultMaxRowCount)
+      : entries_(setup, name, {.max_row_count = max_row_count}),
         holders_(setup, name + "_holders") {}
 
   // Does nothing if the table is full.
@@ -46,6 +50,8 @@ class ExpiredTranslations {
     return holder_time != nullptr && *holder_time <= entry->expiry_time ? entry : nullptr;
   }
 
+  std::size_t get_row_count() const { return entries_.get_row_count(); }
+
   void erase_entry(const Key& key) {
     if (const auto row = entries_.find(key)) row.erase();
   }
@@ -55,8 +61,6 @@ class ExpiredTranslations {
   }
 
  private:
-  // Also bounds the delta of a batch in which all flows expire.
-  static constexpr std::uint32_t kMaxRowCount = 500'000;
   // The longest cut that loses no packet.
   static constexpr Duration kRetention = std::chrono::seconds(30);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <chrono>
 #include <limits>
 #include <string>
 
@@ -16,6 +17,10 @@ namespace {
 constexpr std::uint16_t kDnsPort = 53;
 constexpr std::uint8_t kIcmpEchoRequest = 8;
 constexpr std::uint16_t kMaxMappingFlowCount = std::numeric_limits<std::uint16_t>::max();
+
+// With a live clock, a batch runs the timers of at most this long, or only a few of them.
+constexpr Duration kExpiryInterval = std::chrono::milliseconds(500);
+constexpr std::uint32_t kMaxExpiryCountPerInterval = 250'000;
 
 // Flows are grouped by ranges of this many public ports, so that a port block's flows can be found.
 constexpr std::uint32_t kGroupPortCount = 64;
@@ -86,13 +91,20 @@ void FlowTable::declare_expired_queries(TableSetup& setup) {
   expired_queries_.emplace(setup, "expired_queries");
 }
 
+// Only a live clock fills these tables.
+std::uint32_t FlowTable::get_max_expired_count() const {
+  return std::max(config_.max_flows_per_partition,
+                  ExpiredTranslations<PublicFlowKey>::kDefaultMaxRowCount);
+}
+
 void FlowTable::declare_expired_flows(TableSetup& setup) {
-  expired_flows_.emplace(setup, "expired_flows");
-  expired_mappings_.emplace(setup, "expired_mappings");
+  expired_flows_.emplace(setup, "expired_flows", get_max_expired_count());
+  expired_mappings_.emplace(setup, "expired_mappings", get_max_expired_count());
 }
 
 void FlowTable::declare_expired_filters(TableSetup& setup) {
-  expired_filters_.emplace(setup, "expired_filters");
+  expired_filters_.emplace(setup, "expired_filters", get_max_expired_count());
+  expiry_counts_.emplace(setup, "expiry_counts");
 }
 
 void FlowTable::set_describers() {
@@ -133,8 +145,8 @@ Translation FlowTable::translate_outbound(const Packet& packet, Context& context
   const Mapping* existing_mapping = mappings_.peek(get_local_end(packet));
   if (existing_mapping == nullptr) {
     if (const auto* entry = expired_mappings_->find_entry(get_local_end(packet), context)) {
-      const Mapping expired{entry->translated_address,
-                            static_cast<std::uint16_t>(entry->port_or_ip_id)};
+      Mapping expired = entry->mapping;
+      expired.is_dns_only &= packet.flow.remote_port == kDnsPort;
       if (packet.is_icmp_error) return {expired.public_address, expired.public_port};
       if ((packet.protocol == kTcp || can_start_flow(packet)) &&
           restore_flow(make_outbound_key(packet, expired), get_local_end(packet),
@@ -237,24 +249,38 @@ FlowTable::ReverseMapping& FlowTable::insert_mapping(const TransportAddress& ins
                                     inside.protocol}) = {inside.address, inside.port};
 }
 
+// Bounds the delta of one batch, since the tables may be as large as flows_.
+bool FlowTable::admit_expired_flow(Time now) {
+  const auto count = expiry_counts_->find_or_insert(now.time_since_epoch() / kExpiryInterval);
+  if (*count == 0) count.set_deadline(now + kExpiryInterval);
+  return ++*count <= kMaxExpiryCountPerInterval ||
+         std::max(expired_flows_->get_row_count(), expired_mappings_->get_row_count()) <
+             ExpiredTranslations<PublicFlowKey>::kDefaultMaxRowCount;
+}
+
 void FlowTable::record_expired_flow(const FlowRow& flow, const Context& context) {
   const Time now = context.get_time();
   const PublicFlowKey key = flow.get_key();
   const TransportAddress inside{flow->inside_address, flow->inside_port, key.public_end.protocol};
-  if (flow->state.awaits_dns_reply()) {
+  if (flow->state.awaits_dns_reply())
     expired_queries_->add_entry(key, {inside.address, inside.address, inside.port, now});
-  } else if (context.has_live_clock() &&
-             flow->state.get_reclaim_idle_time(inside.protocol) != Duration::zero()) {
+  const bool is_dns_only = flow->state.is_dns_only();
+  const bool is_closed =
+      !is_dns_only && flow->state.get_reclaim_idle_time(inside.protocol) == Duration::zero();
+  if (!context.has_live_clock() || is_closed || !admit_expired_flow(now)) return;
+  if (!is_dns_only) {
     expired_flows_->add_entry(key, {.subscriber_address = inside.address,
                                     .subscriber_port = inside.port,
                                     .state = flow->state,
                                     .expiry_time = now});
     expired_filters_->add_entry(make_filter_key(key),
                                 {inside.address, inside.address, inside.port, now});
-    if (flow->state.is_superseded()) return;
-    expired_mappings_->add_entry(
-        inside, {inside.address, key.public_end.address, key.public_end.port, now});
   }
+  if (flow->state.is_superseded()) return;
+  expired_mappings_->add_entry(
+      inside, {.subscriber_address = inside.address,
+               .mapping = {key.public_end.address, key.public_end.port, is_dns_only},
+               .expiry_time = now});
 }
 
 // Returns the state before the outbound `packet`, which has no flow in `mapping`.
@@ -291,7 +317,7 @@ bool FlowTable::restore_flow(const PublicFlowKey& key, const TransportAddress& i
     }
   } else {
     if (!subscribers_.restore_port(inside.address, public_end, context)) return false;
-    insert_mapping(inside, {public_end.address, public_end.port});
+    insert_mapping(inside, {public_end.address, public_end.port, state.is_dns_only()});
   }
   insert_flow(key, *reverse_mappings_.find(public_end), packet, state);
   return true;

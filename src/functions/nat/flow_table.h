@@ -89,6 +89,14 @@ class FlowTable {
     Time expiry_time;
   };
 
+  struct ExpiredMapping {
+    std::uint32_t subscriber_address = 0;
+    Mapping mapping;
+    std::uint32_t reserved = 0;
+    Time expiry_time;
+  };
+
+  std::uint32_t get_max_expired_count() const;
   static PublicFlowKey make_inbound_key(const Packet& packet);
   static PublicFlowKey make_outbound_key(const Packet& packet, const Mapping& mapping);
   PublicFlowKey make_filter_key(const PublicFlowKey& key) const;
@@ -101,6 +109,7 @@ class FlowTable {
   ReverseMapping& insert_mapping(const TransportAddress& inside, const Mapping& mapping);
   void insert_flow(const PublicFlowKey& key, ReverseMapping& reverse_mapping, const Packet& packet,
                    FlowState state);
+  bool admit_expired_flow(Time now);
   void record_expired_flow(const FlowRow& flow, const Context& context);
   FlowState find_initial_state(const Packet& packet, const Mapping& mapping,
                                const Context& context) const;
@@ -126,11 +135,14 @@ class FlowTable {
   std::optional<Table<MovedMappingKey, bool>> moved_mappings_;
   // The DNS flows that have expired with an unanswered query.
   std::optional<ExpiredTranslations<PublicFlowKey>> expired_queries_;
-  // With a live clock, the other flows that have expired unfinished, and their mappings.
+  // With a live clock, the other flows that have expired unfinished, and the mappings of both kinds
+  // and of answered queries.
   std::optional<ExpiredTranslations<PublicFlowKey, ExpiredFlow>> expired_flows_;
-  std::optional<ExpiredTranslations<TransportAddress>> expired_mappings_;
+  std::optional<ExpiredTranslations<TransportAddress, ExpiredMapping>> expired_mappings_;
   // The inside ends of those flows, by make_filter_key, for inbound packets without a flow.
   std::optional<ExpiredTranslations<PublicFlowKey>> expired_filters_;
+  // The number of recorded flows, by kExpiryInterval of their expiry.
+  std::optional<Table<std::int64_t, std::uint32_t>> expiry_counts_;
 };
 
 }  // namespace chainkeeper::nat

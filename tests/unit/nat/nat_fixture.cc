@@ -133,6 +133,7 @@ void NatTest::expect_empty_tables() {
                                        "ip_id_counters",
                                        "expired_filters",
                                        "expired_filters_holders",
+                                       "expiry_counts",
                                        "expired_flows",
                                        "expired_flows_holders",
                                        "expired_mappings",

@@ -1,6 +1,4 @@
 // Packets that reached a gateway in time, and waited there during a cut.
-#include <gtest/gtest-spi.h>
-
 #include "nat_fixture.h"
 
 namespace chainkeeper::nat_test {
@@ -229,19 +227,33 @@ TEST_F(NatExpiredFlowTest, OutboundIcmpErrorIsTranslatedAndRestoresNothing) {
   EXPECT_EQ(count_rows("flows") + count_rows("mappings"), 0);
 }
 
-using NatWaitingPacketKnownIssueTest = NatExpiredFlowTest;
-
-TEST_F(NatWaitingPacketKnownIssueTest, SecondDnsQueryKeepsThePortOfAnAnsweredOne) {
+TEST_F(NatExpiredFlowTest, SecondDnsQueryKeepsThePortOfAnAnsweredOne) {
   const Endpoint resolver = replace_port(kServer, 53);
   const Endpoint public_end = open_flow(kUdp, kClient, resolver);
   ASSERT_EQ(send_inbound(kUdp, public_end, resolver), kForwarded);
   wait_in_gateway(25s);
   const std::uint16_t second_port = open_flow(kUdp, kClient, resolver).port;
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(second_port, public_end.port), "second_port");
+  EXPECT_EQ(second_port, public_end.port);
 }
 
-TEST_F(NatWaitingPacketKnownIssueTest, PacketFindsItsFlowAfterHalfAMillionOthersExpired) {
+TEST_F(NatExpiredFlowTest, RestoredDnsMappingHasTheTimeoutOfItsNextPacket) {
+  for (const auto& [remote, timeout] : {std::pair{resolver, 15s}, {kServer, 300s}}) {
+    restart_chain("");
+    const Endpoint public_end = open_flow(kUdp, kClient, resolver);
+    wait_beyond_timeout(15s);
+    ASSERT_EQ(open_flow(kUdp, kClient, remote).port, public_end.port);
+    end_wait();
+    advance_time(timeout - 1s);
+    EXPECT_EQ(count_rows("flows"), 1);
+    advance_time(2s);
+    EXPECT_EQ(count_rows("flows"), 0);
+    advance_time(1h);
+    expect_empty_tables();
+  }
+}
+
+TEST_F(NatExpiredFlowTest, PacketFindsItsFlowAfterHalfAMillionOthersExpired) {
   restart_chain("filtering = 'address_dependent'");
   for (std::uint32_t index = 100; index < 200; ++index) {
     std::vector<HarnessInput> packets;
@@ -257,7 +269,22 @@ TEST_F(NatWaitingPacketKnownIssueTest, PacketFindsItsFlowAfterHalfAMillionOthers
   wait_in_gateway(10s);
   const std::string verdict = send_inbound(kUdp, public_end);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict, kForwarded), "no_mapping");
+  EXPECT_EQ(verdict, kForwarded);
+}
+
+// Their rows must fit the result of one batch.
+TEST_F(NatExpiredFlowTest, AtMostHalfAMillionSimultaneousExpiriesAreRecorded) {
+  for (std::uint32_t index = 100; index < 201; ++index) {
+    std::vector<HarnessInput> packets;
+    for (std::uint32_t offset = 0; offset < 5000; ++offset) {
+      const Endpoint remote{IpAddress::from_ipv4(kServer.address.to_ipv4() + offset), kServer.port};
+      packets.push_back({Direction::kOutbound, build_packet({make_subscriber(index), remote})});
+    }
+    harness_->send_batch(packets);
+  }
+  ASSERT_EQ(count_rows("flows"), 505'000);
+  advance_time(301s);
+  EXPECT_EQ(count_rows("expired_flows"), 500'000);
 }
 
 }  // namespace
