@@ -14,12 +14,14 @@ operations. A build that fails this comparison has changed nothing, and the lead
 before the loss are refused.
 
 **What failed.** Starting the new build with one batch in flight left 5 of 120 outages halted; that limit is removed. The first version of the
-comparison never resent a lost request behind a withheld one, which a random simulator seed showed.
+comparison never resent a lost request behind a withheld one, which a random simulator seed showed. Nor did it report a shard leader that it
+could not reach (`ShardLeaderThatIsCutFromTheNewBuildHandsOver`).
 
 **Not fixed.** If the old build never returns, [no result is exact](../rolling-upgrades.md): `UpgradeKnownIssueTest.ContinuesAfterTheLossOfABuildWithOtherOperations`.
 
 **Test.** `UpgradeTest.HaltEndsAlthoughEachBuildHasReachedAnotherShard`, `ComparisonResendsALostRequestThatFollowsAWithheldOne` and
 `BuildOutageTest`. Of its first 60 seeds 10 failed before; 400 of 400 pass now. `HaltEndsAlthoughTheOldInstanceWasUnassigned` failed with
-4 of 30 seeds, and now with none.
+4 of 30 seeds, and now with none. On real processes with three shards, 16 pauses under traffic caused 17 halts. Each ended by itself, all 614,272
+packets arrived, and the sums in the partitions and shards were exact.
 
 **Cost.** The loss of a build takes two more commits and up to 20 ms, and waits for every shard of the chain. Protocol version 6.

@@ -42,6 +42,7 @@ FunctionPipeline::FunctionPipeline(InstanceContext& context, const LeaderHeader&
       shard_results_(function_.shard_count) {
   if (!start.is_comparing) return;
   comparator_.emplace(function_.shard_count);
+  progress_time_ = context_.now;
   resend_requests();
 }
 
@@ -112,20 +113,15 @@ void FunctionPipeline::send_queries() {
   for (const Phase phase : {Phase::kProcess, Phase::kComplete}) {
     for (std::uint16_t shard = 0; shard < function_.shard_count; ++shard) {
       if (comparator_->get_executed_batch(phase, shard)) continue;
-      context_.locator->refresh(GroupId::for_shard(function_.id, shard), context_.now);
+      record_wait(shard);
       send_to_shard(phase, shard, /*batch=*/0, {});
     }
   }
 }
 
 OperationComparison FunctionPipeline::get_comparison() const {
-  const bool awaits_reply = std::ranges::any_of(open_batches_, [&](OpenBatch* batch) {
-    return std::ranges::any_of(get_part(*batch).requests,
-                               [&](const FunctionBatch::Request& request) {
-                                 return !request.reply && !is_withheld(*batch, request);
-                               });
-  });
-  return comparator_->get_comparison(get_processed_batch(), completed_, awaits_reply);
+  return comparator_->get_comparison(get_processed_batch(), completed_,
+                                     find_waiting_batch() != nullptr);
 }
 
 void FunctionPipeline::end_comparison() {
@@ -142,9 +138,7 @@ void FunctionPipeline::send_probes() {
   std::set<std::uint16_t> probed_shards;
   for (OpenBatch* batch : open_batches_) {
     for (FunctionBatch::Request& request : get_part(*batch).requests) {
-      if (request.reply || is_withheld(*batch, request) ||
-          !probed_shards.insert(request.shard).second)
-        continue;
+      if (!awaits_reply(*batch, request) || !probed_shards.insert(request.shard).second) continue;
       send_request(*batch, request, /*is_oldest=*/true, /*is_probe=*/true);
     }
   }
@@ -175,17 +169,31 @@ MonotonicTime FunctionPipeline::poll() {
   const Duration locate_delay =
       std::clamp(context_.locator->get_min_interval(), kMinLocateDelay, kMaxLocateDelay);
   if (context_.now < progress_time_ + locate_delay) return progress_time_ + locate_delay;
-  for (const FunctionBatch::Request& request : get_part(*open_batches_.front()).requests) {
-    if (request.reply) continue;
-    const GroupId shard = GroupId::for_shard(function_.id, request.shard);
-    context_.locator->refresh(shard, context_.now);
-    context_.locator->record_wait(shard, Channel::kStream, progress_time_, context_.now);
+  OpenBatch* batch = find_waiting_batch();
+  if (batch == nullptr) return MonotonicTime::max();
+  for (const FunctionBatch::Request& request : get_part(*batch).requests) {
+    if (awaits_reply(*batch, request)) record_wait(request.shard);
   }
   // The interval doubles without progress.
   const Duration interval = std::clamp(resend_time_ - progress_time_,
                                        std::max(kResendTimeout, locate_delay), kMaxResendInterval);
   if (context_.now - std::max(progress_time_, resend_time_) >= interval) send_probes();
   return context_.now + locate_delay / 2;
+}
+
+OpenBatch* FunctionPipeline::find_waiting_batch() const {
+  for (OpenBatch* batch : open_batches_) {
+    for (const FunctionBatch::Request& request : get_part(*batch).requests) {
+      if (awaits_reply(*batch, request)) return batch;
+    }
+  }
+  return nullptr;
+}
+
+void FunctionPipeline::record_wait(std::uint16_t shard) {
+  const GroupId group = GroupId::for_shard(function_.id, shard);
+  context_.locator->refresh(group, context_.now);
+  context_.locator->record_wait(group, Channel::kStream, progress_time_, context_.now);
 }
 
 void FunctionPipeline::add_requests(OpenBatch& batch, Phase phase) {

@@ -61,6 +61,13 @@ class FunctionPipeline {
   bool is_withheld(const OpenBatch& batch, const FunctionBatch::Request& request) const {
     return comparator_ && comparator_->is_withheld(request.phase, request.shard, batch.index);
   }
+  bool awaits_reply(const OpenBatch& batch, const FunctionBatch::Request& request) const {
+    return !request.reply && !is_withheld(batch, request);
+  }
+  // Returns the first batch that awaits a reply, or null.
+  OpenBatch* find_waiting_batch() const;
+  // Looks for a new leader of `shard`, and tells its members once the wait is long.
+  void record_wait(std::uint16_t shard);
   void add_requests(OpenBatch& batch, Phase phase);
   void send_request(OpenBatch& batch, FunctionBatch::Request& request, bool is_oldest,
                     bool is_probe = false);

@@ -423,6 +423,28 @@ TEST_F(UpgradeTest, ComparisonResendsALostRequestThatFollowsAWithheldOne) {
   cluster.finish();
 }
 
+TEST_F(UpgradeTest, ShardLeaderThatIsCutFromTheNewBuildHandsOver) {
+  Cluster& cluster = start_with_standby_of_new_build();
+  const Process* shard_leader = wait_for_leader(kFirstShard).process;
+  ASSERT_NE(wait_for_leader(kFirstPartition).process, shard_leader);
+  Process* old_instance = &get_active_instance(0);
+  const std::vector<Process*>& instances = cluster.get_instances();
+  const Process* new_instance = instances[instances[0] == old_instance ? 1 : 0];
+  bool loses_queries = true;
+  drop_if<ShardRequest>([&](const Envelope&, const ShardRequest& request) {
+    return request.is_query() && loses_queries;
+  });
+  old_instance->pause(10s);
+  wait_for_new_build(cluster);
+  cluster.run_for(1s);  // The checks of all links, which the failover has started, end.
+  cluster.get_network().block(*shard_leader, *new_instance, PacketClass::kAll, 10s);
+  ASSERT_GT(get_partition_report(0).stall_duration, 1s);
+  loses_queries = false;
+  const std::uint64_t record_count = get_partition_report(0).committed_record_count;
+  cluster.run_for(1s);
+  EXPECT_GT(get_partition_report(0).committed_record_count, record_count);
+}
+
 // The outage starts at another point of the batches in flight for each seed.
 class BuildOutageTest : public UpgradeTest, public testing::WithParamInterface<int> {};
 
