@@ -14,6 +14,10 @@ them. An operation without a handler raises a `function_error` event.
 differ. No check at the join can decide whether two programs compute the same function. Comparing their machine code
 would refuse every recompiled build.
 
+**What failed.** One attempt ran each handler on a constant byte pattern at the join, and compared the results. It refused the test's store
+node. But handlers trust their operations: one that takes a row count inserted 16 million rows, and its test took 46 s instead of 0.1 s. One that
+takes an index would end every store node. A sample of real operations would be safe, but would miss each change that needs existing rows; it was not built.
+
 **Test.** `TableLayoutsTest.OperationOfAnotherSizeIsRefusedInARunningClusterButNotAtARestore` and
 `UpgradeTest.OperationWithoutAHandlerIsReported`. `UpgradeKnownIssueTest.RefusesAStoreNodeWithAnotherHandler` shows the rest.
 

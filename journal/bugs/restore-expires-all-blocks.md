@@ -12,6 +12,14 @@
 - **Rejected:** If instances stopped after a number of timers, the checkpoint's time would pass events that are not yet in the log.
 - **Open:** Timers with one deadline share a batch (`TimerBatchKnownIssueTest`), since no stamp time separates them. So do those of up to
   500 ms in a running partition. A shard runs all overdue timers at once: they have no result, so they delay its node and halt nothing.
+- **Attempt for periodic timers:** A pacer that assumed each due timer to repeat every second passed their test. It cut the steps of a table
+  without such timers from 32,768 rows to about 300, made 20,000 rows a backlog, and failed both tests of `ExpiryPacerTest`. The leader
+  cannot see a period before the handler has run.
+- **Not built:** A limit in the instances would cover periodic timers and single deadlines. It needs an event position that lags the checkpoint, and a
+  new record format, since the verifier can cut a batch only at a time. Pacing a shard would free its node, but its requests would wait as long.
+- **Packets wait for the backlog:** Functions see every timer before a later packet, and a packet's timers can be in any table. With 600,000
+  flows of the NAT, the scan detector and the limiter in one partition, the first packet left 5.4 s after `up` began if all had expired, and 2.6 s
+  after it if the stop was short. That is one run each, on 4 shared CPUs. `TimerBatchKnownIssueTest` shows this and the shards too.
 - **Test:** `ExpiryPacerTest`, `TimerBacklogTest` and `NatMigrationTest.ManySavedBlocksHaveSeveralDeadlines`.
 - **Rerun:** A restore logs all 240,000 releases. With 600,000 flows and a stop of three days, the first packet left 2.5 to 7.2 s after `up`
   in five runs, against 7.3 s in one run of 54d92a3. The load average was about 100 on 32 CPUs.

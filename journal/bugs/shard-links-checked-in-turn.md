@@ -16,6 +16,13 @@ caused no failure in 3,262 seeds with a partial fault each.
 partition and then a shard hand over. Repeating the instances' full-size probes did not help. The second trigger
 saved 180 ms there.
 
+Shorter waits did not reach 1 s either. The four slow seeds of the test took 1,025 to 1,183 ms. Without the 100 ms before a handover they took
+1,011 to 1,142 ms, and 1,024 to 1,080 ms if a blocked stream was also declared 50 ms sooner. Probing all instances as soon as one link is
+backlogged changed nothing in 40 seeds. Detection takes about 600 ms there, and the backlog the rest.
+
+In a rolling upgrade, the wait for a lost build adds to this. Of 700 seeds with a partial fault, three builds and a slow network, 7 exceeded
+a limit, whether that wait was 700 or 550 ms.
+
 **Test.** `PartialFaultTest.ShardLeadersOfSeveralSegmentsCutFromAllInstances`. `PartialFaultKnownIssueTest` shows the slow
 network, and `BacklogKnownIssueTest` a load at which no protocol could meet the 3 s.
 

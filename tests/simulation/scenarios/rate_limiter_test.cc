@@ -5,6 +5,7 @@
 #include "chainkeeper/packet_builder.h"
 #include "runtime/record.h"
 #include "simulation/scenarios/scenario.h"
+#include "store/host_clocks.h"
 
 namespace chainkeeper::simulation {
 namespace {
@@ -84,6 +85,15 @@ plan = [{name = "narrow", aggregate_rate = "80bit/s", aggregate_burst = 1500},
     return drop_count;
   }
 };
+
+TEST_F(LimiterScenarioTest, ReturnOfStampTimeDropsNoPacketBelowTheRate) {
+  Cluster& cluster = start_idle_cluster("rate = '200kbit/s'\nburst = '6kB'\n");
+  cluster.step_wall_clock(-10s);
+  cluster.run_for(HostClocks::kStepDelay + 1s);
+  send_packets(cluster, 400, 42ms);  // 95% of the rate.
+  EXPECT_EQ(count_drops("over_subscriber_rate"), 0U);
+  cluster.finish();
+}
 
 TEST_F(LimiterScenarioTest, TwoSeparatePlanChangesKeepTheTokens) {
   EXPECT_EQ(count_drops_after_plan_changes(500ms), 0U);

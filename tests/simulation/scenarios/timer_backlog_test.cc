@@ -56,6 +56,41 @@ class DenseTimerFunction final : public Function {
   TimerLog& log_;
 };
 
+struct SetSharedTimers {
+  static constexpr std::uint8_t kCode = 1;
+  using Result = int;
+  int row_count = kTimerCount;
+
+  std::uint64_t get_shard_key() const { return 0; }
+};
+
+class SharedTimerFunction final : public Function {
+ public:
+  void process_packet(const Packet& packet, Context& context) override {
+    if (packet.flow.remote_port == kTimerPort) context.post(SetSharedTimers{});
+  }
+};
+
+// Its operation sets timers 1 us apart, from 8 s later on.
+class SharedTimerState final : public SharedState {
+ public:
+  SharedTimerState(SharedSetup& setup, TimerLog& log) : rows_(setup, "rows") {
+    rows_.set_expiry_handler([&log](const auto&, Context&) {
+      ++log.total_count;
+      ++log.counts[log.scheduler->get_time()];
+    });
+    setup.add_operation<SetSharedTimers>([this](const SetSharedTimers& operation, Time now) {
+      for (std::int64_t key = 0; key < operation.row_count; ++key) {
+        rows_.find_or_insert(key, now + 8s + key * 1us);
+      }
+      return 0;
+    });
+  }
+
+ private:
+  Table<std::int64_t, std::uint64_t> rows_;
+};
+
 class TimerBacklogTest : public Scenario {
  protected:
   Cluster& start_with_timers(Duration interval = 1us) {
@@ -183,6 +218,34 @@ TEST_F(TimerBatchKnownIssueTest, TimersWithOneDeadlineUseBoundedBatches) {
   wait_for_timers(cluster);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(log.get_max_count(), kMaxTimersPerBatch), "get_max_count");
   cluster.finish();
+}
+
+TEST_F(TimerBatchKnownIssueTest, PacketsDoNotWaitForAllTimersOfAStop) {
+  Cluster& cluster = start_with_timers();
+  pause_stores(cluster, 8s);
+  wait_for_timers(cluster, 1);
+  wait_for_commits(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(log.total_count, kTimerCount), "total_count");
+}
+
+TEST_F(TimerBatchKnownIssueTest, SharedTimersOfAStopUseBoundedSteps) {
+  settings.registry.push_back(
+      {.name = "shared_timer",
+       .load = [](ConfigReader&, const AddressPlan&) -> FunctionFactory {
+         return [](TableSetup&, std::uint32_t) { return std::make_unique<SharedTimerFunction>(); };
+       },
+       .create_shared_state =
+           [this](SharedSetup& setup) { return std::make_unique<SharedTimerState>(setup, log); }});
+  settings.function_types = {"shared_timer"};
+  settings.replica_count = settings.store_count = 1;
+  settings.mean_burst_interval = 50ms;
+  Cluster& cluster = start_cluster();
+  log.scheduler = &cluster.get_scheduler();
+  submit_packet(cluster, kUdp, kTimerPort);
+  cluster.run_for(1s);
+  pause_stores(cluster, 8s);
+  wait_for_timers(cluster);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(log.get_max_count(), kMaxTimersPerBatch), "get_max_count");
 }
 
 }  // namespace
