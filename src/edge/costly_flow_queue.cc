@@ -40,8 +40,11 @@ bool CostlyFlowQueue::hold_packet(const Record& record, const OtherPass& origin)
     return false;
   }
   if (flow.packets.empty() && (!is_active_ || (flow.mean_cost && !is_costly(flow)))) return false;
+  const Duration cost = flow.mean_cost.value_or(0s);
   flow.packets.push_back(
-      {record.kind, {record.body.begin(), record.body.end()}, origin, released_cost_});
+      {record.kind, {record.body.begin(), record.body.end()}, origin, released_cost_, cost});
+  held_cost_ += cost;
+  overload_cost_ += cost;
   ++held_count_;
   held_byte_count_ += sizeof(HeldPacket) + record.body.size();
   schedule_flow(*flow_hash, flow);
@@ -49,14 +52,17 @@ bool CostlyFlowQueue::hold_packet(const Record& record, const OtherPass& origin)
 }
 
 void CostlyFlowQueue::update_activation(bool is_congested, MonotonicTime now) {
+  // A disabled queue misses outcomes, and a flow would wait forever for its first one.
+  if (!is_enabled() && !flows_.empty()) flows_ = {};
   update_stall_duration(is_congested, now);
+  overload_cost_ -= now - std::exchange(update_time_, now).value_or(now);
+  overload_cost_ = std::clamp(overload_cost_, -stall_duration_, 2 * kMaxAwaitedCost);
   if ((is_congested && excess_cost_ >= kActivationCost) || !schedule_.empty()) {
     is_active_ = true;
     activation_end_ = now + kActivationDuration;
   } else if (is_active_ && now >= activation_end_) {
     is_active_ = false;
   }
-  if (!is_enabled() && !flows_.empty()) flows_ = {};
   if (now < period_end_) return;
   period_end_ = now + kCostPeriod;
   const auto count = static_cast<std::int64_t>(
@@ -81,6 +87,15 @@ void CostlyFlowQueue::update_stall_duration(bool is_congested, MonotonicTime now
     return;
   progress_time_ = now;
   if (duration >= cost_in_flight_ + kMinSummedStallDuration) ended_stall_duration_ += duration;
+}
+
+// Stalls do not explain the backlog of a flood, which would otherwise wait for the sum of them all.
+// Requires that `flow` has just left `schedule_`.
+Duration CostlyFlowQueue::get_max_awaited_cost(const Flow& flow) const {
+  const bool is_flood =
+      overload_cost_ > kMaxAwaitedCost && std::ssize(flow.packets) * flow.mean_cost.value_or(0s) >=
+                                              held_cost_ / (std::ssize(schedule_) + 1);
+  return kMaxAwaitedCost + (is_flood ? 0s : stall_duration_);
 }
 
 void CostlyFlowQueue::release_packets(PacketSender send_packet, DropHandler drop_packet) {
@@ -167,8 +182,9 @@ void CostlyFlowQueue::release_costly_packets(PacketSender send_packet, DropHandl
     virtual_time_ = time;
     Flow& flow = flows_.at(flow_hash);
     flow.is_scheduled = false;
-    while (flow.packets.size() > 1 && released_cost_ - flow.packets.front().released_cost >
-                                          kMaxAwaitedCost + stall_duration_) {
+    const Duration max_awaited_cost = get_max_awaited_cost(flow);
+    while (flow.packets.size() > 1 &&
+           released_cost_ - flow.packets.front().released_cost > max_awaited_cost) {
       drop_packet(take_packet(flow));
     }
     if (flow.packets.empty()) continue;
@@ -184,6 +200,7 @@ CostlyFlowQueue::HeldPacket CostlyFlowQueue::take_packet(Flow& flow) {
   HeldPacket packet = std::move(flow.packets.front());
   flow.packets.pop_front();
   --held_count_;
+  held_cost_ -= packet.cost;
   held_byte_count_ -= sizeof(HeldPacket) + packet.bytes.size();
   return packet;
 }

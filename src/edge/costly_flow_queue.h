@@ -29,6 +29,7 @@ class CostlyFlowQueue {
     std::vector<std::uint8_t> bytes;
     OtherPass origin;
     Duration released_cost{};  // The queue's total when the packet arrived.
+    Duration cost{};           // That of its flow then, or 0 if it was unknown.
   };
 
   // Appends the packet to the edge stream, and returns its sequence.
@@ -76,6 +77,7 @@ class CostlyFlowQueue {
 
   std::optional<std::uint64_t> hash_flow(const Record& record, bool* is_fragment = nullptr) const;
   void update_stall_duration(bool is_congested, MonotonicTime now);
+  Duration get_max_awaited_cost(const Flow& flow) const;
   Flow* add_flow(std::uint64_t flow_hash);
   bool is_costly(const Flow& flow) const;
   void update_flow_cost(std::uint64_t flow_hash, Duration cost);
@@ -103,10 +105,15 @@ class CostlyFlowQueue {
   Duration stall_duration_{};        // Of all stalls whose backlog may still be held.
   Duration ended_stall_duration_{};  // The same without the current one.
   MonotonicTime stall_end_time_;
+  // The backlog that the held packets would have formed on one CPU without stalls. It is negative
+  // by as much as the stalls may still deliver in a burst.
+  Duration overload_cost_{};
+  std::optional<MonotonicTime> update_time_;
 
   absl::flat_hash_map<std::uint64_t, Flow> flows_;
   std::size_t held_count_ = 0;
   std::size_t held_byte_count_ = 0;
+  Duration held_cost_{};
   std::vector<std::uint64_t> flushed_flows_;         // Those with `must_flush`.
   std::multimap<Duration, std::uint64_t> schedule_;  // By the virtual time of their next packet.
   Duration virtual_time_{};

@@ -90,8 +90,11 @@ class EdgeClient {
   bool hold_costly_packet(std::uint32_t partition, const Record& record,
                           const std::optional<OtherPass>& other_pass) {
     Stream& stream = streams_[partition];
-    if (!stream.costly_flows.is_enabled() || !has_capacity(partition)) [[likely]]
+    if (!stream.costly_flows.is_enabled()) [[likely]]
       return false;
+    // A new flow waits for the outcome of this packet, so no held packet may take its capacity.
+    release_held_packets(stream);
+    if (!stream.costly_flows.is_enabled() || !has_capacity(partition)) return false;
     const bool is_held = stream.costly_flows.hold_packet(
         record, other_pass.value_or(OtherPass{partition, now_ - get_input_delay()}));
     release_held_packets(stream);

@@ -36,11 +36,16 @@ class CostlyFlowQueueTest : public testing::Test {
   }
 
   void finish_packet(Duration cost, bool is_congested = true) {
+    finish_packet_without_poll(cost);
+    advance_time(cost, is_congested);
+  }
+
+  // Outcomes can arrive between two polls.
+  void finish_packet_without_poll(Duration cost) {
     ASSERT_FALSE(packets_in_flight_.empty());
     queue_.record_outcome(
         queue_.identify_flow({RecordKind::kOutboundPacket, {}, packets_in_flight_.front()}), cost);
     packets_in_flight_.pop_front();
-    advance_time(cost, is_congested);
   }
 
   void advance_time(Duration duration, bool is_congested = true) {
@@ -124,6 +129,49 @@ TEST_F(CostlyFlowQueueTest, RepeatedStallsDropNothingOfALoadWithinTheCapacity) {
   }
   while (!packets_in_flight_.empty()) finish_packet(10ms);
   EXPECT_EQ(dropped_numbers_.size(), 0);
+}
+
+// Each batch of the starved partition looks like a stall.
+TEST_F(CostlyFlowQueueTest, StallsDoNotExtendTheWaitOfALastingFlood) {
+  activate_queue();
+  for (int index = 0; index < 300; ++index) {
+    offer_packets(1, 30);
+    advance_time(200ms);
+    for (int count = 0; count < 3; ++count) finish_packet(10ms);
+  }
+  // A second of work takes 34 of those batches.
+  EXPECT_LT(queue_.get_held_count(), 40 * 30);
+}
+
+TEST_F(CostlyFlowQueueTest, StallDuringAFloodDropsNothingOfALightCostlyFlow) {
+  activate_queue();
+  std::vector<std::uint32_t> light_numbers;
+  for (std::uint32_t index = 0; index < 300; ++index) {
+    light_numbers.push_back(2 + 11 * index);
+    offer_packets(2, 1);
+    offer_packets(1, 10);
+    if (index == 0) finish_packet(10ms);
+    advance_time(40ms);
+  }
+  while (!packets_in_flight_.empty()) finish_packet(10ms);
+  EXPECT_THAT(sent_numbers_, testing::IsSupersetOf(light_numbers));
+  EXPECT_GT(dropped_numbers_.size(), 0);
+}
+
+TEST_F(CostlyFlowQueueTest, FlowWhoseFirstOutcomeCameWhileTheQueueWasDisabledIsNotHeldForever) {
+  activate_queue();
+  offer_packets(2, 2);
+  advance_time(1s, /*is_congested=*/false);
+  offer_packets(3, 1);
+  finish_packet(0s, /*is_congested=*/false);  // Releases the last held packet.
+  ASSERT_FALSE(queue_.is_enabled());
+  finish_packet_without_poll(10ms);
+  advance_time(0s);
+  ASSERT_TRUE(queue_.is_enabled());
+
+  offer_packets(3, 2);
+  while (!packets_in_flight_.empty()) finish_packet(10ms);
+  EXPECT_EQ(queue_.get_held_count(), 0);
 }
 
 TEST_F(CostlyFlowQueueTest, PauseOfTheEdgeDropsNothingOfALoadWithinTheCapacity) {
