@@ -7,6 +7,8 @@
   overtaken is dropped, as in 1c1e9b9. A new SYN frees an established connection's early data.
 - **Test:** `IdsSecondSynAckTest.DataThatOvertakesTheSecondOneHidesNoSignature`, `DataOfTheFirstOneAlertsIfTheClientChoosesIt` and
   `ReorderedDataAfterItsSynAckJoinsNoLaterConnection`.
+- **Regression of the narrowing below,** found by an independent model-run test: the early bytes expired after `closed_timeout` although the client held them.
+  A forwarded SYN-ACK now keeps them for `unanswered_timeout` (`DataThatOvertakesAForwardedOneOutlastsTheClosedTimeout`).
 - **Saved state:** 1c1e9b9 kept early data among the unacknowledged bytes, so it was lost in a restore. A SYN-ACK now takes it
   from there too (`IdsEarlyCopyTest`).
 - **Cost:** That SYN-ACK is dropped even if its data is harmless.

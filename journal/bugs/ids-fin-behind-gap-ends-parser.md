@@ -5,5 +5,7 @@
 - **Cause:** A reply closed the peer's stream if that had any FIN, and the reply acknowledged the delivered bytes. Separately, a request restarted
   the parser of a closed response stream, which removed the guard against [data after a lost FIN](ids-lost-close-hides-message.md).
 - **Fix:** Only the acknowledgement of the FIN closes the stream. The other direction's messages leave a closed parser unchanged.
+- **Regression,** found by an independent model-run test: with only `alert` rules, the request after a lost close was forgotten. A stream is now
+  marked as closed only with a `drop` rule (`WithoutADropRuleTheRequestAfterACloseNamesItsResponse`).
 - **Test:** `IdsDropTest.AReplyToAFinBehindAGapEndsNoMessage` and `ARequestAfterACloseWithinAResponseHidesNoSignature`. The finder's script passes in its three modes.
 - **Cost:** None.

@@ -38,7 +38,7 @@ bool EarlySegments::add_segment(const Inspection& inspection,
     row = owners_.insert(packet.flow, deadline);
     *row = buffers_.create_allocation(inspection.flow.allocation.get_pool());
   }
-  row.set_deadline(deadline);
+  row.set_deadline(std::max(row.get_deadline(), deadline));
   const BufferOwner owner = make_early_owner(packet.flow, *row, packet.direction);
   load_state(owner);
   const Position begin = unwrap_sequence(held_, packet.tcp_sequence);
@@ -94,6 +94,12 @@ bool EarlySegments::has_bytes(const Packet& syn_ack) {
 
 bool EarlySegments::has_first_byte(const Packet& syn_ack) {
   return has_bytes(syn_ack) && held_.contains(get_initial_window(held_, syn_ack).begin);
+}
+
+void EarlySegments::extend_timeout(const Packet& syn_ack) {
+  if (!has_bytes(syn_ack)) return;
+  const Row row = owners_.find(syn_ack.flow);
+  row.set_deadline(std::max(row.get_deadline(), syn_ack.time + settings_.unanswered_timeout));
 }
 
 std::vector<EarlySegments::Run> EarlySegments::take_runs(const Packet& syn_ack,

@@ -36,6 +36,9 @@ class EarlySegments {
   // Returns whether the byte that follows `syn_ack` is among them.
   bool has_first_byte(const Packet& syn_ack);
 
+  // For a forwarded `syn_ack`. Its client may hold the bytes until the handshake times out.
+  void extend_timeout(const Packet& syn_ack);
+
   // Frees the row unless it has other bytes, and returns those in the window after `syn_ack`. If
   // there are any, sets `rule_hashes` to the matches of their segments.
   std::vector<Run> take_runs(const Packet& syn_ack, std::vector<std::uint64_t>& rule_hashes);

@@ -37,6 +37,15 @@ bool awaits_origin_choice(const Inspection& inspection) {
          inspection.get_stream().is_origin_disputed && !inspection.is_to_server();
 }
 
+// Returns whether the segment may be the server's for a SYN-ACK that the client does not use. Its
+// acknowledgement is then that of a connection which the server has forgotten.
+bool may_be_of_other_handshake(const Inspection& inspection) {
+  const Packet& packet = inspection.packet;
+  return awaits_origin_choice(inspection) ||
+         ((packet.tcp_flags & kTcpSyn) != 0 &&
+          get_payload_sequence(packet) != inspection.get_stream().origin_sequence);
+}
+
 // Returns whether the payload is within the window that follows the SYN-ACK of `stream`.
 bool is_in_initial_window(const Packet& packet, const Stream& stream) {
   const Position begin = stream.get_position(get_payload_sequence(packet));
@@ -174,7 +183,8 @@ void FlowInspector::inspect_early_segment(Inspection& inspection) {
   } else if (may_move_origin) [[unlikely]] {
     restore_early_data(inspection, reverse_direction(packet.direction), packet.tcp_acknowledgement);
   }
-  if (flow.unacknowledged_mask != 0) unacknowledged_.release_acknowledged(inspection);
+  if (flow.unacknowledged_mask != 0 && !may_be_of_other_handshake(inspection))
+    unacknowledged_.release_acknowledged(inspection);
   if (packet.protocol == kTcp &&
       (flow.has_rare_blobs || flow.is_undecided(reverse_direction(packet.direction)) ||
        has_unconfirmed_close(flow.get_stream(reverse_direction(packet.direction))))) {
@@ -272,11 +282,12 @@ void FlowInspector::inspect_unconfirmed(Inspection& inspection, bool has_bad_che
   if (inspection.get_stream().get_next_position() - kOrigin >= settings_.stream_depth) return true;
   // A further SYN-ACK would also make the client read the unparsed data that has overtaken it. Data
   // after a gap is not read before the client's ACK has restored it.
-  if (inspection.has_overlap_conflict && settings_.has_payload_drop_rules &&
-      (!proposes_distant_origin(inspection) || early_segments_->has_first_byte(packet)))
-      [[unlikely]] {
-    drop_conflicting_segment(inspection);
-    return false;
+  if (inspection.has_overlap_conflict && settings_.has_payload_drop_rules) [[unlikely]] {
+    if (!proposes_distant_origin(inspection) || early_segments_->has_first_byte(packet)) {
+      drop_conflicting_segment(inspection);
+      return false;
+    }
+    early_segments_->extend_timeout(packet);
   }
   const bool has_data =
       !packet.payload.empty() && (packet.tcp_flags & kTcpRst) == 0 && inspection.has_row();
@@ -679,6 +690,9 @@ void FlowInspector::finish_message(Inspection& cause, Direction direction, std::
   if (is_closed && stream.has_partial_message &&
       (!cause.has_packet || stream.get_next_sequence() == sequence)) {
     applications_.close_stream(inspection);
+    // Without such a rule, later data passes and may restart the parser.
+    if (settings_.has_payload_drop_rules)
+      inspection.get_stream().parser = static_cast<std::uint8_t>(Parser::kClosed);
   }
   apply_matches(inspection);
   update_public_endpoint(inspection);

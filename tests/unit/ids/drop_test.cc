@@ -99,6 +99,20 @@ TEST(IdsDropTest, ARequestAfterACloseWithinAResponseHidesNoSignature) {
             "...d");
 }
 
+// The server's RST is lost behind the detector.
+TEST(IdsDropTest, WithoutADropRuleTheRequestAfterACloseNamesItsResponse) {
+  Detector detector(make_rule("http", R"(flow:to_client; file.name; content:"evil";)"));
+  Connection connection = open_connection(detector);
+  const std::string head = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n";
+  connection.write(detector, kOut, kGoodRequest);
+  connection.write(detector, kIn, head + "a");
+  detector.send(connection.make_next_segment(kIn, "", kTcpRst));
+  connection.write(detector, kIn, "b");
+  connection.write(detector, kOut, kEvilRequest);
+  connection.write(detector, kIn, head + "MZ");
+  EXPECT_EQ(detector.take_alerts(), kOneAlert);
+}
+
 TEST(IdsDropTest, DataThatAResetHasOvertakenPassesAndTheMessageEndsAtExpiry) {
   Detector detector(kDropRules + make_rule("http", R"(http.host; content:"cut"; endswith;)", 4));
   Connection connection = open_connection(detector);

@@ -233,6 +233,38 @@ TEST(IdsSecondSynAckTest, ARepeatedClientSequenceNumberHidesNoRequest) {
   }
 }
 
+TEST(IdsSecondSynAckTest, ALateCopyOfTheFirstOneHidesNoRequest) {
+  for (const bool follows_ack : {false, true}) {
+    Detector detector(kDropRules);
+    const Exchange first = make_exchange(1000, 200'000'000);
+    Connection connection{.initial_sequences = {1000, 216'000'000}};
+    Segments segments{first.syn,
+                      first.syn_ack,
+                      first.client_reset,
+                      connection.make_segment(kOut, -1, "", kTcpSyn),
+                      connection.make_segment(kIn, -1, "", kTcpSyn | kTcpAck),
+                      connection.make_next_segment(kOut, "")};
+    segments.insert(segments.end() - (follows_ack ? 0 : 1), first.syn_ack);
+    segments.push_back(connection.make_next_segment(kOut, kEvilRequest));
+    EXPECT_NE(trace_packets(detector, segments).back(), '.') << follows_ack;
+  }
+}
+
+// The client has the tail, and its first ACKs are lost before the detector.
+TEST(IdsSecondSynAckTest, DataThatOvertakesAForwardedOneOutlastsTheClosedTimeout) {
+  Detector detector(kDropRules);
+  const Exchange lost = make_exchange(1000, 200'000'000);
+  const Exchange repeated = make_exchange(1000, 216'000'000, "WARE");
+  const Connection connection{.initial_sequences = {1000, 216'000'000}};
+  EXPECT_EQ(trace_packets(detector, {lost.syn, lost.syn_ack, lost.head, repeated.syn, repeated.tail,
+                                     repeated.syn_ack, repeated.tail}),
+            "......d");
+  detector.advance_time(std::chrono::seconds(60));
+  EXPECT_EQ(trace_packets(detector, {connection.make_segment(kOut, std::ssize(kGoodRequest), ""),
+                                     repeated.head}),
+            ".D");
+}
+
 TEST(IdsSecondSynAckTest, ASynWithARepeatedSequenceNumberHidesNoRequest) {
   Detector detector(kDropRules);
   const Exchange first = make_exchange(1000, 200'000'000);

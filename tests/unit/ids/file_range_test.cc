@@ -621,6 +621,79 @@ TEST(IdsFileRangeTest, AStalledResponseWithAnOlderEtagIsNotDroppedForANewerVersi
   EXPECT_FALSE(client.fetch_range(kRangeFile, 0, 10));
 }
 
+// The two responses differ only at offset 20.
+TEST(IdsFileRangeTest, AStalledRangeFillsTheGapBeforeTheBytesOfALaterResponse) {
+  Detector detector(kRangeDropRule);
+  RangeClient client{detector};
+  Connection stalled = client.send_request();
+  const std::string response = client.make_response(kRangeFile, 10, 22);
+  stalled.write(detector, kIn, response.substr(0, response.size() - 12));
+  EXPECT_TRUE(client.fetch_range(kRangeFile.substr(0, 20) + "-.", 19, 22));
+  stalled.write(detector, kIn, kRangeFile.substr(10));
+  EXPECT_FALSE(client.fetch_range(kRangeFile, 0, 10));
+}
+
+TEST(IdsFileRangeTest, APassMatchAtTheEndOfATruncatedResponsePassesNoRange) {
+  for (const Direction first_direction : {kOut, kIn}) {
+    Detector detector(kRangeDropRule +
+                      "\npass http any any -> any any (flow:to_client; filesize:<12; sid:2;)");
+    RangeClient client{detector};
+    Connection connection = client.start_response(kRangeFile, 8);
+    for (const Direction direction : {first_direction, first_direction == kOut ? kIn : kOut}) {
+      detector.send(connection.make_next_segment(direction, "", kTcpFin | kTcpAck));
+    }
+    EXPECT_FALSE(client.fetch_range(kRangeFile, 8, 22)) << (first_direction == kOut);
+  }
+}
+
+TEST(IdsFileRangeTest, AscendingRangesAmongManyFlowsStayWithinTheStepBudget) {
+  Detector detector(kRangeDropRule);
+  for (std::uint16_t port = 10000; port < 14000; ++port) {
+    detector.send(Connection{{kClient.address, port}}.make_segment(kOut, -1, "", kTcpSyn));
+  }
+  RangeClient client{detector};
+  Connection connection = open_connection(detector);
+  for (int index = 0; index < 1000; ++index) {
+    for (const std::size_t begin : {0, 11}) {
+      connection.write(detector, kOut, fmt::format("GET /{} HTTP/1.1\r\nHost: a\r\n\r\n", index));
+      connection.write(detector, kIn,
+                       client.make_response(std::string(22, '.'), begin, begin + 11));
+    }
+  }
+  EXPECT_EQ(detector.sum_counter("step_limit_hits"), 0);
+  EXPECT_TRUE(client.fetch_range(kRangeFile, 0, 10));
+  EXPECT_FALSE(client.fetch_range(kRangeFile, 10, 22));
+}
+
+TEST(IdsFileRangeKnownIssueTest, AnOpenResponseBeforeTheStoredFileJoinsAmongManyFlows) {
+  const auto is_forwarded = [](std::uint16_t flow_count) {
+    Detector detector(kRangeDropRule);
+    for (std::uint16_t port = 10000; port < 10000 + flow_count; ++port) {
+      open_connection(detector, {kClient.address, port});
+    }
+    RangeClient client{detector};
+    Connection stalled = client.start_response(std::string(22, '-'), 15);
+    client.start_response(kRangeFile, 10);
+    detector.send(stalled.make_next_segment(kOut, "", kTcpRst | kTcpAck));
+    return client.fetch_range(kRangeFile, 10, 22);
+  };
+  ASSERT_FALSE(is_forwarded(10));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_forwarded(300)), "is_forwarded(300)");
+}
+
+TEST(IdsFileRangeKnownIssueTest, ARangeOfANewerVersionHidesNoSignatureOfAStalledOne) {
+  Detector detector(kRangeDropRule);
+  RangeClient client{.detector = detector, .headers = "ETag: \"1\"\r\n"};
+  EXPECT_TRUE(client.fetch_range(kRangeFile, 0, 10));
+  Connection stalled = client.send_request();
+  const std::string response = client.make_response(kRangeFile, 10, 22);
+  stalled.write(detector, kIn, response.substr(0, response.size() - 12));
+  client.headers = "ETag: \"2\"\r\n";
+  EXPECT_TRUE(client.fetch_range(std::string(22, '-'), 10, 18));
+  const HarnessInput tail = stalled.make_next_segment(kIn, kRangeFile.substr(10));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(detector.send(tail).is_forwarded), "is_forwarded");
+}
+
 TEST(IdsFileRangeKnownIssueTest, AStalledRangeIsJoinedWithItsOwnReplacedVersion) {
   Detector detector(kRangeDropRule);
   RangeClient client{.detector = detector, .headers = "ETag: \"1\"\r\n"};

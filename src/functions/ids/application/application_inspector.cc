@@ -257,7 +257,6 @@ void ApplicationInspector::detect_protocol(std::string_view& bytes) {
 
 void ApplicationInspector::close_stream(Inspection& inspection) {
   stop_parsers(inspection, /*is_closed=*/true);
-  inspection.get_stream().parser = static_cast<std::uint8_t>(Parser::kClosed);
 }
 
 void ApplicationInspector::keep_partial_files(Inspection& inspection) {

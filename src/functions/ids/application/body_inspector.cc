@@ -215,6 +215,7 @@ void BodyInspector::report_range(const BodyPart& part, std::size_t first_match_i
   if (!content) return;
   RangePart range_part{*message_,  *content,   content->range.begin + stored.get_size(),
                        part.bytes, part.range, first_match_index};
+  range_part.is_interrupted = part.is_interrupted;
   if (!body_->is_partial) {
     // In HTTP/1, the close is the regular end of a body without a length.
     const bool is_complete = part.is_last && body_->stream_id == 0 &&

@@ -35,7 +35,8 @@ struct RangePart {
   std::size_t first_match_index = 0;  // The Matcher's later matches are those of `bytes`.
   IpAddress server;
   std::uint64_t flow_id = 0;
-  std::uint64_t ordinal = 0;  // See ResponseStart.
+  std::uint64_t ordinal = 0;    // See ResponseStart.
+  bool is_interrupted = false;  // Its own matches may hold only because the body is truncated.
 
   Range get_range() const { return {offset, offset + std::ssize(bytes)}; }
 };

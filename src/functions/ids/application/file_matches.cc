@@ -15,6 +15,11 @@ bool drops_each_match(const Rule& rule) {
   return rule.action == Action::kDrop && !rule.has_rate_condition();
 }
 
+bool changes_flow(const Rule& rule) {
+  return rule.action == Action::kPass ||
+         (rule.action == Action::kAlert && rule.changes_flow_variables());
+}
+
 bool has_flowbit_operation(const Rule& rule, BitOperation operation) {
   return std::ranges::count(rule.flowbits, operation, &Flowbit::operation) != 0;
 }
@@ -36,6 +41,14 @@ void FileMatches::load_records(const BufferOwner& owner, const RangePart& part) 
   flow_id_ = part.flow_id;
   first_match_index_ = part.first_match_index;
   later_rule_hashes_.clear();
+  // A record of such a match would pass the file's other ranges or change their variables, although
+  // the file does not end here.
+  unrecorded_rule_indexes_.clear();
+  if (!part.is_interrupted && !part.bytes.empty()) return;
+  for (const Match& match : std::span(matcher_.get_matches()).subspan(first_match_index_)) {
+    if (changes_flow(matcher_.get_rule(match)))
+      unrecorded_rule_indexes_.push_back(match.rule_index);
+  }
 }
 
 bool FileMatches::store_records(const BufferOwner& owner) {
@@ -154,8 +167,6 @@ void FileMatches::replay_matches() {
     const auto current = std::span(matches).subspan(first_match_index_);
     if (!index || std::ranges::count(current, *index, &Match::rule_index) != 0) continue;
     const Rule& rule = rules_.get_rule(*index);
-    const bool changes_flow = rule.action == Action::kPass ||
-                              (rule.action == Action::kAlert && rule.changes_flow_variables());
     const bool is_idempotent =
         rule.flow_integers.empty() && !has_flowbit_operation(rule, BitOperation::kToggle);
     const bool is_applied = record.flow_id == flow_id_ || record.replay_flow_id == flow_id_;
@@ -163,7 +174,7 @@ void FileMatches::replay_matches() {
     const bool may_precede =
         record.offsets.begin < offsets_.end || (!later_rule_hashes_.empty() && is_idempotent &&
                                                 !has_flowbit_operation(rule, BitOperation::kUnset));
-    if (!changes_flow || !may_precede || (is_applied && !is_idempotent)) continue;
+    if (!changes_flow(rule) || !may_precede || (is_applied && !is_idempotent)) continue;
     record.replay_flow_id = flow_id_;
     // Positions before kOrigin make RuleActions apply these matches first, and in this order.
     matches.insert(
@@ -188,7 +199,8 @@ void FileMatches::record_matches(std::optional<Position> gap_offset) {
       if (rule.changes_flow_variables() != is_writer) continue;
       const bool passes_tests = variables_.passes_tests(rule);
       if (passes_tests) variables_.apply_changes(rule);
-      if (index >= first_match_index_ && matches[index].repetition == Repetition::kNone) {
+      if (index >= first_match_index_ && matches[index].repetition == Repetition::kNone &&
+          std::ranges::count(unrecorded_rule_indexes_, matches[index].rule_index) == 0) {
         add_record(rule, passes_tests, gap_offset);
       }
     }

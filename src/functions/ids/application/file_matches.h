@@ -90,6 +90,7 @@ class FileMatches {
   Position response_offset_ = 0;  // Of the first byte of its response.
   std::uint64_t flow_id_ = 0;
   std::size_t first_match_index_ = 0;
+  std::vector<std::uint32_t> unrecorded_rule_indexes_;
   std::vector<std::uint64_t> later_rule_hashes_;  // Of the matches that end after it.
 };
 

@@ -26,11 +26,11 @@ std::uint64_t FileSources::get_max_ordinal() const {
   return sources_.empty() ? 0 : std::ranges::max(sources_, {}, &Source::ordinal).ordinal;
 }
 
-void FileSources::resolve_conflicts(const BufferOwner& owner, const RangeSet& held,
-                                    RangePart& part) {
-  if (!buffers_.conflicts_with_held(owner, held, part.offset, part.bytes)) return;
+RangeSet FileSources::resolve_conflicts(const BufferOwner& owner, const RangeSet& held,
+                                        const RangePart& part) {
+  RangeSet offsets{{part.get_range()}};
+  if (!buffers_.conflicts_with_held(owner, held, part.offset, part.bytes)) return offsets;
   const std::uint64_t etag_hash = hash_header_value(part.response, "etag");
-  Position begin = part.offset;
   for (const Source& source : sources_) {
     const Range overlap = source.offsets.intersect(part.get_range());
     if (overlap.is_empty() ||
@@ -41,15 +41,13 @@ void FileSources::resolve_conflicts(const BufferOwner& owner, const RangeSet& he
     }
     if (source.etag_hash == etag_hash) forget_etag(etag_hash);
     if (source.ordinal > part.ordinal) {
-      begin = std::max(begin, overlap.end);
+      offsets.remove(overlap);
     } else if (source.ordinal < part.ordinal) {
       mark_outdated(source.ordinal);
     }
   }
-  if (begin == part.offset) return;
-  mark_part_outdated(part);
-  part.bytes.remove_prefix(begin - part.offset);
-  part.offset = begin;
+  if (offsets.count_values() < std::ssize(part.bytes)) mark_part_outdated(part);
+  return offsets;
 }
 
 void FileSources::compare_etags(const RangePart& part) {

@@ -22,8 +22,8 @@ class FileSources {
   std::uint64_t get_max_ordinal() const;
 
   // Marks the earlier of two responses as outdated wherever `part` differs from the `held` bytes of
-  // the other. Removes the bytes of `part` up to the end of each such range of a later response.
-  void resolve_conflicts(const BufferOwner& owner, const RangeSet& held, RangePart& part);
+  // the other. Returns the offsets of `part` without each such range of a later response.
+  RangeSet resolve_conflicts(const BufferOwner& owner, const RangeSet& held, const RangePart& part);
 
   bool is_outdated(std::uint64_t ordinal) const;
 

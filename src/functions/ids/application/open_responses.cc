@@ -5,18 +5,16 @@
 namespace chainkeeper::ids {
 namespace {
 
-constexpr std::int64_t kMaxVisitedFlowCount = 4096;
 constexpr std::int64_t kStepsPerVisitedFlow = 4;
 constexpr std::int64_t kStepsPerLoadedStream = 20;
 
 }  // namespace
 
-bool OpenResponses::report_responses(const ResponseFilter& filter) {
+bool OpenResponses::report_responses(const ResponseFilter& filter, std::int64_t max_flow_count) {
   Inspection& inspection = matcher_.get_inspection();
   const Packet& packet = inspection.packet;
   const std::int64_t flow_count = quotas_.count_subscriber_flows(packet.flow);
-  if (flow_count > kMaxVisitedFlowCount ||
-      !matcher_.charge_steps(kStepsPerVisitedFlow * flow_count))
+  if (flow_count > max_flow_count || !matcher_.charge_steps(kStepsPerVisitedFlow * flow_count))
     return false;
   std::map<std::uint64_t, FlowKey> keys_by_id;
   flows_.visit_tcp_flows(packet.flow.local_address, [&](const FlowKey& key, Flow& flow) {

@@ -3,6 +3,8 @@
 // A download manager reads a file's start from such a response, and requests the rest as ranges.
 #pragma once
 
+#include <cstdint>
+
 #include "../flow_table.h"
 #include "body_inspector.h"
 
@@ -23,8 +25,9 @@ class OpenResponses {
   }
 
   // Makes those with the inspected packet's direction and source port partial, and passes their
-  // bytes to the RangeHandler. Returns false if a limit may have hidden some.
-  bool report_responses(const ResponseFilter& filter);
+  // bytes to the RangeHandler. Returns false if the subscriber has over `max_flow_count` flows, or
+  // too few steps.
+  bool report_responses(const ResponseFilter& filter, std::int64_t max_flow_count);
 
  private:
   const QuotaTable& quotas_;

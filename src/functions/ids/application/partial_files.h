@@ -23,8 +23,8 @@ struct PartialFile {
   Position inspected_size = 0;          // The bytes that the owner's parser state has consumed.
   Position recorded_size = 0;           // The bytes whose matches FileMatches has.
   std::uint64_t head_flow_id : 62 = 0;  // Of the response that has delivered offset 0.
-  // The open responses for its URL were searched, and none has started since.
-  std::uint64_t is_searched : 1 = 0;
+  // A response for its URL has started since the last search, and has not joined.
+  std::uint64_t has_open_response : 1 = 0;
   std::uint64_t has_mixed_versions : 1 = 0;  // It may have had bytes of two versions at once.
 
   FlowKey make_quota_key() const {

@@ -10,6 +10,11 @@ namespace {
 
 constexpr std::uint32_t kFileStreamId = 1U << 31U;  // No stream of HTTP/2 has it.
 constexpr std::size_t kMaxStaleRangeCount = 2048;
+constexpr std::int64_t kStepsPerPiece = 200;
+
+// These bound the steps of a search for open responses. The second kind runs for every range.
+constexpr std::int64_t kMaxGapSearchFlowCount = 4096;
+constexpr std::int64_t kMaxVersionSearchFlowCount = 256;
 
 // The server's address is left out, since a host may have several.
 std::uint64_t hash_file_name(const Packet& packet, std::uint64_t url_hash) {
@@ -39,13 +44,13 @@ RangeInspector::Row RangeInspector::find_file(std::uint64_t url_hash) {
 }
 
 void RangeInspector::record_open_response(std::uint64_t url_hash) {
-  if (const Row file = find_file(url_hash)) file->is_searched = 0;
+  if (const Row file = find_file(url_hash)) file->has_open_response = 1;
 }
 
 // If the file has the bytes before `offset`, only a later response than its own may replace them.
 ResponseFilter RangeInspector::join_open_responses(std::uint64_t url_hash, Position offset) {
   ResponseFilter filter{url_hash, /*min_ordinal=*/offset > 0 ? 0 : UINT64_MAX};
-  bool needs_search = offset > 0;
+  std::int64_t max_flow_count = offset > 0 ? kMaxGapSearchFlowCount : 0;
   if (const Row file = find_file(url_hash)) {
     const FlowKey quota_key = file->make_quota_key();
     const BufferOwner owner = file->get_owner(quota_key);
@@ -53,13 +58,14 @@ ResponseFilter RangeInspector::join_open_responses(std::uint64_t url_hash, Posit
     if (get_prefix_size() >= offset) {
       sources_.load_sources(owner);
       filter.min_ordinal = sources_.get_max_ordinal();
-      needs_search = file->is_searched == 0;
+      max_flow_count =
+          file->has_open_response != 0 ? kMaxGapSearchFlowCount : kMaxVersionSearchFlowCount;
     }
   }
   const Inspection& inspection = matcher_.get_inspection();
-  if (needs_search && inspection.has_row() && inspection.has_packet &&
-      open_responses_.report_responses(filter)) {
-    if (const Row file = find_file(url_hash)) file->is_searched = 1;
+  if (inspection.has_row() && inspection.has_packet &&
+      open_responses_.report_responses(filter, max_flow_count)) {
+    if (const Row file = find_file(url_hash)) file->has_open_response = 0;
   }
   return filter;
 }
@@ -85,11 +91,23 @@ void RangeInspector::join_part(Inspection& inspection, RangePart part) {
   const BufferOwner owner = file->get_owner(quota_key);
   buffers_.load(owner, BlobKind::kHeldRanges, held_.intervals);
   sources_.load_sources(owner);
-  sources_.resolve_conflicts(owner, held_, part);
-  if (part.bytes.empty()) {
-    if (!sources_.store_sources(owner)) inspection.record_limit(&Counters::buffer_limit_hits);
-    return;
+  const RangeSet offsets = sources_.resolve_conflicts(owner, held_, part);
+  if (offsets.count_values() == std::ssize(part.bytes)) return add_part(file, owner, part, limit);
+  if (!sources_.store_sources(owner)) inspection.record_limit(&Counters::buffer_limit_hits);
+  // No piece differs from the bytes of a later response, so the recursion has one level.
+  for (const Range& range : offsets.intervals) {
+    RangePart piece = part;
+    piece.offset = range.begin;
+    piece.bytes = part.bytes.substr(range.begin - part.offset, range.get_size());
+    if (!matcher_.charge_steps(kStepsPerPiece)) return;
+    join_part(inspection, piece);
   }
+}
+
+// Requires that held_ and sources_ are those of `file`, whose inspected bytes end at `limit`.
+void RangeInspector::add_part(const Row& file, const BufferOwner& owner, const RangePart& part,
+                              Position limit) {
+  Inspection& inspection = matcher_.get_inspection();
   matches_.load_records(owner, part);
   const bool has_room = update_version(*file, owner, part);
   const Position old_size = get_prefix_size();

@@ -34,6 +34,7 @@ class RangeInspector : public RangeHandler {
 
   Row find_file(std::uint64_t url_hash);
   void join_part(Inspection& inspection, RangePart part);
+  void add_part(const Row& file, const BufferOwner& owner, const RangePart& part, Position limit);
   void record_final_matches(std::uint64_t url_hash, const RangePart& part);
   Position get_prefix_size() const;
   bool update_version(PartialFile& file, const BufferOwner& owner, const RangePart& part);
