@@ -9,5 +9,13 @@
   `NodeRegistryTest.GatewayThatSendsOnlyHeartbeatsIsSilentAfterTheNodeTimeout`.
 - **Rerun:** The new controller's first answer is `unavailable`.
 - **Cost:** `GatewayHeartbeat` has one more field.
-- **Open:** If the cut includes etcd and the controller has a new address, no heartbeat arrives (`StatusKnownIssueTest`). The leaders' reports
-  then equal those for an overloaded `bench`. No fix has been tried.
+
+## Without heartbeats
+
+- **Symptom:** If the cut included etcd and the controller, no heartbeat arrived, and a new controller still said `healthy`.
+- **Cause:** The leaders reported the gateway's small datagrams like those of an overloaded `bench`, so `status` ignored them unless it knew a gateway.
+- **Fix:** Leaders report that contact only for an edge that calls itself a gateway, and `status` needs no other evidence.
+- **On the way:** The leader's own role for the edge ends 10 s into the cut for a gateway with `--announce`. It now keeps the reported one too.
+- **Test:** `StatusJsonTest.PartialCutOfAGatewayWithoutHeartbeatsIsAnOutage` and `EdgeContactTest`.
+- **Rerun:** Four answers in 16 s were `healthy` before, and are `unavailable` now.
+- **Limit:** A gateway from which nothing at all has arrived since the controller started looks like one that has exited.

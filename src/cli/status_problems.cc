@@ -39,16 +39,17 @@ bool has_edge_silence(const GroupStatus& group) {
 // Returns whether the partitions with edge silence lack a gateway. A gateway that has stopped has
 // closed its connection, and is not silent. One that is cut off only from the controller still
 // answers the partitions. One with a partial cut can close that connection too, but some of its
-// datagrams still arrive, and those are all that an idle partition needs.
+// datagrams still arrive, and those are all that an idle partition needs. They also reveal a
+// gateway that has never reached this controller.
 bool are_gateways_cut_off(const ClusterStatus& status) {
   const bool has_edge_contact = std::ranges::any_of(status.groups, [](const GroupStatus& group) {
     return has_edge_silence(group) && group.partition && group.partition->has_edge_contact;
   });
-  bool has_silent_gateway = false;
+  bool has_silent_gateway = has_edge_contact;
   for (const NodeStatus& node : status.nodes) {
     if (node.role != NodeRole::kGateway) continue;
     if (node.state == NodeState::kInUse) return false;
-    has_silent_gateway |= node.is_silent || has_edge_contact;
+    has_silent_gateway |= node.is_silent;
   }
   return has_silent_gateway && std::ranges::any_of(status.groups, has_edge_silence);
 }

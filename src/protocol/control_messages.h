@@ -66,7 +66,7 @@ struct PartitionReport {
   // Since it last exchanged packets with any edge, or an idle gateway answered a probe. RADIUS
   // listeners and commands do not count.
   Duration edge_silence{};
-  bool has_edge_contact = false;  // Such an edge has sent a datagram in the last second.
+  bool has_edge_contact = false;  // A gateway with packets has sent a datagram in the last second.
 };
 
 struct ReplicaReport {

@@ -71,6 +71,7 @@ void EdgeServer::handle_datagram(const SocketAddress& from, const IngressHeader&
   Edge& edge = get_or_add_edge(header.edge_incarnation, from);
   edge.address = from;
   edge.sends_commands = header.sends_commands;
+  edge.reported_role = header.role;
   edge.contact_time = edge.silence_start = now;
   // A gateway that receives nothing still sends probes while it holds its packets.
   if (!stream_header.segment.is_probe || header.wait_milliseconds == 0)
@@ -426,7 +427,8 @@ Duration EdgeServer::compute_edge_silence() const {
 
 bool EdgeServer::has_edge_contact() const {
   return std::ranges::any_of(edges_, [&](const auto& entry) {
-    return !entry.second.sends_commands && context_.store.now - entry.second.last_frame_time < 1s;
+    return entry.second.reported_role != EdgeRole::kClient &&
+           context_.store.now - entry.second.last_frame_time < 1s;
   });
 }
 

@@ -38,7 +38,8 @@ class EdgeServer {
     std::size_t max_datagram_byte_count = 0;  // 0 until the edge has addressed this leader.
     bool sends_commands = false;
     EdgeRole role = EdgeRole::kClient;
-    GatewayRegistration registration;  // The latest that is in the log or proposed.
+    EdgeRole reported_role = EdgeRole::kClient;  // Unlike `role`, it outlasts a failure.
+    GatewayRegistration registration;            // The latest that is in the log or proposed.
     EdgeLiveness liveness;
     MonotonicTime contact_time;     // Of its last datagram.
     MonotonicTime silence_start;    // Earlier than that, if it failed under an earlier leader.

@@ -71,6 +71,28 @@ TEST_F(EdgeSessionTest, IdleGatewayIsSilentOnlyIfItAnswersNoProbes) {
   cluster.finish();
 }
 
+// `status` takes such contact without deliveries for an outage, also if it knows no gateway.
+class EdgeContactTest : public EdgeSessionTest, public testing::WithParamInterface<EdgeRole> {};
+
+INSTANTIATE_TEST_SUITE_P(, EdgeContactTest,
+                         testing::Values(EdgeRole::kClient, EdgeRole::kGateway,
+                                         EdgeRole::kAnnouncingGateway));
+
+TEST_P(EdgeContactTest, EdgeThatOnlySendsCountsIfItIsAGateway) {
+  settings.edge_count = 1;
+  settings.edge_role = GetParam();
+  settings.sends_commands = false;
+  Cluster& cluster = start_cluster();
+  cluster.run_for(1s);
+  for (const Process* store : cluster.get_stores())
+    cluster.get_network().cut(*store, *cluster.get_edges()[0], 40s);
+  for (const Duration duration : {3s, 12s, 20s}) {
+    cluster.run_for(duration);
+    EXPECT_GE(get_partition_report(0).edge_silence, 2s);
+    EXPECT_EQ(get_partition_report(0).has_edge_contact, GetParam() != EdgeRole::kClient);
+  }
+}
+
 TEST_F(EdgeSessionTest, EdgeThatOnlySendsDoesNotKeepTheWindowFull) {
   settings.edge_count = 2;
   settings.replica_count = settings.store_count = 1;

@@ -1,6 +1,5 @@
 #include "cli/status_json.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <nlohmann/json.hpp>
@@ -95,16 +94,15 @@ TEST(StatusJsonTest, IdlePartitionDoesNotHideTheGatewayCutOfAnother) {
   EXPECT_TRUE(list_stopped_partitions(status).empty());
 }
 
-// A gateway that is cut from etcd too does not learn a new controller's address. The partition's
-// report alone equals that for an overloaded `bench` in a cluster without gateways.
-TEST(StatusKnownIssueTest, PartialCutOfAGatewayWithoutHeartbeatsIsAnOutage) {
+// A gateway that is cut from etcd too does not learn a new controller's address.
+TEST(StatusJsonTest, PartialCutOfAGatewayWithoutHeartbeatsIsAnOutage) {
   const ClusterStatus status{
       .layout = ClusterLayout{.partition_count = 1},
       .config = {.plan = {.partition_count = 1}},
       .groups = {{.group = GroupId::for_partition(0),
                   .health = GroupHealth::kRedundant,
                   .partition = PartitionReport{.edge_silence = 2s, .has_edge_contact = true}}}};
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_stopped_partitions(status).size(), 1), "Which is: 0");
+  EXPECT_EQ(list_stopped_partitions(status).size(), 1);
 }
 
 // A controller that starts during the cut gets only the gateway's heartbeats.
