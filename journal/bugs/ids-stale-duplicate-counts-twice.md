@@ -14,6 +14,8 @@
   In 67,000 sequences of matching fragments on real processes, modelled in egress order, drops below the rate fell from 14,196 to 0, with no excess.
   With harmless decoys among the fragments, excesses rose from 1,812 to 1,862. The shortest new ones contain
   [a decoy that defeats a rate rule by itself](ids-rate-rule-lets-fragments-pass.md), which the double count had hidden.
+- **Regression,** found by an independent model-run test: a second match in the same version counted as another version's, so ten requests in a fragmented
+  segment counted once. Now each match of an earlier version cancels only one, and TCP is excluded (`ARateRuleCountsEachMessageOfAFragmentedSegment`).
 - **Undone by mistake:** An independent model-run test of 54174ee got one alert for head, middle, 3 s, tail, middle, tail, head, and
   cca57f6 undid the fix. But the edge holds the late fragments until the second head, so the receiver gets one datagram. In
   egress order, a model of Linux finds 2 missed alerts in 17,840 sequences with the fix, and 58 without. Excesses of a rate are 107 and 136.

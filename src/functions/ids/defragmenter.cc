@@ -74,14 +74,15 @@ void Defragmenter::add_fragment(const Arrival& arrival, FragmentHistory& history
 
   inspected_data_.clear();
   older_data_.clear();
-  counted_matches_.clear();
+  counted_matches_.hashes.clear();
   // If the restarted row completes too, a receiver may get both versions.
   const bool follows_counted_version = newer && newer->has_completed_older &&
                                        !is_stale(newer, fragment.time) &&
                                        !(older && completes_row(older, fragment));
   if (follows_counted_version) {
     const DatagramKey newer_key = newer.get_key();
-    buffers_.load(get_owner(newer_key, *newer), BlobKind::kReportedMatches, counted_matches_);
+    buffers_.load(get_owner(newer_key, *newer), BlobKind::kReportedMatches,
+                  counted_matches_.hashes);
   }
   std::array rows{newer, older, last_bytes};
   bool may_be_dropped = false;
@@ -102,7 +103,9 @@ void Defragmenter::add_fragment(const Arrival& arrival, FragmentHistory& history
       continue;
     }
     PacketHeaders headers = get_headers(*datagram, fragment);
-    headers.counted_matches = &counted_matches_;
+    counted_matches_.unrepeated_hashes = counted_matches_.hashes;
+    // A TCP stream inspects each position once, so no version repeats the matches of another.
+    if (datagram->protocol != kTcp) headers.counted_matches = &counted_matches_;
     may_be_dropped |= inspect(*datagram, headers);
     if (&row == &rows[1]) older_data_ = data_;
     if (older || last_bytes || settings_.has_drop_rules) inspected_data_.push_back(data_);
@@ -135,7 +138,7 @@ bool Defragmenter::restart_older_row(const Row& older, const Row& newer) {
       !buffers_.store(get_owner(newer_key, *newer), BlobKind::kRetainedBytes, older_data_)) {
     return false;
   }
-  buffers_.store(get_owner(newer_key, *newer), BlobKind::kReportedMatches, counted_matches_);
+  buffers_.store(get_owner(newer_key, *newer), BlobKind::kReportedMatches, counted_matches_.hashes);
   newer->has_completed_older = true;
   const DatagramKey older_key = older.get_key();
   buffers_.erase_all(get_owner(older_key, *older));

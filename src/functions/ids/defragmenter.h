@@ -107,11 +107,11 @@ class Defragmenter {
   std::vector<Row> evictable_rows_;
   RangeSet held_;
   RangeSet missing_;
-  std::string data_;                            // Of the latest datagram.
-  std::vector<std::string> inspected_data_;     // The versions that the current fragment completes.
-  std::string older_data_;                      // The one of them from the older row, if any.
-  std::vector<std::uint64_t> counted_matches_;  // See PacketHeaders.
-  bool has_route_ = false;                      // Of the latest datagram.
+  std::string data_;                         // Of the latest datagram.
+  std::vector<std::string> inspected_data_;  // The versions that the current fragment completes.
+  std::string older_data_;                   // The one of them from the older row, if any.
+  CountedMatches counted_matches_;
+  bool has_route_ = false;  // Of the latest datagram.
   std::size_t transport_offset_ = 0;
 };
 

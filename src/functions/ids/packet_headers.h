@@ -12,6 +12,13 @@ namespace chainkeeper::ids {
 // The size of an IPv4 or TCP header without options.
 inline constexpr std::size_t kFixedHeaderBytes = 20;
 
+// The matches of rate rules in the versions of a datagram, of which a receiver gets only one.
+struct CountedMatches {
+  std::vector<std::uint64_t> hashes;  // Of the rule and the flow, once for each counted match.
+  std::vector<std::uint64_t>
+      unrepeated_hashes;  // Those of earlier versions that this one has not had.
+};
+
 // Both views are empty for the segment that stands for the end of a message.
 struct PacketHeaders {
   ByteView network;    // Of a reassembled datagram: that of the fragment which completed it.
@@ -20,9 +27,7 @@ struct PacketHeaders {
   bool has_unknown_checksum = false;  // It may be bad or cover a source route's destination.
   // The datagram may join fragments of several. Only drop rules act on it.
   bool is_speculative = false;
-  // If set, a receiver gets only one of several versions of the datagram. The list identifies the
-  // matches of rate rules that one of them has counted.
-  std::vector<std::uint64_t>* counted_matches = nullptr;
+  CountedMatches* counted_matches = nullptr;  // Set for a reassembled datagram other than TCP.
 };
 
 // Requires `packet.bytes`.

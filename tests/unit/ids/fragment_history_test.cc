@@ -354,6 +354,17 @@ TEST(IdsFragmentHistoryTest, DifferingReassembliesOfADatagramCountOnce) {
   EXPECT_EQ(dropped_count, 0);
 }
 
+TEST(IdsFragmentHistoryTest, ARateRuleCountsEachMessageOfAFragmentedSegment) {
+  for (const int request_count : {3, 4}) {
+    Detector detector(R"(drop http any any -> any any (http.uri; content:"/login"; )"
+                      "detection_filter:track by_src, count 3, seconds 60; sid:1;)");
+    std::string requests;
+    for (int index = 0; index < request_count; ++index) requests += "GET /login HTTP/1.1\r\n\r\n";
+    const HarnessInput segment = open_connection(detector).make_segment(kOut, 0, requests);
+    EXPECT_EQ(count_dropped(detector, fragment_packet(segment.bytes, 64, 7)), request_count - 3);
+  }
+}
+
 // The receiver joins one first fragment with the stale last one, and the other with the new one.
 TEST(IdsFragmentHistoryTest, DifferingReassembliesWithADuplicatedFirstFragmentCountTwice) {
   constexpr std::size_t kChecksumOffset = 26;
