@@ -109,6 +109,7 @@ struct SessionReport {
   bool has_delay = false;
   bool has_session_time = true;
   // The request has IPv4 and IPv6, so the session may have got `subscriber` after its start.
+  // A Stop is dual-stack only if it has a report for each IP version.
   bool is_dual_stack = false;
   std::uint16_t first_group = 0;  // See SessionFollowUp::next_group.
   // `subscriber` is the request's only IPv4 address, and so the session's (RFC 2866 section 5.13).

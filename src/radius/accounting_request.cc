@@ -226,6 +226,8 @@ std::vector<SessionReport> make_reports(const AttributeList& attributes,
     report.scope = is_reset ? SessionScope::kClient : SessionScope::kSession;
     return {report};
   }
+  if (report.status == SessionStatus::kStop)
+    report.is_dual_stack &= !std::ranges::all_of(addresses, &IpAddress::is_ipv4);
   std::vector<SessionReport> reports;
   const bool has_one_ipv4_address = std::ranges::count_if(addresses, &IpAddress::is_ipv4) == 1;
   for (const IpAddress& address : addresses) {

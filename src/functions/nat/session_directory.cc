@@ -134,6 +134,20 @@ bool SessionDirectory::may_be_late(const Assignment& assignment,
          });
 }
 
+// Returns whether Acct-Session-Time dates `assignment` to a known Start, and `later` has a later
+// one. That is a reconnect, although an undated Start could be late.
+bool SessionDirectory::has_earlier_start(const Assignment& assignment, const Assignment& later,
+                                         const std::vector<StoredAssignment>& known) {
+  const Time start_time = assignment.session_start.latest;
+  return !assignment.has_start && assignment.last_event.has_session_time && later.has_start &&
+         later.session_start.latest > start_time + kMaxStartTimeError &&
+         std::ranges::any_of(known, [&](const Assignment& other) {
+           return other.has_start && other.has_same_session(assignment) &&
+                  !other.has_same_session(later) &&
+                  std::chrono::abs(other.session_start.latest - start_time) <= kMaxStartTimeError;
+         });
+}
+
 // The address's history has then applied that Stop, and recognizes a reconnect by its datagram.
 bool SessionDirectory::is_named_by_stop(const Assignment& assignment, const Assignment& stopped,
                                         const std::vector<StoredAssignment>& known) {
@@ -249,6 +263,7 @@ void SessionDirectory::add_claim(const SessionReport& report, const AddressClaim
       }
       continue;
     }
+    if (has_earlier_start(*other, own, known) || has_earlier_start(own, *other, known)) continue;
     if (!own.may_be_replaced_by(*other) &&
         (is_named_by_stop(own, *other, known) || is_named_by_stop(*other, own, known))) {
       continue;

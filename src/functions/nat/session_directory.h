@@ -64,6 +64,8 @@ class SessionDirectory {
   static bool may_end_before(const Assignment& assignment, const SessionEvent& next,
                              const std::vector<StoredAssignment>& known);
   static bool may_be_late(const Assignment& assignment, const std::vector<StoredAssignment>& known);
+  static bool has_earlier_start(const Assignment& assignment, const Assignment& later,
+                                const std::vector<StoredAssignment>& known);
   // Returns whether the Stop of `stopped` also had the address of `assignment`.
   static bool is_named_by_stop(const Assignment& assignment, const Assignment& stopped,
                                const std::vector<StoredAssignment>& known);

@@ -296,6 +296,11 @@ bool SessionHistory::Entry::is_own_late_start(const SessionReport& report) const
 bool SessionHistory::Entry::is_of_previous_session(const SessionReport& report,
                                                    const EventTime& time) const {
   if (time.latest < reuse_time) return true;
+  // Both clocks date it before this session's Start.
+  if (start_datagram_hash != 0 && report.has_timestamp && report.has_delay &&
+      time.latest < start_time && report.listener_time < evidence.first_listener_time) {
+    return true;
+  }
   // The earlier session of a Stop without an address may have had another address.
   const bool uses_start = report.scope != SessionScope::kAddress && start_datagram_hash != 0;
   const Time earliest_start = report.scope == SessionScope::kUnmatchedSession && is_undated(report)

@@ -44,7 +44,7 @@ std::optional<Time> find_late_start_time(const SessionReport& report, Time now) 
 std::uint32_t get_unmatched_stop_key(std::uint64_t session_id) { return session_id >> 44U; }
 
 void request_claim(const SessionReport& report, bool may_have_moved, Context& context) {
-  if (!report.listener_time || std::holds_alternative<AddressChange>(report.step)) return;
+  if (!report.listener_time) return;
   context.request_follow_up(
       {.subscriber = report.subscriber,
        .step = AddressClaim{report.get_event(), report.is_exclusive, may_have_moved}});
@@ -160,7 +160,7 @@ void SessionTable::apply_report(const SessionReport& report, Context& context) {
   if (!admitted_history_) {
     report_overtaken_change(report, context);
     // A network whose IPv6 prefixes are all foreign must not search for each restored session.
-    if (report.is_foreign) {
+    if (report.is_foreign && !std::holds_alternative<AddressChange>(report.step)) {
       request_claim(report, /*may_have_moved=*/report.subscriber.is_ipv4() ? report.is_exclusive
                                                                            : has_ipv6_subscribers_,
                     context);
@@ -197,8 +197,13 @@ void SessionTable::apply_report(const SessionReport& report, Context& context) {
   };
   const bool is_new_candidate =
       is_candidate(*admitted_history_) && !is_candidate(read_history(subscriber));
-  request_claim(report, is_new_candidate || admitted_history_->may_follow_address_change(report),
-                context);
+  if (const auto* change = std::get_if<AddressChange>(&report.step); change == nullptr) {
+    request_claim(report, is_new_candidate || admitted_history_->may_follow_address_change(report),
+                  context);
+  } else if (change->event.status == SessionStatus::kStop && !is_candidate(*admitted_history_)) {
+    // To recognize a reconnect, the directory must know that the Stop has ended this address too.
+    request_claim(report, /*may_have_moved=*/false, context);
+  }
   write_history(subscriber, std::exchange(admitted_history_, {}).value(),
                 find_late_change_time(report, /*is_handover=*/false, context.get_time()), context);
   if (is_new_candidate && !is_active(subscriber)) {

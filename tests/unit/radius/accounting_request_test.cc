@@ -70,6 +70,13 @@ TEST(AccountingRequestTest, PlaceholderMakesNoRequestDualStack) {
   }
 }
 
+// The NAT must then end the session's /64, which gets no report.
+TEST(AccountingRequestTest, StopWithOnlyADelegatedPrefixIsNotDualStack) {
+  const Attributes::value_type stop{40, encode_integer(2)};
+  EXPECT_FALSE(parse_report({stop, {123, std::string{0, 56, 0x20, 1}}}).is_dual_stack);
+  EXPECT_TRUE(parse_report({stop, {97, std::string{0, 64, 0x20, 1}}}).is_dual_stack);
+}
+
 TEST(AccountingRequestTest, PlaceholderIsNoAddressOfTheClient) {
   const Attributes::value_type placeholder{4, encode_integer(0)};
   EXPECT_EQ(parse_report({placeholder, {95, std::string(16, '\0')}}).client.address_hash, 0);

@@ -600,6 +600,66 @@ TEST_F(AddressChangeTest, ConcurrentSessionsWithOneIdAndUserKeepTheirFlowsAndPla
   EXPECT_EQ(list_keys(*this, "assigned_plans").size(), 2);
 }
 
+TEST_F(AddressChangeTest, UndatedReconnectAfterAMovedSessionKeepsItsIdentity) {
+  for (const bool has_address : {false, true}) {
+    const int base = has_address ? 100 : 0;
+    const char* user = has_address ? "bob" : "alice";
+    advance_to(base);
+    send_request({.user = user, .delay = 0, .address_offset = 2});
+    advance_to(base + 5);
+    report_other_address({kInterim, user, {}, 5, 0});
+    advance_to(base + 10);
+    report_other_address({kStop, user, {}, 10, 0, "", {}, "gateway", has_address});
+    advance_to(base + 13);
+    send_request({kStart, user, {}, {}, 0});
+    EXPECT_EQ(look_up_user(), user);
+  }
+}
+
+TEST_F(AddressChangeTest, DualStackSessionWithALateUndatedStartReturnsToItsFirstAddress) {
+  advance_to(11);
+  report_dual_stack({.user = "alice", .address_offset = 1}, {1});
+  advance_to(120);
+  report_dual_stack({kInterim, "alice", {}, 120}, {1});
+  advance_to(160);
+  report_dual_stack({.status = kInterim, .user = "alice", .session_time = 160, .address_offset = 1},
+                    {1});
+  EXPECT_EQ(look_up_user(), "");
+}
+
+TEST_F(AddressChangeTest, UndatedReconnectAfterAStopWithOnlyAPrefixKeepsItsIdentity) {
+  for (const char prefix_index : {'\1', '\2'}) {
+    const int base = 100 * prefix_index;
+    const std::string user = std::to_string(base);
+    advance_to(base);
+    report_dual_stack({kStart, user, {}, {}, 0}, {1});
+    advance_to(base + 5);
+    report_prefixes({kStop, user, {}, 5, 0}, {1});
+    advance_to(base + 8);
+    report_dual_stack({.user = user, .delay = 0, .identifier = 1}, {prefix_index});
+    EXPECT_EQ(look_up_user(), user);
+    advance_to(base + 12);
+    report_dual_stack({kInterim, user, {}, 4, 0}, {prefix_index});
+    EXPECT_EQ(look_up_user(), user);
+  }
+}
+
+TEST_F(AddressChangeTest, RequestFromBeforeAReconnectsStartEndsNoFlow) {
+  report_other_address({kStart, "alice", 0, {}, 0});
+  advance_to(30.6);
+  send_request({kStop, "alice", 30, 30, 0, "", {}, "gateway", /*has_address=*/false});
+  advance_to(32);
+  send_request({kStart, "alice", 32, {}, 0, "", {"premium"}});
+  advance_to(34);
+  for (const StatusType status : {kInterim, kStop}) {
+    EXPECT_EQ(send_request({status, "alice", 28, 28, 6}), SessionEffect::kNone);
+    EXPECT_EQ(look_up_user(), "alice");
+    EXPECT_EQ(get_plan(), "premium");
+  }
+  // The client's clock has been set back.
+  EXPECT_EQ(send_request({kStop, "alice", 28, 2, 0}), SessionEffect::kHandover);
+}
+
 class AddressChangeKnownIssueTest : public AddressChangeTest {};
 
 // The session has moved and stopped, and its Start is late. The Start on the other address is a
