@@ -13,6 +13,11 @@ thread per router, and the network and the adapter's queues could still reorder 
 A trial of a socket program that selects by the inner source address confirmed the misdirection: two flows in one
 `UDP_SEGMENT` send over loopback both reached the first flow's socket, also without `UDP_GRO`.
 
+A trial that selects by the outer source address passed the expected-failure test, and was dropped. The one reader spent 1.1 µs more per
+packet than the other threads, on a busy machine, which limits a router to about 0.9 Mpps for any number of threads. Further gateways on the same
+address would get nothing, so a paused or stopping one would lose all of a router's packets. With AF_XDP a frame can only go to the socket
+of its receive queue, and two queues keep no common order, so only the adapter's hash can fix it.
+
 **Test:** `TunInterfacesTest.OneThreadReadsTheWholePacketsAndTheFragmentsOfAFlow`, which needs root.
 `VxlanInterfacesKnownIssueTest` shows the rest.
 

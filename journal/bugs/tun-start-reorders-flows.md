@@ -22,5 +22,9 @@ writes to the queue that it reads, and those starts lose none.
 the two processes share no order. 24 such starts reordered 0 to 3 packets each, and 32 to 426 before.
 `TunInterfacesKnownIssueTest` shows it.
 
+**Attempt:** A steering program that keeps all flows on the first gateway's queues passed that test. The second gateway then carries nothing, and
+a SIGTERM of the first lost 533 to 897 of 48,000 packets instead of 359 to 477, in three runs each. It was dropped. Neither version reordered a packet in
+those runs. Detaching the first gateway's queues earlier would let the second overtake its packets in flight, which only moves the fault to the stop.
+
 **Cost:** A packet that arrives during the first gateway's attachments is discarded without a count, like one that
 arrives before them. Speed not measured.
