@@ -10,7 +10,9 @@
   now do so with a second subscriber.
 - **Test:** `ScanLostAnswerTest`, and `ScanAnswerFaultTest`, which also shows that the next failure above the ratio blocks.
 - **Rerun:** With a killed gateway on real processes, 122c68b blocks the subscriber and a scanner, and the fix only the scanner.
-- **Cost:** A source needs `failure_ratio` more failed targets for each excused attempt, for one `window`. A scanner that was active in a loss
-  is blocked up to that much later, and a short scan by it can be missed. A sustained loss also hides the rejections of a mostly unanswered scan.
-- **Remaining:** A lost answer is known only at its timeout. `threshold` rejections in the meantime still block a source without other answers
-  (`ScanPendingLossKnownIssueTest`). Rejections block at once, and a gateway's failure takes 1 s to detect.
+- **Regression:** An independent model-run test of a85d4b5 restarted an unused gateway during a scan of 1,000 ports. The 250 excused attempts offset
+  all others, and the scan was never reported. Presumed answers now have their own table, and count only below twice `threshold` targets
+  (`ScanPresumedAnswerTest`). Presuming none for a source without answers would bring back the original case.
+- **Cost:** One appended table per partition and shard. A scanner that was active in a loss needs up to `threshold` more targets, and is missed if it ends before.
+- **Remaining:** `ScanLostAnswerKnownIssueTest` has two cases. A source with twice `threshold` failures gains nothing from its lost answers, because a scanner has
+  the same packets. And `threshold` rejections before the lost attempts' timeouts block at once, while a gateway's failure takes 1 s to detect.

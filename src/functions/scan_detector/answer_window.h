@@ -21,6 +21,12 @@ class AnswerWindow {
     counts_[0] = std::min<int>(counts_[0] + count, kMaxTargetsPerSource);
   }
 
+  void remove_latest_answer() {
+    auto* const slice =
+        std::ranges::find_if(counts_, [](std::uint16_t count) { return count > 0; });
+    if (slice != counts_.end()) --*slice;
+  }
+
   std::uint32_t count_answers(Time now, Duration window) {
     advance_slices(now, window);
     return std::accumulate(counts_.begin(), counts_.end(), std::uint32_t{0});

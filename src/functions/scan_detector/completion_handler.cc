@@ -7,10 +7,10 @@
 namespace chainkeeper::scan_detector {
 
 CompletionHandler::CompletionHandler(TableSetup& setup, const Settings& settings,
-                                     BlockFilter& block_filter)
+                                     BlockFilter& block_filter, PresumedAnswers& presumed_answers)
     : settings_(settings),
       block_filter_(block_filter),
-      subscribers_(setup),
+      subscribers_(setup, presumed_answers),
       network_outages_(setup, "known_outages", {.phase = Phase::kComplete}) {}
 
 template <typename Operation>

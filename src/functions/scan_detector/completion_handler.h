@@ -15,7 +15,9 @@ namespace chainkeeper::scan_detector {
 // The subscribers are in this phase because their blocks depend on outages, which a shard reports.
 class CompletionHandler {
  public:
-  CompletionHandler(TableSetup& setup, const Settings& settings, BlockFilter& block_filter);
+  // Only stores `presumed_answers`, so its table can follow.
+  CompletionHandler(TableSetup& setup, const Settings& settings, BlockFilter& block_filter,
+                    PresumedAnswers& presumed_answers);
 
   void prefetch_subscriber(HostId subscriber) {
     subscribers_.prefetch_rows(SourceOperation{subscriber});

@@ -26,7 +26,7 @@ class ScanDetector final : public Function {
         remote_attempts_(setup, settings, Direction::kInbound,
                          get_dependencies(Direction::kInbound)),
         block_filter_(setup, settings),
-        completion_handler_(setup, settings, block_filter_),
+        completion_handler_(setup, settings, block_filter_, presumed_answers_),
         outage_monitor_(setup, settings, services_, silence_samples_),
         subscriber_reporter_(setup, settings, partition, Direction::kOutbound, outage_monitor_,
                              queueing_delay_, reloads_, hairpin_sources_),
@@ -39,7 +39,8 @@ class ScanDetector final : public Function {
         fragment_filter_(setup, settings),
         udp_servers_(setup, "udp_servers", {.max_row_count = settings.max_remote_flow_count}),
         reloads_(setup, settings),
-        hairpin_sources_(setup, settings, queueing_delay_) {}
+        hairpin_sources_(setup, settings, queueing_delay_),
+        presumed_answers_(setup) {}
 
   bool prefetch_rows(const Packet& packet, int /*round*/) override {
     const PacketKind kind = classify_packet(packet);
@@ -159,6 +160,7 @@ class ScanDetector final : public Function {
   LateReplyFilter::ServerTable udp_servers_;
   ReloadTracker reloads_;
   HairpinSources hairpin_sources_;
+  PresumedAnswers presumed_answers_;
 };
 
 FunctionFactory load_detector(ConfigReader& config, const AddressPlan& plan,

@@ -22,6 +22,7 @@ class SharedTables final : public SharedState {
   Table<std::uint64_t, OutageEstimator> outage_estimators_;  // By get_ip_version_index.
   Table<std::uint64_t, SilenceDetector> silence_detectors_;  // Likewise.
   BacklogEvidence backlog_;
+  PresumedAnswers presumed_answers_;
 };
 
 }  // namespace chainkeeper::scan_detector

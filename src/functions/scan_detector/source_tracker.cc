@@ -45,8 +45,10 @@ Duration SourceTracker::Source::get_remaining_block_time(Enforcement enforcement
   return is_enforced && is_provisional == 0 ? block_end - now : Duration::zero();
 }
 
-SourceTracker::SourceTracker(TableSetup& setup, BacklogEvidence* backlog)
-    : backlog_(backlog),
+SourceTracker::SourceTracker(TableSetup& setup, PresumedAnswers& presumed_answers,
+                             BacklogEvidence* backlog)
+    : presumed_answers_(presumed_answers),
+      backlog_(backlog),
       sources_(setup, "sources", kSourceTableOptions),
       targets_(setup, "targets", kSourceTableOptions),
       samples_(setup, "samples", kSourceTableOptions),
@@ -146,7 +148,10 @@ std::optional<Detection> SourceTracker::execute(const RecordFailure& operation, 
   if (!source) return std::nullopt;
   if (is_new_attempt) ++source->attempt_count;
   ++source->failed_count;
-  if (operation.is_lost != 0) source->add_answer(operation.partition_time, now);
+  if (operation.is_lost != 0) {
+    presumed_answers_.add_answers(operation.source, 1, operation.partition_time, source->window,
+                                  now);
+  }
   if (operation.rule.block_kind == BlockKind::kNone) return std::nullopt;
   if (source->get_block_kind(now) < operation.rule.block_kind) {
     record_target(source, operation, now);
@@ -190,13 +195,17 @@ std::optional<Detection> SourceTracker::execute(const WithdrawTarget& operation,
       backlog_ == nullptr ? std::nullopt
                           : backlog_->withdraw_target(operation.source, operation.target);
   if (!source) return std::nullopt;
-  if (target && *target == source->generation) {
+  const bool has_target = target && *target == source->generation;
+  if (operation.is_delayed != 0) {
+    source->add_answer(operation.partition_time, now);
+    if (!has_target) presumed_answers_.remove_answer(operation.source);
+  }
+  if (has_target) {
     target.erase();
     --source->target_count;
   } else if (!failure_time || *failure_time + source->window <= operation.partition_time) {
     return std::nullopt;
   }
-  if (operation.is_delayed != 0) source->add_answer(operation.partition_time, now);
   const DetectionRow recent = recent_detections_.find(operation.source);
   if (!recent) return std::nullopt;
   const DetectionRule& rule = recent->detection.rule;
@@ -255,6 +264,7 @@ std::optional<ImportBlock> SourceTracker::execute(const TakeBlock& operation, Ti
 void SourceTracker::forget_source(HostId host, Time now) {
   // An event that waits for the partition's next packet can outlast its source's row.
   if (const DetectionRow recent = recent_detections_.find(host)) recent.erase();
+  presumed_answers_.forget_source(host);
   const SourceRow source = sources_.find(host);
   if (!source) return;
   end_block(source, now);
@@ -336,21 +346,28 @@ std::optional<SourceTracker::WindowCounts> SourceTracker::find_scan_window(
     Time now) const {
   const DetectionRule& rule = operation.rule;
   const Time time = std::clamp(operation.partition_time, Time{}, now);
+  const auto count_presumed_answers = [&](std::uint16_t target_count) {
+    return presumed_answers_.count_answers(operation.source, target_count, rule.threshold, time,
+                                           source->window);
+  };
   if (source->target_count >= rule.threshold) {
-    const std::uint32_t answer_count = source->answers.count_answers(time, source->window);
+    const std::uint32_t answer_count = source->answers.count_answers(time, source->window) +
+                                       count_presumed_answers(source->target_count);
     const auto usual_count = std::max<std::uint32_t>(answer_count, operation.missing_answer_count);
     if (rule.exceeds_ratio(source->target_count, usual_count))
       return WindowCounts{source->target_count, answer_count};
   }
   if (late_target_count == 0 || late_target_count < rule.threshold) return std::nullopt;
-  // The times of the earlier answers are no longer known, so all of them count. Only
-  // `answers` has the presumed ones.
+  // The times of the earlier answers are no longer known, so all of them count. Only `answers` has
+  // the late ones.
   const auto forgotten_count =
       backlog_->count_forgotten_answers(operation.source, time - source->window);
   if (!forgotten_count) return std::nullopt;
+  const auto real_count =
+      std::max<std::uint64_t>(*forgotten_count + source->answered_count,
+                              source->answers.count_answers(time, source->window));
   const auto answer_count = static_cast<std::uint32_t>(
-      std::clamp<std::uint64_t>(*forgotten_count + source->answered_count,
-                                source->answers.count_answers(time, source->window), UINT32_MAX));
+      std::min<std::uint64_t>(real_count + count_presumed_answers(late_target_count), UINT32_MAX));
   if (!rule.exceeds_ratio(late_target_count, answer_count)) return std::nullopt;
   return WindowCounts{late_target_count, answer_count};
 }
@@ -444,8 +461,7 @@ void SourceTracker::end_block(SourceRow source, Time now) {
 // Without the loss, these targets might have answered and so offset the source's later failures.
 void SourceTracker::presume_answers(SourceRow source, Time now) {
   if (!source || source->target_count == 0) return;
-  source->answers.add_answers(source->target_count, now, source->window);
-  refresh_source(source, now);
+  presumed_answers_.add_answers(source.get_key(), source->target_count, now, source->window, now);
 }
 
 // With the old targets, the next failure would start a block again.

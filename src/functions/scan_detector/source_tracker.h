@@ -12,6 +12,7 @@
 #include "backlog_evidence.h"
 #include "chainkeeper/table.h"
 #include "operations.h"
+#include "presumed_answers.h"
 
 namespace chainkeeper::scan_detector {
 
@@ -19,8 +20,10 @@ namespace chainkeeper::scan_detector {
 // constant number of rows.
 class SourceTracker {
  public:
-  // Only a shard has a `backlog`. The constructor only stores it, so its tables can follow.
-  explicit SourceTracker(TableSetup& setup, BacklogEvidence* backlog = nullptr);
+  // Only a shard has a `backlog`. The constructor only stores it and `presumed_answers`, so their
+  // tables can follow.
+  SourceTracker(TableSetup& setup, PresumedAnswers& presumed_answers,
+                BacklogEvidence* backlog = nullptr);
 
   std::optional<Refusal> execute(const BeginAttempt& operation, Time now);
   std::optional<bool> execute(const RecordAnswer& operation, Time now);
@@ -66,7 +69,7 @@ class SourceTracker {
     std::uint8_t is_provisional = 0;
     BlockKind block_kind = BlockKind::kNone;
     std::uint64_t generation = 0;  // Incremented to discard the source's targets.
-    AnswerWindow answers;          // Also those that the cluster may have lost or made late.
+    AnswerWindow answers;          // Also those that the cluster may have made late.
 
     void add_answer(Time partition_time, Time now) {
       answers.add_answers(1, std::clamp(partition_time, Time{}, now), window);
@@ -133,7 +136,7 @@ class SourceTracker {
   bool lift_block(HostId host, Time now);
   void end_block(SourceRow source, Time now);
   // Call it before the targets of `source` are discarded for a loss in the cluster.
-  static void presume_answers(SourceRow source, Time now);
+  void presume_answers(SourceRow source, Time now);
   void discard_targets(SourceRow source);
   // Reports or cancels a detection that has no event yet, or lets it wait. `operation` is a
   // BeginAttempt or a ReviewBlock.
@@ -143,6 +146,7 @@ class SourceTracker {
   std::optional<Detection> report_detection(DetectionRow recent, Time now);
   std::optional<Detection> withdraw_detection(DetectionRow recent, EventKind event_kind, Time now);
 
+  PresumedAnswers& presumed_answers_;
   BacklogEvidence* backlog_;
   Table<HostId, Source> sources_;
   Table<TargetKey, std::uint64_t> targets_;  // The value is Source::generation.

@@ -19,13 +19,14 @@ enum class AnswerFault : std::uint8_t {
 // The first parameter tells whether the source is a subscriber.
 class ScanAnswerFaultTest : public testing::TestWithParam<std::tuple<bool, AnswerFault>> {
  protected:
+  static bool is_stall() { return std::get<AnswerFault>(GetParam()) >= AnswerFault::kShortStall; }
+
   void fail_attempts(int count) {
     const AnswerFault fault = std::get<AnswerFault>(GetParam());
-    const bool is_stall = fault == AnswerFault::kShortStall || fault == AnswerFault::kLongStall;
     chain_.set_queueing_delay(0s);
     chain_.send_syns(source_, target_, count);
     chain_.advance_time(fault == AnswerFault::kLossBeforeTimeout ? 1s : 3500ms);
-    if (is_stall) {
+    if (is_stall()) {
       chain_.set_queueing_delay(fault == AnswerFault::kShortStall ? 900ms : 3400ms);
       for (int index = 0; index < count; ++index)
         chain_.send(make_segment(offset_endpoint(target_, index), source_, kTcpSyn | kTcpAck));
@@ -68,7 +69,8 @@ TEST_P(ScanAnswerFaultTest, EachAnswerCountsOnce) {
 TEST_P(ScanAnswerFaultTest, AnswersOfACancelledDetectionCount) {
   fail_attempts(120);
   send_traffic(5s);
-  EXPECT_FALSE(is_blocked_after_rejections(480));
+  // Answers that have arrived offset any number of targets, and presumed ones only 199.
+  EXPECT_FALSE(is_blocked_after_rejections(is_stall() ? 480 : 199));
   EXPECT_TRUE(is_blocked_after_rejections(1));
 }
 
@@ -85,7 +87,30 @@ INSTANTIATE_TEST_SUITE_P(Faults, ScanAnswerFaultTest,
                                                           AnswerFault::kShortStall,
                                                           AnswerFault::kLongStall)));
 
-TEST(ScanPendingLossKnownIssueTest, LostAnswersCountBeforeTheirTimeouts) {
+// The subscriber makes 100 attempts per second, and a loss is reported after 2.5 s.
+bool is_blocked_after_momentary_loss(int attempt_count) {
+  ScanChain chain({.partition_count = 1});
+  for (int index = 0; index < attempt_count + 500; ++index) {
+    chain.set_edge_loss(index == 250);
+    chain.send(make_segment(kSubscriber, offset_endpoint(kServer, index),
+                            index < attempt_count ? kTcpSyn : kTcpAck));
+    chain.advance_time(10ms);
+  }
+  return chain.get_counters(kSubscriber).blocked;
+}
+
+TEST(ScanPresumedAnswerTest, MomentaryLossDoesNotHideALongScan) {
+  EXPECT_TRUE(is_blocked_after_momentary_loss(1000));
+  EXPECT_FALSE(is_blocked_after_momentary_loss(440));
+}
+
+// The 250 lost answers would have offset the other 750 attempts. A scanner has the same packets.
+TEST(ScanLostAnswerKnownIssueTest, LostAnswersCountForTwiceTheThresholdOfTargets) {
+  const bool has_block = is_blocked_after_momentary_loss(1000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_block), "has_block");
+}
+
+TEST(ScanLostAnswerKnownIssueTest, LostAnswersCountBeforeTheirTimeouts) {
   ScanChain chain({.partition_count = 1});
   chain.set_queueing_delay(0s);
   chain.send_syns(kSubscriber, kServer, 40);
