@@ -20,6 +20,7 @@ constexpr Duration kCheckInterval = 1s;
 constexpr Duration kMinRestartInterval = 125ms;
 constexpr Duration kMaxRestartInterval = 32s;
 constexpr Duration kRequestTimeout = 120s;
+constexpr Duration kDrainCheckTimeout = 2s;
 constexpr Duration kStopTimeout = 20s;
 constexpr int kMaxDownAttemptCount = 3;
 
@@ -44,14 +45,20 @@ SupervisorReply stop_processes(LocalCluster& cluster, const StopProcesses& reque
   return reply;
 }
 
-// Only the supervisor can check this directly before the kill: a request can wait for long.
-bool can_restart(const LocalCluster& cluster, const RestartProcess& request, const NodeId& id) {
-  if (request.must_be_drained &&
-      !ControllerClient(cluster.get_etcd_endpoints(), kRequestTimeout / 2)
-           .fetch_status()
-           .are_drained({id})) {
+// The timeout is short, because this thread also starts a crashed controller again.
+bool is_known_as_drained(const LocalCluster& cluster, const NodeId& id) {
+  try {
+    ControllerClient client(cluster.get_etcd_endpoints(), kDrainCheckTimeout);
+    return client.fetch_status().are_drained({id});
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("cannot confirm that {} is drained: {}", to_string(id), error.what());
     return false;
   }
+}
+
+// Only the supervisor can check this directly before the kill: a request can wait for long.
+bool can_restart(const LocalCluster& cluster, const RestartProcess& request, const NodeId& id) {
+  if (request.must_be_drained && !is_known_as_drained(cluster, id)) return false;
   return std::ranges::all_of(cluster.list_processes(), [&](const LocalProcess& process) {
     return (process.kind != ProcessKind::kStore && process.kind != ProcessKind::kInstance) ||
            cluster.is_running(process) || std::ranges::count(request.ended_ids, process.id) > 0 ||

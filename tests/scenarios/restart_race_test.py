@@ -33,7 +33,8 @@ class RestartRaceTest(ClusterTest):
         if replica_count == 1:
             self.start_store("spare")
         self.run_command("block", "192.0.2.1")
-        self.wait_for_status(lambda status: status["health"] == "healthy", "it was healthy")
+        self.wait_for_status(lambda status: status["health"] == "healthy" and status["converged"],
+                             "it was stable")
         self.pipe, writer = os.pipe()
         self.addCleanup(os.close, self.pipe)
         self.pipe_size = fcntl.fcntl(writer, fcntl.F_SETPIPE_SZ, 1)
@@ -73,7 +74,7 @@ class RestartRaceTest(ClusterTest):
         self.expect_postponed_restart()
         self.run_command("unblock", "192.0.2.1")
 
-    def test_cancelled_drain_postpones_the_restart_of_the_only_copy(self) -> None:
+    def queue_request_at_paused_supervisor(self) -> None:
         self.start_blocked_restart(replica_count=1)
         stat = Path(f"/proc/{self.pids['store:0']}/stat").read_text()
         self.pids["supervisor"] = int(stat.split()[3])
@@ -84,6 +85,15 @@ class RestartRaceTest(ClusterTest):
         supervisor_id = (self.cluster_directory / "endpoints").read_text().split()[3]
         port = int(re.findall(r":(\d+)", supervisor_id)[0])
         wait_until(lambda: has_queued_input(port), "`restart` had sent its request")
+
+    def test_crashed_controller_does_not_block_the_supervisor(self) -> None:
+        self.queue_request_at_paused_supervisor()
+        os.kill(read_pids(self.cluster_directory)["controller"], signal.SIGKILL)
+        self.send_signal(signal.SIGCONT, "supervisor")
+        self.expect_postponed_restart()
+
+    def test_cancelled_drain_postpones_the_restart_of_the_only_copy(self) -> None:
+        self.queue_request_at_paused_supervisor()
         self.run_command("drain", "--cancel", "store:0")
         self.send_signal(signal.SIGCONT, "supervisor")
         self.expect_postponed_restart()
