@@ -6,6 +6,8 @@
 - **Cause:** Since aea75ab, such requests count as those of one session that moves.
 - **Fix:** In part. Without a known Start, an Interim-Update of another address ends only the identity, so concurrent sessions keep their flows and
   plans. A late Start makes those changes certain. `AddressChangeTest.ConcurrentSessions*` shows it.
+- **Second fix:** An independent model-run test of d8f7f04 found that the moved session then disputed its previous address with the next holder, if that was an older
+  session too. Such an entry now yields to any later report (`AddressChangeTest.OlderSessionGetsTheAddressThat*`).
 - **Cost:** If a restored session moves, its previous address keeps its flows and plan until its Stop or the next holder.
 - **What failed:** Treating a shorter Acct-Session-Time after a Stop as a reconnect changed none of the reported cases.
 - **Open:** The reported cases have the same requests as one session (`AddressChangeKnownIssueTest`). An undated update after the Stop equals a

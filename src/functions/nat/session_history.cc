@@ -424,6 +424,7 @@ SessionEffect SessionHistory::add_report(const SessionReport& report,
   EventTime time = get_reconciled_time(report);
   Entry* entry = find_entry(report);
   bool is_new = entry == nullptr;
+  const bool was_ended = !is_new && !entry->is_candidate();
   bool may_be_repeated = false;
   if (is_new) {
     entry = &entries_.emplace_back();
@@ -481,8 +482,14 @@ SessionEffect SessionHistory::add_report(const SessionReport& report,
     entry->update_time = entry->dispute_time = Time{};
     entry->client = report.client;
     entry->has_client = true;
-    // After a clock was set back no timestamp displaces a session, so its silence does.
     for (Entry& other : entries_) {
+      // A session that has probably left the address disputes no later report.
+      if (entry->is_candidate() && (is_new || !was_ended) && &other != entry &&
+          other.is_candidate() && other.identity.starts_with(kMovedPrefix) &&
+          time.earliest > other.evidence.last_time) {
+        other.state = State::kDisplaced;
+      }
+      // After a clock was set back no timestamp displaces a session, so its silence does.
       if (other.is_candidate() && other.dispute_time != Time{} &&
           report.listener_time > other.dispute_time + kRetention &&
           has_clock_conflict(report, other.evidence)) {

@@ -660,6 +660,17 @@ TEST_F(AddressChangeTest, RequestFromBeforeAReconnectsStartEndsNoFlow) {
   EXPECT_EQ(send_request({kStop, "alice", 28, 2, 0}), SessionEffect::kHandover);
 }
 
+TEST_F(AddressChangeTest, OlderSessionGetsTheAddressThatASessionWithoutAStartHasLeft) {
+  send_request({kInterim, "alice", 0, 1000, 0, "", {"premium"}});
+  look_up_user();
+  advance_to(5);
+  report_other_address({kInterim, "alice", 5, 1005, 0});
+  advance_to(10);
+  EXPECT_EQ(send_request({kInterim, "bob", 10, 500, 0, "", {"basic"}}), SessionEffect::kHandover);
+  EXPECT_EQ(look_up_user(), "bob");
+  EXPECT_EQ(get_plan(), "basic");
+}
+
 class AddressChangeKnownIssueTest : public AddressChangeTest {};
 
 // The session has moved and stopped, and its Start is late. The Start on the other address is a
