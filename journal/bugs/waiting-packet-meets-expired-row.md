@@ -26,7 +26,7 @@ now leaves its mapping too, and the tables may be as large as the flow table. Be
 bound, the flows that expire in one batch could exceed the size of its result and halt the partition.
 
 **Open:** Faster expiries are not remembered. The subscriber's own new flows can take the free port first. Holding it would break the promised
-timeouts and leases.
+timeouts and leases. `NatWaitingPacketKnownIssueTest` shows both.
 
 **Test:** `NatWaitingPacketTest` and `NatExpiredFlowTest`.
 

@@ -441,6 +441,18 @@ TEST_F(PortLookupKnownIssueTest, ChangedValueInAFileWithoutHashesIsAnError) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THROW(find_holder(10), InputError), "throws nothing");
 }
 
+// A gateway has been paused since 10, and sends a packet of Alice at 45. The files equal those of a
+// gateway that never continues.
+TEST_F(PortLookupKnownIssueTest, PacketOfAGatewayThatWasPausedAcrossARestoreIsUnknown) {
+  collect_lines("events", {make_cluster_start(1), make_position(20, 3)},
+                format_block(5, 0, "allocate", "alice") + format_block(15, 1, "release", "alice") +
+                    format_line(20, "packets_delayed", 2,
+                                {{"since", format_second(10)}, {"until", format_second(20)}}));
+  restore_cluster({0, 3, Time(20s)}, /*is_outdated=*/false, 40);
+  collect_lines("events", {{.next_sequence = 3, .time = Time(40s)}, make_position(50, 4)}, "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(find_holder(45), "unknown"), "nobody");
+}
+
 // The snapshot has the original manifest, and no trace of the cluster that ran past it.
 TEST_F(PortLookupKnownIssueTest, RunThatADiskSnapshotUndidIsUnknown) {
   collect_lines("events", {make_cluster_start(1), make_position(10, 1)},

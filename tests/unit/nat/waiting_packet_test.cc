@@ -1,4 +1,6 @@
 // Packets that reached a gateway in time, and waited there during a cut.
+#include <gtest/gtest-spi.h>
+
 #include "nat_fixture.h"
 
 namespace chainkeeper::nat_test {
@@ -272,8 +274,19 @@ TEST_F(NatExpiredFlowTest, PacketFindsItsFlowAfterHalfAMillionOthersExpired) {
   EXPECT_EQ(verdict, kForwarded);
 }
 
-// Their rows must fit the result of one batch.
-TEST_F(NatExpiredFlowTest, AtMostHalfAMillionSimultaneousExpiriesAreRecorded) {
+using NatWaitingPacketKnownIssueTest = NatExpiredFlowTest;
+
+TEST_F(NatWaitingPacketKnownIssueTest, FlowKeepsAPortThatAnotherFlowCouldTake) {
+  restart_chain("port_block_size = 1");
+  const Endpoint public_end = open_flow(kUdp);
+  wait_beyond_timeout(300s);
+  open_flow(kUdp, replace_port(kClient, 1), kOtherServer);
+  const std::uint16_t second_port = open_flow(kUdp).port;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(second_port, public_end.port), "second_port");
+}
+
+// The rows of one instant must fit the result of one batch.
+TEST_F(NatWaitingPacketKnownIssueTest, OverHalfAMillionSimultaneousExpiriesAreRecorded) {
   for (std::uint32_t index = 100; index < 201; ++index) {
     std::vector<HarnessInput> packets;
     for (std::uint32_t offset = 0; offset < 5000; ++offset) {
@@ -284,7 +297,8 @@ TEST_F(NatExpiredFlowTest, AtMostHalfAMillionSimultaneousExpiriesAreRecorded) {
   }
   ASSERT_EQ(count_rows("flows"), 505'000);
   advance_time(301s);
-  EXPECT_EQ(count_rows("expired_flows"), 500'000);
+  const std::size_t row_count = count_rows("expired_flows");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(row_count, 505'000), "500000");
 }
 
 }  // namespace

@@ -710,6 +710,14 @@ TEST_F(AddressChangeKnownIssueTest, ConcurrentSessionsWithOneIdAndUserKeepTheirI
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(look_up_user(), "alice"), "alice");
 }
 
+// Without their Starts, they equal one session that moves and stops.
+TEST_F(AddressChangeKnownIssueTest, StopOfAConcurrentSessionWithOneIdAndUserSparesTheOther) {
+  send_request({kInterim, "alice", 0, 100, 0, "", {"premium"}});
+  advance_to(5);
+  report_other_address({kStop, "alice", 5, 105, 0});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_plan(), "premium"), "premium");
+}
+
 // That equals a late update of an address that the stopped session had in between.
 TEST_F(AddressChangeKnownIssueTest, UndatedUpdateAfterAStopIsAReconnect) {
   report_other_address({kStart, "alice", {}, {}, 0});

@@ -704,6 +704,23 @@ TEST_F(RequestOrderKnownIssueTest, UndatedStartWithANewIdentifierAfterItsStopGiv
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(user, ""), "alice");
 }
 
+// The requests equal those of a session that gets the address, and must not inherit its flows.
+TEST_F(RequestOrderKnownIssueTest, StaleUpdateOfAnUnknownDualStackSessionEndsNoFlow) {
+  send_request({kStart, "alice", 0});
+  advance_to(60);
+  const SessionEffect effect = send_request(make_dual_stack({kInterim, "bob", 60, 3600}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(effect, kHandover), "kHandover");
+}
+
+// The Stop equals the session's own after the client's clock was set back.
+TEST_F(RequestOrderKnownIssueTest, OvertakenStopOfAnUnknownSessionWithoutADelaySparesAReconnect) {
+  advance_to(10);
+  send_request({kStart, "alice", 10});
+  advance_to(13);
+  const SessionEffect effect = send_request({kStop, "alice", 5, 3});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(effect, kHandover), "kHandover");
+}
+
 // The requests equal those of a handover whose Stop and Start are lost.
 TEST_F(RequestOrderKnownIssueTest, StaleUpdateWithoutASessionTimeDoesNotNameItsUser) {
   send_request({kStart, "alice", 0});
