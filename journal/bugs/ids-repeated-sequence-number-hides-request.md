@@ -9,7 +9,9 @@
   with a garbage byte. Restarting the client's stream was rejected by analysis: at a further SYN-ACK a server could open a gap in it, and at
   the client's ACK a client could. A SYN with other data reaches the server before either.
 - **Incomplete at first:** An independent model-run test freed the copies again with a late copy of the first SYN-ACK. Now no server's segment frees them
-  before the client has chosen among several SYN-ACKs, and no unchosen SYN-ACK afterwards (`ALateCopyOfTheFirstOneHidesNoRequest`).
+  before the client has chosen among several SYN-ACKs, and afterwards no unchosen SYN-ACK or segment from before the stream's start
+  (`ALateCopyOfTheFirstOneHidesNoRequest`, `ALateResponseAfterTheFirstOneHidesNoRequest`). A late segment of a connection whose server had a higher
+  sequence number looks like one after a gap, and still does.
 - **Measured:** 6,000 random sequences of two or three handshakes on real processes. Misses fell from 981 of 1,964 to 0. None of the 2,048
   clients that repeated their own bytes lost a packet.
 - **Cost:** A client that abandons a Fast Open handshake, and reuses its ports and sequence number for other bytes within `unanswered_timeout`,

@@ -41,9 +41,12 @@ bool awaits_origin_choice(const Inspection& inspection) {
 // acknowledgement is then that of a connection which the server has forgotten.
 bool may_be_of_other_handshake(const Inspection& inspection) {
   const Packet& packet = inspection.packet;
-  return awaits_origin_choice(inspection) ||
-         ((packet.tcp_flags & kTcpSyn) != 0 &&
-          get_payload_sequence(packet) != inspection.get_stream().origin_sequence);
+  const Position begin = inspection.get_stream().get_position(get_payload_sequence(packet));
+  if (awaits_origin_choice(inspection)) return true;
+  if ((packet.tcp_flags & kTcpSyn) != 0)
+    return get_payload_sequence(packet) != inspection.get_stream().origin_sequence;
+  // A keepalive has the sequence number of the SYN-ACK.
+  return inspection.flow.has_server_syn && !inspection.is_to_server() && begin < kOrigin - 1;
 }
 
 // Returns whether the payload is within the window that follows the SYN-ACK of `stream`.

@@ -457,10 +457,11 @@ bool FlowTable::displace_connection(Flow& flow, const Packet& packet, Context& c
   }
   const auto& [outbound, inbound] = flow.streams;
   const bool is_accepted = flow.has_server_syn || (flow.is_established && !flow.is_opening);
-  if (!is_accepted || !outbound.has_origin || !inbound.has_origin ||
-      (outbound.has_fin && inbound.has_fin)) {
-    return false;
-  }
+  // A stream that is still undecided has its FIN behind a gap.
+  const bool has_ended = outbound.has_fin && inbound.has_fin &&
+                         !flow.is_undecided(Direction::kOutbound) &&
+                         !flow.is_undecided(Direction::kInbound);
+  if (!is_accepted || !outbound.has_origin || !inbound.has_origin || has_ended) return false;
   bool is_lost = has_lost_connection(flow, packet.flow);
   flow.has_displaced_connection = true;
   if (const TcpRow other = displaced_flows_->find(packet.flow)) {

@@ -646,6 +646,22 @@ TEST(IdsFileRangeTest, APassMatchAtTheEndOfATruncatedResponsePassesNoRange) {
   }
 }
 
+TEST(IdsFileRangeTest, TheFileTypeOfATruncatedResponseAlertsOnceAndSetsItsFlowbit) {
+  const std::string file = "%PDF-1.4\n" + std::string(1500, '.') + kRangeFile;
+  for (const Direction first_direction : {kOut, kIn}) {
+    Detector detector(
+        make_rule("http", R"(flow:to_client; filemagic:"PDF"; flowbits:set,pdf;)", 2) +
+        make_rule("http", "flowbits:isset,pdf;" + kRangeOptions));
+    RangeClient client{detector};
+    Connection connection = client.start_response(file, 500);
+    for (const Direction direction : {first_direction, first_direction == kOut ? kIn : kOut}) {
+      detector.send(connection.make_next_segment(direction, "", kTcpFin | kTcpAck));
+    }
+    EXPECT_TRUE(client.fetch_range(file, 500, 1200) && client.fetch_range(file, 1200, file.size()));
+    EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}, {2, 1}})) << (first_direction == kOut);
+  }
+}
+
 TEST(IdsFileRangeTest, AscendingRangesAmongManyFlowsStayWithinTheStepBudget) {
   Detector detector(kRangeDropRule);
   for (std::uint16_t port = 10000; port < 14000; ++port) {

@@ -528,6 +528,31 @@ TEST(IdsPortReuseTest, ADropMatchOfTheDisplacedConnectionKeepsNoBlockAfterItsRul
   EXPECT_TRUE(detector.send(later.make_segment(kOut, 0, kGoodRequest)).is_forwarded);
 }
 
+// Both endpoints send a FIN, the server's after lost bytes. Returns the trace of a copy of the SYN
+// and of the retransmission.
+std::string trace_syn_copy_after_fins(const std::string& rules, const std::string& head,
+                                      const std::string& lost_bytes) {
+  Detector detector(rules);
+  Connection connection = open_connection(detector);
+  connection.write(detector, kOut, kGoodRequest);
+  detector.send(connection.make_next_segment(kOut, "", kTcpFin | kTcpAck));
+  connection.write(detector, kIn, head);
+  const HarnessInput retransmission = connection.make_next_segment(kIn, lost_bytes);
+  detector.send(connection.make_next_segment(kIn, "", kTcpFin | kTcpAck));
+  return trace_packets(detector,
+                       {Connection{}.make_segment(kOut, -1, "", kTcpSyn), retransmission});
+}
+
+TEST(IdsPortReuseTest, ASynCopyAfterAFinBehindAGapHidesNoMessage) {
+  EXPECT_EQ(trace_syn_copy_after_fins(kDropRules, kResponseHead + "MAL", "WARE"), ".D");
+  EXPECT_EQ(trace_syn_copy_after_fins(kDropRules, kResponseHead + "MAL", "...."), "..");
+}
+
+TEST(IdsHandshakeKnownIssueTest, ASynCopyAfterAFinBehindAGapHidesNoRawSignature) {
+  const std::string trace = trace_syn_copy_after_fins(make_evil_rule(), "evil sig", "nature");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trace, ".a"), "trace");
+}
+
 TEST(IdsPortReuseTest, ALateHandshakeEvictsNoConnectionThatOpenedLater) {
   Detector detector(kDropRules);
   const Connection late{.initial_sequences = {100'000'000, 200'000'000}};

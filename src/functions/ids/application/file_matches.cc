@@ -41,13 +41,10 @@ void FileMatches::load_records(const BufferOwner& owner, const RangePart& part) 
   flow_id_ = part.flow_id;
   first_match_index_ = part.first_match_index;
   later_rule_hashes_.clear();
-  // A record of such a match would pass the file's other ranges or change their variables, although
-  // the file does not end here.
-  unrecorded_rule_indexes_.clear();
+  end_rule_indexes_.clear();
   if (!part.is_interrupted && !part.bytes.empty()) return;
   for (const Match& match : std::span(matcher_.get_matches()).subspan(first_match_index_)) {
-    if (changes_flow(matcher_.get_rule(match)))
-      unrecorded_rule_indexes_.push_back(match.rule_index);
+    end_rule_indexes_.push_back(match.rule_index);
   }
 }
 
@@ -114,6 +111,7 @@ void FileMatches::adopt_matches(std::size_t first_index, Range offsets, std::uin
                                 bool keeps_missed_drops) {
   std::vector<Match>& matches = matcher_.get_matches();
   const auto earlier = std::span(matches).first(first_index).subspan(first_match_index_);
+  confirm_records(first_index);
   erase_matches_if(matches, first_index, [&](const Match& match) {
     const Rule& rule = matcher_.get_rule(match);
     if (std::ranges::any_of(records_, [&](const Record& record) {
@@ -127,6 +125,14 @@ void FileMatches::adopt_matches(std::size_t first_index, Range offsets, std::uin
     records_.push_back({rule.text_hash, offsets, flow_id});
     return true;
   });
+}
+
+void FileMatches::confirm_records(std::size_t first_index) {
+  for (const Match& match : std::span(matcher_.get_matches()).subspan(first_index)) {
+    for (Record& record : records_) {
+      if (record.rule_hash == matcher_.get_rule(match).text_hash) record.is_provisional = 0;
+    }
+  }
 }
 
 bool FileMatches::takes_effect(const Rule& rule, MatchEnd end) const {
@@ -147,6 +153,7 @@ bool FileMatches::takes_effect(const Rule& rule, MatchEnd end) const {
 void FileMatches::filter_matches(std::size_t first_index, MatchEnd end) {
   std::vector<Match>& matches = matcher_.get_matches();
   const auto earlier = std::span(matches).first(first_index).subspan(first_match_index_);
+  confirm_records(first_index);
   erase_matches_if(matches, first_index, [&](const Match& match) {
     return std::ranges::count(earlier, match.rule_index, &Match::rule_index) != 0 ||
            !takes_effect(matcher_.get_rule(match), end);
@@ -174,7 +181,9 @@ void FileMatches::replay_matches() {
     const bool may_precede =
         record.offsets.begin < offsets_.end || (!later_rule_hashes_.empty() && is_idempotent &&
                                                 !has_flowbit_operation(rule, BitOperation::kUnset));
-    if (!changes_flow(rule) || !may_precede || (is_applied && !is_idempotent)) continue;
+    if (record.is_provisional != 0 || !changes_flow(rule) || !may_precede ||
+        (is_applied && !is_idempotent))
+      continue;
     record.replay_flow_id = flow_id_;
     // Positions before kOrigin make RuleActions apply these matches first, and in this order.
     matches.insert(
@@ -199,9 +208,9 @@ void FileMatches::record_matches(std::optional<Position> gap_offset) {
       if (rule.changes_flow_variables() != is_writer) continue;
       const bool passes_tests = variables_.passes_tests(rule);
       if (passes_tests) variables_.apply_changes(rule);
-      if (index >= first_match_index_ && matches[index].repetition == Repetition::kNone &&
-          std::ranges::count(unrecorded_rule_indexes_, matches[index].rule_index) == 0) {
-        add_record(rule, passes_tests, gap_offset);
+      if (index >= first_match_index_ && matches[index].repetition == Repetition::kNone) {
+        add_record(rule, passes_tests, gap_offset,
+                   std::ranges::count(end_rule_indexes_, matches[index].rule_index) != 0);
       }
     }
   }
@@ -214,7 +223,7 @@ void FileMatches::remove_later_matches() {
 }
 
 void FileMatches::add_record(const Rule& rule, bool passes_tests,
-                             std::optional<Position> gap_offset) {
+                             std::optional<Position> gap_offset, bool is_provisional) {
   // After a drop, the client may request only the bytes of the gap.
   const bool needs_later_bytes =
       gap_offset &&
@@ -235,9 +244,10 @@ void FileMatches::add_record(const Rule& rule, bool passes_tests,
   if (record == records_.end()) {
     const Range offsets =
         gap_offset && needs_later_bytes ? Range{*gap_offset, *gap_offset + 1} : offsets_;
-    record = records_.insert(
-        record,
-        {.rule_hash = rule.text_hash, .offsets = offsets, .needs_later_bytes = needs_later_bytes});
+    record = records_.insert(record, {.rule_hash = rule.text_hash,
+                                      .offsets = offsets,
+                                      .needs_later_bytes = needs_later_bytes,
+                                      .is_provisional = is_provisional});
   }
   record->flow_id = flow_id_;
   record->passes_tests = passes_tests;

@@ -72,12 +72,16 @@ class FileMatches {
     std::uint64_t flow_id = 0;
     std::uint64_t replay_flow_id = 0;  // Of the latest replay.
     std::uint32_t needs_later_bytes = 0;
-    std::uint32_t passes_tests = 1;  // Those of flow variables.
+    std::uint16_t passes_tests = 1;  // Those of flow variables.
+    // The match may hold only for a truncated response. It is replayed once the file has had it.
+    std::uint16_t is_provisional = 0;
   };
 
   const Rule* find_rule(const Record& record) const;
+  void confirm_records(std::size_t first_index);
   bool takes_effect(const Rule& rule, MatchEnd end) const;
-  void add_record(const Rule& rule, bool passes_tests, std::optional<Position> gap_offset);
+  void add_record(const Rule& rule, bool passes_tests, std::optional<Position> gap_offset,
+                  bool is_provisional);
 
   const RuleSet& rules_;
   BufferStore& buffers_;
@@ -90,7 +94,7 @@ class FileMatches {
   Position response_offset_ = 0;  // Of the first byte of its response.
   std::uint64_t flow_id_ = 0;
   std::size_t first_match_index_ = 0;
-  std::vector<std::uint32_t> unrecorded_rule_indexes_;
+  std::vector<std::uint32_t> end_rule_indexes_;   // Of the matches that its response's end decided.
   std::vector<std::uint64_t> later_rule_hashes_;  // Of the matches that end after it.
 };
 
