@@ -111,7 +111,7 @@ void FunctionPipeline::resend_requests() {
 
 void FunctionPipeline::send_queries() {
   for (const Phase phase : {Phase::kProcess, Phase::kComplete}) {
-    for (std::uint16_t shard = 0; shard < function_.shard_count; ++shard) {
+    for (std::uint32_t shard = 0; shard < function_.shard_count; ++shard) {
       if (comparator_->get_executed_batch(phase, shard)) continue;
       record_wait(shard);
       send_to_shard(phase, shard, /*batch=*/0, {});

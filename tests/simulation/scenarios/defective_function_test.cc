@@ -103,7 +103,7 @@ class DefectiveFunctionTest : public Scenario {
     cluster.finish();
   }
 
-  void set_crash(std::optional<ProcessCrash> crash) { crash_ = crash; }
+  void set_crash(const std::optional<ProcessCrash>& crash) { crash_ = crash; }
 
  private:
   std::optional<ProcessCrash> crash_;

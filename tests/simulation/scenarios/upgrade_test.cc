@@ -480,7 +480,8 @@ TEST_P(BuildOutageTest, PartitionContinuesExactlyWhenTheOldBuildReturns) {
   cluster.finish();
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, BuildOutageTest, testing::Range(15, 36));
+// Without the comparison, these fail. Use a range to search for others.
+INSTANTIATE_TEST_SUITE_P(Seeds, BuildOutageTest, testing::Values(16, 18, 26, 35, 49, 53, 59));
 
 using UpgradeKnownIssueTest = UpgradeTest;
 
