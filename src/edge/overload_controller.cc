@@ -120,6 +120,7 @@ void OverloadController::run_step(Duration queueing_delay, bool is_queue_full, b
       start_surge_shedding(episode, now);
     }
     episode.offered_cost = 0;
+    const bool was_shedding = episode.is_shedding;
     if (episode.is_shedding) {
       const double cost_ratio = update_cost_ratio(episode.estimates, processed_cost, seconds, now);
       select_shed_bins(episode, compute_allowed_load(episode, queueing_delay, now) / cost_ratio);
@@ -135,7 +136,9 @@ void OverloadController::run_step(Duration queueing_delay, bool is_queue_full, b
     } else {
       episode.estimates = {};
     }
-    if (!episode.is_shedding && queueing_delay < target_delay * 3 / 4) episode_.reset();
+    // The episode's sums include the shed packets, which would hide the next surge.
+    if (!episode.is_shedding && (was_shedding || queueing_delay < target_delay * 3 / 4))
+      episode_.reset();
   } else if (queueing_delay > target_delay) {
     episode_ =
         Episode{.start_load = peak_load_, .start_time = now, .start_total_cost = total_cost_};

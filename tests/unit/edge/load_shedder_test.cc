@@ -280,6 +280,17 @@ TEST_P(LoadShedderTest, ShedsAPacketFloodFromItsSubscribersAndThenRecovers) {
   EXPECT_LE(browsers.counters.max_delay, 2ms);
 }
 
+// The change keeps the delay low for so long that shedding ends, although the congestion does not.
+TEST_F(GatewayLoadShedderTest, ShedsAFloodThatMovesToOtherSubscribers) {
+  causers.packets_per_second = 1.3 * kCapacity;
+  run_for(1s);
+  causers.first_subscriber += 196;
+  run_for(3s);
+
+  expect_protected_bystanders();
+  EXPECT_LT(browsers.counters.max_delay, 100ms);
+}
+
 TEST_P(LoadShedderTest, ShedsCostlyPacketsOfASubscriberWhoSendsFew) {
   causers = {causers.first_subscriber, 1, 260, /*outbound_share=*/0, /*reported_cost=*/5ms};
   browsers.packets_per_second *= 1.1;
