@@ -11,7 +11,7 @@
 - **Incomplete at first:** An independent model-run test freed the copies again with a late copy of the first SYN-ACK. Now no server's segment frees them
   before the client has chosen among several SYN-ACKs, and afterwards no unchosen SYN-ACK or segment from before the stream's start
   (`ALateCopyOfTheFirstOneHidesNoRequest`, `ALateResponseAfterTheFirstOneHidesNoRequest`). A late segment of a connection whose server had a higher
-  sequence number looks like one after a gap, and still does.
+  sequence number looks like one after a gap, and still does (`IdsSecondSynAckKnownIssueTest.ALateResponseWithAHigherSequenceNumberHidesNoRequest`).
 - **Measured:** 6,000 random sequences of two or three handshakes on real processes. Misses fell from 981 of 1,964 to 0. None of the 2,048
   clients that repeated their own bytes lost a packet.
 - **Cost:** A client that abandons a Fast Open handshake, and reuses its ports and sequence number for other bytes within `unanswered_timeout`,

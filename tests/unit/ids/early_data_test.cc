@@ -260,6 +260,17 @@ TEST(IdsSecondSynAckTest, ALateResponseAfterTheFirstOneHidesNoRequest) {
   EXPECT_FALSE(detector.send(connection.make_next_segment(kOut, kEvilRequest)).is_forwarded);
 }
 
+TEST(IdsSecondSynAckKnownIssueTest, ALateResponseWithAHigherSequenceNumberHidesNoRequest) {
+  Detector detector(kDropRules);
+  const Exchange first = make_exchange(1000, 216'000'000);
+  trace_packets(detector, {first.syn, first.syn_ack, first.client_reset});
+  Connection connection{.initial_sequences = {1000, 200'000'000}};
+  connection.open(detector);
+  detector.send(first.head);
+  const HarnessInput request = connection.make_next_segment(kOut, kEvilRequest);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(detector.send(request).is_forwarded), "is_forwarded");
+}
+
 // The client has the tail, and its first ACKs are lost before the detector.
 TEST(IdsSecondSynAckTest, DataThatOvertakesAForwardedOneOutlastsTheClosedTimeout) {
   Detector detector(kDropRules);
