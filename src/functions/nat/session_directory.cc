@@ -210,7 +210,8 @@ void SessionDirectory::add_claim(const SessionReport& report, const AddressClaim
   if (own.has_start) own.start_hash = static_cast<std::uint16_t>(report.request_hash >> 48U) | 1U;
   const std::vector<StoredAssignment> known = list_assignments(report.session_id);
   const auto previous = std::ranges::find_if(known, [&](const Assignment& other) {
-    return other.is_continued_by(own) && !may_end_before(other, claim.event, known);
+    return other.is_continued_by(own) && !may_end_before(other, claim.event, known) &&
+           !has_earlier_start(other, own, known);
   });
   const bool is_known = previous != known.end();
   if (is_known) own.merge_assignment(std::exchange(own, *previous));

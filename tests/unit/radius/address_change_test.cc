@@ -671,6 +671,32 @@ TEST_F(AddressChangeTest, OlderSessionGetsTheAddressThatASessionWithoutAStartHas
   EXPECT_EQ(get_plan(), "basic");
 }
 
+class DualStackReconnectTest : public AddressChangeTest {
+ protected:
+  // The reconnect has the address to which the previous session had moved, and a new prefix.
+  DualStackReconnectTest() {
+    report_dual_stack({.user = "alice", .delay = 0, .address_offset = 1}, {1});
+    advance_to(3);
+    report_dual_stack({kInterim, "alice", {}, 3, 0}, {1});
+    advance_to(7);
+    report_prefixes({kStop, "alice", {}, 7, 0}, {1});
+    advance_to(10);
+    report_dual_stack({kStart, "alice", {}, {}, 0}, {2});
+  }
+};
+
+TEST_F(DualStackReconnectTest, NewPrefixHasTheIdentity) {
+  EXPECT_THAT(list_keys(*this, "sessions"), testing::Contains("fd00:0:0:2::/64"));
+}
+
+using DualStackReconnectKnownIssueTest = DualStackReconnectTest;
+
+// For the address's partition, the Start equals the stopped session's own.
+TEST_F(DualStackReconnectKnownIssueTest, PreviousAddressHasTheIdentity) {
+  const std::string user = look_up_user();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(user, "alice"), "alice");
+}
+
 class AddressChangeKnownIssueTest : public AddressChangeTest {};
 
 // The session has moved and stopped, and its Start is late. The Start on the other address is a
