@@ -76,8 +76,9 @@ class RestartTest(ClusterTest):
         self.run_command("reload", "--config", old_path, etcd)
         self.assertEqual(reload.wait(), 1)
 
-        for command in (("reload", "--config", self.config_path), ("scale", "scan_detector", 2)):
-            self.run_command(*command, etcd, "--timeout=5s", expected_status=2)
+        self.run_command("reload", "--config", self.config_path, etcd, "--timeout=5s",
+                         expected_status=2)
+        self.run_command("scale", "scan_detector", 2, etcd, "--timeout=5s", expected_status=2)
         restart.send_signal(signal.SIGCONT)
         self.assertEqual(restart.wait(), 0)
 
