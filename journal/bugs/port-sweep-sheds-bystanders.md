@@ -15,6 +15,10 @@ the flows that were forwarded in the last 10 to 20 s. It is filled from all outc
 **On the way:** With one account per packet, the sweep lost its rank when it returned to its first ports, and bystanders still lost 68
 packets. A packet now ranks with the heaviest account that its outcome can be charged to.
 
+The first version also gave each forwarded flow of an unknown subscriber the account of its port. An independent model-run test of the fix
+showed that a policed flood of 2,000 ports then ranked below two streams of 10 Mbit/s, which lost 93%. Such drops now have one account per address, and
+the streams lose 1.5% (`GatewayLoadShedderTest.PolicedFloodOfManyPortsRanksAboveALighterStream`).
+
 **Test:** `LoadShedderTest.SweepOfUnmappedPortsShedsNoPacketsOfMappedPorts` and
 `GatewayLoadShedderTest.SweepOfExpiredMappingsShedsNoPacketsOfTheirFormerSubscriber`.
 

@@ -128,8 +128,8 @@ SubscriberLoad* LoadShedder::find_load(const Packet& received, const Endpoint* e
   if (!was_flow_forwarded(received)) {
     compare_load(hash_host(received, HostAccount::kUnknownPorts));
     if (is_port_unmapped(received)) compare_load(hash_host(received, HostAccount::kUnmappedPorts));
-  } else if (endpoint == nullptr) {
-    compare_load(hash_endpoint(received.flow));
+  } else if (endpoint == nullptr && is_port_unmapped(received)) {
+    compare_load(hash_host(received, HostAccount::kDroppedFlows));
   }
   return heaviest;
 }
@@ -218,14 +218,13 @@ SubscriberHash LoadShedder::learn_endpoint(const Packet& received, const Packet&
 
 SubscriberHash LoadShedder::learn_drop(const Packet& received) {
   if (!has_destination_port(received)) return identify_subscriber(received, /*endpoint=*/nullptr);
-  const std::uint64_t hash = hash_endpoint(received.flow);
-  if (was_flow_forwarded(received)) {
-    const Endpoint* endpoint = find_destination(received);
-    // The port stands for its unknown subscriber.
-    return endpoint != nullptr ? endpoint->subscriber : static_cast<SubscriberHash>(hash);
-  }
+  const bool was_forwarded = was_flow_forwarded(received);
+  const Endpoint* endpoint = find_destination(received);
+  if (was_forwarded && endpoint != nullptr) return endpoint->subscriber;
   const bool was_unmapped = is_port_unmapped(received);
+  const std::uint64_t hash = hash_endpoint(received.flow);
   unmapped_tags_[hash % kEndpointCount] = get_endpoint_tag(hash);
+  if (was_forwarded) return hash_host(received, HostAccount::kDroppedFlows);
   return hash_host(received,
                    was_unmapped ? HostAccount::kUnmappedPorts : HostAccount::kUnknownPorts);
 }

@@ -57,6 +57,7 @@ class LoadShedder {
     kSubscriber,
     kUnmappedPorts,  // The dropped packets of flows that were not forwarded, to `unmapped_tags_`.
     kUnknownPorts,   // The same to other ports, as in a sweep.
+    kDroppedFlows,   // The dropped packets of forwarded flows whose subscriber is unknown.
   };
 
   // The last packet of one direction of a flow, while its partition was congested.
@@ -106,7 +107,7 @@ class LoadShedder {
   SubscriberLoads loads_;
   std::vector<Endpoint> endpoints_ = std::vector<Endpoint>(kEndpointCount);       // Direct-mapped.
   std::vector<FlowVisit> flow_visits_ = std::vector<FlowVisit>(kFlowVisitCount);  // Likewise.
-  // The tags of endpoints at which the chain has dropped a flow that is not in `forwarded_flows_`.
+  // The tags of endpoints at which the chain has dropped a packet of no known subscriber.
   std::vector<std::uint32_t> unmapped_tags_ = std::vector<std::uint32_t>(kEndpointCount);
   // As the outside sees them. They come from all outcomes, because a sample misses light flows.
   RecentFlows forwarded_flows_{SubscriberLoad::kBaselinePeriod};

@@ -79,8 +79,9 @@ bool OverloadController::admit_packet(float cost, float subscriber_load,
   return random_bits < limit >> std::min<std::size_t>(2 * (bin - episode.first_shed_bin), 63);
 }
 
-void OverloadController::run_step(Duration queueing_delay, bool is_queue_full, bool is_catching_up,
-                                  MonotonicTime now) {
+void OverloadController::run_step(Duration queueing_delay, bool is_catching_up, MonotonicTime now) {
+  // Each stamp frees a part of an overflowing queue for a moment.
+  const bool is_queue_full = now < queue_full_time_ + kBacklogDelay;
   const bool has_stepped = step_time_ != MonotonicTime{};
   const double seconds = to_seconds(now - std::exchange(step_time_, now));
   double load =
@@ -116,7 +117,7 @@ void OverloadController::run_step(Duration queueing_delay, bool is_queue_full, b
     if (const std::optional<double> capacity = measure_capacity(episode, is_queue_full, now)) {
       start_shedding(episode, kMinCapacityShare * *capacity, now);
       episode.has_measured_capacity = true;
-    } else if (!episode.is_shedding && detect_surge(episode)) {
+    } else if (!episode.is_shedding && detect_surge(episode, is_queue_full)) {
       start_surge_shedding(episode, now);
     }
     episode.offered_cost = 0;
@@ -170,8 +171,8 @@ double OverloadController::get_significant_excess() const {
   return std::max(kSignificantCost, peak_load_ * to_seconds(kBurstDuration));
 }
 
-bool OverloadController::detect_surge(Episode& episode) const {
-  const bool has_grown = record_delay_growth(episode);
+bool OverloadController::detect_surge(Episode& episode, bool is_queue_full) const {
+  const bool has_grown = record_delay_growth(episode) || (is_queue_full && frame_delay_);
   // Otherwise most of the backlog comes from a slow cluster, and not from the load.
   const bool explains_backlog = episode.excess_cost >= episode.queued_cost / 2;
   if (!explains_backlog || episode.excess_cost < get_significant_excess()) return false;
@@ -199,12 +200,12 @@ bool OverloadController::record_delay_growth(Episode& episode) const {
 std::optional<double> OverloadController::measure_capacity(Episode& episode, bool is_queue_full,
                                                            MonotonicTime now) const {
   std::optional<Backlog>& backlog = episode.backlog;
-  if (backlog) backlog->has_filled_queue |= is_queue_full;
+  if (backlog) backlog->has_filled_queue = queue_full_time_ > backlog->time;
   if (!frame_delay_) return std::nullopt;
   // The delay of packets that were queued before `min_load` was set says nothing about it.
   const bool precedes_shedding =
       episode.is_shedding && now - *frame_delay_ < episode.shedding_start_time;
-  if (*frame_delay_ < kBacklogDelay || precedes_shedding) {
+  if ((*frame_delay_ < kBacklogDelay && !is_queue_full) || precedes_shedding) {
     backlog.reset();
     return std::nullopt;
   }

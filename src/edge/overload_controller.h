@@ -15,7 +15,7 @@ namespace chainkeeper {
 // A failover also delays packets, but its backlog shrinks once outcomes arrive again. A slow node
 // loses its work within seconds. So shedding starts only if a rise of the offered load explains the
 // backlog, and either the delay grows while outcomes arrive or no partition could carry that load;
-// or if the backlog has grown for seconds.
+// or if the backlog has grown for seconds. A full queue counts as growth, whatever its delay.
 // While the leader reports the backlog of a fault, only a full queue starts it.
 class OverloadController {
  public:
@@ -47,8 +47,8 @@ class OverloadController {
   // `queueing_delay` is the age of the oldest record without an outcome. `is_catching_up` is as in
   // EgressHeader.
   void poll(Duration queueing_delay, bool is_queue_full, bool is_catching_up, MonotonicTime now) {
-    if (now - step_time_ >= kStepInterval)
-      run_step(queueing_delay, is_queue_full, is_catching_up, now);
+    if (is_queue_full) queue_full_time_ = now;
+    if (now - step_time_ >= kStepInterval) run_step(queueing_delay, is_catching_up, now);
   }
 
  private:
@@ -102,10 +102,9 @@ class OverloadController {
     double admitted_share = 1;  // Of that bin.
   };
 
-  void run_step(Duration queueing_delay, bool is_queue_full, bool is_catching_up,
-                MonotonicTime now);
+  void run_step(Duration queueing_delay, bool is_catching_up, MonotonicTime now);
   double settle_deficit(double cost, double seconds);
-  bool detect_surge(Episode& episode) const;
+  bool detect_surge(Episode& episode, bool is_queue_full) const;
   bool record_delay_growth(Episode& episode) const;
   double get_significant_excess() const;
   std::optional<double> measure_capacity(Episode& episode, bool is_queue_full,
@@ -120,6 +119,7 @@ class OverloadController {
 
   MonotonicTime step_time_;
   MonotonicTime progress_time_;
+  MonotonicTime queue_full_time_ = MonotonicTime::min();
   Duration total_cost_{};                // Of all outcomes.
   Duration step_total_cost_{};           // The same at the last step.
   std::optional<Duration> frame_delay_;  // The latest since the last step.

@@ -33,6 +33,7 @@ struct Group {
   bool has_mappings = true;
   double attempt_share = 0;   // Of its packets are replies to attempts that passed another edge.
   bool sweeps_ports = false;  // The packets of `attempt_share` cycle through all even local ports.
+  std::uint16_t port_count = 1;  // Of each subscriber, without `gets_replies`.
 
   struct Counters {
     std::uint64_t offered_count = 0;
@@ -147,10 +148,12 @@ class GatewayLoadShedderTest : public testing::Test {
         continue;
       }
       const bool is_outbound = std::bernoulli_distribution(group.outbound_share)(random_);
+      const auto port_offset = 1 + group.counters.offered_count % group.port_count;
       offer_packet(
           {&group,
            static_cast<std::uint32_t>(group.first_subscriber + random_() % group.subscriber_count),
-           static_cast<std::uint16_t>(is_outbound && group.gets_replies ? 2 + random_() % 510 : 1),
+           static_cast<std::uint16_t>(is_outbound && group.gets_replies ? 2 + random_() % 510
+                                                                        : port_offset),
            is_outbound ? Direction::kOutbound : Direction::kInbound, now_});
     }
   }
@@ -382,6 +385,24 @@ TEST_F(GatewayLoadShedderTest, SweepOfExpiredMappingsShedsNoPacketsOfTheirFormer
 
   EXPECT_GT(causers.get_shed_share(), 0.1);
   EXPECT_EQ(downloaders.counters.shed_count, 0);
+}
+
+// The limiter drops the flood, so only a sample of the earlier outcomes has shown the ports' owner.
+TEST_F(GatewayLoadShedderTest, PolicedFloodOfManyPortsRanksAboveALighterStream) {
+  downloaders.packets_per_second = 0;
+  run_for(2s);
+  causers = {causers.first_subscriber, 1, 5000, /*outbound_share=*/1};
+  causers.port_count = 500;
+  run_for(1s);
+  causers.outbound_share = 0;
+  causers.has_mappings = false;
+  causers.packets_per_second = 1.3 * kCapacity;
+  run_for(300ms);
+  downloaders = {10'100, 1, 0.02 * kCapacity};
+  run_for(1s);
+
+  EXPECT_GT(causers.get_shed_share(), 0.5);
+  EXPECT_LT(downloaders.get_shed_share(), 0.001);
 }
 
 TEST_F(LoadShedderKnownIssueTest, DownloadsThatStartDuringAFloodAreKept) {

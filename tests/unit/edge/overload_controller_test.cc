@@ -60,6 +60,41 @@ TEST_F(OverloadControllerTest, DelayOfTheEarlierBacklogIsNoLossOfCapacity) {
   EXPECT_FALSE(controller_.has_measured_capacity());
 }
 
+// The edge's queue holds 40 ms of work, and overflows between the outcomes.
+class OverloadControllerShortQueueTest : public testing::Test {
+ protected:
+  // The loads are in CPUs. Whatever is not processed overflows the queue.
+  void run_load(Duration duration, double offered_load, double processed_load) {
+    const bool is_overloaded = offered_load > processed_load;
+    const Duration delay = is_overloaded ? 40ms : 1ms;
+    for (const MonotonicTime end = now_ + duration; now_ < end;) {
+      if (controller_.is_congested())
+        controller_.admit_packet(offered_load * 4000, /*subscriber_load=*/1e5F, /*random_bits=*/0);
+      controller_.poll(delay, is_overloaded, /*is_catching_up=*/false, now_ += 1ms);
+      controller_.record_outcome(std::chrono::duration_cast<Duration>(processed_load * 4ms));
+      controller_.record_frame_delay(delay);
+      controller_.poll(delay, /*is_queue_full=*/false, /*is_catching_up=*/false, now_ += 3ms);
+    }
+  }
+
+  OverloadController controller_;
+  MonotonicTime now_{1000s};
+};
+
+TEST_F(OverloadControllerShortQueueTest, SurgeThatOverflowsTheQueueOfAnIdlePartitionIsShed) {
+  run_load(5s, /*offered_load=*/0.02, /*processed_load=*/0.02);
+  run_load(100ms, /*offered_load=*/1.6, /*processed_load=*/0.8);
+  EXPECT_TRUE(controller_.is_shedding());
+}
+
+TEST_F(OverloadControllerShortQueueTest, OnlyALastingOverflowShowsALossOfCapacity) {
+  run_load(5s, /*offered_load=*/0.7, /*processed_load=*/0.7);
+  run_load(800ms, /*offered_load=*/0.7, /*processed_load=*/0.4);
+  EXPECT_FALSE(controller_.is_shedding());
+  run_load(400ms, /*offered_load=*/0.7, /*processed_load=*/0.4);
+  EXPECT_TRUE(controller_.is_shedding());
+}
+
 TEST(OverloadControllerRecoveryTest, SheddingOfBurstyTrafficEndsWhenTheCapacityReturns) {
   OverloadController controller;
   MonotonicTime now{1000s};
