@@ -7,8 +7,17 @@
   lost them in a recovery.
 - **Fix:** A gateway that finds a gap of 1 s between two polls tells each partition that had packets in flight how old their stamps may be.
   It repeats that until it has heard from the leader a second later. The leader logs `packets_delayed`.
-- **Rejected:** Discarding the datagrams that waited. A loaded gateway is often paused between reading an outcome and sending its packet.
+- **Rejected:** Only discarding the datagrams that waited. A loaded gateway is often paused between reading an outcome and sending its packet.
 - **Test:** `EventLogTest.ReportsPacketsThatLeaveAGatewayAfterItsSessionHasExpired`.
 - **Rerun:** None of 45 look-ups is wrong, and none of 97 with `recover`.
 - **Cost:** Four bytes in `IngressHeader`. For a second after such a pause, a port that changed hands during it has status 3.
-- **Limit:** The report needs the gateway to reach that cluster again. One that is killed at once, or whose cluster was replaced, reports nothing.
+
+## Around a planned stop
+
+- **Found by:** an independent model-run test of that fix.
+- **Symptom:** A gateway that resumed after `down` had no cluster to report to, and the look-up still proved "nobody".
+- **Fix:** It also refuses all outcomes for 50 ms after such a pause. A leader that still has them sends them again.
+- **Test:** `EdgeClientTest.GatewayTakesNoOutcomeThatWaitedInItsSocketDuringALongPause`.
+- **Rerun:** The packet does not leave, whether the gateway resumes before or after `up`.
+- **Cost:** The pause lasts about 50 ms longer for partitions with packets in flight. After `--edge-timeout` those are now all `lost_in_cluster`.
+- **Limit:** A packet whose outcome was read just before the pause still leaves. If the gateway then never reaches that cluster, nothing reports it.
