@@ -10,12 +10,26 @@
 #include "functions/rate_limiter/assignment_directory.h"
 #include "functions/scan_detector/attempt_tracker.h"
 #include "functions/scan_detector/source_tracker.h"
+#include "state/table_set.h"
 
 namespace chainkeeper::scan_detector {
 namespace {
 
 using testing::HasSubstr;
 using testing::ThrowsMessage;
+
+// For a table that the migrated state does not have.
+class UnsavedTables final : public TableSetup {
+ public:
+  Declaration& declare_table(std::string_view name, std::size_t key_byte_count,
+                             std::size_t value_byte_count, Phase phase) override {
+    return tables_.declare_table(declarations_, name, key_byte_count, value_byte_count, phase);
+  }
+
+ private:
+  TableSet tables_{/*tracks_changes=*/false};
+  TableDeclarations declarations_;
+};
 
 class StateMigrationTest : public testing::Test {
  protected:
@@ -76,8 +90,10 @@ TEST_F(StateMigrationTest, MovesOnlyTheScanStateOfSubscribersToTheirPartitions) 
   const HostId remote = get_host_id(parse_address("192.0.2.1").value());
   const Time now{std::chrono::hours{1}};
   const SourceParameters parameters{Milliseconds{60'000}, 10};
+  UnsavedTables unsaved_tables;
+  PresumedAnswers presumed_answers(unsaved_tables);
   access_snapshots([&](const SavedFunctionState& state) {
-    SourceTracker shard(*state.shards[1]);
+    SourceTracker shard(*state.shards[1], presumed_answers);
     std::uint32_t sequence = 0;
     for (const HostId source : {subscriber, remote}) {
       RecordFailure failure{
@@ -100,11 +116,11 @@ TEST_F(StateMigrationTest, MovesOnlyTheScanStateOfSubscribersToTheirPartitions) 
     EXPECT_THAT(count_rows(table), testing::ElementsAre(1 - partition, partition, 1)) << table;
   }
   access_snapshots([&](const SavedFunctionState& state) {
-    SourceTracker subscribers(*state.partitions[partition]);
+    SourceTracker subscribers(*state.partitions[partition], presumed_answers);
     EXPECT_EQ(subscribers.execute(QueryBlock{{subscriber}, Enforcement::kAllBlocks}, now),
               std::chrono::seconds{9});
     subscribers.discard_attempt({0, partition});
-    SourceTracker(*state.shards[1]).discard_attempt({1, partition});
+    SourceTracker(*state.shards[1], presumed_answers).discard_attempt({1, partition});
   });
   EXPECT_THAT(count_rows("refused_attempts"), testing::ElementsAre(0, 0, 0));
 }
