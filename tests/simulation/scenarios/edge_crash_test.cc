@@ -52,6 +52,17 @@ class EdgeCrashTest : public Scenario {
     return count_events("\"100.64.1.1\"") + count_events("\"100.64.1.3\"");
   }
 
+  // The lost answers of 100.64.1.1 offset its targets only below twice the threshold.
+  void expect_scan_detection_after_loss(Cluster& cluster) {
+    send_attempts_of_new_subscriber(cluster);
+    EXPECT_EQ(count_scans_after_traffic(cluster), 1);
+    EXPECT_EQ(count_events("\"100.64.1.1\""), 0);
+    send_attempts(cluster, 130);
+    send_attempts(cluster, 140);
+    EXPECT_EQ(count_scans_after_traffic(cluster), 2);
+    EXPECT_EQ(count_events("\"100.64.1.1\""), 1);
+  }
+
   static void stop_edge(Cluster& cluster, std::size_t index, Duration stop_duration = 10ms) {
     cluster.get_edge(index).get_client().report_stop();
     cluster.get_edges()[index]->wake();
@@ -132,8 +143,7 @@ TEST_F(EdgeCrashTest, ScanSoonAfterARestartIsDetected) {
   cluster.get_network().kill(*cluster.get_edges()[0]);
   restart_first_edge(cluster);
   ASSERT_EQ(count_scans_after_traffic(cluster, 1200ms), 0);
-  send_attempts_of_new_subscriber(cluster);
-  EXPECT_EQ(count_scans_after_traffic(cluster), 1);
+  expect_scan_detection_after_loss(cluster);
 }
 
 TEST_F(EdgeCrashTest, LosslessStopExcusesNoScan) {
@@ -192,8 +202,7 @@ TEST_F(EdgeCrashTest, AnswersThatAreRoutedToAnEdgeLongAfterItsFailureBlockNobody
   ASSERT_EQ(count_scans_after_traffic(cluster, 18s), 0);
   send_attempts(cluster, 110);
   EXPECT_EQ(count_scans_after_traffic(cluster), 0);
-  send_attempts_of_new_subscriber(cluster);
-  EXPECT_EQ(count_scans_after_traffic(cluster), 1);
+  expect_scan_detection_after_loss(cluster);
 }
 
 TEST_F(EdgeCrashTest, CrashOfAnEdgeThatWasIdleBeforeAFailoverBlocksNobody) {
@@ -264,8 +273,7 @@ TEST_F(EdgeCrashTest, CrashOfAnAnnouncingEdgeExcusesNoScanAfterItsRoutesAreWithd
   ASSERT_EQ(count_scans_after_traffic(cluster, 11s), 0);
   kill_leader(cluster);
   cluster.run_for(500ms);
-  send_attempts_of_new_subscriber(cluster);
-  EXPECT_EQ(count_scans_after_traffic(cluster), 1);
+  expect_scan_detection_after_loss(cluster);
 }
 
 TEST_F(EdgeCrashTest, NewEdgeOnAnotherHostDoesNotEndTheLossReport) {
@@ -311,8 +319,7 @@ TEST_F(EdgeCrashTest, FailoverDoesNotProlongTheLossReport) {
   ASSERT_EQ(count_scans_after_traffic(cluster, 2s), 0);
   send_attempts(cluster);
   EXPECT_EQ(count_scans_after_traffic(cluster), 0);
-  send_attempts_of_new_subscriber(cluster);
-  EXPECT_EQ(count_scans_after_traffic(cluster), 1);
+  expect_scan_detection_after_loss(cluster);
 }
 
 TEST_F(EdgeCrashTest, FailoverJustAfterARestartKeepsTheSuccessor) {
@@ -322,8 +329,7 @@ TEST_F(EdgeCrashTest, FailoverJustAfterARestartKeepsTheSuccessor) {
   ASSERT_EQ(count_scans_after_traffic(cluster, 300ms), 0);
   kill_leader(cluster);
   ASSERT_EQ(count_scans_after_traffic(cluster, 2s), 0);
-  send_attempts_of_new_subscriber(cluster);
-  EXPECT_EQ(count_scans_after_traffic(cluster), 1);
+  expect_scan_detection_after_loss(cluster);
 }
 
 using EdgeCrashKnownIssueTest = EdgeCrashTest;

@@ -308,6 +308,13 @@ TEST(ScanWithdrawalTest, TimeoutsAreNoEvidenceWhileAnEdgeLosesPackets) {
   chain.advance_time(10s);
   EXPECT_EQ(chain.send_syns(scanner, kUnusedServer, 1), 0);
   EXPECT_TRUE(chain.get_counters(scanner).blocked);
+  EXPECT_FALSE(chain.get_counters(kSubscriber).blocked);
+
+  // The lost answers offset the first subscriber's timeouts only below twice the threshold.
+  chain.send_syns(kSubscriber, offset_endpoint(kServer, 200), 200);
+  chain.advance_time(10s);
+  EXPECT_EQ(chain.send_syns(kSubscriber, kUnusedServer, 1), 0);
+  EXPECT_TRUE(chain.get_counters(kSubscriber).blocked);
 }
 
 TEST(ScanWithdrawalTest, AttemptThatReportsALossDoesNotConfirmItsSourcesBlock) {
