@@ -34,6 +34,23 @@ std::set<NodeId> list_needed_instances(const ClusterView& view, const Placement&
   return ids;
 }
 
+std::set<BuildId> list_lost_builds(const ClusterView& view, std::size_t segment) {
+  std::set<BuildId> builds;
+  for (const GroupView& group : view.groups) {
+    const PartitionReport* report = group.find_partition_report();
+    if (report == nullptr || !report->is_halted || segment >= report->segments.size()) continue;
+    builds.insert(report->segments[segment].lost_build);
+  }
+  builds.erase(BuildId{});
+  return builds;
+}
+
+bool is_placed(const Placement& placement, const NodeId& id) {
+  return std::ranges::any_of(placement.segments, [&](const SegmentPlacement& segment) {
+    return std::ranges::count(segment.instances, id, &Candidate::id) > 0;
+  });
+}
+
 void unload_removed_segments(const ClusterView& view, CommandSender& sender) {
   for (const KnownNode* instance : view.instances) {
     const std::string& segment = instance->report.segment;
@@ -147,8 +164,16 @@ bool ConfigReconciler::load_segments(const ClusterView& view, const Placement& p
 
   bool is_loaded = true;
   std::size_t byte_count = 0;
+  std::erase_if(reserved_spares_, [&](const auto& entry) {
+    return entry.second >= placement.segments.size() ||
+           list_lost_builds(view, entry.second).empty();
+  });
   for (std::size_t segment = 0; segment < placement.segments.size(); ++segment) {
-    for (const NodeId& id : list_needed_instances(view, placement, segment)) {
+    std::set<NodeId> ids = list_needed_instances(view, placement, segment);
+    for (const BuildId build : list_lost_builds(view, segment)) {
+      if (const auto id = reserve_instance(view, placement, segment, build)) ids.insert(*id);
+    }
+    for (const NodeId& id : ids) {
       const KnownNode* node = view.registry.find_live_node(id);
       if (node == nullptr) continue;
       for (const auto& [version, bundle] : bundles) {
@@ -166,6 +191,23 @@ bool ConfigReconciler::load_segments(const ClusterView& view, const Placement& p
     }
   }
   return is_loaded;
+}
+
+std::optional<NodeId> ConfigReconciler::reserve_instance(const ClusterView& view,
+                                                         const Placement& placement,
+                                                         std::size_t segment, BuildId build) {
+  std::optional<NodeId> spare;
+  for (const KnownNode* instance : view.instances) {
+    const NodeReport& report = instance->report;
+    if (report.version.build != build || view.has_failed_to_load(report)) continue;
+    std::optional<std::size_t> index = view.get_segment_index(report);
+    const auto reserved = reserved_spares_.find(instance->id);
+    if (!index && reserved != reserved_spares_.end()) index = reserved->second;
+    if (index == segment) return instance->id;
+    if (!index && !is_placed(placement, instance->id)) spare = instance->id;
+  }
+  if (spare) reserved_spares_[*spare] = segment;
+  return spare;
 }
 
 const SharedBytes& ConfigReconciler::get_load_message(const ClusterSpec& spec,

@@ -41,6 +41,7 @@ struct SegmentReport {
   std::uint64_t pending_record_count = 0;  // Dispatched and not yet committed.
   bool is_in_chain = true;                 // Otherwise a reload will add it, or has removed it.
   BuildId build{};                         // That runs its batches.
+  BuildId lost_build{};  // That first ran them, if `build` has yet to repeat its operations.
 };
 
 // Known only to the leader of a partition.

@@ -14,6 +14,12 @@ constexpr Duration kBuildHandoverTimeout = 250ms;
 
 }  // namespace
 
+BuildId BuildGuard::get_lost_build() const {
+  if (!context_.state.is_comparing()) return {};
+  const BuildId original = context_.state.get_original_build(segment_index_);
+  return original == context_.state.get_build(segment_index_) ? BuildId{} : original;
+}
+
 bool BuildGuard::can_activate(const InstanceLink& link, BatchIndex dispatched_batch) const {
   return has_logged_build(link) || dispatched_batch <= context_.state.get_checkpoint().batch ||
          context_.state.get_build(segment_index_) == BuildId{};
@@ -50,8 +56,7 @@ void BuildGuard::poll(const InstanceLink* active,
 }
 
 void BuildGuard::propose_untried_build(std::span<const std::unique_ptr<InstanceLink>> links) {
-  const BuildId original = context_.state.get_original_build(segment_index_);
-  if (context_.state.get_build(segment_index_) == original) return;
+  if (get_lost_build() == BuildId{}) return;
   const BatchIndex checkpoint = context_.state.get_checkpoint().batch;
   auto& halts = context_.halt_checkpoints;
   halts[{segment_index_, context_.state.get_build(segment_index_)}] = checkpoint;

@@ -19,6 +19,9 @@ class BuildGuard {
     return link.get_build() == context_.state.get_build(segment_index_);
   }
 
+  // As in SegmentReport.
+  BuildId get_lost_build() const;
+
   // `dispatched_batch` is the last one that any instance of the segment may have received.
   bool can_activate(const InstanceLink& link, BatchIndex dispatched_batch) const;
 

@@ -79,7 +79,13 @@ void Dispatcher::handle_halt(const HaltPartition& halt) {
 void Dispatcher::halt_partition(std::string_view reason) {
   if (!halt_reason_.empty()) return;
   halt_reason_ = fmt::format("halted: {}", reason);
-  for (SegmentRouter& router : routers_) router.record_halt();
+  for (std::size_t index = 0; index < routers_.size(); ++index) {
+    routers_[index].record_halt();
+    if (routers_[index].get_lost_build() == BuildId{}) continue;
+    halt_reason_ += fmt::format("; {} needs an instance of build {}",
+                                context_.state.get_chain().segments[index].name,
+                                to_string(routers_[index].get_lost_build()));
+  }
   spdlog::error("partition {} is {}", context_.partition, halt_reason_);
   context_.store.reports.record_change();
 }

@@ -97,6 +97,7 @@ void SegmentRouter::fill_report(SegmentReport& report) const {
     if (link->is_warm()) report.warm_instances.push_back(link->get_id());
   }
   report.build = context_.state.get_build(segment_index_);
+  report.lost_build = get_lost_build();
   report.pending_record_count = count_uncommitted_records();
 }
 

@@ -32,6 +32,7 @@ class SegmentRouter {
   void handle_result(const NodeId& from, BatchIndex batch);
   void handle_disconnect(const NodeId& peer);
   void handle_hang(const NodeId& instance, const HangNotice& notice);
+  BuildId get_lost_build() const { return builds_.get_lost_build(); }
   void record_halt() { builds_.record_halt(); }
   MonotonicTime poll();
 

@@ -319,6 +319,32 @@ TEST_F(UpgradeTest, HaltEndsAlthoughTheOldInstanceWasUnassigned) {
   cluster.finish();
 }
 
+TEST_F(UpgradeTest, HaltEndsWhenTheOldBuildReturnsAsSpares) {
+  settings.mean_burst_interval = 1ms;
+  settings.spare_count = 2;
+  Cluster& cluster = start_cluster();
+  withhold_commits(200ms);
+  cluster.run_for(100ms);
+  for (std::size_t index = 0; index < cluster.get_instances().size(); ++index) {
+    cluster.start_instance_of_build(index, kNewBuild);
+  }
+  cluster.start_store(get_store_index(*wait_for_leader(kFirstPartition).process));
+  cluster.set_sending(false);
+  cluster.run_for(6s);
+  const PartitionReport report = get_partition_report(0);
+  ASSERT_TRUE(report.is_halted);
+  EXPECT_THAT(report.alarm,
+              testing::HasSubstr("digest_0 needs an instance of build 0000000000000001"));
+  for (std::size_t index = 0; index < cluster.get_instances().size(); ++index) {
+    const NodeReport instance =
+        cluster.get_instances()[index]->get_node<InstanceNode>().make_report();
+    if (instance.segment.empty()) cluster.start_instance_of_build(index, BuildId{1});
+  }
+  cluster.run_for(3s);
+  ASSERT_FALSE(get_partition_report(0).is_halted);
+  cluster.finish();
+}
+
 TEST_F(UpgradeTest, ResumedInstanceOfALostBuildDoesNotHaltItsSuccessor) {
   Cluster& cluster = start_with_standby_of_new_build(/*changes_operations=*/true);
   get_active_instance(0).pause(1500ms);
