@@ -15,7 +15,9 @@ before the loss are refused.
 
 **What failed.** Starting the new build with one batch in flight left 5 of 120 outages halted; that limit is removed. The first version of the
 comparison never resent a lost request behind a withheld one, which a random simulator seed showed. Nor did it report a shard leader that it
-could not reach (`ShardLeaderThatIsCutFromTheNewBuildHandsOver`).
+could not reach (`ShardLeaderThatIsCutFromTheNewBuildHandsOver`). An independent model-run test found that it never ended if a withheld
+request stopped the dispatch window before the last executed batch. The window now extends to that batch
+(`ComparisonReachesOperationsBeyondTheDispatchWindow`).
 
 **Not fixed.** If the old build never returns, [no result is exact](../rolling-upgrades.md): `UpgradeKnownIssueTest.ContinuesAfterTheLossOfABuildWithOtherOperations`.
 

@@ -99,7 +99,11 @@ MonotonicTime InstanceLink::poll(BatchIndex accepted_batch, bool is_urgent) {
 std::optional<BatchIndex> InstanceLink::get_next_batch() const {
   const BatchIndex checkpoint = context_.state.get_checkpoint().batch;
   const BatchIndex batch = std::max(window_.get_dispatched_batch(), checkpoint) + 1;
-  if (!is_warm() || cache_.get_followed_batch() < checkpoint || !window_.has_capacity_for(batch)) {
+  // A withheld request keeps the window from advancing, and the comparison needs these batches.
+  const bool is_compared =
+      context_.state.is_comparing() && batch <= comparison_.last_executed_batch;
+  if (!is_warm() || cache_.get_followed_batch() < checkpoint ||
+      !(is_compared || window_.has_capacity_for(batch))) {
     return std::nullopt;
   }
   return batch;

@@ -45,6 +45,24 @@ FunctionType make_incrementing_type(std::optional<int> factor) {
           }};
 }
 
+// While `is_extended` holds, it also posts an operation in the complete phase.
+class ExtendedFunction final : public Function {
+ public:
+  explicit ExtendedFunction(const bool& is_extended) : is_extended_(is_extended) {}
+
+  void process_packet(const Packet& /*packet*/, Context& context) override {
+    context.call(Increment{});
+  }
+
+  void complete_packet(const Packet& /*packet*/, std::span<const OperationResult> /*results*/,
+                       Context& context) override {
+    if (is_extended_) context.post(Increment{});
+  }
+
+ private:
+  const bool& is_extended_;
+};
+
 class UpgradeTest : public Scenario {
  protected:
   UpgradeTest() {
@@ -447,6 +465,33 @@ TEST_F(UpgradeTest, ComparisonResendsALostRequestThatFollowsAWithheldOne) {
   cluster.run_for(1s);
   EXPECT_EQ(get_partition_report(0).stall_duration / 500ms, 0);
   cluster.finish();
+}
+
+TEST_F(UpgradeTest, ComparisonReachesOperationsBeyondTheDispatchWindow) {
+  bool is_extended = false;
+  FunctionType type = make_incrementing_type(/*factor=*/1);
+  type.load = [&](ConfigReader&, const AddressPlan&) -> FunctionFactory {
+    return
+        [&](TableSetup&, std::uint32_t) { return std::make_unique<ExtendedFunction>(is_extended); };
+  };
+  settings.build_count = 1;
+  settings.registry.push_back(type);
+  settings.function_types = {"incrementing"};
+  settings.mean_burst_interval = 1ms;
+  settings.window_byte_count = 8 << 20;
+  Cluster& cluster = start_cluster();
+  BatchIndex pending_count = 0;
+  observe<ProcessBatch>([&](const Envelope&, const ProcessBatch& batch) {
+    pending_count = batch.batch - batch.header.checkpoint;
+  });
+  withhold_commits(60s);
+  cluster.wait_until("600 uncommitted batches", [&] { return pending_count > 600; });
+  is_extended = true;
+  for (const std::size_t index : {0, 1}) cluster.start_instance_of_build(index, kNewBuild);
+  cluster.start_store(get_store_index(*wait_for_leader(kFirstPartition).process));
+  withhold_commits(0s);
+  wait_for_commits(0);
+  EXPECT_EQ(get_partition_report(0).segments[0].build, kNewBuild);
 }
 
 TEST_F(UpgradeTest, ShardLeaderThatIsCutFromTheNewBuildHandsOver) {
