@@ -110,13 +110,17 @@ TEST(StatusJsonTest, PartialCutOfAnUnreportedGatewayIsAnOutage) {
   NodeRegistry registry(/*node_timeout=*/2s);
   for (const Duration time : {1s, 2s, 3s})
     registry.record_heartbeat({1}, "edge", MonotonicTime(time));
-  const ClusterStatus status{
+  ClusterStatus status{
       .nodes = build_status(registry).nodes,
       .layout = ClusterLayout{.partition_count = 1},
       .config = {.plan = {.partition_count = 1}},
       .groups = {{.group = GroupId::for_partition(0),
                   .health = GroupHealth::kRedundant,
                   .partition = PartitionReport{.edge_silence = 2s, .has_edge_contact = true}}}};
+  EXPECT_EQ(list_stopped_partitions(status).size(), 1);
+
+  // The heartbeats suffice.
+  status.groups[0].partition = PartitionReport{.edge_silence = 2s};
   EXPECT_EQ(list_stopped_partitions(status).size(), 1);
 }
 
