@@ -135,9 +135,12 @@ class PlannedStopTest(DeploymentTest):
                                for path in Path(f"/proc/{down.pid}/fd").iterdir()),
                    "`down` was waiting for etcd")
         descriptor = os.open(self.state_path, os.O_RDONLY)
-        with suppress(BlockingIOError):  # On a slow host, `down` has the lock already.
+        try:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        self.send_signal(signal.SIGCONT, "etcd")
+        except BlockingIOError:
+            self.skipTest("`down` took the lock before the test")
+        finally:
+            self.send_signal(signal.SIGCONT, "etcd")
         wait_until(lambda: down.poll() is not None
                    or "waiting for another" in (self.directory / "down.log").read_text(),
                    "`down` had tried the lock")

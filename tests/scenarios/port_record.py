@@ -178,7 +178,7 @@ class PortRecordTest(DeploymentTest):
             self.assertEqual(counts.keys(), {"right", UNKNOWN})
         counts = self.count_answers(directories, self.read_delays(directories))
         self.assertEqual(counts.keys() - {"delayed"}, {"right"})
-        self.assertGreater(counts["right"], counts["delayed"])
+        self.assertGreater(counts["right"], 4 * counts["delayed"])
         for offset_seconds in -86_400, 150 * 86_400:
             self.assertEqual(self.look_up_holder(directories, self.translations[-1].endpoint,
                                                  time.time() + offset_seconds).holder, UNKNOWN)

@@ -157,6 +157,7 @@ AlertCounts collect_alerts_with_peer_data(bool acknowledges_part) {
       {"get a.exe", ".txt"},
       {std::string(100, '.') + "LEN\xc8" + std::string(46, '.'), std::string(50, '.') + "EVIL"}};
   std::uint16_t port = 2000;
+  AlertCounts alerts;
   for (const std::vector<std::string>& parts : messages) {
     Connection connection = open_connection(detector, {kClient.address, ++port});
     for (const std::string& part : parts) {
@@ -171,11 +172,13 @@ AlertCounts collect_alerts_with_peer_data(bool acknowledges_part) {
       detector.send(connection.make_next_segment(kIn, ""));
     }
     if (!acknowledges_part) connection.write(detector, kIn, "tick");
+    for (const auto& [sid, count] : detector.take_alerts()) alerts[sid] += count;
     for (const Direction direction : {kOut, kIn}) {
       detector.send(connection.make_next_segment(direction, "", kTcpFin | kTcpAck));
     }
+    EXPECT_EQ(detector.take_alerts(), AlertCounts{}) << "the reply must have ended the message";
   }
-  return detector.take_alerts();
+  return alerts;
 }
 
 TEST(IdsSegmentCutTest, CrossingDataOfThePeerAtACutChangesNoAlert) {

@@ -694,7 +694,7 @@ using DualStackReconnectKnownIssueTest = DualStackReconnectTest;
 // For the address's partition, the Start equals the stopped session's own.
 TEST_F(DualStackReconnectKnownIssueTest, PreviousAddressHasTheIdentity) {
   const std::string user = look_up_user();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(user, "alice"), "alice");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(user, "alice"), R"(Which is: "")");
 }
 
 class AddressChangeKnownIssueTest : public AddressChangeTest {};
@@ -716,7 +716,7 @@ TEST_F(AddressChangeKnownIssueTest, UndatedUpdateOfThePreviousSessionSparesAReco
   send_request({kStart, "alice"});
   advance_to(2);
   report_other_address({kInterim, "alice", {}, 2});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(look_up_user(), "alice"), "alice");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(look_up_user(), "alice"), R"(Which is: "")");
 }
 
 // The previous session's Start is unknown. That equals one session that moves and stops at once.
@@ -725,7 +725,7 @@ TEST_F(AddressChangeKnownIssueTest, StopWithoutASessionTimeSparesAReconnectInIts
   report_other_address({kStop, "alice", 4, {}, 0});
   advance_to(4.3);
   send_request({kStart, "alice", 4, {}, 0});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(look_up_user(), "alice"), "alice");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(look_up_user(), "alice"), R"(Which is: "")");
 }
 
 // Without their Starts, they equal one session that moves.
@@ -733,7 +733,7 @@ TEST_F(AddressChangeKnownIssueTest, ConcurrentSessionsWithOneIdAndUserKeepTheirI
   send_request({kInterim, "alice", 0, 100, 0});
   advance_to(5);
   report_other_address({kInterim, "alice", 5, 105, 0});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(look_up_user(), "alice"), "alice");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(look_up_user(), "alice"), R"(Which is: "")");
 }
 
 // Without their Starts, they equal one session that moves and stops.
@@ -751,7 +751,7 @@ TEST_F(AddressChangeKnownIssueTest, UndatedUpdateAfterAStopIsAReconnect) {
   report_other_address({kStop, "alice", {}, 6, 0});
   advance_to(9);
   send_request({kInterim, "alice", {}, 2, 0});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(look_up_user(), "alice"), "alice");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(look_up_user(), "alice"), R"(Which is: "")");
 }
 
 // One session moves among four addresses. Every request arrives, up to twice and up to 25 s late.

@@ -28,7 +28,8 @@ struct Delivery {
 // The holders of one address follow each other. Each seed selects the attributes and the faults.
 class ClientModel {
  public:
-  ClientModel(int seed, bool is_dual_stack) : is_dual_stack_(is_dual_stack), random_(seed) {
+  ClientModel(int seed, bool is_dual_stack, bool has_prefix_start)
+      : is_dual_stack_(is_dual_stack), has_prefix_start_(has_prefix_start), random_(seed) {
     for (int index = 0; index < kHolderCount; ++index) add_holder(index);
     std::ranges::stable_sort(deliveries, {}, &Delivery::processing_time);
   }
@@ -42,7 +43,7 @@ class ClientModel {
   std::vector<Delivery> deliveries;
   std::vector<std::string> users;   // By holder.
   std::vector<double> start_times;  // Likewise.
-  // Likewise: the session is single-stack and older than its address, so it looks like a stale one.
+  // Likewise: the session has no Start and is older than its address, so it looks like a stale one.
   std::vector<bool> stale_session_flags;
 
  private:
@@ -60,7 +61,7 @@ class ClientModel {
     const double start_time = has_start ? now_ : now_ - 3600;
     start_times.push_back(start_time);
     fields.has_ipv6_prefix = !has_start && is_dual_stack_;
-    stale_session_flags.push_back(!has_start && !is_dual_stack_);
+    stale_session_flags.push_back(!has_start && !(is_dual_stack_ && has_prefix_start_));
     const auto report_event = [&](StatusType status) {
       fields.status = status;
       fields.session_time.reset();
@@ -97,6 +98,7 @@ class ClientModel {
   }
 
   bool is_dual_stack_;
+  bool has_prefix_start_;
   std::mt19937 random_;
   double timestamp_rate_ = draw_rate();
   double delay_rate_ = draw_rate();
@@ -114,10 +116,10 @@ struct HolderKnowledge {
   bool has_ended = false;
 };
 
-void check_identities(bool is_dual_stack) {
+void check_identities(bool is_dual_stack, bool has_prefix_start = true) {
   int decided_count = 0;
   for (int seed = 0; seed < kSeedCount; ++seed) {
-    const ClientModel model(seed, is_dual_stack);
+    const ClientModel model(seed, is_dual_stack, has_prefix_start);
     AccountingChain chain;
     std::array<HolderKnowledge, kHolderCount> holders;
     std::vector<const Delivery*> delivered;
@@ -128,7 +130,7 @@ void check_identities(bool is_dual_stack) {
       const RequestFields& fields = delivery.fields;
       chain.advance_to(delivery.processing_time);
       // A dual-stack session's Start has had only its prefix.
-      if (fields.has_ipv6_prefix && started_users.insert(fields.user).second) {
+      if (has_prefix_start && fields.has_ipv6_prefix && started_users.insert(fields.user).second) {
         const double start_time = model.start_times[delivery.holder_index];
         chain.send_request({.user = fields.user,
                             .timestamp = static_cast<int>(std::floor(start_time)),
@@ -162,8 +164,12 @@ void check_identities(bool is_dual_stack) {
       const bool has_holder = newest_index >= 0 && !holders[newest_index].has_ended;
       const std::string expected = has_holder ? model.users[newest_index] : "";
       // Each other holder has stopped before this one's last report, or is provably earlier.
+      // The NAT withholds the identity of a dual-stack session whose Start is unknown.
+      const bool may_be_withheld =
+          has_holder && is_dual_stack && model.stale_session_flags[newest_index];
       const bool is_decided =
-          has_holder && std::ranges::all_of(delivered, [&](const Delivery* other) {
+          has_holder && !may_be_withheld &&
+          std::ranges::all_of(delivered, [&](const Delivery* other) {
             const double lead = holders[newest_index].last_time - other->event_time;
             // The same requests arise if the other one has the address, and this one is stale.
             const bool may_be_holder = model.stale_session_flags[newest_index] &&
@@ -196,6 +202,10 @@ void check_identities(bool is_dual_stack) {
     }
   }
   EXPECT_GT(decided_count, kSeedCount * 5);
+}
+
+TEST(IdentityPropertyTest, DualStackSessionsWithoutAStartNameNoWrongHolder) {
+  check_identities(/*is_dual_stack=*/true, /*has_prefix_start=*/false);
 }
 
 TEST(IdentityPropertyTest, IdentityIsTheLastReportedHoldersAndIsKnownIfTheRequestsDecideIt) {

@@ -363,6 +363,19 @@ INSTANTIATE_TEST_SUITE_P(Scanner, ScanTrafficModelTest, testing::ValuesIn(list_s
 INSTANTIATE_TEST_SUITE_P(CaptureTime, ScanTrafficModelTest,
                          testing::ValuesIn(list_capture_time_models()));
 
+TEST(ScanBacklogKnownIssueTest, BurstBeforeAStoreStallIsDetectedWithOtherSeeds) {
+  const std::vector<TrafficModel> models = list_scanner_models();
+  const auto model = std::ranges::find(models, "BurstBeforeAStoreStall", &TrafficModel::name);
+  ASSERT_NE(model, models.end());
+  int missed_count = 0;
+  for (std::uint32_t seed = 2; seed <= 4; ++seed) {
+    const auto [at_end, result] = run_traffic_model(*model, seed);
+    EXPECT_EQ(result.blocked_innocent_count, 0);
+    missed_count += result.scanner_count - result.blocked_scanner_count;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missed_count, 0), "missed_count");
+}
+
 TEST(IdleScanKnownIssueTest, ScannerIsBlockedWithoutALaterPacket) {
   for (const TrafficModel& model : list_scanner_models()) {
     if (!has_idle_scanner_partition(model)) continue;
