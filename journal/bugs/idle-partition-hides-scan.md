@@ -15,6 +15,6 @@
   only ticks for over 70 s, and only the latter is a scan. Four of the six passed without a further packet at 2b51db1, which blocked in a stall.
   The five without a stall must still do so in capture time. All other models must have their block and their event before the further packet.
   `BurstBeforeAStoreStall` detects its scanner with only 2 of the first 8 seeds, among them CI's. A delay of 4 s counts as a loss in each
-  partition that reports it, and excuses the burst.
+  partition that reports it, and excuses the burst; `ScanStallKnownIssueTest` shows that.
 - **Test:** `IdleScanKnownIssueTest` shows this bug. `IdleScanTest.RestartingGatewayMayLoseTheAnswersOfLaterAttempts` covers the
   first regression. The simulator's oracle, like `verify`, gets no ticks, which covers the second.

@@ -363,7 +363,7 @@ INSTANTIATE_TEST_SUITE_P(Scanner, ScanTrafficModelTest, testing::ValuesIn(list_s
 INSTANTIATE_TEST_SUITE_P(CaptureTime, ScanTrafficModelTest,
                          testing::ValuesIn(list_capture_time_models()));
 
-TEST(ScanBacklogKnownIssueTest, BurstBeforeAStoreStallIsDetectedWithOtherSeeds) {
+TEST(ScanStallKnownIssueTest, BurstBeforeAStoreStallIsDetectedWithOtherSeeds) {
   const std::vector<TrafficModel> models = list_scanner_models();
   const auto model = std::ranges::find(models, "BurstBeforeAStoreStall", &TrafficModel::name);
   ASSERT_NE(model, models.end());
