@@ -109,6 +109,7 @@ void PartitionCache::handle_pieces(const NodeId& from, Pieces& pieces) {
                           [&](SnapshotPiece&& piece) { pipeline_->load_piece(std::move(piece)); });
   if (!fetcher_->is_complete()) return;
   fetcher_.reset();
+  if (header_.is_comparing) resend_requests();  // Answers during the load were ignored.
   send_position(/*has_gap=*/false);
 }
 

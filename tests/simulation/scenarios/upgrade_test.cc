@@ -105,6 +105,20 @@ class UpgradeTest : public Scenario {
     return start_cluster();
   }
 
+  // The type "incrementing" is ExtendedFunction here.
+  Cluster& start_extensible_chain(const bool& is_extended, std::vector<std::string> types) {
+    FunctionType type = make_incrementing_type(/*factor=*/1);
+    type.load = [&](ConfigReader&, const AddressPlan&) -> FunctionFactory {
+      return [&](TableSetup&, std::uint32_t) {
+        return std::make_unique<ExtendedFunction>(is_extended);
+      };
+    };
+    settings.build_count = 1;
+    settings.registry.push_back(type);
+    settings.function_types = std::move(types);
+    return start_cluster();
+  }
+
   static Process& start_new_store(Cluster& cluster, const FunctionRegistry& registry) {
     Process& store = cluster.get_network().add_process("store:new");
     store.start<StoreNode>(
@@ -469,17 +483,9 @@ TEST_F(UpgradeTest, ComparisonResendsALostRequestThatFollowsAWithheldOne) {
 
 TEST_F(UpgradeTest, ComparisonReachesOperationsBeyondTheDispatchWindow) {
   bool is_extended = false;
-  FunctionType type = make_incrementing_type(/*factor=*/1);
-  type.load = [&](ConfigReader&, const AddressPlan&) -> FunctionFactory {
-    return
-        [&](TableSetup&, std::uint32_t) { return std::make_unique<ExtendedFunction>(is_extended); };
-  };
-  settings.build_count = 1;
-  settings.registry.push_back(type);
-  settings.function_types = {"incrementing"};
   settings.mean_burst_interval = 1ms;
   settings.window_byte_count = 8 << 20;
-  Cluster& cluster = start_cluster();
+  Cluster& cluster = start_extensible_chain(is_extended, {"incrementing"});
   BatchIndex pending_count = 0;
   observe<ProcessBatch>([&](const Envelope&, const ProcessBatch& batch) {
     pending_count = batch.batch - batch.header.checkpoint;
@@ -492,6 +498,18 @@ TEST_F(UpgradeTest, ComparisonReachesOperationsBeyondTheDispatchWindow) {
   withhold_commits(0s);
   wait_for_commits(0);
   EXPECT_EQ(get_partition_report(0).segments[0].build, kNewBuild);
+}
+
+TEST_F(UpgradeTest, AddedOperationBeforeALaterSegmentsExecutedOnesHaltsNothing) {
+  bool is_extended = false;
+  Cluster& cluster = start_extensible_chain(is_extended, {"incrementing", "digest"});
+  withhold_commits(200ms);
+  cluster.run_for(100ms);
+  is_extended = true;
+  for (const std::size_t index : {0, 1}) cluster.start_instance_of_build(index, kNewBuild);
+  cluster.start_store(get_store_index(*wait_for_leader(kFirstPartition).process));
+  wait_for_commits(0);
+  wait_for_new_build(cluster);
 }
 
 TEST_F(UpgradeTest, ShardLeaderThatIsCutFromTheNewBuildHandsOver) {
