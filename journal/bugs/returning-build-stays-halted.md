@@ -20,7 +20,8 @@ request stopped the dispatch window before the last executed batch. The window n
 (`ComparisonReachesOperationsBeyondTheDispatchWindow`). It also found that a build that only added an operation halted, because
 later functions could not be compared behind it. The comparison now ends there (`AddedOperationBeforeALaterSegmentsExecutedOnesHaltsNothing`).
 
-**Not fixed.** If those later operations do differ, the added one is already executed, and the halt needs `recover`, as before the comparison. If the old build never returns, [no result is exact](../rolling-upgrades.md): `UpgradeKnownIssueTest.ContinuesAfterTheLossOfABuildWithOtherOperations`.
+**Not fixed.** If those later operations do differ, the added one is already executed, and the halt needs `recover`, as before the comparison
+(`UpgradeKnownIssueTest.HaltAfterAnAddedOperationEndsWhenTheOldBuildReturns`). If the old build never returns, [no result is exact](../rolling-upgrades.md): `UpgradeKnownIssueTest.ContinuesAfterTheLossOfABuildWithOtherOperations`.
 
 **Test.** `UpgradeTest.HaltEndsAlthoughEachBuildHasReachedAnotherShard`, `ComparisonResendsALostRequestThatFollowsAWithheldOne` and
 `BuildOutageTest`. Of its first 60 seeds 10 failed before; 400 of 400 pass now. `HaltEndsAlthoughTheOldInstanceWasUnassigned` failed with

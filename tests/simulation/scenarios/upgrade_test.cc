@@ -63,6 +63,33 @@ class ExtendedFunction final : public Function {
   const bool& is_extended_;
 };
 
+// Posts `amount`, or 1 more while `is_new_build` holds, unless that is 0.
+class ConditionalFunction final : public Function {
+ public:
+  ConditionalFunction(const bool& is_new_build, int amount)
+      : is_new_build_(is_new_build), amount_(amount) {}
+
+  void process_packet(const Packet& /*packet*/, Context& context) override {
+    const int amount = amount_ + (is_new_build_ ? 1 : 0);
+    if (amount != 0) context.post(Increment{amount});
+  }
+
+ private:
+  const bool& is_new_build_;
+  int amount_;
+};
+
+FunctionType make_conditional_type(const char* name, const bool& is_new_build, int amount) {
+  FunctionType type = make_incrementing_type(/*factor=*/1);
+  type.name = name;
+  type.load = [&is_new_build, amount](ConfigReader&, const AddressPlan&) -> FunctionFactory {
+    return [&is_new_build, amount](TableSetup&, std::uint32_t) {
+      return std::make_unique<ConditionalFunction>(is_new_build, amount);
+    };
+  };
+  return type;
+}
+
 class UpgradeTest : public Scenario {
  protected:
   UpgradeTest() {
@@ -573,6 +600,29 @@ TEST_P(BuildOutageTest, PartitionContinuesExactlyWhenTheOldBuildReturns) {
 INSTANTIATE_TEST_SUITE_P(Seeds, BuildOutageTest, testing::Values(16, 18, 26, 35, 49, 53, 59));
 
 using UpgradeKnownIssueTest = UpgradeTest;
+
+// The first function adds an operation, which hides that the second one's have changed.
+TEST_F(UpgradeKnownIssueTest, HaltAfterAnAddedOperationEndsWhenTheOldBuildReturns) {
+  bool is_new_build = false;
+  settings.joined_functions = {1};
+  settings.registry.push_back(make_conditional_type("adding", is_new_build, /*amount=*/0));
+  settings.registry.push_back(make_conditional_type("changing", is_new_build, /*amount=*/1));
+  settings.function_types = {"adding", "changing"};
+  settings.build_count = 1;
+  Cluster& cluster = start_cluster();
+  const BuildId old_build = get_partition_report(0).segments[0].build;
+  withhold_commits(200ms);
+  cluster.run_for(100ms);
+  for (const BuildId build : {kNewBuild, old_build}) {
+    is_new_build = build == kNewBuild;
+    for (const std::size_t index : {0, 1}) cluster.start_instance_of_build(index, build);
+    cluster.start_store(get_store_index(*wait_for_leader(kFirstPartition).process));
+    cluster.run_for(4s);
+    if (build == kNewBuild) ASSERT_TRUE(get_partition_report(0).is_halted);
+  }
+  const bool is_halted = get_partition_report(0).is_halted;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_halted), "is_halted");
+}
 
 TEST_F(UpgradeKnownIssueTest, RefusesAStoreNodeWithAnotherHandler) {
   Cluster& cluster = start_incrementing_chain(/*factor=*/1);
