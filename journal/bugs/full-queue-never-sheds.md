@@ -7,4 +7,6 @@
 - **Test:** `OverloadControllerShortQueueTest`.
 - **Rerun:** The bystanders lose up to 0.2%.
 - **Cost:** If the load rises during a fault that also fills the queue, those who raised it can be shed when the outcomes resume.
-- **Limit:** By reading, a queue that is full below the target delay of about 6 ms still starts no shedding.
+- **Limit:** A queue that is full below the target delay of about 6 ms still starts no shedding, because only that delay begins an episode of congestion.
+  In the queue model, a flood overflows a queue of 4 ms for 2 s without a shed packet (`LoadShedderKnownIssueTest.FloodThatFillsTheQueueBelowTheTargetDelayIsShed`).
+  No fix has been tried.

@@ -10,3 +10,4 @@
 - **Rerun:** 20 of 20 arrive, in two runs.
 - **Cost:** A gateway that reaches a partition, but not the voters of partition 0, delays its packets by 2 s after each reload.
 - **Limit:** It then goes on with the old plan, so such packets still leave. Waiting longer would stop all its traffic for any reload.
+  `UnconfirmedPlanKnownIssueTest` shows it on a gateway thread; it was not run on real processes.

@@ -32,3 +32,7 @@ one CPU of a busy machine. In some further runs it returned no outcome for secon
 
 **Cost:** 4 MiB per gateway thread, and one more parse and hash of each outcome: 0.2 µs in a microbenchmark on a busy machine. While an
 address is swept, inbound packets of its flows that this gateway has not forwarded for 10 s rank with the sweep. Nothing tells them apart.
+
+**Open:** In the queue model, 20 such flows get about 150 packets during a sweep. New flows lose 115 of them, flows that were idle for 20 s
+lose 75, and recent flows lose none. `LoadShedderKnownIssueTest` has the first two cases. A flow is safe once one of its packets has been
+forwarded, so the loss is zero if the first packets get the reserve for new flows before the sweep does.

@@ -18,6 +18,21 @@ inline void announce_leader(EdgeClient& edge, const FileDescriptor& leader, Mono
   edge.handle_new_leader(location, now);
 }
 
+// It forwards the first `record_count` records of partition 0.
+inline ByteWriter build_outcome_datagram(const NodeId& edge, std::uint16_t record_count,
+                                         std::uint64_t reload_end_sequence) {
+  ByteWriter datagram;
+  set_datagram_header(datagram, EgressHeader{.edge_incarnation = edge.incarnation,
+                                             .term = 1,
+                                             .stamped = record_count,
+                                             .accepted = record_count,
+                                             .reload_end_sequence = reload_end_sequence});
+  encode(datagram, StreamHeader{});
+  datagram.write(FrameSize{kEgressFrameHeaderBytes});
+  encode(datagram, EgressFrameHeader{.record_count = record_count});
+  return datagram;
+}
+
 // Returns the next IngressHeader, or nothing after a timeout. With `frame`, the datagram must start
 // a frame.
 inline std::optional<IngressHeader> receive_ingress_header(const FileDescriptor& leader,

@@ -1,5 +1,6 @@
 #include "cli/status_json.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <nlohmann/json.hpp>
@@ -122,6 +123,27 @@ TEST(StatusJsonTest, PartialCutOfAnUnreportedGatewayIsAnOutage) {
   // The heartbeats suffice.
   status.groups[0].partition = PartitionReport{.edge_silence = 2s};
   EXPECT_EQ(list_stopped_partitions(status).size(), 1);
+}
+
+// Neither the controller nor the leader receives anything from the gateway, which has not exited.
+TEST(StatusKnownIssueTest, GatewayCutThatPrecedesTheControllersStartIsAnOutage) {
+  const auto get_health = [](const NodeRegistry& registry) {
+    const ClusterStatus status{.nodes = build_status(registry).nodes,
+                               .layout = ClusterLayout{.partition_count = 1},
+                               .config = {.plan = {.partition_count = 1}},
+                               .groups = {{.group = GroupId::for_partition(0),
+                                           .health = GroupHealth::kRedundant,
+                                           .partition = PartitionReport{.edge_silence = 10s}}}};
+    return make_status_json(status, {})["health"].get<std::string>();
+  };
+  NodeRegistry old_registry(/*node_timeout=*/2s);
+  old_registry.record_report({1}, {.role = NodeRole::kGateway}, MonotonicTime(1s));
+  old_registry.expire_nodes(MonotonicTime(11s));
+  ASSERT_EQ(get_health(old_registry), "unavailable");
+
+  const NodeRegistry new_registry(/*node_timeout=*/2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_health(new_registry), "unavailable"),
+                          "Which is: \"healthy\"");
 }
 
 }  // namespace

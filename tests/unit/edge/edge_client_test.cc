@@ -44,21 +44,6 @@ TEST(EdgeClientTest, PauseCountsOnlyWhileItsBacklogCanBeInTheKernel) {
   EXPECT_EQ(get_reported_wait(/*pause=*/12s, /*cut=*/0s, /*time_since_pause=*/1100ms), 0s);
 }
 
-// It forwards the first `record_count` records of partition 0.
-ByteWriter build_outcome_datagram(const NodeId& edge, std::uint16_t record_count,
-                                  std::uint64_t reload_end_sequence) {
-  ByteWriter datagram;
-  set_datagram_header(datagram, EgressHeader{.edge_incarnation = edge.incarnation,
-                                             .term = 1,
-                                             .stamped = record_count,
-                                             .accepted = record_count,
-                                             .reload_end_sequence = reload_end_sequence});
-  encode(datagram, StreamHeader{});
-  datagram.write(FrameSize{kEgressFrameHeaderBytes});
-  encode(datagram, EgressFrameHeader{.record_count = record_count});
-  return datagram;
-}
-
 // Only partition 0 has a leader.
 class EdgeHairpinTest : public testing::Test {
  protected:

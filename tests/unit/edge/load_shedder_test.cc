@@ -67,9 +67,12 @@ class GatewayLoadShedderTest : public testing::Test {
         ++counters.reply_count;
         counters.shed_reply_count += offer_packet(replies_.front()) ? 0 : 1;
       }
+      // At the start of a tick, they would always find the shedder's reserve refilled.
+      offer_packets(receivers_);
+      const bool is_queue_full = queue_.size() >= queue_capacity;
       process_packets();
       shedder_.get_controller(0).poll(queue_.empty() ? 0s : now_ - queue_.front().time,
-                                      /*is_queue_full=*/false, is_catching_up, now_);
+                                      is_queue_full, is_catching_up, now_);
       if (holds_costly_flows_) costly_flows_.update_activation(shedder_.is_congested(0), now_);
       release_held_packets();
     }
@@ -84,6 +87,26 @@ class GatewayLoadShedderTest : public testing::Test {
     reset_counters();
     causers = {causers.first_subscriber, 4, 20'000, /*outbound_share=*/1, /*reported_cost=*/1ms};
     run_for(3s);
+  }
+
+  // The flows' subscriber shares the public address of the first of `causers`.
+  void run_inbound_flows(Duration duration) {
+    receivers_ = {causers.first_subscriber + kPublicAddressCount, 1, 500, /*outbound_share=*/0};
+    receivers_.port_count = 20;
+    run_for(duration);
+    receivers_.packets_per_second = 0;
+  }
+
+  // Counts the packets of run_inbound_flows, which start 150 ms after a sweep of their address.
+  std::uint64_t count_shed_packets_during_sweep() {
+    causers = {causers.first_subscriber, 1, 1.3 * kCapacity};
+    causers.attempt_share = 1;
+    causers.has_mappings = false;
+    causers.sweeps_ports = true;
+    run_for(150ms);
+    run_inbound_flows(300ms);
+    EXPECT_GT(causers.get_shed_share(), 0.5);
+    return receivers_.counters.shed_count;
   }
 
   void reset_counters() { browsers.counters = downloaders.counters = causers.counters = {}; }
@@ -107,6 +130,9 @@ class GatewayLoadShedderTest : public testing::Test {
   double speed = 1;
   bool is_catching_up = false;
   std::size_t max_queued_count = SIZE_MAX;
+  // Beyond this, packets are lost, whereas the senders wait at `max_queued_count`.
+  std::size_t queue_capacity = SIZE_MAX;
+  std::uint64_t overflow_count = 0;
   Duration path_delay = 1ms;
   // Above 1, the partition takes up to this many packets at once, and releases their outcomes
   // together.
@@ -168,6 +194,10 @@ class GatewayLoadShedderTest : public testing::Test {
     if (shedder_.is_congested(0) &&
         !shedder_.admit_packet(0, {get_record_kind(packet.direction), {}, packet.bytes}, now_)) {
       ++packet.group->counters.shed_count;
+      return false;
+    }
+    if (queue_.size() >= queue_capacity) {
+      ++overflow_count;
       return false;
     }
     // The partition of a held packet's origin is its key in `held_packets_`.
@@ -243,6 +273,7 @@ class GatewayLoadShedderTest : public testing::Test {
   }
 
   LoadShedder shedder_{/*partition_count=*/1, /*seed=*/7};
+  Group receivers_;
   bool holds_costly_flows_;
   CostlyFlowQueue costly_flows_;
   std::map<std::uint32_t, QueuedPacket> held_packets_;
@@ -416,6 +447,39 @@ TEST_F(LoadShedderKnownIssueTest, DownloadsThatStartDuringAFloodAreKept) {
 
   EXPECT_GT(causers.get_shed_share(), 0.5);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(downloaders.get_shed_share(), 0.001), "get_shed_share");
+}
+
+TEST_F(GatewayLoadShedderTest, RecentInboundFlowsOfASweptAddressAreKept) {
+  run_inbound_flows(1s);
+
+  EXPECT_EQ(count_shed_packets_during_sweep(), 0);
+}
+
+TEST_F(LoadShedderKnownIssueTest, NewInboundFlowsOfASweptAddressAreKept) {
+  const bool has_shed_packets = count_shed_packets_during_sweep() > 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_shed_packets), "Actual: true");
+}
+
+TEST_F(LoadShedderKnownIssueTest, IdleInboundFlowsOfASweptAddressAreKept) {
+  run_inbound_flows(1s);
+  browsers.packets_per_second = downloaders.packets_per_second = 100;
+  run_for(19s);
+  browsers.packets_per_second = 0.5 * kCapacity;
+  downloaders.packets_per_second = 0.2 * kCapacity;
+  run_for(1s);
+
+  const bool has_shed_packets = count_shed_packets_during_sweep() > 0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_shed_packets), "Actual: true");
+}
+
+// The edge's queue overflows at a delay of 4 ms, which is below the target delay.
+TEST_F(LoadShedderKnownIssueTest, FloodThatFillsTheQueueBelowTheTargetDelayIsShed) {
+  queue_capacity = 4ms / kPacketCost;
+  causers.packets_per_second = 1.3 * kCapacity;
+  run_for(2s);
+
+  ASSERT_GT(overflow_count, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(causers.counters.shed_count, 0), "actual: 0 vs 0");
 }
 
 TEST_P(LoadShedderTest, ShedsCostlyPayloadFromItsSubscribers) {

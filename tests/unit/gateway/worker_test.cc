@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "runtime/action.h"
@@ -315,6 +316,43 @@ TEST(GatewayWorkerTest, OverduePacketToASubscriberIsALossInTheReceiversPartition
   edge.poll(later + 10ms);
   worker.run_once(0s);
   EXPECT_EQ(receive_ingress_header(leader).value().recent_loss, EdgeLoss::kHairpinPackets);
+}
+
+// The reload has added 198.19.0.0/24 to the pool, and the gateway gets no plan with that prefix.
+TEST(UnconfirmedPlanKnownIssueTest, PacketForANewPoolPrefixIsNotSentToTheOutside) {
+  const AddressPlan old_plan{1, {*parse_prefix("100.64.0.0/10")}, {*parse_prefix("198.18.0.0/24")}};
+  std::vector<PacketBytes> input{
+      build_packet({make_endpoint("100.64.0.1", 1000), make_endpoint("198.19.0.1", 2000)})};
+  const auto interfaces = make_interface_set([&](const ThreadShare&, GatewayCounters&) {
+    auto scripted = std::make_unique<ScriptedInterfaces>(input);
+    scripted->side = Side::kInside;
+    return scripted;
+  });
+  const FileDescriptor leader = open_shared_datagram_socket({get_process_loopback_ip(), 0});
+  const ClusterAccess access{{.cluster_id = 1, .partition_count = 1}, {get_local_address(leader)}};
+  std::deque<HandoffQueue> queues;
+  queues.emplace_back(1024);
+  GatewayWorker worker(0, queues, *interfaces, access, old_plan,
+                       {.initial_plan_expiry = MonotonicTime::min()});
+  EdgeClient& edge = worker.get_client().get_edge();
+  worker.run_once(0s);
+  edge.flush();
+  const MonotonicTime start = get_monotonic_time();
+  announce_leader(edge, leader, start);
+  const ByteWriter outcome =
+      build_outcome_datagram(worker.get_id(), /*record_count=*/1, /*reload_end_sequence=*/5);
+  const std::uint64_t& outside_count = worker.get_counters().sent.outside.packet_count;
+
+  // The leader repeats the outcome that the gateway refuses.
+  const auto deliver_outcome = [&](Duration elapsed) {
+    edge.poll(start + elapsed);
+    edge.handle_datagram(get_local_address(leader), outcome.get_view(), start + elapsed);
+  };
+  for (Duration elapsed{}; elapsed < 2s; elapsed += 100ms) deliver_outcome(elapsed);
+  ASSERT_EQ(edge.get_pending_count(0), 1);
+  ASSERT_EQ(outside_count, 0);
+  deliver_outcome(2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outside_count, 0), "Which is: 1\n");
 }
 
 TEST(InputBacklogTest, BacklogEndsAfterOneSecondOfReading) {

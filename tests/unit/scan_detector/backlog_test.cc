@@ -169,5 +169,29 @@ TEST_F(ScanBacklogKnownIssueTest, ScanThatWaitsForOverADayIsDetected) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_detected), "is_detected");
 }
 
+// The scan begins 8 s after the delayed packet, and its own packets have no delay.
+TEST_F(ScanBacklogKnownIssueTest, DelayedPacketDoesNotPostponeTheBlockOfAnotherSubscriber) {
+  const auto measure_seconds_until_block = [](Duration packet_delay) {
+    ScanChain chain({.partition_count = 1});
+    const Endpoint bystander = offset_endpoint(kSubscriber, 1);
+    const auto send_traffic = [&](Duration duration) {
+      for (Duration time{}; time < duration; time += 100ms) {
+        chain.send(make_segment(bystander, kServer, kTcpAck));
+        chain.advance_time(100ms);
+      }
+    };
+    chain.set_queueing_delay(packet_delay);
+    chain.send(make_segment(bystander, kServer, kTcpAck));
+    chain.set_queueing_delay(0s);
+    send_traffic(8s);
+    chain.send_syns(kSubscriber, kServer, 100);
+    int seconds = 0;
+    for (; seconds < 120 && !chain.get_counters(kSubscriber).blocked; ++seconds) send_traffic(1s);
+    return seconds;
+  };
+  ASSERT_EQ(measure_seconds_until_block(0s), 5);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(measure_seconds_until_block(23s), 5), "Which is: 62");
+}
+
 }  // namespace
 }  // namespace chainkeeper::scan_detector
