@@ -24,7 +24,9 @@ later functions could not be compared behind it. The comparison now ends there (
 (`UpgradeKnownIssueTest.HaltAfterAnAddedOperationEndsWhenTheOldBuildReturns`). If the old build never returns, [no result is exact](../rolling-upgrades.md): `UpgradeKnownIssueTest.ContinuesAfterTheLossOfABuildWithOtherOperations`.
 
 **Test.** `UpgradeTest.HaltEndsAlthoughEachBuildHasReachedAnotherShard`, `ComparisonResendsALostRequestThatFollowsAWithheldOne` and
-`BuildOutageTest`. Of its first 60 seeds 10 failed before; 3 of 400 stay halted now. `HaltEndsAlthoughTheOldInstanceWasUnassigned` failed with
+`BuildOutageTest`. Of its first 60 seeds 10 failed before; 3 of 400 fail now, all since the comparison ends at an added operation. Seeds 232 and 296
+stay halted. In 238 nothing halts, but the verifier rejects a shard's order. The likely cause is that the added operation follows a complete-phase
+operation of its own batch, which the old build had executed; that was not confirmed. `HaltEndsAlthoughTheOldInstanceWasUnassigned` failed with
 4 of 30 seeds, and now with none. On real processes with three shards, 16 pauses under traffic caused 17 halts. Each ended by itself, all 614,272
 packets arrived, and the sums in the partitions and shards were exact.
 
