@@ -24,6 +24,10 @@ bool replaces_event(const SessionEvent& next, const SessionEvent& last) {
          (next.has_session_time != last.has_session_time || next.revision > last.revision);
 }
 
+std::uint16_t make_start_hash(std::uint64_t hash) {
+  return static_cast<std::uint16_t>(hash >> 48U) | 1U;
+}
+
 }  // namespace
 
 SessionDirectory::SessionDirectory(TableSetup& setup, std::uint32_t max_session_count)
@@ -49,8 +53,7 @@ bool SessionDirectory::Assignment::is_continued_by(const Assignment& next) const
 }
 
 bool SessionDirectory::Assignment::has_same_session(const Assignment& other) const {
-  const bool has_other_start =
-      has_start && other.has_start && (start_hash == 0 || start_hash != other.start_hash);
+  const bool has_other_start = has_start && other.has_start && start_hash != other.start_hash;
   return may_have_same_user(other) && !has_other_start &&
          session_start.overlaps(other.session_start);
 }
@@ -97,6 +100,10 @@ std::vector<SessionDirectory::StoredAssignment> SessionDirectory::list_assignmen
     std::uint64_t session_id) {
   std::vector<StoredAssignment> known;
   assignments_.visit_group(session_id, [&](auto row) {
+    // Restored rows may lack the hash. Those that one datagram has last reported have one Start.
+    if (row->has_start && row->start_hash == 0)
+      row->start_hash =
+          make_start_hash(mix_hash(0, row->last_event.listener_time.time_since_epoch().count()));
     known.push_back({*row, row.get_key(), row.get_deadline()});
   });
   std::ranges::sort(known, std::greater{}, [](const StoredAssignment& assignment) {
@@ -207,7 +214,7 @@ void SessionDirectory::add_claim(const SessionReport& report, const AddressClaim
                  .identity_hashes = SessionHistory::hash_identity(report.identity),
                  .has_start = claim.event.status == SessionStatus::kStart,
                  .is_exclusive = claim.is_exclusive};
-  if (own.has_start) own.start_hash = static_cast<std::uint16_t>(report.request_hash >> 48U) | 1U;
+  if (own.has_start) own.start_hash = make_start_hash(report.request_hash);
   const std::vector<StoredAssignment> known = list_assignments(report.session_id);
   const auto previous = std::ranges::find_if(known, [&](const Assignment& other) {
     return other.is_continued_by(own) && !may_end_before(other, claim.event, known) &&

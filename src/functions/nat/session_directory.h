@@ -59,7 +59,7 @@ class SessionDirectory {
     Time deadline;
   };
 
-  // Newest first.
+  // Newest first. Sets the `start_hash` of each row that has a Start and lacks it.
   std::vector<StoredAssignment> list_assignments(std::uint64_t session_id);
   static bool may_end_before(const Assignment& assignment, const SessionEvent& next,
                              const std::vector<StoredAssignment>& known);

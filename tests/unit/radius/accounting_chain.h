@@ -38,7 +38,10 @@ struct RequestFields {
 
 class AccountingChain {
  public:
-  AccountingChain() { harness.advance_time(kCreationTime - harness.get_time()); }
+  explicit AccountingChain(FunctionRegistry registry = get_builtin_functions())
+      : harness(std::move(registry), kConfig) {
+    harness.advance_time(kCreationTime - harness.get_time());
+  }
 
   void advance_to(double seconds) {
     harness.advance_time(kCreationTime + to_duration(seconds) - harness.get_time());
@@ -103,7 +106,10 @@ class AccountingChain {
     return "";
   }
 
-  Harness harness{get_builtin_functions(), R"(
+  Harness harness;
+
+ private:
+  static constexpr std::string_view kConfig = R"(
     cluster.partitions = 1
     network.subscriber_prefixes = ["100.64.0.0/10", "fd00::/56"]
     [[function]]
@@ -111,9 +117,7 @@ class AccountingChain {
     public_prefixes = ["198.18.0.0/30"]
     [[function]]
     type = "rate_limiter"
-    plan = [{name = "basic"}, {name = "premium"}])"};
-
- private:
+    plan = [{name = "basic"}, {name = "premium"}])";
   static constexpr std::uint32_t kAddress = 0x64400007;
   static constexpr int kCreationSeconds = 1'900'000'000;
   static constexpr Time kCreationTime{std::chrono::seconds(kCreationSeconds)};
