@@ -837,6 +837,28 @@ TEST(IdsFileRangeKnownIssueTest, AShortResponseThatItsClientResetsMatchesItsFile
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(detector.take_alerts(), kOneAlert), "{ (1, 2) }");
 }
 
+// The joined file has no type at the match, since it is still below 1 KiB.
+TEST(IdsFileRangeKnownIssueTest, TheFileTypeOfATruncatedResponseAppliesToAMatchInTheFirstKibibyte) {
+  const std::string file =
+      "%PDF-1.4\n" + std::string(741, '.') + kRangeFile + std::string(750, '.');
+  const auto forwards_resumed_download = [&](const std::string& rules) {
+    Detector detector(rules);
+    RangeClient client{.detector = detector, .segment_size = 300, .headers = "ETag: \"a\"\r\n"};
+    Connection connection = client.start_response(file, 5);
+    detector.send(connection.make_next_segment(kIn, file.substr(5, 695), kTcpFin | kTcpAck));
+    detector.send(connection.make_next_segment(kOut, "", kTcpFin | kTcpAck));
+    return client.fetch_range(file, 700, file.size());
+  };
+  const bool is_forwarded_with_flowbit = forwards_resumed_download(
+      make_rule("http", R"(flow:to_client; filemagic:"PDF"; flowbits:set,pdf;)", 2) +
+      "drop http any any -> any any (flowbits:isset,pdf;" + kRangeOptions + " sid:1;)");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_forwarded_with_flowbit), "Actual: true");
+  const bool is_forwarded_with_pass = forwards_resumed_download(
+      kRangeDropRule +
+      "\npass http any any -> any any (flow:to_client; filemagic:\"PDF\"; sid:2;)");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_forwarded_with_pass), "Actual: false");
+}
+
 TEST(IdsFileRangeKnownIssueTest, WithoutEtagsAnOldTailIsNotJoinedWithANewVersion) {
   const std::string harmless = "....evil sister.......";
   Detector detector(kRangeDropRule);

@@ -754,6 +754,23 @@ TEST_F(AddressChangeKnownIssueTest, UndatedUpdateAfterAStopIsAReconnect) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(look_up_user(), "alice"), R"(Which is: "")");
 }
 
+// The update's Acct-Session-Time fits both Starts, since the update may be 30 s late.
+TEST_F(AddressChangeKnownIssueTest, UndatedReconnectThatMovesSoonAfterAStopHasTheIdentity) {
+  report_other_address({kStart, "alice", {}, {}, 0});
+  advance_to(3.2);
+  send_request({kStop, "alice", {}, 3, 0, "", {}, "gateway", /*has_address=*/false});
+  advance_to(5.2);
+  report_other_address({.user = "alice", .delay = 0, .plans = {"premium"}, .identifier = 1});
+  for (const int session_time : {4, 7}) {
+    advance_to(5.2 + session_time);
+    send_request({kInterim, "alice", {}, session_time, 0, "", {"premium"}});
+  }
+  const std::string user = look_up_user();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(user, "alice"), R"(Which is: "")");
+  const std::vector<std::string> plan_keys = list_keys(*this, "assigned_plans");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(plan_keys, ElementsAre("100.64.0.7")), "100.64.0.8");
+}
+
 // One session moves among four addresses. Every request arrives, up to twice and up to 25 s late.
 // Each seed selects the attributes.
 TEST(AddressChangePropertyTest, OnlyTheLastAddressKeepsTheIdentityInAnyOrder) {
