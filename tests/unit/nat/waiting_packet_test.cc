@@ -1,7 +1,9 @@
 // Packets that reached a gateway in time, and waited there during a cut.
 #include <gtest/gtest-spi.h>
 
+#include "functions/nat/nat.h"
 #include "nat_fixture.h"
+#include "observed_table.h"
 
 namespace chainkeeper::nat_test {
 namespace {
@@ -299,6 +301,25 @@ TEST_F(NatWaitingPacketKnownIssueTest, OverHalfAMillionSimultaneousExpiriesAreRe
   advance_time(301s);
   const std::size_t row_count = count_rows("expired_flows");
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(row_count, 505'000), "500000");
+}
+
+// After a planned stop, such rows expire before any packet can use them, and cost time and memory.
+TEST_F(NatWaitingPacketKnownIssueTest, FlowsThatExpiredLongBeforeTheNextStampAreNotRecorded) {
+  int row_count = 0;
+  ObservedTable table("expired_flows", [&](detail::RawRow, Context&) { ++row_count; });
+  Harness harness(table.wrap_registry({make_nat_type()}), R"(
+    cluster.partitions = 1
+    network.subscriber_prefixes = ["100.64.0.0/10"]
+    [[function]]
+    type = "nat"
+    public_prefixes = ["198.18.0.0/30"])");
+  harness.set_queueing_delay(0s);
+  for (std::uint16_t port = 1; port <= 100; ++port) {
+    const PacketBytes packet = build_packet({replace_port(kClient, port), kServer});
+    ASSERT_TRUE(harness.send_packet(Direction::kOutbound, packet).is_forwarded);
+  }
+  harness.advance_time(1h);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(row_count, 0), "Which is: 100");
 }
 
 }  // namespace

@@ -4,51 +4,11 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "unit/nat/observed_table.h"
 #include "unit/radius/accounting_chain.h"
 
 namespace chainkeeper {
 namespace {
-
-// Forwards the declarations of a chain's functions, and gives access to the directory's rows.
-class DirectoryEditor : private TableSetup {
- public:
-  FunctionRegistry make_registry() {
-    FunctionRegistry registry = get_builtin_functions();
-    for (FunctionType& type : registry) {
-      type.load = [this, load = type.load](ConfigReader& reader,
-                                           const AddressPlan& plan) -> FunctionFactory {
-        return [this, factory = load(reader, plan)](TableSetup& setup, std::uint32_t partition) {
-          setup_ = &setup;
-          return factory(*this, partition);
-        };
-      };
-    }
-    return registry;
-  }
-
-  // The hash is in the last two bytes of a row, which were padding.
-  void clear_start_hashes() const {
-    ASSERT_NE(table_, nullptr);
-    detail::visit_rows_if(
-        *table_, [](const std::uint8_t*) { return true; },
-        [&](detail::RawRow row) { std::memset(row.data + row_byte_count_ - 2, 0, 2); });
-  }
-
- private:
-  Declaration& declare_table(std::string_view name, std::size_t key_byte_count,
-                             std::size_t value_byte_count, Phase phase) override {
-    Declaration& declaration = setup_->declare_table(name, key_byte_count, value_byte_count, phase);
-    if (name == "session_directory") {
-      table_ = declaration.table;
-      row_byte_count_ = detail::kWordBytes + key_byte_count + value_byte_count;
-    }
-    return declaration;
-  }
-
-  TableSetup* setup_ = nullptr;
-  RawTable* table_ = nullptr;
-  std::size_t row_byte_count_ = 0;
-};
 
 class RestoredDirectoryTest : public testing::Test {
  protected:
@@ -72,8 +32,17 @@ class RestoredDirectoryTest : public testing::Test {
     }
   }
 
-  DirectoryEditor editor_;
-  AccountingChain chain_{editor_.make_registry()};
+  // The hash is in the last two bytes of a row, which were padding.
+  void clear_start_hashes() const {
+    ASSERT_NE(directory_.get_table(), nullptr);
+    const std::size_t offset = directory_.get_row_byte_count() - 2;
+    detail::visit_rows_if(
+        *directory_.get_table(), [](const std::uint8_t*) { return true; },
+        [&](detail::RawRow row) { std::memset(row.data + offset, 0, 2); });
+  }
+
+  ObservedTable directory_{"session_directory"};
+  AccountingChain chain_{directory_.wrap_registry(get_builtin_functions())};
 
  private:
   int remaining_request_count_ = 10;
@@ -81,7 +50,7 @@ class RestoredDirectoryTest : public testing::Test {
 
 TEST_F(RestoredDirectoryTest, StopWithOnlyAPrefixEndsTheIpv4Identity) {
   send_request(kStart, 0, IpVersions::kBoth);
-  editor_.clear_start_hashes();
+  clear_start_hashes();
   send_request(kInterim, 2, IpVersions::kBoth);
   ASSERT_EQ(chain_.look_up_user(), "alice");
   send_request(kStop, 4, IpVersions::kIpv6);
@@ -92,7 +61,7 @@ TEST_F(RestoredDirectoryTest, StopWithOnlyAPrefixEndsTheIpv4Identity) {
 TEST_F(RestoredDirectoryTest, StopWithOnlyIpv4EndsThePlanOfAnUpdatedPrefix) {
   send_request(kStart, 0, IpVersions::kBoth);
   send_request(kInterim, 2, IpVersions::kBoth);
-  editor_.clear_start_hashes();
+  clear_start_hashes();
   send_request(kStop, 4, IpVersions::kIpv4);
   EXPECT_EQ(chain_.get_plan(), "");
 }
@@ -100,7 +69,7 @@ TEST_F(RestoredDirectoryTest, StopWithOnlyIpv4EndsThePlanOfAnUpdatedPrefix) {
 TEST_F(RestoredDirectoryTest, StopSparesASessionWithAnotherStartInTheSameSecond) {
   send_request(kStart, 0, IpVersions::kIpv4);
   send_request(kStart, 0, IpVersions::kIpv6);
-  editor_.clear_start_hashes();
+  clear_start_hashes();
   send_request(kStop, 4, IpVersions::kIpv6);
   EXPECT_EQ(chain_.look_up_user(), "alice");
   EXPECT_EQ(chain_.get_plan(), "premium");
@@ -112,7 +81,7 @@ using RestoredDirectoryKnownIssueTest = RestoredDirectoryTest;
 TEST_F(RestoredDirectoryKnownIssueTest, StopEndsAnAddressThatTheLastSavedUpdateOmitted) {
   send_request(kStart, 0, IpVersions::kBoth);
   send_request(kInterim, 2, IpVersions::kIpv6);
-  editor_.clear_start_hashes();
+  clear_start_hashes();
   send_request(kStop, 4, IpVersions::kIpv6);
   const std::string user = chain_.look_up_user();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(user, ""), "alice");
