@@ -26,7 +26,7 @@ later functions could not be compared behind it. The comparison now ends there (
 **Test.** `UpgradeTest.HaltEndsAlthoughEachBuildHasReachedAnotherShard`, `ComparisonResendsALostRequestThatFollowsAWithheldOne` and
 `BuildOutageTest`. Of its first 60 seeds 10 failed before; 3 of 400 fail now, all since the comparison ends at an added operation. Seeds 232 and 296
 stay halted. In 238 nothing halts, but the verifier rejects a shard's order. The likely cause is that the added operation follows a complete-phase
-operation of its own batch, which the old build had executed; that was not confirmed. `HaltEndsAlthoughTheOldInstanceWasUnassigned` failed with
+operation of its own batch, which the old build had executed; that was not confirmed (`BuildOutageKnownIssueTest`). On 122c68b that seed stays halted, as do 21 more of the seeds 150 to 299. `HaltEndsAlthoughTheOldInstanceWasUnassigned` failed with
 4 of 30 seeds, and now with none. On real processes with three shards, 16 pauses under traffic caused 17 halts. Each ended by itself, all 614,272
 packets arrived, and the sums in the partitions and shards were exact.
 

@@ -562,9 +562,12 @@ TEST_F(UpgradeTest, ShardLeaderThatIsCutFromTheNewBuildHandsOver) {
 }
 
 // The outage starts at another point of the batches in flight for each seed.
-class BuildOutageTest : public UpgradeTest, public testing::WithParamInterface<int> {};
+class BuildOutageTest : public UpgradeTest, public testing::WithParamInterface<int> {
+ protected:
+  Cluster& run_outage();
+};
 
-TEST_P(BuildOutageTest, PartitionContinuesExactlyWhenTheOldBuildReturns) {
+Cluster& BuildOutageTest::run_outage() {
   settings.seed = GetParam();
   settings.mean_burst_interval = GetParam() % 2 == 0 ? 500us : 3ms;
   settings.shard_count = 1 + GetParam() % 3;
@@ -592,12 +595,28 @@ TEST_P(BuildOutageTest, PartitionContinuesExactlyWhenTheOldBuildReturns) {
     cluster.start_store(get_store_index(*wait_for_leader(kFirstPartition).process));
   cluster.set_sending(true);
   cluster.run_for(2s);
+  return cluster;
+}
+
+TEST_P(BuildOutageTest, PartitionContinuesExactlyWhenTheOldBuildReturns) {
+  Cluster& cluster = run_outage();
   ASSERT_FALSE(get_partition_report(0).is_halted);
   cluster.finish();
 }
 
-// Without the comparison, these fail. Use a range to search for others.
-INSTANTIATE_TEST_SUITE_P(Seeds, BuildOutageTest, testing::Values(16, 18, 26, 35, 49, 53, 59));
+// Without the comparison, 16, 18, 26, 35 and the further seeds fail.
+INSTANTIATE_TEST_SUITE_P(Seeds, BuildOutageTest, testing::Range(15, 36));
+INSTANTIATE_TEST_SUITE_P(FurtherSeeds, BuildOutageTest, testing::Values(49, 53, 59));
+
+class BuildOutageKnownIssueTest : public BuildOutageTest {};
+
+TEST_P(BuildOutageKnownIssueTest, ShardOrderIsVerified) {
+  Cluster& cluster = run_outage();
+  ASSERT_FALSE(get_partition_report(0).is_halted);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(cluster.finish()), "re-execution does not issue");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, BuildOutageKnownIssueTest, testing::Values(238));
 
 using UpgradeKnownIssueTest = UpgradeTest;
 
