@@ -14,10 +14,9 @@
 
 ## Around a planned stop
 
-- **Found by:** an independent model-run test of that fix.
-- **Symptom:** A gateway that resumed after `down` had no cluster to report to, and the look-up still proved "nobody".
-- **Fix:** It also refuses all outcomes for 50 ms after such a pause. A leader that still has them sends them again.
-- **Test:** `EdgeClientTest.GatewayTakesNoOutcomeThatWaitedInItsSocketDuringALongPause`.
-- **Rerun:** The packet does not leave, whether the gateway resumes before or after `up`.
-- **Cost:** The pause lasts about 50 ms longer for partitions with packets in flight. After `--edge-timeout` those are now all `lost_in_cluster`.
-- **Limit:** A packet whose outcome was read just before the pause still leaves. If the gateway then never reaches that cluster, nothing reports it.
+**Open.** **Found by** an independent model-run test of that fix.
+
+- **Symptom:** A gateway that resumes after `down` has no cluster to report to, and the look-up still proves "nobody".
+- **Undone:** 5169e9e5 refused all outcomes for 50 ms after such a pause. A further independent model-run test showed that a planned stop then lost
+  40 of 40 committed packets, and that a gateway which ran for 30 ms between pauses forwarded nothing.
+- **Test:** `PortLookupKnownIssueTest.PacketOfAGatewayThatWasPausedAcrossARestoreIsUnknown`.

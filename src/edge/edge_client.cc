@@ -227,12 +227,11 @@ void EdgeClient::handle_datagram(const SocketAddress& from, ByteView datagram, M
     withdraw_waivers(stream, header);
     stream.plan_wait_end = now + kMaxPlanWait;
   }
-  // After a pause, only a leader that still runs can send the outcomes again, and log their delay.
-  const bool is_refusing = must_await_plan(stream) || stream.egress_delay.is_resuming(now);
+  const bool awaits_plan = must_await_plan(stream);
   stream.link.handle_datagram(stream_header, reader.get_remaining(), datagram.size(),
                               [&](ByteView frame) {
-                                if (!is_refusing) receive_outcomes(stream, frame);
-                                return !is_refusing;
+                                if (!awaits_plan) receive_outcomes(stream, frame);
+                                return !awaits_plan;
                               });
   // The leader has discarded a frame that was corrupted, or has forgotten what it accepted.
   if (stream_header.feedback.received == stream.link.get_end_offset() &&

@@ -9,7 +9,7 @@
 namespace chainkeeper {
 
 // Computes IngressHeader::egress_delay_milliseconds for one stream. A gateway that resumes from a
-// pause sends the packets whose outcomes it had read. No check can
+// pause sends the packets whose outcomes it had read or that waited in its socket. No check can
 // prevent that, because the pause can begin just before the system call.
 class EgressDelayTracker {
  public:
@@ -27,12 +27,6 @@ class EgressDelayTracker {
     received_ = received;
   }
 
-  // Returns whether a datagram that is read at `now` may have waited in the socket during a pause.
-  bool is_resuming(MonotonicTime now) const {
-    return now - poll_time_.value_or(now) >= kMinPauseDuration ||
-           (is_reporting() && now < report_end_ - kReportDuration + kSocketReadDuration);
-  }
-
   bool is_reporting() const { return delay_start_.has_value(); }
   Duration get_delay(MonotonicTime now) const { return now - delay_start_.value_or(now); }
 
@@ -40,8 +34,7 @@ class EgressDelayTracker {
   // A leader keeps the outcomes of a silent gateway for at least this long, and reports their
   // delay.
   static constexpr Duration kMinPauseDuration = 1s;
-  static constexpr Duration kSocketReadDuration = 50ms;
-  // Covers a slower reading of the socket's backlog, and a failover.
+  // Covers the reading of the socket's backlog, and a failover.
   static constexpr Duration kReportDuration = 1s;
 
   // Of the previous poll.

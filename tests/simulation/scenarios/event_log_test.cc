@@ -95,7 +95,6 @@ TEST_F(EventLogTest, ReportsPacketsThatLeaveAGatewayAfterItsSessionHasExpired) {
   settings.sends_commands = false;
   settings.edge_count = 1;
   settings.edge_role = EdgeRole::kGateway;
-  settings.allows_lost_outcomes = true;
   Cluster& cluster = start_cluster();
   const auto delays = record_events("packets_delayed");
   cluster.run_for(1s);

@@ -65,10 +65,18 @@ class EdgeHairpinTest : public testing::Test {
     return receive_ingress_header(leader).value().recent_loss != EdgeLoss::kNone;
   }
 
+  // Forwards the first `record_count` records of partition 0.
   void deliver_outcomes(std::uint16_t record_count, std::uint64_t reload_end_sequence = 0,
                         Duration elapsed = 0s) {
-    const ByteWriter datagram =
-        build_outcome_datagram(transport.get_id(), record_count, reload_end_sequence);
+    ByteWriter datagram;
+    set_datagram_header(datagram, EgressHeader{.edge_incarnation = transport.get_id().incarnation,
+                                               .term = 1,
+                                               .stamped = record_count,
+                                               .accepted = record_count,
+                                               .reload_end_sequence = reload_end_sequence});
+    encode(datagram, StreamHeader{});
+    datagram.write(FrameSize{kEgressFrameHeaderBytes});
+    encode(datagram, EgressFrameHeader{.record_count = record_count});
     edge.handle_datagram(get_local_address(leader), datagram.get_view(), start + elapsed);
   }
 
@@ -161,29 +169,6 @@ TEST_F(EdgeExpiredPlanTest, WaitForAPlanHasATimeout) {
 
 TEST_F(EdgeExpiredPlanTest, OutcomesWithoutAReloadDoNotWait) {
   deliver_outcomes(1);
-  EXPECT_EQ(edge.get_pending_count(0), 0);
-}
-
-// The cluster may have stopped meanwhile, and could then not record the packet's delay.
-TEST(EdgeClientTest, GatewayTakesNoOutcomeThatWaitedInItsSocketDuringALongPause) {
-  const FileDescriptor leader = open_shared_datagram_socket({get_process_loopback_ip(), 0});
-  SocketTransport transport({get_process_loopback_ip(), 0});
-  ClusterClient client(transport,
-                       {{.cluster_id = 1, .partition_count = 1}, {get_local_address(leader)}},
-                       {.role = EdgeRole::kGateway});
-  EdgeClient& edge = client.get_edge();
-  const MonotonicTime start = get_monotonic_time();
-  announce_leader(edge, leader, start);
-  edge.submit_record(0, {RecordKind::kTick});
-  edge.flush();
-  edge.poll(start);
-
-  const ByteWriter datagram = build_outcome_datagram(transport.get_id(), 1, 0);
-  for (const Duration elapsed : {5000ms, 5001ms, 5100ms}) {
-    EXPECT_EQ(edge.get_pending_count(0), 1);
-    edge.handle_datagram(get_local_address(leader), datagram.get_view(), start + elapsed);
-    edge.poll(start + elapsed);
-  }
   EXPECT_EQ(edge.get_pending_count(0), 0);
 }
 
