@@ -16,3 +16,5 @@
 - **Cost:** One appended table per partition and shard. A scanner that was active in a loss needs up to `threshold` more targets, and is missed if it ends before.
 - **Remaining:** `ScanLostAnswerKnownIssueTest` has two cases. A source with twice `threshold` failures gains nothing from its lost answers, because a scanner has
   the same packets. And `threshold` rejections before the lost attempts' timeouts block at once, while a gateway's failure takes 1 s to detect.
+- **Answers of subscribers:** An independent model-run test showed that stalled answers from another partition's subscribers stayed presumed, so the bound
+  blocked their source. The round trip omits such delays; the answer's own delay now counts too (`ScanLateAnswerTest`, which failed before). No cost.

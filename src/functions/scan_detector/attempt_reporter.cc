@@ -80,7 +80,7 @@ void AttemptReporter::report_late_answer(const FlowKey& flow, Context& context) 
   if (has_subscriber_sources())
     outage_monitor_.record_late_answer(get_source(flow), context.get_time());
   WithdrawTarget withdrawal{{get_source(flow)}, get_target(flow)};
-  withdrawal.is_delayed = queueing_delay_.get_round_trip() > Duration::zero();
+  withdrawal.is_delayed = queueing_delay_.may_have_delayed_answer(context);
   withdrawal.partition_time = context.get_time();
   call_source(direction_, withdrawal, context);
 }

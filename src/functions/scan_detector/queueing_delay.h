@@ -83,6 +83,11 @@ class QueueingDelay {
     return round_trip == nullptr ? Duration::zero() : *round_trip;
   }
 
+  // Requires the context of an answer. The round trip omits the long delays of hairpin packets.
+  bool may_have_delayed_answer(const Context& context) const {
+    return get_round_trip() > Duration::zero() || context.get_queueing_delay() > kMaxIgnoredDelay;
+  }
+
   // An edge may have lost an attempt that began before the returned time, or its answer.
   // With `is_hairpin`, EdgeLoss::kHairpinPackets counts too.
   Time get_loss_time(bool is_hairpin) const {

@@ -87,6 +87,31 @@ INSTANTIATE_TEST_SUITE_P(Faults, ScanAnswerFaultTest,
                                                           AnswerFault::kShortStall,
                                                           AnswerFault::kLongStall)));
 
+TEST(ScanLateAnswerTest, StalledAnswersOfAnotherPartitionsSubscribersCount) {
+  const Endpoint target = make_endpoint("100.64.9.1", 443);
+  ScanChain chain({.partition_count = 1});
+  chain.set_queueing_delay(0s);
+  chain.send_syns(kSubscriber, target, 120);
+  chain.advance_time(3500ms);
+  chain.set_queueing_delay(3400ms);
+  for (int index = 0; index < 120; ++index) {
+    // This partition sees only the second pass.
+    chain.send_batch(
+        {{.direction = Direction::kInbound,
+          .bytes = make_segment(offset_endpoint(target, index), kSubscriber, kTcpSyn | kTcpAck),
+          .is_hairpin = true}});
+  }
+  chain.set_queueing_delay(0s);
+  for (Duration time{}; time < 5s; time += 500ms) {
+    chain.advance_time(500ms);
+    chain.send(make_segment(kSubscriber, kServer, kTcpAck));
+  }
+  chain.send_exchanges(kSubscriber, kServer, 480, kTcpRst);
+  EXPECT_FALSE(chain.get_counters(kSubscriber).blocked);
+  chain.send_exchanges(kSubscriber, offset_endpoint(kServer, 480), 1, kTcpRst);
+  EXPECT_TRUE(chain.get_counters(kSubscriber).blocked);
+}
+
 // The subscriber makes 100 attempts per second, and a loss is reported after 2.5 s.
 bool is_blocked_after_momentary_loss(int attempt_count) {
   ScanChain chain({.partition_count = 1});
