@@ -17,16 +17,17 @@ before the loss are refused.
 comparison never resent a lost request behind a withheld one, which a random simulator seed showed. Nor did it report a shard leader that it
 could not reach (`ShardLeaderThatIsCutFromTheNewBuildHandsOver`). An independent model-run test found that it never ended if a withheld
 request stopped the dispatch window before the last executed batch. The window now extends to that batch
-(`ComparisonReachesOperationsBeyondTheDispatchWindow`). It also found that a build that only added an operation halted, because
-later functions could not be compared behind it. The comparison now ends there (`AddedOperationBeforeALaterSegmentsExecutedOnesHaltsNothing`).
+(`ComparisonReachesOperationsBeyondTheDispatchWindow`). It also found that a build that only adds an operation halts, because
+later functions cannot be compared behind it. 31d4de3b ended the comparison there, and is undone: a further independent model-run test showed that
+an operation which the new build issued earlier was then applied twice, as on 122c68b, and that some halts needed `recover`. Seeds 232, 238 and 296
+failed with it too. `OperationThatTheNewBuildIssuesEarlierIsNotAppliedTwice` and `HaltAfterAnAddedOperationEndsWhenTheOldBuildReturns` guard that.
 
-**Not fixed.** If those later operations do differ, the added one is already executed, and the halt needs `recover`, as before the comparison
-(`UpgradeKnownIssueTest.HaltAfterAnAddedOperationEndsWhenTheOldBuildReturns`). If the old build never returns, [no result is exact](../rolling-upgrades.md): `UpgradeKnownIssueTest.ContinuesAfterTheLossOfABuildWithOtherOperations`.
+**Not fixed.** So an added operation halts the partition until the old build returns, which it did not on 122c68b
+(`UpgradeKnownIssueTest.AddedOperationBeforeALaterSegmentsExecutedOnesHaltsNothing`). After the new build has appended a table, a restarted old
+instance is refused, and only `recover` helps (`HaltEndsAlthoughTheNewBuildHasAppendedATable`); no fix was tried. If the old build never returns, [no result is exact](../rolling-upgrades.md): `UpgradeKnownIssueTest.ContinuesAfterTheLossOfABuildWithOtherOperations`.
 
 **Test.** `UpgradeTest.HaltEndsAlthoughEachBuildHasReachedAnotherShard`, `ComparisonResendsALostRequestThatFollowsAWithheldOne` and
-`BuildOutageTest`. Of its first 60 seeds 10 failed before; 3 of 400 fail now, all since the comparison ends at an added operation. Seeds 232 and 296
-stay halted. In 238 nothing halts, but the verifier rejects a shard's order. The likely cause is that the added operation follows a complete-phase
-operation of its own batch, which the old build had executed; that was not confirmed (`BuildOutageKnownIssueTest`). On 122c68b that seed stays halted, as do 21 more of the seeds 150 to 299. `HaltEndsAlthoughTheOldInstanceWasUnassigned` failed with
+`BuildOutageTest`. Of the seeds 150 to 299, 22 fail on 122c68b. `HaltEndsAlthoughTheOldInstanceWasUnassigned` failed with
 4 of 30 seeds, and now with none. On real processes with three shards, 16 pauses under traffic caused 17 halts. Each ended by itself, all 614,272
 packets arrived, and the sums in the partitions and shards were exact.
 

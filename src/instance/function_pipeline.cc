@@ -119,8 +119,8 @@ void FunctionPipeline::send_queries() {
   }
 }
 
-OperationComparison FunctionPipeline::get_comparison(BatchIndex blocked_batch) const {
-  return comparator_->get_comparison(get_processed_batch(), completed_, blocked_batch,
+OperationComparison FunctionPipeline::get_comparison() const {
+  return comparator_->get_comparison(get_processed_batch(), completed_,
                                      find_waiting_batch() != nullptr);
 }
 

@@ -52,7 +52,7 @@ class FunctionPipeline {
   // These are for LeaderHeader::is_comparing. No batch may run while a query is unanswered.
   bool awaits_query() const { return comparator_ && !comparator_->has_all_answers(); }
   // These two require a comparison, and no unanswered query.
-  OperationComparison get_comparison(BatchIndex blocked_batch) const;
+  OperationComparison get_comparison() const;
   BatchIndex get_first_blocked_batch() const { return comparator_->get_first_blocked_batch(); }
   void end_comparison();
 

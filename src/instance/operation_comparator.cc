@@ -31,14 +31,11 @@ void OperationComparator::record_phase(Phase phase, std::size_t shard, BatchInde
 
 OperationComparison OperationComparator::get_comparison(BatchIndex processed_batch,
                                                         BatchIndex completed_batch,
-                                                        BatchIndex blocked_batch,
                                                         bool awaits_reply) const {
   const auto [process_batch, complete_batch] = last_executed_batches_;
-  const BatchIndex last_completable_batch = std::min(blocked_batch, get_first_blocked_batch()) - 1;
-  return {.has_conflict = has_missing_request_,
-          .is_complete = !awaits_reply &&
-                         processed_batch >= std::min(process_batch, blocked_batch - 1) &&
-                         completed_batch >= std::min(complete_batch, last_completable_batch),
+  return {.has_conflict = has_missing_request_ || complete_batch >= get_first_blocked_batch(),
+          .is_complete = !awaits_reply && processed_batch >= process_batch &&
+                         completed_batch >= complete_batch,
           .last_executed_batch = std::max(process_batch, complete_batch),
           .first_withheld_batch = std::ranges::min(withheld_batches_)};
 }

@@ -9,7 +9,7 @@
 namespace chainkeeper {
 
 // After a lost build, decides which of a function's requests only repeat executed ones, and finds
-// a missing request, which no shard can see.
+// the differences that no shard can see: a missing request, and one that blocks an executed one.
 class OperationComparator {
  public:
   explicit OperationComparator(std::size_t shard_count);
@@ -34,10 +34,10 @@ class OperationComparator {
   BatchIndex get_first_blocked_batch() const {
     return withheld_batches_[to_index(Phase::kProcess)];
   }
-  // The function has run its phases up to the first two batches, and cannot get `blocked_batch`.
-  // `awaits_reply` means that a request that is not withheld has no result.
+  // The function has run its phases up to the two batches. `awaits_reply` means that a request that
+  // is not withheld has no result.
   OperationComparison get_comparison(BatchIndex processed_batch, BatchIndex completed_batch,
-                                     BatchIndex blocked_batch, bool awaits_reply) const;
+                                     bool awaits_reply) const;
 
  private:
   std::array<std::vector<std::optional<BatchIndex>>, kPhaseCount> executed_batches_;

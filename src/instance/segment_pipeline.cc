@@ -115,8 +115,9 @@ OperationComparison SegmentPipeline::get_comparison() const {
   OperationComparison total{.is_complete = true};
   BatchIndex blocked_batch = UINT64_MAX;  // The later functions cannot get this one.
   for (const FunctionPipeline& function : functions_) {
-    const OperationComparison comparison = function.get_comparison(blocked_batch);
-    total.has_conflict |= comparison.has_conflict;
+    const OperationComparison comparison = function.get_comparison();
+    total.has_conflict |=
+        comparison.has_conflict || comparison.last_executed_batch >= blocked_batch;
     total.is_complete &= comparison.is_complete;
     total.last_executed_batch = std::max(total.last_executed_batch, comparison.last_executed_batch);
     total.first_withheld_batch =

@@ -53,7 +53,7 @@ enum class CacheState : std::uint8_t { kUnavailable, kAbsent, kLoading, kLoaded 
 // How the operations of a function or a segment compare with those that its shards have executed.
 struct OperationComparison {
   bool has_conflict = false;  // A shard's kMismatch is reported by HaltPartition instead.
-  bool is_complete = false;   // All executed operations are repeated, or wait for a withheld one.
+  bool is_complete = false;   // All executed operations are repeated.
   BatchIndex last_executed_batch = 0;
   BatchIndex first_withheld_batch = UINT64_MAX;  // It has an operation that no shard has executed.
 };

@@ -197,14 +197,11 @@ void Dispatcher::evaluate_comparison() {
   BatchIndex withheld_batch = UINT64_MAX;  // The later segments cannot get this one.
   for (const SegmentRouter& router : routers_) {
     const OperationComparison comparison = router.get_comparison();
-    if (comparison.has_conflict) {
+    if (comparison.has_conflict || comparison.last_executed_batch >= withheld_batch) {
       return halt_partition("a lost build issued other shared operations than its successor");
     }
-    const bool is_blocked = comparison.last_executed_batch >= withheld_batch;
+    is_complete &= comparison.is_complete;
     withheld_batch = std::min(withheld_batch, comparison.first_withheld_batch);
-    // Only the shards can compare what follows an added operation, once that is executed.
-    is_complete &=
-        comparison.is_complete || (is_blocked && router.get_accepted_batch() + 1 >= withheld_batch);
   }
   if (!is_complete) return;
   has_proposed_comparison_ = true;
