@@ -7,7 +7,7 @@ namespace chainkeeper {
 
 // Covers all that the processes of a cluster exchange, directly or through etcd. format_test fails
 // if any of that changes while this number stays.
-inline constexpr std::uint16_t kProtocolVersion = 6;
+inline constexpr std::uint16_t kProtocolVersion = 7;
 
 // "CHKEEP" and the version. It starts each connection and each value in etcd.
 inline constexpr std::uint64_t kProtocolMagic =
