@@ -103,6 +103,10 @@ class SharedSetup : public TableSetup {
 class SharedState {
  public:
   virtual ~SharedState() = default;
+
+  // Runs after a power cut, before any operation or timer. Only the durable tables have rows, and
+  // `time` is the shard's time when they were written.
+  virtual void process_recovery(Time /*time*/) {}
 };
 
 }  // namespace chainkeeper

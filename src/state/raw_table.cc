@@ -357,6 +357,8 @@ void load_prefetched_rows(RawTable& table) {
   table.prefetch_found_rows(queue);
 }
 
+void mark_durable(RawTable& table) { table.mark_durable(); }
+
 std::uint8_t* open_row(RawTable& table, std::uint32_t slot) { return table.open_row(slot).data; }
 
 RawRow insert_row(RawTable& table, const std::uint8_t* key, std::uint32_t hash, Time deadline) {

@@ -63,6 +63,13 @@ class RawTable {
   // that it does not extend. Requires that find_next_deadline has returned it.
   void expire_rows(Time deadline, const std::function<void(detail::RawRow)>& handler);
 
+  // See TableOptions::is_durable.
+  void mark_durable() { is_durable_ = true; }
+  bool is_durable() const { return is_durable_; }
+
+  // From now on the caller must call write_delta regularly.
+  void track_changes() { tracks_changes_ = true; }
+
   // Appends the changes since the previous call.
   void write_delta(ByteWriter& writer);
 
@@ -115,6 +122,7 @@ class RawTable {
   std::size_t table_index_;
   std::size_t key_byte_count_;  // Padded to whole words.
   bool tracks_changes_;
+  bool is_durable_ = false;
   PhaseSummary& summary_;
   std::uint64_t hash_seed_;
   RowStore rows_;

@@ -109,6 +109,7 @@ struct TableLookup {
 
 TableLookup get_table_lookup(RawTable& table);
 void load_prefetched_rows(RawTable& table);
+void mark_durable(RawTable& table);
 
 // Returns the row in `slot` for writing.
 std::uint8_t* open_row(RawTable& table, std::uint32_t slot);
