@@ -302,13 +302,6 @@ ParseError read_icmp(ByteView message, Packet& packet) {
   return read_ipv6_header(packet.bytes, packet);
 }
 
-// Returns the transport header and payload of a parsed packet that is not a fragment.
-ByteView find_transport_message(const Packet& packet) {
-  Packet ip_fields;
-  read_ip(packet.bytes, ip_fields);
-  return {ip_fields.payload.data(), packet.payload.data() + packet.payload.size()};
-}
-
 // Returns the offset of the IP addresses if a TCP header follows them directly, or 0.
 std::size_t find_adjacent_addresses(const Packet& packet) {
   if (packet.protocol != kTcp || packet.bytes.empty()) return 0;
@@ -409,6 +402,12 @@ std::optional<Packet> parse_reassembled(const Packet& first_fragment, ByteView d
       kMaxIpPacketBytes);
   packet.payload_byte_count = packet.payload.size();
   return packet;
+}
+
+ByteView find_transport_message(const Packet& packet) {
+  Packet ip_fields;
+  read_ip(packet.bytes, ip_fields);
+  return {ip_fields.payload.data(), packet.payload.data() + packet.payload.size()};
 }
 
 bool has_valid_checksum(const Packet& packet) {

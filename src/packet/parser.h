@@ -30,6 +30,9 @@ ParseError parse_packet(ByteView bytes, Direction direction, Packet& packet);
 // after the transport header.
 ParseError parse_headers(ByteView bytes, Direction direction, Packet& packet);
 
+// Returns the transport header and payload of a parsed packet that is not a fragment.
+ByteView find_transport_message(const Packet& packet);
+
 // Returns the partition of a packet as it arrives: that of its parsed `flow.local_address`. Safe on
 // any bytes; a packet without a complete IP header belongs to partition 0.
 std::uint32_t steer_packet(const AddressPlan& plan, ByteView bytes, Direction direction);

@@ -3,12 +3,15 @@
 #include <algorithm>
 #include <functional>
 
+#include "chainkeeper/tcp_edit.h"
 #include "packet/checksum.h"
 #include "packet/headers.h"
 #include "packet/parser.h"
 
 namespace chainkeeper {
 namespace {
+
+constexpr std::size_t kUrgentPointerOffset = 18;
 
 // The one's complement sum of the new words and the complements of the old ones (RFC 1624).
 using SumChange = std::uint64_t;
@@ -91,6 +94,39 @@ SumChange rewrite_transport(MutableByteView transport, std::uint8_t protocol, bo
   adjust_checksum(&bytes[quote_offset - icmp::kHeaderBytes + icmp::kChecksumOffset], change);
 }
 
+// Includes the length in the pseudo-header.
+SumChange sum_segment(ByteView segment) {
+  return sum_words(segment) + __builtin_bswap16(segment.size());
+}
+
+// RFC 7413 section 4.1.1, and its experimental form (RFC 6994). The option becomes padding.
+void remove_fast_open_option(MutableByteView options) {
+  constexpr std::uint8_t kEndOfOptions = 0;
+  constexpr std::uint8_t kNoOperation = 1;
+  constexpr std::uint8_t kFastOpen = 34;
+  constexpr std::uint8_t kExperiment = 254;
+  constexpr std::uint16_t kFastOpenExperimentId = 0xf989;
+  while (options.size() >= 2 && options[0] != kEndOfOptions) {
+    const std::size_t byte_count = options[0] == kNoOperation ? 1 : options[1];
+    if (byte_count == 0 || byte_count > options.size()) return;
+    if (options[0] == kFastOpen || (options[0] == kExperiment && byte_count >= 4 &&
+                                    load_big_endian16(&options[2]) == kFastOpenExperimentId)) {
+      std::ranges::fill(options.first(byte_count), kNoOperation);
+    }
+    options = options.subspan(byte_count);
+  }
+}
+
+// `bytes` is a well-formed IP packet, apart from its length field.
+void set_ip_length(MutableByteView bytes) {
+  if (ipv4::get_header_byte_count(bytes) == 0) {
+    return store_big_endian16(&bytes[ipv6::kPayloadLengthOffset],
+                              bytes.size() - ipv6::kHeaderBytes);
+  }
+  adjust_checksum(&bytes[ipv4::kChecksumOffset],
+                  replace_field(&bytes[ipv4::kLengthOffset], __builtin_bswap16(bytes.size())));
+}
+
 }  // namespace
 
 void rewrite_local_endpoint(MutableByteView bytes, Direction direction, std::uint32_t address,
@@ -103,10 +139,43 @@ void rewrite_local_endpoint(MutableByteView bytes, Direction direction, std::uin
   rewrite_endpoint(bytes, direction == Direction::kOutbound, address, port);
 }
 
-void rewrite_ip_id(MutableByteView bytes, std::uint16_t ip_id) {
-  if (ipv4::get_header_byte_count(bytes) == 0) return;
-  adjust_checksum(&bytes[ipv4::kChecksumOffset],
-                  replace_field(&bytes[ipv4::kIdOffset], __builtin_bswap16(ip_id)));
+void rewrite_ip_id(MutableByteView bytes, std::uint32_t ip_id) {
+  if (ipv4::get_header_byte_count(bytes) != 0) [[likely]] {
+    adjust_checksum(&bytes[ipv4::kChecksumOffset],
+                    replace_field(&bytes[ipv4::kIdOffset], __builtin_bswap16(ip_id)));
+    return;
+  }
+  // The identification ends the Fragment header, which the fragment data follows.
+  Packet packet;
+  if (parse_packet(bytes, Direction::kOutbound, packet) == ParseError::kNone &&
+      packet.is_fragment()) {
+    store_big_endian32(&bytes[packet.payload.data() - bytes.data() - sizeof(ip_id)], ip_id);
+  }
+}
+
+MutableByteView rewrite_tcp_segment(MutableByteView bytes, unsigned edit_mask) {
+  Packet packet;
+  if (parse_packet(bytes, Direction::kOutbound, packet) != ParseError::kNone ||
+      packet.protocol != kTcp || packet.is_fragment()) {
+    return bytes;
+  }
+  const ByteView old_segment = find_transport_message(packet);
+  const std::size_t header_offset = old_segment.data() - bytes.data();
+  const SumChange old_sum = sum_segment(old_segment);
+  MutableByteView segment = bytes.subspan(header_offset, old_segment.size());
+  if (has_tcp_edit(edit_mask, TcpEdit::kClearUrgent)) {
+    segment[tcp::kFlagsOffset] &= ~kTcpUrg;
+    store_big_endian16(&segment[kUrgentPointerOffset], 0);
+  }
+  if (has_tcp_edit(edit_mask, TcpEdit::kRemoveData)) {
+    segment = segment.first(segment.size() - packet.payload.size());
+    segment[tcp::kFlagsOffset] &= ~kTcpFin;
+    remove_fast_open_option(segment.subspan(tcp::kMinHeaderBytes));
+    bytes = bytes.first(header_offset + segment.size());
+    set_ip_length(bytes);
+  }
+  adjust_checksum(&segment[tcp::kChecksumOffset], finish_checksum(old_sum) + sum_segment(segment));
+  return bytes;
 }
 
 void build_icmp_error(ByteView original, std::uint8_t type, std::uint8_t code,

@@ -14,8 +14,13 @@ namespace chainkeeper {
 void rewrite_local_endpoint(MutableByteView bytes, Direction direction, std::uint32_t address,
                             std::uint16_t port);
 
-// Safe on any bytes; changes nothing in a packet that is not IPv4.
-void rewrite_ip_id(MutableByteView bytes, std::uint16_t ip_id);
+// Replaces the identification of an IPv4 packet by the low 16 bits of `ip_id`, or that of an IPv6
+// fragment. Safe on any bytes; changes nothing in another packet.
+void rewrite_ip_id(MutableByteView bytes, std::uint32_t ip_id);
+
+// Applies each TcpEdit in `edit_mask`, and returns the part of `bytes` that remains. Safe on any
+// bytes; changes nothing in a packet that is not an unfragmented TCP segment.
+MutableByteView rewrite_tcp_segment(MutableByteView bytes, unsigned edit_mask);
 
 inline constexpr std::size_t kMaxIcmpErrorBytes = 96;
 

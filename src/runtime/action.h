@@ -18,7 +18,8 @@ constexpr FunctionId to_function_id(std::size_t stage) { return stage - 1; }
 enum class ActionKind : std::uint8_t {
   kDrop,           // code: the reason. port: the DropState.
   kTranslate,      // address, port.
-  kSetIpId,        // port: the identification.
+  kSetIpId,        // address: the identification.
+  kEditTcp,        // address: a mask of TcpEdit.
   kReportCost,     // address: nanoseconds.
   kLimitSession,   // code: the SessionEffect.
   kAcceptCommand,  // The function is the receiver of the command.
@@ -69,7 +70,7 @@ inline constexpr std::size_t kMaxEmittedBytes = 1500;
 // The bound on the emitted packets and ICMP errors of one callback.
 inline constexpr std::size_t kMaxGeneratedPacketCount = 128;
 // A callback has at most one action of each other kind.
-inline constexpr std::size_t kMaxCallbackActionCount = kMaxGeneratedPacketCount + 9;
+inline constexpr std::size_t kMaxCallbackActionCount = kMaxGeneratedPacketCount + 10;
 // The bound on the actions and emitted packets of one function for one record, in both phases.
 inline constexpr std::size_t kMaxRecordActionBytes =
     2 * (kMaxCallbackActionCount * sizeof(Action) + kMaxEmittedBytes);

@@ -1,7 +1,9 @@
 #include "runtime/batch.h"
 
 #include <limits>
+#include <utility>
 
+#include "chainkeeper/tcp_edit.h"
 #include "packet/descriptor.h"
 
 namespace chainkeeper {
@@ -31,6 +33,14 @@ void translate_packet(Packet& packet, std::uint32_t address, std::uint16_t port)
   }
   packet.flow.local_address = IpAddress::from_ipv4(address);
   if (packet.has_ports) packet.flow.local_port = port;
+}
+
+void edit_segment(Packet& packet, unsigned edit_mask) {
+  if (has_tcp_edit(edit_mask, TcpEdit::kClearUrgent)) packet.tcp_flags &= ~kTcpUrg;
+  if (!has_tcp_edit(edit_mask, TcpEdit::kRemoveData)) return;
+  packet.tcp_flags &= ~kTcpFin;
+  packet.ip_byte_count -= std::exchange(packet.payload_byte_count, 0);
+  packet.payload = packet.payload.first(0);
 }
 
 }  // namespace
@@ -72,8 +82,8 @@ void ParsedBatch::resume_last_record(const Resumption& resumption) {
   resumptions_[record_count_ - 1] = resumption;
   record.is_resumed = true;
   record.skipped_stage_mask = resumption.skipped_stage_mask;
-  if (!record.packet.is_ipv4()) return;
-  if (resumption.is_translated != 0)
+  edit_segment(record.packet, resumption.tcp_edit_mask);
+  if (resumption.is_translated != 0 && record.packet.is_ipv4())
     translate_packet(record.packet, resumption.address, resumption.port);
   if (resumption.has_ip_id != 0) record.packet.ip_id = resumption.ip_id;
 }
@@ -181,14 +191,16 @@ void ParsedBatch::write_parser_actions(ByteWriter& writer) const {
     }
     if (!record.is_resumed) continue;
     writer.write(Action{record_index, ActionKind::kResume});
-    if (!record.packet.is_ipv4()) continue;
     const Resumption& resumption = resumptions_.at(index);
-    if (resumption.is_translated != 0) {
+    if (resumption.is_translated != 0 && record.packet.is_ipv4()) {
       writer.write(
           Action{record_index, ActionKind::kTranslate, 0, resumption.address, resumption.port});
     }
     if (resumption.has_ip_id != 0) {
-      writer.write(Action{record_index, ActionKind::kSetIpId, 0, 0, resumption.ip_id});
+      writer.write(Action{record_index, ActionKind::kSetIpId, 0, resumption.ip_id});
+    }
+    if (resumption.tcp_edit_mask != 0) {
+      writer.write(Action{record_index, ActionKind::kEditTcp, 0, resumption.tcp_edit_mask});
     }
   }
 }
@@ -208,7 +220,9 @@ void ParsedBatch::apply_actions(ActionList actions) {
     } else if (action.kind == ActionKind::kTranslate) {
       translate_packet(packet, action.address, action.port);
     } else if (action.kind == ActionKind::kSetIpId) {
-      packet.ip_id = action.port;
+      packet.ip_id = action.address;
+    } else if (action.kind == ActionKind::kEditTcp) {
+      edit_segment(packet, action.address);
     } else if (action.kind == ActionKind::kLimitSession) {
       records_[action.record_index].session_effect = static_cast<SessionEffect>(action.code);
     } else if (action.kind == ActionKind::kRefuseOmission) {

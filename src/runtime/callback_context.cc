@@ -102,7 +102,7 @@ void CallbackContext::translate(std::uint32_t address, std::uint16_t port) {
 
 void CallbackContext::set_ip_id(std::uint16_t ip_id) {
   require_ipv4_packet("set_ip_id");
-  set_action(ActionKind::kSetIpId, 0, ip_id);
+  set_action(ActionKind::kSetIpId, ip_id, 0);
 }
 
 void CallbackContext::send_icmp_error(std::uint8_t type, std::uint8_t code,

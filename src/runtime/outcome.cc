@@ -157,12 +157,14 @@ void MergedActions::apply_next(MutableByteView body, Outcome& outcome, ByteWrite
     read_waiver(body, outcome);
   }
   if (is_packet(outcome.kind) && outcome.verdict == Verdict::kForward) {
-    const MutableByteView packet = body.first(trim_to_ip_length(body).size());
+    MutableByteView packet = body.first(trim_to_ip_length(body).size());
     visit_actions([&](const Action& action, ByteView /*emitted_packet*/) {
       if (action.kind == ActionKind::kTranslate) {
         rewrite_local_endpoint(packet, get_direction(outcome.kind), action.address, action.port);
       } else if (action.kind == ActionKind::kSetIpId) {
-        rewrite_ip_id(packet, action.port);
+        rewrite_ip_id(packet, action.address);
+      } else if (action.kind == ActionKind::kEditTcp) {
+        packet = rewrite_tcp_segment(packet, action.address);
       }
     });
     outcome.packet = packet;
@@ -187,8 +189,10 @@ void MergedActions::read_waiver(ByteView body, Outcome& outcome) {
       resumption.port = action.port;
       resumption.is_translated = 1;
     } else if (action.kind == ActionKind::kSetIpId) {
-      resumption.ip_id = action.port;
+      resumption.ip_id = action.address;
       resumption.has_ip_id = 1;
+    } else if (action.kind == ActionKind::kEditTcp) {
+      resumption.tcp_edit_mask |= action.address;
     } else if (action.kind == ActionKind::kRefuseOmission) {
       waiver_.lifetime = Duration::zero();
       resumption.skipped_stage_mask = action.address;

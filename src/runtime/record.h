@@ -61,10 +61,11 @@ struct Record {
 struct Resumption {
   std::uint32_t skipped_stage_mask = 0;  // See get_stage_bit.
   std::uint32_t address = 0;
+  std::uint32_t ip_id = 0;
   std::uint16_t port = 0;
-  std::uint16_t ip_id = 0;
-  std::uint16_t is_translated = 0;  // Both have 16 bits, so that there is no padding.
-  std::uint16_t has_ip_id = 0;
+  std::uint8_t tcp_edit_mask = 0;
+  std::uint8_t is_translated : 1 = 0;
+  std::uint8_t has_ip_id : 7 = 0;  // Fills the byte, so that there is no padding.
 };
 
 // Encoded as the time (8 bytes), the body size (2), the kind (1) and the body.

@@ -81,6 +81,8 @@ inline bool check_packet_properties(ByteView bytes, Direction direction, std::ui
   std::vector<std::uint8_t> rewritten(bytes.begin(), bytes.end());
   rewrite_local_endpoint(rewritten, direction, address, port);
   rewrite_ip_id(rewritten, port);
+  std::vector<std::uint8_t> edited(bytes.begin(), bytes.end());
+  edited.resize(rewrite_tcp_segment(edited, /*edit_mask=*/port).size());
   if (!is_valid) return false;
 
   CHECK_INVARIANT(partition == plan.get_partition(packet.flow.local_address),
@@ -89,7 +91,12 @@ inline bool check_packet_properties(ByteView bytes, Direction direction, std::ui
   check_descriptor_round_trip(packet);
   check_headers_alone(packet);
   if (packet.is_fragment()) parse_reassembled(packet, packet.payload);
+  Packet edited_packet;
+  CHECK_INVARIANT(parse_packet(edited, direction, edited_packet) == ParseError::kNone &&
+                      edited_packet.flow == packet.flow,
+                  "the edit mask {} has damaged a packet", port);
   if (!packet.is_ipv4()) {
+    rewrite_ip_id(rewritten, packet.ip_id);
     CHECK_INVARIANT(std::ranges::equal(rewritten, bytes), "an IPv6 packet changed");
     return true;
   }
