@@ -214,8 +214,13 @@ FlowTable::FlowRow FlowTable::find_predecessor(const Packet& packet) {
 }
 
 // RFC 6888 REQ-11: at a limit, the new flow is refused and no existing one is evicted.
-DropReason FlowTable::check_flow_limits(std::uint32_t subscriber_address, const Packet& packet) {
-  if (subscribers_.is_at_flow_quota(subscriber_address) && !find_predecessor(packet)) {
+// REQ-5: a mapping grows only while it has fewer flows than its subscriber has left. So one socket
+// takes at most half of the quota, and n sockets that grow together leave 1 / (n + 1) of it.
+DropReason FlowTable::check_flow_limits(std::uint32_t subscriber_address, const Packet& packet,
+                                        std::uint32_t mapping_flow_count) {
+  if (mapping_flow_count >= config_.max_flows_per_mapping ||
+      (mapping_flow_count >= subscribers_.get_unused_flow_quota(subscriber_address) &&
+       !find_predecessor(packet))) {
     return DropReason::kFlowQuota;
   }
   return flows_.is_full() ? DropReason::kTableFull : DropReason::kNone;
@@ -339,9 +344,8 @@ Translation FlowTable::use_mapping(const Packet& packet, Mapping mapping, const 
   if (!can_start_flow(packet)) return translation;
 
   ReverseMapping& reverse_mapping = *reverse_mappings_.find(key.public_end);
-  const DropReason limit = reverse_mapping.flow_count == kMaxMappingFlowCount
-                               ? DropReason::kFlowQuota
-                               : check_flow_limits(reverse_mapping.inside_address, packet);
+  const DropReason limit =
+      check_flow_limits(reverse_mapping.inside_address, packet, reverse_mapping.flow_count);
   if (limit != DropReason::kNone) return Translation::from_drop(limit);
   if (mapping.is_dns_only && packet.flow.remote_port != kDnsPort) {
     mapping.is_dns_only = false;

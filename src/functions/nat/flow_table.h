@@ -103,7 +103,8 @@ class FlowTable {
 
   bool must_leave_address(std::uint32_t public_address, std::uint8_t protocol) const;
   FlowRow find_predecessor(const Packet& packet);
-  DropReason check_flow_limits(std::uint32_t subscriber_address, const Packet& packet);
+  DropReason check_flow_limits(std::uint32_t subscriber_address, const Packet& packet,
+                               std::uint32_t mapping_flow_count = 0);
   Translation create_mapping(const Packet& packet, Context& context);
   Translation use_mapping(const Packet& packet, Mapping mapping, const Context& context);
   ReverseMapping& insert_mapping(const TransportAddress& inside, const Mapping& mapping);

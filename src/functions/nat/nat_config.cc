@@ -66,6 +66,7 @@ void read_limits(ConfigReader& reader, NatConfig& config) {
   config.min_path_mtu = read_count("min_path_mtu", 576, 68, 65535);
   config.max_blocks_per_subscriber = read_count("max_blocks_per_subscriber", 4, 1, 1024);
   config.max_flows_per_subscriber = read_count("max_flows_per_subscriber", 8192);
+  config.max_flows_per_mapping = read_count("max_flows_per_mapping", 65535, 1, 65535);
   config.max_mappings_per_second = read_count("max_mappings_per_second", 0, 0, 1'000'000);
   config.max_fragmented_datagrams_per_subscriber =
       read_count("max_fragmented_datagrams_per_subscriber", 512);

@@ -39,6 +39,7 @@ struct NatConfig {
   std::uint32_t pool_alarm_percent = 0;
   std::uint32_t max_blocks_per_subscriber = 0;
   std::uint32_t max_flows_per_subscriber = 0;
+  std::uint32_t max_flows_per_mapping = 0;
   std::uint32_t max_mappings_per_second = 0;  // 0 means no limit.
   std::uint32_t max_fragmented_datagrams_per_subscriber = 0;
   // Replaces it for incomplete datagrams while the table is at most an eighth full. Its default

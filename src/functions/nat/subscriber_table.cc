@@ -206,9 +206,10 @@ void SubscriberTable::release_subscriber(std::uint32_t subscriber_address) {
   if (const auto subscriber = subscribers_.find(subscriber_address)) subscriber.erase();
 }
 
-bool SubscriberTable::is_at_flow_quota(std::uint32_t subscriber_address) const {
+std::uint32_t SubscriberTable::get_unused_flow_quota(std::uint32_t subscriber_address) const {
   const Subscriber* subscriber = subscribers_.peek(subscriber_address);
-  return subscriber != nullptr && subscriber->flow_count >= config_.max_flows_per_subscriber;
+  const std::uint32_t quota = config_.max_flows_per_subscriber;
+  return subscriber == nullptr ? quota : quota - std::min(quota, subscriber->flow_count);
 }
 
 void SubscriberTable::change_flow_count(std::uint32_t subscriber_address, int change) {

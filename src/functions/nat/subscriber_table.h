@@ -49,7 +49,7 @@ class SubscriberTable {
   void release_subscriber(std::uint32_t subscriber_address);
 
   std::size_t get_subscriber_count() const { return subscribers_.get_row_count(); }
-  bool is_at_flow_quota(std::uint32_t subscriber_address) const;
+  std::uint32_t get_unused_flow_quota(std::uint32_t subscriber_address) const;
 
   // Requires that the subscriber has a port.
   void change_flow_count(std::uint32_t subscriber_address, int change);

@@ -225,7 +225,7 @@ TEST_F(NatDrainTest, N15KeepsAMappingOnADrainedAddressIfNoOtherHasABlock) {
 TEST_F(NatDrainTest, CountsAMovedFlowOnce) {
   const auto send_to_peers = [this] {
     Endpoint public_end;
-    for (std::uint16_t port = 1000; port < 1000 + 8191; ++port) {
+    for (std::uint16_t port = 1000; port < 1000 + 4096; ++port) {
       public_end = open_flow(kUdp, kClient, replace_port(kServer, port));
     }
     return public_end;

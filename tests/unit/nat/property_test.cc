@@ -143,7 +143,10 @@ class NatModel {
       if (flow.protocol == message.protocol) ports.insert(flow.inside.port);
       return true;
     });
-    if (flow_count == kMaxFlowCount) return "flow_quota";
+    const std::size_t socket_flow_count = count_flows([&](const Flow& flow) {
+      return flow.protocol == message.protocol && flow.inside == message.local;
+    });
+    if (flow_count + socket_flow_count >= kMaxFlowCount) return "flow_quota";
     return !mapping && ports.size() == kBlockSize * kMaxBlockCount ? "port_quota" : kForwarded;
   }
 

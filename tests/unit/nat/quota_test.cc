@@ -54,12 +54,29 @@ INSTANTIATE_TEST_SUITE_P(
                     LimitCase{"table_full", "max_flows_per_partition = 11"}),
     testing::PrintToStringParamName());
 
-TEST_F(NatTest, N12CountsEachDestinationOfAMappingAsAFlow) {
-  for (std::uint16_t port = 1; port <= 8192; ++port) {
+// https://github.com/ipfs/kubo/issues/11326
+TEST_F(NatTest, N12SocketsWithManyPeersLeaveFlowsForOtherSockets) {
+  for (const std::uint16_t socket_count : {1, 3, 7}) {
+    start_chain({});
+    for (std::uint16_t peer = 1; peer <= 8192; ++peer) {
+      for (std::uint16_t socket = 1; socket <= socket_count; ++socket) {
+        send_outbound(kUdp, replace_port(kClient, socket), replace_port(kServer, peer));
+      }
+    }
+    EXPECT_EQ(count_rows("flows"), 8192U - 8192U / (socket_count + 1));
+    EXPECT_EQ(count_rows("mappings"), socket_count);
+    EXPECT_EQ(send_outbound(kUdp, replace_port(kClient, 1), kOtherServer), "flow_quota");
+    for (const std::uint8_t protocol : {kTcp, kUdp, kIcmp}) open_flow(protocol);
+  }
+}
+
+TEST_F(NatTest, N12LimitsTheFlowsOfAMapping) {
+  start_chain({"max_flows_per_mapping = 3"});
+  for (std::uint16_t port = 1; port <= 3; ++port) {
     open_flow(kUdp, kClient, replace_port(kServer, port));
   }
   EXPECT_EQ(send_outbound(kUdp, kClient, kOtherServer), "flow_quota");
-  EXPECT_EQ(count_rows("mappings"), 1U);
+  open_flow(kUdp, replace_port(kClient, 1), kOtherServer);
 }
 
 TEST_F(NatTest, N12HoldsTheMappingRateUnderSteadyOverload) {

@@ -289,6 +289,7 @@ TEST_F(NatWaitingPacketKnownIssueTest, FlowKeepsAPortThatAnotherFlowCouldTake) {
 
 // The rows of one instant must fit the result of one batch.
 TEST_F(NatWaitingPacketKnownIssueTest, OverHalfAMillionSimultaneousExpiriesAreRecorded) {
+  restart_chain("max_flows_per_subscriber = 10000");
   for (std::uint32_t index = 100; index < 201; ++index) {
     std::vector<HarnessInput> packets;
     for (std::uint32_t offset = 0; offset < 5000; ++offset) {
