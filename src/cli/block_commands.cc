@@ -20,16 +20,18 @@ struct BlockOptions : OperatorOptions {
 
 int run_block_command(const BlockOptions& options, const std::string& action) {
   const IpAddress source = get_host_key(parse_host_address(options.address));
-  const std::string address = format_host_key(source);
   ClusterSession session(get_etcd_endpoints(options.cluster));
   const std::size_t detector =
       select_function(session.cluster.chain, "scan_detector", options.function);
-  const Json command = {{"action", action}, {"address", address}};
+  // The detector needs the whole address of a host behind a NAT64.
+  const Json command = {{"action", action}, {"address", options.address}};
   auto [result, events] =
       execute_function_command(session, source, detector, command, options.get_timeout());
   result.update(command);
   for (const Json& event : events.value_or(std::vector<Json>())) {
     if (event.at("event_type") != "scan_command") continue;
+    const std::string address = event.at("src_ip");
+    result["address"] = address;
     const std::string error = event.value("error", "");
     if (!error.empty()) throw InputError(fmt::format("cannot {} {}: {}", action, address, error));
     return print_result(options, result, fmt::format("{} is {}ed.", address, action));

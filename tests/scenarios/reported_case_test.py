@@ -63,6 +63,18 @@ class ReportedCaseTest(ProductTest):
         self.run_case("malformed_feed_rule")
         self.assertEqual((self.alert_counts, self.named_lines), ({1: 1}, {2}))
 
+    def test_scanner_behind_a_nat64_blocks_no_other_host(self) -> None:
+        self.run_case("nat64_prefix_source")
+        (source,) = [event["src_ip"] for event in self.events if event["event_type"] == "scan"]
+        self.assertNotIn(":", source)
+        with (self.output_directory / "packets.csv").open() as rows:
+            self.assertEqual([row["verdict"] for row in csv.DictReader(rows)][-2:], ["forward"] * 2)
+
+    def test_stun_responses_from_an_alternate_address_are_no_scan(self) -> None:
+        self.run_case("stun_alternate_address")
+        self.assertEqual([event for event in self.events if event["event_type"] == "scan"], [])
+        self.assertEqual(self.refusals, {})
+
     def test_zero_total_length_is_taken_from_the_frame(self) -> None:
         self.run_case("offload_zero_length")
         self.assertEqual((self.alert_counts, self.refusals), ({1: 1}, {}))

@@ -94,11 +94,11 @@ void AttemptReporter::report_failure(const FlowKey& flow, std::uint32_t sequence
   if (cause == FailureCause::kLossInCluster && is_hairpin(flow))
     hairpin_sources_.add_source(failure.source, now + settings_.window);
   // A datagram in the middle of a flow needs no answer.
-  if (cause == FailureCause::kLossInCluster ||
+  if (cause == FailureCause::kLossInCluster || cause == FailureCause::kResponse ||
       (cause == FailureCause::kTimeout && reloads_.may_be_older_flow(flow, attempt_time))) {
     failure.rule.block_kind = BlockKind::kNone;
   }
-  if (cause == FailureCause::kRejection || cause == FailureCause::kLossInCluster) {
+  if (cause != FailureCause::kTimeout && cause != FailureCause::kNoRoute) {
     return call_source(direction_, failure, context);
   }
 
@@ -146,7 +146,8 @@ void AttemptReporter::excuse_failures(const LateLossReport& report, Time now) {
 }
 
 HostId AttemptReporter::get_source(const FlowKey& flow) const {
-  return get_host_id(has_subscriber_sources() ? flow.local_address : flow.remote_address);
+  return has_subscriber_sources() ? get_host_id(flow.local_address)
+                                  : settings_.get_remote_source(flow.remote_address);
 }
 
 Target AttemptReporter::get_target(const FlowKey& flow) const {

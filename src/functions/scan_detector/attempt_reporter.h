@@ -16,6 +16,7 @@ enum class FailureCause : std::uint8_t {
   kRejection,  // By the target, so the path works.
   kNoRoute,    // An ICMP error from the path.
   kTimeout,
+  kResponse,       // The attempt may be a response, which needs no reply.
   kLossInCluster,  // A timeout while an edge was losing packets.
 };
 

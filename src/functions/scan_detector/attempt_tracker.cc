@@ -41,8 +41,10 @@ bool AttemptTracker::update_flow(const Packet& packet, PacketKind kind, Context&
   }
   const FlowRow flow = flows_.find(packet.flow);
   if (!flow) return false;
-  if (direction_ == Direction::kOutbound && flow->state != State::kPending) {
-    dependencies_.late_replies.record_flow(packet);
+  if (flow->state != State::kPending) {
+    if (direction_ == Direction::kOutbound) dependencies_.late_replies.record_flow(packet);
+    if (packet.direction == direction_ || flow->state == State::kAnswered)
+      dependencies_.sources.record_flow(packet);
   }
   if (direction_ == Direction::kOutbound &&
       (flow->state == State::kAnswered || !packet.is_outbound())) {
@@ -79,6 +81,7 @@ void AttemptTracker::start_flow(const Packet& packet, ReplyMatch match, Context&
   // The row of an uncounted flow keeps its first UDP reply from counting as an attempt.
   if (!is_counted && (is_dropped || packet.protocol != kUdp)) return;
   if (direction_ == Direction::kOutbound) dependencies_.late_replies.record_flow(packet);
+  dependencies_.sources.record_flow(packet);
   const FlowRow flow = insert_flow(packet, now);
   if (match == ReplyMatch::kServer && is_attempt(packet)) {
     if (flow) set_state(flow, State::kUnanswered, now);
@@ -113,7 +116,9 @@ void AttemptTracker::release_subscriber(const IpAddress& subscriber, Context& co
 bool AttemptTracker::is_attempt(const Packet& packet) const {
   const IpAddress& source = packet.get_source_address();
   if (settings_.plan.is_subscriber(source)) return packet.is_outbound();
-  return !packet.is_outbound() && !settings_.plan.find_public_index(source);
+  const IpAddress host = settings_.translated_hosts.resolve_address(source);
+  return !packet.is_outbound() && !settings_.plan.find_public_index(host) &&
+         (source.is_ipv4() || !settings_.plan.is_subscriber(host));
 }
 
 // Returns no row if the table has no capacity.
@@ -126,7 +131,8 @@ AttemptTracker::FlowRow AttemptTracker::insert_flow(const Packet& packet, Time n
   if (flow) {
     *flow = {.attempt_sequence = static_cast<std::uint32_t>(packet.sequence),
              .tcp_initial_sequence = packet.tcp_sequence,
-             .refresh_second = get_second(now) + 1};
+             .refresh_second = get_second(now) + 1,
+             .is_response = dependencies_.destinations.has_destination(packet)};
   } else if (packet.protocol == kUdp) {
     const Time deadline = std::chrono::ceil<seconds>(now + settings_.short_flow_timeout);
     const HostId subscriber = get_host_id(packet.flow.local_address);
@@ -197,6 +203,7 @@ void AttemptTracker::report_failure(FlowRow flow, FailureCause cause, Context& c
       attempt_time < dependencies_.reporter.get_loss_time(flow.get_key())) {
     cause = FailureCause::kLossInCluster;
   }
+  if (flow->is_response != 0) cause = FailureCause::kResponse;
   dependencies_.reporter.report_failure(flow.get_key(), flow->attempt_sequence, attempt_time, cause,
                                         context);
 }

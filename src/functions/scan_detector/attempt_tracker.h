@@ -10,6 +10,7 @@
 #include "packet_kind.h"
 #include "queueing_delay.h"
 #include "settings.h"
+#include "udp_senders.h"
 
 namespace chainkeeper::scan_detector {
 
@@ -33,7 +34,7 @@ class AttemptTracker {
     // Packets before this second of stamp time do not write to the row.
     std::uint32_t refresh_second = 0;
     State state = State::kPending;
-    std::uint8_t reserved = 0;
+    std::uint8_t is_response = 0;       // If not 0, UdpSenders has its destination.
     std::uint16_t extension_count = 0;  // Of a pending attempt's timeout, by one grace period each.
   };
 
@@ -42,6 +43,8 @@ class AttemptTracker {
     AttemptReporter& reporter;
     LateReplyFilter& late_replies;
     const QueueingDelay& queueing_delay;
+    UdpSenders& sources;
+    const UdpSenders& destinations;
   };
 
   AttemptTracker(TableSetup& setup, const Settings& settings, Direction direction,

@@ -37,6 +37,9 @@ const char* find_command_error(std::string_view action, const std::optional<Pref
     return "address is a subscriber of another partition";
   }
   if (action == "unblock") return nullptr;
+  if (settings.translated_hosts.resolve_address(prefix->address) != prefix->address) {
+    return "address is the prefix of a translator; name one of its hosts";
+  }
   if (settings.plan.find_public_index(prefix->address)) return "address is in the public pool";
   return settings.is_allowlisted(hosts.first) ? "address is on the allowlist" : nullptr;
 }
@@ -68,7 +71,9 @@ void execute_command(const Json& command, const Settings& settings, std::uint32_
                      ReloadTracker& reloads, Context& context) {
   const std::string action = get_string_field(command, "action");
   const std::string address = get_string_field(command, "address");
-  const std::optional<Prefix> prefix = parse_prefix(address);
+  std::optional<Prefix> prefix = parse_prefix(address);
+  if (prefix && prefix->length == 128)
+    prefix->address = settings.translated_hosts.resolve_address(prefix->address);
   if (const char* error = find_command_error(action, prefix, settings, partition)) {
     emit_command_event(action, address, error, context);
     return;

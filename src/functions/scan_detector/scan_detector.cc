@@ -40,7 +40,9 @@ class ScanDetector final : public Function {
         udp_servers_(setup, "udp_servers", {.max_row_count = settings.max_remote_flow_count}),
         reloads_(setup, settings),
         hairpin_sources_(setup, settings, queueing_delay_),
-        presumed_answers_(setup) {}
+        presumed_answers_(setup),
+        local_senders_(setup, settings, Direction::kOutbound),
+        remote_senders_(setup, settings, Direction::kInbound) {}
 
   bool prefetch_rows(const Packet& packet, int /*round*/) override {
     const PacketKind kind = classify_packet(packet);
@@ -138,8 +140,10 @@ class ScanDetector final : public Function {
   }
 
   AttemptTracker::Dependencies get_dependencies(Direction direction) {
-    return {direction == Direction::kOutbound ? subscriber_reporter_ : remote_reporter_,
-            late_replies_, queueing_delay_};
+    if (direction == Direction::kOutbound)
+      return {subscriber_reporter_, late_replies_, queueing_delay_, local_senders_,
+              remote_senders_};
+    return {remote_reporter_, late_replies_, queueing_delay_, remote_senders_, local_senders_};
   }
 
   const Settings& settings_;
@@ -161,6 +165,8 @@ class ScanDetector final : public Function {
   ReloadTracker reloads_;
   HairpinSources hairpin_sources_;
   PresumedAnswers presumed_answers_;
+  UdpSenders local_senders_;
+  UdpSenders remote_senders_;
 };
 
 FunctionFactory load_detector(ConfigReader& config, const AddressPlan& plan,

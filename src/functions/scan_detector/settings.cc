@@ -27,6 +27,13 @@ std::uint32_t read_row_count(ConfigReader& config, std::string_view key, std::in
 
 }  // namespace
 
+// An allowlisted /64 stays one source, so that its entry covers all hosts behind a translator.
+HostId Settings::get_remote_source(const IpAddress& address) const {
+  const HostId host = get_host_id(address);
+  if (address.is_ipv4() || is_allowlisted(host)) return host;
+  return get_host_id(translated_hosts.resolve_address(address));
+}
+
 bool Settings::is_allowlisted(HostId source) const {
   return std::ranges::any_of(allowlist,
                              [source](const HostRange& range) { return range.contains(source); });
@@ -72,13 +79,17 @@ Settings read_settings(ConfigReader& config, const AddressPlan& plan) {
       .udp_timeout = read_duration(config, "udp_timeout", 300s, kMaxDuration),
       .short_flow_timeout = read_duration(config, "short_flow_timeout", 60s, kMaxDuration),
       .is_alert_only = config.get_choice("mode", {"block", "alert"}) == 1,
+      .translated_hosts = TranslatedHosts(config),
       .max_subscriber_flow_count = read_row_count(config, "max_subscriber_flows", 2'000'000),
       .max_remote_flow_count = read_row_count(config, "max_remote_flows", 250'000),
       .max_source_count = read_row_count(config, "max_sources", 1'000'000),
       .max_target_count = read_row_count(config, "max_targets", 2'000'000),
   };
   for (const Prefix& prefix : config.get_prefixes("allowlist")) {
-    settings.allowlist.push_back(get_host_range(prefix));
+    settings.allowlist.push_back(
+        get_host_range(prefix.length == 128
+                           ? Prefix{settings.translated_hosts.resolve_address(prefix.address), 128}
+                           : prefix));
   }
   if (settings.max_target_count / 2 < settings.threshold) {
     config.reject("max_targets", fmt::format("{} is less than twice the threshold of {}",

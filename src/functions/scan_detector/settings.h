@@ -8,6 +8,7 @@
 #include "chainkeeper/config.h"
 #include "chainkeeper/packet.h"
 #include "operations.h"
+#include "translated_hosts.h"
 
 namespace chainkeeper::scan_detector {
 
@@ -25,11 +26,14 @@ struct Settings {
   Duration max_loss_report_delay{};  // No key sets it.
   bool is_alert_only = false;
   std::vector<HostRange> allowlist;
+  TranslatedHosts translated_hosts;
   std::uint32_t max_subscriber_flow_count = 0;  // Per partition.
   std::uint32_t max_remote_flow_count = 0;      // Per partition.
   std::uint32_t max_source_count = 0;           // Per partition, and per shard.
   std::uint32_t max_target_count = 0;           // Per partition, and per shard.
 
+  // Returns the source that a remote `address` belongs to.
+  HostId get_remote_source(const IpAddress& address) const;
   bool is_allowlisted(HostId source) const;
   Enforcement get_enforcement(HostId source) const;
   DetectionRule get_detection_rule(HostId source) const;
