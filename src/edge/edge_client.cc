@@ -16,7 +16,6 @@ constexpr Duration kFeedbackDelay = 1ms;
 constexpr Duration kMaxSmoothedLatency = 40ms;
 constexpr std::size_t kInitialPayloadBytes = 1472;  // Until the route to the leader is known.
 constexpr std::size_t kBlockBytes = std::size_t{255} << 10U;
-constexpr Duration kProbeInterval = 8ms;
 constexpr Duration kMaxContactAge = 2s;
 // Of all partitions together: at most 140 MB, for 500,000 flows or more.
 constexpr std::size_t kMaxWaiverEntryCount = 2'000'000;
@@ -269,18 +268,7 @@ MonotonicTime EdgeClient::poll(MonotonicTime now) {
       send_frames(stream);
       stream.hairpins.remove_overdue_records(
           now, [&](std::uint32_t partition) { record_hairpin_loss(stream.partition, partition); });
-      stream.progress_time = std::max(stream.progress_time, *stream.frames.front().time);
-      const Duration probe_interval = std::max(kProbeInterval, 2 * stream.latency);
-      if (!stream.leader || now - stream.progress_time >= probe_interval) {
-        const GroupId group = GroupId::for_partition(stream.partition);
-        locator_.refresh(group, now);
-        locator_.record_wait(group, Channel::kDatagrams, stream.progress_time, now);
-        if (stream.leader && now - stream.probe_time >= probe_interval) {
-          stream.probe_time = now;
-          stream.link.send_report(/*is_probe=*/true, prepare_output(stream));
-        }
-      }
-      deadline = std::min(deadline, now + kProbeInterval / 4);
+      deadline = std::min(deadline, probe_waiting_stream(stream));
     }
     deadline = std::min({deadline, report_hairpin_loss(stream), report_egress_delay(stream)});
     if (shedder_) {
@@ -302,7 +290,7 @@ MonotonicTime EdgeClient::poll(MonotonicTime now) {
     }
   }
   if (now >= next_role_report_time_) report_role();
-  return std::min(deadline, next_role_report_time_);
+  return std::min({deadline, next_role_report_time_, send_probes()});
 }
 
 // A full frame fills the datagrams that one system call can send.
@@ -357,9 +345,7 @@ void EdgeClient::send_frames(Stream& stream) {
   // Records that are sent to a generation which `recover` has ended are lost, so an idle stream
   // asks first.
   if (stream.transmitted == stream.received && now_ - stream.contact_time >= kMaxContactAge) {
-    if (now_ - stream.probe_time < kProbeInterval) return;
-    stream.probe_time = now_;
-    return stream.link.send_report(/*is_probe=*/true, prepare_output(stream));
+    return request_probe(stream);
   }
   auto frame = std::prev(stream.frames.end());
   if (frame->first > next) frame = std::ranges::upper_bound(stream.frames, next, {}, &Frame::end);
@@ -613,17 +599,6 @@ void EdgeClient::report_role() {
       probe_leader(stream, kLeaderSearchInterval);
     }
   }
-}
-
-// Sends the ingress header once per `interval`. Returns the next deadline.
-MonotonicTime EdgeClient::probe_leader(Stream& stream, Duration interval) {
-  if (now_ - stream.probe_time >= interval) {
-    stream.probe_time = now_;
-    if (!stream.leader || now_ - stream.contact_time >= 2 * kReportInterval)
-      locator_.refresh(GroupId::for_partition(stream.partition), now_);
-    if (stream.leader) stream.link.send_report(/*is_probe=*/true, prepare_output(stream));
-  }
-  return stream.probe_time + interval;
 }
 
 void EdgeClient::report_lost_records(Stream& stream, EdgeSequence end) {

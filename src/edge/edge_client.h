@@ -15,6 +15,7 @@
 #include "protocol/datagram_stream.h"
 #include "protocol/edge_frames.h"
 #include "protocol/group_locator.h"
+#include "protocol/probe_queue.h"
 #include "protocol/recent_loss.h"
 #include "runtime/outcome.h"
 #include "runtime/waiver_table.h"
@@ -271,7 +272,12 @@ class EdgeClient {
   MonotonicTime report_hairpin_loss(Stream& stream);
   bool has_unconfirmed_role(const Stream& stream) const;
   void report_role();
+
+  // In edge_probes.cc.
+  MonotonicTime probe_waiting_stream(Stream& stream);
   MonotonicTime probe_leader(Stream& stream, Duration interval);
+  void request_probe(Stream& stream, Duration interval = {});
+  MonotonicTime send_probes();
 
   Transport& transport_;
   GroupLocator& locator_;
@@ -281,6 +287,7 @@ class EdgeClient {
   OutcomeHandler handle_outcome_ = [](std::uint32_t, const Outcome&) {};
   std::vector<Stream> streams_;  // By partition.
   std::optional<LoadShedder> shedder_;
+  ProbeQueue probes_{{.turn_interval = 1ms}};
   StreamOutput output_;
   ByteWriter frame_header_;
   ByteWriter generated_packets_;

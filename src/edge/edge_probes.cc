@@ -1,0 +1,58 @@
+// The part of EdgeClient that probes leaders and searches for new ones. Every probe passes through
+// request_probe, and so through the budget of `probes_`.
+#include <algorithm>
+#include <span>
+
+#include "edge/edge_client.h"
+
+namespace chainkeeper {
+namespace {
+
+constexpr Duration kProbeInterval = 8ms;
+// A periodic report also searches for another leader once the known one is silent for this long.
+constexpr Duration kLeaderSilenceTimeout = 100ms;
+
+}  // namespace
+
+// For a stream with closed frames that lack outcomes. Returns the next deadline.
+MonotonicTime EdgeClient::probe_waiting_stream(Stream& stream) {
+  stream.progress_time = std::max(stream.progress_time, *stream.frames.front().time);
+  const Duration interval = std::max(kProbeInterval, 2 * stream.latency);
+  if (!stream.leader || now_ - stream.progress_time >= interval) {
+    const GroupId group = GroupId::for_partition(stream.partition);
+    locator_.refresh(group, now_);
+    locator_.record_wait(group, Channel::kDatagrams, stream.progress_time, now_);
+    request_probe(stream, interval);
+  }
+  return now_ + kProbeInterval / 4;
+}
+
+// Sends the ingress header at most once per `interval`. Returns the next deadline.
+MonotonicTime EdgeClient::probe_leader(Stream& stream, Duration interval) {
+  if (now_ - stream.probe_time >= interval) {
+    if (!stream.leader || now_ - stream.contact_time >= kLeaderSilenceTimeout)
+      locator_.refresh(GroupId::for_partition(stream.partition), now_);
+    request_probe(stream, interval);
+  }
+  return stream.probe_time + interval;
+}
+
+// It has no effect within `interval`, or within kProbeInterval, of the previous request.
+void EdgeClient::request_probe(Stream& stream, Duration interval) {
+  if (now_ - stream.probe_time < std::max(interval, kProbeInterval)) return;
+  stream.probe_time = now_;
+  if (stream.leader)
+    probes_.request_probe(*stream.leader, GroupId::for_partition(stream.partition));
+}
+
+// Returns the next deadline.
+MonotonicTime EdgeClient::send_probes() {
+  return probes_.poll(now_, [&](const SocketAddress& peer, std::span<const GroupId> groups) {
+    for (const GroupId& group : groups) {
+      Stream& stream = streams_[group.index];
+      if (stream.leader == peer) stream.link.send_report(/*is_probe=*/true, prepare_output(stream));
+    }
+  });
+}
+
+}  // namespace chainkeeper
