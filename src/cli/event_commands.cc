@@ -72,12 +72,14 @@ void print_lease(const PortLease& lease, const std::string& address, bool prints
                        {"end", lease.is_open ? Json() : Json(end)},
                        {"covered_until", end},
                        {"end_inferred", false},
-                       {"end_missing", !lease.has_release && !lease.is_open}});
+                       {"end_missing", !lease.has_release && !lease.is_open},
+                       {"verified", lease.is_verified}});
   }
-  fmt::print("{}{} had {}:{}-{} from {} until {}{}\n", lease.subscriber,
+  fmt::print("{}{} had {}:{}-{} from {} until {}{}{}\n", lease.subscriber,
              lease.identity.empty() ? "" : " " + escape_terminal_controls(lease.identity), address,
              lease.first_port, lease.last_port, format_time(lease.start), end,
-             lease.has_release ? "" : " at least, with no release recorded");
+             lease.has_release ? "" : " at least, with no release recorded",
+             lease.is_verified ? "" : " (unverified: the event file has no hashes)");
 }
 
 int print_port_leases(const EventOptions& options) {

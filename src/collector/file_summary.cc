@@ -6,6 +6,7 @@
 
 #include <fmt/core.h>
 
+#include "base/monotonic_time.h"
 #include "collector/event_archive.h"
 #include "collector/event_query.h"
 #include "collector/event_scanner.h"
@@ -181,6 +182,12 @@ void add_port_line(std::string_view line, const EventPrefix& prefix,
     log_line.first_port = event.at("first_port");
     log_line.last_port = event.at("last_port");
     if (port && (log_line.first_port > port || log_line.last_port < port)) return;
+    if (!file.is_hashed) log_line.text.insert(log_line.text.rfind('}'), R"(,"verified":false)");
+  } else if (prefix.event_type == kPacketsDelayedEvent) {
+    // The events of earlier releases lack this field.
+    const std::chrono::duration<double> timeout(
+        event.value("edge_timeout_seconds", to_seconds(Timeouts{}.edge_timeout)));
+    file.edge_timeout = std::max(file.edge_timeout, std::chrono::ceil<Duration>(timeout));
   } else if (!is_store_event(prefix.event_type)) {
     return;
   }
@@ -217,10 +224,10 @@ void read_segments(const std::filesystem::path& path, const Coverage* coverage, 
            (prefix.event_type.ends_with(kBlockEvent) && contains_text(line, address_field));
   };
   const bool needs_every_line = coverage == nullptr || size < coverage->byte_count;
-  const bool is_hashed = is_hashed_file(path);
+  file.is_hashed = is_hashed_file(path);
   const auto is_selected = [&](std::string_view line) {
     const std::optional<EventPrefix> prefix = peek_prefix(line);
-    if (prefix && !is_hashed) check_line_syntax(line, *prefix);
+    if (prefix && !file.is_hashed) check_line_syntax(line, *prefix);
     if (prefix)
       return needs_every_line || is_relevant(line, *prefix) || is_late_session_end(*prefix);
     // A damaged line could have been an event of the port.
@@ -304,6 +311,12 @@ FileSummaries summarize_files(const std::vector<std::filesystem::path>& director
   }
   link_files(files);
   return files;
+}
+
+Duration find_max_edge_timeout(const FileSummaries& files) {
+  Duration timeout{};
+  for (const auto& [key, file] : files) timeout = std::max(timeout, file.edge_timeout);
+  return timeout;
 }
 
 }  // namespace chainkeeper

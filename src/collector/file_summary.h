@@ -32,7 +32,8 @@ struct LogSegment {
   Time stamp_time = kNever;
   // Without `end`: the sequence number and the time up to which the events are complete.
   std::optional<EventPosition> last_event;
-  // The nat_block events of the port, and the store's events. They can extend past `end`.
+  // The nat_block events of the port, and the store's events. They can extend past `end`. A block's
+  // event from a file without line hashes has the added field "verified": false.
   std::vector<LogLine> lines;
 };
 
@@ -51,6 +52,8 @@ struct FileSummary {
   std::map<std::uint32_t, LogSegment> segments;  // By partition.
   std::vector<LateSessionEnd> late_session_ends;
   std::optional<std::uint32_t> address_partition;
+  Duration edge_timeout{};  // The longest of its kPacketsDelayedEvent lines.
+  bool is_hashed = false;
   bool follows_missing_file = false;
   // The first of the collector's files from which every partition's events continue into this one.
   // The coverage of two files can show that too.
@@ -68,5 +71,8 @@ using FileSummaries = std::multimap<std::pair<std::string, std::uint32_t>, FileS
 // damaged file.
 FileSummaries summarize_files(const std::vector<std::filesystem::path>& directories,
                               const IpAddress& public_address, std::optional<std::uint16_t> port);
+
+// Returns the longest time for which a gateway may send packets after a leader's last answer.
+Duration find_max_edge_timeout(const FileSummaries& files);
 
 }  // namespace chainkeeper

@@ -58,8 +58,8 @@ std::vector<HolderInterval> HolderTimeline::list_intervals() const {
 void HolderTimeline::append_time_errors(PortHistory& history) const {
   for (const auto& [id, cluster] : histories_) {
     if (!cluster) continue;
-    if (cluster->planned_stop) history.planned_stops.push_back(*cluster->planned_stop);
     for (const auto& [generation, leases] : cluster->generations) {
+      history.generation_ends.push_back(leases.get_lifetime().end);
       std::ranges::copy(leases.get_clock_offsets(), std::back_inserter(history.clock_offsets));
       std::ranges::copy(leases.get_delays(), std::back_inserter(history.delays));
       std::ranges::copy(leases.get_edge_waits(), std::back_inserter(history.edge_waits));
@@ -129,6 +129,7 @@ HolderTimeline::ClusterHistory HolderTimeline::make_history(const ArchivedCluste
 }
 
 // Only stamps give the start, because the clock of the host that ran `init` may have been wrong.
+// Nothing covers the time since the save: the rollback of a disk leaves the same files as a stop.
 void HolderTimeline::add_first_generation(const ArchivedCluster& cluster, std::uint32_t partition,
                                           GenerationLog& log, ClusterHistory& history) {
   SavedPartition origin;
@@ -142,35 +143,14 @@ void HolderTimeline::add_first_generation(const ArchivedCluster& cluster, std::u
     if (const ClusterHistory* saved = find_history(saved_id)) holder = saved->find_holder(origin);
     origin.generation = 0;
   }
-  if (history.is_live) {
-    history.start_time = skip_timer_backlogs(log, std::max(origin.time, log.start_time));
-    if (log.has_start && !saved_id.empty() && cluster.start_event->at("outdated") == false) {
-      history.planned_stop = {origin.time, history.start_time};
-    }
-  } else if (log.has_start) {
-    history.start_time = origin.time;
-  }
-  history.generations.try_emplace(0, log, origin, holder,
-                                  history.planned_stop ? origin.time : history.start_time);
-}
-
-// A copy of a saved set can be restored twice without being marked as outdated.
-bool HolderTimeline::has_cluster_during(const TimeInterval& stop) const {
-  for (const auto& [id, history] : histories_) {
-    if (!history) continue;
-    for (const auto& [generation, leases] : history->generations) {
-      TimeInterval lifetime = leases.get_lifetime();
-      if (generation == 0) lifetime.start = history->start_time;
-      if (lifetime.start < stop.end && lifetime.end > stop.start + kTimestampResolution)
-        return true;
-    }
-  }
-  return false;
+  const Time start_time = history.is_live
+                              ? skip_timer_backlogs(log, std::max(origin.time, log.start_time))
+                              : origin.time;
+  history.generations.try_emplace(0, log, origin, holder, start_time);
 }
 
 void HolderTimeline::append_intervals(const ArchivedCluster& cluster, const ClusterHistory& history,
                                       std::vector<HolderInterval>& intervals) const {
-  const bool is_stop_in_doubt = history.planned_stop && has_cluster_during(*history.planned_stop);
   Time previous_end = kNever;
   for (const auto& [generation, leases] : history.generations) {
     const TimeInterval lifetime = leases.get_lifetime();
@@ -180,13 +160,10 @@ void HolderTimeline::append_intervals(const ArchivedCluster& cluster, const Clus
                            {.unknown_cause = "`recover` lost the partition's last batches"}});
     }
     previous_end = lifetime.end;
-    for (HolderInterval interval : leases.get_intervals()) {
-      if (generation == 0 && is_stop_in_doubt) {
-        interval.start = std::max(interval.start, history.start_time);
-      }
+    for (const HolderInterval& interval : leases.get_intervals()) {
       if (interval.start < interval.end ||
           (interval.has_allocation && interval.start == interval.end)) {
-        intervals.push_back(std::move(interval));
+        intervals.push_back(interval);
       }
     }
   }

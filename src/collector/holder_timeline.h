@@ -27,9 +27,6 @@ class HolderTimeline {
   struct ClusterHistory {
     bool is_live = true;
     std::map<Generation, LeaseHistory> generations;
-    // The time from the save to the restore, unless a cluster may have run past the saved state.
-    std::optional<TimeInterval> planned_stop;
-    Time start_time;  // Of generation 0, without the planned stop.
 
     PortHolder find_holder(const SavedPartition& position) const;
     PortHolder find_recovered_holder(const Json& recovery) const;
@@ -39,7 +36,6 @@ class HolderTimeline {
   ClusterHistory make_history(const ArchivedCluster& cluster);
   void add_first_generation(const ArchivedCluster& cluster, std::uint32_t partition,
                             GenerationLog& log, ClusterHistory& history);
-  bool has_cluster_during(const TimeInterval& stop) const;
   void append_intervals(const ArchivedCluster& cluster, const ClusterHistory& history,
                         std::vector<HolderInterval>& intervals) const;
 

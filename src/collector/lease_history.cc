@@ -23,8 +23,10 @@ ClockOffsetInterval parse_clock_offset(const Json& event) {
 }
 
 PortHolder parse_holder(const Json& event) {
-  return {event.at("subscriber_ip"), event.at("first_port"), event.at("last_port"),
-          event.contains("identity") ? event.at("identity").dump() : ""};
+  PortHolder holder{event.at("subscriber_ip"), event.at("first_port"), event.at("last_port"),
+                    event.contains("identity") ? event.at("identity").dump() : ""};
+  holder.is_verified = event.value("verified", true);
+  return holder;
 }
 
 }  // namespace

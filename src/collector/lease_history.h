@@ -22,6 +22,7 @@ struct PortHolder {
   // One flag for each chain change that may have ended this lease, oldest first. An event of the
   // lease sets them. That may be in a later generation or cluster, so all copies share them.
   std::vector<std::shared_ptr<bool>> survival_flags;
+  bool is_verified = true;  // As in PortLease.
 
   bool is_known() const {
     return unknown_cause.empty() || (!survival_flags.empty() && *survival_flags.back());

@@ -75,12 +75,13 @@ void erase_outside(const TimeInterval& range, PortHistory& history) {
 
 }  // namespace
 
-void PortHistory::extend_delays_over_stops() {
+void PortHistory::extend_open_delays(Duration edge_timeout) {
   for (auto* intervals : {&delays, &hairpin_delays, &second_pass_delays}) {
     for (TimeInterval& delay : *intervals) {
-      for (const TimeInterval& stop : planned_stops) {
-        if (delay.start <= stop.start && delay.end + 2 * kDelayReportInterval > stop.start)
-          delay.end = std::max(delay.end, stop.end);
+      const TimeInterval reported = delay;
+      for (const Time end : generation_ends) {
+        if (reported.start <= end && reported.end + 2 * kDelayReportInterval > end)
+          delay.end = std::max(delay.end, end + edge_timeout);
       }
     }
   }

@@ -30,6 +30,7 @@ struct PortLease : TimeInterval {
   std::string identity;      // A JSON object, or empty if the subscriber had no session.
   bool has_release = false;  // Otherwise the events are complete only up to `end`.
   bool is_open = false;      // It has no release, and the files end at `end`.
+  bool is_verified = true;   // Otherwise it is from a file without line hashes.
 
   bool is_same_holder(const PortLease& other) const {
     return subscriber == other.subscriber && identity == other.identity;
@@ -67,13 +68,14 @@ struct PortHistory {
   std::vector<TimeInterval> second_pass_delays;
   // The records that edges got in one of these may have been stamped in another order.
   std::vector<TimeInterval> edge_waits;
-  // From a save until the start of the cluster that has restored its original set.
-  std::vector<TimeInterval> planned_stops;
+  // Where the files of a cluster or a generation end, as at a save.
+  std::vector<Time> generation_ends;
   // Only of live clusters, whose packets leave after their stamps.
   std::vector<LeaseEnd> lease_ends;
 
-  // Extends each delay that may have lasted until a save, since a paused partition reports none.
-  void extend_delays_over_stops();
+  // Nothing reports a delay after the end of its generation. One that may have lasted until then
+  // continues for `edge_timeout`, after which a gateway sends none of that generation's packets.
+  void extend_open_delays(Duration edge_timeout);
 
   // Returns the ends of the leases whose packets may have left at `time` without a reported delay.
   std::vector<LeaseEnd> list_recent_lease_ends(Time time) const;

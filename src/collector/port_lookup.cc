@@ -18,11 +18,12 @@ namespace {
 
 constexpr std::uint16_t kFirstPublicPort = 1024;
 
-// A lease that a planned stop or a recovery keeps without a gap stays one lease.
+// A lease that a restore or a recovery keeps without a gap stays one lease.
 void append_lease(const HolderInterval& interval, std::vector<PortLease>& leases) {
   const PortHolder& holder = interval.holder;
-  const PortLease lease{interval,         holder.subscriber, holder.first_port,
-                        holder.last_port, holder.identity,   interval.has_release};
+  PortLease lease{interval,         holder.subscriber, holder.first_port,
+                  holder.last_port, holder.identity,   interval.has_release};
+  lease.is_verified = holder.is_verified;
   PortLease* last = leases.empty() ? nullptr : &leases.back();
   if (last != nullptr && !interval.has_allocation && !last->has_release &&
       last->is_same_holder(lease) && last->end >= lease.start && last->end <= lease.end) {
@@ -150,13 +151,14 @@ PortHistory answer_query(const std::vector<std::filesystem::path>& directories,
       list_hairpin_delays(clusters, /*includes_first_passes=*/true);
   const std::vector<TimeInterval> second_pass_delays =
       list_hairpin_delays(clusters, /*includes_first_passes=*/false);
+  const Duration edge_timeout = find_max_edge_timeout(files);
   PortHistory answer;
   std::vector<LeaseEnd> recent_ends;
   for (const std::uint16_t port : query.port ? std::set{*query.port} : list_range_starts(files)) {
     PortHistory history = make_port_history(clusters, port);
     history.hairpin_delays = hairpin_delays;
     history.second_pass_delays = second_pass_delays;
-    history.extend_delays_over_stops();
+    history.extend_open_delays(edge_timeout);
     handovers.mark_handovers(history);
     std::ranges::move(history.list_recent_lease_ends(range.start), std::back_inserter(recent_ends));
     query.time ? history.restrict_to_time(*query.time) : history.restrict_to_range(query.range);

@@ -96,7 +96,7 @@ class PortLookupTest(ClusterTest):
         self.run_command("up", "--config", self.config_path)
         lost_time = format_current_time()
         self.run_command("down")
-        self.assertEqual(self.find_subscribers(port, stop_time), [FIRST_SUBSCRIBER])
+        self.assertEqual(self.find_subscribers(port, stop_time, expected_status=3), [])
 
         shutil.rmtree(self.cluster_directory)
         backup_path.rename(self.cluster_directory)

@@ -261,12 +261,14 @@ TEST(LeaseHistoryTest, AnswersForARangeOfTimesAndForEveryPort) {
   EXPECT_EQ(list_holders({.time = model.get_time()}), "third unknown");
 }
 
-TEST(LeaseHistoryTest, PlannedStopKeepsOneLease) {
+TEST(LeaseHistoryTest, PlannedStopKeepsTheHolderAndIsNotCovered) {
   BlockModel model;
   model.allocate_block("first");
+  const Time save_time = model.get_time();
   model.restore_cluster(model.get_state(), /*is_outdated=*/false);
   model.restore_cluster(model.get_state(), /*is_outdated=*/false);
-  EXPECT_EQ(model.read_history().leases.size(), 1);
+  EXPECT_EQ(find_holder(model.read_history(), save_time), "first");
+  EXPECT_EQ(find_holder(model.read_history(), save_time + 500ms), kUnknown);
   EXPECT_EQ(find_current_holder(model), "first");
 }
 
@@ -282,7 +284,7 @@ TEST(LeaseHistoryTest, RepeatedClusterStartNeitherEndsNorRestoresALease) {
   model.allocate_block("second");
   model.lose_checkpoint();
   EXPECT_EQ(find_current_holder(model), "second");
-  EXPECT_EQ(model.read_history().leases.size(), 2);
+  EXPECT_EQ(model.read_history().leases.size(), 3);  // The stop divides the first one.
 
   std::filesystem::remove(model.list_files().at(3));
   EXPECT_EQ(find_current_holder(model), kUnknown);

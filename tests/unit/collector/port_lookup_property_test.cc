@@ -201,6 +201,8 @@ class ModelDeployment {
     kept_indexes_ = std::move(kept_indexes);
     first_index_ = observations_.size();
     event_index_.reset();
+    // If the files of the previous generation end in a delay, that lasts for the edge timeout.
+    inexact_until_ = std::max(inexact_until_, last_delay_end_ + 1s + Timeouts{}.edge_timeout);
     time_ += 1s;
     commit_random_batch();
   }
@@ -253,6 +255,7 @@ class ModelDeployment {
     if (packet.holder.empty()) return;
     const Time stamp_time = time_;
     inexact_until_ = std::max(inexact_until_, packet.time);
+    last_delay_end_ = packet.time;
     for (int count = 0; count < 3; ++count) {
       leader_.apply_entry(DelayEntry{stamp_time, std::min(time_ + 1s, packet.time)});
       commit_random_batch();
@@ -265,7 +268,7 @@ class ModelDeployment {
   // The hosts' clocks are 2 s behind the stamps.
   void offset_clock() {
     leader_.apply_entry(ClockOffsetEntry{2s});
-    inexact_until_ = time_ + 1s + kClockOffsetInterval + 1s;
+    inexact_until_ = std::max(inexact_until_, time_ + 1s + kClockOffsetInterval + 1s);
     for (Observation& observation : observations_)
       observation.is_exact &= observation.time < time_ - 2s;
     for (int count = 0; count < 3; ++count) commit_random_batch();
@@ -283,6 +286,7 @@ class ModelDeployment {
   Generation generation_ = 0;
   Time time_{1000s};
   Time inexact_until_;
+  Time last_delay_end_;
   int name_count_ = 0;
   std::vector<Observation> observations_;
   // The leader's log has these of earlier generations, and all from `first_index_` on.

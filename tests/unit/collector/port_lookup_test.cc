@@ -2,7 +2,7 @@
 #include "collector/port_lookup.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include <fstream>
 
@@ -400,9 +400,8 @@ class OldChainChangeTest : public PortLookupTest {
 TEST_F(OldChainChangeTest, RestoredBlockProvesTheWholeLease) {
   EXPECT_EQ(find_holder(15), "unknown");
   collect_restored_lines(format_restored_block("alice"));
-  for (const int second : {7, 15, 30, 55}) EXPECT_EQ(find_holder(second), "alice") << second;
-  EXPECT_EQ(
-      find_port_history(list_directories(), {*parse_address("198.18.0.1"), 1024}).leases.size(), 1);
+  for (const int second : {7, 15, 55}) EXPECT_EQ(find_holder(second), "alice") << second;
+  EXPECT_EQ(find_holder(30), "unknown");
 }
 
 TEST_F(OldChainChangeTest, ReleaseAfterARestoreProvesTheWholeLease) {
@@ -431,30 +430,49 @@ TEST_F(OldChainChangeTest, RestoredBlockProvesNothingAboutAChangeAfterTheSave) {
   EXPECT_EQ(find_holder(55), "alice");
 }
 
-class PortLookupKnownIssueTest : public PortLookupTest {};
-
 // Such a file is byte for byte the one that another history would have left.
-TEST_F(PortLookupKnownIssueTest, ChangedValueInAFileWithoutHashesIsAnError) {
+TEST_F(PortLookupTest, OnlyALeaseFromAFileWithHashesIsVerified) {
   const fs::path path = write_unhashed_file(format_block(5, 0, "allocate", "100.64.0.2"));
-  ASSERT_EQ(find_holder(10), "100.64.0.2");
   replace_text(path, "100.64.0.2", "100.64.0.3");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(find_holder(10), InputError), "throws nothing");
+  restore_cluster({0, 2, Time(20s)}, /*is_outdated=*/false, 40);
+  collect_lines(
+      "restored", {make_cluster_start(40), make_position(60, 3)},
+      format_block(45, 2, "release", "100.64.0.3") + format_block(50, 2, "allocate", "100.64.0.4"));
+  std::vector<bool> flags;
+  for (const PortLease& lease :
+       find_port_history(list_directories(), {*parse_address("198.18.0.1"), 1024}).leases) {
+    flags.push_back(lease.is_verified);
+  }
+  EXPECT_THAT(flags, testing::ElementsAre(false, false, true));
 }
 
-// A gateway has been paused since 10, and sends a packet of Alice at 45. The files equal those of a
-// gateway that never continues.
-TEST_F(PortLookupKnownIssueTest, PacketOfAGatewayThatWasPausedAcrossARestoreIsUnknown) {
+// The new file's cluster has no stamp before the save.
+TEST_F(PortLookupTest, FileWithoutCoverageHidesNoLeaseOfTheSavedCluster) {
+  for (const ClockMode clock_mode : {ClockMode::kLive, ClockMode::kCapture}) {
+    fs::remove_all(get_path("events"));
+    layout = {.cluster_id = 1, .clock_mode = clock_mode, .partition_count = 1};
+    collect_lines("events", {make_cluster_start(1), make_position(10, 1)},
+                  format_block(5, 0, "allocate", "alice"));
+    restore_cluster({0, 1, Time(10s)}, /*is_outdated=*/false, 20);
+    const EventArchive archive(get_path("events"), layout, {});
+    EXPECT_EQ(find_holder(7), "alice");
+    EXPECT_EQ(find_holder(15), "unknown");
+  }
+}
+
+// A gateway has been paused since 10, and may send a packet of Alice until its lease ends.
+TEST_F(PortLookupTest, PacketOfAGatewayThatWasPausedAcrossARestoreIsUnknown) {
   collect_lines("events", {make_cluster_start(1), make_position(20, 3)},
                 format_block(5, 0, "allocate", "alice") + format_block(15, 1, "release", "alice") +
                     format_line(20, "packets_delayed", 2,
                                 {{"since", format_second(10)}, {"until", format_second(20)}}));
   restore_cluster({0, 3, Time(20s)}, /*is_outdated=*/false, 40);
   collect_lines("events", {{.next_sequence = 3, .time = Time(40s)}, make_position(50, 4)}, "");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(find_holder(45), "unknown"), "nobody");
+  EXPECT_EQ(find_holder(45), "unknown");
 }
 
-// The snapshot has the original manifest, and no trace of the cluster that ran past it.
-TEST_F(PortLookupKnownIssueTest, RunThatADiskSnapshotUndidIsUnknown) {
+// The snapshot has no trace of the cluster that ran past it.
+TEST_F(PortLookupTest, RunThatADiskSnapshotUndidIsUnknown) {
   collect_lines("events", {make_cluster_start(1), make_position(10, 1)},
                 format_block(5, 0, "allocate", "alice"));
   restore_cluster({0, 1, Time(10s)}, /*is_outdated=*/false, 20);
@@ -465,7 +483,7 @@ TEST_F(PortLookupKnownIssueTest, RunThatADiskSnapshotUndidIsUnknown) {
   ++layout.cluster_id;
   layout.restore_point.wall_time = Time(40s);
   collect_lines("events", {{.next_sequence = 1, .time = Time(40s)}, make_position(50, 3)}, "");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(find_holder(25), "unknown"), "alice");
+  EXPECT_EQ(find_holder(25), "unknown");
 }
 
 TEST_F(PortLookupTest, DelayedPacketMayBeAnEarlierHolders) {
@@ -533,7 +551,7 @@ TEST_F(PortLookupTest, PacketsOfADelayLeaveUpTo50MillisecondsAfterItsEnd) {
 }
 
 // A paused partition still delivers outcomes, but has no batch for an event.
-TEST_F(PortLookupTest, DelayAtASaveLastsThroughThePlannedStop) {
+TEST_F(PortLookupTest, DelayAtASaveLastsForTheEdgeTimeout) {
   for (const bool is_open : {true, false}) {
     const int base = is_open ? 0 : 100;
     const int until_second = base + (is_open ? 20 : 18);
@@ -545,13 +563,15 @@ TEST_F(PortLookupTest, DelayAtASaveLastsThroughThePlannedStop) {
                       format_block(base + 15, 1, "release", "alice") +
                       format_line(until_second, "packets_delayed", 2,
                                   {{"since", format_second(base + 10)},
-                                   {"until", format_second(until_second)}}));
+                                   {"until", format_second(until_second)},
+                                   {"edge_timeout_seconds", 25}}));
     restore_cluster({0, 3, Time((base + 20) * 1s)}, /*is_outdated=*/false, base + 40);
     collect_lines(
         "events",
         {{.next_sequence = 3, .time = Time((base + 40) * 1s)}, make_position(base + 50, 4)}, "");
-    EXPECT_EQ(find_holder(base + 30), is_open ? "unknown" : "nobody");
-    EXPECT_EQ(find_holder(base + 41), "nobody");
+    EXPECT_EQ(find_holder(base + 30), "unknown");
+    EXPECT_EQ(find_holder(base + 44), is_open ? "unknown" : "nobody");
+    EXPECT_EQ(find_holder(base + 46), "nobody");
   }
 }
 
@@ -918,9 +938,9 @@ class TimerBacklogLookupTest : public PortLookupTest {
   }
 };
 
-TEST_F(TimerBacklogLookupTest, PlannedStopIsCovered) {
+TEST_F(TimerBacklogLookupTest, PlannedStopIsNotCovered) {
   EXPECT_THAT(find_holders_of_restore(/*is_outdated=*/false),
-              testing::ElementsAre("alice", "nobody", "nobody"));
+              testing::ElementsAre("unknown", "unknown", "nobody"));
 }
 
 TEST_F(TimerBacklogLookupTest, TimeBeforeAnOutdatedRestoreIsNotCovered) {
@@ -987,7 +1007,8 @@ TEST_F(PortLookupTest, Format1LeaseContinuesThroughAClusterWithoutEvents) {
   write_format_1_file("events", 2, make_header(2, 10), "");
   write_format_1_file("events", 3, make_header(3, 20),
                       format_block(30, 1, "allocate", "bob", 2048));
-  for (const int second : {7, 15, 25}) EXPECT_EQ(find_holder(second), "alice") << second;
+  for (const int second : {7, 30}) EXPECT_EQ(find_holder(second), "alice") << second;
+  EXPECT_EQ(find_holder(15), "unknown");
 }
 
 TEST_F(PortLookupTest, Format1DirectoryFillsTheGapOfAnother) {
