@@ -126,12 +126,16 @@ struct FunctionType {
   std::function<std::unique_ptr<SharedState>(SharedSetup& setup)> create_shared_state;
 
   // Increase it when the meaning of a row's bytes changes, so that older saved state is refused.
-  // A change of a table's name, position or row size is detected without it.
+  // A missing table, or another row size, is detected without it.
   std::uint32_t state_version = 0;
 
-  // If set, a restore passes it the state of any lower version, instead of refusing that. The saved
-  // tables must still come first, with their names and row sizes.
+  // If set, a restore passes it the state of any lower version, instead of refusing that.
   std::function<void(const SavedFunctionState& state)> migrate_state;
+
+  // The names of earlier builds' tables, in partitions or shards. A restore discards them, after
+  // migrate_state has seen them. A name that is still declared, with other sizes, is retired only
+  // from a version that is migrated.
+  std::vector<std::string> retired_tables;
 
   // If set, returns the versions of this host's libraries and databases on which results depend. A
   // node whose text differs from the running cluster's is refused. Saved state may have any.

@@ -11,12 +11,14 @@
 
 namespace chainkeeper {
 
-// The tables of one partition or shard. Those that the function has appended since are empty. A
-// Table that is constructed on this object opens the table with that name and row size. Each method
-// throws std::logic_error if there is no such table.
+// The tables of one partition or shard: those that the function declares, which are empty if they
+// are new, and the saved ones that it has retired. A Table that is constructed on this object opens
+// the table with that name and row size. A table that is absent is an error (std::logic_error),
+// unless its name is retired: then it is empty, since older builds may not have had it.
 class SavedTables : public TableSetup {
  public:
-  // Calls `visit` for each row. It must not change that table.
+  // Calls `visit` for each row. It must not change that table. If a retired table and a declared
+  // one share the name, this and move_rows mean the retired one.
   virtual void visit_rows(std::string_view table_name,
                           const std::function<void(ByteView key, ByteView value)>& visit) = 0;
 

@@ -7,6 +7,7 @@
 #include <functional>
 #include <limits>
 #include <new>
+#include <span>
 #include <stdexcept>
 #include <string>
 #include <string_view>
@@ -34,6 +35,16 @@ struct TableOptions {
   Phase phase = Phase::kProcess;
 };
 
+// What identifies a table in a running cluster and in saved state. The sizes are whole words.
+struct TableShape {
+  std::string name;
+  Phase phase = Phase::kProcess;
+  std::size_t key_byte_count = 0;
+  std::size_t value_byte_count = 0;
+
+  bool operator==(const TableShape&) const = default;
+};
+
 // Receives the table declarations of a function or of its shared state.
 class TableSetup {
  public:
@@ -53,6 +64,9 @@ class TableSetup {
   // Called by Table. The result is valid for the lifetime of the declaring object.
   virtual Declaration& declare_table(std::string_view name, std::size_t key_byte_count,
                                      std::size_t value_byte_count, Phase phase) = 0;
+
+  // Called by the runtime before the declarations, with a cluster's tables in their order there.
+  virtual void reserve_tables(std::span<const TableShape> /*shapes*/) {}
 };
 
 // Refers to a row until it is erased or the current callback returns. False if there is no row.
@@ -86,7 +100,7 @@ class RowHandle {
 // A hash table whose rows expire. The runtime finds the words that changed and replicates them, so
 // a function just assigns to a row. Key and value together hold at most 248 bytes.
 //
-// Declare tables as members, in the same order for every configuration.
+// Declare the same tables for every configuration. Stored rows find theirs by its name and sizes.
 template <PlainData Key, PlainData Value>
 class Table {
   static constexpr std::size_t kKeyBytes = detail::round_up_to_words(sizeof(Key));

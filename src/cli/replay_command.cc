@@ -43,7 +43,7 @@ int replay_to_cluster(const ReplayCommandArguments& arguments, const FunctionReg
                         interrupt.get_flag());
   const std::optional<std::string> error = run_session(session, arguments.skips_record);
   const RecordedStore store{cluster.access.layout.random_seed, chain.bundle, session.take_history(),
-                            chain.config.functions};
+                            chain.config.functions, cluster.table_layouts};
   if (!error && !arguments.skips_record) output.write_record(session.get_log(), store);
 
   Json summary = make_traffic_summary(chain, session.get_totals());

@@ -6,6 +6,7 @@
 #include "cli/operator_options.h"
 #include "cli/output.h"
 #include "cli/program_version.h"
+#include "cli/running_config.h"
 #include "cli/status_problems.h"
 #include "control/cluster_lookup.h"
 #include "launcher/restart_lock.h"
@@ -103,7 +104,7 @@ void restart_when_healthy(const RestartOptions& options, const LocalEndpoints& l
 // Makes the supervisor use this program. Throws InputError if that cannot run the cluster's chain.
 void select_this_program(const LocalEndpoints& local, const ClusterStatus& status,
                          const FunctionRegistry& registry) {
-  const LoadedChain chain = load_running_chain({local.etcd}, find_cluster({local.etcd}), registry);
+  const LoadedChain chain = load_chain(fetch_running_config({local.etcd}).bundle, registry);
   check_running_table_layouts(status.table_layouts, describe_table_layouts(chain));
   request_executable(local.supervisor, std::filesystem::read_symlink("/proc/self/exe"));
 }

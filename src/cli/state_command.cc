@@ -161,6 +161,7 @@ int run_state(const StateOptions& options, const FunctionRegistry& registry) {
   LoadedChain chain = load_chain(running.bundle, registry);
   copy_function_ids(running.cluster.chain.functions, chain.config.functions);
   if (options.table) check_table_name(options, chain);
+  bind_tables(chain, running.cluster.table_layouts);
 
   std::vector<GroupId> groups = layout.list_groups();
   std::erase_if(groups, [&](const GroupId& group) {

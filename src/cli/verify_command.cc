@@ -35,6 +35,7 @@ int verify_directory(const VerifyArguments& arguments, const FunctionRegistry& r
   const RecordedStore store = read_recorded_store(directory);
   LoadedChain chain = load_chain(store.bundle, registry);
   if (!store.functions.empty()) copy_function_ids(store.functions, chain.config.functions);
+  bind_tables(chain, store.table_layouts);
   const VerificationResult result =
       verify_record(directory, store, chain,
                     make_verifier_options(count_stamped_records(store.history.final_snapshots) -

@@ -44,6 +44,7 @@ void RunningCluster::apply_spec(const ClusterSpec& spec) {
   plan = spec.config.plan;
   revision = spec.revision;
   chain = spec.config.chain;
+  table_layouts = spec.table_layouts;
 }
 
 RunningCluster find_cluster(const EtcdEndpoints& etcd) {
@@ -64,7 +65,8 @@ RunningCluster read_cluster(const EtcdEndpoints& etcd, EtcdClient& client) {
           summary->config.version,
           summary->config.plan,
           summary->revision,
-          summary->config.chain};
+          summary->config.chain,
+          summary->table_layouts};
 }
 
 bool can_find_cluster(const EtcdEndpoints& etcd, std::uint64_t cluster_id) {
@@ -92,6 +94,7 @@ LoadedChain load_running_chain(const EtcdEndpoints& etcd, const RunningCluster& 
                                const FunctionRegistry& registry) {
   LoadedChain chain = load_chain(fetch_config_bundle(etcd, cluster.config_version), registry);
   copy_function_ids(cluster.chain.functions, chain.config.functions);
+  bind_tables(chain, cluster.table_layouts);
   return chain;
 }
 

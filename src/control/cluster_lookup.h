@@ -19,6 +19,7 @@ struct RunningCluster {
   AddressPlan plan;
   std::uint64_t revision = 0;  // Of the ClusterSpec.
   Chain chain;                 // Of `config_version`.
+  TableLayouts table_layouts;
   // No partition uses a newer plan before this time. Only a ClusterWatcher sets it.
   MonotonicTime plan_expiry = MonotonicTime::min();
   Confirmation confirmation = Confirmation::kNone;
@@ -39,7 +40,7 @@ bool can_find_cluster(const EtcdEndpoints& etcd, std::uint64_t cluster_id);
 // `version` is the cluster's current version. The store nodes supply one that etcd lacks.
 ConfigBundle fetch_config_bundle(const EtcdEndpoints& etcd, ConfigVersion version);
 
-// Loads the configuration of `cluster`, with the IDs that its functions have there.
+// Loads the configuration of `cluster`, with the function IDs and table indexes that it has there.
 LoadedChain load_running_chain(const EtcdEndpoints& etcd, const RunningCluster& cluster,
                                const FunctionRegistry& registry);
 

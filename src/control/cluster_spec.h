@@ -107,6 +107,7 @@ struct ClusterSummary {
   std::uint64_t revision = 0;
   ClusterLayout layout;
   ConfigRevision config;
+  TableLayouts table_layouts;
   std::vector<SocketAddress> store_addresses;
 };
 

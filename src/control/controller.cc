@@ -412,7 +412,8 @@ void Controller::reconcile(const ClusterView& view, MonotonicTime now) {
 
 // Returns whether the store nodes that keep the spec have its current revision.
 bool Controller::publish_spec(const ClusterView& view) {
-  ClusterSummary summary{view.spec.revision, view.spec.layout, view.spec.config};
+  ClusterSummary summary{view.spec.revision, view.spec.layout, view.spec.config,
+                         view.spec.table_layouts};
   for (const KnownNode* store : view.stores) summary.store_addresses.push_back(store->id.address);
   const std::uint64_t hash = hash_bytes(encode_to_bytes(summary).get_view());
   if (!view.stores.empty() && std::exchange(summary_hash_, hash) != hash) {

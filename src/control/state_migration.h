@@ -1,4 +1,5 @@
-// Converts the saved state of functions whose `state_version` has increased.
+// Gives saved tables the indexes of this program, discards the retired ones, and converts the state
+// of functions whose `state_version` has increased.
 #pragma once
 
 #include <map>
@@ -9,7 +10,7 @@
 namespace chainkeeper {
 
 // `chain` has the saved configuration, and `snapshots` has each of its groups. Requires that
-// check_table_layouts has accepted `saved_layouts`. Throws DecodeError.
+// check_saved_table_layouts has accepted `saved_layouts`. Throws DecodeError.
 void migrate_snapshots(const LoadedChain& chain, const TableLayouts& saved_layouts,
                        std::map<GroupId, Snapshot>& snapshots, Time save_time = {});
 

@@ -35,8 +35,7 @@ StateRestorer::StateRestorer(StateDirectory directory, const LoadedChain& chain,
   std::optional<LoadedChain> saved_chain;
   try {
     const LoadedChain& saved = saved_chain.emplace(load_initial_chain(chain, registry));
-    check_table_layouts(manifest_.table_layouts,
-                        describe_table_layouts(saved, manifest_.table_layouts));
+    check_saved_table_layouts(manifest_.table_layouts, saved);
     initial_config_ = make_config_revision(saved);
     manifest_.bundle = pack_bundle(saved.bundle);
   } catch (const DecodeError& error) {

@@ -104,7 +104,7 @@ void SegmentLoader::start_load(const LoadSegment& command) {
   const ConfigVersion version = command.version;
   if (is_loaded(version) || std::ranges::find(loads_, version, &Load::version) != loads_.end())
     return;
-  extended_layouts_ = find_extended_layouts(command.table_layouts, std::move(extended_layouts_));
+  extended_layouts_ = find_extended_layouts(command.table_layouts, extended_layouts_);
   if (!extended_layouts_.empty()) return;
   auto load = [&registry = registry_, command] {
     const ConfigBundle bundle = unpack_command_bundle(command);
@@ -115,10 +115,11 @@ void SegmentLoader::start_load(const LoadSegment& command) {
     check_running_table_layouts(command.table_layouts, libraries);
     LoadResult result{.extended_layouts = find_extended_layouts(command.table_layouts, libraries)};
     if (!result.extended_layouts.empty()) return result;
-    const LoadedChain chain = load_selected_functions(bundle, config, functions, registry);
+    LoadedChain chain = load_selected_functions(bundle, config, functions, registry);
     const TableLayouts layouts = describe_table_layouts(chain);
     check_running_table_layouts(command.table_layouts, layouts);
     result.extended_layouts = find_extended_layouts(command.table_layouts, layouts);
+    bind_tables(chain, command.table_layouts);
     for (std::size_t index = 0; index < chain.factories.size(); ++index) {
       result.factories[chain.config.functions[index].name] =
           std::make_shared<FunctionFactory>(chain.factories[index]);

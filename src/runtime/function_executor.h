@@ -46,6 +46,9 @@ class FunctionExecutor : private TableSetup {
 
   Declaration& declare_table(std::string_view name, std::size_t key_byte_count,
                              std::size_t value_byte_count, Phase phase) override;
+  void reserve_tables(std::span<const TableShape> shapes) override {
+    tables_.reserve_tables(shapes);
+  }
 
   bool is_visible(const ParsedRecord& record) const;
   void reset_output(FunctionOutput& output) const;

@@ -49,6 +49,9 @@ class ShardExecutor : private SharedSetup {
 
   Declaration& declare_table(std::string_view name, std::size_t key_byte_count,
                              std::size_t value_byte_count, Phase phase) override;
+  void reserve_tables(std::span<const TableShape> shapes) override {
+    tables_.reserve_tables(shapes);
+  }
   void add_raw_operation(std::uint8_t code, std::size_t operation_byte_count,
                          std::size_t result_byte_count, RawHandler handler) override;
   void add_raw_prefetcher(std::uint8_t code, RawPrefetcher prefetcher) override;

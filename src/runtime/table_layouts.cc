@@ -1,6 +1,7 @@
 #include "runtime/table_layouts.h"
 
 #include <algorithm>
+#include <regex>
 
 #include <fmt/format.h>
 
@@ -34,14 +35,70 @@ std::string describe_operation_owner(const FunctionConfig& function, std::size_t
   return fmt::format("{}{} of {}", kOperationPrefix, code, function.name);
 }
 
+std::string describe_table(const TableShape& shape) {
+  return fmt::format("table {} (phase {}, {}-byte keys, {}-byte rows)", shape.name,
+                     to_index(shape.phase), shape.key_byte_count,
+                     detail::kWordBytes + shape.key_byte_count + shape.value_byte_count);
+}
+
+TableShape parse_table(const std::string& line) {
+  static const std::regex kSizes(R"( \(phase ([01]), (\d{1,3})-byte keys, (\d{1,3})-byte rows\))");
+  constexpr std::string_view kPrefix = "table ";
+  const std::size_t name_end = line.rfind(" (");
+  std::smatch match;
+  if (line.starts_with(kPrefix) && name_end >= kPrefix.size() && name_end < line.size() &&
+      std::regex_match(line.begin() + static_cast<std::ptrdiff_t>(name_end), line.end(), match,
+                       kSizes)) {
+    const std::size_t key_byte_count = std::stoul(match[2]);
+    const std::size_t row_byte_count = std::stoul(match[3]);
+    if (key_byte_count > 0 && detail::kWordBytes + key_byte_count < row_byte_count &&
+        row_byte_count <= detail::kMaxRowBytes &&
+        (key_byte_count | row_byte_count) % detail::kWordBytes == 0) {
+      return {line.substr(kPrefix.size(), name_end - kPrefix.size()),
+              kPhases.at(std::stoul(match[1])), key_byte_count,
+              row_byte_count - key_byte_count - detail::kWordBytes};
+    }
+  }
+  throw InputError(fmt::format("\"{}\" does not describe a table", line));
+}
+
+std::vector<TableShape> list_tables(const TableLayouts& layouts, const std::string& owner) {
+  std::vector<TableShape> shapes;
+  const auto found = layouts.find(owner);
+  if (found == layouts.end()) return shapes;
+  if (found->second.size() > kMaxTableCount + 1) {
+    throw InputError(fmt::format("{} have more than {} tables", owner, kMaxTableCount));
+  }
+  for (std::size_t index = 1; index < found->second.size(); ++index) {
+    shapes.push_back(parse_table(found->second[index]));
+  }
+  return shapes;
+}
+
 std::vector<std::string> describe_tables(std::uint32_t version, const TableSet& tables) {
   std::vector<std::string> lines{describe_version(version)};
   for (const TableSet::Entry& entry : tables.get_entries()) {
-    lines.push_back(fmt::format("table {} (phase {}, {}-byte keys, {}-byte rows)", entry.name,
-                                to_index(entry.phase), entry.table->get_key_byte_count(),
-                                entry.table->get_row_byte_count()));
+    lines.push_back(describe_table(entry.get_shape()));
   }
   return lines;
+}
+
+// Each line of `removed` removes one equal line.
+std::vector<std::string> subtract_lines(std::vector<std::string> lines,
+                                        const std::vector<std::string>& removed) {
+  for (const std::string& line : removed) {
+    if (const auto found = std::ranges::find(lines, line); found != lines.end()) lines.erase(found);
+  }
+  return lines;
+}
+
+// Returns the line of `lines` about the same version or table as `line`.
+std::string describe_counterpart(const std::string& line, const std::vector<std::string>& lines) {
+  const std::string subject =
+      line.starts_with("table ") ? line.substr(0, line.rfind(" (") + 2) : "state version";
+  const auto found = std::ranges::find_if(
+      lines, [&](const std::string& other) { return other.starts_with(subject); });
+  return found == lines.end() ? "no such table" : *found;
 }
 
 // Each operation is an owner, so a build may add and remove operations.
@@ -55,6 +112,40 @@ void add_shard_layouts(const FunctionConfig& function, const FunctionType& type,
 }
 
 }  // namespace
+
+std::vector<TableShape> list_partition_tables(const TableLayouts& layouts,
+                                              const FunctionConfig& function) {
+  return list_tables(layouts, describe_partitions(function));
+}
+
+std::vector<TableShape> list_shard_tables(const TableLayouts& layouts,
+                                          const FunctionConfig& function) {
+  return list_tables(layouts, describe_shards(function));
+}
+
+FunctionType bind_shard_tables(FunctionType type, std::vector<TableShape> shapes) {
+  if (!type.create_shared_state) return type;
+  type.create_shared_state = [create = std::move(type.create_shared_state),
+                              shapes = std::move(shapes)](SharedSetup& setup) {
+    setup.reserve_tables(shapes);
+    return create(setup);
+  };
+  return type;
+}
+
+void bind_tables(LoadedChain& chain, const TableLayouts& layouts) {
+  for (std::size_t index = 0; index < chain.types.size(); ++index) {
+    const FunctionConfig& function = chain.config.functions[index];
+    chain.types[index] =
+        bind_shard_tables(std::move(chain.types[index]), list_shard_tables(layouts, function));
+    chain.factories[index] = [create = std::move(chain.factories[index]),
+                              shapes = list_partition_tables(layouts, function)](
+                                 TableSetup& setup, std::uint32_t partition) {
+      setup.reserve_tables(shapes);
+      return create(setup, partition);
+    };
+  }
+}
 
 std::unique_ptr<FunctionExecutor> make_empty_executor(const LoadedChain& chain,
                                                       std::uint32_t function_index) {
@@ -110,21 +201,45 @@ void check_table_layouts(const TableLayouts& saved, const TableLayouts& current)
     if (owner.starts_with(kLibrariesPrefix) || owner.starts_with(kOperationPrefix)) continue;
     const auto found = current.find(owner);
     const auto lines = found == current.end() ? std::vector<std::string>() : found->second;
-    const auto [saved_line, line] = std::ranges::mismatch(saved_lines, lines);
-    if (saved_line == saved_lines.end()) continue;
-    throw InputError(fmt::format("{} were saved with {}, and this program has {}", owner,
-                                 *saved_line, line == lines.end() ? "no such table" : *line));
+    const std::vector<std::string> missing_lines = subtract_lines(saved_lines, lines);
+    if (missing_lines.empty()) continue;
+    throw InputError(fmt::format(
+        "{} were saved with {}, and this program has {}", owner, missing_lines.front(),
+        describe_counterpart(missing_lines.front(), subtract_lines(lines, saved_lines))));
   }
 }
 
-TableLayouts find_extended_layouts(const TableLayouts& running, TableLayouts current) {
-  std::erase_if(current, [&](const auto& entry) {
-    const auto found = running.find(entry.first);
-    if (found == running.end()) return !entry.first.starts_with(kLibrariesPrefix);
-    const auto [running_line, line] = std::ranges::mismatch(found->second, entry.second);
-    return running_line != found->second.end() || line == entry.second.end();
-  });
-  return current;
+void check_saved_table_layouts(TableLayouts saved, const LoadedChain& chain) {
+  const TableLayouts current = describe_table_layouts(chain, saved);
+  for (std::uint32_t index = 0; index < chain.types.size(); ++index) {
+    const FunctionConfig& function = chain.config.functions[index];
+    const bool is_migrated = find_version_to_migrate(saved, chain, index).has_value();
+    for (const std::string& owner : {describe_partitions(function), describe_shards(function)}) {
+      const std::vector<TableShape> declared = list_tables(current, owner);
+      for (const TableShape& shape : list_tables(saved, owner)) {
+        if (std::ranges::count(chain.types[index].retired_tables, shape.name) > 0 &&
+            (is_migrated || std::ranges::count(declared, shape.name, &TableShape::name) == 0)) {
+          std::erase(saved.at(owner), describe_table(shape));
+        }
+      }
+    }
+  }
+  check_table_layouts(saved, current);
+}
+
+TableLayouts find_extended_layouts(const TableLayouts& running, const TableLayouts& current) {
+  TableLayouts extended;
+  for (const auto& [owner, lines] : current) {
+    const auto found = running.find(owner);
+    if (found == running.end()) {
+      if (owner.starts_with(kLibrariesPrefix)) extended[owner] = lines;
+    } else if (lines.size() > found->second.size() &&
+               subtract_lines(found->second, lines).empty()) {
+      std::ranges::copy(subtract_lines(lines, found->second),
+                        std::back_inserter(extended[owner] = found->second));
+    }
+  }
+  return extended;
 }
 
 TableLayouts select_table_layouts(TableLayouts layouts, std::span<const FunctionConfig> functions) {

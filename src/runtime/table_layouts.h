@@ -14,10 +14,22 @@ namespace chainkeeper {
 
 class FunctionExecutor;
 
-// By owner, such as "the partitions of nat": its state version, then one line for each table.
+// By owner, such as "the partitions of nat": its state version, then one line for each table, by
+// index.
 // An owner such as "the libraries of ids" has the text of FunctionType::describe_libraries.
 // One such as "shared operation 1 of nat" has the sizes of that operation and of its result.
 using TableLayouts = std::map<std::string, std::vector<std::string>>;
+
+// Both return the tables by index, or none if `layouts` lacks the function. They throw InputError.
+std::vector<TableShape> list_partition_tables(const TableLayouts& layouts,
+                                              const FunctionConfig& function);
+std::vector<TableShape> list_shard_tables(const TableLayouts& layouts,
+                                          const FunctionConfig& function);
+
+// Gives the tables of `chain` the indexes that they have in `layouts`, whatever the order of their
+// declarations. Throws InputError.
+void bind_tables(LoadedChain& chain, const TableLayouts& layouts);
+FunctionType bind_shard_tables(FunctionType type, std::vector<TableShape> shapes);
 
 // Returns an executor that only declares the partition tables of a function. `chain` must outlive
 // it.
@@ -37,12 +49,15 @@ std::optional<std::uint32_t> find_version_to_migrate(const TableLayouts& saved,
                                                      const LoadedChain& chain,
                                                      std::uint32_t function_index);
 
-// Throws InputError unless `current` equals `saved`, or only appends tables.
+// Throws InputError unless `current` has the versions and the tables of `saved`, in any order.
 void check_table_layouts(const TableLayouts& saved, const TableLayouts& current);
 
-// Returns those of `current` that append tables to their owner's layout in `running`, and the
+// Throws InputError unless `chain` can restore `saved`: it declares or retires each table.
+void check_saved_table_layouts(TableLayouts saved, const LoadedChain& chain);
+
+// Returns the layouts of `running` to which `current` adds tables, with those appended, and the
 // libraries that `running` lacks.
-TableLayouts find_extended_layouts(const TableLayouts& running, TableLayouts current);
+TableLayouts find_extended_layouts(const TableLayouts& running, const TableLayouts& current);
 
 // Returns those of `layouts` that belong to one of `functions`.
 TableLayouts select_table_layouts(TableLayouts layouts, std::span<const FunctionConfig> functions);

@@ -10,22 +10,43 @@
 
 namespace chainkeeper {
 
+TableShape TableSet::Entry::get_shape() const {
+  const std::size_t key_byte_count = table->get_key_byte_count();
+  return {name, phase, key_byte_count,
+          table->get_row_byte_count() - detail::kWordBytes - key_byte_count};
+}
+
+void TableSet::append_table(const TableShape& shape) {
+  if (entries_.size() == kMaxTableCount) {
+    throw std::logic_error(fmt::format("a function has at most {} tables", kMaxTableCount));
+  }
+  entries_.push_back(
+      {shape.name, shape.phase,
+       std::make_unique<RawTable>(entries_.size(), shape.key_byte_count, shape.value_byte_count,
+                                  tracks_changes_, summaries_[to_index(shape.phase)])});
+}
+
+void TableSet::reserve_tables(std::span<const TableShape> shapes) {
+  while (entries_.size() < shapes.size()) append_table(shapes[entries_.size()]);
+}
+
 TableSetup::Declaration& TableSet::declare_table(TableDeclarations& declarations,
                                                  std::string_view name, std::size_t key_byte_count,
                                                  std::size_t value_byte_count, Phase phase) {
-  const std::size_t index = declarations.size();
-  if (index == kMaxTableCount) {
-    throw std::logic_error(fmt::format("a function has at most {} tables", kMaxTableCount));
+  const TableShape shape{std::string(name), phase, detail::round_up_to_words(key_byte_count),
+                         detail::round_up_to_words(value_byte_count)};
+  declarations.resize(entries_.size());
+  std::size_t index = 0;
+  while (index < entries_.size() &&
+         (declarations[index].table != nullptr || entries_[index].get_shape() != shape)) {
+    ++index;
   }
   if (index == entries_.size()) {
-    entries_.push_back({std::string(name), phase,
-                        std::make_unique<RawTable>(index, key_byte_count, value_byte_count,
-                                                   tracks_changes_, summaries_[to_index(phase)])});
-  } else if (entries_[index].name != name) {
-    throw std::logic_error(fmt::format("table {} is declared as '{}', but was '{}'", index, name,
-                                       entries_[index].name));
+    append_table(shape);
+    declarations.emplace_back();
   }
-  return declarations.emplace_back(TableSetup::Declaration{.table = entries_[index].table.get()});
+  declarations[index].table = entries_[index].table.get();
+  return declarations[index];
 }
 
 inline Time TableSet::find_next_deadline(std::size_t table_index, Time now,

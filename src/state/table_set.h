@@ -30,14 +30,18 @@ class TableSet {
     std::string name;
     Phase phase = Phase::kProcess;
     std::unique_ptr<RawTable> table;
+
+    TableShape get_shape() const;
   };
 
   explicit TableSet(bool tracks_changes) : tracks_changes_(tracks_changes) {}
   TableSet(const TableSet&) = delete;
   TableSet& operator=(const TableSet&) = delete;
 
-  // Appends to `declarations` the table at its next index, and creates the table if it is new.
-  // Throws std::logic_error if an earlier object declared another table at that index.
+  // Creates the tables at the indexes that have none yet.
+  void reserve_tables(std::span<const TableShape> shapes);
+
+  // Binds the first table of this shape that `declarations` lacks, or else appends a new one.
   TableSetup::Declaration& declare_table(TableDeclarations& declarations, std::string_view name,
                                          std::size_t key_byte_count, std::size_t value_byte_count,
                                          Phase phase);
@@ -79,6 +83,7 @@ class TableSet {
   const std::vector<Entry>& get_entries() const { return entries_; }
 
  private:
+  void append_table(const TableShape& shape);
   Time find_next_deadline(std::size_t table_index, Time now, const TableDeclarations* declarations);
   void prefetch_delta(ByteView delta);
   RawTable& get_table(std::size_t table_index);

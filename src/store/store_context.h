@@ -68,7 +68,7 @@ struct StoreContext {
   ReportSchedule reports;
   BundleStore bundles;
   ClusterLayout layout;
-  std::vector<const FunctionType*> function_types;  // Parallel to layout.functions.
+  std::vector<FunctionType> function_types;  // Parallel to layout.functions.
   // The highest revision of the controller's spec that a command or a peer has named. Raft messages
   // carry it, so every leader knows the revisions of the commands that its log came from.
   std::uint64_t spec_revision = 0;

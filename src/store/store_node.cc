@@ -333,7 +333,12 @@ void StoreNode::join_cluster(const JoinCluster& command) {
     check_running_table_layouts(command.table_layouts, shard_layouts);
     extended_layouts_ = find_extended_layouts(command.table_layouts, shard_layouts);
     if (!extended_layouts_.empty()) return;
-    store_.function_types = std::move(types);
+    std::vector<FunctionType> bound_types;
+    for (std::size_t index = 0; index < types.size(); ++index) {
+      bound_types.push_back(bind_shard_tables(
+          *types[index], list_shard_tables(command.table_layouts, layout.functions[index])));
+    }
+    store_.function_types = std::move(bound_types);
     replicas_.erase_replicas([&](const GroupId& group) {
       const FunctionConfig* function = store_.layout.find_function(group.function_id);
       return function != nullptr && std::ranges::count(layout.functions, *function) == 0;

@@ -7,19 +7,21 @@
 
 #include <filesystem>
 
+#include "runtime/table_layouts.h"
 #include "traffic/replay_log.h"
 #include "verify/verifier.h"
 
 namespace chainkeeper {
 
 // Raise it when the encoding, or a table or a result of a built-in function, changes.
-inline constexpr std::uint32_t kRecordFormatVersion = 6;
+inline constexpr std::uint32_t kRecordFormatVersion = 7;
 
 struct RecordedStore {
   std::uint64_t random_seed = 0;
   ConfigBundle bundle;
   StoreHistory history;
   std::vector<FunctionConfig> functions;  // With their IDs in the cluster. Empty for a new cluster.
+  TableLayouts table_layouts;             // Likewise.
 };
 
 // Creates `directory`, and replaces a record in it. Throws InputError or std::system_error.

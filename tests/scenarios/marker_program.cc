@@ -1,6 +1,7 @@
 // Builds of one program, for upgrade_test.py and scripts/upgrade-demo. Its function writes
 // MARKER_BUILD in the IPv4 identification, and adds it to a sum in the partition and one in a
-// shard. Build 3 appends a table to each. The file $MARKER_LIBRARY_PATH has its library's version.
+// shard. Build 3 declares a new table before each. The file $MARKER_LIBRARY_PATH has its library's
+// version.
 #include <cstdlib>
 #include <fstream>
 
@@ -33,24 +34,28 @@ class SumTable : public Table<std::uint64_t, std::uint64_t> {
   std::uint64_t add_mark(std::uint64_t mark) { return *find_or_insert(0) += mark; }
 };
 
+std::optional<SumTable> declare_new_table(TableSetup& setup, std::string_view name) {
+  if (!kAppendsTables) return std::nullopt;
+  return SumTable(setup, name);
+}
+
 class MarkerSharedState : public SharedState {
  public:
-  explicit MarkerSharedState(SharedSetup& setup) : sum_(setup, "shared_sum") {
-    if (kAppendsTables) appended_.emplace(setup, "shared_appended");
+  explicit MarkerSharedState(SharedSetup& setup)
+      : appended_(declare_new_table(setup, "shared_appended")), sum_(setup, "shared_sum") {
     setup.add_operation<AddMark>(
         [this](const AddMark& operation, Time) { return sum_.add_mark(operation.mark); });
   }
 
  private:
-  SumTable sum_;
   std::optional<SumTable> appended_;
+  SumTable sum_;
 };
 
 class Marker : public Function {
  public:
-  explicit Marker(TableSetup& setup) : sum_(setup, "partition_sum") {
-    if (kAppendsTables) appended_.emplace(setup, "partition_appended");
-  }
+  explicit Marker(TableSetup& setup)
+      : appended_(declare_new_table(setup, "partition_appended")), sum_(setup, "partition_sum") {}
 
   void process_packet(const Packet& packet, Context& context) override {
     if (packet.is_ipv4() && !packet.is_fragment()) context.set_ip_id(MARKER_BUILD);
@@ -59,8 +64,8 @@ class Marker : public Function {
   }
 
  private:
-  SumTable sum_;
   std::optional<SumTable> appended_;
+  SumTable sum_;
 };
 
 FunctionFactory load_marker(ConfigReader& /*config*/, const AddressPlan& /*plan*/) {

@@ -280,7 +280,7 @@ std::unique_ptr<StateMachine> Replica::make_state(const BootstrapGroup& command)
     return std::make_unique<PartitionState>(command.chain, command.config_version, group_.index);
   }
   const auto function_index = find_function_index(store_.layout.functions, group_.function_id);
-  return std::make_unique<ShardState>(*store_.function_types[function_index.value()],
+  return std::make_unique<ShardState>(store_.function_types[function_index.value()],
                                       group_.function_id,
                                       [this](const NodeId& requester, ShardReply reply) {
                                         reply.shard_generation = generation_;

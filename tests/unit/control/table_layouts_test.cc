@@ -11,7 +11,7 @@ namespace {
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-TEST(TableLayoutsTest, RefusesAnyChangeButAnAppendedTable) {
+TEST(TableLayoutsTest, RefusesAnyChangeButAnAddedTable) {
   LoadedChain chain = load_test_chain(/*partition_count=*/4, /*instance_count=*/2);
   const TableLayouts current = describe_table_layouts(chain);
   TableLayouts shorter = current;
