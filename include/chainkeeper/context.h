@@ -7,6 +7,7 @@
 
 #include "chainkeeper/detail/stamp_delay.h"
 #include "chainkeeper/packet.h"
+#include "chainkeeper/progress.h"
 #include "chainkeeper/session.h"
 #include "chainkeeper/shared.h"
 #include "chainkeeper/table.h"
@@ -21,7 +22,7 @@ inline constexpr Duration kMaxEdgeLossReportDelay = std::chrono::milliseconds{12
 // majority of replicas. A method that is called where it is not allowed throws std::logic_error.
 class Context {
  public:
-  // The stamp's time, or the deadline in a timer callback.
+  // The stamp's time. In a timer callback it is the deadline, unless the timer was deferred.
   Time get_time() const { return time_; }
 
   // Returns the next value of a keyed hash of the stamp. A replay gets the same values.
@@ -64,6 +65,10 @@ class Context {
   // Returns whether stamp times follow the wall clock. Timers can then run during a fault, before
   // the packets that wait at an edge get their stamps.
   bool has_live_clock() const { return has_live_clock_; }
+
+  // Returns the latest progress record, or zeros before the first. In capture time nothing waits
+  // and nothing is lost, so `complete_until` is get_time().
+  Progress get_progress() const { return has_live_clock_ ? progress_ : Progress{time_}; }
 
   // The remaining methods apply to the current packet. A packet is forwarded unless it is dropped.
 
@@ -135,12 +140,14 @@ class Context {
   ~Context() = default;
 
   void set_time(Time time) { time_ = time; }
+  void set_progress(const Progress& progress) { progress_ = progress; }
   virtual void issue_operation(std::uint8_t code, std::uint64_t shard_key, ByteView operation,
                                Delivery delivery) = 0;
   virtual void drop_packet(std::uint8_t reason, DropState state) = 0;
 
  private:
   Time time_;
+  Progress progress_;
   bool has_live_clock_;
 };
 

@@ -52,6 +52,10 @@ class Function {
   // Complete phase. Runs for each timer, command or reload callback that called an operation.
   virtual void complete_timer(std::span<const OperationResult> /*results*/, Context& /*context*/) {}
 
+  // Process phase. Runs for each progress record, before its deferred timers, and so only with a
+  // live clock. Context::get_progress returns the record. Its operations complete like a timer's.
+  virtual void process_progress(Context& /*context*/) {}
+
   // Process phase. Runs for an operator's command, at one stamp.
   virtual void process_command(const Json& /*command*/, Context& /*context*/) {}
 

@@ -32,6 +32,9 @@ struct HarnessInput {
   Direction direction = Direction::kOutbound;
   std::vector<std::uint8_t> bytes;
   bool is_hairpin = false;  // Only for an inbound packet.
+  // Packet::arrival_time is this much before the current time, rounded up to a whole millisecond,
+  // but not before Progress::complete_until. It needs use_live_clock and hold_progress.
+  Duration wait{};
 };
 
 class Harness {
@@ -54,6 +57,16 @@ class Harness {
   // Advances the time of every partition and runs the timers that are due.
   void advance_time(Duration duration);
   Time get_time() const;
+
+  // From now on the functions see a live clock instead of capture time. advance_time then logs a
+  // progress record every kProgressInterval, or 100 in all if that is fewer, and further ones while
+  // deferred timers are due. Their `complete_until` is their own time.
+  void use_live_clock();
+  // Keeps Progress::complete_until at or before `time`, as a stalled gateway does. kNever ends
+  // that.
+  void hold_progress(Time time);
+  // Sets Progress::last_loss_time, or last_hairpin_loss_time, of the next records to the present.
+  void report_loss(bool is_hairpin = false);
 
   // Sets the delay behind Context::get_queueing_delay. From then on, as with a live clock, each
   // step of the time can be up to 63 ns longer.

@@ -55,7 +55,13 @@ struct Packet {
   // The flow as the subscriber sees it. An inbound packet shows the public address and port as its
   // local end until a function translates it. For an ICMP error this is the quoted flow.
   FlowKey flow;
-  Time time;
+  Time time;  // Of the stamp. It never decreases.
+  // When the packet reached its gateway, on the clock of `time`, and at most `time`. It is never
+  // early. It is late by up to 1 ms and the shortest trip to the store, and by any wait in a kernel
+  // queue that has no timestamps. The second pass of a packet between two subscribers keeps that of
+  // the first. It can decrease from one packet to the next, but not below Progress::complete_until.
+  // In capture time it equals `time`.
+  Time arrival_time;
   std::uint64_t sequence = 0;  // With the partition, the stamp.
 
   // The IP packet as it arrived, before any rewrite, and the bytes after its transport header. The

@@ -29,10 +29,23 @@ class Context;
 // The two phases of a function. Each table belongs to one, and the other must not use it.
 enum class Phase : std::uint8_t { kProcess, kComplete };
 
+// When a table's timers run with a live clock. In capture time both are exact.
+enum class Expiry : std::uint8_t {
+  // At the deadline, before any later stamp. All overdue timers run in one batch, as after a stop,
+  // and the partition's packets wait for them.
+  kExact,
+  // At the first progress record whose `complete_until` has reached the deadline, or at a later one
+  // if over kMaxTimersPerProgress are due. So a row outlives each packet that arrived before its
+  // deadline, and stays visible while it is overdue. A shard has no progress records: it runs up to
+  // kMaxTimersPerOperation overdue timers before each operation, and none otherwise.
+  kDeferred,
+};
+
 struct TableOptions {
   // The bound for one partition or shard.
   std::uint32_t max_row_count = std::numeric_limits<std::uint32_t>::max();
   Phase phase = Phase::kProcess;
+  Expiry expiry = Expiry::kExact;
 };
 
 // What identifies a table in a running cluster and in saved state. The sizes are whole words.
@@ -124,7 +137,9 @@ class Table {
       : declaration_(setup.declare_table(name, sizeof(Key), sizeof(Value), options.phase)),
         table_(*declaration_.table),
         lookup_(detail::get_table_lookup(table_)),
-        max_row_count_(options.max_row_count) {}
+        max_row_count_(options.max_row_count) {
+    detail::set_deferred_expiry(table_, options.expiry == Expiry::kDeferred);
+  }
 
   [[gnu::always_inline]] Row find(const Key& key) {
     auto [row, slot] = locate_row(pad_key(key));
@@ -172,7 +187,8 @@ class Table {
 
   // Sets the timer callback `void(Row, Context&)`. It runs when time reaches a row's deadline, in
   // (deadline, key) order and before any packet of that time; the context's time is the deadline.
-  // The row is then erased, unless the handler set a later deadline.
+  // With Expiry::kDeferred it runs later, and has the time of the progress record. The row is then
+  // erased, unless the handler set a later deadline.
   template <typename Handler>
   void set_expiry_handler(Handler handler) {
     declaration_.expiry_handler = [handler](detail::RawRow raw, Context& context) {

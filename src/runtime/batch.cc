@@ -10,10 +10,12 @@ namespace chainkeeper {
 namespace {
 
 // A record's descriptor starts with a byte that holds its kind and these flags. The time follows
-// as 8 bytes, as a 4-byte increment, or not at all if it is that of the previous record.
+// as 8 bytes, as a 4-byte increment, or not at all if it is that of the previous record. With
+// kHasWait, a WaitCode follows instead, then a byte with the flags of the time, and then the time.
 constexpr std::uint8_t kKindMask = 0x0f;
 constexpr std::uint8_t kHasFullTime = 0x10;
 constexpr std::uint8_t kHasTimeIncrement = 0x20;
+constexpr std::uint8_t kHasWait = kHasFullTime | kHasTimeIncrement;  // Else it is unchanged.
 constexpr std::uint8_t kIsMalformed = 0x40;
 constexpr std::uint8_t kHasResumption = 0x80;  // It follows the packet's descriptor.
 
@@ -47,6 +49,7 @@ void edit_segment(Packet& packet, unsigned edit_mask) {
 
 void ParsedBatch::start_batch(std::uint64_t first_sequence, Time end_time) {
   record_count_ = 0;
+  progress_end_ = 0;
   reloaded_versions_.clear();
   resumptions_.clear();
   has_malformed_packets_ = false;
@@ -88,16 +91,19 @@ void ParsedBatch::resume_last_record(const Resumption& resumption) {
   if (resumption.has_ip_id != 0) record.packet.ip_id = resumption.ip_id;
 }
 
-inline void ParsedBatch::stamp_record(ParsedRecord& record, RecordKind kind, Time time) {
+inline void ParsedBatch::stamp_record(ParsedRecord& record, RecordKind kind, Time time,
+                                      WaitCode wait) {
   record.kind = kind;
   record.packet.time = time;
+  record.packet.arrival_time = get_arrival_time(time, wait);
   record.packet.sequence = next_sequence_;
   record.packet.is_hairpin = kind == RecordKind::kHairpinPacket;
-  next_sequence_ += kind == RecordKind::kTick ? 0 : 1;
+  next_sequence_ += takes_sequence(kind) ? 1 : 0;
   has_malformed_packets_ |= record.parse_error != ParseError::kNone;
   if (is_packet(kind)) [[likely]]
     return;
   record.session_effect = SessionEffect::kHandover;
+  if (kind == RecordKind::kProgress) progress_end_ = record_count_;
   if (kind == RecordKind::kReload) {
     reloaded_versions_.push_back(get_reload_version(record.packet.bytes));
   }
@@ -121,7 +127,7 @@ void ParsedBatch::parse_records(ByteView records, std::uint64_t first_sequence, 
     } else {
       record.packet.bytes = input.body;
     }
-    stamp_record(record, input.kind, input.time);
+    stamp_record(record, input.kind, input.time, input.wait);
   }
 }
 
@@ -129,11 +135,17 @@ void ParsedBatch::parse_descriptors(ByteView descriptors, std::uint64_t first_se
                                     Time end_time) {
   start_batch(first_sequence, end_time);
   std::uint64_t nanoseconds = 0;
+  WaitCode wait = 0;
   for (ByteReader reader(descriptors); !reader.is_at_end();) {
     const auto flags = reader.read<std::uint8_t>();
     const auto kind = static_cast<RecordKind>(flags & kKindMask);
-    if ((flags & kHasTimeIncrement) != 0) nanoseconds += reader.read<std::uint32_t>();
-    if ((flags & kHasFullTime) != 0) nanoseconds = reader.read<std::uint64_t>();
+    std::uint8_t time_flags = flags & kHasWait;
+    if (time_flags == kHasWait) {
+      wait = reader.read<WaitCode>();
+      time_flags = reader.read<std::uint8_t>();
+    }
+    if (time_flags == kHasTimeIncrement) nanoseconds += reader.read<std::uint32_t>();
+    if (time_flags == kHasFullTime) nanoseconds = reader.read<std::uint64_t>();
     ParsedRecord& record = add_record();
     if (!is_packet(kind)) {
       record.packet.bytes = reader.read_bytes(reader.read<std::uint16_t>());
@@ -144,12 +156,14 @@ void ParsedBatch::parse_descriptors(ByteView descriptors, std::uint64_t first_se
       decode_descriptor(reader, record.packet);
       if ((flags & kHasResumption) != 0) resume_last_record(reader.read<Resumption>());
     }
-    stamp_record(record, kind, Time{Duration{nanoseconds & detail::kDeadlineMask}});
+    stamp_record(record, kind, Time{Duration{nanoseconds & detail::kDeadlineMask}}, wait);
   }
 }
 
 void ParsedBatch::write_descriptors(ByteWriter& writer) const {
   Time previous_time;
+  Time previous_arrival_time;
+  WaitCode wait = 0;
   for (const ParsedRecord& record : get_records()) {
     const auto increment = static_cast<std::uint64_t>((record.packet.time - previous_time).count());
     previous_time = record.packet.time;
@@ -157,15 +171,24 @@ void ParsedBatch::write_descriptors(ByteWriter& writer) const {
     const std::uint8_t flags = static_cast<std::uint8_t>(record.kind) |
                                (is_malformed ? kIsMalformed : 0) |
                                (record.is_resumed ? kHasResumption : 0);
-    if (increment == 0) {
-      writer.write(flags);
-    } else if (increment <= std::numeric_limits<std::uint32_t>::max()) {
-      writer.write<std::uint8_t>(flags | kHasTimeIncrement);
-      writer.write(static_cast<std::uint32_t>(increment));
+    const std::uint8_t time_flags = increment == 0 ? 0
+                                    : increment <= std::numeric_limits<std::uint32_t>::max()
+                                        ? kHasTimeIncrement
+                                        : kHasFullTime;
+    const Time arrival_time = record.packet.arrival_time;
+    const WaitCode previous_wait = wait;
+    if (std::exchange(previous_arrival_time, arrival_time) != arrival_time || increment != 0)
+      wait =
+          arrival_time == record.packet.time ? 0 : get_wait_code(record.packet.time, arrival_time);
+    if (wait == previous_wait) {
+      writer.write<std::uint8_t>(flags | time_flags);
     } else {
-      writer.write<std::uint8_t>(flags | kHasFullTime);
-      writer.write(record.packet.time);
+      writer.write<std::uint8_t>(flags | kHasWait);
+      writer.write(wait);
+      writer.write(time_flags);
     }
+    if (time_flags == kHasTimeIncrement) writer.write(static_cast<std::uint32_t>(increment));
+    if (time_flags == kHasFullTime) writer.write(record.packet.time);
     if (!is_packet(record.kind)) {
       writer.write(static_cast<std::uint16_t>(record.packet.bytes.size()));
       writer.write_bytes(record.packet.bytes);

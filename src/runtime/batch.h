@@ -45,6 +45,8 @@ class ParsedBatch {
   std::span<const ParsedRecord> get_records() const { return {records_.data(), record_count_}; }
   // Returns the configuration of each reload record.
   const std::vector<ConfigVersion>& get_reloaded_versions() const { return reloaded_versions_; }
+  // Returns the index after the last progress record, or 0.
+  std::size_t get_progress_end() const { return progress_end_; }
   std::uint64_t get_next_sequence() const { return next_sequence_; }
   Time get_end_time() const { return end_time_; }
 
@@ -52,12 +54,13 @@ class ParsedBatch {
   void start_batch(std::uint64_t first_sequence, Time end_time);
   ParsedRecord& add_record();
   void resume_last_record(const Resumption& resumption);
-  void stamp_record(ParsedRecord& record, RecordKind kind, Time time);
+  void stamp_record(ParsedRecord& record, RecordKind kind, Time time, WaitCode wait);
 
   std::vector<ParsedRecord> records_;  // Never shrinks, so that reuse initializes nothing.
   std::size_t record_count_ = 0;
   std::map<std::size_t, Resumption> resumptions_;  // By record index.
   std::vector<ConfigVersion> reloaded_versions_;
+  std::size_t progress_end_ = 0;
   bool has_malformed_packets_ = false;
   std::uint64_t next_sequence_ = 0;
   Time end_time_;

@@ -63,6 +63,8 @@ class CallbackContext final : public Context {
                   get_time(), is_timer, is_dropped_);
   }
 
+  using Context::set_progress;
+
   void mark_deferred() { is_deferred_ = true; }
   void mark_dropped() { is_dropped_ = true; }
 

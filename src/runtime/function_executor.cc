@@ -86,6 +86,7 @@ FunctionExecutor::FunctionExecutor(const FunctionType& type, const FunctionPosit
       position_(position),
       resolve_factory_(std::move(resolve_factory)),
       tables_(tracks_changes) {
+  if (position.has_live_clock) tables_.enable_deferred_expiry();
   select_config(version);
 }
 
@@ -101,6 +102,7 @@ void FunctionExecutor::select_config(ConfigVersion version) {
   operation_counts_.emplace_back(setup, "_complete_operations",
                                  TableOptions{.phase = Phase::kComplete});
   current_->function = (*current_->factory)(setup, position_.partition);
+  progress_.emplace(setup, "_progress");
 }
 
 TableSetup::Declaration& FunctionExecutor::declare_table(std::string_view name,
@@ -121,14 +123,14 @@ void FunctionExecutor::process_batch(const ParsedBatch& batch, FunctionOutput& o
   reset_output(output);
   CallbackContext context(position_, Phase::kProcess, get_limiter(Phase::kProcess), output);
   const std::span<const ParsedRecord> records = batch.get_records();
-  // Ticks take no sequence number, and a re-execution does not see them.
-  if (!records.empty() && records.front().packet.sequence == 0 && batch.get_next_sequence() > 0) {
-    const auto first = std::ranges::find_if(
-        records, [](const ParsedRecord& record) { return record.kind != RecordKind::kTick; });
-    context.begin_callback(0, 0, first->packet.time, nullptr);
+  const Progress* progress = progress_->peek({});
+  output.start_progress = progress != nullptr ? *progress : Progress{};
+  context.set_progress(output.start_progress);
+  const auto start_partition = [&](std::size_t index) {
+    context.begin_callback(index, 0, records[index].packet.time, nullptr);
     run_guarded(context, [&] { current_->function->process_partition_start(context); });
     context.end_callback(/*is_timer=*/true);
-  }
+  };
   for (std::size_t index = 0; index < records.size(); ++index) {
     if (index % kPrefetchGroupSize == 0) {
       prefetch_rows(records.subspan(index, std::min(kPrefetchGroupSize, records.size() - index)));
@@ -138,6 +140,8 @@ void FunctionExecutor::process_batch(const ParsedBatch& batch, FunctionOutput& o
     if (tables_.has_due_rows(Phase::kProcess, packet.time)) {
       run_timers(Phase::kProcess, *current_, index, packet.sequence, packet.time, context);
     }
+    if (packet.sequence == 0 && takes_sequence(record.kind)) [[unlikely]]
+      start_partition(index);
     if (is_visible(record)) {
       if (type_.needs_payload) prefetch_later_records(packet.bytes);
       context.begin_callback(index, packet.sequence, packet.time, &packet);
@@ -150,6 +154,8 @@ void FunctionExecutor::process_batch(const ParsedBatch& batch, FunctionOutput& o
         function.process_packet(packet, context);
       });
       context.end_callback(/*is_timer=*/false);
+    } else if (record.kind == RecordKind::kProgress) {
+      process_progress_record(record, index, context);
     } else if (!is_packet(record.kind)) {
       context.begin_callback(index, packet.sequence, packet.time, nullptr);
       context.set_in_command(record.kind == RecordKind::kCommand);
@@ -162,17 +168,22 @@ void FunctionExecutor::process_batch(const ParsedBatch& batch, FunctionOutput& o
              batch.get_end_time(), context);
   context.report_discarded_events();
   finish_phase(Phase::kProcess, output);
+  output.deferred_deadline = tables_.find_deferred_deadline(Phase::kProcess, batch.get_end_time());
 }
 
 void FunctionExecutor::complete_batch(const ParsedBatch& batch, std::span<const ByteView> results,
                                       FunctionOutput& output) {
-  if (!output.completions.empty() || tables_.has_due_rows(Phase::kComplete, batch.get_end_time())) {
+  if (!output.completions.empty() || batch.get_progress_end() > 0 ||
+      tables_.has_due_rows(Phase::kComplete, batch.get_end_time())) {
     const std::size_t process_action_count = output.actions.size();
     run_completions(batch, results, output);
     std::ranges::inplace_merge(output.actions, output.actions.begin() + process_action_count, {},
                                &Action::record_index);
     finish_phase(Phase::kComplete, output);
   }
+  output.deferred_deadline =
+      std::min(output.deferred_deadline,
+               tables_.find_deferred_deadline(Phase::kComplete, batch.get_end_time()));
   output.functions.clear();
 }
 
@@ -239,15 +250,48 @@ void FunctionExecutor::run_timers(Phase phase, const BoundFunction& bound, std::
       phase, now,
       [&](std::size_t table_index, detail::RawRow row) {
         ++row_count;
-        const ExpiryHandler& handler = bound.declarations[table_index].expiry_handler;
-        if (!handler) return;
-        context.begin_callback(record_index, sequence, detail::get_row_deadline(row.data), nullptr,
-                               hash_bytes(row.table->get_key(row.data), table_index));
-        run_guarded(context, [&] { handler(row, context); });
-        if (phase == Phase::kProcess) context.end_callback(/*is_timer=*/true);
+        run_expiry_handler(phase, bound, table_index, row, record_index, sequence, context);
       },
       &bound.declarations);
   if (row_count >= kMinExpiryWaveSize) get_limiter(phase).exclude_timers();
+}
+
+// The context must have the progress record and its time.
+void FunctionExecutor::run_deferred_timers(Phase phase, const BoundFunction& bound,
+                                           std::size_t record_index, std::uint64_t sequence,
+                                           CallbackContext& context) {
+  tables_.expire_deferred_rows(
+      phase, context.get_progress().complete_until, kMaxTimersPerProgress,
+      [&](std::size_t table_index, detail::RawRow row) {
+        run_expiry_handler(phase, bound, table_index, row, record_index, sequence, context);
+      },
+      &bound.declarations);
+}
+
+// The context's time never decreases, so a deferred timer keeps that of its progress record.
+inline void FunctionExecutor::run_expiry_handler(Phase phase, const BoundFunction& bound,
+                                                 std::size_t table_index, detail::RawRow row,
+                                                 std::size_t record_index, std::uint64_t sequence,
+                                                 CallbackContext& context) {
+  const ExpiryHandler& handler = bound.declarations[table_index].expiry_handler;
+  if (!handler) return;
+  context.begin_callback(record_index, sequence, detail::get_row_deadline(row.data), nullptr,
+                         hash_bytes(row.table->get_key(row.data), table_index));
+  run_guarded(context, [&] { handler(row, context); });
+  if (phase == Phase::kProcess) context.end_callback(/*is_timer=*/true);
+}
+
+// Its callbacks count as timers before the next record, so their completions see it too.
+void FunctionExecutor::process_progress_record(const ParsedRecord& record, std::size_t index,
+                                               CallbackContext& context) {
+  const Packet& stamp = record.packet;
+  const auto progress = load_unaligned<Progress>(stamp.bytes.data());
+  *progress_->find_or_insert({}) = progress;
+  context.set_progress(progress);
+  context.begin_callback(index + 1, stamp.sequence, stamp.time, nullptr);
+  run_guarded(context, [&] { current_->function->process_progress(context); });
+  context.end_callback(/*is_timer=*/true);
+  run_deferred_timers(Phase::kProcess, *current_, index + 1, stamp.sequence, context);
 }
 
 void FunctionExecutor::process_control_record(const ParsedRecord& record, CallbackContext& context,
@@ -281,6 +325,7 @@ void FunctionExecutor::run_completions(const ParsedBatch& batch, std::span<const
   result_readers_.clear();
   for (const ByteView shard_results : results) result_readers_.emplace_back(shard_results);
   CallbackContext context(position_, Phase::kComplete, get_limiter(Phase::kComplete), output);
+  context.set_progress(output.start_progress);
   auto bound = output.functions.begin();
   auto call = output.calls.begin();
   auto completion = output.completions.begin();
@@ -331,9 +376,10 @@ void FunctionExecutor::run_completions(const ParsedBatch& batch, std::span<const
 
   const std::span<const ParsedRecord> records = batch.get_records();
   for (std::size_t index = 0;; ++index) {
-    // Without a reload or a timer, only the records with completions matter.
+    // Without a reload, a progress record or a timer, only the records with completions matter.
     const bool awaits_reload = bound + 1 != output.functions.end();
-    for (; !awaits_reload && !tables_.has_due_rows(Phase::kComplete, batch.get_end_time());
+    for (; !awaits_reload && index >= batch.get_progress_end() &&
+           !tables_.has_due_rows(Phase::kComplete, batch.get_end_time());
          ++index) {
       index = completion == output.completions.end() ? records.size() : completion->record_index;
       if (index == records.size() || completion->is_timer || !is_packet(records[index].kind)) break;
@@ -355,6 +401,11 @@ void FunctionExecutor::run_completions(const ParsedBatch& batch, std::span<const
     }
     if (is_end) return context.report_discarded_events();
     if (records[index].kind == RecordKind::kReload) ++bound;
+    if (records[index].kind == RecordKind::kProgress) {
+      context.set_progress(load_unaligned<Progress>(records[index].packet.bytes.data()));
+      context.begin_callback(index + 1, sequence, time, nullptr);
+      run_deferred_timers(Phase::kComplete, **bound, index + 1, sequence, context);
+    }
     if (!has_completion()) continue;
     is_packet(records[index].kind) ? complete_packet(records[index].packet)
                                    : complete_control(sequence, &records[index]);

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 
 #include "runtime/batch.h"
@@ -56,6 +57,13 @@ class FunctionExecutor : private TableSetup {
   void prefetch_completion_rows(const ParsedBatch& batch, const FunctionOutput& output);
   void run_timers(Phase phase, const BoundFunction& bound, std::size_t record_index,
                   std::uint64_t sequence, Time now, CallbackContext& context);
+  void run_deferred_timers(Phase phase, const BoundFunction& bound, std::size_t record_index,
+                           std::uint64_t sequence, CallbackContext& context);
+  static void run_expiry_handler(Phase phase, const BoundFunction& bound, std::size_t table_index,
+                                 detail::RawRow row, std::size_t record_index,
+                                 std::uint64_t sequence, CallbackContext& context);
+  void process_progress_record(const ParsedRecord& record, std::size_t index,
+                               CallbackContext& context);
   void process_control_record(const ParsedRecord& record, CallbackContext& context,
                               FunctionOutput& output);
   void run_completions(const ParsedBatch& batch, std::span<const ByteView> results,
@@ -71,6 +79,7 @@ class FunctionExecutor : private TableSetup {
   std::shared_ptr<BoundFunction> current_;  // Of the process phase.
   ConfigVersion version_{};
   std::vector<OperationCounts> operation_counts_;  // By phase; declared with current_.
+  std::optional<Table<bool, Progress>> progress_;  // The last record; declared with current_.
   std::vector<ByteReader> result_readers_;
   std::vector<OperationResult> callback_results_;
 };

@@ -36,6 +36,9 @@ struct FunctionOutput {
   ByteWriter emitted_bytes;
   ByteWriter events;  // Encoded LoggedEvent values.
 
+  // The first deadline of a deferred timer, if it is at or before the batch's end time.
+  Time deferred_deadline = kNever;
+
   ActionList get_action_list() const {
     return {get_action_bytes(actions), emitted_bytes.get_view(), to_stage(function_id)};
   }
@@ -60,6 +63,7 @@ struct FunctionOutput {
     bool is_dropped = false;
   };
 
+  Progress start_progress;
   ByteWriter deferred_operations;
   std::vector<Call> calls;
   std::vector<Completion> completions;

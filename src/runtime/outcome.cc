@@ -227,7 +227,7 @@ void visit_outcomes(ByteWriter& records, std::span<const ActionList> stages,
     Outcome outcome{.kind = record.kind, .time = record.time, .sequence = next_sequence};
     actions.apply_next({records.data() + (record.body.data() - records.data()), record.body.size()},
                        outcome, generated);
-    next_sequence += record.kind == RecordKind::kTick ? 0 : 1;
+    next_sequence += takes_sequence(record.kind) ? 1 : 0;
     visit(outcome);
   }
 }

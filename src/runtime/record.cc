@@ -12,6 +12,7 @@ void check_record(RecordKind kind, ByteView body) {
       is_packet(kind) || kind == RecordKind::kSession ||
       ((kind == RecordKind::kTick || kind == RecordKind::kCaptureEnd) && body_byte_count == 0) ||
       (kind == RecordKind::kCommand && body_byte_count > 1) ||
+      (kind == RecordKind::kProgress && body_byte_count == sizeof(Progress)) ||
       (kind == RecordKind::kRelease && body_byte_count == sizeof(IpAddress)) ||
       (kind == RecordKind::kReload && body_byte_count >= sizeof(ConfigVersion));
   if (!is_valid || body_byte_count > kMaxPacketBytes) {

@@ -1,6 +1,8 @@
 // Records: the input of a partition. An edge sends them, and the leader stamps them.
 #pragma once
 
+#include <algorithm>
+#include <chrono>
 #include <cstdint>
 #include <string_view>
 #include <vector>
@@ -22,6 +24,7 @@ enum class RecordKind : std::uint8_t {
   kRelease,        // The body is a subscriber's host key, an IpAddress.
   kCaptureEnd,     // Follows the last packet of `chainkeeper run`; has no body.
   kSession,        // The body is a SessionReport.
+  kProgress,       // The body is a Progress. Only a leader creates it. It takes no sequence number.
 };
 
 // A packet of this size and the frame's header fit one UDP datagram.
@@ -30,9 +33,14 @@ inline constexpr std::size_t kMaxBatchRecordCount = 8192;
 
 constexpr bool is_packet(RecordKind kind) { return kind <= RecordKind::kHairpinPacket; }
 
+constexpr bool takes_sequence(RecordKind kind) {
+  return kind != RecordKind::kTick && kind != RecordKind::kProgress;
+}
+
 // Returns true for the records of operators, as opposed to traffic and the time of a capture.
 constexpr bool is_command(RecordKind kind) {
-  return kind > RecordKind::kTick && kind != RecordKind::kCaptureEnd;
+  return kind > RecordKind::kTick && kind != RecordKind::kCaptureEnd &&
+         kind != RecordKind::kProgress;
 }
 
 constexpr Direction get_direction(RecordKind kind) {
@@ -44,6 +52,21 @@ constexpr RecordKind get_record_kind(Direction direction) {
                                            : RecordKind::kInboundPacket;
 }
 
+// How long a packet waited for its stamp: the number of whole milliseconds of the clock that lie
+// between its arrival and its stamp. So the rounding never reorders two arrivals.
+using WaitCode = std::uint16_t;
+
+constexpr Time get_arrival_time(Time stamp_time, WaitCode wait) {
+  using std::chrono::milliseconds;
+  return wait == 0 ? stamp_time : std::chrono::ceil<milliseconds>(stamp_time) - milliseconds{wait};
+}
+
+constexpr WaitCode get_wait_code(Time stamp_time, Time arrival_time) {
+  using std::chrono::milliseconds;
+  const auto wait = std::chrono::ceil<milliseconds>(stamp_time) - arrival_time;
+  return std::clamp<std::int64_t>(wait / milliseconds{1}, 0, UINT16_MAX);
+}
+
 struct Record {
   RecordKind kind = RecordKind::kTick;
   Time time;
@@ -53,6 +76,7 @@ struct Record {
   // An earlier packet of its flow may have been refused. A function that would refuse this one
   // without its payload refuses it too, so that the flow returns in order.
   bool follows_omission = false;
+  WaitCode wait = 0;
 };
 
 // Follows a packet that is sent again whole, because a function has refused it without its payload.
@@ -68,20 +92,24 @@ struct Resumption {
   std::uint8_t has_ip_id : 7 = 0;  // Fills the byte, so that there is no padding.
 };
 
-// Encoded as the time (8 bytes), the body size (2), the kind (1) and the body.
-inline constexpr std::size_t kRecordHeaderBytes = 11;
+// Encoded as the time (8 bytes), the body size (2), the wait (2), the kind (1) and the body.
+inline constexpr std::size_t kRecordHeaderBytes = 13;
 inline constexpr std::uint8_t kPayloadOmittedFlag = 0x80;   // In the kind of a packet.
 inline constexpr std::uint8_t kResumedFlag = 0x40;          // Likewise.
 inline constexpr std::uint8_t kFollowsOmissionFlag = 0x20;  // Likewise.
 
 inline void set_record_time(std::uint8_t* record, Time time) { store_unaligned(record, time); }
 
+// For the record whose body starts at `body`.
+inline void set_record_wait(std::uint8_t* body, WaitCode wait) { store_unaligned(body - 3, wait); }
+
 // Returns the uninitialized body that follows the header.
 inline MutableByteView write_record_header(std::uint8_t* output, RecordKind kind, Time time,
                                            std::size_t body_byte_count) {
   set_record_time(output, time);
   store_unaligned(output + 8, static_cast<std::uint16_t>(body_byte_count));
-  store_unaligned(output + 10, kind);
+  store_unaligned(output + 10, WaitCode{});
+  store_unaligned(output + 12, kind);
   return {output + kRecordHeaderBytes, body_byte_count};
 }
 
@@ -96,7 +124,7 @@ inline MutableByteView append_record(ByteWriter& writer, RecordKind kind, Time t
 inline void mark_payload_omitted(MutableByteView body) {
   std::uint8_t* record = body.data() - kRecordHeaderBytes;
   store_unaligned(record + 8, static_cast<std::uint16_t>(body.size()));
-  record[10] |= kPayloadOmittedFlag;
+  record[12] |= kPayloadOmittedFlag;
 }
 
 // Marks the packet record whose body starts at `body`.
@@ -108,6 +136,7 @@ inline void mark_follows_omission(MutableByteView body) {
 inline void write_record(ByteWriter& writer, const Record& record) {
   const MutableByteView body = append_record(writer, record.kind, record.time, record.body.size());
   if (!body.empty()) std::memcpy(body.data(), record.body.data(), body.size());
+  set_record_wait(body.data(), record.wait);
   if (record.is_payload_omitted) mark_payload_omitted(body);
   if (record.is_resumed) mark_resumed(body);
   if (record.follows_omission) mark_follows_omission(body);
@@ -120,14 +149,15 @@ void check_record(RecordKind kind, ByteView body);
 inline Record read_record(ByteReader& reader) {
   const std::uint8_t* header = reader.read_bytes(kRecordHeaderBytes).data();
   constexpr std::uint8_t kFlagMask = kPayloadOmittedFlag | kResumedFlag | kFollowsOmissionFlag;
-  const Record record{static_cast<RecordKind>(header[10] & ~kFlagMask),
+  const Record record{static_cast<RecordKind>(header[12] & ~kFlagMask),
                       load_unaligned<Time>(header),
                       reader.read_bytes(load_unaligned<std::uint16_t>(header + 8)),
-                      (header[10] & kPayloadOmittedFlag) != 0,
-                      (header[10] & kResumedFlag) != 0,
-                      (header[10] & kFollowsOmissionFlag) != 0};
+                      (header[12] & kPayloadOmittedFlag) != 0,
+                      (header[12] & kResumedFlag) != 0,
+                      (header[12] & kFollowsOmissionFlag) != 0,
+                      load_unaligned<WaitCode>(header + 10)};
   if (!is_packet(record.kind) || record.body.size() > kMaxPacketBytes) [[unlikely]] {
-    check_record(static_cast<RecordKind>(header[10]), record.body);
+    check_record(static_cast<RecordKind>(header[12]), record.body);
   }
   return record;
 }

@@ -59,6 +59,9 @@ void ShardExecutor::execute_operations(ByteView operations, std::optional<Time> 
     tables_.prefetch_found_rows();
     for (const EncodedOperation& operation : std::span(group).first(count)) {
       advance_time(logged_time.value_or(operation.time));
+      tables_.expire_deferred_rows(
+          Phase::kProcess, time_, kMaxTimersPerOperation,
+          [&](std::size_t table_index, detail::RawRow row) { expire_row(table_index, row); });
       execute_operation(operation, results);
     }
   }
@@ -68,15 +71,19 @@ void ShardExecutor::advance_time(Time time) {
   time = std::clamp(time, time_, kNever - Duration{1});
   if (tables_.has_due_rows(Phase::kProcess, time)) {
     tables_.expire_rows(Phase::kProcess, time, [&](std::size_t table_index, detail::RawRow row) {
-      time_ = std::max(time_, detail::get_row_deadline(row.data));
-      const ExpiryHandler& handler = declarations_[table_index].expiry_handler;
-      if (!handler) return;
-      ShardTimerContext context(time_);
-      // After an exception the row expires as if it had no handler.
-      run_handler([&] { handler(row, context); });
+      expire_row(table_index, row);
     });
   }
   time_ = time;
+}
+
+void ShardExecutor::expire_row(std::size_t table_index, detail::RawRow row) {
+  time_ = std::max(time_, detail::get_row_deadline(row.data));
+  const ExpiryHandler& handler = declarations_[table_index].expiry_handler;
+  if (!handler) return;
+  ShardTimerContext context(time_);
+  // After an exception the row expires as if it had no handler.
+  run_handler([&] { handler(row, context); });
 }
 
 void ShardExecutor::describe_rows(const RowVisitor& visit, std::string_view table_name) const {

@@ -26,7 +26,7 @@ class ShardExecutor : private SharedSetup {
   void execute_operations(ByteView operations, std::optional<Time> logged_time,
                           ByteWriter& results);
 
-  // Expires the rows that are due. An earlier `time` changes nothing.
+  // Expires the rows that are due, unless they are deferred. An earlier `time` changes nothing.
   void advance_time(Time time);
   Time get_time() const { return time_; }
 
@@ -60,6 +60,7 @@ class ShardExecutor : private SharedSetup {
   const Handler* find_handler(const EncodedOperation& operation) const;
   template <typename Callback>
   void run_handler(Callback callback);
+  void expire_row(std::size_t table_index, detail::RawRow row);
   void execute_operation(const EncodedOperation& operation, ByteWriter& results);
 
   TableSet tables_{/*tracks_changes=*/false};

@@ -103,9 +103,23 @@ void RawTable::erase_row(RawRow row) {
 
 void RawTable::schedule_row(std::uint32_t slot, Time deadline) {
   timers_.schedule(slot, deadline);
-  summary_.earliest_deadline = std::min(summary_.earliest_deadline, deadline);
-  Time& bound = summary_.deadline_bounds[table_index_];
-  bound = std::min(bound, deadline);
+  lower_bounds_to(deadline);
+}
+
+inline void RawTable::lower_bounds_to(Time deadline) {
+  bounds_->earliest = std::min(bounds_->earliest, deadline);
+  bounds_->by_table[table_index_] = std::min(bounds_->by_table[table_index_], deadline);
+}
+
+void RawTable::set_deferred_expiry(bool is_deferred) {
+  is_deferred_ = is_deferred;
+  select_bounds();
+}
+
+void RawTable::select_bounds() {
+  const Time bound = std::exchange(bounds_->by_table[table_index_], kNever);
+  bounds_ = is_deferred_ && summary_.has_deferred_expiry ? &summary_.deferred : &summary_.exact;
+  lower_bounds_to(bound);
 }
 
 void RawTable::prefetch_buckets() const {
@@ -127,6 +141,16 @@ void RawTable::prefetch_free_rows(PrefetchQueue& queue) {
 }
 
 Time RawTable::find_next_deadline(Time now, ExpiryPrefetcher prefetcher) {
+  for (; !due_slots_.empty(); due_slots_.pop_back()) {
+    const Time deadline = get_timer_deadline(rows_.get_row(due_slots_.back()));
+    if (deadline == due_deadline_)
+      return std::min(deadline, find_queued_deadline(std::min(now, deadline), prefetcher));
+    timers_.schedule(due_slots_.back(), deadline);
+  }
+  return find_queued_deadline(now, prefetcher);
+}
+
+Time RawTable::find_queued_deadline(Time now, ExpiryPrefetcher prefetcher) {
   while (true) {
     const Time bound = timers_.get_lower_bound();
     if (bound > now || bound == kNever) return bound;
@@ -156,8 +180,13 @@ void RawTable::load_next_timers(ExpiryPrefetcher prefetcher) {
   }
 }
 
-void RawTable::expire_rows(Time deadline, const std::function<void(RawRow)>& handler) {
-  due_slots_.clear();
+void RawTable::collect_due_slots(Time deadline) {
+  if (std::exchange(due_deadline_, deadline) != deadline) {
+    for (const std::uint32_t slot : due_slots_)
+      timers_.schedule(slot, get_timer_deadline(rows_.get_row(slot)));
+    due_slots_.clear();
+  }
+  const std::size_t sorted_count = due_slots_.size();
   // The first deadline is imminent, and so is every equal one.
   while (timers_.has_imminent_timers() && timers_.get_lower_bound() == deadline) {
     const std::uint32_t slot = timers_.get_first_slot();
@@ -165,22 +194,32 @@ void RawTable::expire_rows(Time deadline, const std::function<void(RawRow)>& han
     const Time row_deadline = get_timer_deadline(rows_.get_row(slot));
     row_deadline == deadline ? due_slots_.push_back(slot) : timers_.schedule(slot, row_deadline);
   }
-  if (due_slots_.size() > 1) {
-    sort_by_key(due_slots_);
-    due_slots_.erase(std::unique(due_slots_.begin(), due_slots_.end()), due_slots_.end());
-  }
+  if (due_slots_.size() <= std::max<std::size_t>(sorted_count, 1)) return;
+  sort_by_key(due_slots_);
+  due_slots_.erase(std::unique(due_slots_.begin(), due_slots_.end()), due_slots_.end());
+  std::ranges::reverse(due_slots_);
+}
+
+std::size_t RawTable::expire_rows(Time deadline, std::size_t max_row_count,
+                                  absl::FunctionRef<void(RawRow)> handler) {
+  collect_due_slots(deadline);
   std::array<std::uint8_t, detail::kMaxRowBytes> key;
-  for (const std::uint32_t slot : due_slots_) {
-    const RawRow row = open_row(slot);
+  std::size_t row_count = 0;
+  while (!due_slots_.empty() && row_count < max_row_count) {
+    const std::uint32_t slot = due_slots_.back();
+    due_slots_.pop_back();
     // The handler of an earlier row may have erased or extended this one.
-    if (get_timer_deadline(row.data) == deadline) {
+    if (get_timer_deadline(rows_.get_row(slot)) == deadline) {
+      const RawRow row = open_row(slot);
       std::ranges::copy(get_key(row.data), key.begin());
+      ++row_count;
       handler(row);
       const bool is_same_row = std::memcmp(key.data(), row.data + kWordBytes, key_byte_count_) == 0;
       if (is_same_row && get_timer_deadline(row.data) <= deadline) erase_row(row);
     }
-    schedule_row(slot, get_timer_deadline(row.data));
+    schedule_row(slot, get_timer_deadline(rows_.get_row(slot)));
   }
+  return row_count;
 }
 
 void RawTable::write_delta(ByteWriter& writer) {
@@ -369,6 +408,10 @@ void erase_row(RawRow row) { row.table->erase_row(row); }
 
 void reschedule_row(RawRow row, Time earlier_deadline) {
   row.table->reschedule_row(row.data, earlier_deadline);
+}
+
+void set_deferred_expiry(RawTable& table, bool is_deferred) {
+  table.set_deferred_expiry(is_deferred);
 }
 
 void set_group_function(RawTable& table, GroupFunction get_group) {

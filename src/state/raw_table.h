@@ -17,13 +17,20 @@
 
 namespace chainkeeper {
 
+// Lower bounds of the deadlines of some tables.
+struct DeadlineBounds {
+  DeadlineBounds() { by_table.fill(kNever); }
+
+  Time earliest = kNever;
+  std::array<Time, kMaxTableCount> by_table;
+};
+
 // What the tables of one phase maintain together, so that no packet has to ask each of them.
 struct PhaseSummary {
-  PhaseSummary() { deadline_bounds.fill(kNever); }
-
-  Time earliest_deadline = kNever;    // A lower bound.
   std::size_t opened_byte_count = 0;  // An upper bound of the row changes in the next delta.
-  std::array<Time, kMaxTableCount> deadline_bounds;  // Lower bounds, by table index.
+  DeadlineBounds exact;
+  DeadlineBounds deferred;
+  bool has_deferred_expiry = false;  // Otherwise every table is exact.
 };
 
 // The rows of one table, with the structures derived from them: index, free slots and timers.
@@ -60,8 +67,14 @@ class RawTable {
   void prefetch_for_erasure(const std::uint8_t* row) { prefetch_list_.add_hash(hash_row(row)); }
 
   // Calls `handler` for each row whose deadline is `deadline`, in key order, and erases the rows
-  // that it does not extend. Requires that find_next_deadline has returned it.
-  void expire_rows(Time deadline, const std::function<void(detail::RawRow)>& handler);
+  // that it does not extend. Requires that find_next_deadline has returned it. Stops after
+  // `max_row_count` calls, and returns their number.
+  std::size_t expire_rows(Time deadline, std::size_t max_row_count,
+                          absl::FunctionRef<void(detail::RawRow)> handler);
+
+  void set_deferred_expiry(bool is_deferred);
+  // Call it after a change of PhaseSummary::has_deferred_expiry.
+  void select_bounds();
 
   // See TableOptions::is_durable.
   void mark_durable() { is_durable_ = true; }
@@ -110,6 +123,9 @@ class RawTable {
   std::uint32_t hash_row(const std::uint8_t* row) const;
   std::uint32_t find_slot(const std::uint8_t* row, std::uint32_t hash) const;
   void schedule_row(std::uint32_t slot, Time deadline);
+  void lower_bounds_to(Time deadline);
+  Time find_queued_deadline(Time now, ExpiryPrefetcher prefetcher);
+  void collect_due_slots(Time deadline);
   void add_to_group(std::uint32_t slot, const std::uint8_t* row);
   void visit_in_key_order(std::vector<std::uint32_t>& slots,
                           const std::function<void(detail::RawRow)>& visit);
@@ -124,6 +140,8 @@ class RawTable {
   bool tracks_changes_;
   bool is_durable_ = false;
   PhaseSummary& summary_;
+  bool is_deferred_ = false;
+  DeadlineBounds* bounds_ = &summary_.exact;
   std::uint64_t hash_seed_;
   RowStore rows_;
   detail::SlotIndex index_;
@@ -132,7 +150,10 @@ class RawTable {
   SlotAllocator slots_;
   TimerQueue timers_;
   std::vector<IndexChange> index_changes_;  // Applied together, so that their misses overlap.
+  // The timers of `due_deadline_` that expire_rows has taken from `timers_` and not yet run, in
+  // descending key order. They stay here, so that each step of a large wave sorts nothing.
   std::vector<std::uint32_t> due_slots_;
+  Time due_deadline_;
   // The content of the rows handed out since the last delta, at that time, and their slots.
   ByteWriter original_rows_;
   // Each batch reads the rest even of an unused table, so its sizes share one cache line.

@@ -65,24 +65,41 @@ inline Time TableSet::find_next_deadline(std::size_t table_index, Time now,
   return deadline;
 }
 
-void TableSet::expire_rows(Phase phase, Time now,
-                           const std::function<void(std::size_t, detail::RawRow)>& handler,
-                           const TableDeclarations* declarations) {
-  Time& earliest = summaries_[to_index(phase)].earliest_deadline;
-  const std::span bounds(summaries_[to_index(phase)].deadline_bounds.data(), entries_.size());
-  now = std::min(now, kNever - Duration{1});
-  while (true) {
-    Time::rep min_count = kNever.time_since_epoch().count();
-    for (std::size_t index = 0; index < bounds.size(); ++index) {
-      if (bounds[index] <= now) bounds[index] = find_next_deadline(index, now, declarations);
-      min_count = std::min(min_count, bounds[index].time_since_epoch().count());
-    }
-    earliest = Time{Duration{min_count}};
-    if (earliest > now) return;
-    const std::size_t earliest_index = std::ranges::find(bounds, earliest) - bounds.begin();
-    entries_[earliest_index].table->expire_rows(
-        earliest, [&](detail::RawRow row) { handler(earliest_index, row); });
+void TableSet::enable_deferred_expiry() {
+  if (summaries_.front().has_deferred_expiry) return;
+  for (PhaseSummary& summary : summaries_) summary.has_deferred_expiry = true;
+  for (Entry& entry : entries_) entry.table->select_bounds();
+}
+
+// Afterwards each bound that is at or before `now` is the deadline of a row.
+inline void TableSet::update_bounds(DeadlineBounds& bounds, Time now,
+                                    const TableDeclarations* declarations) {
+  Time::rep min_count = kNever.time_since_epoch().count();
+  for (std::size_t index = 0; index < entries_.size(); ++index) {
+    Time& bound = bounds.by_table[index];
+    if (bound <= now) bound = find_next_deadline(index, now, declarations);
+    min_count = std::min(min_count, bound.time_since_epoch().count());
   }
+  bounds.earliest = Time{Duration{min_count}};
+}
+
+void TableSet::expire_bounded_rows(DeadlineBounds& bounds, Time now, std::size_t max_row_count,
+                                   ExpiryHandler handler, const TableDeclarations* declarations) {
+  now = std::min(now, kNever - Duration{1});
+  while (max_row_count > 0) {
+    update_bounds(bounds, now, declarations);
+    if (bounds.earliest > now) return;
+    const std::size_t index =
+        std::ranges::find(bounds.by_table, bounds.earliest) - bounds.by_table.begin();
+    max_row_count -= entries_[index].table->expire_rows(
+        bounds.earliest, max_row_count, [&](detail::RawRow row) { handler(index, row); });
+  }
+}
+
+Time TableSet::find_deferred_deadline(Phase phase, Time now) {
+  DeadlineBounds& bounds = summaries_[to_index(phase)].deferred;
+  if (bounds.earliest <= now) update_bounds(bounds, now, nullptr);
+  return bounds.earliest <= now ? bounds.earliest : kNever;
 }
 
 void TableSet::prefetch_found_rows() {

@@ -34,6 +34,8 @@ class TableSet {
     TableShape get_shape() const;
   };
 
+  using ExpiryHandler = absl::FunctionRef<void(std::size_t, detail::RawRow)>;
+
   explicit TableSet(bool tracks_changes) : tracks_changes_(tracks_changes) {}
   TableSet(const TableSet&) = delete;
   TableSet& operator=(const TableSet&) = delete;
@@ -46,15 +48,30 @@ class TableSet {
                                          std::size_t key_byte_count, std::size_t value_byte_count,
                                          Phase phase);
 
+  // Lets Expiry::kDeferred take effect. has_due_rows and expire_rows then ignore such tables.
+  void enable_deferred_expiry();
+
   bool has_due_rows(Phase phase, Time now) const {
-    return summaries_[to_index(phase)].earliest_deadline <= now;
+    return summaries_[to_index(phase)].exact.earliest <= now;
   }
 
   // Expires the rows of `phase` that are due at `now`, in (deadline, table, key) order, and calls
   // `handler(table_index, row)` for each. `declarations` has the expiry prefetchers, if any.
-  void expire_rows(Phase phase, Time now,
-                   const std::function<void(std::size_t, detail::RawRow)>& handler,
-                   const TableDeclarations* declarations = nullptr);
+  void expire_rows(Phase phase, Time now, ExpiryHandler handler,
+                   const TableDeclarations* declarations = nullptr) {
+    expire_bounded_rows(summaries_[to_index(phase)].exact, now, SIZE_MAX, handler, declarations);
+  }
+
+  // The same for at most `max_row_count` rows of the deferred tables.
+  void expire_deferred_rows(Phase phase, Time now, std::size_t max_row_count, ExpiryHandler handler,
+                            const TableDeclarations* declarations = nullptr) {
+    DeadlineBounds& bounds = summaries_[to_index(phase)].deferred;
+    if (bounds.earliest <= now)
+      expire_bounded_rows(bounds, now, max_row_count, handler, declarations);
+  }
+
+  // Returns the first deadline of the deferred tables if it is at or before `now`, or else kNever.
+  Time find_deferred_deadline(Phase phase, Time now);
 
   // Loads the rows of the keys passed to Table::prefetch.
   void prefetch_found_rows();
@@ -84,6 +101,9 @@ class TableSet {
 
  private:
   void append_table(const TableShape& shape);
+  void expire_bounded_rows(DeadlineBounds& bounds, Time now, std::size_t max_row_count,
+                           ExpiryHandler handler, const TableDeclarations* declarations);
+  void update_bounds(DeadlineBounds& bounds, Time now, const TableDeclarations* declarations);
   Time find_next_deadline(std::size_t table_index, Time now, const TableDeclarations* declarations);
   void prefetch_delta(ByteView delta);
   RawTable& get_table(std::size_t table_index);

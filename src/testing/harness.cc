@@ -15,6 +15,7 @@ namespace chainkeeper {
 namespace {
 
 constexpr Time kStartTime{std::chrono::seconds{1'700'000'000}};
+constexpr int kMaxProgressCount = 100;
 constexpr std::uint64_t kRandomSeed = 1;
 constexpr std::size_t kMaxWaiverEntryCount = 65'536;
 
@@ -80,7 +81,7 @@ class Harness::Implementation {
     return std::make_unique<FunctionExecutor>(
         get_type(function),
         FunctionPosition{partition, function, chain.config.functions[function].shard_count,
-                         kRandomSeed, queueing_delay.has_value()},
+                         kRandomSeed, has_live_clock},
         [this, function](ConfigVersion version) {
           return factories.at({version, function});
         },
@@ -132,6 +133,18 @@ class Harness::Implementation {
     return std::move(run_batch(partition, records).front());
   }
 
+  void log_progress() {
+    progress.complete_until = std::max(progress.complete_until, std::min(time, progress_limit));
+    const auto has_due_timer = [&](const FunctionState& function) {
+      return function.output.deferred_deadline <= progress.complete_until;
+    };
+    for (std::size_t partition = 0; partition < partitions.size(); ++partition) {
+      do {
+        run_control_record(partition, RecordKind::kProgress, get_bytes(progress));
+      } while (std::ranges::any_of(partitions[partition].functions, has_due_timer));
+    }
+  }
+
   // Returns the greatest effect of `report` and its follow-ups on the addresses of its scope.
   SessionEffect run_session_records(std::size_t partition, const SessionReport& report) {
     SessionEffect effect = SessionEffect::kNone;
@@ -172,8 +185,11 @@ class Harness::Implementation {
   std::vector<Json> events;
   std::size_t follow_up_count = 0;
   Time time = kStartTime;
+  bool has_live_clock = false;
+  Progress progress;
+  Time progress_limit = kNever;
   EdgeLoss edge_loss = EdgeLoss::kNone;
-  std::optional<Duration> queueing_delay;  // Without one, the clock is that of a capture.
+  std::optional<Duration> queueing_delay;
   std::size_t delta_byte_count = 0;
 
  private:
@@ -257,7 +273,13 @@ std::vector<HarnessResult> Harness::send_batch(const std::vector<HarnessInput>& 
         const HarnessInput& input = packets[index];
         const RecordKind kind =
             input.is_hairpin ? RecordKind::kHairpinPacket : get_record_kind(input.direction);
-        write_record(records, {kind, get_time(), input.bytes});
+        Record record{kind, get_time(), input.bytes};
+        if (implementation_->has_live_clock) {
+          record.wait = get_wait_code(
+              get_time(),
+              std::max(get_time() - input.wait, implementation_->progress.complete_until));
+        }
+        write_record(records, record);
       }
       auto index = batch.begin();
       for (HarnessResult& result : implementation_->run_batch(partition, records)) {
@@ -269,11 +291,19 @@ std::vector<HarnessResult> Harness::send_batch(const std::vector<HarnessInput>& 
 }
 
 void Harness::advance_time(Duration duration) {
-  implementation_->time += std::max(duration, Duration::zero());
+  const Time end_time = get_time() + std::max(duration, Duration::zero());
+  const Duration step = std::max(kProgressInterval, duration / kMaxProgressCount);
+  while (implementation_->has_live_clock && !implementation_->queueing_delay &&
+         get_time() + step < end_time) {
+    implementation_->time += step;
+    implementation_->log_progress();
+  }
+  implementation_->time = end_time;
   if (const std::optional<Duration> delay = implementation_->queueing_delay) {
     implementation_->time =
         detail::encode_stamp_delay(get_time(), *delay, implementation_->edge_loss);
   }
+  if (implementation_->has_live_clock) implementation_->log_progress();
   for (std::size_t partition = 0; partition < implementation_->partitions.size(); ++partition) {
     implementation_->run_control_record(partition, RecordKind::kTick, {});
   }
@@ -284,9 +314,24 @@ void Harness::advance_time(Duration duration) {
 
 Time Harness::get_time() const { return implementation_->time; }
 
+void Harness::use_live_clock() {
+  if (std::exchange(implementation_->has_live_clock, true)) return;
+  fail_over();  // An executor's clock is fixed at its construction.
+  for (const auto& function_shards : implementation_->shards) {
+    for (const auto& shard : function_shards) shard->get_tables().enable_deferred_expiry();
+  }
+}
+
+void Harness::hold_progress(Time time) { implementation_->progress_limit = time; }
+
+void Harness::report_loss(bool is_hairpin) {
+  Progress& progress = implementation_->progress;
+  (is_hairpin ? progress.last_hairpin_loss_time : progress.last_loss_time) = get_time();
+}
+
 void Harness::set_queueing_delay(Duration delay) {
-  // An executor's clock is fixed at its construction.
-  if (!std::exchange(implementation_->queueing_delay, delay)) fail_over();
+  use_live_clock();
+  implementation_->queueing_delay = delay;
   implementation_->time = detail::encode_stamp_delay(get_time(), delay, implementation_->edge_loss);
 }
 

@@ -119,6 +119,8 @@ RawRow insert_row(RawTable& table, const std::uint8_t* key, std::uint32_t hash, 
 void erase_row(RawRow row);
 void reschedule_row(RawRow row, Time earlier_deadline);
 
+void set_deferred_expiry(RawTable& table, bool is_deferred);
+
 using GroupFunction = std::function<std::uint64_t(const std::uint8_t* key)>;
 
 void set_group_function(RawTable& table, GroupFunction get_group);
