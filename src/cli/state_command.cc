@@ -1,3 +1,4 @@
+#include <map>
 #include <memory>
 #include <set>
 
@@ -23,6 +24,7 @@ struct StateOptions : OperatorOptions {
   std::optional<std::string> function;
   std::optional<std::string> table;
   std::optional<IpAddress> address;
+  bool prints_sizes = false;
 };
 
 // Reading a snapshot takes a round trip for each part, so several are read at once.
@@ -152,7 +154,38 @@ void read_snapshots(ClusterSession& session, const EtcdEndpoints& etcd,
   }
 }
 
+void print_table_sizes(const StateOptions& options, const LoadedChain& chain,
+                       ClusterSession& session, const EtcdEndpoints& etcd,
+                       std::span<const GroupId> groups) {
+  const std::vector<FunctionConfig>& functions = chain.config.functions;
+  std::vector<std::map<std::string, TableSize>> sizes(functions.size());
+  read_snapshots(session, etcd, groups, options.get_timeout(),
+                 [&](const GroupId& group, Snapshot&& snapshot) {
+                   for (std::size_t index = 0; index < functions.size(); ++index) {
+                     if (options.function && *options.function != functions[index].name) continue;
+                     add_table_sizes(chain, index, group, snapshot, sizes[index]);
+                   }
+                 });
+  TextTable rows{{"FUNCTION", "TABLE", "ROWS", "BYTES"}};
+  for (std::size_t index = 0; index < functions.size(); ++index) {
+    for (const auto& [table, size] : sizes[index]) {
+      if (options.table && *options.table != table) continue;
+      if (options.prints_json) {
+        print_json({{"function", functions[index].name},
+                    {"table", table},
+                    {"rows", size.row_count},
+                    {"bytes", size.byte_count}});
+      }
+      rows.push_back({functions[index].name, table, std::to_string(size.row_count),
+                      std::to_string(size.byte_count)});
+    }
+  }
+  if (!options.prints_json) print_table(rows);
+}
+
 int run_state(const StateOptions& options, const FunctionRegistry& registry) {
+  if (options.prints_sizes && options.address)
+    throw InputError("--sizes counts whole tables, so it excludes --address");
   const EtcdEndpoints etcd = get_etcd_endpoints(options.cluster);
   const RunningConfig running = fetch_running_config(etcd);
   ClusterSession session(running.cluster);
@@ -167,6 +200,10 @@ int run_state(const StateOptions& options, const FunctionRegistry& registry) {
   std::erase_if(groups, [&](const GroupId& group) {
     return !may_have_rows(options, session.cluster, group);
   });
+  if (options.prints_sizes) {
+    print_table_sizes(options, chain, session, etcd, groups);
+    return kExitSuccess;
+  }
   // The shards need the times of the partitions.
   std::ranges::stable_partition(groups, &GroupId::is_partition);
 
@@ -202,6 +239,9 @@ void add_state_command(Command& program, const FunctionRegistry& registry) {
                      "dropped: a NAT limit, a block or a rate limit");
   command.add_option("--function NAME", options.function, "Only this function");
   command.add_option("--table NAME", options.table, "Only this table, such as blocks");
+  command.add_flag("--sizes", options.prints_sizes,
+                   "Print the rows and bytes of every table, including internal ones, whose rows "
+                   "are not listed");
   add_operator_options(
       command, options, 60s,
       "Prints one row per line. Each partition and shard is read at its own moment, "

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstdint>
+#include <map>
 #include <string>
 
 #include "state/table_set.h"
@@ -33,6 +35,16 @@ class TextBlocks {
 void visit_state_rows(const LoadedChain& chain, std::size_t function_index, const GroupId& group,
                       const Snapshot& snapshot, Time latest_time, const RowVisitor& visit,
                       std::string_view table_name = {});
+
+struct TableSize {
+  std::uint64_t row_count = 0;
+  std::uint64_t byte_count = 0;
+};
+
+// Adds each table that one function has in the snapshot of `group` to `sizes`, by its name. This
+// includes the rows that are not listed. Throws DecodeError.
+void add_table_sizes(const LoadedChain& chain, std::size_t function_index, const GroupId& group,
+                     const Snapshot& snapshot, std::map<std::string, TableSize>& sizes);
 
 // Appends rows as JSON objects with `function`, `key`, `table` and `value`, one to a line.
 class StateRowFormatter {

@@ -11,7 +11,7 @@ from ..blackbox.chain import DEFAULT_PLAN_RANGE, Chain, format_address
 from ..blackbox.fixture import SEED, ClusterTest, read_pids, wait_until
 from ..blackbox.packets import (ACK, NANOSECONDS_PER_SECOND, SYN, UDP, Frame, Packet, encode_packet,
                                 write_capture)
-from ..blackbox.record import Json
+from ..blackbox.record import Json, parse_json_lines
 from ..blackbox.traffic import Packets, Traffic, make_frames
 
 RELEASED_DIRECTORY = os.environ.get("CHAINKEEPER_RELEASED")
@@ -102,6 +102,21 @@ class ScanDetectorTest(ClusterTest):
         self.assertFalse(is_blocked_after_other_traffic(innocent))
         replay_packets(make_attempts(scanner), 1_000_000)
         wait_until(lambda: is_blocked_after_other_traffic(scanner), "the scanner was blocked")
+
+    def test_state_counts_the_rows_of_unlisted_tables(self) -> None:
+        (self.directory / "chain.toml").write_text(LIVE_CONFIG)
+        self.start_chain()
+        traffic = Traffic(SEED)
+        write_capture(self.input_path, make_frames(
+            [traffic.make_connection("100.64.0.7").make_segment(0, SYN) for _ in range(7)], 1))
+        self.run_command("replay", "--input", self.input_path,
+                         "--output-dir", self.output_directory)
+        sizes = {row["table"]: (row["rows"], row["bytes"])
+                 for row in parse_json_lines(self.run_command("state", "--sizes", "--json"))}
+        self.assertEqual((sizes["subscriber_flows"], sizes["remote_flows"]), ((7, 280), (0, 0)))
+        self.assertIn("network_outages", sizes)  # A shard's table.
+        self.assertRegex(self.run_command("state", "--sizes", "--table=subscriber_flows"),
+                         r"\AFUNCTION .*\nscan_detector +subscriber_flows +7 +280 *\n\Z")
 
     def test_added_detector_spares_older_udp_flows(self) -> None:
         streamer, scanner = "100.64.0.7", "100.64.0.8"
