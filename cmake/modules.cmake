@@ -46,13 +46,15 @@ function(chainkeeper_add_test name directory)
   string(REGEX MATCH "^[^/]+" label ${directory})
   set(processor_count 1)
   if(label STREQUAL cluster)
-    set(processor_count 8)  # Each test starts about 15 processes.
+    set(processor_count 4)  # Each test starts about 15 processes, and sends traffic.
   elseif(name STREQUAL launcher)
-    set(processor_count 4)  # About 10, with no traffic.
+    set(processor_count 2)  # About 10, with no traffic.
   endif()
-  if(NOT label STREQUAL simulation)
-    # Optimizing GoogleTest's macros doubles the compile time, and triples it with sanitizers.
-    target_compile_options(${name}_test PRIVATE -O0)
+  # The property tests' models run more than twice as fast as at -O0. Merged sources pay for that.
+  target_compile_options(${name}_test PRIVATE -O1)
+  set_target_properties(${name}_test PROPERTIES UNITY_BUILD ON UNITY_BUILD_BATCH_SIZE 6)
+  if(NOT label STREQUAL cluster)
+    add_dependencies(unit_tests ${name}_test)
   endif()
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
     PROPERTIES TIMEOUT 900 LABELS ${label} PROCESSORS ${processor_count})

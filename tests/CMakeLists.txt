@@ -1,6 +1,8 @@
 find_package(GTest REQUIRED)
 include(GoogleTest)
 
+add_custom_target(unit_tests)  # All that the labels `unit` and `simulation` need.
+
 add_library(chainkeeper_test_include INTERFACE)
 target_include_directories(chainkeeper_test_include INTERFACE ${CMAKE_CURRENT_SOURCE_DIR})
 chainkeeper_add_module(test_support support chainkeeper_test_include chainkeeper_base GTest::gmock)
@@ -22,10 +24,6 @@ target_link_libraries(monitoring_test PRIVATE PkgConfig::httplib)
 target_link_libraries(scan_detector_test PRIVATE chainkeeper_traffic)
 target_link_libraries(traffic_test PRIVATE chainkeeper_launcher)
 target_link_libraries(collector_test PRIVATE chainkeeper_launcher chainkeeper_store)
-# It examines ten million packets.
-set_source_files_properties(unit/bench/traffic_test.cc PROPERTIES COMPILE_OPTIONS -O2)
-# Unoptimized, its 1,000 randomized runs take minutes with sanitizers.
-target_compile_options(raft_test PRIVATE -O1)
 
 chainkeeper_add_test(format unit/format chainkeeper_cli)
 target_compile_definitions(format_test PRIVATE SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")

@@ -10,7 +10,7 @@ function(chainkeeper_add_python_tests)
       string(REGEX MATCH "test_[a-z0-9_]+" method "${definition}")
       add_test(NAME ${module}.${method} WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
         COMMAND python3 -m unittest tests.${package}.${module} -k "*.${method}")
-      set_tests_properties(${module}.${method} PROPERTIES LABELS cluster PROCESSORS 8 TIMEOUT 900
+      set_tests_properties(${module}.${method} PROPERTIES LABELS cluster PROCESSORS 2 TIMEOUT 900
         ENVIRONMENT CHAINKEEPER=$<TARGET_FILE:chainkeeper> FAIL_REGULAR_EXPRESSION "Ran 0 tests"
         SKIP_REGULAR_EXPRESSION "Ran 1 test in [0-9.]+s\n+OK \\(skipped=1\\)")
     endforeach()

@@ -11,7 +11,7 @@ chainkeeper_add_test(cluster . chainkeeper_cluster_support)
 foreach(mode tun vxlan xdp-vxlan xdp-ethernet)
   add_test(NAME GatewayDemo.${mode} COMMAND ${PROJECT_SOURCE_DIR}/scripts/gateway-demo ${mode})
   set_tests_properties(GatewayDemo.${mode} PROPERTIES ENVIRONMENT CHAINKEEPER=$<TARGET_FILE:chainkeeper>
-    SKIP_RETURN_CODE 77 RUN_SERIAL ON TIMEOUT 900 LABELS cluster)
+    SKIP_RETURN_CODE 77 PROCESSORS 8 COST 100 TIMEOUT 900 LABELS cluster)
 endforeach()
 
 # The window fits every queue, so a slow machine loses no packet.
@@ -20,6 +20,6 @@ foreach(arguments "flows;vxlan;3" "mobile;xdp-ethernet;2")
   add_test(NAME GatewayLoad.${traffic} COMMAND env -u CHAINKEEPER_CAPTURES FLOW_COUNT=5000 WINDOW=1024
     DURATION_SECONDS=1 CHAINKEEPER=$<TARGET_FILE:chainkeeper>
     CHAINKEEPER_ROUTERS=$<TARGET_FILE:chainkeeper> ${PROJECT_SOURCE_DIR}/scripts/gateway-load ${arguments})
-  set_tests_properties(GatewayLoad.${traffic} PROPERTIES SKIP_RETURN_CODE 77 PROCESSORS 16 TIMEOUT 900
+  set_tests_properties(GatewayLoad.${traffic} PROPERTIES SKIP_RETURN_CODE 77 PROCESSORS 8 TIMEOUT 900
     LABELS cluster)
 endforeach()

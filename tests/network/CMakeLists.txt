@@ -1,10 +1,10 @@
-# One case for each mechanism. Each has the promised time limits, so no other test runs beside it.
+# One case for each mechanism. Each has the promised time limits, so it reserves many CPUs.
 function(chainkeeper_add_fault_cases duration_seconds)
   foreach(case IN LISTS ARGN)
     add_test(NAME FaultMatrix.${case} COMMAND ${PROJECT_SOURCE_DIR}/scripts/fault-matrix ${case}
       --program $<TARGET_FILE:chainkeeper> --duration ${duration_seconds})
-    set_tests_properties(FaultMatrix.${case} PROPERTIES SKIP_RETURN_CODE 77 RUN_SERIAL ON TIMEOUT 900
-      LABELS cluster)
+    set_tests_properties(FaultMatrix.${case} PROPERTIES SKIP_RETURN_CODE 77 PROCESSORS 8 COST 100
+      TIMEOUT 900 LABELS cluster)
   endforeach()
 endfunction()
 
@@ -17,5 +17,5 @@ if(NOT CHAINKEEPER_SANITIZE)
   add_test(NAME ModelCheck.RandomFaultsUnderLoss WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
     COMMAND python3 -m tests.network.model_check)
   set_tests_properties(ModelCheck.RandomFaultsUnderLoss PROPERTIES SKIP_RETURN_CODE 77 PROCESSORS 8
-    TIMEOUT 900 LABELS cluster ENVIRONMENT CHAINKEEPER=$<TARGET_FILE:chainkeeper>)
+    COST 100 TIMEOUT 900 LABELS cluster ENVIRONMENT CHAINKEEPER=$<TARGET_FILE:chainkeeper>)
 endif()

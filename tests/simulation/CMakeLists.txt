@@ -5,15 +5,16 @@ chainkeeper_add_test(simulation scenarios chainkeeper_simulation)
 
 add_executable(chainkeeper_simulate tool/main.cc)
 target_link_libraries(chainkeeper_simulate PRIVATE chainkeeper_simulation CLI11::CLI11)
+add_dependencies(unit_tests chainkeeper_simulate)
 set(seed_count 300)
 if(CHAINKEEPER_SANITIZE)
   set(seed_count 20)
 endif()
-add_test(NAME simulation_seeds COMMAND chainkeeper_simulate --seed-count ${seed_count} --jobs 2)
+add_test(NAME simulation_seeds COMMAND chainkeeper_simulate --seed-count ${seed_count} --jobs 4)
 math(EXPR topology_seed_count "${seed_count} / 3")
 add_test(NAME simulation_topology_seeds
-  COMMAND chainkeeper_simulate --first-seed 200000000 --seed-count ${topology_seed_count} --jobs 2)
+  COMMAND chainkeeper_simulate --first-seed 200000000 --seed-count ${topology_seed_count} --jobs 4)
 add_test(NAME simulation_combined_seeds
-  COMMAND chainkeeper_simulate --first-seed 300000000 --seed-count ${seed_count} --jobs 2)
+  COMMAND chainkeeper_simulate --first-seed 300000000 --seed-count ${seed_count} --jobs 4)
 set_tests_properties(simulation_seeds simulation_topology_seeds simulation_combined_seeds
-  PROPERTIES TIMEOUT 1800 PROCESSORS 2 LABELS simulation)
+  PROPERTIES TIMEOUT 1800 PROCESSORS 4 COST 100 LABELS simulation)
