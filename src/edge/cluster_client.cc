@@ -18,7 +18,8 @@ ClusterClient::ClusterClient(Transport& transport, const ClusterAccess& access,
 }
 
 void ClusterClient::handle_message(const NodeId& from, ByteView message, MonotonicTime now) {
-  if (answer_probe_message(transport_, from, message)) return;
+  if (answer_probe_message(transport_, from, message, pings_.get_interval()))
+    return pings_.record_sender(from.address, now);
   dispatch(
       message, [&](const EventChunk& chunk) { event_reader_.handle_chunk(chunk, now); },
       [&](const StreamGroupLocation& answer) { handle_location(answer.location, now); },
@@ -32,7 +33,8 @@ void ClusterClient::handle_datagram(const SocketAddress& from, ByteView datagram
     edge_.handle_datagram(from, datagram, now);
     return;
   }
-  if (answer_probe_datagram(transport_, from, datagram)) return;
+  if (answer_probe_datagram(transport_, from, datagram, pings_.get_interval()))
+    return pings_.record_sender(from, now);
   dispatch(datagram, [&](const GroupLocation& location) { handle_location(location, now); });
 }
 
@@ -43,7 +45,8 @@ void ClusterClient::handle_location(const GroupLocation& location, MonotonicTime
 }
 
 MonotonicTime ClusterClient::poll(MonotonicTime now) {
-  return std::min({edge_.poll(now), event_reader_.poll(now), snapshot_reader_.poll(now)});
+  return std::min(
+      {edge_.poll(now), event_reader_.poll(now), snapshot_reader_.poll(now), locator_.poll(now)});
 }
 
 }  // namespace chainkeeper

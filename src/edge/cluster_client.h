@@ -7,6 +7,7 @@
 #include "edge/event_reader.h"
 #include "edge/snapshot_reader.h"
 #include "net/node.h"
+#include "protocol/ping_budget.h"
 
 namespace chainkeeper {
 
@@ -38,6 +39,7 @@ class ClusterClient final : public Node {
 
   Transport& transport_;
   GroupLocator locator_;
+  PingBudget pings_;
   EdgeClient edge_;
   EventReader event_reader_;
   SnapshotReader snapshot_reader_;

@@ -140,6 +140,7 @@ MonotonicTime InstanceNode::poll(MonotonicTime now) {
       (std::exchange(has_leader_input_, false) ? kActivePollInterval : kPollInterval);
   for (auto& [partition, cache] : caches_) deadline = std::min(deadline, cache.poll());
   deadline = std::min(deadline, context_.shard_requests.poll(context_.now));
+  if (context_.locator) deadline = std::min(deadline, context_.locator->poll(context_.now));
   if (reports_.try_start_report(context_.now))
     context_.transport.send_message(reports_.get_controller(), make_report());
   return pauses_.restore_deadline(

@@ -20,6 +20,8 @@ namespace chainkeeper {
 // The largest UDP payload, and how much of it the transport may need for itself.
 inline constexpr std::size_t kMaxDatagramBytes = 65'507;
 inline constexpr std::size_t kDatagramTrailerBytes = 18;
+// RFC 791: every host accepts an IP packet of 576 bytes.
+inline constexpr std::size_t kBaseDatagramBytes = 576 - 28 - kDatagramTrailerBytes;
 inline constexpr std::size_t kMaxDatagramsPerCall = 64;  // UDP_MAX_SEGMENTS of Linux 6.1.
 inline constexpr std::size_t kMaxMessageBytes = std::size_t{256} << 20U;
 
@@ -49,6 +51,7 @@ struct BulkDatagram {
   // The transport may pad it to this size, to send it together with larger ones.
   std::size_t max_padded_byte_count = 0;
   bool is_authenticated_whole = false;  // Otherwise its tag may cover only the headers.
+  bool may_share_packet = false;        // It may wait for the end of the iteration.
 };
 
 // Carries some of a node's messages instead of its connections.
@@ -71,6 +74,7 @@ class Transport {
   virtual void send_encoded_datagram(const SocketAddress& to, ByteView datagram) = 0;
 
   virtual void send_bulk_datagram(const SocketAddress& to, const BulkDatagram& datagram) {
+    if (datagram.body.empty()) return send_encoded_datagram(to, datagram.header);
     datagram_.clear();
     datagram_.write_bytes(datagram.header);
     datagram_.write_bytes(datagram.body);
@@ -133,22 +137,25 @@ class Transport {
     datagram_.clear();
     datagram_.write(Datagram::kType);
     encode(datagram_, datagram);
-    send_encoded_datagram(to, datagram_.get_view());
-  }
+    send_bulk_datagram(to, {.header = datagram_.get_view(),
+                            .may_share_packet = requires { Datagram::kMaySharePacket;
+  }});
+}  // namespace chainkeeper
 
- protected:
-  // Requires a route. The simulator extends it, to observe what the route takes.
-  virtual bool offer_to_route(const NodeId& to, const MessageBuffer& message) {
-    return route_->send_message(to, message);
-  }
-  SlowdownTracker& get_slowdown_tracker() { return slowdown_tracker_; }
+protected:
+// Requires a route. The simulator extends it, to observe what the route takes.
+virtual bool offer_to_route(const NodeId& to, const MessageBuffer& message) {
+  return route_->send_message(to, message);
+}
+SlowdownTracker& get_slowdown_tracker() { return slowdown_tracker_; }
 
- private:
-  SlowdownTracker slowdown_tracker_;
-  MessageRoute* route_ = nullptr;
-  MessageBuffer message_;
-  ByteWriter datagram_;
-};
+private:
+SlowdownTracker slowdown_tracker_;
+MessageRoute* route_ = nullptr;
+MessageBuffer message_;
+ByteWriter datagram_;
+}
+;
 
 // Protocol code: it performs no I/O and reads no clock. The handlers throw DecodeError for
 // malformed input, which the caller then discards. The bytes are valid only during the call.

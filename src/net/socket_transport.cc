@@ -82,7 +82,7 @@ void SocketTransport::send_encoded_datagram(const SocketAddress& to, ByteView da
 }
 
 void SocketTransport::send_bulk_datagram(const SocketAddress& to, const BulkDatagram& datagram) {
-  if (!isolation_.blocks_output) datagrams_.send(to, datagram);
+  if (!isolation_.blocks_output) bundler_.send(to, datagram);
 }
 
 StreamStatus SocketTransport::get_stream_status(const NodeId& peer) const {
@@ -188,6 +188,7 @@ void SocketTransport::unwatch_descriptor(int descriptor) {
 }
 
 void SocketTransport::flush() {
+  bundler_.flush();
   datagrams_.flush();
   for (const int descriptor : unflushed_descriptors_) {
     Link& link = *links_.at(descriptor);
@@ -302,7 +303,7 @@ void SocketTransport::abort_stalled_links(MonotonicTime now) {
       close_link(*link, false);
     }
     const Duration backoff = now - link->backoff_time.value_or(now);
-    if (get_backoff_silence(descriptor) <= backoff) {
+    if (get_backoff_silence(descriptor, link->acknowledged_byte_count) <= backoff) {
       link->backoff_time.reset();
     } else if (backoff >= kMaxBackoffDuration) {
       abort_link(*link);
@@ -413,7 +414,8 @@ void SocketTransport::receive_datagrams(
     int descriptor, absl::FunctionRef<void(const SocketAddress&, ByteView)> handle) {
   datagrams_.receive(descriptor, scratch_, [&](const SocketAddress& from, ByteView datagram) {
     try {
-      if (!isolation_.blocks_input) handle(from, datagram);
+      if (isolation_.blocks_input) return;
+      visit_bundled_datagrams(datagram, [&](ByteView part) { handle(from, part); });
     } catch (const DecodeError& error) {
       spdlog::debug("discarding a datagram: {}", error.what());
     }

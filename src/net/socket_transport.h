@@ -11,6 +11,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "net/connection.h"
+#include "net/datagram_bundler.h"
 #include "net/datagram_port.h"
 #include "net/descheduling_meter.h"
 #include "net/handshake.h"
@@ -108,6 +109,7 @@ class SocketTransport final : public Transport {
     MonotonicTime creation_time;
     std::vector<MessageBuffer> held_messages;   // Until the handshake is complete.
     std::optional<MonotonicTime> backoff_time;  // The peer has acknowledged nothing since then.
+    std::uint64_t acknowledged_byte_count = 0;  // At the last check.
     std::unique_ptr<TlsSession> tls;            // Null during the handshake, and for plaintext.
     bool has_new_greeting = false;  // The peer's first message has the key, and is no replay.
     bool awaits_writability = false;
@@ -143,6 +145,7 @@ class SocketTransport final : public Transport {
   std::optional<ClusterKey> key_;
   NodeSockets sockets_;
   DatagramPort datagrams_;
+  DatagramBundler bundler_{std::bind_front(&DatagramPort::send, &datagrams_)};
   std::optional<HangNotifier> hang_notifier_;
   NodeId id_;
   bool allows_fault_injection_;

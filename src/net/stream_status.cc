@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <array>
 #include <cstddef>
+#include <utility>
 
 #include "net/file_descriptor.h"
 
@@ -39,11 +40,15 @@ ExtendedTcpInfo read_tcp_info(int descriptor) {
 
 }  // namespace
 
-Duration get_backoff_silence(int descriptor) {
-  const tcp_info info = read_tcp_info(descriptor).base;
-  if (info.tcpi_retransmits == 0 && info.tcpi_probes == 0) return {};
-  if (info.tcpi_state == TCP_SYN_SENT) return Duration::max();
-  return std::chrono::milliseconds(info.tcpi_last_ack_recv);
+Duration get_backoff_silence(int descriptor, std::uint64_t& acknowledged_byte_count) {
+  const ExtendedTcpInfo info = read_tcp_info(descriptor);
+  const bool has_progress =
+      std::exchange(acknowledged_byte_count, info.bytes_acked) != info.bytes_acked;
+  if (info.base.tcpi_retransmits == 0 && info.base.tcpi_probes == 0) return {};
+  if (info.base.tcpi_state == TCP_SYN_SENT) return Duration::max();
+  // The peer's own small segments refresh tcpi_last_ack_recv, also while all large ones are lost.
+  if (info.base.tcpi_retransmits > 0 && info.snd_wnd > 0 && !has_progress) return Duration::max();
+  return std::chrono::milliseconds(info.base.tcpi_last_ack_recv);
 }
 
 void add_socket_status(int descriptor, StreamStatus& status) {

@@ -18,7 +18,9 @@ struct StreamStatus {
 // Adds the state of the TCP socket `descriptor` to `status`.
 void add_socket_status(int descriptor, StreamStatus& status);
 
-// Returns the time since the peer's last acknowledgement if TCP is backing off, and otherwise zero.
-Duration get_backoff_silence(int descriptor);
+// Returns zero unless TCP is backing off. Returns Duration::max() if it connects, or retransmits
+// into an open window and the peer has acknowledged no byte beyond `acknowledged_byte_count`, which
+// the call updates. Otherwise returns the time since the peer's last segment.
+Duration get_backoff_silence(int descriptor, std::uint64_t& acknowledged_byte_count);
 
 }  // namespace chainkeeper

@@ -74,8 +74,9 @@ void DatagramStream::send_padded_report(LossReport report, bool is_probe, std::s
   encode(writer, StreamHeader{{window_.get_base(), assembler_.get_received(), std::move(report)},
                               {window_.get_end(), window_.take_serial(), is_probe}});
   const std::vector<std::uint8_t> padding(byte_count - std::min(byte_count, writer.size()));
-  output.transport.send_bulk_datagram(output.peer, {writer.get_view(), padding, PathMtu::kBaseBytes,
-                                                    output.is_authenticated_whole});
+  output.transport.send_bulk_datagram(
+      output.peer, {writer.get_view(), padding, PathMtu::kBaseBytes, output.is_authenticated_whole,
+                    /*may_share_packet=*/byte_count == 0});
   writer.truncate(owner_byte_count);
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <span>
 #include <tuple>
 
 namespace chainkeeper {
@@ -63,7 +64,7 @@ void GroupLocator::add_routes(const std::vector<GroupRoute>& routes) {
 
 void GroupLocator::refresh(const GroupId& group_id, MonotonicTime now) {
   Group& group = groups_[group_id];
-  if (now < group.next_query_time) return;
+  if (now < group.next_query_time || group.queued_query_count > 0) return;
   if (now - group.next_query_time > kMaxQueryInterval) group.first_query_time = now;
   group.confirmed_interval -=
       std::min(group.confirmed_interval, (now - group.next_query_time) / kConfirmationDivisor);
@@ -83,9 +84,8 @@ void GroupLocator::refresh(const GroupId& group_id, MonotonicTime now) {
   if (!seeds_.empty() && (addresses.empty() || now - *group.unresolved_time >= kSeedDelay)) {
     addresses.insert(seeds_[next_seed_++ % seeds_.size()]);
   }
-  for (const SocketAddress& address : addresses) {
-    transport_.send_datagram(address, LocateGroup{cluster_id_, group_id});
-  }
+  for (const SocketAddress& address : addresses) queries_.request_probe(address, group_id);
+  group.queued_query_count = static_cast<int>(addresses.size());
 }
 
 void GroupLocator::record_wait(const GroupId& group_id, Channel channel,
@@ -105,14 +105,36 @@ void GroupLocator::notify_members(const GroupId& group_id, Channel channel,
   group.next_notice_time =
       now + std::max({std::min((now - progress_time) / 2, kMaxNoticeInterval),
                       kMinStallDuration / 2, kNoticeIntervalFactor * min_interval_});
-  const bool is_unresolved = now - group.unresolved_time.value_or(now) >= kMinStallDuration / 2;
-  for (const NodeId& member : group.list_members()) {
-    transport_.send_datagram(
-        member.address,
-        ClientWaiting{cluster_id_, group_id, transport_.get_id().incarnation, channel});
-    if (is_unresolved && channel == Channel::kStream) {
-      transport_.send_message(member, StreamLocateGroup{{cluster_id_, group_id}});
+  group.notice_channel = channel;
+  for (const NodeId& member : group.list_members())
+    notices_.request_probe(member.address, group_id);
+}
+
+MonotonicTime GroupLocator::poll(MonotonicTime now) {
+  const auto send_queries = [&](const SocketAddress& peer, std::span<const GroupId> groups) {
+    for (const GroupId& group : groups) {
+      --groups_.at(group).queued_query_count;
+      transport_.send_datagram(peer, LocateGroup{cluster_id_, group});
     }
+  };
+  const auto send_notices = [&](const SocketAddress& peer, std::span<const GroupId> groups) {
+    for (const GroupId& group : groups) send_notice(peer, group, now);
+  };
+  const MonotonicTime deadline = queries_.poll(now, send_queries);
+  return std::min(deadline, notices_.poll(now, send_notices));
+}
+
+void GroupLocator::send_notice(const SocketAddress& peer, const GroupId& group_id,
+                               MonotonicTime now) {
+  const Group& group = groups_.at(group_id);
+  transport_.send_datagram(
+      peer,
+      ClientWaiting{cluster_id_, group_id, transport_.get_id().incarnation, group.notice_channel});
+  const bool is_unresolved = now - group.unresolved_time.value_or(now) >= kMinStallDuration / 2;
+  if (!is_unresolved || group.notice_channel != Channel::kStream) return;
+  for (const NodeId& member : group.list_members()) {
+    if (member.address == peer)
+      transport_.send_message(member, StreamLocateGroup{{cluster_id_, group_id}});
   }
 }
 
@@ -137,7 +159,8 @@ bool GroupLocator::query_next_follower(Group& group) {
   for (std::size_t count = 0; count < members.size(); ++count) {
     const NodeId& member = members[group.next_member++ % members.size()];
     if (member == group.location.leader) continue;
-    transport_.send_datagram(member.address, LocateGroup{cluster_id_, group.location.group});
+    queries_.request_probe(member.address, group.location.group);
+    group.queued_query_count = 1;
     return true;
   }
   return false;

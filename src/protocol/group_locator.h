@@ -8,12 +8,14 @@
 
 #include "net/node.h"
 #include "protocol/link_health.h"
+#include "protocol/probe_queue.h"
 
 namespace chainkeeper {
 
 // To any store node of the cluster.
 struct LocateGroup {
   static constexpr DatagramType kType = DatagramType::kLocateGroup;
+  static constexpr bool kMaySharePacket = true;
   std::uint64_t cluster_id = 0;
   GroupId group;
 };
@@ -21,6 +23,7 @@ struct LocateGroup {
 // The new leader of a shard also sends it, unasked, to the shard's clients.
 struct GroupLocation {
   static constexpr DatagramType kType = DatagramType::kGroupLocation;
+  static constexpr bool kMaySharePacket = true;
   std::uint64_t cluster_id = 0;
   GroupId group;
   Generation generation = 0;
@@ -45,6 +48,7 @@ struct StreamGroupLocation {
 // client.
 struct ClientWaiting {
   static constexpr DatagramType kType = DatagramType::kClientWaiting;
+  static constexpr bool kMaySharePacket = true;
   std::uint64_t cluster_id = 0;
   GroupId group;
   std::uint64_t client_incarnation = 0;
@@ -96,6 +100,9 @@ class GroupLocator {
   // Returns true if the group has a new leader, or the same one in a new term.
   bool handle_location(const GroupLocation& location);
 
+  // Sends the queries and notices that the budget allows. Returns the next deadline.
+  MonotonicTime poll(MonotonicTime now);
+
  private:
   static constexpr Duration kMinQueryInterval = 4ms;
 
@@ -107,17 +114,20 @@ class GroupLocator {
     Duration confirmed_interval{};  // Grows while the answers confirm the known leader.
     bool is_confirmed = false;      // Since the last query.
     std::size_t next_member = 0;
+    int queued_query_count = 0;
     std::optional<MonotonicTime> unresolved_time;  // Of the first query since a leader was named.
     Channel channel = Channel::kStream;
     MonotonicTime stall_start;
     MonotonicTime stall_end;  // Unless record_wait is called again.
     MonotonicTime next_notice_time;
+    Channel notice_channel = Channel::kStream;
 
     std::set<NodeId> list_members() const;
   };
 
   static void confirm_leader(Group& group);
   bool query_next_follower(Group& group);
+  void send_notice(const SocketAddress& peer, const GroupId& group_id, MonotonicTime now);
 
   Transport& transport_;
   std::uint64_t cluster_id_;
@@ -125,6 +135,8 @@ class GroupLocator {
   std::map<GroupId, Group> groups_;
   std::vector<SocketAddress> seeds_;
   std::size_t next_seed_ = 0;
+  ProbeQueue queries_{{.turn_interval = 2ms}};
+  ProbeQueue notices_{{.turn_interval = 2ms}};
 };
 
 }  // namespace chainkeeper

@@ -20,6 +20,7 @@ struct Pong {
   std::uint64_t sender_incarnation = 0;
   std::uint64_t nonce = 0;
   Slowdown slowdown;
+  Duration min_ping_interval{};  // Positive if the sender is a client; see PingBudget.
   ByteView padding;
 };
 
@@ -35,6 +36,7 @@ struct StreamPong {
   std::uint64_t heartbeat = 0;  // 0 in answer to a StreamQuery.
   ByteView padding;
   Slowdown slowdown;
+  Duration min_ping_interval{};  // As in Pong.
 };
 
 // Asks why a StreamPing has no answer. The receiver sends a StreamReport, and also writes to the
@@ -52,7 +54,9 @@ struct StreamReport {
 };
 
 // These return false if the input is no probe. They throw DecodeError.
-bool answer_probe_datagram(Transport& transport, const SocketAddress& from, ByteView datagram);
-bool answer_probe_message(Transport& transport, const NodeId& from, ByteView message);
+bool answer_probe_datagram(Transport& transport, const SocketAddress& from, ByteView datagram,
+                           Duration min_ping_interval = {});
+bool answer_probe_message(Transport& transport, const NodeId& from, ByteView message,
+                          Duration min_ping_interval = {});
 
 }  // namespace chainkeeper

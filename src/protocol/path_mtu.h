@@ -12,8 +12,7 @@ namespace chainkeeper {
 // ones without an ICMP error (RFC 8899). Sizes exclude the transport's trailer.
 class PathMtu {
  public:
-  // RFC 791: every host accepts an IP packet of 576 bytes.
-  static constexpr std::size_t kBaseBytes = 576 - 28 - kDatagramTrailerBytes;
+  static constexpr std::size_t kBaseBytes = kBaseDatagramBytes;
 
   // `byte_count` is the most that the route and the configuration allow.
   void set_ceiling(std::size_t byte_count) { ceiling_byte_count_ = byte_count; }

@@ -11,7 +11,8 @@
 namespace chainkeeper {
 namespace {
 
-constexpr Duration kUnusedPeerTimeout = 5s;
+constexpr Duration kUnusedPeerTimeout = 1s;
+constexpr Duration kMaxPingInterval = 10s;
 // A link that work has left because it failed stays in the reports for this long. It gets only one
 // heartbeat in kUnusedHeartbeatDivisor.
 constexpr Duration kFailedLinkRetention = 60s;
@@ -84,7 +85,8 @@ bool PeerMonitor::verify(const PeerLink& link) {
   Peer& peer = use_peer(link);
   if (!peer.is_usable(link.channel)) return false;
   if (link.channel == Channel::kStream) return peer.stream->verify(now_);
-  return peer.answered_heartbeat > 0 && now_ - peer.last_pong < timeouts_.failure_timeout;
+  return peer.answered_heartbeat > 0 &&
+         now_ - peer.last_pong < peer.stride * timeouts_.failure_timeout;
 }
 
 bool PeerMonitor::has_answered_after(const NodeId& peer_id, std::uint64_t heartbeat_count) {
@@ -154,14 +156,16 @@ void PeerMonitor::handle_pong(const Pong& pong, MonotonicTime now) {
   }
   peer->count_answer();
   if (heartbeat == peer->datagram_heartbeat) return;
-  record_gap(now - std::exchange(peer->last_pong, now), now);
+  if (peer->stride == 1) record_gap(now - peer->last_pong, now);
+  peer->last_pong = now;
   const auto later_heartbeat_count = static_cast<Duration::rep>(heartbeat_count_ - heartbeat);
   const Duration round_trip =
       now - heartbeat_time_ + later_heartbeat_count * timeouts_.heartbeat_interval;
   round_trip_time_ = smooth_delay(round_trip_time_, round_trip, /*weight=*/32);
   peer->shortest_round_trip = std::min(peer->shortest_round_trip, round_trip);
   peer->slowdown = pong.slowdown;
-  peer->record_lost_heartbeats(heartbeat - peer->datagram_heartbeat - 1);
+  peer->record_lost_heartbeats(peer->count_pings(heartbeat - 1));
+  set_min_ping_interval(*peer, pong.min_ping_interval);
   peer->datagram_heartbeat = heartbeat;
   peer->are_datagrams_blocked = false;
   record_answer(*peer, heartbeat, now);
@@ -225,7 +229,8 @@ PeerMonitor::Peer* PeerMonitor::find_peer(std::uint64_t incarnation) {
 
 void PeerMonitor::handle_stream_pong(Peer& peer, const StreamPong& pong, MonotonicTime now) {
   if (pong.heartbeat == 0 || pong.heartbeat > heartbeat_count_) return;
-  peer.are_datagrams_blocked |= pong.heartbeat > peer.datagram_heartbeat + kMaxLostHeartbeatCount;
+  peer.are_datagrams_blocked |= peer.count_pings(pong.heartbeat) > kMaxLostHeartbeatCount;
+  set_min_ping_interval(peer, pong.min_ping_interval);
   peer.stream->handle_pong(pong, now);
   peer.slowdown = pong.slowdown;
   peer.count_answer();
@@ -241,6 +246,13 @@ void PeerMonitor::record_answer(Peer& peer, std::uint64_t heartbeat, MonotonicTi
     peer.timeout = std::min(2 * peer.timeout, kMaxTimeoutFactor * timeouts_.failure_timeout);
   }
   peer.last_return = now;
+}
+
+void PeerMonitor::set_min_ping_interval(Peer& peer, Duration interval) const {
+  const Duration period =
+      std::max(timeouts_.heartbeat_interval, next_heartbeat_time_ - heartbeat_time_);
+  peer.stride =
+      1 + static_cast<int>((std::clamp<Duration>(interval, 1us, kMaxPingInterval) - 1us) / period);
 }
 
 void PeerMonitor::record_gap(Duration gap, MonotonicTime now) {
@@ -265,14 +277,13 @@ void PeerMonitor::poll_peer(Peer& peer, Duration local_stall) {
   const Duration timeout = std::max(
       {peer.timeout, get_jitter_timeout(),
        (peer.are_datagrams_blocked ? kStreamTimeoutFactor : 1) * timeouts_.failure_timeout});
-  if (!peer.is_silent && now_ - peer.last_answer >= timeout) {
+  if (!peer.is_silent && now_ - peer.last_answer >= peer.stride * timeout) {
     peer.is_silent = peer.has_timed_out = true;
   }
   if (!peer.get_fault()) peer.healthy_time = now_;
-  if (peer.is_silent && now_ - peer.last_use > kUnusedPeerTimeout &&
-      heartbeat_count_ % kUnusedHeartbeatDivisor != 0) {
-    return;
-  }
+  const bool is_unused = peer.is_silent && now_ - peer.last_use > kUnusedPeerTimeout;
+  const std::uint64_t stride = peer.stride * (is_unused ? kUnusedHeartbeatDivisor : 1);
+  if ((heartbeat_count_ - peer.datagram_heartbeat) % stride != 0) return;
   send_ping(peer);
   if (peer.stream) poll_stream(peer);
 }
@@ -294,10 +305,11 @@ void PeerMonitor::poll_stream(Peer& peer) {
     peer.stream->reset_connection();
   }
   // The stream repeats a missed heartbeat, so that a loss of datagrams alone is no failure.
-  if (!peer.get_fault() && peer.datagram_heartbeat + 1 < heartbeat_count_) {
+  if (!peer.get_fault() && peer.count_pings(heartbeat_count_) > 1) {
     peer.stream->request_probe();
   }
-  if (has_distant_peer_ && peer.stream->is_idle() && heartbeat_count_ % kDistantProbeDivisor != 0)
+  if (has_distant_peer_ && peer.stride == 1 && peer.stream->is_idle() &&
+      heartbeat_count_ % kDistantProbeDivisor != 0)
     return;
   peer.stream->poll(heartbeat_count_, peer.is_silent, now_);
 }

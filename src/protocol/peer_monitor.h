@@ -16,7 +16,7 @@ namespace chainkeeper {
 // counts. The connection of a failed link is replaced until it works. A wrong suspicion costs only
 // time.
 //
-// Each question keeps its link monitored for some seconds.
+// Each question keeps its link monitored for a second.
 class PeerMonitor {
  public:
   PeerMonitor(Transport& transport, const Timeouts& timeouts)
@@ -72,6 +72,7 @@ class PeerMonitor {
     bool are_datagrams_blocked = false;
     bool awaits_extra_answer = false;
     bool is_lossy = false;
+    int stride = 1;  // It gets one heartbeat in this many, and its timeouts are that much longer.
     std::uint64_t last_lost_heartbeat = 0;
     double lost_share = 0;  // Of heartbeats; smoothed.
     Slowdown slowdown;
@@ -91,6 +92,10 @@ class PeerMonitor {
     std::optional<LinkFault> get_fault() const;
     bool is_usable(Channel channel) const;
     void count_answer();
+    // Returns the number of pings after `datagram_heartbeat`, up to `heartbeat`.
+    std::uint64_t count_pings(std::uint64_t heartbeat) const {
+      return (heartbeat - std::min(heartbeat, datagram_heartbeat)) / stride;
+    }
     void record_lost_heartbeats(std::uint64_t count);
   };
 
@@ -98,6 +103,7 @@ class PeerMonitor {
   Peer* find_peer(std::uint64_t incarnation);
   void handle_stream_pong(Peer& peer, const StreamPong& pong, MonotonicTime now);
   void record_answer(Peer& peer, std::uint64_t heartbeat, MonotonicTime now) const;
+  void set_min_ping_interval(Peer& peer, Duration interval) const;
   void record_gap(Duration gap, MonotonicTime now);
   Duration get_jitter_timeout() const;
   void poll_peer(Peer& peer, Duration local_stall);

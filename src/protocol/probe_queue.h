@@ -24,7 +24,7 @@ constexpr Duration get_edge_probe_interval(std::size_t sender_count) {
 struct ProbeBudget {
   Duration turn_interval{};
   int burst_turn_count = 128;
-  std::size_t groups_per_turn = 8;  // Their probes must fit one packet, and so must the answers.
+  std::size_t groups_per_turn = 4;  // Their probes must fit one packet, and so must the answers.
 };
 
 // Every query or probe that a client sends because it waits passes through one of these, so their

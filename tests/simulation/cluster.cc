@@ -87,6 +87,8 @@ void Cluster::heal() {
   restart(edges_, std::bind_front(&Cluster::start_edge, this));
   restart(control_plane_.get_controllers(),
           std::bind_front(&ControlPlane::start_controller, &control_plane_));
+  // A store node that was paused reads the relative duration of that fault only now.
+  withhold_commits({});
 }
 
 void Cluster::require_progress() {

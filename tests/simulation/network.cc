@@ -13,12 +13,24 @@ constexpr std::uint16_t kFirstPort = 7000;
 // A node that asks for an immediate poll still lets simulated time advance.
 constexpr Duration kMinIterationDuration = 5us;
 constexpr Duration kMaxDelayAfterHealing = 100ms;
+constexpr Duration kLinkBurstDuration = 50ms;
+constexpr Duration kMaxLinkQueueDelay = 200ms;
+constexpr std::size_t kTcpSegmentBytes = 1448;
+constexpr std::size_t kMaxBufferedInputCount = 4096;
+constexpr Duration kMaxIterationCost = 5ms;
 
 std::size_t get_address_index(const SocketAddress& address) { return address.port - kFirstPort; }
 
 SharedBytes join_parts(const MessageBuffer& message) {
   ByteWriter bytes(message.size());
   message.visit_parts([&](ByteView part) { bytes.write_bytes(part); });
+  return bytes.release();
+}
+
+SharedBytes join_parts(const BulkDatagram& datagram) {
+  ByteWriter bytes(datagram.size());
+  bytes.write_bytes(datagram.header);
+  bytes.write_bytes(datagram.body);
   return bytes.release();
 }
 
@@ -39,11 +51,43 @@ bool Process::offer_to_route(const NodeId& to, const MessageBuffer& message) {
 }
 
 void Process::send_encoded_datagram(const SocketAddress& to, ByteView datagram) {
+  send_observed_datagram(to, {datagram});
+}
+
+// Observers and the filter see each datagram of a bundle.
+void Process::send_observed_datagram(const SocketAddress& to, const BulkDatagram& datagram) {
   require(datagram.size() <= kMaxDatagramBytes, "{} sent a datagram of {} bytes", name_,
           datagram.size());
-  if (Process* receiver = network_.find_process(to)) {
-    network_.transmit({InputKind::kDatagram, this, receiver, SharedBytes::copy_from(datagram)});
-  }
+  Process* receiver = network_.find_process(to);
+  if (receiver == nullptr) return;
+  const Envelope envelope{InputKind::kDatagram, this, receiver, join_parts(datagram)};
+  if (!network_.admit(envelope)) return;
+  // An observer may have altered the bytes.
+  bundler_.send(
+      to, {.header = envelope.bytes.get_view(), .may_share_packet = datagram.may_share_packet});
+}
+
+void Process::send_packet(const SocketAddress& to, const BulkDatagram& packet) {
+  network_.transmit_admitted(
+      {InputKind::kDatagram, this, network_.find_process(to), join_parts(packet)});
+}
+
+void Process::receive_input(const Envelope& envelope, std::size_t packet_count) {
+  const Duration now = network_.scheduler_.get_time();
+  if (packet_duration_ == 0s && receive_queue_end_time_ < now) return queue_input(envelope);
+  if (envelope.kind == InputKind::kDatagram && receive_queue_end_time_ > now + kMaxLinkQueueDelay)
+    return;
+  receive_queue_end_time_ = std::max(receive_queue_end_time_, now - kLinkBurstDuration) +
+                            packet_duration_ * static_cast<Duration::rep>(packet_count);
+  network_.scheduler_.schedule_at(receive_queue_end_time_,
+                                  [this, envelope] { queue_input(envelope); });
+}
+
+void Process::queue_input(const Envelope& envelope) {
+  const bool is_buffer_full = input_cost_ > 0s && inputs_.size() >= kMaxBufferedInputCount;
+  if (!is_alive() || (is_buffer_full && envelope.kind == InputKind::kDatagram)) return;
+  inputs_.push_back(envelope);
+  wake();
 }
 
 StreamStatus Process::get_stream_status(const NodeId& peer) const {
@@ -123,12 +167,16 @@ void Process::run_iteration() {
   wake_time_ = Duration::max();
   if (!is_alive()) return;
   if (is_paused()) return wake_at(resume_time_);
+  if (time < busy_end_time_) return wake_at(busy_end_time_);
   record_descheduled_time();
   // A process that was stopped in the middle of its loop polls before it reads its input.
   if (time == resume_time_ && network_.random_.draw_chance(0.5)) node_->poll(get_time());
   for (const Scheduler::Task& task : std::exchange(tasks_, {})) task();
   try {
-    for (; !inputs_.empty(); inputs_.pop_front()) network_.deliver(inputs_.front());
+    for (busy_end_time_ = time; !inputs_.empty() && busy_end_time_ < time + kMaxIterationCost;
+         inputs_.pop_front()) {
+      busy_end_time_ += network_.deliver_packet(inputs_.front()) * input_cost_;
+    }
   } catch (const ProcessCrash& crash) {
     if (crash.exit_delay == Duration::zero()) return network_.kill(*this);
     network_.kill(*this, /*is_silent=*/true);
@@ -138,6 +186,8 @@ void Process::run_iteration() {
                                               [this] { network_.close_sockets(*this); });
   }
   const MonotonicTime deadline = node_->poll(get_time());
+  bundler_.flush();
+  if (!inputs_.empty()) wake_at(busy_end_time_);
   if (deadline == MonotonicTime::max()) return;
   const Duration timer_time = time + std::max(deadline - get_time(), kMinIterationDuration);
   if (timer_time >= wake_time_) return;
@@ -252,7 +302,7 @@ void Network::heal() {
     process->is_output_discarded_ = !process->is_alive();
     process->resume_time_ = {};
     process->max_input_delay_ = kDefaultMaxInputDelay;
-    process->byte_duration_ = {};
+    process->byte_duration_ = process->packet_duration_ = process->input_cost_ = {};
     process->wake();
   }
 }
@@ -281,9 +331,12 @@ void Network::close_connection(Process& closer, Process& peer) {
   if (was_connected) transmit({InputKind::kDisconnect, &closer, &peer});
 }
 
-void Network::transmit(const Envelope& envelope) {
+bool Network::admit(const Envelope& envelope) {
   for (const Observer& observer : send_observers_) observer(envelope);
-  if (filter_ && !filter_(envelope)) return;
+  return !filter_ || filter_(envelope);
+}
+
+void Network::transmit_admitted(const Envelope& envelope) {
   Link& link = get_link(*envelope.from, *envelope.to);
   const bool is_datagram = envelope.kind == InputKind::kDatagram;
   if (envelope.kind == InputKind::kMessage) link.is_connected = true;
@@ -313,25 +366,35 @@ void Network::schedule_arrival(const Envelope& envelope, Link& link) {
   } else {
     last_time = time = std::max(time, last_time);
   }
-  scheduler_.schedule_at(
-      time, [this, envelope, is_datagram, send_time, connection_count = link.connection_count] {
-        Process& receiver = *envelope.to;
-        if (envelope.kind == InputKind::kMessage) {
-          if (receiver.refuses_connections_)
-            transmit({InputKind::kDisconnect, &receiver, envelope.from});
-          Link& current = get_link(*envelope.from, receiver);
-          if (connection_count != current.connection_count) return;
-          current.received_byte_count += envelope.bytes.size();
-        }
-        // The notice of a closed connection, which a cut held, must not outlast the heal.
-        if (envelope.kind == InputKind::kDisconnect && send_time < heal_time_ &&
-            scheduler_.get_time() > heal_time_ + kMaxDelayAfterHealing) {
-          return;
-        }
-        if (!receiver.is_alive() || (is_datagram && envelope.from->is_output_discarded_)) return;
-        receiver.inputs_.push_back(envelope);
-        receiver.wake();
-      });
+  std::size_t packet_count = 1;
+  if (!is_datagram) {
+    const auto count_segments = [&] {
+      return (link.written_byte_count + kTcpSegmentBytes - 1) / kTcpSegmentBytes;
+    };
+    const Duration write_time = std::max(scheduler_.get_time(), link.hold_end);
+    if (std::exchange(link.write_time, write_time) != write_time) link.written_byte_count = 0;
+    const std::size_t earlier_count = count_segments();
+    link.written_byte_count += envelope.bytes.size();
+    packet_count = count_segments() - earlier_count;
+  }
+  scheduler_.schedule_at(time, [this, envelope, is_datagram, send_time, packet_count,
+                                connection_count = link.connection_count] {
+    Process& receiver = *envelope.to;
+    if (envelope.kind == InputKind::kMessage) {
+      if (receiver.refuses_connections_)
+        transmit({InputKind::kDisconnect, &receiver, envelope.from});
+      Link& current = get_link(*envelope.from, receiver);
+      if (connection_count != current.connection_count) return;
+      current.received_byte_count += envelope.bytes.size();
+    }
+    // The notice of a closed connection, which a cut held, must not outlast the heal.
+    if (envelope.kind == InputKind::kDisconnect && send_time < heal_time_ &&
+        scheduler_.get_time() > heal_time_ + kMaxDelayAfterHealing) {
+      return;
+    }
+    if (!receiver.is_alive() || (is_datagram && envelope.from->is_output_discarded_)) return;
+    receiver.receive_input(envelope, packet_count);
+  });
 }
 
 void Network::observe_tunneled_messages(const Envelope& datagram) {
@@ -342,6 +405,19 @@ void Network::observe_tunneled_messages(const Envelope& datagram) {
                                SharedBytes::copy_from(bytes)};
         for (const Observer& observer : delivery_observers_) observer(message);
       });
+}
+
+int Network::deliver_packet(const Envelope& packet) {
+  if (packet.kind != InputKind::kDatagram) {
+    deliver(packet);
+    return 1;
+  }
+  int count = 0;
+  visit_bundled_datagrams(packet.bytes.get_view(), [&](ByteView datagram) {
+    deliver({packet.kind, packet.from, packet.to, packet.bytes.slice(datagram)});
+    ++count;
+  });
+  return count;
 }
 
 // A DecodeError is not caught, because every simulated node sends well-formed bytes.

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "net/datagram_bundler.h"
 #include "net/node.h"
 #include "protocol/message_tunnels.h"
 #include "protocol/types.h"
@@ -75,7 +76,7 @@ class Process final : public Transport {
     // A new leader announces itself before it knows the edge. Any tag covers all of that header.
     has_sent_partial_tag_ |= !datagram.is_authenticated_whole && !datagram.body.empty() &&
                              DatagramType{datagram.header[0]} != DatagramType::kTunnel;
-    Transport::send_bulk_datagram(to, datagram);
+    send_observed_datagram(to, datagram);
   }
   // Counts only the streams between edges and leaders.
   bool has_sent_partial_tag() const { return has_sent_partial_tag_; }
@@ -119,10 +120,22 @@ class Process final : public Transport {
   void set_max_input_delay(Duration delay) { max_input_delay_ = delay; }
   // Makes the process's messages to all peers share one queue of this rate. Datagrams bypass it.
   void limit_send_rate(int mbits_per_second) { byte_duration_ = Duration{8us} / mbits_per_second; }
+  // Makes all input share one link of this rate, with a burst of 50 ms and a queue of 200 ms. A
+  // full queue drops datagrams. Messages wait instead, and those of one iteration share packets.
+  void limit_receive_rate(int packets_per_second) {
+    packet_duration_ = Duration{1s} / packets_per_second;
+  }
+  // Makes each datagram or message that it handles take this much CPU time. A full socket buffer
+  // drops datagrams.
+  void set_input_cost(Duration cost) { input_cost_ = cost; }
 
  private:
   friend Network;
 
+  void send_observed_datagram(const SocketAddress& to, const BulkDatagram& datagram);
+  void send_packet(const SocketAddress& to, const BulkDatagram& packet);
+  void receive_input(const Envelope& envelope, std::size_t packet_count);
+  void queue_input(const Envelope& envelope);
   bool offer_to_route(const NodeId& to, const MessageBuffer& message) override;
   void wake_at(Duration time);
   void run_iteration();
@@ -140,6 +153,7 @@ class Process final : public Transport {
   std::vector<TaggedDatagram> hang_notices_;
   std::uint32_t hang_tag_ = 0;
   std::uint64_t hang_suffix_ = 0;
+  DatagramBundler bundler_{std::bind_front(&Process::send_packet, this)};
   std::deque<Envelope> inputs_;
   std::vector<Scheduler::Task> tasks_;
   Duration wake_time_ = Duration::max();
@@ -150,6 +164,10 @@ class Process final : public Transport {
   Duration max_input_delay_ = kDefaultMaxInputDelay;
   Duration byte_duration_{};
   Duration send_queue_end_time_{};
+  Duration packet_duration_{};
+  Duration receive_queue_end_time_{};
+  Duration input_cost_{};
+  Duration busy_end_time_{};
   bool has_sent_partial_tag_ = false;
   bool is_hung_ = false;
   bool refuses_connections_ = false;
@@ -225,6 +243,8 @@ class Network {
     std::uint64_t received_byte_count = 0;
     Duration last_message_time{};
     Duration last_datagram_time{};
+    Duration write_time{};  // Messages of one instant share a write.
+    std::size_t written_byte_count = 0;
     std::uint64_t connection_count = 0;  // A message arrives only on its own connection.
     bool holds_messages = false;
     bool is_connected = false;
@@ -233,10 +253,17 @@ class Network {
   Link& get_link(const Process& from, const Process& to);
   Process* find_process(const SocketAddress& address) const;
   void close_connection(Process& closer, Process& peer);
-  void transmit(const Envelope& envelope);
+  // Shows `envelope` to the observers. Returns false if the filter drops it.
+  bool admit(const Envelope& envelope);
+  void transmit(const Envelope& envelope) {
+    if (admit(envelope)) transmit_admitted(envelope);
+  }
+  void transmit_admitted(const Envelope& envelope);
   void schedule_arrival(const Envelope& envelope, Link& link);
   void observe_tunneled_messages(const Envelope& datagram);
   void deliver(const Envelope& envelope);
+  // Returns the number of datagrams or messages in `packet`.
+  int deliver_packet(const Envelope& packet);
 
   Scheduler& scheduler_;
   Random random_;

@@ -91,7 +91,6 @@ class ProgressOracle {
 
 ProgressResult check_progress(Cluster& cluster, const PartialFault& fault, bool kills_controllers) {
   cluster.require_progress();
-  cluster.withhold_commits({});  // That fault could otherwise still await a follower's election.
   cluster.set_sending(true);
   cluster.run_for(100ms);
   cluster.wait_until("a leader of each group", [&] {

@@ -3,17 +3,17 @@
 #include <algorithm>
 #include <tuple>
 
+#include "protocol/probe_queue.h"
 #include "runtime/payload_waiver.h"
 
 namespace chainkeeper {
 namespace {
 
 // Feedback and acknowledgements wait this long for a frame or an entry that can carry them.
-// These three are minimums. Each grows with the chain's latency, which sets the interval of
+// These two are minimums. Each grows with the chain's latency, which sets the interval of
 // batches.
 constexpr Duration kFeedbackDelay = 3ms;
 constexpr Duration kAcknowledgeDelay = 5ms;
-constexpr Duration kEdgeProbeInterval = 8ms;
 // A new leader announces itself to the edges that were active within this time.
 constexpr Duration kRecentSessionAge = 10s;
 constexpr std::size_t kMaxEdgeCount = 4096;
@@ -263,13 +263,16 @@ MonotonicTime EdgeServer::poll_edge(Edge& edge) {
     edge.feedback_deadline = now;
   }
   if (edge.stream.is_report_due() || (edge.feedback_deadline && now >= *edge.feedback_deadline)) {
-    send_report(edge, /*is_probe=*/false);
+    // The edge's budget pays for its probe, and so for the repair of a lost outcome.
+    send_report(edge,
+                /*is_probe=*/edge.stream.is_report_due() && edge.stream.has_frames_in_flight());
   }
   if (edge.feedback_deadline) deadline = std::min(deadline, *edge.feedback_deadline);
 
   if (!session.frames.empty() && session.frames.back().end > edge.acknowledged) {
-    const Duration interval = std::max(
-        {kEdgeProbeInterval, 4 * stamper_.get_latency(), (now - edge.last_frame_time) / 8});
+    const Duration interval =
+        std::max({get_edge_probe_interval(context_.store.layout.partition_count),
+                  4 * stamper_.get_latency(), (now - edge.last_frame_time) / 8});
     if (now - edge.last_send_time >= interval) send_report(edge, /*is_probe=*/true);
     deadline = std::min(deadline, edge.last_send_time + interval);
   } else {

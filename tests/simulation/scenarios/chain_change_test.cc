@@ -1,8 +1,6 @@
 // Reloads that add or remove functions.
 #include <gmock/gmock.h>
 
-#include <gtest/gtest-spi.h>
-
 #include "runtime/payload_waiver.h"
 #include "simulation/random_run.h"
 #include "simulation/scenarios/scenario.h"
@@ -194,13 +192,6 @@ TEST_F(ChainChangeTest, KeepsTheOldChainUntilANewShardHasAllReplicas) {
 
   cluster.finish();
   EXPECT_EQ(get_partition_report(0).config_version, version);
-}
-
-// After overlapping cuts, kills and reloads, the partition commits nothing for 30 s. A protocol
-// change can alter what the seed does.
-TEST(ReloadStallKnownIssueTest, PartitionContinuesAfterReloadsDuringCuts) {
-  const std::optional<std::string> violation = run_seed(341'004'560).violation;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation.value_or(""), ""), "for the controller to converge");
 }
 
 }  // namespace

@@ -186,6 +186,14 @@ TEST_F(RegressionTest, CountsFailoverOfInstanceThatDiesWithTheLeader) {
   cluster.finish();
 }
 
+TEST_F(RegressionTest, HealEndsAFaultThatAPausedStoreNodeHasNotYetRead) {
+  Cluster& cluster = start_cluster();
+  for (Process* store : cluster.get_stores()) store->pause(60s);
+  withhold_commits(60s);
+  cluster.run_for(50ms);
+  EXPECT_NO_THROW(cluster.finish());
+}
+
 TEST_F(RegressionTest, BurstOfInstanceFailuresCountsAsOneIncident) {
   settings.partition_count = 1;
   Cluster& cluster = start_cluster();

@@ -31,6 +31,7 @@ class GroupLocatorBackoffTest : public testing::Test {
     std::size_t answer_count = 0;
     for (const MonotonicTime end = now + duration; now < end; now += 1ms) {
       locator.refresh(group, now);
+      locator.poll(now);
       for (; answered_leader && answer_count < transport.queries.size(); ++answer_count) {
         const bool is_leader = transport.queries[answer_count] == answered_leader->address;
         locator.handle_location({.cluster_id = kClusterId,
