@@ -104,16 +104,14 @@ FlowInspector::FlowInspector(TableSetup& setup, const Settings& settings, const 
       quic_depths_(setup, settings),
       unconfirmed_(buffers),
       proposed_syns_(buffers),
-      applications_(setup, settings, rules, buffers, matcher),
+      applications_(setup, settings, rules, quotas, buffers, matcher),
       reassembler_(settings, buffers, matcher, applications_),
       actions_(settings, rules, buffers, reporter),
       unacknowledged_(buffers),
       blocks_(setup, rules, matcher),
       reclaimer_(setup, quotas, flows) {}
 
-void FlowInspector::declare_appended_tables(TableSetup& setup, const RuleSet& rules,
-                                            QuotaTable& quotas) {
-  applications_.declare_file_table(setup, settings_, rules, quotas, buffers_, flows_, matcher_);
+void FlowInspector::declare_appended_tables(TableSetup& setup) {
   early_segments_.emplace(setup, settings_, buffers_);
   flows_.declare_idle_index(setup);
 }
@@ -597,20 +595,7 @@ void FlowInspector::drop_conflicting_segment(const Inspection& inspection) {
       update_public_endpoint(inspection);
     }
   }
-  if (closes_stream(packet)) keep_partial_files(inspection);
   if (inspection.is_over_limit && settings_.drops_at_limit) drop_at_limit(inspection);
-}
-
-void FlowInspector::keep_partial_files(Inspection& cause) {
-  const Direction direction = reverse_direction(cause.flow.client_direction);
-  const Stream& server = cause.flow.get_stream(direction);
-  if (!server.has_partial_message || !cause.has_row()) return;
-  const Packet segment = make_empty_segment(cause.packet, direction, server.get_next_sequence());
-  Inspection inspection = cause.derive(segment);
-  matcher_.start_packet(inspection);
-  applications_.keep_partial_files(inspection);
-  if (!cause.flow.is_blocked && !cause.flow.is_passed) apply_matches(inspection);
-  cause.is_over_limit |= inspection.is_over_limit;
 }
 
 // Inspects a payload that is not part of a stream. Returns whether there is one.

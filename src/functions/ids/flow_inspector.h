@@ -26,7 +26,7 @@ class FlowInspector {
                 Reporter& reporter);
 
   // Completes the construction. The order of the tables is part of the saved state.
-  void declare_appended_tables(TableSetup& setup, const RuleSet& rules, QuotaTable& quotas);
+  void declare_appended_tables(TableSetup& setup);
 
   // Frees the state that outlives the subscriber's flows.
   void release_subscriber(const IpAddress& subscriber);
@@ -81,7 +81,6 @@ class FlowInspector {
   void inspect_alone(const Inspection& inspection, Flow temporary_flow);
   void drop_conflicting_segment(const Inspection& inspection);
   void match_packet(Inspection& inspection);
-  void keep_partial_files(Inspection& cause);
   bool inspect_payload(Inspection& inspection);
   void apply_matches(Inspection& inspection);
   void inspect_acknowledgement(Inspection& inspection);

@@ -1,4 +1,5 @@
 #include "ids.h"
+#include "application/range_inspector.h"
 
 #include <algorithm>
 #include <array>
@@ -49,7 +50,7 @@ class IntrusionDetector : public Function {
     flows_.declare_displaced_table(setup);
     dropped_datagrams_.emplace(setup, settings_);
     buffers_.declare_id_table(setup);
-    inspector_.declare_appended_tables(setup, rules, quotas_);
+    inspector_.declare_appended_tables(setup);
   }
 
   bool prefetch_rows(const Packet& packet, int round) override {
@@ -265,6 +266,7 @@ FunctionFactory load_detector(ConfigReader& config, const AddressPlan& plan) {
   }
   const auto rules =
       std::make_shared<const RuleSet>(std::move(rule_list), plan.subscriber_prefixes);
+  check_file_quota(config, settings, *rules);
   return [settings, rules](TableSetup& setup, std::uint32_t /*partition*/) {
     return std::make_unique<IntrusionDetector>(setup, settings, *rules);
   };

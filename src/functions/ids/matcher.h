@@ -28,7 +28,8 @@ struct Match {
   Range range;          // Stream positions, unless the packet is not TCP.
   std::string details;  // Of a transaction: see application/alert_details.h.
   Repetition repetition = Repetition::kNone;
-  std::uint32_t count = 1;  // More if it also stands for the rule's later occurrences.
+  std::uint32_t count = 1;        // More if it also stands for the rule's later occurrences.
+  bool skips_flow_tests = false;  // They have passed in another flow.
 };
 
 // The stored form of a ChainCursor. A list of these is sorted by rule_key.

@@ -75,6 +75,14 @@ bool QuotaTable::exceeds_eighths(const AccountKey& account, Resource resource,
   return usage != nullptr && (*usage)[1] > get_limit(account, resource) / 8 * count;
 }
 
+std::uint32_t QuotaTable::get_max_file_bytes(const Settings& settings) {
+  // The file's own bytes reduce the free ones, of which its host gets a share.
+  const Limit& limit = settings.buffer_limit;
+  return std::min(
+      {limit.per_host, limit.per_partition / 4,
+       std::max(limit.per_partition / (kFragmentShareDivisor + 1), kMinFragmentShareBytes)});
+}
+
 std::uint32_t QuotaTable::get_limit(const AccountKey& account, Resource resource) const {
   const Limit& limit = resource == Resource::kFlows ? settings_.flow_limit : settings_.buffer_limit;
   const std::uint32_t quarter = (limit.per_partition + 3) / 4;

@@ -28,6 +28,9 @@ class QuotaTable {
  public:
   QuotaTable(TableSetup& setup, const Settings& settings);
 
+  // Returns the quota of a subscriber's only partial file, in an otherwise empty partition.
+  static std::uint32_t get_max_file_bytes(const Settings& settings);
+
   // Charges `amount` to the pool and to the hosts of `key`, or returns a negative one. Returns
   // false, and changes nothing, if that would exceed a limit.
   bool charge(const FlowKey& key, Direction pool, Resource resource, std::int64_t amount);

@@ -115,7 +115,7 @@ void RuleActions::collect_runs(Inspection& inspection, std::vector<Match>& match
   for (const Match& match : matches) {
     if (uses_variables) {
       const Rule& rule = rules_.get_rule(match.rule_index);
-      if (!variables_.passes_tests(rule)) continue;
+      if (!match.skips_flow_tests && !variables_.passes_tests(rule)) continue;
       if (match.repetition != Repetition::kRetransmitted) variables_.apply_changes(rule);
     }
     // Each transaction has its own alert fields.

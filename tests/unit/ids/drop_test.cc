@@ -144,15 +144,13 @@ TEST(IdsDropTest, BlockedFlowsKeepNoBuffers) {
   EXPECT_EQ(detector.count_buffer_rows(), 0);
 }
 
-TEST(IdsDropTest, BlockedDownloadsKeepOnlyTheirPartialFile) {
+TEST(IdsDropTest, BlockedDownloadsKeepOnlyTheMarkOfTheirFile) {
   Detector detector(kDropRules);
   Connection connection = open_connection(detector);
   EXPECT_EQ(download_malware(detector, connection, 90000), "drop_rule");
-  // Only the partial file stays: 90,007 bytes in pages of 232, its ranges, head, matches and
-  // sources.
   EXPECT_EQ(detector.count_rows("ids", "partial_files"), 1);
-  EXPECT_EQ(detector.count_rows("ids", "pages"), 388);
-  EXPECT_EQ(detector.count_rows("ids", "blobs"), 4);
+  EXPECT_EQ(detector.count_rows("ids", "pages"), 0);
+  EXPECT_EQ(detector.count_rows("ids", "blobs"), 0);
   detector.advance_time(21min);
   EXPECT_EQ(detector.count_rows("ids", "flows"), 1);
   EXPECT_EQ(detector.count_buffer_rows(), 0);

@@ -72,10 +72,14 @@ TEST_F(IdsHttp2ResetTest, DataIsInspectedUntilItsSenderHasReadTheReset) {
   EXPECT_FALSE(send_data(kIn, 1, "WARE"));
 }
 
-TEST_F(IdsHttp2ResetTest, ARangeJoinsAnOpenResponseOfItsConnection) {
-  ASSERT_TRUE(send_request(1) && send_response(1) && send_data(kIn, 1, "MAL") && send_request(3));
-  ASSERT_TRUE(send_response(
-      3, make_hpack_field(":status", "206") + make_hpack_field("content-range", "bytes 3-6/7")));
+TEST_F(IdsHttp2ResetTest, TheRangesOfTwoStreamsAreJoined) {
+  const auto send_range_head = [&](std::uint32_t stream_id, const char* range) {
+    return send_request(stream_id) &&
+           send_response(stream_id, make_hpack_field(":status", "206") +
+                                        make_hpack_field("content-range", range));
+  };
+  ASSERT_TRUE(send_range_head(1, "bytes 0-2/7") && send_data(kIn, 1, "MAL"));
+  ASSERT_TRUE(send_range_head(3, "bytes 3-6/7"));
   EXPECT_FALSE(send_data(kIn, 3, "WARE"));
 }
 

@@ -64,8 +64,8 @@ Parser get_parser_for(Application application) {
 }  // namespace
 
 struct ApplicationInspector::Parsers {
-  Parsers(TableSetup& setup, const Settings& settings, const RuleSet& rules, BufferStore& buffers,
-          Matcher& matcher)
+  Parsers(TableSetup& setup, const Settings& settings, const RuleSet& rules, QuotaTable& quotas,
+          BufferStore& buffers, Matcher& matcher)
       : counters(setup),
         transactions(rules, matcher),
         stream(buffers, matcher, counters),
@@ -74,7 +74,10 @@ struct ApplicationInspector::Parsers {
         quic(buffers, matcher, transactions, counters),
         smtp(settings, stream, transactions),
         smb(Application::kSmb, settings, matcher, stream, transactions),
-        nfs(Application::kNfs, settings, matcher, stream, transactions) {}
+        nfs(Application::kNfs, settings, matcher, stream, transactions),
+        ranges(setup, settings, rules, quotas, buffers, matcher, counters) {
+    http_inspector.set_range_handler(ranges);
+  }
 
   StreamParser* find_stream_parser() {
     const std::array<StreamParser*, 10> by_parser{nullptr, nullptr, nullptr, &tls, &http,
@@ -103,27 +106,19 @@ struct ApplicationInspector::Parsers {
   SshParser ssh{stream, transactions};
   HttpParser http{stream, http_inspector};
   Http2Parser http2{stream, http_inspector};
-  std::optional<RangeInspector> ranges;  // Set by declare_file_table.
-  std::string joined_bytes;              // The bytes that detection has saved, and the new ones.
+  RangeInspector ranges;
+  std::string joined_bytes;  // The bytes that detection has saved, and the new ones.
 };
 
 ApplicationInspector::ApplicationInspector(TableSetup& setup, const Settings& settings,
-                                           const RuleSet& rules, BufferStore& buffers,
-                                           Matcher& matcher)
-    : parsers_(std::make_unique<Parsers>(setup, settings, rules, buffers, matcher)) {}
+                                           const RuleSet& rules, QuotaTable& quotas,
+                                           BufferStore& buffers, Matcher& matcher)
+    : parsers_(std::make_unique<Parsers>(setup, settings, rules, quotas, buffers, matcher)) {}
 
 ApplicationInspector::~ApplicationInspector() = default;
 
-void ApplicationInspector::declare_file_table(TableSetup& setup, const Settings& settings,
-                                              const RuleSet& rules, QuotaTable& quotas,
-                                              BufferStore& buffers, FlowTable& flows,
-                                              Matcher& matcher) {
-  parsers_->http_inspector.set_range_handler(parsers_->ranges.emplace(
-      setup, settings, rules, quotas, buffers, flows, matcher, parsers_->counters));
-}
-
 void ApplicationInspector::release_subscriber(const IpAddress& subscriber) {
-  parsers_->ranges->release_subscriber(subscriber);
+  parsers_->ranges.release_subscriber(subscriber);
 }
 
 void ApplicationInspector::inspect_datagram(Inspection& inspection) {
@@ -257,13 +252,6 @@ void ApplicationInspector::detect_protocol(std::string_view& bytes) {
 
 void ApplicationInspector::close_stream(Inspection& inspection) {
   stop_parsers(inspection, /*is_closed=*/true);
-}
-
-void ApplicationInspector::keep_partial_files(Inspection& inspection) {
-  if (!has_application(kHttpVersions, inspection.flow.application)) return;
-  parsers_->stream.load_state(inspection, inspection.packet.direction);
-  parsers_->http_inspector.keep_partial_files();
-  parsers_->stream.store_state();
 }
 
 void ApplicationInspector::interrupt_stream(Inspection& inspection) {

@@ -9,19 +9,12 @@
 
 namespace chainkeeper::ids {
 
-class FlowTable;
-
 // Each method applies to the stream of the inspected packet, which the Matcher has started.
 class ApplicationInspector {
  public:
   ApplicationInspector(TableSetup& setup, const Settings& settings, const RuleSet& rules,
-                       BufferStore& buffers, Matcher& matcher);
+                       QuotaTable& quotas, BufferStore& buffers, Matcher& matcher);
   ~ApplicationInspector();
-
-  // Completes the construction. The order of the tables is part of the saved state.
-  void declare_file_table(TableSetup& setup, const Settings& settings, const RuleSet& rules,
-                          QuotaTable& quotas, BufferStore& buffers, FlowTable& flows,
-                          Matcher& matcher);
 
   void release_subscriber(const IpAddress& subscriber);
 
@@ -40,9 +33,6 @@ class ApplicationInspector {
 
   // Inspects an incomplete message as it is, because its sender has closed the stream.
   void close_stream(Inspection& inspection);
-
-  // For a server's stream whose connection may end: other responses can then complete its files.
-  void keep_partial_files(Inspection& inspection);
 
   // Stops the parser, because bytes are missing. It resumes at a segment that starts a message.
   void interrupt_stream(Inspection& inspection);

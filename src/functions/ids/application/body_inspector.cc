@@ -41,12 +41,7 @@ void BodyInspector::start_body(std::uint32_t stream_id, HttpMessage& message,
                        .coding = get_body_coding(message.get_headers()),
                        .is_multipart = message.is_multipart_request(),
                        .is_partial = is_partial_response(message)};
-  const bool may_join_file = range_handler_ != nullptr && !stream_.is_to_server();
-  if (may_join_file) start_response(message, body, part.is_last);
   if (!add_body(body, part.is_last)) return;
-  if (may_join_file) {
-    stream_.response_starts.push_back({stream_id, stream_.get_inspection().counters.payload_bytes});
-  }
   if (stream_id == 0 && (message.is_chunked() || body.coding != ContentCoding::kIdentity) &&
       transactions_.get_rules(Application::kHttp).has_raw_body_rules) {
     add_body({.head_size = body.head_size, .is_raw = true}, part.is_last);
@@ -89,7 +84,7 @@ void BodyInspector::inspect_texts(std::uint32_t stream_id, HttpMessage* message,
     body_ = find_body(stream_id, is_raw);
     if (body_ == nullptr || (message == nullptr && bytes.empty() && !part.is_last)) continue;
     message_ = message;
-    inspect_part({bytes, part.is_last, part.range, {}, part.is_interrupted});
+    inspect_part({bytes, part.is_last, part.range});
   }
 }
 
@@ -114,9 +109,6 @@ void BodyInspector::inspect_part(BodyPart part) {
     if (!body_->is_raw) {
       std::erase_if(stream_.byterange_cursors, [&](const ByterangeCursor& cursor) {
         return cursor.stream_id == body_->stream_id;
-      });
-      std::erase_if(stream_.response_starts, [&](const ResponseStart& start) {
-        return start.stream_id == body_->stream_id;
       });
     }
     stream_.erase_log(body_->log);
@@ -167,68 +159,17 @@ bool BodyInspector::is_partial_response(const HttpMessage& message) const {
           content->range.end < std::min(content->file_size, settings_.body_depth));
 }
 
-// The client may have the bytes before a range from a 200 response that is still open.
-void BodyInspector::start_response(const HttpMessage& response, const BodyState& body,
-                                   bool is_complete) {
-  if (is_complete && !body.is_partial) return;
-  const std::uint64_t url_hash = hash_request_url(response.get_request_details());
-  if (url_hash == 0) return;
-  if (!body.is_partial) return range_handler_->record_open_response(url_hash);
-  const std::optional<ContentRange> content = response.find_content_range();
-  const Position offset = content ? content->range.begin : settings_.body_depth;
-  keep_partial_files(range_handler_->join_open_responses(url_hash, offset));
-}
-
-std::uint64_t BodyInspector::find_response_ordinal(std::uint32_t stream_id) const {
-  const auto start =
-      std::ranges::find(stream_.response_starts, stream_id, &ResponseStart::stream_id);
-  return start != stream_.response_starts.end() ? start->ordinal : 0;
-}
-
-void BodyInspector::report_part(RangePart part) {
-  const BufferOwner owner = stream_.get_owner();
-  part.server = stream_.get_inspection().packet.is_outbound() ? owner.key.local_address
-                                                              : owner.key.remote_address;
-  part.flow_id = owner.allocation.id;
-  part.ordinal = find_response_ordinal(body_->stream_id);
-  range_handler_->inspect_part(part);
-}
-
-// A response also becomes partial if a close or a drop interrupts it, since its client may resume.
 void BodyInspector::report_range(const BodyPart& part, std::size_t first_match_index) {
-  const Range stored = get_stored_range();
-  const auto has_match = [&](Action action) {
-    return std::ranges::any_of(
-        std::span(matcher_.get_matches()).subspan(first_match_index),
-        [&](const Match& match) { return matcher_.get_rule(match).action == action; });
-  };
-  const bool may_be_dropped = has_match(Action::kDrop);
-  const bool is_partial =
-      body_->is_partial || (!stored.is_empty() && (may_be_dropped || part.is_interrupted));
-  // A passed flow is not parsed, so its interruption would go unnoticed.
-  if (!is_partial && (part.is_last || !has_match(Action::kPass))) return;
-  if (!stream_.get_inspection().has_packet || load_message() == nullptr) return;
-  // Without an ETag, the pass match would also apply to the ranges of a later version.
-  if (!is_partial && !message_->get_headers().find_value("etag")) return;
-  const std::optional<ContentRange> content = message_->find_content_range();
-  if (message_->has_byteranges()) return report_byteranges(part, first_match_index);
-  if (!content) return;
-  RangePart range_part{*message_,  *content,   content->range.begin + stored.get_size(),
-                       part.bytes, part.range, first_match_index};
-  range_part.is_interrupted = part.is_interrupted;
-  if (!body_->is_partial) {
-    // In HTTP/1, the close is the regular end of a body without a length.
-    const bool is_complete = part.is_last && body_->stream_id == 0 &&
-                             content->range.end == kUnbounded && !message_->is_chunked();
-    encoded_bytes_.clear();
-    if ((is_complete && !may_be_dropped) || !stream_.read_log(body_->log, stored, encoded_bytes_)) {
-      return;
-    }
-    body_->is_partial = true;
-    range_part.offset = content->range.begin;
-    range_part.bytes = encoded_bytes_.append(part.bytes);
+  if ((!body_->is_partial && matcher_.get_matches().size() == first_match_index) ||
+      !stream_.get_inspection().has_packet || load_message() == nullptr) {
+    return;
   }
-  report_part(range_part);
+  if (message_->has_byteranges()) return report_byteranges(part, first_match_index);
+  if (const std::optional<ContentRange> content = message_->find_content_range()) {
+    range_handler_->inspect_part({*message_, *content,
+                                  content->range.begin + get_stored_range().get_size(), part.bytes,
+                                  part.range, first_match_index, body_->is_partial != 0});
+  }
 }
 
 // RFC 9110 section 14.6. Each Content-Range gives the size of its data, so no boundary is searched.
@@ -248,12 +189,12 @@ void BodyInspector::report_byteranges(const BodyPart& part, std::size_t first_ma
                                                                        : kStepsPerByterangeLine)) {
     if (cursor->is_in_data != 0) {
       const std::string_view data = take_bytes(rest, cursor->range.end - cursor->file_offset);
-      report_part({*message_,
-                   {cursor->range, cursor->file_size},
-                   cursor->file_offset,
-                   data,
-                   part.range,
-                   first_match_index});
+      range_handler_->inspect_part({*message_,
+                                    {cursor->range, cursor->file_size},
+                                    cursor->file_offset,
+                                    data,
+                                    part.range,
+                                    first_match_index});
       cursor->file_offset += std::ssize(data);
       cursor->is_in_data = cursor->file_offset < cursor->range.end;
       continue;
@@ -269,25 +210,6 @@ void BodyInspector::report_byteranges(const BodyPart& part, std::size_t first_ma
     cursor->is_in_data = line.empty() && cursor->file_offset < cursor->range.end;
   }
   cursor->body_offset += std::ssize(encoded_bytes_) - std::ssize(rest);
-}
-
-void BodyInspector::keep_partial_files(std::optional<ResponseFilter> filter) {
-  for (BodyState& body : stream_.bodies) {
-    if (body.is_raw || body.is_partial ||
-        (filter &&
-         (find_response_ordinal(body.stream_id) < filter->min_ordinal ||
-          filter->url_hash !=
-              hash_request_url(RequestList(stream_.requests).find_details(body.stream_id))))) {
-      continue;
-    }
-    body_ = &body;
-    message_ = nullptr;
-    if (filter && get_stored_range().is_empty()) {
-      body.is_partial = load_message() != nullptr && message_->find_content_range().has_value();
-    } else {
-      report_range({.is_interrupted = true}, matcher_.get_matches().size());
-    }
-  }
 }
 
 // A rule alerts once per message.

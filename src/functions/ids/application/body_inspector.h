@@ -20,12 +20,11 @@ namespace chainkeeper::ids {
 struct BodyPart {
   std::string_view bytes;  // Without the transfer coding.
   bool is_last = false;
-  Range range;                  // Its stream positions.
-  std::string_view raw_bytes;   // In HTTP/1: those at `range`.
-  bool is_interrupted = false;  // By a close or a reset.
+  Range range;                 // Its stream positions.
+  std::string_view raw_bytes;  // In HTTP/1: those at `range`.
 };
 
-// Bytes of a response whose file other responses may complete.
+// Bytes of a response, as a part of its file.
 struct RangePart {
   HttpMessage& response;
   ContentRange content;  // Of the whole response.
@@ -33,30 +32,14 @@ struct RangePart {
   std::string_view bytes;
   Range stream_range;
   std::size_t first_match_index = 0;  // The Matcher's later matches are those of `bytes`.
-  IpAddress server;
-  std::uint64_t flow_id = 0;
-  std::uint64_t ordinal = 0;    // See ResponseStart.
-  bool is_interrupted = false;  // Its own matches may hold only because the body is truncated.
-
-  Range get_range() const { return {offset, offset + std::ssize(bytes)}; }
-};
-
-struct ResponseFilter {
-  std::uint64_t url_hash = 0;
-  std::uint64_t min_ordinal = 0;  // See ResponseStart.
+  bool is_partial = true;             // Other responses have some of the inspected bytes.
 };
 
 class RangeHandler {
  public:
   virtual ~RangeHandler() = default;
 
-  // For the start of a response that is not partial, and continues in later packets.
-  virtual void record_open_response(std::uint64_t url_hash) = 0;
-
-  // Precedes the first part of a range at `offset`. Joins the open responses of other flows that it
-  // needs, and returns the filter that selects those of the inspected flow.
-  virtual ResponseFilter join_open_responses(std::uint64_t url_hash, Position offset) = 0;
-
+  // For each part of a partial response, and for those of other responses that have a match.
   virtual void inspect_part(const RangePart& part) = 0;
 };
 
@@ -80,9 +63,6 @@ class BodyInspector {
   // Does nothing if the body is no longer inspected.
   void continue_body(std::uint32_t stream_id, const BodyPart& part);
 
-  // Passes the bytes of the incomplete responses to the RangeHandler. They may still continue.
-  void keep_partial_files(std::optional<ResponseFilter> filter = std::nullopt);
-
  private:
   BodyState* find_body(std::uint32_t stream_id, bool is_raw);
   bool add_body(BodyState body, bool is_complete);
@@ -90,9 +70,6 @@ class BodyInspector {
   void inspect_part(BodyPart part);
   bool match_part(BodyPart& part);
   bool is_partial_response(const HttpMessage& message) const;
-  void start_response(const HttpMessage& response, const BodyState& body, bool is_complete);
-  std::uint64_t find_response_ordinal(std::uint32_t stream_id) const;
-  void report_part(RangePart part);
   void report_range(const BodyPart& part, std::size_t first_match_index);
   void report_byteranges(const BodyPart& part, std::size_t first_match_index);
   Range get_stored_range() const;

@@ -92,8 +92,7 @@ void HttpInspector::finish_cancelled_streams(std::uint32_t stream_id, Position p
         stream_.bodies.size() >= Log::kIndexCount - kFirstBodyLogIndex &&
         std::ranges::count(stream_.bodies, cancelled.stream_id, &BodyState::stream_id) != 0;
     if (!has_ended && !is_evicted) return false;
-    continue_body(cancelled.stream_id,
-                  {.is_last = true, .range = {position, position}, .is_interrupted = true});
+    continue_body(cancelled.stream_id, {.is_last = true, .range = {position, position}});
     return true;
   });
 }

@@ -39,8 +39,6 @@ class HttpInspector {
   // Call before the head of the message `stream_id`. Ends the cancelled messages that precede it.
   void finish_cancelled_streams(std::uint32_t stream_id, Position position);
 
-  void keep_partial_files() { bodies_.keep_partial_files(); }
-
   // Returns the method of the request that the next response answers, or no bytes.
   std::string_view find_request_method(std::uint32_t stream_id) const;
 

@@ -258,7 +258,8 @@ void HttpMessage::list_uploaded_files(Buffer buffer, Values& values) {
 std::optional<std::uint64_t> HttpMessage::find_body_size() const {
   if (!is_truncated_) return whole_text_.size() - head_.size();
   if (is_chunked() || headers_.find_value("content-encoding")) return std::nullopt;
-  return find_content_length();
+  if (!file_size_) return find_content_length();
+  return *file_size_ == kUnbounded ? std::nullopt : std::optional<std::uint64_t>(*file_size_);
 }
 
 void HttpMessage::append_header_lines(std::string_view omitted_name, std::string& text) const {

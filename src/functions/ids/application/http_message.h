@@ -46,6 +46,9 @@ class HttpMessage : public Transaction {
   // `text` is the head, followed by the decoded body.
   void set_whole_text(std::string_view text, bool is_truncated);
 
+  // For a body that is joined from ranges, whose head has the length of one part.
+  void set_file_size(Position file_size) { file_size_ = file_size; }
+
   // Gives a response the alert details of its request. They stay until the next call.
   void set_request_details(std::string_view details) { request_details_ = details; }
 
@@ -85,6 +88,7 @@ class HttpMessage : public Transaction {
 
   bool is_request_ = false;
   bool is_truncated_ = false;
+  std::optional<Position> file_size_;
   std::string_view head_;
   std::string_view whole_text_;
   std::string_view line_;

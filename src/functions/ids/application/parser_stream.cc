@@ -54,13 +54,12 @@ void ParserStream::load_state(Inspection& inspection, Direction direction,
   }
 }
 
-void ParserStream::load_owner_state(Inspection& inspection, const BufferOwner& owner) {
+void ParserStream::load_empty_state(Inspection& inspection) {
   inspection_ = &inspection;
-  other_owner_ = &owner;
   direction_ = inspection.packet.direction;
   has_failed_ = false;
   parser_ = Parser::kHttp;
-  buffers_.load(owner, BlobKind::kParserState, loaded_blob_);
+  loaded_blob_.clear();
   decode_state();
 }
 
@@ -85,7 +84,6 @@ void ParserStream::store_state() {
     stop_dns_parser();
     buffers_.erase(get_owner(), BlobKind::kParserState);
   }
-  if (other_owner_ != nullptr) return;
   Stream& stream = inspection_->flow.get_stream(direction_);
   stream.parser = static_cast<std::uint8_t>(parser_);
   stream.is_unparsed = parser_ == Parser::kNone;
@@ -102,7 +100,6 @@ void ParserStream::decode_state() {
   decode_state_list(reader, pending_rules);
   decode_state_list(reader, byterange_cursors);
   decode_state_list(reader, cancelled_streams);
-  decode_state_list(reader, response_starts);
 }
 
 void ParserStream::encode_state() {
@@ -117,10 +114,9 @@ void ParserStream::encode_state() {
   encode_state_list(requests, new_blob_);
   encode_state_list(pending_rules, new_blob_);
   // A missing list is decoded as an empty one.
-  if (byterange_cursors.empty() && cancelled_streams.empty() && response_starts.empty()) return;
+  if (byterange_cursors.empty() && cancelled_streams.empty()) return;
   encode_state_list(byterange_cursors, new_blob_);
   encode_state_list(cancelled_streams, new_blob_);
-  encode_state_list(response_starts, new_blob_);
 }
 
 bool ParserStream::passes_flow_tests(const Rule& rule, Position end) {
@@ -144,7 +140,6 @@ void ParserStream::start_parser(Parser parser) {
   bodies.clear();
   pending_rules.clear();
   byterange_cursors.clear();
-  response_starts.clear();
   saved_bytes.clear();
   if (parser != Parser::kDetection && parser != Parser::kHttp && parser != Parser::kHttp2) {
     requests.clear();

@@ -84,12 +84,6 @@ struct ByterangeCursor {
   Position file_size = 0;
 };
 
-// Orders the HTTP responses of a partition by the packets that have completed their heads.
-struct ResponseStart {
-  std::uint64_t stream_id = 0;
-  std::uint64_t ordinal = 0;  // Counters::payload_bytes at that packet.
-};
-
 // An HTTP/2 stream that the receiver has reset. Its sender continues until it has read that frame.
 struct CancelledStream {
   std::uint32_t stream_id = 0;
@@ -126,17 +120,14 @@ class ParserStream {
   void load_state(Inspection& inspection, Direction direction, std::size_t new_byte_count = 0);
   void store_state();
 
-  // Replaces load_state in an object that serves only partial files, or the responses of flows
-  // other than the inspected one. `owner` must outlive the call of store_state.
-  void load_owner_state(Inspection& inspection, const BufferOwner& owner);
+  // Replaces load_state for a body that is inspected in one part. store_state does not follow.
+  void load_empty_state(Inspection& inspection);
 
   Inspection& get_inspection() const { return *inspection_; }
   ProtocolCounters& get_counters() const { return counters_; }
   bool is_to_server() const { return direction_ == inspection_->flow.client_direction; }
   Parser get_parser() const { return parser_; }
-  BufferOwner get_owner() const {
-    return other_owner_ != nullptr ? *other_owner_ : inspection_->get_owner(direction_);
-  }
+  BufferOwner get_owner() const { return inspection_->get_owner(direction_); }
 
   // Returns the position of `rest`, which are the last of the new bytes.
   Position get_position(std::string_view rest) const { return end_position_ - std::ssize(rest); }
@@ -179,8 +170,7 @@ class ParserStream {
   std::vector<PendingRule> pending_rules;
   std::vector<ByterangeCursor> byterange_cursors;
   std::vector<CancelledStream> cancelled_streams;
-  std::vector<ResponseStart> response_starts;  // For `bodies`. A restored one may have none.
-  std::string requests;                        // In a server's stream: see request_list.h.
+  std::string requests;     // In a server's stream: see request_list.h.
   std::string saved_bytes;  // The bytes that detection has seen, or an HPACK dynamic table.
 
  private:
@@ -191,7 +181,6 @@ class ParserStream {
   Matcher& matcher_;
   ProtocolCounters& counters_;
   Inspection* inspection_ = nullptr;
-  const BufferOwner* other_owner_ = nullptr;
   Direction direction_ = Direction::kOutbound;
   Position end_position_ = 0;
   Parser parser_ = Parser::kNone;

@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration kPartialFileTimeout = std::chrono::minutes(20);
 constexpr std::int64_t kFileRowBytes = 104;
-// Allows for a file's row, its list of ranges and its parser state.
+// Allows for a file's row, its list of ranges and its matches.
 constexpr std::int64_t kFileOverheadBytes = 4096;
 constexpr std::uint32_t kHighFileUsageEighths = 7;
 
@@ -22,6 +22,11 @@ void sort_by_deadline(std::vector<PartialFiles::Row>& rows) {
 
 }  // namespace
 
+std::int64_t PartialFiles::count_quota_bytes(std::int64_t byte_count) {
+  // The keys of the pages add less than an eighth.
+  return byte_count + byte_count / 8 + kFileOverheadBytes;
+}
+
 PartialFiles::PartialFiles(TableSetup& setup, QuotaTable& quotas, BufferStore& buffers)
     : quotas_(quotas),
       buffers_(buffers),
@@ -32,17 +37,15 @@ PartialFiles::PartialFiles(TableSetup& setup, QuotaTable& quotas, BufferStore& b
 }
 
 PartialFiles::Row PartialFiles::find_or_create_file(const Inspection& inspection,
-                                                    std::uint64_t url_hash) {
+                                                    std::uint64_t file_hash) {
   const FlowKey& flow = inspection.packet.flow;
-  const Key key{get_host_id(flow.local_address), url_hash};
-  const Time deadline = inspection.packet.time + kPartialFileTimeout;
+  const Key key{get_host_id(flow.local_address), file_hash};
   if (const Row row = files_.find(key)) {
-    row.set_deadline(deadline);
-    requeue_file(row);
+    restart_timeout(inspection, row);
     return row;
   }
   const Direction pool = inspection.flow.allocation.get_pool();
-  const Row row = files_.insert(key, deadline);
+  const Row row = files_.insert(key, inspection.packet.time + kPartialFileTimeout);
   *row = {buffers_.create_allocation(pool), flow.local_address, flow.remote_address};
   if (reclaim_bytes(row, 0) && quotas_.charge(flow, pool, Resource::kFileBytes, kFileRowBytes)) {
     requeue_file(row);
@@ -51,6 +54,11 @@ PartialFiles::Row PartialFiles::find_or_create_file(const Inspection& inspection
   queues_.remove_owner(row->make_accounts(), row->allocation.id);
   row.erase();
   return {};
+}
+
+void PartialFiles::restart_timeout(const Inspection& inspection, const Row& row) {
+  row.set_deadline(inspection.packet.time + kPartialFileTimeout);
+  requeue_file(row);
 }
 
 void PartialFiles::requeue_file(const Row& row) {
@@ -76,8 +84,7 @@ bool PartialFiles::reclaim_bytes(const Row& row, std::int64_t byte_count) {
   reclaim_shared_account(row, QuotaTable::Scope::kPartition);
   const FlowKey quota_key = row->make_quota_key();
   const Direction pool = row->allocation.get_pool();
-  // The keys of the pages add less than an eighth.
-  const std::int64_t amount = byte_count + byte_count / 8 + kFileOverheadBytes;
+  const std::int64_t amount = count_quota_bytes(byte_count);
   const auto has_room = [&] {
     return quotas_.charge(quota_key, pool, Resource::kFileBytes, amount) &&
            quotas_.charge(quota_key, pool, Resource::kFileBytes, -amount);
@@ -94,11 +101,16 @@ bool PartialFiles::reclaim_bytes(const Row& row, std::int64_t byte_count) {
                       has_room);
 }
 
-void PartialFiles::erase_file(const Row& row) {
+void PartialFiles::erase_bytes(const Row& row) {
   const FlowKey quota_key = row->make_quota_key();
-  queues_.remove_owner(row->make_accounts(), row->allocation.id);
   buffers_.erase_all(row->get_owner(quota_key));
-  quotas_.charge(quota_key, row->allocation.get_pool(), Resource::kFileBytes, -kFileRowBytes);
+}
+
+void PartialFiles::erase_file(const Row& row) {
+  queues_.remove_owner(row->make_accounts(), row->allocation.id);
+  erase_bytes(row);
+  quotas_.charge(row->make_quota_key(), row->allocation.get_pool(), Resource::kFileBytes,
+                 -kFileRowBytes);
   row.erase();
 }
 

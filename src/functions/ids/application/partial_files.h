@@ -1,4 +1,4 @@
-// The bytes of files that HTTP responses have delivered in part, by subscriber and URL.
+// The bytes of files that HTTP responses have delivered in part, by subscriber and file.
 #pragma once
 
 #include <array>
@@ -9,23 +9,14 @@
 
 namespace chainkeeper::ids {
 
-// A file's owner is no stream, so these kinds are free.
-inline constexpr BlobKind kFileValidatorsBlob = BlobKind::kPartialMatches;
-inline constexpr BlobKind kStaleRangesBlob = BlobKind::kSkippedRanges;
-inline constexpr BlobKind kFileSourcesBlob = BlobKind::kAcknowledgement;
-
-// The held bytes of the file's owner have their file offsets as positions. Its retained bytes are
-// the head of the response that has delivered offset 0.
+// The held bytes of the file's owner have their file offsets as positions.
 struct PartialFile {
   Allocation allocation;
   IpAddress local_address;  // The quotas of these two hosts are charged.
   IpAddress remote_address;
-  Position inspected_size = 0;          // The bytes that the owner's parser state has consumed.
-  Position recorded_size = 0;           // The bytes whose matches FileMatches has.
-  std::uint64_t head_flow_id : 62 = 0;  // Of the response that has delivered offset 0.
-  // A response for its URL has started since the last search, and has not joined.
-  std::uint64_t has_open_response : 1 = 0;
-  std::uint64_t has_mixed_versions : 1 = 0;  // It may have had bytes of two versions at once.
+  std::uint64_t dropping_rule_hash =
+      0;  // If set, the file has no bytes and its ranges are dropped.
+  std::array<std::uint64_t, 2> reserved{};
 
   FlowKey make_quota_key() const {
     return {.local_address = local_address, .remote_address = remote_address};
@@ -40,25 +31,30 @@ struct PartialFile {
 
 class PartialFiles {
  public:
+  // Returns the quota that a file needs to add `byte_count` bytes.
+  static std::int64_t count_quota_bytes(std::int64_t byte_count);
+
   struct Key {
     HostId subscriber{};
-    std::uint64_t url_hash = 0;
+    std::uint64_t file_hash = 0;
   };
   using Row = Table<Key, PartialFile>::Row;
 
   PartialFiles(TableSetup& setup, QuotaTable& quotas, BufferStore& buffers);
 
-  Row find_file(const Inspection& inspection, std::uint64_t url_hash) {
-    return files_.find({get_host_id(inspection.packet.flow.local_address), url_hash});
+  Row find_file(const Inspection& inspection, std::uint64_t file_hash) {
+    return files_.find({get_host_id(inspection.packet.flow.local_address), file_hash});
   }
 
   // Restarts the file's timeout. Returns no row if the quota has no room.
-  Row find_or_create_file(const Inspection& inspection, std::uint64_t url_hash);
+  Row find_or_create_file(const Inspection& inspection, std::uint64_t file_hash);
 
   // Erases other files, the longest idle first, until the quotas have room for
   // `byte_count` more bytes of `row`. Returns false if they never do.
   bool reclaim_bytes(const Row& row, std::int64_t byte_count);
 
+  void restart_timeout(const Inspection& inspection, const Row& row);
+  void erase_bytes(const Row& row);
   void erase_file(const Row& row);
   void release_subscriber(const IpAddress& subscriber);
 

@@ -1,67 +1,60 @@
-// Matches body rules against a file that several HTTP responses deliver (RFC 9110 section 14).
+// Matches body rules against a file that several 206 responses deliver (RFC 9110 section 14).
 //
-// Each response is also a body of its own. The file is a further body, which grows whenever the
-// bytes from offset 0 do, in whichever connection they arrive.
+// A file is identified by its subscriber, host, port, URL, length and ETag, and its result depends
+// only on the parts with that key. Each response is also a body of its own.
 #pragma once
 
 #include <cstdint>
 #include <string>
-#include <string_view>
 #include <vector>
 
 #include "body_inspector.h"
-#include "file_matches.h"
-#include "file_sources.h"
-#include "file_validators.h"
-#include "open_responses.h"
 #include "partial_files.h"
 
 namespace chainkeeper::ids {
 
+// Rejects buffer limits under which the rules could see no joined file of `body_depth` bytes.
+void check_file_quota(const ConfigReader& config, const Settings& settings, const RuleSet& rules);
+
 class RangeInspector : public RangeHandler {
  public:
   RangeInspector(TableSetup& setup, const Settings& settings, const RuleSet& rules,
-                 QuotaTable& quotas, BufferStore& buffers, FlowTable& flows, Matcher& matcher,
+                 QuotaTable& quotas, BufferStore& buffers, Matcher& matcher,
                  ProtocolCounters& counters);
 
-  void record_open_response(std::uint64_t url_hash) override;
-  ResponseFilter join_open_responses(std::uint64_t url_hash, Position offset) override;
   void inspect_part(const RangePart& part) override;
   void release_subscriber(const IpAddress& subscriber) { files_.release_subscriber(subscriber); }
 
  private:
   using Row = PartialFiles::Row;
 
-  Row find_file(std::uint64_t url_hash);
-  void join_part(Inspection& inspection, RangePart part);
-  void add_part(const Row& file, const BufferOwner& owner, const RangePart& part, Position limit);
-  void record_final_matches(std::uint64_t url_hash, const RangePart& part);
-  Position get_prefix_size() const;
-  bool update_version(PartialFile& file, const BufferOwner& owner, const RangePart& part);
-  bool discard_stale_bytes(PartialFile& file, const BufferOwner& owner, const RangePart& part);
+  // A match that has taken effect in one of the file's parts.
+  struct PartMatch {
+    std::uint64_t rule_hash = 0;
+    std::uint64_t flow_id = 0;
+  };
+
+  bool is_effective(const Match& match);
+  const Rule* find_dropping_rule(std::size_t first_match_index);
+  void mark_file(std::uint64_t file_hash, const Rule& rule);
+  bool repeat_drop(std::uint64_t file_hash, const RangePart& part);
+  void join_part(std::uint64_t file_hash, RangePart part);
   bool store_part(const Row& file, const BufferOwner& owner, const RangePart& part);
-  bool match_file(const Row& file, const BufferOwner& owner, const RangePart& part,
-                  Position old_size);
-  bool inspect_prefix(const Row& file, const BufferOwner& owner, const RangePart& part,
-                      Position end);
+  void match_file(const RangePart& part);
 
   const Settings& settings_;
+  const RuleSet& rules_;
   BufferStore& buffers_;
   Matcher& matcher_;
   PartialFiles files_;
   TransactionMatcher transactions_;
-  ParserStream stream_;
+  ParserStream stream_;  // Is never stored.
   BodyInspector bodies_;
   HttpMessage message_;
-  OpenResponses open_responses_;
-  FileValidators validators_;
 
   // These describe the current file.
   RangeSet held_;
-  RangeSet stale_;  // The held bytes that may be of an earlier version.
-  FileMatches matches_;
-  FileSources sources_;
-  std::vector<char> head_;
+  std::vector<PartMatch> part_matches_;
   std::string bytes_;
 };
 
