@@ -39,11 +39,13 @@ chainkeeper_add_module(testing testing chainkeeper_runtime)
 
 chainkeeper_add_module(net net chainkeeper_base PkgConfig::sodium OpenSSL::SSL)
 
+chainkeeper_add_module(disk disk chainkeeper_net chainkeeper_state)
+
 chainkeeper_add_module(raft raft chainkeeper_base)
 
 chainkeeper_add_module(protocol protocol chainkeeper_net chainkeeper_runtime ZLIB::ZLIB)
 
-chainkeeper_add_module(store store chainkeeper_protocol chainkeeper_raft)
+chainkeeper_add_module(store store chainkeeper_protocol chainkeeper_raft chainkeeper_disk)
 chainkeeper_add_module_subdirectories(store store)
 
 chainkeeper_add_module(instance instance chainkeeper_protocol)

@@ -32,4 +32,12 @@ std::optional<std::string> find_nondeterminism(const FunctionRegistry& registry,
                                                const std::vector<TimedInput>& inputs,
                                                const DeterminismOptions& options = {});
 
+// Passes `inputs` through the chain, and cuts the power after every few of them, so that only the
+// durable tables remain. Returns a description of the first exception of a function, or nothing.
+// Throws InputError.
+std::optional<std::string> find_recovery_error(const FunctionRegistry& registry,
+                                               std::string_view config,
+                                               const std::vector<TimedInput>& inputs,
+                                               const Harness::Files& files = {});
+
 }  // namespace chainkeeper

@@ -14,6 +14,7 @@
 #include "chainkeeper/context.h"
 #include "chainkeeper/migration.h"
 #include "chainkeeper/packet.h"
+#include "chainkeeper/recovery.h"
 #include "chainkeeper/session.h"
 #include "chainkeeper/shared.h"
 #include "chainkeeper/table.h"
@@ -66,6 +67,12 @@ class Function {
   // Process phase. Runs at the stamp of a reload, on the object that has the new configuration and
   // the existing tables.
   virtual void process_reload(Context& /*context*/) {}
+
+  // Process phase. Runs when the partition has restarted after the loss of a majority of its
+  // replicas, before any new packet. The last batches may be undone, although their packets have
+  // left and their shared operations have counted. Overdue timers run before this, so those of
+  // durable tables must work without the other tables.
+  virtual void process_recovery(RecoveryScope /*scope*/, Context& /*context*/) {}
 
   // Process phase. Runs when `subscriber`, an IPv4 address or an IPv6 /64, changes hands. The
   // function ends its state of that address, so that the next holder inherits nothing.

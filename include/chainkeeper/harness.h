@@ -96,6 +96,12 @@ class Harness {
   // A function that keeps state outside its tables behaves differently afterwards.
   void fail_over();
 
+  // Empties every table that is not durable, lets `outage` pass, runs process_recovery, and lets
+  // another millisecond pass.
+  void cut_power(Duration outage = {});
+  // Runs process_recovery with RecoveryScope::kAllTables.
+  void recover_from_survivor();
+
   // Returns the events since the previous call.
   std::vector<Json> take_events();
 

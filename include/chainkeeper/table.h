@@ -46,6 +46,9 @@ struct TableOptions {
   std::uint32_t max_row_count = std::numeric_limits<std::uint32_t>::max();
   Phase phase = Phase::kProcess;
   Expiry expiry = Expiry::kExact;
+  // The rows survive a power cut, so they must refer to no other table. Output waits until each of
+  // their changes is on disk, so they must not change with every packet or flow.
+  bool is_durable = false;
 };
 
 // What identifies a table in a running cluster and in saved state. The sizes are whole words.
@@ -139,6 +142,7 @@ class Table {
         lookup_(detail::get_table_lookup(table_)),
         max_row_count_(options.max_row_count) {
     detail::set_deferred_expiry(table_, options.expiry == Expiry::kDeferred);
+    if (options.is_durable) detail::mark_durable(table_);
   }
 
   [[gnu::always_inline]] Row find(const Key& key) {

@@ -66,6 +66,7 @@ class ProblemList {
     add_group_problem(is_lost,
                       "stopped, because a majority of the replicas is dead or cut off. If those "
                       "nodes will not return, `chainkeeper recover` says what a restart loses");
+    add_restart_obstacles();
     if (are_gateways_cut_off(status_)) {
       problems_.emplace_back("no packets arrive, and every gateway is cut off or down");
     }
@@ -134,6 +135,17 @@ class ProblemList {
     for (const NodeId& id : ids) names.push_back(get_node_name(status_, id));
     std::ranges::sort(names, is_name_less);
     return fmt::format("{}", fmt::join(names, ", "));
+  }
+
+  void add_restart_obstacles() {
+    std::set<std::string> obstacles;
+    for (const GroupStatus& group : status_.groups) obstacles.insert(group.restart_obstacle);
+    obstacles.erase("");
+    for (const std::string& obstacle : obstacles) {
+      add_group_problem(
+          [&](const GroupStatus& group) { return group.restart_obstacle == obstacle; },
+          "no automatic restart, because " + obstacle);
+    }
   }
 
   void add_stalls() {

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/disk_report.h"
 #include "protocol/packed_bundle.h"
 #include "protocol/types.h"
 #include "runtime/table_layouts.h"
@@ -21,7 +22,11 @@ struct GroupOrigin {
   std::vector<NodeId> voters;
   bool has_survivor = false;  // The one voter keeps its state. Otherwise all voters bootstrap.
   ConfigVersion config_version{};
-  NodeId snapshot_source;  // As in BootstrapGroup.
+  NodeId snapshot_source;              // As in BootstrapGroup.
+  std::optional<ImagePosition> image;  // As in RecoverGroup.
+  // The disks of `source_generation` have shown that the survivor has all that was confirmed.
+  bool is_automatic = false;
+  Generation source_generation = 0;
 };
 
 // The result of `move`. It holds for as long as the segment runs on exactly `instances`.

@@ -77,6 +77,8 @@ struct GroupStatus {
   Time survivor_time;                 // Of the latest change that it has.
   Duration survivor_lag{};            // Zero unless the group is known to have run without it.
   std::set<NodeId> missing_peers;     // Traffic waits for them, and the leader cannot reach them.
+  bool is_survivor_on_disk = false;   // It has only the durable tables.
+  std::string restart_obstacle;       // Why a lost group does not restart by itself.
 };
 
 struct SegmentStatus {

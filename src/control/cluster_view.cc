@@ -5,13 +5,16 @@
 namespace chainkeeper {
 namespace {
 
+void raise_generation(GroupView& group, Generation generation) {
+  if (generation <= group.generation) return;
+  group.generation = generation;
+  group.obsolete_replicas.insert(group.obsolete_replicas.end(), group.replicas.begin(),
+                                 group.replicas.end());
+  group.replicas.clear();
+}
+
 void add_replica(GroupView& group, const ReplicaView& replica) {
-  if (replica.report->generation > group.generation) {
-    group.generation = replica.report->generation;
-    group.obsolete_replicas.insert(group.obsolete_replicas.end(), group.replicas.begin(),
-                                   group.replicas.end());
-    group.replicas.clear();
-  }
+  raise_generation(group, replica.report->generation);
   const bool is_current = replica.report->generation == group.generation;
   (is_current ? group.replicas : group.obsolete_replicas).push_back(replica);
 }
@@ -73,6 +76,12 @@ ClusterView::ClusterView(const ClusterSpec& cluster_spec, const NodeRegistry& no
     for (const ReplicaReport& report : store->report.replicas) {
       if (report.is_empty || !spec.layout.has_group(report.group)) continue;
       add_replica(get_group(report.group), {store->id, &report});
+    }
+    if (store->report.disk.cluster_id != get_cluster_id()) continue;
+    for (const ImageReport& image : store->report.disk.images) {
+      if (!spec.layout.has_group(image.group)) continue;
+      raise_generation(get_group(image.group), image.generation);
+      get_group(image.group).images.push_back({store->id, &image});
     }
   }
   for (GroupView& group : groups) find_leader(group);

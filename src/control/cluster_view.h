@@ -15,6 +15,11 @@ struct ReplicaView {
   const ReplicaReport* report = nullptr;
 };
 
+struct ImageView {
+  NodeId node;
+  const ImageReport* report = nullptr;
+};
+
 struct WaitingClient {
   NodeId node;
   const StalledGroup* stall = nullptr;
@@ -26,6 +31,7 @@ struct GroupView {
   Generation generation = 0;
   std::vector<ReplicaView> replicas;           // Those that hold state of `generation`.
   std::vector<ReplicaView> obsolete_replicas;  // Those that hold state of earlier generations.
+  std::vector<ImageView> images;               // Of any generation.
   ReplicaView leader;                          // `report` is nullptr if there is none.
   // Set by the controller. Reports arrive at different times, so during a
   // membership change those of the new voters can still show them as empty.

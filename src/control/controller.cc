@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "control/disk_restart.h"
 #include "control/instance_reconciler.h"
 #include "control/replica_reconciler.h"
 #include "control/spec_changes.h"
@@ -64,7 +65,10 @@ bool has_quorum_in_epoch(const ClusterView& view, const GroupView& group) {
 bool is_spec_durable(const ClusterView& view) {
   return view.groups.front().has_quorum([&](const NodeId& id) {
     const KnownNode* store = view.registry.find_live_node(id);
-    return store != nullptr && store->report.document_revision >= view.spec.revision;
+    if (store == nullptr) return false;
+    const DiskReport& disk = store->report.disk;
+    return store->report.document_revision >= view.spec.revision &&
+           (!disk.is_present || disk.document_revision >= view.spec.revision);
   });
 }
 
@@ -258,7 +262,8 @@ void Controller::run_round(MonotonicTime now) {
   registry_.expire_nodes(now);
   sender_.start_round(now);
   if (is_elected_) limit_reports();
-  const bool is_ready = is_elected_ && review_spec(now) && now >= settling_end_;
+  is_spec_current_ = is_elected_ && review_spec(now);
+  const bool is_ready = is_spec_current_ && now >= settling_end_;
   if (!is_ready || !spec_) return answer_requests(nullptr, is_ready);
   ClusterView view(*spec_, registry_);
   poll_unreported_nodes(view);
@@ -270,6 +275,7 @@ void Controller::run_round(MonotonicTime now) {
   }
   reconcile(view, now);
   repair_monitor_.check_repairs(view, planner_->get_placement().replicas, registry_, now);
+  restart_groups(view);
   if (is_spec_confirmed_) advance_spec(view, now);
   answer_requests(&view, is_ready);
 }
@@ -437,6 +443,20 @@ bool Controller::publish_spec(const ClusterView& view) {
   return is_published;
 }
 
+// A published spec is on the disks of a quorum of the first partition, so with those this one is
+// the newest.
+void Controller::restart_groups(const ClusterView& view) {
+  if (unsaved_spec_ || is_spec_only_for_recovery_ ||
+      !(is_spec_confirmed_ || has_or_regains_quorum(view, view.groups.front()))) {
+    return;
+  }
+  std::optional<ClusterSpec> next =
+      restart_lost_groups(view, transport_.get_id().incarnation, sender_);
+  if (!next) return;
+  ++next->revision;
+  save_spec(std::move(*next));
+}
+
 // Makes the changes of the spec that follow from progress, and not from a request.
 void Controller::advance_spec(const ClusterView& view, MonotonicTime now) {
   if (unsaved_spec_) return;
@@ -444,7 +464,9 @@ void Controller::advance_spec(const ClusterView& view, MonotonicTime now) {
   bool is_starting = false;
   for (const GroupView& group : view.groups) {
     if (!view.spec.origins.contains(group.group)) continue;
-    if (group.leader.report != nullptr) started_groups.push_back(group.group);
+    if (group.leader.report != nullptr && group.leader.report->is_membership_durable)
+      started_groups.push_back(group.group);
+    is_starting |= group.leader.report != nullptr && !group.leader.report->is_membership_durable;
     is_starting |= get_group_health(view, group) == GroupHealth::kLeaderless;
   }
   std::optional<ClusterSpec> next = config_reconciler_->advance_reload(view);
@@ -544,7 +566,7 @@ std::optional<ControlReply> Controller::answer_request(const OperatorRequest& re
   }
   const auto* init = std::get_if<InitRequest>(&request);
   const bool is_status = std::holds_alternative<StatusRequest>(request);
-  const bool skips_settling = !spec_ && init != nullptr && init->node_count > 0;
+  const bool skips_settling = !spec_ && is_spec_current_ && init != nullptr && init->node_count > 0;
   const std::size_t server_count = std::ranges::count_if(
       registry_.get_nodes(), [](const auto& entry) { return entry.second.is_live_server(); });
   if (skips_settling ? server_count < init->node_count : !is_ready) {

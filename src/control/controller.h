@@ -87,6 +87,7 @@ class Controller final : public Node {
   bool confirm_spec(const ClusterView& view, MonotonicTime now);
   void reconcile(const ClusterView& view, MonotonicTime now);
   bool publish_spec(const ClusterView& view);
+  void restart_groups(const ClusterView& view);
   void advance_spec(const ClusterView& view, MonotonicTime now);
   void save_spec(ClusterSpec spec);
   void set_spec(ClusterSpec spec);
@@ -103,6 +104,7 @@ class Controller final : public Node {
   CommandSender sender_;
 
   bool is_elected_ = false;
+  bool is_spec_current_ = false;  // As in SpecRecovery::Decision.
   // Whether enough store nodes have reported since the election to rule out a newer spec. A change
   // before that could give an old spec a revision that hides the newer one.
   bool is_spec_confirmed_ = false;

@@ -34,9 +34,11 @@ void start_group(const ClusterView& view, const GroupView& group, const GroupOri
   for (const NodeId& voter : origin.voters) {
     if (group.has_replica_on(voter) || view.registry.find_live_node(voter) == nullptr) continue;
     if (origin.has_survivor) {
-      sender.send_command(voter, RecoverGroup{view.get_cluster_id(), group.group, generation,
-                                              view.spec.config.version, view.spec.config.chain,
-                                              view.spec.revision, view.spec.pause_revision});
+      sender.send_command(
+          voter,
+          RecoverGroup{view.get_cluster_id(), group.group, generation, view.spec.config.version,
+                       view.spec.config.chain, view.spec.revision, view.spec.pause_revision,
+                       origin.image, origin.is_automatic ? view.spec.replica_count / 2 + 1 : 0});
     } else {
       sender.send_command(voter, BootstrapGroup{view.get_cluster_id(), group.group, generation,
                                                 origin.voters, origin.config_version,
@@ -131,14 +133,20 @@ void change_memberships(const ClusterView& view, std::vector<MembershipChange> c
 bool remove_excluded_replicas(const ClusterView& view, const GroupView& group,
                               CommandSender& sender) {
   const ReplicaReport& leader = *group.leader.report;
-  std::vector<ReplicaView> excluded = group.obsolete_replicas;
+  const auto is_voter = [&](const NodeId& id) { return contains_node(leader.voters, id); };
+  std::vector<NodeId> excluded;
+  for (const ReplicaView& replica : group.obsolete_replicas) excluded.push_back(replica.node);
   for (const ReplicaView& replica : group.replicas) {
-    if (!contains_node(leader.voters, replica.node)) excluded.push_back(replica);
+    if (!is_voter(replica.node)) excluded.push_back(replica.node);
   }
-  for (const ReplicaView& replica : excluded) {
-    sender.send_command(replica.node,
-                        RemoveReplica{view.get_cluster_id(), group.group, group.generation,
-                                      leader.membership_index, leader.term});
+  // The image of a dead voter still counts for it.
+  for (const ImageView& image : group.images) {
+    if (!is_voter(image.node) && std::ranges::none_of(image.report->writers, is_voter))
+      excluded.push_back(image.node);
+  }
+  for (const NodeId& node : excluded) {
+    sender.send_command(node, RemoveReplica{view.get_cluster_id(), group.group, group.generation,
+                                            leader.membership_index, leader.term});
   }
   return excluded.empty();
 }

@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "control/chain_change.h"
+#include "control/disk_restart.h"
 #include "control/replica_reconciler.h"
 #include "control/status_builder.h"
 #include "control/survivors.h"
@@ -30,7 +31,7 @@ class SpecEditor {
     throw InputError(fmt::format(
         "cluster {:016x} is already initialized; `reload` changes its configuration, "
         "`recover` restarts groups that have lost their state, and a new cluster needs new nodes "
-        "and `etcdctl del --prefix /chainkeeper/`",
+        "with empty data directories, and `etcdctl del --prefix /chainkeeper/`",
         view_.get_cluster_id()));
   }
 
@@ -190,9 +191,9 @@ class SpecEditor {
   GroupOrigin make_recovery_origin(std::size_t position, bool accepts_replaced) const {
     const GroupView& group = view_.groups[position];
     if (group.leader.report != nullptr) return {{group.leader.node}, /*has_survivor=*/true};
-    if (const auto survivor = find_survivor(view_, group, accepts_replaced)) {
-      return {{survivor->node}, /*has_survivor=*/true};
-    }
+    const std::optional<ReplicaView> survivor = find_survivor(view_, group, accepts_replaced);
+    if (const auto image = find_better_image(group, survivor)) return make_image_origin(*image);
+    if (survivor) return {{survivor->node}, /*has_survivor=*/true};
     // If its own set has no member left, the group starts on another, and is placed afterwards.
     std::vector<NodeId> voters;
     for (std::size_t offset = 0; offset < view_.groups.size() && voters.empty(); ++offset) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "control/disk_restart.h"
+
 namespace chainkeeper {
 namespace {
 
@@ -10,11 +12,29 @@ namespace {
 enum class QuorumCoverage : std::uint8_t { kNone, kSome, kAll };
 
 QuorumCoverage get_quorum_coverage(const ClusterView& view) {
-  const std::size_t count =
-      std::ranges::count_if(std::span(view.groups).first(view.spec.layout.partition_count),
-                            [](const GroupView& group) { return group.has_quorum(); });
+  const std::size_t count = std::ranges::count_if(
+      std::span(view.groups).first(view.spec.layout.partition_count),
+      [&](const GroupView& group) { return has_or_regains_quorum(view, group); });
   if (count == 0) return QuorumCoverage::kNone;
   return count == view.spec.layout.partition_count ? QuorumCoverage::kAll : QuorumCoverage::kSome;
+}
+
+// A restarted node has the copy on its disk before it joins any cluster.
+std::uint64_t get_copy_cluster_id(const NodeReport& report) {
+  return report.cluster_id != 0 ? report.cluster_id : report.disk.cluster_id;
+}
+
+std::uint64_t get_copy_revision(const NodeReport& report) {
+  return report.cluster_id != 0 ? report.document_revision : report.disk.document_revision;
+}
+
+// The disks of a cluster outlast a planned stop, whose state `init` restores from the saved set.
+bool has_stopped(const ClusterView& view) {
+  return std::ranges::none_of(
+             view.stores, [](const KnownNode* store) { return store->report.cluster_id != 0; }) &&
+         (is_paused(view.spec.pause_revision) ||
+          std::ranges::all_of(view.groups,
+                              [](const GroupView& group) { return group.images.empty(); }));
 }
 
 bool is_restored_from(const ClusterSpec& spec, const ClusterSpec& predecessor) {
@@ -89,8 +109,8 @@ bool SpecRecovery::request_documents(const std::optional<ClusterSpec>& spec,
     if (!node.is_alive || node.report.role != NodeRole::kStore) continue;
     std::uint64_t& highest_revision = highest_revisions_[node.report.cluster_id];
     highest_revision = std::max(highest_revision, node.report.spec_revision);
-    const KnownNode*& holder = newest_holders[node.report.cluster_id];
-    if (holder == nullptr || node.report.document_revision > holder->report.document_revision) {
+    const KnownNode*& holder = newest_holders[get_copy_cluster_id(node.report)];
+    if (holder == nullptr || get_copy_revision(node.report) > get_copy_revision(holder->report)) {
       holder = &node;
     }
   }
@@ -101,7 +121,7 @@ bool SpecRecovery::request_documents(const std::optional<ClusterSpec>& spec,
     const auto copy = copies_.find(cluster_id);
     const std::uint64_t known_revision =
         std::max(is_own ? spec->revision : 0, copy == copies_.end() ? 0 : copy->second.revision);
-    if (holder->report.document_revision <= known_revision) continue;
+    if (get_copy_revision(holder->report) <= known_revision) continue;
     sender.send_command(holder->id, RequestDocument{known_revision});
     awaits_document |= is_own || !spec;
   }
@@ -115,7 +135,7 @@ SpecRecovery::Rival SpecRecovery::find_rival(const std::optional<ClusterSpec>& s
   std::tuple<QuorumCoverage, bool, std::size_t> best_rank;
   for (const auto& [cluster_id, copy] : copies_) {
     const ClusterView view(copy, registry);
-    if (spec && !can_replace(view, ClusterView(*spec, registry))) continue;
+    if (has_stopped(view) || (spec && !can_replace(view, ClusterView(*spec, registry)))) continue;
     const QuorumCoverage coverage = get_quorum_coverage(view);
     const std::tuple rank(coverage, !is_paused(copy.pause_revision), view.stores.size());
     if (best.spec != nullptr && rank <= best_rank) continue;

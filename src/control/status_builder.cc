@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "control/disk_restart.h"
 #include "control/survivors.h"
 #include "raft/membership.h"
 
@@ -60,6 +61,16 @@ bool follows_unreported_leader(const ClusterView& view, const GroupView& group) 
   });
 }
 
+void describe_disks(const ClusterView& view, const GroupView& group, GroupStatus& status) {
+  status.restart_obstacle = decide_restart(view, group).obstacle;
+  const auto image =
+      find_better_image(group, find_survivor(view, group, /*accepts_replaced=*/false));
+  if (!image) return;
+  status.has_survivor = status.is_survivor_on_disk = true;
+  status.is_survivor_replaced = false;
+  status.survivor_time = image->report->time;
+}
+
 GroupStatus describe_group(const ClusterView& view, const GroupView& group) {
   GroupStatus status{.group = group.group,
                      .generation = group.generation,
@@ -77,6 +88,7 @@ GroupStatus describe_group(const ClusterView& view, const GroupView& group) {
     status.survivor_time = survivor->report->state_time;
     status.survivor_lag = estimate_lag(view, group, *survivor);
   }
+  if (status.health == GroupHealth::kLost) describe_disks(view, group, status);
   if (const ReplicaReport* report = group.find_newest_report()) {
     for (const PeerLink& link : report->missing_links) {
       status.missing_peers.insert(find_reporting_node(group, link));
@@ -163,6 +175,7 @@ class NodeUsage {
 std::string find_node_error(const ClusterView& view, const KnownNode& node) {
   if (!node.report.join_error.empty()) return "cannot join the cluster: " + node.report.join_error;
   if (!node.repair_error.empty()) return node.repair_error;
+  if (!node.report.disk.alarm.empty()) return node.report.disk.alarm;
   for (const auto& [version, error] : node.report.load_errors) {
     if (view.needs_version(node.id, version)) return error;
   }
@@ -240,15 +253,14 @@ GroupHealth get_group_health(const ClusterView& view, const GroupView& group) {
   };
   const auto origin = view.spec.origins.find(group.group);
   const auto can_start_on = [&](const NodeId& id) {
-    const auto& obsolete = group.obsolete_replicas;
-    const bool has_state = std::ranges::find(obsolete, id, &ReplicaView::node) != obsolete.end();
-    return origin->second.has_survivor ? has_state : is_alive(id);
+    return origin->second.has_survivor ? has_origin_state(group, origin->second, id) : is_alive(id);
   };
   const bool can_start =
       origin != view.spec.origins.end() && has_majority(origin->second.voters, can_start_on);
   const bool has_quorum =
       group.has_quorum() || (group.had_recent_quorum && group.has_quorum(is_alive));
-  return can_start || has_quorum ? GroupHealth::kLeaderless : GroupHealth::kLost;
+  return can_start || has_quorum || decide_restart(view, group).origin ? GroupHealth::kLeaderless
+                                                                       : GroupHealth::kLost;
 }
 
 ClusterStatus build_status(const NodeRegistry& registry) {

@@ -6,6 +6,7 @@
 #include "instance/instance_context.h"
 #include "instance/operation_comparator.h"
 #include "runtime/function_executor.h"
+#include "state/durable_tables.h"
 
 namespace chainkeeper {
 
@@ -88,6 +89,7 @@ class FunctionPipeline {
   FunctionConfig function_;
   std::size_t part_index_ = 0;
   FunctionExecutor executor_;
+  SharedBytes durable_tables_ = encode_durable_tables(executor_.get_tables());
 
   BatchIndex checkpoint_ = 0;
   BatchIndex finished_;

@@ -2,21 +2,24 @@
 
 #include <fcntl.h>
 
-#include "net/file_descriptor.h"
-
 namespace chainkeeper {
 
-void write_durably(const std::filesystem::path& path, int flags, std::uint64_t offset,
-                   ByteView bytes) {
-  const std::string description = "cannot write " + path.string();
-  const FileDescriptor file(check_system_call(
-      open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | flags, 0640), description));
+void write_at(const FileDescriptor& file, std::uint64_t offset, ByteView bytes,
+              std::string_view description) {
   while (!bytes.empty()) {
     const ssize_t count =
         check_system_call(pwrite(file.get(), bytes.data(), bytes.size(), offset), description);
     offset += count;
     bytes = bytes.subspan(count);
   }
+}
+
+void write_durably(const std::filesystem::path& path, int flags, std::uint64_t offset,
+                   ByteView bytes) {
+  const std::string description = "cannot write " + path.string();
+  const FileDescriptor file(check_system_call(
+      open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | flags, 0640), description));
+  write_at(file, offset, bytes, description);
   check_system_call(fdatasync(file.get()), description);
 }
 

@@ -5,8 +5,13 @@
 #include <filesystem>
 
 #include "chainkeeper/bytes.h"
+#include "net/file_descriptor.h"
 
 namespace chainkeeper {
+
+// Writes all `bytes`, and does not flush them. `description` starts the message of an error.
+void write_at(const FileDescriptor& file, std::uint64_t offset, ByteView bytes,
+              std::string_view description);
 
 // Creates the file if necessary. `flags` are further flags of open(2).
 void write_durably(const std::filesystem::path& path, int flags, std::uint64_t offset,

@@ -13,6 +13,7 @@
 
 #include "base/codec.h"
 #include "base/shared_bytes.h"
+#include "protocol/disk_report.h"
 #include "protocol/link_health.h"
 #include "protocol/packed_bundle.h"
 #include "protocol/types.h"
@@ -97,6 +98,7 @@ struct ReplicaReport {
   std::vector<PeerLink> client_links;    // Its other links to clients, if any link is missing.
   std::uint64_t loaded_piece_count = 0;  // Of the snapshot that it is fetching.
   Time state_time;                       // The latest time that it has applied.
+  bool is_membership_durable = true;     // Only from the leader: on the disks of a quorum.
 };
 
 // Totals since the process started.
@@ -176,10 +178,15 @@ struct NodeReport {
 
   ProgramVersion version;
   std::uint64_t join_revision = 0;  // From the JoinCluster that made it a member.
+
+  // Only from a store node.
+  DiskReport disk;
+  std::uint64_t nonce = 0;  // The last one that a RequestReport had.
 };
 
 struct RequestReport {
   static constexpr MessageType kType = MessageType::kRequestReport;
+  std::uint64_t nonce = 0;  // 0 for none.
 };
 
 // Bounds the reports per second that the controller of a large cluster receives. A node obeys it
@@ -276,7 +283,7 @@ struct RemoveReplica {
 };
 
 // Makes a surviving replica the only voter of a new generation. This can lose committed state, so
-// it is sent only on an operator's order, and to one node per generation.
+// it is sent only after decide_restart or an operator's order, and to one node per generation.
 struct RecoverGroup {
   static constexpr MessageType kType = MessageType::kRecoverGroup;
   std::uint64_t cluster_id = 0;
@@ -287,6 +294,9 @@ struct RecoverGroup {
   Chain chain;
   std::uint64_t spec_revision = 0;
   PauseRevision pause_revision = 0;  // As in BootstrapGroup.
+  // If set, the node's image takes the role of the survivor. It must have reached this position.
+  std::optional<ImagePosition> image;
+  std::uint32_t min_voter_count = 0;  // No output leaves before the group has this many.
 };
 
 // To the leader of a partition, which replicates the assignment.

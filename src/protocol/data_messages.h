@@ -101,6 +101,7 @@ struct FunctionResult {
   ByteView emitted_bytes;
   ByteView events;
   PhaseDeltas deltas;
+  ByteView durable_tables;  // From encode_durable_tables.
 
   ActionList get_action_list() const { return {actions, emitted_bytes}; }
 };

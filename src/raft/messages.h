@@ -29,6 +29,8 @@ struct AppendRequest {
   LogIndex commit_index = 0;
   LogIndex trim_index = 0;  // No member needs the entries up to and including this index.
   std::vector<RaftEntry> entries;
+  LogIndex flush_index = 0;           // The leader waits for the disks to reach it.
+  LogIndex common_durable_index = 0;  // The disks of all members have reached it.
 };
 
 enum class AppendStatus : std::uint8_t { kAccepted, kRejected, kEmptyReplica };
@@ -39,6 +41,7 @@ struct AppendResponse {
   AppendStatus status = AppendStatus::kAccepted;
   LogIndex match_index = 0;     // If rejected, the next previous_index that the leader should try.
   LogIndex rejected_index = 0;  // If rejected, the previous_index of the request.
+  LogIndex durable_index = 0;   // RaftHost::get_durable_index.
 };
 
 struct VoteRequest {

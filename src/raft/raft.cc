@@ -33,6 +33,7 @@ void Raft::force_membership(MonotonicTime now) {
   become_follower(now);
   term_ = (get_generation(term_) + 1) << kGenerationShift;
   voted_for_ = self_;
+  flush_index_ = common_durable_index_ = 0;
   become_leader(now);
   append_membership({.voters = {self_}});
   advance_commit_index();
@@ -66,6 +67,7 @@ void Raft::handle_message(const NodeId& from, RaftMessage&& message, MonotonicTi
 MonotonicTime Raft::poll(MonotonicTime now) {
   if (is_empty()) return now + options_.election_timeout;
   const bool has_acknowledged = unsent_match_index_.has_value();
+  report_flush();
   send_acknowledgement();
   if (is_leader()) check_quorum(now);
   MonotonicTime deadline = is_leader() ? now : poll_election(now);
@@ -135,6 +137,7 @@ bool Raft::accept_leader(const NodeId& from, Term term, MonotonicTime now) {
 void Raft::reset_log(const SnapshotMetadata& base) {
   log_ = RaftLog(base);
   commit_index_ = applied_index_ = trim_index_ = base.index;
+  flush_index_ = common_durable_index_ = 0;
   was_append_rejected_ = false;
 }
 
@@ -168,14 +171,18 @@ void Raft::append_from_leader(AppendRequest& request) {
   }
   commit_index_ = std::max(commit_index_, std::min(request.commit_index, index));
   trim_index_ = request.trim_index;
+  flush_index_ = request.flush_index;
+  common_durable_index_ = request.common_durable_index;
   unsent_match_index_ = std::max({unsent_match_index_.value_or(0), index, commit_index_});
 }
 
 void Raft::send_acknowledgement() {
   if (!unsent_match_index_) return;
-  host_.send_raft_message(
-      leader_, AppendResponse{
-                   .term = term_, .attempt = leader_attempt_, .match_index = *unsent_match_index_});
+  sent_durable_index_ = host_.get_durable_index();
+  host_.send_raft_message(leader_, AppendResponse{.term = term_,
+                                                  .attempt = leader_attempt_,
+                                                  .match_index = *unsent_match_index_,
+                                                  .durable_index = sent_durable_index_});
   unsent_match_index_.reset();
 }
 

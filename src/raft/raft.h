@@ -75,6 +75,12 @@ class RaftHost {
   // Returns the first applied entry that the host still expects to replace, or any later index.
   virtual LogIndex get_first_replaceable_index() const = 0;
 
+  // Returns the last applied entry that must be on the disks of a quorum. It never decreases.
+  virtual LogIndex get_change_index() const { return 0; }
+  // Returns the applied index up to which this host has flushed its durable state. The host must
+  // flush up to Raft::get_flush_index. One without a disk delays nothing.
+  virtual LogIndex get_durable_index() const { return kMaxLogIndex; }
+
   // The node-pair failure detector. A wrong answer costs only time. `peer` is never this node.
   virtual bool is_peer_alive(const NodeId& peer) const = 0;
 
@@ -132,6 +138,7 @@ class Raft {
 
   // Makes the leader add the missing nodes as learners, wait until they catch up, and swap the
   // voters by joint consensus. A leader that is not in `voters` hands over before the last step.
+  // Each step waits until the previous one is on the disks of a quorum.
   // The target replaces any earlier one, and is forgotten when leadership ends.
   void set_target_voters(const std::vector<NodeId>& voters);
 
@@ -174,6 +181,14 @@ class Raft {
   // trip.
   Duration get_deferral_interval() const;
 
+  // Returns an applied index that this host must flush.
+  LogIndex get_flush_index() const;
+  // Returns the index that the disks of a quorum have reached, or 0 in a follower.
+  LogIndex get_quorum_durable_index() const;
+  // Returns an index that the disks of all members had reached at some time.
+  LogIndex get_common_durable_index() const { return common_durable_index_; }
+
+  Membership get_applied_membership() const { return log_.get_metadata(applied_index_).membership; }
   // Returns the latest membership, which may be uncommitted.
   const Membership& get_membership() const { return log_.get_membership(); }
   // Returns whether the membership is committed, is not joint and has no learners.
@@ -195,6 +210,7 @@ class Raft {
     LogIndex match_index = 0;
     LogIndex sent_index = 0;
     LogIndex sent_commit_index = 0;
+    LogIndex durable_index = 0;
     LogIndex retained_index = 0;  // The entries after it are kept, within max_log_byte_count.
     std::uint64_t acknowledged_offset = 0;  // The log offset at which the bytes in flight begin.
     std::optional<std::uint64_t> paced_offset;  // While it is paced: how far it may be sent.
@@ -228,7 +244,9 @@ class Raft {
     LogIndex interval_index = 0;  // The last index at the start of the heartbeat interval.
     LogIndex expired_index = 0;   // That of the interval before.
     MonotonicTime next_deferred_time;
-    std::vector<NodeId> target_voters;  // Empty if there is no target.
+    std::optional<SentEntry> flush_request;  // The oldest one that a quorum has not fulfilled.
+    LogIndex flushed_index = 0;              // Of the last one that it has.
+    std::vector<NodeId> target_voters;       // Empty if there is no target.
     std::optional<Transfer> transfer;
     MonotonicTime next_handover_time;
     MonotonicTime next_interval_time;
@@ -296,6 +314,11 @@ class Raft {
   MonotonicTime select_deferred_followers(MonotonicTime now);
   void advance_deferred_index();
 
+  // durability.cc
+  LogIndex get_durable_index(const NodeId& id) const;
+  MonotonicTime request_flush(MonotonicTime now);
+  void report_flush();
+
   // reconfiguration.cc
   bool is_caught_up(const NodeId& id) const;
   void append_membership(const Membership& membership);
@@ -319,6 +342,11 @@ class Raft {
   LogIndex applied_index_ = 0;
   LogIndex trim_index_ = 0;
   LogIndex min_snapshot_index_ = 0;
+
+  // These two are as in AppendRequest.
+  LogIndex flush_index_ = 0;
+  LogIndex common_durable_index_ = 0;
+  LogIndex sent_durable_index_ = kMaxLogIndex;  // In the last response.
 
   std::uint64_t leader_attempt_ = 0;  // The attempt of the leader's latest request.
   std::optional<LogIndex> unsent_match_index_;

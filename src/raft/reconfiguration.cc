@@ -54,11 +54,18 @@ void Raft::append_membership(const Membership& membership) {
   update_followers();
 }
 
+// The membership rule: a quorum of the disks of any membership shows the next one, if that has been
+// left. Otherwise {A, B, C} could move to {D, E, F}, and after a power cut the disks of A and B
+// would restart the group without what D and E have confirmed.
 void Raft::advance_membership(MonotonicTime now) {
-  if (!can_propose() || get_membership().index > commit_index_) return;
+  if (!get_membership().is_joint() && leadership_->target_voters.empty()) return;
+  if (!can_propose() || get_membership().index > commit_index_ ||
+      get_membership().index > get_quorum_durable_index()) {
+    return;
+  }
   if (get_membership().is_joint()) {
     leave_joint_membership(now);
-  } else if (!leadership_->target_voters.empty()) {
+  } else {
     approach_target_voters();
   }
 }
@@ -93,7 +100,12 @@ void Raft::approach_target_voters() {
   const auto can_vote = [&](const NodeId& id) {
     return id == self_ || (is_caught_up(id) && find_follower(id)->match_index >= membership.index);
   };
-  if (std::ranges::all_of(learners, can_vote) && has_majority(target, can_vote)) {
+  // Once a disk shows the joint membership, a restart needs a majority of the target's disks.
+  const auto has_image = [&](const NodeId& id) {
+    return get_durable_index(id) >= membership.index;
+  };
+  if (std::ranges::all_of(learners, can_vote) && has_majority(target, can_vote) &&
+      has_majority(target, has_image)) {
     append_membership({.voters = target, .outgoing_voters = membership.voters});
   }
 }

@@ -75,6 +75,7 @@ void Raft::handle(const NodeId& from, const AppendResponse& response, MonotonicT
   Follower* follower = find_follower(from);
   if (follower == nullptr || response.term != term_) return;
   follower->silence = {};
+  follower->durable_index = std::max(follower->durable_index, response.durable_index);
   if (response.attempt != follower->attempt || response.match_index > get_last_index()) return;
   if (response.status == AppendStatus::kAccepted) {
     handle_acceptance(*follower, response.match_index);
@@ -169,6 +170,7 @@ MonotonicTime Raft::poll_leader(MonotonicTime now) {
   MonotonicTime deadline =
       get_last_index() > previous_last_index ? now : leadership_->next_interval_time;
   deadline = std::min(deadline, select_deferred_followers(now));
+  deadline = std::min(deadline, request_flush(now));
   for (Follower& follower : leadership_->followers) {
     deadline = std::min(deadline, replicate(follower, now));
   }
@@ -251,7 +253,9 @@ void Raft::send_append(Follower& follower, MonotonicTime now) {
                         .previous_index = follower.sent_index,
                         .previous_term = log_.get_term(follower.sent_index),
                         .commit_index = commit_index_,
-                        .trim_index = trim_index_};
+                        .trim_index = trim_index_,
+                        .flush_index = flush_index_,
+                        .common_durable_index = common_durable_index_};
   const std::uint64_t max_offset =
       log_.get_end_offset(follower.sent_index) + options_.max_message_byte_count;
   while (can_send_entry(follower) &&

@@ -304,6 +304,9 @@ void FunctionExecutor::process_control_record(const ParsedRecord& record, Callba
     if (is_kept) run_guarded(context, [&] { current_->function->process_reload(context); });
   } else if (record.kind == RecordKind::kCaptureEnd) {
     run_guarded(context, [&] { current_->function->process_capture_end(context); });
+  } else if (record.kind == RecordKind::kRecovery) {
+    run_guarded(context,
+                [&] { current_->function->process_recovery(RecoveryScope{body[0]}, context); });
   } else if (record.kind == RecordKind::kRelease) {
     context.mark_deferred();
     run_for_sender(context, [&] {

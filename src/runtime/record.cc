@@ -11,6 +11,7 @@ void check_record(RecordKind kind, ByteView body) {
   const bool is_valid =
       is_packet(kind) || kind == RecordKind::kSession ||
       ((kind == RecordKind::kTick || kind == RecordKind::kCaptureEnd) && body_byte_count == 0) ||
+      (kind == RecordKind::kRecovery && body_byte_count == sizeof(RecoveryScope)) ||
       (kind == RecordKind::kCommand && body_byte_count > 1) ||
       (kind == RecordKind::kProgress && body_byte_count == sizeof(Progress)) ||
       (kind == RecordKind::kRelease && body_byte_count == sizeof(IpAddress)) ||

@@ -25,6 +25,7 @@ enum class RecordKind : std::uint8_t {
   kCaptureEnd,     // Follows the last packet of `chainkeeper run`; has no body.
   kSession,        // The body is a SessionReport.
   kProgress,       // The body is a Progress. Only a leader creates it. It takes no sequence number.
+  kRecovery,       // The body is a RecoveryScope. Only a leader creates it.
 };
 
 // A packet of this size and the frame's header fit one UDP datagram.

@@ -86,6 +86,10 @@ void ShardExecutor::expire_row(std::size_t table_index, detail::RawRow row) {
   run_handler([&] { handler(row, context); });
 }
 
+void ShardExecutor::process_recovery() {
+  run_handler([&] { state_->process_recovery(time_); });
+}
+
 void ShardExecutor::describe_rows(const RowVisitor& visit, std::string_view table_name) const {
   tables_.describe_rows(declarations_, time_, visit, table_name);
 }

@@ -30,6 +30,9 @@ class ShardExecutor : private SharedSetup {
   void advance_time(Time time);
   Time get_time() const { return time_; }
 
+  // Call it after loading only the durable tables.
+  void process_recovery();
+
   // The exceptions since the caller last reset them.
   ShardErrors& get_errors() { return errors_; }
 

@@ -13,6 +13,7 @@
 #include "protocol/snapshot.h"
 #include "runtime/batch.h"
 #include "store/bundle_store.h"
+#include "store/durable/node_disk.h"
 #include "store/host_clocks.h"
 #include "store/input_delay_tracker.h"
 
@@ -32,6 +33,7 @@ struct StoreOptions {
   // Of the applied entries that all replicas together keep for lagging ones on other nodes.
   std::uint64_t max_retained_log_byte_count = 256 << 20;
   std::function<MonotonicTime()> read_monotonic_clock;  // Optional; see HostClocks.
+  disk::Disk* disk = nullptr;  // It must outlive the node. Without one, a power cut loses all.
 };
 
 // What the replicas of one store node share.
@@ -67,6 +69,7 @@ struct StoreContext {
   SnapshotServer snapshots;
   ReportSchedule reports;
   BundleStore bundles;
+  NodeDisk disk{options.disk, transport.get_id()};
   ClusterLayout layout;
   std::vector<FunctionType> function_types;  // Parallel to layout.functions.
   // The highest revision of the controller's spec that a command or a peer has named. Raft messages

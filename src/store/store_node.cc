@@ -7,29 +7,32 @@
 namespace chainkeeper {
 
 NodeReport StoreNode::make_report() const {
-  NodeReport report{.role = NodeRole::kStore,
-                    .name = store_.options.node.name,
-                    .failure_domain = store_.options.node.failure_domain,
-                    .cluster_id = store_.layout.cluster_id,
-                    .routes_revision = routes_revision_,
-                    .counters = store_.counters,
-                    .min_report_interval = store_.reports.get_min_interval(),
-                    .busy_time = store_.transport.get_busy_time(),
-                    .descheduled_time = store_.transport.get_descheduled_time(),
-                    .heap_byte_count = store_.options.node.get_heap_byte_count(),
-                    .failed_links = store_.peers.list_failed_links(),
-                    .peer_silences = store_.peers.list_silences(),
-                    .join_error = join_error_,
-                    .function_types = list_type_names(registry_),
-                    .controller = store_.reports.get_controller(),
-                    .holds_only_shards = store_.options.holds_only_shards,
-                    .document_revision = document_.revision,
-                    .spec_revision = store_.spec_revision,
-                    .functions_hash = hash_functions(store_.layout),
-                    .stored_versions = store_.bundles.list_versions(),
-                    .version = store_.options.node.version};
+  NodeReport report{
+      .role = NodeRole::kStore,
+      .name = store_.options.node.name,
+      .failure_domain = store_.options.node.failure_domain,
+      .cluster_id = store_.layout.cluster_id,
+      .routes_revision = routes_revision_,
+      .counters = store_.counters,
+      .min_report_interval = store_.reports.get_min_interval(),
+      .busy_time = store_.transport.get_busy_time(),
+      .descheduled_time = store_.transport.get_descheduled_time(),
+      .heap_byte_count = store_.options.node.get_heap_byte_count(),
+      .failed_links = store_.peers.list_failed_links(),
+      .peer_silences = store_.peers.list_silences(),
+      .join_error = join_error_,
+      .function_types = list_type_names(registry_),
+      .controller = store_.reports.get_controller(),
+      .holds_only_shards = store_.options.holds_only_shards,
+      .document_revision = store_.layout.cluster_id == 0 ? 0 : store_.disk.get_document().revision,
+      .spec_revision = store_.spec_revision,
+      .functions_hash = hash_functions(store_.layout),
+      .stored_versions = store_.bundles.list_versions(),
+      .version = store_.options.node.version};
   report.join_revision = join_revision_;
   report.extended_layouts = extended_layouts_;
+  report.disk = store_.disk.make_report();
+  report.nonce = nonce_;
   replicas_.visit_replicas([&](const Replica& replica) {
     report.replicas.push_back(replica.make_report());
     const Duration clock_offset = replica.get_clock_offset();
@@ -129,6 +132,9 @@ MonotonicTime StoreNode::poll(MonotonicTime now) {
   set_time(now);
   MonotonicTime deadline = store_.peers.poll(store_.now);
   store_.clocks.poll(store_.host_now);
+  if (store_.disk.poll(store_.now, [&](const GroupId& group) { replicas_.wake_replica(group); })) {
+    store_.reports.record_change();
+  }
   deadline = std::min(deadline, replicas_.poll());
   store_.remote_links.poll(store_.now);
   if (store_.reports.try_start_report(store_.now)) {
@@ -286,6 +292,7 @@ void StoreNode::handle_control_message(const NodeId& from, ByteView message) {
         if (Replica* replica = find_or_add_target(command)) replica->remove(command);
       },
       [&](const RecoverGroup& command) {
+        if (command.image && is_current(command)) return recover_from_image(command);
         if (Replica* replica = find_target(command)) replica->recover(command);
       },
       [&](const SetPauseRevision& command) {
@@ -296,16 +303,21 @@ void StoreNode::handle_control_message(const NodeId& from, ByteView message) {
         if (leader != nullptr && is_current(command)) leader->handle_assignment(command.assignment);
       },
       [&](StoredBundle bundle) { store_bundle(std::move(bundle)); },
-      [&](ClusterDocument document) {
-        if (is_own_cluster(document.cluster_id) && document.revision > document_.revision) {
-          document_ = std::move(document);
+      [&](const ClusterDocument& document) {
+        if (is_own_cluster(document.cluster_id) &&
+            document.revision > store_.disk.get_document().revision) {
+          store_.disk.save_document(document);
         }
       });
   if (is_command) return store_.reports.record_change();
   dispatch(
-      message, [&](const RequestReport&) { store_.transport.send_message(from, make_report()); },
+      message,
+      [&](const RequestReport& request) {
+        if (request.nonce != 0) nonce_ = request.nonce;
+        store_.transport.send_message(from, make_report());
+      },
       [&](const RequestDocument& request) {
-        ClusterDocument reply = document_;
+        ClusterDocument reply = store_.disk.get_document();
         if (reply.revision <= request.known_revision) reply.content = {};
         store_.transport.send_message(from, reply);
       },
@@ -344,10 +356,36 @@ void StoreNode::join_cluster(const JoinCluster& command) {
       return function != nullptr && std::ranges::count(layout.functions, *function) == 0;
     });
     store_.layout = layout;
+    store_.disk.join_cluster(layout);
+    // Only an update is known to come from the newest spec.
+    if (is_update) {
+      store_.disk.remove_images(
+          [&](const ImageReport& image) { return !layout.has_group(image.group); });
+    }
     join_error_.clear();
   } catch (const InputError& error) {
     if (std::exchange(join_error_, error.what()) == error.what()) return;
     spdlog::error("cannot join cluster {:016x}: {}", layout.cluster_id, error.what());
+  }
+}
+
+void StoreNode::recover_from_image(const RecoverGroup& command) {
+  const Replica* replica = replicas_.wake_replica(command.group);
+  const ImageReport* flushed = store_.disk.find_flushed_image(command.group);
+  if (!store_.layout.has_group(command.group) || !command.chain.is_valid() ||
+      (replica != nullptr && replica->get_generation() >= command.generation) ||
+      flushed == nullptr || !flushed->is_complete) {
+    return;
+  }
+  std::optional<disk::Image> image = store_.disk.read_image(command.group);
+  if (!image) return;
+  try {
+    if (ImagePosition(image->header.generation, image->mark.index) < command.image) {
+      throw DecodeError("it has lost flushed updates");
+    }
+    replicas_.create_replica(command.group, command.generation).recover_from_image(command, *image);
+  } catch (const DecodeError& error) {
+    store_.disk.mark_damaged(command.group, error.what());
   }
 }
 
@@ -375,7 +413,7 @@ void StoreNode::answer_revision_query(const SocketAddress& from,
                                       const QueryDocumentRevision& query) {
   if (!is_own_cluster(query.cluster_id)) return;
   const GroupId group = GroupId::for_partition(0);
-  DocumentRevision reply{query, document_.revision, store_.transport.get_id()};
+  DocumentRevision reply{query, store_.disk.get_document().revision, store_.transport.get_id()};
   if (Replica* replica = replicas_.wake_replica(group);
       replica != nullptr && !replica->get_raft().is_empty()) {
     reply.has_replica = true;

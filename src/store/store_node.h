@@ -39,6 +39,7 @@ class StoreNode final : public Node {
   void handle_hanging_batch(const NodeId& instance, const HangNotice& notice);
   std::vector<NodeId> list_members(const GroupId& group);
   void join_cluster(const JoinCluster& command);
+  void recover_from_image(const RecoverGroup& command);
   void store_bundle(StoredBundle bundle);
   void answer_revision_query(const SocketAddress& from, const QueryDocumentRevision& query);
   void answer_location_query(const SocketAddress& from, const LocateGroup& query);
@@ -58,7 +59,7 @@ class StoreNode final : public Node {
   ReplicaScheduler replicas_{store_};
   std::map<GroupId, std::vector<NodeId>> routes_;
   std::uint64_t routes_revision_ = 0;
-  ClusterDocument document_;
+  std::uint64_t nonce_ = 0;  // As in NodeReport.
   std::uint64_t join_revision_ = 0;
   std::string join_error_;
   TableLayouts extended_layouts_;  // As in NodeReport.

@@ -9,6 +9,7 @@
 #include "runtime/outcome.h"
 #include "runtime/shard_executor.h"
 #include "runtime/waiver_table.h"
+#include "state/durable_tables.h"
 #include "state/replicated_tables.h"
 
 namespace chainkeeper {
@@ -44,7 +45,7 @@ class Harness::Implementation {
     partitions.resize(chain.config.cluster.partition_count);
     for (std::size_t function = 0; function < function_count; ++function) {
       for (std::size_t shard = 0; shard < chain.config.functions[function].shard_count; ++shard) {
-        shards[function].push_back(std::make_unique<ShardExecutor>(get_type(function)));
+        shards[function].push_back(make_shard(function));
       }
       for (std::size_t partition = 0; partition < partitions.size(); ++partition) {
         partitions[partition].functions.emplace_back().executor =
@@ -86,6 +87,12 @@ class Harness::Implementation {
           return factories.at({version, function});
         },
         chain.version, /*tracks_changes=*/true);
+  }
+
+  std::unique_ptr<ShardExecutor> make_shard(std::size_t function) const {
+    auto shard = std::make_unique<ShardExecutor>(get_type(function));
+    if (has_live_clock) shard->get_tables().enable_deferred_expiry();
+    return shard;
   }
 
   // Passes one batch through every function, and returns the outcome of each record.
@@ -164,6 +171,12 @@ class Harness::Implementation {
       }
     }
     return effect;
+  }
+
+  void run_recovery(RecoveryScope scope) {
+    for (std::size_t partition = 0; partition < partitions.size(); ++partition) {
+      run_control_record(partition, RecordKind::kRecovery, get_bytes(scope));
+    }
   }
 
   // Calls `visit(function_index, TableSet&)` for every partition and shard.
@@ -414,6 +427,34 @@ void Harness::fail_over() {
     }
   }
 }
+
+void Harness::cut_power(Duration outage) {
+  const auto copy_durable_pages = [](const TableSet& source, auto& target) {
+    for (const DurableTable& table : list_durable_tables(source).tables) {
+      for (const SharedBytes& page : source.get_entries()[table.index].table->share_pages())
+        target.append_page(table.index, page);
+    }
+  };
+  for (std::size_t function = 0; function < implementation_->shards.size(); ++function) {
+    for (auto& partition : implementation_->partitions) {
+      auto& state = partition.functions[function];
+      state.replica = {};
+      copy_durable_pages(state.executor->get_tables(), state.replica);
+    }
+    for (std::unique_ptr<ShardExecutor>& shard : implementation_->shards[function]) {
+      const auto lost = std::exchange(shard, implementation_->make_shard(function));
+      shard->advance_time(lost->get_time());
+      copy_durable_pages(lost->get_tables(), shard->get_tables());
+      shard->process_recovery();
+    }
+  }
+  fail_over();
+  implementation_->time += std::max(outage, Duration::zero());
+  implementation_->run_recovery(RecoveryScope::kDurableTables);
+  advance_time(std::chrono::milliseconds{1});
+}
+
+void Harness::recover_from_survivor() { implementation_->run_recovery(RecoveryScope::kAllTables); }
 
 std::vector<Json> Harness::take_events() { return std::exchange(implementation_->events, {}); }
 

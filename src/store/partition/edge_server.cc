@@ -335,7 +335,9 @@ void EdgeServer::release_frames(Edge& edge, const EdgeSession& session) {
   edge.released = std::max({edge.released, edge.acknowledged, session.acknowledged});
   if (session.frames.empty() || session.frames.back().end <= edge.released) return;
   for (auto frame = std::ranges::upper_bound(session.frames, edge.released, {}, &OutcomeFrame::end);
-       frame != session.frames.end() && edge.stream.can_send_frame(); ++frame) {
+       frame != session.frames.end() && edge.stream.can_send_frame() &&
+       context_.gate.admits_batch(frame->stamps.batch);
+       ++frame) {
     release_frame(edge, *frame);
   }
 }

@@ -35,7 +35,10 @@ void EventServer::handle_request(const NodeId& from, const ReadEvents& request) 
   // The start of a live cluster, also of a restored one, has no time before its first batch.
   const bool has_time =
       context_.store.layout.clock_mode != ClockMode::kLive || log.start.time != Time{};
-  const EventPosition end = has_time ? context_.state.get_event_position() : log.start;
+  EventPosition end = has_time ? context_.state.get_event_position() : log.start;
+  // An archive must have no record that a power cut can undo.
+  if (const EventPosition* limit = context_.gate.find_limit())
+    end = std::min(end, std::max(*limit, start));
   const auto end_batch = std::ranges::upper_bound(log.batches, end, {}, &LoggedBatch::position);
   auto batch = std::ranges::upper_bound(log.batches, start, {}, &LoggedBatch::position);
   for (std::size_t byte_count = 0; batch < end_batch && byte_count < kMaxChunkBytes; ++batch) {

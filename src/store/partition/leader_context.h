@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "raft/raft.h"
+#include "store/durable/release_gate.h"
 #include "store/partition/batch_description.h"
 #include "store/partition/hang_history.h"
 #include "store/partition/partition_state.h"
@@ -20,6 +21,7 @@ struct LeaderContext {
   const GroupClock& clock;
   const Raft& raft;
   const HangHistory& hangs;
+  const ReleaseGate& gate;
   std::uint16_t partition = 0;
   Generation generation = 0;
   std::uint64_t term = 0;

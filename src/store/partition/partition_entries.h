@@ -36,6 +36,7 @@ struct StampEntry {
   std::uint32_t sequence_count = 0;
   Time end_time;
   ConfigVersion reloaded_version{};  // Of the last reload record; zero if there is none.
+  bool has_recovery = false;
   std::uint32_t record_byte_count = 0;
   // Removed from the log once the batch is committed, so a deferred follower never receives them.
   SharedBytes records;

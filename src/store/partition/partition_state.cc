@@ -59,7 +59,8 @@ PartitionSummary PartitionState::get_stamped() const {
 bool PartitionState::is_flushed() const {
   const EventLog& log = core_.event_log;
   return core_.pending_batches.empty() && log.unacknowledged_byte_count == 0 &&
-         !needs_batch_for_events() && checkpoint_.time >= core_.timer_backlog_end &&
+         !needs_batch_for_events() && core_.due_recovery != RecoveryScope::kDurableTables &&
+         checkpoint_.time >= core_.timer_backlog_end &&
          (log.collector == 0 || log.acknowledged == get_event_position());
 }
 
@@ -207,6 +208,9 @@ void PartitionState::set_chain(Chain chain) {
     rearrange(batch.results, [] { return encode_to_bytes(FunctionResult{}); });
     retained_byte_count_ += count_bytes(batch);
   }
+  std::erase_if(core_.durable_tables, [&](const auto& entry) {
+    return !find_function_index(chain.functions, entry.first);
+  });
   std::erase_if(core_.drop_counts, [&](const auto& entry) {
     const std::size_t stage = entry.first >> 8U;
     return stage != kParserStage && !find_function_index(chain.functions, to_function_id(stage));
@@ -239,6 +243,7 @@ void PartitionState::apply(const RecoveryEntry& entry) {
     set_chain(entry.cluster_chain->chain);
     core_.needs_reload_record = true;
   }
+  if (!core_.due_recovery && checkpoint_.batch > 0) core_.due_recovery = RecoveryScope::kAllTables;
   core_.alarm = {};
   core_.original_builds.clear();
   // Only committed batches are acknowledged.
@@ -383,6 +388,7 @@ void PartitionState::apply_results(const StampedBatch& batch, const CommitEntry&
   }
   for (const ActionList& actions : std::span(stages).first(results.size() + 1))
     count_drops(actions);
+  record_durable_changes(results, batch.stamp);
   store_outcomes(batch, std::span(stages).first(results.size() + 1));
 }
 

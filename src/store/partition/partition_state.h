@@ -5,6 +5,8 @@
 #include <map>
 #include <vector>
 
+#include "chainkeeper/recovery.h"
+#include "protocol/data_messages.h"
 #include "runtime/action.h"
 #include "state/replicated_tables.h"
 #include "store/partition/event_log.h"
@@ -77,6 +79,10 @@ class PartitionState final : public StateMachine {
   void load_piece(SnapshotPiece&& piece) override;
   bool add_to_digest(PageDigest& digest) override;
   void fill_report(ReplicaReport& report) const override;
+  // These are in store/durable/partition_image.cc.
+  void fill_image(disk::ImageHeader& header, disk::Update& update) override;
+  void fill_mark(disk::Mark& mark) const override;
+  void load_image(disk::Image& image) override;
   void append_used_versions(std::vector<ConfigVersion>& versions) const override {
     versions.insert(versions.end(), {checkpoint_.config_version, get_stamped().config_version});
   }
@@ -121,6 +127,8 @@ class PartitionState final : public StateMachine {
   }
   // Returns whether a recovery has changed the configuration, and no function has been told yet.
   bool needs_reload_record() const { return core_.needs_reload_record; }
+  // Set from a recovery until the functions' results of process_recovery are committed.
+  std::optional<RecoveryScope> get_due_recovery() const { return core_.due_recovery; }
   Time get_timer_backlog_end() const { return core_.timer_backlog_end; }
   RecoveryEpoch get_recovery_epoch() const { return core_.recovery_epoch; }
   const ShardGenerations& get_shard_generations() const { return core_.shard_generations; }
@@ -207,6 +215,8 @@ class PartitionState final : public StateMachine {
     bool needs_reload_record = false;
     Time timer_backlog_end;
     std::map<BatchIndex, TimerBacklogEntry> timer_backlogs;  // Of uncommitted batches.
+    std::map<FunctionId, std::string> durable_tables;        // As in each function's last result.
+    std::optional<RecoveryScope> due_recovery;
   };
 
  private:
@@ -238,6 +248,7 @@ class PartitionState final : public StateMachine {
   void discard_batches(bool keeps_complete_batches);
   ByteWriter make_store_events(const StampedBatch& batch);
   void apply_results(const StampedBatch& batch, const CommitEntry& entry);
+  void record_durable_changes(std::span<const FunctionResult> results, const StampEntry& stamp);
   void store_outcomes(const StampedBatch& batch, std::span<const ActionList> stages);
   void add_outcome_bytes(EdgeId edge, std::uint64_t byte_count);
   void count_drops(ActionList actions);
@@ -255,6 +266,7 @@ class PartitionState final : public StateMachine {
   std::map<EdgeId, std::uint64_t> outcome_byte_counts_;
   std::uint64_t total_outcome_byte_count_ = 0;
   ByteWriter merged_actions_;
+  Generation image_generation_ = 0;            // Of the last batch that this object has committed.
   std::deque<SharedBytes*> unloaded_buffers_;  // Of core_, while a snapshot is being loaded.
 };
 

@@ -77,7 +77,7 @@ bool Stamper::has_open_window(EdgeId edge) const {
 
 bool Stamper::has_capacity(EdgeId edge) const {
   return has_open_window(edge) && !context_.state.get_event_log().is_full() &&
-         (edge == 0 || !has_timer_backlog());
+         (edge == 0 || (!context_.state.get_due_recovery() && !has_timer_backlog()));
 }
 
 bool Stamper::can_accept(EdgeId edge, ByteView records) const {
@@ -193,6 +193,19 @@ void Stamper::add_due_reload() {
   add_records({}, record.get_view(), /*has_more=*/false, /*allows_commands=*/true);
 }
 
+// Requires that every batch is committed. Other records wait for this one's commit, and then for
+// the timers that it has set.
+void Stamper::add_due_recovery() {
+  const std::optional<RecoveryScope> scope = context_.state.get_due_recovery();
+  if (!scope || !has_capacity() || has_timer_backlog()) return;
+  ByteWriter record;
+  write_record(record, {RecordKind::kRecovery, time_, get_bytes(*scope)});
+  add_records({}, record.get_view(), /*has_more=*/false, /*allows_commands=*/true);
+  open_header_.has_recovery = true;
+  close_batch();
+  awaits_first_run_ = true;
+}
+
 void Stamper::stamp_reload(MutableByteView body, bool is_last_record) {
   if (body.size() > sizeof(ConfigVersion)) {
     ByteReader reader(body);
@@ -247,7 +260,9 @@ MonotonicTime Stamper::poll() {
   }
   const bool is_tick_due = now >= get_tick_time() &&
                            context_.store.layout.clock_mode == ClockMode::kLive && has_capacity();
-  if (is_idle && (is_step_due || is_tick_due || context_.state.needs_batch_for_events()))
+  if (is_idle) add_due_recovery();
+  if (is_idle && last_batch_ == context_.state.get_stamped().batch &&
+      (is_step_due || is_tick_due || context_.state.needs_batch_for_events()))
     open_run({.end_time = time_}, 0);
   close_batch();
   return MonotonicTime::max();

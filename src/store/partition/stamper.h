@@ -72,6 +72,7 @@ class Stamper {
   void report_clock_offset();
   void close_batch();
   void add_due_reload();
+  void add_due_recovery();
   void stamp_reload(MutableByteView body, bool is_last_record);
 
   LeaderContext& context_;

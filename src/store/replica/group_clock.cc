@@ -104,10 +104,11 @@ void GroupClock::count_first_votes(const Votes& votes, HostClocks& clocks, const
            max.filtered_offset - min.filtered_offset <= kMaxAgreedDifference;
   };
   const auto is_decided = [&] {
-    return voters_.size() == 1 || independent_clocks.size() >= 3 ||
+    return (voters_.size() == 1 && !needs_second_clock_) || independent_clocks.size() >= 3 ||
            ((independent_clocks.size() == 2 || has_timed_out) && have_agreement());
   };
-  if (!is_decided() && !controller.is_empty() && (all_clocks.size() >= 2 || has_timed_out)) {
+  if (!is_decided() && !controller.is_empty() &&
+      (all_clocks.size() >= 2 || has_timed_out || needs_second_clock_)) {
     if (const std::optional<HostClock> clock = clocks.find_clock(controller)) {
       all_clocks.push_back(*clock);
       if (is_controller_independent) independent_clocks.push_back(*clock);

@@ -16,6 +16,8 @@ class GroupClock {
  public:
   // The group starts from saved state. Its `time` is only a lower bound of the present.
   void set_saved_time(Time time) { saved_time_ = time; }
+  // Makes a single voter compare its clock with the controller's. A host can boot with a wrong one.
+  void require_second_clock() { needs_second_clock_ = true; }
 
   // Takes new measurements of `voters` from `clocks`, and of `controller` if they are too few.
   // `logged_time` is the latest time in the log, or zero. `now` must have been read after that
@@ -51,6 +53,7 @@ class GroupClock {
   std::optional<Duration> logged_offset_;  // As in HostClock.
   Time saved_time_;
   bool is_ready_ = false;
+  bool needs_second_clock_ = false;
   bool has_reported_dispute_ = false;
 };
 

@@ -29,7 +29,7 @@ void Replica::bootstrap(const BootstrapGroup& command) {
   if (group_.is_partition() && !command.chain.is_valid()) return;
   min_pause_revision_ = std::max(min_pause_revision_, command.pause_revision);
   if (command.snapshot_source.is_empty()) {
-    if (raft_.bootstrap({.voters = command.voters}, store_.now)) state_ = make_state(command);
+    if (raft_.bootstrap({.voters = command.voters}, store_.now)) set_state(make_state(command));
   } else if (raft_.get_term() == 0 && !download_) {
     bootstrap_ = command;
     store_.transport.send_message(command.snapshot_source, RequestSnapshot{group_});
@@ -45,16 +45,39 @@ void Replica::recover(const RecoverGroup& command) {
     if (state.get_generation() >= generation_) kept_position_ = state.get_event_position();
   }
   generation_ = command.generation;
-  min_pause_revision_ = std::max(min_pause_revision_, command.pause_revision);
-  recovery_chain_ = {command.config_version, command.chain};
+  adopt_recovery(command);
+  image_writer_.restart(generation_);
   leading_term_ = 0;
   download_.reset();
   offers_.clear();
   raft_.force_membership(store_.now);
 }
 
+void Replica::recover_from_image(const RecoverGroup& command, disk::Image& image) {
+  spdlog::warn("{} is recovered from this disk", store_.layout.format_group(group_));
+  auto state = make_state({.config_version = command.config_version, .chain = command.chain});
+  state->load_image(image);
+  if (group_.is_partition())
+    kept_position_ = static_cast<PartitionState&>(*state).get_event_position();
+  adopt_recovery(command);
+  bootstrap_.voters = {store_.transport.get_id()};
+  install_saved_state(std::move(state));
+  clock_.require_second_clock();
+}
+
+void Replica::adopt_recovery(const RecoverGroup& command) {
+  min_pause_revision_ = std::max(min_pause_revision_, command.pause_revision);
+  recovery_chain_ = {command.config_version, command.chain};
+  min_voter_count_ = command.min_voter_count;
+}
+
 void Replica::remove(const RemoveReplica& command) {
-  if (raft_.clear(command.membership_index, command.leader_term)) download_.reset();
+  if (!raft_.clear(command.membership_index, command.leader_term)) return;
+  download_.reset();
+  store_.disk.remove_images([&](const ImageReport& image) {
+    return image.group == group_ && ImagePosition(image.generation, image.membership_index) <=
+                                        ImagePosition(generation_, command.membership_index);
+  });
 }
 
 void Replica::set_pause_revision(PauseRevision revision) {
@@ -98,7 +121,7 @@ void Replica::handle_pieces(const NodeId& from, Pieces& pieces) {
   } else if (raft_.restore(download_->metadata, store_.now)) {
     partition_leader_.reset();
     leading_term_ = 0;
-    state_ = std::move(download_->state);
+    set_state(std::move(download_->state));
     divergence_detector_.forget_state();
   }
   download_.reset();
@@ -164,6 +187,7 @@ MonotonicTime Replica::poll() {
   deadline = std::min(deadline, raft_.poll(store_.now));
   const LogIndex last_index = raft_.get_last_index();
   update_role();
+  update_gate();
   if (partition_leader_) {
     store_.deferral_interval = raft_.get_deferral_interval();
     deadline = std::min(deadline, partition_leader_->poll());
@@ -179,9 +203,11 @@ MonotonicTime Replica::poll() {
   if (raft_.get_last_index() != last_index) {
     const LogIndex applied_index = raft_.get_applied_index();
     deadline = std::min(deadline, raft_.poll(store_.now));
+    update_gate();
     // A group with one voter commits at once, which gives the leader more to do.
     if (raft_.get_applied_index() != applied_index) deadline = store_.now;
   }
+  if (state_ && has_logged_generation()) image_writer_.poll(*state_);
   report_log_growth();
   if (download_ && download_->fetcher.has_failed(store_.now)) download_.reset();
   if (download_) deadline = std::min(deadline, download_->fetcher.poll(store_.now));
@@ -246,7 +272,12 @@ ReplicaReport Replica::make_report() const {
     leader_selector_.fill_report(partition_leader_ ? &partition_leader_->get_state() : nullptr,
                                  report);
   }
-  if (report.partition) partition_leader_->fill_report(*report.partition);
+  if (report.partition) {
+    partition_leader_->fill_report(*report.partition);
+    report.partition->stall_duration =
+        std::max(report.partition->stall_duration, gate_.get_wait(store_.now));
+  }
+  report.is_membership_durable = is_membership_durable();
   return report;
 }
 
@@ -256,7 +287,31 @@ void Replica::send_raft_message(const NodeId& to, RaftMessage&& message) {
 }
 
 std::optional<EntryReplacement> Replica::apply_entry(LogIndex index, const SharedBytes& data) {
-  return state_->apply_entry(index, data);
+  const bool is_leader = raft_.is_leader();
+  EventPosition previous_position;
+  if (is_leader) {
+    gate_.begin_term(raft_.get_term(), image_writer_.get_change_index(), store_.now);
+    if (group_.is_partition())
+      previous_position = static_cast<PartitionState&>(*state_).get_event_position();
+  }
+  std::optional<EntryReplacement> replacement = state_->apply_entry(index, data);
+  if (image_writer_.record_entry(index, *state_) && is_leader) {
+    gate_.add_barrier(index, previous_position, store_.now);
+  }
+  if (auto reply = std::exchange(shard_reply_, std::nullopt); reply && is_leader) {
+    gate_.send_reply(store_.transport, reply->first, std::move(reply->second));
+  }
+  return replacement;
+}
+
+// R1: output leaves only once the durable changes before it are on the disks of a quorum.
+void Replica::update_gate() {
+  if (!raft_.is_leader()) return;
+  gate_.begin_term(raft_.get_term(), image_writer_.get_change_index(), store_.now);
+  if (gate_.find_limit() == nullptr || raft_.get_membership().voters.size() < min_voter_count_)
+    return;
+  min_voter_count_ = 0;
+  gate_.remove_barriers(store_.transport, raft_.get_quorum_durable_index());
 }
 
 bool Replica::is_ready_for_snapshot() const {
@@ -284,16 +339,20 @@ std::unique_ptr<StateMachine> Replica::make_state(const BootstrapGroup& command)
                                       group_.function_id,
                                       [this](const NodeId& requester, ShardReply reply) {
                                         reply.shard_generation = generation_;
-                                        if (raft_.is_leader())
-                                          store_.transport.send_message(requester, reply);
+                                        shard_reply_ = {requester, std::move(reply)};
                                       });
 }
 
 // Every voter loads the same snapshot, so it is the state at the start of the log.
 void Replica::install_saved_state(std::unique_ptr<StateMachine> state) {
   if (!raft_.bootstrap({.voters = bootstrap_.voters}, store_.now)) return;
-  state_ = std::move(state);
+  set_state(std::move(state));
   clock_.set_saved_time(state_->get_time());
+}
+
+void Replica::set_state(std::unique_ptr<StateMachine> state) {
+  state_ = std::move(state);
+  image_writer_.restart(generation_);
 }
 
 void Replica::update_role() {
@@ -322,7 +381,7 @@ void Replica::update_role() {
   previous_leader_ = {};
   if (group_.is_partition()) {
     partition_leader_ = std::make_unique<PartitionLeader>(
-        LeaderContext{store_, static_cast<PartitionState&>(*state_), clock_, raft_, hangs_,
+        LeaderContext{store_, static_cast<PartitionState&>(*state_), clock_, raft_, hangs_, gate_,
                       group_.index, generation_, leading_term_});
     set_pause_revision(min_pause_revision_);
   } else {
@@ -344,13 +403,15 @@ void Replica::expire_shard_clients() {
   });
 }
 
+bool Replica::has_logged_generation() const {
+  return !group_.is_partition() ||
+         static_cast<PartitionState&>(*state_).get_generation() >= generation_;
+}
+
 // Returns whether the log has the current generation. That entry can discard batches, so the
 // leader's role starts only after it.
 bool Replica::log_recovery() {
-  if (!group_.is_partition() ||
-      static_cast<PartitionState&>(*state_).get_generation() >= generation_) {
-    return true;
-  }
+  if (has_logged_generation()) return true;
   if (raft_.can_propose() && std::exchange(recovery_term_, raft_.get_term()) != raft_.get_term()) {
     raft_.propose(encode_to_bytes(
         PartitionEntry{RecoveryEntry{generation_, recovery_chain_, kept_position_}}));
@@ -370,7 +431,7 @@ void Replica::propose_shard_entry(const NodeId& requester,
 
 void Replica::record_changes() {
   const std::tuple status{leading_term_, raft_.is_empty(), raft_.get_membership().index,
-                          raft_.is_membership_stable()};
+                          raft_.is_membership_stable(), is_membership_durable()};
   if (std::exchange(reported_status_, status) != status) store_.reports.record_change();
 }
 

@@ -7,6 +7,8 @@
 
 #include "protocol/group_locator.h"
 #include "raft/raft.h"
+#include "store/durable/image_writer.h"
+#include "store/durable/release_gate.h"
 #include "store/partition/partition_leader.h"
 #include "store/replica/divergence_detector.h"
 #include "store/replica/leader_selector.h"
@@ -51,6 +53,8 @@ class Replica final : private RaftHost {
 
   void bootstrap(const BootstrapGroup& command);
   void recover(const RecoverGroup& command);
+  // Requires a new replica. Throws DecodeError.
+  void recover_from_image(const RecoverGroup& command, disk::Image& image);
   void remove(const RemoveReplica& command);
   void set_pause_revision(PauseRevision revision);
 
@@ -97,6 +101,8 @@ class Replica final : private RaftHost {
   LogIndex get_first_replaceable_index() const override {
     return state_->get_first_replaceable_index();
   }
+  LogIndex get_change_index() const override { return image_writer_.get_change_index(); }
+  LogIndex get_durable_index() const override { return image_writer_.get_durable_index(); }
   bool is_peer_alive(const NodeId& peer) const override { return store_.peers.is_alive(peer); }
   bool is_peer_backlogged(const NodeId& peer) const override {
     return store_.peers.is_backlogged(peer);
@@ -108,8 +114,15 @@ class Replica final : private RaftHost {
   void offer_snapshot(const NodeId& to, Term leader_term,
                       const SnapshotMetadata& metadata) override;
 
+  bool is_membership_durable() const {
+    return raft_.get_quorum_durable_index() >= raft_.get_membership().index;
+  }
   bool is_leading() const { return raft_.is_ready_leader() && leading_term_ == raft_.get_term(); }
   std::unique_ptr<StateMachine> make_state(const BootstrapGroup& command = {});
+  void set_state(std::unique_ptr<StateMachine> state);
+  void adopt_recovery(const RecoverGroup& command);
+  void update_gate();
+  bool has_logged_generation() const;
   void install_saved_state(std::unique_ptr<StateMachine> state);
   void update_role();
   bool log_recovery();
@@ -129,6 +142,10 @@ class Replica final : private RaftHost {
   std::unique_ptr<StateMachine> state_;  // Null while the replica is empty.
   GroupClock clock_;
   HangHistory hangs_;
+  ImageWriter image_writer_{store_, group_, raft_};
+  ReleaseGate gate_;                                          // Current only in a leader.
+  std::optional<std::pair<NodeId, ShardReply>> shard_reply_;  // Of the entry that is being applied.
+  std::uint32_t min_voter_count_ = 0;                         // As in RecoverGroup.
 
   Term leading_term_ = 0;   // 0 unless this replica is the ready leader.
   Term recovery_term_ = 0;  // In which this replica proposed a RecoveryEntry.
@@ -143,7 +160,7 @@ class Replica final : private RaftHost {
   EventPosition kept_position_;               // As in RecoveryEntry.
   BootstrapGroup bootstrap_;                  // The latest one that has a snapshot source.
   PauseRevision min_pause_revision_ = 0;      // From the commands that started this generation.
-  std::tuple<Term, bool, LogIndex, bool> reported_status_;
+  std::tuple<Term, bool, LogIndex, bool, bool> reported_status_;
 };
 
 }  // namespace chainkeeper

@@ -7,6 +7,7 @@
 #include "protocol/snapshot.h"
 #include "raft/raft.h"
 #include "state/page_digest.h"
+#include "store/durable/durable_changes.h"
 
 namespace chainkeeper {
 
@@ -40,6 +41,18 @@ class StateMachine {
 
   // Appends each configuration that an instance needs in order to continue from this state.
   virtual void append_used_versions(std::vector<ConfigVersion>& /*versions*/) const {}
+
+  // apply_entry adds to them, and the caller clears them.
+  DurableChanges& get_durable_changes() { return durable_changes_; }
+  // Adds the functions to `header`, and all durable rows and records to `update`.
+  virtual void fill_image(disk::ImageHeader& header, disk::Update& update) = 0;
+  // Sets the fields after those of Raft.
+  virtual void fill_mark(disk::Mark& mark) const = 0;
+  // Loads a complete image into a new object. Throws DecodeError.
+  virtual void load_image(disk::Image& image) = 0;
+
+ private:
+  DurableChanges durable_changes_;
 };
 
 }  // namespace chainkeeper

@@ -13,6 +13,7 @@ std::optional<EntryReplacement> ShardState::apply_entry(LogIndex /*index*/,
   if (entry.time) executor_.advance_time(*entry.time);
   pause_revision_ = std::max(pause_revision_, entry.pause_revision);
   if (entry.request) send_reply_(entry.requester, answer_request(entry));
+  record_durable_changes();
   return std::nullopt;
 }
 

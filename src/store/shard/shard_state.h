@@ -27,7 +27,9 @@ class ShardState final : public StateMachine {
   using ReplySender = std::function<void(const NodeId& requester, ShardReply reply)>;
 
   ShardState(const FunctionType& type, std::size_t function_id, ReplySender send_reply)
-      : executor_(type), function_id_(function_id), send_reply_(std::move(send_reply)) {}
+      : executor_(type), function_id_(function_id), send_reply_(std::move(send_reply)) {
+    track_durable_tables();
+  }
 
   std::optional<EntryReplacement> apply_entry(LogIndex index, const SharedBytes& bytes) override;
   Time get_time() const override { return executor_.get_time(); }
@@ -37,6 +39,10 @@ class ShardState final : public StateMachine {
   void load_piece(SnapshotPiece&& piece) override;
   bool add_to_digest(PageDigest& digest) override;
   void fill_report(ReplicaReport& report) const override;
+  // These are in store/durable/shard_image.cc.
+  void fill_image(disk::ImageHeader& header, disk::Update& update) override;
+  void fill_mark(disk::Mark& mark) const override;
+  void load_image(disk::Image& image) override;
 
   struct ExecutedRequest {
     BatchIndex batch = 0;
@@ -74,6 +80,11 @@ class ShardState final : public StateMachine {
   };
 
  private:
+  RawTable& get_table(std::size_t index) {
+    return *executor_.get_tables().get_entries()[index].table;
+  }
+  void track_durable_tables();
+  void record_durable_changes();
   ShardReply answer_request(const ShardEntry& entry);
   ExecutedRequest execute_request(const ShardEntry& entry, Origin& origin, std::uint64_t digest,
                                   std::size_t operation_count);
@@ -85,6 +96,8 @@ class ShardState final : public StateMachine {
   Origins origins_;
   PauseRevision pause_revision_ = 0;
   ByteWriter results_;
+  DurableTables durable_tables_;
+  ByteWriter durable_delta_;
 };
 
 }  // namespace chainkeeper

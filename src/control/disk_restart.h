@@ -1,0 +1,44 @@
+// When a group without a majority restarts by itself, and from what. journal/durability.md has the
+// proofs, and a counterexample for each condition.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string_view>
+#include <vector>
+
+#include "control/cluster_view.h"
+#include "control/command_sender.h"
+
+namespace chainkeeper {
+
+struct RestartDecision {
+  std::optional<GroupOrigin> origin;
+  std::string_view obstacle;  // Without an origin. Empty if the group runs, or no disk has it.
+  // The origin holds only if each of `witnesses` wrote its report after all `members` had started.
+  std::set<NodeId> witnesses;
+  std::vector<NodeId> members;
+};
+
+// A group restarts if a majority of its last voters has provably ended, and the disks of a majority
+// are back. Then its generation can never commit again, and one of them has all that was confirmed.
+RestartDecision decide_restart(const ClusterView& view, const GroupView& group);
+
+// Returns the most advanced image, unless there is none, or `survivor` has all its changes. A
+// group restarts from one history: a mix could undo a confirmed change.
+std::optional<ImageView> find_better_image(const GroupView& group,
+                                           const std::optional<ReplicaView>& survivor);
+GroupOrigin make_image_origin(const ImageView& image);
+
+// Returns whether `node` has what `origin` restarts the group from.
+bool has_origin_state(const GroupView& group, const GroupOrigin& origin, const NodeId& node);
+
+// Returns whether `group` has a quorum, or will have one without an operator.
+bool has_or_regains_quorum(const ClusterView& view, const GroupView& group);
+
+// Returns the spec in which the groups restart that can, or nothing. It asks for the reports that
+// this needs. `incarnation` is that of the controller.
+std::optional<ClusterSpec> restart_lost_groups(const ClusterView& view, std::uint64_t incarnation,
+                                               CommandSender& sender);
+
+}  // namespace chainkeeper

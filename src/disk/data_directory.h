@@ -1,0 +1,37 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "disk/file_system.h"
+#include "net/file_descriptor.h"
+
+namespace chainkeeper::disk {
+
+// A directory of the operating system. This object holds its lock.
+class DataDirectory final : public FileSystem {
+ public:
+  // Creates the directory if necessary. Returns null if another object holds it. Throws
+  // std::system_error.
+  static std::unique_ptr<DataDirectory> try_lock(const std::filesystem::path& path);
+
+  DataDirectory(std::filesystem::path path, FileDescriptor lock)
+      : path_(std::move(path)), lock_(std::move(lock)) {}
+
+  std::uint64_t get_directory_id() const override;
+  std::string get_path() const override { return path_; }
+  std::vector<std::string> list_files() const override;
+  SharedBytes read_file(const std::string& name) const override;
+  void create_file(const std::string& name) override;
+  void write_file(const std::string& name, std::uint64_t offset, ByteView bytes) override;
+  void flush_file(const std::string& name) override;
+  void rename_file(const std::string& name, const std::string& new_name) override;
+  void remove_file(const std::string& name) override;
+  void flush_directory() override;
+
+ private:
+  std::filesystem::path path_;
+  FileDescriptor lock_;
+};
+
+}  // namespace chainkeeper::disk

@@ -1,0 +1,39 @@
+// The boundary between the durable log and storage. A directory and the simulator implement it.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/shared_bytes.h"
+
+namespace chainkeeper::disk {
+
+// The files of one directory, which one process holds at a time. A power cut can lose or tear any
+// write before flush_file, and undo any change of a name before flush_directory. It never tears an
+// aligned range of kSectorBytes. Every method throws std::system_error.
+class FileSystem {
+ public:
+  static constexpr std::size_t kSectorBytes = 512;
+
+  virtual ~FileSystem() = default;
+
+  // A copy of the directory has another ID.
+  virtual std::uint64_t get_directory_id() const = 0;
+  virtual std::string get_path() const = 0;
+
+  // These two may run beside a call of any other method.
+  virtual std::vector<std::string> list_files() const = 0;
+  virtual SharedBytes read_file(const std::string& name) const = 0;
+
+  // Empties the file if it exists.
+  virtual void create_file(const std::string& name) = 0;
+  virtual void write_file(const std::string& name, std::uint64_t offset, ByteView bytes) = 0;
+  virtual void flush_file(const std::string& name) = 0;
+  virtual void rename_file(const std::string& name, const std::string& new_name) = 0;
+  // Does nothing if there is no such file.
+  virtual void remove_file(const std::string& name) = 0;
+  virtual void flush_directory() = 0;
+};
+
+}  // namespace chainkeeper::disk

@@ -1,0 +1,47 @@
+// What a store node tells the controller about its data directory.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "protocol/types.h"
+
+namespace chainkeeper {
+
+// Orders the images of one group.
+using ImagePosition = std::pair<Generation, std::uint64_t>;  // The second is a log index.
+
+// The flushed part of an image. The fields are those of disk::ImageHeader and disk::Mark.
+struct ImageReport {
+  GroupId group;
+  Generation generation = 0;
+  bool is_complete = false;  // Also false for a damaged file.
+  std::vector<NodeId> writers;
+  std::uint64_t index = 0;
+  std::uint64_t change_index = 0;
+  std::uint64_t common_index = 0;
+  std::uint64_t membership_index = 0;
+  std::vector<NodeId> voters;
+  std::vector<NodeId> other_members;
+  Time time;
+
+  ImagePosition get_position() const { return {generation, index}; }
+};
+
+struct DiskReport {
+  bool is_present = false;
+  // Of the files. A restarted node reports it before it has joined any cluster.
+  std::uint64_t cluster_id = 0;
+  std::uint64_t document_revision = 0;  // Flushed.
+  std::vector<ImageReport> images;
+  // The incarnations that held this directory on this host. Its lock proves that they have ended.
+  std::vector<std::uint64_t> predecessors;
+  bool has_failed = false;  // The last write to some file did.
+  std::string alarm;
+  std::uint64_t written_byte_count = 0;
+  std::uint64_t flush_count = 0;
+};
+
+}  // namespace chainkeeper

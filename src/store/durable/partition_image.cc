@@ -1,0 +1,154 @@
+// The methods of PartitionState that write and read its image.
+#include <algorithm>
+
+#include "store/partition/partition_state.h"
+
+namespace chainkeeper {
+namespace {
+
+using RecordOrigin = disk::StoredRecord::Origin;
+
+disk::StoredPosition to_stored_position(const EventPosition& position) {
+  return {position.generation, position.batch, position.next_sequence, position.time};
+}
+
+EventPosition to_event_position(const disk::StoredPosition& position) {
+  return {position.generation, position.batch, position.next_sequence, position.time};
+}
+
+// Returns whether `batch` has a record of a function.
+bool append_stored_records(const LoggedBatch& batch, std::vector<disk::RecordBatch>& batches) {
+  if (batch.record_byte_count == 0) return false;
+  std::vector<disk::StoredRecord> records;
+  bool has_function_record = false;
+  try {
+    visit_logged_events(batch.events.get_view(), [&](LoggedEvent event) {
+      if (auto* own = std::get_if<StoreEvent>(&event)) {
+        records.push_back({RecordOrigin::kStore, 0, std::move(own->json)});
+      }
+      auto* record = std::get_if<FunctionEvent>(&event);
+      if (record == nullptr || record->kind != EventKind::kRecord) return;
+      has_function_record = true;
+      records.push_back({record->phase == Phase::kProcess ? RecordOrigin::kProcessPhase
+                                                          : RecordOrigin::kCompletePhase,
+                         record->function_id, std::move(record->json)});
+    });
+  } catch (const DecodeError&) {
+    // Applying a committed entry must not fail. EventLog has validated every record, and only the
+    // verifier's entries can be damaged.
+  }
+  if (!records.empty()) batches.push_back({to_stored_position(batch.position), std::move(records)});
+  return has_function_record;
+}
+
+LoggedEvent to_logged_event(disk::StoredRecord record) {
+  if (record.origin == RecordOrigin::kStore) return StoreEvent{std::move(record.json)};
+  return FunctionEvent{
+      record.function_id,
+      record.origin == RecordOrigin::kProcessPhase ? Phase::kProcess : Phase::kComplete,
+      std::move(record.json), EventKind::kRecord};
+}
+
+}  // namespace
+
+// Runs after the event log has taken the batch at the checkpoint.
+void PartitionState::record_durable_changes(std::span<const FunctionResult> results,
+                                            const StampEntry& stamp) {
+  DurableChanges& changes = get_durable_changes();
+  for (std::size_t index = 0; index < results.size(); ++index) {
+    const FunctionId id = core_.chain.functions[index].id;
+    const FunctionResult& result = results[index];
+    const auto [known, is_new] = core_.durable_tables.try_emplace(id);
+    if (is_new || known->second != get_text(result.durable_tables)) {
+      known->second = get_text(result.durable_tables);
+      changes.needs_new_image = true;
+    }
+    for (const ByteView delta : result.deltas) {
+      changes.add_delta(id, get_durable_mask(result.durable_tables), delta);
+    }
+  }
+  const std::deque<LoggedBatch>& batches = core_.event_log.batches;
+  if (!batches.empty() && batches.back().position == get_event_position()) {
+    changes.must_precede_output |= append_stored_records(batches.back(), changes.batches);
+  }
+  // The first batch of a generation takes over the events of earlier batches.
+  changes.needs_new_image |=
+      core_.chain_end == checkpoint_.batch ||
+      std::exchange(image_generation_, core_.checkpoint_generation) != core_.checkpoint_generation;
+  if (stamp.has_recovery) core_.due_recovery.reset();
+}
+
+void PartitionState::fill_image(disk::ImageHeader& header, disk::Update& update) {
+  for (std::size_t index = 0; index < tables_.size(); ++index) {
+    const FunctionConfig& function = core_.chain.functions[index];
+    const std::vector<RowStore>& tables = tables_[index].get_tables();
+    const auto known = core_.durable_tables.find(function.id);
+    const bool is_known = known != core_.durable_tables.end();
+    header.is_complete &= is_known || tables.empty();  // Saved state precedes the first batch.
+    add_function_to_image(
+        function, is_known ? decode_durable_tables(get_text_bytes(known->second)) : DurableTables{},
+        [&](std::size_t table) { return table < tables.size() ? &tables[table] : nullptr; }, header,
+        update);
+  }
+  for (const LoggedBatch& batch : core_.event_log.batches) {
+    if (batch.position > core_.event_log.acknowledged) append_stored_records(batch, update.batches);
+  }
+}
+
+void PartitionState::fill_mark(disk::Mark& mark) const {
+  const EventLog& log = core_.event_log;
+  mark.config_version = static_cast<std::uint64_t>(checkpoint_.config_version);
+  mark.checkpoint = {core_.checkpoint_generation, checkpoint_.batch, checkpoint_.next_sequence,
+                     checkpoint_.time};
+  mark.event_end = to_stored_position(get_event_position());
+  mark.collected = to_stored_position(std::max(log.start, log.acknowledged));
+  mark.collector_id = log.collector;
+}
+
+// The chain and the configuration stay those of the constructor, because no instance has the ones
+// that the image had.
+void PartitionState::load_image(disk::Image& image) {
+  const disk::Mark& mark = image.mark;
+  checkpoint_ = {mark.checkpoint.batch, mark.checkpoint.next_sequence, mark.checkpoint.time,
+                 checkpoint_.config_version};
+  core_.checkpoint_generation = mark.checkpoint.generation;
+  core_.kept_position = to_event_position(mark.event_end);
+  core_.needs_reload_record = ConfigVersion{mark.config_version} != checkpoint_.config_version;
+  core_.due_recovery = RecoveryScope::kDurableTables;
+
+  std::vector<disk::StoredFunction> removed = image.header.functions;
+  bool has_added_function = false;
+  for (std::size_t index = 0; index < tables_.size(); ++index) {
+    const disk::StoredFunction* function =
+        find_stored_function(image, core_.chain.functions[index]);
+    has_added_function |= function == nullptr;
+    if (function == nullptr) continue;
+    std::erase_if(removed, [&](const auto& other) { return other.id == function->id; });
+    DurableTables durable;
+    for (const disk::StoredTable& table : function->tables) {
+      durable.mask |= std::uint64_t{1} << table.index;
+      durable.tables.push_back(
+          {table.index, table.name, table.key_byte_count, table.row_byte_count});
+      for (const SharedBytes& page : image.tables.at({function->id, table.index}).share_pages()) {
+        tables_[index].append_page(table.index, page);
+      }
+    }
+    core_.durable_tables[function->id] = get_text(encode_to_bytes(durable).get_view());
+  }
+  if (has_added_function || !removed.empty()) {
+    std::vector<std::string>& types = core_.types_removed_by_recovery.emplace();
+    for (const disk::StoredFunction& function : removed) types.push_back(function.type);
+  }
+
+  EventLog& log = core_.event_log;
+  log.start = log.acknowledged = to_event_position(mark.collected);
+  log.collector = mark.collector_id;
+  for (disk::RecordBatch& batch : image.batches) {
+    ByteWriter events;
+    for (disk::StoredRecord& record : batch.records)
+      encode(events, to_logged_event(std::move(record)));
+    log.append(partition_, to_event_position(batch.position), std::move(events), {});
+  }
+}
+
+}  // namespace chainkeeper
