@@ -11,6 +11,7 @@
 #include "chainkeeper/session.h"
 #include "chainkeeper/shared.h"
 #include "chainkeeper/table.h"
+#include "chainkeeper/tcp_edit.h"
 #include "chainkeeper/time.h"
 
 namespace chainkeeper {
@@ -104,8 +105,13 @@ class Context {
   // `port` is ignored if the packet has no ports.
   virtual void translate(std::uint32_t address, std::uint16_t port) = 0;
 
-  // Replaces the IPv4 identification. Later functions see the new one in Packet::ip_id.
-  virtual void set_ip_id(std::uint16_t ip_id) = 0;
+  // Replaces the identification of an IPv6 fragment, or that of an IPv4 packet by the low 16 bits.
+  // Later functions see the new one in Packet::ip_id.
+  virtual void set_ip_id(std::uint32_t ip_id) = 0;
+
+  // Changes an unfragmented TCP segment, with its lengths and checksums. Calls add up. Later
+  // functions see the result in each field of Packet but `bytes`.
+  virtual void edit_tcp_segment(TcpEdit edit) = 0;
 
   // Sends the sender of this IPv4 packet an ICMP error from `source_address` that quotes it.
   virtual void send_icmp_error(std::uint8_t type, std::uint8_t code,

@@ -100,9 +100,19 @@ void CallbackContext::translate(std::uint32_t address, std::uint16_t port) {
   set_action(ActionKind::kTranslate, address, port);
 }
 
-void CallbackContext::set_ip_id(std::uint16_t ip_id) {
-  require_ipv4_packet("set_ip_id");
-  set_action(ActionKind::kSetIpId, ip_id, 0);
+void CallbackContext::set_ip_id(std::uint32_t ip_id) {
+  if (packet_ == nullptr || !packet_->is_fragment()) require_ipv4_packet("set_ip_id");
+  set_action(ActionKind::kSetIpId, packet_->is_ipv4() ? ip_id & 0xffffU : ip_id, 0);
+}
+
+void CallbackContext::edit_tcp_segment(TcpEdit edit) {
+  require_packet("edit_tcp_segment");
+  if (packet_->protocol != kTcp || packet_->is_fragment()) {
+    throw std::logic_error("Context::edit_tcp_segment requires an unfragmented TCP segment");
+  }
+  const Action* earlier = find_action(ActionKind::kEditTcp);
+  set_action(ActionKind::kEditTcp,
+             static_cast<std::uint32_t>(edit) | (earlier != nullptr ? earlier->address : 0), 0);
 }
 
 void CallbackContext::send_icmp_error(std::uint8_t type, std::uint8_t code,
