@@ -99,6 +99,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.function }} has only {{ $value }} rules. Run `chainkeeper check` on its configuration."
+      - alert: ChainkeeperOneDirectionalTraffic
+        expr: |
+          max by (function) (rate(chainkeeper_function_dropped_packets_total{
+            reason="one_directional"}[2m])) > 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.function }} drops connections whose replies bypass the cluster. Correct the routes, or set `normalize = false`."
       - alert: ChainkeeperRadiusRequestsFailing
         expr: |
           sum by (result) (rate(chainkeeper_radius_requests_total{

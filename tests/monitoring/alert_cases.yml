@@ -28,6 +28,7 @@ tests:
       - {series: 'chainkeeper_function_usage{resource="port_blocks"}', values: 70+0x10 85+0x30}
       - {series: 'chainkeeper_function_limit{resource="port_blocks"}', values: 100+0x40}
       - {series: 'chainkeeper_function_usage{function="a",resource="rules"}', values: 100-0.5x10 60+0x30}
+      - {series: 'chainkeeper_function_dropped_packets_total{reason="one_directional"}', values: 0+30x10 400+100x30}
       - {series: 'chainkeeper_radius_requests_total{result="unchanged"}', values: 0+9x40}
       - {series: 'chainkeeper_radius_requests_total{result="bad_secret"}', values: 0+0x10 9+9x30}
     promql_expr_test:
@@ -50,6 +51,7 @@ tests:
           - {labels: '{alertname="ChainkeeperFrequentFailovers"}', value: 1}
           - {labels: '{alertname="ChainkeeperResourceNearLimit"}', value: 1}
           - {labels: '{alertname="ChainkeeperRulesLost"}', value: 1}
+          - {labels: '{alertname="ChainkeeperOneDirectionalTraffic"}', value: 1}
           - {labels: '{alertname="ChainkeeperRadiusRequestsFailing"}', value: 1}
   - interval: 1m
     input_series:
