@@ -57,8 +57,11 @@ class Function {
   // live clock. Context::get_progress returns the record. Its operations complete like a timer's.
   virtual void process_progress(Context& /*context*/) {}
 
-  // Process phase. Runs for an operator's command, at one stamp.
-  virtual void process_command(const Json& /*command*/, Context& /*context*/) {}
+  // Process phase. Runs for an operator's command, at one stamp. To refuse it, throw, or emit an
+  // event with the text field `error`.
+  virtual void process_command(const Json& /*command*/, Context& /*context*/) {
+    throw InputError("this function takes no commands");
+  }
 
   // Process phase. Runs before the partition's first record, like a timer. So it does not run for a
   // function that is added later, and that sees open flows from their middle.

@@ -73,6 +73,10 @@ int run_function_command(const AddressOptions& options) {
   const std::size_t function = select_function(session.cluster.chain, "", options.function);
   auto [result, events] =
       execute_function_command(session, address, function, command, options.get_timeout());
+  for (const Json& event : events.value_or(std::vector<Json>())) {
+    if (!event.contains("error") || !event["error"].is_string()) continue;
+    throw InputError(fmt::format("{}: {}", options.function, event["error"].get<std::string>()));
+  }
   result["function"] = options.function;
   result["events"] = events ? Json(*events) : Json();
   std::string text = fmt::format("{} has executed the command.", options.function);
