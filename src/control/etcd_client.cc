@@ -97,16 +97,22 @@ std::unique_ptr<httplib::Client> make_connection(const EtcdEndpoint& endpoint) {
   auto connection = std::make_unique<httplib::Client>(
       fmt::format("https://{}:{}", endpoint.tls_host, endpoint.address.port),
       files.certificate_path, files.key_path);
-  if (!connection->is_valid()) {
+  // httplib reads only the file's first certificate, without its intermediates.
+  if (!connection->is_valid() ||
+      (!files.certificate_path.empty() &&
+       SSL_CTX_use_certificate_chain_file(connection->ssl_context(),
+                                          files.certificate_path.c_str()) != 1)) {
     throw InputError(fmt::format("{} and {} are not a PEM certificate and its private key",
                                  files.certificate_path, files.key_path));
   }
   connection->set_hostname_addr_map({{endpoint.tls_host, ip}});
   connection->set_ca_cert_path(files.ca_path);
   connection->enable_server_certificate_verification(true);
+  X509_VERIFY_PARAM* parameters = SSL_CTX_get0_param(connection->ssl_context());
+  // As for etcdctl, the authority need not be a root.
+  X509_VERIFY_PARAM_set_flags(parameters, X509_V_FLAG_PARTIAL_CHAIN);
   // httplib also accepts the common name of a certificate whose alternative names are all others.
   // OpenSSL uses it only for a DNS name, and only without such names (RFC 6125 section 6.4.4).
-  X509_VERIFY_PARAM* parameters = SSL_CTX_get0_param(connection->ssl_context());
   if (X509_VERIFY_PARAM_set1_ip_asc(parameters, endpoint.tls_host.c_str()) != 1) {
     X509_VERIFY_PARAM_set1_host(parameters, endpoint.tls_host.c_str(), 0);
   }

@@ -51,3 +51,22 @@ class EtcdTlsTest(DeploymentTest):
         self.expect_refusal("need each other")
         del self.environment["CHAINKEEPER_ETCD_CERT_FILE"]
         self.expect_refusal("no reply")
+
+    def test_certificates_of_an_intermediate_authority_are_accepted(self) -> None:
+        for name, issuer in (("ca", None), ("middle", "ca"), ("server", "middle"),
+                             ("client", "middle")):
+            self.create_certificate(name, issuer)
+        for name in ("server", "client"):
+            with (self.directory / f"{name}.pem").open("a") as file:
+                file.write((self.directory / "middle.pem").read_text())
+        port = self.reserve_port()
+        self.start_etcd([f"https://127.0.0.1:{port}"], f"--cert-file={self.directory}/server.pem",
+                        f"--key-file={self.directory}/server.key", "--client-cert-auth",
+                        f"--trusted-ca-file={self.directory}/ca.pem")
+        self.environment.update(CHAINKEEPER_ETCD=f"https://localhost:{port}",
+                                CHAINKEEPER_ETCD_CA_FILE=str(self.directory / "ca.pem"),
+                                CHAINKEEPER_ETCD_CERT_FILE=str(self.directory / "client.pem"),
+                                CHAINKEEPER_ETCD_KEY_FILE=str(self.directory / "client.key"))
+        self.write_input(Chain(("scan_detector",), 2, instance_count=2), [])
+        self.initialize_cluster(self.config_path, 2)
+        self.run_command("block", "192.0.2.1", "--etcd-ca-file", self.directory / "middle.pem")
