@@ -140,9 +140,10 @@ void BatchedUdpSocket::send_runs(SendQueue& queue, std::span<const Run> runs) {
 }
 
 // Linux refuses UDP_SEGMENT with EIO on an IPsec route and, before 6.11, on a device without
-// checksum offload. EINVAL means that the segments exceed the MTU, which the last one may not.
+// checksum offload. EMSGSIZE or EINVAL, by its version, means that the segments exceed the MTU,
+// which the last one may not.
 void BatchedUdpSocket::handle_failed_run(SendQueue& queue, const Run& run) {
-  if (run.datagram_count == 1 || (errno != EIO && errno != EINVAL)) {
+  if (run.datagram_count == 1 || (errno != EIO && errno != EINVAL && errno != EMSGSIZE)) {
     send_failure_count_ += run.datagram_count;
     return;
   }
@@ -166,7 +167,7 @@ FileDescriptor open_send_only_socket(std::uint32_t ip) {
 }
 
 Route find_route(std::uint32_t source_ip, const SocketAddress& peer) {
-  const FileDescriptor socket = open_shared_datagram_socket({source_ip, 0});
+  const FileDescriptor socket = open_send_only_socket(source_ip);
   const sockaddr_in address = to_sockaddr(peer);
   check_system_call(
       connect(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)),

@@ -10,6 +10,7 @@
 namespace chainkeeper {
 namespace {
 
+constexpr Duration kMtuUpdateInterval = 250ms;
 // RFC 1812 section 4.3.2.8 and RFC 4443 section 2.4: ICMP errors are rate-limited.
 constexpr Duration kErrorInterval = 1ms;
 constexpr int kErrorBurstCount = 100;
@@ -54,11 +55,17 @@ Forwarder::Forwarder(AddressPlan plan, Interfaces& interfaces, RecordSink submit
                      GatewayCounters& counters, const FragmentLimits& fragment_limits)
     : plan_(std::move(plan)),
       interfaces_(interfaces),
-      mtus_{std::min(interfaces.get_mtu(Side::kInside), kMaxPacketBytes),
-            std::min(interfaces.get_mtu(Side::kOutside), kMaxPacketBytes)},
       submit_record_(std::move(submit_record)),
       counters_(counters),
-      orderer_(std::bind_front(&Forwarder::submit_fragment, this), fragment_limits) {}
+      orderer_(std::bind_front(&Forwarder::submit_fragment, this), fragment_limits) {
+  update_mtus();
+}
+
+void Forwarder::update_mtus() {
+  mtu_update_time_ = now_;
+  interfaces_.update_mtus();
+  for (const Side side : kSides) mtus_[side] = std::min(interfaces_.get_mtu(side), kMaxPacketBytes);
+}
 
 void Forwarder::set_plan(AddressPlan plan, MonotonicTime expiry) {
   const bool has_changed =
@@ -79,6 +86,7 @@ void Forwarder::set_plan(AddressPlan plan, MonotonicTime expiry) {
 void Forwarder::advance_time(MonotonicTime now) {
   now_ = now.time_since_epoch();
   orderer_.advance_time(get_orderer_time());
+  if (now_ - mtu_update_time_ >= kMtuUpdateInterval) update_mtus();
 }
 
 void Forwarder::handle_received_packet(Side side, ByteView bytes) {

@@ -74,6 +74,7 @@ class Forwarder {
   void refuse_packet(Side side, ByteView bytes, GatewayDrop reason);
   bool is_local(const IpAddress& address) const;
   std::optional<GatewayDrop> check_addresses(const Packet& packet) const;
+  void update_mtus();
   std::size_t get_egress_mtu(const Packet& packet) const;
   void handle_oversized_packet(Side side, const Packet& packet, std::size_t mtu);
   bool take_error_token();
@@ -86,7 +87,8 @@ class Forwarder {
   std::deque<HeldPacket> held_packets_;
   std::size_t held_byte_count_ = 0;
   Interfaces& interfaces_;
-  BySide<std::size_t> mtus_;
+  BySide<std::size_t> mtus_{};
+  Duration mtu_update_time_{};
   RecordSink submit_record_;
   PacketHandoff try_hand_off_;
   GatewayCounters& counters_;

@@ -36,6 +36,9 @@ class Interfaces {
   // Returns the size of the largest IP packet that `side` can send.
   virtual std::size_t get_mtu(Side side) const = 0;
 
+  // Follows a change of the host's routes or devices, up to the MTUs at the start.
+  virtual void update_mtus() {}
+
   virtual std::vector<int> get_descriptors() const = 0;
 
   // Reads a bounded batch from one of get_descriptors(), without blocking.

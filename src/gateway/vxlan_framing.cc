@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include <system_error>
+
 #include <fmt/core.h>
 
 #include "chainkeeper/config.h"
@@ -40,11 +42,25 @@ std::size_t choose_mtu(const SocketAddress& address, Side side, const VxlanOptio
 
 VxlanFraming::VxlanFraming(const SocketAddress& address, const BySide<VxlanOptions>& options,
                            GatewayCounters& counters)
-    : options_(options), counters_(counters) {
+    : source_ip_(address.ip), options_(options), counters_(counters) {
   if (options.inside.vni == options.outside.vni) {
     throw InputError(fmt::format("the inside and the outside VNI are both {}", options.inside.vni));
   }
-  for (const Side side : kSides) options_[side].mtu = choose_mtu(address, side, options[side]);
+  for (const Side side : kSides) {
+    mtus_[side] = options_[side].mtu = choose_mtu(address, side, options[side]);
+  }
+}
+
+void VxlanFraming::update_mtus() {
+  for (const Side side : kSides) {
+    try {
+      const std::size_t route_mtu = find_route(source_ip_, options_[side].peer).mtu;
+      mtus_[side] = std::min(std::max(route_mtu, kMinMtu + kOverheadBytes) - kOverheadBytes,
+                             options_[side].mtu);
+    } catch (const std::system_error&) {
+      // Without a route no packet leaves, whatever its size.
+    }
+  }
 }
 
 void VxlanFraming::send_packet(Side side, ByteView packet) {
@@ -72,8 +88,8 @@ void VxlanFraming::handle_datagram(std::uint32_t source_ip, Ecn ecn, MutableByte
   } else if (!decapsulate_ecn(ecn, payload)) {
     counters_.add_drops(GatewayDrop::kCongestion);
   } else {
-    deliver_finished_packets(side, payload, std::min(options_.inside.mtu, options_.outside.mtu),
-                             handle_packet, counters_);
+    deliver_finished_packets(side, payload, std::min(mtus_.inside, mtus_.outside), handle_packet,
+                             counters_);
   }
 }
 

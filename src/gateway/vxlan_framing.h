@@ -24,7 +24,8 @@ struct VxlanOptions {
 // Two VXLAN segments. A derived class carries the UDP datagrams.
 class VxlanFraming : public Interfaces {
  public:
-  std::size_t get_mtu(Side side) const final { return options_[side].mtu; }
+  std::size_t get_mtu(Side side) const final { return mtus_[side]; }
+  void update_mtus() final;
   void send_packet(Side side, ByteView packet) final;
 
  protected:
@@ -44,7 +45,9 @@ class VxlanFraming : public Interfaces {
 
   void send_frame(Side side, std::uint16_t ether_type, ByteView payload, Ecn ecn, FlowHash flow);
 
-  BySide<VxlanOptions> options_;
+  std::uint32_t source_ip_;
+  BySide<VxlanOptions> options_;  // With the MTUs at the start.
+  BySide<std::size_t> mtus_{};
   GatewayCounters& counters_;
 };
 

@@ -77,9 +77,24 @@ class XdpEthernetInterfaces final : public Interfaces {
  public:
   XdpEthernetInterfaces(const BySide<std::size_t>& mtus, XdpLinks& links, const ThreadShare& share,
                         GatewayCounters& counters)
-      : mtus_(mtus), counters_(counters), queues_(links, share, counters) {}
+      : links_(links),
+        max_mtus_(mtus),
+        mtus_(mtus),
+        counters_(counters),
+        queues_(links, share, counters) {}
 
   std::size_t get_mtu(Side side) const override { return mtus_[side]; }
+
+  void update_mtus() override {
+    for (const Side side : kSides) {
+      try {
+        mtus_[side] = std::min(std::max(get_device_mtu(links_.get_device_name(side)), kMinMtu),
+                               max_mtus_[side]);
+      } catch (const std::system_error&) {
+        // XdpLinks reports a missing device.
+      }
+    }
+  }
 
   std::vector<int> get_descriptors() const override { return queues_.get_descriptors(); }
 
@@ -100,6 +115,8 @@ class XdpEthernetInterfaces final : public Interfaces {
   bool has_unsent_packets() const override { return queues_.has_unsent_frames(); }
 
  private:
+  const XdpLinks& links_;
+  BySide<std::size_t> max_mtus_;
   BySide<std::size_t> mtus_;
   GatewayCounters& counters_;
   XdpQueues queues_;

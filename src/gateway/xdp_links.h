@@ -22,6 +22,10 @@ class XdpLinks : public InterfaceSet {
   std::size_t get_max_thread_count() const override;
   bool refresh_links() override;
 
+  const std::string& get_device_name(Side side) const {
+    return devices_[links_[side].device_index].name;
+  }
+
  private:
   friend class XdpQueues;
 

@@ -1,5 +1,6 @@
 #include "gateway/xdp_socket.h"
 
+#include <poll.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 
@@ -93,6 +94,11 @@ std::size_t XdpSocket::receive_frames(std::size_t max_count,
   }
   xsk_ring_cons__release(&receive_ring_, count);
   xsk_ring_prod__submit(&fill_ring_, count);
+  // linux/if_xdp.h: a driver that has found the fill ring empty sleeps until a poll().
+  if (xsk_ring_prod__needs_wakeup(&fill_ring_) != 0) {
+    pollfd request{.fd = get_descriptor(), .events = POLLIN};
+    poll(&request, 1, /*timeout=*/0);
+  }
   return count;
 }
 

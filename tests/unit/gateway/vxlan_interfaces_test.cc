@@ -1,6 +1,8 @@
 #include "gateway/vxlan_interfaces.h"
 
 #include <poll.h>
+#include <sched.h>
+#include <sys/ioctl.h>
 
 #include <map>
 #include <set>
@@ -10,6 +12,8 @@
 
 #include "chainkeeper/config.h"
 #include "gateway/batched_udp_socket.h"
+#include "gateway/forwarder.h"
+#include "gateway/host_network.h"
 #include "net/sockets.h"
 #include "packet/checksum.h"
 #include "support/loopback_address.h"
@@ -337,6 +341,49 @@ TEST_F(VxlanInterfacesTest, DerivesMtuFromRouteAndRejectsImpossibleOptions) {
   EXPECT_THROW(open_vxlan_interfaces(address_, options_, counters_), InputError);
   options_.inside = options_.outside;
   EXPECT_THROW(open_vxlan_interfaces(address_, options_, counters_), InputError);
+}
+
+// Its base class comes first, so that the fixture's sockets are in the new network namespace.
+struct PrivateNetwork {
+  PrivateNetwork() {
+    if (has_namespace) set_device_up("lo", /*is_up=*/true);
+  }
+
+  const bool has_namespace = unshare(CLONE_NEWNET) == 0;
+};
+
+class VxlanRouteTest : protected PrivateNetwork, public VxlanInterfacesTest {
+ protected:
+  static void set_route_mtu(int mtu) {
+    ifreq request{.ifr_ifrn = {"lo"}, .ifr_ifru = {.ifru_mtu = mtu}};
+    control_device(SIOCSIFMTU, request, "set the MTU");
+  }
+};
+
+TEST_F(VxlanRouteTest, FollowsAFallingMtuAndLosesNoSmallPacketBesideLargeOnes) {
+  if (!has_namespace) GTEST_SKIP() << "needs CAP_SYS_ADMIN";
+  Forwarder forwarder(
+      {.partition_count = 1, .subscriber_prefixes = {*parse_prefix("100.64.0.0/10")}}, *interfaces_,
+      [](auto&&...) { return true; }, counters_);
+  set_route_mtu(1400);
+  const std::string payload(1400, 'x');
+  const PacketBytes large = build_packet({.source = kServer,
+                                          .destination = kSubscriber,
+                                          .payload = payload,
+                                          .has_dont_fragment = true});
+  const PacketBytes small = build_packet({kServer, kSubscriber, kUdp, "small"});
+  for (const PacketBytes& packet : {large, large, small})
+    interfaces_->send_packet(Side::kInside, packet);
+  EXPECT_THAT(receive_frames(1),
+              ElementsAre(build_frame(1, kPeerMac, kGatewayMacAddress, kIpv4EtherType, small)));
+
+  forwarder.advance_time(MonotonicTime{1s});
+  EXPECT_EQ(interfaces_->get_mtu(Side::kInside), 1350);
+  forwarder.handle_received_packet(Side::kOutside, large);
+  EXPECT_EQ(counters_.get_drop_count(GatewayDrop::kTooBig), 1);
+  set_route_mtu(9000);
+  forwarder.advance_time(MonotonicTime{2s});
+  EXPECT_EQ(interfaces_->get_mtu(Side::kInside), 1450);
 }
 
 TEST(MacAddressTest, ParsesOnlyTheColonForm) {
