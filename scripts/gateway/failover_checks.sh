@@ -3,6 +3,14 @@
 
 readonly max_loss_milliseconds=300
 
+# RFC 5881 section 4. Ports 3784 and 4784 are those on which BIRD listens.
+check_bfd_source_ports() {
+  local ports
+  ports=$(run_in host0 ss --udp --all --numeric --processes | grep '"bird"' |
+    awk '{ sub(/.*:/, "", $4); print $4 }' | grep -vx '[34]784' | sort -n)
+  ((${ports%%$'\n'*} >= 49152)) || fail "BFD has the source ports ${ports//$'\n'/ }"
+}
+
 start_echo_server() {
   run_in server python3 scripts/gateway/flows.py echo 2>"$work_directory/flows.log" &
   wait_until "the echo server listens" is_listening server 7007

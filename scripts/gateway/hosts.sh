@@ -29,6 +29,7 @@ connect_to_switch() {
 start_bird() {
   local path=$work_directory/bird-$1
   { echo 'log stderr all;' && cat; } >"$path.conf"
+  ip netns exec "$1" sysctl --quiet --load packaging/bird/sysctl.conf
   # BFD must not wait for a CPU. A nice value counts only within its session.
   chrt --rr 2 ip netns exec "$1" bird -f -c "$path.conf" -s "$path.socket" 2>>"$path.log" &
   bird_pids[$1]=$!

@@ -39,7 +39,7 @@ class PackageTest(InstallationTest):
         self.assertTrue(json.loads(summary)["verified"])
 
         unit_directory = root / "usr/lib/systemd/system"
-        units = [path.name.replace("@", "@0") for path in unit_directory.iterdir()]
+        units = [path.name.replace("@", "@0") for path in unit_directory.glob("*.service")]
         self.assertEqual(len(units), 7)
         shutil.copy("/lib/systemd/system/sysinit.target", unit_directory)
         # An unknown key causes only a warning, so the output must be empty too.
