@@ -47,7 +47,7 @@ set(CPACK_DEBIAN_RUNTIME_PACKAGE_NAME chainkeeper)
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_RUNTIME_DESCRIPTION "The program, its systemd units and its manual.")
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_RUNTIME_PACKAGE_DEPENDS "etcd-server, systemd | systemd-sysusers")
+set(CPACK_DEBIAN_RUNTIME_PACKAGE_DEPENDS "etcd-server, procps, systemd | systemd-sysusers")
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_RECOMMENDS etcd-client)
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_SUGGESTS bird2)
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/postinst)
@@ -58,7 +58,7 @@ set(CPACK_DEBIAN_SDK_DESCRIPTION "The headers and static libraries for writing f
 string(JOIN ", " CPACK_DEBIAN_SDK_PACKAGE_DEPENDS "chainkeeper (= ${PROJECT_VERSION})" pkg-config
   libabsl-dev libboost1.81-dev libcli11-dev libcpp-httplib-dev libfmt-dev libjemalloc-dev
   libpcap-dev libpcre2-dev libsodium-dev libspdlog-dev libtomlplusplus-dev
-  libbrotli-dev libmagic-dev libnghttp2-dev libssl-dev libzstd-dev
+  libarchive-dev libbrotli-dev libmagic-dev libnghttp2-dev libssl-dev libzstd-dev
   libbpf-dev libmnl-dev libxdp-dev
   libxxhash-dev nlohmann-json3-dev zlib1g-dev)
 include(CPack)

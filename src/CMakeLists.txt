@@ -16,7 +16,8 @@ chainkeeper_add_module(scan_detector functions/scan_detector chainkeeper_api)
 chainkeeper_add_module(rate_limiter functions/rate_limiter chainkeeper_api)
 
 chainkeeper_add_module(ids functions/ids chainkeeper_api PkgConfig::pcre2 PkgConfig::xxhash
-  PkgConfig::brotli PkgConfig::crypto PkgConfig::magic PkgConfig::nghttp2 PkgConfig::zstd ZLIB::ZLIB)
+  PkgConfig::archive PkgConfig::brotli PkgConfig::crypto PkgConfig::magic PkgConfig::nghttp2
+  PkgConfig::zstd ZLIB::ZLIB)
 chainkeeper_add_module_subdirectories(ids functions/ids)
 
 chainkeeper_add_module(functions functions chainkeeper_nat chainkeeper_scan_detector

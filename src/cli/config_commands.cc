@@ -33,6 +33,11 @@ std::string format_notices(const LoadedChain& chain) {
 
 int run_check(const ConfigOptions& options, const FunctionRegistry& registry) {
   const LoadedChain chain = load_chain_file(options.config_path, registry);
+  // During a reload, the cluster's description has two configurations.
+  const ReloadRequest reload = make_reload_request(chain, chain.version);
+  check_spec_size({.config = reload.config,
+                   .pending_config = reload.config,
+                   .table_layouts = reload.table_layouts});
   std::string text;
   for (const std::string& warning : chain.warnings) text += fmt::format("warning: {}\n", warning);
   text += format_notices(chain) + fmt::format("{} is valid.", options.config_path.string());

@@ -11,6 +11,7 @@
 
 #include <fmt/format.h>
 
+#include "rule_archive.h"
 #include "rule_parser.h"
 #include "rule_syntax.h"
 #include "threshold_config.h"
@@ -69,7 +70,8 @@ class RuleLoader {
         match_span_(match_span),
         endpoints_(make_endpoint_parser(config.get_table("variables"), subscriber_prefixes)) {}
 
-  void load_file(const ConfigFile& file) {
+  // Returns whether `file` has any rule, valid or not.
+  bool load_file(const ConfigFile& file) {
     const std::vector<RuleLine> lines = split_rule_lines(file.content);
     if (!lines.empty() && std::ranges::none_of(lines, resembles_rule)) {
       config_.reject("rules", fmt::format("{}:{}: expected a file of rules, found {}", file.path,
@@ -86,6 +88,7 @@ class RuleLoader {
         if (!first_syntax_error_) first_syntax_error_ = location + ": " + error.what();
       }
     }
+    return !lines.empty();
   }
 
   std::vector<Rule> take_rules() {
@@ -189,7 +192,15 @@ std::vector<Rule> load_rules(ConfigReader& config, const std::vector<Prefix>& su
   const std::vector<ConfigFile> files = config.get_files("rules");
   if (files.empty()) config.reject("rules", "expected a list with at least one rule file");
   RuleLoader loader(config, subscriber_prefixes, match_span);
-  for (const ConfigFile& file : files) loader.load_file(file);
+  for (const ConfigFile& file : files) {
+    bool has_rules = false;
+    if (const auto members = extract_rule_files(file, config)) {
+      for (const ConfigFile& member : *members) has_rules |= loader.load_file(member);
+    } else {
+      has_rules = loader.load_file(file);
+    }
+    if (!has_rules) config.warn("rules", file.path + " is empty, or has only comments");
+  }
   return loader.take_rules();
 }
 
