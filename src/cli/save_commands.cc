@@ -118,18 +118,6 @@ SavedSetId write_set(const EtcdEndpoints& etcd, ControllerClient& client,
     throw std::runtime_error("a `resume` or a `recover` ran at the same time");
   }
   directory.write_manifest(manifest);
-  // A restore marks only its own directory as consumed, so several saves of a pause are all copies.
-  for (const StateLocation& location : after.state_directories) {
-    const StateDirectory other(location.path);
-    if (other.find_directory_id() == location.directory_id) {
-      other.remove_origin();
-    } else {
-      print_warnings({fmt::format(
-          "delete {}/origin on {}; otherwise port look-ups can be wrong if both sets are restored",
-          location.path, location.host_name)});
-    }
-  }
-  if (after.state_directories.size() == 1) directory.write_origin();
   return manifest.id;
 }
 

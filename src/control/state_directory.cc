@@ -20,7 +20,6 @@ constexpr std::string_view kMagic = "CKSTATE\n";
 constexpr std::size_t kChecksumBytes = sizeof(std::uint64_t);
 constexpr const char* kManifestFile = "manifest";
 constexpr const char* kDirectoryIdFile = "id";
-constexpr const char* kOriginFile = "origin";
 constexpr std::size_t kMaxMarkBytes = 64;
 
 struct StoredManifest {
@@ -89,13 +88,6 @@ bool is_listed(const std::filesystem::path& path, const SavedSetId& id) {
     if (line.ends_with(to_string(id))) return true;
   }
   return false;
-}
-
-// Moving the directory keeps both values, and no program can give them to a copy.
-std::string format_file_identity(const std::filesystem::path& path) {
-  struct stat status {};
-  check_system_call(stat(path.c_str(), &status), "cannot read " + path.string());
-  return fmt::format("{}-{}.{:09}", status.st_ino, status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
 }
 
 }  // namespace
@@ -205,7 +197,6 @@ void StateDirectory::write_manifest(const Manifest& manifest) const {
 
 void StateDirectory::remove_manifest() const {
   std::filesystem::remove(path_ / kManifestFile);
-  remove_origin();
   sync_directory(path_);
 }
 
@@ -235,22 +226,6 @@ bool StateDirectory::is_consumed(const SavedSetId& id) const {
   return std::ranges::any_of(list_consumed_files(), [&](const std::filesystem::path& path) {
     return is_listed(path, id);
   });
-}
-
-// Without this file the set counts as a copy, so a failed write must not fail the save.
-void StateDirectory::write_origin() const {
-  std::ofstream(path_ / kOriginFile) << format_file_identity(path_ / kManifestFile) << '\n';
-}
-
-void StateDirectory::remove_origin() const {
-  std::error_code ignored;  // The directory may be another user's.
-  std::filesystem::remove(path_ / kOriginFile, ignored);
-}
-
-bool StateDirectory::has_original_manifest() const {
-  std::string identity;
-  std::ifstream(path_ / kOriginFile) >> identity;
-  return identity == format_file_identity(path_ / kManifestFile);
 }
 
 void StateDirectory::discard_set() const {

@@ -73,10 +73,6 @@ class StateDirectory {
   // A set is consumed once a cluster may have run past it. The mark is durable on return.
   void mark_consumed(const SavedSetId& id) const;
   bool is_consumed(const SavedSetId& id) const;
-  // Returns false for a copy, whose original may have been consumed.
-  bool has_original_manifest() const;
-  void write_origin() const;
-  void remove_origin() const;
   // Throws unless both lists of consumed sets are writable. Creates them, and reserves disk space.
   void check_can_mark_consumed() const;
 

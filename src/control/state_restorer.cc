@@ -29,8 +29,7 @@ StateRestorer::StateRestorer(StateDirectory directory, const LoadedChain& chain,
                              const FunctionRegistry& registry)
     : directory_(std::move(directory)), manifest_(directory_.read_manifest()) {
   const std::string name = describe_set();
-  restore_point_.is_outdated =
-      directory_.is_consumed(manifest_.id) || !directory_.has_original_manifest();
+  restore_point_.is_outdated = directory_.is_consumed(manifest_.id);
   directory_.check_can_mark_consumed();
   std::optional<LoadedChain> saved_chain;
   try {

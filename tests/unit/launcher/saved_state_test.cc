@@ -6,7 +6,6 @@
 #include <thread>
 
 #include <absl/cleanup/cleanup.h>
-#include <gtest/gtest-spi.h>
 
 #include "control/state_directory.h"
 #include "launcher/supervisor.h"
@@ -290,23 +289,6 @@ TEST_F(SavedStateTest, ResumeTakesNoCopyForTheDirectoryOfTheSave) {
   run_json({"resume", "--state-dir", backup_path});
   const StateDirectory original(backup_path);
   EXPECT_TRUE(original.is_consumed(original.read_manifest().id));
-}
-
-using SavedStateKnownIssueTest = SavedStateTest;
-
-// If a cluster has run from the second set and its events are lost, a restore of the first then
-// makes that run look like a planned stop.
-TEST_F(SavedStateKnownIssueTest, SaveOnAnotherHostMakesTheFirstSetACopy) {
-  run_json(up);
-  run_json({"save"});
-  // The second host does not have the first directory.
-  const std::filesystem::path unreachable_path = directory.get_path() / "unreachable";
-  std::filesystem::rename(state_path, unreachable_path);
-  EXPECT_THAT(run_command({"save", "--state-dir", backup_path}).standard_error,
-              HasSubstr("if both sets are restored"));
-  std::filesystem::rename(unreachable_path, state_path);
-  const bool is_original = StateDirectory(state_path).has_original_manifest();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_original), "is_original");
 }
 
 TEST_F(SavedStateTest, SecondSaveOfOnePauseReplacesNoFile) {
