@@ -52,8 +52,9 @@ void PartitionTraffic::set_rate(Time start, double packets_per_second) {
 
 Time PartitionTraffic::record_stamp(const Outcome& outcome) {
   if (outcome.verdict != Verdict::kLost &&
-      (stamps_.empty() || stamps_.back().time != outcome.time)) {
-    stamps_.push_back({outcome.sequence, outcome.time});
+      (stamps_.empty() || stamps_.back().time != outcome.time ||
+       stamps_.back().wait != outcome.wait)) {
+    stamps_.push_back({outcome.sequence, outcome.time, outcome.wait});
   }
   // A surplus outcome is for the verifier to report.
   if (due_times_.empty()) return last_due_time_;
@@ -62,9 +63,9 @@ Time PartitionTraffic::record_stamp(const Outcome& outcome) {
   return due_time;
 }
 
-Time PartitionTraffic::take_stamp_time() {
-  if (stamps_.size() > 1 && stamps_[1].next_sequence <= read_count_) stamps_.pop_front();
-  return stamps_.empty() ? Time{} : stamps_.front().time;
+PartitionTraffic::LiveStamp PartitionTraffic::take_stamp() {
+  if (stamps_.size() > 1 && stamps_[1].first_sequence <= read_count_) stamps_.pop_front();
+  return stamps_.empty() ? LiveStamp{} : stamps_.front();
 }
 
 void PartitionTraffic::rewind(std::span<const ReloadStamp> reloads) {
@@ -77,8 +78,9 @@ void PartitionTraffic::rewind(std::span<const ReloadStamp> reloads) {
 
 void PartitionTraffic::read_records(ByteWriter& records, std::size_t max_record_count) {
   const auto allocate = [&](RecordKind kind, Time time, std::size_t byte_count) {
-    const MutableByteView body =
-        append_record(records, kind, uses_live_clock_ ? take_stamp_time() : time, byte_count);
+    const LiveStamp stamp = uses_live_clock_ ? take_stamp() : LiveStamp{.time = time};
+    const MutableByteView body = append_record(records, kind, stamp.time, byte_count);
+    set_record_wait(body.data(), stamp.wait);
     if (!refused_sequences_.empty() && refused_sequences_.front() == read_count_) {
       refused_sequences_.pop_front();
       mark_payload_omitted(body);

@@ -93,10 +93,16 @@ class PartitionTraffic final : public PartitionSource {
     OverloadStep get_step() const { return {step_kind, step_subscriber}; }
   };
 
+  struct LiveStamp {
+    std::uint64_t first_sequence = 0;
+    Time time;
+    WaitCode wait = 0;
+  };
+
   void handle_added_outcome(const Outcome& outcome);
   void skip_shed_outcomes();
   Time record_stamp(const Outcome& outcome);
-  Time take_stamp_time();
+  LiveStamp take_stamp();
 
   const TrafficModel& model_;
   std::uint32_t partition_;
@@ -114,8 +120,8 @@ class PartitionTraffic final : public PartitionSource {
   Time last_due_time_;
 
   bool uses_live_clock_ = runs_as_deployed(model_.options.workload);
-  std::deque<Time> due_times_;        // Of the packets without an outcome.
-  std::deque<StampPosition> stamps_;  // The first sequence with each stamp time.
+  std::deque<Time> due_times_;    // Of the packets without an outcome.
+  std::deque<LiveStamp> stamps_;  // Each change of the time or the wait.
   std::uint64_t read_count_ = 0;
   std::deque<std::uint64_t> skipped_sequences_;
   std::deque<ReloadStamp> reloads_;

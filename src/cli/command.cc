@@ -45,7 +45,7 @@ void Command::add_flag(const std::string& name, bool& value, const std::string& 
 
 void Command::add_missing_flag(const std::string& name, const std::string& help) {
   for (Command& subcommand : subcommands_) subcommand.add_missing_flag(name, help);
-  if (subcommands_.empty() && app_.get_option_no_throw(name) == nullptr) app_.add_flag(name, help);
+  if (action_ && !root_app_ && app_.get_option_no_throw(name) == nullptr) app_.add_flag(name, help);
 }
 
 void Command::set_footer(const std::string& text) { app_.footer(text); }
@@ -88,7 +88,7 @@ int Command::run_selected_command(int argc, const char* const* argv) {
     return app_.exit(error) == 0 ? kExitSuccess : kExitBadInput;
   }
   const Command& selected = find_selected_command();
-  if (!selected.subcommands_.empty()) {
+  if (&selected == this || !selected.action_) {
     fmt::print(stderr, "{}", app_.help());
     return kExitBadInput;
   }

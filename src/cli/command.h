@@ -88,8 +88,8 @@ class Command {
   template <typename T>
   void add_common_option(const std::string& name, T& value, const std::string& help) {
     for (Command& subcommand : subcommands_) {
-      subcommand.subcommands_.empty() ? subcommand.add_option(name, value, help)
-                                      : subcommand.add_common_option(name, value, help);
+      if (subcommand.action_) subcommand.add_option(name, value, help);
+      subcommand.add_common_option(name, value, help);
     }
   }
 

@@ -8,6 +8,7 @@
 #include "base/parallel.h"
 #include "cli/cluster_options.h"
 #include "cli/commands.h"
+#include "cli/gateway_forget_command.h"
 #include "cli/gateway_reporter.h"
 #include "cli/interface_options.h"
 #include "cli/monitoring_options.h"
@@ -81,6 +82,7 @@ int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry)
   };
   WorkerOptions worker_options = options.worker;
   if (options.announces) worker_options.role = EdgeRole::kAnnouncingGateway;
+  worker_options.name = options.name;
   worker_options.initial_plan_expiry = cluster.plan_expiry;
   Gateway gateway(*interfaces, cluster.access, cluster.plan,
                   {thread_count, worker_options, prepare_thread});
@@ -171,6 +173,7 @@ void add_gateway_command(Command& program, const FunctionRegistry& registry) {
   command.set_footer(
       "The inside faces the subscribers. docs/gateway.md has the routes for each mode.");
   command.set_action([&options, &registry] { return run_gateway(options, registry); });
+  add_gateway_forget_command(command);
 }
 
 }  // namespace chainkeeper

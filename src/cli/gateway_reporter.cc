@@ -26,8 +26,7 @@ GatewayReporter::GatewayReporter(Gateway& gateway, const FunctionRegistry& regis
       watcher_(etcd, [this](const NodeId& controller) {
         tasks_.post_task([this, controller] { reports_.set_controller(controller); });
       }) {
-  if (name_.empty())
-    name_ = "gateway@" + to_string(IpAddress::from_ipv4(transport_.get_id().address.ip));
+  if (name_.empty()) name_ = get_default_gateway_name(transport_.get_id().address);
 }
 
 void GatewayReporter::run_for(Duration duration) {

@@ -20,7 +20,6 @@ constexpr std::size_t kMaxListedLinkCount = 8;
 // Every failover that needs no controller ends sooner.
 constexpr Duration kMinOutageDuration = 1s;
 constexpr Duration kMinReportedStallDuration = 300ms;
-constexpr Duration kMinEdgeSilence = 2s;
 
 bool has_no_instance(const GroupStatus& group, std::size_t segment) {
   return group.partition && segment < group.partition->segments.size() &&
@@ -32,26 +31,9 @@ bool is_lost(const GroupStatus& group) { return group.health == GroupHealth::kLo
 
 bool is_stalled(const GroupStatus& group) { return group.stall_duration >= kMinOutageDuration; }
 
-bool has_edge_silence(const GroupStatus& group) {
-  return group.partition && group.partition->edge_silence >= kMinEdgeSilence;
-}
-
-// Returns whether the partitions with edge silence lack a gateway. A gateway that has stopped has
-// closed its connection, and is not silent. One that is cut off only from the controller still
-// answers the partitions. One with a partial cut can close that connection too, but some of its
-// datagrams still arrive, and those are all that an idle partition needs. They also reveal a
-// gateway that has never reached this controller.
-bool are_gateways_cut_off(const ClusterStatus& status) {
-  const bool has_edge_contact = std::ranges::any_of(status.groups, [](const GroupStatus& group) {
-    return has_edge_silence(group) && group.partition && group.partition->has_edge_contact;
-  });
-  bool has_silent_gateway = has_edge_contact;
-  for (const NodeStatus& node : status.nodes) {
-    if (node.role != NodeRole::kGateway) continue;
-    if (node.state == NodeState::kInUse) return false;
-    has_silent_gateway |= node.is_silent;
-  }
-  return has_silent_gateway && std::ranges::any_of(status.groups, has_edge_silence);
+// A gateway completes no packets of a stalled partition either.
+bool lacks_gateway(const GroupStatus& group) {
+  return group.partition && group.partition->lacks_gateway && !is_stalled(group);
 }
 
 class ProblemList {
@@ -67,9 +49,8 @@ class ProblemList {
                       "stopped, because a majority of the replicas is dead or cut off. If those "
                       "nodes will not return, `chainkeeper recover` says what a restart loses");
     add_restart_obstacles();
-    if (are_gateways_cut_off(status_)) {
-      problems_.emplace_back("no packets arrive, and every gateway is cut off or down");
-    }
+    if (!is_paused(status_.pause_revision))
+      add_group_problem(lacks_gateway, "no packets arrive, and every gateway is cut off or down");
     add_alarms();
     if (!is_paused(status_.pause_revision)) add_stalls();
     for (std::size_t segment = 0; segment < status_.segments.size(); ++segment) {
@@ -195,6 +176,22 @@ class ProblemList {
   }
 
   void add_gateway_problems() {
+    std::set<std::string> silent_names;
+    for (const GroupStatus& group : status_.groups) {
+      if (!group.partition) continue;
+      for (const SilentGateway& gateway : group.partition->silent_gateways)
+        silent_names.insert(gateway.name);
+    }
+    for (const std::string& name : silent_names) {
+      add_group_problem(
+          [&](const GroupStatus& group) {
+            return group.partition && std::ranges::count(group.partition->silent_gateways, name,
+                                                         &SilentGateway::name) > 0;
+          },
+          fmt::format("{0} is silent, so timers wait, and timeouts block no scanner. If no route "
+                      "leads to it any more, run `chainkeeper gateway forget {0}`",
+                      name));
+    }
     for (const NodeStatus& node : status_.nodes) {
       if (node.role != NodeRole::kGateway) continue;
       if (node.is_silent) {
@@ -265,13 +262,11 @@ std::vector<std::uint32_t> list_stopped_partitions(const ClusterStatus& status) 
     return !group.group.is_partition() && is_lost(group);
   });
   const bool are_all_stopped = has_lost_shard || is_paused(status.pause_revision);
-  const bool has_gateway_cut = are_gateways_cut_off(status);
   std::vector<std::uint32_t> partitions;
   for (const GroupStatus& group : status.groups) {
     if (!group.group.is_partition()) continue;
     const bool is_stopped =
-        are_all_stopped || (has_gateway_cut && has_edge_silence(group)) || is_stalled(group) ||
-        is_lost(group) ||
+        are_all_stopped || lacks_gateway(group) || is_stalled(group) || is_lost(group) ||
         (group.outage_duration >= kMinOutageDuration && group.health != GroupHealth::kUnreported) ||
         (group.partition && !group.partition->alarm.empty());
     if (is_stopped) partitions.push_back(group.group.index);

@@ -15,6 +15,7 @@ ClusterClient::ClusterClient(Transport& transport, const ClusterAccess& access,
       snapshot_reader_(transport, locator_) {
   locator_.add_seeds(access.store_addresses);
   locator_.add_routes(access.routes);
+  edge_.get_status_sender().set_store_addresses(access.store_addresses);
 }
 
 void ClusterClient::handle_message(const NodeId& from, ByteView message, MonotonicTime now) {
@@ -35,7 +36,11 @@ void ClusterClient::handle_datagram(const SocketAddress& from, ByteView datagram
   }
   if (answer_probe_datagram(transport_, from, datagram, pings_.get_interval()))
     return pings_.record_sender(from, now);
-  dispatch(datagram, [&](const GroupLocation& location) { handle_location(location, now); });
+  dispatch(
+      datagram, [&](const GroupLocation& location) { handle_location(location, now); },
+      [&](const EdgeStatusReply& reply) {
+        edge_.get_status_sender().handle_reply(from, reply, now);
+      });
 }
 
 void ClusterClient::handle_location(const GroupLocation& location, MonotonicTime now) {

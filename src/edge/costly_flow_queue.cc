@@ -24,7 +24,7 @@ constexpr int kPriorPacketCount = 1000;
 
 }  // namespace
 
-bool CostlyFlowQueue::hold_packet(const Record& record, const OtherPass& origin) {
+bool CostlyFlowQueue::hold_packet(const Record& record, const PacketOrigin& origin) {
   bool is_fragment = false;
   const std::optional<std::uint64_t> flow_hash = hash_flow(record, &is_fragment);
   if (!flow_hash) return false;

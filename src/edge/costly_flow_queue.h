@@ -11,7 +11,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
-#include "edge/hairpin_tracker.h"
+#include "edge/packet_origin.h"
+#include "protocol/edge_frames.h"
 #include "runtime/record.h"
 
 namespace chainkeeper {
@@ -27,7 +28,7 @@ class CostlyFlowQueue {
   struct HeldPacket {
     RecordKind kind{};
     std::vector<std::uint8_t> bytes;
-    OtherPass origin;
+    PacketOrigin origin;
     Duration released_cost{};  // The queue's total when the packet arrived.
     Duration cost{};           // That of its flow then, or 0 if it was unknown.
   };
@@ -41,9 +42,15 @@ class CostlyFlowQueue {
   bool is_enabled() const { return is_active_ || held_count_ > 0; }
   std::size_t get_held_count() const { return held_count_; }
 
+  template <typename Visitor>
+  void visit_held_packets(Visitor visit) const {
+    if (held_count_ == 0) return;
+    for (const auto& [flow_hash, flow] : flows_) std::ranges::for_each(flow.packets, visit);
+  }
+
   // Returns false if the caller must send `record` itself, after release_packets. Requires
   // is_enabled.
-  bool hold_packet(const Record& record, const OtherPass& origin);
+  bool hold_packet(const Record& record, const PacketOrigin& origin);
 
   // Call both for every record of the stream, in order: the first before the actions rewrite
   // `record`, and the second with its result.

@@ -21,21 +21,6 @@ constexpr Duration kMaxContactAge = 2s;
 constexpr std::size_t kMaxWaiverEntryCount = 2'000'000;
 // `flush` reads no clock, so it assumes this delay since the last poll.
 constexpr Duration kMaxWaiverClockLag = 100ms;
-// Long enough for the report of a loss to outlast a failover, and to reach a stamped packet.
-constexpr Duration kLossReportDuration = 1s;
-constexpr Duration kReportInterval = 50ms;  // For a stream that may have no records to send.
-// A leader probes each gateway that it knows more often than this.
-constexpr Duration kRegistrationTimeout = 1s;
-constexpr Duration kLeaderSearchInterval = 250ms;
-// A gateway that cannot get a current address plan goes on forwarding after this time.
-constexpr Duration kMaxPlanWait = 2s;
-// The kernel's buffers bound the backlog of a pause, however long that was.
-constexpr Duration kMaxBacklogReadDuration = 1s;
-// A shorter first pass counts for the whole stream, because separate frames cost throughput.
-constexpr Duration kMinSeparateFirstPassWait = 250ms;
-
-// Returns the part of `wait` that a frame reports for its own records only.
-Duration get_separate_wait(Duration wait) { return wait >= kMinSeparateFirstPassWait ? wait : 0s; }
 
 }  // namespace
 
@@ -47,15 +32,14 @@ EdgeClient::EdgeClient(Transport& transport, GroupLocator& locator, const Cluste
       clock_mode_(layout.clock_mode),
       options_(options),
       streams_(layout.partition_count),
-      output_{.transport = transport, .is_authenticated_whole = options.sends_commands} {
+      output_{.transport = transport, .is_authenticated_whole = options.sends_commands},
+      status_(transport, layout.cluster_id, options.role, options.name) {
   if (clock_mode_ != ClockMode::kLive) options_.role = EdgeRole::kClient;
-  if (options_.role == EdgeRole::kClient) next_role_report_time_ = MonotonicTime::max();
   if (options.sheds_load && clock_mode_ == ClockMode::kLive) {
     shedder_.emplace(layout.partition_count, transport.get_id().incarnation);
   }
   for (std::size_t index = 0; index < streams_.size(); ++index) {
     streams_[index].partition = index;
-    streams_[index].is_served = options.serves_partition(index);
     set_max_frame_size(streams_[index], kInitialPayloadBytes);
     streams_[index].costly_flows = CostlyFlowQueue(transport.get_id().incarnation);
     if (options.ignores_payload_waivers) continue;
@@ -64,15 +48,14 @@ EdgeClient::EdgeClient(Transport& transport, GroupLocator& locator, const Cluste
   }
 }
 
-MutableByteView EdgeClient::append_record(std::uint32_t partition, RecordKind kind, Time time,
-                                          std::size_t body_byte_count, Duration first_pass_wait) {
+MutableByteView EdgeClient::append_record(Stream& stream, RecordKind kind, Time time,
+                                          std::size_t body_byte_count, const PacketOrigin& origin) {
   CHECK_INVARIANT(body_byte_count <= kMaxPacketBytes, "record has {} bytes", body_byte_count);
-  Stream& stream = streams_[partition];
   const std::size_t byte_count = kRecordHeaderBytes + body_byte_count;
   const bool is_block_full =
       stream.block_offset + kIngressFrameHeaderBytes + byte_count > stream.block.size();
   const bool is_frame_full =
-      is_block_full || (first_pass_wait > 0s) != (stream.first_pass_wait > 0s) ||
+      is_block_full ||
       stream.block_offset - stream.open_frame_offset + byte_count > stream.max_frame_byte_count;
   if (is_frame_full) close_frame(stream);
   if (is_block_full) {
@@ -80,8 +63,15 @@ MutableByteView EdgeClient::append_record(std::uint32_t partition, RecordKind ki
     stream.open_frame_offset = stream.block_offset = 0;
   }
   if (stream.closed == stream.appended) stream.block_offset += kIngressFrameHeaderBytes;
+  if (origin.other_partition) [[unlikely]]
+    stream.hairpins.push_back({stream.appended, origin});
   ++stream.appended;
-  stream.first_pass_wait = std::max(stream.first_pass_wait, first_pass_wait);
+  if (clock_mode_ == ClockMode::kLive) {
+    time = Time{origin.arrival_time.time_since_epoch()};
+    stream.earliest_arrival_time =
+        std::min({stream.earliest_arrival_time, origin.arrival_time, input_start_});
+    has_new_packets_ |= is_packet(kind);
+  }
   stream.queued_byte_count += byte_count;
   if (is_frame_full) send_frames(stream);
   std::uint8_t* record = stream.block.get_mutable_data() + stream.block_offset;
@@ -91,98 +81,29 @@ MutableByteView EdgeClient::append_record(std::uint32_t partition, RecordKind ki
 }
 
 bool EdgeClient::submit_record(std::uint32_t partition, const Record& record,
-                               Duration first_pass_wait) {
+                               const PacketOrigin& origin) {
   CHECK_INVARIANT(options_.sends_commands || !is_command(record.kind),
                   "a record of kind {} needs EdgeOptions::sends_commands",
                   static_cast<int>(record.kind));
   if (!has_capacity(partition)) {
-    if (is_packet(record.kind)) record_loss(partition);
+    if (is_packet(record.kind)) record_loss(partition, origin.other_partition);
     return false;
   }
   // std::ranges::copy of libstdc++ 12 does not call memmove for spans.
   std::copy_n(
       record.body.data(), record.body.size(),
-      append_record(partition, record.kind, record.time, record.body.size(), first_pass_wait)
+      append_record(streams_[partition], record.kind, record.time, record.body.size(), origin)
           .data());
   return true;
 }
 
-bool EdgeClient::submit_hairpin_record(std::uint32_t partition, const Record& record,
-                                       const OtherPass& other_pass, MonotonicTime now) {
-  now_ = std::max(now_, now);
-  Stream& stream = streams_[partition];
-  const Duration wait = get_separate_wait(now_ - other_pass.arrival_time);
-  if (!submit_record(partition, record, wait)) {
-    record_hairpin_loss(stream.partition, other_pass.partition);
-    return false;
-  }
-  track_other_pass(stream, other_pass, wait);
-  return true;
-}
-
-// For the record that was last appended, with `first_pass_wait`.
-void EdgeClient::track_other_pass(Stream& stream, const OtherPass& other_pass,
-                                  Duration first_pass_wait) {
-  stream.hairpins.add_record(
-      stream.appended - 1,
-      {other_pass.partition, first_pass_wait > 0s ? now_ : other_pass.arrival_time}, now_);
-}
-
 void EdgeClient::resubmit_packet(std::uint32_t partition, const Outcome& outcome) {
   const auto& [bytes, resumption] = *outcome.refused;
-  // The later functions have not seen the packet, and must learn for how long it has waited.
-  const MonotonicTime arrival_time = get_arrival_time(partition);
-  const Duration wait = get_separate_wait(now_ - arrival_time);
-  const MutableByteView body =
-      append_record(partition, outcome.kind, outcome.time, bytes.size() + sizeof(resumption), wait);
+  const MutableByteView body = append_record(streams_[partition], outcome.kind, outcome.time,
+                                             bytes.size() + sizeof(resumption), outcome_origin_);
   std::copy_n(bytes.data(), bytes.size(), body.data());
   store_unaligned(body.data() + bytes.size(), resumption);
   mark_resumed(body);
-  track_other_pass(streams_[partition], {partition, arrival_time}, wait);
-}
-
-void EdgeClient::record_loss(std::uint32_t partition, EdgeLoss loss) {
-  streams_[partition].recent_loss.record_loss(loss, now_ + kLossReportDuration);
-}
-
-void EdgeClient::record_loss() {
-  for (const Stream& stream : streams_) record_loss(stream.partition);
-}
-
-void EdgeClient::report_stop() {
-  options_.role = EdgeRole::kClient;
-  for (Stream& stream : streams_) {
-    if (!stream.leader) continue;
-    stream.registered_role.reset();
-    stream.link.send_report(/*is_probe=*/false, prepare_output(stream));
-  }
-}
-
-bool EdgeClient::has_unconfirmed_stop() const {
-  return std::ranges::any_of(streams_, std::bind_front(&EdgeClient::has_unconfirmed_role, this));
-}
-
-void EdgeClient::record_input_delay(Duration duration, MonotonicTime now) {
-  input_delay_ = std::max(duration, now < input_delay_end_ ? input_delay_ : 0s);
-  input_delay_end_ = std::max(input_delay_end_, now + std::min(duration, kMaxBacklogReadDuration));
-  // A poll can come between the end of the delay and this call.
-  for (Stream& stream : streams_) {
-    for (auto frame = stream.frames.rbegin();
-         frame != stream.frames.rend() && frame->time.value_or(now) > now - duration; ++frame) {
-      frame->input_delay = std::max(frame->input_delay, duration);
-    }
-  }
-}
-
-void EdgeClient::finish_input_delay() {
-  flush();
-  for (Stream& stream : streams_) {
-    for (auto frame = stream.frames.rbegin(); frame != stream.frames.rend() && !frame->time;
-         ++frame) {
-      frame->input_delay = std::max(frame->input_delay, input_delay_);
-    }
-  }
-  input_delay_end_ = MonotonicTime::min();
 }
 
 void EdgeClient::flush() {
@@ -220,17 +141,13 @@ void EdgeClient::handle_datagram(const SocketAddress& from, ByteView datagram, M
   report_lost_records(stream, header.base);
   stream.is_window_full = header.is_window_full;
   stream.is_catching_up = header.is_catching_up;
-  stream.registered_role = header.registered_role;
-  stream.relayed_hairpin_wait = header.hairpin_wait;
-  if (header.reload_end_sequence > stream.reload_end_sequence) {
-    withdraw_waivers(stream, header);
-    stream.plan_wait_end = now + kMaxPlanWait;
-  }
-  const bool awaits_plan = must_await_plan(stream);
+  if (header.reload_end_sequence > stream.reload_end_sequence) withdraw_waivers(stream, header);
+  // The leader sends refused outcomes again, or reports them as lost.
+  const bool is_refused = options_.role != EdgeRole::kClient && now >= header.lease_end;
   stream.link.handle_datagram(stream_header, reader.get_remaining(), datagram.size(),
                               [&](ByteView frame) {
-                                if (!awaits_plan) receive_outcomes(stream, frame);
-                                return !awaits_plan;
+                                if (!is_refused) receive_outcomes(stream, frame);
+                                return !is_refused;
                               });
   // The leader has discarded a frame that was corrupted, or has forgotten what it accepted.
   if (stream_header.feedback.received == stream.link.get_end_offset() &&
@@ -249,7 +166,8 @@ void EdgeClient::handle_new_leader(const GroupLocation& location, MonotonicTime 
 
 MonotonicTime EdgeClient::poll(MonotonicTime now) {
   now_ = now;
-  MonotonicTime deadline = MonotonicTime::max();
+  input_start_ = MonotonicTime::max();
+  MonotonicTime deadline = report_status();
   for (Stream& stream : streams_) {
     if (shedder_ && options_.role != EdgeRole::kClient) {
       stream.costly_flows.update_activation(is_congested(stream.partition), now);
@@ -263,14 +181,10 @@ MonotonicTime EdgeClient::poll(MonotonicTime now) {
       for (auto frame = stream.frames.rbegin(); frame != stream.frames.rend() && !frame->time;
            ++frame) {
         frame->time = now;
-        frame->input_delay = std::max(frame->input_delay, get_input_delay());
       }
       send_frames(stream);
-      stream.hairpins.remove_overdue_records(
-          now, [&](std::uint32_t partition) { record_hairpin_loss(stream.partition, partition); });
       deadline = std::min(deadline, probe_waiting_stream(stream));
     }
-    deadline = std::min({deadline, report_hairpin_loss(stream), report_egress_delay(stream)});
     if (shedder_) {
       const MonotonicTime oldest_time =
           stream.frames.empty() ? now : stream.frames.front().time.value_or(now);
@@ -289,8 +203,7 @@ MonotonicTime EdgeClient::poll(MonotonicTime now) {
       deadline = std::min(deadline, now + kMaxWaiverClockLag);
     }
   }
-  if (now >= next_role_report_time_) report_role();
-  return std::min({deadline, next_role_report_time_, send_probes()});
+  return std::min(deadline, send_probes());
 }
 
 // A full frame fills the datagrams that one system call can send.
@@ -313,14 +226,12 @@ bool EdgeClient::release_held_packets(Stream& stream) {
       [&](const CostlyFlowQueue::HeldPacket& packet) {
         std::ranges::copy(
             packet.bytes,
-            append_record(stream.partition, packet.kind, Time(), packet.bytes.size()).begin());
-        track_other_pass(stream, packet.origin, /*first_pass_wait=*/0s);
+            append_record(stream, packet.kind, Time(), packet.bytes.size(), packet.origin).begin());
         return stream.appended - 1;
       },
       [&](const CostlyFlowQueue::HeldPacket& packet) {
         ++shed_count_;
-        record_loss(stream.partition);
-        record_hairpin_loss(stream.partition, packet.origin.partition);
+        record_loss(stream.partition, packet.origin.other_partition);
       });
   return stream.appended != first;
 }
@@ -330,7 +241,8 @@ void EdgeClient::close_frame(Stream& stream) {
   const ByteView bytes =
       stream.block.get_view().first(stream.block_offset).subspan(stream.open_frame_offset);
   stream.frames.push_back({stream.closed, stream.appended, stream.block.slice(bytes)});
-  stream.frames.back().first_pass_wait = std::exchange(stream.first_pass_wait, {});
+  stream.frames.back().earliest_arrival_time =
+      std::exchange(stream.earliest_arrival_time, MonotonicTime::max());
   stream.open_frame_offset = stream.block_offset;
   stream.closed = stream.appended;
 }
@@ -372,8 +284,7 @@ void EdgeClient::send_frame(Stream& stream, Frame& frame) {
   frame_header_.clear();
   frame_header_.write(FrameSize{});
   encode(frame_header_, IngressFrameHeader{frame.first, /*has_more=*/frame.end < stream.appended,
-                                           frame.min_waiver_sequence,
-                                           to_wire_milliseconds(frame.first_pass_wait)});
+                                           frame.min_waiver_sequence, frame.earliest_arrival_time});
   CHECK_INVARIANT(frame_header_.size() == kIngressFrameHeaderBytes, "header has {} bytes",
                   frame_header_.size());
   std::ranges::copy(frame_header_.get_view(), frame.sent_bytes.get_mutable_data());
@@ -389,10 +300,7 @@ StreamOutput& EdgeClient::prepare_output(Stream& stream) {
       output_.header,
       IngressHeader{cluster_id_, incarnation, stream.partition, stream.generation, stream.term,
                     static_cast<std::uint16_t>(stream.link.get_max_payload_bytes()), stream.stamped,
-                    stream.received, options_.sends_commands, get_wait_milliseconds(stream),
-                    stream.recent_loss.get_loss(now_), options_.role,
-                    stream.reported_hairpin_wait.get_wait(now_),
-                    to_wire_milliseconds(stream.egress_delay.get_delay(now_))});
+                    stream.received, options_.sends_commands, get_wait_milliseconds(stream), now_});
   set_datagram_header(output_.continuation_header,
                       IngressContinuation{incarnation, stream.partition});
   stream.feedback_deadline.reset();
@@ -402,11 +310,8 @@ StreamOutput& EdgeClient::prepare_output(Stream& stream) {
 std::uint32_t EdgeClient::get_wait_milliseconds(const Stream& stream) const {
   if (stream.stamped_frame_count == stream.frames.size()) return 0;
   const Frame& frame = stream.frames[stream.stamped_frame_count];
-  const Duration wait =
-      now_ - frame.time.value_or(now_) + std::max(frame.input_delay, get_input_delay());
-  const Duration hairpin_wait =
-      std::chrono::ceil<std::chrono::milliseconds>(stream.hairpins.get_wait(now_));
-  return to_wire_milliseconds(std::max(wait, hairpin_wait));
+  return to_wire_milliseconds(now_ -
+                              std::min(frame.earliest_arrival_time, frame.time.value_or(now_)));
 }
 
 // Returns false if a newer leader is known.
@@ -450,7 +355,6 @@ void EdgeClient::withdraw_waivers(Stream& stream, const EgressHeader& header) {
 
 void EdgeClient::record_stamped_frames(Stream& stream, EdgeSequence stamped) {
   stream.stamped = std::max(stream.stamped, stamped);
-  stream.hairpins.remove_stamped_records(stream.stamped);
   for (; stream.stamped_frame_count < stream.frames.size(); ++stream.stamped_frame_count) {
     const Frame& frame = stream.frames[stream.stamped_frame_count];
     if (frame.end > stream.stamped) break;
@@ -467,12 +371,17 @@ void EdgeClient::retire_record(Stream& stream, Visitor visit) {
   const Record record = read_record(reader);
   std::uint8_t* body = bytes.get_mutable_data() + stream.received_offset + kRecordHeaderBytes;
   stream.received_offset += kRecordHeaderBytes + record.body.size();
+  outcome_origin_ = {MonotonicTime{record.time.time_since_epoch()}};
+  if (!stream.hairpins.empty() && stream.hairpins.front().sequence == stream.received)
+      [[unlikely]] {
+    outcome_origin_ = stream.hairpins.front().origin;
+    stream.hairpins.pop_front();
+  }
   ++stream.received;
   prefetch_later_records({body, kRecordHeaderBytes + record.body.size()});
   visit(record, MutableByteView{body, record.body.size()});
   if (stream.received < stream.frames.front().end) return;
   record_stamped_frames(stream, stream.received);
-  stream.hairpins.remove_records(stream.received, [](std::uint32_t /*partition*/) {});
   const Frame& retired = stream.frames.front();
   const Duration delay = now_ - retired.time.value_or(now_);
   delays_.add_delay(delay, retired.end - retired.first);
@@ -483,18 +392,6 @@ void EdgeClient::retire_record(Stream& stream, Visitor visit) {
   --stream.stamped_frame_count;
   stream.received_offset = kIngressFrameHeaderBytes;
   if (stream.received == stream.appended) stream.block = {};  // An idle stream holds no memory.
-}
-
-// Refused outcomes stay with the leader, which reports their delay and sends them again.
-bool EdgeClient::must_await_plan(Stream& stream) const {
-  if (now_ >= stream.plan_wait_end) [[likely]]
-    return false;
-  if (now_ < options_.get_plan_expiry()) {
-    stream.plan_wait_end = MonotonicTime::min();
-    return false;
-  }
-  stream.progress_time = now_;  // Otherwise the wait would count against the leader.
-  return true;
 }
 
 void EdgeClient::receive_outcomes(Stream& stream, ByteView frame) {
@@ -522,6 +419,8 @@ void EdgeClient::receive_outcomes(Stream& stream, ByteView frame) {
       stamps.min_time = std::max(stamps.min_time, std::min(record.time, stamps.max_time));
       Outcome outcome{
           .kind = record.kind, .time = stamps.min_time, .sequence = stamps.first_sequence};
+      if (clock_mode_ == ClockMode::kLive && is_packet(record.kind))
+        outcome.wait = stamps.arrivals.get_wait(outcome.time, record.time);
       stamps.first_sequence += record.kind == RecordKind::kTick ? 0 : 1;
       const bool is_sampled = shedder_ && shedder_->sample_record(stream.partition, record);
       const std::optional<std::uint64_t> flow_hash = stream.costly_flows.identify_flow(record);
@@ -553,62 +452,11 @@ std::optional<Time> EdgeClient::get_live_time(Duration offset) const {
   return Time{now_.time_since_epoch() + offset};
 }
 
-// `partition` learns of its own waits and losses from its own records.
-void EdgeClient::record_hairpin_loss(std::uint32_t partition, std::uint32_t other_partition) {
-  if (other_partition == partition) return;
-  record_loss(other_partition, EdgeLoss::kHairpinPackets);
-  streams_[other_partition].hairpin_loss_time = now_;
-}
-
-void EdgeClient::report_hairpin_wait(std::uint32_t partition, const HairpinWait& wait) {
-  Stream& stream = streams_[partition];
-  const HairpinWait known = stream.reported_hairpin_wait.get_wait(now_);
-  stream.reported_hairpin_wait.record_wait(wait, now_);
-  // The report must reach the leader before it releases the outcomes of the replies.
-  if (stream.reported_hairpin_wait.get_wait(now_) != known) stream.feedback_deadline = now_;
-}
-
-// Returns the next deadline.
-MonotonicTime EdgeClient::report_egress_delay(Stream& stream) {
-  if (options_.role == EdgeRole::kClient) return MonotonicTime::max();
-  stream.egress_delay.poll(stream.frames.empty() ? now_ : stream.frames.front().time.value_or(now_),
-                           stream.received, stream.transmitted, stream.contact_time, now_);
-  return stream.egress_delay.is_reporting() ? probe_leader(stream, kReportInterval)
-                                            : MonotonicTime::max();
-}
-
-// Another thread or gateway may send all packets of this partition. Returns the next deadline.
-MonotonicTime EdgeClient::report_hairpin_loss(Stream& stream) {
-  if (now_ >= stream.hairpin_loss_time + kLossReportDuration) return MonotonicTime::max();
-  return probe_leader(stream, kReportInterval);
-}
-
-bool EdgeClient::has_unconfirmed_role(const Stream& stream) const {
-  return stream.registered_role != options_.role && stream.leader &&
-         now_ - stream.contact_time < kRegistrationTimeout;
-}
-
-// A leader can report the failure of a gateway only if it knows it.
-void EdgeClient::report_role() {
-  next_role_report_time_ = now_ + kReportInterval;
-  for (Stream& stream : streams_) {
-    if (has_unconfirmed_role(stream)) {
-      probe_leader(stream, kReportInterval);
-    } else if (options_.role != EdgeRole::kClient && stream.is_served &&
-               (!stream.leader || now_ - stream.contact_time >= kRegistrationTimeout)) {
-      probe_leader(stream, kLeaderSearchInterval);
-    }
-  }
-}
-
 void EdgeClient::report_lost_records(Stream& stream, EdgeSequence end) {
-  if (stream.received >= end) return;
-  stream.hairpins.remove_records(
-      end, [&](std::uint32_t partition) { record_hairpin_loss(stream.partition, partition); });
   while (stream.received < end) {
     ++counters_.lost_record_count;
-    record_loss(stream.partition);
     retire_record(stream, [&](const Record& record, MutableByteView /*body*/) {
+      if (is_packet(record.kind)) record_loss(stream.partition, outcome_origin_.other_partition);
       stream.costly_flows.record_outcome(stream.costly_flows.identify_flow(record), /*cost=*/0s);
       handle_outcome_(stream.partition,
                       Outcome{.verdict = Verdict::kLost, .is_resumed = record.is_resumed});

@@ -9,8 +9,6 @@ namespace chainkeeper {
 namespace {
 
 constexpr Duration kProbeInterval = 8ms;
-// A periodic report also searches for another leader once the known one is silent for this long.
-constexpr Duration kLeaderSilenceTimeout = 100ms;
 
 }  // namespace
 
@@ -25,16 +23,6 @@ MonotonicTime EdgeClient::probe_waiting_stream(Stream& stream) {
     request_probe(stream, interval);
   }
   return now_ + kProbeInterval / 4;
-}
-
-// Sends the ingress header at most once per `interval`. Returns the next deadline.
-MonotonicTime EdgeClient::probe_leader(Stream& stream, Duration interval) {
-  if (now_ - stream.probe_time >= interval) {
-    if (!stream.leader || now_ - stream.contact_time >= kLeaderSilenceTimeout)
-      locator_.refresh(GroupId::for_partition(stream.partition), now_);
-    request_probe(stream, interval);
-  }
-  return stream.probe_time + interval;
 }
 
 // It has no effect within `interval`, or within kProbeInterval, of the previous request.

@@ -6,9 +6,11 @@
 
 #include <algorithm>
 #include <array>
+#include <chrono>
 
 #include "net/ancillary_data.h"
 #include "net/node.h"
+#include "net/socket_transport.h"
 #include "net/sockets.h"
 
 namespace chainkeeper {
@@ -29,7 +31,8 @@ struct MessageParts {
 
   sockaddr_in address;
   iovec data;
-  alignas(cmsghdr) std::array<std::uint8_t, 2 * CMSG_SPACE(sizeof(int))> control;
+  alignas(cmsghdr)
+      std::array<std::uint8_t, 2 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))> control;
 };
 
 }  // namespace
@@ -44,6 +47,10 @@ BatchedUdpSocket::BatchedUdpSocket(FileDescriptor socket) : socket_(std::move(so
                     "IP_MTU_DISCOVER");
 }
 
+void BatchedUdpSocket::enable_timestamps() {
+  check_system_call(set_option(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1), "SO_TIMESTAMPNS");
+}
+
 std::size_t BatchedUdpSocket::receive_datagrams(std::size_t max_count,
                                                 const DatagramHandler& handle_datagram) {
   receive_buffer_.resize(kReceiveSlotCount * kReceiveSlotBytes);
@@ -56,8 +63,18 @@ std::size_t BatchedUdpSocket::receive_datagrams(std::size_t max_count,
       messages[index].msg_hdr = parts[index].get_header(parts[index].control.size());
     }
     const int count = recvmmsg(socket_.get(), messages.data(), messages.size(), 0, nullptr);
+    if (count <= 0) break;
+    const Time wall_time = std::chrono::system_clock::now();
+    const MonotonicTime read_time = get_monotonic_time();
     for (int index = 0; index < count; ++index) {
       msghdr& header = messages[index].msg_hdr;
+      // Timestamps are on the wall clock. The bounds limit the effect of a step.
+      arrival_time_.reset();
+      if (const auto stamp = find_ancillary_value<timespec>(header, SOL_SOCKET, SCM_TIMESTAMPNS)) {
+        const Time time{std::chrono::seconds{stamp->tv_sec} + Duration{stamp->tv_nsec}};
+        arrival_time_ = min_arrival_time_ =
+            std::clamp(read_time - (wall_time - time), min_arrival_time_, read_time);
+      }
       // The kernel joins only datagrams with equal ECN fields.
       const std::size_t segment_byte_count =
           find_ancillary_value<int>(header, SOL_UDP, UDP_GRO).value_or(kReceiveSlotBytes);

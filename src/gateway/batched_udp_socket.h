@@ -5,10 +5,12 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "base/byte_writer.h"
+#include "base/monotonic_time.h"
 #include "base/node_id.h"
 #include "chainkeeper/bytes.h"
 #include "gateway/ecn.h"
@@ -30,6 +32,10 @@ class BatchedUdpSocket {
 
   // Reads until no datagram waits, or until it has read at least `max_count`. Returns the count.
   std::size_t receive_datagrams(std::size_t max_count, const DatagramHandler& handle_datagram);
+
+  // From now on, get_arrival_time returns when the kernel received the datagram being handled.
+  void enable_timestamps();
+  std::optional<MonotonicTime> get_arrival_time() const { return arrival_time_; }
 
   // Queues a datagram and returns its bytes, which the caller fills at once. The socket keeps a
   // buffer for each destination, so these must be few.
@@ -68,6 +74,8 @@ class BatchedUdpSocket {
   FileDescriptor socket_;
   std::vector<std::uint8_t> receive_buffer_;
   std::vector<SendQueue> send_queues_;
+  std::optional<MonotonicTime> arrival_time_;
+  MonotonicTime min_arrival_time_;  // That of the previous datagram.
   std::uint32_t receive_drop_total_ = 0;
   std::uint64_t send_failure_count_ = 0;
 };

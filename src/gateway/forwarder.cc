@@ -57,7 +57,9 @@ Forwarder::Forwarder(AddressPlan plan, Interfaces& interfaces, RecordSink submit
       interfaces_(interfaces),
       submit_record_(std::move(submit_record)),
       counters_(counters),
-      orderer_(std::bind_front(&Forwarder::submit_fragment, this), fragment_limits) {
+      orderer_([this](ByteView bytes, Direction direction,
+                      std::uint64_t /*tag*/) { submit_packet(get_record_kind(direction), bytes); },
+               fragment_limits) {
   update_mtus();
 }
 
@@ -77,14 +79,14 @@ void Forwarder::set_plan(AddressPlan plan, MonotonicTime expiry) {
   if (now_ >= plan_expiry_ && !has_changed) return;
   held_byte_count_ = 0;
   for (const HeldPacket& held : std::exchange(held_packets_, {})) {
-    hold_delay_ = std::max(now_ - input_delay_ - held.arrival_time, Duration{});
+    arrival_time_ = held.arrival_time;
     dispatch_packet(held.side, held.bytes);
   }
-  hold_delay_ = {};
 }
 
 void Forwarder::advance_time(MonotonicTime now) {
   now_ = now.time_since_epoch();
+  arrival_time_ = now;
   orderer_.advance_time(get_orderer_time());
   if (now_ - mtu_update_time_ >= kMtuUpdateInterval) update_mtus();
 }
@@ -98,7 +100,7 @@ void Forwarder::handle_received_packet(Side side, ByteView bytes) {
 // it, and hands it off before the flow's later packets.
 void Forwarder::dispatch_packet(Side side, ByteView bytes) {
   if (!try_hand_off_ || must_hold_packet(side, bytes) || !try_hand_off_(side, bytes)) {
-    check_and_submit_packet(side, bytes);
+    accept_packet(side, bytes);
   }
 }
 
@@ -109,13 +111,7 @@ bool Forwarder::must_hold_packet(Side side, ByteView bytes) const {
          check_addresses(packet).has_value();
 }
 
-void Forwarder::accept_packet(Side side, ByteView bytes, Duration hold_delay) {
-  hold_delay_ = hold_delay;
-  check_and_submit_packet(side, bytes);
-  hold_delay_ = {};
-}
-
-void Forwarder::check_and_submit_packet(Side side, ByteView bytes) {
+void Forwarder::accept_packet(Side side, ByteView bytes) {
   const Direction direction = get_ingress_direction(side);
   Packet packet;
   if (parse_packet(bytes, direction, packet) != ParseError::kNone) {
@@ -131,25 +127,9 @@ void Forwarder::check_and_submit_packet(Side side, ByteView bytes) {
   }
 }
 
-// The tag is the fragment's arrival time, less the orderer's time.
-void Forwarder::order_fragment(ByteView bytes, Direction direction) {
-  orderer_.submit_packet(bytes, direction,
-                         (total_pause_duration_ - input_delay_ - hold_delay_).count(),
-                         get_orderer_time());
-}
-
-void Forwarder::submit_fragment(ByteView bytes, Direction direction, std::uint64_t tag) {
-  const Duration delay = total_pause_duration_ - Duration{static_cast<std::int64_t>(tag)};
-  const Duration outer_delay =
-      std::exchange(hold_delay_, std::max(delay - input_delay_, Duration{}));
-  submit_packet(get_record_kind(direction), bytes);
-  hold_delay_ = outer_delay;
-}
-
 void Forwarder::refuse_packet(Side side, ByteView bytes, GatewayDrop reason) {
   if (now_ < plan_expiry_) return counters_.add_drops(reason);
-  held_packets_.push_back(
-      {side, reason, {bytes.begin(), bytes.end()}, now_ - input_delay_ - hold_delay_});
+  held_packets_.push_back({side, reason, {bytes.begin(), bytes.end()}, arrival_time_});
   held_byte_count_ += bytes.size() + kHeldPacketOverheadBytes;
   for (; held_byte_count_ > kMaxHeldBytes; held_packets_.pop_front()) {
     held_byte_count_ -= held_packets_.front().bytes.size() + kHeldPacketOverheadBytes;
@@ -158,8 +138,13 @@ void Forwarder::refuse_packet(Side side, ByteView bytes, GatewayDrop reason) {
 }
 
 void Forwarder::handle_outcome(const Outcome& outcome) {
-  if (outcome.verdict == Verdict::kForward) {
-    deliver_packet(get_direction(outcome.kind), outcome.packet);
+  if (outcome.verdict == Verdict::kForward && outcome.reentry_partition < plan_.partition_count) {
+    // RFC 4787 REQ-9. It enters the receiver's partition, and leaves that on the inside.
+    ++counters_.hairpin_count;
+    submit_second_pass(outcome.reentry_partition, outcome.packet);
+  } else if (outcome.verdict == Verdict::kForward) {
+    send_packet(outcome.kind == RecordKind::kOutboundPacket ? Side::kOutside : Side::kInside,
+                outcome.packet);
   } else if (outcome.verdict == Verdict::kDrop) {
     ++counters_.chain_drop_counts[{outcome.drop_stage, outcome.drop_reason}];
   } else {
@@ -169,8 +154,9 @@ void Forwarder::handle_outcome(const Outcome& outcome) {
 }
 
 void Forwarder::deliver_generated_packets(const Outcome& outcome) {
-  visit_generated_packets(
-      outcome, [this](Direction direction, ByteView bytes) { deliver_packet(direction, bytes); });
+  visit_generated_packets(outcome, [&](Direction direction, ByteView bytes) {
+    deliver_generated_packet(outcome.kind, direction, bytes);
+  });
 }
 
 std::optional<std::uint32_t> Forwarder::find_receiver_partition(const Record& record) const {
@@ -236,16 +222,23 @@ void Forwarder::submit_packet(RecordKind kind, ByteView bytes) {
   }
 }
 
-void Forwarder::deliver_packet(Direction direction, ByteView bytes) {
+void Forwarder::submit_second_pass(std::uint32_t partition, ByteView bytes) {
+  if (!submit_record_(partition, {RecordKind::kHairpinPacket, Time(), bytes}))
+    counters_.add_drops(GatewayDrop::kQueueFull);
+}
+
+void Forwarder::deliver_generated_packet(RecordKind cause, Direction direction, ByteView bytes) {
   const std::optional<IpAddress> destination = read_destination_address(bytes);
   if (!destination || bytes.size() > kMaxPacketBytes) {
     counters_.add_drops(GatewayDrop::kMalformed);  // A function may emit any bytes.
   } else if (direction == Direction::kInbound) {
     send_packet(Side::kInside, bytes);
   } else if (is_local(*destination)) {
-    // RFC 4787 REQ-9. It enters the receiver's partition, and leaves that on the inside.
     ++counters_.hairpin_count;
     submit_packet(RecordKind::kHairpinPacket, bytes);
+  } else if (cause == RecordKind::kHairpinPacket && now_ >= plan_expiry_) {
+    // It probably answers a subscriber whose public address the plan lacks.
+    counters_.add_drops(GatewayDrop::kUnknownDestination);
   } else {
     send_packet(Side::kOutside, bytes);
   }

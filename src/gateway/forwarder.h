@@ -30,26 +30,29 @@ class Forwarder {
   // until a later plan accepts it or a current one refuses it.
   void set_plan(AddressPlan plan, MonotonicTime expiry);
   const AddressPlan& get_plan() const { return plan_; }
-  MonotonicTime get_plan_expiry() const { return MonotonicTime{plan_expiry_}; }
 
   void advance_time(MonotonicTime now);
   // Excludes `duration`, in which no input was read, from the timeouts of fragments. Call it
   // before advance_time.
   void record_pause(Duration duration) { total_pause_duration_ += duration; }
-  // The next packets may have waited for `delay` before they were read. The caller reports that.
-  void set_input_delay(Duration delay) { input_delay_ = delay; }
-  // For the RecordSink and the PacketHandoff: returns by how much more than that the packet was
-  // delayed, by a wait for a plan or by the pauses during a fragment's hold.
-  Duration get_hold_delay() const { return hold_delay_; }
+  // Sets when the next packets reached the gateway. A fragment that has waited for the first one
+  // arrives when it is released.
+  void set_arrival_time(MonotonicTime time) { arrival_time_ = time; }
+  // For the RecordSink and the PacketHandoff.
+  MonotonicTime get_arrival_time() const { return arrival_time_; }
+  // Returns the arrival time of the oldest packet that waits for a plan.
+  MonotonicTime get_first_held_time() const {
+    return held_packets_.empty() ? MonotonicTime::max() : held_packets_.front().arrival_time;
+  }
   void handle_received_packet(Side side, ByteView bytes);
   // For a packet that another forwarder has received and handed off.
-  void accept_packet(Side side, ByteView bytes, Duration hold_delay = {});
+  void accept_packet(Side side, ByteView bytes);
   void handle_outcome(const Outcome& outcome);
   // handle_outcome includes this.
   void deliver_generated_packets(const Outcome& outcome);
 
-  // For a packet that has passed the checks of this or another forwarder.
-  void submit_packet(RecordKind kind, ByteView bytes);
+  // For a packet between two subscribers that this or another forwarder has had the outcome of.
+  void submit_second_pass(std::uint32_t partition, ByteView bytes);
 
   // Returns the partition of the second pass, if `record` is an outbound packet to a subscriber.
   std::optional<std::uint32_t> find_receiver_partition(const Record& record) const;
@@ -63,14 +66,15 @@ class Forwarder {
     Side side = Side::kInside;
     GatewayDrop reason{};  // By the expired plan.
     std::vector<std::uint8_t> bytes;
-    Duration arrival_time{};
+    MonotonicTime arrival_time;
   };
 
+  void submit_packet(RecordKind kind, ByteView bytes);
   void dispatch_packet(Side side, ByteView bytes);
-  void check_and_submit_packet(Side side, ByteView bytes);
   bool must_hold_packet(Side side, ByteView bytes) const;
-  void order_fragment(ByteView bytes, Direction direction);
-  void submit_fragment(ByteView bytes, Direction direction, std::uint64_t tag);
+  void order_fragment(ByteView bytes, Direction direction) {
+    orderer_.submit_packet(bytes, direction, /*tag=*/0, get_orderer_time());
+  }
   void refuse_packet(Side side, ByteView bytes, GatewayDrop reason);
   bool is_local(const IpAddress& address) const;
   std::optional<GatewayDrop> check_addresses(const Packet& packet) const;
@@ -79,7 +83,7 @@ class Forwarder {
   void handle_oversized_packet(Side side, const Packet& packet, std::size_t mtu);
   bool take_error_token();
   Duration get_orderer_time() const { return now_ - total_pause_duration_; }
-  void deliver_packet(Direction direction, ByteView bytes);
+  void deliver_generated_packet(RecordKind cause, Direction direction, ByteView bytes);
   void send_packet(Side side, ByteView bytes);
 
   AddressPlan plan_;
@@ -95,8 +99,7 @@ class Forwarder {
   FragmentOrderer orderer_;
   Duration now_{};
   Duration total_pause_duration_{};
-  Duration input_delay_{};
-  Duration hold_delay_{};
+  MonotonicTime arrival_time_;
   Duration error_bucket_full_time_{};
 };
 

@@ -87,11 +87,14 @@ std::size_t choose_gateway_thread_count(std::size_t cpu_count, std::size_t max_c
 
 Gateway::Gateway(InterfaceSet& interfaces, const ClusterAccess& access, const AddressPlan& plan,
                  const GatewayThreadOptions& options)
-    : layout_(access.layout), threads_(options.count) {
+    : layout_(access.layout),
+      role_(options.worker.role),
+      board_(options.count, get_monotonic_time()),
+      threads_(options.count) {
   while (queues_.size() < options.count) queues_.emplace_back(kHandoffQueueBytes);
   for (std::size_t index = 0; index < options.count; ++index) {
-    threads_[index].worker =
-        std::make_unique<GatewayWorker>(index, queues_, interfaces, access, plan, options.worker);
+    threads_[index].worker = std::make_unique<GatewayWorker>(index, queues_, board_, interfaces,
+                                                             access, plan, options.worker);
   }
   for (std::size_t index = 0; index < options.count; ++index) {
     threads_[index].thread = std::jthread([&thread = threads_[index], &queue = queues_[index],
@@ -167,19 +170,21 @@ void Gateway::drain(Duration timeout) {
   // Acknowledges the last outcomes, which the store would otherwise keep until its edge timeout.
   visit_workers(
       [](GatewayWorker& worker) { worker.get_client().poll(get_monotonic_time() + 10ms); });
+  // A static route may still lead here, so such a gateway stays registered.
+  if (role_ != EdgeRole::kAnnouncingGateway) return;
   bool may_lose_packets = has_packets_in_flight;
   visit_workers(
       [&](GatewayWorker& worker) { may_lose_packets |= worker.has_input_since(idle_start_time); });
-  if (!may_lose_packets) report_stop();
+  report_stop(may_lose_packets);
 }
 
-void Gateway::report_stop() {
-  visit_workers(&GatewayWorker::report_stop);
+void Gateway::report_stop(bool has_lost_packets) {
+  visit_workers([&](GatewayWorker& worker) { worker.report_stop(has_lost_packets); });
   const MonotonicTime deadline = get_monotonic_time() + kStopReportTimeout;
   for (; get_monotonic_time() < deadline; std::this_thread::sleep_for(1ms)) {
     bool is_unconfirmed = false;
     visit_workers([&](GatewayWorker& worker) {
-      is_unconfirmed |= worker.get_client().get_edge().has_unconfirmed_stop();
+      is_unconfirmed |= worker.get_client().get_edge().get_status_sender().has_unconfirmed_stop();
     });
     if (!is_unconfirmed) return;
   }

@@ -68,9 +68,11 @@ class Gateway {
     std::jthread thread;
   };
 
-  void report_stop();
+  void report_stop(bool has_lost_packets);
 
   ClusterLayout layout_;
+  EdgeRole role_;
+  ProgressBoard board_;
   std::deque<HandoffQueue> queues_;
   std::deque<WorkerThread> threads_;
 };

@@ -3,8 +3,10 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <vector>
 
+#include "base/monotonic_time.h"
 #include "chainkeeper/packet.h"
 #include "gateway/counters.h"
 
@@ -43,6 +45,9 @@ class Interfaces {
 
   // Reads a bounded batch from one of get_descriptors(), without blocking.
   virtual void receive_packets(int descriptor, const PacketHandler& handle_packet) = 0;
+
+  // For the PacketHandler: returns when the kernel received the packet, if it tells.
+  virtual std::optional<MonotonicTime> get_arrival_time() const { return std::nullopt; }
 
   // May hold a copy of `packet` until flush. The packets of one flow keep their order.
   virtual void send_packet(Side side, ByteView packet) = 0;

@@ -19,6 +19,7 @@ class VxlanInterfaces final : public VxlanFraming {
                   GatewayCounters& counters, absl::FunctionRef<BatchedUdpSocket()> open_listener)
       : VxlanFraming(address, options, counters), counters_(counters) {
     sockets_.push_back(open_listener());
+    sockets_.front().enable_timestamps();
     if (options.inside.has_fixed_source_port && options.outside.has_fixed_source_port) return;
     while (sockets_.size() <= kSourcePortCount) {
       sockets_.emplace_back(open_send_only_socket(address.ip));
@@ -36,6 +37,10 @@ class VxlanInterfaces final : public VxlanFraming {
     // A buffer that has overflowed yields a large batch, so a small one needs no system call.
     if (count < kMinOverflowBatchSize) return;
     counters_.add_drops(GatewayDrop::kReceiveBufferFull, socket.take_receive_drop_count());
+  }
+
+  std::optional<MonotonicTime> get_arrival_time() const override {
+    return sockets_.front().get_arrival_time();
   }
 
   void flush() override {

@@ -20,6 +20,7 @@ constexpr std::size_t kMinPartitionQueueBytes = std::size_t{1} << 20U;
 constexpr Duration kMinReportedInputDelay = 10ms;
 // The first fragment may have passed another gateway, and a NAT forgets it after 2 s by default.
 constexpr Duration kFragmentHoldTimeout = 1s;
+constexpr Duration kBoardReportInterval = kEdgeStatusInterval / 2;
 constexpr Duration kSendRetryInterval = 100us;
 constexpr std::size_t kHandoffPrefetchBytes = 1536;  // The records are in another CPU's cache.
 constexpr int kPollsPerFlushInterval = 4;
@@ -36,10 +37,12 @@ bool is_readable(int descriptor) {
 }  // namespace
 
 GatewayWorker::GatewayWorker(std::size_t index, std::deque<HandoffQueue>& queues,
-                             InterfaceSet& interfaces, const ClusterAccess& access,
-                             const AddressPlan& plan, const WorkerOptions& options)
+                             ProgressBoard& board, InterfaceSet& interfaces,
+                             const ClusterAccess& access, const AddressPlan& plan,
+                             const WorkerOptions& options)
     : index_(index),
       queues_(queues),
+      board_(board),
       options_(options),
       interfaces_(interfaces.open_queues({index, queues.size()}, counters_)),
       forwarder_(plan, *interfaces_, std::bind_front(&GatewayWorker::submit_record, this),
@@ -51,9 +54,8 @@ GatewayWorker::GatewayWorker(std::size_t index, std::deque<HandoffQueue>& queues
   if (queues.size() > 1) {
     forwarder_.set_handoff([this](Side side, ByteView packet) {
       const Direction direction = get_ingress_direction(side);
-      // Between threads, the time of such a record is its hold delay.
       return try_hand_off(steer_packet(forwarder_.get_plan(), packet, direction),
-                          {get_record_kind(direction), Time{forwarder_.get_hold_delay()}, packet});
+                          {get_record_kind(direction), {}, packet});
     });
   }
   forwarder_.set_plan(plan, options.initial_plan_expiry);
@@ -66,6 +68,7 @@ void GatewayWorker::update_cluster(const ClusterAccess& access, const AddressPla
     open_session(access);
   } else {
     session_->client.get_locator().set_seeds(access.store_addresses);
+    get_edge().get_status_sender().set_store_addresses(access.store_addresses);
   }
   forget_removed_functions(access.layout.functions);
   advance_time();
@@ -100,7 +103,8 @@ void GatewayWorker::run_once(Duration max_wait) {
                       std::min(options_.flush_interval / kPollsPerFlushInterval, kMaxPollInterval);
     max_wait = 0s;
   }
-  max_wait = std::min(max_wait, session_->flushes.get_deadline() - get_monotonic_time());
+  max_wait = std::min(max_wait, std::min(session_->flushes.get_deadline(), next_report_time_) -
+                                    get_monotonic_time());
   if (interfaces_->has_unsent_packets()) max_wait = std::min(max_wait, kSendRetryInterval);
   input_deadline_ = now_ + std::max(max_wait, Duration::zero());
   session_->transport.run_once(session_->client, max_wait);
@@ -111,13 +115,14 @@ void GatewayWorker::run_once(Duration max_wait) {
   advance_time();
   if (!is_receiving_) forwarder_.release_all_fragments();
   flush_handoffs();
-  if (has_input_delay_) finish_input_delay();
+  if (input_start_ < now_ && std::ranges::none_of(descriptors_, is_readable)) backlog_.clear();
   session_->flushes.flush_due_partitions(now_, get_edge());
   session_->transport.flush();
   interfaces_->flush();
   choose_input_mode();
   report_losses();
   counters_.add_drops(GatewayDrop::kOverload, get_edge().take_shed_count());
+  if (now_ >= next_report_time_) report_progress();
 }
 
 // While the thread is paused or descheduled, packets wait in the kernel.
@@ -127,23 +132,22 @@ void GatewayWorker::advance_time() {
     forwarder_.record_pause(now_ - input_deadline_);
     backlog_.add_pause(std::exchange(input_deadline_, now_), now_);
   }
-  arrival_time_ = backlog_.find_start_time(now_).value_or(now_);
-  report_input_delay(arrival_time_);
+  input_start_ = backlog_.find_start_time(now_).value_or(now_);
+  get_edge().advance_time(now_);
+  get_edge().record_input_delay(now_ - input_start_, now_);
   forwarder_.advance_time(now_);
 }
 
-void GatewayWorker::report_input_delay(MonotonicTime arrival_time) {
-  forwarder_.set_input_delay(now_ - arrival_time);
-  if (now_ - arrival_time < kMinReportedInputDelay) return;
-  get_edge().record_input_delay(now_ - arrival_time, now_);
-  has_input_delay_ = true;
-}
-
-// A delay concerns only the packets that have been read. The next read reports what remains of it.
-void GatewayWorker::finish_input_delay() {
-  get_edge().finish_input_delay();
-  has_input_delay_ = false;
-  if (std::ranges::none_of(descriptors_, is_readable)) backlog_.clear();
+// As ProgressBoard requires.
+void GatewayWorker::report_progress() {
+  next_report_time_ = get_next_multiple(now_, kBoardReportInterval);
+  // The kernel may hold what has arrived since the thread last looked for input.
+  const MonotonicTime read_until = std::min(input_start_, now_ - kMinReportedInputDelay);
+  if (handoffs_.size() > 1) receive_handoffs();
+  EdgeProgress progress = get_edge().collect_progress();
+  progress.merge_progress(std::exchange(handed_off_, {}));
+  progress.common.own.add_pending_packet(std::min(read_until, forwarder_.get_first_held_time()));
+  board_.add_report(index_, progress);
 }
 
 // The partitions of these packets are unknown.
@@ -180,7 +184,7 @@ std::uint32_t GatewayWorker::probe_partitions(MonotonicTime start_time) {
   std::uint32_t answer_count = 0;
   for (std::uint32_t partition = 0; partition < partition_count; ++partition) {
     if (choose_sending_thread({}, partition, partition_count, handoffs_.size()) != index_) continue;
-    PartitionProgress& progress = session_->partitions[partition];
+    PartitionQueue& progress = session_->partitions[partition];
     answer_count += progress.outcome_time >= start_time ? 1 : 0;
     if (get_edge().get_pending_count(partition) == 0) {
       progress.awaits_probe = submit_record(partition, {RecordKind::kTick});
@@ -198,8 +202,12 @@ bool GatewayWorker::has_input_since(MonotonicTime start_time) const {
   return receive_time_ >= start_time || std::ranges::any_of(descriptors_, is_readable);
 }
 
-void GatewayWorker::report_stop() {
+void GatewayWorker::report_stop(bool has_lost_packets) {
+  if (index_ != 0) return;
+  advance_time();
+  if (has_lost_packets) get_edge().record_loss();
   get_edge().report_stop();
+  get_edge().poll(now_);
   session_->transport.flush();
 }
 
@@ -209,11 +217,14 @@ void GatewayWorker::open_session(const ClusterAccess& access) {
   EdgeOptions options{.ignores_payload_waivers = options_.ignores_payload_waivers,
                       .sheds_load = !options_.queues_overload,
                       .role = options_.role};
-  options.serves_partition = [this,
-                              count = access.layout.partition_count](std::uint32_t partition) {
-    return choose_sending_thread({}, partition, count, handoffs_.size()) == index_;
+  options.name = options_.name;
+  options.sends_status = index_ == 0;
+  options.get_progress = [this] {
+    EdgeProgress progress = board_.get_progress();
+    // The last status must have a loss that is not yet in a complete round.
+    if (!is_receiving_) progress.merge_progress(get_edge().collect_progress());
+    return progress;
   };
-  options.get_plan_expiry = [this] { return forwarder_.get_plan_expiry(); };
   options.max_queued_byte_count =
       std::clamp(kTotalQueueBytes / access.layout.partition_count, kMinPartitionQueueBytes,
                  options.max_queued_byte_count);
@@ -223,8 +234,8 @@ void GatewayWorker::open_session(const ClusterAccess& access) {
     counters_.add_drops(
         GatewayDrop::kLostInCluster,
         get_edge().get_pending_count() -
-            std::ranges::count_if(session_->partitions, &PartitionProgress::awaits_probe));
-    for (const PartitionProgress& progress : session_->partitions) {
+            std::ranges::count_if(session_->partitions, &PartitionQueue::awaits_probe));
+    for (const PartitionQueue& progress : session_->partitions) {
       counters_.add_drops(GatewayDrop::kLostInCluster, progress.outcomes.get_held_count());
     }
   }
@@ -237,26 +248,20 @@ void GatewayWorker::open_session(const ClusterAccess& access) {
 }
 
 void GatewayWorker::handle_outcome(std::uint32_t partition, const Outcome& outcome) {
-  PartitionProgress& progress = session_->partitions[partition];
+  PartitionQueue& progress = session_->partitions[partition];
   progress.outcome_time = now_;
   if (std::exchange(progress.awaits_probe, false)) return;
-  first_pass_arrival_time_ = get_edge().get_arrival_time(partition);
-  progress.reply_delays.set_relayed_wait(get_edge().get_hairpin_wait(partition));
-  const Duration request_wait = progress.reply_delays.record_outcome(
-      outcome, now_ - first_pass_arrival_time_, now_, get_edge().get_first_pass_wait(partition));
-  first_pass_arrival_time_ = std::min(first_pass_arrival_time_, now_ - request_wait);
-  if (const HairpinWait wait = progress.reply_delays.take_measured_wait(); wait.sender_mask != 0)
-      [[unlikely]] {
-    get_edge().report_hairpin_wait(partition, wait);
-  }
   if (outcome.refused != nullptr) [[unlikely]] {
     get_edge().resubmit_packet(partition, outcome);
     session_->flushes.add_record(partition);
+    forwarder_.set_arrival_time(get_edge().get_arrival_time());
     forwarder_.deliver_generated_packets(outcome);
   }
-  progress.outcomes.add_outcome({}, outcome, [this](std::monostate, const Outcome& ordered) {
-    forwarder_.handle_outcome(ordered);
-  });
+  progress.outcomes.add_outcome(get_edge().get_arrival_time(), outcome,
+                                [this](MonotonicTime arrival_time, const Outcome& ordered) {
+                                  forwarder_.set_arrival_time(arrival_time);
+                                  forwarder_.handle_outcome(ordered);
+                                });
 }
 
 void GatewayWorker::receive_packets(int descriptor) {
@@ -265,6 +270,7 @@ void GatewayWorker::receive_packets(int descriptor) {
   interfaces_->receive_packets(descriptor, [this](Side side, ByteView packet) {
     ++load_packet_count_;
     receive_time_ = now_;
+    forwarder_.set_arrival_time(interfaces_->get_arrival_time().value_or(now_));
     forwarder_.handle_received_packet(side, packet);
   });
   flush_handoffs();
@@ -273,8 +279,8 @@ void GatewayWorker::receive_packets(int descriptor) {
 void GatewayWorker::receive_handoffs() {
   advance_time();
   queues_[index_].consume_buffers([this](ByteView records) {
-    arrival_time_ = std::min(arrival_time_, queues_[index_].get_consumed_arrival_time());
-    report_input_delay(arrival_time_);
+    get_edge().record_input_delay(
+        now_ - std::min(input_start_, queues_[index_].get_consumed_arrival_time()), now_);
     for (ByteReader reader(records); !reader.is_at_end(); --handoff_balance_) {
       const Record record = read_record(reader);
       ++load_packet_count_;
@@ -282,48 +288,39 @@ void GatewayWorker::receive_handoffs() {
           rest.size() >= kHandoffPrefetchBytes + record.body.size()) {
         prefetch_range(rest.subspan(kHandoffPrefetchBytes, record.body.size()));
       }
+      forwarder_.set_arrival_time(MonotonicTime{record.time.time_since_epoch()});
       if (record.kind == RecordKind::kHairpinPacket) {
-        first_pass_arrival_time_ = MonotonicTime{record.time.time_since_epoch()};
-        forwarder_.submit_packet(record.kind, record.body);
+        forwarder_.submit_second_pass(record.wait, record.body);
       } else {
-        forwarder_.accept_packet(get_ingress_side(get_direction(record.kind)), record.body,
-                                 record.time.time_since_epoch());
+        forwarder_.accept_packet(get_ingress_side(get_direction(record.kind)), record.body);
       }
     }
   });
 }
 
 bool GatewayWorker::submit_record(std::uint32_t partition, const Record& record) {
-  const bool is_hairpin = record.kind == RecordKind::kHairpinPacket;
-  // Between threads, the time of a hairpin record is the arrival time of its first pass.
-  if (is_hairpin &&
-      try_hand_off(partition,
-                   {record.kind, Time{first_pass_arrival_time_.time_since_epoch()}, record.body})) {
-    return true;
-  }
-  const std::optional<OtherPass> other_pass = find_other_pass(partition, record);
-  if (!get_edge().admit_record(partition, record)) {
-    if (other_pass) get_edge().record_hairpin_loss(partition, other_pass->partition);
+  if (record.kind == RecordKind::kHairpinPacket && try_hand_off(partition, record)) return true;
+  const PacketOrigin origin{
+      is_packet(record.kind) ? forwarder_.get_arrival_time() : get_monotonic_time(),
+      find_other_partition(partition, record)};
+  if (!get_edge().admit_record(partition, record, origin.other_partition)) {
     counters_.add_drops(GatewayDrop::kOverload);
     return true;
   }
   session_->flushes.add_record(partition);
-  if (get_edge().hold_costly_packet(partition, record, other_pass)) return true;
-  if (!other_pass) return get_edge().submit_record(partition, record);
-  return get_edge().submit_hairpin_record(partition, record, *other_pass, get_monotonic_time());
+  return get_edge().hold_costly_packet(partition, record, origin) ||
+         get_edge().submit_record(partition, record, origin);
 }
 
-// Returns nothing unless `record` is a packet between two subscribers, or one that was held.
-std::optional<OtherPass> GatewayWorker::find_other_pass(std::uint32_t partition,
-                                                        const Record& record) const {
-  if (record.kind == RecordKind::kHairpinPacket) {
-    return OtherPass{steer_packet(forwarder_.get_plan(), record.body, Direction::kOutbound),
-                     first_pass_arrival_time_};
-  }
-  const std::optional<std::uint32_t> receiver = forwarder_.find_receiver_partition(record);
-  const Duration delay = forwarder_.get_hold_delay();
-  if (!receiver && delay == 0s) return std::nullopt;
-  return OtherPass{receiver.value_or(partition), get_monotonic_time() - delay};
+// Returns nothing unless `record` is a packet between subscribers of two partitions.
+std::optional<std::uint16_t> GatewayWorker::find_other_partition(std::uint32_t partition,
+                                                                 const Record& record) const {
+  const std::uint32_t other_partition =
+      record.kind == RecordKind::kHairpinPacket
+          ? steer_packet(forwarder_.get_plan(), record.body, Direction::kOutbound)
+          : forwarder_.find_receiver_partition(record).value_or(partition);
+  return other_partition == partition ? std::nullopt
+                                      : std::optional<std::uint16_t>(other_partition);
 }
 
 // Returns false if this thread handles the record itself.
@@ -331,7 +328,19 @@ bool GatewayWorker::try_hand_off(std::uint32_t partition, const Record& record) 
   const std::size_t index = choose_sending_thread(
       record.body, partition, forwarder_.get_plan().partition_count, handoffs_.size());
   if (index == index_ || record.body.size() > kMaxPacketBytes) return false;
-  write_record(handoffs_[index].records, record);
+  // Between threads, the time of a record is its arrival time, and its wait its partition.
+  const MonotonicTime arrival_time = forwarder_.get_arrival_time();
+  write_record(handoffs_[index].records, {.kind = record.kind,
+                                          .time = Time{arrival_time.time_since_epoch()},
+                                          .body = record.body,
+                                          .wait = static_cast<std::uint16_t>(partition)});
+  if (record.kind != RecordKind::kHairpinPacket) {
+    handed_off_.common.own.add_pending_packet(std::min(arrival_time, input_start_));
+  } else {
+    handed_off_.partitions[partition].hairpin.add_pending_packet(arrival_time);
+    if (const auto other_partition = find_other_partition(partition, record))
+      handed_off_.partitions[*other_partition].hairpin.add_pending_packet(arrival_time);
+  }
   ++handoffs_[index].record_count;
   return true;
 }
@@ -340,7 +349,7 @@ void GatewayWorker::flush_handoffs() {
   for (std::size_t index = 0; index < handoffs_.size(); ++index) {
     const std::uint32_t record_count = std::exchange(handoffs_[index].record_count, 0);
     if (record_count == 0) continue;
-    if (queues_[index].push_buffer(handoffs_[index].records, arrival_time_)) {
+    if (queues_[index].push_buffer(handoffs_[index].records, input_start_)) {
       handoff_balance_ += record_count;
     } else {
       counters_.add_drops(GatewayDrop::kQueueFull, record_count);

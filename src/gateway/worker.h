@@ -2,16 +2,16 @@
 
 #include <deque>
 #include <memory>
-#include <variant>
+#include <string>
 #include <vector>
 
 #include "edge/cluster_client.h"
 #include "edge/flow_order_buffer.h"
 #include "gateway/flush_schedule.h"
 #include "gateway/forwarder.h"
-#include "gateway/hairpin_reply_delays.h"
 #include "gateway/handoff_queue.h"
 #include "gateway/input_backlog.h"
+#include "gateway/progress_board.h"
 #include "net/socket_transport.h"
 
 namespace chainkeeper {
@@ -21,6 +21,7 @@ struct WorkerOptions {
   bool ignores_payload_waivers = false;  // As in EdgeOptions.
   bool queues_overload = false;          // Instead of shedding it.
   EdgeRole role = EdgeRole::kGateway;
+  std::string name;                                          // As in EdgeOptions.
   MonotonicTime initial_plan_expiry = MonotonicTime::max();  // As in Forwarder::set_plan.
 };
 
@@ -32,9 +33,11 @@ struct WorkerOptions {
 // then pays for waking it, and the kernel has no wait queue to notify for each packet.
 class GatewayWorker {
  public:
-  // `queues` has one element for each thread, and outlives the worker. Throws std::system_error.
-  GatewayWorker(std::size_t index, std::deque<HandoffQueue>& queues, InterfaceSet& interfaces,
-                const ClusterAccess& access, const AddressPlan& plan, const WorkerOptions& options);
+  // `queues` has one element for each thread. It and `board` outlive the worker. Throws
+  // std::system_error.
+  GatewayWorker(std::size_t index, std::deque<HandoffQueue>& queues, ProgressBoard& board,
+                InterfaceSet& interfaces, const ClusterAccess& access, const AddressPlan& plan,
+                const WorkerOptions& options);
 
   // As in Gateway.
   void update_cluster(const ClusterAccess& access, const AddressPlan& plan,
@@ -56,8 +59,9 @@ class GatewayWorker {
   // Returns whether a packet has arrived since `start_time`, or is still unread.
   bool has_input_since(MonotonicTime start_time) const;
 
-  // As in EdgeClient.
-  void report_stop();
+  // Reports that no router sends to the gateway any more. With `has_lost_packets`, some did so
+  // until now.
+  void report_stop(bool has_lost_packets);
 
   const NodeId& get_id() const { return session_->transport.get_id(); }
   ClusterClient& get_client() { return session_->client; }
@@ -68,11 +72,10 @@ class GatewayWorker {
   }
 
  private:
-  struct PartitionProgress {
+  struct PartitionQueue {
     MonotonicTime outcome_time = MonotonicTime::min();
-    HairpinReplyDelays reply_delays;
-    bool awaits_probe = false;  // The next outcome is that of a tick.
-    FlowOrderBuffer<std::monostate> outcomes;
+    bool awaits_probe = false;                // The next outcome is that of a tick.
+    FlowOrderBuffer<MonotonicTime> outcomes;  // With their arrival times.
   };
 
   struct Session {
@@ -87,7 +90,7 @@ class GatewayWorker {
     std::uint64_t cluster_id;
     SocketTransport transport;
     ClusterClient client;
-    std::vector<PartitionProgress> partitions;
+    std::vector<PartitionQueue> partitions;
     FlushSchedule flushes;
   };
 
@@ -104,18 +107,19 @@ class GatewayWorker {
   void choose_input_mode();
   void report_losses();
   void advance_time();
-  void report_input_delay(MonotonicTime arrival_time);
-  void finish_input_delay();
+  void report_progress();
   void set_polling(bool is_polling);
   void receive_packets(int descriptor);
   void receive_handoffs();
   bool submit_record(std::uint32_t partition, const Record& record);
-  std::optional<OtherPass> find_other_pass(std::uint32_t partition, const Record& record) const;
+  std::optional<std::uint16_t> find_other_partition(std::uint32_t partition,
+                                                    const Record& record) const;
   bool try_hand_off(std::uint32_t partition, const Record& record);
   void flush_handoffs();
 
   std::size_t index_;
   std::deque<HandoffQueue>& queues_;
+  ProgressBoard& board_;
   WorkerOptions options_;
   GatewayCounters counters_;
   std::unique_ptr<Interfaces> interfaces_;
@@ -130,9 +134,9 @@ class GatewayWorker {
   MonotonicTime input_deadline_ = now_;  // By which an undisturbed thread reads its input.
   MonotonicTime receive_time_ = MonotonicTime::min();  // Of the last packet of the interfaces.
   InputBacklog backlog_;
-  MonotonicTime arrival_time_ = now_;      // The earliest one of the packets that are being read.
-  bool has_input_delay_ = false;           // Whether the edge is reporting one.
-  MonotonicTime first_pass_arrival_time_;  // Of the packet that may be submitted as a hairpin.
+  MonotonicTime input_start_ = now_;  // No packet that is being read has arrived earlier.
+  EdgeProgress handed_off_;           // The packets handed off since the last report to `board_`.
+  MonotonicTime next_report_time_;
   std::uint64_t handoff_loss_count_ = 0;
   std::uint64_t reported_loss_count_ = 0;
   MonotonicTime load_period_start_ = now_;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "runtime/event.h"
+#include "runtime/reentry.h"
 
 namespace chainkeeper {
 namespace {
@@ -54,6 +55,16 @@ void FunctionPipeline::process_batch(OpenBatch& batch) {
   context_.hangs.begin_batch(partition_, batch.index);
   executor_.process_batch(batch.parsed, get_part(batch).output);
   context_.hangs.end_batch();
+  // Only a gateway needs them, and it has a live clock.
+  if (batch.enters_chain && &get_part(batch) == &batch.functions.front() &&
+      context_.layout.clock_mode == ClockMode::kLive) {
+    add_reentry_actions(
+        batch.parsed, batch.config_version,
+        [&](ConfigVersion version) -> const AddressPlan& {
+          return context_.loader.get_plan(version);
+        },
+        get_part(batch).output.actions);
+  }
   add_requests(batch, Phase::kProcess);
 }
 
@@ -276,11 +287,10 @@ SharedBytes FunctionPipeline::encode_result(OpenBatch& batch) const {
                request.reply->errors, function_.id, request.shard, batch.parsed.get_end_time(),
                partition_, batch.parsed.get_next_sequence())}});
   }
-  const FunctionResult result{get_action_bytes(output.actions),
-                              output.emitted_bytes.get_view(),
-                              output.events.get_view(),
-                              {output.deltas[0].get_view(), output.deltas[1].get_view()},
-                              durable_tables_.get_view()};
+  const FunctionResult result{
+      get_action_bytes(output.actions), output.emitted_bytes.get_view(),
+      output.events.get_view(),         {output.deltas[0].get_view(), output.deltas[1].get_view()},
+      durable_tables_.get_view(),       output.deferred_deadline};
   return encode_to_bytes(result, 32 + result.actions.size() + result.emitted_bytes.size() +
                                      result.events.size() + result.deltas[0].size() +
                                      result.deltas[1].size() + durable_tables_.size());

@@ -38,6 +38,7 @@ struct FunctionBatch {
 struct OpenBatch {
   BatchIndex index = 0;
   ConfigVersion config_version{};  // At the start of the batch.
+  bool enters_chain = false;       // This segment is the first.
   SharedBytes input;
   ParsedBatch parsed;  // Shows the actions of each function that has completed it.
   std::vector<FunctionBatch> functions;  // By function of the segment.

@@ -80,6 +80,10 @@ std::shared_ptr<const FunctionFactory> SegmentLoader::find_factory(ConfigVersion
   return found->factories.at(name);
 }
 
+const AddressPlan& SegmentLoader::get_plan(ConfigVersion version) const {
+  return std::ranges::find(loaded_, version, &Loaded::version)->plan;
+}
+
 bool SegmentLoader::has_factories(ConfigVersion version,
                                   std::span<const FunctionConfig> functions) const {
   return !functions.empty() && std::ranges::all_of(functions, [&](const FunctionConfig& function) {
@@ -120,6 +124,7 @@ void SegmentLoader::start_load(const LoadSegment& command) {
     check_running_table_layouts(command.table_layouts, layouts);
     result.extended_layouts = find_extended_layouts(command.table_layouts, layouts);
     bind_tables(chain, command.table_layouts);
+    result.plan = config.plan;
     for (std::size_t index = 0; index < chain.factories.size(); ++index) {
       result.factories[chain.config.functions[index].name] =
           std::make_shared<FunctionFactory>(chain.factories[index]);
@@ -136,7 +141,8 @@ bool SegmentLoader::poll(absl::FunctionRef<bool(ConfigVersion)> is_in_use) {
   const auto finish_load = [&] {
     LoadResult result = load.result.get();
     extended_layouts_ = std::move(result.extended_layouts);
-    if (extended_layouts_.empty()) loaded_.push_back({load.version, std::move(result.factories)});
+    if (extended_layouts_.empty())
+      loaded_.push_back({load.version, std::move(result.factories), std::move(result.plan)});
     clear_error(load.version);
   };
   call_guarded(finish_load, [&](const std::exception& error) {

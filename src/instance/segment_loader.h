@@ -32,6 +32,9 @@ class SegmentLoader {
   std::shared_ptr<const FunctionFactory> find_factory(ConfigVersion version,
                                                       const std::string& name) const;
 
+  // Requires that `version` is loaded.
+  const AddressPlan& get_plan(ConfigVersion version) const;
+
   bool has_factories(ConfigVersion version, std::span<const FunctionConfig> functions) const;
 
   // The first call fixes the segment; a call for another one is ignored.
@@ -53,6 +56,7 @@ class SegmentLoader {
   struct LoadResult {
     Factories factories;
     TableLayouts extended_layouts;  // As in NodeReport.
+    AddressPlan plan;
   };
 
   struct Load {
@@ -63,6 +67,7 @@ class SegmentLoader {
   struct Loaded {
     ConfigVersion version{};
     Factories factories;
+    AddressPlan plan;
   };
 
   template <typename Task>

@@ -45,6 +45,12 @@ struct SegmentReport {
   BuildId lost_build{};  // That first ran them, if `build` has yet to repeat its operations.
 };
 
+// A registered gateway whose status does not reach a partition's leader.
+struct SilentGateway {
+  std::uint64_t incarnation = 0;
+  std::string name;
+};
+
 // Known only to the leader of a partition.
 struct PartitionReport {
   InstanceAssignment assignment;
@@ -65,10 +71,9 @@ struct PartitionReport {
   // Of `assignment` and `segments`. A controller puts all three in the order of its layout.
   std::vector<std::string> segment_names;
   bool is_halted = false;
-  // Since it last exchanged packets with any edge, or an idle gateway answered a probe. RADIUS
-  // listeners and commands do not count.
-  Duration edge_silence{};
-  bool has_edge_contact = false;  // A gateway with packets has sent a datagram in the last second.
+  std::vector<SilentGateway> silent_gateways;
+  // It has gateways, none of them has completed its packets for 2 s, and no other edge takes any.
+  bool lacks_gateway = false;
 };
 
 struct ReplicaReport {

@@ -101,7 +101,8 @@ struct FunctionResult {
   ByteView emitted_bytes;
   ByteView events;
   PhaseDeltas deltas;
-  ByteView durable_tables;  // From encode_durable_tables.
+  ByteView durable_tables;          // From encode_durable_tables.
+  Time deferred_deadline = kNever;  // As in FunctionOutput.
 
   ActionList get_action_list() const { return {actions, emitted_bytes}; }
 };

@@ -12,20 +12,12 @@
 #include <cstdint>
 
 #include "net/node.h"
-#include "protocol/hairpin_wait.h"
 #include "protocol/types.h"
-
-#include "chainkeeper/edge_loss.h"
+#include "runtime/record.h"
 
 namespace chainkeeper {
 
 using EdgeSequence = std::uint64_t;
-
-enum class EdgeRole : std::uint8_t {
-  kClient,             // No router sends packets to it. A gateway becomes one in a lossless stop.
-  kGateway,            // Its failure loses the packets that routers send to it.
-  kAnnouncingGateway,  // Likewise, until the routing protocol has withdrawn its routes.
-};
 
 // Followed by a StreamHeader.
 struct IngressHeader {
@@ -40,13 +32,8 @@ struct IngressHeader {
   EdgeSequence received = 0;                  // It has the outcomes before this one.
   // The datagrams of both directions are authenticated whole. Only then may they hold commands.
   bool sends_commands = false;
-  std::uint32_t wait_milliseconds = 0;     // Of the oldest record that is not stamped.
-  EdgeLoss recent_loss = EdgeLoss::kNone;  // As in Context::get_recent_edge_loss.
-  EdgeRole role = EdgeRole::kClient;
-  HairpinWait hairpin_wait;  // Of the edge's latest outcomes.
-  // If positive, a gateway has resumed from a pause, and may just have sent packets whose stamps
-  // are that old. The leader may have discarded their outcomes, or be of a later generation.
-  std::uint32_t egress_delay_milliseconds = 0;
+  std::uint32_t wait_milliseconds = 0;  // Of the oldest frame that is not stamped.
+  MonotonicTime send_time;              // On the edge's clock.
 };
 
 // Followed by a SegmentHeader.
@@ -65,9 +52,20 @@ struct IngressFrameHeader {
   // If the frame omits payloads, its waivers come from this stamp or later ones. The leader
   // discards it after a later reload, and the edge then sends it whole.
   std::uint64_t min_waiver_sequence = kNoOmission;
-  // If positive, all records are second passes of packets between subscribers, and this is their
-  // longest first pass. It adds to IngressHeader::wait_milliseconds for this frame only.
-  std::uint32_t first_pass_wait_milliseconds = 0;
+  // No record reached the edge earlier. With a live clock, the time of each packet is its arrival.
+  // Both are on the edge's clock.
+  MonotonicTime earliest_arrival_time;
+};
+
+// Turns the time that an edge gave a packet into its Packet::arrival_time.
+struct ArrivalMapping {
+  Duration clock_offset{};
+  Time min_time;  // Progress::complete_until.
+
+  WaitCode get_wait(Time stamp_time, Time edge_time) const {
+    const Time arrival_time = std::clamp(edge_time, Time{}, kNever) + clock_offset;
+    return get_wait_code(stamp_time, std::max(arrival_time, min_time));
+  }
 };
 
 // With these and its own records, an edge derives the stamps of one run of records in a batch.
@@ -78,6 +76,7 @@ struct BatchStamps {
   // A record has its own time, but at least that of the previous one, within these bounds.
   Time min_time;
   Time max_time;
+  ArrivalMapping arrivals;
 };
 
 // Followed by a StreamHeader.
@@ -95,8 +94,9 @@ struct EgressHeader {
   // overload.
   bool is_catching_up = false;
   std::uint64_t reload_end_sequence = 0;  // A reload has withdrawn the waivers of earlier stamps.
-  EdgeRole registered_role = EdgeRole::kClient;  // Of the edge, in the replicated state.
-  HairpinWait hairpin_wait;  // As all edges have reported it in about the last second.
+  // The edge timeout after the latest IngressHeader::send_time. Until then the leader accounts for
+  // the edge's packets, and a gateway sends none later.
+  MonotonicTime lease_end = MonotonicTime::max();
 };
 
 // Follows the FrameSize, and is followed by the merged actions of committed records of one run.
@@ -108,15 +108,15 @@ struct EgressFrameHeader {
 };
 
 // What precedes the segment in a datagram.
-inline constexpr std::size_t kIngressHeaderBytes = 102;
+inline constexpr std::size_t kIngressHeaderBytes = 92;
 inline constexpr std::size_t kIngressContinuationBytes = 24;
-inline constexpr std::size_t kEgressHeaderBytes = 100;
+inline constexpr std::size_t kEgressHeaderBytes = 95;
 static_assert(kIngressContinuationBytes <= kAuthenticatedContinuationBytes);
 static_assert(static_cast<std::uint8_t>(IngressContinuation::kType) == kContinuationDatagramType);
 
 // With the FrameSize.
-inline constexpr std::size_t kIngressFrameHeaderBytes = 25;
-inline constexpr std::size_t kEgressFrameHeaderBytes = 52;
+inline constexpr std::size_t kIngressFrameHeaderBytes = 29;
+inline constexpr std::size_t kEgressFrameHeaderBytes = 68;
 inline constexpr std::size_t kMaxEgressActionBytes =
     kMaxDatagramBytes - kDatagramTrailerBytes - kEgressHeaderBytes - kEgressFrameHeaderBytes;
 

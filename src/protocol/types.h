@@ -230,6 +230,9 @@ enum class DatagramType : std::uint8_t {
   kHangNotice,
   kGatewayHeartbeat,
   kRelayedHangNotice,
+  kEdgeStatus,
+  kEdgeStatusReply,
+  kForgetGateway,
 
   kIngress = 128,
   kEgress,

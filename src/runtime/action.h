@@ -24,6 +24,7 @@ enum class ActionKind : std::uint8_t {
   kLimitSession,   // code: the SessionEffect.
   kAcceptCommand,  // The function is the receiver of the command.
   kResume,         // Of the parser stage: the record has a Resumption.
+  kReenter,        // Of the chain's first function. address: the partition of the second pass.
   kIcmpError,      // code: the ICMP type. port: the ICMP code. address: the source.
   kEmit,           // code: the Direction. address, port: offset and size in the emitted bytes.
   kWaivePayload,   // address: the lifetime in milliseconds.
@@ -70,7 +71,7 @@ inline constexpr std::size_t kMaxEmittedBytes = 1500;
 // The bound on the emitted packets and ICMP errors of one callback.
 inline constexpr std::size_t kMaxGeneratedPacketCount = 128;
 // A callback has at most one action of each other kind.
-inline constexpr std::size_t kMaxCallbackActionCount = kMaxGeneratedPacketCount + 10;
+inline constexpr std::size_t kMaxCallbackActionCount = kMaxGeneratedPacketCount + 11;
 // The bound on the actions and emitted packets of one function for one record, in both phases.
 inline constexpr std::size_t kMaxRecordActionBytes =
     2 * (kMaxCallbackActionCount * sizeof(Action) + kMaxEmittedBytes);

@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "base/codec.h"
+#include "chainkeeper/progress.h"
 #include "chainkeeper/table.h"
 #include "config/chain_config.h"
 
@@ -30,8 +31,8 @@ inline constexpr std::string_view kClockOffsetEvent = "clock_offset";
 inline constexpr Duration kMaxClockOffset = std::chrono::milliseconds(50);
 inline constexpr Duration kClockOffsetInterval = std::chrono::seconds(10);
 
-// The event_type with which the store reports that the next batches only run overdue timers, and
-// have times in the past.
+// The event_type with which protocol 6 reported that the next batches only ran overdue timers, and
+// had times in the past. Only archives have it.
 inline constexpr std::string_view kTimerBacklogEvent = "timer_backlog";
 
 // The event_type with which the store reports that packets may have left more than
@@ -104,7 +105,16 @@ struct ReloadStamp {
   Time batch_end_time;
 };
 
-using LoggedEvent = std::variant<FunctionEvent, SharedOrder, StoreEvent, ReloadStamp>;
+// A progress record, which no edge sees. It precedes the record `next_sequence`, and its time is
+// later than that of every earlier record.
+struct ProgressStamp {
+  std::uint64_t next_sequence = 0;
+  Time time;
+  Progress progress;
+};
+
+using LoggedEvent =
+    std::variant<FunctionEvent, SharedOrder, StoreEvent, ReloadStamp, ProgressStamp>;
 
 // Returns null for an entry that is not for users.
 const std::string* find_event_json(const LoggedEvent& event);

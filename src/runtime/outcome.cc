@@ -143,6 +143,8 @@ void MergedActions::apply_next(MutableByteView body, Outcome& outcome, ByteWrite
       outcome.session_effect = static_cast<SessionEffect>(action.code);
     } else if (action.kind == ActionKind::kResume) [[unlikely]] {
       outcome.is_resumed = true;
+    } else if (action.kind == ActionKind::kReenter) [[unlikely]] {
+      outcome.reentry_partition = action.address;
     } else if (action.kind == ActionKind::kAcceptCommand) [[unlikely]] {
       lacks_receiver = false;
     }

@@ -40,7 +40,10 @@ struct Outcome {
   bool is_omission_refused = false;
   bool is_resumed = false;  // The record had a Resumption.
   const RefusedPacket* refused =
-      nullptr;               // If that refusal is its only drop. Valid like the views.
+      nullptr;  // If that refusal is its only drop. Valid like the views.
+  // An outbound packet to a subscriber must pass this partition next, as a kHairpinPacket.
+  std::uint32_t reentry_partition = UINT32_MAX;
+  WaitCode wait = 0;         // Of the stamped record.
   Duration reported_cost{};  // The sum for all functions; see Context::report_cost.
 };
 

@@ -14,6 +14,7 @@
 #include "runtime/batch.h"
 #include "store/bundle_store.h"
 #include "store/durable/node_disk.h"
+#include "store/edge_status_table.h"
 #include "store/host_clocks.h"
 #include "store/input_delay_tracker.h"
 
@@ -66,6 +67,7 @@ struct StoreContext {
   RemoteLinks remote_links{transport};
   HostClocks clocks;
   InputDelayTracker input_delays;
+  EdgeStatusTable edges{transport};
   SnapshotServer snapshots;
   ReportSchedule reports;
   BundleStore bundles;

@@ -87,6 +87,14 @@ void StoreNode::handle_datagram(const SocketAddress& from, ByteView datagram, Mo
       [&](const RelayedHangNotice& relayed) {
         if (relayed.notice.partition) handle_hanging_batch(relayed.instance, relayed.notice);
       },
+      [&](EdgeStatus status) {
+        if (is_own_cluster(status.cluster_id))
+          store_.edges.handle_status(from, std::move(status), store_.host_now, store_.now);
+      },
+      [&](const ForgetGateway& request) {
+        if (is_own_cluster(request.cluster_id))
+          store_.edges.handle_forget_request(request.incarnation, store_.now);
+      },
       [&](const ClockQuery& query) { store_.clocks.handle_query(from, query, now); },
       [&](const ClockReply& reply) { store_.clocks.handle_reply(reply); },
       [&](const QueryDocumentRevision& query) { answer_revision_query(from, query); },
@@ -137,6 +145,7 @@ MonotonicTime StoreNode::poll(MonotonicTime now) {
   }
   deadline = std::min(deadline, replicas_.poll());
   store_.remote_links.poll(store_.now);
+  store_.edges.poll(store_.now);
   if (store_.reports.try_start_report(store_.now)) {
     store_.transport.send_message(store_.reports.get_controller(), make_report());
   }

@@ -43,10 +43,10 @@ void ReplayLog::write_entries(OutputFile& file) const {
     file.write(get_bytes(byte_count));
     for (std::size_t index = 0; index < entries.size(); ++index) {
       prefetch_packets(entries, index);
-      const auto& [outcome, packet] = entries[index];
+      const auto& [outcome, packet, wait] = entries[index];
       const Time time = get_stamp_time(entries[index]);
       entry_bytes.clear();
-      write_body(packet,
+      write_body(entries[index],
                  append_history_entry(entry_bytes, outcome, packet.kind, time, packet.byte_count));
       file.write(entry_bytes.get_view());
     }
@@ -58,12 +58,13 @@ void ReplayLog::write_record(const std::deque<Entry>& entries, std::size_t index
   prefetch_packets(entries, index);
   const SentPacket& packet = entries[index].packet;
   const Time time = get_stamp_time(entries[index]);
-  write_body(packet, append_record(records, packet.kind, time, packet.byte_count));
+  write_body(entries[index], append_record(records, packet.kind, time, packet.byte_count));
 }
 
-void ReplayLog::write_body(const SentPacket& packet, MutableByteView record_body) const {
-  replayer_.write_body(packet, record_body);
-  if (packet.is_omission_refused) mark_follows_omission(record_body);
+void ReplayLog::write_body(const Entry& entry, MutableByteView record_body) const {
+  replayer_.write_body(entry.packet, record_body);
+  set_record_wait(record_body.data(), entry.wait);
+  if (entry.packet.is_omission_refused) mark_follows_omission(record_body);
 }
 
 void ReplayLog::prefetch_packets(const std::deque<Entry>& entries, std::size_t index) const {

@@ -20,7 +20,7 @@ class ReplayLog {
       : replayer_(replayer), knows_stamp_times_(knows_stamp_times), entries_(partition_count) {}
 
   void add_entry(std::uint32_t partition, const SentPacket& packet, const Outcome& outcome) {
-    entries_[partition].push_back({summarize_outcome(outcome), packet});
+    entries_[partition].push_back({summarize_outcome(outcome), packet, outcome.wait});
     entries_[partition].back().packet.is_omission_refused = outcome.is_omission_refused;
     has_refused_omission_ |= outcome.is_omission_refused;
   }
@@ -37,12 +37,13 @@ class ReplayLog {
   struct Entry {
     OutcomeSummary outcome;
     SentPacket packet;
+    WaitCode wait = 0;
   };
 
   class Source;
 
   void write_record(const std::deque<Entry>& entries, std::size_t index, ByteWriter& records) const;
-  void write_body(const SentPacket& packet, MutableByteView record_body) const;
+  void write_body(const Entry& entry, MutableByteView record_body) const;
   void prefetch_packets(const std::deque<Entry>& entries, std::size_t index) const;
   Time get_stamp_time(const Entry& entry) const;
 

@@ -7,6 +7,7 @@ namespace chainkeeper {
 void PartitionEvents::add_event(LoggedEvent event) {
   if (auto* emitted = std::get_if<FunctionEvent>(&event)) events.push_back(std::move(*emitted));
   if (const auto* reload = std::get_if<ReloadStamp>(&event)) reloads.push_back(*reload);
+  if (const auto* stamp = std::get_if<ProgressStamp>(&event)) progress.push_back(*stamp);
   const auto* order = std::get_if<SharedOrder>(&event);
   if (order == nullptr) return;
   auto stream = std::ranges::find_if(

@@ -20,8 +20,8 @@ class Violation : public std::runtime_error {
 };
 
 // The stamped records of one partition and their received outcomes, in stamp order. Ticks change
-// no result, so they are left out. The verifier reads ahead of the outcomes that it checks, and may
-// do the two at once in two threads.
+// no result, so they are left out. Progress records are among the events. The verifier reads ahead
+// of the outcomes that it checks, and may do the two at once in two threads.
 class PartitionSource {
  public:
   virtual ~PartitionSource() = default;
@@ -60,6 +60,7 @@ struct PartitionEvents {
   std::vector<FunctionEvent> events;  // In log order.
   std::vector<OrderStream> order_streams;
   std::vector<ReloadStamp> reloads;
+  std::vector<ProgressStamp> progress;
   // With a live clock, timers keep firing after the final snapshot. If this is later than that
   // snapshot, it is the time of the checkpoint at which `events` ends.
   Time end_time;
@@ -73,7 +74,7 @@ struct StoreHistory {
   std::vector<PartitionEvents> partitions;
   SnapshotMap final_snapshots;    // Of every group, after the last record.
   SnapshotMap initial_snapshots;  // One cut before the first record; empty for a new cluster.
-  bool has_live_clock = false;    // The stamp times then store queueing delays.
+  bool has_live_clock = false;
 };
 
 // Returns the PartitionSummary or ShardSummary of `snapshot`. Throws DecodeError.

@@ -54,7 +54,7 @@ std::string HistoryCollector::describe_wait() const {
 
 void HistoryCollector::handle_event(std::uint32_t partition, LoggedEvent&& event) {
   if (step_ == Step::kComplete || std::holds_alternative<StoreEvent>(event)) return;
-  ++progress_count_;
+  if (!std::holds_alternative<ProgressStamp>(event)) ++progress_count_;
   if (const auto* order = std::get_if<SharedOrder>(&event)) {
     OrderCoverage& coverage = coverages_[GroupId::for_shard(order->function_id, order->shard)];
     coverage.operation_count += order->operation_count;

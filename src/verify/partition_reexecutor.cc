@@ -1,5 +1,8 @@
 #include "verify/partition_reexecutor.h"
 
+#include <algorithm>
+#include <iterator>
+
 #include "verify/chain_executors.h"
 
 namespace chainkeeper {
@@ -59,9 +62,17 @@ PartitionReexecutor::PartitionReexecutor(ReexecutionContext& context, std::uint3
       boundaries_.push_back({order.batch_next_sequence, order.batch_end_time});
     }
   }
+  const StampPosition end{final_summary_.next_sequence,
+                          std::max(final_summary_.time, log.end_time)};
+  const auto get_position = [](const ProgressStamp& stamp) {
+    return StampPosition{stamp.next_sequence, stamp.time};
+  };
+  unread_progress_ = {
+      std::ranges::upper_bound(log.progress, position_, {}, get_position),
+      std::ranges::upper_bound(log.progress, std::max(position_, end), {}, get_position)};
+  std::ranges::transform(unread_progress_, std::back_inserter(boundaries_), get_position);
   boundaries_.push_back({final_summary_.next_sequence, final_summary_.time});
-  boundaries_.push_back(
-      {final_summary_.next_sequence, std::max(final_summary_.time, log.end_time)});
+  boundaries_.push_back(end);
   std::ranges::sort(boundaries_);
 }
 
@@ -161,6 +172,7 @@ void PartitionReexecutor::read_batch(Batch& batch) {
     read_records(batch);
   } else {
     boundaries_.pop_front();
+    read_progress_records(batch, boundary);
     position_.time = std::max(position_.time, boundary.time);
     batch.ends_at_snapshot =
         batch.precedes_snapshot &&
@@ -202,11 +214,21 @@ void PartitionReexecutor::read_records(Batch& batch) {
   }
 }
 
+// Each is a boundary.
+void PartitionReexecutor::read_progress_records(Batch& batch, const StampPosition& end) {
+  for (; !unread_progress_.empty(); unread_progress_ = unread_progress_.subspan(1)) {
+    const ProgressStamp& stamp = unread_progress_.front();
+    if (StampPosition{stamp.next_sequence, stamp.time} > end) return;
+    write_record(batch.records, {RecordKind::kProgress, stamp.time, get_bytes(stamp.progress)});
+  }
+}
+
 // Returns true if it stops after a reload that changes the chain.
 bool PartitionReexecutor::check_stamps(ByteReader& reader) {
   while (!reader.is_at_end()) {
     const Record record = read_record(reader);
-    if (record.kind == RecordKind::kTick) throw DecodeError("the records include a tick");
+    if (!takes_sequence(record.kind))
+      throw DecodeError("the records include a tick or a progress record");
     if (record.time < position_.time || record.time >= kNever) {
       throw Violation(fmt::format("sequence {}: the stamp time {} does not follow {}",
                                   position_.next_sequence, format_time(record.time),
@@ -319,6 +341,7 @@ void PartitionReexecutor::check_outcomes(Batch& batch) {
   std::uint64_t sequence = batch.first_sequence;
   std::uint64_t record_count = 0;
   visit_outcomes(batch.records, stages, sequence, [&](const Outcome& outcome) {
+    if (outcome.kind == RecordKind::kProgress) return;
     source_.check_outcome(outcome);
     record_count +=
         outcome.kind == RecordKind::kCaptureEnd ? 0 : 1;  // It is not part of the input.

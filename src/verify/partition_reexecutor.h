@@ -67,6 +67,7 @@ class PartitionReexecutor {
   bool is_pipeline_full() const;
   void read_batch(Batch& batch);
   void read_records(Batch& batch);
+  void read_progress_records(Batch& batch, const StampPosition& end);
   bool check_stamps(ByteReader& reader);
   void set_chain(std::span<const FunctionConfig> functions);
   void check_end_of_records();
@@ -93,6 +94,7 @@ class PartitionReexecutor {
   FunctionSet functions_;
   ByteWriter unread_records_;             // Taken from the source, but after the end of a chain.
   std::deque<StampPosition> boundaries_;  // Where batches must end; empty once all are read.
+  std::span<const ProgressStamp> unread_progress_;
   bool has_read_snapshot_batch_ = false;
   std::size_t extra_batch_count_ = 0;
 

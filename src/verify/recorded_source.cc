@@ -13,6 +13,7 @@ void write_history_entry(ByteWriter& entries, const Record& record, const Outcom
   const MutableByteView body = append_history_entry(entries, summarize_outcome(outcome),
                                                     record.kind, record.time, record.body.size());
   std::ranges::copy(record.body, body.begin());
+  set_record_wait(body.data(), outcome.wait);
   if (outcome.is_omission_refused) mark_follows_omission(body);
   if (record.is_resumed) mark_resumed(body);
 }

@@ -29,6 +29,7 @@ ShardReexecutor::ShardReexecutor(ReexecutionContext& context, const GroupId& gro
       order_(std::move(order)),
       executor_(context.get_type(group.function_id)),
       queues_(context.layout.partition_count) {
+  if (context.history.has_live_clock) executor_.get_tables().enable_deferred_expiry();
   if (!context.removed_functions.contains(group.function_id)) {
     final_snapshot_ = &context.get_final_snapshot(group);
     final_summary_ = read_summary<ShardSummary>(*final_snapshot_);

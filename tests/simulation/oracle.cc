@@ -19,7 +19,8 @@ SharedBytes encode_record(const Record& record) {
 bool is_same_record(ByteView encoded, const Record& record, bool has_packet_body) {
   ByteReader reader(encoded);
   const Record expected = read_record(reader);
-  if (record.kind != expected.kind || record.time != expected.time) return false;
+  if (record.kind != expected.kind || record.time != expected.time || record.wait != expected.wait)
+    return false;
   if (record.is_payload_omitted) return get_text(expected.body).starts_with(get_text(record.body));
   return (is_packet(record.kind) && !has_packet_body) ||
          std::ranges::equal(record.body, expected.body);
@@ -108,7 +109,8 @@ void Oracle::add_outcome(std::uint32_t partition, const Record& record, const Ou
   const Record stamped{.kind = record.kind,
                        .time = outcome.time,
                        .body = record.body,
-                       .follows_omission = outcome.is_omission_refused};
+                       .follows_omission = outcome.is_omission_refused,
+                       .wait = outcome.wait};
   ByteWriter entry;
   write_history_entry(entry, stamped, outcome);
   const bool is_new =
@@ -155,11 +157,17 @@ Oracle::RecordMap Oracle::complete_records(std::uint32_t partition,
     (batch.*parse)(message.input.get_view(), message.first_sequence, message.end_time);
     ByteReader reader(message.input.get_view());
     for (const ParsedRecord& parsed : batch.get_records()) {
-      const Record record = has_payload
-                                ? read_record(reader)
-                                : Record{parsed.kind, parsed.packet.time, parsed.packet.bytes};
+      const Record record =
+          has_payload
+              ? read_record(reader)
+              : Record{.kind = parsed.kind,
+                       .time = parsed.packet.time,
+                       .body = parsed.packet.bytes,
+                       .wait = parsed.packet.arrival_time == parsed.packet.time
+                                   ? WaitCode{}
+                                   : get_wait_code(parsed.packet.time, parsed.packet.arrival_time)};
       const std::uint64_t sequence = parsed.packet.sequence;
-      if (record.kind == RecordKind::kTick || sequence >= end_sequence) continue;
+      if (!takes_sequence(record.kind) || sequence >= end_sequence) continue;
       if (const auto found = records.find(sequence); found != records.end()) {
         require(is_same_record(found->second.record.get_view(), record, has_payload),
                 "partition {}: the dispatched record of sequence {} differs from the submitted one",

@@ -6,19 +6,19 @@
 
 namespace chainkeeper::simulation {
 
-TrafficEdge::TrafficEdge(Transport& transport, const ClusterAccess& access, const AddressPlan& plan,
+TrafficEdge::TrafficEdge(Process& process, const ClusterAccess& access, const AddressPlan& plan,
                          const Settings& settings, Oracle& oracle, CaptureClock read_capture_clock)
-    : transport_(transport),
+    : process_(process),
       cluster_id_(access.layout.cluster_id),
       plan_(plan),
       settings_(settings),
       oracle_(oracle),
       read_capture_clock_(std::move(read_capture_clock)),
-      client_(transport, access,
+      client_(process, access,
               {.max_datagram_byte_count = settings.max_datagram_byte_count,
                .sends_commands = settings.sends_commands,
                .role = settings.edge_role}),
-      random_(transport.get_id().incarnation),
+      random_(process.get_id().incarnation),
       source_(random_.draw(), settings.max_payload_byte_count, settings.max_flow_packet_count),
       pending_records_(plan.partition_count) {
   get_client().set_outcome_handler([this](std::uint32_t partition, const Outcome& outcome) {
@@ -28,6 +28,7 @@ TrafficEdge::TrafficEdge(Transport& transport, const ClusterAccess& access, cons
 
 void TrafficEdge::submit_record(std::uint32_t partition, RecordKind kind, ByteView body) {
   const Time time = read_capture_clock_();
+  get_client().advance_time(process_.get_time());
   if (!get_client().submit_record(partition, {kind, time, body})) return;
   pending_records_[partition].push_back({kind, time, SharedBytes::copy_from(body)});
 }
@@ -35,8 +36,7 @@ void TrafficEdge::submit_record(std::uint32_t partition, RecordKind kind, ByteVi
 void TrafficEdge::submit_hairpin_packet(std::uint32_t partition, ByteView packet,
                                         Duration first_pass_wait) {
   const Record record{RecordKind::kHairpinPacket, read_capture_clock_(), packet};
-  if (!get_client().submit_hairpin_record(partition, record,
-                                          {partition, poll_time_ - first_pass_wait}, poll_time_))
+  if (!get_client().submit_record(partition, record, {process_.get_time() - first_pass_wait}))
     return;
   pending_records_[partition].push_back({record.kind, record.time, SharedBytes::copy_from(packet)});
 }
@@ -58,17 +58,16 @@ Duration TrafficEdge::get_longest_wait() const {
 }
 
 MonotonicTime TrafficEdge::poll(MonotonicTime now) {
-  poll_time_ = now;
   if (is_sending_ && now >= next_burst_time_) {
     next_burst_time_ = now + random_.draw_between(1us, 2 * settings_.mean_burst_interval);
     send_burst();
   }
   get_client().flush();
   if (reports_.try_start_report(now)) {
-    transport_.send_message(
+    process_.send_message(
         reports_.get_controller(),
         NodeReport{.role = NodeRole::kGateway,
-                   .name = to_string(transport_.get_id().address),
+                   .name = to_string(process_.get_id().address),
                    .cluster_id = cluster_id_,
                    .stalled_groups = client_.get_locator().list_stalled_groups(now)});
   }

@@ -5,6 +5,7 @@
 
 #include "edge/cluster_client.h"
 #include "protocol/report_schedule.h"
+#include "simulation/network.h"
 #include "simulation/oracle.h"
 #include "simulation/packet_source.h"
 #include "simulation/settings.h"
@@ -16,7 +17,7 @@ class TrafficEdge final : public Node {
  public:
   using CaptureClock = std::function<Time()>;
 
-  TrafficEdge(Transport& transport, const ClusterAccess& access, const AddressPlan& plan,
+  TrafficEdge(Process& process, const ClusterAccess& access, const AddressPlan& plan,
               const Settings& settings, Oracle& oracle, CaptureClock read_capture_clock);
   // Tells the oracle that the outstanding records will get no outcome.
   ~TrafficEdge() override;
@@ -54,7 +55,7 @@ class TrafficEdge final : public Node {
   void send_burst();
   void handle_outcome(std::uint32_t partition, const Outcome& outcome);
 
-  Transport& transport_;
+  Process& process_;
   std::uint64_t cluster_id_;
   ReportSchedule reports_{200ms};
   const AddressPlan& plan_;
@@ -68,7 +69,6 @@ class TrafficEdge final : public Node {
   OutcomeHandler observe_outcome_;
   bool is_sending_ = true;
   MonotonicTime next_burst_time_;
-  MonotonicTime poll_time_;
 };
 
 }  // namespace chainkeeper::simulation

@@ -20,23 +20,21 @@ inline void announce_leader(EdgeClient& edge, const FileDescriptor& leader, Mono
 
 // It forwards the first `record_count` records of partition 0.
 inline ByteWriter build_outcome_datagram(const NodeId& edge, std::uint16_t record_count,
-                                         std::uint64_t reload_end_sequence) {
+                                         MonotonicTime lease_end = MonotonicTime::max()) {
   ByteWriter datagram;
   set_datagram_header(datagram, EgressHeader{.edge_incarnation = edge.incarnation,
                                              .term = 1,
                                              .stamped = record_count,
                                              .accepted = record_count,
-                                             .reload_end_sequence = reload_end_sequence});
+                                             .lease_end = lease_end});
   encode(datagram, StreamHeader{});
   datagram.write(FrameSize{kEgressFrameHeaderBytes});
   encode(datagram, EgressFrameHeader{.record_count = record_count});
   return datagram;
 }
 
-// Returns the next IngressHeader, or nothing after a timeout. With `frame`, the datagram must start
-// a frame.
-inline std::optional<IngressHeader> receive_ingress_header(const FileDescriptor& leader,
-                                                           IngressFrameHeader* frame = nullptr) {
+// Returns the next IngressHeader, or nothing after a timeout.
+inline std::optional<IngressHeader> receive_ingress_header(const FileDescriptor& leader) {
   std::array<std::uint8_t, 2048> datagram{};
   pollfd request{leader.get(), POLLIN};
   while (datagram[0] != static_cast<std::uint8_t>(IngressHeader::kType)) {
@@ -44,13 +42,7 @@ inline std::optional<IngressHeader> receive_ingress_header(const FileDescriptor&
     recv(leader.get(), datagram.data(), datagram.size(), 0);
   }
   ByteReader reader(ByteView(datagram).subspan(1));
-  const auto header = decode<IngressHeader>(reader);
-  if (frame != nullptr) {
-    decode<StreamHeader>(reader);
-    reader.read<FrameSize>();
-    *frame = decode<IngressFrameHeader>(reader);
-  }
-  return header;
+  return decode<IngressHeader>(reader);
 }
 
 // Returns the wait in the next IngressHeader, or Duration::min() after a timeout.

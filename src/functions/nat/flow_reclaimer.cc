@@ -31,6 +31,13 @@ std::uint64_t get_candidate_group(std::uint32_t subscriber_address, std::uint8_t
   return (std::uint64_t{subscriber_address} << 8U) | protocol;
 }
 
+// A flow is idle only if none of its packets can still be waiting.
+bool has_ended(const IdlePeriod& period, const Context& context) {
+  return period.get_end_time() <= (period.required_time == Duration::zero()
+                                       ? context.get_time()
+                                       : context.get_progress().complete_until);
+}
+
 }  // namespace
 
 FlowReclaimer::FlowReclaimer(TableSetup& setup, const NatConfig& config, FlowTable& flows,
@@ -92,7 +99,7 @@ bool FlowReclaimer::search_flows(std::uint32_t subscriber_address, ProtocolMask 
     const std::optional<IdlePeriod> period =
         is_redundant ? IdlePeriod{{}, now} : get_idle_period(flow);
     if (!period) return;
-    if (period->get_end_time() > now) return finishing_flows.push_back(key);
+    if (!has_ended(*period, context)) return finishing_flows.push_back(key);
     finished_flows.emplace_back(key, *period);
   });
 
@@ -125,7 +132,7 @@ bool FlowReclaimer::end_candidates(std::uint32_t subscriber_address, ProtocolMas
                                const FlowTable::FlowRow flow = flows_.find_flow(key);
                                if (!flow || flow->inside_address != subscriber_address) return;
                                const std::optional<IdlePeriod> period = get_idle_period(flow);
-                               if (!period || period->get_end_time() > context.get_time()) return;
+                               if (!period || !has_ended(*period, context)) return;
                                flows_.end_flow(key, context);
                                has_ended_flow = true;
                              });

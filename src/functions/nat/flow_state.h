@@ -32,9 +32,6 @@ class FlowState {
   // `is_dns_only`: the mapping of this UDP flow has sent only to port 53 (RFC 4787 REQ-5a).
   void set_dns_only(bool is_dns_only) { bits_ = is_dns_only ? bits_ | kDnsOnly : 0; }
 
-  bool is_dns_only() const { return has_any(kDnsOnly); }
-  bool awaits_dns_reply() const { return has_any(kDnsOnly) && has_any(kPendingQueryMask); }
-
   // A drain has given the same two sockets a newer flow. Never true for TCP.
   bool is_superseded() const { return has_any(kSuperseded); }
   void mark_superseded() { bits_ |= kSuperseded; }

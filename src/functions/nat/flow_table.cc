@@ -2,8 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <chrono>
-#include <limits>
 #include <string>
 
 #include <fmt/format.h>
@@ -16,11 +14,6 @@ namespace {
 
 constexpr std::uint16_t kDnsPort = 53;
 constexpr std::uint8_t kIcmpEchoRequest = 8;
-constexpr std::uint16_t kMaxMappingFlowCount = std::numeric_limits<std::uint16_t>::max();
-
-// With a live clock, a batch runs the timers of at most this long, or only a few of them.
-constexpr Duration kExpiryInterval = std::chrono::milliseconds(500);
-constexpr std::uint32_t kMaxExpiryCountPerInterval = 250'000;
 
 // Flows are grouped by ranges of this many public ports, so that a port block's flows can be found.
 constexpr std::uint32_t kGroupPortCount = 64;
@@ -65,46 +58,22 @@ FlowTable::FlowTable(TableSetup& setup, const NatConfig& config, SubscriberTable
       subscribers_(subscribers),
       deliveries_(deliveries),
       timeouts_(timeouts),
-      flows_(setup, "flows", {.max_row_count = config.max_flows_per_partition}),
+      flows_(setup, "flows",
+             {.max_row_count = config.max_flows_per_partition, .expiry = Expiry::kDeferred}),
       mappings_(setup, "mappings"),
       reverse_mappings_(setup, "reverse_mappings"),
-      peers_(setup, "peers") {
-  flows_.set_expiry_handler([this](const FlowRow& flow, Context& context) {
-    record_expired_flow(flow, context);
-    expire_flow(flow, context);
-  });
+      peers_(setup, "peers"),
+      moved_mappings_(setup, "moved_mappings") {
+  flows_.set_expiry_handler(
+      [this](const FlowRow& flow, Context& context) { expire_flow(flow, context); });
   flows_.set_expiry_prefetcher(
       [this](const PublicFlowKey& key, const Flow& flow) { prefetch_for_expiry(key, flow); });
   flows_.set_group_function([](const PublicFlowKey& key) {
     return get_port_group(key.public_end.address, key.public_end.port);
   });
-  set_describers();
-}
-
-void FlowTable::declare_moved_mappings(TableSetup& setup) {
-  moved_mappings_.emplace(setup, "moved_mappings");
-  moved_mappings_->set_group_function(
+  moved_mappings_.set_group_function(
       [](const MovedMappingKey& key) { return get_socket_group(key.inside); });
-}
-
-void FlowTable::declare_expired_queries(TableSetup& setup) {
-  expired_queries_.emplace(setup, "expired_queries");
-}
-
-// Only a live clock fills these tables.
-std::uint32_t FlowTable::get_max_expired_count() const {
-  return std::max(config_.max_flows_per_partition,
-                  ExpiredTranslations<PublicFlowKey>::kDefaultMaxRowCount);
-}
-
-void FlowTable::declare_expired_flows(TableSetup& setup) {
-  expired_flows_.emplace(setup, "expired_flows", get_max_expired_count());
-  expired_mappings_.emplace(setup, "expired_mappings", get_max_expired_count());
-}
-
-void FlowTable::declare_expired_filters(TableSetup& setup) {
-  expired_filters_.emplace(setup, "expired_filters", get_max_expired_count());
-  expiry_counts_.emplace(setup, "expiry_counts");
+  set_describers();
 }
 
 void FlowTable::set_describers() {
@@ -134,53 +103,26 @@ PublicFlowKey FlowTable::make_outbound_key(const Packet& packet, const Mapping& 
           packet.flow.remote_port};
 }
 
-// Returns `key` without the fields that the filter ignores.
-PublicFlowKey FlowTable::make_filter_key(const PublicFlowKey& key) const {
-  return config_.has_address_dependent_filtering ? key.get_peer_key()
-                                                 : PublicFlowKey{key.public_end};
-}
-
 Translation FlowTable::translate_outbound(const Packet& packet, Context& context) {
   // RFC 4787 REQ-1: the key has no destination, so the mapping is endpoint-independent.
   const Mapping* existing_mapping = mappings_.peek(get_local_end(packet));
-  if (existing_mapping == nullptr) {
-    if (const auto* entry = expired_mappings_->find_entry(get_local_end(packet), context)) {
-      Mapping expired = entry->mapping;
-      expired.is_dns_only &= packet.flow.remote_port == kDnsPort;
-      if (packet.is_icmp_error) return {expired.public_address, expired.public_port};
-      if ((packet.protocol == kTcp || can_start_flow(packet)) &&
-          restore_flow(make_outbound_key(packet, expired), get_local_end(packet),
-                       find_initial_state(packet, expired, context), packet, context)) {
-        return {expired.public_address, expired.public_port};
-      }
-    }
-    return create_mapping(packet, context);
-  }
+  if (existing_mapping == nullptr) return create_mapping(packet, context);
   const Mapping mapping = *existing_mapping;
   if (must_leave_address(mapping.public_address, packet.flow.protocol)) {
-    moved_mappings_->find_or_insert(
+    moved_mappings_.find_or_insert(
         {get_local_end(packet), make_outbound_key(packet, mapping).public_end});
     const Translation translation = create_mapping(packet, context);
     if (!translation.is_dropped()) return translation;
   }
-  return use_mapping(packet, mapping, context);
+  return use_mapping(packet, mapping);
 }
 
-Translation FlowTable::translate_inbound(const Packet& packet, Context& context) {
+Translation FlowTable::translate_inbound(const Packet& packet) {
   const PublicFlowKey key = make_inbound_key(packet);
   if (const FlowRow flow = flows_.find(key)) {
     // RFC 5508 REQ-6: an ICMP error neither refreshes nor ends a flow.
     if (!packet.is_icmp_error && !flow->state.is_superseded()) refresh_flow(flow, packet);
     return {flow->inside_address, flow->inside_port};
-  }
-  if (const auto* entry = expired_queries_->find_entry(key, context))
-    return {entry->translated_address, static_cast<std::uint16_t>(entry->port_or_ip_id)};
-  if (const ExpiredFlow* flow = expired_flows_->find_entry(key, context)) {
-    const TransportAddress inside{flow->subscriber_address, flow->subscriber_port,
-                                  key.public_end.protocol};
-    if (!packet.is_icmp_error && !has_tcp_flag(packet, kTcpRst) && !flow->state.is_superseded())
-      restore_flow(key, inside, flow->state, packet, context);
-    return {inside.address, inside.port};
   }
   // An unsolicited packet changes no state (RFC 7857 section 7).
   const ReverseMapping* mapping = reverse_mappings_.peek(key.public_end);
@@ -188,8 +130,6 @@ Translation FlowTable::translate_inbound(const Packet& packet, Context& context)
       (!config_.has_address_dependent_filtering || peers_.peek(key.get_peer_key()) != nullptr)) {
     return {mapping->inside_address, mapping->inside_port};
   }
-  if (const auto* entry = expired_filters_->find_entry(make_filter_key(key), context))
-    return {entry->translated_address, static_cast<std::uint16_t>(entry->port_or_ip_id)};
   return Translation::from_drop(mapping == nullptr ? DropReason::kNoMapping
                                                    : DropReason::kFiltered);
 }
@@ -203,8 +143,8 @@ bool FlowTable::must_leave_address(std::uint32_t public_address, std::uint8_t pr
 // Returns the flow of a moved mapping that a new flow for the outbound `packet` would supersede.
 FlowTable::FlowRow FlowTable::find_predecessor(const Packet& packet) {
   FlowRow predecessor;
-  if (moved_mappings_->get_row_count() == 0) return predecessor;
-  moved_mappings_->visit_group(get_socket_group(get_local_end(packet)), [&](const auto& mapping) {
+  if (moved_mappings_.get_row_count() == 0) return predecessor;
+  moved_mappings_.visit_group(get_socket_group(get_local_end(packet)), [&](const auto& mapping) {
     const FlowRow flow =
         flows_.find({mapping.get_key().public_end, packet.flow.remote_address.to_ipv4(),
                      packet.flow.remote_port});
@@ -233,7 +173,7 @@ Translation FlowTable::create_mapping(const Packet& packet, Context& context) {
       limit != DropReason::kNone) {
     return Translation::from_drop(limit);
   }
-  const Translation translation = subscribers_.allocate_port(inside, context);
+  const Translation translation = subscribers_.allocate_port(inside, packet.arrival_time, context);
   if (translation.is_dropped()) return translation;
 
   const Mapping mapping{translation.address, translation.port,
@@ -242,8 +182,7 @@ Translation FlowTable::create_mapping(const Packet& packet, Context& context) {
   // The port was unknown until now. Overlap the cache misses of the two rows that it selects.
   flows_.prepare_insert(key);
   reverse_mappings_.prepare_insert(key.public_end);
-  insert_flow(key, insert_mapping(inside, mapping), packet,
-              find_initial_state(packet, mapping, context));
+  insert_flow(key, insert_mapping(inside, mapping), packet, mapping.is_dns_only);
   return translation;
 }
 
@@ -254,81 +193,7 @@ FlowTable::ReverseMapping& FlowTable::insert_mapping(const TransportAddress& ins
                                     inside.protocol}) = {inside.address, inside.port};
 }
 
-// Bounds the delta of one batch, since the tables may be as large as flows_.
-bool FlowTable::admit_expired_flow(Time now) {
-  const auto count = expiry_counts_->find_or_insert(now.time_since_epoch() / kExpiryInterval);
-  if (*count == 0) count.set_deadline(now + kExpiryInterval);
-  return ++*count <= kMaxExpiryCountPerInterval ||
-         std::max(expired_flows_->get_row_count(), expired_mappings_->get_row_count()) <
-             ExpiredTranslations<PublicFlowKey>::kDefaultMaxRowCount;
-}
-
-void FlowTable::record_expired_flow(const FlowRow& flow, const Context& context) {
-  const Time now = context.get_time();
-  const PublicFlowKey key = flow.get_key();
-  const TransportAddress inside{flow->inside_address, flow->inside_port, key.public_end.protocol};
-  if (flow->state.awaits_dns_reply())
-    expired_queries_->add_entry(key, {inside.address, inside.address, inside.port, now});
-  const bool is_dns_only = flow->state.is_dns_only();
-  const bool is_closed =
-      !is_dns_only && flow->state.get_reclaim_idle_time(inside.protocol) == Duration::zero();
-  if (!context.has_live_clock() || is_closed || !admit_expired_flow(now)) return;
-  if (!is_dns_only) {
-    expired_flows_->add_entry(key, {.subscriber_address = inside.address,
-                                    .subscriber_port = inside.port,
-                                    .state = flow->state,
-                                    .expiry_time = now});
-    expired_filters_->add_entry(make_filter_key(key),
-                                {inside.address, inside.address, inside.port, now});
-  }
-  if (flow->state.is_superseded()) return;
-  expired_mappings_->add_entry(
-      inside, {.subscriber_address = inside.address,
-               .mapping = {key.public_end.address, key.public_end.port, is_dns_only},
-               .expiry_time = now});
-}
-
-// Returns the state before the outbound `packet`, which has no flow in `mapping`.
-FlowState FlowTable::find_initial_state(const Packet& packet, const Mapping& mapping,
-                                        const Context& context) const {
-  const TransportAddress inside = get_local_end(packet);
-  const ExpiredFlow* flow =
-      inside.protocol == kTcp
-          ? expired_flows_->find_entry(make_outbound_key(packet, mapping), context)
-          : nullptr;
-  if (flow != nullptr && flow->subscriber_address == inside.address &&
-      flow->subscriber_port == inside.port) {
-    return flow->state;
-  }
-  FlowState state;
-  state.set_dns_only(mapping.is_dns_only);
-  return state;
-}
-
-// `packet` may have arrived in time to refresh the expired flow. Returns false if a limit refuses
-// the flow, or if either of its ends has another mapping by now.
-bool FlowTable::restore_flow(const PublicFlowKey& key, const TransportAddress& inside,
-                             FlowState state, const Packet& packet, Context& context) {
-  const TransportAddress& public_end = key.public_end;
-  if (check_flow_limits(inside.address, packet) != DropReason::kNone ||
-      (packet.is_outbound() && must_leave_address(public_end.address, inside.protocol))) {
-    return false;
-  }
-  if (const Mapping* mapping = mappings_.peek(inside)) {
-    if (mapping->public_address != public_end.address || mapping->public_port != public_end.port ||
-        mapping->is_dns_only ||
-        reverse_mappings_.peek(public_end)->flow_count == kMaxMappingFlowCount) {
-      return false;
-    }
-  } else {
-    if (!subscribers_.restore_port(inside.address, public_end, context)) return false;
-    insert_mapping(inside, {public_end.address, public_end.port, state.is_dns_only()});
-  }
-  insert_flow(key, *reverse_mappings_.find(public_end), packet, state);
-  return true;
-}
-
-Translation FlowTable::use_mapping(const Packet& packet, Mapping mapping, const Context& context) {
+Translation FlowTable::use_mapping(const Packet& packet, Mapping mapping) {
   const Translation translation{mapping.public_address, mapping.public_port};
   if (packet.is_icmp_error) return translation;
   if (packet.protocol == kIcmp && !can_start_flow(packet)) {
@@ -351,15 +216,15 @@ Translation FlowTable::use_mapping(const Packet& packet, Mapping mapping, const 
     mapping.is_dns_only = false;
     *mappings_.find(get_local_end(packet)) = mapping;
   }
-  insert_flow(key, reverse_mapping, packet, find_initial_state(packet, mapping, context));
+  insert_flow(key, reverse_mapping, packet, mapping.is_dns_only);
   return translation;
 }
 
 void FlowTable::insert_flow(const PublicFlowKey& key, ReverseMapping& reverse_mapping,
-                            const Packet& packet, FlowState state) {
+                            const Packet& packet, bool is_dns_only) {
   Flow flow{.inside_address = reverse_mapping.inside_address,
-            .inside_port = reverse_mapping.inside_port,
-            .state = state};
+            .inside_port = reverse_mapping.inside_port};
+  flow.state.set_dns_only(is_dns_only);
   flow.state.add_packet(packet);
   const Duration timeout = flow.state.get_timeout(packet.protocol, config_.timeouts);
   flow.timeout_generation = timeouts_.find_or_start_generation();
@@ -415,10 +280,6 @@ void FlowTable::visit_subscriber_flows(std::uint32_t subscriber_address,
 void FlowTable::release_subscriber(std::uint32_t subscriber_address, Context& context) {
   visit_subscriber_flows(subscriber_address,
                          [&](const FlowRow& flow) { end_flow(flow.get_key(), context); });
-  expired_queries_->release_subscriber(subscriber_address);
-  expired_flows_->release_subscriber(subscriber_address);
-  expired_mappings_->release_subscriber(subscriber_address);
-  expired_filters_->release_subscriber(subscriber_address);
 }
 
 void FlowTable::end_flow(const PublicFlowKey& key, Context& context) {
@@ -439,7 +300,7 @@ void FlowTable::expire_flow(const FlowRow& flow, Context& context) {
   const auto reverse_mapping = reverse_mappings_.find(key.public_end);
   if (--reverse_mapping->flow_count != 0) return;
   reverse_mapping.erase();
-  if (const auto moved = moved_mappings_->find({inside, key.public_end})) moved.erase();
+  if (const auto moved = moved_mappings_.find({inside, key.public_end})) moved.erase();
   // After a drain, `inside` may have a newer mapping or none.
   const auto mapping = mappings_.find(inside);
   if (mapping && mapping->public_address == key.public_end.address &&

@@ -3,11 +3,9 @@
 
 #include <cstdint>
 #include <functional>
-#include <optional>
 
 #include "chainkeeper/context.h"
 #include "delivery_table.h"
-#include "expired_translations.h"
 #include "flow_state.h"
 #include "nat_config.h"
 #include "subscriber_table.h"
@@ -18,6 +16,8 @@ namespace chainkeeper::nat {
 
 // Only flows have deadlines; a mapping exists while it has a flow. Flows are keyed by their public
 // side, because most packets are inbound: those read one row, and outbound packets read two.
+//
+// Their expiry is deferred, so a packet that arrived in time finds its flow however long it waited.
 class FlowTable {
  public:
   struct Flow {
@@ -34,15 +34,9 @@ class FlowTable {
   FlowTable(TableSetup& setup, const NatConfig& config, SubscriberTable& subscribers,
             DeliveryTable& deliveries, TimeoutHistory& timeouts);
 
-  // Each must be called once, in the order of tables that saved state requires.
-  void declare_moved_mappings(TableSetup& setup);
-  void declare_expired_queries(TableSetup& setup);
-  void declare_expired_flows(TableSetup& setup);
-  void declare_expired_filters(TableSetup& setup);
-
   // Both require an IPv4 packet that has ports.
   Translation translate_outbound(const Packet& packet, Context& context);
-  Translation translate_inbound(const Packet& packet, Context& context);
+  Translation translate_inbound(const Packet& packet);
 
   FlowRow find_flow(const PublicFlowKey& key) { return flows_.find(key); }
 
@@ -81,41 +75,18 @@ class FlowTable {
     TransportAddress public_end;
   };
 
-  struct ExpiredFlow {
-    std::uint32_t subscriber_address = 0;
-    std::uint16_t subscriber_port = 0;
-    FlowState state;
-    std::uint8_t reserved = 0;
-    Time expiry_time;
-  };
-
-  struct ExpiredMapping {
-    std::uint32_t subscriber_address = 0;
-    Mapping mapping;
-    std::uint32_t reserved = 0;
-    Time expiry_time;
-  };
-
-  std::uint32_t get_max_expired_count() const;
   static PublicFlowKey make_inbound_key(const Packet& packet);
   static PublicFlowKey make_outbound_key(const Packet& packet, const Mapping& mapping);
-  PublicFlowKey make_filter_key(const PublicFlowKey& key) const;
 
   bool must_leave_address(std::uint32_t public_address, std::uint8_t protocol) const;
   FlowRow find_predecessor(const Packet& packet);
   DropReason check_flow_limits(std::uint32_t subscriber_address, const Packet& packet,
                                std::uint32_t mapping_flow_count = 0);
   Translation create_mapping(const Packet& packet, Context& context);
-  Translation use_mapping(const Packet& packet, Mapping mapping, const Context& context);
+  Translation use_mapping(const Packet& packet, Mapping mapping);
   ReverseMapping& insert_mapping(const TransportAddress& inside, const Mapping& mapping);
   void insert_flow(const PublicFlowKey& key, ReverseMapping& reverse_mapping, const Packet& packet,
-                   FlowState state);
-  bool admit_expired_flow(Time now);
-  void record_expired_flow(const FlowRow& flow, const Context& context);
-  FlowState find_initial_state(const Packet& packet, const Mapping& mapping,
-                               const Context& context) const;
-  bool restore_flow(const PublicFlowKey& key, const TransportAddress& inside, FlowState state,
-                    const Packet& packet, Context& context);
+                   bool is_dns_only);
   void count_flow_in_peer(const PublicFlowKey& key, Flow& flow);
   void refresh_flow(const FlowRow& flow, const Packet& packet) const;
   void prefetch_for_expiry(const PublicFlowKey& key, const Flow& flow);
@@ -133,17 +104,7 @@ class FlowTable {
   // The flow count per mapping and remote address. Used only for address-dependent filtering.
   Table<PublicFlowKey, std::uint32_t> peers_;
   // The mappings that a drain has replaced or is about to, while they have a flow.
-  std::optional<Table<MovedMappingKey, bool>> moved_mappings_;
-  // The DNS flows that have expired with an unanswered query.
-  std::optional<ExpiredTranslations<PublicFlowKey>> expired_queries_;
-  // With a live clock, the other flows that have expired unfinished, and the mappings of both kinds
-  // and of answered queries.
-  std::optional<ExpiredTranslations<PublicFlowKey, ExpiredFlow>> expired_flows_;
-  std::optional<ExpiredTranslations<TransportAddress, ExpiredMapping>> expired_mappings_;
-  // The inside ends of those flows, by make_filter_key, for inbound packets without a flow.
-  std::optional<ExpiredTranslations<PublicFlowKey>> expired_filters_;
-  // The number of recorded flows, by kExpiryInterval of their expiry.
-  std::optional<Table<std::int64_t, std::uint32_t>> expiry_counts_;
+  Table<MovedMappingKey, bool> moved_mappings_;
 };
 
 }  // namespace chainkeeper::nat

@@ -27,26 +27,12 @@ FragmentTable::FragmentTable(TableSetup& setup, const NatConfig& config, Datagra
     : config_(config),
       queues_(queues),
       datagrams_(setup, "fragmented_datagrams",
-                 {.max_row_count = config.max_fragmented_datagrams_per_partition}),
+                 {.max_row_count = config.max_fragmented_datagrams_per_partition,
+                  .expiry = Expiry::kDeferred}),
       datagram_counts_(setup, "fragmented_datagram_counts"),
-      ip_id_counters_(setup, "ip_id_counters") {
-  datagrams_.set_expiry_handler([this](const DatagramRow& datagram, Context& context) {
-    expire_datagram(datagram, context.get_time());
-  });
-}
-
-void FragmentTable::declare_expired_datagrams(TableSetup& setup) {
-  expired_datagrams_.emplace(setup, "expired_datagrams");
-}
-
-void FragmentTable::expire_datagram(const DatagramRow& datagram, Time now) {
-  const DatagramKey key = datagram.get_key();
-  if (!queues_.is_complete(key)) {
-    expired_datagrams_->add_entry(
-        key, {make_quota_key(key, datagram->translated_address).subscriber_address,
-              datagram->translated_address, datagram->translated_ip_id, now});
-  }
-  release_quota(datagram);
+      ip_id_counters_(setup, "ip_id_counters", {.expiry = Expiry::kDeferred}) {
+  datagrams_.set_expiry_handler(
+      [this](const DatagramRow& datagram, Context& /*context*/) { release_quota(datagram); });
 }
 
 DatagramKey FragmentTable::make_datagram_key(const Packet& packet) {
@@ -63,7 +49,6 @@ FragmentTable::QuotaKey FragmentTable::make_quota_key(const DatagramKey& key,
 Translation FragmentTable::add_first_fragment(const Packet& packet, Translation translation,
                                               Context& context) {
   const DatagramKey key = make_datagram_key(packet);
-  expired_datagrams_->erase_entry(key);
   DatagramRow datagram = datagrams_.find(key);
   if (datagram &&
       (translation.is_dropped() || datagram->translated_address != translation.address)) {
@@ -90,7 +75,7 @@ Translation FragmentTable::add_first_fragment(const Packet& packet, Translation 
 
 Translation FragmentTable::translate_later_fragment(const Packet& packet, Context& context) {
   const DatagramRow datagram = datagrams_.find(make_datagram_key(packet));
-  if (!datagram) return translate_waiting_fragment(packet, context);
+  if (!datagram) return Translation::from_drop(DropReason::kUnknownFragment);
   if (queues_.is_complete(datagram.get_key())) {
     // Only a duplicate fits. Any other fragment belongs to a datagram with a reused identification.
     const int remaining_byte_count =
@@ -102,14 +87,6 @@ Translation FragmentTable::translate_later_fragment(const Packet& packet, Contex
   }
   forward_fragment(datagram, packet, context);
   return {datagram->translated_address};
-}
-
-Translation FragmentTable::translate_waiting_fragment(const Packet& packet,
-                                                      Context& context) const {
-  const auto* entry = expired_datagrams_->find_entry(make_datagram_key(packet), context);
-  if (entry == nullptr) return Translation::from_drop(DropReason::kUnknownFragment);
-  if (packet.is_outbound()) context.set_ip_id(entry->port_or_ip_id);
-  return {entry->translated_address};
 }
 
 void FragmentTable::forward_fragment(const DatagramRow& datagram, const Packet& packet,
@@ -160,7 +137,6 @@ void FragmentTable::erase_datagram(const DatagramRow& datagram) {
 }
 
 void FragmentTable::release_subscriber(std::uint32_t subscriber_address) {
-  expired_datagrams_->release_subscriber(subscriber_address);
   for (const Direction direction : {Direction::kOutbound, Direction::kInbound}) {
     while (const auto key = queues_.find_victim(subscriber_address, direction)) {
       erase_datagram(datagrams_.find(*key));

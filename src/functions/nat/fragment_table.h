@@ -2,11 +2,9 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 
 #include "chainkeeper/context.h"
 #include "datagram_queues.h"
-#include "expired_translations.h"
 #include "nat_config.h"
 #include "translation.h"
 
@@ -20,9 +18,6 @@ class FragmentTable {
  public:
   // `queues` may be constructed later.
   FragmentTable(TableSetup& setup, const NatConfig& config, DatagramQueues& queues);
-
-  // Must be called once, in the order of tables that saved state requires.
-  void declare_expired_datagrams(TableSetup& setup);
 
   // Records the `translation` of a first fragment, which may be a drop. Returns it, or a drop if
   // the table is full.
@@ -65,8 +60,6 @@ class FragmentTable {
   static DatagramKey make_datagram_key(const Packet& packet);
   static QuotaKey make_quota_key(const DatagramKey& key, std::uint32_t translated_address);
 
-  void expire_datagram(const DatagramRow& datagram, Time now);
-  Translation translate_waiting_fragment(const Packet& packet, Context& context) const;
   bool acquire_quota(const QuotaKey& owner, Direction direction);
   void erase_datagram(const DatagramRow& datagram);
   void release_quota(const DatagramRow& datagram);
@@ -78,7 +71,6 @@ class FragmentTable {
   Table<DatagramKey, Datagram> datagrams_;
   Table<QuotaKey, DatagramCounts> datagram_counts_;
   Table<IpIdCounterKey, std::uint16_t> ip_id_counters_;
-  std::optional<ExpiredTranslations<DatagramKey>> expired_datagrams_;  // The incomplete ones.
 };
 
 }  // namespace chainkeeper::nat

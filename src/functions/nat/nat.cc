@@ -26,6 +26,11 @@ FunctionType make_nat_type() {
     return std::make_unique<nat::SharedPoolUsage>(setup);
   };
   type.state_version = 2;
+  for (const std::string name : {"queries", "datagrams", "flows", "mappings", "filters"}) {
+    type.retired_tables.push_back("expired_" + name);
+    type.retired_tables.push_back("expired_" + name + "_holders");
+  }
+  type.retired_tables.emplace_back("expiry_counts");
   type.migrate_state = [](const SavedFunctionState& state) {
     // Version 1 uses bits and tables that are empty in version 0, so no row needs a conversion.
     if (state.state_version == 0) nat::RestoredBlockLog::schedule_blocks(state);

@@ -41,16 +41,17 @@ SubscriberTable::SubscriberTable(TableSetup& setup, const NatConfig& config, Add
       });
 }
 
-Translation SubscriberTable::allocate_port(const TransportAddress& inside, Context& context) {
+Translation SubscriberTable::allocate_port(const TransportAddress& inside, Time arrival_time,
+                                           Context& context) {
   auto subscriber = subscribers_.find(inside.address);
   if (!subscriber && subscribers_.is_full()) return Translation::from_drop(DropReason::kTableFull);
 
   Time mapping_rate_time;
   if (config_.max_mappings_per_second != 0) {
-    const Time now = context.get_time();
-    mapping_rate_time = (subscriber ? std::max(now, subscriber->mapping_rate_time) : now) +
-                        kMappingBurstInterval / config_.max_mappings_per_second;
-    if (mapping_rate_time > now + kMappingBurstInterval) {
+    mapping_rate_time =
+        std::max(arrival_time, subscriber ? subscriber->mapping_rate_time : Time{}) +
+        kMappingBurstInterval / config_.max_mappings_per_second;
+    if (mapping_rate_time > arrival_time + kMappingBurstInterval) {
       return Translation::from_drop(DropReason::kMappingRate);
     }
   }
@@ -106,26 +107,6 @@ Translation SubscriberTable::allocate_from_blocks(Subscriber& subscriber,
 void SubscriberTable::activate_block(const BlockRow& row, Context& context) {
   row.set_deadline(kNever);
   emit_block_event("allocate", row.get_key(), row->subscriber_address, context);
-}
-
-bool SubscriberTable::restore_port(std::uint32_t subscriber_address,
-                                   const TransportAddress& public_end, Context& context) {
-  BlockRow row;
-  std::uint32_t active_block_count = 0;
-  for (const PortBlock& block : list_blocks(subscriber_address)) {
-    if (block.address != public_end.address) continue;
-    if (blocks_.peek(block)->mapping_count != 0) ++active_block_count;
-    if (public_end.port >= block.first_port && public_end.port <= block.get_last_port())
-      row = blocks_.find(block);
-  }
-  if (!row ||
-      (row->mapping_count == 0 && active_block_count >= config_.max_blocks_per_subscriber) ||
-      !ports_.allocate_index({public_end.address, public_end.protocol}, public_end.port,
-                             /*count=*/1, /*random=*/0)) {
-    return false;
-  }
-  if (row->mapping_count++ == 0) activate_block(row, context);
-  return true;
 }
 
 Translation SubscriberTable::allocate_from_block(const BlockRow& row, std::uint8_t protocol,

@@ -26,12 +26,7 @@ class SubscriberTable {
                   const SessionTable& sessions);
 
   // Returns a public address and port for `inside`, or the limit that refuses it.
-  Translation allocate_port(const TransportAddress& inside, Context& context);
-
-  // Allocates `public_end` again. Returns false if that port is in use, if its block is no longer
-  // the subscriber's, or if the block would exceed the quota.
-  bool restore_port(std::uint32_t subscriber_address, const TransportAddress& public_end,
-                    Context& context);
+  Translation allocate_port(const TransportAddress& inside, Time arrival_time, Context& context);
 
   void release_port(const TransportAddress& public_end, Context& context);
 

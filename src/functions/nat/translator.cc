@@ -17,18 +17,13 @@ Translator::Translator(TableSetup& setup, const NatConfig& config, std::uint32_t
       datagram_queues_(setup),
       deliveries_(setup),
       timeouts_(setup, config.timeouts) {
-  flows_.declare_moved_mappings(setup);
   reclaimer_.declare_candidates(setup);
   pool_.declare_capacity(setup);
   sessions_.declare_histories(setup,
                               std::bind_front(&SubscriberTable::emit_block_events, &subscribers_));
   restored_blocks_.emplace(setup, subscribers_);
-  flows_.declare_expired_queries(setup);
-  fragments_.declare_expired_datagrams(setup);
   sessions_.declare_client_tables(setup);
-  flows_.declare_expired_flows(setup);
   sessions_.declare_directory(setup, config);
-  flows_.declare_expired_filters(setup);
 }
 
 void Translator::process_packet(const Packet& packet, Context& context) {
@@ -102,7 +97,7 @@ Translation Translator::translate_flow(const Packet& packet, Context& context) {
   if (!packet.has_ports) return Translation::from_drop(DropReason::kUnsupportedProtocol);
 
   Translation translation = packet.is_outbound() ? flows_.translate_outbound(packet, context)
-                                                 : flows_.translate_inbound(packet, context);
+                                                 : flows_.translate_inbound(packet);
   // The ended flows may have shared their ports with others, or another limit may apply.
   while (translation.is_refused_at_limit() &&
          reclaimer_.reclaim_flows(packet, translation.drop_reason, context)) [[unlikely]] {

@@ -7,11 +7,7 @@
 #include "store/partition/second_pass.h"
 
 namespace chainkeeper {
-namespace {
-
-constexpr Duration kMaxMeasuredEdgeWait = std::chrono::milliseconds(UINT16_MAX);
-
-}  // namespace
+namespace {}  // namespace
 
 bool DelayReporter::is_needed() {
   has_leases_ = has_leases_ || std::ranges::count(context_.state.get_chain().functions,
@@ -37,7 +33,7 @@ void DelayReporter::record_oldest_stamp(Time oldest_time, bool has_second_pass) 
   const bool has_ended =
       oldest_time == kNever || now - oldest_time + short_wait < kMaxUnreportedDelay / 2;
   if (unreported_ && (has_ended || now >= next_report_time_)) {
-    context_.propose(*std::exchange(unreported_, std::nullopt));
+    propose_delay(*std::exchange(unreported_, std::nullopt));
     next_report_time_ = now + kDelayReportInterval;
   }
   if (has_ended) next_report_time_ = {};
@@ -51,7 +47,7 @@ void DelayReporter::expire_short_waits(Time now) {
 }
 
 // The margins let one report cover the following frames, and the departure of their packets.
-void DelayReporter::record_edge_wait(Duration wait, const EdgeSession& session, ByteView records) {
+void DelayReporter::record_edge_wait(Duration wait, ByteView records) {
   if (!is_needed()) return;
   const Time now = context_.clock.get_time(context_.store.host_now);
   if (wait <= kMaxUnreportedDelay) {
@@ -59,15 +55,28 @@ void DelayReporter::record_edge_wait(Duration wait, const EdgeSession& session, 
     short_waits_.front() = std::max(short_waits_.front(), wait);
     return;
   }
-  Time since = now - wait;
-  if (wait >= kMaxMeasuredEdgeWait && session.last_time != Time{})
-    since = std::min(since, session.last_time);
+  const Time since = now - wait;
   const bool has_second_pass = contains_second_pass(records);
   DelayEntry& reported_wait = reported_waits_[has_second_pass ? 1 : 0];
   if (since >= reported_wait.since && now + kMaxUnreportedDelay < reported_wait.until) return;
   reported_wait = {since - kMaxUnreportedDelay, now + kDelayReportInterval,
                    /*is_before_stamp=*/true, has_second_pass};
-  context_.propose(reported_wait);
+  propose_delay(reported_wait);
+}
+
+// A paused gateway may still send what the lost leader had released, until its lease ends.
+void DelayReporter::record_recovery() {
+  const ProgressState& progress = context_.state.get_progress();
+  if (!is_needed() || !progress.has_recovery_loss || progress.gateways.empty()) return;
+  const Duration timeout = context_.store.options.node.timeouts.edge_timeout;
+  propose_delay({std::max(progress.stamped.complete_until, context_.state.get_time() - timeout),
+                 context_.clock.get_time(context_.store.host_now) + timeout,
+                 /*is_before_stamp=*/false, /*has_second_pass=*/true});
+}
+
+void DelayReporter::propose_delay(DelayEntry delay) {
+  delay.edge_timeout = context_.store.options.node.timeouts.edge_timeout;
+  context_.propose(delay);
 }
 
 }  // namespace chainkeeper

@@ -21,10 +21,14 @@ class DelayReporter {
   // any packet that may not have left is_second_pass.
   void record_oldest_stamp(Time oldest_time, bool has_second_pass);
 
-  // Call it for a frame that is being stamped, whose edge's oldest record has waited for `wait`.
-  void record_edge_wait(Duration wait, const EdgeSession& session, ByteView records);
+  // Call it for a frame that is being stamped, whose oldest record has waited for `wait`.
+  void record_edge_wait(Duration wait, ByteView records);
+
+  // Call it at the start of a term.
+  void record_recovery();
 
  private:
+  void propose_delay(DelayEntry delay);
   void expire_short_waits(Time now);
 
   LeaderContext& context_;

@@ -1,10 +1,10 @@
 #include "store/partition/edge_server.h"
 
 #include <algorithm>
-#include <tuple>
 
 #include "protocol/probe_queue.h"
 #include "runtime/payload_waiver.h"
+#include "store/partition/second_pass.h"
 
 namespace chainkeeper {
 namespace {
@@ -22,14 +22,8 @@ constexpr Duration kMinFaultSilence = 150ms;
 // At 80% of the capacity, a backlog takes this many times as long to drain as it took to form.
 constexpr int kCatchUpFactor = 4;
 constexpr Duration kMinCatchUpDuration = 1s;
-constexpr Duration kLossReportLifetime = 100ms;  // For the records of the other edges.
-constexpr Duration kContactTimeResolution = 1s;  // Of GatewayRegistration.
-// The delay of an edge's last packets counts as a loss from the first of these on, and is reported
-// as a delay from the second on. The scan detector waits for at least that long after a timeout.
-constexpr Duration kMinLateDeliveryDelay = 2s;
-constexpr Duration kMinUnreportedDelay = 250ms;
-// A timeout of over this many times a delay has a grace period that covers it.
-constexpr int kUnreportedDelayLifetimeFactor = 4;
+// A second pass that has waited for this long has met a fault in its first partition.
+constexpr Duration kMinFirstPassFaultDuration = 250ms;
 
 // One frame must hold the actions of the parser and of all functions for one record.
 static_assert(kEgressFrameHeaderBytes + (kMaxFunctionCount + 1) * kMaxRecordActionBytes <=
@@ -45,17 +39,7 @@ EdgeServer::EdgeServer(LeaderContext& context)
       send_report(get_or_add_edge(id, session.address), /*is_probe=*/true);
     }
   }
-  for (const auto& [id, registration] : context_.state.get_gateways().registrations) {
-    Edge& edge = get_or_add_edge(id, registration.address);
-    edge.role = registration.role;
-    edge.registration = registration;
-    if (registration.has_failed) {
-      const Time time = context_.clock.get_time(context_.store.host_now);
-      edge.silence_start -= std::max<Duration>(time - registration.contact_time, 0s);
-    }
-    edge.liveness.resume_watch(registration.has_failed, edge.silence_start);
-    if (registration.has_successor) edge.liveness.record_successor();
-  }
+  delay_reporter_.record_recovery();
   report_delay();
 }
 
@@ -71,19 +55,14 @@ void EdgeServer::handle_datagram(const SocketAddress& from, const IngressHeader&
   Edge& edge = get_or_add_edge(header.edge_incarnation, from);
   edge.address = from;
   edge.sends_commands = header.sends_commands;
-  edge.reported_role = header.role;
-  edge.contact_time = edge.silence_start = now;
-  // A gateway that receives nothing still sends probes while it holds its packets.
-  if (!stream_header.segment.is_probe || header.wait_milliseconds == 0)
-    edge.liveness.record_contact(now);
-  if (!edge.liveness.has_lost_routes(header.role, now)) record_role(edge, header.role);
-  record_condition(
-      edge, header,
-      edge.max_datagram_byte_count == 0 ? Duration::max() : now - edge.last_frame_time);
-  const bool is_idle = edge.is_gateway() && reader.is_at_end() && edge.wait == 0s &&
-                       edge.acknowledged == edge.accepted;
-  if (!is_idle) edge.last_frame_time = now;
-  if (is_idle && !stream_header.segment.is_probe) edge.idle_reply_time = now;
+  const Duration silence =
+      edge.max_datagram_byte_count == 0 ? Duration::max() : now - edge.contact_time;
+  edge.contact_time = now;
+  edge.send_time = std::clamp(header.send_time, edge.send_time, MonotonicTime{Duration::max() / 2});
+  edge.clock.record_datagram(header.send_time, context_.store.host_now, now);
+  const Duration fault_duration =
+      std::min<Duration>(std::chrono::milliseconds{header.wait_milliseconds}, silence);
+  if (fault_duration >= kMinFaultSilence && !header.sends_commands) extend_catch_up(fault_duration);
   if (header.generation != context_.generation || header.term != context_.term) {
     edge.feedback_deadline = now;
     return;
@@ -95,8 +74,7 @@ void EdgeServer::handle_datagram(const SocketAddress& from, const IngressHeader&
   if (const EdgeSequence received = std::min(header.received, edge.accepted);
       received > edge.acknowledged) {
     edge.acknowledged = received;
-    edge.delivery_time = now;
-    if (received == edge.accepted && reader.is_at_end()) report_late_delivery(edge);
+    if (!edge.sends_commands && get_session(edge.id).has_packets) delivery_time_ = now;
   }
   edge.stream.handle_datagram(stream_header, reader.get_remaining(), datagram_byte_count,
                               [&](ByteView frame) { return accept_frame(edge, frame); });
@@ -143,9 +121,7 @@ EdgeServer::Edge& EdgeServer::get_or_add_edge(EdgeId id, const SocketAddress& ad
     const EdgeSession& session = get_session(id);
     edge.id = id;
     edge.address = address;
-    edge.last_frame_time = edge.delivery_time = context_.store.now;
-    edge.liveness.record_contact(context_.store.now);
-    edge.contact_time = edge.silence_start = context_.store.now;
+    edge.contact_time = context_.store.now;
     edge.accepted = session.stamped;
     edge.acknowledged = edge.proposed_acknowledged = session.acknowledged;
     edge.stream = DatagramStream(first_stream_offset_);
@@ -153,57 +129,9 @@ EdgeServer::Edge& EdgeServer::get_or_add_edge(EdgeId id, const SocketAddress& ad
   return edge;
 }
 
-void EdgeServer::record_role(Edge& edge, EdgeRole role) {
-  if (std::exchange(edge.role, role) == role) return;
-  if (!edge.is_gateway()) {
-    has_stopped_gateway_ = true;
-    return;
-  }
-  for (auto& [id, other] : edges_) {
-    if (id != edge.id && other.address.ip == edge.address.ip) other.liveness.record_successor();
-  }
-  // In a restart, routers may have sent packets while neither process ran.
-  if (std::exchange(has_stopped_gateway_, false)) stamper_.record_loss();
-}
-
-void EdgeServer::record_condition(Edge& edge, const IngressHeader& header, Duration silence) {
-  const MonotonicTime now = context_.store.now;
-  edge.wait = std::chrono::milliseconds{header.wait_milliseconds};
-  edge.min_arrival_time =
-      std::max(edge.min_arrival_time,
-               context_.store.host_now - edge.wait - context_.store.input_delays.get_max_delay());
-  const Duration egress_delay = std::chrono::milliseconds{header.egress_delay_milliseconds};
-  edge.late_stamp_time =
-      egress_delay > 0s ? context_.clock.get_time(context_.store.host_now) - egress_delay : kNever;
-  const EdgeLoss loss = std::min(header.recent_loss, EdgeLoss::kAnyPackets);
-  recent_loss_.record_loss(loss, now + kLossReportLifetime);
-  stamper_.record_loss(loss);  // The partition may be idle for longer than the edge reports it.
-  hairpin_wait_.record_wait(header.hairpin_wait, now);
-  if (const Duration fault_duration = std::min(edge.wait, silence);
-      fault_duration >= kMinFaultSilence && !header.sends_commands) {
-    catch_up_end_ =
-        std::max(catch_up_end_, now + kMinCatchUpDuration + kCatchUpFactor * fault_duration);
-  }
-}
-
-// A stamp reports only the delay of packets that are still in the cluster. Once all packets of
-// `edge` have left, the next stamp reports the delay of the last ones. It reports a long one as a
-// loss instead, which neither prolongs the NAT's mappings nor lifts rate limits.
-void EdgeServer::report_late_delivery(const Edge& edge) {
-  if (edge.sends_commands || context_.store.layout.clock_mode != ClockMode::kLive) return;
-  const EdgeSession& session = get_session(edge.id);
-  if (!session.has_packets) return;
-  const Time time = context_.clock.get_time(context_.store.host_now);
-  // Excludes the time up to another edge's packet, whose subscribers must not borrow for it.
-  const Duration delay = time - std::max(session.last_time, stamper_.get_packet_time());
-  if (time - session.last_time >= kMinLateDeliveryDelay) {
-    stamper_.record_loss();
-  } else if (delay >= kMinUnreportedDelay) {
-    stamper_.set_unreported_delay({delay, time + kUnreportedDelayLifetimeFactor * delay});
-  } else {
-    return;
-  }
-  propose_gateway_entry(edge);
+void EdgeServer::extend_catch_up(Duration fault_duration) {
+  catch_up_end_ = std::max(
+      catch_up_end_, context_.store.now + kMinCatchUpDuration + kCatchUpFactor * fault_duration);
 }
 
 // Returns false if the edge must send `frame` again later.
@@ -224,25 +152,20 @@ bool EdgeServer::accept_frame(Edge& edge, ByteView frame) {
     context_.store.counters.refused_record_count += count_records(records);
     return false;
   }
-  const Duration first_pass_wait = std::chrono::milliseconds{header.first_pass_wait_milliseconds};
-  if (first_pass_wait > 0s) {
-    catch_up_end_ = std::max(catch_up_end_, context_.store.now + kMinCatchUpDuration);
+  RecordRun run{edge.id, edge.address, edge.accepted, edge.acknowledged};
+  Duration wait{};
+  if (context_.store.layout.clock_mode == ClockMode::kLive) {
+    const MonotonicTime host_time = context_.store.host_now;
+    run.arrivals.clock_offset = context_.clock.get_time(host_time).time_since_epoch() -
+                                host_time.time_since_epoch() + edge.clock.get_offset();
+    // An upper bound needs no clock offset, but the datagram may have waited in the socket.
+    wait =
+        edge.send_time - std::clamp(header.earliest_arrival_time, MonotonicTime{}, edge.send_time);
+    if (wait >= kMinFirstPassFaultDuration && contains_second_pass(records)) extend_catch_up(0s);
+    delay_reporter_.record_edge_wait(wait + context_.store.input_delays.get_max_delay(), records);
   }
-  // An edge measures its wait when it sends the datagram, which may then wait in the socket.
-  const Duration wait = edge.wait + context_.store.input_delays.get_max_delay();
-  delay_reporter_.record_edge_wait(wait + first_pass_wait, get_session(edge.id), records);
-  if (!edge.sends_commands) {
-    for (const auto& [id, other] : edges_) {
-      if (other.is_losing_packets()) stamper_.record_loss();
-    }
-  }
-  // The edge's wait already includes a pause of this node if it sent the datagram after that.
-  const MonotonicTime host_time = context_.store.host_now;
-  const Duration max_age = host_time - std::max(host_time - wait, edge.min_arrival_time);
-  stamper_.set_edge_condition(std::max(edge.wait, max_age), first_pass_wait,
-                              recent_loss_.get_loss(context_.store.now));
-  edge.accepted += stamper_.add_records({edge.id, edge.address, edge.accepted, edge.acknowledged},
-                                        records, header.has_more, edge.sends_commands);
+  stamper_.set_edge_wait(wait + context_.store.host_now - edge.clock.to_host_time(edge.send_time));
+  edge.accepted += stamper_.add_records(run, records, header.has_more, edge.sends_commands);
   edge.last_stamp_byte_count = stamper_.get_accepted_byte_count();
   edge.proposed_acknowledged = edge.acknowledged;
   edge.acknowledge_deadline.reset();
@@ -253,7 +176,7 @@ MonotonicTime EdgeServer::poll_edge(Edge& edge) {
   const MonotonicTime now = context_.store.now;
   const EdgeSession& session = get_session(edge.id);
   release_frames(edge, session);
-  MonotonicTime deadline = poll_liveness(edge);
+  MonotonicTime deadline = MonotonicTime::max();
 
   if (edge.reported_stamped < session.stamped && !edge.feedback_deadline) {
     edge.feedback_deadline = now + std::max(kFeedbackDelay, 2 * stamper_.get_latency());
@@ -272,11 +195,9 @@ MonotonicTime EdgeServer::poll_edge(Edge& edge) {
   if (!session.frames.empty() && session.frames.back().end > edge.acknowledged) {
     const Duration interval =
         std::max({get_edge_probe_interval(context_.store.layout.partition_count),
-                  4 * stamper_.get_latency(), (now - edge.last_frame_time) / 8});
+                  4 * stamper_.get_latency(), (now - edge.contact_time) / 8});
     if (now - edge.last_send_time >= interval) send_report(edge, /*is_probe=*/true);
     deadline = std::min(deadline, edge.last_send_time + interval);
-  } else {
-    edge.delivery_time = now;
   }
 
   if (edge.proposed_acknowledged < edge.acknowledged) {
@@ -291,41 +212,6 @@ MonotonicTime EdgeServer::poll_edge(Edge& edge) {
     edge.acknowledge_deadline.reset();
   }
   return deadline;
-}
-
-MonotonicTime EdgeServer::poll_liveness(Edge& edge) {
-  if (!edge.is_gateway() && edge.registration.role == edge.role) return MonotonicTime::max();
-  if (edge.liveness.poll(context_.store.now)) send_report(edge, /*is_probe=*/true);
-  if (edge.is_losing_packets()) stamper_.record_loss();
-  if (edge.liveness.has_lost_routes(edge.role, context_.store.now)) edge.role = EdgeRole::kClient;
-  if (edge.is_losing_packets() && context_.store.now - edge.silence_start >=
-                                      context_.store.options.node.timeouts.edge_timeout) {
-    record_role(edge, EdgeRole::kClient);
-  }
-  update_registration(edge);
-  return edge.liveness.get_next_probe_time();
-}
-
-void EdgeServer::update_registration(Edge& edge) {
-  GatewayRegistration current{edge.address, edge.role, edge.is_losing_packets(),
-                              edge.is_gateway() && edge.liveness.has_successor()};
-  if (current.has_failed) {
-    current.contact_time = context_.clock.get_time(context_.store.host_now) -
-                           (context_.store.now - edge.silence_start);
-  }
-  const GatewayRegistration& logged = edge.registration;
-  if (logged.role == current.role && logged.has_failed == current.has_failed &&
-      logged.has_successor == current.has_successor &&
-      current.contact_time - logged.contact_time < kContactTimeResolution) {
-    return;
-  }
-  edge.registration = current;
-  propose_gateway_entry(edge);
-}
-
-void EdgeServer::propose_gateway_entry(const Edge& edge) {
-  context_.propose(GatewayEntry{edge.id, edge.registration, stamper_.get_unreported_loss(),
-                                has_stopped_gateway_, stamper_.get_unreported_delay()});
 }
 
 // P1: a session holds only outcomes whose commit entry is on a majority.
@@ -361,18 +247,14 @@ void EdgeServer::release_frame(Edge& edge, const OutcomeFrame& outcomes) {
 // The caller sends at least one datagram.
 StreamOutput& EdgeServer::prepare_output(Edge& edge) {
   const EdgeSession& session = get_session(edge.id);
-  const auto& registrations = context_.state.get_gateways().registrations;
-  const auto registration = registrations.find(edge.id);
   output_.peer = edge.address;
   output_.is_authenticated_whole = edge.sends_commands;
   set_datagram_header(
       output_.header,
-      EgressHeader{
-          edge.id, context_.partition, context_.generation, context_.term, session.acknowledged,
-          session.stamped, edge.accepted, edge.is_window_full, context_.store.now < catch_up_end_,
-          stamper_.get_reload_end_sequence(),
-          registration == registrations.end() ? EdgeRole::kClient : registration->second.role,
-          hairpin_wait_.get_wait(context_.store.now)});
+      EgressHeader{edge.id, context_.partition, context_.generation, context_.term,
+                   session.acknowledged, session.stamped, edge.accepted, edge.is_window_full,
+                   context_.store.now < catch_up_end_, stamper_.get_reload_end_sequence(),
+                   edge.send_time + context_.store.options.node.timeouts.edge_timeout});
   edge.stream.set_max_payload_bytes(std::min(
       edge.max_datagram_byte_count, output_.transport.get_max_payload_bytes(edge.address)));
   edge.reported_stamped = session.stamped;
@@ -400,11 +282,6 @@ void EdgeServer::report_delay() {
   for (const auto& [id, edge] : edges_) {
     const EdgeSession& session = get_session(id);
     has_second_pass |= edge.acknowledged < session.second_pass_end;
-    if (edge.late_stamp_time != kNever &&
-        context_.store.now - edge.contact_time < kLossReportLifetime) {
-      oldest_time = std::min(oldest_time, edge.late_stamp_time);
-      has_second_pass = true;  // The gateway does not say.
-    }
     // Only the session shows a new leader that an edge which has exited sent commands.
     if (edge.sends_commands || !session.has_packets) continue;
     const std::deque<OutcomeFrame>& frames = session.frames;
@@ -414,33 +291,8 @@ void EdgeServer::report_delay() {
   delay_reporter_.record_oldest_stamp(oldest_time, has_second_pass);
 }
 
-// An edge that can send but not receive takes as few outcomes as a silent one.
-Duration EdgeServer::get_stall_duration(const Edge& edge) const {
-  return context_.store.now - std::min(edge.last_frame_time, edge.delivery_time);
-}
-
-Duration EdgeServer::compute_edge_silence() const {
-  Duration silence = context_.store.options.node.timeouts.edge_timeout;
-  for (const auto& [id, edge] : edges_) {
-    if (!edge.sends_commands)
-      silence = std::min(silence, std::max(get_stall_duration(edge), edge.wait));
-    if (edge.idle_reply_time)
-      silence = std::min(silence, context_.store.now - *edge.idle_reply_time);
-  }
-  return silence;
-}
-
-bool EdgeServer::has_edge_contact() const {
-  return std::ranges::any_of(edges_, [&](const auto& entry) {
-    return entry.second.reported_role != EdgeRole::kClient &&
-           context_.store.now - entry.second.last_frame_time < 1s;
-  });
-}
-
 // The caller erases `edge`. It forfeits the outcomes that it lacks.
 void EdgeServer::close_edge(Edge& edge) {
-  record_role(edge, EdgeRole::kClient);
-  update_registration(edge);
   const EdgeSession& session = get_session(edge.id);
   if (session.acknowledged < session.stamped) {
     context_.propose(AcknowledgeEntry{edge.id, session.stamped});
@@ -452,8 +304,7 @@ void EdgeServer::close_edge(Edge& edge) {
 bool EdgeServer::evict_idle_edge() {
   const auto is_busy = [](const Edge& edge) { return edge.acknowledged < edge.accepted; };
   const auto oldest = std::ranges::min_element(edges_, {}, [&](const auto& entry) {
-    return std::tuple(is_busy(entry.second), entry.second.is_gateway(),
-                      entry.second.last_frame_time);
+    return std::pair(is_busy(entry.second), entry.second.contact_time);
   });
   Edge& edge = oldest->second;
   if (is_busy(edge) || context_.state.get_stamped_byte_count() < edge.last_stamp_byte_count)
@@ -467,9 +318,7 @@ bool EdgeServer::has_expired(const Edge& edge) const {
   const Duration silence = context_.store.now - edge.contact_time;
   if (silence < context_.store.options.node.timeouts.edge_timeout) return false;
   // Its stamps must be applied before it is forgotten, or a resend could be stamped twice.
-  if (context_.state.get_stamped_byte_count() < edge.last_stamp_byte_count) return false;
-  // After a pause of the leader, a gateway has not had its probes yet.
-  return !edge.is_gateway() || edge.liveness.has_failed();
+  return context_.state.get_stamped_byte_count() >= edge.last_stamp_byte_count;
 }
 
 }  // namespace chainkeeper

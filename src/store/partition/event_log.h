@@ -46,7 +46,7 @@ struct EventLog {
   bool is_full() const { return unacknowledged_record_byte_count >= kMaxRecordBytes; }
 
   // Adds a committed batch. `events` has those of the store, which count as records, and
-  // `function_events` has those of each function.
+  // `function_events` has those of each function, and may have further entries for the verifier.
   void append(std::uint32_t partition, const EventPosition& position, ByteWriter events,
               std::span<const ByteView> function_events);
   // Removes the batches after `position`, which are unacknowledged, and appends their events to

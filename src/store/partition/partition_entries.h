@@ -2,16 +2,20 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <string>
 #include <variant>
 #include <vector>
 
 #include "protocol/control_messages.h"
 #include "protocol/edge_frames.h"
+#include "protocol/edge_status.h"
 #include "protocol/event_messages.h"
+#include "runtime/event.h"
 
 namespace chainkeeper {
 
-// An edge's incarnation; 0 for the ticks that a leader creates.
+// An edge's incarnation; 0 for the records that a leader creates.
 using EdgeId = std::uint64_t;
 
 // Consecutive records of one edge within a batch.
@@ -21,9 +25,10 @@ struct RecordRun {
   EdgeSequence first_edge_sequence = 0;
   EdgeSequence acknowledged = 0;  // As in AcknowledgeEntry.
   std::uint32_t record_count = 0;
-  std::uint32_t sequence_count = 0;  // The records that are not ticks.
+  std::uint32_t sequence_count = 0;  // See takes_sequence.
   std::uint32_t record_byte_count = 0;
   Time end_time;
+  ArrivalMapping arrivals;
   bool has_packets = false;
   bool has_second_pass = false;  // See is_second_pass.
 
@@ -40,7 +45,8 @@ struct StampEntry {
   std::uint32_t record_byte_count = 0;
   // Removed from the log once the batch is committed, so a deferred follower never receives them.
   SharedBytes records;
-  std::vector<RecordRun> runs;  // In the order of `records`; at least one.
+  std::vector<RecordRun> runs;          // In the order of `records`; at least one.
+  std::vector<ProgressStamp> progress;  // Repeats its progress records.
 
   bool has_lost_records() const { return records.size() < record_byte_count; }
 };
@@ -117,6 +123,7 @@ struct DelayEntry {
   Time until;
   bool is_before_stamp = false;  // Instead, records that edges got from `since` on had to wait.
   bool has_second_pass = false;  // Among the delayed records; see is_second_pass.
+  Duration edge_timeout{};       // The length of a gateway's lease.
 };
 
 // Why `batch` does not commit, so that the next leader reports it too, and waits for HangNotices.
@@ -127,38 +134,23 @@ struct AlarmEntry {
 };
 
 struct GatewayRegistration {
+  std::string name;
   SocketAddress address;
-  EdgeRole role = EdgeRole::kClient;
-  bool has_failed = false;
-  bool has_successor = false;  // See EdgeLiveness::record_successor.
-  Time contact_time;           // Of its last datagram. It is kept current only with `has_failed`.
+  EdgeRole role = EdgeRole::kGateway;
+  Time contact_time;   // It ran until at least then. That is its last status once it is silent.
+  Time silence_start;  // Zero unless it is silent.
 };
 
-// A queueing delay that ended before any packet's stamp could report it.
-struct UnreportedDelay {
-  Duration duration{};
-  Time expiry_time;  // The next packet reports `duration` if it is stamped before this time.
-};
-
-// Lets later leaders watch a gateway that sends them nothing. EdgeRole::kClient removes it.
+// Lets later leaders wait for a gateway that sends them nothing.
 struct GatewayEntry {
   EdgeId edge = 0;
-  GatewayRegistration registration;
-  EdgeLoss unreported_loss = EdgeLoss::kNone;  // The stamp of the next packet must report it.
-  bool has_stopped_gateway = false;            // Since the last new gateway appeared.
-  UnreportedDelay unreported_delay;
-};
-
-// Ticks advance the time to `end_time` in steps, and no packet is stamped earlier. Gives the next
-// batch a kTimerBacklogEvent.
-struct TimerBacklogEntry {
-  Time end_time;
+  std::optional<GatewayRegistration> registration;  // Empty removes it.
+  Time loss_time;  // Later progress records must report at least this one.
 };
 
 using PartitionEntry =
     std::variant<StampEntry, CommitEntry, AcknowledgeEntry, AcknowledgeEventsEntry, AssignEntry,
                  PauseEntry, RecoveryEntry, ShardRecoveryEntry, ClockOffsetEntry, ChainEntry,
-                 BuildEntry, DelayEntry, AlarmEntry, GatewayEntry, TimerBacklogEntry,
-                 ComparisonEntry>;
+                 BuildEntry, DelayEntry, AlarmEntry, GatewayEntry, ComparisonEntry>;
 
 }  // namespace chainkeeper

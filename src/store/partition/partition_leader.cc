@@ -94,8 +94,7 @@ void PartitionLeader::fill_report(PartitionReport& report) {
         "stopped: the event log is full of records, because no collector acknowledges it";
   }
   if (context_.stall_start) report.stall_duration = context_.store.now - *context_.stall_start;
-  report.edge_silence = edges_.compute_edge_silence();
-  report.has_edge_contact = edges_.has_edge_contact();
+  edges_.fill_report(report);
   get_dispatcher().fill_report(report);
   const std::optional<AlarmEntry> own_alarm = get_dispatcher().find_alarm();
   if (const AlarmEntry* alarm = own_alarm ? &*own_alarm : context_.state.find_alarm()) {

@@ -9,8 +9,6 @@
 #include "runtime/event.h"
 #include "runtime/outcome.h"
 
-#include "chainkeeper/detail/stamp_delay.h"
-
 namespace chainkeeper {
 namespace {
 
@@ -60,7 +58,6 @@ bool PartitionState::is_flushed() const {
   const EventLog& log = core_.event_log;
   return core_.pending_batches.empty() && log.unacknowledged_byte_count == 0 &&
          !needs_batch_for_events() && core_.due_recovery != RecoveryScope::kDurableTables &&
-         checkpoint_.time >= core_.timer_backlog_end &&
          (log.collector == 0 || log.acknowledged == get_event_position());
 }
 
@@ -96,9 +93,11 @@ void PartitionState::apply_stamp(LogIndex index, StampEntry& entry) {
   for (const RecordRun& run : entry.runs) {
     core_.stamped_byte_count += get_window_byte_count(run);
     if (run.edge != 0) add_to_session(run);
-    if (run.has_packets &&
-        detail::decode_stamp_loss(run.end_time) >= core_.gateways.unreported_loss)
-      core_.gateways.unreported_loss = EdgeLoss::kNone;
+    if (run.has_packets) core_.progress.packet_time = run.end_time;
+  }
+  if (!entry.progress.empty()) {
+    core_.progress.stamped = entry.progress.back().progress;
+    core_.progress.has_recovery_loss = false;
   }
   if (entry.reloaded_version != ConfigVersion{}) {
     core_.reload_end_sequence = start.next_sequence + entry.sequence_count;
@@ -253,8 +252,7 @@ void PartitionState::apply(const RecoveryEntry& entry) {
   core_.recoveries = {{first_batch, entry}};
   core_.clock_offsets.erase(core_.clock_offsets.lower_bound(first_batch),
                             core_.clock_offsets.end());
-  core_.timer_backlogs.erase(core_.timer_backlogs.lower_bound(first_batch),
-                             core_.timer_backlogs.end());
+  core_.progress.has_recovery_loss = true;
 }
 
 // An incomplete batch reached the survivor without its records, and its commit entry is lost. The
@@ -279,20 +277,13 @@ void PartitionState::apply(const ShardRecoveryEntry& entry) {
 }
 
 void PartitionState::apply(const GatewayEntry& entry) {
-  GatewayRegistry& gateways = core_.gateways;
-  gateways.unreported_loss = entry.unreported_loss;
-  gateways.has_stopped_gateway = entry.has_stopped_gateway;
-  gateways.unreported_delay = entry.unreported_delay;
-  if (entry.registration.role == EdgeRole::kClient) {
-    gateways.registrations.erase(entry.edge);
+  ProgressState& progress = core_.progress;
+  progress.gateway_loss_time = std::max(progress.gateway_loss_time, entry.loss_time);
+  if (entry.registration) {
+    progress.gateways[entry.edge] = *entry.registration;
   } else {
-    gateways.registrations[entry.edge] = entry.registration;
+    progress.gateways.erase(entry.edge);
   }
-}
-
-void PartitionState::apply(const TimerBacklogEntry& entry) {
-  core_.timer_backlog_end = entry.end_time;
-  core_.timer_backlogs[get_stamped().batch + 1] = entry;
 }
 
 void PartitionState::apply(const DelayEntry& entry) {
@@ -340,14 +331,11 @@ ByteWriter PartitionState::make_store_events(const StampedBatch& batch) {
     write_event(kPacketsDelayedEvent, {{"since", format_time(delay.since)},
                                        {"until", format_time(delay.until)},
                                        {"before_stamp", delay.is_before_stamp},
-                                       {"second_pass", delay.has_second_pass}});
+                                       {"second_pass", delay.has_second_pass},
+                                       {"edge_timeout_seconds", to_seconds(delay.edge_timeout)}});
   }
   if (const auto clock = core_.clock_offsets.extract(batch.get_index())) {
     write_event(kClockOffsetEvent, {{"offset_seconds", to_seconds(clock.mapped().offset)}});
-  }
-  if (const auto backlog = core_.timer_backlogs.extract(batch.get_index())) {
-    write_event(kTimerBacklogEvent, {{"since", format_time(batch.start.time)},
-                                     {"until", format_time(backlog.mapped().end_time)}});
   }
   for (const BuildEntry& entry : std::exchange(core_.unreported_builds, {})) {
     write_event(kBuildChangedEvent, {{"segment", entry.segment},
@@ -368,17 +356,27 @@ ByteWriter PartitionState::make_store_events(const StampedBatch& batch) {
 void PartitionState::apply_results(const StampedBatch& batch, const CommitEntry& entry) {
   std::array<FunctionResult, kMaxFunctionCount> storage;
   const std::span results = std::span(storage).first(tables_.size());
-  std::array<ByteView, kMaxFunctionCount> events;
+  std::array<ByteView, kMaxFunctionCount + 1> events;
+  ProgressState& progress = core_.progress;
+  progress.deferred_deadline = kNever;
   for (std::size_t function = 0; function < results.size(); ++function) {
     results[function] = decode_from_bytes<FunctionResult>(entry.results.at(function));
     for (const ByteView delta : results[function].deltas) tables_[function].prefetch_delta(delta);
     events[function] = results[function].events;
+    progress.deferred_deadline =
+        std::min(progress.deferred_deadline, results[function].deferred_deadline);
   }
+  ByteWriter progress_events;
+  for (const ProgressStamp& stamp : batch.stamp.progress) {
+    encode(progress_events, LoggedEvent{stamp});
+    progress.committed_until = stamp.progress.complete_until;
+  }
+  events[results.size()] = progress_events.get_view();
   ByteWriter store_events = make_store_events(batch);  // It can change the position's generation.
   const EventPosition position{core_.checkpoint_generation, checkpoint_.batch,
                                checkpoint_.next_sequence, checkpoint_.time};
   core_.event_log.append(partition_, position, std::move(store_events),
-                         std::span(events).first(results.size()));
+                         std::span(events).first(results.size() + 1));
   std::array<ActionList, kMaxFunctionCount + 1> stages;
   stages[kParserStage] = {entry.parser_actions.get_view(), {}};
   for (std::size_t function = 0; function < results.size(); ++function) {
@@ -398,6 +396,7 @@ void PartitionState::store_outcomes(const StampedBatch& batch, std::span<const A
                      .max_time = batch.start.time};
   for (const RecordRun& run : batch.stamp.runs) {
     stamps.min_time = std::exchange(stamps.max_time, run.end_time);
+    stamps.arrivals = run.arrivals;
     const std::size_t end_index = stamps.first_record_index + run.record_count;
     const auto session = core_.sessions.find(run.edge);
     if (session == core_.sessions.end() || run.get_edge_end() <= session->second.acknowledged) {

@@ -48,12 +48,19 @@ struct EdgeSession {
   EdgeSequence second_pass_end = 0;  // That of its last run with a second pass.
 };
 
-// The result of all GatewayEntry values.
-struct GatewayRegistry {
-  std::map<EdgeId, GatewayRegistration> registrations;
-  EdgeLoss unreported_loss = EdgeLoss::kNone;
-  bool has_stopped_gateway = false;
-  UnreportedDelay unreported_delay;
+// What the next leader needs to continue the progress records.
+struct ProgressState {
+  std::map<EdgeId, GatewayRegistration> gateways;
+  Time gateway_loss_time;  // See GatewayEntry::loss_time.
+  Progress stamped;        // The last record.
+  Time committed_until;    // `complete_until` as of the checkpoint.
+  Time packet_time;        // Of the last stamped packet.
+  // The earliest FunctionResult::deferred_deadline of the checkpoint's batch.
+  Time deferred_deadline = kNever;
+  bool has_recovery_loss = false;  // No record has followed the last recovery.
+
+  // Returns whether a progress record has left timers that were due.
+  bool has_timer_backlog() const { return deferred_deadline <= committed_until; }
 };
 
 // The deltas of a committed batch, kept for standbys.
@@ -106,7 +113,7 @@ class PartitionState final : public StateMachine {
   }
 
   const std::map<EdgeId, EdgeSession>& get_sessions() const { return core_.sessions; }
-  const GatewayRegistry& get_gateways() const { return core_.gateways; }
+  const ProgressState& get_progress() const { return core_.progress; }
   const EventLog& get_event_log() const { return core_.event_log; }
   // Returns the end of what readers may get: the checkpoint, except between a recovery and the
   // commit of its generation's first batch.
@@ -129,7 +136,6 @@ class PartitionState final : public StateMachine {
   bool needs_reload_record() const { return core_.needs_reload_record; }
   // Set from a recovery until the functions' results of process_recovery are committed.
   std::optional<RecoveryScope> get_due_recovery() const { return core_.due_recovery; }
-  Time get_timer_backlog_end() const { return core_.timer_backlog_end; }
   RecoveryEpoch get_recovery_epoch() const { return core_.recovery_epoch; }
   const ShardGenerations& get_shard_generations() const { return core_.shard_generations; }
 
@@ -180,7 +186,7 @@ class PartitionState final : public StateMachine {
   struct Core {
     std::deque<StampedBatch> pending_batches;  // Stamped, and not committed.
     std::map<EdgeId, EdgeSession> sessions;
-    GatewayRegistry gateways;
+    ProgressState progress;
     EventLog event_log;
     Chain chain;
     BatchIndex chain_start = 0;
@@ -213,9 +219,7 @@ class PartitionState final : public StateMachine {
     ShardGenerations shard_generations;
     AlarmEntry alarm;
     bool needs_reload_record = false;
-    Time timer_backlog_end;
-    std::map<BatchIndex, TimerBacklogEntry> timer_backlogs;  // Of uncommitted batches.
-    std::map<FunctionId, std::string> durable_tables;        // As in each function's last result.
+    std::map<FunctionId, std::string> durable_tables;  // As in each function's last result.
     std::optional<RecoveryScope> due_recovery;
   };
 
@@ -237,7 +241,6 @@ class PartitionState final : public StateMachine {
   void apply(const ShardRecoveryEntry& entry);
   void apply(const DelayEntry& entry);
   void apply(const GatewayEntry& entry);
-  void apply(const TimerBacklogEntry& entry);
   void apply(const ClockOffsetEntry& entry) {
     core_.clock_offsets[get_stamped().batch + 1] = entry;
   }

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "runtime/event.h"
-#include "store/partition/expiry_pacer.h"
 #include "store/partition/second_pass.h"
 
 #include "chainkeeper/detail/stamp_delay.h"
@@ -19,13 +18,18 @@ constexpr Duration kMaxBurstDuration = 300us;
 constexpr Duration kTickSlotDuration = 100ms;
 constexpr std::uint32_t kPartitionsPerTickSlot = 100;
 constexpr std::uint32_t kMaxTickSlotCount = 10;
-// Stamps that are closer together cost no sample of the deadlines.
-constexpr Duration kMinSampledInterval = 500ms;
+// During a backlog of timers a progress record follows this many records, so that timers run faster
+// than packets can add them.
+constexpr std::uint64_t kRecordsPerTimerStep = kMaxTimersPerProgress / 4;
+constexpr std::uint64_t kMaxConsecutiveTimerStepCount = 8;
+// The records of a run share a time, and a packet must not seem to have arrived much earlier.
+constexpr Duration kMaxRunDuration = 1ms;
 
 // The encoded size of a StampEntry before its records, which is the same for all.
 std::size_t get_header_byte_count() {
-  static const std::size_t byte_count = encode_to_bytes(PartitionEntry{StampEntry{}}).size() -
-                                        encode_to_bytes(StampEntry{}.runs).size();
+  static const std::size_t byte_count =
+      encode_to_bytes(PartitionEntry{StampEntry{}}).size() -
+      encode_to_bytes(std::pair(StampEntry{}.runs, StampEntry{}.progress)).size();
   return byte_count;
 }
 
@@ -40,19 +44,16 @@ Duration get_queueing_delay(const PartitionState& state, EdgeId edge, Time now) 
   return now - state.get_pending_batch(checkpoint + 1).stamp.end_time;
 }
 
-bool has_sent_packets(const PartitionState& state, EdgeId edge) {
-  const auto session = state.get_sessions().find(edge);
-  return session != state.get_sessions().end() && session->second.has_packets;
-}
-
-// Throws DecodeError for a command, which someone on the path may have written over the packets.
-std::size_t count_traffic_records(ByteView records, ClockMode clock_mode) {
+// Throws DecodeError for a command unless `allows_commands`, since someone on the path may have
+// written it over the packets.
+std::size_t count_edge_records(ByteView records, ClockMode clock_mode, bool allows_commands) {
   std::size_t count = 0;
   for (ByteReader reader(records); !reader.is_at_end(); ++count) {
     const RecordKind kind = read_record(reader).kind;
-    if (kind > RecordKind::kTick && (is_command(kind) || clock_mode == ClockMode::kLive)) {
+    if (kind <= RecordKind::kTick) continue;
+    if (kind == RecordKind::kProgress) throw DecodeError("an edge has sent a progress record");
+    if (!allows_commands && (is_command(kind) || clock_mode == ClockMode::kLive))
       throw DecodeError("a frame that is not authenticated whole has a command");
-    }
   }
   return count;
 }
@@ -68,7 +69,13 @@ Stamper::Stamper(LeaderContext& context)
       next_sequence_(context.state.get_stamped().next_sequence),
       reload_end_sequence_(context.state.get_reload_end_sequence()),
       config_version_(context.state.get_stamped().config_version),
-      pause_revision_(context.state.get_pause_revision()) {}
+      pause_revision_(context.state.get_pause_revision()) {
+  // Saved state has no record, and nobody can report what the stop has lost.
+  if (context.store.layout.restored_cluster_id != 0 && progress_ == Progress{}) {
+    progress_.complete_until = time_;
+    has_unreported_loss_ = true;
+  }
+}
 
 bool Stamper::has_open_window(EdgeId edge) const {
   return get_window_byte_count(edge) < context_.store.layout.window_byte_count &&
@@ -77,7 +84,7 @@ bool Stamper::has_open_window(EdgeId edge) const {
 
 bool Stamper::has_capacity(EdgeId edge) const {
   return has_open_window(edge) && !context_.state.get_event_log().is_full() &&
-         (edge == 0 || (!context_.state.get_due_recovery() && !has_timer_backlog()));
+         (edge == 0 || !context_.state.get_due_recovery());
 }
 
 bool Stamper::can_accept(EdgeId edge, ByteView records) const {
@@ -87,55 +94,24 @@ bool Stamper::can_accept(EdgeId edge, ByteView records) const {
          reader.is_at_end();
 }
 
-Time Stamper::get_clock_time() const {
-  return std::max({time_, timer_backlog_end_, context_.clock.get_time(context_.store.host_now)});
-}
-
-Time Stamper::find_step_end() const {
-  const std::pair start(context_.state.get_checkpoint().batch, time_);
-  if (std::exchange(step_start_, start) == start) return step_end_;
-  ExpiryPacer pacer(time_);
-  for (std::size_t index = 0; index < context_.state.get_chain().functions.size(); ++index) {
-    for (const RowStore& rows : context_.state.get_tables(index).peek_tables())
-      pacer.sample_rows(rows);
-  }
-  return step_end_ = pacer.find_step_end();
-}
-
-// The first run counts however short the stop seems, since the clock may be behind a saved time.
-bool Stamper::has_timer_backlog() const {
-  if (context_.store.layout.clock_mode != ClockMode::kLive) return false;
-  const Time clock_time = get_clock_time();
-  return time_ < timer_backlog_end_ ||
-         ((awaits_first_run_ || clock_time - time_ >= kMinSampledInterval) &&
-          find_step_end() < clock_time);
-}
-
-// Only a tick takes a step, because no timer can then be changing the sampled deadlines.
-void Stamper::advance_time(bool is_tick) {
-  Time next_time = get_clock_time();
-  if (has_timer_backlog()) {
-    if (awaits_first_run_ || time_ >= timer_backlog_end_) timer_backlog_end_ = next_time;
-    context_.propose(TimerBacklogEntry{timer_backlog_end_});
-    next_time = is_tick ? std::min(next_time, find_step_end()) : time_;
-  }
-  time_ = next_time;
-  awaits_first_run_ = false;
+bool Stamper::needs_new_run(const RecordRun& run) const {
+  if (open_header_.runs.empty()) return true;
+  const RecordRun& last_run = open_header_.runs.back();
+  return last_run.edge != run.edge || last_run.get_edge_end() != run.first_edge_sequence ||
+         (is_live() && get_clock_time() - time_ >= kMaxRunDuration);
 }
 
 std::size_t Stamper::add_records(const RecordRun& run, ByteView records, bool has_more,
                                  bool allows_commands) {
   const std::size_t record_count =
-      allows_commands ? count_records(records)
-                      : count_traffic_records(records, context_.store.layout.clock_mode);
+      count_edge_records(records, context_.store.layout.clock_mode, allows_commands);
   add_due_reload();
   std::vector<RecordRun>& runs = open_header_.runs;
   if (open_entry_.size() + std::span(runs).size_bytes() + records.size() > kMaxBatchBytes ||
       open_header_.record_count + record_count > kMaxBatchRecordCount) {
     close_batch();
   }
-  if (std::exchange(needs_new_run_, false) || runs.empty() || runs.back().edge != run.edge ||
-      runs.back().get_edge_end() != run.first_edge_sequence) {
+  if (needs_new_run(run)) {
     const std::size_t expected_byte_count =
         std::min(previous_entry_byte_count_ * 5 / 4, kMaxBatchBytes);
     open_run(run, std::max(records.size(), expected_byte_count));
@@ -145,7 +121,8 @@ std::size_t Stamper::add_records(const RecordRun& run, ByteView records, bool ha
   const std::uint64_t first_sequence = next_sequence_;
   accepted_byte_count_ += records.size();
 
-  const bool is_live = context_.store.layout.clock_mode == ClockMode::kLive;
+  const bool has_live_clock = is_live();
+  const ArrivalMapping arrivals = runs.back().arrivals;
   bool has_reload = false;
   bool has_packets = false;
   bool has_second_pass = false;
@@ -154,7 +131,10 @@ std::size_t Stamper::add_records(const RecordRun& run, ByteView records, bool ha
   for (ByteReader reader(records); !reader.is_at_end();) {
     const std::size_t offset = records.size() - reader.get_remaining().size();
     const Record record = read_record(reader);
-    if (!is_live) time_ = std::clamp(record.time, time_, kNever - Duration{1});
+    if (!has_live_clock) time_ = std::clamp(record.time, time_, kNever - Duration{1});
+    set_record_wait(copy + offset + kRecordHeaderBytes, has_live_clock && is_packet(record.kind)
+                                                            ? arrivals.get_wait(time_, record.time)
+                                                            : 0);
     if (record.time != time_) set_record_time(copy + offset, time_);
     if (record.kind == RecordKind::kTick) continue;
     ++next_sequence_;
@@ -173,16 +153,70 @@ std::size_t Stamper::add_records(const RecordRun& run, ByteView records, bool ha
   last_run.end_time = time_;
   last_run.has_packets |= has_packets;
   last_run.has_second_pass |= has_second_pass;
-  if (has_packets) {
-    packet_time_ = time_;
-    if (detail::decode_stamp_loss(time_) >= unreported_loss_) unreported_loss_ = EdgeLoss::kNone;
-    if (detail::decode_stamp_delay(time_) >= unreported_delay_.duration) unreported_delay_ = {};
-  }
+  if (has_packets) packet_time_ = time_;
   open_header_.record_count += record_count;
   open_header_.sequence_count += next_sequence_ - first_sequence;
   // A reload may change the chain, and ReloadStamp gives it the time of its batch's end.
   if (has_reload) close_batch();
+  if (context_.state.get_progress().has_timer_backlog()) add_due_progress();
   return record_count;
+}
+
+// Apart from a backlog of timers under load, one record is uncommitted at a time. So a packet waits
+// for one step of timers, and a stalled partition gathers no records.
+void Stamper::add_due_progress() {
+  const PartitionState& state = context_.state;
+  if (!is_live()) return;
+  const MonotonicTime now = context_.store.now;
+  const bool is_interval_over = now >= next_progress_time_;
+  const bool has_backlog = state.get_progress().has_timer_backlog();
+  if (!is_interval_over && !has_backlog) return;
+  Progress next = progress_;
+  if (is_interval_over) {
+    next_progress_time_ = get_next_multiple(now, kProgressInterval);
+    next = progress_tracker_.compute_progress(progress_);
+  }
+  if (is_paused(pause_revision_) || state.get_event_log().is_full() || is_reload_due_ ||
+      state.get_due_recovery())
+    return;
+  const bool is_committed = state.get_checkpoint().batch >= progress_batch_;
+  std::uint64_t count = 0;
+  if (has_backlog) {
+    count = std::clamp<std::uint64_t>((next_sequence_ - progress_sequence_) / kRecordsPerTimerStep,
+                                      is_committed ? 1 : 0, kMaxConsecutiveTimerStepCount);
+  } else if (is_committed) {
+    const bool awaits_packet = next != progress_ && packet_time_ >= progress_.complete_until;
+    const auto is_news = [&](Time Progress::*loss_time) {
+      return next.*loss_time != progress_.*loss_time && packet_time_ >= progress_.*loss_time &&
+             packet_time_ != Time{};
+    };
+    count = awaits_packet || has_unreported_loss_ || is_news(&Progress::last_loss_time) ||
+                    is_news(&Progress::last_hairpin_loss_time) ||
+                    state.get_progress().deferred_deadline <= next.complete_until
+                ? 1
+                : 0;
+  }
+  for (; count > 0; --count) add_progress(next);
+}
+
+void Stamper::add_progress(const Progress& progress) {
+  constexpr std::size_t kByteCount = kRecordHeaderBytes + sizeof(Progress);
+  if (open_entry_.size() + kByteCount > kMaxBatchBytes ||
+      open_header_.record_count == kMaxBatchRecordCount) {
+    close_batch();
+  }
+  time_ += Duration{1};  // As ProgressStamp requires.
+  open_run({.record_count = 1, .record_byte_count = kByteCount}, kByteCount);
+  open_header_.runs.back().end_time = time_;
+  progress_ = {progress.complete_until, std::max(progress_.last_loss_time, progress.last_loss_time),
+               progress.last_hairpin_loss_time};
+  if (std::exchange(has_unreported_loss_, false)) progress_.last_loss_time = time_;
+  write_record(open_entry_, {RecordKind::kProgress, time_, get_bytes(progress_)});
+  open_header_.progress.push_back({next_sequence_, time_, progress_});
+  ++open_header_.record_count;
+  accepted_byte_count_ += kByteCount;
+  progress_batch_ = last_batch_ + 1;
+  progress_sequence_ = next_sequence_;
 }
 
 // The functions must run process_reload before any record of a configuration.
@@ -193,17 +227,15 @@ void Stamper::add_due_reload() {
   add_records({}, record.get_view(), /*has_more=*/false, /*allows_commands=*/true);
 }
 
-// Requires that every batch is committed. Other records wait for this one's commit, and then for
-// the timers that it has set.
+// Requires that every batch is committed. Other records wait for this one's commit.
 void Stamper::add_due_recovery() {
   const std::optional<RecoveryScope> scope = context_.state.get_due_recovery();
-  if (!scope || !has_capacity() || has_timer_backlog()) return;
+  if (!scope || !has_capacity()) return;
   ByteWriter record;
   write_record(record, {RecordKind::kRecovery, time_, get_bytes(*scope)});
   add_records({}, record.get_view(), /*has_more=*/false, /*allows_commands=*/true);
   open_header_.has_recovery = true;
   close_batch();
-  awaits_first_run_ = true;
 }
 
 void Stamper::stamp_reload(MutableByteView body, bool is_last_record) {
@@ -242,6 +274,7 @@ MonotonicTime Stamper::poll() {
   const MonotonicTime now = context_.store.now;
   pacer_.record_checkpoint(context_.state.get_checkpoint().next_sequence, now);
   if (is_reload_due_ && has_capacity()) add_due_reload();
+  add_due_progress();
   if (!open_entry_.empty()) {
     const MonotonicTime close_time = std::max(pacer_.get_next_batch_time(), open_time_) +
                                      (awaits_more_ ? kMaxBurstDuration : 0s);
@@ -250,19 +283,10 @@ MonotonicTime Stamper::poll() {
   const bool is_idle = open_entry_.empty() &&
                        accepted_byte_count_ == context_.state.get_stamped_byte_count() &&
                        context_.state.get_stamped().batch == context_.state.get_checkpoint().batch;
-  const bool is_step_due =
-      is_idle && !context_.state.get_event_log().is_full() &&
-      (is_paused(pause_revision_) ? time_ < timer_backlog_end_ : has_timer_backlog());
-  if (is_step_due && context_.state.has_deferred_deltas()) {
-    context_.state.apply_deferred_deltas();
-    step_start_.reset();
-    return now;
-  }
-  const bool is_tick_due = now >= get_tick_time() &&
-                           context_.store.layout.clock_mode == ClockMode::kLive && has_capacity();
+  const bool is_tick_due = now >= get_tick_time() && is_live() && has_capacity();
   if (is_idle) add_due_recovery();
   if (is_idle && last_batch_ == context_.state.get_stamped().batch &&
-      (is_step_due || is_tick_due || context_.state.needs_batch_for_events()))
+      (is_tick_due || context_.state.needs_batch_for_events()))
     open_run({.end_time = time_}, 0);
   close_batch();
   return MonotonicTime::max();
@@ -286,20 +310,19 @@ std::uint64_t Stamper::get_window_byte_count(EdgeId edge) const {
 // Also opens a batch with room for `expected_byte_count`, if none is open. With a live clock all
 // records of a run have one time, as BatchStamps requires.
 void Stamper::open_run(const RecordRun& run, std::size_t expected_byte_count) {
-  if (context_.store.layout.clock_mode == ClockMode::kLive) {
-    advance_time(/*is_tick=*/expected_byte_count == 0);
+  if (is_live()) {
+    time_ = get_clock_time();
     if (open_entry_.empty()) report_clock_offset();
-    const Duration delay = std::max(
-        {get_queueing_delay(context_.state, run.edge, time_), std::exchange(edge_wait_, {}),
-         time_ < unreported_delay_.expiry_time ? unreported_delay_.duration : 0s});
-    // Nobody can report what a planned stop has lost, or an edge that failed under another leader.
-    const bool may_replace_edge =
-        packet_time_ == Time{} && run.edge != 0 && !has_sent_packets(context_.state, run.edge);
-    const EdgeLoss loss = std::max({std::exchange(edge_loss_, EdgeLoss::kNone), unreported_loss_,
-                                    may_replace_edge ? EdgeLoss::kAnyPackets : EdgeLoss::kNone});
+    const Duration delay = std::max(get_queueing_delay(context_.state, run.edge, time_),
+                                    std::exchange(edge_wait_, {}));
+    const EdgeLoss loss = time_ - progress_.last_loss_time < 1s &&
+                                  progress_.last_loss_time > progress_.complete_until - 1s
+                              ? EdgeLoss::kAnyPackets
+                              : EdgeLoss::kNone;
     time_ = detail::encode_stamp_delay(time_, delay, loss);
   }
   open_header_.runs.push_back(run);
+  open_header_.runs.back().arrivals.min_time = progress_.complete_until;
   accepted_byte_count_ += kRunOverheadBytes;
   if (!open_entry_.empty()) return;
   open_time_ = context_.store.now;
@@ -344,6 +367,7 @@ void Stamper::close_batch() {
   last_batch_time_ = context_.store.now;
   if (open_header_.sequence_count > 0) pacer_.record_batch(next_sequence_, last_batch_time_);
   open_header_ = {};
+  awaits_more_ = false;
   // An entry must not hold much more memory than it counts for in the window.
   const bool is_sparse = open_entry_.size() * 4 < open_entry_.capacity();
   previous_entry_byte_count_ = open_entry_.size();

@@ -10,7 +10,10 @@ namespace chainkeeper {
 std::optional<EntryReplacement> ShardState::apply_entry(LogIndex /*index*/,
                                                         const SharedBytes& bytes) {
   const auto entry = decode_from_bytes<ShardEntry>(bytes);
-  if (entry.time) executor_.advance_time(*entry.time);
+  if (entry.time) {
+    executor_.get_tables().enable_deferred_expiry();
+    executor_.advance_time(*entry.time);
+  }
   pause_revision_ = std::max(pause_revision_, entry.pause_revision);
   if (entry.request) send_reply_(entry.requester, answer_request(entry));
   record_durable_changes();

@@ -55,23 +55,20 @@ TEST_F(EdgeSessionTest, FinishedCommandsDoNotLockOutAnEdge) {
   EXPECT_EQ(outcome_count, kRoundCount * kCommandsPerRound);
 }
 
-// `status` takes 2 s of edge silence for an outage if no gateway reaches the controller.
-TEST_F(EdgeSessionTest, IdleGatewayIsSilentOnlyIfItAnswersNoProbes) {
+TEST_F(EdgeSessionTest, IdleGatewayIsMissingOnlyIfItsStatusIs) {
   settings.edge_count = 1;
   settings.edge_role = EdgeRole::kGateway;
   settings.sends_commands = false;
   Cluster& cluster = start_cluster();
   cluster.set_sending(false);
   cluster.run_for(5s);
-  EXPECT_LT(get_partition_report(0).edge_silence, 1s);
-  for (const Process* store : cluster.get_stores())
-    cluster.get_network().cut(*store, *cluster.get_edges()[0], 4s);
+  EXPECT_FALSE(get_partition_report(0).lacks_gateway);
+  cluster.get_network().isolate(*cluster.get_edges()[0], 4s);
   cluster.run_for(3s);
-  EXPECT_GE(get_partition_report(0).edge_silence, 2s);
+  EXPECT_TRUE(get_partition_report(0).lacks_gateway);
   cluster.finish();
 }
 
-// `status` takes such contact without deliveries for an outage, also if it knows no gateway.
 class EdgeContactTest : public EdgeSessionTest, public testing::WithParamInterface<EdgeRole> {};
 
 INSTANTIATE_TEST_SUITE_P(, EdgeContactTest,
@@ -88,8 +85,7 @@ TEST_P(EdgeContactTest, EdgeThatOnlySendsCountsIfItIsAGateway) {
     cluster.get_network().cut(*store, *cluster.get_edges()[0], 40s);
   for (const Duration duration : {3s, 12s, 20s}) {
     cluster.run_for(duration);
-    EXPECT_GE(get_partition_report(0).edge_silence, 2s);
-    EXPECT_EQ(get_partition_report(0).has_edge_contact, GetParam() != EdgeRole::kClient);
+    EXPECT_EQ(get_partition_report(0).lacks_gateway, GetParam() != EdgeRole::kClient);
   }
 }
 

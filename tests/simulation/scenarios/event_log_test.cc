@@ -90,7 +90,8 @@ TEST_F(EventLogTest, ReportsPacketsThatWaitForAnInstanceOrAnEdge) {
   cluster.finish();
 }
 
-TEST_F(EventLogTest, ReportsPacketsThatLeaveAGatewayAfterItsSessionHasExpired) {
+TEST_F(EventLogTest, NoPacketLeavesAGatewayAfterItsLease) {
+  settings.allows_lost_outcomes = true;
   settings.function_types = {"nat"};
   settings.sends_commands = false;
   settings.edge_count = 1;
@@ -108,12 +109,15 @@ TEST_F(EventLogTest, ReportsPacketsThatLeaveAGatewayAfterItsSessionHasExpired) {
   const Time start = cluster.get_wall_time();
   cluster.set_sending(false);
   cluster.get_edges().front()->pause(34s);
+  cluster.get_edge(0).set_outcome_observer(
+      [start](std::uint32_t, const Outcome& outcome) { EXPECT_GT(outcome.time, start + 1s); });
   cluster.run_for(37s);
+  EXPECT_GT(cluster.get_edge(0).get_client().get_counters().lost_record_count, 0);
   EXPECT_TRUE(std::ranges::any_of(*delays, [&](const auto& entry) {
     return entry.second.at("since") <= format_time(start + 40ms) &&
-           entry.second.at("until") >= format_time(start + 34s);
+           entry.second.at("until") >= format_time(start + 29'900ms) &&
+           entry.second.at("edge_timeout_seconds") == 30;
   }));
-  EXPECT_LE(delays->rbegin()->second.at("until"), format_time(start + 35'500ms));
 }
 
 // Like a RADIUS listener, the edge has sent no packet. It dies before it has its last outcome.

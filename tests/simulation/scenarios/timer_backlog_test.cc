@@ -1,11 +1,9 @@
 // Many timers that become due while a partition stamps nothing.
 #include <map>
-
-#include <gtest/gtest-spi.h>
+#include <set>
 
 #include "simulation/planned_stop.h"
 #include "simulation/scenarios/scenario.h"
-#include "store/partition/expiry_pacer.h"
 #include "store/replica/replica.h"
 
 namespace chainkeeper::simulation {
@@ -13,19 +11,20 @@ namespace {
 
 constexpr std::uint16_t kTimerPort = 9;
 constexpr int kTimerCount = 200'000;
-constexpr int kMaxTimersPerBatch = 3 * ExpiryPacer::kRowsPerStep / 2;
+constexpr int kMaxTimerCount = kMaxTimersPerProgress;
 
 struct TimerLog {
-  const Scheduler* scheduler = nullptr;
-  std::map<Duration, int> counts;  // By simulated time, which is constant during a batch.
+  // By the time of the progress record, which a standby may run too.
+  std::map<Time, std::set<std::int64_t>> keys;
   int total_count = 0;
   int row_count = kTimerCount;
   std::optional<int> count_at_reload;
   std::uint64_t repeat_count = 0;  // Each handler sets its timer again this often, 1 s later.
 
   int get_max_count() const {
-    return std::ranges::max_element(counts, {}, [](const auto& entry) { return entry.second; })
-        ->second;
+    std::size_t count = 0;
+    for (const auto& entry : keys) count = std::max(count, entry.second.size());
+    return count;
   }
 };
 
@@ -33,11 +32,11 @@ struct TimerLog {
 class DenseTimerFunction final : public Function {
  public:
   DenseTimerFunction(TableSetup& setup, Duration interval, TimerLog& log)
-      : rows_(setup, "rows"), interval_(interval), log_(log) {
+      : rows_(setup, "rows", {.expiry = Expiry::kDeferred}), interval_(interval), log_(log) {
     rows_.set_expiry_handler([this](const auto& row, Context& context) {
       if ((*row)++ < log_.repeat_count) row.set_deadline(context.get_time() + 1s);
       ++log_.total_count;
-      ++log_.counts[log_.scheduler->get_time()];
+      log_.keys[context.get_time()].insert(row.get_key());
     });
   }
 
@@ -74,10 +73,11 @@ class SharedTimerFunction final : public Function {
 // Its operation sets timers 1 us apart, from 8 s later on.
 class SharedTimerState final : public SharedState {
  public:
-  SharedTimerState(SharedSetup& setup, TimerLog& log) : rows_(setup, "rows") {
-    rows_.set_expiry_handler([&log](const auto&, Context&) {
+  SharedTimerState(SharedSetup& setup, TimerLog& log)
+      : rows_(setup, "rows", {.expiry = Expiry::kDeferred}) {
+    rows_.set_expiry_handler([&log](const auto& row, Context& context) {
       ++log.total_count;
-      ++log.counts[log.scheduler->get_time()];
+      log.keys[context.get_time()].insert(row.get_key());
     });
     setup.add_operation<SetSharedTimers>([this](const SetSharedTimers& operation, Time now) {
       for (std::int64_t key = 0; key < operation.row_count; ++key) {
@@ -105,7 +105,6 @@ class TimerBacklogTest : public Scenario {
     settings.partition_count = 1;
     settings.mean_burst_interval = 50ms;
     Cluster& cluster = start_cluster();
-    log.scheduler = &cluster.get_scheduler();
     submit_packet(cluster, kUdp, kTimerPort);
     cluster.run_for(1s);
     return cluster;
@@ -127,19 +126,18 @@ TEST_F(TimerBacklogTest, DenseTimersOfAStopUseBoundedBatches) {
   Cluster& cluster = start_with_timers();
   pause_stores(cluster, 8s);
   wait_for_timers(cluster);
-  EXPECT_LE(log.get_max_count(), kMaxTimersPerBatch);
+  EXPECT_LE(log.get_max_count(), kMaxTimerCount);
   cluster.finish();
 }
 
 TEST_F(TimerBacklogTest, NumberOfBatchesDoesNotGrowWithTheStop) {
   Cluster& cluster = start_with_timers();
   cluster.set_sending(false);
-  const auto get_report = [&] { return wait_for_leader(kFirstPartition).report; };
-  const ReplicaReport before = get_report();
+  const auto get_index = [&] { return wait_for_leader(kFirstPartition).report.applied_index; };
+  const std::uint64_t first_index = get_index();
   pause_stores(cluster, 100s);
-  cluster.wait_until("the clock",
-                     [&] { return get_report().state_time > before.state_time + 99s; });
-  EXPECT_LT(get_report().applied_index, before.applied_index + 50);
+  wait_for_timers(cluster);
+  EXPECT_LT(get_index(), first_index + 50 + 3 * kTimerCount / kMaxTimerCount);
   cluster.finish();
 }
 
@@ -160,11 +158,11 @@ TEST_F(TimerBacklogTest, ReloadNeitherAwaitsNorRunsTheTimersOfAStop) {
                      [&] { return get_partition_report(0).config_version == version; });
   EXPECT_LT(log.count_at_reload.value(), kTimerCount);
   wait_for_timers(cluster);
-  EXPECT_LE(log.get_max_count(), kMaxTimersPerBatch);
+  EXPECT_LE(log.get_max_count(), kMaxTimerCount);
   cluster.finish();
 }
 
-TEST_F(TimerBacklogTest, SaveWaitsForTheLastStep) {
+TEST_F(TimerBacklogTest, SaveLeavesTheOverdueTimersForLater) {
   Cluster& cluster = start_with_timers();
   pause_stores(cluster, 8s);
   wait_for_timers(cluster, 1);
@@ -173,8 +171,9 @@ TEST_F(TimerBacklogTest, SaveWaitsForTheLastStep) {
   cluster.run_for(1s);
   ASSERT_LT(log.total_count, kTimerCount);
   ASSERT_TRUE(stop.finish_save());
-  EXPECT_GE(log.total_count, kTimerCount);
+  EXPECT_LT(log.total_count, kTimerCount);
   stop.resume();
+  wait_for_timers(cluster);
   cluster.finish();
 }
 
@@ -197,38 +196,36 @@ TEST_F(TimerBacklogTest, ReloadOfARecoveryDoesNotRunTheOverdueTimers) {
   cluster.recover_lost_groups();
   wait_for_timers(cluster);
   EXPECT_EQ(log.count_at_reload, 0);
-  EXPECT_LE(log.get_max_count(), kMaxTimersPerBatch);
+  EXPECT_LE(log.get_max_count(), kMaxTimerCount);
   cluster.require_progress();
 }
 
-using TimerBatchKnownIssueTest = TimerBacklogTest;
-
-TEST_F(TimerBatchKnownIssueTest, PeriodicTimersUseBoundedBatches) {
+TEST_F(TimerBacklogTest, PeriodicTimersUseBoundedBatches) {
   log.row_count = 10'000;
   log.repeat_count = 9;
   Cluster& cluster = start_with_timers();
   pause_stores(cluster, 20s);
   wait_for_timers(cluster, 100'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(log.get_max_count(), kMaxTimersPerBatch), "get_max_count");
+  EXPECT_LE(log.get_max_count(), kMaxTimerCount);
 }
 
-TEST_F(TimerBatchKnownIssueTest, TimersWithOneDeadlineUseBoundedBatches) {
+TEST_F(TimerBacklogTest, TimersWithOneDeadlineUseBoundedBatches) {
   Cluster& cluster = start_with_timers(/*interval=*/0s);
   pause_stores(cluster, 8s);
   wait_for_timers(cluster);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(log.get_max_count(), kMaxTimersPerBatch), "get_max_count");
+  EXPECT_LE(log.get_max_count(), kMaxTimerCount);
   cluster.finish();
 }
 
-TEST_F(TimerBatchKnownIssueTest, PacketsDoNotWaitForAllTimersOfAStop) {
+TEST_F(TimerBacklogTest, PacketsDoNotWaitForAllTimersOfAStop) {
   Cluster& cluster = start_with_timers();
   pause_stores(cluster, 8s);
   wait_for_timers(cluster, 1);
   wait_for_commits(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(log.total_count, kTimerCount), "total_count");
+  EXPECT_LT(log.total_count, kTimerCount);
 }
 
-TEST_F(TimerBatchKnownIssueTest, SharedTimersOfAStopUseBoundedSteps) {
+TEST_F(TimerBacklogTest, SharedTimersOfAStopUseBoundedSteps) {
   settings.registry.push_back(
       {.name = "shared_timer",
        .load = [](ConfigReader&, const AddressPlan&) -> FunctionFactory {
@@ -240,12 +237,15 @@ TEST_F(TimerBatchKnownIssueTest, SharedTimersOfAStopUseBoundedSteps) {
   settings.replica_count = settings.store_count = 1;
   settings.mean_burst_interval = 50ms;
   Cluster& cluster = start_cluster();
-  log.scheduler = &cluster.get_scheduler();
   submit_packet(cluster, kUdp, kTimerPort);
   cluster.run_for(1s);
   pause_stores(cluster, 8s);
-  wait_for_timers(cluster);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(log.get_max_count(), kMaxTimersPerBatch), "get_max_count");
+  cluster.run_for(1s);
+  EXPECT_EQ(log.total_count, 0);
+  submit_packet(cluster, kUdp, kTimerPort);
+  cluster.run_for(1s);
+  EXPECT_EQ(log.total_count, kMaxTimersPerOperation);
+  cluster.finish();
 }
 
 }  // namespace

@@ -1,6 +1,5 @@
 #include "cli/status_json.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <nlohmann/json.hpp>
@@ -48,102 +47,22 @@ TEST(StatusJsonTest, PartitionWithoutAReportedLeaderIsUnavailableOnlyAfterASecon
   EXPECT_EQ(get_health(1s), "unavailable");
 }
 
-TEST(StatusJsonTest, SilentGatewaysAreAnOutageOnlyIfNoneRunsAndNoPacketsArrive) {
-  const NodeStatus silent{.role = NodeRole::kGateway, .state = NodeState::kDead, .is_silent = true};
-  const NodeStatus stopped{.role = NodeRole::kGateway, .state = NodeState::kDead};
-  const NodeStatus running{.role = NodeRole::kGateway, .state = NodeState::kInUse};
-  const auto count_affected = [](std::vector<NodeStatus> gateways,
-                                 std::optional<PartitionReport> report) {
-    const ClusterStatus status{.nodes = std::move(gateways),
-                               .layout = ClusterLayout{.partition_count = 1},
-                               .config = {.plan = {.partition_count = 1}},
-                               .groups = {{.group = GroupId::for_partition(0),
-                                           .health = GroupHealth::kRedundant,
-                                           .partition = std::move(report)}}};
-    return list_stopped_partitions(status).size();
-  };
-  const PartitionReport idle{.edge_silence = 2s};
-  EXPECT_EQ(count_affected({silent}, idle), 1);
-  EXPECT_EQ(count_affected({silent, stopped}, idle), 1);
-  EXPECT_EQ(count_affected({silent, running}, idle), 0);
-  EXPECT_EQ(count_affected({stopped}, idle), 0);
-  EXPECT_EQ(count_affected({}, idle), 0);
-  EXPECT_EQ(count_affected({silent}, PartitionReport{.edge_silence = 10ms}), 0);
-  EXPECT_EQ(count_affected({silent}, std::nullopt), 0);
-  const PartitionReport partly_cut{.edge_silence = 2s, .has_edge_contact = true};
-  EXPECT_EQ(count_affected({stopped}, partly_cut), 1);
-  EXPECT_EQ(count_affected({stopped, running}, partly_cut), 0);
-}
-
-// Partition 0 is idle, and gets the gateway's small answers to its probes.
-TEST(StatusJsonTest, IdlePartitionDoesNotHideTheGatewayCutOfAnother) {
-  ClusterStatus status{
-      .nodes = {{.role = NodeRole::kGateway, .state = NodeState::kDead, .is_silent = true}},
-      .layout = ClusterLayout{.partition_count = 2},
-      .config = {.plan = {.partition_count = 2}}};
-  for (const Duration silence : {10ms, 2000ms}) {
-    status.groups.push_back({.group = GroupId::for_partition(status.groups.size()),
+TEST(StatusJsonTest, SilentGatewayIsAnOutageOnlyOfThePartitionsThatHaveNoOther) {
+  ClusterStatus status{.layout = ClusterLayout{.partition_count = 2},
+                       .config = {.plan = {.partition_count = 2}}};
+  for (const std::uint16_t partition : {0, 1}) {
+    status.groups.push_back({.group = GroupId::for_partition(partition),
                              .health = GroupHealth::kRedundant,
-                             .partition = PartitionReport{.edge_silence = silence}});
+                             .partition = PartitionReport{.silent_gateways = {{1, "edge"}}}});
   }
+  EXPECT_EQ(make_status_json(status, {})["health"], "degraded");
+  const std::vector<std::string> problems = list_problems(status);
+  ASSERT_EQ(problems.size(), 1);
+  EXPECT_NE(problems[0].find("chainkeeper gateway forget edge"), std::string::npos);
+
+  status.groups[1].partition->lacks_gateway = true;
   EXPECT_EQ(list_stopped_partitions(status), std::vector<std::uint32_t>{1});
   EXPECT_EQ(make_status_json(status, {})["health"], "unavailable");
-
-  // The gateway has exited, and another edge sends only to partition 0.
-  status.nodes[0].is_silent = false;
-  status.groups[0].partition = PartitionReport{.has_edge_contact = true};
-  EXPECT_TRUE(list_stopped_partitions(status).empty());
-}
-
-// A gateway that is cut from etcd too does not learn a new controller's address.
-TEST(StatusJsonTest, PartialCutOfAGatewayWithoutHeartbeatsIsAnOutage) {
-  const ClusterStatus status{
-      .layout = ClusterLayout{.partition_count = 1},
-      .config = {.plan = {.partition_count = 1}},
-      .groups = {{.group = GroupId::for_partition(0),
-                  .health = GroupHealth::kRedundant,
-                  .partition = PartitionReport{.edge_silence = 2s, .has_edge_contact = true}}}};
-  EXPECT_EQ(list_stopped_partitions(status).size(), 1);
-}
-
-// A controller that starts during the cut gets only the gateway's heartbeats.
-TEST(StatusJsonTest, PartialCutOfAnUnreportedGatewayIsAnOutage) {
-  NodeRegistry registry(/*node_timeout=*/2s);
-  for (const Duration time : {1s, 2s, 3s})
-    registry.record_heartbeat({1}, "edge", MonotonicTime(time));
-  ClusterStatus status{
-      .nodes = build_status(registry).nodes,
-      .layout = ClusterLayout{.partition_count = 1},
-      .config = {.plan = {.partition_count = 1}},
-      .groups = {{.group = GroupId::for_partition(0),
-                  .health = GroupHealth::kRedundant,
-                  .partition = PartitionReport{.edge_silence = 2s, .has_edge_contact = true}}}};
-  EXPECT_EQ(list_stopped_partitions(status).size(), 1);
-
-  // The heartbeats suffice.
-  status.groups[0].partition = PartitionReport{.edge_silence = 2s};
-  EXPECT_EQ(list_stopped_partitions(status).size(), 1);
-}
-
-// Neither the controller nor the leader receives anything from the gateway, which has not exited.
-TEST(StatusKnownIssueTest, GatewayCutThatPrecedesTheControllersStartIsAnOutage) {
-  const auto get_health = [](const NodeRegistry& registry) {
-    const ClusterStatus status{.nodes = build_status(registry).nodes,
-                               .layout = ClusterLayout{.partition_count = 1},
-                               .config = {.plan = {.partition_count = 1}},
-                               .groups = {{.group = GroupId::for_partition(0),
-                                           .health = GroupHealth::kRedundant,
-                                           .partition = PartitionReport{.edge_silence = 10s}}}};
-    return make_status_json(status, {})["health"].get<std::string>();
-  };
-  NodeRegistry old_registry(/*node_timeout=*/2s);
-  old_registry.record_report({1}, {.role = NodeRole::kGateway}, MonotonicTime(1s));
-  old_registry.expire_nodes(MonotonicTime(11s));
-  ASSERT_EQ(get_health(old_registry), "unavailable");
-
-  const NodeRegistry new_registry(/*node_timeout=*/2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_health(new_registry), "unavailable"),
-                          "Which is: \"healthy\"");
 }
 
 }  // namespace

@@ -25,7 +25,7 @@ class CostlyFlowQueueTest : public testing::Test {
     const std::uint32_t number = offered_count_++;
     const bool is_held =
         queue_.is_enabled() &&
-        queue_.hold_packet({RecordKind::kOutboundPacket, {}, bytes}, {number, now_});
+        queue_.hold_packet({RecordKind::kOutboundPacket, {}, bytes}, {now_, number});
     release_packets();
     if (!is_held) send_packet(number, bytes);
   }
@@ -75,8 +75,8 @@ class CostlyFlowQueueTest : public testing::Test {
 
   void release_packets() {
     queue_.release_packets(
-        [&](const auto& held) { return send_packet(held.origin.partition, held.bytes); },
-        [&](const auto& held) { dropped_numbers_.push_back(held.origin.partition); });
+        [&](const auto& held) { return send_packet(*held.origin.other_partition, held.bytes); },
+        [&](const auto& held) { dropped_numbers_.push_back(*held.origin.other_partition); });
   }
 
   MonotonicTime now_{1000s};

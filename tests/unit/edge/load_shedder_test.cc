@@ -200,11 +200,11 @@ class GatewayLoadShedderTest : public testing::Test {
       ++overflow_count;
       return false;
     }
-    // The partition of a held packet's origin is its key in `held_packets_`.
+    // The arrival time of a held packet is its key in `held_packets_`.
     const bool is_held =
         costly_flows_.is_enabled() &&
         costly_flows_.hold_packet({get_record_kind(packet.direction), {}, packet.bytes},
-                                  {++last_held_key_, now_});
+                                  {MonotonicTime{Duration{++last_held_key_}}});
     if (is_held) held_packets_[last_held_key_] = packet;
     release_held_packets();
     if (!is_held) queue_.push_back(std::move(packet));
@@ -213,7 +213,8 @@ class GatewayLoadShedderTest : public testing::Test {
 
   void release_held_packets() {
     const auto take_packet = [&](const CostlyFlowQueue::HeldPacket& held) {
-      return std::move(held_packets_.extract(held.origin.partition).mapped());
+      return std::move(
+          held_packets_.extract(held.origin.arrival_time.time_since_epoch().count()).mapped());
     };
     costly_flows_.release_packets(
         [&](const CostlyFlowQueue::HeldPacket& held) {

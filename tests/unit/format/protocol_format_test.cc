@@ -53,12 +53,13 @@ using AllMessages = MessageList<
     LoadSegment, UnloadSegment, ClearLoadError, ClusterDocument, RequestDocument, StoredBundle,
     RequestBundle, WithholdCommits, ProbeInstance, InstancePosition, LoadState, FollowBatch,
     ProcessBatch, BatchResult, DetachInstance, HaltPartition, ShardRecovered, ShardRequest,
-    ShardReply, IngressHeader, IngressContinuation, EgressHeader, ReadEvents, EventChunk,
-    LocateGroup, GroupLocation, StreamLocateGroup, StreamGroupLocation, ClientWaiting,
-    RelayedClientWaiting, Ping, Pong, StreamPing, StreamPong, StreamQuery, StreamReport,
-    TunnelHeader, LinkQuery, LinkAnswer, FetchPieces, Pieces, RequestSnapshot, SnapshotOffer,
-    ClockQuery, ClockReply, QueryDocumentRevision, DocumentRevision, HangNotice, StateDigest,
-    DivergenceVerdict, RaftEnvelope, GatewayHeartbeat, RaftSnapshotOffer, RelayedHangNotice>;
+    ShardReply, IngressHeader, IngressContinuation, EgressHeader, EdgeStatus, EdgeStatusReply,
+    ForgetGateway, ReadEvents, EventChunk, LocateGroup, GroupLocation, StreamLocateGroup,
+    StreamGroupLocation, ClientWaiting, RelayedClientWaiting, Ping, Pong, StreamPing, StreamPong,
+    StreamQuery, StreamReport, TunnelHeader, LinkQuery, LinkAnswer, FetchPieces, Pieces,
+    RequestSnapshot, SnapshotOffer, ClockQuery, ClockReply, QueryDocumentRevision, DocumentRevision,
+    HangNotice, StateDigest, DivergenceVerdict, RaftEnvelope, GatewayHeartbeat, RaftSnapshotOffer,
+    RelayedHangNotice>;
 
 TEST(ProtocolFormatTest, MatchesItsVersion) {
   FormatDescription format;

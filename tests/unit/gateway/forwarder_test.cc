@@ -94,15 +94,26 @@ TEST_F(ForwarderTest, N10SendsPacketsForLocalAddressesThroughTheChainAgain) {
   const PacketBytes to_pool = build_packet({make_endpoint("198.18.0.9", 3000), kPublic});
   const PacketBytes to_subscriber = build_packet({kSubscriberV6, kSubscriberV6});
   const PacketBytes to_server = build_packet({kPublic, kServer});
-  for (const PacketBytes* bytes : {&to_pool, &to_subscriber, &to_server}) {
-    forwarder_.handle_outcome({.kind = kOutboundPacket, .packet = *bytes});
-  }
+  forwarder_.handle_outcome({.kind = kOutboundPacket, .packet = to_pool, .reentry_partition = 5});
+  forwarder_.handle_outcome({.kind = kOutboundPacket,
+                             .packet = to_subscriber,
+                             .reentry_partition = plan_.get_partition(kSubscriberV6.address)});
+  forwarder_.handle_outcome({.kind = kOutboundPacket, .packet = to_server});
   forwarder_.handle_outcome({.kind = kHairpinPacket, .packet = to_subscriber});
   EXPECT_THAT(submitted_, ElementsAre(FieldsAre(5, kHairpinPacket, to_pool),
                                       FieldsAre(plan_.get_partition(kSubscriberV6.address),
                                                 kHairpinPacket, to_subscriber)));
   EXPECT_THAT(sent_.outside, ElementsAre(to_server));
   EXPECT_THAT(sent_.inside, ElementsAre(to_subscriber));
+}
+
+// A reload has added 198.19.0.0/24 to the pool, and the gateway gets no plan with that prefix.
+TEST_F(ForwarderTest, PacketForANewPoolPrefixIsNotSentToTheOutside) {
+  forwarder_.set_plan(plan_, MonotonicTime::min());
+  const PacketBytes bytes = build_packet({kPublic, make_endpoint("198.19.0.1", 2000)});
+  forwarder_.handle_outcome({.kind = kOutboundPacket, .packet = bytes, .reentry_partition = 3});
+  EXPECT_THAT(submitted_, ElementsAre(FieldsAre(3, kHairpinPacket, bytes)));
+  EXPECT_THAT(sent_.outside, IsEmpty());
 }
 
 TEST_F(ForwarderTest, CountsDropsAndDeliversGeneratedPackets) {

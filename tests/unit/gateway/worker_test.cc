@@ -4,7 +4,6 @@
 
 #include <thread>
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "runtime/action.h"
@@ -38,7 +37,8 @@ TEST(GatewayWorkerTest, FunctionWithAReusedIdInheritsNoDrops) {
   }
   std::deque<HandoffQueue> queues;
   queues.emplace_back(1024);
-  GatewayWorker worker(0, queues, *interfaces, access, {}, {});
+  ProgressBoard board(1, get_monotonic_time());
+  GatewayWorker worker(0, queues, board, *interfaces, access, {}, {});
   for (const FunctionConfig& function : functions)
     counters->chain_drop_counts[{to_stage(function.id), 0}] = 5;
 
@@ -77,10 +77,11 @@ TEST(GatewayWorkerTest, HeldPacketsUseTheThreadOfTheLaterPacketsOfTheirFlow) {
   AddressPlan next_plan = plan;
   next_plan.public_prefixes.push_back(*parse_prefix("198.19.0.0/24"));
   std::deque<HandoffQueue> queues;
+  ProgressBoard board(inputs.size(), get_monotonic_time());
   std::deque<GatewayWorker> workers;
   while (queues.size() < inputs.size()) queues.emplace_back(1U << 20U);
   while (workers.size() < inputs.size()) {
-    workers.emplace_back(workers.size(), queues, *interfaces, access, plan,
+    workers.emplace_back(workers.size(), queues, board, *interfaces, access, plan,
                          WorkerOptions{.initial_plan_expiry = MonotonicTime::min()});
   }
   const auto run_workers = [&] {
@@ -118,7 +119,8 @@ class GatewayPauseTest : public testing::Test {
   GatewayPauseTest() {
     while (queues_.size() < inputs_.size()) queues_.emplace_back(1U << 20U);
     while (workers.size() < inputs_.size())
-      workers.emplace_back(workers.size(), queues_, *interfaces_, access_, plan_, WorkerOptions{});
+      workers.emplace_back(workers.size(), queues_, board, *interfaces_, access_, plan_,
+                           WorkerOptions{});
   }
 
   // Worker `index` reads packets for a pool that only the next plan has, and holds them for kPause.
@@ -128,9 +130,7 @@ class GatewayPauseTest : public testing::Test {
     workers[index].update_cluster(access_, old_plan, MonotonicTime::min());
     read_packets(index);
     for (std::size_t other = 0; other < workers.size(); ++other) empty_kernel_queue(other);
-    for (const MonotonicTime end = get_monotonic_time() + kPause; get_monotonic_time() < end;) {
-      for (GatewayWorker& worker : workers) worker.run_once(1ms);
-    }
+    run_workers(kPause);
     workers[index].update_cluster(access_, plan_, MonotonicTime::max());
     workers[0].run_once(0s);
   }
@@ -166,19 +166,10 @@ class GatewayPauseTest : public testing::Test {
     return receive_reported_wait(leader_);
   }
 
-  // Returns what the leader takes for the whole wait of the first frame.
-  Duration get_reported_frame_wait() {
-    send_records();
-    IngressFrameHeader frame;
-    const IngressHeader header = receive_ingress_header(leader_, &frame).value_or(IngressHeader{});
-    return std::chrono::milliseconds(header.wait_milliseconds + frame.first_pass_wait_milliseconds);
-  }
-
-  Duration get_reported_first_pass_wait() {
-    send_records();
-    IngressFrameHeader frame;
-    EXPECT_TRUE(receive_ingress_header(leader_, &frame));
-    return std::chrono::milliseconds(frame.first_pass_wait_milliseconds);
+  void run_workers(Duration duration) {
+    for (const MonotonicTime end = get_monotonic_time() + duration; get_monotonic_time() < end;) {
+      for (GatewayWorker& worker : workers) worker.run_once(1ms);
+    }
   }
 
  private:
@@ -193,6 +184,7 @@ class GatewayPauseTest : public testing::Test {
   std::deque<HandoffQueue> queues_;
 
  protected:
+  ProgressBoard board{inputs_.size(), get_monotonic_time()};
   std::deque<GatewayWorker> workers;
 };
 
@@ -227,31 +219,26 @@ TEST_F(GatewayPauseTest, LaterFragmentIsNotHeldAfterAPauseThatExceedsTheHoldTime
   EXPECT_EQ(workers[0].get_client().get_edge().get_pending_count(0), 2);
 }
 
-// The first fragments have passed another gateway, and the NAT must know how long ago.
-TEST_F(GatewayPauseTest, HeldFragmentReportsThePausesBeforeAndDuringItsHold) {
-  const std::string payload(100, 'x');
-  const std::vector<PacketBytes> fragments = fragment_packet(
-      build_packet({kServer, {IpAddress::from_ipv4(0xc612'0000), 2000}, kUdp, payload}), 64, 7);
-  std::this_thread::sleep_for(kPause);
-  read_packet(fragments.back());
-  empty_kernel_queue(0);
-  std::this_thread::sleep_for(kPause);
+TEST_F(GatewayPauseTest, PausedThreadHoldsTheProgressOfAllPartitions) {
+  for (std::size_t index = 0; index < workers.size(); ++index) empty_kernel_queue(index);
+  const MonotonicTime pause_time = get_monotonic_time();
+  while (get_monotonic_time() < pause_time + kPause) workers[0].run_once(1ms);
+  EXPECT_LE(board.get_progress().get_progress(0).own.complete_until, pause_time);
   const MonotonicTime deadline = get_monotonic_time() + 60s;
-  while (workers[0].get_client().get_edge().get_pending_count(0) == 0) {
+  while (board.get_progress().get_progress(0).own.complete_until < pause_time + kPause) {
     ASSERT_LT(get_monotonic_time(), deadline);
-    workers[0].run_once(0s);
+    run_workers(10ms);
   }
-  EXPECT_GE(get_reported_first_pass_wait(), 2 * kPause);
 }
 
 TEST_F(GatewayPauseTest, PacketThatWasHeldForAPlanReportsThatWait) {
   hold_packets_for_plan(0);
-  EXPECT_GE(get_reported_frame_wait(), kPause - 2ms);  // Both fields are rounded down.
+  EXPECT_GE(get_reported_wait(), kPause);
 }
 
 TEST_F(GatewayPauseTest, PacketThatAnotherThreadHeldForAPlanReportsThatWait) {
   hold_packets_for_plan(1);
-  EXPECT_GE(get_reported_frame_wait(), kPause - 2ms);
+  EXPECT_GE(get_reported_wait(), kPause);
 }
 
 TEST_F(GatewayPauseTest, StopSubmitsTheHeldFragments) {
@@ -289,7 +276,7 @@ TEST_F(GatewayPauseTest, PacketOfAnotherThreadKeepsItsWait) {
 }
 
 // The packet may be the reply that a subscriber of partition 0 awaits.
-TEST(GatewayWorkerTest, OverduePacketToASubscriberIsALossInTheReceiversPartition) {
+TEST(GatewayWorkerTest, PacketToASubscriberHoldsTheProgressOfTheReceiversPartition) {
   const AddressPlan plan{2, {*parse_prefix("100.64.0.0/10")}, {*parse_prefix("198.18.0.0/24")}};
   std::uint32_t sender = 0x6440'0001;
   while (plan.get_partition(IpAddress::from_ipv4(sender)) != 1) ++sender;
@@ -304,55 +291,13 @@ TEST(GatewayWorkerTest, OverduePacketToASubscriberIsALossInTheReceiversPartition
   const ClusterAccess access{{.cluster_id = 1, .partition_count = 2}, {get_local_address(leader)}};
   std::deque<HandoffQueue> queues;
   queues.emplace_back(1024);
-  GatewayWorker worker(0, queues, *interfaces, access, plan, {});
+  ProgressBoard board(1, get_monotonic_time());
+  GatewayWorker worker(0, queues, board, *interfaces, access, plan, {});
   EdgeClient& edge = worker.get_client().get_edge();
   worker.run_once(0s);
   ASSERT_EQ(edge.get_pending_count(1), 1);
 
-  edge.flush();
-  const MonotonicTime later = get_monotonic_time() + 1s;
-  announce_leader(edge, leader, later);
-  edge.poll(later);
-  edge.poll(later + 10ms);
-  worker.run_once(0s);
-  EXPECT_EQ(receive_ingress_header(leader).value().recent_loss, EdgeLoss::kHairpinPackets);
-}
-
-// The reload has added 198.19.0.0/24 to the pool, and the gateway gets no plan with that prefix.
-TEST(UnconfirmedPlanKnownIssueTest, PacketForANewPoolPrefixIsNotSentToTheOutside) {
-  const AddressPlan old_plan{1, {*parse_prefix("100.64.0.0/10")}, {*parse_prefix("198.18.0.0/24")}};
-  std::vector<PacketBytes> input{
-      build_packet({make_endpoint("100.64.0.1", 1000), make_endpoint("198.19.0.1", 2000)})};
-  const auto interfaces = make_interface_set([&](const ThreadShare&, GatewayCounters&) {
-    auto scripted = std::make_unique<ScriptedInterfaces>(input);
-    scripted->side = Side::kInside;
-    return scripted;
-  });
-  const FileDescriptor leader = open_shared_datagram_socket({get_process_loopback_ip(), 0});
-  const ClusterAccess access{{.cluster_id = 1, .partition_count = 1}, {get_local_address(leader)}};
-  std::deque<HandoffQueue> queues;
-  queues.emplace_back(1024);
-  GatewayWorker worker(0, queues, *interfaces, access, old_plan,
-                       {.initial_plan_expiry = MonotonicTime::min()});
-  EdgeClient& edge = worker.get_client().get_edge();
-  worker.run_once(0s);
-  edge.flush();
-  const MonotonicTime start = get_monotonic_time();
-  announce_leader(edge, leader, start);
-  const ByteWriter outcome =
-      build_outcome_datagram(worker.get_id(), /*record_count=*/1, /*reload_end_sequence=*/5);
-  const std::uint64_t& outside_count = worker.get_counters().sent.outside.packet_count;
-
-  // The leader repeats the outcome that the gateway refuses.
-  const auto deliver_outcome = [&](Duration elapsed) {
-    edge.poll(start + elapsed);
-    edge.handle_datagram(get_local_address(leader), outcome.get_view(), start + elapsed);
-  };
-  for (Duration elapsed{}; elapsed < 2s; elapsed += 100ms) deliver_outcome(elapsed);
-  ASSERT_EQ(edge.get_pending_count(0), 1);
-  ASSERT_EQ(outside_count, 0);
-  deliver_outcome(2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outside_count, 0), "Which is: 1\n");
+  EXPECT_LE(edge.collect_progress().get_progress(0).hairpin.complete_until, get_monotonic_time());
 }
 
 TEST(InputBacklogTest, BacklogEndsAfterOneSecondOfReading) {

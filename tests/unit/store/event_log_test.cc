@@ -63,17 +63,6 @@ TEST_F(PartitionEventsTest, RecoveryOntoAnotherChainNamesTheRemovedFunctions) {
               testing::Contains(testing::HasSubstr(R"("removed_types":["nat"])")));
 }
 
-TEST_F(PartitionEventsTest, SaveWaitsForTheEndOfATimerBacklog) {
-  apply_entry(TimerBacklogEntry{state.get_stamped().time + 2s});
-  apply_entry(PauseEntry{1});
-  for (const bool is_last_step : {false, true}) {
-    stamp_tick();
-    commit_batch("step");
-    acknowledge_events();
-    EXPECT_EQ(state.is_flushed(), is_last_step);
-  }
-}
-
 TEST_F(PartitionEventsTest, SaveWaitsForTheCountOfDiscardedEvents) {
   for (const std::size_t size : {std::size_t{EventLog::kMaxBytesForNotices}, std::size_t{1}}) {
     stamp_tick();

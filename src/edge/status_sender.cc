@@ -1,0 +1,74 @@
+#include "edge/status_sender.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace chainkeeper {
+namespace {
+
+constexpr Duration kAddedRecipientLifetime = 60s;
+constexpr Duration kStopRetryInterval = 20ms;
+constexpr Duration kStopTimeout = 1s;
+// With many store nodes the interval grows, up to a third of kEdgeSilenceTimeout.
+constexpr Duration kStatusIntervalPerRecipient = 1ms;
+
+}  // namespace
+
+StatusSender::StatusSender(Transport& transport, std::uint64_t cluster_id, EdgeRole role,
+                           std::string name)
+    : transport_(transport),
+      status_{cluster_id, transport.get_id().incarnation, std::move(name), role} {
+  if (role != EdgeRole::kClient && status_.name.empty())
+    status_.name = get_default_gateway_name(transport.get_id().address);
+}
+
+void StatusSender::add_recipient(const SocketAddress& address, MonotonicTime now) {
+  added_recipients_[address] = now + kAddedRecipientLifetime;
+}
+
+void StatusSender::send_status(EdgeProgress progress, MonotonicTime now) {
+  if (!start_time_) status_.start_time = start_time_.emplace(now);
+  // Routers may have sent packets before this process ran.
+  if (status_.role != EdgeRole::kClient)
+    progress.common.own.merge_progress({.loss_time = status_.start_time});
+  progress.common.own.add_pending_packet(now);
+  progress.compact_partitions(now);
+  status_.progress = std::move(progress);
+  status_.send_time = now;
+
+  std::erase_if(added_recipients_, [now](const auto& entry) { return now >= entry.second; });
+  std::set<SocketAddress> recipients(store_addresses_.begin(), store_addresses_.end());
+  for (const auto& [address, expiry_time] : added_recipients_) recipients.insert(address);
+  for (const SocketAddress& address : stop_confirmations_) recipients.erase(address);
+  for (const SocketAddress& address : recipients) transport_.send_datagram(address, status_);
+
+  if (is_stopped()) {
+    const bool has_ended = recipients.empty() || now >= stop_deadline_;
+    send_time_ = has_ended ? MonotonicTime::max() : now + kStopRetryInterval;
+  } else {
+    send_time_ = get_next_multiple(
+        now, std::clamp<Duration>(std::ssize(recipients) * kStatusIntervalPerRecipient,
+                                  kEdgeStatusInterval, kEdgeSilenceTimeout / 3));
+  }
+}
+
+void StatusSender::report_stop(MonotonicTime now) {
+  status_.has_stopped = true;
+  stop_deadline_ = now + kStopTimeout;
+  send_time_ = MonotonicTime::min();
+}
+
+void StatusSender::resume_reports() {
+  status_.has_stopped = false;
+  stop_confirmations_.clear();
+  send_time_ = MonotonicTime::min();
+}
+
+void StatusSender::handle_reply(const SocketAddress& from, const EdgeStatusReply& reply,
+                                MonotonicTime now) {
+  if (reply.incarnation != status_.incarnation) return;
+  if (!reply.has_stopped) return add_recipient(from, now);
+  if (is_stopped()) stop_confirmations_.insert(from);
+}
+
+}  // namespace chainkeeper

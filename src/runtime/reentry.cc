@@ -1,0 +1,27 @@
+#include "runtime/reentry.h"
+
+#include <algorithm>
+
+namespace chainkeeper {
+
+void add_reentry_actions(const ParsedBatch& batch, ConfigVersion version,
+                         absl::FunctionRef<const AddressPlan&(ConfigVersion)> get_plan,
+                         std::vector<Action>& actions) {
+  const auto earlier_count = std::ssize(actions);
+  const AddressPlan* plan = &get_plan(version);
+  const std::span<const ParsedRecord> records = batch.get_records();
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    const ParsedRecord& record = records[index];
+    if (record.kind == RecordKind::kReload)
+      plan = &get_plan(get_reload_version(record.packet.bytes));
+    if (record.kind != RecordKind::kOutboundPacket || record.parse_error != ParseError::kNone)
+      continue;
+    const IpAddress& destination = record.packet.get_destination_address();
+    if (!plan->is_subscriber(destination) && !plan->find_public_index(destination)) continue;
+    actions.push_back({static_cast<std::uint16_t>(index), ActionKind::kReenter, 0,
+                       plan->get_partition(destination)});
+  }
+  std::ranges::inplace_merge(actions, actions.begin() + earlier_count, {}, &Action::record_index);
+}
+
+}  // namespace chainkeeper

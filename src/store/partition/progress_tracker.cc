@@ -1,0 +1,141 @@
+#include "store/partition/progress_tracker.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace chainkeeper {
+namespace {
+
+// No router sends to a client, so one that is silent for this long has probably exited.
+constexpr Duration kSilentClientTimeout = 2s;
+// `status` reports a gateway whose `complete_until` is this old.
+constexpr Duration kLateGatewayTimeout = 2s;
+
+}  // namespace
+
+Progress ProgressTracker::compute_progress(const Progress& previous) {
+  const StoreContext& store = context_.store;
+  const std::map<EdgeId, ReportedEdge>& edges = store.edges.get_edges();
+  now_ = context_.clock.get_time(store.host_now);
+  std::erase_if(converted_losses_, [&](const auto& entry) { return !edges.contains(entry.first); });
+  for (const auto& [id, edge] : edges) {
+    record_losses(id, edge);
+    register_gateway(id, edge, previous.complete_until);
+  }
+  for (auto entry = gateways_.begin(); entry != gateways_.end();) {
+    const bool is_kept = update_registration(entry->first, entry->second);
+    if (!is_kept) context_.propose(GatewayEntry{entry->first, std::nullopt, loss_time_});
+    entry = is_kept ? std::next(entry) : gateways_.erase(entry);
+  }
+
+  Time own_until = now_;
+  Time hairpin_until = now_;
+  const auto add_edge = [&](const ReportedEdge& edge) {
+    const PartitionProgress progress = edge.status.progress.get_progress(context_.partition);
+    const Time until = to_group_time(edge, progress.own.complete_until);
+    own_until = std::min(own_until, until);
+    hairpin_until = std::min(hairpin_until, to_group_time(edge, progress.hairpin.complete_until));
+    return until;
+  };
+  are_all_gateways_late_ = !gateways_.empty();
+  for (const auto& [id, gateway] : gateways_) {
+    const auto edge = edges.find(id);
+    if (edge == edges.end()) own_until = std::min(own_until, previous.complete_until);
+    are_all_gateways_late_ &= edge == edges.end()
+                                  ? gateway.silence_start != Time{}
+                                  : now_ - add_edge(edge->second) >= kLateGatewayTimeout;
+  }
+  for (const auto& [id, edge] : edges) {
+    if (edge.status.role == EdgeRole::kClient && !edge.status.has_stopped &&
+        store.now - edge.contact_time < kSilentClientTimeout) {
+      add_edge(edge);
+    }
+  }
+
+  const Time timeout_time = now_ - store.options.node.timeouts.edge_timeout;
+  if (previous.complete_until < timeout_time) {
+    if (own_until < timeout_time) loss_time_ = std::max(loss_time_, timeout_time);
+    if (hairpin_until < timeout_time)
+      hairpin_loss_time_ = std::max(hairpin_loss_time_, timeout_time);
+  }
+  return {std::max({previous.complete_until, timeout_time, std::min(own_until, hairpin_until)}),
+          std::max(previous.last_loss_time, loss_time_),
+          std::max(previous.last_hairpin_loss_time, hairpin_loss_time_)};
+}
+
+Time ProgressTracker::to_group_time(const ReportedEdge& edge, MonotonicTime time) const {
+  return now_ - std::max(context_.store.host_now - edge.clock.to_host_time(time), Duration::zero());
+}
+
+void ProgressTracker::record_losses(EdgeId id, const ReportedEdge& edge) {
+  const PartitionProgress reported = edge.status.progress.get_progress(context_.partition);
+  PartitionProgress& converted = converted_losses_[id];
+  if (reported.own.loss_time > converted.own.loss_time)
+    loss_time_ = std::max(loss_time_, to_group_time(edge, reported.own.loss_time));
+  if (reported.hairpin.loss_time > converted.hairpin.loss_time) {
+    hairpin_loss_time_ =
+        std::max(hairpin_loss_time_, to_group_time(edge, reported.hairpin.loss_time));
+  }
+  converted.merge_progress(reported);
+}
+
+// `complete_until` did not wait for the packets that this gateway already has.
+void ProgressTracker::register_gateway(EdgeId id, const ReportedEdge& edge, Time complete_until) {
+  const EdgeStatus& status = edge.status;
+  if (status.role == EdgeRole::kClient || status.has_stopped || gateways_.contains(id) ||
+      edge.is_silent(context_.store.now)) {
+    return;
+  }
+  const PartitionProgress progress = status.progress.get_progress(context_.partition);
+  if (to_group_time(edge, std::min(progress.own.complete_until, progress.hairpin.complete_until)) <
+      complete_until) {
+    loss_time_ = std::max(loss_time_, complete_until);
+  }
+  gateways_[id] = {status.name, edge.address, status.role, to_group_time(edge, status.start_time)};
+  context_.propose(GatewayEntry{id, gateways_[id], loss_time_});
+}
+
+// Returns false if `gateway` must be unregistered.
+bool ProgressTracker::update_registration(EdgeId id, GatewayRegistration& gateway) {
+  StoreContext& store = context_.store;
+  const auto found = store.edges.get_edges().find(id);
+  const ReportedEdge* edge = found == store.edges.get_edges().end() ? nullptr : &found->second;
+  if (edge != nullptr && edge->status.has_stopped) return false;
+  const bool is_heard = edge != nullptr && !edge->is_silent(store.now);
+  if (!is_heard) store.edges.request_status(id, gateway.address, store.now);
+  const bool was_silent = gateway.silence_start != Time{};
+  const bool is_silent =
+      edge != nullptr ? !is_heard : was_silent || store.now - start_time_ >= kEdgeSilenceTimeout;
+  if (is_silent != was_silent) {
+    if (edge != nullptr) gateway.contact_time = to_group_time(*edge, edge->status.send_time);
+    gateway.silence_start = is_silent ? now_ - kEdgeSilenceTimeout : Time{};
+    context_.propose(GatewayEntry{id, gateway, loss_time_});
+  }
+  if (!is_silent) return true;
+  const bool has_lost_routes =
+      gateway.role == EdgeRole::kAnnouncingGateway &&
+      now_ - gateway.silence_start >= store.options.node.timeouts.edge_timeout;
+  if (!has_lost_routes && !store.edges.has_forget_request(id) && !has_successor(id, gateway))
+    return true;
+  loss_time_ = std::max(loss_time_, now_);
+  return false;
+}
+
+bool ProgressTracker::has_successor(EdgeId id, const GatewayRegistration& gateway) const {
+  return std::ranges::any_of(context_.store.edges.get_edges(), [&](const auto& entry) {
+    const ReportedEdge& edge = entry.second;
+    return edge.status.name == gateway.name && entry.first != id &&
+           to_group_time(edge, edge.status.start_time) > gateway.contact_time;
+  });
+}
+
+void ProgressTracker::fill_report(PartitionReport& report, MonotonicTime delivery_time) const {
+  for (const auto& [id, gateway] : gateways_) {
+    if (gateway.silence_start != Time{} && now_ - gateway.silence_start >= kLateGatewayTimeout)
+      report.silent_gateways.push_back({id, gateway.name});
+  }
+  report.lacks_gateway =
+      are_all_gateways_late_ && context_.store.now - delivery_time >= kLateGatewayTimeout;
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+
+#include "store/partition/leader_context.h"
+
+namespace chainkeeper {
+
+// Computes a partition's Progress from the statuses of the edges, and keeps its list of gateways.
+//
+// Only a gateway knows what it has received, so each registered one holds `complete_until` back
+// until it reports, for at most the edge timeout. It stays registered until it reports a stop, a
+// gateway of the same name starts after its last status, an operator forgets it or, if it announces
+// its routes, the edge timeout has passed.
+class ProgressTracker {
+ public:
+  explicit ProgressTracker(LeaderContext& context) : context_(context) {}
+
+  // Returns a record that may follow `previous`, and proposes the changes of the gateways.
+  Progress compute_progress(const Progress& previous);
+
+  // As of the last computation. `delivery_time` is when an edge last acknowledged a packet.
+  void fill_report(PartitionReport& report, MonotonicTime delivery_time) const;
+
+ private:
+  Time to_group_time(const ReportedEdge& edge, MonotonicTime time) const;
+  void record_losses(EdgeId id, const ReportedEdge& edge);
+  void register_gateway(EdgeId id, const ReportedEdge& edge, Time complete_until);
+  bool update_registration(EdgeId id, GatewayRegistration& gateway);
+  bool has_successor(EdgeId id, const GatewayRegistration& gateway) const;
+
+  LeaderContext& context_;
+  MonotonicTime start_time_ = context_.store.now;
+  Time now_;  // Of the current computation.
+  // With the proposed changes.
+  std::map<EdgeId, GatewayRegistration> gateways_ = context_.state.get_progress().gateways;
+  Time loss_time_ = context_.state.get_progress().gateway_loss_time;
+  Time hairpin_loss_time_;
+  // Each reported loss is converted once, because the result varies with the clock's offset.
+  std::map<EdgeId, PartitionProgress> converted_losses_;
+  bool are_all_gateways_late_ = false;
+};
+
+}  // namespace chainkeeper

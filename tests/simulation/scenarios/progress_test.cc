@@ -1,0 +1,336 @@
+// The contracts of Progress and Packet::arrival_time, checked against the edges' own record.
+#include <map>
+
+#include <gmock/gmock.h>
+
+#include "chainkeeper/packet_builder.h"
+#include "packet/parser.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace chainkeeper::simulation {
+namespace {
+
+constexpr std::uint16_t kTrackedPort = 7;
+// The trip to the store, and the rounding of an arrival time.
+constexpr Duration kArrivalTolerance = 3ms;
+
+struct TrackedPacket {
+  Time arrival_time;
+  Time departure_time = kNever;
+  std::optional<Time> seen_arrival_time;  // By the function.
+  Time complete_until;                    // When the function saw it.
+};
+
+struct ProgressLog {
+  std::vector<TrackedPacket> packets;  // By local port.
+  std::map<Time, Progress> records;    // Of partition 0.
+};
+
+class ProgressObserver final : public Function {
+ public:
+  ProgressObserver(TableSetup& setup, ProgressLog& log, std::uint32_t partition)
+      : timer_(setup, "timer", {.expiry = Expiry::kDeferred}), log_(log), partition_(partition) {
+    timer_.set_expiry_handler([](const auto& row, Context& context) {
+      row.set_deadline(context.get_progress().complete_until + 1ms);
+    });
+  }
+
+  void process_packet(const Packet& packet, Context& context) override {
+    if (packet.flow.remote_port == kTrackedPort + 1) timer_.find_or_insert({}, packet.time);
+    if (packet.flow.remote_port != kTrackedPort) return;
+    TrackedPacket& tracked = log_.packets.at(packet.flow.local_port);
+    tracked.seen_arrival_time = packet.arrival_time;
+    tracked.complete_until = context.get_progress().complete_until;
+  }
+
+  void process_progress(Context& context) override {
+    if (partition_ == 0) log_.records[context.get_time()] = context.get_progress();
+  }
+
+ private:
+  Table<bool, bool> timer_;
+  ProgressLog& log_;
+  std::uint32_t partition_;
+};
+
+class ClusterProgressTest : public Scenario {
+ protected:
+  Cluster& start_idle_cluster(EdgeRole role = EdgeRole::kGateway) {
+    settings.registry.push_back(
+        {.name = "observer", .load = [this](ConfigReader&, const AddressPlan&) -> FunctionFactory {
+           return [this](TableSetup& setup, std::uint32_t partition) {
+             return std::make_unique<ProgressObserver>(setup, log, partition);
+           };
+         }});
+    settings.function_types = {"observer"};
+    settings.edge_role = role;
+    settings.sends_commands = false;
+    settings.edge_count = 2;
+    cluster = &start_cluster();
+    cluster->set_sending(false);
+    for (int index = 0; index < settings.edge_count; ++index) observe_departures(index);
+    cluster->run_for(1s);
+    return *cluster;
+  }
+
+  void observe_departures(int edge_index) {
+    cluster->get_edge(edge_index).set_outcome_observer([this](auto, const Outcome& outcome) {
+      Packet packet;
+      if (parse_packet(outcome.packet, Direction::kOutbound, packet) == ParseError::kNone &&
+          packet.flow.remote_port == kTrackedPort) {
+        log.packets.at(packet.flow.local_port).departure_time = cluster->get_wall_time();
+      }
+    });
+  }
+
+  void send_tracked_packet(int edge_index) {
+    const PacketBytes bytes = build_packet({make_endpoint("100.64.1.1", log.packets.size()),
+                                            make_endpoint("203.0.113.200", kTrackedPort)});
+    log.packets.push_back({cluster->get_wall_time()});
+    cluster->get_edge(edge_index).submit_record(0, RecordKind::kOutboundPacket, bytes);
+    cluster->get_edges()[edge_index]->wake();
+  }
+
+  // From now on a deferred timer of partition 0 always waits.
+  void request_records() {
+    submit_packet(*cluster, kUdp, kTrackedPort + 1);
+    cluster->run_for(500ms);
+  }
+
+  const Progress& get_progress() const { return log.records.rbegin()->second; }
+  Duration get_lag() const { return cluster->get_wall_time() - get_progress().complete_until; }
+  void kill_leader() { cluster->get_network().kill(*wait_for_leader(kFirstPartition).process); }
+  void kill_edge(int index) { cluster->get_network().kill(*cluster->get_edges()[index]); }
+
+  void expect_no_further_loss() {
+    cluster->run_for(2s);
+    const Time loss_time = get_progress().last_loss_time;
+    cluster->run_for(3s);
+    EXPECT_EQ(get_progress().last_loss_time, loss_time);
+    EXPECT_LT(get_lag(), 500ms);
+  }
+
+  ProgressLog log;
+  Cluster* cluster = nullptr;
+};
+
+class RandomDelayTest : public ClusterProgressTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomDelayTest, testing::Range(1, 9));
+
+TEST_P(RandomDelayTest, RecordsAndArrivalTimesMatchTheEdges) {
+  settings.seed = GetParam();
+  Random random(GetParam());
+  start_idle_cluster();
+  const Time start = cluster->get_wall_time();
+  Network& network = cluster->get_network();
+  for (int step = 0; step < 1000; ++step) {
+    send_tracked_packet(random.draw_between(0, 1));
+    const Duration duration = random.draw_between(10ms, 2500ms);
+    switch (random.draw_between(0, 300)) {
+      case 0:
+        network.isolate(*cluster->get_edges()[random.draw_below(2)], duration);
+        break;
+      case 1:
+        cluster->get_edges()[random.draw_below(2)]->pause(duration);
+        break;
+      case 2:
+        cluster->get_stores()[random.draw_below(3)]->pause(duration);
+        break;
+      case 3:
+        network.isolate(*cluster->get_stores()[random.draw_below(3)], duration);
+        break;
+      case 4:
+        for (Process* instance : cluster->get_instances()) instance->pause(duration / 10);
+        break;
+      default:
+        break;
+    }
+    cluster->run_for(random.draw_between(1ms, 30ms));
+  }
+  cluster->run_for(6s);
+
+  EXPECT_GT(get_progress().complete_until, log.packets.back().arrival_time);
+  EXPECT_LT(get_progress().last_loss_time, start);
+  std::size_t exact_count = 0;
+  for (const TrackedPacket& packet : log.packets) {
+    const Time seen_time = packet.seen_arrival_time.value();
+    ASSERT_GE(seen_time, packet.arrival_time - kArrivalTolerance);
+    ASSERT_GE(seen_time, packet.complete_until);
+    ASSERT_LE(packet.complete_until, packet.arrival_time + kArrivalTolerance);
+    exact_count += seen_time <= packet.arrival_time + kArrivalTolerance ? 1 : 0;
+    const auto first = std::ranges::find_if(log.records, [&](const auto& record) {
+      return record.second.complete_until > packet.arrival_time + kArrivalTolerance;
+    });
+    ASSERT_TRUE(first == log.records.end() ||
+                packet.departure_time <= first->first + kArrivalTolerance);
+  }
+  EXPECT_EQ(exact_count, log.packets.size());
+  cluster->finish();
+}
+
+TEST_F(ClusterProgressTest, IdlePartitionLogsNoRecord) {
+  start_idle_cluster();
+  send_tracked_packet(0);
+  cluster->run_for(1s);
+  ASSERT_GT(get_progress().complete_until, log.packets.back().arrival_time);
+  const std::size_t record_count = log.records.size();
+  cluster->run_for(5s);
+  EXPECT_EQ(log.records.size(), record_count);
+}
+
+TEST_F(ClusterProgressTest, StatusTrafficDoesNotGrowWithThePartitions) {
+  settings.partition_count = 32;
+  start_idle_cluster().run_for(2s);
+  int datagram_count = 0;
+  cluster->get_network().add_observer([&](const Envelope& envelope) {
+    const Process* edge = cluster->get_edges()[0];
+    if (envelope.kind == InputKind::kDatagram && (envelope.from == edge || envelope.to == edge))
+      ++datagram_count;
+  });
+  cluster->run_for(1s);
+  EXPECT_LE(datagram_count, settings.store_count * (1s / kEdgeStatusInterval + 1));
+}
+
+TEST_F(ClusterProgressTest, CrashedGatewayLosesPacketsUntilItIsForgotten) {
+  settings.timeouts.edge_timeout = 5s;
+  start_idle_cluster();
+  request_records();
+  const Time crash_time = cluster->get_wall_time();
+  const std::uint64_t incarnation = cluster->get_edges()[1]->get_id().incarnation;
+  kill_edge(1);
+  cluster->run_for(4s);
+  EXPECT_LE(get_progress().complete_until, crash_time);
+  EXPECT_LT(get_progress().last_loss_time, crash_time - 1s);
+  // A node that has never heard the gateway takes over.
+  for (int index = 0; index < settings.store_count; ++index) {
+    cluster->start_store(index);
+    cluster->run_for(1s);
+    cluster->wait_until("the repair", [&] { return cluster->is_fully_redundant(); });
+  }
+  cluster->run_for(10s);
+  EXPECT_LT(get_lag(), 5500ms);
+  EXPECT_GE(get_progress().last_loss_time, get_progress().complete_until);
+  const PartitionReport report = get_partition_report(0);
+  ASSERT_EQ(report.silent_gateways.size(), 1);
+  EXPECT_EQ(report.silent_gateways[0].incarnation, incarnation);
+  EXPECT_FALSE(report.lacks_gateway);
+
+  const Time forget_time = cluster->get_wall_time();
+  for (const Process* store : cluster->get_stores()) {
+    cluster->get_edges()[0]->send_datagram(
+        store->get_id().address, ForgetGateway{cluster->get_layout().cluster_id, incarnation});
+  }
+  expect_no_further_loss();
+  EXPECT_GE(get_progress().last_loss_time, forget_time);
+  EXPECT_THAT(get_partition_report(0).silent_gateways, testing::IsEmpty());
+}
+
+TEST_F(ClusterProgressTest, OnlyASuccessorOfTheSameNameReplacesAGateway) {
+  start_idle_cluster();
+  request_records();
+  kill_edge(1);
+  cluster->start_edge(2);
+  cluster->set_sending(false);
+  cluster->run_for(3s);
+  EXPECT_GE(get_lag(), 3s);
+  const Time restart_time = cluster->get_wall_time();
+  cluster->start_edge(1);
+  cluster->set_sending(false);
+  cluster->run_for(300ms);
+  kill_leader();
+  expect_no_further_loss();
+  EXPECT_GE(get_progress().last_loss_time, restart_time);
+}
+
+TEST_F(ClusterProgressTest, AnnouncingGatewayIsForgottenAfterTheEdgeTimeout) {
+  settings.timeouts.edge_timeout = 5s;
+  start_idle_cluster(EdgeRole::kAnnouncingGateway);
+  request_records();
+  kill_edge(1);
+  const Time crash_time = cluster->get_wall_time();
+  cluster->run_for(3s);
+  kill_leader();
+  cluster->run_for(2s);
+  expect_no_further_loss();
+  EXPECT_GE(get_progress().last_loss_time, crash_time + 4s);
+}
+
+TEST_F(ClusterProgressTest, StopOfAnAnnouncingGatewayIsNoLoss) {
+  start_idle_cluster(EdgeRole::kAnnouncingGateway);
+  request_records();
+  const Time loss_time = get_progress().last_loss_time;
+  cluster->get_network().isolate(*cluster->get_edges()[1], 30ms);
+  cluster->get_edge(1).get_client().report_stop();
+  cluster->get_edges()[1]->wake();
+  cluster->run_for(200ms);
+  EXPECT_FALSE(cluster->get_edge(1).get_client().get_status_sender().has_unconfirmed_stop());
+  kill_edge(1);
+  expect_no_further_loss();
+  EXPECT_EQ(get_progress().last_loss_time, loss_time);
+}
+
+TEST_F(ClusterProgressTest, ExitOfAClientIsNoLoss) {
+  start_idle_cluster(EdgeRole::kClient);
+  request_records();
+  send_tracked_packet(1);
+  cluster->run_for(200ms);
+  kill_edge(1);
+  expect_no_further_loss();
+  EXPECT_EQ(get_progress().last_loss_time, Time{});
+}
+
+TEST_F(ClusterProgressTest, LossInAnotherPartitionIsOnlyAHairpinLoss) {
+  start_idle_cluster();
+  request_records();
+  const Time loss_time = cluster->get_wall_time();
+  EdgeClient& edge = cluster->get_edge(1).get_client();
+  edge.advance_time(cluster->get_edges()[1]->get_time());
+  edge.record_loss(1, /*other_partition=*/0);
+  kill_leader();
+  cluster->run_for(1s);
+  EXPECT_LT(get_progress().last_loss_time, loss_time);
+  EXPECT_GE(get_progress().last_hairpin_loss_time, loss_time);
+}
+
+TEST_F(ClusterProgressTest, RecoveryIsALoss) {
+  start_idle_cluster();
+  request_records();
+  cluster->record_data_loss();
+  const Process* survivor = wait_for_leader(kFirstPartition).process;
+  for (const HostedReplica& replica : cluster->list_replicas(kFirstPartition)) {
+    if (replica.process != survivor) cluster->start_store(get_store_index(*replica.process));
+  }
+  const Time failure_time = cluster->get_wall_time();
+  cluster->recover_lost_groups();
+  expect_no_further_loss();
+  EXPECT_GT(get_progress().last_loss_time, failure_time);
+}
+
+TEST_F(ClusterProgressTest, PartitionLacksAGatewayOnlyIfAllAreCutOff) {
+  start_idle_cluster();
+  cluster->get_network().isolate(*cluster->get_edges()[0], 20s);
+  cluster->run_for(3s);
+  EXPECT_FALSE(get_partition_report(0).lacks_gateway);
+  // This one can still send, and has a packet.
+  for (const Process* store : cluster->get_stores())
+    cluster->get_network().cut(*store, *cluster->get_edges()[1], 10s);
+  send_tracked_packet(1);
+  cluster->run_for(3s);
+  EXPECT_TRUE(get_partition_report(0).lacks_gateway);
+  cluster->run_for(9s);
+  EXPECT_FALSE(get_partition_report(0).lacks_gateway);
+}
+
+TEST_F(ClusterProgressTest, NewControllerLearnsOfGatewaysThatAreCutOff) {
+  start_idle_cluster();
+  for (Process* edge : cluster->get_edges()) cluster->get_network().isolate(*edge, 60s);
+  cluster->get_control_plane().start_controller(0);
+  cluster->wait_for_status("an outage", [](const ClusterStatus& status) {
+    const std::optional<PartitionReport>& report = status.groups.at(0).partition;
+    return report && report->lacks_gateway && report->silent_gateways.size() == 2;
+  });
+}
+
+}  // namespace
+}  // namespace chainkeeper::simulation

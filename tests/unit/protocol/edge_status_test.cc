@@ -1,0 +1,47 @@
+#include "protocol/edge_status.h"
+
+#include <random>
+
+#include <gtest/gtest.h>
+
+#include "base/codec.h"
+
+namespace chainkeeper {
+namespace {
+
+TEST(EdgeStatusTest, CompactionFitsOnePacketAndErrsOnTheSafeSide) {
+  const MonotonicTime now{1000s};
+  std::mt19937 random(1);
+  EdgeStatus status{.name = std::string(200, 'x')};
+  for (std::uint16_t partition = 0; partition < 1024; ++partition) {
+    status.progress.partitions[partition] = {
+        {now - random() % 5000 * 1ms, now - random() % 99 * 1s},
+        {now - random() % 5000 * 1ms, now - random() % 99 * 1s}};
+  }
+  const EdgeProgress exact = status.progress;
+  status.progress.compact_partitions(now);
+  EXPECT_LE(encode_to_bytes(status).size(), 1200);
+  for (const auto& [partition, expected] : exact.partitions) {
+    const PartitionProgress compact = status.progress.get_progress(partition);
+    for (const auto packets : {&PartitionProgress::own, &PartitionProgress::hairpin}) {
+      ASSERT_LE((compact.*packets).complete_until, (expected.*packets).complete_until);
+      ASSERT_GE((compact.*packets).loss_time, (expected.*packets).loss_time);
+    }
+  }
+}
+
+TEST(EdgeStatusTest, OneStalledOrLossyPartitionAffectsNoOther) {
+  const MonotonicTime now{1000s};
+  EdgeProgress progress;
+  for (std::uint16_t partition = 0; partition < 1024; ++partition)
+    progress.partitions[partition].own.add_pending_packet(now - 5ms);
+  progress.partitions[7].own.add_pending_packet(now - 20s);
+  progress.partitions[8].own.loss_time = now;
+  progress.compact_partitions(now);
+  EXPECT_EQ(progress.partitions.size(), 2);
+  EXPECT_EQ(progress.get_progress(9).own.complete_until, now - 5ms);
+  EXPECT_EQ(progress.get_progress(9).own.loss_time, MonotonicTime::min());
+}
+
+}  // namespace
+}  // namespace chainkeeper
