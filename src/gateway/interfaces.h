@@ -49,6 +49,9 @@ class Interfaces {
   // For the PacketHandler: returns when the kernel received the packet, if it tells.
   virtual std::optional<MonotonicTime> get_arrival_time() const { return std::nullopt; }
 
+  // Returns how often a receive queue may have overflowed, if the kernel does not count that.
+  virtual std::uint64_t count_possible_overflows() const { return 0; }
+
   // May hold a copy of `packet` until flush. The packets of one flow keep their order.
   virtual void send_packet(Side side, ByteView packet) = 0;
   virtual void flush() = 0;

@@ -31,6 +31,8 @@ namespace {
 // The kernel's default of 500 packets overflows when the process waits a few milliseconds for a
 // CPU.
 constexpr int kDeviceQueueLength = 4096;
+// The kernel frees the slots of its ring in batches, so a queue can be full with fewer packets.
+constexpr int kMinFullQueueLength = kDeviceQueueLength - 128;
 
 constexpr unsigned kTcpOffloads = TUN_F_CSUM | TUN_F_TSO4 | TUN_F_TSO6;
 // TUN_F_USO4 and TUN_F_USO6, which Linux has from version 6.2.
@@ -179,7 +181,12 @@ class TunInterfaces final : public Interfaces {
     };
     while (packet_count < kMaxReceiveBatchPackets) {
       const ssize_t byte_count = read(descriptor, buffer_.data(), buffer_.size());
-      if (byte_count < 0 && errno == EAGAIN) return;
+      if (byte_count < 0 && errno == EAGAIN) {
+        consecutive_read_counts_[side] = 0;
+        return;
+      }
+      // Only a queue that yields its whole length without being empty can have been full.
+      if (++consecutive_read_counts_[side] >= kMinFullQueueLength) ++possible_overflow_count_;
       check_system_call(byte_count, side == Side::kInside ? "cannot read the inside TUN device"
                                                           : "cannot read the outside TUN device");
       // The kernel returns the full size of a packet that does not fit.
@@ -193,6 +200,8 @@ class TunInterfaces final : public Interfaces {
       }
     }
   }
+
+  std::uint64_t count_possible_overflows() const override { return possible_overflow_count_; }
 
   void send_packet(Side side, ByteView packet) override { coalescers_[side].add_packet(packet); }
 
@@ -218,6 +227,8 @@ class TunInterfaces final : public Interfaces {
   BySide<TunDevice> devices_;
   BySide<SegmentCoalescer> coalescers_;
   std::vector<int> descriptors_;
+  BySide<std::int64_t> consecutive_read_counts_{};
+  std::uint64_t possible_overflow_count_ = 0;
   std::array<std::uint8_t, sizeof(OffloadHeader) + kMaxIpPacketBytes + 1> buffer_{};
 };
 

@@ -21,6 +21,8 @@ constexpr Duration kMinReportedInputDelay = 10ms;
 // The first fragment may have passed another gateway, and a NAT forgets it after 2 s by default.
 constexpr Duration kFragmentHoldTimeout = 1s;
 constexpr Duration kBoardReportInterval = kEdgeStatusInterval / 2;
+// Bounds the effect of a kernel timestamp on another clock, as in a time namespace.
+constexpr Duration kMaxUnnoticedInputDelay = 2s;
 constexpr Duration kSendRetryInterval = 100us;
 constexpr std::size_t kHandoffPrefetchBytes = 1536;  // The records are in another CPU's cache.
 constexpr int kPollsPerFlushInterval = 4;
@@ -152,7 +154,7 @@ void GatewayWorker::report_progress() {
 
 // The partitions of these packets are unknown.
 void GatewayWorker::report_losses() {
-  const std::uint64_t count = handoff_loss_count_ +
+  const std::uint64_t count = handoff_loss_count_ + interfaces_->count_possible_overflows() +
                               counters_.get_drop_count(GatewayDrop::kReceiveBufferFull) +
                               counters_.get_drop_count(GatewayDrop::kSendFailed);
   if (std::exchange(reported_loss_count_, count) != count) get_edge().record_loss();
@@ -270,7 +272,8 @@ void GatewayWorker::receive_packets(int descriptor) {
   interfaces_->receive_packets(descriptor, [this](Side side, ByteView packet) {
     ++load_packet_count_;
     receive_time_ = now_;
-    forwarder_.set_arrival_time(interfaces_->get_arrival_time().value_or(now_));
+    forwarder_.set_arrival_time(std::max(interfaces_->get_arrival_time().value_or(now_),
+                                         input_start_ - kMaxUnnoticedInputDelay));
     forwarder_.handle_received_packet(side, packet);
   });
   flush_handoffs();

@@ -1,4 +1,5 @@
-// Redirects the gateway's frames to its AF_XDP sockets, and passes all others to the kernel.
+// Redirects the gateway's frames to its AF_XDP sockets, with their arrival time in their first
+// eight bytes, and passes all others to the kernel.
 #include <linux/bpf.h>
 #include <linux/if_ether.h>
 #include <linux/in.h>
@@ -66,7 +67,7 @@ static __always_inline bool is_transit_frame(const struct ethhdr* ethernet, cons
 
 SEC("xdp")
 int filter_frame(struct xdp_md* context) {
-  const struct ethhdr* ethernet = (const void*)(long)context->data;
+  struct ethhdr* ethernet = (void*)(long)context->data;
   const void* end = (const void*)(long)context->data_end;
   const __u32 key = 0;
   const struct XdpSettings* device = bpf_map_lookup_elem(&settings, &key);
@@ -77,5 +78,9 @@ int filter_frame(struct xdp_md* context) {
   }
   const bool is_for_gateway = device->tunnel_port != 0 ? is_tunnel_frame(ethernet, end, device)
                                                        : is_transit_frame(ethernet, end, device);
-  return is_for_gateway ? bpf_redirect_map(&sockets, context->rx_queue_index, XDP_DROP) : XDP_PASS;
+  if (!is_for_gateway) return XDP_PASS;
+  // Not every driver has room for metadata, and the gateway no longer needs the two addresses.
+  const __u64 arrival_time = bpf_ktime_get_ns();
+  __builtin_memcpy(ethernet, &arrival_time, sizeof(arrival_time));
+  return bpf_redirect_map(&sockets, context->rx_queue_index, XDP_DROP);
 }

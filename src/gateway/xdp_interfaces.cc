@@ -40,6 +40,10 @@ class XdpVxlanInterfaces final : public VxlanFraming {
     });
   }
 
+  std::optional<MonotonicTime> get_arrival_time() const override {
+    return queues_.get_arrival_time();
+  }
+
   void flush() override { queues_.flush(); }
   bool has_unsent_packets() const override { return queues_.has_unsent_frames(); }
 
@@ -109,6 +113,10 @@ class XdpEthernetInterfaces final : public Interfaces {
     const MutableByteView payload =
         queues_.append_payload(side, get_ether_type(packet), packet.size());
     std::copy_n(packet.data(), payload.size(), payload.data());
+  }
+
+  std::optional<MonotonicTime> get_arrival_time() const override {
+    return queues_.get_arrival_time();
   }
 
   void flush() override { queues_.flush(); }

@@ -132,6 +132,7 @@ void XdpQueues::receive_payloads(int descriptor,
     if (queue.socket.get_descriptor() != descriptor) continue;
     const std::size_t count =
         queue.socket.receive_frames(kMaxReceiveBatchPackets, [&](MutableByteView frame) {
+          arrival_time_ = load_unaligned<MonotonicTime>(frame.data());  // From the filter.
           handle_payload(queue.side, frame.subspan(sizeof(EthernetHeader)));
         });
     // A ring that has overflowed yields a full batch, so any other needs no system call.

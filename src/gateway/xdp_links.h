@@ -71,6 +71,9 @@ class XdpQueues {
   void receive_payloads(int descriptor,
                         absl::FunctionRef<void(Side side, MutableByteView)> handle_payload);
 
+  // Of the frame being handled.
+  MonotonicTime get_arrival_time() const { return arrival_time_; }
+
   // Queues a frame to the next hop of `side`, and returns its payload, which the caller fills at
   // once. Returns an empty view, and counts a drop, if the frame cannot be sent.
   MutableByteView append_payload(Side side, std::uint16_t ether_type, std::size_t byte_count);
@@ -89,6 +92,7 @@ class XdpQueues {
   const XdpLinks& links_;
   GatewayCounters& counters_;
   std::deque<Queue> queues_;
+  MonotonicTime arrival_time_;
   std::vector<XdpSocket*> send_sockets_;  // By device.
 };
 

@@ -73,9 +73,22 @@ class GatewayTest(DeploymentTest):
         self.wait_for_gateway_status("unavailable", "dead", 2)
         self.gateway.kill()
         self.gateway.wait()
-        self.wait_for_gateway_status("healthy", "dead", 2)
+        self.wait_for_gateway_status("unavailable", "dead", 2)
         self.start_gateway()
         self.wait_for_gateway_status("healthy", "in_use", 0)
+
+    def test_gateway_stays_registered_until_it_is_forgotten(self) -> None:
+        name = self.wait_for_gateway_status("healthy", "in_use", 0)["name"]
+        self.forward_packet(make_packet(5000, b""))
+        self.run_command("gateway", "forget", name, expected_status=2)
+        self.gateway.terminate()
+        self.gateway.wait()
+        self.wait_for_status(lambda status: status["health"] == "unavailable" and any(
+            f"`chainkeeper gateway forget {name}`" in problem for problem in status["problems"]),
+            "the status named the command")
+        self.assertEqual(json.loads(self.run_command("gateway", "forget", name, "--json")),
+                         {"forgotten": name})
+        self.wait_for_status(lambda status: status["health"] == "healthy", "it was healthy")
 
     def test_crash_loses_only_the_packets_in_flight(self) -> None:
         ports = range(5000, 5020)

@@ -72,6 +72,31 @@ std::optional<std::set<std::size_t>> find_reading_threads() {
   return indexes;
 }
 
+// Returns false without the privileges.
+bool check_overflow_report() {
+  if (!enter_new_network_namespace()) return false;
+  GatewayCounters counters;
+  const std::unique_ptr<InterfaceSet> set = open_tun_interface_set({{"inside"}, {"outside"}});
+  std::vector<std::unique_ptr<Interfaces>> threads;
+  threads.push_back(set->open_queues({0, 1}, counters));
+  const FileDescriptor sender(socket(AF_PACKET, SOCK_DGRAM, 0));
+  const PacketBytes bytes = build_packet({kSubscriber, kServer});
+  for (const int sent_count : {3000, 3000, 5000}) {
+    for (int count = 0; count < sent_count; ++count) send_to_inside_device(sender, bytes);
+    int received_count = 0;
+    for (int round = 0; round < 20; ++round)
+      receive_ipv4_packets(threads, [&](std::size_t, ByteView) { ++received_count; });
+    EXPECT_EQ(received_count < sent_count, sent_count == 5000);
+    EXPECT_EQ(threads[0]->count_possible_overflows() > 0, received_count < sent_count);
+  }
+  return true;
+}
+
+TEST(TunInterfacesTest, ReportsAnOverflowOfItsQueue) {
+  if (!std::async(std::launch::async, check_overflow_report).get())
+    GTEST_SKIP() << "it needs CAP_SYS_ADMIN and /dev/net/tun";
+}
+
 TEST(TunInterfacesTest, OneThreadReadsTheWholePacketsAndTheFragmentsOfAFlow) {
   const auto indexes = std::async(std::launch::async, find_reading_threads).get();
   if (!indexes) GTEST_SKIP() << "it needs CAP_SYS_ADMIN and /dev/net/tun";

@@ -6,6 +6,7 @@
 
 #include <map>
 #include <set>
+#include <thread>
 
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
@@ -333,6 +334,25 @@ TEST_F(VxlanInterfacesTest, AnswersArpRequestsButNotProbes) {
   // clang-format on
   EXPECT_THAT(receive_frames(1), ElementsAre(build_frame(1, kPeerMac, kGatewayMacAddress,
                                                          kArpEtherType, expected_reply)));
+}
+
+TEST_F(VxlanInterfacesTest, PacketThatWaitedInTheSocketKeepsItsArrivalTime) {
+  const PacketBytes frame = build_frame(1, kGatewayMacAddress, kPeerMac, kIpv4EtherType,
+                                        build_packet({kSubscriber, kServer}));
+  const int descriptor = interfaces_->get_descriptors().at(0);
+  // The kernel enables its timestamps shortly after the first request.
+  std::this_thread::sleep_for(100ms);
+  const MonotonicTime send_time = std::chrono::steady_clock::now();
+  std::ranges::copy(frame, peer_.append_datagram(address_, frame.size()).begin());
+  peer_.flush();
+  ASSERT_TRUE(wait_until_readable(descriptor));
+  const MonotonicTime queued_time = std::chrono::steady_clock::now();
+  std::this_thread::sleep_for(500ms);
+  std::optional<MonotonicTime> arrival_time;
+  interfaces_->receive_packets(
+      descriptor, [&](Side, ByteView) { arrival_time = interfaces_->get_arrival_time(); });
+  EXPECT_GE(arrival_time, send_time - 1ms);
+  EXPECT_LE(arrival_time, queued_time + 400ms);
 }
 
 TEST_F(VxlanInterfacesTest, DerivesMtuFromRouteAndRejectsImpossibleOptions) {

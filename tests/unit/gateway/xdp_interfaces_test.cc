@@ -54,13 +54,19 @@ bool try_deliver_packet(Interfaces& interfaces, const MacAddress& mac) {
                      .sll_halen = ETH_ALEN};
   std::ranges::copy(mac, device.sll_addr);
   const PacketBytes bytes = build_packet({kSubscriber, kServer});
+  const MonotonicTime send_time = std::chrono::steady_clock::now();
   EXPECT_GT(sendto(sender.get(), bytes.data(), bytes.size(), 0,
                    reinterpret_cast<const sockaddr*>(&device), sizeof(device)),
             0);
   pollfd request{interfaces.get_descriptors().at(0), POLLIN};
   poll(&request, 1, /*timeout=*/10'000);
   bool has_arrived = false;
-  interfaces.receive_packets(request.fd, [&](Side, ByteView) { has_arrived = true; });
+  const MonotonicTime read_time = std::chrono::steady_clock::now();
+  interfaces.receive_packets(request.fd, [&](Side, ByteView) {
+    has_arrived = true;
+    EXPECT_GE(interfaces.get_arrival_time(), send_time);
+    EXPECT_LE(interfaces.get_arrival_time(), read_time);
+  });
   return has_arrived;
 }
 

@@ -1,0 +1,47 @@
+# Arrival times and progress records
+
+## Problem
+
+A stamp's time meant both order and arrival. The difference was stored in its six lowest bits, as a power of two, and three
+functions each guessed from it. The known issues showed the result: blocked innocents after a gateway's crash, scans that waited
+for the next packet, flows that lost their port, and a limiter that passed more than its bound. Eleven NAT tables existed only to undo
+expiries, and a pacer sampled deadlines to keep a batch of timers small. After an overload, established flows still waited 4 to 14 s for timers.
+
+## Rule
+
+Only a gateway knows what it has received. It reports one time before which every packet has left or is lost. The leader logs the
+minimum over an explicit set of gateways, and timers that must not overtake a packet run at those records.
+
+"Has left" is stronger than "is stamped", and cheaper. An outcome is released only after its commit, so a status needs no order with the
+frames, and can go to all store nodes at once. It also bounds a packet's departure, which a timeout for a reply needs.
+
+## Options
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Where a wait is stored | 2 bytes per record, on a 1 ms grid of the clock. A descriptor has them only when they change | Per run: kernel timestamps and second passes differ by packet, and would cut a frame at each. A rounded difference reorders arrivals by up to 1 ms |
+| Clock conversion | The least difference between send and receive times, so never early | The wait that the edge measures misses the time in a paused leader's socket |
+| Status traffic | One datagram per gateway, store node and 100 ms, with at most 24 exceptional partitions | A probe per partition: 2,500 per second and gateway thread at 1,000 partitions. One time for the whole gateway: one halted partition would disable the timeouts of all |
+| How the verifier sees a record | An entry in the event log, with the next sequence number and a time of its own | A sequence number of its own leaves a gap in each edge's history, and in `packets.csv` |
+| When a record is logged | While packets or due timers wait for it | Every 100 ms: without a collector an idle partition's event log would fill in about 17 hours |
+| Timers per record | 1,024, and the next record at once | 32,768 per 100 ms: at 5 us per NAT flow that is a stall of 160 ms, and less than an overload can add |
+| Shards | 8 timers before each operation | A count per log entry depends on ticks, which the verifier does not see |
+| A gateway that exits without `--announce` | Stays registered | Unregistering it after a second without input. A static route still leads there, and the answers that it loses would block their subscribers |
+| A successor | The same name | The same host: a restart of one gateway would replace its crashed neighbour |
+| A packet to a new pool prefix | The first function's instance names the second partition | The leader cannot: a configuration is opaque to it |
+
+Exact timers are no longer paced. Their pacer could not bound equal deadlines or periodic timers, and made packets wait for all steps.
+
+## What failed
+
+- The first clock estimate took the minimum of each 10 s without allowing for drift inside the period. At 400 ppm it was 3.6 ms early.
+- A TUN queue that overflowed was no reported loss: a long delay had stood in for it. The reader now counts consecutive reads.
+- Joining the threads' latest reports misses a packet that moves between two threads. `ProgressBoard` joins two complete rounds.
+
+## Limits
+
+- **A dead gateway with static routes.** Its silence is the same input whether routers still send it answers or not. In the first case a
+  timeout must block nobody, and in the second it should. The leader reports a loss until an operator says which holds.
+- **A paused TUN gateway.** A read returns no timestamp, so evenly spaced packets and a burst at the end of the pause are the same input. The
+  limiter must drop the second, so both arrive when they are read. VXLAN has the socket's timestamps, and the XDP program writes one into the frame.
+- **A delay of over `--edge-timeout`.** Rows cannot wait forever in finite memory. Older packets count as lost.
