@@ -62,7 +62,7 @@ chainkeeper_add_module(control control chainkeeper_edge PkgConfig::httplib absl:
 
 chainkeeper_add_module(monitoring monitoring chainkeeper_protocol absl::strings)
 
-chainkeeper_add_module(collector collector chainkeeper_edge absl::time)
+chainkeeper_add_module(collector collector chainkeeper_edge absl::time PkgConfig::zstd)
 
 chainkeeper_add_module(radius radius chainkeeper_edge)
 

@@ -1,12 +1,18 @@
 // `collector` writes a cluster's events to disk.
+#include <absl/strings/numbers.h>
+#include <absl/strings/strip.h>
 #include <spdlog/spdlog.h>
 
 #include "cli/cluster_options.h"
 #include "cli/cluster_session.h"
 #include "cli/commands.h"
 #include "cli/monitoring_options.h"
+#include "collector/archive_maintainer.h"
 #include "collector/event_archive.h"
+#include "config/units.h"
 #include "control/cluster_watcher.h"
+#include "control/controller_client.h"
+#include "launcher/host_nodes.h"
 
 namespace chainkeeper {
 namespace {
@@ -15,10 +21,17 @@ namespace {
 constexpr Duration kCommitInterval = 200ms;
 constexpr int kCommitsPerLogLine = 5;
 
+// A file is removed this much after its first event has expired, at the most.
+constexpr Duration kMaxOpenDuration = std::chrono::days(1);
+constexpr int kMaxRetentionDays = 3660;
+
 struct CollectorOptions {
   ClusterOptions cluster;
   MonitoringOptions monitoring;
   std::filesystem::path directory;
+  std::optional<std::string> retention;
+  std::optional<SocketAddress> address;
+  bool is_single = false;
 };
 
 struct CollectorCounters {
@@ -30,55 +43,119 @@ struct CollectorCounters {
 void add_collector_metrics(const CollectorCounters& counters, MetricSet& metrics) {
   metrics.add_sample("collector_events_total", "Events written to disk.", counters.event_count);
   metrics.add_sample("collector_missed_batches_total",
-                     "Batches whose events another collector took.", counters.missed_batch_count);
-  metrics.add_sample("collector_active_partitions",
-                     "Partitions whose events this collector takes; 0 for a standby.",
+                     "Batches that a partition forgot before this collector had them.",
+                     counters.missed_batch_count);
+  metrics.add_sample("collector_active_partitions", "Partitions that answer this collector.",
                      counters.active_partition_count);
 }
 
+// Laws require more than the 365 days of other durations.
+std::optional<Duration> parse_retention(const std::optional<std::string>& text) {
+  if (!text) return std::nullopt;
+  absl::string_view number = *text;
+  int day_count = 0;
+  const bool has_days = absl::ConsumeSuffix(&number, "d") && absl::SimpleAtoi(number, &day_count);
+  const Duration retention =
+      has_days ? std::chrono::days(std::clamp(day_count, 0, kMaxRetentionDays + 1))
+               : parse_duration(*text);
+  if (retention < 1s || retention > std::chrono::days(kMaxRetentionDays)) {
+    throw InputError(
+        fmt::format("--retention is {}, expected 1s to {}d", *text, kMaxRetentionDays));
+  }
+  return retention;
+}
+
+Time get_wall_time() { return std::chrono::system_clock::now(); }
+
+class Collector {
+ public:
+  Collector(const CollectorOptions& options, std::optional<Duration> retention)
+      : session_(wait_for_cluster(get_etcd_endpoints(options.cluster))),
+        directory_(absolute(options.directory.empty()
+                                ? get_cluster_directory(options.cluster).get_events_directory()
+                                : options.directory)),
+        max_open_duration_(retention ? std::min(kMaxOpenDuration, *retention) : Duration::max()),
+        archive_(directory_, session_.cluster.access.layout, get_wall_time()),
+        maintainer_(directory_,
+                    options.address.value_or(
+                        find_source_address(session_.cluster.access.store_addresses.at(0))),
+                    retention, {archive_.get_open_file()}),
+        watcher_(session_.cluster, [&] { return get_etcd_endpoints(options.cluster); }) {
+    reader_.start(
+        [this](std::uint32_t /*partition*/, const LoggedEvent& event) {
+          if (const std::string* json = find_event_json(event)) {
+            lines_.append(*json).push_back('\n');
+            ++counters_.event_count;
+          }
+        },
+        archive_.get_cursors());
+    reader_.set_collector({archive_.get_collector_id(), get_host_name() + ":" + directory_.string(),
+                           maintainer_.get_file_server(), options.is_single},
+                          [this](std::uint32_t partition, const EventRange& range) {
+                            archive_.add_events(partition, range, lines_, get_wall_time());
+                            lines_.clear();
+                          });
+  }
+
+  const CollectorCounters& get_counters() const { return counters_; }
+  std::uint32_t get_partition_count() const {
+    return session_.cluster.access.layout.partition_count;
+  }
+
+  // Reads for kCommitInterval, and commits.
+  void run_round() {
+    exchange_with_maintainer();
+    reader_.acknowledge_events();
+    session_.run_for(kCommitInterval);
+    archive_.commit_events(get_wall_time());
+    counters_.missed_batch_count = reader_.get_missed_count();
+    counters_.active_partition_count = reader_.count_active_partitions();
+    if (const auto update = watcher_.take_update()) session_.apply_lookup(update->access);
+  }
+
+ private:
+  void exchange_with_maintainer() {
+    const OpenFileState open_file = archive_.get_open_file();
+    const auto [needed_file_number, problem] =
+        maintainer_.exchange_state({open_file, reader_.list_file_servers()});
+    reader_.set_collector_problem(problem);
+    if (needed_file_number == open_file.number ||
+        archive_.get_open_duration() >= max_open_duration_) {
+      archive_.close_file(get_wall_time());
+    }
+  }
+
+  ClusterSession session_;
+  EventReader& reader_ = session_.client.get_event_reader();
+  std::filesystem::path directory_;
+  Duration max_open_duration_;
+  EventArchive archive_;
+  ArchiveMaintainer maintainer_;
+  ClusterWatcher watcher_;
+  std::string lines_;  // Of the chunk that is being read.
+  CollectorCounters counters_;
+};
+
 int run_collector(const CollectorOptions& options) {
+  const std::optional<Duration> retention = parse_retention(options.retention);
+  if (options.address && options.address->ip == 0) {
+    throw InputError("--listen: 0.0.0.0 is not an address that other collectors can reach");
+  }
   const ReservedName name = reserve_node_name(options.monitoring, "collector");
   const auto metrics = start_monitoring(options.monitoring, name.name);
-  ClusterSession session(wait_for_cluster(get_etcd_endpoints(options.cluster)));
-  const ClusterLayout& layout = session.cluster.access.layout;
-  EventArchive archive(options.directory.empty()
-                           ? get_cluster_directory(options.cluster).get_events_directory()
-                           : options.directory,
-                       layout, std::chrono::system_clock::now());
-  EventReader& reader = session.client.get_event_reader();
-  std::string lines;
-  CollectorCounters counters;
-  reader.start(
-      [&](std::uint32_t /*partition*/, const LoggedEvent& event) {
-        if (const std::string* json = find_event_json(event)) {
-          lines.append(*json).push_back('\n');
-          ++counters.event_count;
-        }
-      },
-      archive.get_cursors());
-  reader.set_collector(
-      archive.get_collector_id(), [&](std::uint32_t partition, const EventRange& range) {
-        archive.add_events(partition, range, lines, std::chrono::system_clock::now());
-        lines.clear();
-      });
-
-  ClusterWatcher watcher(session.cluster, [&] { return get_etcd_endpoints(options.cluster); });
+  Collector collector(options, retention);
+  const CollectorCounters& counters = collector.get_counters();
   std::optional<std::size_t> logged_partition_count;
   for (std::uint64_t round = 1;; ++round) {
-    reader.acknowledge_events();
-    session.run_for(kCommitInterval);
-    archive.commit_events(std::chrono::system_clock::now());
-    counters.missed_batch_count = reader.get_missed_count();
-    counters.active_partition_count = reader.count_active_partitions();
+    collector.run_round();
     if (metrics && metrics->is_snapshot_requested()) {
       metrics->publish_snapshot(std::bind_front(add_collector_metrics, counters));
     }
-    if (const auto update = watcher.take_update()) session.apply_lookup(update->access);
     if (round % kCommitsPerLogLine != 0) continue;
     if (logged_partition_count != counters.active_partition_count) {
       logged_partition_count = counters.active_partition_count;
       spdlog::info("collecting {} of {} partitions", counters.active_partition_count,
-                   layout.partition_count);
+                   collector.get_partition_count());
     }
   }
 }
@@ -92,9 +169,15 @@ void add_collector_command(Command& program) {
   add_monitoring_options(collector, options.monitoring);
   collector.add_option("--events-dir DIR", options.directory,
                        "The event files (default: events/ in the local cluster's directory)");
+  collector.add_option("--retention TIME", options.retention,
+                       "Remove files whose events are all older, such as 180d (default: never)");
+  collector.add_option("--listen HOST:PORT", options.address,
+                       "Where other collectors copy files from (default: a free port)");
+  collector.add_flag("--single", options.is_single,
+                     "The other collectors are gone for good, so `status` stops reporting them");
   collector.set_footer(
-      "A cluster needs one, and `up` starts it. Any further one, with a directory of its own, is a "
-      "standby.");
+      "A cluster needs one, and `up` starts it. With a second one, on another disk, every record "
+      "has two copies.");
   collector.set_action([&] { return run_collector(options); });
 }
 

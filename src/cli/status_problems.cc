@@ -78,6 +78,7 @@ class ProblemList {
         },
         "events are accumulating: alerts will be discarded, and NAT records will stop traffic. "
         "Check that a collector is running");
+    add_collector_problems();
     for (const NodeStatus& node : status_.nodes) {
       if (node.error.empty() || node.state == NodeState::kDead) continue;
       problems_.push_back(fmt::format("{}: {}", node.name, node.error));
@@ -87,6 +88,16 @@ class ProblemList {
 
  private:
   static constexpr std::uint64_t kMaxEventLag = std::uint64_t{4} << 20U;
+
+  void add_collector_problems() {
+    std::set<std::string> texts;
+    for (const GroupStatus& group : status_.groups) {
+      if (!group.partition) continue;
+      const std::vector<std::string>& problems = group.partition->collector_problems;
+      texts.insert(problems.begin(), problems.end());
+    }
+    problems_.insert(problems_.end(), texts.begin(), texts.end());
+  }
 
   void add_group_problem(const GroupPredicate& has_problem, std::string_view description) {
     std::vector<std::uint32_t> partitions;

@@ -4,14 +4,13 @@
 #include <sys/file.h>
 
 #include <algorithm>
-#include <charconv>
-#include <fstream>
 #include <random>
 
 #include <fmt/format.h>
 
 #include "collector/event_line.h"
 #include "collector/file_fingerprint.h"
+#include "collector/hashed_file.h"
 #include "collector/line_hash.h"
 #include "net/durable_file.h"
 
@@ -19,42 +18,6 @@ namespace chainkeeper {
 namespace {
 
 constexpr const char* kCheckpointFile = "checkpoint";
-
-// The names of one kind of numbered files.
-struct FileNames {
-  std::string_view prefix;
-  std::string_view suffix;
-
-  std::filesystem::path get_path(const std::filesystem::path& directory,
-                                 std::uint32_t number) const {
-    return directory / fmt::format("{}{:08}{}", prefix, number, suffix);
-  }
-
-  // Returns 0 for a file of another kind.
-  std::uint32_t get_number(const std::filesystem::path& path) const {
-    const std::string name = path.filename();
-    std::uint32_t number = 0;
-    if (name.starts_with(prefix)) {
-      std::from_chars(name.data() + prefix.size(), name.data() + name.size(), number);
-    }
-    return number;
-  }
-
-  std::vector<std::filesystem::path> list_files(const std::filesystem::path& directory) const {
-    if (!std::filesystem::is_directory(directory)) {
-      throw InputError(fmt::format("{}: no collector has written events here", directory.string()));
-    }
-    std::vector<std::filesystem::path> paths;
-    for (const std::filesystem::path& path : std::filesystem::directory_iterator(directory)) {
-      if (path == get_path(directory, get_number(path))) paths.push_back(path);
-    }
-    std::ranges::sort(paths);
-    return paths;
-  }
-};
-
-constexpr FileNames kEventFiles{"events-", ".jsonl"};
-constexpr FileNames kCoverageFiles{"coverage-", ".json"};
 
 CollectorId generate_collector_id() {
   std::random_device random;
@@ -85,18 +48,6 @@ std::string format_restore_fields(const ClusterLayout& layout) {
 
 }  // namespace
 
-std::vector<std::filesystem::path> list_event_files(const std::filesystem::path& directory) {
-  return kEventFiles.list_files(directory);
-}
-
-std::vector<std::filesystem::path> list_coverage_files(const std::filesystem::path& directory) {
-  return kCoverageFiles.list_files(directory);
-}
-
-std::filesystem::path get_coverage_path(const std::filesystem::path& event_path) {
-  return kCoverageFiles.get_path(event_path.parent_path(), kEventFiles.get_number(event_path));
-}
-
 EventArchive::EventArchive(std::filesystem::path directory, const ClusterLayout& layout, Time now,
                            std::uint64_t max_file_byte_count)
     : directory_(std::move(directory)), max_file_byte_count_(max_file_byte_count) {
@@ -109,7 +60,7 @@ EventArchive::EventArchive(std::filesystem::path directory, const ClusterLayout&
   progress_.collector_id = generate_collector_id();
   if (load_checkpoint(now)) {
     write_files();
-    is_unhashed_file_ = !is_hashed_file(kEventFiles.get_path(directory_, checkpoint_.file_number));
+    is_unhashed_file_ = !is_hashed_file(get_file_path());
   }
   progress_.cursors.resize(layout.partition_count);
   const std::uint64_t previous_id = std::exchange(checkpoint_.cluster_id, layout.cluster_id);
@@ -155,10 +106,14 @@ void EventArchive::commit_events(Time now) {
   bool follows_gap = false;
   for (const auto& [partition, range] : added_ranges_) {
     const EventReader::Cursor& cursor = progress_.cursors.at(partition);
-    needs_file |= cursor && !can_extend(*cursor, range);
-    // A standby's first range too: a lost copy of its directory may have had earlier ones.
+    if (cursor && !can_extend(*cursor, range)) {
+      needs_file = true;
+      ++gap_count_;
+    }
+    // The first range too: a lost copy of this directory may have had earlier ones.
     follows_gap |= range.start > cursor.value_or(EventPosition{});
   }
+  if (follows_gap) ++gap_count_;
   if (needs_file || follows_gap) start_continuation(now, follows_gap);
   append_lines(std::exchange(added_lines_, {}));
   for (const auto& [partition, range] : std::exchange(added_ranges_, {})) {
@@ -169,19 +124,42 @@ void EventArchive::commit_events(Time now) {
   write_files();
 }
 
-// The file is a hash of the rest, the encoded Checkpoint and the encoded Progress.
+OpenFileState EventArchive::get_open_file() const {
+  return {fmt::format("{:016x}", checkpoint_.cluster_id),
+          checkpoint_.clock_mode,
+          checkpoint_.file_number,
+          progress_.file_ranges,
+          progress_.cursors,
+          gap_count_};
+}
+
+Duration EventArchive::get_open_duration() const {
+  Duration duration{};
+  for (const auto& [partition, range] : progress_.file_ranges) {
+    if (range.start.time != Time{})
+      duration = std::max(duration, range.end.time - range.start.time);
+  }
+  return duration;
+}
+
+void EventArchive::close_file(Time now) {
+  checkpoint_.offset += checkpoint_.lines.size();
+  start_continuation(now, /*follows_gap=*/false);
+  save_checkpoint();
+  write_files();
+}
+
+// The file's content is the encoded Checkpoint and the encoded Progress.
 bool EventArchive::load_checkpoint(Time now) {
   const std::filesystem::path path = directory_ / kCheckpointFile;
   if (!std::filesystem::exists(path)) return false;
-  std::ifstream file(path, std::ios::binary);
-  const std::string content{std::istreambuf_iterator<char>(file), {}};
-  ByteReader reader(get_text_bytes(content));
-  const std::uint64_t hash = content.size() < sizeof(hash) ? 0 : reader.read<std::uint64_t>();
-  if (hash != hash_bytes(reader.get_remaining())) {
+  const std::optional<SharedBytes> content = read_hashed_file(path);
+  if (!content) {
     throw InputError(fmt::format(
         "{} is damaged; remove it to continue from the cluster's first unacknowledged events",
         path.string()));
   }
+  ByteReader reader(content->get_view());
   checkpoint_ = decode<Checkpoint>(reader);
   checkpoint_.format_1_cursors.clear();
   if (!reader.is_at_end()) {
@@ -192,8 +170,9 @@ bool EventArchive::load_checkpoint(Time now) {
     progress_ = decode<Progress>(reader);
     progress_.format_version = kFormatVersion;
   }
-  // If an operator has moved the file, the last lines may be repeated, but are never lost.
-  if (get_file_size() < checkpoint_.offset) {
+  // If an operator has moved the file or restored an earlier checkpoint, the last lines may be
+  // repeated, but are never lost.
+  if (get_file_size() < checkpoint_.offset || exists(get_sealed_path(get_file_path()))) {
     const std::string lines = remove_line_hashes(std::move(checkpoint_.lines), checkpoint_.offset);
     start_continuation(now, /*follows_gap=*/false);
     append_lines(lines);
@@ -205,10 +184,7 @@ bool EventArchive::load_checkpoint(Time now) {
 void EventArchive::save_checkpoint() const {
   const SharedBytes encoded =
       encode_to_bytes(std::pair<const Checkpoint&, const Progress&>(checkpoint_, progress_));
-  ByteWriter content;
-  content.write(hash_bytes(encoded.get_view()));
-  content.write_bytes(encoded.get_view());
-  replace_file_durably(directory_ / kCheckpointFile, content.get_view());
+  write_hashed_file(directory_ / kCheckpointFile, encoded.get_view());
 }
 
 void EventArchive::append_lines(std::string_view lines) {
@@ -216,7 +192,7 @@ void EventArchive::append_lines(std::string_view lines) {
 }
 
 void EventArchive::write_files() {
-  const std::filesystem::path path = kEventFiles.get_path(directory_, checkpoint_.file_number);
+  const std::filesystem::path path = get_file_path();
   if (!checkpoint_.lines.empty()) {
     write_durably(path, 0, checkpoint_.offset, get_text_bytes(checkpoint_.lines));
     if (checkpoint_.offset == 0) sync_directory(directory_);
@@ -230,25 +206,23 @@ void EventArchive::write_files() {
                           progress_.file_ranges,
                           hash_first_line(path),
                           tail_hash_};
-  replace_file_durably(kCoverageFiles.get_path(directory_, checkpoint_.file_number),
-                       get_text_bytes(format_coverage(coverage)));
+  replace_file_durably(get_coverage_path(path), get_text_bytes(format_coverage(coverage)));
+}
+
+std::filesystem::path EventArchive::get_file_path() const {
+  return get_plain_path(directory_, checkpoint_.file_number);
 }
 
 // Returns 0 if the current file does not exist.
 std::uint64_t EventArchive::get_file_size() const {
   std::error_code error;
-  const std::uint64_t size =
-      std::filesystem::file_size(kEventFiles.get_path(directory_, checkpoint_.file_number), error);
+  const std::uint64_t size = std::filesystem::file_size(get_file_path(), error);
   return error ? 0 : size;
 }
 
 void EventArchive::start_next_file() {
-  for (const FileNames& names : {kEventFiles, kCoverageFiles}) {
-    for (const std::filesystem::path& path : names.list_files(directory_)) {
-      checkpoint_.file_number = std::max(checkpoint_.file_number, names.get_number(path));
-    }
-  }
-  ++checkpoint_.file_number;
+  checkpoint_.file_number =
+      std::max(checkpoint_.file_number, find_last_file_number(directory_)) + 1;
   progress_.file_ranges.clear();
   is_unhashed_file_ = false;
   checkpoint_.offset = 0;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "collector/coverage.h"
+#include "collector/event_files.h"
 #include "collector/repeat_filter.h"
 #include "edge/event_reader.h"
 #include "net/file_descriptor.h"
@@ -20,10 +21,15 @@ inline constexpr std::string_view kClusterStartEvent = "cluster_start";
 // The event_type of the first line of each file that does not start with a kClusterStartEvent.
 inline constexpr std::string_view kFileStartEvent = "file_start";
 
-// These return files of `directory`, oldest first. They throw InputError if it does not exist.
-std::vector<std::filesystem::path> list_event_files(const std::filesystem::path& directory);
-std::vector<std::filesystem::path> list_coverage_files(const std::filesystem::path& directory);
-std::filesystem::path get_coverage_path(const std::filesystem::path& event_path);
+// The file to which an EventArchive appends.
+struct OpenFileState {
+  std::string cluster_id;  // As in its first line.
+  ClockMode clock_mode = ClockMode::kLive;
+  std::uint32_t number = 0;
+  PartitionRanges ranges;
+  std::vector<EventReader::Cursor> cursors;
+  std::uint64_t gap_count = 0;  // Increases with each gap and each recovery.
+};
 
 // Appends each event exactly once, whenever the process or the machine stops.
 //
@@ -52,8 +58,15 @@ class EventArchive {
   // Returns once the added events are durable.
   void commit_events(Time now);
 
-  // Covers the checkpoint and coverage files. Version 3 adds line hashes.
-  static constexpr std::uint32_t kFormatVersion = 3;
+  // These three require that all added events are committed.
+  OpenFileState get_open_file() const;
+  // Returns the stamp time that the open file spans.
+  Duration get_open_duration() const;
+  // Continues in a new file.
+  void close_file(Time now);
+
+  // Covers the whole directory. Version 3 adds line hashes, and version 4 sealed files.
+  static constexpr std::uint32_t kFormatVersion = 4;
 
   struct Checkpoint {
     std::uint64_t cluster_id = 0;
@@ -77,6 +90,7 @@ class EventArchive {
   void save_checkpoint() const;
   void append_lines(std::string_view lines);
   void write_files();
+  std::filesystem::path get_file_path() const;
   std::uint64_t get_file_size() const;
   void start_next_file();
   std::string format_header(std::string_view event_type, Time time, std::string_view fields) const;
@@ -91,6 +105,7 @@ class EventArchive {
       tail_hash_;  // Of the current file; empty if it was moved before this process started.
   // Whether the current file has no line hashes. A file has them in all lines or in none.
   bool is_unhashed_file_ = false;
+  std::uint64_t gap_count_ = 0;
   RepeatFilter repeats_;
   std::string added_lines_;
   PartitionRanges added_ranges_;

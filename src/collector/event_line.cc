@@ -43,6 +43,11 @@ std::optional<EventPrefix> peek_prefix(std::string_view line) {
   return prefix;
 }
 
+bool is_late_session_end(const EventPrefix& prefix) {
+  return prefix.event_type == kSessionEvent &&
+         prefix.fields.find(R"("late_since":")") != std::string_view::npos;
+}
+
 std::uint64_t get_kept_sequence(const Json& recovery) {
   return recovery.at(recovery.contains("kept_sequence") ? "kept_sequence" : "sequence");
 }

@@ -38,6 +38,10 @@ struct EventPrefix {
 // Returns nothing unless `line` starts as format_event writes it. It does not parse the rest.
 std::optional<EventPrefix> peek_prefix(std::string_view line);
 
+// The index of a sealed file has the lines of is_late_session_end under this event_type too.
+inline constexpr std::string_view kLateSessionEndType = "late session";
+bool is_late_session_end(const EventPrefix& prefix);
+
 // Returns the first sequence number whose effects the generation of a kPartitionRecoveredEvent does
 // not take over from an earlier one.
 std::uint64_t get_kept_sequence(const Json& recovery);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cctype>
-#include <fstream>
 #include <map>
 #include <unordered_map>
 
@@ -15,6 +14,7 @@
 #include "collector/event_line.h"
 #include "collector/event_scanner.h"
 #include "collector/repeat_filter.h"
+#include "collector/sealed_file.h"
 #include "runtime/event.h"
 
 namespace chainkeeper {
@@ -62,7 +62,9 @@ bool advance_generations(const std::filesystem::path& path,
                          std::map<std::uint32_t, Generation>& generations) {
   try {
     bool has_increased = false;
-    for (const auto& [partition, range] : read_coverage(get_coverage_path(path)).ranges)
+    const Coverage coverage = is_sealed_path(path) ? SealedFile(path).get_summary().coverage
+                                                   : read_coverage(get_coverage_path(path));
+    for (const auto& [partition, range] : coverage.ranges)
       has_increased |=
           std::exchange(generations[partition], range.end.generation) < range.end.generation;
     return has_increased;
@@ -80,35 +82,54 @@ Json find_recovery_event(std::istream& stream) {
   return {};
 }
 
-// A takeover and a recovery each start a file, so this is the order of each partition's log.
+// Updates `file`, which describes the directory's previous file.
+void read_file_start(const std::filesystem::path& path,
+                     std::map<std::uint32_t, Generation>& generations, EventFile& file) {
+  const std::unique_ptr<std::istream> stream = open_event_stream(path);
+  Json event = read_json_line(*stream);
+  if (event.contains("cluster_id")) file.cluster_id = event["cluster_id"].dump();
+  // Events have the cluster's time, and the first line only the collector's.
+  if (event["clock"] == "live") {
+    event = read_json_line(*stream);
+    // The events before a recovery can precede those that another collector has of the lost
+    // batches.
+    if (advance_generations(path, generations) && event["event_type"] != kPartitionRecoveredEvent) {
+      if (Json recovery = find_recovery_event(*stream); recovery.is_object())
+        event = std::move(recovery);
+    }
+  }
+  if (event.contains("timestamp"))
+    file.timestamp = std::max(file.timestamp, event["timestamp"].dump());
+  file.path = path;
+}
+
+// A gap and a recovery each start a file, so this is the order of each partition's log.
 std::vector<EventFile> list_files_by_time(const std::vector<std::filesystem::path>& directories) {
   std::vector<EventFile> files;
   for (const std::filesystem::path& directory : directories) {
     EventFile file{.directory = &directory};
     std::map<std::uint32_t, Generation> generations;
-    for (const std::filesystem::path& path : list_event_files(directory)) {
-      std::ifstream stream(path);
-      Json event = read_json_line(stream);
-      if (event.contains("cluster_id")) file.cluster_id = event["cluster_id"].dump();
-      // Events have the cluster's time, and the first line only the collector's.
-      if (event["clock"] == "live") {
-        event = read_json_line(stream);
-        // The events before a recovery can precede those that another collector has of the lost
-        // batches.
-        if (advance_generations(path, generations) &&
-            event["event_type"] != kPartitionRecoveredEvent) {
-          if (Json recovery = find_recovery_event(stream); recovery.is_object())
-            event = std::move(recovery);
-        }
-      }
-      if (event.contains("timestamp"))
-        file.timestamp = std::max(file.timestamp, event["timestamp"].dump());
-      file.path = path;
-      files.push_back(file);
+    for (const std::filesystem::path& listed_path : list_event_files(directory)) {
+      read_unless_removed(listed_path, [&](const std::filesystem::path& path) {
+        read_file_start(path, generations, file);
+        files.push_back(file);
+      });
     }
   }
   std::ranges::stable_sort(files, {}, &EventFile::timestamp);
   return files;
+}
+
+// Returns false if the file has no line that matches `filter` or bounds a generation.
+bool may_have_events(const std::filesystem::path& path, const EventFilter& filter) {
+  const std::string type = filter.event_type.value_or("");
+  if (!is_sealed_path(path)) return true;
+  const SealedFile file(path);
+  const TimeInterval range{filter.since.value_or(Time{}), filter.until.value_or(kNever)};
+  const Json header = Json::parse(file.get_summary().header);
+  return file.has_events(range, type) || file.has_events({}, kPartitionRecoveredEvent) ||
+         (range.contains(parse_time_field(header, "timestamp")) &&
+          (type.empty() || header.at("event_type") == type));
 }
 
 }  // namespace
@@ -137,8 +158,9 @@ bool AddressMatcher::is_mentioned(std::string_view text) const {
          (!is_ipv4 && contains_token(text, host_text_, is_ipv4));
 }
 
-void visit_events(const std::vector<std::filesystem::path>& directories, const EventFilter& filter,
+void visit_events(const std::vector<std::filesystem::path>& roots, const EventFilter& filter,
                   const std::function<void(std::string_view line)>& visit) {
+  const std::vector<std::filesystem::path> directories = add_copy_directories(roots);
   const std::optional<AddressMatcher> address(filter.address);
   const auto is_in_range = [&](Time time) {
     return time >= filter.since.value_or(time) && time < filter.until.value_or(kNever);
@@ -163,7 +185,7 @@ void visit_events(const std::vector<std::filesystem::path>& directories, const E
     if (is_for_lookup && !filter.event_type) return false;
     return RepeatFilter::is_boundary(line) || is_match(line);
   };
-  // Equal lines of one batch are in one directory, and a takeover repeats them in another.
+  // Equal lines of one batch are in one directory, and another collector has them too.
   std::unordered_map<std::uint64_t, const std::filesystem::path*> first_directories;  // By hash.
   // A collector that started after the lost batches could not recognize their repeats.
   std::map<std::string, RepeatFilter> repeats;  // By cluster ID.
@@ -181,7 +203,9 @@ void visit_events(const std::vector<std::filesystem::path>& directories, const E
       if (cluster_repeats.check_repeat(line)) return;
       if (!RepeatFilter::is_boundary(line) || is_match(line)) visit(line);
     };
-    read_unless_removed(file.path, [&] { scan_event_lines(file.path, is_selected, visit_once); });
+    read_unless_removed(file.path, [&](const std::filesystem::path& path) {
+      if (may_have_events(path, filter)) scan_event_lines(path, is_selected, visit_once);
+    });
     if (last_files[file.cluster_id] == &file) repeats.erase(file.cluster_id);
   }
 }

@@ -38,10 +38,10 @@ struct EventFilter {
   std::optional<Time> until;  // Exclusive.
 };
 
-// Calls `visit` once with each matching event, without its newline: directory by directory, in the
-// order of collection. The lines that serve only a port look-up match only by their type. Throws
-// InputError for a missing directory or a damaged line.
-void visit_events(const std::vector<std::filesystem::path>& directories, const EventFilter& filter,
+// Calls `visit` once with each matching event, without its newline: from the collectors'
+// directories `roots`, in the order of collection. The lines that serve only a port look-up match
+// only by their type. Throws InputError for a missing directory or a damaged line.
+void visit_events(const std::vector<std::filesystem::path>& roots, const EventFilter& filter,
                   const std::function<void(std::string_view line)>& visit);
 
 }  // namespace chainkeeper

@@ -1,13 +1,13 @@
 #include "collector/event_scanner.h"
 
 #include <algorithm>
-#include <fstream>
 
 #include <fmt/core.h>
 
 #include "base/parallel.h"
 #include "chainkeeper/config.h"
 #include "collector/line_hash.h"
+#include "collector/sealed_file.h"
 #include "net/file_descriptor.h"
 
 namespace chainkeeper {
@@ -97,12 +97,11 @@ std::uint64_t scan_event_lines(const std::filesystem::path& path,
     }
     first_number += block.line_count;
   });
-  std::ifstream file(path);
-  check_system_call(file ? 0 : -1, "cannot read " + path.string());
+  const std::unique_ptr<std::istream> file = open_event_stream(path);
   std::vector<char> partial_line;
   std::uint64_t byte_count = 0;
   bool is_hashed = false;
-  for (std::vector<char> bytes; !(bytes = read_lines(file, partial_line)).empty();) {
+  for (std::vector<char> bytes; !(bytes = read_lines(*file, partial_line)).empty();) {
     const std::uint64_t offset = std::exchange(byte_count, byte_count + bytes.size());
     if (offset == 0) is_hashed = has_line_hash({bytes.begin(), std::ranges::find(bytes, '\n')});
     pipeline.submit_task(
@@ -110,17 +109,9 @@ std::uint64_t scan_event_lines(const std::filesystem::path& path,
           return select_lines(std::move(lines), offset, is_hashed, is_selected);
         });
   }
-  check_system_call(file.bad() ? -1 : 0, "cannot read " + path.string());
+  check_system_call(file->bad() ? -1 : 0, "cannot read " + path.string());
   pipeline.drain_results();
   return byte_count;
-}
-
-void read_unless_removed(const std::filesystem::path& path, const std::function<void()>& read) {
-  try {
-    read();
-  } catch (const std::exception&) {
-    if (exists(symlink_status(path))) throw;
-  }
 }
 
 }  // namespace chainkeeper

@@ -1,11 +1,17 @@
-// Reads a file of an EventArchive on every CPU.
+// Reads the files of an EventArchive, plain or sealed, on every CPU.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <cstring>
 #include <filesystem>
 #include <functional>
+#include <optional>
 #include <string_view>
+#include <vector>
+
+#include "base/parallel.h"
+#include "collector/event_files.h"
 
 namespace chainkeeper {
 
@@ -23,8 +29,26 @@ std::uint64_t scan_event_lines(const std::filesystem::path& path,
                                const std::function<bool(std::string_view line)>& is_selected,
                                const std::function<void(std::string_view line)>& visit);
 
-// Calls `read`, and ignores its exception if `path` no longer exists: an operator may remove old
-// files at any time.
-void read_unless_removed(const std::filesystem::path& path, const std::function<void()>& read);
+// Calls `read` with each of `paths` that still exists, and `consume` with the results, in order and
+// in this thread. It reads sealed files on every CPU; scan_event_lines does that for a plain one.
+template <typename Result>
+void read_event_files(const std::vector<std::filesystem::path>& paths,
+                      const std::function<Result(const std::filesystem::path&)>& read,
+                      const std::function<void(Result&&)>& consume) {
+  constexpr std::ptrdiff_t kMaxGroupSize = 128;
+  for (auto first = paths.begin(); first != paths.end();) {
+    const auto limit = first + std::min(kMaxGroupSize, paths.end() - first);
+    const auto end = std::max(first + 1, std::find_if_not(first, limit, is_sealed_path));
+    std::vector<std::optional<Result>> results(end - first);
+    run_in_parallel(results.size(), [&](std::size_t index) {
+      read_unless_removed(first[index],
+                          [&](const std::filesystem::path& path) { results[index] = read(path); });
+    });
+    for (std::optional<Result>& result : results) {
+      if (result) consume(std::move(*result));
+    }
+    first = end;
+  }
+}
 
 }  // namespace chainkeeper

@@ -1,17 +1,20 @@
 #include "collector/file_summary.h"
 
 #include <algorithm>
+#include <array>
 #include <fstream>
+#include <ranges>
 #include <set>
 
 #include <fmt/core.h>
 
-#include "base/monotonic_time.h"
 #include "collector/event_archive.h"
 #include "collector/event_query.h"
 #include "collector/event_scanner.h"
 #include "collector/file_fingerprint.h"
 #include "collector/line_hash.h"
+#include "collector/sealed_file.h"
+#include "collector/time_reports.h"
 
 namespace chainkeeper {
 namespace {
@@ -22,10 +25,10 @@ class CoverageIndex {
   explicit CoverageIndex(const std::vector<std::filesystem::path>& directories) {
     for (const std::filesystem::path& directory : directories) {
       for (const std::filesystem::path& path : list_coverage_files(directory)) {
-        read_unless_removed(path, [&] {
+        read_unless_removed(path, [&](const std::filesystem::path&) {
           Coverage coverage = read_coverage(path);
           auto& copies = coverages_[{coverage.collector_id, coverage.file_number}];
-          copies[directory] = std::move(coverage);
+          copies[path.parent_path()] = std::move(coverage);
         });
       }
     }
@@ -78,10 +81,29 @@ Json read_header(const std::filesystem::path& path) {
   return header;
 }
 
+// The store's events that count at any later time.
+constexpr std::array kHistoryTypes{kPartitionRecoveredEvent, kChainChangedEvent,
+                                   kTimerBacklogEvent};
+
 bool is_store_event(std::string_view type) {
-  return type == kPartitionRecoveredEvent || type == kClockOffsetEvent ||
-         type == kChainChangedEvent || type == kPacketsDelayedEvent || type == kTimerBacklogEvent;
+  return is_time_report(type) || std::ranges::count(kHistoryTypes, type) > 0;
 }
+
+struct LineSelection {
+  std::string public_address;
+  std::optional<std::uint16_t> port;
+  TimeInterval report_range;
+  std::string address_field = fmt::format(R"("public_ip":"{}")", public_address);
+
+  bool is_relevant(std::string_view line, const EventPrefix& prefix) const {
+    return is_store_event(prefix.event_type) || is_late_session_end(prefix) ||
+           (prefix.event_type.ends_with(kBlockEvent) && contains_text(line, address_field));
+  }
+
+  bool has_port(std::uint16_t first_port, std::uint16_t last_port) const {
+    return !port || (first_port <= port && port <= last_port);
+  }
+};
 
 // What the lines of one partition show about their own start and end.
 class SegmentBounds {
@@ -168,9 +190,8 @@ class KeptNatDetector {
   bool is_recovered_ = false;
 };
 
-void add_port_line(std::string_view line, const EventPrefix& prefix,
-                   std::optional<std::uint16_t> port, KeptNatDetector& detector,
-                   FileSummary& file) {
+void add_port_line(std::string_view line, const EventPrefix& prefix, const LineSelection& selection,
+                   KeptNatDetector& detector, FileSummary& file) {
   LogLine log_line{std::string(line)};
   if (prefix.is_repeated_block()) {
     log_line.text.erase(prefix.event_type.data() - line.data(), kRepeatPrefix.size());
@@ -181,21 +202,19 @@ void add_port_line(std::string_view line, const EventPrefix& prefix,
     file.address_partition = prefix.partition;
     log_line.first_port = event.at("first_port");
     log_line.last_port = event.at("last_port");
-    if (port && (log_line.first_port > port || log_line.last_port < port)) return;
+    if (!selection.has_port(log_line.first_port, log_line.last_port)) return;
     if (!file.is_hashed) log_line.text.insert(log_line.text.rfind('}'), R"(,"verified":false)");
-  } else if (prefix.event_type == kPacketsDelayedEvent) {
-    // The events of earlier releases lack this field.
-    const std::chrono::duration<double> timeout(
-        event.value("edge_timeout_seconds", to_seconds(Timeouts{}.edge_timeout)));
-    file.edge_timeout = std::max(file.edge_timeout, std::chrono::ceil<Duration>(timeout));
+  } else if (is_time_report(prefix.event_type)) {
+    if (!get_reported_interval(event).overlaps(selection.report_range)) return;
+    if (prefix.event_type == kClockOffsetEvent) {
+      file.clock_offset = std::max(file.clock_offset, abs(get_clock_offset(event)));
+    } else {
+      file.edge_timeout = std::max(file.edge_timeout, get_edge_timeout(event));
+    }
   } else if (!is_store_event(prefix.event_type)) {
     return;
   }
   file.segments[prefix.partition].lines.push_back(std::move(log_line));
-}
-
-bool is_late_session_end(const EventPrefix& prefix) {
-  return prefix.event_type == kSessionEvent && contains_text(prefix.fields, R"("late_since":")");
 }
 
 LateSessionEnd parse_late_session_end(std::string_view line) {
@@ -216,45 +235,109 @@ void check_line_syntax(std::string_view line, const EventPrefix& prefix) {
   }
 }
 
-void read_segments(const std::filesystem::path& path, const Coverage* coverage, std::uint64_t size,
-                   const std::string& address_field, std::optional<std::uint16_t> port,
-                   FileSummary& file) {
-  const auto is_relevant = [&](std::string_view line, const EventPrefix& prefix) {
-    return is_store_event(prefix.event_type) ||
-           (prefix.event_type.ends_with(kBlockEvent) && contains_text(line, address_field));
-  };
+// Takes the lines of one file, and fills the segments of its summary.
+class SegmentBuilder {
+ public:
+  SegmentBuilder(const LineSelection& selection, FileSummary& file)
+      : selection_(selection), file_(file) {}
+
+  void add_line(std::string_view line, const EventPrefix& prefix) {
+    bounds_[prefix.partition].add_event(prefix);
+    if (is_late_session_end(prefix)) {
+      file_.late_session_ends.push_back(parse_late_session_end(line));
+    } else if (selection_.is_relevant(line, prefix)) {
+      add_port_line(line, prefix, selection_, detectors_[prefix.partition], file_);
+    }
+  }
+
+  void finish_segments(const Coverage* coverage, bool is_truncated) {
+    if (coverage != nullptr) {
+      for (const auto& [partition, range] : coverage->ranges) {
+        LogSegment& segment = file_.segments[partition];
+        segment.start = range.start;
+        if (!is_truncated) segment.end = range.end;
+      }
+    }
+    for (const auto& [partition, bounds] : bounds_) {
+      // A line after the covered part may be in a batch that the collector is still writing.
+      bounds.fill_segment(is_truncated || coverage != nullptr, file_.segments[partition]);
+    }
+  }
+
+ private:
+  const LineSelection& selection_;
+  FileSummary& file_;
+  std::map<std::uint32_t, SegmentBounds> bounds_;  // By partition.
+  std::map<std::uint32_t, KeptNatDetector> detectors_;
+};
+
+// The header is null for a file without a whole line.
+FileSummary summarize_plain_file(const std::filesystem::path& path, const CoverageIndex& index,
+                                 const LineSelection& selection) {
+  FileSummary file{.header = read_header(path), .path = path};
+  if (file.header.is_null()) return file;
+  const std::uint64_t size = file_size(path);
+  const Coverage* coverage =
+      index.find_coverage({file.header.value("collector_id", ""), file.header.at("file")}, path,
+                          path.parent_path(), size);
   const bool needs_every_line = coverage == nullptr || size < coverage->byte_count;
   file.is_hashed = is_hashed_file(path);
   const auto is_selected = [&](std::string_view line) {
     const std::optional<EventPrefix> prefix = peek_prefix(line);
     if (prefix && !file.is_hashed) check_line_syntax(line, *prefix);
-    if (prefix)
-      return needs_every_line || is_relevant(line, *prefix) || is_late_session_end(*prefix);
+    if (prefix) return needs_every_line || selection.is_relevant(line, *prefix);
     // A damaged line could have been an event of the port.
     if (!Json::parse(line).contains("cluster_id")) throw InputError("the line is not an event");
     return false;
   };
-  std::map<std::uint32_t, SegmentBounds> bounds;  // By partition.
-  std::map<std::uint32_t, KeptNatDetector> detectors;
-  const auto add_line = [&](std::string_view line) {
-    const EventPrefix prefix = *peek_prefix(line);
-    bounds[prefix.partition].add_event(prefix);
-    if (is_late_session_end(prefix)) file.late_session_ends.push_back(parse_late_session_end(line));
-    if (is_relevant(line, prefix))
-      add_port_line(line, prefix, port, detectors[prefix.partition], file);
+  SegmentBuilder builder(selection, file);
+  file.byte_count = scan_event_lines(path, is_selected, [&](std::string_view line) {
+    builder.add_line(line, *peek_prefix(line));
+  });
+  builder.finish_segments(coverage,
+                          file.byte_count < (coverage != nullptr ? coverage->byte_count : size));
+  return file;
+}
+
+FileSummary summarize_sealed_file(const std::filesystem::path& path,
+                                  const LineSelection& selection) {
+  const SealedFile sealed(path);
+  const Coverage& coverage = sealed.get_summary().coverage;
+  FileSummary file{.header = Json::parse(sealed.get_summary().header),
+                   .path = path,
+                   .byte_count = coverage.byte_count,
+                   .sealed_tail_hash = coverage.tail_hash,
+                   .is_hashed = true};
+  std::vector<IndexEntry> entries;
+  sealed.find_entries({KeyField::kPublicIp, selection.public_address}, entries);
+  const auto other_blocks = std::ranges::partition(entries, [&](const IndexEntry& entry) {
+    return selection.has_port(entry.first_port, entry.last_port);
+  });
+  std::vector<IndexEntry> other_entries(other_blocks.begin(), other_blocks.end());
+  entries.erase(other_blocks.begin(), other_blocks.end());
+  const auto add_type = [&](std::string_view type, const TimeInterval& range) {
+    if (sealed.has_events(range, type))
+      sealed.find_entries({KeyField::kEventType, std::string(type)}, entries);
   };
-  file.byte_count = scan_event_lines(path, is_selected, add_line);
-  const bool is_truncated = file.byte_count < (coverage != nullptr ? coverage->byte_count : size);
-  if (coverage != nullptr) {
-    for (const auto& [partition, range] : coverage->ranges) {
-      file.segments[partition].start = range.start;
-      if (!is_truncated) file.segments[partition].end = range.end;
-    }
+  for (const std::string_view type : kHistoryTypes) add_type(type, {});
+  for (const std::string_view type : kTimeReportTypes) add_type(type, selection.report_range);
+  add_type(kLateSessionEndType, {});
+  SegmentBuilder builder(selection, file);
+  sealed.visit_frame_lines(std::move(entries), [&](std::string_view line) {
+    const std::optional<EventPrefix> prefix = peek_prefix(line);
+    if (prefix && selection.is_relevant(line, *prefix)) builder.add_line(line, *prefix);
+  });
+  builder.finish_segments(&coverage, /*is_truncated=*/false);
+  // Any block of the address names its partition.
+  for (; !file.address_partition && !other_entries.empty(); other_entries.pop_back()) {
+    sealed.visit_frame_lines({other_entries.back()}, [&](std::string_view line) {
+      const std::optional<EventPrefix> prefix = peek_prefix(line);
+      if (prefix && prefix->event_type.ends_with(kBlockEvent) &&
+          selection.is_relevant(line, *prefix))
+        file.address_partition = prefix->partition;
+    });
   }
-  for (const auto& [partition, segment_bounds] : bounds) {
-    // A line after the covered part may be in a batch that the collector is still writing.
-    segment_bounds.fill_segment(is_truncated || coverage != nullptr, file.segments[partition]);
-  }
+  return file;
 }
 
 // A backup of a growing file is shorter than the file that the next one continues.
@@ -264,53 +347,112 @@ bool is_continued_by(const FileSummary& previous, const FileSummary& file) {
   if (!file.header.contains("previous_bytes")) return previous.is_format_1();
   const std::uint64_t byte_count = file.header.at("previous_bytes");
   const std::string tail_hash = file.header.value("previous_tail_hash", "");
-  return previous.byte_count >= byte_count &&
-         (tail_hash.empty() || tail_hash == hash_file_tail(previous.path, byte_count));
+  if (previous.byte_count < byte_count) return false;
+  return tail_hash.empty() ||
+         tail_hash == (is_sealed_path(previous.path) ? previous.sealed_tail_hash
+                                                     : hash_file_tail(previous.path, byte_count));
+}
+
+// Returns whether a collector without a limit of the size would have written both as one file. With
+// capture time, each file number counts.
+bool can_join_files(const FileSummary& previous, const FileSummary& file) {
+  const auto is_continuous = [&](const auto& entry) {
+    const auto& [partition, segment] = entry;
+    const auto found = previous.segments.find(partition);
+    return segment.start && segment.end && segment.start->generation == segment.end->generation &&
+           found != previous.segments.end() && found->second.end == segment.start;
+  };
+  return is_sealed_path(previous.path) && is_sealed_path(file.path) &&
+         previous.collector_id == file.collector_id && previous.last_number + 1 == file.number &&
+         file.header.at("clock") == "live" && is_continued_by(previous, file) &&
+         std::ranges::all_of(file.segments, is_continuous);
+}
+
+// The memory and the time of a look-up then do not grow with files times partitions.
+void join_files(FileSummary& previous, FileSummary file) {
+  for (auto& [partition, segment] : file.segments) {
+    LogSegment& joined = previous.segments.at(partition);
+    joined.end = segment.end;
+    std::ranges::move(segment.lines, std::back_inserter(joined.lines));
+  }
+  std::ranges::move(file.late_session_ends, std::back_inserter(previous.late_session_ends));
+  previous.last_number = file.number;
+  previous.path = std::move(file.path);
+  previous.byte_count = file.byte_count;
+  previous.sealed_tail_hash = std::move(file.sealed_tail_hash);
+  if (file.address_partition) previous.address_partition = file.address_partition;
+  previous.edge_timeout = std::max(previous.edge_timeout, file.edge_timeout);
+  previous.clock_offset = std::max(previous.clock_offset, file.clock_offset);
 }
 
 void link_files(FileSummaries& files) {
+  std::multimap<FileSummaries::key_type, FileSummary*> files_by_last_number;
   for (auto& [key, file] : files) {
     file.first_of_series = &file;
-    const auto [first, end] = files.equal_range({key.first, key.second - 1});
+    const auto [first, end] = files_by_last_number.equal_range({key.first, key.second - 1});
     file.follows_missing_file = file.number > 1 && first == end;
-    if (first == end) continue;
-    const auto get_rank = [&successor = file](const auto& copy) {
-      return std::pair(is_continued_by(copy.second, successor), copy.second.byte_count);
-    };
-    FileSummary& previous = std::ranges::max_element(first, end, {}, get_rank)->second;
-    previous.next = &file;
-    if (is_continued_by(previous, file)) file.first_of_series = previous.first_of_series;
+    if (first != end) {
+      const auto get_rank = [&successor = file](const auto& copy) {
+        return std::pair(is_continued_by(*copy.second, successor), copy.second->byte_count);
+      };
+      FileSummary& previous = *std::ranges::max_element(first, end, {}, get_rank)->second;
+      previous.next = &file;
+      if (is_continued_by(previous, file)) file.first_of_series = previous.first_of_series;
+    }
+    files_by_last_number.emplace(std::pair(key.first, file.last_number), &file);
+  }
+}
+
+void summarize_directory(const std::filesystem::path& directory, const CoverageIndex& index,
+                         const LineSelection& selection, FileSummaries& files) {
+  std::vector<FileSummary> summaries;
+  const auto summarize_file = [&](const std::filesystem::path& path) {
+    return is_sealed_path(path) ? summarize_sealed_file(path, selection)
+                                : summarize_plain_file(path, index, selection);
+  };
+  read_event_files<FileSummary>(list_event_files(directory), summarize_file, [&](FileSummary file) {
+    if (file.header.is_null()) return;
+    file.last_number = file.number = file.header.at("file");
+    file.collector_id = file.header.value("collector_id", "");
+    if (!summaries.empty() && can_join_files(summaries.back(), file)) {
+      return join_files(summaries.back(), std::move(file));
+    }
+    summaries.push_back(std::move(file));
+  });
+  // The files of format 1 belong to the collector that has continued the directory, if any.
+  std::string collector_id = directory.string();
+  for (FileSummary& file : summaries | std::views::reverse) {
+    file.collector_id = collector_id = file.is_format_1() ? collector_id : file.collector_id;
+    files.emplace(std::pair(collector_id, file.number), std::move(file));
   }
 }
 
 }  // namespace
 
 FileSummaries summarize_files(const std::vector<std::filesystem::path>& directories,
-                              const IpAddress& public_address, std::optional<std::uint16_t> port) {
+                              const IpAddress& public_address, std::optional<std::uint16_t> port,
+                              const TimeInterval& range) {
+  const std::vector<std::filesystem::path> all_directories = add_copy_directories(directories);
   // It is read first, so that it describes no line that a running collector writes after the scan.
-  const CoverageIndex index(directories);
-  const std::string address_field = fmt::format(R"("public_ip":"{}")", to_string(public_address));
-  FileSummaries files;
-  for (const std::filesystem::path& directory : directories) {
-    // The files of format 1 belong to the collector that has continued the directory, if any.
-    std::string collector_id = directory.string();
-    const std::vector<std::filesystem::path> paths = list_event_files(directory);
-    for (auto path = paths.rbegin(); path != paths.rend(); ++path) {
-      read_unless_removed(*path, [&] {
-        FileSummary file{.header = read_header(*path), .path = *path};
-        if (file.header.is_null()) return;
-        file.number = file.header.at("file");
-        file.collector_id = collector_id = file.header.value("collector_id", collector_id);
-        const FileSummaries::key_type key{collector_id, file.number};
-        const std::uint64_t size = file_size(*path);
-        read_segments(*path, index.find_coverage(key, *path, directory, size), size, address_field,
-                      port, file);
-        files.emplace(key, std::move(file));
-      });
+  const CoverageIndex index(all_directories);
+  // The stamp times of `range` differ from it by a clock offset, which the first round finds.
+  for (Duration margin = 60s;;) {
+    const LineSelection selection{
+        to_string(public_address),
+        port,
+        {range.start - margin, std::min(range.end, kNever - margin) + margin}};
+    FileSummaries files;
+    for (const std::filesystem::path& directory : all_directories) {
+      summarize_directory(directory, index, selection, files);
     }
+    Duration offset{};
+    for (const auto& [key, file] : files) offset = std::max(offset, file.clock_offset);
+    if (offset <= margin) {
+      link_files(files);
+      return files;
+    }
+    margin = offset;
   }
-  link_files(files);
-  return files;
 }
 
 Duration find_max_edge_timeout(const FileSummaries& files) {

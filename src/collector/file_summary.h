@@ -43,16 +43,21 @@ struct LateSessionEnd : TimeInterval {
   std::string identity;  // A JSON object. It has no attribute if any session may have ended.
 };
 
+// One file, or a series of sealed files without a gap or a recovery between them.
 struct FileSummary {
   Json header;
-  std::filesystem::path path;
   std::string collector_id;
   std::uint32_t number = 0;
+  // These four are of its last file.
+  std::uint32_t last_number = 0;
+  std::filesystem::path path;
   std::uint64_t byte_count = 0;                  // Of its whole lines.
+  std::string sealed_tail_hash;                  // As in Coverage; empty for a plain file.
   std::map<std::uint32_t, LogSegment> segments;  // By partition.
   std::vector<LateSessionEnd> late_session_ends;
   std::optional<std::uint32_t> address_partition;
   Duration edge_timeout{};  // The longest of its kPacketsDelayedEvent lines.
+  Duration clock_offset{};  // The largest magnitude of its kClockOffsetEvent lines.
   bool is_hashed = false;
   bool follows_missing_file = false;
   // The first of the collector's files from which every partition's events continue into this one.
@@ -64,13 +69,15 @@ struct FileSummary {
   bool is_format_1() const { return !header.contains("collector_id"); }
 };
 
-// By collector and file number.
+// By collector and first file number.
 using FileSummaries = std::multimap<std::pair<std::string, std::uint32_t>, FileSummary>;
 
-// Without `port`, keeps the blocks of every port. Throws InputError for a missing directory or a
+// Without `port`, keeps the blocks of every port. Of the events of time_reports.h it keeps only
+// those that concern `range`. Throws InputError for a missing directory or a
 // damaged file.
 FileSummaries summarize_files(const std::vector<std::filesystem::path>& directories,
-                              const IpAddress& public_address, std::optional<std::uint16_t> port);
+                              const IpAddress& public_address, std::optional<std::uint16_t> port,
+                              const TimeInterval& range);
 
 // Returns the longest time for which a gateway may send packets after a leader's last answer.
 Duration find_max_edge_timeout(const FileSummaries& files);

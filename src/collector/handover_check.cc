@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "collector/event_query.h"
+#include "collector/keyed_events.h"
 
 namespace chainkeeper {
 namespace {
@@ -79,11 +80,11 @@ void HandoverCheck::mark_handovers(PortHistory& history) {
 
 // A start counts too, because the stop of a holder without an identity has no event.
 void HandoverCheck::read_change_times(const std::vector<TimeInterval>& waits) {
-  const EventFilter filter{.event_type = std::string(kSessionEvent),
-                           .since = std::ranges::min(waits, {}, &TimeInterval::start).start,
-                           .until = std::ranges::max(waits, {}, &TimeInterval::end).end};
+  const TimeInterval range{std::ranges::min(waits, {}, &TimeInterval::start).start,
+                           std::ranges::max(waits, {}, &TimeInterval::end).end};
   change_times_.emplace();
-  visit_events(directories_, filter, [&](std::string_view line) {
+  const std::vector<EventKey> keys{{KeyField::kEventType, std::string(kSessionEvent)}};
+  visit_keyed_events(directories_, keys, range, [&](std::string_view line, const Json&) {
     const Json event = Json::parse(line);
     const Time time = parse_time_field(event, "timestamp");
     if (std::ranges::any_of(waits, [&](const TimeInterval& wait) { return wait.contains(time); })) {

@@ -1,42 +1,91 @@
 #include "collector/keyed_events.h"
 
-#include <algorithm>
-#include <array>
+#include <map>
+#include <set>
 
-#include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
-#include "collector/event_archive.h"
+#include "collector/event_files.h"
 #include "collector/event_line.h"
 #include "collector/event_query.h"
 #include "collector/event_scanner.h"
+#include "collector/sealed_file.h"
 
 namespace chainkeeper {
+namespace {
+
+struct KeyedLines {
+  Json header;
+  std::vector<std::string> lines;
+};
+
+class KeyedSearch {
+ public:
+  KeyedSearch(const std::vector<EventKey>& keys, const TimeInterval& range)
+      : keys_(keys), range_(range) {
+    for (const EventKey& key : keys) escaped_values_[key.field].insert(escape_key_value(key.value));
+  }
+
+  KeyedLines search_file(const std::filesystem::path& path) const {
+    return is_sealed_path(path) ? search_sealed_file(path) : search_plain_file(path);
+  }
+
+ private:
+  bool is_match(std::string_view line) const {
+    bool has_key = false;
+    visit_line_keys(line, [&](KeyField field, std::string_view value) {
+      const auto found = escaped_values_.find(field);
+      has_key = has_key || (found != escaped_values_.end() && found->second.contains(value));
+    });
+    const std::optional<EventPrefix> prefix = has_key ? peek_prefix(line) : std::nullopt;
+    return prefix && range_.contains(parse_time(prefix->timestamp));
+  }
+
+  KeyedLines search_sealed_file(const std::filesystem::path& path) const {
+    const SealedFile file(path);
+    KeyedLines result;
+    if (!file.has_events(range_)) return result;
+    std::vector<IndexEntry> entries;
+    for (const EventKey& key : keys_) file.find_entries(key, entries);
+    file.visit_frame_lines(std::move(entries), [&](std::string_view line) {
+      if (is_match(line)) result.lines.emplace_back(line);
+    });
+    if (!result.lines.empty()) result.header = Json::parse(file.get_summary().header);
+    return result;
+  }
+
+  KeyedLines search_plain_file(const std::filesystem::path& path) const {
+    KeyedLines result;
+    scan_event_lines(
+        path, [&](std::string_view line) { return !peek_prefix(line) || is_match(line); },
+        [&](std::string_view line) {
+          if (peek_prefix(line)) {
+            result.lines.emplace_back(line);
+          } else {
+            result.header = Json::parse(line);
+          }
+        });
+    return result;
+  }
+
+  const std::vector<EventKey>& keys_;
+  std::map<KeyField, std::set<std::string, std::less<>>> escaped_values_;
+  TimeInterval range_;
+};
+
+}  // namespace
 
 void visit_keyed_events(const std::vector<std::filesystem::path>& directories,
                         const std::vector<EventKey>& keys, const TimeInterval& range,
                         const KeyedEventVisitor& visit) {
-  constexpr std::array kFieldNames{"public_ip", "subscriber_ip", "imsi", "session_id"};
-  std::vector<std::string> texts;
-  for (const EventKey& key : keys) {
-    texts.push_back(
-        fmt::format(R"("{}":"{}")", kFieldNames.at(static_cast<int>(key.field)), key.value));
-  }
-  const auto is_selected = [&](std::string_view line) {
-    const std::optional<EventPrefix> prefix = peek_prefix(line);
-    return !prefix ||
-           (std::ranges::any_of(texts, [&](auto& text) { return contains_text(line, text); }) &&
-            range.contains(parse_time(prefix->timestamp)));
-  };
-  for (const std::filesystem::path& directory : directories) {
-    for (const std::filesystem::path& path : list_event_files(directory)) {
-      Json header;
-      const auto visit_line = [&](std::string_view line) {
-        if (peek_prefix(line)) return visit(line, header);
-        header = Json::parse(line);
-      };
-      read_unless_removed(path, [&] { scan_event_lines(path, is_selected, visit_line); });
-    }
+  const KeyedSearch search(keys, range);
+  for (const std::filesystem::path& directory : add_copy_directories(directories)) {
+    read_event_files<KeyedLines>(
+        list_event_files(directory),
+        [&](const std::filesystem::path& path) { return search.search_file(path); },
+        [&](const KeyedLines& result) {
+          for (const std::string& line : result.lines) visit(line, result.header);
+        });
   }
 }
 

@@ -1,25 +1,16 @@
 // Finds the events of an address or a subscriber without reading the others.
 #pragma once
 
-#include <cstdint>
 #include <filesystem>
 #include <functional>
-#include <string>
 #include <string_view>
 #include <vector>
 
 #include "chainkeeper/table.h"
+#include "collector/event_key.h"
 #include "collector/port_history.h"
 
 namespace chainkeeper {
-
-enum class KeyField : std::uint8_t { kPublicIp, kSubscriberIp, kImsi, kSessionId };
-
-// Matches a line that has the field, at any depth, with exactly this string.
-struct EventKey {
-  KeyField field = KeyField::kPublicIp;
-  std::string value;
-};
 
 // `file_header` is the first line of the event's file.
 using KeyedEventVisitor = std::function<void(std::string_view line, const Json& file_header)>;

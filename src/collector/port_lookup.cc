@@ -142,9 +142,9 @@ bool has_holder(const PortHistory& answer, const LeaseEnd& end) {
 
 PortHistory answer_query(const std::vector<std::filesystem::path>& directories,
                          const PortQuery& query) {
-  const FileSummaries files = summarize_files(directories, query.public_address, query.port);
   const TimeInterval range =
       query.time ? TimeInterval{*query.time, *query.time + Duration{1}} : query.range;
+  const FileSummaries files = summarize_files(directories, query.public_address, query.port, range);
   HandoverCheck handovers(directories, files, range);
   const std::vector<ArchivedClusters> clusters = select_clusters(files);
   const std::vector<TimeInterval> hairpin_delays =

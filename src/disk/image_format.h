@@ -60,7 +60,7 @@ struct Mark {
   StoredPosition checkpoint;
   StoredPosition event_end;  // Readers may have got the events up to here.
   StoredPosition collected;  // The records up to here are no longer needed.
-  std::uint64_t collector_id = 0;
+  std::vector<std::uint64_t> collector_ids;
 };
 
 struct TableChanges {

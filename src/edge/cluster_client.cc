@@ -22,7 +22,7 @@ void ClusterClient::handle_message(const NodeId& from, ByteView message, Monoton
   if (answer_probe_message(transport_, from, message, pings_.get_interval()))
     return pings_.record_sender(from.address, now);
   dispatch(
-      message, [&](const EventChunk& chunk) { event_reader_.handle_chunk(chunk, now); },
+      message, [&](const EventReply& reply) { event_reader_.handle_reply(from, reply, now); },
       [&](const StreamGroupLocation& answer) { handle_location(answer.location, now); },
       [&](const SnapshotOffer& offer) { snapshot_reader_.handle_offer(from, offer, now); },
       [&](Pieces pieces) { snapshot_reader_.handle_pieces(from, pieces, now); });

@@ -1,7 +1,7 @@
 #include "edge/event_reader.h"
 
 #include <algorithm>
-#include <map>
+#include <set>
 
 namespace chainkeeper {
 namespace {
@@ -21,9 +21,18 @@ void EventReader::start(EventHandler handler, const std::vector<Cursor>& cursors
   }
 }
 
-void EventReader::set_collector(CollectorId collector, EventRangeHandler handler) {
-  collector_ = collector;
+void EventReader::set_collector(CollectorInfo collector, EventRangeHandler handler) {
+  collector_ = std::move(collector);
   handle_range_ = std::move(handler);
+}
+
+std::vector<NodeId> EventReader::list_file_servers() const {
+  std::set<NodeId> servers;
+  for (const auto& [id, peer] : peers_) {
+    servers.insert(peer.file_servers.begin(), peer.file_servers.end());
+  }
+  servers.erase(collector_.file_server);
+  return {servers.begin(), servers.end()};
 }
 
 std::size_t EventReader::count_active_partitions() const {
@@ -46,19 +55,26 @@ std::optional<Time> EventReader::get_end_time(std::uint32_t partition) const {
   return log.checkpoint->time;
 }
 
-void EventReader::handle_chunk(const EventChunk& chunk, MonotonicTime now) {
-  if (!handle_event_ || chunk.partition >= logs_.size()) return;
+void EventReader::handle_reply(const NodeId& from, const EventReply& reply, MonotonicTime now) {
+  if (!handle_event_) return;
+  for (const EventChunk& chunk : reply.chunks) handle_chunk(chunk);
+  const auto found = peers_.find(from);
+  if (found == peers_.end()) return;
+  Peer& peer = found->second;
+  peer.silence = {};
+  if (peer.request_id != reply.request_id) return;
+  peer.request_id.reset();
+  if (!reply.chunks.empty()) peer.file_servers = reply.file_servers;
+  if (std::ranges::any_of(reply.chunks, &EventChunk::has_more)) send_request(from, peer, now);
+}
+
+void EventReader::handle_chunk(const EventChunk& chunk) {
+  if (chunk.partition >= logs_.size()) return;
   Log& log = logs_[chunk.partition];
   log.silence = {};
-  const bool is_awaited = log.awaits_reply && chunk.request_id == log.request_id;
-  if (is_awaited) log.awaits_reply = false;
-  if (chunk.is_probe) {
-    if (is_awaited) send_request(chunk.partition, now);
-    return;
-  }
-  log.is_active = chunk.range.has_value();
-  if (!chunk.range) return;
-  EventRange range = *chunk.range;
+  log.awaits_reply = false;
+  log.is_active = true;
+  EventRange range = chunk.range;
   if (!chunk.has_more) log.checkpoint = std::max(log.checkpoint.value_or(range.end), range.end);
   if (log.cursor) {
     if (range.end <= *log.cursor) return;
@@ -75,7 +91,6 @@ void EventReader::handle_chunk(const EventChunk& chunk, MonotonicTime now) {
   }
   log.cursor = range.end;
   if (handle_range_) handle_range_(chunk.partition, range);
-  if (chunk.has_more && !log.awaits_reply) send_request(chunk.partition, now);
 }
 
 MonotonicTime EventReader::poll(MonotonicTime now) {
@@ -85,55 +100,61 @@ MonotonicTime EventReader::poll(MonotonicTime now) {
       std::max(kMinReadInterval, static_cast<int>(logs_.size()) * kReadIntervalPerPartition);
   next_poll_time_ = now + interval;
   const Duration reply_timeout = kReplyTimeoutFactor * interval;
-  disconnect_silent_leaders(reply_timeout);
+  assign_partitions(interval, now);
+  for (auto& [id, peer] : peers_) {
+    if (!peer.request_id) {
+      send_request(id, peer, now);
+      continue;
+    }
+    peer.silence += interval;
+    if (peer.silence >= std::min(reply_timeout, kLeaderTimeout / 2)) disconnect_if_silent(id, peer);
+    if (now - peer.request_time < reply_timeout) continue;
+    // A repeat of the request would get whole chunks, and so slow a limited link further.
+    transport_.send_message(id, ReadEvents{*peer.request_id});
+    peer.request_time = now;
+  }
+  return next_poll_time_;
+}
+
+// Gives each peer the partitions that it leads, and searches for the leaders of the silent ones.
+void EventReader::assign_partitions(Duration interval, MonotonicTime now) {
+  for (auto& [id, peer] : peers_) peer.partitions.clear();
   for (std::size_t partition = 0; partition < logs_.size(); ++partition) {
     Log& log = logs_[partition];
     if (log.awaits_reply) log.silence += interval;
     log.is_active &= log.silence < kLeaderTimeout;
     const GroupId group = GroupId::for_partition(partition);
-    const bool has_leader = !locator_.get_location(group).leader.is_empty();
-    if (log.awaits_reply || !has_leader) locator_.refresh(group, now);
+    const NodeId leader = locator_.get_location(group).leader;
+    if (log.awaits_reply || leader.is_empty()) locator_.refresh(group, now);
     if (log.awaits_reply) locator_.record_wait(group, Channel::kStream, now - log.silence, now);
-    if (has_leader && (!log.awaits_reply || now - log.request_time >= reply_timeout)) {
-      // A repeat of the request would get a whole chunk, and so slow a limited link further.
-      send_request(partition, now, /*is_probe=*/log.awaits_reply);
-    }
+    if (leader.is_empty()) continue;
+    peers_[leader].partitions.push_back(partition);
+    log.awaits_reply = true;
   }
-  return next_poll_time_;
+  std::erase_if(peers_, [](const auto& entry) { return entry.second.partitions.empty(); });
 }
 
-// During a cut, TCP retransmits ever more slowly. A chunk that is still arriving is no silence.
-void EventReader::disconnect_silent_leaders(Duration reply_timeout) {
-  const Duration sample_silence = std::min(reply_timeout, kLeaderTimeout / 2);
-  const auto is_silent = [&](const Log& log) { return log.silence >= sample_silence; };
-  if (std::ranges::none_of(logs_, is_silent)) return;
-  std::map<NodeId, std::vector<Log*>> logs_by_leader;
-  for (std::size_t partition = 0; partition < logs_.size(); ++partition) {
-    const NodeId& leader = locator_.get_location(GroupId::for_partition(partition)).leader;
-    logs_by_leader[leader].push_back(&logs_[partition]);
+// During a cut, TCP retransmits ever more slowly. A reply that is still arriving is no silence.
+void EventReader::disconnect_if_silent(const NodeId& id, Peer& peer) {
+  const std::uint64_t byte_count = transport_.get_stream_status(id).received_byte_count;
+  if (std::exchange(peer.received_byte_count, byte_count) == byte_count) {
+    if (peer.silence < kLeaderTimeout) return;
+    transport_.disconnect(id);
   }
-  for (const auto& [leader, logs] : logs_by_leader) {
-    if (!std::ranges::all_of(logs, [&](const Log* log) { return is_silent(*log); })) continue;
-    const std::uint64_t byte_count = transport_.get_stream_status(leader).received_byte_count;
-    bool has_progress = false;
-    for (Log* log : logs)
-      has_progress |= std::exchange(log->received_byte_count, byte_count) != byte_count;
-    if (!has_progress) {
-      if (std::ranges::min(logs, {}, &Log::silence)->silence < kLeaderTimeout) continue;
-      transport_.disconnect(leader);
-    }
-    for (Log* log : logs) log->silence = {};
-  }
+  peer.silence = {};
+  for (const std::uint16_t partition : peer.partitions) logs_[partition].silence = {};
 }
 
-void EventReader::send_request(std::uint32_t partition, MonotonicTime now, bool is_probe) {
-  Log& log = logs_[partition];
-  if (!is_probe) ++log.request_id;
-  log.awaits_reply = true;
-  log.request_time = now;
-  transport_.send_message(locator_.get_location(GroupId::for_partition(partition)).leader,
-                          ReadEvents{static_cast<std::uint16_t>(partition), log.cursor,
-                                     log.acknowledged, collector_, log.request_id, is_probe});
+void EventReader::send_request(const NodeId& id, Peer& peer, MonotonicTime now) {
+  ReadEvents request{++last_request_id_, {}, collector_};
+  for (const std::uint16_t partition : peer.partitions) {
+    Log& log = logs_[partition];
+    log.awaits_reply = true;
+    request.logs.push_back({partition, log.cursor, log.acknowledged});
+  }
+  peer.request_id = request.request_id;
+  peer.request_time = now;
+  transport_.send_message(id, request);
 }
 
 }  // namespace chainkeeper

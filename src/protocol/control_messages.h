@@ -65,6 +65,7 @@ struct PartitionReport {
   std::uint64_t unacknowledged_record_byte_count = 0;  // A part of the former.
   std::uint64_t discarded_event_count = 0;
   bool has_had_collector = false;
+  std::vector<std::string> collector_problems;
   std::vector<DropCount> drop_counts;
   std::string alarm;          // Why the partition is halted or suspended; empty if it is not.
   Duration stall_duration{};  // For which batches have waited without any commit.

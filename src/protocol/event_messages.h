@@ -1,9 +1,10 @@
-// Messages between a reader of events and the leader of a partition.
+// Messages between a reader of events and a store node that leads partitions.
 #pragma once
 
 #include <compare>
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <tuple>
 #include <vector>
 
@@ -42,28 +43,51 @@ struct EventBatch {
   SharedBytes events;  // Encoded LoggedEvent values.
 };
 
-struct ReadEvents {
-  static constexpr MessageType kType = MessageType::kReadEvents;
+struct CollectorInfo {
+  CollectorId id = 0;      // 0 for any other reader.
+  std::string name;        // For operators.
+  NodeId file_server;      // From which other collectors copy the files that they lack.
+  bool is_single = false;  // The cluster has no other collector any more.
+  std::string problem;     // For `status`; normally empty.
+};
+
+// What a partition's replicas know of a collector.
+struct RegisteredCollector {
+  CollectorId id = 0;
+  std::string name;
+  bool is_lagging = false;  // The partition does not wait for it; see CollectorSet.
+
+  friend bool operator==(const RegisteredCollector&, const RegisteredCollector&) = default;
+};
+
+struct LogRequest {
   std::uint16_t partition = 0;
   std::optional<EventPosition> start;  // Absent: the last acknowledged position.
-  EventPosition acknowledged;          // The events up to here may be discarded.
-  CollectorId collector = 0;           // 0 for any other reader.
+  EventPosition acknowledged;          // The reader no longer needs the events up to here.
+};
+
+// For all partitions that the recipient leads.
+struct ReadEvents {
+  static constexpr MessageType kType = MessageType::kReadEvents;
   std::uint32_t request_id = 0;
-  // Asks for an empty reply. If that precedes the chunk of `request_id`, the chunk was lost.
-  bool is_probe = false;
+  // Empty in a probe. If the reply to that precedes the one to `request_id`, the latter was lost.
+  std::vector<LogRequest> logs;
+  CollectorInfo collector;
 };
 
 struct EventChunk {
-  static constexpr MessageType kType = MessageType::kEventChunk;
   std::uint16_t partition = 0;
-  // It starts after the requested position if another reader has taken the events before it. Absent
-  // for a standby collector.
-  std::optional<EventRange> range;
+  // It starts after the requested position if the partition has forgotten the events before it.
+  EventRange range;
   std::vector<EventBatch> batches;  // Those of `range` that have events.
   bool has_more = false;            // Otherwise `range` ends at the checkpoint.
-  // These two are those of the request.
+};
+
+struct EventReply {
+  static constexpr MessageType kType = MessageType::kEventChunk;
   std::uint32_t request_id = 0;
-  bool is_probe = false;
+  std::vector<EventChunk> chunks;    // Of the requested partitions that the sender still leads.
+  std::vector<NodeId> file_servers;  // Of their collectors. Only a collector gets them.
 };
 
 }  // namespace chainkeeper

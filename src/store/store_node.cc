@@ -194,9 +194,13 @@ bool StoreNode::handle_data_message(const NodeId& from, ByteView message) {
           leader->handle_shard_recovery(report);
       },
       [&](const ReadEvents& request) {
-        Replica* replica = replicas_.wake_replica(GroupId::for_partition(request.partition));
-        if (replica != nullptr && replica->get_partition_leader() != nullptr)
-          replica->get_partition_leader()->handle_read_events(from, request);
+        EventReply reply{request.request_id};
+        for (const LogRequest& log : request.logs) {
+          Replica* replica = replicas_.wake_replica(GroupId::for_partition(log.partition));
+          if (replica != nullptr && replica->get_partition_leader() != nullptr)
+            replica->get_partition_leader()->get_event_server().handle_request(request, log, reply);
+        }
+        store_.transport.send_message(from, reply);
       });
 }
 

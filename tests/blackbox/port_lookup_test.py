@@ -82,7 +82,9 @@ class PortLookupTest(ClusterTest):
         self.assertEqual(self.find_subscribers(port, reassignment_time), [SECOND_SUBSCRIBER])
         self.assertEqual(self.find_subscribers(port, format_current_time()), [FIRST_SUBSCRIBER])
 
-        (self.cluster_directory / "events/events-00000001.jsonl").unlink()
+        sealed_path = self.cluster_directory / "events/events-00000001.jsonl.zst"
+        wait_until(lambda: not sealed_path.with_suffix("").exists(), "the first file was sealed")
+        sealed_path.unlink()
         self.assertEqual(self.find_subscribers(port, format_current_time(), expected_status=3), [])
 
     def test_run_after_a_backup_of_the_cluster_directory_is_unknown(self) -> None:

@@ -80,7 +80,7 @@ class EventCommandTest(DeploymentTest):
             self.wait_for_log(name, "cannot find the cluster")
         self.assertEqual(len(list(targets.glob("*.json"))), 2)
 
-    def test_standby_collector_exits_when_the_cluster_is_replaced(self) -> None:
+    def test_second_collector_exits_when_the_cluster_is_replaced(self) -> None:
         self.start_lease()
         standby = self.start_command("standby", "collector", "--events-dir",
                                      self.directory / "standby")

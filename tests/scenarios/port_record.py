@@ -80,6 +80,7 @@ class PortRecordTest(DeploymentTest):
         self.config_path = self.directory / "chain.toml"
         self.config_path.write_text(CONFIG)
         self.translations: list[Translation] = []
+        self.stops: list[tuple[float, float]] = []  # From `down` to the end of `up`.
         self.stop_event = threading.Event()
         self.client = threading.Thread(target=self.run_client)
 
@@ -159,6 +160,8 @@ class PortRecordTest(DeploymentTest):
                 counts["right"] += 1
                 max_offset = max(max_offset, translation.send_seconds - start_seconds,
                                  start_seconds - translation.receive_seconds)
+            elif holder == UNKNOWN and any(start <= seconds <= end for start, end in self.stops):
+                counts["stopped"] += 1
             elif holder == UNKNOWN and any(delay.spans_handover(translation, seconds)
                                            for delay in delays):
                 counts["delayed"] += 1
@@ -168,16 +171,17 @@ class PortRecordTest(DeploymentTest):
               f"the right answers are within {max_offset * 1000:.1f} ms of the client's clock.")
         return counts
 
-    def check_lookups(self, directories: list[Path]) -> None:
-        """Each directory answers for some of the time, and together they answer for all of it."""
+    def stop_traffic(self) -> None:
         self.stop_client()
         time.sleep(LEASE_SECONDS)
         self.wait_for_events()
-        partial_counts = [self.count_answers([directory]) for directory in directories]
-        for counts in partial_counts:
-            self.assertEqual(counts.keys(), {"right", UNKNOWN})
+
+    def check_partial_lookups(self, directory: Path) -> None:
+        self.assertEqual(self.count_answers([directory]).keys() - {"stopped"}, {"right", UNKNOWN})
+
+    def check_lookups(self, directories: list[Path]) -> None:
         counts = self.count_answers(directories, self.read_delays(directories))
-        self.assertEqual(counts.keys() - {"delayed"}, {"right"})
+        self.assertEqual(counts.keys() - {"delayed", "stopped"}, {"right"})
         self.assertGreater(counts["right"], 4 * counts["delayed"])
         for offset_seconds in -86_400, 150 * 86_400:
             self.assertEqual(self.look_up_holder(directories, self.translations[-1].endpoint,

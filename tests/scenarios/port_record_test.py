@@ -30,14 +30,18 @@ class MaintenanceTest(PortRecordTest):
                 self.move_collector()
                 self.replace_stores_during_pause()
                 self.stop_and_restore()
-        self.check_lookups([self.cluster_directory / "events", self.directory / "moved"])
+        self.stop_traffic()
+        directories = [self.cluster_directory / "events", self.directory / "moved"]
+        self.check_partial_lookups(self.directory / "moved")
+        self.check_lookups(directories)
 
     def move_collector(self) -> None:
         self.pause_processes("collector")
         collector = self.start_command("moved", "collector", "--events-dir",
                                        self.directory / "moved")
         self.wait_for_translations()
-        self.wait_for_log("moved", "collecting 2 of 2")
+        self.wait_for_status(lambda status: "only one disk" in str(status["problems"]),
+                             "the partitions stopped waiting for the paused collector")
         self.wait_for_translations()
         collector.kill()
         self.send_signal(SIGCONT, "collector")
@@ -55,49 +59,10 @@ class MaintenanceTest(PortRecordTest):
         self.wait_for_translations()
 
     def stop_and_restore(self) -> None:
+        start_seconds = time.time()
         self.run_command("down")
         self.send_signal(SIGKILL, "new:0", "new:1", "new:2")
         self.run_command("up", "--config", self.config_path)
+        self.wait_for_partition_leaders()
+        self.stops.append((start_seconds, time.time()))
         self.wait_for_translations()
-
-
-class StandbyCollectorTest(PortRecordTest):
-    def test_standbys_take_over_without_the_control_plane(self) -> None:
-        self.start_etcd(self.reserve_etcd_urls())
-        self.initialize_cluster(self.config_path, 2)
-        names = ["first", "second", "third"]
-        for name, active_count in zip(names, (2, 0)):
-            self.start_collector(name)
-            self.wait_for_log(name, f"collecting {active_count} of 2")
-        self.start_client()
-        self.wait_for_translations()
-        self.assertEqual(self.list_block_events("second"), [])
-
-        # To the cluster, a paused collector is one that is cut off.
-        self.pause_processes("etcd-0", "controller:0", "first")
-        self.start_collector("third")
-        self.wait_for_log("second", "collecting 2 of 2")
-        self.wait_for_log("third", "cannot find the cluster")
-        self.wait_for_translations()
-        self.send_signal(SIGCONT, "etcd-0", "controller:0")
-        self.wait_for_log("third", "collecting 0 of 2")
-        self.send_signal(SIGKILL, "second")
-        self.wait_for_log("third", "collecting 2 of 2")
-        self.wait_for_translations()
-        self.send_signal(SIGCONT, "first")
-        self.send_signal(SIGKILL, "third", "store:0")
-        self.wait_for_translations()
-
-        self.check_lookups([self.directory / name for name in names])
-        events = self.list_block_events(*names)
-        self.assertEqual(len(events), len(set(events)))
-        self.assertGreaterEqual(len(events), 2 * len(self.translations))
-
-    def start_collector(self, name: str) -> None:
-        self.pids[name] = self.start_command(name, "collector", "--events-dir",
-                                             self.directory / name).pid
-
-    def list_block_events(self, *names: str) -> list[str]:
-        return self.run_command(
-            "events", "--type=nat_block",
-            *(f"--events-dir={self.directory / name}" for name in names)).splitlines()

@@ -1,6 +1,8 @@
 // The methods of PartitionState that write and read its image.
 #include <algorithm>
 
+#include <fmt/core.h>
+
 #include "store/partition/partition_state.h"
 
 namespace chainkeeper {
@@ -102,7 +104,10 @@ void PartitionState::fill_mark(disk::Mark& mark) const {
                      checkpoint_.time};
   mark.event_end = to_stored_position(get_event_position());
   mark.collected = to_stored_position(std::max(log.start, log.acknowledged));
-  mark.collector_id = log.collector;
+  mark.collector_ids.clear();
+  for (const RegisteredCollector& collector : log.collectors) {
+    mark.collector_ids.push_back(collector.id);
+  }
 }
 
 // The chain and the configuration stay those of the constructor, because no instance has the ones
@@ -142,7 +147,9 @@ void PartitionState::load_image(disk::Image& image) {
 
   EventLog& log = core_.event_log;
   log.start = log.acknowledged = to_event_position(mark.collected);
-  log.collector = mark.collector_id;
+  for (const CollectorId id : mark.collector_ids) {
+    log.collectors.push_back({id, fmt::format("{:016x}", id)});
+  }
   for (disk::RecordBatch& batch : image.batches) {
     ByteWriter events;
     for (disk::StoredRecord& record : batch.records)

@@ -5,6 +5,7 @@
 #include <map>
 #include <span>
 #include <utility>
+#include <vector>
 
 #include "protocol/event_messages.h"
 #include "runtime/event.h"
@@ -23,7 +24,7 @@ struct LoggedBatch {
 
 // The committed events of a partition. An aggregate, so that snapshots can encode it.
 struct EventLog {
-  // Acknowledged batches are kept up to this size, for readers that do not acknowledge.
+  // Acknowledged batches are kept up to this size, for readers that nothing waits for.
   static constexpr std::uint64_t kMaxAcknowledgedBytes = std::uint64_t{1} << 20U;
   // With this much unacknowledged, new events are counted and discarded. The verifier's entries and
   // the notices of the counts continue a little longer.
@@ -34,7 +35,7 @@ struct EventLog {
 
   EventPosition start;  // `batches` has every batch with events after this position.
   EventPosition acknowledged;
-  CollectorId collector = 0;  // The active one; 0 until there has been one.
+  std::vector<RegisteredCollector> collectors;  // Empty until there has been one.
   std::uint64_t acknowledged_byte_count = 0;
   std::uint64_t unacknowledged_byte_count = 0;
   std::uint64_t unacknowledged_record_byte_count = 0;

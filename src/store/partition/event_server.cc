@@ -5,32 +5,57 @@
 namespace chainkeeper {
 namespace {
 
+// A chunk exceeds its share of these by at most one batch.
 constexpr std::size_t kMaxChunkBytes = std::size_t{256} << 10U;
-constexpr Duration kCollectorTimeout = 2s;
+constexpr std::size_t kMaxEventReplyBytes = std::size_t{1} << 20U;
 
 }  // namespace
 
 EventServer::EventServer(LeaderContext& context)
     : context_(context),
       proposed_{context.state.get_event_log().acknowledged,
-                context.state.get_event_log().collector},
-      progress_time_(context.store.now) {}
+                context.state.get_event_log().collectors},
+      collectors_(proposed_.collectors, proposed_.position, context.store.now) {}
 
-void EventServer::handle_request(const NodeId& from, const ReadEvents& request) {
+void EventServer::handle_request(const ReadEvents& request, const LogRequest& log_request,
+                                 EventReply& reply) {
+  propose_acknowledgement(record_acknowledgement(request.collector, log_request.acknowledged));
+  reply.chunks.push_back(
+      make_chunk(log_request.start.value_or(context_.state.get_event_log().acknowledged),
+                 std::min(kMaxChunkBytes, kMaxEventReplyBytes / request.logs.size())));
+  if (request.collector.id == 0) return;
+  for (const NodeId& server : collectors_.list_file_servers(context_.store.now)) {
+    if (std::ranges::count(reply.file_servers, server) == 0) reply.file_servers.push_back(server);
+  }
+}
+
+// Returns the position up to which the events may be forgotten.
+EventPosition EventServer::record_acknowledgement(const CollectorInfo& collector,
+                                                  EventPosition position) {
+  position = position.generation <= context_.generation
+                 ? std::min(position, context_.state.get_event_position())
+                 : EventPosition{};
+  if (collector.id == 0) return position;
   const EventLog& log = context_.state.get_event_log();
-  EventPosition start = request.start.value_or(log.acknowledged);
-  EventChunk chunk{.partition = context_.partition,
-                   .request_id = request.request_id,
-                   .is_probe = request.is_probe};
-  if (request.is_probe) return context_.store.transport.send_message(from, chunk);
-  if (request.collector != 0) {
-    if (!admit_collector(request)) return context_.store.transport.send_message(from, chunk);
-    start = std::max(start, log.acknowledged);
-  }
-  if (request.acknowledged.generation <= context_.generation) {
-    handle_acknowledgement(std::min(request.acknowledged, context_.state.get_event_position()));
-  }
+  const bool is_complete =
+      log.unacknowledged_byte_count == 0 || position >= log.batches.back().position;
+  collectors_.handle_request(collector, position, is_complete, context_.store.now);
+  return collectors_.get_stored_position();
+}
 
+// A position that frees no event matters only to a save, and so costs an idle partition no entry.
+void EventServer::propose_acknowledgement(const EventPosition& position) {
+  std::vector<RegisteredCollector> collectors = collectors_.list_registered();
+  const bool is_position_needed = position > proposed_.position &&
+                                  (context_.state.get_event_log().unacknowledged_byte_count > 0 ||
+                                   is_paused(context_.state.get_pause_revision()));
+  if (!is_position_needed && collectors == proposed_.collectors) return;
+  proposed_ = {std::max(position, proposed_.position), std::move(collectors)};
+  context_.propose(proposed_);
+}
+
+EventChunk EventServer::make_chunk(EventPosition start, std::size_t max_byte_count) const {
+  const EventLog& log = context_.state.get_event_log();
   start = std::max(log.start, start);
   // The start of a live cluster, also of a restored one, has no time before its first batch.
   const bool has_time =
@@ -41,39 +66,14 @@ void EventServer::handle_request(const NodeId& from, const ReadEvents& request) 
     end = std::min(end, std::max(*limit, start));
   const auto end_batch = std::ranges::upper_bound(log.batches, end, {}, &LoggedBatch::position);
   auto batch = std::ranges::upper_bound(log.batches, start, {}, &LoggedBatch::position);
-  for (std::size_t byte_count = 0; batch < end_batch && byte_count < kMaxChunkBytes; ++batch) {
+  EventChunk chunk{.partition = context_.partition};
+  for (std::size_t byte_count = 0; batch < end_batch && byte_count <= max_byte_count; ++batch) {
     chunk.batches.push_back({batch->position, batch->events});
     byte_count += batch->count_bytes();
   }
   chunk.has_more = batch < end_batch;
   chunk.range = {start, chunk.has_more ? chunk.batches.back().position : end};
-  context_.store.transport.send_message(from, chunk);
-}
-
-// Requests alone are no progress: a collector with a full disk reads, fails and starts again.
-bool EventServer::admit_collector(const ReadEvents& request) {
-  const MonotonicTime now = context_.store.now;
-  if (request.collector != proposed_.collector) {
-    if (proposed_.collector != 0 && now - progress_time_ < kCollectorTimeout) return false;
-    proposed_.collector = request.collector;
-    context_.propose(proposed_);
-    progress_time_ = now;
-  } else if (request.acknowledged > proposed_.position ||
-             context_.state.get_event_log().unacknowledged_byte_count == 0) {
-    progress_time_ = now;
-  }
-  return true;
-}
-
-// A position that frees no event matters only to a save, and so costs an idle partition no entry.
-void EventServer::handle_acknowledgement(const EventPosition& position) {
-  if (position <= proposed_.position ||
-      (context_.state.get_event_log().unacknowledged_byte_count == 0 &&
-       !is_paused(context_.state.get_pause_revision()))) {
-    return;
-  }
-  proposed_.position = position;
-  context_.propose(proposed_);
+  return chunk;
 }
 
 }  // namespace chainkeeper

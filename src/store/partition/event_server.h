@@ -1,25 +1,33 @@
 #pragma once
 
+#include <string>
+#include <vector>
+
+#include "store/partition/collector_set.h"
 #include "store/partition/leader_context.h"
 
 namespace chainkeeper {
 
-// The leader's end of the event log. It serves one collector at a time, and changes to a standby
-// when that one stops making progress. A wrong change can repeat events in two directories, but
-// loses none, so it needs neither etcd nor the controller.
+// The leader's end of the event log. It needs neither etcd nor the controller.
 class EventServer {
  public:
   explicit EventServer(LeaderContext& context);
 
-  void handle_request(const NodeId& from, const ReadEvents& request);
+  // Adds the partition's chunk, and its collectors, to the reply to `request`.
+  void handle_request(const ReadEvents& request, const LogRequest& log_request, EventReply& reply);
+
+  std::vector<std::string> list_collector_problems() const {
+    return collectors_.list_problems(context_.store.now);
+  }
 
  private:
-  bool admit_collector(const ReadEvents& request);
-  void handle_acknowledgement(const EventPosition& position);
+  EventPosition record_acknowledgement(const CollectorInfo& collector, EventPosition position);
+  void propose_acknowledgement(const EventPosition& position);
+  EventChunk make_chunk(EventPosition start, std::size_t max_byte_count) const;
 
   LeaderContext& context_;
   AcknowledgeEventsEntry proposed_;  // The latest that is in the log or proposed.
-  MonotonicTime progress_time_;      // Of the active collector.
+  CollectorSet collectors_;
 };
 
 }  // namespace chainkeeper

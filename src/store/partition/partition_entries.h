@@ -67,7 +67,7 @@ struct AcknowledgeEntry {
 
 struct AcknowledgeEventsEntry {
   EventPosition position;
-  CollectorId collector = 0;
+  std::vector<RegisteredCollector> collectors;
 };
 
 struct AssignEntry {

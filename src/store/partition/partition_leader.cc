@@ -93,6 +93,7 @@ void PartitionLeader::fill_report(PartitionReport& report) {
     report.alarm =
         "stopped: the event log is full of records, because no collector acknowledges it";
   }
+  report.collector_problems = events_.list_collector_problems();
   if (context_.stall_start) report.stall_duration = context_.store.now - *context_.stall_start;
   edges_.fill_report(report);
   get_dispatcher().fill_report(report);

@@ -21,9 +21,7 @@ class PartitionLeader {
   Dispatcher& get_dispatcher();
   std::vector<SharedBytes>& get_proposals() { return context_.proposals; }
 
-  void handle_read_events(const NodeId& from, const ReadEvents& request) {
-    events_.handle_request(from, request);
-  }
+  EventServer& get_event_server() { return events_; }
   void handle_assignment(const NamedAssignment& assignment);
   void handle_shard_recovery(const ShardRecovered& report);
   MonotonicTime poll();

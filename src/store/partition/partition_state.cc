@@ -58,7 +58,7 @@ bool PartitionState::is_flushed() const {
   const EventLog& log = core_.event_log;
   return core_.pending_batches.empty() && log.unacknowledged_byte_count == 0 &&
          !needs_batch_for_events() && core_.due_recovery != RecoveryScope::kDurableTables &&
-         (log.collector == 0 || log.acknowledged == get_event_position());
+         (log.collectors.empty() || log.acknowledged == get_event_position());
 }
 
 // A partition that restarted empty has no time for a batch unless its clock is live, and then its
@@ -153,7 +153,7 @@ void PartitionState::apply(const AcknowledgeEntry& entry) {
 }
 
 void PartitionState::apply(const AcknowledgeEventsEntry& entry) {
-  core_.event_log.collector = entry.collector;
+  core_.event_log.collectors = entry.collectors;
   core_.event_log.acknowledge(std::min(entry.position, get_event_position()));
 }
 
@@ -587,7 +587,7 @@ void PartitionState::fill_report(ReplicaReport& report) const {
   partition.window_byte_count = core_.stamped_byte_count - core_.freed_byte_count;
   partition.unacknowledged_event_byte_count = core_.event_log.unacknowledged_byte_count;
   partition.unacknowledged_record_byte_count = core_.event_log.unacknowledged_record_byte_count;
-  partition.has_had_collector = core_.event_log.collector != 0;
+  partition.has_had_collector = !core_.event_log.collectors.empty();
   partition.discarded_event_count = core_.event_log.discarded_event_count;
   for (const auto& [key, packet_count] : core_.drop_counts) {
     partition.drop_counts.push_back(

@@ -64,7 +64,7 @@ TEST_F(DeferralTest, RecoveryFromTheDeferredFollowerDiscardsBatchesWithoutRecord
   ASSERT_FALSE(cluster.find_leader(kFirstPartition));
 
   bool is_reported = false;
-  observe<EventChunk>([&](const Envelope& envelope, const EventChunk&) {
+  observe<EventReply>([&](const Envelope& envelope, const EventReply&) {
     is_reported |=
         get_text(envelope.bytes.get_view()).find("partition_recovered") != std::string::npos;
   });

@@ -16,8 +16,9 @@ class EventLogTest : public Scenario {
   std::shared_ptr<std::map<EventPosition, Json>> record_events(std::string_view type,
                                                                bool is_before_stamp = false) {
     auto events = std::make_shared<std::map<EventPosition, Json>>();
-    observe<EventChunk>([events, type, is_before_stamp](const Envelope&, const EventChunk& chunk) {
-      for (const EventBatch& batch : chunk.batches) {
+    observe<EventReply>([events, type, is_before_stamp](const Envelope&, const EventReply& reply) {
+      for (const EventBatch& batch :
+           reply.chunks | std::views::transform(&EventChunk::batches) | std::views::join) {
         visit_logged_events(batch.events.get_view(), [&](const LoggedEvent& logged) {
           if (!std::holds_alternative<StoreEvent>(logged)) return;
           const Json event = Json::parse(*find_event_json(logged));

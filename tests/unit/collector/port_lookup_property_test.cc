@@ -8,10 +8,12 @@
 #include <nlohmann/json.hpp>
 
 #include "collector/event_archive.h"
+#include "collector/event_query.h"
 #include "collector/port_lookup.h"
 #include "launcher/interrupt.h"
 #include "protocol/data_messages.h"
 #include "store/partition/partition_state.h"
+#include "unit/collector/exchange_network.h"
 
 namespace chainkeeper {
 namespace {
@@ -101,6 +103,21 @@ class ModelDeployment {
     return paths;
   }
 
+  // Each collector reads the end of the log, and copies what it has missed. Returns their
+  // directories.
+  std::vector<fs::path> exchange_files() {
+    commit_batch("");
+    ExchangeNetwork network;
+    std::vector<fs::path> directories;
+    for (collector_ = 0; collector_ < archives_.size(); ++collector_) {
+      collect_events(/*acknowledges=*/false);
+      directories.push_back(get_directory());
+      network.add_collector(get_directory(), *archives_[collector_]);
+    }
+    network.run_until_caught_up(random_);
+    return directories;
+  }
+
   // Deletes or truncates a file. Returns the event file that this affects.
   fs::path damage_file() {
     std::vector<fs::path> paths;
@@ -185,7 +202,7 @@ class ModelDeployment {
         if (observation.position > start) observation.files.push_back(file);
       }
     }
-    if (acknowledges) leader_.apply_entry(AcknowledgeEventsEntry{end, 1});
+    if (acknowledges) leader_.apply_entry(AcknowledgeEventsEntry{end, {{.id = 1}}});
   }
 
   // Returns the observations whose batches the leader's log has.
@@ -311,11 +328,101 @@ bool is_covered(const std::vector<Observation>& observations, std::size_t index,
                      });
 }
 
-TEST(PortLookupPropertyTest, NoAnswerIsWrongAndEachCoveredTimeIsAnswered) {
+int get_seed_count() {
   const char* seed_count = std::getenv("CHAINKEEPER_SEED_COUNT");
+  return seed_count != nullptr ? std::stoi(seed_count) : 30;
+}
+
+// Returns the holder at the time of each observation, or "unknown".
+std::vector<std::string> look_up_holders(const std::vector<fs::path>& directories,
+                                         const std::vector<Observation>& observations) {
+  std::vector<std::string> holders;
+  for (const Observation& observation : observations) {
+    const PortHistory answer =
+        find_port_history(directories, {*parse_address("198.18.0.1"), 1024, observation.time});
+    if (!answer.unknown_intervals.empty()) {
+      holders.emplace_back("unknown");
+    } else {
+      holders.push_back(answer.leases.empty() ? "" : answer.leases.front().subscriber);
+    }
+  }
+  return holders;
+}
+
+std::vector<std::string> list_lines(const std::vector<fs::path>& directories) {
+  std::vector<std::string> lines;
+  visit_events(directories, {}, [&](std::string_view line) { lines.emplace_back(line); });
+  return lines;
+}
+
+void seal_closed_files(const fs::path& directory) {
+  ClosedFiles files(directory);
+  while (files.seal_next_file(find_last_file_number(directory))) {
+  }
+  ASSERT_TRUE(files.list_damage().empty());
+}
+
+TEST(PortLookupPropertyTest, SealingChangesNoAnswerAndRetentionMakesNoneWrong) {
+  std::size_t expired_count = 0;
+  std::size_t kept_count = 0;
+  for (int seed = 1; seed <= get_seed_count() / 2; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    ModelDeployment deployment(seed);
+    const std::vector<Observation>& observations = deployment.get_observations();
+    const std::vector<fs::path> directories = deployment.list_directories();
+    const std::vector<std::string> expected_holders = look_up_holders(directories, observations);
+    const std::vector<std::string> expected_lines = list_lines(directories);
+    for (const fs::path& directory : directories) seal_closed_files(directory);
+    ASSERT_EQ(look_up_holders(directories, observations), expected_holders);
+    ASSERT_EQ(list_lines(directories), expected_lines);
+    for (std::size_t first = 5; first < observations.size(); first += 15) {
+      const Time cutoff = observations[first].time;
+      for (const fs::path& directory : directories) {
+        ClosedFiles(directory).remove_expired_files(find_last_file_number(directory), cutoff);
+      }
+      const std::vector<std::string> holders = look_up_holders(directories, observations);
+      for (std::size_t index = 0; index < holders.size(); ++index) {
+        const Observation& expected = observations[index];
+        if (holders[index] != "unknown") {
+          ASSERT_EQ(holders[index], expected.holder) << index;
+          ++kept_count;
+        } else if (expected_holders[index] != "unknown") {
+          ASSERT_TRUE(!expected.is_exact || !expected.event_index ||
+                      observations[*expected.event_index].time <= cutoff)
+              << index;
+          ++expired_count;
+        }
+      }
+    }
+  }
+  EXPECT_GT(expired_count, 100);
+  EXPECT_GT(kept_count, 100);
+}
+
+TEST(PortLookupPropertyTest, EachDirectoryAnswersAfterItHasCaughtUp) {
+  std::size_t answer_count = 0;
+  for (int seed = 1; seed <= get_seed_count() / 2; ++seed) {
+    ModelDeployment deployment(seed);
+    const std::vector<fs::path> directories = deployment.exchange_files();
+    const std::vector<Observation>& observations = deployment.get_observations();
+    const std::vector<std::string> joint_holders = look_up_holders(directories, observations);
+    for (const fs::path& directory : directories) {
+      const std::vector<std::string> holders = look_up_holders({directory}, observations);
+      for (std::size_t index = 0; index < holders.size(); ++index) {
+        if (holders[index] == "unknown" && joint_holders[index] == "unknown") continue;
+        ASSERT_EQ(holders[index], observations[index].holder)
+            << "seed " << seed << ", index " << index << ", " << directory.filename();
+        ++answer_count;
+      }
+    }
+  }
+  EXPECT_GT(answer_count, 1000);
+}
+
+TEST(PortLookupPropertyTest, NoAnswerIsWrongAndEachCoveredTimeIsAnswered) {
   std::size_t covered_count = 0;
   std::size_t unknown_count = 0;
-  for (int seed = 1; seed <= (seed_count != nullptr ? std::stoi(seed_count) : 30); ++seed) {
+  for (int seed = 1; seed <= get_seed_count(); ++seed) {
     ModelDeployment deployment(seed);
     const std::vector<Observation>& observations = deployment.get_observations();
     std::set<fs::path> damaged_files;

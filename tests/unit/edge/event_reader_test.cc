@@ -50,7 +50,7 @@ class EventReaderTest : public testing::Test {
       const StoreEvent event{fmt::format("{}.{}", position.generation, position.batch)};
       chunk.batches.push_back({position, encode_to_bytes(LoggedEvent{event})});
     }
-    reader.handle_chunk(chunk, now);
+    reader.handle_reply(NodeId{2}, {.chunks = {chunk}}, now);
   }
 
   RequestCounter transport;
@@ -84,23 +84,52 @@ TEST_F(EventReaderTest, ChunkThatArrivesSlowlyIsRequestedOnce) {
   EXPECT_EQ(transport.disconnect_count, 0);
   const std::vector<ReadEvents> requests = transport.requests;
   const auto count_chunk_requests = [&] {
-    return std::ranges::count(transport.requests, false, &ReadEvents::is_probe);
+    return std::ranges::count_if(transport.requests,
+                                 [](const ReadEvents& request) { return !request.logs.empty(); });
   };
   ASSERT_EQ(count_chunk_requests(), 1);
   for (const ReadEvents& request : requests) {
-    EventChunk chunk{.request_id = request.request_id, .is_probe = request.is_probe};
-    if (!request.is_probe)
-      chunk = {0, EventRange{{}, {0, 1}}, {}, /*has_more=*/true, request.request_id};
-    reader.handle_chunk(chunk, now);
+    EventReply reply{request.request_id};
+    if (!request.logs.empty()) reply.chunks = {{0, {{}, {0, 1}}, {}, /*has_more=*/true}};
+    reader.handle_reply(NodeId{2}, reply, now);
   }
   EXPECT_EQ(count_chunk_requests(), 2);
 }
 
 TEST_F(EventReaderTest, AnswerToAProbeRepeatsALostRequest) {
   while (transport.requests.size() < 2) now = reader.poll(now);
-  ASSERT_TRUE(transport.requests.back().is_probe);
-  reader.handle_chunk({.request_id = transport.requests.back().request_id, .is_probe = true}, now);
-  EXPECT_FALSE(transport.requests.back().is_probe);
+  ASSERT_TRUE(transport.requests.back().logs.empty());
+  reader.handle_reply(NodeId{2}, {transport.requests.back().request_id}, now);
+  reader.poll(now);
+  EXPECT_EQ(transport.requests.back().logs.size(), 1);
+}
+
+// Half of the peers answer each request late and without chunks, as after a change of leaders.
+TEST(EventReaderBudgetTest, MessagesArePerPeerAndDoNotGrowWithTheBacklog) {
+  constexpr std::uint32_t kPeerCount = 10;
+  RequestCounter transport;
+  GroupLocator locator{transport, 0};
+  EventReader reader{transport, locator, {.partition_count = 1000}};
+  reader.start([](std::uint32_t, const LoggedEvent&) {});
+  MonotonicTime now = reader.poll({});
+  for (std::uint32_t partition = 0; partition < 1000; ++partition) {
+    locator.handle_location({.group = GroupId::for_partition(partition),
+                             .term = 1,
+                             .leader = NodeId{2 + partition % kPeerCount}});
+  }
+  now = reader.poll(now);
+  ASSERT_EQ(transport.requests.size(), kPeerCount);
+  for (const ReadEvents& request : transport.requests) EXPECT_EQ(request.logs.size(), 100);
+  for (std::size_t poll_count = 1; poll_count < 100; ++poll_count) {
+    for (const ReadEvents& request : std::vector(transport.requests)) {
+      for (std::uint32_t peer = 0; peer < kPeerCount / 2; ++peer) {
+        reader.handle_reply(NodeId{2 + peer}, {request.request_id}, now);
+      }
+    }
+    ASSERT_LE(transport.requests.size(), poll_count * kPeerCount);
+    now = reader.poll(now);
+  }
+  EXPECT_GT(transport.requests.size(), 99 * kPeerCount / 2);
 }
 
 TEST_F(EventReaderTest, OwnStallKeepsTheConnection) {

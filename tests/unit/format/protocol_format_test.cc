@@ -6,6 +6,7 @@
 #include <gmock/gmock.h>
 
 #include "base/protocol_version.h"
+#include "collector/file_messages.h"
 #include "control/controller_messages.h"
 #include "control/etcd_schema.h"
 #include "launcher/supervisor_messages.h"
@@ -54,12 +55,12 @@ using AllMessages = MessageList<
     RequestBundle, WithholdCommits, ProbeInstance, InstancePosition, LoadState, FollowBatch,
     ProcessBatch, BatchResult, DetachInstance, HaltPartition, ShardRecovered, ShardRequest,
     ShardReply, IngressHeader, IngressContinuation, EgressHeader, EdgeStatus, EdgeStatusReply,
-    ForgetGateway, ReadEvents, EventChunk, LocateGroup, GroupLocation, StreamLocateGroup,
-    StreamGroupLocation, ClientWaiting, RelayedClientWaiting, Ping, Pong, StreamPing, StreamPong,
-    StreamQuery, StreamReport, TunnelHeader, LinkQuery, LinkAnswer, FetchPieces, Pieces,
-    RequestSnapshot, SnapshotOffer, ClockQuery, ClockReply, QueryDocumentRevision, DocumentRevision,
-    HangNotice, StateDigest, DivergenceVerdict, RaftEnvelope, GatewayHeartbeat, RaftSnapshotOffer,
-    RelayedHangNotice>;
+    ForgetGateway, ReadEvents, EventReply, ListMissingFiles, MissingFileList, FetchFilePart,
+    FilePart, LocateGroup, GroupLocation, StreamLocateGroup, StreamGroupLocation, ClientWaiting,
+    RelayedClientWaiting, Ping, Pong, StreamPing, StreamPong, StreamQuery, StreamReport,
+    TunnelHeader, LinkQuery, LinkAnswer, FetchPieces, Pieces, RequestSnapshot, SnapshotOffer,
+    ClockQuery, ClockReply, QueryDocumentRevision, DocumentRevision, HangNotice, StateDigest,
+    DivergenceVerdict, RaftEnvelope, GatewayHeartbeat, RaftSnapshotOffer, RelayedHangNotice>;
 
 TEST(ProtocolFormatTest, MatchesItsVersion) {
   FormatDescription format;

@@ -3,8 +3,11 @@
 #include <gtest/gtest.h>
 
 #include "chainkeeper/packet_builder.h"
+#include "collector/collected_ranges.h"
 #include "collector/coverage.h"
 #include "collector/event_archive.h"
+#include "collector/event_key.h"
+#include "collector/sealed_format.h"
 #include "control/state_directory.h"
 #include "launcher/interrupt.h"
 #include "traffic/mapped_file.h"
@@ -61,6 +64,18 @@ TEST(StoredFormatTest, EventArchiveMatchesItsVersion) {
   FormatDescription format;
   format.add_encoding<std::pair<EventArchive::Checkpoint, EventArchive::Progress>>("checkpoint");
   format.add_line("coverage", format_coverage({"collector", 1, 2, {{3, {{4, 5, 6}, {7, 8, 9}}}}}));
+  format.add_encoding<CollectedRanges>("collected");
+  format.add_encoding<IndexEntry>("index entry");
+  format.add_encoding<IndexBucket>("index bucket");
+  format.add_encoding<SealedSummary>("sealed summary");
+  format.add_encoding<SealedTrailer>("sealed trailer");
+  const auto add_key = [&](KeyField field, std::string_view value) {
+    format.add_line(fmt::format("hash of key {}", value),
+                    std::to_string(hash_event_key(field, value)));
+  };
+  visit_line_keys(
+      R"({"event_type":"a","public_ip":"b","subscriber_ip":"c","imsi":"d","session_id":"e"})",
+      add_key);
   format.expect_golden("event-archive", EventArchive::kFormatVersion);
 }
 

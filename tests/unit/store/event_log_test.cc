@@ -29,7 +29,9 @@ class PartitionEventsTest : public testing::Test {
     return events;
   }
 
-  void acknowledge_events() { apply_entry(AcknowledgeEventsEntry{state.get_event_position(), 1}); }
+  void acknowledge_events() {
+    apply_entry(AcknowledgeEventsEntry{state.get_event_position(), {{.id = 1}}});
+  }
 
   PartitionState state{{.functions = {{.type = "nat"}}, .segments = {{.end_function = 1}}}, {}};
 };

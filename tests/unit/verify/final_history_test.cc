@@ -32,10 +32,10 @@ TEST(FinalHistoryTest, EachArrivingEventRestartsTheProgressTimeout) {
     for (std::uint64_t index = 0; !is_done(); ++index) {
       now += 1s;
       if (index >= kEventCount) continue;
-      client.get_event_reader().handle_chunk({.range = EventRange{{0, index}, {0, index + 1}},
-                                              .batches = {{{0, index + 1}, event}},
-                                              .has_more = true},
-                                             now);
+      const EventChunk chunk{.range = {{0, index}, {0, index + 1}},
+                             .batches = {{{0, index + 1}, event}},
+                             .has_more = true};
+      client.get_event_reader().handle_reply({}, {.chunks = {chunk}}, now);
     }
   };
   const auto read_history = [&] {

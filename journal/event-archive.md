@@ -1,0 +1,71 @@
+# The event archive: index, retention and two copies
+
+## Problems
+
+- A look-up read every line of every file. A million subscribers with an Interim-Update every 5 minutes and
+  24 leases a day write about 4 TB in 30 days, in 15,000 files.
+- A record was on one disk. A standby collector had no copy, so a look-up needed every directory.
+- A collector sent one request, and one probe, per partition. After a cut its link stayed saturated.
+- A look-up took the time between a save and a restore for a stop if a marker file said so. A disk rollback forges that marker.
+
+## The index
+
+| Option | Why not |
+| --- | --- |
+| Read only the files near the queried time | A free port, or a long lease, needs its last event, which can be in any file. The slow case is then the undetermined one |
+| A database (SQLite) beside the files | A second source of truth. It must follow moved, deleted and restored files, which operators are allowed to make, and its random inserts cost more than the appends |
+| An index file beside each event file | It can be separated from its file, or be that of another file with the same number. Coverage files needed two fingerprints for that reason |
+| A Bloom filter per file | Every public address and subscriber is in nearly every file, so it excludes nothing |
+| **One sealed file with lines, coverage and index** | Chosen |
+
+A sealed file is a sequence of Zstandard frames of 32 KiB of lines, with the rest in a skippable frame, so `zstdcat` gives the original bytes.
+A key costs one bucket of about 256 entries, and each matching line one frame. The entry of a public address has the block's ports,
+because an address has about 25 events in each file, and a port has 0.2.
+
+The logic that decides an answer is unchanged: a sealed file gives it the same lines as a scan. Two things keep it from growing with the archive:
+
+- Consecutive sealed files without a gap are joined while they are read, as if the size limit had been larger. Otherwise memory is files times partitions.
+- `packets_delayed` and `clock_offset` can be millions of lines, so each is read only if the times that it reports on are near the query. A clock offset
+  moves that range, so the files are read again if one exceeds the margin.
+
+The open file has no index. It is at most 256 MiB, and is scanned on every CPU.
+
+## Retention
+
+The look-up already treats a missing file as a gap, and property tests delete files at random. So retention only deletes whole files, oldest first.
+Keeping the allocations of open leases in a reduced file was rejected: a restore names a position in the log, and a reduced file would answer for
+that position with the wrong holder. The cluster's time limits the host's, so one wrong clock deletes nothing early.
+
+## Two copies
+
+| Option | Why not |
+| --- | --- |
+| The active collector forwards to a standby | It needs an election, and a second protocol with the same acknowledgements |
+| The store keeps events until both have them | A dead collector stops traffic after 64 MiB |
+| **Every collector reads the log; the store waits for two, unless one lags by 3 s** | Chosen |
+
+A collector's lag starts when another one has something that it lacks, not at its last request. My first rule used the last request. After an outage
+of both, the first to return would then have let the store forget everything with one copy.
+
+The store forgets what a lagging collector lacks, so that one must get it from its peer. It copies whole sealed files, because the look-up already
+joins any collectors' files, and a sealed file checks itself. It sends the set of ranges that it has ever had, and the peer names its files with any other range.
+The set outlasts the files; otherwise retention and an operator's move to cold storage would be undone.
+
+A range across a recovery is no proof of the positions between its ends: the survivor may have had none of them. With one list of ranges, a collector that
+was down for hours before an empty recovery would have copied nothing. Such ranges have a list of their own.
+
+Sealing, retention and copying block for seconds, so they run in a second thread with a transport of its own.
+
+## Requests per peer
+
+One request carries all partitions that a store node leads, and one is in flight per node. The interval grows with the partitions, so a reader sends at most
+1,250 requests and probes a second, whatever waits. Leader discovery has its own budget.
+
+## Inherent limits
+
+**The time between a save and a restore.** History A: the cluster is stopped from 10 to 40. History B: it is restored at 20, gives the block to Bob, and the disks,
+with the saved set and the events, are rolled back to their state of 15; then it is restored at 40. Both leave the same bytes. So that time is undetermined.
+No packet leaves in A, so no true attribution is lost. `PortLookupTest.RunThatADiskSnapshotUndidIsUnknown` asserts it.
+
+**Files without line hashes.** A file of 8ec9552 or 2b51db1 in which one digit of an address has changed is byte for byte the file of another history. Refusing those files would
+lose every true answer, so their leases are marked `"verified": false`. `PortLookupTest.OnlyALeaseFromAFileWithHashesIsVerified` asserts it.

@@ -1,0 +1,56 @@
+#include "collector/collected_ranges.h"
+
+#include <algorithm>
+#include <limits>
+
+namespace chainkeeper {
+namespace {
+
+// A range across a recovery has only the batches that the recovery kept, and another collector may
+// have lost ones between the same positions. So its first part is in a list of its own.
+std::vector<std::pair<LogKey, EventRange>> split_ranges(const std::string& cluster_id,
+                                                        const PartitionRanges& ranges) {
+  std::vector<std::pair<LogKey, EventRange>> parts;
+  for (const auto& [partition, range] : ranges) {
+    const EventPosition middle = std::max(range.start, {.generation = range.end.generation});
+    if (range.start < middle)
+      parts.push_back({{cluster_id, partition, true}, {range.start, middle}});
+    if (middle < range.end) parts.push_back({{cluster_id, partition, false}, {middle, range.end}});
+  }
+  return parts;
+}
+
+void join_range(EventRange range, std::vector<EventRange>& ranges) {
+  std::erase_if(ranges, [&](const EventRange& other) {
+    if (other.end < range.start || range.end < other.start) return false;
+    range = {std::min(range.start, other.start), std::max(range.end, other.end)};
+    return true;
+  });
+  ranges.push_back(range);
+}
+
+}  // namespace
+
+void CollectedRanges::add_ranges(const std::string& cluster_id, const PartitionRanges& ranges) {
+  for (const auto& [key, range] : split_ranges(cluster_id, ranges)) join_range(range, logs[key]);
+}
+
+void CollectedRanges::add_rest_of_log(const std::string& cluster_id, std::uint32_t partition,
+                                      const EventPosition& start) {
+  for (const bool precedes_recovery : {false, true}) {
+    join_range({start, {.generation = std::numeric_limits<Generation>::max()}},
+               logs[{cluster_id, partition, precedes_recovery}]);
+  }
+}
+
+bool CollectedRanges::contains_ranges(const std::string& cluster_id,
+                                      const PartitionRanges& ranges) const {
+  return std::ranges::all_of(split_ranges(cluster_id, ranges), [&](const auto& part) {
+    const auto found = logs.find(part.first);
+    return found != logs.end() && std::ranges::any_of(found->second, [&](const EventRange& known) {
+             return known.start <= part.second.start && part.second.end <= known.end;
+           });
+  });
+}
+
+}  // namespace chainkeeper
