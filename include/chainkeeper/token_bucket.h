@@ -23,6 +23,10 @@ struct RateLimit {
 // for any bytes in the object and any arguments.
 class TokenBucket {
  public:
+  using Units = __uint128_t;
+
+  static constexpr Units kUnitsPerByte = 8'000'000'000;
+
   TokenBucket() = default;
 
   // Creates a full bucket.
@@ -53,15 +57,6 @@ class TokenBucket {
     set_level(std::min(get_level(now) + byte_count * kUnitsPerByte, get_capacity()), now);
   }
 
-  // Returns the tokens that a full bucket has had no room for since it last changed.
-  std::uint64_t discard_overflow(Time now) {
-    const Units balance = get_balance(now);
-    if (balance <= get_capacity()) return 0;
-    set_level(get_capacity(), now);
-    return static_cast<std::uint64_t>(
-        std::min<Units>((balance - get_capacity()) / kUnitsPerByte, UINT64_MAX));
-  }
-
   // Refills under the previous limit until `now`, then caps the tokens at the new burst.
   void set_limit(const RateLimit& limit, Time now) {
     if (limit == limit_) return;
@@ -73,37 +68,42 @@ class TokenBucket {
   // Returns the first time, not before `now`, at which the bucket is full, or kNever. From then on
   // the bucket equals a new one, so its row may expire.
   Time get_full_time(Time now) const {
-    const Units deficit = get_capacity() - get_level(now);
-    if (deficit == 0) return now;
-    if (limit_.bits_per_second == 0) return kNever;
-    const Units refill_time = (deficit - 1) / limit_.bits_per_second + 1;
-    const Units full_time = std::min(get_nanoseconds(now) + refill_time, get_nanoseconds(kNever));
-    return Time{Duration{static_cast<std::int64_t>(full_time)}};
+    return get_level(now) == get_capacity() ? now : get_credit_time(get_full_credit());
   }
 
+  // Returns all that the rate has generated until `now`. It is below 2^126, as a time is below
+  // 2^62.
+  Units get_credit(Time now) const { return get_nanoseconds(now) * limit_.bits_per_second; }
+
+  // Returns the first time with at least `credit`, or kNever.
+  Time get_credit_time(Units credit) const {
+    if (credit == 0) return Time{};
+    if (limit_.bits_per_second == 0) return kNever;
+    const Units time = std::min((credit - 1) / limit_.bits_per_second + 1, get_nanoseconds(kNever));
+    return Time{Duration{static_cast<std::int64_t>(time)}};
+  }
+
+  // The credit from which the bucket is full. It orders the states of a bucket.
+  Units get_full_credit() const { return get_debit() + get_capacity(); }
+  void set_full_credit(Units credit) { set_debit(credit - get_capacity()); }
+
  private:
-  using Units = __uint128_t;
-
-  static constexpr Units kUnitsPerByte = 8'000'000'000;
-
   static Units get_nanoseconds(Time time) {
     return static_cast<std::uint64_t>(std::clamp(time, Time{}, kNever).time_since_epoch().count());
   }
 
   Units get_capacity() const { return limit_.burst_byte_count * kUnitsPerByte; }
 
-  // Below 2^126, because a time is below 2^62.
-  Units get_credit(Time now) const { return get_nanoseconds(now) * limit_.bits_per_second; }
+  Units get_debit() const { return (Units{debit_high_} << 64U) | debit_low_; }
 
-  Units get_level(Time now) const { return std::min(get_balance(now), get_capacity()); }
-
-  Units get_balance(Time now) const {
-    const Units balance = get_credit(now) - ((Units{debit_high_} << 64U) | debit_low_);
-    return static_cast<__int128_t>(balance) < 0 ? 0 : balance;
+  Units get_level(Time now) const {
+    const Units balance = get_credit(now) - get_debit();
+    return static_cast<__int128_t>(balance) < 0 ? 0 : std::min(balance, get_capacity());
   }
 
-  void set_level(Units level, Time now) {
-    const Units debit = get_credit(now) - level;
+  void set_level(Units level, Time now) { set_debit(get_credit(now) - level); }
+
+  void set_debit(Units debit) {
     debit_low_ = static_cast<std::uint64_t>(debit);
     debit_high_ = static_cast<std::uint64_t>(debit >> 64U);
   }

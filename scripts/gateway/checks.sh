@@ -184,25 +184,16 @@ check_download_through_planned_stop() {
   report curl "$(describe_download) down and up"
 }
 
-# get_max_wait_seconds EVENT_COUNT: prints the longest wait for a stamp that a packets_delayed event
-# after the first EVENT_COUNT reports, or 0.
-get_max_wait_seconds() {
-  list_events packets_delayed | jq --slurp --argjson first "$1" '
-    def parse_time: (.[:19] + "Z" | fromdate) + ("0" + .[19:26] | tonumber);
-    [0, (.[$first:][] | select(.before_stamp) | (.until | parse_time) - (.since | parse_time))] | max'
-}
-
 # measure_rate PORT MIN_BITS_PER_SECOND IPERF_FLAG...: appends the Mbit/s to rates.
 measure_rate() {
-  local result event_count
+  local result
   start_iperf_server "$1"
-  event_count=$(list_events packets_delayed | wc -l)
   result=$(run_in handsets iperf3 --client "$server_address" --port "$1" --bind $plan_subscriber \
     --json "${@:3}") || fail "iperf3 ${*:3}: $result"
-  # The policer's bound is burst + rate * (time + 2 * wait). The headers take about 4% of that.
+  # The policer's bound is burst + rate * time. The headers take about 4% of that.
   jq --exit-status --argjson rate $plan_bits_per_second --argjson burst $plan_burst_bits \
-    --argjson minimum "$2" --argjson wait "$(get_max_wait_seconds "$event_count")" \
-    '([.end | .sum_sent, .sum_received | .seconds] | max + 2 * ([$wait, 1] | min)) as $seconds
+    --argjson minimum "$2" \
+    '([.end | .sum_sent, .sum_received | .seconds] | max) as $seconds
     | .end.sum_received | .bytes * 8 <= $burst + $rate * $seconds and .bits_per_second >= $minimum' \
     <<<"$result" >/dev/null || fail "iperf3 ${*:3} is not held to 20 Mbit/s: $(jq -c .end.sum_received <<<"$result")"
   rates+=("$(jq '.end.sum_received.bits_per_second / 1e5 | round / 10' <<<"$result")")

@@ -6,7 +6,7 @@ import subprocess
 from dataclasses import replace
 from pathlib import Path
 
-from ..blackbox.chain import Chain
+from ..blackbox.chain import AGGREGATE_PLAN_RANGE, Chain
 from ..blackbox.fixture import Argument, wait_until
 from ..blackbox.record import Json
 from ..blackbox.router import ROUTER_MAC
@@ -18,12 +18,20 @@ GATEWAY_ENDPOINT = ("127.0.0.1", 4789)
 ROUTER_ENDPOINT = ("127.0.0.2", 4789)
 # The first uses a shard for every packet, and the second receives whole packets.
 FAULTED_FUNCTIONS = ("rate_limiter", "ids")
+# This aggregate never limits, but its burst is too small for grants of several packets.
+SHARD_BOUND_CHAIN = Chain(settings={"rate_limiter": f"""[[function.plan]]
+prefixes = ["{AGGREGATE_PLAN_RANGE}0.0/16"]
+rate = "1Gbit/s"
+burst = "1000MB"
+aggregate_rate = "100Gbit/s"
+aggregate_burst = "330kB"
+"""})
 
 
 class Cluster:
-    def __init__(self, program: Path, directory: Path, store_count: int, chain: Chain = Chain(),
-                 has_standby_collector: bool = False, gateway_count: int = 1,
-                 spare_host_count: int = 0) -> None:
+    def __init__(self, program: Path, directory: Path, store_count: int,
+                 chain: Chain = SHARD_BOUND_CHAIN, has_standby_collector: bool = False,
+                 gateway_count: int = 1, spare_host_count: int = 0) -> None:
         self.program = program
         self.directory = directory
         self.stores = [f"store-{index}" for index in range(store_count)]

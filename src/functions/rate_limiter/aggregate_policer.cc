@@ -6,182 +6,81 @@
 namespace chainkeeper::rate_limiter {
 namespace {
 
-constexpr std::uint32_t kMaxSubscriberBucketCount = 2'000'000;
-constexpr std::chrono::seconds kSubscriberBucketRetention{60};
-
-// A lower bound that was charged for a dropped packet must not replace the shard's row until it is
-// full, which a reload that the shard learns of within `idle_duration` can delay.
-Time get_inexact_deadline(const TokenBucket& lower_bound, Time stamp_time, Duration idle_duration,
-                          Time now) {
-  stamp_time = std::clamp(stamp_time, Time{}, kNever);
-  return std::min(now + kSubscriberBucketRetention, kNever) +
-         std::max(lower_bound.get_full_time(stamp_time) - stamp_time, idle_duration);
-}
-
-// A partition's row is used or reaches its deadline within this time.
-constexpr Duration kMaxRowIdleDuration = 2 * kMaxIdleTimeout;
+// Only the rows of removed plans need to expire.
+constexpr std::chrono::hours kIdleWindowTimeout{24};
 
 }  // namespace
 
-AggregatePolicer::AggregatePolicer(SharedSetup& setup)
-    : aggregate_buckets_(setup, "aggregate_buckets"),
-      subscriber_buckets_(setup, "shared_subscriber_buckets",
-                          {.max_row_count = kMaxSubscriberBucketCount}),
-      retired_debts_(setup, "aggregate_backlog_debts"),
-      recent_lag_(setup, "recent_lag"),
-      lags_(setup),
-      expected_imports_(setup, "expected_imports", {.max_row_count = kMaxSubscriberBucketCount}) {
-  setup.add_operation<SetBucketLimit>([this](const SetBucketLimit& operation, Time now) {
-    set_bucket_limit(operation, now);
-    return std::nullopt;
-  });
-  setup.add_operation<ExportBucket>(
-      [this](const ExportBucket& operation, Time) { return export_bucket(operation); });
-  setup.add_operation<ExpectBucket>([this](const ExpectBucket& operation, Time now) {
-    expect_bucket(operation, now);
-    return std::nullopt;
-  });
-  setup.add_operation<ImportBucket>([this](const ImportBucket& operation, Time) {
-    import_bucket(operation);
-    return std::nullopt;
-  });
-  setup.add_operation<RefundAggregate>([this](const RefundAggregate& operation, Time now) {
-    if (const auto bucket = aggregate_buckets_.get_table().find(operation.key))
-      bucket->add_tokens(operation.byte_count, now);
-    return std::nullopt;
-  });
-  setup.add_operation<PolicePacket>(
-      [this](const PolicePacket& operation, Time now) { return police_packet(operation, now); });
-  setup.add_prefetcher<PolicePacket>([this](const PolicePacket& operation) {
-    subscriber_buckets_.prefetch({operation.subscriber, operation.direction});
-  });
+AggregatePolicer::AggregatePolicer(TableSetup& setup, std::uint32_t partition)
+    : partition_(partition),
+      requested_windows_(setup, "requested_windows"),
+      granted_windows_(setup, "granted_windows", {.phase = Phase::kComplete}) {}
+
+AggregateOperation AggregatePolicer::make_operation(const Plan& plan, Direction direction,
+                                                    Time arrival_time,
+                                                    const Context& context) const {
+  return {.key = {plan.id, direction},
+          .shard_limit = plan.aggregate->shard_limit,
+          .arrival_time = arrival_time,
+          .stamp_time = context.get_time(),
+          .subscriber_refill_duration = get_refill_duration(plan.limit),
+          .partition = partition_,
+          .has_live_clock = context.has_live_clock() ? 1U : 0U};
 }
 
-void AggregatePolicer::declare_appended_tables(SharedSetup& setup) {
-  reserved_tokens_.emplace(setup, "reserved_tokens");
-  aggregate_credit_.emplace(setup, "aggregate_interval_debts", kDefaultMaxSharedRowCount);
-  import_capacities_.emplace(setup, "import_capacities");
+void AggregatePolicer::publish_limit(const Plan& plan, Direction direction,
+                                     Context& context) const {
+  context.post(SetAggregateLimit{make_operation(plan, direction, context.get_time(), context)});
 }
 
-Verdict AggregatePolicer::police_packet(const PolicePacket& operation, Time now) {
-  const SubscriberKey key{operation.subscriber, operation.direction};
-  auto row = subscriber_buckets_.find(key);
-  TokenBucket bucket = operation.lower_bound;
-  if (operation.replaces_bucket != 0) {
-    cancel_import(key);
-  } else if (row) {
-    bucket = *row;
-    if (const std::uint64_t count = operation.backlog.lent_token_count; count > 0)
-      bucket.add_tokens(count, operation.stamp_time);
-    if (const auto capacity = import_capacities_->find(key))
-      capacity->record_bucket(bucket, operation.stamp_time);
+bool AggregatePolicer::request_tokens(const Packet& packet, const Plan& plan, const Demand& demand,
+                                      Context& context) {
+  if (packet.ip_byte_count <= plan.aggregate->max_packet_byte_count &&
+      add_to_window(packet, plan, demand.is_excess, context)) {
+    return true;
   }
-  const bool is_lower_bound_exact =
-      std::ranges::equal(get_bytes(bucket), get_bytes(operation.lower_bound));
-  TokenBucket charged_bucket = bucket;
-  Verdict verdict = Verdict::kPass;
-  if (!charged_bucket.try_take(operation.byte_count, operation.stamp_time)) {
-    verdict = reserve_imported_tokens(operation, now);
-  } else if (!take_aggregate_tokens(operation, now)) {
-    verdict = Verdict::kOverAggregateRate;
-  } else {
-    bucket = charged_bucket;
+  // The shard can follow a subscriber's bucket only if it sees all its packets.
+  const bool has_shadow = demand.shadow && plan.aggregate->window_byte_count == 0;
+  context.call(RequestPacketTokens{
+      make_operation(plan, packet.direction, packet.arrival_time, context),
+      get_host_id(packet.flow.local_address), demand.shadow.value_or(TokenBucket{}),
+      packet.ip_byte_count, demand.is_excess, demand.starts_shadow, has_shadow});
+  return false;
+}
+
+// A request has the latest arrival time so far. So the packets that arrive from any time on use the
+// grants of that time or later, and one reserve.
+bool AggregatePolicer::add_to_window(const Packet& packet, const Plan& plan, bool is_excess,
+                                     Context& context) {
+  const Aggregate& aggregate = *plan.aggregate;
+  const auto window = requested_windows_.find_or_insert({plan.id, packet.direction});
+  if (packet.arrival_time < window->latest_arrival - aggregate.max_lateness) return false;
+  const Time time = std::max(window->latest_arrival, packet.arrival_time);
+  window->latest_arrival = time;
+
+  const bool has_grant = window->byte_count == aggregate.window_byte_count;
+  if (!has_grant || time - window->start_time >= kMaxWindowDuration ||
+      window->regular_byte_count + window->excess_byte_count + packet.ip_byte_count >
+          aggregate.window_byte_count) {
+    context.call(RequestGrant{make_operation(plan, packet.direction, time, context),
+                              aggregate.window_byte_count, aggregate.max_packet_byte_count,
+                              has_grant ? window->regular_byte_count : aggregate.window_byte_count,
+                              has_grant ? window->excess_byte_count : 0});
+    *window = {aggregate.window_byte_count, time, time};
+    window.set_deadline(context.get_time() + kIdleWindowTimeout);
   }
-  Time deadline = now + kSubscriberBucketRetention;
-  if (verdict != Verdict::kPass || !is_lower_bound_exact) {
-    TokenBucket lower_bound = operation.lower_bound;
-    lower_bound.take_saturating(operation.byte_count, operation.stamp_time);
-    deadline = get_inexact_deadline(lower_bound, operation.stamp_time,
-                                    std::chrono::seconds{operation.idle_second_count}, now);
-  }
-  if (!row) row = subscriber_buckets_.insert(key, deadline);
-  if (row) {
-    *row = bucket;
-    row.set_deadline(deadline);
-  }
-  return verdict;
+  (is_excess ? window->excess_byte_count : window->regular_byte_count) += packet.ip_byte_count;
+  return true;
 }
 
-// Decides a packet for which the shard's bucket has too few tokens.
-Verdict AggregatePolicer::reserve_imported_tokens(const PolicePacket& operation, Time now) {
-  const SubscriberKey key{operation.subscriber, operation.direction};
-  const auto capacity = import_capacities_->find(key);
-  if (!capacity || capacity->byte_count < operation.byte_count) return Verdict::kOverSubscriberRate;
-  if (!take_aggregate_tokens(operation, now)) return Verdict::kOverAggregateRate;
-  capacity->byte_count -= operation.byte_count;
-  *reserved_tokens_->find_or_insert(key, capacity.get_deadline()) += operation.byte_count;
-  return Verdict::kAwaitsImport;
-}
-
-bool AggregatePolicer::take_aggregate_tokens(const PolicePacket& operation, Time now) {
-  if (operation.aggregate_limit == RateLimit{}) return true;
-  const AggregateBuckets::Take take = operation.get_aggregate_operation();
-  // The shard gets a partition's packets together after an instance's failover, or in a replay.
-  const Duration lag = now - std::clamp(operation.stamp_time, Time{}, kNever);
-  recent_lag_.record_delay(lags_.record_lag(operation.partition, lag, now), now);
-  if (const auto bucket = aggregate_buckets_.get_table().find(take.key)) {
-    aggregate_credit_->lend_packet_tokens(take.key, *bucket, take.byte_count,
-                                          operation.backlog.delay, now);
-    aggregate_credit_->lend_tokens(take.key, *bucket, take.byte_count, recent_lag_.get_delay(),
-                                   now);
-  }
-  return aggregate_buckets_.take_tokens(take, now) == true;
-}
-
-void AggregatePolicer::set_bucket_limit(const SetBucketLimit& operation, Time now) {
-  const auto row = subscriber_buckets_.find(operation.key);
-  if (!row) return;
-  const auto capacity = import_capacities_->find(operation.key);
-  if (capacity) capacity->record_bucket(*row, operation.stamp_time);
-  row->set_limit(operation.lower_bound.get_limit(), operation.stamp_time);
-  if (capacity) capacity->record_bucket(*row, operation.stamp_time);
-  row.set_deadline(
-      get_inexact_deadline(operation.lower_bound, operation.stamp_time, kMaxRowIdleDuration, now));
-}
-
-std::optional<ExportedBucket> AggregatePolicer::export_bucket(const ExportBucket& operation) {
-  const auto capacity = import_capacities_->find(operation.key);
-  const std::uint64_t import_capacity = capacity ? capacity->byte_count : 0;
-  cancel_import(operation.key);
-  const auto row = subscriber_buckets_.find(operation.key);
-  if (!row) return std::nullopt;
-  const TokenBucket bucket = *row;
-  row.erase();
-  return ExportedBucket{bucket, import_capacity};
-}
-
-void AggregatePolicer::expect_bucket(const ExpectBucket& operation, Time now) {
-  const Time deadline =
-      get_inexact_deadline(operation.lower_bound, operation.stamp_time, kMaxRowIdleDuration, now);
-  const auto row = subscriber_buckets_.find_or_insert(operation.key, deadline);
-  if (!row) return;
-  *row = operation.lower_bound;
-  row.set_deadline(deadline);
-  cancel_import(operation.key);
-  if (const auto expected = expected_imports_.insert(operation.key, deadline)) {
-    *expected = operation.stamp_time;
-    *import_capacities_->insert(operation.key, deadline) = {UINT64_MAX, operation.stamp_time};
-  }
-}
-
-void AggregatePolicer::import_bucket(const ImportBucket& operation) {
-  const auto expected = expected_imports_.find(operation.key);
-  if (!expected || *expected != operation.stamp_time) return;
-  const std::uint64_t* reserved = reserved_tokens_->peek(operation.key);
-  const std::uint64_t surplus_count =
-      count_surplus_tokens(operation.exported_bucket, operation.lower_bound,
-                           reserved == nullptr ? 0 : *reserved, operation.stamp_time);
-  const auto row = subscriber_buckets_.find(operation.key);
-  const auto capacity = import_capacities_->find(operation.key);
-  if (row && capacity && surplus_count > 0)
-    row->add_tokens(std::min(surplus_count, capacity->byte_count), capacity->stamp_time);
-  cancel_import(operation.key);
-}
-
-void AggregatePolicer::cancel_import(const SubscriberKey& key) {
-  if (const auto expected = expected_imports_.find(key)) expected.erase();
-  if (const auto reserved = reserved_tokens_->find(key)) reserved.erase();
-  if (const auto capacity = import_capacities_->find(key)) capacity.erase();
+void AggregatePolicer::start_window(const OperationResult& result, Time now) {
+  const auto request = result.get_operation<RequestGrant>();
+  const auto window = granted_windows_.find_or_insert(request.key);
+  *window = {.grant = result.get_result<RequestGrant>().value_or(Grant{}),
+             .byte_count = request.window_byte_count,
+             .balance = std::min(window->balance, request.max_packet_byte_count),
+             .max_balance = request.max_packet_byte_count};
+  window.set_deadline(now + kIdleWindowTimeout);
 }
 
 }  // namespace chainkeeper::rate_limiter

@@ -2,8 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <string_view>
 
-#include "chainkeeper/migration.h"
 #include "chainkeeper/shared.h"
 #include "settings.h"
 
@@ -32,13 +32,12 @@ struct FindAssignment {
 
 class AssignmentDirectory {
  public:
+  static constexpr std::string_view kTableName = "published_plans";
+
   explicit AssignmentDirectory(SharedSetup& setup);
 
  private:
   Table<HostId, PlanTag> plans_;  // The partitions' limit on assignments bounds it.
 };
-
-// Copies the assignments of state version 0, which only their partitions have, to the shards.
-void publish_saved_assignments(const SavedFunctionState& state);
 
 }  // namespace chainkeeper::rate_limiter

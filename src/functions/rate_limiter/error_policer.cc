@@ -6,10 +6,13 @@ namespace chainkeeper::rate_limiter {
 
 ErrorPolicer::ErrorPolicer(TableSetup& setup, const Settings& settings)
     : settings_(settings),
-      buckets_(setup, "error_buckets",
-               {.max_row_count = settings.max_bucket_count, .phase = Phase::kComplete}) {}
+      buckets_(setup, kTableName,
+               {.max_row_count = settings.max_bucket_count,
+                .phase = Phase::kComplete,
+                .expiry = Expiry::kDeferred}),
+      history_(setup, "error_token_history", Phase::kComplete, settings.max_bucket_count) {}
 
-bool ErrorPolicer::police_error(const Packet& packet, const Plan& plan, Time now) {
+bool ErrorPolicer::police_error(const Packet& packet, const Plan& plan, const Context& context) {
   const RateLimit share{
       std::max<std::uint64_t>(plan.limit.bits_per_second / settings_.partition_count, 1),
       std::max(plan.limit.burst_byte_count / settings_.partition_count, kMtuByteCount)};
@@ -18,11 +21,11 @@ bool ErrorPolicer::police_error(const Packet& packet, const Plan& plan, Time now
   if (!bucket) {
     bucket = buckets_.insert(sender);
     if (!bucket) return false;
-    *bucket = TokenBucket(share, now);
+    *bucket = ArrivalBucket(share, packet.arrival_time);
   }
-  bucket->set_limit(share, now);
-  const bool has_passed = bucket->try_take(packet.ip_byte_count, now);
-  bucket.set_deadline(bucket->get_full_time(now));
+  bucket->set_limit(share, packet.arrival_time);
+  const bool has_passed = history_.try_take({sender, packet.direction}, *bucket, packet, context);
+  bucket.set_deadline(bucket->get_full_time(context.get_time()));
   return has_passed;
 }
 

@@ -1,8 +1,10 @@
 // Polices the outbound ICMP errors that quote another host's packet.
 #pragma once
 
-#include <cstdint>
+#include <string_view>
 
+#include "arrival_bucket.h"
+#include "chainkeeper/context.h"
 #include "chainkeeper/packet.h"
 #include "chainkeeper/table.h"
 #include "settings.h"
@@ -15,6 +17,8 @@ namespace chainkeeper::rate_limiter {
 // shard knows the sender's assigned plan, so the buckets belong to the complete phase.
 class ErrorPolicer {
  public:
+  static constexpr std::string_view kTableName = "error_buckets";
+
   ErrorPolicer(TableSetup& setup, const Settings& settings);
 
   static bool applies_to(const Packet& packet) {
@@ -23,11 +27,12 @@ class ErrorPolicer {
   }
 
   // `plan` is that of the sender. Returns whether `packet` passes.
-  bool police_error(const Packet& packet, const Plan& plan, Time now);
+  bool police_error(const Packet& packet, const Plan& plan, const Context& context);
 
  private:
   const Settings& settings_;
-  Table<HostId, TokenBucket> buckets_;  // A row expires once it is full.
+  Table<HostId, ArrivalBucket> buckets_;  // A row expires once it is full.
+  TokenHistory history_;
 };
 
 }  // namespace chainkeeper::rate_limiter

@@ -15,7 +15,7 @@ PlanAssignments::PlanAssignments(TableSetup& setup, const Settings& settings,
                                  std::uint32_t partition)
     : settings_(settings),
       partition_(partition),
-      plans_(setup, kTableName, {.max_row_count = settings.max_bucket_count}) {
+      plans_(setup, kTableName, {.max_row_count = settings.max_bucket_count, .is_durable = true}) {
   plans_.set_describer([this](HostId subscriber, PlanTag plan, Time, Json& key, Json& value) {
     key = to_string(subscriber);
     value = {{"plan", settings_.get_plan(subscriber, plan).name}};

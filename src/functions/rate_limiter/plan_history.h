@@ -20,9 +20,6 @@ class PlanHistory {
  public:
   explicit PlanHistory(TableSetup& setup);
 
-  // Must be called once. Saved state requires this table to follow the assignments.
-  void declare_plan_limits(TableSetup& setup);
-
   // Returns the new generation.
   std::uint32_t record_reload(const Settings& settings, Time now);
 
@@ -56,7 +53,7 @@ class PlanHistory {
   Table<std::uint8_t, std::uint32_t> generation_;  // One row, from the first reload on.
   Table<std::uint32_t, Reload> reloads_;
   Table<SegmentKey, Segment> segments_;
-  std::optional<Table<PlanLimitKey, RateLimit>> plan_limits_;
+  Table<PlanLimitKey, RateLimit> plan_limits_;
 };
 
 }  // namespace chainkeeper::rate_limiter

@@ -1,5 +1,6 @@
 #include "settings.h"
 
+#include <algorithm>
 #include <limits>
 #include <map>
 
@@ -20,8 +21,10 @@ struct PlanPrefix {
 // By length, then by address.
 using PlanPrefixes = std::map<std::pair<std::uint8_t, IpAddress>, PlanPrefix>;
 
-// Returns the bytes that pass in 100 ms.
-std::uint64_t get_recommended_burst(std::uint64_t bits_per_second) { return bits_per_second / 80; }
+// One TCP download needs this burst for 95% of the rate; see journal/rate-limiter-tcp-burst.md.
+std::uint64_t get_recommended_burst(std::uint64_t bits_per_second) {
+  return std::max(bits_per_second / 8, 3 * kMtuByteCount);
+}
 
 RateLimit read_limit(ConfigReader& config, std::string_view rate_key, std::string_view burst_key,
                      const RateLimit& fallback) {
@@ -36,34 +39,61 @@ RateLimit read_limit(ConfigReader& config, std::string_view rate_key, std::strin
   return limit;
 }
 
-RateLimit read_subscriber_limit(ConfigReader& config, const RateLimit& fallback) {
-  const RateLimit limit = read_limit(config, "rate", "burst", fallback);
+// `parent` is the function's table for a plan, and null for the function itself.
+RateLimit read_subscriber_limit(ConfigReader& config, const ConfigReader* parent,
+                                const RateLimit& fallback) {
+  RateLimit limit = read_limit(config, "rate", "burst", fallback);
+  if (!config.has_key("rate") && !config.has_key("burst")) return limit;
   const std::uint64_t recommended_burst = get_recommended_burst(limit.bits_per_second);
-  if (limit.burst_byte_count < recommended_burst) {
-    config.warn("burst", fmt::format("{} bytes is below 100 ms of the rate ({} bytes), so TCP will "
-                                     "fall short of the rate",
+  if (!config.has_key("burst") && (parent == nullptr || !parent->has_key("burst"))) {
+    limit.burst_byte_count = std::max(kDefaultLimit.burst_byte_count, recommended_burst);
+  } else if (limit.burst_byte_count < recommended_burst) {
+    config.warn("burst", fmt::format("{} bytes can keep a TCP download below 95% of the rate; use "
+                                     "at least {} bytes (1 s of the rate, and three packets)",
                                      limit.burst_byte_count, recommended_burst));
   }
   return limit;
 }
 
-// Many flows share an aggregate, so it needs less burst than one TCP flow and gets no warning.
-std::optional<RateLimit> read_aggregate_limit(ConfigReader& config, const RateLimit& plan_limit) {
+// Many flows share an aggregate, so a smaller burst gets no warning.
+std::optional<Aggregate> read_aggregate(ConfigReader& config, const RateLimit& plan_limit,
+                                        std::uint32_t partition_count) {
   if (!config.has_key("aggregate_rate")) {
     if (config.has_key("aggregate_burst")) config.reject("aggregate_burst", "needs aggregate_rate");
     return std::nullopt;
   }
   const std::uint64_t burst =
       get_recommended_burst(config.get_bits_per_second("aggregate_rate", 0));
-  return read_limit(config, "aggregate_rate", "aggregate_burst",
-                    {.burst_byte_count = std::max(burst, plan_limit.burst_byte_count)});
+  const Aggregate aggregate(
+      read_limit(config, "aggregate_rate", "aggregate_burst",
+                 {.burst_byte_count = std::max(burst, plan_limit.burst_byte_count)}),
+      partition_count);
+  if (aggregate.window_byte_count == 0) {
+    config.inform("aggregate_burst",
+                  fmt::format("below {} bytes, each packet of the plan waits for a shard",
+                              Aggregate::get_min_windowed_burst(partition_count)));
+  }
+  return aggregate;
+}
+
+void warn_if_without_subscribers(ConfigReader& config, const Prefix& prefix,
+                                 const PrefixSet& subscriber_prefixes) {
+  if (subscriber_prefixes.contains(prefix.address) ||
+      std::ranges::any_of(subscriber_prefixes,
+                          [&](const Prefix& other) { return prefix.contains(other.address); })) {
+    return;
+  }
+  config.warn("prefixes", fmt::format("{} is outside network.subscriber_prefixes, so the plan "
+                                      "applies to no subscriber there",
+                                      to_string(prefix)));
 }
 
 PlanId get_plan_id(std::string_view name) {
   return PlanId{hash_bytes(get_text_bytes(name), name.size())};
 }
 
-void read_plan(ConfigReader& config, Settings& settings, PlanPrefixes& plan_prefixes) {
+void read_plan(ConfigReader& config, const ConfigReader& parent, const AddressPlan& address_plan,
+               Settings& settings, PlanPrefixes& plan_prefixes) {
   const std::vector<Prefix> prefixes = config.get_prefixes("prefixes");
   if (prefixes.empty() && !config.has_key("name")) {
     config.reject("prefixes", "expected at least one prefix, or a name for `subscriber set-plan`");
@@ -74,6 +104,7 @@ void read_plan(ConfigReader& config, Settings& settings, PlanPrefixes& plan_pref
       config.reject("prefixes", fmt::format("{} is longer than the /64 of an IPv6 subscriber",
                                             to_string(prefix)));
     }
+    warn_if_without_subscribers(config, prefix, address_plan.subscriber_prefixes);
     const auto entry = plan_prefixes.try_emplace({prefix.length, prefix.address},
                                                  PlanPrefix{get_host_range(prefix), plan_index});
     if (entry.first->second.plan_index != plan_index) {
@@ -90,8 +121,8 @@ void read_plan(ConfigReader& config, Settings& settings, PlanPrefixes& plan_pref
     config.reject("name", fmt::format("\"{}\" has the same hash as \"{}\"; rename one of the plans",
                                       plan.name, settings.plans[entry->second].name));
   }
-  plan.limit = read_subscriber_limit(config, settings.plans.front().limit);
-  plan.aggregate_limit = read_aggregate_limit(config, plan.limit);
+  plan.limit = read_subscriber_limit(config, &parent, settings.plans.front().limit);
+  plan.aggregate = read_aggregate(config, plan.limit, settings.partition_count);
   settings.plans.push_back(std::move(plan));
 }
 
@@ -123,19 +154,20 @@ const Plan* Settings::find_plan(PlanId id) const {
 }
 
 Settings read_settings(ConfigReader& config, const AddressPlan& address_plan) {
-  Settings settings{
-      .plans = {{"default", get_plan_id("default"), read_subscriber_limit(config, kDefaultLimit)}},
-      .idle_timeout = config.get_duration("idle_timeout", 300s),
-      .max_bucket_count =
-          static_cast<std::uint32_t>(config.get_integer("max_buckets", 500'000, 4, 1'000'000'000))};
+  Settings settings{.plans = {{"default", get_plan_id("default"),
+                               read_subscriber_limit(config, nullptr, kDefaultLimit)}},
+                    .idle_timeout = config.get_duration("idle_timeout", 300s),
+                    .partition_count = address_plan.partition_count,
+                    .max_bucket_count = static_cast<std::uint32_t>(
+                        config.get_integer("max_buckets", 500'000, 4, 1'000'000'000))};
   if (settings.idle_timeout < 1s || settings.idle_timeout > kMaxIdleTimeout) {
     config.reject("idle_timeout", "expected a duration from 1s to 1h");
   }
   settings.plan_indexes.emplace(get_plan_tag(settings.plans.front().id), 0);
   PlanPrefixes plan_prefixes;
-  for (ConfigReader* plan : config.get_tables("plan")) read_plan(*plan, settings, plan_prefixes);
+  for (ConfigReader* plan : config.get_tables("plan"))
+    read_plan(*plan, config, address_plan, settings, plan_prefixes);
   settings.segments = build_segments(plan_prefixes);
-  settings.partition_count = address_plan.partition_count;
   return settings;
 }
 

@@ -9,6 +9,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "aggregate.h"
 #include "chainkeeper/config.h"
 #include "chainkeeper/host_id.h"
 #include "chainkeeper/token_bucket.h"
@@ -16,7 +17,6 @@
 namespace chainkeeper::rate_limiter {
 
 inline constexpr std::chrono::hours kMaxIdleTimeout{1};
-inline constexpr std::uint64_t kMtuByteCount = 1500;  // The smallest burst.
 
 // The hash of a plan's name. It identifies the plan's counters and aggregate buckets across
 // reloads.
@@ -31,7 +31,7 @@ struct Plan {
   std::string name;
   PlanId id{};
   RateLimit limit;
-  std::optional<RateLimit> aggregate_limit;
+  std::optional<Aggregate> aggregate;
 };
 
 // The hosts from `first_host` up to the next segment.

@@ -16,19 +16,21 @@ HarnessInput make_input(std::string_view subscriber, std::size_t byte_count, Dir
   return {direction, build_packet(spec)};
 }
 
-std::string make_config(std::string_view keys, std::string_view earlier_functions) {
+std::string make_config(std::string_view keys, std::string_view earlier_functions,
+                        std::uint32_t partition_count) {
   return fmt::format(
-      "cluster.partitions = 4\nnetwork.subscriber_prefixes = ['100.64.0.0/10', '2001:db8::/32']\n"
+      "cluster.partitions = {}\nnetwork.subscriber_prefixes = ['100.64.0.0/10', '2001:db8::/32']\n"
       "{}\n[[function]]\ntype = 'rate_limiter'\n{}\n",
-      earlier_functions, keys);
+      partition_count, earlier_functions, keys);
 }
 
 std::string make_plan(std::string_view prefix, std::string_view keys) {
   return fmt::format("[[function.plan]]\nprefixes = ['{}']\n{}\n", prefix, keys);
 }
 
-LimiterChain::LimiterChain(std::string_view keys, std::string_view earlier_functions)
-    : Harness(get_builtin_functions(), make_config(keys, earlier_functions)) {}
+LimiterChain::LimiterChain(std::string_view keys, std::string_view earlier_functions,
+                           std::uint32_t partition_count)
+    : Harness(get_builtin_functions(), make_config(keys, earlier_functions, partition_count)) {}
 
 HarnessResult LimiterChain::send(std::string_view subscriber, std::size_t byte_count,
                                  Direction direction) {

@@ -21,14 +21,16 @@ HarnessInput make_input(std::string_view subscriber, std::size_t byte_count,
                         Direction direction = Direction::kOutbound);
 
 // `keys` follows the rate limiter's type.
-std::string make_config(std::string_view keys, std::string_view earlier_functions = "");
+std::string make_config(std::string_view keys, std::string_view earlier_functions = "",
+                        std::uint32_t partition_count = 4);
 
 // Returns a [[function.plan]] table.
 std::string make_plan(std::string_view prefix, std::string_view keys);
 
 class LimiterChain : public Harness {
  public:
-  explicit LimiterChain(std::string_view keys = "", std::string_view earlier_functions = "");
+  explicit LimiterChain(std::string_view keys = "", std::string_view earlier_functions = "",
+                        std::uint32_t partition_count = 4);
 
   HarnessResult send(std::string_view subscriber, std::size_t byte_count,
                      Direction direction = Direction::kOutbound);

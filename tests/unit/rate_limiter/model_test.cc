@@ -107,7 +107,7 @@ TEST_P(RateLimiterModelTest, SubscriberBucketsAreExactAcrossReloads) {
 }
 
 // The order of partitions within a batch is not defined, so each batch has one subscriber.
-TEST_P(RateLimiterModelTest, BothBucketsOfAnAggregatePlanAreExact) {
+TEST_P(RateLimiterModelTest, BothBucketsOfASmallAggregateAreExact) {
   LimiterChain chain = make_chain(make_plan("100.64.0.0/16", aggregate.format_keys("aggregate_")));
   for (int round = 0; round < 500 && !HasFailure(); ++round) {
     run_round(chain, true, [&](ModelBucket& bucket, auto byte_count, const HarnessResult& result) {

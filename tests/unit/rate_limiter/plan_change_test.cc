@@ -79,17 +79,16 @@ TEST_F(LimiterPlanChangeTest, AnIdleSubscriberKeepsItsTokensAtALowerRate) {
   }
 }
 
-TEST_F(LimiterPlanChangeTest, ThePartitionDecidesAgainOnceTheBucketIsFull) {
+TEST_F(LimiterPlanChangeTest, TheProcessPhaseDecidesAgainOnceTheRowHasExpired) {
   LimiterChain chain = make_chain_after_drops(1);
   set_plan(chain, "own");
   EXPECT_TRUE(chain.send(kSubscriber, 1000).is_forwarded);
   EXPECT_EQ(chain.sum_counter("aggregate_plans", "own outbound", "passed_bytes"), 1000U);
-  chain.advance_time(100s);
+  chain.advance_time(400s);
   EXPECT_EQ(drain_tokens(chain), 100'000U);
   EXPECT_EQ(chain.sum_counter("plans", "own outbound", "passed_bytes"), 100'000U);
 }
 
-// The packet that moves the bucket reaches the new shard before the old shard's answer does.
 TEST_F(LimiterPlanChangeTest, AReloadToAnAggregateOfAnotherShardDropsNoPacket) {
   for (const int packet_count : {1, 50, 200}) {
     LimiterChain chain = make_chain_after_drops(64);
@@ -102,13 +101,13 @@ TEST_F(LimiterPlanChangeTest, AReloadToAnAggregateOfAnotherShardDropsNoPacket) {
   }
 }
 
-TEST_F(LimiterPlanChangeTest, DropsDuringAMoveCostTheNewAggregateNoTokens) {
+TEST_F(LimiterPlanChangeTest, AMoveCostsTheNewAggregateAtMostOneBurst) {
   LimiterChain chain = make_chain_after_drops(64);
   std::string keys = make_keys(64, "wide");
   keys.insert(keys.find(kAmpleAggregate), ", aggregate_burst = 150000");
   chain.reload(make_config(keys));
   chain.send_batch(std::vector(200, make_input(kSubscriber, 1000)));
-  EXPECT_EQ(chain.drain_tokens("100.64.0.99", Direction::kOutbound, 1000), 52'000U);
+  EXPECT_EQ(chain.drain_tokens("100.64.0.99", Direction::kOutbound, 1000), 50'000U);
 }
 
 }  // namespace

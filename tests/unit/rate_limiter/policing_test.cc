@@ -179,8 +179,7 @@ TEST(RateLimiterTest, R3R6PacketThatOneBucketRefusesTakesNothingFromTheOther) {
 }
 
 // The subscriber's bucket takes one second per 1,000 bytes of `burst_byte_count` to refill.
-void expect_full_burst_after_aggregate_drops(std::size_t burst_byte_count, Duration idle_duration,
-                                             Duration row_lifetime) {
+void expect_full_burst_after_aggregate_drops(std::size_t burst_byte_count, Duration idle_duration) {
   SCOPED_TRACE(idle_duration / 1s);
   LimiterChain chain(make_aggregate_plan(fmt::format(
       "burst = {0}\naggregate_rate = '1Mbit/s'\naggregate_burst = {0}", burst_byte_count)));
@@ -192,17 +191,16 @@ void expect_full_burst_after_aggregate_drops(std::size_t burst_byte_count, Durat
   ASSERT_TRUE(chain.send(kSubscriber, 1000).is_forwarded);
   chain.advance_time(idle_duration);
   EXPECT_EQ(chain.drain_tokens(kSubscriber, Direction::kOutbound, 1000), burst_byte_count);
-  chain.advance_time(row_lifetime);
-  EXPECT_EQ(chain.count_rows("rate_limiter", "shared_subscriber_buckets"), 0U);
+  chain.advance_time(601s);
+  EXPECT_EQ(chain.count_rows("rate_limiter", "aggregate_subscribers"), 0U);
 }
 
-// A row lasts for 60 s plus the longer of the refill and 375 s, which is 5/4 of the idle timeout.
 TEST(RateLimiterTest, R3AggregateDropsTakeNoTokensFromASubscriberThatThenIdles) {
   for (const Duration idle_duration : {55s, 65s, 190s, 270s, 440s}) {
-    expect_full_burst_after_aggregate_drops(200'000, idle_duration, 436s);
+    expect_full_burst_after_aggregate_drops(200'000, idle_duration);
   }
-  for (const Duration idle_duration : {65s, 440s, 590s, 670s}) {
-    expect_full_burst_after_aggregate_drops(600'000, idle_duration, 661s);
+  for (const Duration idle_duration : {65s, 290s, 440s}) {
+    expect_full_burst_after_aggregate_drops(300'000, idle_duration);
   }
 }
 
@@ -243,10 +241,36 @@ TEST(RateLimiterTest, R7ByteCounterCarriesIntoItsHighHalf) {
   EXPECT_EQ(counter.get_byte_count(), std::uint64_t{200'000} * 65535);
 }
 
-TEST(RateLimiterTest, R7WarnsOfABurstBelow100Milliseconds) {
-  EXPECT_THAT(LimiterChain("burst = 624999").get_warnings(),
-              testing::ElementsAre(HasSubstr("100 ms")));
-  EXPECT_THAT(LimiterChain("burst = 625000").get_warnings(), testing::IsEmpty());
+TEST(RateLimiterTest, R7WarnsOfABurstBelowOneSecond) {
+  for (const char* keys : {"burst = 6249999", "rate = '8kbit/s'\nburst = 4499",
+                           "burst = '7MB'\nplan = [{name = 'fast', rate = '100Mbit/s'}]"}) {
+    EXPECT_THAT(LimiterChain(keys).get_warnings(), testing::ElementsAre(HasSubstr("95%"))) << keys;
+  }
+  EXPECT_THAT(LimiterChain("burst = 6250000").get_warnings(), testing::IsEmpty());
+}
+
+TEST(RateLimiterTest, RateWithoutABurstGetsOneSecondOrOneMegabyte) {
+  LimiterChain chain("rate = '24Mbit/s'\n" + make_plan("100.65.0.0/16", "rate = '5Mbit/s'") +
+                     make_plan("100.66.0.0/16", "rate = '16Mbit/s'") +
+                     make_plan("100.67.0.0/16", ""));
+  const std::map<std::string_view, std::size_t> expected_bursts = {{"100.64.0.1", 3'000'000},
+                                                                   {"100.65.0.1", 1'000'000},
+                                                                   {"100.66.0.1", 2'000'000},
+                                                                   {"100.67.0.1", 3'000'000}};
+  for (const auto& [subscriber, burst] : expected_bursts) {
+    EXPECT_EQ(chain.drain_tokens(subscriber, Direction::kInbound, 1000), burst) << subscriber;
+  }
+  EXPECT_THAT(chain.get_warnings(), testing::IsEmpty());
+}
+
+TEST(RateLimiterTest, WarnsOfAPlanOutsideTheSubscriberPrefixes) {
+  for (const char* prefix : {"100.128.0.0/16", "2001:db9::/48"}) {
+    EXPECT_THAT(LimiterChain(make_plan(prefix, "")).get_warnings(),
+                testing::ElementsAre(HasSubstr(fmt::format("{} is outside", prefix))));
+  }
+  for (const char* prefix : {"100.0.0.0/8", "100.127.0.1", "::/0"}) {
+    EXPECT_THAT(LimiterChain(make_plan(prefix, "")).get_warnings(), testing::IsEmpty()) << prefix;
+  }
 }
 
 TEST(RateLimiterTest, R7RejectsInvalidLimitsAndPlans) {

@@ -66,7 +66,7 @@ TEST_P(RateLimiterReloadTest, R5RowDoesNotExpireUntilItsBucketIsFull) {
   load_second_plan("rate = '8bit/s'\nburst = '20kB'");
   chain.advance_time(10'000s);
   EXPECT_EQ(chain.drain_tokens(kSubscriber), 10'000U);
-  chain.advance_time(20'000s);
+  chain.advance_time(20'001s);
   EXPECT_EQ(chain.count_rows("rate_limiter", "subscribers"), 0U);
   EXPECT_EQ(chain.count_rows("rate_limiter", "segments"), 0U);
 }
@@ -78,7 +78,7 @@ TEST(RateLimiterAggregateReloadTest, R5AggregateKeepsItsTokensAndChangesRateAtTh
   chain.advance_time(100ms);
   chain.reload(make_config(
       make_plan("100.65.0.0/16", "") +
-      make_plan("100.64.0.0/16", "aggregate_rate = '8kbit/s'\naggregate_burst = '1MB'")));
+      make_plan("100.64.0.0/16", "aggregate_rate = '8kbit/s'\naggregate_burst = '100kB'")));
   chain.advance_time(2s);
   EXPECT_EQ(chain.drain_tokens(kSubscriber), 1000U + 2000);
 }

@@ -43,6 +43,14 @@ TEST_P(RateLimiterSubscriberTest, AssignedPlanOutlivesTheBucketAndCoversOneSubsc
   }
 }
 
+TEST_P(RateLimiterSubscriberTest, AssignedPlanSurvivesAPowerCut) {
+  set_plan("gold");
+  chain.drain_tokens(kSubscriber);
+  chain.cut_power(10s);
+  EXPECT_EQ(chain.count_rows("rate_limiter", "published_plans"), 1U);
+  EXPECT_EQ(chain.drain_tokens(kSubscriber), 50'000U);
+}
+
 TEST_P(RateLimiterSubscriberTest, R5PlanChangeAppliesAtItsStampAndGrantsNoBurst) {
   chain.drain_tokens(kSubscriber);
   chain.advance_time(500ms);

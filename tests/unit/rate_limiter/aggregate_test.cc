@@ -1,0 +1,148 @@
+// The contract of an aggregate, with grants of single packets and of windows.
+#include <algorithm>
+#include <numeric>
+#include <tuple>
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "delivery_model.h"
+
+namespace chainkeeper::rate_limiter {
+namespace {
+
+constexpr std::string_view kAmpleLimit = "rate = '10Gbit/s'\nburst = '2000MB'\n";
+
+std::int64_t count_passed_bytes(const std::vector<ModelPacket>& packets) {
+  return std::accumulate(packets.begin(), packets.end(), std::int64_t{0},
+                         [](std::int64_t sum, const ModelPacket& packet) {
+                           return sum + (packet.drop_reason.empty() ? packet.byte_count : 0);
+                         });
+}
+
+// Appends packets of 1,000 bytes from `begin_ms` to `end_ms`, from consecutive subscribers in turn.
+void add_steady_traffic(std::vector<ModelPacket>& packets, std::int64_t begin_ms,
+                        std::int64_t end_ms, std::int64_t bytes_per_ms,
+                        std::uint32_t first_subscriber, std::uint32_t subscriber_count) {
+  for (std::int64_t index = 0; index < (end_ms - begin_ms) * bytes_per_ms / 1000; ++index) {
+    packets.push_back({begin_ms + index * 1000 / bytes_per_ms, 1000,
+                       first_subscriber + static_cast<std::uint32_t>(index % subscriber_count)});
+  }
+  std::ranges::stable_sort(packets, {}, &ModelPacket::arrival_ms);
+}
+
+LimiterChain make_aggregate_chain(const ModelLimit& aggregate, std::uint32_t partition_count = 16,
+                                  std::string_view subscriber_keys = kAmpleLimit) {
+  return LimiterChain(std::string(subscriber_keys) +
+                          make_plan("100.64.0.0/16", aggregate.format_keys("aggregate_")),
+                      "", partition_count);
+}
+
+// The parameters are the seed and the burst. Only the smallest burst needs a request per packet.
+class AggregatePropertyTest : public testing::TestWithParam<std::tuple<std::uint32_t, int>> {
+ protected:
+  static constexpr std::uint32_t kSubscriberCount = 100;
+
+  void deliver(bool has_live_clock) {
+    LimiterChain chain = make_aggregate_chain(limit, partition_count);
+    deliver_packets(chain, packets, has_live_clock);
+  }
+
+  ModelRandom random{std::get<0>(GetParam())};
+  std::int64_t burst = std::get<1>(GetParam());
+  ModelLimit limit{burst / random.draw_between(100, 1000), burst};
+  std::uint32_t partition_count = 1U << random.draw_between(0, 4);
+  std::vector<ModelPacket> packets = draw_arrivals(random, limit, 12'000, kSubscriberCount);
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, AggregatePropertyTest,
+                         testing::Combine(testing::Range(1U, 5U),
+                                          testing::Values(30'000, 340'000, 1'000'000)));
+
+TEST_P(AggregatePropertyTest, R6KeepsTheBoundWithAndWithoutStalls) {
+  const std::int64_t end_ms = packets.back().arrival_ms;
+  add_steady_traffic(packets, end_ms, end_ms + 10, limit.burst / 5, 0, kSubscriberCount);
+  for (const int gateway_count : {0, 1, 3}) {
+    std::ranges::stable_sort(packets, {}, &ModelPacket::arrival_ms);
+    if (gateway_count > 0) delay_packets(random, packets, gateway_count, 5000);
+    deliver(/*has_live_clock=*/gateway_count > 0);
+    EXPECT_TRUE(gateway_count > 1 || count_drops(packets) > 0);
+    EXPECT_LE(measure_passed_burst(packets, limit.bytes_per_ms), limit.burst) << gateway_count;
+  }
+}
+
+TEST_P(AggregatePropertyTest, ArrivalsWithinTheSharesLoseNothing) {
+  packets = select_conforming(packets, {limit.bytes_per_ms * 9 / 10, limit.burst * 5 / 16});
+  delay_packets(random, packets, 3, 5000);
+  deliver(/*has_live_clock=*/true);
+  EXPECT_EQ(count_drops(packets), 0U);
+}
+
+TEST_P(AggregatePropertyTest, SaturatedPlanPassesItsRateAndDropsEvenly) {
+  constexpr std::int64_t kRefillCount = 8;
+  const std::int64_t duration_ms = kRefillCount * limit.burst / limit.bytes_per_ms;
+  packets.clear();
+  for (std::int64_t offered = 0; offered < 3 * kRefillCount * limit.burst;) {
+    packets.push_back({offered / 3 / limit.bytes_per_ms, random.draw_between(28, 1500),
+                       static_cast<std::uint32_t>(random.draw_between(0, kSubscriberCount - 1))});
+    offered += packets.back().byte_count;
+  }
+  deliver(/*has_live_clock=*/false);
+  EXPECT_GE(count_passed_bytes(packets), limit.bytes_per_ms * duration_ms);
+  if (burst < 1'000'000) return;
+  for (std::uint32_t index = 0; index < kSubscriberCount; ++index) {
+    std::vector<ModelPacket> own = packets;
+    std::erase_if(own, [&](const ModelPacket& packet) { return packet.subscriber_index != index; });
+    EXPECT_GT(count_passed_bytes(own), count_passed_bytes(packets) / kSubscriberCount / 2) << index;
+  }
+}
+
+constexpr ModelLimit kWindowedLimit{.bytes_per_ms = 1000, .burst = 1'000'000};
+
+TEST(AggregateTest, R6IdlePartitionsCannotSpendTheirReservesBeyondTheBurst) {
+  std::vector<ModelPacket> packets;
+  for (std::uint32_t index = 0; index < 200; ++index) packets.push_back({0, 28, index});
+  for (std::uint32_t index = 0; index < 3000; ++index) packets.push_back({900, 1000, index % 200});
+  LimiterChain chain = make_aggregate_chain(kWindowedLimit);
+  deliver_packets(chain, packets, /*has_live_clock=*/false);
+  const std::int64_t passed_burst = measure_passed_burst(packets, kWindowedLimit.bytes_per_ms);
+  EXPECT_LE(passed_burst, kWindowedLimit.burst);
+  EXPECT_GT(passed_burst, kWindowedLimit.burst * 3 / 4);
+}
+
+TEST(AggregateTest, SubscriberAboveItsOwnRateReservesNothing) {
+  for (const ModelLimit& limit : {kWindowedLimit, ModelLimit{1000, 100'000}}) {
+    std::vector<ModelPacket> packets;
+    add_steady_traffic(packets, 0, 3000, 10'000, 0, 1);
+    add_steady_traffic(packets, 0, 3000, 800, 1, 100);
+    LimiterChain chain = make_aggregate_chain(limit, 16, ModelLimit{100, 10'000}.format_keys());
+    deliver_packets(chain, packets, /*has_live_clock=*/false);
+    EXPECT_EQ(std::ranges::count(packets, "over_aggregate_rate", &ModelPacket::drop_reason), 0);
+    EXPECT_EQ(count_passed_bytes(packets), 800 * 3000 + 10'000 + 100 * 3000 - 1000);
+  }
+}
+
+TEST(AggregateTest, DropsEndWithinOneWindowOfAnOverload) {
+  std::vector<ModelPacket> packets;
+  add_steady_traffic(packets, 0, 2000, 4000, 0, 100);
+  add_steady_traffic(packets, 3000, 5000, 100, 0, 100);
+  LimiterChain chain = make_aggregate_chain(kWindowedLimit);
+  deliver_packets(chain, packets, /*has_live_clock=*/false);
+  std::erase_if(packets, [](const ModelPacket& packet) { return packet.arrival_ms < 3000; });
+  EXPECT_EQ(count_drops(packets), 0U);
+}
+
+// The subscriber's shadow bucket is empty after the first second.
+TEST(AggregateTest, R3DroppedPacketsLeaveTheirTokensForLaterOnes) {
+  for (const ModelLimit& limit : {kWindowedLimit, ModelLimit{1000, 100'000}}) {
+    std::vector<ModelPacket> packets;
+    add_steady_traffic(packets, 0, 8000, 5000, 0, 1);
+    LimiterChain chain = make_aggregate_chain(limit, 16, ModelLimit{10, 5'000'000}.format_keys());
+    deliver_packets(chain, packets, /*has_live_clock=*/false);
+    EXPECT_NEAR(count_passed_bytes(packets), 5'000'000 + 10 * 8000, 2000) << limit.burst;
+    EXPECT_EQ(packets.back().drop_reason, "over_subscriber_rate");
+  }
+}
+
+}  // namespace
+}  // namespace chainkeeper::rate_limiter

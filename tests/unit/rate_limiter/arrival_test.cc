@@ -1,0 +1,89 @@
+// A subscriber's bucket when gateways delay its packets.
+#include <algorithm>
+#include <tuple>
+
+#include <gtest/gtest.h>
+
+#include "delivery_model.h"
+
+namespace chainkeeper::rate_limiter {
+namespace {
+
+// The parameters are the seed, and whether the plan has an aggregate that never limits.
+class LimiterArrivalTest : public testing::TestWithParam<std::tuple<std::uint32_t, bool>> {
+ protected:
+  static constexpr std::int64_t kMaxStallMs = 20'000;
+
+  ModelLimit draw_limit() {
+    const std::int64_t burst = 1500 << random.draw_between(0, 7);
+    return {std::max<std::int64_t>(1, burst / random.draw_between(70, 3000)), burst};
+  }
+
+  LimiterChain make_chain(std::string_view keys = "") const {
+    return LimiterChain(
+        limit.format_keys() + "idle_timeout = '1s'\n" + std::string(keys) +
+        (std::get<1>(GetParam())
+             ? make_plan("100.64.0.0/16", "aggregate_rate = '10Gbit/s'\naggregate_burst = '1000MB'")
+             : ""));
+  }
+
+  ModelRandom random{std::get<0>(GetParam())};
+  ModelLimit limit = draw_limit();
+  std::vector<ModelPacket> packets = draw_arrivals(random, limit, 3000, 1);
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LimiterArrivalTest,
+                         testing::Combine(testing::Range(1U, 13U), testing::Bool()));
+
+TEST_P(LimiterArrivalTest, DelaysOfOneGatewayChangeNoVerdict) {
+  const std::vector<ModelPacket> expected = select_conforming(packets, limit);
+  ASSERT_LT(expected.size(), packets.size());
+  delay_packets(random, packets, 1, kMaxStallMs);
+  LimiterChain chain = make_chain();
+  deliver_packets(chain, packets, /*has_live_clock=*/true);
+  std::erase_if(packets, [](const ModelPacket& packet) { return !packet.drop_reason.empty(); });
+  EXPECT_TRUE(std::ranges::equal(packets, expected, [](const auto& left, const auto& right) {
+    return left.arrival_ms == right.arrival_ms && left.byte_count == right.byte_count;
+  }));
+}
+
+TEST_P(LimiterArrivalTest, R2StallsOfSeveralGatewaysKeepTheBound) {
+  const std::size_t conforming_count = select_conforming(packets, limit).size();
+  delay_packets(random, packets, static_cast<int>(random.draw_between(2, 4)), kMaxStallMs);
+  // Four rows do not hold the whole history.
+  for (const std::string_view keys : {"", "max_buckets = 4\n"}) {
+    LimiterChain chain = make_chain(keys);
+    deliver_packets(chain, packets, /*has_live_clock=*/true);
+    EXPECT_LE(measure_passed_burst(packets, limit.bytes_per_ms), limit.burst) << keys;
+    EXPECT_GT(packets.size() - count_drops(packets), conforming_count / (keys.empty() ? 2 : 10))
+        << keys;
+  }
+}
+
+TEST_P(LimiterArrivalTest, StallsOfSeveralGatewaysCostConformingArrivalsNothing) {
+  packets = select_conforming(packets, {limit.bytes_per_ms, limit.burst * 7 / 8});
+  delay_packets(random, packets, static_cast<int>(random.draw_between(2, 4)), kMaxStallMs);
+  LimiterChain chain = make_chain();
+  deliver_packets(chain, packets, /*has_live_clock=*/true);
+  EXPECT_EQ(count_drops(packets), 0U);
+  chain.advance_time(1h);
+  for (const char* table :
+       {"subscribers", "token_history", "aggregate_subscribers", "aggregate_token_history"})
+    EXPECT_EQ(chain.count_rows("rate_limiter", table), 0U) << table;
+}
+
+TEST(LimiterReloadInStallTest, PacketsThatWaitDuringAReloadKeepTheirSpacing) {
+  LimiterChain chain(kSlowLimit);
+  chain.use_live_clock();
+  chain.drain_tokens(kSubscriber);
+  chain.hold_progress(chain.get_time());
+  chain.advance_time(10s);
+  chain.reload(make_config("rate = '16kbit/s'\nburst = 2000"));
+  std::vector<HarnessInput> backlog(10, make_input(kSubscriber, 1000));
+  for (int index = 0; index < 10; ++index) backlog[index].wait = 9s - index * 1s;
+  EXPECT_TRUE(std::ranges::all_of(chain.send_batch(backlog), &HarnessResult::is_forwarded));
+  EXPECT_EQ(chain.drain_tokens(kSubscriber), 1000U);
+}
+
+}  // namespace
+}  // namespace chainkeeper::rate_limiter
