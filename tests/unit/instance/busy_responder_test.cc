@@ -42,17 +42,19 @@ TEST(BusyResponderTest, AnswersAHeartbeatDuringBatchesAndDefersOtherDatagrams) {
   leader.send_datagram(instance.get_id().address, GroupLocation{});
   leader.send_datagram(instance.get_id().address, Ping{instance.get_id().incarnation, 7});
   std::uint64_t nonce = 0;
+  std::size_t deferred_count = 0;
   FunctionOutput output;
-  // Neither event loop runs.
+  // Neither event loop runs. Loopback has a queue for each CPU, so it can reorder the two.
   for (const MonotonicTime end = get_monotonic_time() + 60s;
-       nonce == 0 && get_monotonic_time() < end;) {
+       (nonce == 0 || deferred_count == 0) && get_monotonic_time() < end;) {
     executor.process_batch(batch, output);
     leader.interrupt_long_handler([&](const SocketAddress&, ByteView datagram) {
       dispatch(datagram, [&](const Pong& pong) { nonce = pong.nonce; });
     });
+    deferred_count += responder.take_deferred_datagrams().size();
   }
   EXPECT_EQ(nonce, 7);
-  EXPECT_EQ(responder.take_deferred_datagrams().size(), 1);
+  EXPECT_EQ(deferred_count, 1);
 }
 
 class CostlyFunction final : public Function {
