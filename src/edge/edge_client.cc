@@ -1,19 +1,13 @@
+// The part of EdgeClient that queues records, and sends them in frames.
 #include "edge/edge_client.h"
 
 #include <algorithm>
-#include <array>
-#include <tuple>
 
-#include "base/smoothed_delay.h"
 #include "runtime/record_prefetch.h"
 
 namespace chainkeeper {
 namespace {
 
-// Feedback waits this long for an ingress frame that can carry it.
-constexpr Duration kFeedbackDelay = 1ms;
-// That delay and the interval of probes grow with the stream's latency, up to this value.
-constexpr Duration kMaxSmoothedLatency = 40ms;
 constexpr std::size_t kInitialPayloadBytes = 1472;  // Until the route to the leader is known.
 constexpr std::size_t kBlockBytes = std::size_t{255} << 10U;
 constexpr Duration kMaxContactAge = 2s;
@@ -121,47 +115,6 @@ std::uint64_t EdgeClient::get_pending_count() const {
   std::uint64_t count = 0;
   for (const Stream& stream : streams_) count += get_pending_count(stream.partition);
   return count;
-}
-
-void EdgeClient::handle_datagram(const SocketAddress& from, ByteView datagram, MonotonicTime now) {
-  now_ = now;
-  ByteReader reader(datagram.subspan(1));
-  const auto header = decode<EgressHeader>(reader);
-  const auto stream_header = decode<StreamHeader>(reader);
-  if (header.edge_incarnation != transport_.get_id().incarnation ||
-      header.partition >= streams_.size()) {
-    return;
-  }
-  Stream& stream = streams_[header.partition];
-  if (!adopt_leader(stream, header.generation, header.term, from)) return;
-  if (std::max({header.stamped, header.accepted, header.base}) > stream.transmitted) {
-    throw DecodeError("an egress header acknowledges records that were not sent");
-  }
-  record_stamped_frames(stream, header.stamped);
-  report_lost_records(stream, header.base);
-  stream.is_window_full = header.is_window_full;
-  stream.is_catching_up = header.is_catching_up;
-  if (header.reload_end_sequence > stream.reload_end_sequence) withdraw_waivers(stream, header);
-  // The leader sends refused outcomes again, or reports them as lost.
-  const bool is_refused = options_.role != EdgeRole::kClient && now >= header.lease_end;
-  stream.link.handle_datagram(stream_header, reader.get_remaining(), datagram.size(),
-                              [&](ByteView frame) {
-                                if (!is_refused) receive_outcomes(stream, frame);
-                                return !is_refused;
-                              });
-  // The leader has discarded a frame that was corrupted, or has forgotten what it accepted.
-  if (stream_header.feedback.received == stream.link.get_end_offset() &&
-      header.accepted < stream.sent) {
-    stream.sent = stream.stamped;
-  }
-  send_frames(stream);
-}
-
-void EdgeClient::handle_new_leader(const GroupLocation& location, MonotonicTime now) {
-  now_ = now;
-  Stream& stream = streams_.at(location.group.index);
-  adopt_leader(stream, location.generation, location.term, location.leader.address);
-  send_frames(stream);
 }
 
 MonotonicTime EdgeClient::poll(MonotonicTime now) {
@@ -314,154 +267,10 @@ std::uint32_t EdgeClient::get_wait_milliseconds(const Stream& stream) const {
                               std::min(frame.earliest_arrival_time, frame.time.value_or(now_)));
 }
 
-// Returns false if a newer leader is known.
-bool EdgeClient::adopt_leader(Stream& stream, Generation generation, std::uint64_t term,
-                              const SocketAddress& leader) {
-  const auto order = std::tie(generation, term) <=> std::tie(stream.generation, stream.term);
-  if (std::is_gteq(order)) stream.contact_time = now_;
-  if (std::is_lteq(order)) return std::is_eq(order) && stream.leader;
-  const bool was_recovered = generation != stream.generation;
-  stream.generation = generation;
-  stream.term = term;
-  stream.leader = leader;
-  stream.link.reset_peer();
-  stream.is_window_full = false;
-  // After a recovery nobody knows which records were stamped, so none may be sent again.
-  if (was_recovered) record_stamped_frames(stream, stream.transmitted);
-  stream.sent = stream.stamped;
-  if (was_recovered) {
-    stream.stamps = {};
-    stream.reload_end_sequence = 0;
-    stream.waivers.withdraw_all();
-    report_lost_records(stream, stream.transmitted);
-  }
-  return true;
-}
-
-// After a reload the leader accepts no further frame that the earlier waivers have shortened, nor
-// the frames behind one.
-void EdgeClient::withdraw_waivers(Stream& stream, const EgressHeader& header) {
-  stream.reload_end_sequence = header.reload_end_sequence;
-  stream.waivers.withdraw_all();
-  const bool may_await_refusal = std::ranges::any_of(stream.frames, [&](const Frame& frame) {
-    return frame.first < header.accepted && frame.sent_bytes.data() != frame.bytes.data();
-  });
-  if (!may_await_refusal) stream.waivers.forget_omissions();
-  const auto discarded = std::ranges::find_if(stream.frames, [&](const Frame& frame) {
-    return frame.first >= header.accepted && frame.min_waiver_sequence != kNoOmission;
-  });
-  if (discarded != stream.frames.end()) stream.sent = std::min(stream.sent, discarded->first);
-}
-
-void EdgeClient::record_stamped_frames(Stream& stream, EdgeSequence stamped) {
-  stream.stamped = std::max(stream.stamped, stamped);
-  for (; stream.stamped_frame_count < stream.frames.size(); ++stream.stamped_frame_count) {
-    const Frame& frame = stream.frames[stream.stamped_frame_count];
-    if (frame.end > stream.stamped) break;
-    stream.queued_byte_count -= frame.bytes.size() - kIngressFrameHeaderBytes;
-  }
-}
-
-// Calls `visit(Record, MutableByteView body)` for the first record without an outcome, and then
-// forgets it.
-template <typename Visitor>
-void EdgeClient::retire_record(Stream& stream, Visitor visit) {
-  const SharedBytes& bytes = stream.frames.front().bytes;
-  ByteReader reader(bytes.get_view().subspan(stream.received_offset));
-  const Record record = read_record(reader);
-  std::uint8_t* body = bytes.get_mutable_data() + stream.received_offset + kRecordHeaderBytes;
-  stream.received_offset += kRecordHeaderBytes + record.body.size();
-  outcome_origin_ = {MonotonicTime{record.time.time_since_epoch()}};
-  if (!stream.hairpins.empty() && stream.hairpins.front().sequence == stream.received)
-      [[unlikely]] {
-    outcome_origin_ = stream.hairpins.front().origin;
-    stream.hairpins.pop_front();
-  }
-  ++stream.received;
-  prefetch_later_records({body, kRecordHeaderBytes + record.body.size()});
-  visit(record, MutableByteView{body, record.body.size()});
-  if (stream.received < stream.frames.front().end) return;
-  record_stamped_frames(stream, stream.received);
-  const Frame& retired = stream.frames.front();
-  const Duration delay = now_ - retired.time.value_or(now_);
-  delays_.add_delay(delay, retired.end - retired.first);
-  stream.latency =
-      smooth_delay(stream.latency, std::min(delay, kMaxSmoothedLatency), /*weight=*/16);
-  if (shedder_) shedder_->get_controller(stream.partition).record_frame_delay(delay);
-  stream.frames.pop_front();
-  --stream.stamped_frame_count;
-  stream.received_offset = kIngressFrameHeaderBytes;
-  if (stream.received == stream.appended) stream.block = {};  // An idle stream holds no memory.
-}
-
-void EdgeClient::receive_outcomes(Stream& stream, ByteView frame) {
-  ByteReader reader(frame);
-  const auto header = decode<EgressFrameHeader>(reader);
-  if (header.first > stream.received) {
-    throw DecodeError(fmt::format("an egress frame starts at record {}, expected at most {}",
-                                  header.first, stream.received));
-  }
-  MergedActions merged_actions(reader.get_remaining());
-  const EdgeSequence end = std::min(header.first + header.record_count, stream.stamped);
-  for (EdgeSequence sequence = header.first; sequence < end; ++sequence) {
-    if (sequence < stream.received) {
-      ++counters_.repeated_outcome_count;
-      merged_actions.skip_next();
-      continue;
-    }
-    BatchStamps& stamps = stream.stamps;
-    if (stamps.batch != header.stamps.batch ||
-        stamps.first_record_index != header.stamps.first_record_index) {
-      stamps = header.stamps;
-    }
-    stream.progress_time = now_;
-    retire_record(stream, [&](const Record& record, MutableByteView body) {
-      stamps.min_time = std::max(stamps.min_time, std::min(record.time, stamps.max_time));
-      Outcome outcome{
-          .kind = record.kind, .time = stamps.min_time, .sequence = stamps.first_sequence};
-      if (clock_mode_ == ClockMode::kLive && is_packet(record.kind))
-        outcome.wait = stamps.arrivals.get_wait(outcome.time, record.time);
-      stamps.first_sequence += record.kind == RecordKind::kTick ? 0 : 1;
-      const bool is_sampled = shedder_ && shedder_->sample_record(stream.partition, record);
-      const std::optional<std::uint64_t> flow_hash = stream.costly_flows.identify_flow(record);
-      merged_actions.apply_next(body, outcome, generated_packets_);
-      stream.costly_flows.record_outcome(flow_hash, outcome.reported_cost);
-      if (shedder_) shedder_->record_outcome(stream.partition, record, outcome, is_sampled, now_);
-      if (outcome.waiver != nullptr && outcome.sequence >= stream.reload_end_sequence) {
-        stream.waivers.apply_waiver(*outcome.waiver, sequence,
-                                    get_live_time().value_or(outcome.time),
-                                    header.payload_stage_mask);
-      }
-      if (outcome.refused != nullptr) [[unlikely]] {
-        stream.waivers.add_resubmission(outcome.refused->bytes, get_direction(outcome.kind),
-                                        stream.appended);
-      }
-      handle_outcome_(stream.partition, outcome);
-    });
-  }
-  if (!stream.feedback_deadline) {
-    // With a full window, no frame can follow until the leader has this feedback.
-    stream.feedback_deadline =
-        now_ + std::max(kFeedbackDelay, stream.is_window_full ? 0s : stream.latency);
-  }
-}
-
 // With a live clock the edge does not know the next stamp time, so waivers expire by its own clock.
 std::optional<Time> EdgeClient::get_live_time(Duration offset) const {
   if (clock_mode_ != ClockMode::kLive) return std::nullopt;
   return Time{now_.time_since_epoch() + offset};
-}
-
-void EdgeClient::report_lost_records(Stream& stream, EdgeSequence end) {
-  while (stream.received < end) {
-    ++counters_.lost_record_count;
-    retire_record(stream, [&](const Record& record, MutableByteView /*body*/) {
-      if (is_packet(record.kind)) record_loss(stream.partition, outcome_origin_.other_partition);
-      stream.costly_flows.record_outcome(stream.costly_flows.identify_flow(record), /*cost=*/0s);
-      handle_outcome_(stream.partition,
-                      Outcome{.verdict = Verdict::kLost, .is_resumed = record.is_resumed});
-    });
-  }
 }
 
 }  // namespace chainkeeper

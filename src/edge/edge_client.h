@@ -226,16 +226,20 @@ class EdgeClient {
   void send_frame(Stream& stream, Frame& frame);
   StreamOutput& prepare_output(Stream& stream);
   std::uint32_t get_wait_milliseconds(const Stream& stream) const;
+  std::optional<Time> get_live_time(Duration offset = {}) const;
+
+  // In edge_outcomes.cc.
   bool adopt_leader(Stream& stream, Generation generation, std::uint64_t term,
                     const SocketAddress& leader);
   static void withdraw_waivers(Stream& stream, const EgressHeader& header);
   static void record_stamped_frames(Stream& stream, EdgeSequence stamped);
   void receive_outcomes(Stream& stream, ByteView frame);
-  std::optional<Time> get_live_time(Duration offset = {}) const;
   template <typename Visitor>
   void retire_record(Stream& stream, Visitor visit);
   void report_lost_records(Stream& stream, EdgeSequence end);
-  MonotonicTime report_status();  // In edge_progress.cc.
+
+  // In edge_progress.cc.
+  MonotonicTime report_status();
 
   // In edge_probes.cc.
   MonotonicTime probe_waiting_stream(Stream& stream);

@@ -9,6 +9,7 @@
 #include "chainkeeper/progress.h"
 #include "chainkeeper/table.h"
 #include "config/chain_config.h"
+#include "runtime/store_notice.h"
 
 namespace chainkeeper {
 
@@ -114,15 +115,21 @@ struct ProgressStamp {
 };
 
 using LoggedEvent =
-    std::variant<FunctionEvent, SharedOrder, StoreEvent, ReloadStamp, ProgressStamp>;
+    std::variant<FunctionEvent, SharedOrder, StoreEvent, ReloadStamp, ProgressStamp, StoreNotice>;
 
 // Returns null for an entry that is not for users.
 const std::string* find_event_json(const LoggedEvent& event);
 
-// Calls `visit(LoggedEvent&&)` for each encoded event. Throws DecodeError.
+// Calls `visit(LoggedEvent&&)` for each encoded event. A StoreNotice becomes a StoreEvent. Throws
+// DecodeError.
 template <typename Visitor>
 void visit_logged_events(ByteView events, Visitor visit) {
-  for (ByteReader reader(events); !reader.is_at_end();) visit(decode<LoggedEvent>(reader));
+  for (ByteReader reader(events); !reader.is_at_end();) {
+    auto event = decode<LoggedEvent>(reader);
+    if (const auto* notice = std::get_if<StoreNotice>(&event))
+      event = StoreEvent{format_store_notice(*notice)};
+    visit(std::move(event));
+  }
 }
 
 }  // namespace chainkeeper

@@ -58,7 +58,7 @@ void PartitionState::record_durable_changes(std::span<const FunctionResult> resu
                                             const StampEntry& stamp) {
   DurableChanges& changes = get_durable_changes();
   for (std::size_t index = 0; index < results.size(); ++index) {
-    const FunctionId id = core_.chain.functions[index].id;
+    const FunctionId id = get_chain().functions[index].id;
     const FunctionResult& result = results[index];
     const auto [known, is_new] = core_.durable_tables.try_emplace(id);
     if (is_new || known->second != get_text(result.durable_tables)) {
@@ -75,14 +75,15 @@ void PartitionState::record_durable_changes(std::span<const FunctionResult> resu
   }
   // The first batch of a generation takes over the events of earlier batches.
   changes.needs_new_image |=
-      core_.chain_end == checkpoint_.batch ||
-      std::exchange(image_generation_, core_.checkpoint_generation) != core_.checkpoint_generation;
+      core_.deployment.chain_end == checkpoint_.batch ||
+      std::exchange(image_generation_, core_.notices.checkpoint_generation) !=
+          core_.notices.checkpoint_generation;
   if (stamp.has_recovery) core_.due_recovery.reset();
 }
 
 void PartitionState::fill_image(disk::ImageHeader& header, disk::Update& update) {
   for (std::size_t index = 0; index < tables_.size(); ++index) {
-    const FunctionConfig& function = core_.chain.functions[index];
+    const FunctionConfig& function = get_chain().functions[index];
     const std::vector<RowStore>& tables = tables_[index].get_tables();
     const auto known = core_.durable_tables.find(function.id);
     const bool is_known = known != core_.durable_tables.end();
@@ -100,8 +101,8 @@ void PartitionState::fill_image(disk::ImageHeader& header, disk::Update& update)
 void PartitionState::fill_mark(disk::Mark& mark) const {
   const EventLog& log = core_.event_log;
   mark.config_version = static_cast<std::uint64_t>(checkpoint_.config_version);
-  mark.checkpoint = {core_.checkpoint_generation, checkpoint_.batch, checkpoint_.next_sequence,
-                     checkpoint_.time};
+  mark.checkpoint = {core_.notices.checkpoint_generation, checkpoint_.batch,
+                     checkpoint_.next_sequence, checkpoint_.time};
   mark.event_end = to_stored_position(get_event_position());
   mark.collected = to_stored_position(std::max(log.start, log.acknowledged));
   mark.collector_ids.clear();
@@ -116,8 +117,8 @@ void PartitionState::load_image(disk::Image& image) {
   const disk::Mark& mark = image.mark;
   checkpoint_ = {mark.checkpoint.batch, mark.checkpoint.next_sequence, mark.checkpoint.time,
                  checkpoint_.config_version};
-  core_.checkpoint_generation = mark.checkpoint.generation;
-  core_.kept_position = to_event_position(mark.event_end);
+  core_.notices.checkpoint_generation = mark.checkpoint.generation;
+  core_.notices.kept_position = to_event_position(mark.event_end);
   core_.needs_reload_record = ConfigVersion{mark.config_version} != checkpoint_.config_version;
   core_.due_recovery = RecoveryScope::kDurableTables;
 
@@ -125,7 +126,7 @@ void PartitionState::load_image(disk::Image& image) {
   bool has_added_function = false;
   for (std::size_t index = 0; index < tables_.size(); ++index) {
     const disk::StoredFunction* function =
-        find_stored_function(image, core_.chain.functions[index]);
+        find_stored_function(image, get_chain().functions[index]);
     has_added_function |= function == nullptr;
     if (function == nullptr) continue;
     std::erase_if(removed, [&](const auto& other) { return other.id == function->id; });
@@ -141,7 +142,7 @@ void PartitionState::load_image(disk::Image& image) {
     core_.durable_tables[function->id] = get_text(encode_to_bytes(durable).get_view());
   }
   if (has_added_function || !removed.empty()) {
-    std::vector<std::string>& types = core_.types_removed_by_recovery.emplace();
+    std::vector<std::string>& types = core_.notices.types_removed_by_recovery.emplace();
     for (const disk::StoredFunction& function : removed) types.push_back(function.type);
   }
 

@@ -111,20 +111,9 @@ struct ShardRecoveryEntry {
   Generation generation = 0;
 };
 
-// Gives the next batch a kClockOffsetEvent.
-struct ClockOffsetEntry {
-  Duration offset{};
-};
-
-// A packet that left between these times may have been stamped as early as `since`. Gives the next
-// batch a kPacketsDelayedEvent.
-struct DelayEntry {
-  Time since;
-  Time until;
-  bool is_before_stamp = false;  // Instead, records that edges got from `since` on had to wait.
-  bool has_second_pass = false;  // Among the delayed records; see is_second_pass.
-  Duration edge_timeout{};       // The length of a gateway's lease.
-};
+// Each gives the next batch that notice.
+using ClockOffsetEntry = ClockOffsetNotice;
+using DelayEntry = DelayNotice;
 
 // Why `batch` does not commit, so that the next leader reports it too, and waits for HangNotices.
 struct AlarmEntry {

@@ -9,59 +9,13 @@
 #include "protocol/data_messages.h"
 #include "runtime/action.h"
 #include "state/replicated_tables.h"
+#include "store/partition/edge_sessions.h"
 #include "store/partition/event_log.h"
-#include "store/partition/partition_entries.h"
+#include "store/partition/pending_notices.h"
+#include "store/partition/progress_state.h"
 #include "store/replica/state_machine.h"
 
 namespace chainkeeper {
-
-// What a run counts for in the window beyond its records.
-inline constexpr std::size_t kRunOverheadBytes = 1024;
-
-// A batch that is not yet committed.
-struct StampedBatch {
-  PartitionSummary start;  // The partition's position before this batch.
-  LogIndex log_index = 0;  // Of the stamp entry.
-  StampEntry stamp;
-
-  BatchIndex get_index() const { return start.batch + 1; }
-  PartitionSummary get_end() const;
-};
-
-// The outcomes of committed records of one run that fit one egress frame. They share no buffer with
-// the batch, so an edge that does not acknowledge them retains nothing of other edges.
-struct OutcomeFrame {
-  EdgeSequence first = 0;
-  EdgeSequence end = 0;
-  BatchStamps stamps;
-  std::uint64_t window_byte_count = 0;  // That of the run in its last frame, and else 0.
-  SharedBytes actions;                  // From merge_actions.
-};
-
-struct EdgeSession {
-  SocketAddress address;
-  EdgeSequence stamped = 0;
-  EdgeSequence acknowledged = 0;
-  Time last_time;
-  bool has_packets = false;  // Otherwise it is of a command, whose process has probably exited.
-  std::deque<OutcomeFrame> frames;   // Not completely acknowledged.
-  EdgeSequence second_pass_end = 0;  // That of its last run with a second pass.
-};
-
-// What the next leader needs to continue the progress records.
-struct ProgressState {
-  std::map<EdgeId, GatewayRegistration> gateways;
-  Time gateway_loss_time;  // See GatewayEntry::loss_time.
-  Progress stamped;        // The last record.
-  Time committed_until;    // `complete_until` as of the checkpoint.
-  Time packet_time;        // Of the last stamped packet.
-  // The earliest FunctionResult::deferred_deadline of the checkpoint's batch.
-  Time deferred_deadline = kNever;
-  bool has_recovery_loss = false;  // No record has followed the last recovery.
-
-  // Returns whether a progress record has left timers that were due.
-  bool has_timer_backlog() const { return deferred_deadline <= committed_until; }
-};
 
 // The deltas of a committed batch, kept for standbys.
 struct RetainedBatch {
@@ -82,6 +36,7 @@ class PartitionState final : public StateMachine {
   Time get_time() const override { return get_stamped().time; }
   PauseRevision get_pause_revision() const override { return core_.pause_revision; }
   bool is_flushed() const override;
+  // These three and share_segment_pages are in partition_snapshot.cc.
   Snapshot take_snapshot(bool is_for_replica) override;
   void load_piece(SnapshotPiece&& piece) override;
   bool add_to_digest(PageDigest& digest) override;
@@ -112,21 +67,21 @@ class PartitionState final : public StateMachine {
     return retained_batches_[batch - get_retained_base() - 1];
   }
 
-  const std::map<EdgeId, EdgeSession>& get_sessions() const { return core_.sessions; }
+  const std::map<EdgeId, EdgeSession>& get_sessions() const { return core_.sessions.by_edge; }
   const ProgressState& get_progress() const { return core_.progress; }
   const EventLog& get_event_log() const { return core_.event_log; }
   // Returns the end of what readers may get: the checkpoint, except between a recovery and the
   // commit of its generation's first batch.
   EventPosition get_event_position() const {
-    return core_.kept_position.value_or(EventPosition{core_.checkpoint_generation,
-                                                      checkpoint_.batch, checkpoint_.next_sequence,
-                                                      checkpoint_.time});
+    return core_.notices.kept_position.value_or(
+        EventPosition{core_.notices.checkpoint_generation, checkpoint_.batch,
+                      checkpoint_.next_sequence, checkpoint_.time});
   }
   // Returns whether events wait for another batch, which even a paused partition must then stamp.
   bool needs_batch_for_events() const;
   Generation get_generation() const {
-    return core_.recoveries.empty() ? core_.checkpoint_generation
-                                    : core_.recoveries.rbegin()->second.generation;
+    return core_.notices.recoveries.empty() ? core_.notices.checkpoint_generation
+                                            : core_.notices.recoveries.rbegin()->second.generation;
   }
   // Returns null unless a leader has logged an alarm for a batch that is still uncommitted.
   const AlarmEntry* find_alarm() const {
@@ -141,30 +96,32 @@ class PartitionState final : public StateMachine {
 
   // Returns the chain of the batch after the checkpoint. Indexes of functions and segments refer to
   // it.
-  const Chain& get_chain() const { return core_.chain; }
+  const Chain& get_chain() const { return core_.deployment.chain; }
 
   // Returns the last batch of the previous chain, or 0.
-  BatchIndex get_chain_start() const { return core_.chain_start; }
+  BatchIndex get_chain_start() const { return core_.deployment.chain_start; }
 
   // Returns the last stamped batch that passes get_chain().
   BatchIndex get_last_batch_of_chain() const {
-    return core_.chain_end.value_or(get_stamped().batch);
+    return core_.deployment.chain_end.value_or(get_stamped().batch);
   }
 
   // Returns 0 until the segment's first BuildEntry.
-  BuildId get_build(std::size_t segment_index) const { return core_.builds[segment_index]; }
-  std::uint32_t get_build_entry_count() const { return core_.build_entry_count; }
-  std::uint16_t get_lost_build_count() const { return core_.lost_build_count; }
+  BuildId get_build(std::size_t segment_index) const {
+    return core_.deployment.builds[segment_index];
+  }
+  std::uint32_t get_build_entry_count() const { return core_.deployment.build_entry_count; }
+  std::uint16_t get_lost_build_count() const { return core_.deployment.lost_build_count; }
 
   // As in LeaderHeader.
-  bool is_comparing() const { return !core_.original_builds.empty(); }
+  bool is_comparing() const { return core_.deployment.is_comparing(); }
   // Returns the build that first ran the uncommitted batches. Requires is_comparing().
   BuildId get_original_build(std::size_t segment_index) const {
-    return core_.original_builds[segment_index];
+    return core_.deployment.original_builds[segment_index];
   }
 
-  const InstanceAssignment& get_assignment() const { return core_.assignment; }
-  const NamedAssignment& get_named_assignment() const { return core_.named_assignment; }
+  const InstanceAssignment& get_assignment() const { return core_.deployment.assignment; }
+  const NamedAssignment& get_named_assignment() const { return core_.deployment.named_assignment; }
   ReplicatedTables& get_tables(std::size_t function_index) { return tables_[function_index]; }
 
   // As in ReplicatedTables. A snapshot applies all deferred deltas at once, so it should wait.
@@ -173,11 +130,11 @@ class PartitionState final : public StateMachine {
   void apply_deferred_deltas();
 
   // The window size of all batches that were ever stamped, and of those that are gone again.
-  std::uint64_t get_stamped_byte_count() const { return core_.stamped_byte_count; }
-  std::uint64_t get_freed_byte_count() const { return core_.freed_byte_count; }
+  std::uint64_t get_stamped_byte_count() const { return core_.sessions.stamped_byte_count; }
+  std::uint64_t get_freed_byte_count() const { return core_.sessions.freed_byte_count; }
   // The window size of the committed runs that `edge`, or any edge, has not acknowledged.
   std::uint64_t get_outcome_byte_count(EdgeId edge) const;
-  std::uint64_t get_total_outcome_byte_count() const { return total_outcome_byte_count_; }
+  std::uint64_t get_total_outcome_byte_count() const { return core_.sessions.outcome_byte_count; }
 
   // Returns the end of the last stamped batch that has a reload record, or 0.
   std::uint64_t get_reload_end_sequence() const { return core_.reload_end_sequence; }
@@ -185,35 +142,13 @@ class PartitionState final : public StateMachine {
   // Everything that a snapshot has besides the checkpoint and the tables.
   struct Core {
     std::deque<StampedBatch> pending_batches;  // Stamped, and not committed.
-    std::map<EdgeId, EdgeSession> sessions;
+    EdgeSessions sessions;
     ProgressState progress;
     EventLog event_log;
-    Chain chain;
-    BatchIndex chain_start = 0;
-    ChainEntry next_chain;  // The last one; it is obsolete unless its reload is stamped.
-    std::optional<BatchIndex> chain_end;        // The uncommitted batch of that reload.
-    std::vector<BuildId> builds;                // By segment.
-    std::vector<BuildEntry> unreported_builds;  // The next commit gives each an event.
-    std::vector<BuildId> original_builds;       // Empty unless is_comparing().
-    std::uint32_t build_entry_count = 0;
-    std::uint16_t lost_build_count = 0;
-    NamedAssignment named_assignment;
-    InstanceAssignment assignment;  // Follows from the named one and the chain.
+    PendingNotices notices;
+    Deployment deployment;
     std::map<std::uint16_t, std::uint64_t> drop_counts;  // By stage << 8 | reason.
-    std::uint64_t stamped_byte_count = 0;
-    std::uint64_t freed_byte_count = 0;
     PauseRevision pause_revision = 0;
-    Generation checkpoint_generation = 0;  // That stamped the checkpoint's batch.
-    // The later generations, by their first batch.
-    std::map<BatchIndex, RecoveryEntry> recoveries;
-    // While there are any: the last position with one meaning. The events after it move to the
-    // first batch of the next generation.
-    std::optional<EventPosition> kept_position;
-    std::map<BatchIndex, ClockOffsetEntry> clock_offsets;  // Of uncommitted batches.
-    // Of uncommitted batches, by batch and is_before_stamp.
-    std::map<std::pair<BatchIndex, bool>, DelayEntry> delays;
-    // The next commit gives this an event.
-    std::optional<std::vector<std::string>> types_removed_by_recovery;
     std::uint64_t reload_end_sequence = 0;
     RecoveryEpoch recovery_epoch = 0;
     ShardGenerations shard_generations;
@@ -227,36 +162,32 @@ class PartitionState final : public StateMachine {
   static std::vector<SharedBytes*> list_buffers(Core& core);
 
   void apply_stamp(LogIndex index, StampEntry& entry);
-  void add_to_session(const RecordRun& run);
   EntryReplacement apply_commit(const CommitEntry& entry);
-  void apply(const AcknowledgeEntry& entry);
+  void apply(const AcknowledgeEntry& entry) {
+    core_.sessions.acknowledge_outcomes(entry.edge, entry.sequence);
+  }
   void apply(const AcknowledgeEventsEntry& entry);
-  void apply(AssignEntry& entry);
-  void apply(ChainEntry& entry);
+  void apply(AssignEntry& entry) { core_.deployment.set_assignment(std::move(entry.assignment)); }
+  void apply(ChainEntry& entry) { core_.deployment.set_next_chain(std::move(entry)); }
   void apply(const BuildEntry& entry);
-  void apply(const ComparisonEntry& entry);
+  void apply(const ComparisonEntry& entry) { core_.deployment.end_comparison(entry); }
   void apply(const PauseEntry& entry) { core_.pause_revision = entry.revision; }
   void apply(AlarmEntry& entry) { core_.alarm = std::move(entry); }
   void apply(const RecoveryEntry& entry);
   void apply(const ShardRecoveryEntry& entry);
-  void apply(const DelayEntry& entry);
-  void apply(const GatewayEntry& entry);
+  void apply(const DelayEntry& entry) { core_.notices.add_delay(get_stamped().batch + 1, entry); }
+  void apply(const GatewayEntry& entry) { core_.progress.record_gateway(entry); }
   void apply(const ClockOffsetEntry& entry) {
-    core_.clock_offsets[get_stamped().batch + 1] = entry;
+    core_.notices.clock_offsets[get_stamped().batch + 1] = entry;
   }
 
   void share_function_pages(std::size_t function_index, Snapshot& snapshot);
   void set_chain(Chain chain);
-  void arrange_assignment();
   void discard_batches(bool keeps_complete_batches);
-  ByteWriter make_store_events(const StampedBatch& batch);
   void apply_results(const StampedBatch& batch, const CommitEntry& entry);
   void record_durable_changes(std::span<const FunctionResult> results, const StampEntry& stamp);
-  void store_outcomes(const StampedBatch& batch, std::span<const ActionList> stages);
-  void add_outcome_bytes(EdgeId edge, std::uint64_t byte_count);
   void count_drops(ActionList actions);
   void retain_deltas(const CommitEntry& entry);
-  void evict_idle_session();
 
   std::uint16_t partition_;
   PartitionSummary checkpoint_;
@@ -265,9 +196,6 @@ class PartitionState final : public StateMachine {
   std::deque<RetainedBatch> retained_batches_;
   std::size_t retained_byte_count_ = 0;
   std::uint64_t total_retained_byte_count_ = 0;
-  // Sums of OutcomeFrame::window_byte_count, by session and in all.
-  std::map<EdgeId, std::uint64_t> outcome_byte_counts_;
-  std::uint64_t total_outcome_byte_count_ = 0;
   ByteWriter merged_actions_;
   Generation image_generation_ = 0;            // Of the last batch that this object has committed.
   std::deque<SharedBytes*> unloaded_buffers_;  // Of core_, while a snapshot is being loaded.
