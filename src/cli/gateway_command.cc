@@ -49,9 +49,19 @@ void check_gateway_options(const GatewayOptions& options) {
   check_range("--threads", options.thread_count.value_or(1), 1, kMaxGatewayThreadCount);
   if (options.worker.flush_interval > 100ms)
     throw InputError("--flush-interval: expected 0s to 100ms");
+  if (options.name.size() > kMaxGatewayNameBytes)
+    throw InputError(fmt::format("--name: expected at most {} bytes", kMaxGatewayNameBytes));
   if (options.withdraw_duration && !options.announces) {
     throw InputError("--withdraw-time needs --announce");
   }
+}
+
+std::uint64_t hash_interfaces(const InterfaceOptions& options) {
+  const SideOptions& inside = options.sides.inside;
+  return hash_bytes(encode_to_bytes(std::vector<std::optional<std::string>>{
+                                        options.mode, options.listen_address, inside.device,
+                                        inside.network_namespace})
+                        .get_view());
 }
 
 void require_live_clock(const ClusterAccess& access) {
@@ -82,7 +92,7 @@ int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry)
   };
   WorkerOptions worker_options = options.worker;
   if (options.announces) worker_options.role = EdgeRole::kAnnouncingGateway;
-  worker_options.name = options.name;
+  worker_options.identity = {options.name, hash_interfaces(options.interfaces)};
   worker_options.initial_plan_expiry = cluster.plan_expiry;
   Gateway gateway(*interfaces, cluster.access, cluster.plan,
                   {thread_count, worker_options, prepare_thread});

@@ -27,7 +27,7 @@ EdgeClient::EdgeClient(Transport& transport, GroupLocator& locator, const Cluste
       options_(options),
       streams_(layout.partition_count),
       output_{.transport = transport, .is_authenticated_whole = options.sends_commands},
-      status_(transport, layout.cluster_id, options.role, options.name) {
+      status_(transport, layout.cluster_id, options.role, options.identity) {
   if (clock_mode_ != ClockMode::kLive) options_.role = EdgeRole::kClient;
   if (options.sheds_load && clock_mode_ == ClockMode::kLive) {
     shedder_.emplace(layout.partition_count, transport.get_id().incarnation);

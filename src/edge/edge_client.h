@@ -4,7 +4,6 @@
 #include <deque>
 #include <functional>
 #include <optional>
-#include <string>
 #include <utility>
 #include <vector>
 
@@ -38,7 +37,7 @@ struct EdgeOptions {
   // For a sender that cannot wait, and so calls admit_record. It has no effect in capture time.
   bool sheds_load = false;
   EdgeRole role = EdgeRole::kClient;  // It has no effect in capture time.
-  std::string name;                   // Of a gateway; empty for the default.
+  GatewayIdentity identity;           // An empty name selects the default.
   // One thread of a gateway sends the status of all, which this returns. The others send none.
   std::function<EdgeProgress()> get_progress;
   bool sends_status = true;

@@ -15,11 +15,11 @@ constexpr Duration kStatusIntervalPerRecipient = 1ms;
 }  // namespace
 
 StatusSender::StatusSender(Transport& transport, std::uint64_t cluster_id, EdgeRole role,
-                           std::string name)
+                           GatewayIdentity identity)
     : transport_(transport),
-      status_{cluster_id, transport.get_id().incarnation, std::move(name), role} {
-  if (role != EdgeRole::kClient && status_.name.empty())
-    status_.name = get_default_gateway_name(transport.get_id().address);
+      status_{cluster_id, transport.get_id().incarnation, std::move(identity), role} {
+  if (role != EdgeRole::kClient && status_.identity.name.empty())
+    status_.identity.name = get_default_gateway_name(transport.get_id().address);
 }
 
 void StatusSender::add_recipient(const SocketAddress& address, MonotonicTime now) {

@@ -3,7 +3,6 @@
 #include <map>
 #include <optional>
 #include <set>
-#include <string>
 #include <vector>
 
 #include "net/node.h"
@@ -14,7 +13,8 @@ namespace chainkeeper {
 // Sends an edge's status to every store node, so that a new leader has it at once.
 class StatusSender {
  public:
-  StatusSender(Transport& transport, std::uint64_t cluster_id, EdgeRole role, std::string name);
+  StatusSender(Transport& transport, std::uint64_t cluster_id, EdgeRole role,
+               GatewayIdentity identity);
 
   void set_store_addresses(std::vector<SocketAddress> addresses) {
     store_addresses_ = std::move(addresses);

@@ -219,7 +219,7 @@ void GatewayWorker::open_session(const ClusterAccess& access) {
   EdgeOptions options{.ignores_payload_waivers = options_.ignores_payload_waivers,
                       .sheds_load = !options_.queues_overload,
                       .role = options_.role};
-  options.name = options_.name;
+  options.identity = options_.identity;
   options.sends_status = index_ == 0;
   options.get_progress = [this] {
     EdgeProgress progress = board_.get_progress();

@@ -2,7 +2,6 @@
 
 #include <deque>
 #include <memory>
-#include <string>
 #include <vector>
 
 #include "edge/cluster_client.h"
@@ -21,7 +20,7 @@ struct WorkerOptions {
   bool ignores_payload_waivers = false;  // As in EdgeOptions.
   bool queues_overload = false;          // Instead of shedding it.
   EdgeRole role = EdgeRole::kGateway;
-  std::string name;                                          // As in EdgeOptions.
+  GatewayIdentity identity;                                  // As in EdgeOptions.
   MonotonicTime initial_plan_expiry = MonotonicTime::max();  // As in Forwarder::set_plan.
 };
 

@@ -59,11 +59,18 @@ inline constexpr Duration kEdgeStatusInterval = 100ms;
 // An edge whose status is this old is silent.
 inline constexpr Duration kEdgeSilenceTimeout = 1s;
 
+inline constexpr std::size_t kMaxGatewayNameBytes = 200;
+
+struct GatewayIdentity {
+  std::string name;
+  std::uint64_t interface_hash = 0;  // Equal if two gateways of a host take the same traffic.
+};
+
 struct EdgeStatus {
   static constexpr DatagramType kType = DatagramType::kEdgeStatus;
   std::uint64_t cluster_id = 0;
   std::uint64_t incarnation = 0;
-  std::string name;  // Of a gateway.
+  GatewayIdentity identity;  // Empty for a client.
   EdgeRole role = EdgeRole::kClient;
   bool has_stopped = false;  // It has no packet, and no router sends it any.
   MonotonicTime start_time;

@@ -67,9 +67,9 @@ PartitionReexecutor::PartitionReexecutor(ReexecutionContext& context, std::uint3
   const auto get_position = [](const ProgressStamp& stamp) {
     return StampPosition{stamp.next_sequence, stamp.time};
   };
-  unread_progress_ = {
-      std::ranges::upper_bound(log.progress, position_, {}, get_position),
-      std::ranges::upper_bound(log.progress, std::max(position_, end), {}, get_position)};
+  const auto first = std::ranges::upper_bound(log.progress, position_, {}, get_position);
+  unread_progress_ = {first,
+                      std::ranges::upper_bound(first, log.progress.end(), end, {}, get_position)};
   std::ranges::transform(unread_progress_, std::back_inserter(boundaries_), get_position);
   boundaries_.push_back({final_summary_.next_sequence, final_summary_.time});
   boundaries_.push_back(end);
@@ -219,6 +219,12 @@ void PartitionReexecutor::read_progress_records(Batch& batch, const StampPositio
   for (; !unread_progress_.empty(); unread_progress_ = unread_progress_.subspan(1)) {
     const ProgressStamp& stamp = unread_progress_.front();
     if (StampPosition{stamp.next_sequence, stamp.time} > end) return;
+    if (stamp.time < position_.time || stamp.time >= kNever ||
+        stamp.progress.complete_until > stamp.time) {
+      throw Violation(fmt::format("sequence {}: the progress record at {} is out of order",
+                                  stamp.next_sequence, format_time(stamp.time)));
+    }
+    position_.time = stamp.time;
     write_record(batch.records, {RecordKind::kProgress, stamp.time, get_bytes(stamp.progress)});
   }
 }

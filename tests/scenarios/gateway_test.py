@@ -77,6 +77,16 @@ class GatewayTest(DeploymentTest):
         self.start_gateway()
         self.wait_for_gateway_status("healthy", "in_use", 0)
 
+    def test_overlapping_successor_replaces_a_gateway(self) -> None:
+        self.forward_packet(make_packet(5000, b""))
+        assert isinstance(self.gateway.args, list)
+        self.start_process("successor", *self.gateway.args)
+        self.wait_for_log("successor", "gateway_drops")
+        self.gateway.terminate()
+        self.gateway.wait()
+        time.sleep(4)  # The leaders report a silent gateway after 2 s.
+        self.wait_for_status(lambda status: status["health"] == "healthy", "it was healthy")
+
     def test_gateway_stays_registered_until_it_is_forgotten(self) -> None:
         name = self.wait_for_gateway_status("healthy", "in_use", 0)["name"]
         self.forward_packet(make_packet(5000, b""))

@@ -123,7 +123,7 @@ struct AlarmEntry {
 };
 
 struct GatewayRegistration {
-  std::string name;
+  GatewayIdentity identity;
   SocketAddress address;
   EdgeRole role = EdgeRole::kGateway;
   Time contact_time;   // It ran until at least then. That is its last status once it is silent.

@@ -91,7 +91,8 @@ void ProgressTracker::register_gateway(EdgeId id, const ReportedEdge& edge, Time
       complete_until) {
     loss_time_ = std::max(loss_time_, complete_until);
   }
-  gateways_[id] = {status.name, edge.address, status.role, to_group_time(edge, status.start_time)};
+  gateways_[id] = {status.identity, edge.address, status.role,
+                   to_group_time(edge, status.start_time)};
   context_.propose(GatewayEntry{id, gateways_[id], loss_time_});
 }
 
@@ -124,15 +125,19 @@ bool ProgressTracker::update_registration(EdgeId id, GatewayRegistration& gatewa
 bool ProgressTracker::has_successor(EdgeId id, const GatewayRegistration& gateway) const {
   return std::ranges::any_of(context_.store.edges.get_edges(), [&](const auto& entry) {
     const ReportedEdge& edge = entry.second;
-    return edge.status.name == gateway.name && entry.first != id &&
-           to_group_time(edge, edge.status.start_time) > gateway.contact_time;
+    const GatewayIdentity& identity = edge.status.identity;
+    const bool has_same_traffic = identity.interface_hash == gateway.identity.interface_hash &&
+                                  edge.address.ip == gateway.address.ip &&
+                                  !edge.is_silent(context_.store.now);
+    return entry.first != id && identity.name == gateway.identity.name &&
+           (has_same_traffic || to_group_time(edge, edge.status.start_time) > gateway.contact_time);
   });
 }
 
 void ProgressTracker::fill_report(PartitionReport& report, MonotonicTime delivery_time) const {
   for (const auto& [id, gateway] : gateways_) {
     if (gateway.silence_start != Time{} && now_ - gateway.silence_start >= kLateGatewayTimeout)
-      report.silent_gateways.push_back({id, gateway.name});
+      report.silent_gateways.push_back({id, gateway.identity.name});
   }
   report.lacks_gateway =
       are_all_gateways_late_ && context_.store.now - delivery_time >= kLateGatewayTimeout;

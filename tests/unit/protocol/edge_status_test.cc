@@ -12,7 +12,7 @@ namespace {
 TEST(EdgeStatusTest, CompactionFitsOnePacketAndErrsOnTheSafeSide) {
   const MonotonicTime now{1000s};
   std::mt19937 random(1);
-  EdgeStatus status{.name = std::string(200, 'x')};
+  EdgeStatus status{.identity = {std::string(kMaxGatewayNameBytes, 'x')}};
   for (std::uint16_t partition = 0; partition < 1024; ++partition) {
     status.progress.partitions[partition] = {
         {now - random() % 5000 * 1ms, now - random() % 99 * 1s},
