@@ -64,9 +64,15 @@ TEST_F(DeferralTest, RecoveryFromTheDeferredFollowerDiscardsBatchesWithoutRecord
   ASSERT_FALSE(cluster.find_leader(kFirstPartition));
 
   bool is_reported = false;
-  observe<EventReply>([&](const Envelope& envelope, const EventReply&) {
-    is_reported |=
-        get_text(envelope.bytes.get_view()).find("partition_recovered") != std::string::npos;
+  const auto inspect_event = [&](const LoggedEvent& event) {
+    const std::string* json = find_event_json(event);
+    is_reported |= json != nullptr && json->find("partition_recovered") != std::string::npos;
+  };
+  observe<EventReply>([&](const Envelope&, const EventReply& reply) {
+    for (const EventChunk& chunk : reply.chunks) {
+      for (const EventBatch& batch : chunk.batches)
+        visit_logged_events(batch.events.get_view(), inspect_event);
+    }
   });
   cluster.recover_lost_groups();
   ASSERT_EQ(wait_for_leader(kFirstPartition).report.generation, 1);

@@ -169,6 +169,18 @@ TEST_P(RandomDelayTest, RecordsAndArrivalTimesMatchTheEdges) {
   cluster->finish();
 }
 
+TEST_F(ClusterProgressTest, OutcomeNamesASecondPassOnlyForALocalDestination) {
+  start_idle_cluster();
+  std::vector<bool> has_second_pass;
+  cluster->get_edge(0).set_outcome_observer([&](std::uint32_t, const Outcome& outcome) {
+    has_second_pass.push_back(outcome.reentry_partition != UINT32_MAX);
+  });
+  for (const char* destination : {"100.64.1.2", "203.0.113.200"})
+    submit_packet(*cluster, kUdp, 100, destination);
+  cluster->run_for(1s);
+  EXPECT_THAT(has_second_pass, testing::ElementsAre(true, false));
+}
+
 TEST_F(ClusterProgressTest, IdlePartitionLogsNoRecord) {
   start_idle_cluster();
   send_tracked_packet(0);
