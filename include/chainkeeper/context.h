@@ -132,13 +132,6 @@ class Context {
   // never from a clock. Calls add up, to at most 1 s. It has no effect in capture time.
   virtual void report_cost(Duration /*cost*/) {}
 
-  // Only in process_session and process_withheld_session. If the listener fails, the client repeats
-  // its request, so the function must then ask again. The follow-ups of one report may total 1,500
-  // bytes: 23 each, 4 more than each plan's length, and up to 35 for a `step`.
-  virtual void request_follow_up(const SessionFollowUp& /*follow_up*/) {
-    throw std::logic_error("Context::request_follow_up requires a session");
-  }
-
  protected:
   enum class Delivery : std::uint8_t { kCall, kPost, kDefer };
 

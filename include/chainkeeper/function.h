@@ -89,17 +89,13 @@ class Function {
 
   // Process phase. Limits the effect of a RADIUS request, for this function and all later ones. The
   // NAT does that, because it knows the sessions; other functions keep the default.
-  virtual SessionEffect admit_session(const SessionReport& /*report*/) {
+  virtual SessionEffect admit_session(const SessionReport& /*report*/, Context& /*context*/) {
     return SessionEffect::kHandover;
   }
 
-  // Process phase. Runs for a RADIUS request that is neither repeated nor late. If the address
-  // changes hands, process_release precedes it at the same stamp.
+  // Process phase. Runs for a RADIUS request that has an effect. If the address changes hands,
+  // process_release precedes it at the same stamp. An Interim-Update can arrive twice.
   virtual void process_session(const SessionReport& /*report*/, Context& /*context*/) {}
-
-  // Process phase. Runs instead of process_session if this function's admit_session has returned
-  // kNone. No later function sees the report.
-  virtual void process_withheld_session(const SessionReport& /*report*/, Context& /*context*/) {}
 
   // Process phase. Runs in `chainkeeper run` after the capture's last packet. No later timer will
   // run, so the function reports what it still awaits.
@@ -145,6 +141,10 @@ struct FunctionType {
 
   // If set, a restore passes it the state of any lower version, instead of refusing that.
   std::function<void(const SavedFunctionState& state)> migrate_state;
+
+  // If set, a restore calls it, after migrate_state, for a set that a cluster has run past. It
+  // erases the rows that would be harmful if they are no longer true.
+  std::function<void(const SavedFunctionState& state)> discard_outdated_state;
 
   // The names of earlier builds' tables, in partitions or shards. A restore discards them, after
   // migrate_state has seen them. A name that is still declared, with other sizes, is retired only

@@ -3,14 +3,14 @@
 #include <thread>
 
 #include <fmt/core.h>
-#include <nlohmann/json.hpp>
 
 #include "base/json_text.h"
 #include "cli/cluster_options.h"
 #include "cli/commands.h"
+#include "cli/holding_output.h"
 #include "cli/output.h"
 #include "collector/event_query.h"
-#include "collector/port_lookup.h"
+#include "collector/identity_lookup.h"
 #include "net/socket_transport.h"
 
 namespace chainkeeper {
@@ -26,6 +26,8 @@ struct EventOptions {
   std::vector<std::filesystem::path> directories;
   EventFilter filter;
   std::optional<IpAddress> public_address;
+  std::optional<IpAddress> subscriber_address;
+  std::optional<std::string> imsi;
   std::optional<std::uint16_t> port;
   std::optional<Time> time;
   bool prints_json = false;
@@ -41,66 +43,64 @@ std::string describe_interval(const TimeInterval& interval) {
          (interval.end == kNever ? "" : " until " + format_time(interval.end));
 }
 
-PortHistory look_up_port(const EventOptions& options) {
-  const EventFilter& filter = options.filter;
-  const PortQuery query{*options.public_address,
-                        options.port,
-                        options.time,
-                        {filter.since.value_or(Time{}), filter.until.value_or(kNever)}};
+// An IPv6 address is not translated, so it is both the public address and the subscriber's.
+std::optional<IpAddress> find_subscriber_address(const EventOptions& options) {
+  const bool is_ipv6 = options.public_address && !options.public_address->is_ipv4();
+  return is_ipv6 ? options.public_address : options.subscriber_address;
+}
+
+LookupAnswer wait_for_answer(const EventOptions& options) {
+  const std::vector<std::filesystem::path> directories = list_directories(options);
+  const PortQuery query{
+      options.public_address.value_or(IpAddress{}),
+      options.port,
+      options.time,
+      {options.filter.since.value_or(Time{}), options.filter.until.value_or(kNever)}};
+  const std::optional<IpAddress> subscriber = find_subscriber_address(options);
   const MonotonicTime deadline = get_monotonic_time() + kMaxCollectionDelay;
   while (true) {
     const Time start_time = std::chrono::system_clock::now();
-    PortHistory history = find_port_history(list_directories(options), query);
-    if (history.unknown_intervals.empty() ||
+    LookupAnswer answer = options.imsi ? look_up_imsi(directories, *options.imsi, query.get_range())
+                          : subscriber
+                              ? look_up_subscriber(directories, *subscriber, query.get_range())
+                              : look_up_port(directories, query);
+    if (options.imsi && answer.holdings.empty())
+      answer.unknown_intervals.push_back({query.get_range(), "they show no session then"});
+    if (answer.unknown_intervals.empty() ||
         get_monotonic_time() + kLookupRetryInterval >= deadline ||
-        abs(start_time - query.time.value_or(query.range.end)) > kMaxCollectionDelay) {
-      return history;
+        abs(start_time - query.get_range().end) > kMaxCollectionDelay) {
+      return answer;
     }
     std::this_thread::sleep_for(kLookupRetryInterval);
   }
 }
 
-void print_lease(const PortLease& lease, const std::string& address, bool prints_json) {
-  const std::string end = format_time(lease.end);
-  if (prints_json) {
-    return print_json({{"subscriber_ip", lease.subscriber},
-                       {"identity", lease.identity.empty() ? Json() : Json::parse(lease.identity)},
-                       {"public_ip", address},
-                       {"first_port", lease.first_port},
-                       {"last_port", lease.last_port},
-                       {"start", format_time(lease.start)},
-                       {"end", lease.is_open ? Json() : Json(end)},
-                       {"covered_until", end},
-                       {"end_inferred", false},
-                       {"end_missing", !lease.has_release && !lease.is_open},
-                       {"verified", lease.is_verified}});
-  }
-  fmt::print("{}{} had {}:{}-{} from {} until {}{}{}\n", lease.subscriber,
-             lease.identity.empty() ? "" : " " + escape_terminal_controls(lease.identity), address,
-             lease.first_port, lease.last_port, format_time(lease.start), end,
-             lease.has_release ? "" : " at least, with no release recorded",
-             lease.is_verified ? "" : " (unverified: the event file has no hashes)");
+std::string describe_question(const EventOptions& options) {
+  if (options.imsi) return "what IMSI " + escape_terminal_controls(*options.imsi) + " had";
+  if (const auto subscriber = find_subscriber_address(options))
+    return "who had " + format_host_key(get_host_key(*subscriber));
+  const std::string address = to_string(*options.public_address);
+  return options.port ? fmt::format("who had {}:{}", address, *options.port)
+                      : "who had the ports of " + address;
 }
 
-int print_port_leases(const EventOptions& options) {
-  const PortHistory history = look_up_port(options);
-  const std::string address = to_string(*options.public_address);
-  for (const PortLease& lease : history.leases) print_lease(lease, address, options.prints_json);
+int print_holdings(const EventOptions& options) {
+  const LookupAnswer answer = wait_for_answer(options);
+  for (const Holding& holding : answer.holdings) print_holding(holding, options.prints_json);
   flush_standard_output();
   const std::string time_text = options.time ? " at " + format_time(*options.time) : "";
-  const std::string ports =
-      options.port ? fmt::format("{}:{}", address, *options.port) : "the ports of " + address;
-  for (const UnknownInterval& interval : history.unknown_intervals) {
-    fmt::print(stderr, "The collected events cannot determine who had {}{}: {}.\n", ports,
+  const std::string question = describe_question(options);
+  for (const UnknownInterval& interval : answer.unknown_intervals) {
+    fmt::print(stderr, "The collected events cannot determine {}{}: {}.\n", question,
                options.time ? time_text : describe_interval(interval), interval.cause);
   }
-  // The files never cover an unbounded range, so there any lease is a success.
+  // The files never cover an unbounded range, so there any holder is a success.
   const bool is_bounded = options.time || (options.filter.since && options.filter.until);
-  if (!history.unknown_intervals.empty() && (is_bounded || history.leases.empty())) {
+  if (!answer.unknown_intervals.empty() && (is_bounded || answer.holdings.empty())) {
     return kExitUnknownSubscriber;
   }
-  if (!history.leases.empty()) return kExitSuccess;
-  fmt::print(stderr, "The collected events name no subscriber for {}{}.\n", ports, time_text);
+  if (!answer.holdings.empty()) return kExitSuccess;
+  fmt::print(stderr, "The collected events name no subscriber {}{}.\n", question, time_text);
   return kExitFailure;
 }
 
@@ -119,16 +119,21 @@ int run_events(const EventOptions& options) {
   if (filter.since && filter.until && *filter.since >= *filter.until) {
     throw InputError("--since must be earlier than --until");
   }
-  if (!options.public_address && !options.port && !options.time) return print_events(options);
-  if (!options.public_address) throw InputError("--port and --at need --public-ip");
+  const int subject_count = (options.public_address ? 1 : 0) +
+                            (options.subscriber_address ? 1 : 0) + (options.imsi ? 1 : 0);
+  if (options.port && !options.public_address) throw InputError("--port needs --public-ip");
+  if (subject_count == 0 && !options.time) return print_events(options);
+  if (subject_count != 1)
+    throw InputError("a look-up needs exactly one of --public-ip, --subscriber-ip and --imsi");
   if (filter.event_type || filter.address) {
-    throw InputError("--public-ip cannot be combined with --type or --address");
+    throw InputError("a look-up cannot be combined with --type or --address");
   }
+  if (options.imsi && options.imsi->empty()) throw InputError("--imsi is empty");
   if (options.time && (filter.since || filter.until)) {
     throw InputError("--at cannot be combined with --since or --until");
   }
   try {
-    return print_port_leases(options);
+    return print_holdings(options);
   } catch (const InputError&) {
     throw;
   } catch (const std::exception& error) {
@@ -150,8 +155,11 @@ void add_event_commands(Command& program) {
   events.add_option("--public-ip ADDRESS", options.public_address,
                     "Instead of listing events, name the subscriber who had this address");
   events.add_option("--port PORT", options.port, "... and this port (default: every port)");
+  events.add_option("--subscriber-ip ADDRESS", options.subscriber_address,
+                    "Instead, name the person who had this private address or IPv6 /64");
+  events.add_option("--imsi IMSI", options.imsi, "Instead, list this person's sessions and leases");
   events.add_option("--at TIME", options.time,
-                    "... at this time (default: from --since to --until)");
+                    "The time of a look-up (default: from --since to --until)");
   events.add_flag("--json", options.prints_json, "Print a look-up as JSON lines, as events are");
   events.add_option("--events-dir DIR", options.directories,
                     "A collector's files; repeat it for each collector (default: events/ in the "

@@ -16,7 +16,6 @@ namespace chainkeeper {
 namespace {
 
 constexpr std::size_t kMaxRequestsPerFlush = 256;
-constexpr Duration kMinReportedSocketWait = 50ms;
 
 struct RadiusCommandOptions {
   ClusterOptions cluster;
@@ -47,7 +46,12 @@ RadiusOptions make_radius_options(const RadiusCommandOptions& options) {
   return {std::move(secret), attribute->second};
 }
 
-void add_radius_metrics(const AccountingCounters& counters, MetricSet& metrics) {
+void add_radius_metrics(const AccountingCounters& counters, std::uint64_t incomplete_count,
+                        MetricSet& metrics) {
+  metrics.add_sample("radius_incomplete_requests_total",
+                     "Requests without an address, an identity, Event-Timestamp or "
+                     "Acct-Session-Time.",
+                     incomplete_count);
   for (std::size_t index = 0; index < counters.size(); ++index) {
     metrics.add_sample("radius_requests_total", "Accounting requests, by result.", counters[index],
                        {{"result", std::string(kAccountingResultNames[index])}});
@@ -55,7 +59,7 @@ void add_radius_metrics(const AccountingCounters& counters, MetricSet& metrics) 
 }
 
 // The arrival time is the kernel's, so a stall of this process does not make a request look newer.
-void receive_requests(const FileDescriptor& socket, AccountingServer& server, EdgeClient& edge) {
+void receive_requests(const FileDescriptor& socket, AccountingServer& server) {
   std::array<std::uint8_t, kMaxRadiusPacketBytes> buffer;
   for (std::size_t count = 0; count < kMaxRequestsPerFlush; ++count) {
     sockaddr_in client{};
@@ -69,20 +73,14 @@ void receive_requests(const FileDescriptor& socket, AccountingServer& server, Ed
                    .msg_controllen = control.size()};
     const ssize_t byte_count = recvmsg(socket.get(), &message, 0);
     if (byte_count < 0) return;
-    const Time read_time = std::chrono::system_clock::now();
-    Time arrival_time = read_time;
+    Time arrival_time = std::chrono::system_clock::now();
     if (const cmsghdr* header = CMSG_FIRSTHDR(&message);
         header && header->cmsg_type == SCM_TIMESTAMP) {
       const auto time = load_unaligned<timeval>(CMSG_DATA(header));
       arrival_time =
           Time(std::chrono::seconds(time.tv_sec) + std::chrono::microseconds(time.tv_usec));
     }
-    // Packets of the next holder may have overtaken this request, which a look-up must know.
-    if (const Duration wait = read_time - arrival_time; wait >= kMinReportedSocketWait) {
-      edge.record_input_delay(wait, get_monotonic_time());
-    }
-    server.handle_request(from_sockaddr(client), ByteView(buffer).first(byte_count), arrival_time,
-                          get_monotonic_time());
+    server.handle_request(from_sockaddr(client), ByteView(buffer).first(byte_count), arrival_time);
   }
 }
 
@@ -105,25 +103,21 @@ int run_radius(const RadiusCommandOptions& options) {
                                    reinterpret_cast<const sockaddr*>(&address), sizeof(address));
                           });
   ClusterWatcher watcher(session.cluster, [&] { return get_etcd_endpoints(options.cluster); });
-  const auto apply_update = [&] {
-    if (const auto update = watcher.take_update()) {
-      session.apply_lookup(update->access);
-      server.set_address_plan(update->plan, update->plan_expiry);
-    }
-  };
-  watcher.wait_for_confirmation(1s);
-  apply_update();
   session.transport.watch_descriptor(socket.get(), [&] {
-    receive_requests(socket, server, edge);
+    receive_requests(socket, server);
     edge.flush();
   });
   spdlog::info("listening on {}", to_string(get_local_address(socket)));
   while (true) {
     session.run_for(100ms);
     if (metrics && metrics->is_snapshot_requested()) {
-      metrics->publish_snapshot(std::bind_front(add_radius_metrics, server.get_counters()));
+      metrics->publish_snapshot(std::bind_front(add_radius_metrics, server.get_counters(),
+                                                server.get_incomplete_count()));
     }
-    apply_update();
+    if (const auto update = watcher.take_update()) {
+      session.apply_lookup(update->access);
+      server.set_address_plan(update->plan);
+    }
   }
 }
 

@@ -70,6 +70,24 @@ std::vector<ArchivedClusters> group_connected_clusters(ArchivedClusters clusters
 
 }  // namespace
 
+std::set<std::string> list_network_clusters(const ArchivedClusters& clusters,
+                                            const std::string& id) {
+  std::set<std::string> ids{id};
+  if (clusters.at(id).clock_mode != ClockMode::kLive) {
+    for (auto cluster = clusters.find(id);
+         cluster != clusters.end() && ids.insert(cluster->second.get_restored_id()).second;) {
+      cluster = clusters.find(cluster->second.get_restored_id());
+    }
+    return ids;
+  }
+  for (const ArchivedClusters& group : group_connected_clusters(clusters)) {
+    for (const auto& [other_id, cluster] : group) {
+      if (group.contains(id) && cluster.clock_mode == ClockMode::kLive) ids.insert(other_id);
+    }
+  }
+  return ids;
+}
+
 std::vector<ArchivedClusters> select_clusters(const FileSummaries& files) {
   std::vector<ArchivedClusters> groups = group_connected_clusters(group_by_cluster(files));
   ArchivedClusters owners;

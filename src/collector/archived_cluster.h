@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -30,5 +31,10 @@ using ArchivedClusters = std::map<std::string, ArchivedCluster>;  // By ID.
 // Clusters that restores or collectors connect follow each other. Others may run at the same time
 // with another pool, so their files prove nothing about an address of which they have no event.
 std::vector<ArchivedClusters> select_clusters(const FileSummaries& files);
+
+// Returns the clusters in which a private address at a time means the same as in cluster `id`.
+// Another site can use that address too, and another replay that capture time.
+std::set<std::string> list_network_clusters(const ArchivedClusters& clusters,
+                                            const std::string& id);
 
 }  // namespace chainkeeper

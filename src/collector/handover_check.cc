@@ -59,7 +59,7 @@ void HandoverCheck::mark_handovers(PortHistory& history) {
   std::vector<UnknownInterval> intervals;
   for (const TimeInterval& wait : history.edge_waits) {
     for (const PortLease& lease : history.leases) {
-      if (!lease.overlaps(wait)) continue;
+      if (lease.identity.empty() || !lease.overlaps(wait)) continue;
       if (!change_times_) read_change_times(history.edge_waits);
       const auto [first, end] = change_times_->equal_range(lease.subscriber);
       const auto may_hide_change = [&](const TimeInterval& unknown) {

@@ -1,5 +1,6 @@
 // Finds the leases whose subscriber address changed hands while records waited in an edge, or
-// before a late report said so.
+// before a late report said so. It concerns only archives without requests, whose leases have
+// an identity.
 #pragma once
 
 #include <filesystem>

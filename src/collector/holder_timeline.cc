@@ -38,7 +38,12 @@ HolderTimeline::HolderTimeline(const ArchivedClusters& clusters, std::uint32_t a
 std::vector<HolderInterval> HolderTimeline::list_intervals() const {
   std::vector<HolderInterval> intervals;
   for (const auto& [id, history] : histories_) {
-    if (history) append_intervals(clusters_.at(id), *history, intervals);
+    if (!history) continue;
+    const std::size_t first_index = intervals.size();
+    append_intervals(clusters_.at(id), *history, intervals);
+    const auto ids = std::make_shared<std::set<std::string>>(list_network_clusters(clusters_, id));
+    for (std::size_t index = first_index; index < intervals.size(); ++index)
+      intervals[index].cluster_ids = ids;
   }
   std::ranges::stable_sort(intervals, {}, &TimeInterval::start);
   intervals.push_back({{kNever}});
@@ -59,7 +64,7 @@ void HolderTimeline::append_time_errors(PortHistory& history) const {
   for (const auto& [id, cluster] : histories_) {
     if (!cluster) continue;
     for (const auto& [generation, leases] : cluster->generations) {
-      history.generation_ends.push_back(leases.get_lifetime().end);
+      history.lifetimes.push_back(leases.get_lifetime());
       std::ranges::copy(leases.get_clock_offsets(), std::back_inserter(history.clock_offsets));
       std::ranges::copy(leases.get_delays(), std::back_inserter(history.delays));
       std::ranges::copy(leases.get_edge_waits(), std::back_inserter(history.edge_waits));
@@ -141,6 +146,7 @@ void HolderTimeline::add_first_generation(const ArchivedCluster& cluster, std::u
     holder.unknown_cause =
         fmt::format("the state was restored from cluster {}, whose events are missing", saved_id);
     if (const ClusterHistory* saved = find_history(saved_id)) holder = saved->find_holder(origin);
+    if (cluster.start_event->value("outdated", false)) holder.identity.clear();
     origin.generation = 0;
   }
   const Time start_time = history.is_live

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -27,8 +28,10 @@ struct PortHolder {
   bool is_known() const {
     return unknown_cause.empty() || (!survival_flags.empty() && *survival_flags.back());
   }
+  // A lease loses its identity at an upgrade, and at an outdated restore.
   bool is_same_holder(const PortHolder& other) const {
-    return subscriber == other.subscriber && identity == other.identity;
+    return subscriber == other.subscriber &&
+           (identity == other.identity || identity.empty() || other.identity.empty());
   }
 };
 
@@ -36,6 +39,7 @@ struct HolderInterval : TimeInterval {
   PortHolder holder;
   bool has_allocation = false;  // Otherwise the holder comes from restored or recovered state.
   bool has_release = false;
+  std::shared_ptr<const std::set<std::string>> cluster_ids;  // As in PortLease.
 };
 
 class LeaseHistory {

@@ -79,7 +79,7 @@ void PortHistory::extend_open_delays(Duration edge_timeout) {
   for (auto* intervals : {&delays, &hairpin_delays, &second_pass_delays}) {
     for (TimeInterval& delay : *intervals) {
       const TimeInterval reported = delay;
-      for (const Time end : generation_ends) {
+      for (const auto& [start, end] : lifetimes) {
         if (reported.start <= end && reported.end + 2 * kDelayReportInterval > end)
           delay.end = std::max(delay.end, end + edge_timeout);
       }

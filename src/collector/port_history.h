@@ -3,6 +3,8 @@
 
 #include <chrono>
 #include <cstdint>
+#include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -27,10 +29,14 @@ struct PortLease : TimeInterval {
   std::string subscriber;
   std::uint16_t first_port = 0;
   std::uint16_t last_port = 0;
-  std::string identity;      // A JSON object, or empty if the subscriber had no session.
+  std::string identity;      // A JSON object. Only an archive without requests has one.
   bool has_release = false;  // Otherwise the events are complete only up to `end`.
   bool is_open = false;      // It has no release, and the files end at `end`.
   bool is_verified = true;   // Otherwise it is from a file without line hashes.
+  // The end of the subscriber's previous lease of these ports, if any.
+  Time previous_end;
+  // The clusters whose accounting records concern the same network as this lease.
+  std::shared_ptr<const std::set<std::string>> cluster_ids;
 
   bool is_same_holder(const PortLease& other) const {
     return subscriber == other.subscriber && identity == other.identity;
@@ -68,8 +74,8 @@ struct PortHistory {
   std::vector<TimeInterval> second_pass_delays;
   // The records that edges got in one of these may have been stamped in another order.
   std::vector<TimeInterval> edge_waits;
-  // Where the files of a cluster or a generation end, as at a save.
-  std::vector<Time> generation_ends;
+  // The times that the files have of each cluster and generation. One ends at each save.
+  std::vector<TimeInterval> lifetimes;
   // Only of live clusters, whose packets leave after their stamps.
   std::vector<LeaseEnd> lease_ends;
 

@@ -24,6 +24,10 @@ void append_lease(const HolderInterval& interval, std::vector<PortLease>& leases
   PortLease lease{interval,         holder.subscriber, holder.first_port,
                   holder.last_port, holder.identity,   interval.has_release};
   lease.is_verified = holder.is_verified;
+  lease.cluster_ids = interval.cluster_ids;
+  const auto previous =
+      std::ranges::find(leases.rbegin(), leases.rend(), lease.subscriber, &PortLease::subscriber);
+  if (previous != leases.rend()) lease.previous_end = previous->end;
   PortLease* last = leases.empty() ? nullptr : &leases.back();
   if (last != nullptr && !interval.has_allocation && !last->has_release &&
       last->is_same_holder(lease) && last->end >= lease.start && last->end <= lease.end) {
@@ -134,16 +138,17 @@ std::vector<TimeInterval> list_hairpin_delays(const std::vector<ArchivedClusters
   return delays;
 }
 
+// A handover ends every lease of its address, so a later lease can be another person's.
 bool has_holder(const PortHistory& answer, const LeaseEnd& end) {
   return std::ranges::any_of(answer.leases, [&](const PortLease& lease) {
-    return lease.subscriber == end.subscriber && lease.identity == end.identity;
+    return lease.subscriber == end.subscriber && lease.identity == end.identity &&
+           (!end.identity.empty() || lease.start < end.time || lease.previous_end == end.time);
   });
 }
 
 PortHistory answer_query(const std::vector<std::filesystem::path>& directories,
                          const PortQuery& query) {
-  const TimeInterval range =
-      query.time ? TimeInterval{*query.time, *query.time + Duration{1}} : query.range;
+  const TimeInterval range = query.get_range();
   const FileSummaries files = summarize_files(directories, query.public_address, query.port, range);
   HandoverCheck handovers(directories, files, range);
   const std::vector<ArchivedClusters> clusters = select_clusters(files);
@@ -168,6 +173,8 @@ PortHistory answer_query(const std::vector<std::filesystem::path>& directories,
         [&](const PortLease& lease) { return query.port || lease.first_port == port; });
     std::ranges::move(history.unknown_intervals, std::back_inserter(answer.unknown_intervals));
     answer.delays = std::move(history.delays);
+    answer.hairpin_delays = std::move(history.hairpin_delays);
+    answer.edge_waits = std::move(history.edge_waits);
     answer.clock_offsets = std::move(history.clock_offsets);
   }
   // No event reports a packet that leaves within kMaxUnreportedDelay of its stamp.
@@ -183,6 +190,19 @@ PortHistory answer_query(const std::vector<std::filesystem::path>& directories,
 }
 
 }  // namespace
+
+PortHistory find_partition_history(const std::vector<std::filesystem::path>& directories,
+                                   std::uint32_t partition, const TimeInterval& range) {
+  const FileSummaries files = summarize_files(directories, IpAddress{}, kFirstPublicPort, range);
+  const std::vector<ArchivedClusters> cluster_sets = select_clusters(files);
+  PortHistory history;
+  for (const ArchivedClusters& clusters : cluster_sets)
+    HolderTimeline(clusters, partition, kFirstPublicPort).append_time_errors(history);
+  history.hairpin_delays = list_hairpin_delays(cluster_sets, /*includes_first_passes=*/false);
+  history.extend_open_delays(find_max_edge_timeout(files));
+  history.lifetimes = merge_intervals(std::move(history.lifetimes));
+  return history;
+}
 
 PortHistory find_port_history(const std::vector<std::filesystem::path>& directories,
                               const PortQuery& query) {

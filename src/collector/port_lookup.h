@@ -15,11 +15,17 @@ struct PortQuery {
   std::optional<std::uint16_t> port;  // Otherwise every port.
   std::optional<Time> time;           // Otherwise `range`.
   TimeInterval range;
+
+  TimeInterval get_range() const { return time ? TimeInterval{*time, *time + Duration{1}} : range; }
 };
 
 // Returns who had a public address and port, and when the files of `directories` do not determine
 // that. Throws InputError for a missing directory or a damaged file.
 PortHistory find_port_history(const std::vector<std::filesystem::path>& directories,
                               const PortQuery& query);
+
+// Returns only the delays, the clock offsets and the disjoint lifetimes of `partition`.
+PortHistory find_partition_history(const std::vector<std::filesystem::path>& directories,
+                                   std::uint32_t partition, const TimeInterval& range);
 
 }  // namespace chainkeeper

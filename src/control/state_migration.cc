@@ -187,7 +187,7 @@ class SnapshotTables final : public SavedTables {
 }  // namespace
 
 void migrate_snapshots(const LoadedChain& chain, const TableLayouts& saved_layouts,
-                       std::map<GroupId, Snapshot>& snapshots, Time save_time) {
+                       std::map<GroupId, Snapshot>& snapshots, Time save_time, bool is_outdated) {
   const TableLayouts layouts = describe_table_layouts(chain);
   for (std::uint32_t index = 0; index < chain.types.size(); ++index) {
     const FunctionConfig& function = chain.config.functions[index];
@@ -196,6 +196,8 @@ void migrate_snapshots(const LoadedChain& chain, const TableLayouts& saved_layou
     const TableMapping shard_mapping(list_shard_tables(saved_layouts, function),
                                      list_shard_tables(layouts, function));
     const auto version = find_version_to_migrate(saved_layouts, chain, index);
+    const auto& discard_state = chain.types[index].discard_outdated_state;
+    const bool discards_state = is_outdated && discard_state;
     SavedFunctionState state{
         .state_version = version.value_or(0), .plan = chain.config.plan, .save_time = save_time};
     std::deque<SnapshotTables> groups;
@@ -203,12 +205,13 @@ void migrate_snapshots(const LoadedChain& chain, const TableLayouts& saved_layou
       if (!group.is_partition() && group.function_id != index) continue;
       const TableMapping& mapping = group.is_partition() ? partition_mapping : shard_mapping;
       const Snapshot retired_pages = renumber_pages(snapshot, index, mapping);
-      if (!version) continue;
+      if (!version && !discards_state) continue;
       (group.is_partition() ? state.partitions : state.shards)
           .push_back(
               &groups.emplace_back(chain.types[index], mapping, snapshot, retired_pages, index));
     }
     if (version) chain.types[index].migrate_state(state);
+    if (discards_state) discard_state(state);
     for (SnapshotTables& group : groups) group.write_snapshot();
   }
 }

@@ -10,8 +10,10 @@
 namespace chainkeeper {
 
 // `chain` has the saved configuration, and `snapshots` has each of its groups. Requires that
-// check_saved_table_layouts has accepted `saved_layouts`. Throws DecodeError.
+// check_saved_table_layouts has accepted `saved_layouts`. `is_outdated` means that a cluster has
+// run past the snapshots. Throws DecodeError.
 void migrate_snapshots(const LoadedChain& chain, const TableLayouts& saved_layouts,
-                       std::map<GroupId, Snapshot>& snapshots, Time save_time = {});
+                       std::map<GroupId, Snapshot>& snapshots, Time save_time = {},
+                       bool is_outdated = false);
 
 }  // namespace chainkeeper

@@ -59,7 +59,8 @@ StateRestorer::StateRestorer(StateDirectory directory, const LoadedChain& chain,
   }
   try {
     migrate_snapshots(*saved_chain, manifest_.table_layouts, snapshots_,
-                      std::ranges::max(restore_point_.partitions, {}, &SavedPartition::time).time);
+                      std::ranges::max(restore_point_.partitions, {}, &SavedPartition::time).time,
+                      restore_point_.is_outdated);
   } catch (const DecodeError& error) {
     throw InputError(fmt::format("a table of {} is damaged: {}", name, error.what()));
   }

@@ -5,7 +5,6 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <chrono>
 
 #include <absl/strings/escaping.h>
 #include <nlohmann/json.hpp>
@@ -17,8 +16,6 @@
 namespace chainkeeper {
 namespace {
 
-using Seconds = std::chrono::seconds;
-
 constexpr std::uint8_t kRequestCode = 4;
 constexpr std::uint8_t kResponseCode = 5;
 constexpr std::size_t kLengthOffset = 2;
@@ -26,7 +23,7 @@ constexpr std::size_t kAuthenticatorOffset = 4;
 constexpr std::size_t kAuthenticatorBytes = 16;
 constexpr std::size_t kHeaderBytes = 20;
 
-// RFC 2865, 2866, 2869, 3162, 4818 and 6911.
+// RFC 2865, 2866, 2869, 3162 and 6911.
 constexpr std::uint8_t kUserName = 1;
 constexpr std::uint8_t kNasIpAddress = 4;
 constexpr std::uint8_t kFramedIpAddress = 8;
@@ -39,10 +36,8 @@ constexpr std::uint8_t kAcctDelayTime = 41;
 constexpr std::uint8_t kAcctSessionId = 44;
 constexpr std::uint8_t kAcctSessionTime = 46;
 constexpr std::uint8_t kEventTimestamp = 55;
-constexpr std::uint8_t kMessageAuthenticator = 80;
 constexpr std::uint8_t kNasIpv6Address = 95;
 constexpr std::uint8_t kFramedIpv6Prefix = 97;
-constexpr std::uint8_t kDelegatedIpv6Prefix = 123;
 constexpr std::uint8_t kFramedIpv6Address = 168;
 constexpr std::uint32_t kAccountingOn = 7;
 constexpr std::uint32_t kAccountingOff = 8;
@@ -51,9 +46,7 @@ constexpr std::uint32_t kNasSelectedAddress = 0xfffffffe;
 // 3GPP TS 29.061.
 constexpr std::uint32_t k3gppVendorId = 10415;
 constexpr std::uint8_t k3gppImsi = 1;
-
-// A session with a later start time would make the next sessions of its address look late.
-constexpr Seconds kMaxClockLead{300};
+constexpr std::uint8_t k3gppSessionStopIndicator = 11;
 
 struct Attribute {
   std::uint8_t type = 0;
@@ -78,6 +71,10 @@ class AttributeList {
   std::string_view get_string(std::uint8_t type) const {
     const auto found = std::ranges::find(attributes_, type, &Attribute::type);
     return found == end() ? "" : get_text(found->value);
+  }
+
+  bool contains(std::uint8_t type) const {
+    return std::ranges::count(attributes_, type, &Attribute::type) != 0;
   }
 
   std::optional<std::uint32_t> find_integer(std::uint8_t type) const {
@@ -126,59 +123,42 @@ std::optional<IpAddress> find_framed_address(const Attribute& attribute) {
   return network == IpAddress{} ? std::nullopt : std::optional(network);
 }
 
-std::string format_identity(const AttributeList& attributes) {
-  nlohmann::json identity = nlohmann::json::object();
-  const auto add_field = [&](const std::string& key, std::string_view value) {
-    if (value.empty()) return;
-    identity[key] = value;
-    if (nlohmann::json::parse(format_json_line(identity[key])) == identity[key]) return;
-    // It is not UTF-8. The second field tells it from a text that has the same escape sequences.
-    identity[key] = absl::CHexEscape(std::string(value));
-    identity[key + "_hex"] = absl::BytesToHexString(std::string(value));
-  };
-  add_field("user_name", attributes.get_string(kUserName));
-  add_field("calling_station_id", attributes.get_string(kCallingStationId));
+bool is_utf8(std::string_view text) {
+  const nlohmann::json value = text;
+  return nlohmann::json::parse(format_json_line(value)) == value;
+}
+
+// A text that is not UTF-8 gets a second field, which tells it from one with the same escapes.
+void add_text_field(const std::string& key, std::string_view value, nlohmann::json& object) {
+  if (value.empty()) return;
+  object[key] = value;
+  if (is_utf8(value)) return;
+  object[key] = absl::CHexEscape(std::string(value));
+  object[key + "_hex"] = absl::BytesToHexString(std::string(value));
+}
+
+std::vector<AttributeList> list_3gpp_attributes(const AttributeList& attributes) {
+  std::vector<AttributeList> lists;
   for (const auto& [type, value] : attributes) {
     if (type == kVendorSpecific && value.size() >= 4 &&
         load_big_endian32(value.data()) == k3gppVendorId) {
-      add_field("imsi", AttributeList(value.subspan(4)).get_string(k3gppImsi));
+      lists.emplace_back(value.subspan(4));
     }
   }
-  return format_json_line(identity);
+  return lists;
 }
 
-Seconds get_event_time(const AttributeList& attributes, Time arrival_time) {
-  const auto arrival = std::chrono::floor<Seconds>(arrival_time.time_since_epoch());
-  const std::optional<std::uint32_t> timestamp = attributes.find_integer(kEventTimestamp);
-  if (!timestamp) return arrival - Seconds(attributes.find_integer(kAcctDelayTime).value_or(0));
-  if (Seconds(*timestamp) <= arrival + kMaxClockLead) return Seconds(*timestamp);
-  throw DecodeError(fmt::format("Event-Timestamp is {} s ahead of this host's clock",
-                                *timestamp - arrival.count()));
-}
-
-// Saved state holds these hashes, so their algorithm is fixed. Returns `seed` for "".
-std::uint64_t hash_attribute(std::string_view value, std::uint64_t seed = 0) {
-  return value.empty() ? seed : XXH64(value.data(), value.size(), seed) | 1U;
-}
-
-SessionClient identify_client(const AttributeList& attributes) {
-  std::string_view address = attributes.get_string(kNasIpAddress);
-  if (is_unspecified(address)) address = attributes.get_string(kNasIpv6Address);
-  return {static_cast<std::uint32_t>(hash_attribute(attributes.get_string(kNasIdentifier))),
-          static_cast<std::uint32_t>(is_unspecified(address) ? 0 : hash_attribute(address))};
-}
-
-bool is_dual_stack(const AttributeList& attributes) {
-  const auto is_ipv4 = [](const Attribute& attribute) {
-    return attribute.type == kFramedIpAddress && find_framed_address(attribute);
-  };
-  const auto is_ipv6 = [](const Attribute& attribute) {
-    if (attribute.type == kFramedIpv6Address) return find_framed_address(attribute).has_value();
-    // A prefix of any length counts. It follows a reserved byte and its length.
-    return (attribute.type == kFramedIpv6Prefix || attribute.type == kDelegatedIpv6Prefix) &&
-           attribute.value.size() > 2 && !is_unspecified(get_text(attribute.value.subspan(2)));
-  };
-  return std::ranges::any_of(attributes, is_ipv4) && std::ranges::any_of(attributes, is_ipv6);
+std::string format_client(const AttributeList& attributes) {
+  nlohmann::json client = nlohmann::json::object();
+  add_text_field("name", attributes.get_string(kNasIdentifier), client);
+  for (const std::uint8_t type : {kNasIpv6Address, kNasIpAddress}) {
+    const std::string_view bytes = attributes.get_string(type);
+    IpAddress address = IpAddress::from_ipv4(0);
+    if (is_unspecified(bytes) || bytes.size() != (type == kNasIpAddress ? 4U : 16U)) continue;
+    std::ranges::copy_backward(bytes, address.bytes.end());
+    client["address"] = to_string(address);
+  }
+  return format_json_line(client);
 }
 
 std::vector<SessionReport> make_reports(const AttributeList& attributes,
@@ -187,54 +167,42 @@ std::vector<SessionReport> make_reports(const AttributeList& attributes,
                                  SessionStatus::kInterim};
   const std::optional<std::uint32_t> status_type = attributes.find_integer(kAcctStatusType);
   if (!status_type) throw DecodeError("Acct-Status-Type is missing");
-  const bool is_reset = *status_type == kAccountingOn || *status_type == kAccountingOff;
-  if (!is_reset && (*status_type == 0 || *status_type > kStatuses.size())) return {};
-  const std::string_view session_id = attributes.get_string(kAcctSessionId);
-  if (!is_reset && session_id.empty()) throw DecodeError("Acct-Session-Id is missing");
+  SessionReport report{.status = SessionStatus::kStop,
+                       .client = format_client(attributes),
+                       .arrival_time = arrival_time,
+                       .event_timestamp = attributes.find_integer(kEventTimestamp),
+                       .delay_seconds = attributes.find_integer(kAcctDelayTime),
+                       .session_seconds = attributes.find_integer(kAcctSessionTime)};
+  if (*status_type == kAccountingOn || *status_type == kAccountingOff) return {report};
+  if (*status_type == 0 || *status_type > kStatuses.size()) return {};
+  report.status = kStatuses[*status_type - 1];
+  const std::string session_id(attributes.get_string(kAcctSessionId));
+  if (session_id.empty()) throw DecodeError("Acct-Session-Id is missing");
+  // Saved state holds this hash, so its algorithm is fixed.
+  report.session_id = XXH64(session_id.data(), session_id.size(), 0) | 1U;
+  report.session_name = is_utf8(session_id) ? session_id : absl::CHexEscape(session_id);
 
-  const Seconds event_time = get_event_time(attributes, arrival_time);
-  const std::optional<std::uint32_t> age = attributes.find_integer(kAcctSessionTime);
-  const std::optional<std::uint32_t> delay = attributes.find_integer(kAcctDelayTime);
-  SessionReport report{
-      .status = is_reset ? SessionStatus::kStop : kStatuses[*status_type - 1],
-      .session_id = hash_attribute(session_id) | 1U,
-      .start_time = Time(std::max(event_time - Seconds(age.value_or(0)), Seconds::zero())),
-      .identity = format_identity(attributes),
-      .client = identify_client(attributes),
-      .listener_time = std::max(arrival_time - Seconds(delay.value_or(0)), Time{}),
-      .has_zero_delay = delay == 0U,
-      .has_timestamp = attributes.find_integer(kEventTimestamp).has_value(),
-      .has_delay = delay.has_value(),
-      .has_session_time = age.has_value(),
-      .is_dual_stack = is_dual_stack(attributes)};
-  if (report.status != SessionStatus::kStart) {
-    report.revision = std::clamp<std::int64_t>(event_time.count(), 0, age.value_or(UINT32_MAX));
+  nlohmann::json identity = nlohmann::json::object();
+  add_text_field("user_name", attributes.get_string(kUserName), identity);
+  add_text_field("calling_station_id", attributes.get_string(kCallingStationId), identity);
+  for (const AttributeList& vendor_attributes : list_3gpp_attributes(attributes)) {
+    add_text_field("imsi", vendor_attributes.get_string(k3gppImsi), identity);
+    report.is_last_bearer |= vendor_attributes.contains(k3gppSessionStopIndicator);
   }
+  report.identity = format_json_line(identity);
+
   std::vector<IpAddress> addresses;
   for (const Attribute& attribute : attributes) {
-    const std::uint8_t type = attribute.type;
-    const std::string_view value = get_text(attribute.value);
-    if (const auto address = find_framed_address(attribute)) addresses.push_back(*address);
-    if (type == static_cast<std::uint8_t>(plan_attribute)) {
-      (report.plan.empty() ? report.plan : report.other_plans.emplace_back()) = value;
-    }
-    if (type != kAcctDelayTime && type != kProxyState && type != kMessageAuthenticator) {
-      report.request_hash = hash_attribute(value, report.request_hash + type);
+    const std::optional<IpAddress> address = find_framed_address(attribute);
+    if (address && std::ranges::count(addresses, *address) == 0) addresses.push_back(*address);
+    if (attribute.type == static_cast<std::uint8_t>(plan_attribute)) {
+      (report.plan.empty() ? report.plan : report.other_plans.emplace_back()) =
+          get_text(attribute.value);
     }
   }
-  if (is_reset || (addresses.empty() && report.status == SessionStatus::kStop)) {
-    report.scope = is_reset ? SessionScope::kClient : SessionScope::kSession;
-    return {report};
-  }
-  if (report.status == SessionStatus::kStop)
-    report.is_dual_stack &= !std::ranges::all_of(addresses, &IpAddress::is_ipv4);
-  std::vector<SessionReport> reports;
-  const bool has_one_ipv4_address = std::ranges::count_if(addresses, &IpAddress::is_ipv4) == 1;
-  for (const IpAddress& address : addresses) {
-    report.subscriber = address;
-    report.is_exclusive = has_one_ipv4_address && address.is_ipv4();
-    reports.push_back(report);
-  }
+  std::vector<SessionReport> reports(std::max<std::size_t>(addresses.size(), 1), report);
+  for (std::size_t index = 0; index < addresses.size(); ++index)
+    reports[index].subscriber = addresses[index];
   return reports;
 }
 
@@ -276,12 +244,8 @@ std::optional<AccountingRequest> parse_accounting_request(ByteView datagram,
   const ByteView packet = datagram.first(length);
   if (!is_authentic(packet, options.secret)) return std::nullopt;
   const AttributeList attributes(packet.subspan(kHeaderBytes));
-  AccountingRequest request{make_reports(attributes, options.plan_attribute, arrival_time),
-                            make_response(header, attributes, options.secret)};
-  for (SessionReport& report : request.reports) {
-    report.datagram_hash = load_unaligned<std::uint64_t>(&header[kAuthenticatorOffset]);
-  }
-  return request;
+  return AccountingRequest{make_reports(attributes, options.plan_attribute, arrival_time),
+                           make_response(header, attributes, options.secret)};
 }
 
 void sign_radius_packet(MutableByteView packet, std::string_view secret) {

@@ -21,7 +21,8 @@ struct RadiusOptions {
 };
 
 struct AccountingRequest {
-  // One for each framed address or /64. A report with another scope than kAddress is the only one.
+  // One for each framed address or /64, or else one without an address. None for a status type
+  // that concerns no session.
   std::vector<SessionReport> reports;
   std::vector<std::uint8_t> response;
 };

@@ -21,6 +21,13 @@ AccountingResult get_result(const Outcome& outcome) {
                                                          : AccountingResult::kFailed;
 }
 
+// Such a request proves less, or nothing, about the holder of an address.
+bool is_incomplete(const SessionReport& report) {
+  return !report.session_name.empty() &&
+         (!report.has_address() || !report.event_timestamp || report.identity == "{}" ||
+          (report.status != SessionStatus::kStart && !report.session_seconds));
+}
+
 }  // namespace
 
 AccountingServer::AccountingServer(EdgeClient& edge, AddressPlan plan, RadiusOptions options,
@@ -34,67 +41,43 @@ AccountingServer::AccountingServer(EdgeClient& edge, AddressPlan plan, RadiusOpt
 }
 
 void AccountingServer::handle_request(const SocketAddress& client, ByteView datagram,
-                                      Time arrival_time, MonotonicTime now) {
+                                      Time arrival_time) {
   try {
     auto request = parse_accounting_request(datagram, options_, arrival_time);
-    request ? submit_request(client, std::move(*request), now)
+    request ? submit_request(client, std::move(*request))
             : finish_request({.client = client, .result = AccountingResult::kBadSecret});
   } catch (const DecodeError& error) {
     finish_request({.client = client, .result = AccountingResult::kMalformed}, error.what());
   }
 }
 
-void AccountingServer::submit_request(const SocketAddress& client, AccountingRequest request,
-                                      MonotonicTime now) {
-  // A reload may have removed the address's prefix, and another may restore it.
-  std::size_t foreign_count = 0;
-  for (SessionReport& report : request.reports) {
-    report.is_foreign =
-        report.scope == SessionScope::kAddress && !plan_.is_subscriber(report.subscriber);
-    foreign_count += report.is_foreign ? 1 : 0;
-  }
-  if (foreign_count > 0 && now >= plan_expiry_) {
-    return finish_request(
-        {.client = client, .result = AccountingResult::kFailed},
-        "its address is outside subscriber_prefixes, which the store nodes have not confirmed");
-  }
-  std::vector<std::pair<std::uint32_t, SharedBytes>> records;  // With their partitions.
-  AccountingResult result = AccountingResult::kNoSubscriber;
-  for (const SessionReport& report : request.reports) {
-    const SharedBytes body = encode_to_bytes(report);
-    if (report.scope == SessionScope::kAddress) {
-      records.emplace_back(plan_.get_partition(report.subscriber), body);
-      continue;
-    }
-    result = AccountingResult::kApplied;  // Only the NAT sees it, so its outcomes have no effect.
-    for (std::uint32_t partition = 0; partition < plan_.partition_count; ++partition) {
-      records.emplace_back(partition, body);
-    }
-  }
-  // One stopped partition must not keep a report without an address from the others.
-  const bool is_broadcast = result == AccountingResult::kApplied;
-  if (std::erase_if(records, [&](const auto& record) { return !has_capacity(record.first); }) > 0) {
-    result = AccountingResult::kOverloaded;
-    if (!is_broadcast) records.clear();
-  }
+void AccountingServer::submit_request(const SocketAddress& client, AccountingRequest request) {
   const auto pending =
-      std::make_shared<PendingRequest>(client, std::move(request.response), records.size(), result);
-  pending->is_foreign = foreign_count == request.reports.size();
-  if (!request.reports.empty()) pending->report = std::move(request.reports.front());
-  if (records.empty()) finish_request(*pending);
-  for (const auto& [partition, body] : records) append_report(partition, body, pending);
+      std::make_shared<PendingRequest>(client, std::move(request.response), request.reports.size());
+  if (request.reports.empty()) return finish_request(*pending);
+  incomplete_count_ += is_incomplete(request.reports.front()) ? 1 : 0;
+  for (const SessionReport& report : request.reports) {
+    pending->has_subscriber |= report.has_address() && plan_.is_subscriber(report.subscriber);
+    const std::uint32_t partition = select_partition(report);
+    if (pending_requests_[partition].size() >= kMaxPendingRecordCount ||
+        !edge_.has_capacity(partition)) {
+      return finish_request({.client = client, .result = AccountingResult::kOverloaded});
+    }
+  }
+  for (const SessionReport& report : request.reports) {
+    const std::uint32_t partition = select_partition(report);
+    const SharedBytes body = encode_to_bytes(report);
+    std::ranges::copy(
+        body.get_view(),
+        edge_.append_record(partition, RecordKind::kSession, {}, body.size()).begin());
+    pending_requests_[partition].push_back(pending);
+  }
 }
 
-bool AccountingServer::has_capacity(std::uint32_t partition) const {
-  return pending_requests_[partition].size() < kMaxPendingRecordCount &&
-         edge_.has_capacity(partition);
-}
-
-void AccountingServer::append_report(std::uint32_t partition, const SharedBytes& body,
-                                     const std::shared_ptr<PendingRequest>& request) {
-  std::ranges::copy(body.get_view(),
-                    edge_.append_record(partition, RecordKind::kSession, {}, body.size()).begin());
-  pending_requests_[partition].push_back(request);
+// Any partition can archive a request without an address.
+std::uint32_t AccountingServer::select_partition(const SessionReport& report) const {
+  if (report.has_address()) return plan_.get_partition(report.subscriber);
+  return hash_value(report.session_id) % plan_.partition_count;
 }
 
 void AccountingServer::handle_outcome(std::uint32_t partition, const Outcome& outcome) {
@@ -103,30 +86,8 @@ void AccountingServer::handle_outcome(std::uint32_t partition, const Outcome& ou
   const std::shared_ptr<PendingRequest> request = std::move(queue.front());
   queue.pop_front();
   const AccountingResult result = get_result(outcome);
-  if (result != AccountingResult::kUnchanged || !request->is_foreign) {
+  if (result != AccountingResult::kUnchanged || request->has_subscriber) {
     request->result = std::max(request->result, result);
-  }
-  const auto submit_report = [&](std::uint32_t destination, const SessionReport& report) {
-    if (!has_capacity(destination)) {
-      request->result = AccountingResult::kOverloaded;
-      return;
-    }
-    append_report(destination, encode_to_bytes(report), request);
-    ++request->record_count;
-    edge_.flush_partition(destination);
-  };
-  visit_generated_packets(outcome, [&](Direction, ByteView follow_up) {
-    request->has_follow_up = true;
-    const auto report = make_follow_up_report(request->report, follow_up);
-    if (!report) return;
-    for (const std::uint32_t destination : list_follow_up_partitions(*report, partition, plan_))
-      submit_report(destination, *report);
-  });
-  if (request->record_count == 1 && request->report.is_ambiguous_stop() &&
-      !request->has_follow_up && request->result < AccountingResult::kFailed) {
-    request->report.scope = SessionScope::kUnmatchedSession;
-    for (std::uint32_t destination = 0; destination < plan_.partition_count; ++destination)
-      submit_report(destination, request->report);
   }
   if (--request->record_count == 0) {
     finish_request(*request, outcome.verdict == Verdict::kLost

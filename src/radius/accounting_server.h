@@ -43,19 +43,17 @@ class AccountingServer {
   AccountingServer(const AccountingServer&) = delete;
   AccountingServer& operator=(const AccountingServer&) = delete;
 
-  // From `expiry` on, a reload may have replaced `plan`. A request with an address outside it then
-  // gets no response.
-  void set_address_plan(AddressPlan plan, MonotonicTime expiry) {
-    plan_ = std::move(plan);
-    plan_expiry_ = expiry;
-  }
+  // The NAT decides which addresses are subscribers', so an outdated plan affects only the
+  // counters.
+  void set_address_plan(AddressPlan plan) { plan_ = std::move(plan); }
 
   // The caller flushes the edge after a group of calls. `arrival_time` is the wall clock.
-  void handle_request(const SocketAddress& client, ByteView datagram, Time arrival_time,
-                      MonotonicTime now);
+  void handle_request(const SocketAddress& client, ByteView datagram, Time arrival_time);
 
   // By AccountingResult.
   const AccountingCounters& get_counters() const { return counters_; }
+  // Counts the requests that lack an attribute which the look-up needs.
+  std::uint64_t get_incomplete_count() const { return incomplete_count_; }
 
  private:
   struct PendingRequest {
@@ -63,26 +61,22 @@ class AccountingServer {
     std::vector<std::uint8_t> response;
     std::size_t record_count = 0;  // Without an outcome.
     AccountingResult result = AccountingResult::kNoSubscriber;
-    bool is_foreign = false;  // Every address is outside subscriber_prefixes.
-    SessionReport report;     // Each follow-up derives from it.
-    bool has_follow_up = false;
+    bool has_subscriber = false;  // One of its addresses is in subscriber_prefixes.
   };
 
-  void submit_request(const SocketAddress& client, AccountingRequest request, MonotonicTime now);
-  bool has_capacity(std::uint32_t partition) const;
-  void append_report(std::uint32_t partition, const SharedBytes& body,
-                     const std::shared_ptr<PendingRequest>& request);
+  void submit_request(const SocketAddress& client, AccountingRequest request);
+  std::uint32_t select_partition(const SessionReport& report) const;
   void handle_outcome(std::uint32_t partition, const Outcome& outcome);
   void finish_request(const PendingRequest& request, std::string_view cause = "");
 
   EdgeClient& edge_;
   AddressPlan plan_;
-  MonotonicTime plan_expiry_ = MonotonicTime::min();
   RadiusOptions options_;
   ResponseSender send_response_;
   // By partition: the request of each record without an outcome, in order.
   std::vector<std::deque<std::shared_ptr<PendingRequest>>> pending_requests_;
   AccountingCounters counters_{};
+  std::uint64_t incomplete_count_ = 0;
 };
 
 }  // namespace chainkeeper

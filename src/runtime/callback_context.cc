@@ -123,25 +123,14 @@ void CallbackContext::send_icmp_error(std::uint8_t type, std::uint8_t code,
 
 void CallbackContext::emit_packet(Direction direction, ByteView ip_packet) {
   require_packet("emit_packet");
-  add_emitted_bytes("emit_packet", direction, ip_packet);
-}
-
-// The outcome of a session record has follow-ups instead of generated packets.
-void CallbackContext::request_follow_up(const SessionFollowUp& follow_up) {
-  if (!is_in_session_) return Context::request_follow_up(follow_up);
-  add_emitted_bytes("request_follow_up", Direction::kOutbound,
-                    encode_to_bytes(follow_up).get_view());
-}
-
-void CallbackContext::add_emitted_bytes(const char* method, Direction direction, ByteView bytes) {
-  emitted_byte_count_ += bytes.size();
+  emitted_byte_count_ += ip_packet.size();
   if (emitted_byte_count_ > kMaxEmittedBytes) {
-    throw std::logic_error(fmt::format("Context::{} received {} bytes, the limit is {}", method,
+    throw std::logic_error(fmt::format("Context::emit_packet received {} bytes, the limit is {}",
                                        emitted_byte_count_, kMaxEmittedBytes));
   }
   add_generated_packet(ActionKind::kEmit, static_cast<std::uint8_t>(direction),
-                       output_.emitted_bytes.size(), bytes.size());
-  output_.emitted_bytes.write_bytes(bytes);
+                       output_.emitted_bytes.size(), ip_packet.size());
+  output_.emitted_bytes.write_bytes(ip_packet);
 }
 
 void CallbackContext::waive_payload(Duration lifetime) {

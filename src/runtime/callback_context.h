@@ -52,7 +52,6 @@ class CallbackContext final : public Context {
     generated_packet_count_ = 0;
     first_action_index_ = output_.actions.size();
     is_deferred_ = false;
-    is_in_session_ = false;
     is_dropped_ = packet != nullptr && packet->drop_state != DropState::kNone;
   }
 
@@ -67,8 +66,6 @@ class CallbackContext final : public Context {
 
   void mark_deferred() { is_deferred_ = true; }
   void mark_dropped() { is_dropped_ = true; }
-
-  void mark_session() { is_in_session_ = true; }
 
   // An operator waits for the events of a command, so they are records.
   void set_in_command(bool is_in_command) { is_in_command_ = is_in_command; }
@@ -114,7 +111,6 @@ class CallbackContext final : public Context {
   void emit_packet(Direction direction, ByteView ip_packet) override;
   void waive_payload(Duration lifetime) override;
   void report_cost(Duration cost) override;
-  void request_follow_up(const SessionFollowUp& follow_up) override;
 
  private:
   void count_step() {
@@ -134,7 +130,6 @@ class CallbackContext final : public Context {
   std::string format_json(std::string_view event_type, const Json& fields) const;
   void require_packet(const char* method) const;
   void require_ipv4_packet(const char* method) const;
-  void add_emitted_bytes(const char* method, Direction direction, ByteView bytes);
   // Returns the current callback's action of `kind`, or null.
   Action* find_action(ActionKind kind);
   // Replaces that action, or adds it.
@@ -162,7 +157,6 @@ class CallbackContext final : public Context {
   std::size_t first_action_index_ = 0;  // Of the current callback.
   std::uint32_t call_count_ = 0;
   bool is_deferred_ = false;
-  bool is_in_session_ = false;
   bool is_dropped_ = false;
 };
 

@@ -34,12 +34,10 @@ void run_for_sender(CallbackContext& context, Callback callback) {
 void process_session_record(const ParsedRecord& record, Function& function,
                             CallbackContext& context) {
   if (record.session_effect == SessionEffect::kNone) return;
-  const SessionReport report = decode_session_report(record.packet.bytes);
-  context.mark_session();
+  SessionReport report = decode_session_report(record.packet.bytes);
   SessionEffect effect = SessionEffect::kNone;
   run_for_sender(context, [&] {
-    effect = std::min(record.session_effect, function.admit_session(report));
-    if (effect == SessionEffect::kNone) function.process_withheld_session(report, context);
+    effect = std::min(record.session_effect, function.admit_session(report, context));
   });
   if (effect != record.session_effect) context.limit_session(effect);
   if (effect == SessionEffect::kNone) return;
@@ -49,6 +47,7 @@ void process_session_record(const ParsedRecord& record, Function& function,
   } else {
     context.mark_dropped();  // The complete phase must skip the release too.
   }
+  report.has_new_owner = effect >= SessionEffect::kTakeover;
   run_for_sender(context, [&] { function.process_session(report, context); });
 }
 

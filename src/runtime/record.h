@@ -175,14 +175,6 @@ std::vector<std::uint8_t> make_command_body(FunctionId function_id, std::string_
 // Throws DecodeError.
 SessionReport decode_session_report(ByteView body);
 
-// Returns the report for an encoded SessionFollowUp in the outcome of `cause`. Throws DecodeError.
-std::optional<SessionReport> make_follow_up_report(SessionReport cause, ByteView encoded);
-
-// Returns the destinations of such a report. `source_partition` has requested it.
-std::vector<std::uint32_t> list_follow_up_partitions(const SessionReport& report,
-                                                     std::uint32_t source_partition,
-                                                     const AddressPlan& plan);
-
 // A reload that takes effect only if its sender had seen every earlier reload of the partition, and
 // the leader has its bundle. Otherwise the leader stamps it with the current version. A delayed
 // record of a former controller could else name a version that no instance can load any more.

@@ -152,25 +152,10 @@ class Harness::Implementation {
     }
   }
 
-  // Returns the greatest effect of `report` and its follow-ups on the addresses of its scope.
-  SessionEffect run_session_records(std::size_t partition, const SessionReport& report) {
-    SessionEffect effect = SessionEffect::kNone;
-    for (std::vector reports{std::pair(partition, report)}; !reports.empty();) {
-      const auto [destination, cause] = std::move(reports.back());
-      reports.pop_back();
-      const HarnessResult result =
-          run_control_record(destination, RecordKind::kSession, encode_to_bytes(cause).get_view());
-      if (report.scope != SessionScope::kAddress || cause.subscriber == report.subscriber)
-        effect = std::max(effect, full_batch_.get_records()[0].session_effect);
-      for (const GeneratedPacket& follow_up : result.generated_packets) {
-        ++follow_up_count;
-        const auto next = make_follow_up_report(cause, follow_up.bytes);
-        if (!next) continue;
-        for (const auto index : list_follow_up_partitions(*next, destination, chain.config.plan))
-          reports.emplace_back(index, *next);
-      }
-    }
-    return effect;
+  SessionEffect run_session_record(const SessionReport& report) {
+    run_control_record(chain.config.plan.get_partition(report.subscriber), RecordKind::kSession,
+                       encode_to_bytes(report).get_view());
+    return full_batch_.get_records()[0].session_effect;
   }
 
   void run_recovery(RecoveryScope scope) {
@@ -196,7 +181,6 @@ class Harness::Implementation {
   std::vector<Partition> partitions;
   std::vector<std::vector<std::unique_ptr<ShardExecutor>>> shards;  // By function.
   std::vector<Json> events;
-  std::size_t follow_up_count = 0;
   Time time = kStartTime;
   bool has_live_clock = false;
   Progress progress;
@@ -378,21 +362,7 @@ void Harness::release_subscriber(const IpAddress& address) {
 }
 
 SessionEffect Harness::report_session(const SessionReport& report) {
-  if (report.scope == SessionScope::kAddress) {
-    return implementation_->run_session_records(
-        implementation_->chain.config.plan.get_partition(report.subscriber), report);
-  }
-  SessionEffect effect = SessionEffect::kNone;
-  implementation_->follow_up_count = 0;
-  for (std::size_t partition = 0; partition < implementation_->partitions.size(); ++partition) {
-    effect = std::max(effect, implementation_->run_session_records(partition, report));
-  }
-  if (report.is_ambiguous_stop() && implementation_->follow_up_count == 0) {
-    SessionReport unmatched = report;
-    unmatched.scope = SessionScope::kUnmatchedSession;
-    return report_session(unmatched);
-  }
-  return effect;
+  return implementation_->run_session_record(report);
 }
 
 void Harness::finish_capture() {

@@ -19,7 +19,7 @@ void check_request(ByteView packet, bool is_signed) {
     CHECK_INVARIANT(request->response.size() <= packet.size(), "the response has {} bytes",
                     request->response.size());
     for (const SessionReport& report : request->reports) {
-      CHECK_INVARIANT(report.session_id != 0 && report.start_time >= Time{} &&
+      CHECK_INVARIANT(report.session_id != 0 && nlohmann::json::parse(report.client).is_object() &&
                           report.subscriber == get_host_key(report.subscriber) &&
                           nlohmann::json::parse(report.identity).is_object(),
                       "the report of {} is invalid", to_string(report.subscriber));

@@ -5,7 +5,7 @@
 #include "nat_config.h"
 #include "pool_alarm.h"
 #include "restored_block_log.h"
-#include "session_table.h"
+#include "session_migration.h"
 #include "translation.h"
 #include "translator.h"
 
@@ -25,7 +25,8 @@ FunctionType make_nat_type() {
   type.create_shared_state = [](SharedSetup& setup) {
     return std::make_unique<nat::SharedPoolUsage>(setup);
   };
-  type.state_version = 2;
+  type.state_version = 3;
+  type.retired_tables.assign(nat::kRetiredSessionTables.begin(), nat::kRetiredSessionTables.end());
   for (const std::string name : {"queries", "datagrams", "flows", "mappings", "filters"}) {
     type.retired_tables.push_back("expired_" + name);
     type.retired_tables.push_back("expired_" + name + "_holders");
@@ -34,8 +35,10 @@ FunctionType make_nat_type() {
   type.migrate_state = [](const SavedFunctionState& state) {
     // Version 1 uses bits and tables that are empty in version 0, so no row needs a conversion.
     if (state.state_version == 0) nat::RestoredBlockLog::schedule_blocks(state);
-    for (SavedTables* partition : state.partitions)
-      nat::SessionTable::index_imported_sessions(*partition);
+    for (SavedTables* partition : state.partitions) nat::import_session_owners(*partition);
+  };
+  type.discard_outdated_state = [](const SavedFunctionState& state) {
+    for (SavedTables* partition : state.partitions) nat::erase_session_owners(*partition);
   };
   return type;
 }

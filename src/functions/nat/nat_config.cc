@@ -130,6 +130,10 @@ NatConfig load_config(ConfigReader& reader, const AddressPlan& plan) {
   config.has_address_dependent_filtering =
       reader.get_choice("filtering", {"endpoint_independent", "address_dependent"}) == 1;
   read_durations(reader, config);
+  config.clock_tolerance = reader.get_duration("clock_tolerance", 500ms);
+  // The default retransmission duration of RFC 5080 section 2.2.1.
+  config.max_unstated_delay = reader.get_duration("max_unstated_delay", 30s);
+  config.has_unique_session_ids = reader.get_bool("unique_session_ids", false);
   read_limits(reader, config);
   read_bypass_prefixes(reader, config);
   read_drained_prefixes(reader, config);

@@ -33,6 +33,11 @@ struct NatConfig {
   Duration fragment_timeout{};
   bool has_address_dependent_filtering = false;
 
+  // What the port look-up assumes of the RADIUS clients.
+  Duration clock_tolerance{};     // By which an Event-Timestamp can be ahead.
+  Duration max_unstated_delay{};  // Of a request without one, beyond its Acct-Delay-Time.
+  bool has_unique_session_ids = false;
+
   std::uint16_t port_block_size = 0;
   std::uint16_t min_path_mtu = 0;
   std::uint32_t reserved_blocks_per_address = 0;

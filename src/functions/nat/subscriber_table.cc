@@ -175,14 +175,6 @@ void SubscriberTable::emit_restored_block(const PortBlock& block, Context& conte
   context.emit_record("restored_nat_block", format_lease(block, owner->subscriber_address));
 }
 
-void SubscriberTable::emit_block_events(std::string_view action, std::uint32_t subscriber_address,
-                                        Context& context) const {
-  for (const PortBlock& block : list_blocks(subscriber_address)) {
-    if (blocks_.peek(block)->mapping_count == 0) continue;
-    emit_block_event(action, block, subscriber_address, context);
-  }
-}
-
 void SubscriberTable::release_subscriber(std::uint32_t subscriber_address) {
   if (const auto subscriber = subscribers_.find(subscriber_address)) subscriber.erase();
 }

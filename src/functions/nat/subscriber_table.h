@@ -32,10 +32,6 @@ class SubscriberTable {
 
   std::vector<PortBlock> list_blocks(std::uint32_t subscriber_address) const;
 
-  // Emits a nat_block event for each active block of the subscriber, and changes nothing.
-  void emit_block_events(std::string_view action, std::uint32_t subscriber_address,
-                         Context& context) const;
-
   // Emits a restored_nat_block event if `block` is active.
   void emit_restored_block(const PortBlock& block, Context& context) const;
 

@@ -19,11 +19,7 @@ Translator::Translator(TableSetup& setup, const NatConfig& config, std::uint32_t
       timeouts_(setup, config.timeouts) {
   reclaimer_.declare_candidates(setup);
   pool_.declare_capacity(setup);
-  sessions_.declare_histories(setup,
-                              std::bind_front(&SubscriberTable::emit_block_events, &subscribers_));
   restored_blocks_.emplace(setup, subscribers_);
-  sessions_.declare_client_tables(setup);
-  sessions_.declare_directory(setup, config);
 }
 
 void Translator::process_packet(const Packet& packet, Context& context) {
@@ -123,7 +119,7 @@ void Translator::process_reload(Context& context) {
 
 void Translator::process_release(const IpAddress& subscriber, Context& context) {
   if (subscriber.is_ipv4()) release_translations(subscriber.to_ipv4(), context);
-  sessions_.end_session(get_host_id(subscriber), context);
+  sessions_.release_address(get_host_id(subscriber), context);
 }
 
 void Translator::release_translations(std::uint32_t address, Context& context) {
@@ -134,17 +130,12 @@ void Translator::release_translations(std::uint32_t address, Context& context) {
   reclaimer_.release_subscriber(address);
 }
 
-SessionEffect Translator::admit_session(const SessionReport& report) {
-  return sessions_.admit_report(report);
+SessionEffect Translator::admit_session(const SessionReport& report, Context& context) {
+  return sessions_.admit_report(report, context);
 }
 
 void Translator::process_session(const SessionReport& report, Context& context) {
-  sessions_.apply_report(report, context);
-}
-
-// A report that changes no flow and no plan can still confirm or dispute an identity.
-void Translator::process_withheld_session(const SessionReport& report, Context& context) {
-  sessions_.apply_report(report, context);
+  sessions_.commit_report(report, context);
 }
 
 std::vector<ResourceUsage> Translator::get_usage() const {

@@ -29,9 +29,8 @@ class Translator final : public Function {
   void complete_timer(std::span<const OperationResult> results, Context& context) override;
   void process_reload(Context& context) override;
   void process_release(const IpAddress& subscriber, Context& context) override;
-  SessionEffect admit_session(const SessionReport& report) override;
+  SessionEffect admit_session(const SessionReport& report, Context& context) override;
   void process_session(const SessionReport& report, Context& context) override;
-  void process_withheld_session(const SessionReport& report, Context& context) override;
   std::vector<ResourceUsage> get_usage() const override;
   bool prefetch_rows(const Packet& packet, int round) override;
 

@@ -16,8 +16,11 @@ TEST_F(SessionRecordTest, EachReportHasItsEffectOnceAcrossReplaysAndALeaderChang
     if (outcome.kind == RecordKind::kSession) effects.push_back(outcome.session_effect);
   });
   const auto submit_report = [&](SessionStatus status, std::uint64_t id, SessionEffect expected) {
-    const SessionReport report{IpAddress::from_ipv4(0x64400001 + id % 2), status, id,
-                               Time{Duration{id}}, status == SessionStatus::kStart ? 0U : 1U};
+    const SessionReport report{.subscriber = IpAddress::from_ipv4(0x64400001 + id % 2),
+                               .status = status,
+                               .session_id = id,
+                               .identity = R"({"imsi":")" + std::to_string(id) + "\"}",
+                               .event_timestamp = id};
     cluster.get_edge(0).submit_record(0, RecordKind::kSession, encode_to_bytes(report).get_view());
     expected_effects.push_back(expected);
     cluster.run_for(3ms);
@@ -37,6 +40,7 @@ TEST_F(SessionRecordTest, EachReportHasItsEffectOnceAcrossReplaysAndALeaderChang
   cluster.finish();
   EXPECT_EQ(effects, expected_effects);
   EXPECT_EQ(count_events(R"("action":"start")"), 77);
+  EXPECT_EQ(count_events(R"("event_type":"accounting")"), effects.size());
 }
 
 }  // namespace

@@ -34,6 +34,12 @@ std::string format_block(int second, int sequence, const char* action, const cha
                       {"subscriber_ip", subscriber}});
 }
 
+// As in an archive without requests.
+std::string format_named_allocation(int second, int sequence) {
+  std::string line = format_block(second, sequence, "allocate", "100.64.0.7");
+  return line.insert(line.rfind('}'), R"(,"identity":{"user_name":"bob"})");
+}
+
 // The batch is the second.
 EventPosition make_position(int second, int next_sequence, Generation generation = 0) {
   return {generation, static_cast<BatchIndex>(second), static_cast<std::uint64_t>(next_sequence),
@@ -630,8 +636,8 @@ TEST_F(PortLookupTest, HandoverDuringAWaitInAnEdgeLeavesTheHolderUnknown) {
   };
   collect_lines("events", {make_cluster_start(1), make_position(50, 9)},
                 format_stop(7, 0, "100.64.0.7") + format_wait(10, 1) +
-                    format_block(10, 1, "allocate", "100.64.0.7") +
-                    format_stop(27, 2, "100.64.0.8") + format_wait(30, 3));
+                    format_named_allocation(10, 1) + format_stop(27, 2, "100.64.0.8") +
+                    format_wait(30, 3));
   EXPECT_EQ(find_holder(8), "nobody");
   EXPECT_EQ(find_holder(10), "unknown");
   EXPECT_EQ(find_holder(12), "100.64.0.7");
@@ -646,7 +652,7 @@ TEST_F(PortLookupTest, SessionStartDuringAWaitInAnEdgeLeavesTheHolderUnknown) {
           format_line(
               10, "packets_delayed", 1,
               {{"since", format_second(5)}, {"until", format_second(11)}, {"before_stamp", true}}) +
-          format_block(10, 1, "allocate", "100.64.0.7"));
+          format_named_allocation(10, 1));
   EXPECT_EQ(find_holder(10), "unknown");
   EXPECT_EQ(find_holder(12), "100.64.0.7");
 }

@@ -193,31 +193,6 @@ TEST_F(NatMigrationTest, SetsNoTimerForABlockOfVersion1) {
   EXPECT_EQ(timer_count, 0);
 }
 
-// An AddressSearch and a Stop without an address find a session only through session_candidates.
-TEST_F(NatMigrationTest, IndexesEachSessionWithoutAHistoryByItsId) {
-  using CandidateKey = std::array<std::uint64_t, 2>;  // The session ID and the HostId.
-  using SessionRow = std::array<std::uint64_t, 7>;    // The session ID comes first.
-  for (const std::uint64_t version : {0, 1}) {
-    for (auto& [owner, lines] : saved_layouts)
-      lines.front() = "state version " + std::to_string(version);
-    access_snapshots([&](const SavedFunctionState& state) {
-      Table<HostId, SessionRow> sessions(*state.partitions[version], "sessions");
-      sessions.insert(HostId{1})->front() = 77;
-      sessions.insert(HostId{2});  // A row with a history is zero.
-    });
-
-    migrate_snapshots(chain, saved_layouts, snapshots);
-
-    std::vector<CandidateKey> keys;
-    access_snapshots([&](const SavedFunctionState& state) {
-      state.partitions[version]->visit_rows("session_candidates", [&](ByteView key, ByteView) {
-        keys.push_back(load_unaligned<CandidateKey>(key.data()));
-      });
-    });
-    EXPECT_THAT(keys, testing::ElementsAre(CandidateKey{77, 1})) << "state version " << version;
-  }
-}
-
 // One batch runs all timers with one deadline, and each of these emits a record.
 TEST_F(NatMigrationTest, ManySavedBlocksHaveSeveralDeadlines) {
   constexpr std::uint32_t kBlockCount = 100'000;

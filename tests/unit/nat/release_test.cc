@@ -49,7 +49,7 @@ TEST_F(NatTest, ReleaseEndsTheFlowsLogsTheBlocksAndSparesTheNeighbor) {
   expect_empty_tables();
 }
 
-TEST_F(NatTest, ReleaseOfAnAddressWithoutFlowsLogsNothing) {
+TEST_F(NatTest, ReleaseOfAnAddressWithoutFlowsLogsOnlyTheCommand) {
   open_flow(kUdp);
   harness_->release_subscriber(kClient.address);
   harness_->take_events();
@@ -57,7 +57,9 @@ TEST_F(NatTest, ReleaseOfAnAddressWithoutFlowsLogsNothing) {
     harness_->release_subscriber(make_endpoint(address).address);
   }
   advance_time(121s);
-  EXPECT_EQ(harness_->take_events(), std::vector<Json>());
+  const std::vector<Json> events = harness_->take_events();
+  EXPECT_EQ(events.size(), 3);
+  for (const Json& event : events) EXPECT_EQ(event["event_type"], "accounting");
   expect_empty_tables();
 }
 

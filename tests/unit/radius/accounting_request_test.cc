@@ -26,15 +26,21 @@ SessionReport parse_report(const Attributes& attributes) {
   return parse_request(make_request(attributes)).value().reports.at(0);
 }
 
-TEST(AccountingRequestTest, DerivesTheStartTimeFromTheTimestampOrTheDelay) {
-  EXPECT_EQ(parse_report({}).start_time, Time{1'000'000s});
-  EXPECT_EQ(parse_report({{41, encode_integer(7)}}).start_time, Time{999'993s});
-  const SessionReport interim = parse_report({{40, encode_integer(3)},
-                                              {41, encode_integer(7)},
-                                              {55, encode_integer(900'060)},
-                                              {46, encode_integer(60)}});
-  EXPECT_EQ(interim.start_time, Time{900'000s});
-  EXPECT_EQ(interim.revision, 60);
+TEST(AccountingRequestTest, KeepsTheTimesAsTheClientSentThem) {
+  EXPECT_FALSE(parse_report({}).event_timestamp);
+  const SessionReport report = parse_report(
+      {{41, encode_integer(7)}, {55, encode_integer(2'000'000)}, {46, encode_integer(60)}});
+  EXPECT_EQ(report.arrival_time, kArrivalTime);
+  EXPECT_EQ(report.event_timestamp, 2'000'000);
+  EXPECT_EQ(report.delay_seconds, 7);
+  EXPECT_EQ(report.session_seconds, 60);
+}
+
+// Older clients send the indicator without a value.
+TEST(AccountingRequestTest, ReadsTheSessionStopIndicator) {
+  EXPECT_FALSE(parse_report({}).is_last_bearer);
+  for (const char* attribute : {"\x0b\x03\xff", "\x0b\x02"})
+    EXPECT_TRUE(parse_report({{26, encode_integer(10415) + attribute}}).is_last_bearer);
 }
 
 TEST(AccountingRequestTest, ReadsTheSelectedPlanAttributeAndKeepsAnIdentityAsText) {
@@ -52,37 +58,19 @@ TEST(AccountingRequestTest, PadsAShortenedIpv6PrefixWithZeros) {
   EXPECT_EQ(parse_report({{97, std::string{0, 64, 0x20, 1}}}).subscriber, *parse_address("2001::"));
 }
 
-TEST(AccountingRequestTest, PlaceholderMakesNoRequestDualStack) {
-  const std::string prefix{0, 56, 0x20, 1};
-  const std::string zeros(16, '\0');
-  for (const std::uint8_t type : {97, 123}) {
-    EXPECT_TRUE(parse_report({{type, prefix}}).is_dual_stack);
-    EXPECT_FALSE(parse_report({{type, std::string{0, 64} + zeros}}).is_dual_stack);
-    EXPECT_FALSE(parse_report({{type, std::string{0, 0}}}).is_dual_stack);
-  }
-  EXPECT_FALSE(parse_report({{168, zeros}}).is_dual_stack);
+TEST(AccountingRequestTest, PlaceholderIsNoAddress) {
   for (const std::uint32_t address : {0U, 0xfffffffeU, 0xffffffffU}) {
     const Bytes packet = encode_request({{40, encode_integer(3)},
                                          {44, "session"},
                                          {8, encode_integer(address)},
-                                         {97, std::string{0, 64, 0x20, 1}}});
-    EXPECT_FALSE(parse_request(packet).value().reports.at(0).is_dual_stack) << address;
+                                         {168, std::string(16, '\0')}});
+    const std::vector<SessionReport> reports = parse_request(packet).value().reports;
+    ASSERT_EQ(reports.size(), 1);
+    EXPECT_FALSE(reports[0].has_address()) << address;
   }
-}
-
-// The NAT must then end the session's /64, which gets no report.
-TEST(AccountingRequestTest, StopWithOnlyADelegatedPrefixIsNotDualStack) {
-  const Attributes::value_type stop{40, encode_integer(2)};
-  EXPECT_FALSE(parse_report({stop, {123, std::string{0, 56, 0x20, 1}}}).is_dual_stack);
-  EXPECT_TRUE(parse_report({stop, {97, std::string{0, 64, 0x20, 1}}}).is_dual_stack);
-}
-
-TEST(AccountingRequestTest, PlaceholderIsNoAddressOfTheClient) {
-  const Attributes::value_type placeholder{4, encode_integer(0)};
-  EXPECT_EQ(parse_report({placeholder, {95, std::string(16, '\0')}}).client.address_hash, 0);
-  EXPECT_TRUE(
-      parse_report({placeholder, {95, std::string(16, 'a')}})
-          .client.differs_from(parse_report({placeholder, {95, std::string(16, 'b')}}).client));
+  EXPECT_EQ(parse_report({{4, encode_integer(0)}, {95, std::string(16, '\0')}}).client, "{}");
+  EXPECT_EQ(parse_report({{4, encode_integer(0x0a000001)}, {32, "pgw"}}).client,
+            R"({"address":"10.0.0.1","name":"pgw"})");
 }
 
 TEST(AccountingRequestTest, IgnoresPaddingAndRefusesAnyAlteredByte) {
@@ -105,7 +93,7 @@ TEST(AccountingRequestTest, RefusesMalformedRequests) {
                                {{97, std::string{0}}},
                                {{168, "short"}},
                                {{26, encode_integer(10415) + "\x01\x09"}},
-                               {{55, encode_integer(1'000'301)}}}) {
+                               {{55, "short"}}}) {
     EXPECT_THROW(parse_request(make_request(attributes)), DecodeError) << +attributes[0].first;
   }
   Bytes packet = make_request({});

@@ -1,173 +1,268 @@
-// Compares the look-up of each packet with its sender, after every request has arrived.
+// Compares look-ups with a generated record of who had each address.
+// CHAINKEEPER_HISTORY_COUNT and CHAINKEEPER_SEED set the number of histories and the first seed.
 #include <algorithm>
-#include <array>
-#include <cmath>
-#include <map>
+#include <cstdlib>
 #include <random>
 
-#include <fmt/format.h>
+#include <fmt/core.h>
 #include <gtest/gtest.h>
 
-#include "unit/radius/accounting_chain.h"
+#include "unit/radius/access_model.h"
 
 namespace chainkeeper {
 namespace {
 
-enum class DelayMode : std::uint8_t { kIncreasing, kZero, kAbsent };
-
-// Times are in seconds.
-struct ModelSession {
-  std::string user;
-  double start_time = 0;
-  double end_time = INFINITY;
-  double last_event_time = 0;
-  double min_delay = INFINITY;  // Of its requests.
-};
-
-// The holders of one address follow each other. Each request arrives, up to 25 s late.
-class RetransmissionModel {
- public:
-  explicit RetransmissionModel(int seed)
-      : has_timestamp_(seed % 2 == 0),
-        has_stop_address_(seed / 2 % 2 == 0),
-        delay_mode_(static_cast<DelayMode>(seed / 4 % 3)),
-        is_punctual_(seed % 11 == 0),
-        random_(seed) {
-    const int session_count = 2 + static_cast<int>(random_() % 3);
-    for (int index = 0; index < session_count; ++index)
-      add_session(index + 1 < session_count || random_() % 2 == 0);
-  }
-
-  // Returns whether the requests equal those of a history in which only `user` has the address at
-  // `time`. Requests that state no time move their session by their shortest delay.
-  bool is_apparent_holder(const std::string& user, double time) const {
-    if (has_timestamp_ || delay_mode_ == DelayMode::kIncreasing) return false;
-    return std::ranges::all_of(sessions, [&](const ModelSession& session) {
-      // The Stop of another session may be lost.
-      const double end_time = session.user == user ? session.end_time : session.last_event_time;
-      const double distance = std::max(session.start_time + session.min_delay - time,
-                                       time - end_time - session.min_delay);
-      return session.user == user ? distance < kResolution + 1 : distance > -kResolution;
-    });
-  }
-
-  bool is_punctual() const { return is_punctual_; }
-  // A late session then equals a later one whose predecessor's Stop is lost.
-  bool has_false_delays() const { return !is_punctual_ && delay_mode_ == DelayMode::kZero; }
-
-  std::vector<ModelSession> sessions;
-  std::multimap<double, RequestFields> requests;  // By arrival time.
-  std::map<double, std::string> packets;          // The sender by time.
-
- private:
-  // A rounded time, and the lateness that has no event. A session's end has two rounded times.
-  static constexpr double kResolution = 1.6;
-
-  double draw_time(double maximum) { return std::ldexp(random_(), -32) * maximum; }
-
-  void add_session(bool has_stop) {
-    sessions.push_back({fmt::format("user{}", sessions.size()), now_});
-    add_request(StatusType::kStart);
-    now_ += kResolution;
-    for (auto count = 1 + random_() % 7; count > 0; --count) {
-      packets.emplace(now_, sessions.back().user);
-      now_ += 0.5;
-      if (random_() % 10 == 0) add_request(StatusType::kInterim);
-    }
-    now_ += kResolution - 0.5;
-    if (!has_stop) return;
-    sessions.back().end_time = now_;
-    add_request(StatusType::kStop);
-    now_ += std::array{0.001, 0.2, 1.5}[random_() % 3];
-  }
-
-  void add_request(StatusType status) {
-    ModelSession& session = sessions.back();
-    session.last_event_time = now_;
-    RequestFields fields{.status = status,
-                         .user = session.user,
-                         .has_address = status != StatusType::kStop || has_stop_address_};
-    if (has_timestamp_) fields.timestamp = static_cast<int>(now_);
-    if (status != StatusType::kStart)
-      fields.session_time = static_cast<int>(now_ - session.start_time);
-    do {
-      const double delay =
-          is_punctual_ || random_() % 2 == 0 ? 0 : 1 + draw_time(random_() % 2 == 0 ? 8 : 24);
-      if (delay_mode_ != DelayMode::kAbsent)
-        fields.delay = delay_mode_ == DelayMode::kZero ? 0 : static_cast<int>(delay);
-      session.min_delay = std::min(session.min_delay, delay);
-      requests.emplace(now_ + delay, fields);
-    } while (random_() % 8 == 0);
-  }
-
-  bool has_timestamp_;
-  bool has_stop_address_;
-  DelayMode delay_mode_;
-  bool is_punctual_;
-  std::mt19937 random_;
-  double now_ = 100 + draw_time(1);
-};
-
-// Answers as the port look-up does, from the `session` events of one address.
-class IdentityLog {
- public:
-  void add_events(const std::vector<Json>& events) {
-    std::ranges::copy_if(events, std::back_inserter(events_),
-                         [](const Json& event) { return event["event_type"] == "session"; });
-  }
-
-  // Returns "" if the address had no identity, or if a late report has put it in doubt.
-  std::string find_user(const std::string& timestamp) const {
-    std::string user;
-    for (const Json& event : events_) {
-      if (event["timestamp"] > timestamp) break;
-      if (event["action"] == "start") user = event["identity"]["user_name"];
-      if (event["action"] == "stop") user.clear();
-    }
-    const auto is_in_doubt = [&](const Json& event) {
-      return event.contains("late_since") && event["late_since"] <= timestamp &&
-             timestamp < event.value("late_until", event["timestamp"]) &&
-             (event["action"] == "late_start" || event["identity"]["user_name"] == user);
-    };
-    return std::ranges::any_of(events_, is_in_doubt) ? "" : user;
-  }
-
- private:
-  std::vector<Json> events_;
-};
-
-TEST(LookupPropertyTest, NoPacketGetsAnotherUserThanTheRequestsShow) {
-  constexpr int kHistoryCount = 3000;
-  for (int seed = 0; seed < kHistoryCount && !HasFailure(); ++seed) {
-    const RetransmissionModel model(seed);
-    AccountingChain chain;
-    const Time origin = chain.harness.get_time();
-    const auto format_seconds = [&](double seconds) {
-      return format_time(origin + std::chrono::milliseconds(std::lround(seconds * 1000)));
-    };
-    IdentityLog log;
-    std::string trace = fmt::format("seed {}", seed);
-    for (const auto& [time, fields] : model.requests) {
-      chain.advance_to(time);
-      chain.send_request(fields);
-      const std::vector<Json> events = chain.harness.take_events();
-      log.add_events(events);
-      trace += fmt::format("\n{:.2f}: status {} of {}, session time {}:", time,
-                           static_cast<int>(fields.status), fields.user,
-                           fields.session_time.value_or(-1));
-      for (const Json& event : events) trace += " " + event.value("action", "");
-    }
-    for (const auto& [time, sender] : model.packets) {
-      const std::string user = log.find_user(format_seconds(time));
-      if (model.is_punctual() || !(user.empty() || model.is_apparent_holder(user, time)))
-        ASSERT_EQ(user, sender) << "packet at " << time << ", " << trace;
-    }
-    const ModelSession& last = model.sessions.back();
-    const std::string holder = std::isinf(last.end_time) ? last.user : "";
-    const std::string user = log.find_user(format_seconds(1000));
-    if (!user.empty() || !model.has_false_delays()) EXPECT_EQ(user, holder) << trace;
-  }
+std::uint64_t read_count_variable(const char* name, std::uint64_t fallback) {
+  const char* text = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
+  return text == nullptr ? fallback : std::stoull(text);
 }
+
+struct LookupCounts {
+  std::uint64_t total = 0;  // Of the packets, after every request has arrived.
+  std::uint64_t proven = 0;
+  std::uint64_t unconfirmed = 0;
+  std::uint64_t wrongly_unconfirmed = 0;
+  std::uint64_t checked = 0;  // Includes the early look-ups, and the other kinds.
+};
+
+class HistoryRun {
+ public:
+  HistoryRun(const ClientProfile& profile, std::uint64_t seed, LookupCounts& counts)
+      : profile_(profile),
+        history_(generate_access_history(profile, seed)),
+        cluster_(profile.has_unique_ids ? "unique_session_ids = true" : ""),
+        random_(seed),
+        counts_(counts) {}
+
+  void run_history() {
+    cluster_.save_state();
+    const std::size_t input_count = history_.inputs.size();
+    for (const auto& [time, input] : history_.inputs) {
+      if (time < restart_time_) continue;
+      cluster_.advance_to(time);
+      std::visit([&, now = time](const auto& value) { apply_input(value, now); }, input);
+      if (random_() % input_count == 0) check_ports(/*is_final=*/false);
+      if (profile_.loses_state && random_() % input_count < 2) cluster_.save_state();
+      if (profile_.loses_state && random_() % input_count < 2) lose_state(time);
+    }
+    cluster_.advance_to(std::max(history_.duration, restart_time_) + 1);
+    check_ports(/*is_final=*/true);
+    check_other_lookups();
+  }
+
+ private:
+  struct SentPacket {
+    double time = 0;
+    std::size_t holding = 0;
+    PublicEndpoint endpoint;
+  };
+
+  void apply_input(const RequestArrival& request, double /*time*/) {
+    cluster_.send_request(request.fields, profile_.listener_clock_offset);
+    if (request.stopped_holding) uncollected_stops_.push_back(*request.stopped_holding);
+  }
+
+  void apply_input(const ReleaseCommand& command, double /*time*/) {
+    cluster_.release_address(command.address);
+  }
+
+  void apply_input(const PacketArrival& packet, double time) {
+    const TrueHolding& holding = history_.holdings[packet.holding];
+    const PublicEndpoint endpoint = cluster_.send_packet(holding.address);
+    // With every request on time, the live row is right and no request ends a holder's flow.
+    if (profile_.loss == 0) {
+      EXPECT_EQ(cluster_.get_owner(holding.address), holding.user) << "at " << time;
+      const auto previous = std::ranges::find(packets_.rbegin(), packets_.rend(), packet.holding,
+                                              &SentPacket::holding);
+      if (previous != packets_.rend() && time - previous->time < 300)
+        EXPECT_TRUE(previous->endpoint == endpoint) << "at " << time;
+    }
+    packets_.push_back({time, packet.holding, endpoint});
+  }
+
+  std::vector<std::filesystem::path> collect_events() {
+    archived_stops_.insert(uncollected_stops_.begin(), uncollected_stops_.end());
+    return cluster_.collect_events();
+  }
+
+  void lose_state(double time) {
+    if (random_() % 2 == 0) collect_events();
+    uncollected_stops_.clear();
+    restart_time_ = time + 1 + static_cast<double>(random_() % 10);
+    random_() % 2 == 0 ? cluster_.restore_backup(restart_time_)
+                       : cluster_.recover_partition(restart_time_);
+    cluster_.save_state();
+  }
+
+  // Returns whether the archive has the Stop of the last holding of `user` before `time`.
+  bool has_archived_stop(const std::string& user, int address, double time) const {
+    std::optional<std::size_t> last;
+    for (std::size_t index = 0; index < history_.holdings.size(); ++index) {
+      const TrueHolding& holding = history_.holdings[index];
+      if (holding.user == user && holding.address == address && holding.start <= time) last = index;
+    }
+    return last && archived_stops_.contains(*last);
+  }
+
+  // `holding` is what the look-up says about a packet that `truth` sent at `time`.
+  void check_holding(const Holding& holding, const TrueHolding& truth, double time) {
+    ++counts_.checked;
+    if (holding.lease)
+      EXPECT_EQ(holding.subscriber, to_string(AccountingCluster::get_ipv4_address(truth.address)));
+    if (holding.evidence == Evidence::kNone || holding.identity.at("imsi") == truth.user) return;
+    const std::string& user = holding.identity.at("imsi");
+    const std::string context =
+        fmt::format("{} at {:.3f} on address {}, not {}", user, time, truth.address, truth.user);
+    EXPECT_EQ(holding.evidence, Evidence::kUnconfirmed) << context;
+    EXPECT_GT(profile_.loss, 0) << context;
+    // Only a right clock dates a Stop.
+    if (profile_.has_timestamp && profile_.clock_offset == 0 && profile_.clock_step == 0 &&
+        profile_.listener_clock_offset == 0) {
+      EXPECT_FALSE(has_archived_stop(user, truth.address, time)) << context;
+    }
+  }
+
+  void check_packet(const LookupAnswer& answer, const SentPacket& packet, bool is_counted) {
+    const Time time = AccountingCluster::to_time(packet.time);
+    const TrueHolding& truth = history_.holdings[packet.holding];
+    bool is_answered = std::ranges::any_of(answer.unknown_intervals,
+                                           [&](const auto& gap) { return gap.contains(time); });
+    counts_.total += is_counted ? 1 : 0;
+    for (const Holding& holding : answer.holdings) {
+      if (!holding.contains(time) || packet.endpoint.port < holding.lease->first_port ||
+          packet.endpoint.port > holding.lease->last_port) {
+        continue;
+      }
+      is_answered = true;
+      check_holding(holding, truth, packet.time);
+      if (!is_counted) continue;
+      counts_.proven += holding.evidence == Evidence::kProven ? 1 : 0;
+      if (holding.evidence != Evidence::kUnconfirmed) continue;
+      ++(holding.identity.at("imsi") == truth.user ? counts_.unconfirmed
+                                                   : counts_.wrongly_unconfirmed);
+    }
+    // A release at the packet's own stamp leaves a lease that contains no time.
+    EXPECT_TRUE(is_answered || time == cluster_.get_harness().get_time())
+        << "nobody at " << packet.time;
+  }
+
+  void check_ports(bool is_final) {
+    if (packets_.empty()) return;
+    const auto directories = collect_events();
+    const IpAddress address = packets_.front().endpoint.address;
+    const LookupAnswer answer = look_up_port(directories, {address});
+    for (const SentPacket& packet : packets_) check_packet(answer, packet, is_final);
+    for (const SentPacket& packet : {packets_.back(), packets_[random_() % packets_.size()]}) {
+      check_packet(look_up_port(directories, {address, packet.endpoint.port,
+                                              AccountingCluster::to_time(packet.time)}),
+                   packet, /*is_counted=*/false);
+    }
+  }
+
+  void check_other_lookups() {
+    if (packets_.empty()) return;
+    const auto directories = collect_events();
+    const TrueHolding& sample = history_.holdings[packets_[random_() % packets_.size()].holding];
+    const LookupAnswer sessions =
+        look_up_subscriber(directories, AccountingCluster::get_ipv6_address(sample.address), {});
+    const LookupAnswer leases = look_up_imsi(directories, sample.user, {});
+    for (const SentPacket& packet : packets_) {
+      const TrueHolding& truth = history_.holdings[packet.holding];
+      const Time time = AccountingCluster::to_time(packet.time);
+      for (const Holding& session : sessions.holdings) {
+        if (truth.is_dual_stack && truth.address == sample.address && session.contains(time))
+          check_holding(session, truth, packet.time);
+      }
+      for (const Holding& holding : leases.holdings) {
+        if (holding.lease && holding.contains(time) &&
+            holding.lease->first_port <= packet.endpoint.port &&
+            packet.endpoint.port <= holding.lease->last_port) {
+          check_holding(holding, truth, packet.time);
+        }
+      }
+    }
+  }
+
+  const ClientProfile& profile_;
+  AccessHistory history_;
+  AccountingCluster cluster_;
+  std::mt19937_64 random_;
+  LookupCounts& counts_;
+  std::vector<SentPacket> packets_;
+  std::vector<std::size_t> uncollected_stops_;  // By holding, as is the next one.
+  std::set<std::size_t> archived_stops_;
+  double restart_time_ = 0;
+};
+
+struct PropertyCase {
+  ClientProfile profile;
+  double min_proven_share = 0;  // So that a look-up that names nobody fails.
+};
+
+// Sessions of 20 s follow each other within a second, and a third of the datagrams are lost.
+ClientProfile add_stress(ClientProfile profile) {
+  profile.mean_duration = 20;
+  profile.mean_gap = 1;
+  profile.interim_interval = 10;
+  profile.loss = 0.3;
+  profile.outage_share = 0.1;
+  profile.move_share = 0.2;
+  profile.bearer_share = 0.3;
+  profile.has_anomalies = true;
+  return profile;
+}
+
+std::vector<PropertyCase> list_property_cases() {
+  return {
+      {{.name = "Normal", .move_share = 0}, 0.995},
+      {{.name = "NormalWithoutUpdates", .interim_interval = 0}, 0.995},
+      {{.name = "Lossless", .loss = 0, .move_share = 0.1}, 0.85},
+      {{.name = "Undated", .has_timestamp = false}, 0.9},
+      {{.name = "Outages", .outage_share = 0.05, .has_anomalies = true}, 0.85},
+      {{.name = "ClockSetBack", .clock_step = -3600}, 0.25},
+      {{.name = "LostState", .loses_state = true}, 0.5},
+      {add_stress({.name = "Stress"}), 0.3},
+      {add_stress({.name = "StressReusedIds", .reuses_ids = true}), 0.3},
+      {add_stress({.name = "StressUndatedReusedIds", .has_timestamp = false, .reuses_ids = true}),
+       0.01},
+      {add_stress({.name = "StressDelayOnly", .has_timestamp = false, .updates_delay = true}),
+       0.01},
+      {add_stress({.name = "StressUniqueIds", .has_session_time = false, .has_unique_ids = true}),
+       0.3},
+      {add_stress({.name = "StressNoSessionTime", .has_session_time = false, .reuses_ids = true})},
+      {add_stress({.name = "StressClockAhead", .clock_offset = 10}), 0.01},
+      {add_stress({.name = "StressClockSlow", .clock_offset = -5, .reuses_ids = true}), 0.1},
+      {add_stress({.name = "StressListenerClockBehind", .listener_clock_offset = -20})},
+      {add_stress({.name = "StressListenerClockAhead", .listener_clock_offset = 20}), 0.3},
+      {add_stress({.name = "StressLostState", .reuses_ids = true, .loses_state = true}), 0.1},
+  };
+}
+
+class LookupPropertyTest : public testing::TestWithParam<PropertyCase> {};
+
+TEST_P(LookupPropertyTest, NamesOnlyTheTrueHolder) {
+  const auto& [profile, min_proven_share] = GetParam();
+  const std::uint64_t first_seed = read_count_variable("CHAINKEEPER_SEED", 1);
+  const std::uint64_t history_count = read_count_variable("CHAINKEEPER_HISTORY_COUNT", 20);
+  LookupCounts counts;
+  for (std::uint64_t seed = first_seed; seed < first_seed + history_count && !HasFailure();
+       ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    HistoryRun(profile, seed, counts).run_history();
+  }
+  const auto get_share = [&](std::uint64_t count) {
+    return static_cast<double>(count) / static_cast<double>(counts.total);
+  };
+  fmt::print(
+      "{}: {} answers checked; of {} packets {:.2f}% proven, {:.2f}% unconfirmed and right, "
+      "{:.2f}% unconfirmed and wrong\n",
+      profile.name, counts.checked, counts.total, 100 * get_share(counts.proven),
+      100 * get_share(counts.unconfirmed), 100 * get_share(counts.wrongly_unconfirmed));
+  EXPECT_GE(get_share(counts.proven), min_proven_share);
+}
+
+INSTANTIATE_TEST_SUITE_P(Clients, LookupPropertyTest, testing::ValuesIn(list_property_cases()),
+                         [](const auto& info) { return info.param.profile.name; });
 
 }  // namespace
 }  // namespace chainkeeper

@@ -1,0 +1,58 @@
+# Naming a person only on proof
+
+## Problem
+
+At af29a0e the NAT decided at each request who held an address, wrote that name into `nat_block`, and the look-up printed it with
+status 0. After an accounting outage that was the previous holder. The 52 entries `bugs/radius-*.md` each added a case to the ordering
+code, which grew to 2,493 lines, eleven tables and a follow-up protocol in the public API. 28 expected-failure tests remained. Most of them
+stated their own proof: another history has the same requests and needs the opposite result.
+
+## Options
+
+A Python model of one address (2,500 histories and 50,000 look-ups per row) compared two rules before any C++ was written.
+
+| Option | Wrong names | Why |
+| --- | --- | --- |
+| More cases in the NAT | Not measured | The order is not in the input, and a name that is written cannot be taken back |
+| A watermark: answer once every request must have arrived | 203 with 5% outage; 1,185 with a clock 10 s ahead | Clients give up, so silence proves nothing |
+| Refuse incomplete requests | Not built | It loses evidence, and some clients end the subscriber's session |
+| **Archive the requests, and name a person only between two of their own** | 0 within the assumptions | Chosen. Only received requests prove anything |
+
+The packet path still needs a plan and a time to end flows. It keeps one row per address (`session_owner.cc`), whose errors cost one
+release or a plan until the next update, and never reach a look-up.
+
+## Where the product differs from the model
+
+| Choice | Reason |
+| --- | --- |
+| Every Interim-Update is archived, not one per 30 minutes | Otherwise the operator would wait up to 30 minutes for a proof that the client has already sent. It also makes a copy of the last request in each `nat_block` unnecessary, except for a client without updates whose session outlasts the retention |
+| `latest` comes from the stamp, and `earliest` from the earlier of the stamp and the listener's clock | The model had one clock. A listener whose clock is 20 s behind would date Bob's Start within Alice's session |
+| The session's records on other addresses count | Without them a session that leaves and returns is proven for the time in between. So the archive is also indexed by `session_id` |
+| Contradictions are ordered by their best estimates, not only where provable | The provable order never applies to an undated client. "May lie between" was rejected: the next holder's Start in the same second would void every Stop |
+| The assumptions are NAT keys, copied into each record | A flag of `events` can be forgotten, and two listeners' flags can differ |
+| Bearers need no option | The row keeps the open sessions of one IMSI. A Stop releases if it ends the last one or has the indicator, so clients without the indicator work too |
+| The live rule trusts a timestamp up to 300 s from the arrival, not 30 s | An unchanged repetition after an outage is more likely than a clock that is set back by under 5 minutes |
+| Nobody is named before their first request, although Acct-Session-Time suggests it | A session can get an address later, and `confirmed_until` would have no meaning |
+| A look-up of an IPv6 address or an IMSI never exits with 1 | No file proves that no request was lost |
+
+An outdated restore clears the owners only for a set that is marked as consumed. A mere copy keeps them, or a moved set would lose them.
+
+## Delays
+
+A reported delay gave status 3 whenever the identity of a lease had changed within it, and it extended every other doubt about the identity
+for up to `--edge-timeout`. A lease now has no identity, so status 3 needs another private address, or missing events, on that block
+within the delay. A name waits for the delay's end only if the subscriber had the block before the name was established.
+
+A packet that leaves after its lease's release, with no later holder, still has status 3. Printing the private address alone would invite
+a look-up of that address at that time, which gives the next person.
+
+## Inherent limits
+
+| Limit | Two histories with the same input | Safe side |
+| --- | --- | --- |
+| An open session | Alice still has the address; or her Stop and Bob's Start are lost | `unconfirmed_identity` |
+| A repeated undated Stop with a reused ID | It repeats the first session's Stop; or it ends the second | The flows end; no name |
+| A client without Acct-Session-Time that reuses IDs | One long session; or two, whose inner requests are lost | No `identity` |
+| A session's last second | Event-Timestamp is rounded down, and may be ahead | No `identity` |
+
+## Results

@@ -1,0 +1,29 @@
+// Reads the requests that decide who had a subscriber address.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "collector/accounting_record.h"
+#include "collector/port_history.h"
+
+namespace chainkeeper {
+
+struct AccountingEvidence {
+  // A result of date_requests, with all that list_identity_claims needs.
+  std::vector<AccountingRecord> requests;
+  Time end = kNever;                       // It lacks the records from this time on.
+  std::optional<std::uint32_t> partition;  // Of the address, if it has a record.
+};
+
+// Reads at least `range`, and continues in each direction until it has a record of `address`. If
+// `cluster_ids` is not null, it reads only those clusters.
+AccountingEvidence read_accounting_evidence(const std::vector<std::filesystem::path>& directories,
+                                            const std::string& address, const TimeInterval& range,
+                                            const std::set<std::string>* cluster_ids);
+
+}  // namespace chainkeeper

@@ -1,0 +1,265 @@
+#include "collector/identity_lookup.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <tuple>
+#include <utility>
+
+#include <fmt/core.h>
+#include <nlohmann/json.hpp>
+
+#include "collector/accounting_search.h"
+#include "collector/event_line.h"
+#include "collector/event_query.h"
+#include "collector/keyed_events.h"
+#include "runtime/event.h"
+
+namespace chainkeeper {
+namespace {
+
+using Directories = std::vector<std::filesystem::path>;
+
+TimeInterval intersect_intervals(const TimeInterval& left, const TimeInterval& right) {
+  return {std::max(left.start, right.start), std::min(left.end, right.end)};
+}
+
+// Returns the time by which `delays` have passed on each packet that they had at `time`.
+Time skip_delays(const std::vector<TimeInterval>& delays, Time time) {
+  Time end = time;
+  for (const TimeInterval& delay : delays) {
+    if (delay.start < time) end = std::max(end, delay.end);
+  }
+  return end;
+}
+
+Duration find_clock_error(const PortHistory& history, Time time) {
+  Duration error{};
+  for (const ClockOffsetInterval& clock : history.clock_offsets) {
+    const Duration offset = abs(clock.offset);
+    if (clock.overlaps({time - offset, time + offset})) error = std::max(error, offset);
+  }
+  return error;
+}
+
+// A claim is about the time at which the subscriber sent a packet, and a query about the time at
+// which it left. So the claim starts once the packets from before it have left.
+void restrict_to_departures(const PortHistory& history, const std::optional<PortLease>& lease,
+                            IdentityInterval& claim) {
+  if (claim.evidence == Evidence::kReported) return;
+  const Duration margin = claim.evidence == Evidence::kProven ? kMaxUnreportedDelay : Duration{};
+  Time time = skip_delays(history.edge_waits, claim.start + margin);
+  // A packet that had its stamp by then is in this lease only if the subscriber had the block.
+  const auto may_have_block = [&](const TimeInterval& delay) {
+    return !lease || lease->start < time || lease->previous_end >= delay.start;
+  };
+  std::vector<TimeInterval> delays;
+  std::ranges::copy_if(history.delays, std::back_inserter(delays), may_have_block);
+  std::ranges::copy_if(history.hairpin_delays, std::back_inserter(delays), may_have_block);
+  // A packet between two subscribers passes two partitions.
+  time = skip_delays(delays, skip_delays(delays, time + margin));
+  claim.start = time + find_clock_error(history, time);
+  claim.end -= find_clock_error(history, claim.end);
+}
+
+std::vector<IdentityInterval> list_identities(const AccountingEvidence& evidence,
+                                              std::vector<IdentityInterval> claims,
+                                              const PortHistory& history,
+                                              const std::optional<PortLease>& lease) {
+  for (IdentityInterval& claim : claims) {
+    claim.end = std::min(claim.end, evidence.end);
+    restrict_to_departures(history, lease, claim);
+  }
+  return resolve_claims(claims);
+}
+
+// The lease of an archive without requests has its own reported identity.
+std::vector<IdentityInterval> list_reported_claims(std::vector<AccountingRecord> requests,
+                                                   const PortLease& lease) {
+  requests.push_back(AccountingRecord::from_reported_change(
+      RequestKind::kStart, lease.subscriber, Json::parse(lease.identity), lease.start));
+  return list_identity_claims(requests, lease.subscriber);
+}
+
+// `leases` have one subscriber and one set of clusters.
+void append_lease_holdings(const Directories& directories, const PortHistory& history,
+                           const std::vector<const PortLease*>& leases, const TimeInterval& range,
+                           std::vector<Holding>& holdings) {
+  const std::string& subscriber = leases.front()->subscriber;
+  const TimeInterval hull{leases.front()->start,
+                          std::ranges::max(leases, {}, &PortLease::end)->end};
+  AccountingEvidence evidence = read_accounting_evidence(
+      directories, subscriber, intersect_intervals(hull, range), leases.front()->cluster_ids.get());
+  std::erase_if(evidence.requests, [](const auto& request) { return request.is_reported; });
+  const std::vector<IdentityInterval> claims = list_identity_claims(evidence.requests, subscriber);
+  for (const PortLease* lease : leases) {
+    // A clock offset can select a lease outside the range, and a lease can be empty.
+    TimeInterval selected = intersect_intervals(*lease, range);
+    if (selected.start >= selected.end) selected = {lease->start, lease->end + Duration{1}};
+    for (const IdentityInterval& interval : list_identities(
+             evidence,
+             lease->identity.empty() ? claims : list_reported_claims(evidence.requests, *lease),
+             history, *lease)) {
+      if (!interval.overlaps(selected)) continue;
+      Holding holding{interval, subscriber, "", *lease,
+                      lease->is_open && interval.end >= lease->end};
+      static_cast<TimeInterval&>(holding) = intersect_intervals(interval, *lease);
+      holdings.push_back(std::move(holding));
+    }
+  }
+}
+
+LookupAnswer attribute_leases(const Directories& directories, const PortQuery& query,
+                              PortHistory history) {
+  std::map<std::pair<std::string, std::set<std::string>>, std::vector<const PortLease*>> groups;
+  for (const PortLease& lease : history.leases)
+    groups[{lease.subscriber, *lease.cluster_ids}].push_back(&lease);
+  LookupAnswer answer{.unknown_intervals = std::move(history.unknown_intervals)};
+  for (const auto& [key, leases] : groups)
+    append_lease_holdings(directories, history, leases, query.get_range(), answer.holdings);
+  for (Holding& holding : answer.holdings) holding.public_address = to_string(query.public_address);
+  std::ranges::stable_sort(answer.holdings, {}, &TimeInterval::start);
+  return answer;
+}
+
+std::vector<Holding> list_sessions(const Directories& directories, const std::string& subscriber,
+                                   const TimeInterval& range) {
+  const AccountingEvidence evidence =
+      read_accounting_evidence(directories, subscriber, range, /*cluster_ids=*/nullptr);
+  if (!evidence.partition) return {};
+  const PortHistory history = find_partition_history(directories, *evidence.partition, range);
+  std::vector<Holding> sessions;
+  for (const IdentityInterval& interval : list_identities(
+           evidence, list_identity_claims(evidence.requests, subscriber), history, std::nullopt)) {
+    for (const TimeInterval& lifetime : history.lifetimes) {
+      Holding session{interval, subscriber};
+      static_cast<TimeInterval&>(session) = intersect_intervals(interval, lifetime);
+      session.is_open = session.end == history.lifetimes.back().end;
+      if (session.evidence != Evidence::kNone && session.start < session.end &&
+          session.overlaps(range)) {
+        sessions.push_back(std::move(session));
+      }
+    }
+  }
+  return sessions;
+}
+
+bool has_imsi(const Holding& holding, const std::string& imsi) {
+  const auto found = holding.identity.find("imsi");
+  return found != holding.identity.end() && found->second == imsi;
+}
+
+// Returns, for each address that a record gives to `imsi`, the time from the first such record on.
+std::map<std::string, TimeInterval> find_imsi_addresses(const Directories& directories,
+                                                        const std::string& imsi, Time end) {
+  std::map<std::string, TimeInterval> addresses;
+  const auto add_event = [&](std::string_view line, const Json& /*header*/) {
+    const Json event = Json::parse(line);
+    if (!event.contains("subscriber_ip")) return;
+    // A request's event can precede its stamp by its delay.
+    const Time time =
+        parse_time_field(event, "timestamp") - std::chrono::seconds(event.value("delay", 0U));
+    TimeInterval& interval = addresses.try_emplace(event["subscriber_ip"], time, end).first->second;
+    interval.start = std::max(std::min(interval.start, time), Time{});
+  };
+  visit_keyed_events(directories, {{KeyField::kImsi, imsi}}, TimeInterval{}, add_event);
+  return addresses;
+}
+
+// Returns the public address and the first port of each block that `subscriber` may have had.
+std::set<std::pair<std::string, std::uint16_t>> find_blocks(const Directories& directories,
+                                                            const std::string& subscriber,
+                                                            const TimeInterval& range) {
+  std::set<std::pair<std::string, std::uint16_t>> blocks;
+  // Of the last event before the range: its time, and whether it leaves the block allocated.
+  std::map<std::pair<std::string, std::uint16_t>, std::pair<Time, bool>> earlier_events;
+  const auto add_event = [&](std::string_view line, const Json& /*header*/) {
+    if (!peek_prefix(line)->event_type.ends_with(kBlockEvent)) return;
+    const Json event = Json::parse(line);
+    const std::pair<std::string, std::uint16_t> block{event.at("public_ip"),
+                                                      event.at("first_port")};
+    const std::pair change(parse_time_field(event, "timestamp"),
+                           event.value("action", "") != "release");
+    if (change.first >= range.start) blocks.insert(block);
+    earlier_events[block] = std::max(earlier_events[block], change);
+  };
+  visit_keyed_events(directories, {{KeyField::kSubscriberIp, subscriber}}, {Time{}, range.end},
+                     add_event);
+  for (const auto& [block, change] : earlier_events) {
+    if (change.second) blocks.insert(block);
+  }
+  return blocks;
+}
+
+void append_imsi_leases(const Directories& directories, const std::string& imsi,
+                        const std::string& subscriber, const TimeInterval& range,
+                        LookupAnswer& answer) {
+  for (const auto& [public_address, port] : find_blocks(directories, subscriber, range)) {
+    const PortQuery query{parse_address(public_address).value(), port, std::nullopt, range};
+    PortHistory history = find_port_history(directories, query);
+    std::erase_if(history.leases,
+                  [&](const PortLease& lease) { return lease.subscriber != subscriber; });
+    const LookupAnswer leases = attribute_leases(directories, query, std::move(history));
+    std::ranges::copy_if(leases.holdings, std::back_inserter(answer.holdings),
+                         [&](const Holding& holding) { return has_imsi(holding, imsi); });
+    for (const UnknownInterval& unknown : leases.unknown_intervals)
+      answer.unknown_intervals.push_back({intersect_intervals(unknown, range), unknown.cause});
+  }
+}
+
+template <typename Lookup>
+LookupAnswer report_damage(Lookup look_up) {
+  try {
+    return look_up();
+  } catch (const Json::exception& error) {
+    throw InputError(fmt::format("an event file has a damaged line: {}", error.what()));
+  }
+}
+
+}  // namespace
+
+LookupAnswer look_up_port(const Directories& directories, const PortQuery& query) {
+  return report_damage(
+      [&] { return attribute_leases(directories, query, find_port_history(directories, query)); });
+}
+
+LookupAnswer look_up_subscriber(const Directories& directories, const IpAddress& address,
+                                const TimeInterval& range) {
+  return report_damage([&] {
+    LookupAnswer answer{list_sessions(directories, format_host_key(get_host_key(address)), range)};
+    Time time = range.start;
+    const auto add_gap = [&](Time end) {
+      if (time < end)
+        answer.unknown_intervals.push_back({{time, end}, "they show no session then"});
+    };
+    for (const Holding& session : answer.holdings) {
+      add_gap(session.start);
+      time = session.end;
+    }
+    add_gap(range.end);
+    return answer;
+  });
+}
+
+LookupAnswer look_up_imsi(const Directories& directories, const std::string& imsi,
+                          const TimeInterval& range) {
+  return report_damage([&] {
+    LookupAnswer answer;
+    for (const auto& [subscriber, known] : find_imsi_addresses(directories, imsi, range.end)) {
+      const TimeInterval searched = intersect_intervals(known, range);
+      if (searched.start >= searched.end) continue;
+      std::vector<Holding> sessions = list_sessions(directories, subscriber, searched);
+      std::erase_if(sessions, [&](const Holding& session) { return !has_imsi(session, imsi); });
+      if (sessions.empty()) continue;
+      append_imsi_leases(directories, imsi, subscriber,
+                         intersect_intervals({sessions.front().start, sessions.back().end}, range),
+                         answer);
+      std::ranges::move(sessions, std::back_inserter(answer.holdings));
+    }
+    std::ranges::stable_sort(answer.holdings, {}, &TimeInterval::start);
+    merge_overlaps(answer.unknown_intervals);
+    return answer;
+  });
+}
+
+}  // namespace chainkeeper

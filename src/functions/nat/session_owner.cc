@@ -1,0 +1,204 @@
+#include "session_owner.h"
+
+#include <algorithm>
+#include <chrono>
+#include <cstdlib>
+#include <string>
+#include <tuple>
+
+#include <nlohmann/json.hpp>
+
+namespace chainkeeper::nat {
+namespace {
+
+// The first three have Session::identity_hashes.
+constexpr std::array kIdentityKeys{"imsi",     "calling_station_id",     "user_name",
+                                   "imsi_hex", "calling_station_id_hex", "user_name_hex"};
+
+// A timestamp that is further from the arrival shows a wrong clock, which must not make an address
+// ignore its requests.
+constexpr std::int64_t kMaxTimestampErrorSeconds = 300;
+
+std::uint32_t to_unix_seconds(Time time) {
+  return std::chrono::floor<std::chrono::seconds>(time.time_since_epoch()).count();
+}
+
+std::uint32_t subtract_seconds(std::uint32_t time, std::optional<std::uint32_t> seconds) {
+  return time - std::min(time, seconds.value_or(0));
+}
+
+}  // namespace
+
+SessionOwner SessionOwner::import_session(std::uint64_t session_id, const Json& identity) {
+  // The oldest saved state has U+FFFD for bytes that were not UTF-8. No request has that value.
+  Json exact_identity = Json::object();
+  for (const auto& [key, value] : identity.items()) {
+    if (value.get<std::string>().find("\ufffd") == std::string::npos) exact_identity[key] = value;
+  }
+  SessionOwner owner;
+  owner.store_session({make_session(session_id, exact_identity)}, State::kOpen);
+  owner.store_identity(identity);
+  return owner;
+}
+
+SessionEffect SessionOwner::apply_report(const SessionReport& report, Duration max_unstated_delay) {
+  const Json identity = Json::parse(report.identity);
+  Json owner_identity = get_identity();
+  std::uint32_t time = subtract_seconds(to_unix_seconds(report.arrival_time), report.delay_seconds);
+  const bool has_timestamp =
+      report.event_timestamp &&
+      std::abs(std::int64_t{*report.event_timestamp} - time) <= kMaxTimestampErrorSeconds;
+  if (has_timestamp) time = *report.event_timestamp;
+
+  Request request{make_session(report.session_id, identity)};
+  request.change_time = time;
+  request.start_time = subtract_seconds(time, report.session_seconds);
+  request.is_late =
+      std::tie(time, request.start_time) < std::tie(request_time_, request_start_time_);
+  request.is_bearer = identity.contains("imsi") && owner_identity.contains("imsi") &&
+                      identity["imsi"] == owner_identity["imsi"];
+  request.known = find_session(request);
+  request.may_repeat_change =
+      request.known != nullptr &&
+      std::chrono::seconds(std::int64_t{time} - request.known->change_time) <= max_unstated_delay;
+
+  const SessionEffect effect =
+      report.status == SessionStatus::kStart     ? apply_start(request, has_timestamp)
+      : report.status == SessionStatus::kInterim ? apply_interim(request)
+                                                 : apply_stop(request, report.is_last_bearer);
+  if (effect == SessionEffect::kNone) return effect;
+  if (!request.is_late) {
+    request_time_ = time;
+    request_start_time_ = request.start_time;
+  }
+  if (effect != SessionEffect::kUpdate) owner_identity = Json::object();
+  if (has_owner()) owner_identity.update(identity);
+  store_identity(owner_identity);
+  return effect;
+}
+
+SessionEffect SessionOwner::apply_start(const Request& request, bool has_timestamp) {
+  if (const Session* known = request.known) {
+    const bool is_repeated = has_timestamp ? request.change_time < known->change_time ||
+                                                 request.change_time <= known->start_time
+                                           : request.may_repeat_change;
+    if (is_repeated) return SessionEffect::kNone;
+  }
+  if (request.is_late) {
+    // Otherwise the Stop of a bearer that has overtaken this one would end the flows.
+    if (request.is_bearer) store_session(request, State::kOpen);
+    return SessionEffect::kNone;
+  }
+  return open_session(request) ? SessionEffect::kUpdate : SessionEffect::kHandover;
+}
+
+SessionEffect SessionOwner::apply_interim(const Request& request) {
+  if (request.is_known_as(State::kOpen))
+    return request.change_time < request_time_ ? SessionEffect::kNone : SessionEffect::kUpdate;
+  if (request.is_late || (request.is_known_as(State::kStopped) && request.may_repeat_change))
+    return SessionEffect::kNone;
+  return open_session(request) ? SessionEffect::kUpdate : SessionEffect::kTakeover;
+}
+
+SessionEffect SessionOwner::apply_stop(const Request& request, bool is_last_bearer) {
+  const bool is_open = request.is_known_as(State::kOpen);
+  const bool is_repeated = is_open
+                               ? request.change_time < request.known->start_time
+                               : request.is_known_as(State::kStopped) && request.may_repeat_change;
+  if (is_repeated) return SessionEffect::kNone;
+  store_session(request, State::kStopped);
+  if (is_last_bearer && (is_open || (request.is_bearer && !request.is_late)))
+    end_sessions(State::kStopped, request.change_time);
+  return has_owner() || (!is_open && request.is_late) ? SessionEffect::kNone
+                                                      : SessionEffect::kHandover;
+}
+
+bool SessionOwner::open_session(const Request& request) {
+  const bool is_of_owner = request.is_bearer || request.is_known_as(State::kOpen);
+  if (!is_of_owner) end_sessions(State::kDisplaced, request.change_time);
+  store_session(request, State::kOpen);
+  return is_of_owner;
+}
+
+// It evicts the session that has ended first, or else the youngest bearer.
+void SessionOwner::store_session(const Request& request, State state) {
+  const auto get_eviction_rank = [](const Session& session) {
+    const std::int64_t time = session.change_time;
+    return std::pair(session.state == State::kOpen, session.state == State::kOpen ? -time : time);
+  };
+  Session& session = request.known != nullptr
+                         ? *request.known
+                         : *std::ranges::min_element(sessions_, {}, get_eviction_rank);
+  if (request.known == nullptr && session.state == State::kOpen && state != State::kOpen) return;
+  // A Stop may omit the identity.
+  const auto hashes =
+      state == State::kStopped && request.known ? session.identity_hashes : request.identity_hashes;
+  session = {request.id, hashes, state, request.start_time, request.change_time};
+}
+
+void SessionOwner::stop_sessions(Time time) {
+  end_sessions(State::kStopped, to_unix_seconds(time));
+  identity_ = {};
+}
+
+void SessionOwner::end_sessions(State state, std::uint32_t time) {
+  for (Session& session : sessions_) {
+    if (session.state != State::kOpen) continue;
+    session.state = state;
+    session.change_time = time;
+  }
+}
+
+bool SessionOwner::has_owner() const {
+  return std::ranges::count(sessions_, State::kOpen, &Session::state) != 0;
+}
+
+SessionOwner::Session SessionOwner::make_session(std::uint64_t session_id, const Json& identity) {
+  Session session{.id = static_cast<std::uint32_t>(session_id)};
+  for (std::size_t index = 0; index < session.identity_hashes.size(); ++index) {
+    const std::string value = identity.value(kIdentityKeys[index], "");
+    if (!value.empty()) session.identity_hashes[index] = hash_bytes(get_text_bytes(value)) | 1U;
+  }
+  return session;
+}
+
+// Prefers an open session.
+SessionOwner::Session* SessionOwner::find_session(const Session& key) {
+  const auto are_compatible = [](std::uint16_t left, std::uint16_t right) {
+    return left == right || left == 0 || right == 0;
+  };
+  Session* found = nullptr;
+  for (Session& session : sessions_) {
+    if (session.id == key.id && session.state > (found ? found->state : State::kUnused) &&
+        std::ranges::equal(session.identity_hashes, key.identity_hashes, are_compatible)) {
+      found = &session;
+    }
+  }
+  return found;
+}
+
+void SessionOwner::store_identity(const Json& identity) {
+  identity_ = {};
+  std::size_t free_byte_count = identity_.size() - kIdentityKeys.size();
+  auto* position = identity_.begin();
+  for (const char* key : kIdentityKeys) {
+    std::string value = identity.value(key, "");
+    if (value.size() > free_byte_count) value.clear();
+    free_byte_count -= value.size();
+    *position++ = static_cast<char>(value.size());
+    position = std::ranges::copy(value, position).out;
+  }
+}
+
+Json SessionOwner::get_identity() const {
+  Json identity = Json::object();
+  const auto* position = identity_.begin();
+  for (const char* key : kIdentityKeys) {
+    const std::size_t byte_count = static_cast<std::uint8_t>(*position++);
+    if (byte_count != 0) identity[key] = std::string_view(position, byte_count);
+    position += byte_count;
+  }
+  return identity;
+}
+
+}  // namespace chainkeeper::nat

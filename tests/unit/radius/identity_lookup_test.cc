@@ -1,0 +1,275 @@
+// Whom a look-up names for given requests.
+#include "collector/identity_lookup.h"
+
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+#include <nlohmann/json.hpp>
+
+#include "unit/radius/accounting_cluster.h"
+
+namespace chainkeeper {
+namespace {
+
+using namespace std::chrono_literals;
+using enum StatusType;
+
+class IdentityLookupTest : public testing::Test {
+ protected:
+  explicit IdentityLookupTest(const std::string& settings = "")
+      : cluster("udp_timeout = \"200h\"\n" + settings) {}
+
+  void send_at(double seconds, const RequestFields& fields) {
+    cluster.advance_to(seconds);
+    cluster.send_request(fields);
+  }
+
+  // Alice has the address from second 10, and a lease from second 11.
+  void start_alice() {
+    send_at(10, {kStart, "alice", 10});
+    cluster.advance_to(11);
+    endpoint = cluster.send_packet();
+  }
+
+  // A question mark follows an unconfirmed name.
+  static std::string describe_answer(const LookupAnswer& answer) {
+    std::string text = answer.unknown_intervals.empty() ? "" : "unknown";
+    for (const Holding& holding : answer.holdings) {
+      text += holding.evidence == Evidence::kNone ? "-" : holding.identity.at("imsi");
+      text += holding.evidence == Evidence::kUnconfirmed ? "?" : "";
+    }
+    return text;
+  }
+
+  LookupAnswer look_up(double seconds) {
+    cluster.advance_to(seconds + 1);
+    return look_up_port(cluster.collect_events(),
+                        {endpoint.address, endpoint.port, AccountingCluster::to_time(seconds)});
+  }
+
+  std::string find_name(double seconds) { return describe_answer(look_up(seconds)); }
+
+  void add_delay(double since, double until, bool is_before_stamp) {
+    cluster.add_store_event("packets_delayed",
+                            {{"since", format_time(AccountingCluster::to_time(since))},
+                             {"until", format_time(AccountingCluster::to_time(until))},
+                             {"before_stamp", is_before_stamp},
+                             {"second_pass", false}});
+  }
+
+  AccountingCluster cluster;
+  PublicEndpoint endpoint;
+};
+
+TEST_F(IdentityLookupTest, NameIsUnconfirmedUntilTheNextRequest) {
+  start_alice();
+  EXPECT_EQ(find_name(50), "alice?");
+  EXPECT_EQ(look_up(50).holdings.at(0).confirmed_until, AccountingCluster::to_time(10));
+  send_at(100, {kInterim, "alice", 100, 90});
+  EXPECT_EQ(find_name(50), "alice");
+  EXPECT_EQ(find_name(150), "alice?");
+  EXPECT_EQ(look_up(150).holdings.at(0).confirmed_until, AccountingCluster::to_time(99.5));
+}
+
+TEST_F(IdentityLookupTest, OneLeaseSpansTwoPeopleAfterAnOutage) {
+  start_alice();
+  send_at(100, {kInterim, "alice", 100, 90});
+  send_at(500, {kInterim, "bob", 500, 300});
+  send_at(800, {kInterim, "bob", 800, 600});
+  cluster.advance_to(900);
+  EXPECT_EQ(describe_answer(look_up_port(
+                cluster.collect_events(),
+                {.public_address = endpoint.address,
+                 .port = endpoint.port,
+                 .range = {AccountingCluster::to_time(20), AccountingCluster::to_time(850)}})),
+            "alicealice?-bob?bobbob?");
+  EXPECT_EQ(find_name(250), "-");
+}
+
+TEST_F(IdentityLookupTest, LateStopWithdrawsTheNameFromItsTimestampOn) {
+  start_alice();
+  EXPECT_EQ(find_name(150), "alice?");
+  send_at(3000, {kStop, "alice", 100, 90, /*delay=*/2900});
+  EXPECT_EQ(find_name(99), "alice");
+  EXPECT_EQ(find_name(100), "-");
+}
+
+TEST_F(IdentityLookupTest, SessionTimeShowsThatAnUndatedStopWasLate) {
+  start_alice();
+  send_at(125, {.status = kStop, .user = "alice", .session_time = 90});
+  EXPECT_EQ(find_name(102), "-");
+}
+
+TEST_F(IdentityLookupTest, InterimUpdateAfterTheStopNamesNobody) {
+  start_alice();
+  send_at(100, {kStop, "alice", 100, 90});
+  endpoint = cluster.send_packet();
+  send_at(101, {kInterim, "alice", 101, 91});
+  for (const double seconds : {100.2, 102.0, 500.0}) EXPECT_EQ(find_name(seconds), "-") << seconds;
+}
+
+TEST_F(IdentityLookupTest, EveryKindOfEndWithdrawsAnUnconfirmedName) {
+  const std::vector<RequestFields> ends{
+      {.status = kStop, .user = "alice", .timestamp = 100, .address = std::nullopt},
+      {.status = kStop, .timestamp = 100, .session_id = "alice", .address = {}, .prefix = 1},
+      {.status = kInterim, .user = "alice", .timestamp = 100, .address = 8},
+      {.status = kInterim, .user = "alice", .timestamp = 100, .address = 1000},
+      {.status = kAccountingOn, .timestamp = 100, .address = std::nullopt},
+      {kStop, "bob", 200, 99},
+      {kStop, "alice", 100, 50, {}, "other bearer", "", 7, {}, /*is_last_bearer=*/true}};
+  for (std::size_t index = 0; index < ends.size(); ++index) {
+    AccountingCluster ended;
+    ended.advance_to(10);
+    ended.send_request({kStart, "alice", 10});
+    ended.advance_to(200);
+    ended.send_request(ends[index]);
+    const auto find_session = [&](double seconds) {
+      const Time time = AccountingCluster::to_time(seconds);
+      return describe_answer(look_up_subscriber(
+          ended.collect_events(), AccountingCluster::get_ipv4_address(7), {time, time + 1ns}));
+    };
+    EXPECT_EQ(find_session(99), "alice?") << index;
+    EXPECT_EQ(find_session(100), "unknown") << index;
+  }
+}
+
+TEST_F(IdentityLookupTest, SessionThatLeavesAndReturnsIsNotProvenInBetween) {
+  const std::string id = R"(a "quoted" \ ID)";
+  send_at(10, {kStart, "alice", 10, {}, {}, id});
+  endpoint = cluster.send_packet();
+  send_at(100, {kInterim, "alice", 100, 90, {}, id, "", 8});
+  send_at(200, {kInterim, "alice", 200, 190, {}, id});
+  send_at(300, {kInterim, "alice", 300, 290, {}, id});
+  EXPECT_EQ(find_name(150), "-");
+  EXPECT_EQ(find_name(250), "alice");
+}
+
+TEST_F(IdentityLookupTest, ReleaseCommandSeparatesTwoRequests) {
+  start_alice();
+  cluster.advance_to(50);
+  cluster.release_address();
+  endpoint = cluster.send_packet();
+  send_at(100, {kInterim, "alice", 100, 90});
+  EXPECT_EQ(find_name(70), "-");
+}
+
+TEST_F(IdentityLookupTest, ReusedIdDoesNotJoinTwoSessions) {
+  start_alice();
+  send_at(300, {kInterim, "alice", 300, 100});
+  EXPECT_NE(find_name(150), "alice");
+  EXPECT_NE(find_name(250), "alice");
+}
+
+TEST_F(IdentityLookupTest, DedicatedBearersStopLeavesTheName) {
+  start_alice();
+  send_at(20, {kStart, "alice", 20, {}, {}, "dedicated"});
+  send_at(30, {kStop, "alice", 30, 10, {}, "dedicated"});
+  EXPECT_EQ(find_name(25), "alice");
+  EXPECT_EQ(find_name(40), "alice?");
+}
+
+TEST_F(IdentityLookupTest, FindsRequestsThatAreDaysApart) {
+  start_alice();
+  send_at(500'000, {kStop, "alice", 500'000, 499'990});
+  EXPECT_EQ(find_name(250'000), "alice");
+}
+
+TEST_F(IdentityLookupTest, WaitInAnEdgeDefersTheName) {
+  cluster.advance_to(9);
+  add_delay(5, 30, /*is_before_stamp=*/true);
+  start_alice();
+  send_at(100, {kInterim, "alice", 100, 90});
+  EXPECT_EQ(find_name(29), "-");
+  EXPECT_EQ(find_name(31), "alice");
+}
+
+TEST_F(IdentityLookupTest, DelayCastsDoubtOnlyIfTheBlockCanHaveHadAnotherHolder) {
+  start_alice();
+  send_at(100, {kInterim, "alice", 100, 90});
+  send_at(200, {kInterim, "bob", 200, 50});
+  add_delay(20, 230, /*is_before_stamp=*/false);
+  send_at(300, {kInterim, "bob", 300, 150});
+  EXPECT_EQ(find_name(50), "alice");
+  EXPECT_EQ(find_name(220), "-");
+  EXPECT_EQ(find_name(231), "bob");
+}
+
+TEST_F(IdentityLookupTest, DelayCastsNoDoubtOnALeaseThatBeganWithinIt) {
+  send_at(10, {kStart, "alice", 10});
+  cluster.advance_to(20);
+  endpoint = cluster.send_packet();
+  add_delay(5, 60, /*is_before_stamp=*/false);
+  send_at(100, {kInterim, "alice", 100, 90});
+  EXPECT_EQ(find_name(30), "alice");
+}
+
+TEST_F(IdentityLookupTest, ClockOffsetShortensTheProof) {
+  start_alice();
+  cluster.advance_to(95);
+  cluster.add_store_event("clock_offset", {{"offset_seconds", 5.0}});
+  send_at(100, {kInterim, "alice", 100, 90});
+  cluster.advance_to(200);
+  EXPECT_EQ(find_name(90), "alice");
+  EXPECT_EQ(find_name(97), "alice?");
+}
+
+TEST_F(IdentityLookupTest, OutdatedRestoreDoesNotReviveTheBackupsHolder) {
+  start_alice();
+  cluster.save_state();
+  send_at(100, {kStop, "alice", 100, 90});
+  send_at(110, {kStart, "bob", 110});
+  cluster.collect_events();
+  cluster.restore_backup(200);
+  endpoint = cluster.send_packet();
+  EXPECT_EQ(find_name(150), "unknown");
+  EXPECT_EQ(find_name(210), "bob?");
+}
+
+TEST_F(IdentityLookupTest, NamesTheHolderOfAnIpv6PrefixOnlyWithinTheFiles) {
+  send_at(10, {.user = "alice", .timestamp = 10, .address = std::nullopt, .prefix = 1});
+  send_at(100, {kInterim, "alice", 100, 90, {}, "", "", std::nullopt, 1});
+  cluster.advance_to(200);
+  const auto find_holder = [&](int prefix, double seconds) {
+    const Time time = AccountingCluster::to_time(seconds);
+    return describe_answer(look_up_subscriber(
+        cluster.collect_events(), AccountingCluster::get_ipv6_address(prefix), {time, time + 1ns}));
+  };
+  EXPECT_EQ(find_holder(1, 50), "alice");
+  EXPECT_EQ(find_holder(1, 150), "alice?");
+  EXPECT_EQ(find_holder(1, 5), "unknown");
+  EXPECT_EQ(find_holder(1, 250), "unknown");
+  EXPECT_EQ(find_holder(2, 50), "unknown");
+}
+
+TEST_F(IdentityLookupTest, ImsiLookupListsOnlyThatPersonsPartOfALease) {
+  start_alice();
+  send_at(100, {kInterim, "bob", 100, 50});
+  send_at(200, {kStop, "bob", 200, 150});
+  const TimeInterval range{AccountingCluster::to_time(120), AccountingCluster::to_time(130)};
+  const LookupAnswer answer = look_up_imsi(cluster.collect_events(), "bob", range);
+  ASSERT_EQ(describe_answer(answer), "bobbob");
+  ASSERT_TRUE(answer.holdings[0].lease && !answer.holdings[1].lease);
+  EXPECT_EQ(answer.holdings[0].lease->first_port, endpoint.port / 512 * 512);
+  EXPECT_GE(answer.holdings[0].start, AccountingCluster::to_time(100));
+  EXPECT_EQ(describe_answer(look_up_imsi(cluster.collect_events(), "alice", range)), "");
+}
+
+class UniqueIdLookupTest : public IdentityLookupTest {
+ protected:
+  UniqueIdLookupTest() : IdentityLookupTest("unique_session_ids = true") {}
+};
+
+TEST_F(UniqueIdLookupTest, StopNeedsNeitherTheSessionTimeNorTheIdentity) {
+  start_alice();
+  send_at(100, {.status = kStop, .timestamp = 100, .session_id = "alice"});
+  EXPECT_EQ(find_name(50), "alice");
+}
+
+TEST_F(IdentityLookupTest, StopWithoutTheSessionTimeOrTheIdentityProvesNothing) {
+  start_alice();
+  send_at(100, {.status = kInterim, .user = "alice", .timestamp = 100});
+  send_at(200, {.status = kStop, .timestamp = 200, .session_time = 190, .session_id = "alice"});
+  EXPECT_EQ(find_name(50), "alice?");
+}
+
+}  // namespace
+}  // namespace chainkeeper
