@@ -31,13 +31,13 @@ alert ip any any -> any any (tcp.mss:<99; sid:17;)
 reject ip any any -> any any (fragbits:M; fragoffset:320; sid:18;)
 )";
 
-Detector make_detector(std::string_view limit_action) {
+Detector make_detector(std::string_view limit_action, bool normalizes) {
   return Detector(
       std::string(kRules),
       {.settings = fmt::format("stream_depth = 9000\nmatch_span = 64\nmax_flows = 3\n"
                                "max_out_of_order_bytes = 5000\nmax_buffer_bytes = 30000\n"
-                               "max_alerts_per_flow = 9\nlimit_action = '{}'",
-                               limit_action),
+                               "max_alerts_per_flow = 9\nlimit_action = '{}'\nnormalize = {}",
+                               limit_action, normalizes),
        .partition_count = 1});
 }
 
@@ -98,9 +98,11 @@ std::vector<HarnessInput> draw_packets(FuzzedDataProvider& input, Connection& co
 void run_sequence(FuzzedDataProvider& input) {
   // A new detector compiles its rules, which would take most of the time. Its state is gone after
   // each input, apart from the counters.
-  static std::array detectors{make_detector("forward"), make_detector("forward"),
-                              make_detector("drop"), make_detector("drop")};
-  const std::size_t first = input.ConsumeBool() ? 2 : 0;
+  static std::array detectors{make_detector("forward", false), make_detector("forward", false),
+                              make_detector("drop", false),    make_detector("drop", false),
+                              make_detector("forward", true),  make_detector("forward", true),
+                              make_detector("drop", true),     make_detector("drop", true)};
+  const std::size_t first = 2 * input.ConsumeIntegralInRange(0, 3);
   const std::span pair(&detectors[first], 2);
   std::array<Connection, 4> connections{{{},
                                          {kClientV6, kServerV6},
@@ -109,6 +111,8 @@ void run_sequence(FuzzedDataProvider& input) {
   while (input.remaining_bytes() > 0) {
     const auto choice = input.ConsumeIntegral<std::uint8_t>();
     for (Detector& detector : pair) {
+      if (choice >= 208 && choice < 216) connections[choice % connections.size()].open(detector);
+      if (choice == 221) detector.recover_from_survivor();
       if (choice == 222) detector.release_subscriber(kClient.address);
       if (choice == 223) detector.finish_capture();
       if (choice >= 240) detector.advance_time(std::chrono::seconds(choice >= 248 ? 70 : 3));
@@ -123,8 +127,7 @@ void run_sequence(FuzzedDataProvider& input) {
   if (pair[0].take_events() != pair[1].take_events()) std::abort();
   for (Detector& detector : pair) {
     detector.advance_time(std::chrono::hours(5));
-    if (detector.count_expiring_rows() + detector.count_rows("ids", "tcp_timestamps") != 0)
-      std::abort();
+    if (detector.count_expiring_rows() != 0) std::abort();
   }
 }
 

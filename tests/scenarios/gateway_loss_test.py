@@ -72,6 +72,7 @@ class GatewayLossTest(DeploymentTest):
             reply = Packet(TCP, SERVER, SUBSCRIBER, flags, server_sequence, 1)
             self.router.sendto(OUTSIDE_HEADER + encode_packet(reply), self.gateway_address)
             self.receive_packet()
+            self.forward_packet(Packet(TCP, SUBSCRIBER, SERVER, ACK, 1, 1))
         sequence = 1
 
         def send_segment(payload: bytes, flags: int = ACK) -> None:

@@ -4,6 +4,7 @@ import csv
 import json
 import os
 import re
+import shutil
 import unittest
 from collections import Counter
 from pathlib import Path
@@ -98,8 +99,11 @@ class AlertFloodTest(DeploymentTest):
         """The long timeouts leave only the causes that do not depend on the machine's load."""
         case_directory = Path(REPORTS_DIRECTORY, "alert_flood")
         self.start_etcd(self.reserve_etcd_urls())
-        self.initialize_cluster(case_directory / "chain.toml", 2, "--failure-timeout=10s",
-                                "--stall-timeout=60s")
+        # The cluster has a live clock, and the capture has only the client's packets.
+        shutil.copy(case_directory / "test.rules", self.directory)
+        config_path = self.directory / "chain.toml"
+        config_path.write_text((case_directory / "chain.toml").read_text() + "\nnormalize = false")
+        self.initialize_cluster(config_path, 2, "--failure-timeout=10s", "--stall-timeout=60s")
         self.run_command("replay", "--input", case_directory / "input.pcap", "--output-dir",
                          self.output_directory)
         self.assertEqual(self.read_summary()["packets"]["forwarded"], 401)

@@ -40,7 +40,7 @@ void BufferReclaimer::evict_indexed_flows(const Inspection& inspection,
     if (!key) return;
     if (*key == inspection.packet.flow) {
       index.record_activity(*key, inspection.packet.time);
-    } else if (flows_.free_buffers(*key, resource, inspection.context)) {
+    } else if (flows_.free_buffers(*key, resource)) {
       ++inspection.counters.buffer_limit_hits;
     }
     if (!quotas_.exceeds_eighths(account, resource, kHighUsageEighths)) return;
@@ -71,8 +71,7 @@ void BufferReclaimer::reclaim_account(const Inspection& inspection,
     return std::pair(candidate.has_large_buffers, candidate.idle_time);
   });
   for (const Candidate& candidate : candidates_) {
-    if (flows_.free_buffers(candidate.key, resource, inspection.context))
-      ++inspection.counters.buffer_limit_hits;
+    if (flows_.free_buffers(candidate.key, resource)) ++inspection.counters.buffer_limit_hits;
     if (!quotas_.exceeds_eighths(account, resource, kLowUsageEighths)) return;
   }
   recent_searches_.insert(

@@ -11,7 +11,10 @@ constexpr std::size_t kMaxHeldRangeCount = 2048;
 }  // namespace
 
 BufferStore::BufferStore(TableSetup& setup, QuotaTable& quotas)
-    : quotas_(quotas), blobs_(setup, "blobs"), pages_(setup, "pages") {}
+    : quotas_(quotas),
+      blobs_(setup, "blobs"),
+      pages_(setup, "pages"),
+      created_id_counts_(setup, "buffer_ids") {}
 
 template <typename Visit>
 void BufferStore::visit_pages(PageKey first_page, Range range, Visit visit) {
@@ -80,8 +83,8 @@ bool BufferStore::store_bytes(const BufferOwner& owner, RareBlobKind kind, ByteV
 }
 
 void BufferStore::erase_all(const BufferOwner& owner, bool has_rare_blobs, BlobKind last_kind) {
-  for (int kind = 0; has_rare_blobs && kind <= static_cast<int>(RareBlobKind::kProposedSyns);
-       ++kind) {
+  for (auto kind = static_cast<int>(RareBlobKind::kUrgentPosition);
+       has_rare_blobs && kind <= static_cast<int>(RareBlobKind::kInlinePartialMatches); ++kind) {
     erase(owner, static_cast<RareBlobKind>(kind));
   }
   if (owner.allocation.blob_mask == 0) return;
@@ -132,7 +135,7 @@ void BufferStore::write_pages(PageKey first_page, Position begin, std::string_vi
 }
 
 bool BufferStore::hold(const BufferOwner& owner, RangeSet& held, Position begin,
-                       std::string_view bytes, bool replaces_bytes) {
+                       std::string_view bytes) {
   const Range range{begin, begin + static_cast<Position>(bytes.size())};
   RangeSet& merged = scratch_ranges_;
   merged = held;
@@ -143,9 +146,12 @@ bool BufferStore::hold(const BufferOwner& owner, RangeSet& held, Position begin,
     charge(owner, -page_byte_count);
     return false;
   }
-  scratch_bytes_ = bytes;
-  if (!replaces_bytes) copy_held(owner, held, range, scratch_bytes_.data());
-  write_pages(get_held_page(owner), begin, scratch_bytes_);
+  if (held.overlaps(range)) {
+    scratch_bytes_ = bytes;
+    copy_held(owner, held, range, scratch_bytes_.data());
+    bytes = scratch_bytes_;
+  }
+  write_pages(get_held_page(owner), begin, bytes);
   std::swap(held, merged);
   return true;
 }
@@ -172,27 +178,18 @@ bool BufferStore::conflicts_with_held(const BufferOwner& owner, const RangeSet& 
 
 void BufferStore::release_held(const BufferOwner& owner, RangeSet& held, Position position) {
   if (held.is_empty() || held.intervals[0].begin >= position) return;
-  release_ranges(owner, held, std::array{Range{0, position}});
-}
-
-bool BufferStore::release_ranges(const BufferOwner& owner, RangeSet& held,
-                                 std::span<const Range> ranges) {
   RangeSet& kept = scratch_ranges_;
   kept = held;
-  for (const Range& range : ranges) kept.remove(range);
-  if (!store(owner, BlobKind::kHeldRanges, kept.intervals)) return false;
+  kept.remove(Range{0, position});
+  store(owner, BlobKind::kHeldRanges, kept.intervals);  // It does not grow.
   const auto erase_page = [&](const PageKey& key, Position /*offset*/, Range /*part*/) {
     if (kept.overlaps({key.index * kPageBytes, (key.index + 1) * kPageBytes})) return;
     if (const auto page = pages_.find(key)) page.erase();
   };
-  for (const Range& range : ranges) {
-    for (const Range& held_range : held.intervals) {
-      visit_pages(get_held_page(owner), held_range.intersect(range), erase_page);
-    }
-  }
+  for (const Range& range : held.intervals)
+    visit_pages(get_held_page(owner), range.intersect({0, position}), erase_page);
   charge(owner, count_page_bytes(kept) - count_page_bytes(held));
   std::swap(held, kept);
-  return true;
 }
 
 }  // namespace chainkeeper::ids

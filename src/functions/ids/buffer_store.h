@@ -3,8 +3,6 @@
 
 #include <array>
 #include <cstdint>
-#include <optional>
-#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -30,14 +28,10 @@ enum class BlobKind : std::uint8_t {
 
 // Blobs that have no bit in Allocation::blob_mask, so that each load is a lookup.
 enum class RareBlobKind : std::uint8_t {
-  kUnconfirmedBegin,
-  kUnconfirmedBytes,
-  kUnconfirmedMatches,
-  kUrgentPosition,
-  kInlineEnds,  // These three are the matcher's state for a stream with its urgent bytes.
+  kUrgentPosition = 3,  // The values are part of the saved state.
+  kInlineEnds,          // These three are the matcher's state for a stream with its urgent bytes.
   kInlineBytes,
   kInlinePartialMatches,
-  kProposedSyns,  // A key has room for no further kind.
 };
 
 // Returns the index of a blob's bit in Allocation::blob_mask.
@@ -91,12 +85,9 @@ class BufferStore {
  public:
   BufferStore(TableSetup& setup, QuotaTable& quotas);
 
-  // Completes the construction. The order of the tables is part of the saved state.
-  void declare_id_table(TableSetup& setup) { created_id_counts_.emplace(setup, "buffer_ids"); }
-
   // For an owner that is neither a flow nor a datagram.
   Allocation create_allocation(Direction pool) {
-    return {.id = ++*created_id_counts_->find_or_insert(0) | Allocation::kCreatedIdBit,
+    return {.id = ++*created_id_counts_.find_or_insert(0) | Allocation::kCreatedIdBit,
             .is_inbound_pool = pool == Direction::kInbound};
   }
 
@@ -148,10 +139,8 @@ class BufferStore {
 
   // The next methods take `held`, the owner's kHeldRanges, and keep it equal to the stored one.
 
-  // Stores the bytes at the positions that are not held yet: the first bytes win, unless
-  // `replaces_bytes`.
-  bool hold(const BufferOwner& owner, RangeSet& held, Position begin, std::string_view bytes,
-            bool replaces_bytes = false);
+  // Stores the bytes at the positions that are not held yet: the first bytes win.
+  bool hold(const BufferOwner& owner, RangeSet& held, Position begin, std::string_view bytes);
 
   // Copies the held bytes within `range` to `destination`, which stands for all of `range`.
   void copy_held(const BufferOwner& owner, const RangeSet& held, Range range,
@@ -163,9 +152,6 @@ class BufferStore {
 
   // Frees the bytes before `position`.
   void release_held(const BufferOwner& owner, RangeSet& held, Position position);
-
-  // Frees the bytes within `ranges`.
-  bool release_ranges(const BufferOwner& owner, RangeSet& held, std::span<const Range> ranges);
 
  private:
   static constexpr Position kPageBytes = 232;
@@ -208,7 +194,7 @@ class BufferStore {
   QuotaTable& quotas_;
   Blobs blobs_;
   Table<PageKey, Page> pages_;
-  std::optional<Table<std::uint64_t, std::uint64_t>> created_id_counts_;  // Has only the key 0.
+  Table<std::uint64_t, std::uint64_t> created_id_counts_;  // Has only the key 0.
   RangeSet scratch_ranges_;
   std::string scratch_bytes_;
 };

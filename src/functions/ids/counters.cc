@@ -25,6 +25,9 @@ CounterTable::CounterTable(TableSetup& setup) : table_(setup, "counters") {
             {"buffer_limit_hits", counters.buffer_limit_hits},
             {"out_of_order_limit_hits", counters.out_of_order_limit_hits},
             {"step_limit_hits", counters.step_limit_hits},
+            {"identification_limit_hits", counters.identification_limit_hits},
+            {"midstream_flows", counters.midstream_flows},
+            {"one_directional_flows", counters.one_directional_flows},
         };
       });
 }

@@ -24,6 +24,13 @@ struct Counters {
   std::uint64_t buffer_limit_hits = 0;
   std::uint64_t out_of_order_limit_hits = 0;
   std::uint64_t step_limit_hits = 0;
+  std::uint64_t identification_limit_hits = 0;
+  std::uint64_t midstream_flows = 0;
+  std::uint64_t one_directional_flows = 0;
+
+  // The Normalizer's state is in this row, which every packet reads anyway.
+  std::uint64_t last_midstream_id = 0;  // No flow up to this Allocation::id is normalized.
+  std::int64_t normalized_end = 0;      // The end of the copied positions, or 0 while passive.
 };
 
 class CounterTable {

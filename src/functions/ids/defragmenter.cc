@@ -8,217 +8,28 @@
 namespace chainkeeper::ids {
 namespace {
 
-// A datagram counts against the buffer quota even while it holds no bytes.
-constexpr std::int64_t kDatagramRowBytes = 80;
-
-// A sender emits the fragments of a datagram together. After this long, a receiver may have
-// discarded those that it has, and the sender may have used the identification again.
+// A sender emits the fragments of a datagram together. After this long, a fragment that contradicts
+// them belongs to a new datagram with the same identification.
 constexpr std::chrono::seconds kStaleFragmentAge{2};
 
-// After a conflict, this version has the last bytes for each position. Many receivers use those,
-// and so does one whose earlier fragments have timed out.
-constexpr std::uint8_t kLastBytesVersion = 2;
-
 Range get_range(const Packet& fragment) {
-  return {fragment.fragment_offset,
-          fragment.fragment_offset + static_cast<Position>(fragment.payload.size())};
+  return {fragment.fragment_offset, fragment.fragment_offset + std::ssize(fragment.payload)};
 }
 
-}  // namespace
-
-Defragmenter::Defragmenter(TableSetup& setup, const Settings& settings, QuotaTable& quotas,
-                           BufferStore& buffers, CounterTable& counters,
-                           ConflictHandler handle_conflict)
-    : settings_(settings),
-      quotas_(quotas),
-      buffers_(buffers),
-      handle_conflict_(std::move(handle_conflict)),
-      datagrams_(setup, "datagrams") {
-  datagrams_.set_group_function([](const DatagramKey& key) {
-    return get_datagram_group(key.flow.local_address, key.direction);
-  });
-  datagrams_.set_expiry_handler([this, &counters](Row row, Context& /*context*/) {
-    if (!row->is_later_version && !row->was_complete) ++counters.get_counters().fragment_timeouts;
-    erase_datagram(row);
-  });
+DatagramKey make_datagram_key(const Packet& fragment) {
+  return {.flow = {.local_address = fragment.flow.local_address,
+                   .remote_address = fragment.flow.remote_address,
+                   .protocol = fragment.is_ipv4() ? fragment.protocol : std::uint8_t{0}},
+          .ip_id = fragment.ip_id,
+          .direction = fragment.direction};
 }
 
-// A fragment that finds only stale ones is reassembled both with and without them.
-void Defragmenter::add_fragment(const Arrival& arrival, FragmentHistory& history,
-                                const DatagramHandler& inspect) {
-  const Packet& fragment = arrival.fragment;
-  DatagramKey key = make_datagram_key(fragment);
-  Row newer = datagrams_.find(key);
-  key.version = 1;
-  Row older = datagrams_.find(key);
-  if (older && (!newer || newer.get_deadline() < older.get_deadline())) std::swap(newer, older);
-  if (!newer || is_stale(newer, fragment.time)) {
-    if (older) {
-      // A restarted row lacks some fragments of the newer one.
-      if (newer->has_completed_older) std::swap(newer, older);
-      erase_datagram(newer);
-    } else {
-      older = newer;
-    }
-    key.version = older ? 1 - older.get_key().version : 0;
-    newer = create_row(key, older, arrival);
-  }
-
-  key.version = kLastBytesVersion;
-  Row last_bytes = datagrams_.find(key);
-  if (newer && fragment.is_ipv4() && conflicts_with_row(newer, fragment)) {
-    if (!last_bytes) last_bytes = copy_row(newer, key, arrival);
-    // The receiver could combine the fragments in ways that none of the versions does.
-    if (settings_.has_drop_rules) arrival.context.drop(DropReason::kFragmentOverlap);
-  }
-
-  inspected_data_.clear();
-  older_data_.clear();
-  counted_matches_.hashes.clear();
-  // If the restarted row completes too, a receiver may get both versions.
-  const bool follows_counted_version = newer && newer->has_completed_older &&
-                                       !is_stale(newer, fragment.time) &&
-                                       !(older && completes_row(older, fragment));
-  if (follows_counted_version) {
-    const DatagramKey newer_key = newer.get_key();
-    buffers_.load(get_owner(newer_key, *newer), BlobKind::kReportedMatches,
-                  counted_matches_.hashes);
-  }
-  std::array rows{newer, older, last_bytes};
-  bool may_be_dropped = false;
-  const bool is_blocked = arrival.block_reason || std::ranges::any_of(rows, [](const Row& row) {
-                            return row && row->is_blocked;
-                          });
-  for (Row& row : rows) {
-    if (!row || !join_fragment(row, arrival)) {
-      row = {};
-      continue;
-    }
-    const std::optional<Packet> datagram = assemble_datagram(row, fragment);
-    const bool may_mix_datagrams =
-        is_stale(row, fragment.time) || row.get_key().version == kLastBytesVersion;
-    if (!datagram || has_inspected_data(row, fragment.time) ||
-        (may_mix_datagrams &&
-         (std::ranges::count(inspected_data_, data_) != 0 || has_bad_checksum(*datagram)))) {
-      continue;
-    }
-    PacketHeaders headers = get_headers(*datagram, fragment);
-    counted_matches_.unrepeated_hashes = counted_matches_.hashes;
-    // A TCP stream inspects each position once, so no version repeats the matches of another.
-    if (datagram->protocol != kTcp) headers.counted_matches = &counted_matches_;
-    may_be_dropped |= inspect(*datagram, headers);
-    if (&row == &rows[1]) older_data_ = data_;
-    if (older || last_bytes || settings_.has_drop_rules) inspected_data_.push_back(data_);
-  }
-  if (settings_.has_drop_rules && !is_blocked) {
-    const bool completes_datagram =
-        std::ranges::any_of(rows, [](const Row& row) { return static_cast<bool>(row); });
-    inspect_history(arrival, history, completes_datagram, may_be_dropped, inspect);
-  }
-  const bool may_complete_again = newer && !rows[0] && !older_data_.empty();
-  // If the completing fragment is dropped, the receiver keeps the others, and another copy of it
-  // would complete them. So the row stays too, unless those were dropped as well.
-  for (const Row& row : rows) {
-    if (!row) continue;
-    if ((may_be_dropped || row->was_complete) && !row->is_blocked &&
-        row->allocation.blob_mask != 0) {
-      row->was_complete = true;
-    } else if (!may_complete_again || &row != &rows[1] || !restart_older_row(row, newer)) {
-      erase_datagram(row);
-    }
-  }
+// Returns the table group of the datagrams that `subscriber` sends or receives.
+std::uint64_t get_datagram_group(const IpAddress& subscriber, Direction direction) {
+  return hash_value(get_host_id(subscriber), static_cast<std::uint64_t>(direction));
 }
 
-// The fragments of `newer` have completed a datagram with stale ones, and may complete it again. A
-// receiver gets it once, and may keep the further fragments, so `older` starts again with those.
-// Returns false if the quota has no room.
-bool Defragmenter::restart_older_row(const Row& older, const Row& newer) {
-  const DatagramKey newer_key = newer.get_key();
-  if (older->is_blocked ||
-      !buffers_.store(get_owner(newer_key, *newer), BlobKind::kRetainedBytes, older_data_)) {
-    return false;
-  }
-  buffers_.store(get_owner(newer_key, *newer), BlobKind::kReportedMatches, counted_matches_.hashes);
-  newer->has_completed_older = true;
-  const DatagramKey older_key = older.get_key();
-  buffers_.erase_all(get_owner(older_key, *older));
-  older->byte_count = 0;
-  older->is_later_version = older->is_restarted = true;
-  older.set_deadline(newer.get_deadline() - kStaleFragmentAge - Duration(1));
-  return true;
-}
-
-// Returns whether data_ has been inspected as the datagram of the older row.
-bool Defragmenter::has_inspected_data(const Row& row, Time now) {
-  if (!row->has_completed_older || is_stale(row, now)) return false;
-  const DatagramKey key = row.get_key();
-  std::vector<char> data;
-  buffers_.load(get_owner(key, *row), BlobKind::kRetainedBytes, data);
-  return std::ranges::equal(data, data_);
-}
-
-void Defragmenter::inspect_history(const Arrival& arrival, FragmentHistory& history,
-                                   bool completes_datagram, bool may_be_dropped,
-                                   const DatagramHandler& inspect) {
-  const Packet& fragment = arrival.fragment;
-  const auto inspect_combination = [&](const FragmentHistory::Record& first,
-                                       const std::string& data) {
-    if (std::ranges::count(inspected_data_, data) != 0) return may_be_dropped;
-    data_ = data;
-    const std::optional<Packet> datagram =
-        parse_datagram({.local_port = first.local_port,
-                        .public_port = first.public_port,
-                        .transport_offset = first.transport_offset,
-                        .protocol = first.protocol},
-                       fragment);
-    if (!datagram || has_bad_checksum(*datagram)) return false;
-    PacketHeaders headers = get_headers(*datagram, fragment);
-    // A TCP stream inspects each position once, so it must raise its alerts now.
-    headers.is_speculative = datagram->protocol != kTcp;
-    return inspect(*datagram, headers);
-  };
-  if (!history.add_fragment(fragment, arrival.pool, completes_datagram, inspect_combination)) {
-    handle_conflict_(fragment, arrival.context);
-    arrival.context.drop(DropReason::kFragmentOverlap);
-  }
-}
-
-PacketHeaders Defragmenter::get_headers(const Packet& datagram, const Packet& fragment) const {
-  const ByteView message = get_text_bytes(data_).subspan(transport_offset_);
-  return {find_headers(fragment).network, message.first(datagram.payload.data() - message.data()),
-          /*is_reassembled=*/true, has_route_};
-}
-
-bool Defragmenter::conflicts_with_row(const Row& row, const Packet& fragment) {
-  const DatagramKey key = row.get_key();
-  const BufferOwner owner = get_owner(key, *row);
-  buffers_.load(owner, BlobKind::kHeldRanges, held_.intervals);
-  return buffers_.conflicts_with_held(owner, held_, fragment.fragment_offset,
-                                      get_text(fragment.payload));
-}
-
-// Requires that held_ has the ranges of `original`. Returns no row if the quota has no room.
-Defragmenter::Row Defragmenter::copy_row(const Row& original, const DatagramKey& key,
-                                         const Arrival& arrival) {
-  const Row row = create_row(key, original, arrival);
-  if (!row) return row;
-  const Allocation allocation = row->allocation;
-  *row = *original;
-  row->allocation = allocation;
-  row->is_later_version = row->uses_fragment_quota = true;
-  const DatagramKey original_key = original.get_key();
-  RangeSet copied;
-  for (const Range& range : held_.intervals) {
-    data_.resize(range.get_size());
-    buffers_.copy_held(get_owner(original_key, *original), held_, range, data_.data());
-    allocate_or_evict(key, arrival, [&] {
-      return buffers_.hold(get_owner(key, *row), copied, range.begin, data_);
-    });
-  }
-  return row;
-}
-
-void Defragmenter::record_fragment(Datagram& datagram, const Packet& fragment, bool is_first) {
+void record_fragment(Datagram& datagram, const Packet& fragment, bool is_first) {
   if (is_first) {
     datagram.local_port = fragment.flow.local_port;
     datagram.public_port = fragment.public_port;
@@ -229,85 +40,166 @@ void Defragmenter::record_fragment(Datagram& datagram, const Packet& fragment, b
     datagram.byte_count = get_range(fragment).end;
 }
 
-// Requires that held_ has the ranges of `datagram`.
-bool Defragmenter::completes_held_ranges(Datagram datagram, const Packet& fragment) {
-  record_fragment(datagram, fragment, /*is_first=*/false);
-  missing_.assign({0, datagram.byte_count});
-  missing_.remove(held_);
-  missing_.remove(get_range(fragment));
-  return datagram.byte_count != 0 && missing_.is_empty();
+}  // namespace
+
+Defragmenter::Defragmenter(TableSetup& setup, const Settings& settings, QuotaTable& quotas,
+                           BufferStore& buffers, CounterTable& counters,
+                           AnomalyHandler report_anomaly)
+    : settings_(settings),
+      quotas_(quotas),
+      buffers_(buffers),
+      report_anomaly_(std::move(report_anomaly)),
+      datagrams_(setup, "datagrams"),
+      identifications_(setup, settings) {
+  datagrams_.set_group_function([](const DatagramKey& key) {
+    return get_datagram_group(key.flow.local_address, key.direction);
+  });
+  datagrams_.set_expiry_handler([this, &counters](Row row, Context& /*context*/) {
+    if (!row->was_complete) ++counters.get_counters().fragment_timeouts;
+    erase_datagram(row);
+  });
 }
 
-bool Defragmenter::completes_row(const Row& row, const Packet& fragment) {
-  const DatagramKey key = row.get_key();
-  buffers_.load(get_owner(key, *row), BlobKind::kHeldRanges, held_.intervals);
-  return completes_held_ranges(*row, fragment);
-}
-
-// Returns true, without storing the fragment, if it completes the datagram.
-bool Defragmenter::join_fragment(const Row& row, const Arrival& arrival) {
+void Defragmenter::add_fragment(const Arrival& arrival, const DatagramHandler& inspect) {
   const Packet& fragment = arrival.fragment;
+  const DatagramKey key = make_datagram_key(fragment);
+  Row row = datagrams_.find(key);
+  bool is_contradiction = row && contradicts_datagram(get_owner(key, *row), *row, fragment);
+  if (is_contradiction &&
+      fragment.time > row.get_deadline() - settings_.fragment_timeout + kStaleFragmentAge) {
+    ++arrival.counters.fragment_timeouts;
+    erase_datagram(std::exchange(row, {}));
+    is_contradiction = false;
+  }
+  if (arrival.block_reason) arrival.context.drop(*arrival.block_reason);
+  if (!row && !(row = create_row(key, arrival))) return;
   if (arrival.block_reason) {
     row->is_blocked = true;
     row->block_reason = *arrival.block_reason;
   }
   if (row->is_blocked) arrival.context.drop(row->block_reason);
-  const DatagramKey key = row.get_key();
+  if (row->is_renumbered) arrival.context.set_ip_id(row->forwarded_ip_id);
   const BufferOwner owner = get_owner(key, *row);
-  buffers_.load(owner, BlobKind::kHeldRanges, held_.intervals);
-  const bool replaces_bytes = key.version == kLastBytesVersion;
-  if (!replaces_bytes && !row->is_restarted && !check_overlap(arrival, owner, *row)) return false;
-  const bool is_first = fragment.fragment_offset == 0 && !held_.contains(0);
-  if (completes_held_ranges(*row, fragment)) return true;
-  const auto hold_bytes = [&] {
-    return buffers_.hold(owner, held_, fragment.fragment_offset, get_text(fragment.payload),
-                         replaces_bytes);
-  };
-  if (allocate_or_evict(key, arrival, hold_bytes)) record_fragment(*row, fragment, is_first);
-  return false;
-}
+  if (!check_overlap(arrival, owner, *row, is_contradiction)) return;
 
-// Requires that join_fragment has just returned true.
-std::optional<Packet> Defragmenter::assemble_datagram(const Row& row, const Packet& fragment) {
   Datagram joined = *row;
   record_fragment(joined, fragment, fragment.fragment_offset == 0 && !held_.contains(0));
-  data_.assign(fragment.fragment_offset, '\0').append(get_text(fragment.payload));
-  data_.resize(joined.byte_count);
-  const DatagramKey key = row.get_key();
-  if (key.version == kLastBytesVersion) held_.remove(get_range(fragment));
-  buffers_.copy_held(get_owner(key, *row), held_, {0, joined.byte_count}, data_.data());
-  return parse_datagram(joined, fragment);
+  missing_.assign({0, joined.byte_count});
+  missing_.remove(held_);
+  missing_.remove(get_range(fragment));
+  if (joined.byte_count == 0 || !missing_.is_empty()) {
+    const auto hold_bytes = [&] {
+      return buffers_.hold(owner, held_, fragment.fragment_offset, get_text(fragment.payload));
+    };
+    if (!allocate_or_evict(key, arrival, hold_bytes)) return;
+    joined.allocation = row->allocation;
+    *row = joined;
+    return;
+  }
+  // Without a new identification, a copy of a dropped fragment would complete the others. So the
+  // row stays, unless those were dropped as well.
+  row->was_complete |= inspect_datagram(arrival, owner, joined, inspect) && !row->is_renumbered;
+  if (!row->was_complete || row->is_blocked || held_.is_empty()) erase_datagram(row);
 }
 
-// Parses data_ with the fields that `joined` has from its first fragment.
-std::optional<Packet> Defragmenter::parse_datagram(const Datagram& joined, const Packet& fragment) {
-  has_route_ = joined.transport_offset != 0 || has_source_route(find_headers(fragment).network);
+// Also loads held_.
+bool Defragmenter::contradicts_datagram(const BufferOwner& owner, const Datagram& datagram,
+                                        const Packet& fragment) {
+  buffers_.load(owner, BlobKind::kHeldRanges, held_.intervals);
+  if (datagram.is_void) return true;
+  const Range range = get_range(fragment);
+  const bool has_other_length =
+      !fragment.has_more_fragments && datagram.byte_count != 0 && datagram.byte_count != range.end;
+  // In IPv6 only the first fragment names the protocol.
+  const bool has_other_protocol = range.begin == 0 && held_.contains(0) &&
+                                  (datagram.protocol != fragment.protocol ||
+                                   datagram.transport_offset != fragment.fragment_transport_offset);
+  return has_other_length || has_other_protocol ||
+         buffers_.conflicts_with_held(owner, held_, range.begin, get_text(fragment.payload));
+}
+
+// Returns false if the fragment was dropped.
+bool Defragmenter::check_overlap(const Arrival& arrival, const BufferOwner& owner,
+                                 Datagram& datagram, bool is_contradiction) {
+  const Packet& fragment = arrival.fragment;
+  const Range range = get_range(fragment);
+  if (!datagram.is_void && (is_contradiction || held_.overlaps(range))) {
+    const Range* enclosing = held_.find(range.begin);
+    const bool is_duplicate =
+        !is_contradiction && enclosing != nullptr && enclosing->end >= range.end;
+    // RFC 5722 section 4. RFC 8200 section 4.5 exempts a duplicate.
+    datagram.is_void = !fragment.is_ipv4() && !is_duplicate;
+    if (is_contradiction || datagram.is_void) {
+      arrival.counters.overlap_conflicts += fragment.is_hairpin ? 0 : 1;
+      report_anomaly_(fragment, arrival.context, "fragment.overlap");
+    }
+    if (datagram.is_void) buffers_.erase_all(owner);
+  }
+  const bool is_dropped =
+      datagram.is_void ||
+      (is_contradiction && (settings_.has_drop_rules || settings_.normalizes(arrival.context)));
+  if (is_dropped) arrival.context.drop(DropReason::kFragmentOverlap);
+  return !is_dropped;
+}
+
+// The first bytes win. Returns whether the fragment may be dropped.
+bool Defragmenter::inspect_datagram(const Arrival& arrival, const BufferOwner& owner,
+                                    const Datagram& joined, const DatagramHandler& inspect) {
+  const Packet& fragment = arrival.fragment;
+  data_.assign(fragment.fragment_offset, '\0').append(get_text(fragment.payload));
+  data_.resize(joined.byte_count);
+  buffers_.copy_held(owner, held_, {0, joined.byte_count}, data_.data());
+  const ByteView network = find_headers(fragment).network;
+  has_route_ = joined.transport_offset != 0 || has_source_route(network);
   transport_offset_ = joined.transport_offset;
   Packet first_fragment = fragment;
   first_fragment.flow.local_port = joined.local_port;
   first_fragment.public_port = joined.public_port;
   first_fragment.fragment_transport_offset = joined.transport_offset;
   first_fragment.flow.protocol = first_fragment.protocol = joined.protocol;
-  return parse_reassembled(first_fragment, get_text_bytes(data_));
+  const std::optional<Packet> datagram = parse_reassembled(first_fragment, get_text_bytes(data_));
+  if (!datagram) {
+    if (joined.is_renumbered) arrival.context.drop(DropReason::kInvalidSegment);
+    return false;
+  }
+  const ByteView message = get_text_bytes(data_).subspan(transport_offset_);
+  return inspect(*datagram, {network, message.first(datagram->payload.data() - message.data()),
+                             /*is_reassembled=*/true});
 }
 
-Defragmenter::Row Defragmenter::create_row(const DatagramKey& key, const Row& older,
-                                           const Arrival& arrival) {
+// Also clears held_. Returns no row at a limit.
+Defragmenter::Row Defragmenter::create_row(const DatagramKey& key, const Arrival& arrival) {
+  const Packet& fragment = arrival.fragment;
+  const bool is_renumbered =
+      settings_.normalizes(arrival.context) && IdentificationAllocator::can_renumber(fragment);
   const auto charge_row = [&] {
     return quotas_.charge(key.flow, arrival.pool, Resource::kFragmentBytes, kDatagramRowBytes);
   };
-  if (!allocate_or_evict(key, arrival, charge_row)) return {};
-  const Row row = datagrams_.insert(key, arrival.fragment.time + settings_.fragment_timeout);
-  row->is_later_version = static_cast<bool>(older);
-  row->allocation = {.id = older ? older->allocation.id ^ Allocation::kSecondIdBit
-                                 : arrival.counters.flows + ++arrival.counters.datagrams,
+  if (!allocate_or_evict(key, arrival, charge_row)) {
+    if (is_renumbered) IdentificationAllocator::avoid_assigned_range(fragment, arrival.context);
+    return {};
+  }
+  const Row row = datagrams_.insert(key, fragment.time + settings_.fragment_timeout);
+  row->allocation = {.id = arrival.counters.flows + ++arrival.counters.datagrams,
                      .is_inbound_pool = arrival.pool == Direction::kInbound};
-  row->uses_fragment_quota = true;
-  return row;
+  held_.intervals.clear();
+  if (!is_renumbered) return row;
+  const auto [ip_id, is_reused_early] = identifications_.allocate_id(fragment, arrival.context);
+  row->is_renumbered = true;
+  row->forwarded_ip_id = ip_id;
+  if (!is_reused_early) return row;
+  ++arrival.counters.identification_limit_hits;
+  if (!settings_.drops_at_limit) {
+    report_anomaly_(fragment, arrival.context, "fragment.limit");
+    return row;
+  }
+  arrival.context.drop(DropReason::kInspectionLimit);
+  erase_datagram(row);
+  return {};
 }
 
 // Calls `allocate` until it returns true. After each failure, discards the older half of the
-// subscriber's other datagrams in that direction. A datagram that loses its first fragments passes
+// subscriber's other datagrams in that direction. Without `normalize` those may then pass
 // uninspected, so limit_action = "drop" discards none.
 template <typename Allocate>
 bool Defragmenter::allocate_or_evict(const DatagramKey& key, const Arrival& arrival,
@@ -328,30 +220,13 @@ bool Defragmenter::allocate_or_evict(const DatagramKey& key, const Arrival& arri
   std::ranges::sort(evictable_rows_, {}, [](const Row& row) {
     return std::pair<Time, std::uint64_t>(row.get_deadline(), +row->allocation.id);
   });
-  return evict_halves(std::span(evictable_rows_),
-                      std::bind_front(&Defragmenter::erase_datagram, this), allocate);
-}
-
-// Returns false if the fragment was dropped.
-bool Defragmenter::check_overlap(const Arrival& arrival, const BufferOwner& owner,
-                                 Datagram& datagram) {
-  const Packet& fragment = arrival.fragment;
-  const Range range = get_range(fragment);
-  const bool has_other_length = !fragment.has_more_fragments && !datagram.is_void &&
-                                datagram.byte_count != 0 && datagram.byte_count != range.end;
-  if (has_other_length || held_.overlaps(range)) {
-    const bool differs =
-        has_other_length ||
-        buffers_.conflicts_with_held(owner, held_, range.begin, get_text(fragment.payload));
-    const Range* enclosing = held_.find(range.begin);
-    const bool is_duplicate = !differs && enclosing != nullptr && enclosing->end >= range.end;
-    // RFC 5722 section 4. RFC 8200 section 4.5 exempts a duplicate.
-    datagram.is_void = !fragment.is_ipv4() && !is_duplicate;
-    if (differs || datagram.is_void) handle_conflict_(fragment, arrival.context);
-    if (datagram.is_void) buffers_.erase_all(owner);
+  if (evict_halves(std::span(evictable_rows_), std::bind_front(&Defragmenter::erase_datagram, this),
+                   allocate)) {
+    return true;
   }
-  if (datagram.is_void) arrival.context.drop(DropReason::kFragmentOverlap);
-  return !datagram.is_void;
+  if (settings_.normalizes(arrival.context))
+    report_anomaly_(arrival.fragment, arrival.context, "fragment.limit");
+  return false;
 }
 
 void Defragmenter::release_subscriber(const IpAddress& subscriber) {
@@ -369,54 +244,27 @@ void Defragmenter::erase_datagram(const Row& row) {
   row.erase();
 }
 
-BufferOwner Defragmenter::get_owner(const DatagramKey& key, Datagram& datagram) {
-  // The last version shares its ID with another.
-  return {key.flow, datagram.allocation,
-          key.version == kLastBytesVersion ? reverse_direction(key.direction) : key.direction,
-          datagram.uses_fragment_quota ? Resource::kFragmentBytes : Resource::kBufferBytes};
-}
-
 bool Defragmenter::has_first_fragment(const Packet& fragment) const {
-  for (DatagramKey key = make_datagram_key(fragment); key.version < kLastBytesVersion;
-       ++key.version) {
-    const Datagram* datagram = datagrams_.peek(key);
-    if (datagram != nullptr && datagram->protocol != 0) return true;
-  }
-  return false;
-}
-
-bool Defragmenter::is_stale(const Row& row, Time now) const {
-  return now > row.get_deadline() - settings_.fragment_timeout + kStaleFragmentAge;
+  const Datagram* datagram = datagrams_.peek(make_datagram_key(fragment));
+  return datagram != nullptr && datagram->protocol != 0;
 }
 
 // RFC 1071. The checksum covers the addresses that the fragments arrived with.
-bool Defragmenter::has_bad_checksum(const Packet& datagram) const {
-  constexpr std::size_t kUdpChecksumOffset = 6;
+bool Defragmenter::has_bad_tcp_checksum(const Packet& segment) const {
   if (has_route_) return false;
   const ByteView message = get_text_bytes(data_).subspan(transport_offset_);
-  const std::uint8_t protocol = datagram.protocol;
-  if (protocol == kUdp ? load_big_endian16(&message[kUdpChecksumOffset]) == 0
-                       : protocol != kTcp && protocol != kIcmp && protocol != kIcmpV6) {
-    return false;
-  }
-  std::uint64_t sum = 0;
+  std::uint64_t sum = kTcp + message.size();
   const auto add_bytes = [&](ByteView bytes) {
     for (std::size_t index = 0; index < bytes.size(); ++index)
       sum += bytes[index] << (index % 2 == 0 ? 8U : 0U);
   };
-  // The length in a UDP header may be less than that of the data.
-  const std::size_t byte_count = datagram.payload.data() + datagram.payload.size() - message.data();
-  add_bytes(message.first(byte_count));
-  if (protocol != kIcmp) {
-    const bool has_public_address = datagram.is_translated && !datagram.is_outbound();
-    const IpAddress local_address = has_public_address
-                                        ? IpAddress::from_ipv4(datagram.public_address)
-                                        : datagram.flow.local_address;
-    // The prefix of an IPv4-mapped address adds 0xffff, which is zero in this arithmetic.
-    add_bytes(get_bytes(local_address));
-    add_bytes(get_bytes(datagram.flow.remote_address));
-    sum += protocol + byte_count;
-  }
+  add_bytes(message);
+  const IpAddress local_address = segment.is_translated && !segment.is_outbound()
+                                      ? IpAddress::from_ipv4(segment.public_address)
+                                      : segment.flow.local_address;
+  // The prefix of an IPv4-mapped address adds 0xffff, which is zero in this arithmetic.
+  add_bytes(get_bytes(local_address));
+  add_bytes(get_bytes(segment.flow.remote_address));
   return sum % 0xffff != 0;
 }
 

@@ -1,5 +1,8 @@
 // Reassembles IP datagrams. Fragments are forwarded as they arrive, and the verdict on a datagram
 // applies to the fragment that completes it.
+//
+// With `normalize`, they leave with the identification of their reassembly, which its completion or
+// timeout retires. No later fragment can then complete a dropped or partly lost datagram.
 #pragma once
 
 #include <array>
@@ -7,16 +10,45 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "buffer_store.h"
 #include "chainkeeper/context.h"
 #include "counters.h"
 #include "flow.h"
-#include "fragment_history.h"
+#include "identification_allocator.h"
 #include "settings.h"
 
 namespace chainkeeper::ids {
+
+// RFC 791 section 3.2 and RFC 8200 section 4.5. The ports of `flow` are zero.
+struct DatagramKey {
+  FlowKey flow;
+  std::uint32_t ip_id = 0;
+  Direction direction = Direction::kOutbound;
+  std::array<std::uint8_t, 3> reserved{};
+};
+
+struct Datagram {
+  Allocation allocation;
+  std::uint32_t byte_count = 0;  // 0 until the last fragment arrives.
+  // These four come from the first fragment.
+  std::uint16_t local_port = 0;
+  std::uint16_t public_port = 0;
+  std::uint16_t transport_offset = 0;
+  std::uint8_t protocol = 0;
+  bool is_void = false;
+  bool is_blocked = false;
+  DropReason block_reason = DropReason::kDropRule;
+  bool is_renumbered = false;
+  bool was_complete = false;  // With a fragment that may have been dropped.
+  std::uint32_t forwarded_ip_id = 0;
+  std::uint32_t reserved = 0;
+};
+
+// A datagram counts against the buffer quota even while it holds no bytes.
+inline constexpr std::int64_t kDatagramRowBytes = 80;
 
 class Defragmenter {
  public:
@@ -30,70 +62,39 @@ class Defragmenter {
     std::optional<DropReason> block_reason;
   };
 
-  using ConflictHandler = std::function<void(const Packet& fragment, Context&)>;
+  using AnomalyHandler =
+      std::function<void(const Packet& fragment, Context&, std::string_view event_name)>;
   // Returns whether the completing fragment may be dropped.
   using DatagramHandler = std::function<bool(const Packet& datagram, const PacketHeaders&)>;
 
   Defragmenter(TableSetup& setup, const Settings& settings, QuotaTable& quotas,
-               BufferStore& buffers, CounterTable& counters, ConflictHandler handle_conflict);
+               BufferStore& buffers, CounterTable& counters, AnomalyHandler report_anomaly);
 
-  // Calls `inspect` for each datagram that the fragment completes. With drop rules, these
-  // include its combinations with the fragments in `history`.
-  void add_fragment(const Arrival& arrival, FragmentHistory& history,
-                    const DatagramHandler& inspect);
+  // Calls `inspect` if the fragment completes a datagram.
+  void add_fragment(const Arrival& arrival, const DatagramHandler& inspect);
 
   // Returns whether the first fragment of the datagram of `fragment` awaits reassembly.
   bool has_first_fragment(const Packet& fragment) const;
 
-  // `datagram` is being passed to a DatagramHandler. A checksum that is absent, or that covers the
-  // final destination of a source route, is not bad.
-  bool has_bad_checksum(const Packet& datagram) const;
-
-  // Returns the data of the datagram that is being passed to a DatagramHandler.
-  ByteView get_data() const { return get_text_bytes(data_); }
+  // `segment` is being passed to a DatagramHandler. A checksum that covers the final destination of
+  // a source route is not bad.
+  bool has_bad_tcp_checksum(const Packet& segment) const;
 
   void release_subscriber(const IpAddress& subscriber);
 
  private:
-  struct Datagram {
-    Allocation allocation;
-    std::uint32_t byte_count = 0;  // 0 until the last fragment arrives.
-    // These come from the first fragment.
-    std::uint16_t local_port = 0;
-    std::uint16_t public_port = 0;
-    std::uint16_t transport_offset = 0;
-    std::uint8_t protocol = 0;
-    bool is_void = false;
-    bool is_blocked = false;
-    DropReason block_reason = DropReason::kDropRule;
-    bool uses_fragment_quota = false;       // False only in a row that an older program saved.
-    std::uint8_t is_later_version : 1 = 0;  // It is not counted as a datagram.
-    std::uint8_t was_complete : 1 = 0;      // With a fragment that may have been dropped.
-    // Its fragments have completed the older row, whose data is then its kRetainedBytes blob.
-    std::uint8_t has_completed_older : 1 = 0;
-    std::uint8_t is_restarted : 1 = 0;  // Its fragments may be delivered, so overlaps are no fault.
-    std::uint8_t reserved : 4 = 0;
-  };
-
   using Row = Table<DatagramKey, Datagram>::Row;
 
-  static BufferOwner get_owner(const DatagramKey& key, Datagram& datagram);
-  bool is_stale(const Row& row, Time now) const;
-  Row create_row(const DatagramKey& key, const Row& older, const Arrival& arrival);
-  Row copy_row(const Row& original, const DatagramKey& key, const Arrival& arrival);
-  bool has_inspected_data(const Row& row, Time now);
-  bool restart_older_row(const Row& older, const Row& newer);
-  bool conflicts_with_row(const Row& row, const Packet& fragment);
-  bool completes_held_ranges(Datagram datagram, const Packet& fragment);
-  bool completes_row(const Row& row, const Packet& fragment);
-  bool join_fragment(const Row& row, const Arrival& arrival);
-  std::optional<Packet> assemble_datagram(const Row& row, const Packet& fragment);
-  std::optional<Packet> parse_datagram(const Datagram& joined, const Packet& fragment);
-  PacketHeaders get_headers(const Packet& datagram, const Packet& fragment) const;
-  void inspect_history(const Arrival& arrival, FragmentHistory& history, bool completes_datagram,
-                       bool may_be_dropped, const DatagramHandler& inspect);
-  static void record_fragment(Datagram& datagram, const Packet& fragment, bool is_first);
-  bool check_overlap(const Arrival& arrival, const BufferOwner& owner, Datagram& datagram);
+  static BufferOwner get_owner(const DatagramKey& key, Datagram& datagram) {
+    return {key.flow, datagram.allocation, key.direction, Resource::kFragmentBytes};
+  }
+  Row create_row(const DatagramKey& key, const Arrival& arrival);
+  bool contradicts_datagram(const BufferOwner& owner, const Datagram& datagram,
+                            const Packet& fragment);
+  bool check_overlap(const Arrival& arrival, const BufferOwner& owner, Datagram& datagram,
+                     bool is_contradiction);
+  bool inspect_datagram(const Arrival& arrival, const BufferOwner& owner, const Datagram& joined,
+                        const DatagramHandler& inspect);
   template <typename Allocate>
   bool allocate_or_evict(const DatagramKey& key, const Arrival& arrival, Allocate allocate);
   void erase_datagram(const Row& row);
@@ -101,17 +102,15 @@ class Defragmenter {
   const Settings& settings_;
   QuotaTable& quotas_;
   BufferStore& buffers_;
-  ConflictHandler handle_conflict_;
-  // Versions 0 and 1 are reassemblies that began at different times. See also kLastBytesVersion.
+  AnomalyHandler report_anomaly_;
   Table<DatagramKey, Datagram> datagrams_;
+  IdentificationAllocator identifications_;
   std::vector<Row> evictable_rows_;
-  RangeSet held_;
+  RangeSet held_;  // Of the current fragment's datagram.
   RangeSet missing_;
-  std::string data_;                         // Of the latest datagram.
-  std::vector<std::string> inspected_data_;  // The versions that the current fragment completes.
-  std::string older_data_;                   // The one of them from the older row, if any.
-  CountedMatches counted_matches_;
-  bool has_route_ = false;  // Of the latest datagram.
+  // These three describe the latest datagram.
+  std::string data_;
+  bool has_route_ = false;
   std::size_t transport_offset_ = 0;
 };
 

@@ -20,9 +20,6 @@ inline constexpr Position kOrigin = 1 << 16;
 // A connection's sequence and acknowledgement numbers are at most this far from those last seen.
 inline constexpr Position kMaxUnseenBytes = 16 << 20;
 
-// Bounds the data before a SYN-ACK: the window of a SYN is not scaled (RFC 7323 section 2.2).
-inline constexpr std::uint32_t kMaxEarlyDataOffset = 64 << 10;
-
 inline constexpr std::uint16_t kDnsPort = 53;
 
 // One direction of a flow. An in-order segment changes only the first two words.
@@ -45,8 +42,7 @@ struct Stream {
   // The partial matches must be examined on the next segment even if it contains no trigger.
   std::uint16_t needs_polling : 1 = 0;
   std::uint16_t is_unparsed : 1 = 0;  // No protocol parser reads the next bytes.
-  // The sender has used several initial sequence numbers, and the receiver has not answered since.
-  std::uint16_t is_origin_disputed : 1 = 0;
+  std::uint16_t reserved_bit : 1 = 0;
   // The stream was joined midway, and delivery began at once with the first segment seen.
   std::uint16_t has_unseen_start : 1 = 0;
   // A rule may match if the sender's message ends with the bytes that have arrived.
@@ -58,11 +54,7 @@ struct Stream {
   std::uint16_t has_deferred_rules : 1 = 0;
   // The flow is blocked because limit_action dropped a segment of this stream.
   std::uint16_t is_blocked_by_limit : 1 = 0;
-  // A SYN of the sender has proposed a new connection on this tuple.
-  std::uint16_t is_reopening : 1 = 0;
-  std::uint16_t sends_timestamps : 1 = 0;  // The latest in-order segment had the option.
-  // The stream's UnconfirmedBytes, if it has any, are from segments with bad checksums.
-  std::uint16_t has_unconfirmed_checksums : 1 = 0;
+  std::uint16_t reserved_bits : 3 = 0;
   // The receiver has acknowledged a segment whose checksum is bad here.
   std::uint16_t has_offloaded_checksums : 1 = 0;
 
@@ -78,6 +70,14 @@ struct Stream {
     next_position_low = static_cast<std::uint32_t>(position);
     next_position_high = static_cast<std::uint16_t>(position >> 32U);
   }
+
+  void set_origin(std::uint32_t sequence) {
+    has_origin = true;
+    origin_sequence = sequence;
+    set_next_position(kOrigin);
+  }
+
+  bool starts_at(std::uint32_t sequence) const { return has_origin && origin_sequence == sequence; }
 
   std::uint32_t get_next_sequence() const { return origin_sequence + next_position_low - kOrigin; }
 
@@ -97,9 +97,11 @@ struct Flow {
   std::uint8_t is_opening : 1 = 0;  // The client has sent its SYN, and acknowledged no answer.
   std::uint8_t has_server_syn : 1 = 0;
   std::uint8_t has_lost_buffers : 1 = 0;  // BufferReclaimer has freed them since the last data.
-  // These have a bit for each Direction.
-  std::uint8_t unacknowledged_mask : 2 = 0;      // The stream has UnacknowledgedBytes.
-  std::uint8_t obsolete_timestamp_mask : 2 = 0;  // The recorded one is of an earlier stream.
+  // Has a bit for each Direction whose stream has UnacknowledgedBytes.
+  std::uint8_t unacknowledged_mask : 2 = 0;
+  // The connection began with a normalized handshake, and the Normalizer's invariant holds.
+  std::uint8_t is_normalized : 1 = 0;
+  std::uint8_t has_left_invariant : 1 = 0;  // An anomaly has reported why it does not.
   Application application = Application::kUnknown;
   bool is_blocked = false;
   bool is_passed = false;
@@ -107,14 +109,12 @@ struct Flow {
   std::uint8_t has_passed_packet : 1 = 0;
   std::uint8_t has_dropped_packet : 1 = 0;  // Or it may have, as above.
   std::uint8_t is_hairpin : 1 = 0;
-  std::uint8_t has_timestamp_row : 1 = 0;
-  std::uint8_t has_rare_blobs : 1 = 0;  // It has had a blob of a RareBlobKind.
-  std::uint8_t unused : 1 = 0;          // Saved state has either value.
+  std::uint8_t has_handshake_row : 1 = 0;
+  std::uint8_t has_rare_blobs : 1 = 0;      // It has had a blob of a RareBlobKind.
+  std::uint8_t is_one_directional : 1 = 0;  // An anomaly has reported that.
   // A payload rule has matched in this or an earlier connection of the row.
   std::uint8_t has_payload_match : 1 = 0;
-  // A handshake has replaced a connection that may still be open. FlowTable usually has its state.
-  // In the row with that state, it means that the state of a further such connection is lost.
-  std::uint8_t has_displaced_connection : 1 = 0;
+  std::uint8_t reserved : 1 = 0;
 
   Stream& get_stream(Direction direction) { return streams[static_cast<int>(direction)]; }
   const Stream& get_stream(Direction direction) const {
@@ -131,17 +131,15 @@ struct Flow {
   }
 
   bool has_buffers() const {
-    return allocation.blob_mask != 0 || has_rare_blobs || unacknowledged_mask != 0 ||
-           has_displaced_connection;
+    return allocation.blob_mask != 0 || has_rare_blobs || unacknowledged_mask != 0;
   }
 
   // Returns whether FlowTable::free_buffers may free any of `resource`. It keeps the flowbits.
   bool has_reclaimable_buffers(Resource resource) const {
     constexpr unsigned kMask = (1U << get_blob_slot(BlobKind::kFlowbits, Direction::kOutbound)) - 1;
-    return has_displaced_connection ||
-           (resource == Resource::kUnacknowledgedBytes
-                ? unacknowledged_mask != 0
-                : (allocation.blob_mask & kMask) != 0 || has_rare_blobs);
+    return resource == Resource::kUnacknowledgedBytes
+               ? unacknowledged_mask != 0
+               : (allocation.blob_mask & kMask) != 0 || has_rare_blobs;
   }
 
   bool has_reclaimable_buffers() const {
@@ -155,8 +153,7 @@ struct Flow {
   }
 
   bool may_match_at_expiry() const {
-    return is_undecided(Direction::kOutbound) || is_undecided(Direction::kInbound) ||
-           has_rare_blobs;
+    return is_undecided(Direction::kOutbound) || is_undecided(Direction::kInbound);
   }
 };
 
@@ -166,6 +163,10 @@ inline Direction reverse_direction(Direction direction) {
 
 inline unsigned get_direction_bit(Direction direction) {
   return 1U << static_cast<unsigned>(direction);
+}
+
+inline bool has_tcp_flags(const Packet& packet, std::uint8_t flags) {
+  return (packet.tcp_flags & flags) == flags;
 }
 
 // A SYN takes the sequence number before its data (RFC 7413 section 3).
@@ -190,8 +191,10 @@ enum class DropReason : std::uint8_t {
   kFragmentOverlap,
   kInspectionLimit,
   kStreamDepth,
-  kAmbiguousTimestamp,
-  kStreamOverlap
+  kInvalidSegment,
+  kStreamOverlap,
+  kOneDirectional,
+  kMidstream
 };
 
 // `flow` is blocked.
@@ -217,6 +220,9 @@ struct Inspection {
   bool may_be_repeated = false;  // The payload may repeat one that has had its alerts.
   bool is_unordered = false;     // Its matches are compared with those of held bytes.
   bool is_over_limit = false;
+  bool has_lost_state = false;  // A limit other than that of steps has cost bytes or matches.
+  // The payload does not reach the receiver, so only packet rules see it.
+  bool is_payload_discarded = false;
 
   // Returns the inspection of `segment`, which stands for earlier bytes of the same flow.
   Inspection derive(const Packet& segment) const {
@@ -252,6 +258,7 @@ struct Inspection {
   void record_limit(std::uint64_t Counters::*counter) {
     ++(counters.*counter);
     is_over_limit = true;
+    has_lost_state |= counter != &Counters::step_limit_hits;
   }
 };
 

@@ -2,20 +2,17 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <vector>
 
 #include "block_table.h"
 #include "buffer_reclaimer.h"
-#include "early_segments.h"
+#include "connection_tracker.h"
 #include "flow_table.h"
-#include "proposed_syns.h"
+#include "normalizer.h"
 #include "quic_depth_table.h"
 #include "reassembler.h"
 #include "reporter.h"
 #include "rule_actions.h"
-#include "timestamp_table.h"
-#include "unconfirmed_bytes.h"
 
 namespace chainkeeper::ids {
 
@@ -25,18 +22,20 @@ class FlowInspector {
                 QuotaTable& quotas, BufferStore& buffers, FlowTable& flows, Matcher& matcher,
                 Reporter& reporter);
 
-  // Completes the construction. The order of the tables is part of the saved state.
-  void declare_appended_tables(TableSetup& setup);
-
   // Frees the state that outlives the subscriber's flows.
   void release_subscriber(const IpAddress& subscriber);
 
   void prefetch_rows(const Packet& packet) {
-    if (packet.protocol == kTcp) timestamps_.prefetch_row(packet);
     if (packet.protocol == kUdp) quic_depths_.prefetch_row(packet);
   }
 
-  void inspect_packet(Inspection& inspection);
+  // Precedes the lookup of a TCP flow.
+  void apply_settings(const Context& context, Counters& counters) const {
+    normalizer_.apply_settings(context, counters);
+  }
+
+  // Returns false if the packet is dropped for not belonging to its flow's connection.
+  bool inspect_packet(Inspection& inspection);
 
   // Returns whether inspect_packet uses only the size of the payload: of this packet with a valid
   // checksum, and of later ones in its direction until a SYN, a reload or the end of the row.
@@ -45,9 +44,9 @@ class FlowInspector {
   // Matches the rules that test the fragmentation fields. Returns whether one may drop it.
   bool inspect_fragment(const Packet& fragment, Context& context, Counters& counters);
 
-  // For a segment that its receiver should discard. It is inspected by itself, and changes the flow
-  // only if the receiver acknowledges it.
-  void inspect_unconfirmed(Inspection& inspection, bool has_bad_checksum);
+  // Matches a segment by itself, with the state of `temporary_flow`. That gets no row, so no
+  // verdict or flowbit has a lasting effect.
+  void inspect_alone(const Inspection& inspection, Flow temporary_flow);
 
   // Applies the matches that still await a packet of `flow`, since none will come.
   void finish_matches(const FlowKey& key, Flow& flow, Context& context, Counters& counters);
@@ -63,28 +62,14 @@ class FlowInspector {
   };
 
   void review_block(Inspection& inspection);
-  std::optional<std::uint32_t> find_implied_answer(const Inspection& inspection) const;
-  void update_handshake(Inspection& inspection);
-  bool inspect_in_flow(Inspection& inspection);
-  void adopt_early_copies(const Inspection& inspection);
-  void inspect_early_segment(Inspection& inspection);
-  void restore_syn_copies(const Inspection& inspection, Direction client_direction);
-  void restore_early_data(Inspection& inspection, Direction direction,
-                          std::uint32_t origin_sequence);
-  void inspect_forwarded_data(Inspection& inspection, Direction direction, std::uint32_t sequence,
-                              std::string_view bytes, std::vector<std::uint64_t>* reported_hashes);
-  bool record_syn(const Inspection& inspection);
-  void inspect_proposed_syn(Inspection& inspection);
-  bool accept_segment(Inspection& inspection);
+  void inspect_member(Inspection& inspection);
+  void inspect_foreign_segment(Inspection& inspection);
   bool accept_payload(Inspection& inspection);
-  bool copy_payload(Inspection& inspection, bool is_doubtful);
-  void inspect_alone(const Inspection& inspection, Flow temporary_flow);
   void drop_conflicting_segment(const Inspection& inspection);
   void match_packet(Inspection& inspection);
   bool inspect_payload(Inspection& inspection);
   void apply_matches(Inspection& inspection);
   void inspect_acknowledgement(Inspection& inspection);
-  void confirm_bytes(Inspection& cause, Direction direction, Position end);
   void finish_message(Inspection& cause, Direction direction, std::uint32_t sequence,
                       bool is_closed);
   void update_public_endpoint(const Inspection& inspection);
@@ -94,21 +79,15 @@ class FlowInspector {
   FlowTable& flows_;
   Matcher& matcher_;
   Reporter& reporter_;
-  TimestampTable timestamps_;
+  ConnectionTracker connections_;
   QuicDepthTable quic_depths_;
-  UnconfirmedBytes unconfirmed_;
-  ProposedSyns proposed_syns_;
   ApplicationInspector applications_;
   Reassembler reassembler_;
   RuleActions actions_;
-  UnacknowledgedBytes unacknowledged_;
   BlockTable blocks_;
   BufferReclaimer reclaimer_;
+  Normalizer normalizer_;
   std::vector<PublicEndpoint> public_endpoint_;  // Of the expiring flow. At most one element.
-  std::vector<std::uint64_t> rule_hashes_;
-  std::optional<EarlySegments> early_segments_;  // Set by declare_appended_tables.
-  // Collects the Rule::text_hash of each match, while inspect_early_segment runs.
-  std::optional<std::vector<std::uint64_t>> early_rule_hashes_;
 };
 
 }  // namespace chainkeeper::ids

@@ -1,5 +1,4 @@
 #include "ids.h"
-#include "application/range_inspector.h"
 
 #include <algorithm>
 #include <array>
@@ -10,10 +9,11 @@
 #include <utility>
 #include <vector>
 
+#include "application/range_inspector.h"
 #include "defragmenter.h"
-#include "dropped_datagrams.h"
 #include "flow_inspector.h"
 #include "library_versions.h"
+#include "migration.h"
 #include "rule_loader.h"
 #include "thresholds.h"
 
@@ -32,7 +32,6 @@ Duration get_waiver_lifetime(const Settings& settings) {
 
 class IntrusionDetector : public Function {
  public:
-  // The order of the tables is part of the saved state, so a new one goes last.
   IntrusionDetector(TableSetup& setup, Settings settings, const RuleSet& rules)
       : settings_(std::move(settings)),
         rule_count_(rules.get_rule_count()),
@@ -42,16 +41,10 @@ class IntrusionDetector : public Function {
         flows_(setup, settings_, quotas_, buffers_,
                std::bind_front(&IntrusionDetector::finish_flow, this)),
         defragmenter_(setup, settings_, quotas_, buffers_, counters_,
-                      std::bind_front(&IntrusionDetector::report_fragment_overlap, this)),
+                      std::bind_front(&Reporter::report_anomaly, &reporter_)),
         matcher_(setup, rules),
         reporter_(setup, settings_, rules),
-        inspector_(setup, settings_, rules, quotas_, buffers_, flows_, matcher_, reporter_),
-        fragment_history_(setup, settings_, quotas_) {
-    flows_.declare_displaced_table(setup);
-    dropped_datagrams_.emplace(setup, settings_);
-    buffers_.declare_id_table(setup);
-    inspector_.declare_appended_tables(setup);
-  }
+        inspector_(setup, settings_, rules, quotas_, buffers_, flows_, matcher_, reporter_) {}
 
   bool prefetch_rows(const Packet& packet, int round) override {
     if (round == 0) inspector_.prefetch_rows(packet);
@@ -62,12 +55,13 @@ class IntrusionDetector : public Function {
     // A later fragment is refused together with the first one.
     if (packet.fragment_offset != 0) return defragmenter_.has_first_fragment(packet);
     const std::optional<Flow> flow = flows_.read_flow(packet.flow);
-    return flow && inspector_.ignores_payload(packet, *flow) &&
-           !flows_.belongs_to_displaced_connection(*flow, packet);
+    return flow && inspector_.ignores_payload(packet, *flow);
   }
 
   void process_packet(const Packet& packet, Context& context) override {
     Counters& counters = counters_.get_counters();
+    if (!packet.is_fragment() && settings_.normalizes(context))
+      IdentificationAllocator::avoid_assigned_range(packet, context);
     if (packet.is_payload_omitted) return process_headers(packet, context, counters);
     const Duration earlier_cost = matcher_.get_total_cost();
     if (packet.is_fragment()) [[unlikely]] {
@@ -79,11 +73,14 @@ class IntrusionDetector : public Function {
     if (cost >= kMinReportedCost) context.report_cost(cost);
   }
 
+  void process_recovery(RecoveryScope /*scope*/, Context& /*context*/) override {
+    Normalizer::demote_flows(counters_.get_counters());
+  }
+
   void process_release(const IpAddress& subscriber, Context& context) override {
     flows_.release_subscriber(subscriber, context);
     inspector_.release_subscriber(subscriber);
     defragmenter_.release_subscriber(subscriber);
-    fragment_history_.release_subscriber(subscriber);
     matcher_.release_subscriber(subscriber);
     reporter_.process_release(get_host_id(subscriber), context);
   }
@@ -99,8 +96,7 @@ class IntrusionDetector : public Function {
 
   void complete_packet(const Packet& packet, std::span<const OperationResult> results,
                        Context& context) override {
-    const bool is_dropped = reporter_.apply_results(results, &packet, context);
-    dropped_datagrams_->apply_results(results, is_dropped, context);
+    reporter_.apply_results(results, &packet, context);
   }
 
   void complete_timer(std::span<const OperationResult> results, Context& context) override {
@@ -111,7 +107,6 @@ class IntrusionDetector : public Function {
                         Context& context) override {
     reporter_.apply_results(results, nullptr, context);
     reporter_.complete_release(get_host_id(subscriber), context);
-    dropped_datagrams_->release_subscriber(subscriber);
   }
 
  private:
@@ -123,7 +118,6 @@ class IntrusionDetector : public Function {
   }
 
   void process_fragment(const Packet& fragment, Context& context, Counters& counters) {
-    reporter_.take_rate_match();  // That of an earlier packet.
     // Only a first fragment has the ports that name its flow.
     const std::optional<Flow> flow =
         fragment.fragment_offset == 0 ? flows_.read_flow(fragment.flow) : std::nullopt;
@@ -136,33 +130,26 @@ class IntrusionDetector : public Function {
     }
     const Direction pool =
         flow && !fragment.is_outbound() ? flow->allocation.get_pool() : fragment.direction;
-    auto report = DroppedDatagrams::make_report(fragment);
-    defragmenter_.add_fragment({fragment, context, counters, pool, block_reason}, fragment_history_,
+    defragmenter_.add_fragment({fragment, context, counters, pool, block_reason},
                                [&](const Packet& datagram, const PacketHeaders& headers) {
-                                 const bool may_drop_datagram =
-                                     process_datagram(datagram, headers, context, counters);
-                                 if (!headers.is_speculative) {
-                                   report.completes_datagram = 1;
-                                   report.set_prefix(defragmenter_.get_data());
-                                 }
-                                 return may_drop_datagram || may_be_dropped;
+                                 return process_datagram(datagram, headers, context, counters) ||
+                                        may_be_dropped;
                                });
-    report.has_rate_match = reporter_.take_rate_match() ? 1 : 0;
-    if (settings_.has_rate_drop_rules) context.defer_operation(report);
   }
 
   // Returns whether the packet may be dropped, other than by a rule with a rate condition.
-  bool process_datagram(const Packet& packet, PacketHeaders headers, Context& context,
+  bool process_datagram(const Packet& packet, const PacketHeaders& headers, Context& context,
                         Counters& counters) {
     bool may_be_dropped = false;
     counters.payload_bytes += packet.payload.size();
     const bool is_verified =
         packet.protocol == kTcp && settings_.checksum_policy != ChecksumPolicy::kIgnore;
-    bool is_valid = is_verified && (headers.is_reassembled ? !defragmenter_.has_bad_checksum(packet)
-                                                           : has_valid_checksum(packet));
-    if (is_verified && !is_valid && has_source_route(headers.network)) [[unlikely]] {
-      is_valid = headers.has_unknown_checksum = true;
-    }
+    // A checksum may cover the final destination of a source route.
+    const bool is_valid =
+        is_verified &&
+        (headers.is_reassembled ? !defragmenter_.has_bad_tcp_checksum(packet)
+                                : has_valid_checksum(packet) || has_source_route(headers.network));
+    if (packet.protocol == kTcp) inspector_.apply_settings(context, counters);
     if (is_verified && !is_valid &&
         divert_bad_segment(packet, headers, context, counters, may_be_dropped)) [[unlikely]] {
       return may_be_dropped;
@@ -175,18 +162,14 @@ class IntrusionDetector : public Function {
       if (!is_verified) flow.get_stream(packet.direction).has_sent_valid_checksum = true;
       Inspection inspection{packet, context, counters, flow, headers, may_be_dropped};
       const std::uint64_t beyond_depth_bytes = counters.beyond_depth_bytes;
-      inspector_.inspect_packet(inspection);
+      if (!inspector_.inspect_packet(inspection)) return false;
       const bool has_skipped_bytes =
           flow.is_passed || flow.is_blocked || counters.beyond_depth_bytes != beyond_depth_bytes;
-      if (!has_skipped_bytes || (packet.is_payload_omitted && !flow.has_displaced_connection) ||
-          !inspector_.ignores_payload(packet, flow)) {
-        return;
-      }
-      if (flow.has_displaced_connection)
-        flows_.discard_older_connection(flow, packet.flow, context);
-      if (!packet.is_payload_omitted && !flow.has_displaced_connection) {
+      if (has_skipped_bytes && !packet.is_payload_omitted &&
+          inspector_.ignores_payload(packet, flow)) {
         context.waive_payload(get_waiver_lifetime(settings_));
       }
+      return true;
     };
     // The flow of an ICMP error is the quoted one, of which it shares only a pass action.
     if (packet.is_icmp_error ? flows_.read_flow(packet.flow).value_or(Flow{}).is_passed
@@ -205,28 +188,30 @@ class IntrusionDetector : public Function {
   bool divert_bad_segment(const Packet& packet, const PacketHeaders& headers, Context& context,
                           Counters& counters, bool& may_be_dropped) {
     ++counters.bad_checksums;
-    Flow* flow = flows_.find_tcp_flow(packet.flow);
+    const std::optional<Flow> flow = flows_.read_flow(packet.flow);
     const bool is_inspected = settings_.checksum_policy != ChecksumPolicy::kVerify;
-    if (flow == nullptr) return !is_inspected;
-    const Stream& stream = flow->get_stream(packet.direction);
-    if (is_inspected && (stream.has_offloaded_checksums || !stream.has_sent_valid_checksum)) {
+    const bool is_dropped = settings_.normalizes(context);
+    Flow temporary_flow = flow.value_or(make_flow(packet));
+    const Stream& stream = temporary_flow.get_stream(packet.direction);
+    if (!is_dropped && is_inspected &&
+        (stream.has_offloaded_checksums || !stream.has_sent_valid_checksum ||
+         has_partial_checksum(packet, headers))) {
       return false;
     }
-    if (!reporter_.enforce_block(packet, *flow, context) && is_inspected && !flow->is_passed) {
-      Inspection inspection{packet, context, counters, *flow, headers, may_be_dropped};
-      inspector_.inspect_unconfirmed(inspection, /*has_bad_checksum=*/true);
+    Inspection inspection{packet, context, counters, temporary_flow, headers, may_be_dropped};
+    inspection.is_payload_discarded = is_dropped;
+    if (!reporter_.enforce_block(packet, temporary_flow, context) && is_inspected &&
+        !temporary_flow.is_passed) {
+      inspector_.inspect_alone(inspection, temporary_flow);
     }
+    if (is_dropped) inspection.drop_packet(DropReason::kInvalidSegment);
     return true;
   }
 
-  // The final matches may block a displaced `flow`, which does not own the block row of `key`.
+  // The final matches may block `flow`, and then store no row.
   void finish_flow(const FlowKey& key, Flow& flow, Context& context) {
     inspector_.erase_rows(key, flow);
     inspector_.finish_matches(key, flow, context, counters_.get_counters());
-  }
-
-  void report_fragment_overlap(const Packet& fragment, Context& context) {
-    reporter_.report_overlap(fragment, context, counters_.get_counters(), "fragment.overlap");
   }
 
   const Settings settings_;
@@ -239,17 +224,14 @@ class IntrusionDetector : public Function {
   Matcher matcher_;
   Reporter reporter_;
   FlowInspector inspector_;
-  FragmentHistory fragment_history_;
-  std::optional<DroppedDatagrams> dropped_datagrams_;  // Set after the other tables are declared.
 };
 
 // Other rules' payload keywords may set the variables that the rule tests.
-bool is_payload_drop_rule(const Rule& rule) {
-  return rule.action == Action::kDrop &&
-         (rule.tests_host_bits() ||
-          ((rule.protocol == RuleProtocol::kTcp || rule.protocol == RuleProtocol::kIp) &&
-           (rule.matches_streams() || !rule.sections.empty() || rule.tests_flow_variables() ||
-            rule.applications != kAllApplications)));
+bool depends_on_stream(const Rule& rule) {
+  return rule.tests_host_bits() ||
+         ((rule.protocol == RuleProtocol::kTcp || rule.protocol == RuleProtocol::kIp) &&
+          (rule.matches_streams() || !rule.sections.empty() || rule.tests_flow_variables() ||
+           rule.applications != kAllApplications));
 }
 
 FunctionFactory load_detector(ConfigReader& config, const AddressPlan& plan) {
@@ -260,8 +242,10 @@ FunctionFactory load_detector(ConfigReader& config, const AddressPlan& plan) {
   for (const Rule& rule : rule_list) {
     settings.has_fragment_rules |= rule.sees_fragments;
     settings.has_drop_rules |= rule.action == Action::kDrop;
-    settings.has_rate_drop_rules |= rule.action == Action::kDrop && rule.has_rate_condition();
-    settings.has_payload_drop_rules |= is_payload_drop_rule(rule);
+    if (depends_on_stream(rule)) {
+      settings.copied_depth = settings.stream_depth;
+      settings.has_payload_drop_rules |= rule.action == Action::kDrop;
+    }
     settings.host_state_seconds = std::max(settings.host_state_seconds, rule.get_state_seconds());
   }
   const auto rules =
@@ -278,10 +262,13 @@ FunctionFactory load_detector(ConfigReader& config, const AddressPlan& plan) {
 FunctionType make_ids_type() {
   return {.name = "ids",
           .drop_reasons = {"drop_rule", "fragment_overlap", "inspection_limit", "stream_depth",
-                           "ambiguous_timestamp", "stream_overlap"},
+                           "invalid_segment", "stream_overlap", "one_directional", "midstream"},
           .needs_payload = true,
           .load = ids::load_detector,
           .create_shared_state = ids::create_threshold_state,
+          .state_version = ids::kStateVersion,
+          .migrate_state = ids::migrate_state,
+          .retired_tables = ids::list_retired_tables(),
           .describe_libraries = ids::describe_library_versions};
 }
 

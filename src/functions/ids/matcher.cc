@@ -117,16 +117,6 @@ void Matcher::start_packet(Inspection& inspection) {
   group_->select_ports(source_port_, destination_port_, ports_);
 }
 
-void Matcher::mark_reported_matches(std::vector<std::uint64_t>& rule_hashes) {
-  std::erase_if(matches_, [](const Match& match) { return match.source == MatchSource::kPacket; });
-  for (Match& match : matches_) {
-    const auto found = std::ranges::find(rule_hashes, get_rule(match).text_hash);
-    if (found == rule_hashes.end()) continue;
-    rule_hashes.erase(found);
-    match.repetition = Repetition::kReported;
-  }
-}
-
 void Matcher::match_header_rules(bool has_new_payload) {
   header_rules_.clear();
   ports_.select_rules(&PortRules::header_probes, {}, header_rules_);

@@ -58,10 +58,6 @@ class Matcher {
   std::vector<Match>& get_matches() { return matches_; }
   const Rule& get_rule(const Match& match) const { return rules_.get_rule(match.rule_index); }
 
-  // For bytes that earlier segments have carried. Removes the matches that apply to single packets.
-  // Marks one match as reported for each Rule::text_hash that it takes from `rule_hashes`.
-  void mark_reported_matches(std::vector<std::uint64_t>& rule_hashes);
-
   // Matches the rules that need no payload.
   void match_headers(bool has_new_payload) {
     if (group_->has_header_rules()) match_header_rules(has_new_payload);

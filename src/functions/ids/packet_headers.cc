@@ -37,6 +37,26 @@ bool has_source_route(ByteView network) {
   return has_route;
 }
 
+bool has_partial_checksum(const Packet& segment, const PacketHeaders& headers) {
+  constexpr std::size_t kChecksumOffset = 16;
+  const ByteView addresses =
+      segment.is_ipv4() ? headers.network.subspan(12, 8) : headers.network.subspan(8, 32);
+  std::size_t sum = kTcp + headers.transport.size() + segment.payload.size();
+  for (std::size_t offset = 0; offset < addresses.size(); offset += 2)
+    sum += load_big_endian16(&addresses[offset]);
+  return sum % 0xffff == load_big_endian16(&headers.transport[kChecksumOffset]) % 0xffffU;
+}
+
+bool has_fast_open_option(ByteView tcp_header) {
+  constexpr std::uint8_t kFastOpen = 34;
+  constexpr std::uint8_t kExperiment = 254;
+  bool has_option = false;
+  visit_header_options(tcp_header, [&](std::uint8_t type, ByteView /*data*/) {
+    has_option |= type == kFastOpen || type == kExperiment;
+  });
+  return has_option;
+}
+
 PacketHeaders find_headers(const Packet& packet) {
   const ByteView headers = packet.is_payload_omitted
                                ? packet.bytes

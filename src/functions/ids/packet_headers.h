@@ -3,7 +3,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <vector>
 
 #include "chainkeeper/packet.h"
 
@@ -12,22 +11,11 @@ namespace chainkeeper::ids {
 // The size of an IPv4 or TCP header without options.
 inline constexpr std::size_t kFixedHeaderBytes = 20;
 
-// The matches of rate rules in the versions of a datagram, of which a receiver gets only one.
-struct CountedMatches {
-  std::vector<std::uint64_t> hashes;  // Of the rule and the flow, once for each counted match.
-  std::vector<std::uint64_t>
-      unrepeated_hashes;  // Those of earlier versions that this one has not had.
-};
-
 // Both views are empty for the segment that stands for the end of a message.
 struct PacketHeaders {
   ByteView network;    // Of a reassembled datagram: that of the fragment which completed it.
   ByteView transport;  // Empty for a fragment, and for a protocol other than TCP, UDP and ICMP.
   bool is_reassembled = false;
-  bool has_unknown_checksum = false;  // It may be bad or cover a source route's destination.
-  // The datagram may join fragments of several. Only drop rules act on it.
-  bool is_speculative = false;
-  CountedMatches* counted_matches = nullptr;  // Set for a reassembled datagram other than TCP.
 };
 
 // Requires `packet.bytes`.
@@ -36,6 +24,13 @@ PacketHeaders find_headers(const Packet& packet);
 // Returns whether `network` has an IPv4 source route or an IPv6 Routing header. The transport
 // checksum may then cover another destination (RFC 1122 section 3.2.1.8, RFC 8200 section 8.1).
 bool has_source_route(ByteView network);
+
+// Returns whether the checksum of the TCP `segment` is the sum of its pseudo-header, which a sender
+// with checksum offload leaves for its network card to complete. `headers` are those of `segment`.
+bool has_partial_checksum(const Packet& segment, const PacketHeaders& headers);
+
+// Also returns true for any experimental option (RFC 6994).
+bool has_fast_open_option(ByteView tcp_header);
 
 // Calls `visit(type, data)` for each option of an IPv4 or TCP `header`, which share one encoding
 // (RFC 791 section 3.1, RFC 9293 section 3.1). Stops at a malformed option.

@@ -43,6 +43,14 @@ bool QuotaTable::charge(const FlowKey& key, Direction pool, Resource resource,
   return true;
 }
 
+void QuotaTable::erase_accounts(Resource resource) {
+  const std::uint16_t index = make_keys({}, Direction::kOutbound, resource)[0].resource_index;
+  accounts_.visit_rows_if([](const Usage& /*usage*/) { return true; },
+                          [&](const auto& row) {
+                            if (row.get_key().resource_index == index) row.erase();
+                          });
+}
+
 void QuotaTable::prefetch_accounts(const FlowKey& key, Direction pool, Resource resource) {
   const std::array<AccountKey, 3> keys = make_keys(key, pool, resource);
   accounts_.prefetch(keys[1]);
@@ -57,16 +65,6 @@ std::array<QuotaTable::AccountKey, 3> QuotaTable::make_keys(const FlowKey& key, 
   return {{{{}, Scope::kPartition, pool_index, resource_index},
            {get_host_id(key.local_address), Scope::kSubscriber, pool_index, resource_index},
            {get_host_id(key.remote_address), Scope::kRemote, pool_index, resource_index}}};
-}
-
-std::int64_t QuotaTable::count_subscriber_flows(const FlowKey& key) const {
-  std::int64_t flow_count = 0;
-  for (const Direction pool : {Direction::kOutbound, Direction::kInbound}) {
-    const Usage* usage = accounts_.peek(
-        make_keys(key, pool, Resource::kFlows)[static_cast<std::size_t>(Scope::kSubscriber)]);
-    if (usage != nullptr) flow_count += (*usage)[0];
-  }
-  return flow_count;
 }
 
 bool QuotaTable::exceeds_eighths(const AccountKey& account, Resource resource,
@@ -90,8 +88,7 @@ std::uint32_t QuotaTable::get_limit(const AccountKey& account, Resource resource
   if (account.scope == Scope::kPartition) return is_inbound ? quarter : limit.per_partition;
   // A popular server sends to many subscribers at once.
   if (account.scope == Scope::kRemote && !is_inbound) return quarter;
-  if (resource != Resource::kFragmentBytes && resource != Resource::kFragmentHistoryBytes &&
-      resource != Resource::kFileBytes) {
+  if (resource != Resource::kFragmentBytes && resource != Resource::kFileBytes) {
     return limit.per_host;
   }
   const AccountKey pool{{}, Scope::kPartition, account.pool, account.resource_index};

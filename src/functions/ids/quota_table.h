@@ -17,9 +17,7 @@ enum class Resource : std::uint8_t {
   kBufferBytes,
   kFragmentBytes,
   kUnacknowledgedBytes,
-  kFragmentHistoryBytes,
-  kFileBytes,
-  kEarlyBytes
+  kFileBytes = 5,  // The values are part of the saved state.
 };
 
 // State that an inbound packet creates comes from a separate pool, a quarter of the size of the
@@ -34,6 +32,9 @@ class QuotaTable {
   // Charges `amount` to the pool and to the hosts of `key`, or returns a negative one. Returns
   // false, and changes nothing, if that would exceed a limit.
   bool charge(const FlowKey& key, Direction pool, Resource resource, std::int64_t amount);
+
+  // For a migration that retires `resource`. Reads the whole table.
+  void erase_accounts(Resource resource);
 
   void prefetch_accounts(const FlowKey& key, Direction pool, Resource resource = Resource::kFlows);
 
@@ -50,9 +51,6 @@ class QuotaTable {
 
   // Returns the accounts that `charge` uses, in the order of Scope.
   static std::array<AccountKey, 3> make_keys(const FlowKey& key, Direction pool, Resource resource);
-
-  // Counts both pools of the local host of `key`.
-  std::int64_t count_subscriber_flows(const FlowKey& key) const;
 
   // Returns whether the bytes of `account` exceed that many eighths of their limit.
   bool exceeds_eighths(const AccountKey& account, Resource resource, std::uint32_t count) const;

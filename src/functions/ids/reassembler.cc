@@ -21,9 +21,6 @@ bool belongs_to_stream(const Packet& packet, const Stream& stream) {
   const Position begin = stream.get_position(get_payload_sequence(packet));
   // A receiver discards the data of a SYN for another connection.
   if (!stream.has_origin || ((packet.tcp_flags & kTcpSyn) != 0 && begin != kOrigin)) return false;
-  if (stream.is_origin_disputed) {
-    return begin >= kOrigin && begin <= stream.get_next_position() + kOrigin;
-  }
   return begin >= 0 && !(stream.has_unseen_start && begin + std::ssize(packet.payload) <= kOrigin);
 }
 
@@ -35,7 +32,7 @@ bool Reassembler::inspect_segment(Inspection& inspection) {
                  .begin = stream.get_position(get_payload_sequence(packet)),
                  .origin = kOrigin,
                  .is_open = true};
-  if ((packet.tcp_flags & kTcpRst) != 0) [[unlikely]] {
+  if (has_tcp_flags(packet, kTcpRst) || inspection.is_payload_discarded) [[unlikely]] {
     match_packet_rules(segment);
     return true;
   }
@@ -43,7 +40,8 @@ bool Reassembler::inspect_segment(Inspection& inspection) {
     inspect_alone(inspection);
     return true;
   }
-  if ((packet.tcp_flags & kTcpUrg) != 0) urgent_filter_.record_pointer(inspection);
+  if (has_tcp_flags(packet, kTcpUrg) && !settings_.normalizes(inspection.context))
+    urgent_filter_.record_pointer(inspection);
 
   const Position depth_end = kOrigin + settings_.stream_depth;
   segment.bytes = segment.bytes.substr(0, std::max<Position>(depth_end - segment.begin, 0));
@@ -172,11 +170,6 @@ bool Reassembler::inspect_unordered(Inspection& inspection, const Window& segmen
   matcher_.match_payload(segment, new_range);
   remove_reported_matches(inspection, first_match_index, !is_held);
   inspection.counters.inspected_bytes += new_bytes_.count_values();
-  // A drop rule cannot wait for a SYN-ACK that may never pass here.
-  if (settings_.has_payload_drop_rules && inspection.is_origin_pending() &&
-      stream.get_next_position() == 0 && holds_message_start(inspection)) {
-    skip_gap(inspection, held_.intervals[0].begin);
-  }
   skip_acknowledged_gaps(inspection, kAcknowledgedGapBytes);
   if (reported_.size() > kMaxReportedMatchCount) {
     inspection.record_limit(&Counters::out_of_order_limit_hits);
@@ -221,6 +214,7 @@ bool Reassembler::hold_segment(Inspection& inspection, const Window& segment) {
     inspection.drop_packet(DropReason::kInspectionLimit);
     return false;
   }
+  inspection.has_lost_state = true;
   do {
     skip_gap(inspection,
              held_.is_empty() ? segment.begin : std::min(segment.begin, held_.intervals[0].begin));
@@ -265,16 +259,6 @@ void Reassembler::inspect_held(const Inspection& inspection, const Window& segme
                            .is_open = true,
                            .match_span = settings_.match_span},
                           /*defers_ordered_rules=*/run.begin > kOrigin);
-}
-
-// Returns whether the first held bytes start a message.
-bool Reassembler::holds_message_start(const Inspection& inspection) {
-  constexpr Position kDetectionBytes = 64;
-  if (held_.is_empty()) return false;
-  const Range range = held_.intervals[0].intersect({0, held_.intervals[0].begin + kDetectionBytes});
-  run_bytes_.resize(range.get_size());
-  buffers_.copy_held(inspection.get_owner(), held_, range, run_bytes_.data());
-  return matches_protocol_signature(inspection.packet, inspection.is_to_server(), run_bytes_);
 }
 
 // Delivers `segment`, which starts at or before the next position, and the held bytes that it

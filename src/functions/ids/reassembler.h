@@ -67,7 +67,6 @@ class Reassembler {
   bool try_to_hold(Inspection& inspection, const Window& segment);
   void inspect_late_bytes(const Window& segment, Position first_undelivered);
   void inspect_held(const Inspection& inspection, const Window& segment);
-  bool holds_message_start(const Inspection& inspection);
   void deliver_run(Inspection& inspection, const Window& segment);
   void skip_gap(Inspection& inspection, Position position);
   void skip_all_gaps(Inspection& inspection);

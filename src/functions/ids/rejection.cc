@@ -2,26 +2,11 @@
 
 #include <algorithm>
 
-#include "chainkeeper/packet_builder.h"
 #include "flow.h"
 #include "packet_headers.h"
 
 namespace chainkeeper::ids {
 namespace {
-
-// A generated packet does not pass the NAT, so an outbound one needs the public endpoint.
-void emit_flow_packet(PacketSpec spec, Direction direction, const Packet& packet,
-                      Context& context) {
-  const bool is_outbound = direction == Direction::kOutbound;
-  const Endpoint remote{packet.flow.remote_address, packet.flow.remote_port};
-  const Endpoint local =
-      is_outbound && packet.is_translated
-          ? Endpoint{IpAddress::from_ipv4(packet.public_address), packet.public_port}
-          : Endpoint{packet.flow.local_address, packet.flow.local_port};
-  spec.source = is_outbound ? local : remote;
-  spec.destination = is_outbound ? remote : local;
-  context.emit_packet(direction, build_packet(spec));
-}
 
 // RFC 9293 section 3.5.2. Each RST has the sequence number that its receiver expects next.
 void send_resets(const Rejection& rejection, const Packet& packet, Context& context) {
@@ -69,6 +54,20 @@ void send_unreachable(const Packet& packet, Context& context) {
 }
 
 }  // namespace
+
+// A generated packet does not pass the NAT, so an outbound one needs the public endpoint.
+void emit_flow_packet(PacketSpec spec, Direction direction, const Packet& packet,
+                      Context& context) {
+  const bool is_outbound = direction == Direction::kOutbound;
+  const Endpoint remote{packet.flow.remote_address, packet.flow.remote_port};
+  const Endpoint local =
+      is_outbound && packet.is_translated
+          ? Endpoint{IpAddress::from_ipv4(packet.public_address), packet.public_port}
+          : Endpoint{packet.flow.local_address, packet.flow.local_port};
+  spec.source = is_outbound ? local : remote;
+  spec.destination = is_outbound ? remote : local;
+  context.emit_packet(direction, build_packet(spec));
+}
 
 Rejection make_rejection(const Rule& rule, const Packet& packet) {
   const std::uint32_t length = packet.payload.size() + ((packet.tcp_flags & kTcpFin) != 0 ? 1 : 0);

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "chainkeeper/context.h"
+#include "chainkeeper/packet_builder.h"
 #include "rule.h"
 
 namespace chainkeeper::ids {
@@ -19,6 +20,9 @@ struct Rejection {
   std::uint8_t notifies_source = 0;
   std::uint8_t notifies_destination = 0;
 };
+
+// Emits `spec` between the endpoints of the flow of `packet`.
+void emit_flow_packet(PacketSpec spec, Direction direction, const Packet& packet, Context& context);
 
 Rejection make_rejection(const Rule& rule, const Packet& packet);
 

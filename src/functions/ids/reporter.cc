@@ -78,7 +78,6 @@ bool Reporter::report_matches(const Inspection& inspection, const RuleMatches& m
     inspection.flow.has_dropped_packet = true;
     const bool depends_on_rate = !is_silenced && rule.has_rate_condition();
     inspection.may_be_dropped |= !depends_on_rate;
-    has_rate_match_ |= depends_on_rate;
     if (is_silenced ? !rule.tests_host_bits() : !rule.has_shared_condition()) {
       inspection.flow.is_blocked |= matches.acts_on_flow;
       if (inspection.has_packet) inspection.context.drop(DropReason::kDropRule);
@@ -155,10 +154,13 @@ bool Reporter::call_shared_state(const Inspection& inspection, const RuleMatches
   return true;
 }
 
-void Reporter::report_overlap(const Packet& packet, Context& context, Counters& counters,
-                              std::string_view event_name) {
+void Reporter::report_overlap(const Inspection& inspection) {
+  if (!inspection.packet.is_hairpin) ++inspection.counters.overlap_conflicts;
+  report_anomaly(inspection.packet, inspection.context, "stream.overlap_different_data");
+}
+
+void Reporter::report_anomaly(const Packet& packet, Context& context, std::string_view event_name) {
   if (packet.is_hairpin) return;
-  ++counters.overlap_conflicts;
   const EventSubject subject = make_event_subject(packet, 0);
   const AlertBudget::Key key{get_host_id(get_subscriber(packet)), kAnomalySignatureKey,
                              subject.flow_id};
@@ -185,7 +187,7 @@ void Reporter::complete_release(HostId subscriber, Context& context) {
   counted_alert_budget_.release_subscriber(subscriber, context);
 }
 
-bool Reporter::apply_results(std::span<const OperationResult> results, const Packet* packet,
+void Reporter::apply_results(std::span<const OperationResult> results, const Packet* packet,
                              Context& context) {
   bool was_blocked = false;
   bool must_drop = false;
@@ -225,10 +227,9 @@ bool Reporter::apply_results(std::span<const OperationResult> results, const Pac
     report.rejection.notifies_destination |= rejection.notifies_destination;
     rejection = report.rejection;
   }
-  if (packet == nullptr) return false;
+  if (packet == nullptr) return;
   if (was_blocked || must_drop) context.drop(DropReason::kDropRule);
   send_rejection(rejection, *packet, context);
-  return was_blocked || must_drop;
 }
 
 void Reporter::emit_alerts(const Report& report, std::string_view details,

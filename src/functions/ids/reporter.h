@@ -46,20 +46,18 @@ class Reporter {
   // whether it may have blocked the flow.
   bool report_matches(const Inspection& inspection, const RuleMatches& matches);
 
-  // Returns whether a drop rule with a rate condition has matched since the previous call.
-  bool take_rate_match() { return std::exchange(has_rate_match_, false); }
+  // Counts and reports a segment that differs from the earlier bytes at its position.
+  void report_overlap(const Inspection& inspection);
 
-  // Counts and reports a segment or fragment that differs from the earlier bytes at its position.
-  void report_overlap(const Packet& packet, Context& context, Counters& counters,
-                      std::string_view event_name);
+  // A packet between two subscribers is reported on its first pass.
+  void report_anomaly(const Packet& packet, Context& context, std::string_view event_name);
 
   void process_release(HostId subscriber, Context& context);
   void process_capture_end(Context& context);
 
   // Complete phase. `packet` is null for a timer or a release.
 
-  // Returns whether it has dropped `packet`.
-  bool apply_results(std::span<const OperationResult> results, const Packet* packet,
+  void apply_results(std::span<const OperationResult> results, const Packet* packet,
                      Context& context);
   void complete_release(HostId subscriber, Context& context);
 
@@ -102,7 +100,6 @@ class Reporter {
 
   const Settings& settings_;
   const RuleSet& rules_;
-  bool has_rate_match_ = false;
   AlertBudget alert_budget_;
   AlertBudget operation_budget_;
   AlertBudget counted_alert_budget_;  // For the alerts that the shared state has decided.

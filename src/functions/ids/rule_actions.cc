@@ -11,21 +11,6 @@ bool acts_on_flow(const Rule& rule, const Match& match, const Packet& packet) {
          (packet.protocol == kTcp && rule.matches_streams());
 }
 
-// Returns how many of `match_count` matches no earlier version of the inspected datagram has had.
-std::uint32_t count_new_matches(const Inspection& inspection, const Rule& rule,
-                                std::uint32_t match_count) {
-  CountedMatches* const counted = inspection.headers.counted_matches;
-  if (counted == nullptr || !rule.has_rate_condition()) return match_count;
-  const std::uint64_t hash = hash_value(inspection.packet.flow, rule.text_hash);
-  for (; match_count > 0; --match_count) {
-    const auto found = std::ranges::find(counted->unrepeated_hashes, hash);
-    if (found == counted->unrepeated_hashes.end()) break;
-    counted->unrepeated_hashes.erase(found);
-  }
-  counted->hashes.insert(counted->hashes.end(), match_count, hash);
-  return match_count;
-}
-
 bool contains_ipv4_part(const NumberSet& set, const NumberSet& subset) {
   return std::ranges::all_of(subset.intervals, [&](const auto& addresses) {
     if (!addresses.overlaps(kIpv4Addresses)) return true;
@@ -43,15 +28,8 @@ const Rule* RuleActions::apply_matches(Inspection& inspection, std::vector<Match
   const auto get_rank = [](const Rule& rule) {
     return std::pair(!rule.has_shared_condition(), rule.inspects_payload());
   };
-  for (const auto& [match, run_count] : runs_) {
+  for (const auto& [match, count] : runs_) {
     const Rule& rule = rules_.get_rule(match->rule_index);
-    // A speculative datagram may never have been sent, so it must not add to a threshold's count.
-    if (inspection.headers.is_speculative &&
-        (rule.action != Action::kDrop || rule.has_rate_condition())) {
-      continue;
-    }
-    const std::uint32_t count = count_new_matches(inspection, rule, run_count);
-    if (count == 0) continue;
     const bool is_hairpin = is_translated_hairpin(inspection) && !rule.uses_shared_state();
     const bool has_matched = has_matched_outbound(inspection, rule);
     if ((rule.action == Action::kPass) != is_passed || (has_matched && !is_hairpin)) continue;
@@ -72,12 +50,6 @@ const Rule* RuleActions::apply_matches(Inspection& inspection, std::vector<Match
     }
   }
   return blocking_rule;
-}
-
-void RuleActions::append_rule_hashes(std::vector<std::uint64_t>& rule_hashes) const {
-  for (const auto& [match, count] : runs_) {
-    rule_hashes.insert(rule_hashes.end(), count, rules_.get_rule(match->rule_index).text_hash);
-  }
 }
 
 // Stream matches take effect in stream order, which does not depend on how the stream was cut. Any

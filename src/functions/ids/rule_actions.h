@@ -22,9 +22,6 @@ class RuleActions {
   // has certainly done so, and then one that inspects the payload.
   const Rule* apply_matches(Inspection& inspection, std::vector<Match>& matches);
 
-  // Appends Rule::text_hash for each match that took effect in the latest apply_matches.
-  void append_rule_hashes(std::vector<std::uint64_t>& rule_hashes) const;
-
  private:
   // Matches that differ only in their positions.
   struct MatchRun {

@@ -38,8 +38,7 @@ std::optional<std::int64_t> read_header_field(HeaderField field, const Inspectio
   using Value = std::optional<std::int64_t>;
   constexpr std::uint8_t kMaxSegmentSizeOption = 2;
   const Packet& packet = inspection.packet;
-  const auto& [network, transport, is_reassembled, has_unknown_checksum, is_speculative,
-               counted_matches] = inspection.headers;
+  const auto& [network, transport, is_reassembled] = inspection.headers;
   const bool has_ipv4_header = packet.is_ipv4() && !network.empty();
   const bool has_tcp_header = packet.protocol == kTcp && !transport.empty();
   switch (field) {

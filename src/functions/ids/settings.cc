@@ -55,6 +55,10 @@ Settings read_settings(ConfigReader& config) {
   read_timeout(config, "closed_timeout", settings.closed_timeout);
   read_timeout(config, "fragment_timeout", settings.fragment_timeout);
   settings.checksum_policy = read_checksum_policy(config);
+  if (config.has_key("normalize")) settings.normalize = config.get_bool("normalize", true);
+  settings.drops_midstream = config.get_choice("midstream", {"forward", "drop"}) == 1;
+  if (settings.drops_midstream && settings.normalize == false)
+    config.reject("midstream", "\"drop\" requires `normalize`");
   settings.drops_at_limit = config.get_choice("limit_action", {"forward", "drop"}) == 1;
   settings.drops_beyond_depth = config.get_choice("depth_action", {"forward", "drop"}) == 1;
   return settings;

@@ -3,8 +3,10 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 
 #include "chainkeeper/config.h"
+#include "chainkeeper/context.h"
 #include "endpoint_set.h"
 
 namespace chainkeeper::ids {
@@ -20,10 +22,10 @@ struct AlertLimit {
   std::uint32_t per_host = 0;
 };
 
-// What a TCP segment with a bad checksum does.
+// What a TCP segment with a bad checksum does. With `normalize` the first two drop it.
 enum class ChecksumPolicy : std::uint8_t {
-  // It joins the stream until its sender has sent a valid segment, and afterwards only if it is
-  // acknowledged. Both happen in a capture from a host with checksum offload.
+  // It joins the stream until its sender has sent a valid segment, as in a capture from a host
+  // with checksum offload. Afterwards it is inspected alone, unless it has a partial checksum.
   kAdaptive,
   kVerify,  // It is not inspected.
   kIgnore,  // It joins the stream.
@@ -43,17 +45,29 @@ struct Settings {
   Duration closed_timeout = std::chrono::seconds(10);
   Duration fragment_timeout = std::chrono::seconds(60);
   ChecksumPolicy checksum_policy = ChecksumPolicy::kAdaptive;
+  // Unset, it is on with a live clock. In a capture nobody retransmits what the normalizer removes.
+  std::optional<bool> normalize;
+  bool drops_midstream = false;
   bool drops_at_limit = false;
   bool drops_beyond_depth = false;
 
   // These follow from the rules and the address plan.
   bool has_fragment_rules = false;
   bool has_drop_rules = false;
-  bool has_rate_drop_rules = false;
   bool has_payload_drop_rules = false;   // A drop may depend on the bytes of a TCP stream.
+  Position copied_depth = 0;             // stream_depth, or 0 if no rule reads a TCP stream.
   std::uint32_t host_state_seconds = 0;  // The greatest Rule::get_state_seconds.
   std::shared_ptr<const NumberSet> subscribers;
   std::shared_ptr<const NumberSet> public_addresses;
+
+  bool normalizes(const Context& context) const {
+    return normalize.value_or(context.has_live_clock());
+  }
+
+  // Returns whether a TCP segment is dropped if it contradicts forwarded ones.
+  bool keeps_first_bytes(const Context& context) const {
+    return has_payload_drop_rules || normalizes(context);
+  }
 };
 
 Settings read_settings(ConfigReader& config);

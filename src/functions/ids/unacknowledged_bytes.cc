@@ -1,8 +1,21 @@
 #include "unacknowledged_bytes.h"
 
+#include <algorithm>
+
 #include "stage_search.h"
 
 namespace chainkeeper::ids {
+namespace {
+
+// Returns the value nearest to `ranges` whose low 32 bits are `sequence`.
+Position unwrap_sequence(const RangeSet& ranges, std::uint32_t sequence) {
+  // The first range leaves room for any earlier ones.
+  if (ranges.is_empty()) return (Position{1} << 48U) + sequence;
+  const Position base = ranges.intervals[0].begin;
+  return base + static_cast<std::int32_t>(sequence - static_cast<std::uint32_t>(base));
+}
+
+}  // namespace
 
 // The copies are the held bytes of a second owner, which has a quota of its own.
 template <typename Use>
@@ -61,30 +74,18 @@ void UnacknowledgedBytes::release_acknowledged(const Inspection& inspection) {
   });
 }
 
-void UnacknowledgedBytes::visit_runs(
-    const Inspection& inspection,
-    const std::function<void(std::uint32_t, std::string_view)>& visit) {
+Position UnacknowledgedBytes::count_bytes_in_flight(const Inspection& inspection) {
   const Packet& packet = inspection.packet;
-  use_copies(packet.flow, inspection.flow, packet.direction, [&](const BufferOwner& owner) {
-    for (const Range& range : ranges_.intervals) {
-      std::string bytes(range.get_size(), '\0');
-      buffers_.copy_held(owner, ranges_, range, bytes.data());
-      visit(static_cast<std::uint32_t>(range.begin), bytes);
-    }
-  });
+  use_copies(packet.flow, inspection.flow, packet.direction, [](const BufferOwner& /*owner*/) {});
+  if (ranges_.is_empty()) return 0;
+  const Position next = unwrap_sequence(ranges_, inspection.get_stream().get_next_sequence());
+  return std::max<Position>(next - ranges_.intervals[0].begin, 0);
 }
 
 void UnacknowledgedBytes::erase_stream(const FlowKey& key, Flow& flow, Direction direction) {
   if ((flow.unacknowledged_mask & get_direction_bit(direction)) == 0) return;
   use_copies(key, flow, direction,
              [&](const BufferOwner& owner) { buffers_.release_held(owner, ranges_, kUnbounded); });
-}
-
-Position unwrap_sequence(const RangeSet& ranges, std::uint32_t sequence) {
-  // The first range leaves room for any earlier ones.
-  if (ranges.is_empty()) return (Position{1} << 48U) + sequence;
-  const Position base = ranges.intervals[0].begin;
-  return base + static_cast<std::int32_t>(sequence - static_cast<std::uint32_t>(base));
 }
 
 }  // namespace chainkeeper::ids

@@ -5,14 +5,9 @@
 // only the first bytes for each position may pass.
 #pragma once
 
-#include <functional>
-
 #include "flow.h"
 
 namespace chainkeeper::ids {
-
-// Returns the value nearest to `ranges` whose low 32 bits are `sequence`.
-Position unwrap_sequence(const RangeSet& ranges, std::uint32_t sequence);
 
 class UnacknowledgedBytes {
  public:
@@ -29,9 +24,8 @@ class UnacknowledgedBytes {
   // Frees the peer's bytes that the inspected packet acknowledges.
   void release_acknowledged(const Inspection& inspection);
 
-  // Calls `visit(sequence, bytes)` for each run of the inspected stream's copies.
-  void visit_runs(const Inspection& inspection,
-                  const std::function<void(std::uint32_t, std::string_view)>& visit);
+  // Returns the distance from the inspected stream's first copy to its next position, if positive.
+  Position count_bytes_in_flight(const Inspection& inspection);
 
   void erase_stream(const FlowKey& key, Flow& flow, Direction direction);
 

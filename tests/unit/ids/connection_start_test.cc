@@ -20,22 +20,6 @@ TEST(IdsConnectionStartTest, DataInASynCountsAsEstablished) {
   }
 }
 
-TEST(IdsConnectionStartTest, TheDataOfASynOnOpenPortsStartsTheNewStream) {
-  for (const std::uint32_t client_sequence : {0x40000000U, 1000U}) {
-    Detector detector(kDropRules + make_rule("tcp", R"(content:"GET /e";)", 4));
-    open_connection(detector).write(detector, kOut, kGoodRequest);
-    const Connection connection{.initial_sequences = {client_sequence, 0x50000000},
-                                .sent_byte_counts = {7, 0}};
-    const Connection decoy{.initial_sequences = {0x60000000, 0}};
-    EXPECT_EQ(trace_packets(detector, {connection.make_segment(kOut, -1, "GET /ev", kTcpSyn),
-                                       connection.make_segment(kOut, -1, "GET /go", kTcpSyn),
-                                       decoy.make_segment(kOut, -1, "GET /go", kTcpSyn),
-                                       connection.make_segment(kIn, -1, "", kSynAck),
-                                       connection.make_segment(kOut, 7, kEvilRequest.substr(7))}),
-              "ad..D");
-  }
-}
-
 TEST(IdsConnectionStartTest, RefusedSynDataAlertsOnceAndStillCountsAsNotEstablished) {
   Detector detector(make_rule("tcp", R"(flow:established; content:"ATTACK";)") +
                     make_rule("tcp", R"(flow:not_established; content:"ATTACK";)", 2));
@@ -52,7 +36,7 @@ TEST(IdsConnectionStartTest, AStrayPacketBeforeTheHandshakeHidesNothing) {
   const std::vector<std::pair<std::uint8_t, std::string>> strays{
       {kTcpAck, ""}, {kTcpAck, "x"},          {kTcpAck, "HTTP/1.1 200 OK\r\n"},
       {kTcpRst, ""}, {kTcpFin | kTcpAck, ""}, {kSynAck, ""}};
-  Detector detector(kDropRules);
+  Detector detector(kDropRules, kNormalizing);
   std::uint16_t port = 2000;
   for (const auto& [flags, payload] : strays) {
     for (int variant = 0; variant < 16; ++variant) {
@@ -77,6 +61,16 @@ TEST(IdsConnectionStartTest, AStrayPacketBeforeTheHandshakeHidesNothing) {
   }
 }
 
+TEST(IdsConnectionStartTest, ARefusedSynAckFromTheClientReversesNoRoles) {
+  Detector detector(kDropRules);
+  Connection connection;
+  const Connection stray{.initial_sequences = {1000, 76}};
+  detector.send(stray.make_segment(kOut, -1, "", kSynAck));
+  detector.send(stray.make_segment(kIn, 0, "", kTcpRst));
+  connection.open(detector);
+  EXPECT_EQ(send_divided(detector, connection, kOut, "ATTACK"), "drop_rule");
+}
+
 TEST(IdsConnectionStartTest, ASecondSynAckErasesNoDataOfTheFirst) {
   Detector detector(
       R"(drop tcp any any -> any any (flow:to_client; content:"EVIL BANNER"; sid:1;))");
@@ -89,29 +83,6 @@ TEST(IdsConnectionStartTest, ASecondSynAckErasesNoDataOfTheFirst) {
                                      connection.make_segment(kOut, 0, ""),
                                      connection.make_next_segment(kIn, "BANNER")}),
             ".....D");
-}
-
-// The client receives the SYN-ACK first, so the server does not repeat the early segment. The long
-// one follows an earlier connection with nearby sequence numbers.
-TEST(IdsConnectionStartTest, DataThatOvertakesTheSynAckJoinsTheResponse) {
-  for (const std::size_t padding_size : {0, 5000}) {
-    for (const std::string tail : {"WARE", "...."}) {
-      Detector detector(kDropRules);
-      if (padding_size != 0)
-        detector.send(open_connection(detector).make_segment(kOut, 0, "", kTcpRst));
-      Connection connection{.initial_sequences = {500'000, 1'200'000}};
-      detector.send(connection.make_segment(kOut, -1, kGoodRequest, kTcpSyn));
-      connection.sent_byte_counts[0] = std::ssize(kGoodRequest);
-      const std::string start = kResponseHead + "MAL";
-      const HarnessInput early =
-          connection.make_segment(kIn, std::ssize(start), tail + std::string(padding_size, '.'));
-      EXPECT_EQ(trace_packets(detector, {early, connection.make_segment(kIn, -1, "", kSynAck),
-                                         connection.make_next_segment(kOut, ""),
-                                         connection.make_segment(kIn, 0, start)}),
-                tail == "WARE" ? "...D" : "....");
-      EXPECT_EQ(detector.send(early).is_forwarded, tail != "WARE");
-    }
-  }
 }
 
 TEST(IdsConnectionStartTest, AReusedPortInheritsNoTimestamp) {

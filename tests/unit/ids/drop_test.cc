@@ -240,27 +240,24 @@ TEST(IdsDropTest, AFlowThatHasLostItsBuffersIsAtALimit) {
 
 TEST(IdsDropTest, ACopyOfTheDroppedFragmentIsDroppedToo) {
   const std::string payload = std::string(1500, 'x') + "ATTACK";
-  for (const std::string options : {"", "detection_filter:track by_rule, count 1, seconds 99;"}) {
-    Detector detector(R"(drop ip any any -> any any (content:"ATTACK"; )" + options + "sid:1;)");
-    detector.send_udp(payload, {kClient.address, 1});
-    std::uint32_t ip_id = 0;
-    for (const HarnessInput& datagram :
-         {make_datagram(payload), make_datagram(payload, kIn, kClientV6, kServerV6),
-          open_connection(detector).make_segment(kOut, 0, payload)}) {
-      for (const std::size_t last : {1, 0}) {
-        const std::vector<PacketBytes> fragments = fragment_packet(datagram.bytes, 1200, ++ip_id);
-        // A blocked flow loses its first fragment, and then needs no further drop.
-        if (!detector.send_packet(datagram.direction, fragments[1 - last]).is_forwarded) continue;
-        for (const Duration delay : {0s, 0s, 10s}) {
-          detector.advance_time(delay);
-          EXPECT_FALSE(detector.send_packet(datagram.direction, fragments[last]).is_forwarded)
-              << options << ip_id;
-        }
+  Detector detector(R"(drop ip any any -> any any (content:"ATTACK"; sid:1;))");
+  std::uint32_t ip_id = 0;
+  for (const HarnessInput& datagram :
+       {make_datagram(payload), make_datagram(payload, kIn, kClientV6, kServerV6),
+        open_connection(detector).make_segment(kOut, 0, payload)}) {
+    for (const std::size_t last : {1, 0}) {
+      const std::vector<PacketBytes> fragments = fragment_packet(datagram.bytes, 1200, ++ip_id);
+      // A blocked flow loses its first fragment, and then needs no further drop.
+      if (!detector.send_packet(datagram.direction, fragments[1 - last]).is_forwarded) continue;
+      for (const Duration delay : {0s, 0s, 10s}) {
+        detector.advance_time(delay);
+        EXPECT_FALSE(detector.send_packet(datagram.direction, fragments[last]).is_forwarded)
+            << ip_id;
       }
     }
-    detector.advance_time(3h);
-    EXPECT_EQ(detector.count_expiring_rows(), 0);
   }
+  detector.advance_time(3h);
+  EXPECT_EQ(detector.count_expiring_rows(), 0);
 }
 
 TEST(IdsDropTest, ABlockEndsWithItsRule) {

@@ -38,6 +38,9 @@ struct ChainOptions {
   int partition_count = 4;
 };
 
+// The harness has no live clock, so the detector is passive without this setting.
+inline const ChainOptions kNormalizing{.settings = "normalize = true\n"};
+
 inline std::string make_config(const ChainOptions& options) {
   return fmt::format(
       "[cluster]\npartitions = {}\n[network]\nsubscriber_prefixes = [{}]\n{}"
@@ -101,7 +104,8 @@ class Detector : public Harness {
   std::size_t count_expiring_rows() const {
     return count_buffer_rows() + count_rows("ids", "flows") + count_rows("ids", "datagrams") +
            count_rows("ids", "quotas") + count_rows("ids", "idle_flow_queues") +
-           count_rows("ids", "partial_file_queues");
+           count_rows("ids", "partial_file_queues") + count_rows("ids", "handshakes") +
+           count_rows("ids", "identifications");
   }
 };
 

@@ -358,9 +358,7 @@ TEST(IdsBufferQuotaTest, ASharedAccountEvictsIdleFlowsOnReusedPorts) {
     later.open(detector);
     detector.send(later.make_segment(kOut, 4, " signature"));
   }
-  ASSERT_EQ(detector.count_rows("ids", "displaced_flows"), 100);
   detector.advance_time(std::chrono::seconds(20));
-  ASSERT_EQ(detector.count_rows("ids", "displaced_flows"), 0);
   const Connection connection = open_connection(detector);
   detector.send(connection.make_segment(kOut, 4, " signature"));
   detector.send(connection.make_segment(kOut, 0, "evil"));

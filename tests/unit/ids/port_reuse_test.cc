@@ -1,11 +1,11 @@
-// A Fast Open connection on reused ports, among late segments of the earlier connection.
+// A connection on reused ports, among late segments of the earlier connection.
 #include <algorithm>
 #include <array>
 #include <regex>
+#include <set>
 #include <string>
 #include <vector>
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "drop_fixture.h"
@@ -16,6 +16,8 @@ namespace {
 constexpr std::uint8_t kSynAndAck = kTcpSyn | kTcpAck;
 constexpr std::uint8_t kFinAndAck = kTcpFin | kTcpAck;
 
+constexpr std::size_t kSynIndex = 0;
+constexpr std::size_t kSynAckIndex = 1;
 constexpr std::size_t kOpenSegmentCount = 7;
 constexpr std::size_t kClientResetIndex = 9;
 constexpr std::size_t kEarlierSegmentCount = 11;
@@ -31,7 +33,6 @@ struct NamedSegment {
 struct ReuseCase {
   Ending ending = Ending::kOpen;
   std::array<std::uint32_t, 2> sequence_distances{};  // From the earlier connection's.
-  bool accepts_syn_data = true;
   std::size_t syn_byte_count = 0;
   std::string request;
   std::string response;
@@ -42,11 +43,9 @@ struct ReuseCase {
 std::vector<NamedSegment> make_earlier_segments(Connection connection) {
   std::vector<NamedSegment> segments{
       {"SYN", connection.make_segment(kOut, -1, kGoodRequest.substr(0, 9), kTcpSyn)}};
-  segments.push_back(
-      {"SYN-ACK without Fast Open", connection.make_segment(kIn, -1, "", kSynAndAck)});
-  connection.sent_byte_counts[0] = 9;
   segments.push_back({"SYN-ACK", connection.make_segment(kIn, -1, "", kSynAndAck)});
-  segments.push_back({"request", connection.make_next_segment(kOut, kGoodRequest.substr(9))});
+  segments.push_back({"handshake's ACK", connection.make_next_segment(kOut, "")});
+  segments.push_back({"request", connection.make_next_segment(kOut, kGoodRequest)});
   segments.push_back({"server's ACK", connection.make_next_segment(kIn, "")});
   segments.push_back({"response", connection.make_next_segment(kIn, kResponseHead)});
   segments.push_back({"client's ACK", connection.make_next_segment(kOut, "")});
@@ -62,14 +61,9 @@ std::vector<HarnessInput> make_new_segments(Connection connection, const ReuseCa
     connection.initial_sequences[side] += reuse.sequence_distances[side];
   std::vector<HarnessInput> segments{
       connection.make_segment(kOut, -1, reuse.request.substr(0, reuse.syn_byte_count), kTcpSyn)};
-  const std::size_t accepted_count = reuse.accepts_syn_data ? reuse.syn_byte_count : 0;
-  connection.sent_byte_counts[0] = static_cast<std::int64_t>(accepted_count);
   segments.push_back(connection.make_segment(kIn, -1, "", kSynAndAck));
-  const std::size_t ack_byte_count = std::max<std::size_t>(accepted_count, 8) - accepted_count;
-  segments.push_back(
-      connection.make_next_segment(kOut, reuse.request.substr(accepted_count, ack_byte_count)));
-  segments.push_back(
-      connection.make_next_segment(kOut, reuse.request.substr(connection.sent_byte_counts[0])));
+  segments.push_back(connection.make_next_segment(kOut, reuse.request.substr(0, 8)));
+  segments.push_back(connection.make_next_segment(kOut, reuse.request.substr(8)));
   const std::size_t cut = reuse.response.size() - 3;
   segments.push_back(connection.make_next_segment(kIn, reuse.response.substr(0, cut)));
   segments.push_back(connection.make_next_segment(kIn, reuse.response.substr(cut)));
@@ -80,67 +74,70 @@ std::vector<ReuseCase> make_reuse_cases(std::array<std::uint32_t, 2> distances) 
   const std::string good_response = kResponseHead + "harmless";
   std::vector<ReuseCase> cases;
   for (const Ending ending : {Ending::kOpen, Ending::kFin, Ending::kReset, Ending::kExpired}) {
-    for (const bool accepts : {true, false}) {
-      cases.push_back({ending, distances, accepts, 7, kGoodRequest, good_response, 0});
-      cases.push_back({ending, distances, accepts, 7, kGoodRequest, kResponseHead + "MALWARE", 1});
-      for (const std::size_t size : {std::size_t{0}, std::size_t{7}, kEvilRequest.size()}) {
-        cases.push_back({ending, distances, accepts, size, kEvilRequest, good_response, 1});
-      }
-    }
+    cases.push_back({ending, distances, 7, kGoodRequest, good_response, 0});
+    cases.push_back({ending, distances, 7, kGoodRequest, kResponseHead + "MALWARE", 1});
+    for (const std::size_t size : {std::size_t{0}, std::size_t{7}, kEvilRequest.size()})
+      cases.push_back({ending, distances, size, kEvilRequest, good_response, 1});
   }
   return cases;
 }
 
 struct LateSegment {
-  std::size_t earlier_index = 0;  // From kEarlierSegmentCount on: a copy of the new SYN.
+  std::size_t earlier_index = 0;  // kEarlierSegmentCount is a copy of the new SYN.
   std::size_t new_index = 0;      // It precedes this segment of the new connection.
 };
 
-// The parameter tells whether the rules drop.
+// The parameter tells whether the rules drop. The detector normalizes.
 class IdsPortReuseTest : public testing::TestWithParam<bool> {
  protected:
+  // The new connection must complete with exactly its alerts, unless a rule drops it. A late SYN
+  // with its SYN-ACK looks like a third connection, and may stall it instead.
   void expect_exact_result(const ReuseCase& reuse, const std::vector<LateSegment>& late_segments) {
     const std::vector<HarnessInput> segments = make_new_segments({}, reuse);
-    ReuseCase without_data = reuse;
-    without_data.syn_byte_count = 0;
     earlier_.resize(kEarlierSegmentCount);
     earlier_.push_back({"own SYN", segments[0]});
-    earlier_.push_back({"own SYN without data", make_new_segments({}, without_data)[0]});
-    if (reuse.ending != Ending::kExpired) {
-      for (std::size_t index = 0; index < kOpenSegmentCount; ++index) send_earlier(index);
-    }
-    if (reuse.ending == Ending::kFin) {
-      for (const std::size_t index : {7, 8}) send_earlier(index);
-    }
-    if (reuse.ending == Ending::kReset) send_earlier(kClientResetIndex);
+    send_earlier_connection(reuse.ending);
     std::string description;
-    bool has_dropped = false;
-    for (std::size_t index = 0; index < segments.size(); ++index) {
+    std::string drop_reason;
+    std::set<std::size_t> late_indexes;
+    for (std::size_t index = 0; index < segments.size() && drop_reason.empty(); ++index) {
       for (const LateSegment& late : late_segments) {
         if (late.new_index != index) continue;
         send_earlier(late.earlier_index);
+        late_indexes.insert(late.earlier_index);
         description += fmt::format(", {} before {}", earlier_[late.earlier_index].name, index);
       }
-      has_dropped |= !detector_.send(segments[index]).is_forwarded;
+      drop_reason = detector_.send(segments[index]).drop_reason;
+      // A client without a SYN-ACK repeats its SYN.
+      if (index == 1 && !drop_reason.empty() && detector_.send(segments[0]).is_forwarded)
+        drop_reason = detector_.send(segments[1]).drop_reason;
     }
     const auto alert_count = std::ssize(detector_.take_events_of("alert"));
     detector_.release_subscriber(kClient.address);
-    // A SYN that is dropped on open ports blocks no flow, so each copy of its data alerts.
-    const bool is_exact =
-        GetParam() ? has_dropped == (reuse.alert_count > 0) && has_dropped == (alert_count > 0)
-                   : !has_dropped && alert_count == reuse.alert_count;
-    EXPECT_TRUE(is_exact && detector_.take_alerts().empty()) << fmt::format(
-        "ending {}, distance {}, accepted {}, {} bytes in the SYN{}: {} of {} alerts",
-        static_cast<int>(reuse.ending), reuse.sequence_distances[0], reuse.accepts_syn_data,
-        reuse.syn_byte_count, description, alert_count, reuse.alert_count);
+    const bool is_stalled = drop_reason == "invalid_segment" && late_indexes.contains(kSynIndex) &&
+                            late_indexes.contains(kSynAckIndex);
+    const bool is_exact = alert_count == reuse.alert_count &&
+                          drop_reason == (GetParam() && alert_count > 0 ? "drop_rule" : "");
+    EXPECT_TRUE((is_exact || is_stalled) && detector_.take_alerts().empty()) << fmt::format(
+        "ending {}, distance {}, {} bytes in the SYN{}: {} of {} alerts, drop '{}'",
+        static_cast<int>(reuse.ending), reuse.sequence_distances[0], reuse.syn_byte_count,
+        description, alert_count, reuse.alert_count, drop_reason);
   }
 
  private:
   void send_earlier(std::size_t index) { detector_.send(earlier_[index].segment); }
 
+  void send_earlier_connection(Ending ending) {
+    if (ending == Ending::kExpired) return;
+    for (std::size_t index = 0; index < kOpenSegmentCount + (ending == Ending::kFin ? 2 : 0);
+         ++index)
+      send_earlier(index);
+    if (ending == Ending::kReset) send_earlier(kClientResetIndex);
+  }
+
   Detector detector_{
       std::regex_replace(kDropRules, std::regex("drop"), GetParam() ? "drop" : "alert"),
-      {.partition_count = 1}};
+      {.settings = kNormalizing.settings, .partition_count = 1}};
   std::vector<NamedSegment> earlier_ = make_earlier_segments({});
 };
 
@@ -161,75 +158,23 @@ TEST_P(IdsPortReuseTest, NoLateSegmentChangesTheResult) {
   }
 }
 
-TEST_P(IdsPortReuseTest, NoTwoLateSegmentsBeforeTheSynAckChangeTheResult) {
-  for (const ReuseCase& reuse : make_reuse_cases(kFarDistances)) {
-    for (std::size_t first = 0; first < kEarlierSegmentCount; ++first) {
-      for (std::size_t second = 0; second < kEarlierSegmentCount && !HasFailure(); ++second) {
-        expect_exact_result(reuse, {{first, 1}, {second, 1}});
-      }
-    }
+TEST_P(IdsPortReuseTest, NoTwoLateSegmentsChangeTheResult) {
+  std::vector<LateSegment> late_segments;
+  for (std::size_t index = 0; index < kNewSegmentCount; ++index) {
+    for (std::size_t earlier = 0; earlier <= kEarlierSegmentCount; ++earlier)
+      late_segments.push_back({earlier, index});
   }
-}
-
-// A late SYN and its SYN-ACK look like a third connection. A late response before the SYN-ACK looks
-// like the start of the server's stream.
-TEST_P(IdsPortReuseTest, NoSegmentAfterALateSynOrResponseChangesTheResult) {
-  constexpr std::size_t kSynIndex = 0;
-  constexpr std::size_t kResponseIndex = 5;
-  for (const auto& distances : {kFarDistances, {20'000, 30'000}}) {
-    for (const ReuseCase& reuse : make_reuse_cases(distances)) {
-      for (const LateSegment first : {LateSegment{kSynIndex, 1},
-                                      {kSynIndex, 2},
-                                      {kSynIndex, 3},
-                                      {kSynIndex, 5},
-                                      {kResponseIndex, 1}}) {
-        for (std::size_t second = 0; second < kEarlierSegmentCount; ++second) {
-          for (std::size_t index = first.new_index; index < kNewSegmentCount && !HasFailure();
-               ++index) {
-            expect_exact_result(reuse, {first, {second, index}});
-          }
-        }
-      }
-    }
-  }
-}
-
-// A late ACK selects the earlier connection, whose late SYN then restarts it.
-TEST_P(IdsPortReuseTest, ACopyOfTheSynAfterALateAckAndALateSynRaisesNoSecondAlert) {
-  const ReuseCase reuse{Ending::kReset, {200'000, 300'000}, true, kEvilRequest.size(),
-                        kEvilRequest,   kResponseHead,      1};
-  expect_exact_result(reuse, {{4, 3}, {0, 3}, {kEarlierSegmentCount, 4}});
-}
-
-// A Linux client answers a late segment with a RST, and repeats its SYN without the data.
-TEST_P(IdsPortReuseTest, NoCopyOfTheSynAmongLateSegmentsChangesTheResult) {
-  for (const ReuseCase& reuse : make_reuse_cases(kFarDistances)) {
-    for (const std::size_t copy : {kEarlierSegmentCount, kEarlierSegmentCount + 1}) {
-      for (std::size_t earlier = 0; earlier < kEarlierSegmentCount && !HasFailure(); ++earlier) {
-        expect_exact_result(reuse, {{earlier, 1}, {copy, 1}});
-        expect_exact_result(reuse, {{earlier, 1}, {kClientResetIndex, 1}, {copy, 1}});
-        expect_exact_result(reuse, {{earlier, 2}, {copy, 2}});
-        expect_exact_result(reuse, {{copy, 3}, {earlier, 4}});
-      }
-    }
-  }
-}
-
-// The first late segments are all that is known of the earlier connection.
-TEST_P(IdsPortReuseTest, ALateSynAckOfTheDisplacedConnectionEvictsNoNewerOne) {
   for (const ReuseCase& reuse : make_reuse_cases({200'000, 300'000})) {
-    expect_exact_result(reuse, {{6, 0}, {2, 0}, {0, 0}, {2, 2}});
-    expect_exact_result(reuse, {{8, 0}, {2, 1}, {0, 1}, {1, 2}});
+    for (const LateSegment& first : late_segments) {
+      for (const LateSegment& second : late_segments) {
+        if (first.new_index <= second.new_index && !HasFailure())
+          expect_exact_result(reuse, {first, second});
+      }
+    }
   }
 }
 
-TEST_P(IdsPortReuseTest, AWholeLateHandshakeBeforeTheSynAckChangesNoResult) {
-  for (const ReuseCase& reuse : make_reuse_cases(kFarDistances)) {
-    expect_exact_result(reuse, {{0, 1}, {2, 1}, {3, 1}});
-  }
-}
-
-TEST(IdsDisplacedConnectionTest, ALateRetransmissionAfterTheNextSynRaisesNoSecondAlert) {
+TEST(IdsReplacedConnectionTest, ALateRetransmissionAfterTheNextSynRaisesNoSecondAlert) {
   Detector detector(make_evil_rule());
   const Connection earlier = open_connection(detector);
   const HarnessInput response = earlier.make_segment(kIn, 0, "evil signature");
@@ -240,7 +185,7 @@ TEST(IdsDisplacedConnectionTest, ALateRetransmissionAfterTheNextSynRaisesNoSecon
 }
 
 // The client's RST and SYN are lost behind the detector.
-TEST(IdsDisplacedConnectionTest, AResetAndASynWithinASignatureHideNothing) {
+TEST(IdsReplacedConnectionTest, AResetAndASynWithinASignatureHideNothing) {
   for (const std::int64_t syn_offset : {-1, 6, 5000, 0x40000000}) {
     Detector detector(kDropRules);
     Connection connection = open_connection(detector);
@@ -251,13 +196,13 @@ TEST(IdsDisplacedConnectionTest, AResetAndASynWithinASignatureHideNothing) {
               "...D")
         << syn_offset;
     detector.advance_time(std::chrono::hours(3));
-    EXPECT_EQ(detector.count_expiring_rows() + detector.count_rows("ids", "displaced_flows"), 0);
+    EXPECT_EQ(detector.count_expiring_rows(), 0);
   }
 }
 
-TEST(IdsDisplacedConnectionTest, BytesOfAConnectionWithoutStateAreDropped) {
+TEST(IdsReplacedConnectionTest, BytesOfAConnectionWithoutStateAreDropped) {
   for (const std::uint32_t sequence : {0x40000000U, 0xc0000000U}) {
-    Detector detector(kDropRules);
+    Detector detector(kDropRules, kNormalizing);
     Connection connection = open_connection(detector);
     connection.write(detector, kOut, "ATT");
     Connection{.initial_sequences = {sequence, sequence}}.open(detector);
@@ -267,11 +212,11 @@ TEST(IdsDisplacedConnectionTest, BytesOfAConnectionWithoutStateAreDropped) {
                                        latest.make_next_segment(kOut, "ACK")}),
               "d.");
     detector.release_subscriber(kClient.address);
-    EXPECT_EQ(detector.count_expiring_rows() + detector.count_rows("ids", "displaced_flows"), 0);
+    EXPECT_EQ(detector.count_expiring_rows(), 0);
   }
 }
 
-TEST(IdsDisplacedConnectionTest, LateBytesOfAResetAndSupersededConnectionPass) {
+TEST(IdsReplacedConnectionTest, LateBytesOfAResetAndSupersededConnectionPass) {
   Detector detector(kDropRules);
   for (const std::uint32_t sequence : {0x10000000U, 0x20000000U, 0x30000000U}) {
     const Connection connection{.initial_sequences = {sequence, sequence}};
@@ -282,7 +227,7 @@ TEST(IdsDisplacedConnectionTest, LateBytesOfAResetAndSupersededConnectionPass) {
   EXPECT_EQ(trace_packets(detector, {first.make_segment(kOut, 0, "late")}), ".");
 }
 
-TEST(IdsDisplacedConnectionTest, ALateSegmentBeyondTheDepthErasesNoNewerConnection) {
+TEST(IdsReplacedConnectionTest, ALateSegmentBeyondTheDepthErasesNoNewerConnection) {
   Detector detector(kDropRules, {"stream_depth = 100"});
   Connection earlier = open_connection(detector);
   earlier.write(detector, kOut, std::string(200, '.'));
@@ -295,7 +240,7 @@ TEST(IdsDisplacedConnectionTest, ALateSegmentBeyondTheDepthErasesNoNewerConnecti
 }
 
 // The second SYN-ACK is lost behind the detector.
-TEST(IdsDisplacedConnectionTest, ASynAckWithANearbySequenceNumberHidesNoResponse) {
+TEST(IdsReplacedConnectionTest, ASynAckWithANearbySequenceNumberHidesNoResponse) {
   for (const std::int64_t offset : {-1000, -2, 0, 1000}) {
     Detector detector(kDropRules);
     Connection connection;
@@ -307,7 +252,7 @@ TEST(IdsDisplacedConnectionTest, ASynAckWithANearbySequenceNumberHidesNoResponse
   }
 }
 
-TEST(IdsDisplacedConnectionTest, ALateAckOfAResetConnectionDoesNotExpireTheOpenOne) {
+TEST(IdsReplacedConnectionTest, ALateAckOfAResetConnectionDoesNotExpireTheOpenOne) {
   Detector detector(kDropRules);
   const Connection earlier = open_connection(detector);
   detector.send(earlier.make_segment(kOut, 0, "", kTcpRst));
@@ -316,13 +261,12 @@ TEST(IdsDisplacedConnectionTest, ALateAckOfAResetConnectionDoesNotExpireTheOpenO
   connection.write(detector, kOut, "ATT");
   detector.send(earlier.make_segment(kIn, 0, ""));
   detector.advance_time(std::chrono::seconds(15));
-  EXPECT_EQ(detector.count_rows("ids", "displaced_flows"), 0);
   EXPECT_EQ(trace_packets(detector, {connection.make_next_segment(kOut, "ACK")}), "D");
   detector.advance_time(std::chrono::hours(3));
   EXPECT_EQ(detector.count_expiring_rows() + detector.count_buffer_rows(), 0);
 }
 
-TEST(IdsDisplacedConnectionTest, AResetMessageAlertsOnceAndDropsNoLaterConnection) {
+TEST(IdsReplacedConnectionTest, AResetMessageAlertsOnceAndDropsNoLaterConnection) {
   for (const std::string action : {"alert", "drop"}) {
     for (const std::string filter :
          {"", "threshold:type both, track by_src, count 1, seconds 9;"}) {
@@ -348,7 +292,7 @@ TEST(IdsDisplacedConnectionTest, AResetMessageAlertsOnceAndDropsNoLaterConnectio
   }
 }
 
-TEST(IdsDisplacedConnectionTest, ALateSegmentAfterAProposedSynHidesNoRequest) {
+TEST(IdsReplacedConnectionTest, ALateSegmentAfterAProposedSynHidesNoRequest) {
   Detector detector(kDropRules);
   Connection first = open_connection(detector);
   const HarnessInput late = first.make_next_segment(kOut, kGoodRequest);
@@ -366,7 +310,7 @@ TEST(IdsDisplacedConnectionTest, ALateSegmentAfterAProposedSynHidesNoRequest) {
 }
 
 // The first SYN-ACK is lost behind the detector, and the second has another sequence number.
-TEST(IdsDisplacedConnectionTest, ALateSegmentBeforeASecondSynAckHidesNoResponse) {
+TEST(IdsReplacedConnectionTest, ALateSegmentBeforeASecondSynAckHidesNoResponse) {
   Detector detector(R"(drop http any any -> any any (file.data; content:"MALWARE"; sid:1;))");
   Connection earlier = open_connection(detector);
   const HarnessInput late = earlier.make_next_segment(kOut, kGoodRequest);
@@ -386,85 +330,10 @@ TEST(IdsDisplacedConnectionTest, ALateSegmentBeforeASecondSynAckHidesNoResponse)
             "........D");
 }
 
-TEST(IdsDisplacedConnectionTest, DataThatOvertakesTheSynAckAcceptsAProposedSyn) {
-  Detector detector(kDropRules);
-  Connection earlier = open_connection(detector);
-  earlier.write(detector, kOut, kGoodRequest);
-  earlier.write(detector, kIn, kResponseHead);
-  Connection connection{.initial_sequences = {2'000'000, 3'000'000}};
-  detector.send(connection.make_segment(kOut, -1, kGoodRequest, kTcpSyn));
-  connection.sent_byte_counts[0] = std::ssize(kGoodRequest);
-  EXPECT_EQ(trace_packets(detector, {connection.make_next_segment(kIn, kResponseHead),
-                                     connection.make_segment(kIn, -1, "", kSynAndAck),
-                                     connection.make_next_segment(kIn, "MALWARE")}),
-            "..D");
-}
-
-// The first connection's SYN is still recorded, because its client never acknowledged the SYN-ACK.
-TEST(IdsDisplacedConnectionTest, LateDataAcceptsNoSynOfAnEarlierConnection) {
-  Detector detector(kDropRules);
-  Connection first;
-  detector.send(first.make_segment(kOut, -1, kGoodRequest, kTcpSyn));
-  first.sent_byte_counts[0] = std::ssize(kGoodRequest);
-  detector.send(first.make_segment(kIn, -1, "", kSynAndAck));
-  const HarnessInput late = first.make_next_segment(kIn, kResponseHead);
-  detector.send(late);
-  detector.send(first.make_next_segment(kIn, "", kTcpRst | kTcpAck));
-  Connection{.initial_sequences = {2'000'000, 3'000'000}}.open(detector);
-  Connection third{.initial_sequences = kFarDistances};
-  third.open(detector);
-  detector.send(late);
-  EXPECT_EQ(trace_packets(detector, {third.make_next_segment(kOut, "ATT"),
-                                     third.make_next_segment(kOut, "ACK")}),
-            ".D");
-}
-
-TEST(IdsPortReuseTest, AReorderedResponseWithoutASynAckIsDropped) {
-  Detector detector(R"(drop http any any -> any any (file.data; content:"MALWARE"; sid:1;))");
-  Connection connection;
-  detector.send(connection.make_segment(kOut, -1, kGoodRequest, kTcpSyn));
-  connection.sent_byte_counts[0] = std::ssize(kGoodRequest);
-  const HarnessInput first = connection.make_next_segment(kIn, kResponseHead.substr(0, 4));
-  const HarnessInput second = connection.make_next_segment(kIn, kResponseHead.substr(4));
-  const std::string trace =
-      trace_packets(detector, {connection.make_next_segment(kIn, "MALWARE"), first, second});
-  EXPECT_EQ(trace, "..D");
-}
-
-TEST(IdsPortReuseTest, ALateSynHidesNoResponseThatOvertakesTheSynAck) {
-  Detector detector(make_rule("http", R"(file.data; content:"MALWARE";)", 1));
-  const HarnessInput late = Connection{}.make_segment(kOut, -1, "", kTcpSyn);
-  detector.send(late);
-  Connection connection{.initial_sequences = {2'000'000, 3'000'000}};
-  detector.send(connection.make_segment(kOut, -1, kGoodRequest, kTcpSyn));
-  connection.sent_byte_counts[0] = std::ssize(kGoodRequest);
-  detector.send(late);
-  detector.send(connection.make_next_segment(kIn, kResponseHead));
-  detector.send(connection.make_segment(kIn, -1, "", kSynAndAck));
-  connection.write(detector, kIn, "MALWARE");
-  detector.advance_time(std::chrono::hours(3));
-  const AlertCounts alerts = detector.take_alerts();
-  EXPECT_EQ(alerts, (AlertCounts{{1, 1}}));
-}
-
-TEST(IdsEarlyDataTest, DataThatOvertakesTheSynAckAlertsOnceWithoutDropRules) {
-  Detector detector(make_rule("http", R"(file.data; content:"MALWARE";)", 1) +
-                    make_rule("tcp", R"(content:"MALWARE";)", 2));
-  Connection connection;
-  detector.send(connection.make_segment(kOut, -1, kGoodRequest, kTcpSyn));
-  connection.sent_byte_counts[0] = std::ssize(kGoodRequest);
-  const HarnessInput head = connection.make_next_segment(kIn, kResponseHead);
-  detector.send(connection.make_next_segment(kIn, "MALWARE"));
-  detector.send(connection.make_segment(kIn, -1, "", kSynAndAck));
-  detector.send(head);
-  detector.send(connection.make_next_segment(kOut, ""));
-  detector.advance_time(std::chrono::hours(3));
-  EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}, {2, 1}}));
-}
-
 // Returns the trace of a request on reused ports, whose SYN-ACK the detector does not see.
-std::string trace_unanswered_reuse(std::uint32_t server_sequence, bool is_reset) {
-  Detector detector(kDropRules);
+std::string trace_unanswered_reuse(std::uint32_t server_sequence, bool is_reset,
+                                   const ChainOptions& options = {}) {
+  Detector detector(kDropRules, options);
   Connection earlier{.initial_sequences = {1'000'000, 5'000'000}};
   earlier.open(detector);
   if (is_reset) detector.send(earlier.make_next_segment(kOut, "", kTcpRst));
@@ -474,31 +343,30 @@ std::string trace_unanswered_reuse(std::uint32_t server_sequence, bool is_reset)
                                   connection.make_next_segment(kOut, kEvilRequest.substr(7))});
 }
 
-TEST(IdsPortReuseTest, TheClientsDataAcceptsItsSynWithoutASynAck) {
+TEST(IdsReplacedConnectionTest, TheClientsDataAcceptsItsSynWithoutASynAck) {
   for (const bool is_reset : {false, true}) {
     EXPECT_EQ(trace_unanswered_reuse(5'020'000, is_reset), "..D") << is_reset;
   }
 }
 
-// Its first packets have the headers of the next test, but the server ignores the SYN.
-TEST(IdsPortReuseTest, AnIgnoredSynHidesNoOutOfOrderData) {
-  Detector detector(make_evil_rule());
+TEST(IdsReplacedConnectionTest, AnIgnoredSynHidesNoOutOfOrderData) {
+  Detector detector(make_evil_rule(), kNormalizing);
   Connection connection{.initial_sequences = {1'000'000, 5'000'000}};
   connection.open(detector);
-  Connection forged{.initial_sequences = {1'020'000, 4'980'000}};
+  const Connection forged{.initial_sequences = {1'020'000, 5'000'000}};
   detector.send(forged.make_segment(kOut, -1, "", kTcpSyn));
-  detector.send(forged.make_next_segment(kOut, " signature"));
+  detector.send(forged.make_segment(kOut, 0, " signature"));
   connection.write(detector, kOut, std::string(19'996, '.') + "evil");
-  EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}}));
+  EXPECT_EQ(detector.take_alerts(), kOneAlert);
 }
 
 // The earlier connection's server would accept these segments too.
-TEST(IdsHandshakeKnownIssueTest, ALowerServerSequenceNumberWithoutASynAckHidesNoRequest) {
-  const std::string trace = trace_unanswered_reuse(4'980'000, /*is_reset=*/false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trace, "..D"), "trace");
+TEST(IdsReplacedConnectionTest, ALowerServerSequenceNumberWithoutASynAckHidesNoRequest) {
+  const std::string trace = trace_unanswered_reuse(4'980'000, /*is_reset=*/false, kNormalizing);
+  EXPECT_EQ(trace, ".dd");
 }
 
-TEST(IdsHandshakeKnownIssueTest, ACopyOfAFastOpenSynAfterTheCloseRaisesNoSecondAlert) {
+TEST(IdsReplacedConnectionTest, ACopyOfAFastOpenSynAfterTheCloseRaisesNoSecondAlert) {
   Detector detector(make_rule("http", R"(http.uri; content:"/evil";)", 1));
   Connection connection;
   const HarnessInput syn = connection.make_segment(kOut, -1, kEvilRequest, kTcpSyn);
@@ -507,11 +375,12 @@ TEST(IdsHandshakeKnownIssueTest, ACopyOfAFastOpenSynAfterTheCloseRaisesNoSecondA
                        connection.make_next_segment(kOut, ""),
                        connection.make_next_segment(kOut, "", kTcpRst), syn});
   const AlertCounts alerts = detector.take_alerts();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alerts, (AlertCounts{{1, 1}})), "{ (1, 2) }");
+  EXPECT_EQ(alerts, (AlertCounts{{1, 1}}));
 }
 
-// The block ends the displaced connection, whose incomplete body then matches.
-TEST(IdsPortReuseTest, ADropMatchOfTheDisplacedConnectionKeepsNoBlockAfterItsRuleIsRemoved) {
+// The handshake ends the earlier connection, whose incomplete body then matches.
+TEST(IdsReplacedConnectionTest,
+     ADropMatchOfTheReplacedConnectionKeepsNoBlockAfterItsRuleIsRemoved) {
   const std::string body_rule =
       "drop http any any -> any any (file.data; content:\"MAL\"; endswith; sid:1;)\n";
   Detector detector(body_rule);
@@ -543,17 +412,17 @@ std::string trace_syn_copy_after_fins(const std::string& rules, const std::strin
                        {Connection{}.make_segment(kOut, -1, "", kTcpSyn), retransmission});
 }
 
-TEST(IdsPortReuseTest, ASynCopyAfterAFinBehindAGapHidesNoMessage) {
+TEST(IdsReplacedConnectionTest, ASynCopyAfterAFinBehindAGapHidesNoMessage) {
   EXPECT_EQ(trace_syn_copy_after_fins(kDropRules, kResponseHead + "MAL", "WARE"), ".D");
   EXPECT_EQ(trace_syn_copy_after_fins(kDropRules, kResponseHead + "MAL", "...."), "..");
 }
 
-TEST(IdsHandshakeKnownIssueTest, ASynCopyAfterAFinBehindAGapHidesNoRawSignature) {
+TEST(IdsReplacedConnectionTest, ASynCopyAfterAFinBehindAGapHidesNoRawSignature) {
   const std::string trace = trace_syn_copy_after_fins(make_evil_rule(), "evil sig", "nature");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(trace, ".a"), "trace");
+  EXPECT_EQ(trace, ".a");
 }
 
-TEST(IdsPortReuseTest, ALateHandshakeEvictsNoConnectionThatOpenedLater) {
+TEST(IdsReplacedConnectionTest, ALateHandshakeEvictsNoConnectionThatOpenedLater) {
   Detector detector(kDropRules);
   const Connection late{.initial_sequences = {100'000'000, 200'000'000}};
   Connection earlier{.initial_sequences = {300'000'000, 400'000'000}};

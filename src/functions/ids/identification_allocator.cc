@@ -1,0 +1,33 @@
+#include "identification_allocator.h"
+
+namespace chainkeeper::ids {
+
+// Pairs of addresses share a bounded number of sequences. A pair is as its receiver sees it.
+IdentificationAllocator::Assignment IdentificationAllocator::allocate_id(const Packet& fragment,
+                                                                         Context& context) {
+  constexpr std::uint32_t kSequenceCount = 1U << 16U;
+  constexpr std::uint32_t kBlockSize = kFirstIpv4Id / kBlockCount;
+  const IpAddress local_address = fragment.is_translated && fragment.is_outbound()
+                                      ? IpAddress::from_ipv4(fragment.public_address)
+                                      : fragment.flow.local_address;
+  const std::uint64_t hash = hash_value(std::array{local_address, fragment.flow.remote_address},
+                                        static_cast<std::uint64_t>(fragment.direction));
+  const auto sequence =
+      sequences_.find_or_insert(hash % kSequenceCount + (fragment.is_ipv4() ? 0 : kSequenceCount));
+  if (sequence->count == 0) sequence->offset = context.generate_random();
+  // The reassembly lasts one timeout here, and at most another at the receiver.
+  const Time reuse_time = fragment.time + 2 * settings_.fragment_timeout;
+  sequence.set_deadline(reuse_time);
+  if (!fragment.is_ipv4()) return {sequence->offset + sequence->count++};
+
+  Time& block_reuse_time = sequence->reuse_times[sequence->count / kBlockSize % kBlockCount];
+  const Assignment assignment{
+      kFirstIpv4Id + (sequence->offset + sequence->count) % kFirstIpv4Id,
+      /*is_reused_early=*/sequence->count % kBlockSize == 0 && fragment.time < block_reuse_time};
+  if (assignment.is_reused_early && settings_.drops_at_limit) return assignment;
+  block_reuse_time = reuse_time;
+  ++sequence->count;
+  return assignment;
+}
+
+}  // namespace chainkeeper::ids

@@ -1,0 +1,20 @@
+// Converts the saved state of earlier releases.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "chainkeeper/migration.h"
+
+namespace chainkeeper::ids {
+
+inline constexpr std::uint32_t kStateVersion = 1;
+
+// Version 0 has no normalizer. Its flows continue as midstream ones, each with the connection of
+// its latest segment.
+void migrate_state(const SavedFunctionState& state);
+
+std::vector<std::string> list_retired_tables();
+
+}  // namespace chainkeeper::ids

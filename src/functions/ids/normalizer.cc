@@ -1,0 +1,186 @@
+#include "normalizer.h"
+
+#include <algorithm>
+
+#include "reassembler.h"
+#include "rejection.h"
+
+namespace chainkeeper::ids {
+namespace {
+
+// RFC 7323 section 2.3.
+constexpr Position kMaxWindowBytes = Position{1} << 30U;
+
+}  // namespace
+
+// Bytes that have passed under other settings have no copies.
+void Normalizer::apply_settings(const Context& context, Counters& counters) const {
+  const Position end = settings_.normalizes(context) ? kOrigin + settings_.copied_depth : 0;
+  if (counters.normalized_end == end) [[likely]] {
+    return;
+  }
+  counters.normalized_end = end;
+  demote_flows(counters);
+}
+
+bool Normalizer::edit_segment(Inspection& inspection) {
+  const Packet& packet = inspection.packet;
+  Flow& flow = inspection.flow;
+  if (flow.is_normalized && flow.allocation.id <= inspection.counters.last_midstream_id)
+    flow.is_normalized = false;
+  if ((packet.tcp_flags & (kTcpSyn | kTcpUrg)) == 0 || has_tcp_flags(packet, kTcpRst) ||
+      !settings_.normalizes(inspection.context)) [[likely]] {
+    return true;
+  }
+  const bool has_syn = has_tcp_flags(packet, kTcpSyn);
+  const bool is_urgent = has_tcp_flags(packet, kTcpUrg) && !flow.is_passed;
+  inspection.is_payload_discarded = has_syn;
+  const bool has_syn_data = has_syn && (!packet.payload.empty() || has_tcp_flags(packet, kTcpFin));
+  if (inspection.headers.is_reassembled) return !has_syn_data && !is_urgent;
+  // Without a cookie, a client sends no data in its next SYN.
+  if (has_syn_data || (has_syn && has_fast_open_option(inspection.headers.transport)))
+    inspection.context.edit_tcp_segment(TcpEdit::kRemoveData);
+  if (is_urgent) inspection.context.edit_tcp_segment(TcpEdit::kClearUrgent);
+  return true;
+}
+
+std::optional<DropReason> Normalizer::check_segment(const Inspection& inspection,
+                                                    Membership membership) {
+  const Packet& packet = inspection.packet;
+  const Flow& flow = inspection.flow;
+  if (!settings_.normalizes(inspection.context) || has_tcp_flags(packet, kTcpRst) ||
+      flow.is_blocked) {
+    return std::nullopt;
+  }
+  if (flow.is_passed && !(flow.is_normalized && has_tcp_flags(packet, kTcpSyn)))
+    return std::nullopt;
+  const bool is_invalid = membership == Membership::kInvalid;
+  if (has_tcp_flags(packet, kTcpSyn))
+    return is_invalid ? std::optional(DropReason::kInvalidSegment) : std::nullopt;
+  // RFC 9293 section 3.10.7.4.
+  if (!has_tcp_flags(packet, kTcpAck)) return DropReason::kInvalidSegment;
+  if (flow.is_opening && report_one_direction(inspection) && is_invalid)
+    return DropReason::kOneDirectional;
+  if (flow.is_normalized && flow.has_lost_buffers) report_limit(inspection);
+  if (flow.is_normalized) [[likely]] {
+    if (is_invalid || (membership == Membership::kMember && !fits_streams(inspection)))
+      return DropReason::kInvalidSegment;
+  } else if (!packet.payload.empty() && !flow.has_left_invariant && inspection.has_row()) {
+    if (settings_.drops_midstream) return DropReason::kMidstream;
+    ++inspection.counters.midstream_flows;
+    leave_invariant(inspection, "stream.midstream");
+  }
+  return std::nullopt;
+}
+
+// A receiver that has another connection on these ports accepts no segment that fits this one.
+// Beyond the copied bytes, the detector does not know which ones have passed.
+bool Normalizer::fits_streams(const Inspection& inspection) {
+  const Packet& packet = inspection.packet;
+  const Stream& peer = inspection.flow.get_stream(reverse_direction(packet.direction));
+  const Position acknowledged = peer.get_position(packet.tcp_acknowledgement);
+  const Position peer_end = peer.get_next_position();
+  const bool has_exact_end = peer_end < kOrigin + settings_.copied_depth;
+  if (acknowledged < kOrigin ||
+      acknowledged > peer_end + (has_exact_end ? peer.has_fin : kMaxWindowBytes)) {
+    return false;
+  }
+  const Stream& stream = inspection.get_stream();
+  const Position begin = stream.get_position(packet.tcp_sequence);
+  const Position end = begin + std::ssize(packet.payload);
+  // A keepalive has the sequence number before the next one.
+  if (begin < kOrigin - 1 || end > stream.get_next_position() + kMaxUnseenBytes) return false;
+  // The sequence numbers must not wrap around to bytes that the receiver still lacks.
+  return end <= kOrigin + kMaxWindowBytes || packet.payload.empty() ||
+         copies_.count_bytes_in_flight(inspection) <= kMaxWindowBytes;
+}
+
+// Returns whether the sender continues a handshake of which no packet of its peer has passed here.
+bool Normalizer::report_one_direction(const Inspection& inspection) {
+  const Packet& packet = inspection.packet;
+  Flow& flow = inspection.flow;
+  if (flow.get_stream(reverse_direction(packet.direction)).has_sent || packet.payload.empty() ||
+      !inspection.get_stream().starts_at(packet.tcp_sequence) ||
+      (flow.is_normalized && flow.has_server_syn)) {
+    return false;
+  }
+  if (flow.is_one_directional) return true;
+  flow.is_one_directional = true;
+  ++inspection.counters.one_directional_flows;
+  reporter_.report_anomaly(packet, inspection.context, "stream.one_directional");
+  return true;
+}
+
+bool Normalizer::conflicts_with_copies(const Inspection& inspection) {
+  const Packet& packet = inspection.packet;
+  const Flow& flow = inspection.flow;
+  // If only one direction passes here, a keepalive's garbage byte meets a copy.
+  const bool may_be_keepalive = packet.payload.size() == 1 && !flow.is_answered() &&
+                                !flow.is_normalized && !has_tcp_flags(packet, kTcpSyn);
+  return (flow.unacknowledged_mask & get_direction_bit(packet.direction)) != 0 &&
+         !may_be_keepalive &&
+         copies_.conflicts_with_segment(inspection, {0, kOrigin + settings_.stream_depth});
+}
+
+bool Normalizer::copy_payload(Inspection& inspection) {
+  const Packet& packet = inspection.packet;
+  const Flow& flow = inspection.flow;
+  const Stream& stream = inspection.get_stream();
+  if (!settings_.keeps_first_bytes(inspection.context) || !belongs_to_stream(packet, stream))
+    return true;
+  const Range range{stream.get_next_position(), kOrigin + settings_.copied_depth};
+  const Position begin = stream.get_position(packet.tcp_sequence);
+  if (begin >= range.end) return true;
+  // The copies of a normalized stream reach from its acknowledgement to its next position.
+  if (flow.is_normalized && begin < range.begin &&
+      range.begin - begin > copies_.count_bytes_in_flight(inspection)) [[unlikely]] {
+    remove_acknowledged_payload(inspection);
+  }
+  if (range.is_empty()) return true;
+  // The intact retransmission of a corrupted segment must pass.
+  if (settings_.checksum_policy == ChecksumPolicy::kIgnore && !inspection.headers.is_reassembled &&
+      !has_valid_checksum(packet)) {
+    leave_invariant(inspection, "stream.bad_checksum");
+    return true;
+  }
+  reclaimer_.reclaim_buffers(inspection, Resource::kUnacknowledgedBytes);
+  if (copies_.add_segment(inspection, range)) [[likely]] {
+    return true;
+  }
+  ++inspection.counters.buffer_limit_hits;
+  if (!settings_.drops_at_limit) {
+    report_limit(inspection);
+    return true;
+  }
+  // The stream is unchanged and will inspect the retransmission, so the flow is not blocked.
+  inspection.drop_packet(DropReason::kInspectionLimit);
+  return false;
+}
+
+// The bytes can no longer be compared, and a server with SYN cookies would accept them as the start
+// of a new connection. The empty segment still makes the receiver repeat its acknowledgement.
+void Normalizer::remove_acknowledged_payload(const Inspection& inspection) {
+  const Packet& packet = inspection.packet;
+  if (!inspection.headers.is_reassembled)
+    return inspection.context.edit_tcp_segment(TcpEdit::kRemoveData);
+  inspection.drop_packet(DropReason::kInvalidSegment);
+  emit_flow_packet({.protocol = kTcp,
+                    .tcp_sequence = packet.tcp_sequence,
+                    .tcp_acknowledgement = packet.tcp_acknowledgement,
+                    .tcp_window = packet.tcp_window},
+                   packet.direction, packet, inspection.context);
+}
+
+void Normalizer::report_limit(const Inspection& inspection) {
+  leave_invariant(inspection, "stream.limit");
+}
+
+void Normalizer::leave_invariant(const Inspection& inspection, std::string_view event_name) {
+  Flow& flow = inspection.flow;
+  if (flow.has_left_invariant || !settings_.normalizes(inspection.context)) return;
+  flow.is_normalized = false;
+  flow.has_left_invariant = true;
+  reporter_.report_anomaly(inspection.packet, inspection.context, event_name);
+}
+
+}  // namespace chainkeeper::ids

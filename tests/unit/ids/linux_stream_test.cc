@@ -1,0 +1,350 @@
+// A random TCP peer talks to a Linux socket through the detector, over links that lose and reorder.
+// Whatever the socket reads must be a prefix of a stream that the detector has inspected.
+#include <iostream>
+#include <random>
+#include <set>
+
+#include "ids_fixture.h"
+#include "linux_host.h"
+#include "packet/checksum.h"
+#include "packet/parser.h"
+
+namespace chainkeeper::ids_testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int kLetterCount = 3;
+constexpr int kObservedByteCount = 40;
+
+// Identifies the byte at `offset` of a stream together with the one before it.
+int get_pair_signature(std::string_view stream, int offset) {
+  const int previous = offset == 0 ? 0 : stream[offset - 1] - 'a';
+  return 1 + (offset * kLetterCount + previous) * kLetterCount + stream[offset] - 'a';
+}
+
+// The alerts of these rules spell out the start of each inspected stream.
+std::string make_observing_rules() {
+  std::string rules;
+  for (int offset = 0; offset < kObservedByteCount; ++offset) {
+    for (int pair = 0; pair < kLetterCount * (offset == 0 ? 1 : kLetterCount); ++pair) {
+      std::string stream(offset, static_cast<char>('a' + pair / kLetterCount));
+      stream += static_cast<char>('a' + pair % kLetterCount);
+      const int begin = std::max(offset - 1, 0);
+      rules += make_rule("tcp-stream",
+                         fmt::format(R"(content:"{}"; offset:{}; depth:{};)", stream.substr(begin),
+                                     begin, stream.size() - begin),
+                         get_pair_signature(stream, offset));
+    }
+  }
+  return rules;
+}
+
+struct Scenario {
+  bool is_server = false;  // Linux's role.
+  bool is_ipv4 = false;
+  bool uses_syn_cookies = false;
+  bool has_small_buffers = false;
+
+  // No two scenarios share a seed.
+  int get_first_seed() const {
+    return 1'000'000 * ((is_server ? 1 : 0) + (is_ipv4 ? 2 : 0) + (uses_syn_cookies ? 4 : 0) +
+                        (has_small_buffers ? 8 : 0));
+  }
+};
+
+struct TrialResult {
+  bool has_read_data = false;
+  bool has_read_uninspected_data = false;
+  bool has_left_invariant = false;
+};
+
+class StreamTrial {
+ public:
+  StreamTrial(const Scenario& scenario, int seed, LinuxHost& host, Detector& detector)
+      : scenario_(scenario),
+        host_(host),
+        detector_(detector),
+        random_(seed),
+        local_{(scenario.is_ipv4 ? kClient : kClientV6).address,
+               static_cast<std::uint16_t>(2000 + seed % 60000)},
+        remote_{(scenario.is_ipv4 ? kServer : kServerV6).address,
+                static_cast<std::uint16_t>(2000 + draw_number(60000))},
+        uses_timestamps_(seed % 2 == 0) {}
+
+  // Has one line for each packet, for the report of a failure.
+  std::string describe_packets() const {
+    std::string text;
+    for (const auto& [action, bytes] : log_) {
+      Packet packet;
+      parse_packet(bytes, kOut, packet);
+      text += fmt::format("{}: flags {:#x}, sequence {}, acknowledgement {}, {:?}\n", action,
+                          packet.tcp_flags, packet.tcp_sequence, packet.tcp_acknowledgement,
+                          get_text(packet.payload));
+    }
+    for (const Reader& reader : readers_) text += fmt::format("read {:?}\n", reader.bytes);
+    return text;
+  }
+
+  TrialResult run_steps() {
+    std::optional<Socket> listener;
+    if (scenario_.is_server) {
+      listen(listener.emplace(local_, SOCK_STREAM).get_descriptor(), 16);
+    } else {
+      open_client();
+    }
+    for (int step = 0; step < 60; ++step) {
+      poll_host(listener);
+      run_step();
+    }
+    poll_host(listener);
+    return judge_reads();
+  }
+
+ private:
+  struct Reader {
+    Socket socket;
+    std::string bytes;
+  };
+
+  std::uint32_t draw_number(std::uint32_t count) { return random_() % count; }
+  bool draw_percent(std::uint32_t percent) { return draw_number(100) < percent; }
+  std::uint32_t draw_element(const std::vector<std::uint32_t>& values) {
+    return values[draw_number(values.size())];
+  }
+  std::uint32_t draw_recent(const std::vector<std::uint32_t>& values) {
+    return draw_percent(70) ? values.back() : draw_element(values);
+  }
+
+  void open_client() {
+    readers_.push_back({Socket(local_, SOCK_STREAM)});
+    readers_.back().socket.start_connecting(remote_);
+  }
+
+  void run_step() {
+    const std::uint32_t choice = draw_number(1000);
+    if (choice < 40 && !sent_by_host_.empty()) {
+      pass_from_host(sent_by_host_[draw_number(sent_by_host_.size())]);
+    } else if (choice < 70 && !readers_.empty()) {
+      send(readers_.back().socket.get_descriptor(), "XXXXX", 5, MSG_NOSIGNAL);
+    } else if (choice < 90 && !scenario_.is_server) {
+      readers_.back().socket.close_descriptor();
+      open_client();
+    } else if (choice >= 90 && choice < 94) {
+      // The row expires after a RST that Linux has not received, or after any state.
+      log_.emplace_back("timeout", PacketBytes{});
+      sent_by_host_.clear();  // No network delays a copy that long.
+      detector_.advance_time(choice == 90 ? 9000s : 140s);
+    } else {
+      send_from_peer(make_peer_segment(/*has_syn=*/choice < 270 || acknowledgements_.size() == 1));
+    }
+  }
+
+  // A SYN cookie covers the sequence number only to within 3, which is a defect of the receiver.
+  std::uint32_t round_offset(std::uint32_t offset) const {
+    return scenario_.uses_syn_cookies ? offset & ~3U : offset;
+  }
+
+  PacketBytes make_peer_segment(bool has_syn) {
+    std::uint32_t sequence =
+        draw_recent(!next_sequences_.empty() && draw_percent(60) ? next_sequences_ : origins_) +
+        round_offset(draw_element({0, 0, 0, 0, 5, 8, -3U}));
+    std::uint8_t flags = kTcpAck;
+    if (has_syn) {
+      origins_.push_back(
+          draw_element({origins_[0], sequence, origins_[0] + round_offset(draw_number(36) - 12),
+                        static_cast<std::uint32_t>(random_())}));
+      sequence = origins_.back() - 1;
+      flags = kTcpSyn | (scenario_.is_server == draw_percent(10) ? kTcpAck : 0);
+    } else if (draw_percent(20)) {
+      flags =
+          draw_element({kTcpRst, kTcpRst | kTcpAck, kTcpFin | kTcpAck, kTcpPsh, kTcpUrg | kTcpAck});
+    }
+    std::string data;
+    if (uses_timestamps_) {
+      data.assign("\x01\x01\x08\x0a\0\0\0\0\0\0\0\0", 12);
+      store_big_endian32(reinterpret_cast<std::uint8_t*>(&data[4]),
+                         ++timestamp_ - (draw_percent(10) ? 500 : 0));
+    }
+    const std::size_t option_byte_count = data.size();
+    for (std::uint32_t count = round_offset(draw_element({0, 5, 8, 8, 12})); count > 0; --count)
+      data += static_cast<char>('a' + draw_number(kLetterCount));
+    PacketBytes bytes =
+        build_packet({.source = remote_,
+                      .destination = local_,
+                      .protocol = kTcp,
+                      .payload = data,
+                      .tcp_flags = flags,
+                      .tcp_sequence = sequence,
+                      .tcp_acknowledgement = draw_recent(acknowledgements_) +
+                                             (draw_percent(10) ? draw_element({3, -3U}) : 0)});
+    const MutableByteView segment = MutableByteView(bytes).last(20 + data.size());
+    segment[12] = (5 + option_byte_count / 4) << 4U;
+    segment[19] = (flags & kTcpUrg) != 0 ? 2 : 0;
+    set_transport_checksum(remote_.address, local_.address, kTcp, segment);
+    if (draw_percent(2)) segment[16] ^= 1U;
+    return bytes;
+  }
+
+  void send_from_peer(const PacketBytes& segment) {
+    const std::vector<PacketBytes> packets = draw_percent(5)
+                                                 ? fragment_packet(segment, 32, random_())
+                                                 : std::vector<PacketBytes>{segment};
+    const std::uint32_t fate = draw_number(100);
+    for (const PacketBytes& packet : packets) {
+      const HarnessResult result = detector_.send_packet(kIn, packet);
+      log_.emplace_back(result.is_forwarded ? "peer" : "peer, dropped", packet);
+      if (fate < 25) continue;
+      if (result.is_forwarded) delayed_.push_back(result.bytes);
+      for (const GeneratedPacket& generated : result.generated_packets) {
+        if (generated.direction == kIn) delayed_.push_back(generated.bytes);
+      }
+    }
+    for (; fate >= 35 && !delayed_.empty(); delayed_.pop_back())
+      host_.deliver_packet(log_.emplace_back("  delivered", delayed_.back()).second);
+  }
+
+  void pass_from_host(const PacketBytes& bytes) {
+    Packet packet;
+    parse_packet(bytes, kOut, packet);
+    const bool is_forwarded = detector_.send_packet(kOut, bytes).is_forwarded;
+    log_.emplace_back(is_forwarded ? "Linux" : "Linux, dropped", bytes);
+    if (!is_forwarded || (packet.tcp_flags & kTcpRst) != 0) return;
+    acknowledgements_.push_back(packet.tcp_sequence + packet.payload.size() +
+                                ((packet.tcp_flags & kTcpSyn) != 0 ? 1 : 0));
+    if ((packet.tcp_flags & kTcpAck) != 0) next_sequences_.push_back(packet.tcp_acknowledgement);
+  }
+
+  void poll_host(const std::optional<Socket>& listener) {
+    while (listener) {
+      const int descriptor = accept4(listener->get_descriptor(), nullptr, nullptr, SOCK_NONBLOCK);
+      if (descriptor < 0) break;
+      readers_.push_back({Socket(descriptor)});
+    }
+    for (auto& [socket, bytes] : readers_) {
+      for (std::string part; !(part = socket.receive_bytes()).empty();) bytes += part;
+    }
+    while (const std::optional<PacketBytes> bytes = host_.take_sent_packet()) {
+      Packet packet;
+      if (parse_packet(*bytes, kOut, packet) != ParseError::kNone || packet.protocol != kTcp ||
+          packet.flow.local_port != local_.port || packet.flow.remote_port != remote_.port) {
+        continue;
+      }
+      // The invariant assumes that no handshake packet outlives a later handshake.
+      if ((packet.tcp_flags & kTcpSyn) != 0 &&
+          std::exchange(host_initial_sequence_, packet.tcp_sequence) != packet.tcp_sequence) {
+        sent_by_host_.clear();
+      }
+      sent_by_host_.push_back(*bytes);
+      if (draw_percent(90)) pass_from_host(*bytes);
+    }
+  }
+
+  TrialResult judge_reads() {
+    TrialResult result;
+    std::map<std::string, std::set<int>> signatures;  // By flow ID.
+    for (const Json& event : detector_.take_events()) {
+      const std::set ports{event.value("src_port", 0), event.value("dest_port", 0)};
+      if (ports != std::set<int>{local_.port, remote_.port}) continue;
+      if (event.at("event_type") == "alert") {
+        signatures[event.at("flow_id").dump()].insert(event["alert"]["signature_id"].get<int>());
+      } else if (event.at("event_type") == "anomaly") {
+        const std::string name = event["anomaly"]["event"];
+        result.has_left_invariant |= name == "stream.midstream" || name == "stream.limit";
+      }
+    }
+    for (const Reader& reader : readers_) {
+      const std::string bytes = reader.bytes.substr(0, kObservedByteCount);
+      if (bytes.empty()) continue;
+      std::set<int> expected;
+      for (int offset = 0; offset < std::ssize(bytes); ++offset)
+        expected.insert(get_pair_signature(bytes, offset));
+      result.has_read_data = true;
+      result.has_read_uninspected_data |= std::ranges::none_of(signatures, [&](const auto& flow) {
+        return std::ranges::includes(flow.second, expected);
+      });
+    }
+    return result;
+  }
+
+  const Scenario& scenario_;
+  LinuxHost& host_;
+  Detector& detector_;
+  std::mt19937 random_;
+  Endpoint local_;
+  Endpoint remote_;
+  bool uses_timestamps_;
+  std::uint32_t timestamp_ = 1000;
+  std::uint32_t host_initial_sequence_ = 0;
+  std::vector<Reader> readers_;
+  std::vector<std::pair<std::string_view, PacketBytes>> log_;
+  // The peer draws its numbers from these three.
+  std::vector<std::uint32_t> origins_{static_cast<std::uint32_t>(random_())};
+  std::vector<std::uint32_t> acknowledgements_{0};
+  std::vector<std::uint32_t> next_sequences_;
+  std::vector<PacketBytes> sent_by_host_;  // A copy of any may arrive late.
+  std::vector<PacketBytes> delayed_;       // Behind the detector.
+};
+
+class IdsLinuxStreamTest : public testing::TestWithParam<Scenario> {};
+
+TEST_P(IdsLinuxStreamTest, ASocketReadsOnlyAPrefixOfAnInspectedStream) {
+  const Scenario& scenario = GetParam();
+  const bool is_permitted = LinuxHost::run_test([&](LinuxHost& host) {
+    constexpr int kFastOpenWithoutCookie = 0x603;
+    LinuxHost::set_option("ipv4/tcp_fastopen", kFastOpenWithoutCookie);
+    LinuxHost::set_option("ipv4/tcp_syncookies", scenario.uses_syn_cookies ? 2 : 0);
+    LinuxHost::set_option("ipv4/tcp_invalid_ratelimit", 0);
+    LinuxHost::set_option("ipv4/tcp_max_syn_backlog", 100'000);
+    Detector detector(make_observing_rules(),
+                      {.settings = fmt::format(
+                           "normalize = true\nmax_alerts_per_flow = 1000000000\n"
+                           "max_alerts_per_host = 1000000000\n{}",
+                           scenario.has_small_buffers
+                               ? "max_buffer_bytes_per_host = 900\nmax_out_of_order_bytes = 12"
+                               : ""),
+                       .partition_count = 1});
+    const int trial_count = get_trial_count(500);
+    int protected_count = 0;
+    int reported_count = 0;
+    std::vector<int> failed_seeds;
+    for (int seed = scenario.get_first_seed(); seed < scenario.get_first_seed() + trial_count;
+         ++seed) {
+      StreamTrial trial(scenario, seed, host, detector);
+      const TrialResult result = trial.run_steps();
+      protected_count += result.has_read_data && !result.has_left_invariant ? 1 : 0;
+      reported_count += result.has_read_uninspected_data && result.has_left_invariant ? 1 : 0;
+      if (result.has_read_uninspected_data && !result.has_left_invariant) {
+        if (failed_seeds.empty()) std::cout << trial.describe_packets();
+        failed_seeds.push_back(seed);
+      }
+      detector.advance_time(9000s);
+      ASSERT_EQ(detector.count_expiring_rows(), 0) << "seed " << seed;
+    }
+    std::cout << fmt::format(
+        "{} trials: {} read data within the invariant, {} read other data after an anomaly, {} "
+        "without one\n",
+        trial_count, protected_count, reported_count, failed_seeds.size());
+    EXPECT_EQ(failed_seeds, std::vector<int>{});
+    EXPECT_GT(protected_count, trial_count / 10);
+  });
+  if (!is_permitted) GTEST_SKIP() << "the test needs a network namespace and /dev/net/tun";
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Scenarios, IdsLinuxStreamTest,
+    testing::Values(Scenario{.is_server = true, .is_ipv4 = true}, Scenario{.is_server = true},
+                    Scenario{.is_ipv4 = true}, Scenario{},
+                    Scenario{.is_server = true, .is_ipv4 = true, .uses_syn_cookies = true},
+                    Scenario{.is_server = true, .uses_syn_cookies = true},
+                    Scenario{.is_server = true, .has_small_buffers = true},
+                    Scenario{.is_ipv4 = true, .has_small_buffers = true}),
+    [](const testing::TestParamInfo<Scenario>& info) {
+      return fmt::format("{}{}{}{}", info.param.is_server ? "Server" : "Client",
+                         info.param.is_ipv4 ? "Ipv4" : "Ipv6",
+                         info.param.uses_syn_cookies ? "SynCookies" : "",
+                         info.param.has_small_buffers ? "SmallBuffers" : "");
+    });
+
+}  // namespace
+}  // namespace chainkeeper::ids_testing

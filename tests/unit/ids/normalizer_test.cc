@@ -1,0 +1,315 @@
+// Each rule of the TCP normalizer, and each way out of its invariant.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <chrono>
+#include <string>
+#include <vector>
+
+#include "drop_fixture.h"
+
+namespace chainkeeper::ids_testing {
+namespace {
+
+using namespace std::chrono_literals;
+using Names = std::vector<std::string>;
+
+constexpr std::uint8_t kAnswerFlags = kTcpSyn | kTcpAck;
+
+Names take_anomalies(Detector& detector) {
+  Names names;
+  for (const Json& event : detector.take_events_of("anomaly"))
+    names.push_back(event["anomaly"]["event"]);
+  return names;
+}
+
+std::string make_normalizing_config(const std::string& settings = "") {
+  return make_config({kNormalizing.settings + settings});
+}
+
+class IdsNormalizerTest : public testing::Test {
+ protected:
+  std::string trace(const std::vector<HarnessInput>& segments) {
+    return trace_packets(detector, segments);
+  }
+
+  // The detector has no drop rule.
+  Detector detector{make_evil_rule(), kNormalizing};
+  Connection connection;
+};
+
+TEST(IdsNormalizeSettingTest, ItIsOnWithALiveClockUnlessDisabled) {
+  for (const bool has_live_clock : {false, true}) {
+    for (const std::string setting : {"", "normalize = false"}) {
+      Detector detector(make_evil_rule(), {setting});
+      if (has_live_clock) detector.use_live_clock();
+      const Connection connection = open_connection(detector);
+      detector.send(connection.make_segment(kOut, 0, "harmless bytes"));
+      EXPECT_EQ(detector.send(connection.make_segment(kOut, 0, "evil signature")).drop_reason,
+                has_live_clock && setting.empty() ? "stream_overlap" : "");
+      EXPECT_EQ(take_anomalies(detector), Names{"stream.overlap_different_data"});
+    }
+  }
+  EXPECT_THROW(Detector(make_evil_rule(), {"normalize = false\nmidstream = 'drop'"}), InputError);
+}
+
+TEST_F(IdsNormalizerTest, ASynLosesItsDataFinAndFastOpenOptionAlsoBehindANat) {
+  Detector translating(make_evil_rule() + make_rule("tcp", "flags:S+; dsize:>0;", 2),
+                       {kNormalizing.settings, kNatFunction});
+  const HarnessResult result = translating.send(make_option_segment(
+      connection, kOut, -1, "\x01\x01\x22\x06wxyz", "evil signature", kTcpSyn | kTcpFin));
+  Connection translated{read_source(result.bytes)};
+  EXPECT_EQ(result.bytes,
+            make_option_segment(translated, kOut, -1, std::string(8, 1), "", kTcpSyn).bytes);
+  EXPECT_EQ(translating.take_alerts(), (AlertCounts{{2, 1}}));
+  EXPECT_EQ(trace_packets(translating, {translated.make_segment(kIn, -1, "", kAnswerFlags),
+                                        connection.make_segment(kOut, 0, "evil signature")}),
+            ".a");
+}
+
+TEST_F(IdsNormalizerTest, UrgentBytesArriveInline) {
+  connection.open(detector);
+  EXPECT_EQ(detector.send(make_urgent_segment(connection, 0, "evil sig", 3)).bytes,
+            connection.make_segment(kOut, 0, "evil sig").bytes);
+  EXPECT_EQ(trace({connection.make_segment(kOut, 8, "nature")}), "a");
+}
+
+TEST_F(IdsNormalizerTest, NoPayloadPassesBeforeTheClientAcknowledgesASynAck) {
+  const HarnessInput response = connection.make_segment(kIn, 0, "evil signature");
+  EXPECT_EQ(trace({connection.make_segment(kOut, -1, "", kTcpSyn), response,
+                   connection.make_segment(kIn, -1, "", kAnswerFlags), response,
+                   connection.make_segment(kOut, 5, "later"), connection.make_segment(kOut, 0, ""),
+                   response}),
+            ".d.dd.a");
+}
+
+// The first SYN-ACKs are lost behind the detector, and the server has forgotten them.
+TEST_F(IdsNormalizerTest, TheClientChoosesAmongTheLastFourSynAcks) {
+  for (const std::uint32_t distance : {1, 1000, 16'000'000, -1000}) {
+    for (std::uint32_t chosen = 0; chosen < 5; ++chosen) {
+      const auto make_answered = [&](std::uint32_t index) {
+        return Connection{.initial_sequences = {1000, 900'000 + index * distance}};
+      };
+      detector.send(connection.make_segment(kOut, -1, "", kTcpSyn));
+      for (std::uint32_t index = 0; index < 5; ++index) {
+        const Connection answered = make_answered(index);
+        EXPECT_EQ(trace({answered.make_segment(kIn, 0, "harmless bytes"),
+                         answered.make_segment(kIn, -1, "", kAnswerFlags),
+                         answered.make_segment(kIn, 0, "harmless bytes")}),
+                  "d.d");
+      }
+      EXPECT_EQ(trace({make_answered(chosen).make_segment(kOut, 0, ""),
+                       make_answered(chosen).make_segment(kIn, 0, "evil signature")}),
+                chosen == 0 ? "dd" : ".a");
+      detector.release_subscriber(kClient.address);
+      EXPECT_EQ(detector.count_expiring_rows(), 0);
+    }
+  }
+}
+
+TEST_F(IdsNormalizerTest, OnlyACopyOfTheSynAckPassesWithoutASyn) {
+  connection.open(detector);
+  EXPECT_EQ(trace({connection.make_segment(kIn, -1, "", kAnswerFlags),
+                   connection.make_segment(kIn, 7, "", kAnswerFlags)}),
+            ".d");
+}
+
+// A late copy of the SYN lets the server answer again. The client, which keeps its connection,
+// replies with an ACK that would move the origin into the signature.
+TEST_F(IdsNormalizerTest, AnAckOfTheReplacedConnectionEndsNoHandshake) {
+  connection.open(detector);
+  connection.write(detector, kIn, "evil ");
+  EXPECT_EQ(trace({Connection{}.make_segment(kOut, -1, "", kTcpSyn),
+                   connection.make_segment(kIn, 4, "", kAnswerFlags),
+                   connection.make_next_segment(kOut, ""),
+                   connection.make_next_segment(kIn, "signature")}),
+            "..dd");
+}
+
+TEST_F(IdsNormalizerTest, ALateResponseHidesNoRequestOfAClientThatRepeatsItsSequenceNumber) {
+  for (const std::uint32_t server_sequence : {800'000, 1'000'000}) {
+    Connection earlier = open_connection(detector);
+    earlier.write(detector, kOut, "harmless bytes");
+    const HarnessInput late = earlier.make_next_segment(kIn, "response");
+    detector.send(earlier.make_next_segment(kOut, "", kTcpRst));
+    Connection later{.initial_sequences = {1000, server_sequence}};
+    later.open(detector);
+    EXPECT_EQ(trace({late, later.make_next_segment(kOut, "evil signature")}), "da");
+    detector.release_subscriber(kClient.address);
+  }
+}
+
+TEST_F(IdsNormalizerTest, SimultaneousAndSplitHandshakesCompleteWithTheFirstSenderAsClient) {
+  for (const std::uint8_t last_flags : {kAnswerFlags, kTcpAck}) {
+    Detector directed(make_rule("tcp", R"(flow:to_server; content:"evil";)"), kNormalizing);
+    EXPECT_EQ(trace_packets(directed, {connection.make_segment(kOut, -1, "", kTcpSyn),
+                                       connection.make_segment(kIn, -1, "", kTcpSyn),
+                                       connection.make_segment(kOut, -1, "", kAnswerFlags),
+                                       connection.make_segment(kIn, last_flags == kTcpAck ? 0 : -1,
+                                                               "", last_flags),
+                                       connection.make_segment(kOut, 0, "evil"),
+                                       connection.make_segment(kIn, 0, "evil")}),
+              "....a.");
+    EXPECT_EQ(directed.sum_counter("midstream_flows"), 0);
+  }
+}
+
+TEST_F(IdsNormalizerTest, ASegmentMustFitBothStreamsButAResetAlwaysPasses) {
+  connection.open(detector);
+  EXPECT_EQ(trace({Connection{.sent_byte_counts = {0, 1}}.make_segment(kOut, 0, "evil"),
+                   Connection{.sent_byte_counts = {0, -1}}.make_segment(kOut, 0, "evil"),
+                   connection.make_segment(kOut, -2, "evil"),
+                   connection.make_segment(kOut, 17 << 20, "evil"),
+                   connection.make_segment(kOut, 0, "evil", kTcpPsh),
+                   corrupt_tcp_checksum(connection.make_segment(kOut, 0, "evil")),
+                   connection.make_segment(kOut, 1 << 30, "", kTcpRst),
+                   connection.make_segment(kOut, 0, "evil signature")}),
+            "dddddd.a");
+}
+
+TEST_F(IdsNormalizerTest, PacketRulesSeeADroppedSegment) {
+  Detector scanning(make_rule("tcp", "flags:FPU;"), kNormalizing);
+  EXPECT_EQ(
+      trace_packets(scanning, {connection.make_segment(kOut, 0, "", kTcpFin | kTcpPsh | kTcpUrg)}),
+      "D");
+}
+
+// A server with SYN cookies would take the second segment for the start of a new connection.
+TEST_F(IdsNormalizerTest, AcknowledgedBytesPassOnlyAsAnEmptySegment) {
+  connection.open(detector);
+  connection.write(detector, kOut, "harmless bytes");
+  const HarnessInput retransmission = connection.make_segment(kOut, 0, "harmless bytes");
+  EXPECT_EQ(detector.send(retransmission).bytes, retransmission.bytes);
+  detector.send(connection.make_next_segment(kIn, ""));
+  EXPECT_EQ(detector.count_buffer_rows(), 0);
+  const HarnessInput replacement = connection.make_segment(kOut, 0, "other bytes...");
+  const PacketBytes empty_segment = connection.make_segment(kOut, 0, "").bytes;
+  EXPECT_EQ(detector.send(replacement).bytes, empty_segment);
+  const std::vector<PacketBytes> fragments = fragment_packet(replacement.bytes, 24, 1);
+  detector.send_packet(kOut, fragments[0]);
+  const HarnessResult result = detector.send_packet(kOut, fragments[1]);
+  EXPECT_FALSE(result.is_forwarded);
+  ASSERT_EQ(result.generated_packets.size(), 1);
+  EXPECT_EQ(result.generated_packets[0].bytes, empty_segment);
+}
+
+// Every segment is lost behind the detector.
+TEST_F(IdsNormalizerTest, SequenceNumbersCannotWrapAroundToUnacknowledgedBytes) {
+  Detector shallow(make_evil_rule(), {kNormalizing.settings + "stream_depth = 14"});
+  connection.open(shallow);
+  connection.write(shallow, kOut, "harmless bytes");
+  for (std::int64_t step = 1; step < 512; ++step)
+    shallow.send(connection.make_segment(kOut, step << 23U, "."));
+  EXPECT_FALSE(shallow.send(connection.make_segment(kOut, 0, "evil signature")).is_forwarded);
+}
+
+TEST_F(IdsNormalizerTest, ALongConnectionPassesThroughASequenceWrapAndLossAtTheDepth) {
+  Detector shallow(make_evil_rule(), {kNormalizing.settings + "stream_depth = 10"});
+  connection.open(shallow);
+  const HarnessInput lost = connection.make_next_segment(kOut, "0123456789");
+  EXPECT_EQ(trace_packets(shallow, {connection.make_next_segment(kOut, "beyond"), lost,
+                                    connection.make_next_segment(kIn, "")}),
+            "...");
+  for (int step = 0; step < 600; ++step) {
+    connection.sent_byte_counts[0] += 1 << 23;
+    const HarnessInput segment = connection.make_next_segment(kOut, "beyond");
+    ASSERT_EQ(shallow.send(segment).bytes, segment.bytes) << step;
+    ASSERT_TRUE(shallow.send(connection.make_next_segment(kIn, "")).is_forwarded) << step;
+  }
+}
+
+TEST_F(IdsNormalizerTest, NoBytesAreCopiedWithoutARuleOnTcpPayload) {
+  Detector header_only(make_rule("tcp", "flags:R;"), kNormalizing);
+  connection.open(header_only);
+  const HarnessInput segment = connection.make_next_segment(kOut, "some bytes");
+  for (int count = 0; count < 2; ++count) EXPECT_EQ(header_only.send(segment).bytes, segment.bytes);
+  EXPECT_EQ(header_only.count_buffer_rows(), 0);
+}
+
+TEST_F(IdsNormalizerTest, AFlowThatAForgedResetHasExpiredContinuesMidstream) {
+  for (const std::string action : {"forward", "drop"}) {
+    Detector configured(make_evil_rule(), {kNormalizing.settings + "midstream = '" + action + "'"});
+    Connection resumed = open_connection(configured);
+    configured.send(resumed.make_next_segment(kOut, "", kTcpRst));
+    configured.advance_time(20s);
+    for (int count = 0; count < 2; ++count) {
+      EXPECT_EQ(configured.send(resumed.make_next_segment(kOut, "bytes")).drop_reason,
+                action == "drop" ? "midstream" : "");
+    }
+    EXPECT_EQ(take_anomalies(configured), action == "drop" ? Names{} : Names{"stream.midstream"});
+    EXPECT_EQ(configured.sum_counter("midstream_flows"), action == "drop" ? 0 : 1);
+  }
+}
+
+// The recovery loses bytes that both endpoints have exchanged.
+TEST_F(IdsNormalizerTest, ARecoveryMakesOnlyEarlierFlowsMidstream) {
+  connection.open(detector);
+  connection.sent_byte_counts = {100, 100};
+  detector.recover_from_survivor();
+  EXPECT_EQ(trace({connection.make_next_segment(kOut, "evil signature"),
+                   connection.make_next_segment(kIn, "reply")}),
+            "a.");
+  open_connection(detector, {kClient.address, 1}).write(detector, kOut, "bytes");
+  EXPECT_EQ(detector.sum_counter("midstream_flows"), 1);
+}
+
+TEST_F(IdsNormalizerTest, OnlyAReloadThatChangesTheCopiedBytesMakesFlowsMidstream) {
+  for (const std::string settings : {"stream_depth = 4", "stream_depth = 400"}) {
+    Detector reloaded(make_evil_rule(), {kNormalizing.settings + "stream_depth = 4"});
+    const HarnessInput segment = open_connection(reloaded).make_segment(kOut, 4, "beyond");
+    reloaded.send_batch({connection.make_segment(kOut, 0, "0123"), segment});
+    reloaded.reload(make_normalizing_config(settings), {{"test.rules", kDropRules}});
+    EXPECT_EQ(reloaded.send(segment).bytes, segment.bytes);
+    EXPECT_EQ(reloaded.sum_counter("midstream_flows"), settings.ends_with("400") ? 1 : 0);
+  }
+}
+
+// The retransmission and the acknowledgement must pass, although the detector has lost the bytes.
+TEST_F(IdsNormalizerTest, EachLimitRaisesAnAnomalyAndStallsNoConnection) {
+  for (const std::string limit :
+       {"max_buffer_bytes_per_host = 0", "max_out_of_order_bytes = 0", "max_flows_per_host = 1"}) {
+    SCOPED_TRACE(limit);
+    Detector limited(make_evil_rule(), {kNormalizing.settings + limit});
+    open_connection(limited, {kClient.address, 1});
+    Connection stream = open_connection(limited);
+    const HarnessInput first = stream.make_next_segment(kOut, "first");
+    for (const HarnessInput& segment : {stream.make_next_segment(kOut, "second"), first, first,
+                                        stream.make_next_segment(kIn, "")}) {
+      EXPECT_EQ(limited.send(segment).bytes, segment.bytes);
+    }
+    EXPECT_NE(std::ranges::count(take_anomalies(limited), "stream.limit"), 0);
+  }
+}
+
+TEST_F(IdsNormalizerTest, WithLimitActionDropAFullQuotaKeepsTheInvariant) {
+  Detector limited(make_evil_rule(), {kNormalizing.settings +
+                                      "limit_action = 'drop'\nmax_buffer_bytes_per_host = 1400"});
+  connection.open(limited);
+  connection.write(limited, kOut, std::string(700, '.'));
+  const HarnessInput refused = connection.make_segment(kOut, 700, std::string(700, '.'));
+  EXPECT_EQ(limited.send(refused).drop_reason, "inspection_limit");
+  limited.send(connection.make_next_segment(kIn, ""));
+  EXPECT_TRUE(limited.send(refused).is_forwarded);
+  EXPECT_EQ(take_anomalies(limited), Names{});
+}
+
+TEST_F(IdsNormalizerTest, OneDirectionalTrafficIsReportedUnlessItIsPassed) {
+  const std::vector segments{connection.make_segment(kOut, -1, "", kTcpSyn),
+                             connection.make_segment(kOut, 0, ""),
+                             connection.make_segment(kOut, 0, "request")};
+  detector.send_batch(segments);
+  EXPECT_EQ(detector.send(segments.back()).drop_reason, "one_directional");
+  EXPECT_EQ(take_anomalies(detector), Names{"stream.one_directional"});
+
+  const Connection inbound{{kClient.address, 1}};
+  EXPECT_EQ(trace({inbound.make_segment(kIn, -1, "", kAnswerFlags),
+                   inbound.make_segment(kIn, 0, "evil signature")}),
+            ".a");
+  EXPECT_EQ(detector.sum_counter("one_directional_flows"), 2);
+
+  Detector passing(make_evil_rule() + "pass tcp any any -> any 80 (sid:2;)", kNormalizing);
+  EXPECT_EQ(trace_packets(passing, segments), "...");
+}
+
+}  // namespace
+}  // namespace chainkeeper::ids_testing
