@@ -196,6 +196,21 @@ TEST_F(GatewayPauseTest, BacklogThatOutlastsASecondPauseHasWaitedForBoth) {
   EXPECT_GE(get_reported_wait(), 3 * kPause);
 }
 
+// As with TUN. An earlier time would let a burst at the end of the pause exceed a rate limit.
+TEST_F(GatewayPauseTest, BacklogWithoutTimestampsArrivesWhenItIsRead) {
+  std::this_thread::sleep_for(kPause);
+  const MonotonicTime resume_time = get_monotonic_time();
+  read_packets(0);
+  send_records();
+  EdgeClient& edge = workers[0].get_client().get_edge();
+  EXPECT_LT(edge.collect_progress().get_progress(0).own.complete_until, resume_time - kPause / 2);
+  MonotonicTime arrival_time;
+  edge.set_outcome_handler(
+      [&](std::uint32_t, const Outcome&) { arrival_time = edge.get_arrival_time(); });
+  edge.handle_datagram({}, build_outcome_datagram(workers[0].get_id(), 1).get_view(), resume_time);
+  EXPECT_GE(arrival_time, resume_time);
+}
+
 TEST_F(GatewayPauseTest, PacketAfterTheBacklogHasNotWaited) {
   std::this_thread::sleep_for(kPause);
   const MonotonicTime resume_time = get_monotonic_time();
