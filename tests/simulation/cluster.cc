@@ -419,6 +419,7 @@ StoreHistory Cluster::get_history() {
     PartitionEvents& log = history.partitions[partition];
     const PartitionEvents& saved = saved_history_.partitions[partition];
     log.events.insert(log.events.begin(), saved.events.begin(), saved.events.end());
+    log.progress.insert(log.progress.begin(), saved.progress.begin(), saved.progress.end());
     // The verifier merges streams by position.
     log.order_streams.insert(log.order_streams.end(), saved.order_streams.begin(),
                              saved.order_streams.end());
