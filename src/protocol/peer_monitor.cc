@@ -13,10 +13,11 @@ namespace {
 
 constexpr Duration kUnusedPeerTimeout = 1s;
 constexpr Duration kMaxPingInterval = 10s;
-// A link that work has left because it failed stays in the reports for this long. It gets only one
-// heartbeat in kUnusedHeartbeatDivisor.
+// A link that work has left because it failed stays in the reports for this long. It gets at most
+// one heartbeat in kUnusedHeartbeatDivisor, and all such links together kUnusedPingsPerHeartbeat.
 constexpr Duration kFailedLinkRetention = 60s;
-constexpr std::uint64_t kUnusedHeartbeatDivisor = 10;
+constexpr int kUnusedHeartbeatDivisor = 10;
+constexpr int kUnusedPingsPerHeartbeat = 4;
 constexpr Duration kConnectionResetInterval = 500ms;
 // Two wrong suspicions within this time double a peer's timeout, and this long without one resets
 // it.
@@ -202,7 +203,17 @@ MonotonicTime PeerMonitor::poll(MonotonicTime now) {
     return now - local_stall - peer.last_use >
            (peer.get_fault() ? kFailedLinkRetention : kUnusedPeerTimeout);
   });
-  for (auto& [incarnation, peer] : peers_) poll_peer(peer, local_stall);
+  const auto is_unused = [&](const auto& entry) {
+    return now - local_stall - entry.second.last_use > kUnusedPeerTimeout;
+  };
+  const int unused_stride =
+      std::max(kUnusedHeartbeatDivisor, static_cast<int>(std::ranges::count_if(peers_, is_unused)) /
+                                            kUnusedPingsPerHeartbeat);
+  for (auto& entry : peers_) {
+    Peer& peer = entry.second;
+    peer.stride = std::max(peer.min_stride, is_unused(entry) ? unused_stride : 1);
+    poll_peer(peer, local_stall);
+  }
   return next_heartbeat_time_;
 }
 
@@ -251,7 +262,7 @@ void PeerMonitor::record_answer(Peer& peer, std::uint64_t heartbeat, MonotonicTi
 void PeerMonitor::set_min_ping_interval(Peer& peer, Duration interval) const {
   const Duration period =
       std::max(timeouts_.heartbeat_interval, next_heartbeat_time_ - heartbeat_time_);
-  peer.stride =
+  peer.stride = peer.min_stride =
       1 + static_cast<int>((std::clamp<Duration>(interval, 1us, kMaxPingInterval) - 1us) / period);
 }
 
@@ -281,9 +292,7 @@ void PeerMonitor::poll_peer(Peer& peer, Duration local_stall) {
     peer.is_silent = peer.has_timed_out = true;
   }
   if (!peer.get_fault()) peer.healthy_time = now_;
-  const bool is_unused = peer.is_silent && now_ - peer.last_use > kUnusedPeerTimeout;
-  const std::uint64_t stride = peer.stride * (is_unused ? kUnusedHeartbeatDivisor : 1);
-  if ((heartbeat_count_ - peer.datagram_heartbeat) % stride != 0) return;
+  if ((heartbeat_count_ - peer.datagram_heartbeat) % peer.stride != 0) return;
   send_ping(peer);
   if (peer.stream) poll_stream(peer);
 }

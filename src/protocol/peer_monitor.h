@@ -27,6 +27,11 @@ class PeerMonitor {
   bool is_alive(const NodeId& peer) { return is_usable({peer, Channel::kStream}); }
   // Returns whether the connection to `peer` works, but is busy with earlier messages.
   bool is_backlogged(const NodeId& peer) { return use_peer({peer}).stream->is_backlogged(now_); }
+  // As in StreamMonitor.
+  bool is_congested(const NodeId& peer) { return use_peer({peer}).stream->is_congested(); }
+  bool verify_prompt_stream(const NodeId& peer) {
+    return verify({peer}) && use_peer({peer}).stream->is_prompt(now_);
+  }
   // Returns whether the last answers of `peer` arrived only on its connection.
   bool are_datagrams_blocked(const NodeId& peer) { return use_peer({peer}).are_datagrams_blocked; }
 
@@ -73,6 +78,7 @@ class PeerMonitor {
     bool awaits_extra_answer = false;
     bool is_lossy = false;
     int stride = 1;  // It gets one heartbeat in this many, and its timeouts are that much longer.
+    int min_stride = 1;  // From the interval that it has named.
     std::uint64_t last_lost_heartbeat = 0;
     double lost_share = 0;  // Of heartbeats; smoothed.
     Slowdown slowdown;

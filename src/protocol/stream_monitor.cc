@@ -14,6 +14,9 @@ constexpr Duration kStreamProbeInterval = 50ms;
 constexpr int kMaxIdleReportCount = 5;
 // A link that loses heartbeats can lose the first two retransmissions as well.
 constexpr int kMaxLossyIdleReportCount = 30;
+constexpr Duration kPromptDelay = 100ms;
+constexpr Duration kCongestedDelay = 300ms;
+constexpr std::size_t kMaxSentProbeCount = 64;
 constexpr Duration kVerificationInterval = 150ms;
 // It fills a segment at any MTU up to that of jumbo frames.
 constexpr std::array<std::uint8_t, 9216> kProbePadding{};
@@ -31,6 +34,22 @@ bool StreamMonitor::is_backlogged(MonotonicTime now) const {
   return !is_blocked_ && awaits_pong_ && now - wait_start_ >= 2 * kStreamProbeInterval;
 }
 
+bool StreamMonitor::is_prompt(MonotonicTime now) const {
+  return get_probe_delay(now) < kPromptDelay;
+}
+
+// A peer that is busy, and so sends nothing, has no congested link.
+void StreamMonitor::update_congestion(MonotonicTime now) {
+  if (is_prompt(now)) {
+    is_congested_ = false;
+    return sampled_byte_count_.reset();
+  }
+  const std::uint64_t byte_count = transport_.get_stream_status(peer_).received_byte_count;
+  is_congested_ = get_probe_delay(now) >= kCongestedDelay &&
+                  byte_count > sampled_byte_count_.value_or(byte_count);
+  sampled_byte_count_ = byte_count;
+}
+
 bool StreamMonitor::verify(MonotonicTime now) {
   if (now >= next_verification_time_ && !is_blocked_) {
     needs_padding_ = true;
@@ -42,6 +61,9 @@ bool StreamMonitor::verify(MonotonicTime now) {
 void StreamMonitor::handle_pong(const StreamPong& pong, MonotonicTime now) {
   awaits_pong_ = awaits_report_ = false;
   outbound_.idle_count = inbound_.idle_count = 0;
+  while (!sent_probes_.empty() && sent_probes_.front().heartbeat <= pong.heartbeat)
+    sent_probes_.pop_front();
+  is_congested_ &= get_probe_delay(now) >= kCongestedDelay;
   if (pong.padding.empty()) return;
   is_blocked_ = false;
   verification_end_ = now + 2 * kVerificationInterval;
@@ -68,6 +90,8 @@ void StreamMonitor::handle_disconnect() {
   awaits_pong_ = awaits_report_ = false;
   needs_padding_ = true;
   outbound_ = inbound_ = {};
+  sent_probes_.clear();
+  is_congested_ = false;
 }
 
 void StreamMonitor::reset_connection() {
@@ -79,6 +103,8 @@ void StreamMonitor::reset_connection() {
 void StreamMonitor::poll(std::uint64_t heartbeat, bool is_peer_silent, MonotonicTime now) {
   if (is_peer_silent ? next_probe_time_ != MonotonicTime{} : now < next_probe_time_) return;
   next_probe_time_ = now + kStreamProbeInterval;
+  update_congestion(now);
+  if (sent_probes_.size() < kMaxSentProbeCount) sent_probes_.push_back({heartbeat, now});
   if (!std::exchange(awaits_pong_, true)) {
     wait_start_ = now;
     next_query_time_ = next_probe_time_;

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
+#include <optional>
 
 #include "protocol/link_probes.h"
 
@@ -17,6 +19,10 @@ class StreamMonitor {
   bool is_blocked() const { return is_blocked_; }
   // Returns whether the probes wait behind data, as every later message then does.
   bool is_backlogged(MonotonicTime now) const;
+  // Returns whether a probe has waited for 300 ms, while the peer's earlier bytes kept arriving.
+  bool is_congested() const { return is_congested_; }
+  // Returns whether no probe has waited for 100 ms.
+  bool is_prompt(MonotonicTime now) const;
 
   // Returns whether full-size segments have passed recently, and makes the next probes test that.
   bool verify(MonotonicTime now);
@@ -44,12 +50,25 @@ class StreamMonitor {
     void record_status(const StreamStatus& receiver);
   };
 
+  struct SentProbe {
+    std::uint64_t heartbeat = 0;
+    MonotonicTime time;
+  };
+
+  Duration get_probe_delay(MonotonicTime now) const {
+    return sent_probes_.empty() ? 0s : now - sent_probes_.front().time;
+  }
+  void update_congestion(MonotonicTime now);
+
   Transport& transport_;
   NodeId peer_;
   bool is_blocked_ = false;
   bool awaits_pong_ = false;
   bool awaits_report_ = false;
   bool needs_padding_ = false;
+  bool is_congested_ = false;
+  std::deque<SentProbe> sent_probes_;                // The oldest of those without an answer.
+  std::optional<std::uint64_t> sampled_byte_count_;  // Of the input, at the last late probe.
   Direction outbound_;
   Direction inbound_;
   MonotonicTime next_probe_time_;  // Zero if a probe is requested.

@@ -17,6 +17,7 @@
 #include "store/edge_status_table.h"
 #include "store/host_clocks.h"
 #include "store/input_delay_tracker.h"
+#include "store/slow_link_detector.h"
 
 namespace chainkeeper {
 
@@ -63,6 +64,7 @@ struct StoreContext {
   Transport& transport;
   StoreOptions options;
   PeerMonitor peers;
+  SlowLinkDetector slow_links{transport.get_id(), peers};
   MessageTunnels tunnels{transport};
   RemoteLinks remote_links{transport};
   HostClocks clocks;

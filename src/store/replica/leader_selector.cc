@@ -224,7 +224,8 @@ std::optional<NodeId> LeaderSelector::find_faster_leader() const {
 }
 
 bool LeaderSelector::verify_transfer(const PartitionState* partition, TransferRequest& request) {
-  if (!slowdowns_.may_return_work(store_.transport.get_slowdown(),
+  if (store_.slow_links.has_penalty(request.target, store_.now) ||
+      !slowdowns_.may_return_work(store_.transport.get_slowdown(),
                                   store_.peers.get_slowdown(request.target), store_.now)) {
     return false;
   }

@@ -103,7 +103,11 @@ class Replica final : private RaftHost {
   }
   LogIndex get_change_index() const override { return image_writer_.get_change_index(); }
   LogIndex get_durable_index() const override { return image_writer_.get_durable_index(); }
-  bool is_peer_alive(const NodeId& peer) const override { return store_.peers.is_alive(peer); }
+  bool is_peer_alive(const NodeId& peer) const override {
+    return store_.peers.is_alive(peer) &&
+           (raft_.is_leader() ||
+            !store_.slow_links.should_replace(peer, raft_.get_membership(), store_.now));
+  }
   bool is_peer_backlogged(const NodeId& peer) const override {
     return store_.peers.is_backlogged(peer);
   }

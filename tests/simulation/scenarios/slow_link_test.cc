@@ -4,8 +4,6 @@
 #include <set>
 #include <tuple>
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenarios/scenario.h"
 
 namespace chainkeeper::simulation {
@@ -56,6 +54,7 @@ class SlowLinkTest : public Scenario {
     cluster.run_for(4s);
     for (Process* store : cluster.get_stores()) store->limit_send_rate(mbits_per_second);
     observe<Pieces>([this](const Envelope& envelope, const Pieces& pieces) {
+      if (pieces.probed_attempt != 0) return;  // The answer to a probe has no pieces.
       distinct_parts_.emplace(envelope.from->get_id(), pieces.snapshot_id, pieces.first_piece);
       ++part_count_;
     });
@@ -115,21 +114,45 @@ TEST_F(SlowLinkTest, StandbyEndsItsPauseWhenTheActiveInstanceDies) {
   cluster.finish();
 }
 
-using SlowLinkKnownIssueTest = Scenario;
-
 // The link carries less than the traffic, but delivers bytes, so no peer counts it as failed.
-TEST_F(SlowLinkKnownIssueTest, LeaderWithAnOverloadedLinkHandsOverWithinOneSecond) {
-  settings.partition_count = 1;
-  settings.mean_burst_interval = 3ms;
-  settings.max_payload_byte_count = 1200;
+class OverloadedLinkTest : public Scenario {
+ protected:
+  OverloadedLinkTest() {
+    settings.partition_count = 1;
+    settings.mean_burst_interval = 3ms;
+    settings.max_payload_byte_count = 1200;
+  }
+};
+
+TEST_F(OverloadedLinkTest, LeaderIsReplacedOnceWithinOneSecond) {
   Cluster& cluster = start_cluster();
-  wait_for_leader(kFirstPartition).process->limit_send_rate(/*mbits_per_second=*/5);
+  const HostedReplica leader = wait_for_leader(kFirstPartition);
+  leader.process->limit_send_rate(/*mbits_per_second=*/5);
   Duration longest_delay{};
-  for (int step = 0; step < 250; ++step) {
+  std::set<const Process*> leaders;
+  for (int step = 0; step < 500; ++step) {
     cluster.run_for(20ms);
     longest_delay = std::max(longest_delay, cluster.get_edge(0).get_longest_wait());
+    if (step >= 50) leaders.insert(wait_for_leader(kFirstPartition).process);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(longest_delay, 1s), "longest_delay");
+  EXPECT_LE(longest_delay / 1ms, 1000);
+  EXPECT_EQ(leaders.size(), 1);
+  EXPECT_FALSE(leaders.contains(leader.process));
+  cluster.finish();
+}
+
+TEST_F(OverloadedLinkTest, OverloadOfEveryLinkChangesTheLeaderAtMostOnce) {
+  Cluster& cluster = start_cluster();
+  const Process* leader = wait_for_leader(kFirstPartition).process;
+  for (Process* store : cluster.get_stores()) store->limit_send_rate(/*mbits_per_second=*/5);
+  int change_count = 0;
+  for (int step = 0; step < 100; ++step) {
+    cluster.run_for(100ms);
+    const Process* current = wait_for_leader(kFirstPartition).process;
+    change_count += std::exchange(leader, current) != current ? 1 : 0;
+  }
+  EXPECT_LE(change_count, 1);
+  cluster.finish();
 }
 
 }  // namespace

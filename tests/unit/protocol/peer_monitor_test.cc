@@ -53,6 +53,22 @@ class PeerMonitorTest : public testing::Test {
   bool is_next_pong_immediate = true;  // So the peer is not distant.
 };
 
+TEST_F(PeerMonitorTest, KeepsTheIntervalThatAClientNamesAndScalesItsTimeout) {
+  int ping_count = 0;
+  for (const MonotonicTime end = now + 2s; now < end; now += 1ms) {
+    const std::uint64_t previous_nonce = transport.last_nonce;
+    monitor.poll(now);
+    ASSERT_TRUE(monitor.is_alive(peer));
+    if (transport.last_nonce == previous_nonce) continue;
+    ++ping_count;
+    monitor.handle_pong({peer.incarnation, transport.last_nonce, {}, /*min_ping_interval=*/200ms},
+                        now);
+  }
+  EXPECT_EQ(ping_count, 10);
+  EXPECT_TRUE(run(700ms, false));
+  EXPECT_FALSE(run(300ms, false));
+}
+
 TEST_F(PeerMonitorTest, SuspectsASilentPeerAfterTheFailureTimeout) {
   EXPECT_TRUE(run(100ms, true));
   EXPECT_TRUE(run(40ms, false));
