@@ -16,6 +16,11 @@ constexpr Duration kLocalRecoveryTimeout = 1s;
 // It spans several rounds of a large cluster.
 constexpr Duration kSearchStepDuration = 600ms;
 constexpr std::size_t kNodesPerSearchStep = 8;
+// One set of nodes verifies the links of all groups, unless there are more than this.
+constexpr std::size_t kMaxSharedLinkCount = 64;
+// Otherwise the groups search on different nodes, and on so few that each node gets about this
+// many.
+constexpr std::size_t kLinksPerSearchedNode = 16;
 // After a cut heals, any node can answer before the leader has noticed that its own links work.
 constexpr Duration kConfirmationDelay = 400ms;
 constexpr Duration kFallbackRetention = 2s;
@@ -89,6 +94,24 @@ bool needs_fallback(const GroupView& group, const std::set<NodeId>& stalled_clie
          });
 }
 
+// Returns the number of nodes on which each group searches in one step, or nothing if all groups
+// share the same ones. A node's probes must not grow with the number of stalled groups.
+std::optional<std::size_t> compute_search_width(const ClusterView& view,
+                                                const std::set<NodeId>& stalled_clients) {
+  std::set<PeerLink> distinct_links;
+  std::size_t link_count = 0;
+  for (const GroupView& group : view.groups) {
+    if (!needs_fallback(group, stalled_clients)) continue;
+    const std::vector<PeerLink>& links = group.leader.report->missing_links;
+    distinct_links.insert(links.begin(), links.end());
+    distinct_links.insert({group.leader.node});
+    link_count += links.size() + 1;
+  }
+  if (distinct_links.size() <= kMaxSharedLinkCount) return std::nullopt;
+  return std::clamp<std::size_t>(kLinksPerSearchedNode * view.stores.size() / link_count, 1,
+                                 kNodesPerSearchStep);
+}
+
 }  // namespace
 
 FallbackReplicas::FallbackReplicas(Transport& transport)
@@ -101,6 +124,7 @@ std::map<std::size_t, NodeId> FallbackReplicas::select_nodes(const ClusterView& 
            now - entry.second.need_time > kFallbackRetention;
   });
   const std::set<NodeId> stalled_clients = list_stalled_clients(view);
+  search_width_ = compute_search_width(view, stalled_clients);
   std::map<std::size_t, NodeId> nodes;
   for (std::size_t position = 0; position < view.groups.size(); ++position) {
     const GroupView& group = view.groups[position];
@@ -157,10 +181,13 @@ std::optional<NodeId> FallbackReplicas::find_node(const ClusterView& view, const
     best_count = std::max(best_count, count_links(voter));
   }
   std::optional<NodeId> best_node;
-  const std::size_t first = now.time_since_epoch() / kSearchStepDuration * kNodesPerSearchStep;
-  for (std::size_t step = 0; step < kNodesPerSearchStep; ++step) {
+  const std::size_t width = search_width_.value_or(kNodesPerSearchStep);
+  const std::size_t first =
+      (now.time_since_epoch() / kSearchStepDuration + (search_width_ ? group.group.index : 0)) *
+      width;
+  for (std::size_t step = 0; step < width; ++step) {
     // Each group starts at another node, so that equal nodes share the groups.
-    const std::size_t offset = (step + group.group.index) % kNodesPerSearchStep;
+    const std::size_t offset = (step + group.group.index) % width;
     const NodeId& store = view.stores[(first + offset) % view.stores.size()]->id;
     if (!view.is_candidate(store) || contains_node(leader.voters, store)) continue;
     if (const std::ptrdiff_t count = count_links(store); count > best_count) {

@@ -35,6 +35,7 @@ class FallbackReplicas {
                                   MonotonicTime now);
 
   RemoteLinks remote_links_;
+  std::optional<std::size_t> search_width_;  // Of the current round.
   std::map<GroupId, Fallback> fallbacks_;
   std::map<GroupId, Fallback> proposals_;  // Not yet confirmed.
 };

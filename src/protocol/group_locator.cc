@@ -26,6 +26,7 @@ constexpr std::size_t kMaxSeedCount = 4096;
 // Longer than an election takes.
 constexpr Duration kMinStallDuration = 100ms;
 constexpr Duration kMaxNoticeInterval = 400ms;
+constexpr Duration kMaxNoticeLag = 500ms;
 // A notice causes several times as many messages as a query.
 constexpr int kNoticeIntervalFactor = 4;
 
@@ -127,6 +128,8 @@ MonotonicTime GroupLocator::poll(MonotonicTime now) {
 void GroupLocator::send_notice(const SocketAddress& peer, const GroupId& group_id,
                                MonotonicTime now) {
   const Group& group = groups_.at(group_id);
+  // The wait has ended while the notice was queued, or notify_members would have repeated it.
+  if (now > group.next_notice_time + kMaxNoticeLag) return;
   transport_.send_datagram(
       peer,
       ClientWaiting{cluster_id_, group_id, transport_.get_id().incarnation, group.notice_channel});

@@ -6,8 +6,6 @@
 #include <string>
 #include <tuple>
 
-#include <spdlog/spdlog.h>
-
 #include "simulation/require.h"
 
 namespace chainkeeper::simulation {
@@ -17,9 +15,11 @@ constexpr Duration kMaxRecoveryDuration = 3s;
 constexpr Duration kMeasurementDuration = 1s;
 constexpr Duration kWaitSampleInterval = 20ms;
 constexpr Duration kMaxRecoveredWait = 500ms;
-// The controller may still be moving leaders back, which adds some rare types.
+// The controller may still be moving leaders back. Each move verifies the links to the clients,
+// within their budgets.
 constexpr int kMaxRateFactor = 2;
 constexpr int kMaxExtraRatePerProcess = 100;
+constexpr int kMaxExtraRatePerRole = 400;
 
 using TrafficClass = std::tuple<std::string, InputKind, int>;  // The receiver's role, and the type.
 using TrafficCounts = std::map<TrafficClass, int>;
@@ -67,8 +67,8 @@ void check_traffic_after_fault(Cluster& cluster, const std::function<void()>& ru
     const std::string line = fmt::format(
         "\nrole {} is sent {} {} of type {} per second, and {} before the fault", role, count,
         kind == InputKind::kDatagram ? "datagrams" : "messages", type, normal_count);
-    spdlog::debug(line);
-    if (count > kMaxRateFactor * normal_count + kMaxExtraRatePerProcess * process_count)
+    if (count > kMaxRateFactor * normal_count + kMaxExtraRatePerRole +
+                    kMaxExtraRatePerProcess * process_count)
       excess += line;
   }
   require(excess.empty() && wait <= kMaxRecoveredWait, "{} s after the heal, records wait {} ms{}",

@@ -72,15 +72,31 @@ void Process::send_packet(const SocketAddress& to, const BulkDatagram& packet) {
       {InputKind::kDatagram, this, network_.find_process(to), join_parts(packet)});
 }
 
+void Process::limit_receive_rate(int packets_per_second) {
+  packet_duration_ = Duration{1s} / packets_per_second;
+}
+
 void Process::receive_input(const Envelope& envelope, std::size_t packet_count) {
+  if (packet_duration_ == 0s && link_queue_.empty()) return queue_input(envelope);
+  const bool is_full =
+      packet_duration_ * static_cast<Duration::rep>(link_queue_packet_count_) > kMaxLinkQueueDelay;
+  if (is_full && envelope.kind == InputKind::kDatagram) return;
+  link_queue_.emplace_back(envelope, packet_count);
+  link_queue_packet_count_ += packet_count;
+  if (link_queue_.size() == 1) forward_link_queue();
+}
+
+void Process::forward_link_queue() {
   const Duration now = network_.scheduler_.get_time();
-  if (packet_duration_ == 0s && receive_queue_end_time_ < now) return queue_input(envelope);
-  if (envelope.kind == InputKind::kDatagram && receive_queue_end_time_ > now + kMaxLinkQueueDelay)
-    return;
-  receive_queue_end_time_ = std::max(receive_queue_end_time_, now - kLinkBurstDuration) +
-                            packet_duration_ * static_cast<Duration::rep>(packet_count);
-  network_.scheduler_.schedule_at(receive_queue_end_time_,
-                                  [this, envelope] { queue_input(envelope); });
+  for (; !link_queue_.empty(); link_queue_.pop_front()) {
+    if (now < link_free_time_)
+      return network_.scheduler_.schedule_at(link_free_time_, [this] { forward_link_queue(); });
+    const auto& [envelope, packet_count] = link_queue_.front();
+    link_free_time_ = std::max(link_free_time_, now - kLinkBurstDuration) +
+                      packet_duration_ * static_cast<Duration::rep>(packet_count);
+    link_queue_packet_count_ -= packet_count;
+    queue_input(envelope);
+  }
 }
 
 void Process::queue_input(const Envelope& envelope) {

@@ -122,9 +122,7 @@ class Process final : public Transport {
   void limit_send_rate(int mbits_per_second) { byte_duration_ = Duration{8us} / mbits_per_second; }
   // Makes all input share one link of this rate, with a burst of 50 ms and a queue of 200 ms. A
   // full queue drops datagrams. Messages wait instead, and those of one iteration share packets.
-  void limit_receive_rate(int packets_per_second) {
-    packet_duration_ = Duration{1s} / packets_per_second;
-  }
+  void limit_receive_rate(int packets_per_second);
   // Makes each datagram or message that it handles take this much CPU time. A full socket buffer
   // drops datagrams.
   void set_input_cost(Duration cost) { input_cost_ = cost; }
@@ -135,6 +133,7 @@ class Process final : public Transport {
   void send_observed_datagram(const SocketAddress& to, const BulkDatagram& datagram);
   void send_packet(const SocketAddress& to, const BulkDatagram& packet);
   void receive_input(const Envelope& envelope, std::size_t packet_count);
+  void forward_link_queue();
   void queue_input(const Envelope& envelope);
   bool offer_to_route(const NodeId& to, const MessageBuffer& message) override;
   void wake_at(Duration time);
@@ -165,7 +164,9 @@ class Process final : public Transport {
   Duration byte_duration_{};
   Duration send_queue_end_time_{};
   Duration packet_duration_{};
-  Duration receive_queue_end_time_{};
+  std::deque<std::pair<Envelope, std::size_t>> link_queue_;  // With the number of packets.
+  std::size_t link_queue_packet_count_ = 0;
+  Duration link_free_time_{};
   Duration input_cost_{};
   Duration busy_end_time_{};
   bool has_sent_partial_tag_ = false;
