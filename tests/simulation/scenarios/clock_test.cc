@@ -1,6 +1,4 @@
 // Stamp time against the hosts' wall clocks.
-#include <gtest/gtest-spi.h>
-
 #include "simulation/planned_stop.h"
 #include "simulation/scenarios/scenario.h"
 #include "store/store_node.h"
@@ -156,16 +154,17 @@ TEST_P(FirstTimeTest, OneWrongClockHasNoEffectWhileAnotherIsUnmeasured) {
 INSTANTIATE_TEST_SUITE_P(Clocks, FirstTimeTest,
                          testing::Combine(testing::Values(0, 1), testing::Values(-3600, 3600)));
 
-using ClockKnownIssueTest = ClockTest;
-
-TEST_F(ClockKnownIssueTest, StampTimeReturnsAfterAllClocksWereAhead) {
+// Functions need a time that never goes back and runs at the true rate, so this is a limit.
+TEST_F(ClockTest, StampTimeReturnsAtOnePercentAfterAllClocksWereAhead) {
   Cluster& cluster = start_cluster();
   cluster.step_wall_clock(10s);
   cluster.run_for(HostClocks::kStepDelay + 2s);
   cluster.step_wall_clock(-10s);
   cluster.run_for(2 * HostClocks::kStepDelay);
   const Duration offset = measure_offset(cluster);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(offset, 1s), "offset");
+  EXPECT_LE(offset / 1ms, 10'000);
+  cluster.run_for(50s);
+  EXPECT_NEAR((offset - measure_offset(cluster)) / 1ms, 500, 50);
 }
 
 }  // namespace

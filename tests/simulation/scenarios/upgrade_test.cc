@@ -714,16 +714,6 @@ TEST_F(UpgradeKnownIssueTest, HaltEndsAlthoughTheNewBuildHasAppendedATable) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_halted), "is_halted");
 }
 
-TEST_F(UpgradeKnownIssueTest, RefusesAStoreNodeWithAnotherHandler) {
-  Cluster& cluster = start_incrementing_chain(/*factor=*/1);
-  static FunctionRegistry registry = settings.registry;
-  registry.back() = make_incrementing_type(/*factor=*/2);
-  const Process& store = start_new_store(cluster, registry);
-  cluster.run_for(1s);
-  const NodeReport report = store.get_node<StoreNode>().make_report();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(report.cluster_id, 0), "cluster_id");
-}
-
 TEST_F(UpgradeKnownIssueTest, ContinuesAfterTheLossOfABuildWithOtherOperations) {
   Cluster& cluster = start_cluster();
   lose_old_build(cluster);

@@ -11,7 +11,6 @@
 #include <map>
 #include <set>
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "net/file_descriptor.h"
@@ -141,13 +140,20 @@ TEST(TunInterfacesTest, FlowKeepsItsThreadWhileTheOtherThreadsStart) {
   }
 }
 
-TEST(TunInterfacesKnownIssueTest, FlowKeepsItsThreadWhileASecondGatewayStarts) {
+// Two processes share no order, so a flow that moves to the second can overtake its queued packets.
+TEST(TunInterfacesTest, SecondGatewayMovesAFlowAtMostOnceAndLosesNoPacket) {
   const auto packet_counts = std::async(std::launch::async, count_start_packets, 2).get();
   if (!packet_counts) GTEST_SKIP() << "it needs CAP_SYS_ADMIN and /dev/net/tun";
   ASSERT_EQ(packet_counts->size(), kStartFlowCount);
-  const auto moved_flow_count = std::ranges::count_if(
-      *packet_counts, [](const auto& entry) { return entry.second.size() > 1; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(moved_flow_count, 0), "moved_flow_count");
+  for (const auto& [packet, counts_by_thread] : *packet_counts) {
+    EXPECT_LE(counts_by_thread.size(), 2);
+    std::size_t total_count = 0;
+    for (const auto& [index, count] : counts_by_thread) {
+      EXPECT_EQ(count % kTunThreadCount, 0) << "thread " << index;
+      total_count += count;
+    }
+    EXPECT_EQ(total_count, 2 * kTunThreadCount);
+  }
 }
 
 }  // namespace

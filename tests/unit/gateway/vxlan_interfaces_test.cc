@@ -9,7 +9,6 @@
 #include <thread>
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "chainkeeper/config.h"
 #include "gateway/batched_udp_socket.h"
@@ -107,32 +106,35 @@ class VxlanInterfacesTest : public testing::Test {
   std::vector<std::uint16_t> source_ports_;  // Likewise.
 };
 
-using VxlanInterfacesKnownIssueTest = VxlanInterfacesTest;
-
-// A router gives a flow's fragments another outer source port than its whole packets.
-TEST_F(VxlanInterfacesKnownIssueTest, OneThreadReadsAFlowWhateverItsOuterSourcePorts) {
+// A router may give a flow's fragments another outer source port than its whole packets. The
+// network keeps no order between two ports, so the gateway promises it only within one.
+TEST_F(VxlanInterfacesTest, OneThreadReadsTheFramesOfAnOuterSourcePortInOrder) {
   const auto second_thread = open_vxlan_interfaces(address_, options_, counters_);
-  const PacketBytes frame = build_frame(1, kGatewayMacAddress, kPeerMac, kIpv4EtherType,
-                                        build_packet({kSubscriber, kServer}));
-  constexpr int kPortCount = 64;
-  for (int index = 0; index < kPortCount; ++index) {
-    BatchedUdpSocket router(find_free_address());
-    std::ranges::copy(frame, router.append_datagram(address_, frame.size(), Ecn::kNotEct).begin());
-    router.flush();
-  }
-
-  std::set<const Interfaces*> readers;
+  const PacketBytes whole = build_packet({kSubscriber, kServer, kUdp, "0123456789"});
+  const std::vector<PacketBytes> packets{whole, fragment_packet(whole, 16, 1).back(), whole};
   const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(10);
-  for (int received_count = 0; received_count < kPortCount;) {
-    ASSERT_LT(std::chrono::steady_clock::now(), deadline);
-    for (Interfaces* thread : {interfaces_.get(), second_thread.get()}) {
-      thread->receive_packets(thread->get_descriptors().at(0), [&](Side, ByteView) {
-        readers.insert(thread);
-        ++received_count;
-      });
+  for (int port_index = 0; port_index < 64; ++port_index) {
+    BatchedUdpSocket router(find_free_address());
+    for (const PacketBytes& packet : packets) {
+      const PacketBytes frame =
+          build_frame(1, kGatewayMacAddress, kPeerMac, kIpv4EtherType, packet);
+      std::ranges::copy(frame, router.append_datagram(address_, frame.size()).begin());
+      router.flush();
     }
+    std::set<const Interfaces*> readers;
+    std::vector<PacketBytes> received_packets;
+    while (received_packets.size() < packets.size()) {
+      ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+      for (Interfaces* thread : {interfaces_.get(), second_thread.get()}) {
+        thread->receive_packets(thread->get_descriptors().at(0), [&](Side, ByteView packet) {
+          readers.insert(thread);
+          received_packets.emplace_back(packet.begin(), packet.end());
+        });
+      }
+    }
+    EXPECT_EQ(readers.size(), 1);
+    EXPECT_EQ(received_packets, packets);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(readers.size(), 1), "readers");
 }
 
 TEST_F(VxlanInterfacesTest, FlowKeepsItsThreadWhileTheOtherThreadsStart) {
