@@ -19,6 +19,6 @@ node. But handlers trust their operations: one that takes a row count inserted 1
 takes an index would end every store node. A sample of real operations would be safe, but would miss each change that needs existing rows; it was not built.
 
 **Test.** `TableLayoutsTest.OperationOfAnotherSizeIsRefusedInARunningClusterButNotAtARestore` and
-`UpgradeTest.OperationWithoutAHandlerIsReported`. `UpgradeKnownIssueTest.RefusesAStoreNodeWithAnotherHandler` shows the rest.
+`UpgradeTest.OperationWithoutAHandlerIsReported`. The rest is an [inherent limit](../recovery-limits.md).
 
 **Cost.** None on the packet path.

@@ -23,7 +23,7 @@ backlogged changed nothing in 40 seeds. Detection takes about 600 ms there, and 
 In a rolling upgrade, the wait for a lost build adds to this. Of 700 seeds with a partial fault, three builds and a slow network, 7 exceeded
 a limit, whether that wait was 700 or 550 ms.
 
-**Test.** `PartialFaultTest.ShardLeadersOfSeveralSegmentsCutFromAllInstances`. `PartialFaultKnownIssueTest` shows the slow
-network, and `BacklogKnownIssueTest` a load at which no protocol could meet the 3 s.
+**Test.** `PartialFaultTest.ShardLeadersOfSeveralSegmentsCutFromAllInstances`. `RecoveryLimitTest` bounds the slow
+network, and a load at which no protocol could meet the 3 s.
 
 **Cost.** After such a probe, standbys also send heartbeats to the shards' leaders, for 500 ms.

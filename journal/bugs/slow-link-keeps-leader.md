@@ -6,8 +6,16 @@
 
 **Cause.** `StreamMonitor` counts a link as failed only if it delivers nothing, so no replica looks better than the leader.
 
-**Not fixed.** One attempt counted a node as slow while half of its connections left probes unanswered for 100 ms, so that the rules for descheduled
+**What failed.** One attempt counted a node as slow while half of its connections left probes unanswered for 100 ms, so that the rules for descheduled
 nodes applied. It started 14 moves in 20 s, the delay still grew to 15 s, and all three tests of `SlowLinkTest` failed. A handover's messages
 use the same backlogged connection. A fix must also tell a node's slow link from an overload of all links, where a handover would only add elections.
 
-**Test.** `SlowLinkKnownIssueTest.LeaderWithAnOverloadedLinkHandsOverWithinOneSecond`.
+**Fix.** The followers decide, so nothing has to leave the leader. A follower treats its leader as failed if a probe has waited 300 ms while bytes keep arriving, and
+full-size probes within a quorum without that leader are prompt. A busy leader sends no bytes, and so does not qualify. The node gets no leadership back for 15 s.
+
+An idle follower's link always looks prompt, so the comparison cannot exclude that the load would overload any leader's link. A node therefore blames only one peer
+per minute, and a general overload costs at most one election per group.
+
+**Cost.** A link that stays limited is tried again every 15 s, and each try delays its partitions by up to 1 s. The slow-node rule makes the same trade.
+
+**Test.** `OverloadedLinkTest`.

@@ -20,7 +20,7 @@ writes to the queue that it reads, and those starts lose none.
 
 **Open:** A second gateway on the same devices takes over flows whose earlier packets the first has not read yet, and
 the two processes share no order. 24 such starts reordered 0 to 3 packets each, and 32 to 426 before.
-`TunInterfacesKnownIssueTest` shows it.
+That is an [inherent limit](../recovery-limits.md).
 
 **Attempt:** A steering program that keeps all flows on the first gateway's queues passed that test. The second gateway then carries nothing, and
 a SIGTERM of the first lost 533 to 897 of 48,000 packets instead of 359 to 477, in three runs each. It was dropped. Neither version reordered a packet in
