@@ -86,6 +86,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The log of {{ $labels.instance }} names a replica whose state was wrong."
+      - alert: ChainkeeperStoreDiskFailing
+        expr: chainkeeper_store_disk_alarm > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full, failing or slow. A second one stops new leases."
       - alert: ChainkeeperResourceNearLimit
         expr: max by (function, resource) (chainkeeper_function_usage / chainkeeper_function_limit) > 0.8
         for: 5m

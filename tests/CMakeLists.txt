@@ -7,7 +7,7 @@ add_library(chainkeeper_test_include INTERFACE)
 target_include_directories(chainkeeper_test_include INTERFACE ${CMAKE_CURRENT_SOURCE_DIR})
 chainkeeper_add_module(test_support support chainkeeper_test_include chainkeeper_base GTest::gmock)
 
-foreach(module api base packet config state net raft protocol store instance edge gateway collector
+foreach(module api base packet config state net disk raft protocol store instance edge gateway collector
     monitoring cli)
   chainkeeper_add_test(${module} unit/${module} chainkeeper_${module})
 endforeach()

@@ -41,6 +41,15 @@ NodeReport subtract_counters(const std::vector<NodeReport>& after,
   return difference;
 }
 
+std::uint64_t count_disk_increase(const std::vector<NodeReport>& after,
+                                  const std::vector<NodeReport>& before,
+                                  std::uint64_t DiskCondition::*count) {
+  std::uint64_t sum = 0;
+  for (const NodeReport& node : after) sum += node.disk.condition.*count;
+  for (const NodeReport& node : before) sum -= std::min(sum, node.disk.condition.*count);
+  return sum;
+}
+
 // Returns, by role, the time that each node did work.
 std::map<std::string, std::vector<Duration>> subtract_busy_times(
     const std::vector<NodeReport>& after, const std::vector<NodeReport>& before) {
@@ -235,6 +244,9 @@ class Session {
     };
     measurement.cluster = {{subtract_counters(after, before)}, std::move(cpu_seconds)};
     measurement.busy_times = subtract_busy_times(after, before);
+    measurement.disk_byte_count =
+        count_disk_increase(after, before, &DiskCondition::written_byte_count);
+    measurement.disk_flush_count = count_disk_increase(after, before, &DiskCondition::flush_count);
     measurement.busy_times["generator"] = generator_.list_busy_times();
     measurement.shared_operation_count = count_increase(&ReplicaReport::shared_operation_count);
     measurement.suppressed_operation_count =

@@ -58,6 +58,8 @@ void add_rates(const Measurement& measurement, Json& summary) {
   summary["shared_operations"] = measurement.shared_operation_count;
   summary["shared_operations_per_second"] = divide(measurement.shared_operation_count, seconds);
   summary["duplicate_operations_suppressed"] = measurement.suppressed_operation_count;
+  summary["disk_bytes_per_packet"] = divide(measurement.disk_byte_count, sent.packet_count);
+  summary["disk_flushes_per_second"] = divide(measurement.disk_flush_count, seconds);
 }
 
 void add_whole_run(const LoadedChain& chain, const Report& report, Json& summary) {

@@ -35,6 +35,9 @@ struct Measurement {
   std::uint64_t shared_operation_count = 0;
   std::uint64_t suppressed_operation_count = 0;
   std::vector<MemorySample> memory_samples;
+  // The sums over all store nodes.
+  std::uint64_t disk_byte_count = 0;
+  std::uint64_t disk_flush_count = 0;
   double stolen_share = 0;  // Of the CPU time, by the host.
 
   bool is_disturbed() const { return stolen_share > kMaxStolenShare; }

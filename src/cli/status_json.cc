@@ -69,6 +69,11 @@ Json make_node_json(const ClusterStatus& status, const NodeStatus& node) {
         node.segment_index ? Json(status.layout->segments.at(*node.segment_index).name) : Json();
   }
   if (!node.error.empty()) json["error"] = node.error;
+  if (node.role == NodeRole::kStore) {
+    json["disk"] = {{"written_bytes", node.disk.written_byte_count},
+                    {"flushes", node.disk.flush_count}};
+    if (!node.disk.alarm.empty()) json["disk"]["alarm"] = node.disk.alarm;
+  }
   return json;
 }
 

@@ -80,8 +80,10 @@ class ProblemList {
         "Check that a collector is running");
     add_collector_problems();
     for (const NodeStatus& node : status_.nodes) {
-      if (node.error.empty() || node.state == NodeState::kDead) continue;
-      problems_.push_back(fmt::format("{}: {}", node.name, node.error));
+      for (const std::string& error : {node.error, node.disk.alarm}) {
+        if (error.empty() || node.state == NodeState::kDead) continue;
+        problems_.push_back(fmt::format("{}: {}", node.name, error));
+      }
     }
     return std::move(problems_);
   }

@@ -42,6 +42,7 @@ struct NodeStatus {
   bool is_silent =
       false;  // It is dead, but its connection did not close as that of a process does.
   ProgramVersion version;
+  DiskCondition disk;
 };
 
 enum class GroupHealth : std::uint8_t {

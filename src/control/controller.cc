@@ -173,7 +173,7 @@ void Controller::reset_election_state() {
   has_started_epoch_ = false;
   base_revision_.reset();
   confirmation_deadline_.reset();
-  spec_recovery_ = SpecRecovery(options_.restart_timeout);
+  spec_recovery_ = SpecRecovery(options_.restart_timeout, options_.restarts_paused_cluster);
   has_input_ = true;
   summary_hash_ = 0;
   group_histories_.clear();

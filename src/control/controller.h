@@ -44,6 +44,9 @@ struct ControllerOptions {
   Duration restart_timeout = 30s;
   // Without it, every node of a role keeps an equal number of partitions, however busy it is.
   bool balances_load = true;
+  // Makes an empty etcd adopt a paused cluster from the disks. It is off because a planned stop
+  // leaves just that, and `init` follows. Turn it on if the power failed before the set was saved.
+  bool restarts_paused_cluster = false;
   ProgramVersion version;
   // If set, it decides between store nodes whose clocks disagree as a group starts.
   std::function<Time()> read_wall_clock;
@@ -113,7 +116,7 @@ class Controller final : public Node {
   // The revision that its epoch started from, until a quorum refuses the commands of that one.
   std::optional<std::uint64_t> base_revision_;
   bool is_spec_published_ = false;
-  SpecRecovery spec_recovery_{options_.restart_timeout};
+  SpecRecovery spec_recovery_{options_.restart_timeout, options_.restarts_paused_cluster};
   std::optional<ClusterSpec> spec_;  // Durable. Commands follow only from this one.
   std::optional<ClusterSpec> unsaved_spec_;
   SharedBytes document_message_;  // Encodes spec_.

@@ -1,6 +1,7 @@
 #include "control/disk_restart.h"
 
 #include <algorithm>
+#include <functional>
 
 #include <spdlog/spdlog.h>
 
@@ -22,6 +23,13 @@ std::optional<ImageView> find_best_image(const GroupView& group) {
     if (!best || image.report->get_position() > best->report->get_position()) best = image;
   }
   return best;
+}
+
+// For an odd number of `nodes` this is has_majority. A group that restarts on two nodes has two
+// voters, and either one is in each quorum.
+template <typename Predicate>
+bool meets_every_majority(const std::vector<NodeId>& nodes, const Predicate& predicate) {
+  return !has_majority(nodes, std::not_fn(predicate));
 }
 
 bool holds_directory_of(const KnownNode& store, const NodeId& node) {
@@ -124,25 +132,44 @@ class RestartJudge {
            });
   }
 
+  bool is_ended_or_live(const NodeId& node) {
+    if (has_ended(node)) return true;
+    decision_.witnesses.insert(node);
+    return view_.registry.find_live_node(node) != nullptr;
+  }
+
+  bool are_all_members_known() {
+    const auto is_known = [&](const NodeId& id) { return is_ended_or_live(id); };
+    return std::ranges::all_of(best_->report->voters, is_known) &&
+           std::ranges::all_of(best_->report->other_members, is_known);
+  }
+
+  // A membership takes effect before it is on any disk. So a group also stops if its incoming
+  // voters end, while the voters on its disks live.
+  bool are_live_replicas_blocked() {
+    const auto has_not_ended = [&](const NodeId& id) { return !has_ended(id); };
+    return !group_.replicas.empty() && are_all_members_known() &&
+           std::ranges::none_of(group_.replicas, [&](const ReplicaView& replica) {
+             const Membership membership{replica.report->voters, replica.report->outgoing_voters};
+             return membership.is_voter(replica.node) && membership.has_quorum(has_not_ended);
+           });
+  }
+
   void restart_from_disks() {
-    const ImageReport& best = *best_->report;
+    const std::vector<NodeId>& voters = best_->report->voters;
     const auto has_final_disk = [&](const NodeId& id) { return has_ended(id) && has_disk(id); };
-    const auto is_known = [&](const NodeId& id) {
-      if (has_ended(id)) return true;
-      decision_.witnesses.insert(id);
-      return view_.registry.find_live_node(id) != nullptr;
-    };
-    if (!has_majority(best.voters, [&](const NodeId& id) { return has_ended(id); })) {
-      decision_.obstacle = kMayRunObstacle;
-    } else if (!has_majority(best.voters, [&](const NodeId& id) { return has_disk(id); })) {
+    const bool has_stopped =
+        meets_every_majority(voters, [&](const NodeId& id) { return has_ended(id); }) ||
+        are_live_replicas_blocked();
+    if (has_stopped &&
+        !meets_every_majority(voters, [&](const NodeId& id) { return has_disk(id); })) {
       decision_.obstacle = kMissingDisksObstacle;
-    } else if (!has_majority(best.voters, has_final_disk) &&
-               !(std::ranges::all_of(best.voters, is_known) &&
-                 std::ranges::all_of(best.other_members, is_known))) {
+    } else if (has_stopped &&
+               (meets_every_majority(voters, has_final_disk) || are_all_members_known())) {
       // A live member's disk can still grow, and complete the quorum of a leader that is cut off.
-      decision_.obstacle = kMayRunObstacle;
-    } else {
       decision_.origin = choose_origin();
+    } else {
+      decision_.obstacle = kMayRunObstacle;
     }
   }
 

@@ -78,7 +78,7 @@ std::pair<std::size_t, FailureRisk> find_best_exchange(
 
 // A group that moves to an incomplete set keeps a live voter for the open position, which may share
 // a host with a member. Returns the store node with the least risk beside `target`, preferably one
-// of the `current` voters. Requires that one of those is a candidate and not in `target`.
+// of `current`. Requires a candidate that is not in `target`.
 NodeId choose_additional_voter(const ClusterView& view, const std::vector<NodeId>& target,
                                const std::vector<NodeId>& current) {
   std::vector<Candidate> stores;
@@ -93,6 +93,24 @@ NodeId choose_additional_voter(const ClusterView& view, const std::vector<NodeId
                       std::ranges::find(current, store.id), store.holds_only_shards);
   };
   return std::ranges::min(stores, {}, get_cost).id;
+}
+
+// A restarted group confirms nothing until it has several disks, so it cannot wait for a whole
+// replica set. Returns its voters and the best of the available nodes, or nothing if it has enough,
+// or `planned` has.
+std::vector<NodeId> add_required_voters(const ClusterView& view, const GroupView& group,
+                                        const std::vector<NodeId>& planned) {
+  const ReplicaReport& leader = *group.leader.report;
+  if (std::max(leader.voters.size(), planned.size()) >= leader.min_voter_count) return {};
+  std::vector<NodeId> voters = leader.voters;
+  const auto is_available = [&](const KnownNode* store) {
+    return view.is_candidate(store->id) && !contains_node(voters, store->id);
+  };
+  while (voters.size() < view.spec.replica_count &&
+         std::ranges::any_of(view.stores, is_available)) {
+    voters.push_back(choose_additional_voter(view, voters, leader.learners));
+  }
+  return voters;
 }
 
 // Requires that the group has the `planned` members, and that the first of those leads it.
@@ -241,7 +259,16 @@ bool reconcile_replicas(const ClusterView& view, const ReplicaPlacement& placeme
     const auto origin = view.spec.origins.find(group.group);
     if (origin != view.spec.origins.end()) start_group(view, group, origin->second, sender);
     std::vector<NodeId> planned = get_planned_members(view, placement, position);
-    if (origin != view.spec.origins.end() || group.leader.report == nullptr || planned.empty()) {
+    if (origin != view.spec.origins.end() || group.leader.report == nullptr) {
+      is_converged = false;
+      continue;
+    }
+    if (std::vector<NodeId> required = add_required_voters(view, group, planned);
+        !required.empty()) {
+      changes.push_back({&group, std::move(required)});
+      continue;
+    }
+    if (planned.empty()) {
       is_converged = false;
       continue;
     }

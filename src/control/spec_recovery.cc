@@ -29,10 +29,10 @@ std::uint64_t get_copy_revision(const NodeReport& report) {
 }
 
 // The disks of a cluster outlast a planned stop, whose state `init` restores from the saved set.
-bool has_stopped(const ClusterView& view) {
+bool has_stopped(const ClusterView& view, bool restarts_paused_cluster) {
   return std::ranges::none_of(
              view.stores, [](const KnownNode* store) { return store->report.cluster_id != 0; }) &&
-         (is_paused(view.spec.pause_revision) ||
+         ((is_paused(view.spec.pause_revision) && !restarts_paused_cluster) ||
           std::ranges::all_of(view.groups,
                               [](const GroupView& group) { return group.images.empty(); }));
 }
@@ -135,7 +135,9 @@ SpecRecovery::Rival SpecRecovery::find_rival(const std::optional<ClusterSpec>& s
   std::tuple<QuorumCoverage, bool, std::size_t> best_rank;
   for (const auto& [cluster_id, copy] : copies_) {
     const ClusterView view(copy, registry);
-    if (has_stopped(view) || (spec && !can_replace(view, ClusterView(*spec, registry)))) continue;
+    if (has_stopped(view, restarts_paused_cluster_) ||
+        (spec && !can_replace(view, ClusterView(*spec, registry))))
+      continue;
     const QuorumCoverage coverage = get_quorum_coverage(view);
     const std::tuple rank(coverage, !is_paused(copy.pause_revision), view.stores.size());
     if (best.spec != nullptr && rank <= best_rank) continue;

@@ -20,8 +20,10 @@ class SpecRecovery {
     bool is_only_for_recovery = false;
   };
 
-  // `timeout` is how long it waits for evidence that may never come.
-  explicit SpecRecovery(Duration timeout) : timeout_(timeout) {}
+  // `timeout` is how long it waits for evidence that may never come. `restarts_paused_cluster` is
+  // as in ControllerOptions.
+  SpecRecovery(Duration timeout, bool restarts_paused_cluster)
+      : timeout_(timeout), restarts_paused_cluster_(restarts_paused_cluster) {}
 
   // Throws DecodeError.
   void handle_document(const ClusterDocument& document);
@@ -43,6 +45,7 @@ class SpecRecovery {
   Rival find_rival(const std::optional<ClusterSpec>& spec, const NodeRegistry& registry) const;
 
   Duration timeout_;
+  bool restarts_paused_cluster_;
   std::map<std::uint64_t, ClusterSpec> copies_;  // The newest of each cluster, by its ID.
   // By cluster ID. A deposed controller stays outdated when the nodes that told it fall silent.
   std::map<std::uint64_t, std::uint64_t> highest_revisions_;

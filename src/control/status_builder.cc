@@ -175,7 +175,6 @@ class NodeUsage {
 std::string find_node_error(const ClusterView& view, const KnownNode& node) {
   if (!node.report.join_error.empty()) return "cannot join the cluster: " + node.report.join_error;
   if (!node.repair_error.empty()) return node.repair_error;
-  if (!node.report.disk.alarm.empty()) return node.report.disk.alarm;
   for (const auto& [version, error] : node.report.load_errors) {
     if (view.needs_version(node.id, version)) return error;
   }
@@ -280,7 +279,8 @@ ClusterStatus build_status(const NodeRegistry& registry) {
          .load_percent = static_cast<std::uint8_t>(node.is_alive ? 100 * node.load : 0),
          .gateway = report.gateway,
          .is_silent = !node.is_alive && !node.has_exited,
-         .version = report.version});
+         .version = report.version,
+         .disk = report.disk.condition});
   }
   std::ranges::stable_sort(status.nodes, [](const NodeStatus& left, const NodeStatus& right) {
     return left.role != right.role ? left.role < right.role : is_name_less(left.name, right.name);

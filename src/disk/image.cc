@@ -34,7 +34,9 @@ void add_tables(const StoredFunction& function, Image& image) {
       throw DecodeError(fmt::format("table {} of {} has index {} and rows of {} bytes", table.name,
                                     function.name, table.index, table.row_byte_count));
     }
-    image.tables.try_emplace({function.id, table.index}, table.row_byte_count);
+    if (!image.tables.try_emplace({function.id, table.index}, table.row_byte_count).second) {
+      throw DecodeError(fmt::format("{} has two tables with index {}", function.name, table.index));
+    }
   }
 }
 

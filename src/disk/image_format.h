@@ -61,6 +61,7 @@ struct Mark {
   StoredPosition event_end;  // Readers may have got the events up to here.
   StoredPosition collected;  // The records up to here are no longer needed.
   std::vector<std::uint64_t> collector_ids;
+  bool has_gateways = false;  // They may outlive the replica, and send its packets late.
 };
 
 struct TableChanges {

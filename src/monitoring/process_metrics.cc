@@ -33,6 +33,13 @@ void add_store_metrics(const NodeReport& report, MetricSet& metrics) {
   metrics.add_sample("store_divergences_total",
                      "Comparisons in which the replicas of a group differed.",
                      counters.divergence_count);
+  const DiskCondition& disk = report.disk.condition;
+  metrics.add_sample("store_disk_written_bytes_total", "Bytes written to the data directory.",
+                     disk.written_byte_count);
+  metrics.add_sample("store_disk_flushes_total", "Writes that were flushed.", disk.flush_count);
+  metrics.add_sample("store_disk_alarm",
+                     "1 while the disk is full, failing or slow, or a file is damaged.",
+                     disk.alarm.empty() ? 0 : 1);
   metrics.add_sample("store_clock_offset_seconds", "Stamp time minus this host's wall clock.",
                      to_seconds(report.clock_offset));
 

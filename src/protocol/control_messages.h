@@ -105,6 +105,7 @@ struct ReplicaReport {
   std::uint64_t loaded_piece_count = 0;  // Of the snapshot that it is fetching.
   Time state_time;                       // The latest time that it has applied.
   bool is_membership_durable = true;     // Only from the leader: on the disks of a quorum.
+  std::uint32_t min_voter_count = 0;     // From RecoverGroup, until it has had this many.
 };
 
 // Totals since the process started.

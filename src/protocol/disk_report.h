@@ -30,6 +30,13 @@ struct ImageReport {
   ImagePosition get_position() const { return {generation, index}; }
 };
 
+struct DiskCondition {
+  bool has_failed = false;  // The last write to some file did.
+  std::string alarm;        // About such a write, a slow one, or a damaged file.
+  std::uint64_t written_byte_count = 0;
+  std::uint64_t flush_count = 0;
+};
+
 struct DiskReport {
   bool is_present = false;
   // Of the files. A restarted node reports it before it has joined any cluster.
@@ -38,10 +45,7 @@ struct DiskReport {
   std::vector<ImageReport> images;
   // The incarnations that held this directory on this host. Its lock proves that they have ended.
   std::vector<std::uint64_t> predecessors;
-  bool has_failed = false;  // The last write to some file did.
-  std::string alarm;
-  std::uint64_t written_byte_count = 0;
-  std::uint64_t flush_count = 0;
+  DiskCondition condition;
 };
 
 }  // namespace chainkeeper

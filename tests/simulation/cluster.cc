@@ -235,7 +235,8 @@ Process& Cluster::start_store(std::size_t index) {
                   settings_.save_suspended_batch(partition, batch, records);
                 }
               },
-          .max_retained_log_byte_count = settings_.max_retained_log_byte_count});
+          .max_retained_log_byte_count = settings_.max_retained_log_byte_count,
+          .disk = settings_.has_disks ? &disks_.attach_process(index, process) : nullptr});
   control_plane_.register_node<StoreNode>(process);
   return process;
 }

@@ -8,6 +8,7 @@
 #include "simulation/control_oracle.h"
 #include "simulation/operator_client.h"
 #include "simulation/oracle.h"
+#include "simulation/simulated_disk.h"
 #include "simulation/traffic_edge.h"
 #include "simulation/wire_monitor.h"
 #include "verify/history_collector.h"
@@ -112,6 +113,7 @@ class Cluster {
   const ClusterLayout& get_layout() const { return layout_; }
   Scheduler& get_scheduler() { return scheduler_; }
   Network& get_network() { return network_; }
+  SimulatedDisks& get_disks() { return disks_; }
   ControlPlane& get_control_plane() { return control_plane_; }
   OperatorClient& get_operator() { return *operator_; }
   WireMonitor& get_wire_monitor() { return *wire_monitor_; }
@@ -138,6 +140,7 @@ class Cluster {
   std::map<std::size_t, Duration> host_clock_offsets_;  // By store index.
   std::optional<Oracle> oracle_;                        // Outlives the edges.
   Scheduler scheduler_;
+  SimulatedDisks disks_{scheduler_};
   Network network_;
   ControlPlane control_plane_;
   ControlOracle control_oracle_{network_, control_plane_, settings_};

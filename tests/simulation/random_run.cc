@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "simulation/fault_injector.h"
+#include "simulation/power_cut_run.h"
 #include "simulation/progress_oracle.h"
 
 namespace chainkeeper::simulation {
@@ -75,6 +76,7 @@ Settings draw_settings(std::uint64_t seed, int time_scale, Random& random) {
     if (segment_random.draw_chance(0.6)) settings.joined_functions.insert(index);
   }
   settings.shares_hosts = seed % 2 == 0;
+  settings.has_disks = seed >= kFirstDiskSeed;
   if (seed >= kFirstTopologySeed && seed < kFirstCombinedSeed)
     draw_topology(settings, segment_random);
   return settings;
@@ -83,11 +85,12 @@ Settings draw_settings(std::uint64_t seed, int time_scale, Random& random) {
 }  // namespace
 
 RunResult run_seed(std::uint64_t seed) {
+  if (seed >= kFirstPowerCutSeed) return run_power_cut_seed(seed);
   Random random(~seed);
   // A few runs have faults that outlast the protocols' longest timeouts.
   const int time_scale = random.draw_chance(0.02) ? 20 : 1;
   const Settings settings = draw_settings(seed, time_scale, random);
-  const bool has_disaster = random.draw_chance(0.05);
+  const bool has_disaster = random.draw_chance(0.05) && !settings.has_disks;
   const bool combines_faults = seed < kFirstChainChangeSeed || seed >= kFirstCombinedSeed;
   const bool has_planned_stop = random.draw_chance(0.05) && combines_faults;
   spdlog::info("seed {}: {}", seed, to_string(settings));

@@ -14,6 +14,10 @@ inline constexpr std::uint64_t kFirstChainChangeSeed = 100'000'000;
 inline constexpr std::uint64_t kFirstTopologySeed = 200'000'000;
 // From this seed on, runs have chain changes together with pauses for a save and partial faults.
 inline constexpr std::uint64_t kFirstCombinedSeed = 300'000'000;
+// From this seed on, store nodes also have disks.
+inline constexpr std::uint64_t kFirstDiskSeed = 400'000'000;
+// From this seed on, runs are those of run_power_cut_seed.
+inline constexpr std::uint64_t kFirstPowerCutSeed = 500'000'000;
 
 struct RunResult {
   std::optional<std::string> violation;

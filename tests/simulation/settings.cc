@@ -5,6 +5,7 @@
 #include "chainkeeper/program.h"
 #include "functions/scan_detector/scan_detector.h"
 #include "simulation/digest_function.h"
+#include "simulation/ledger_function.h"
 
 namespace chainkeeper::simulation {
 namespace {
@@ -66,6 +67,7 @@ const FunctionRegistry& get_simulated_functions() {
     *std::ranges::find(types, "scan_detector", &FunctionType::name) =
         make_scan_detector_type(kMaxEdgeLossReportDelay / 50);
     types.push_back(make_digest_type());
+    types.push_back(make_ledger_type());
     return types;
   }();
   return registry;

@@ -11,7 +11,7 @@
 
 namespace chainkeeper::simulation {
 
-// The built-in functions and "digest".
+// The built-in functions, "digest" and "ledger".
 const FunctionRegistry& get_simulated_functions();
 
 // The shape of a simulated cluster and of its traffic.
@@ -48,9 +48,10 @@ struct Settings {
   int build_count = 1;
   bool builds_change_operations = false;  // As in DigestBuild.
   bool waits_for_convergence = true;      // Before the traffic starts.
-  bool allows_lost_outcomes = false;      // For runs in which edges expire.
-  bool allows_divergence = false;         // For runs that corrupt a replica.
-  bool allows_undone_changes = false;     // For runs that forge a spec.
+  bool has_disks = false;
+  bool allows_lost_outcomes = false;   // For runs in which edges expire.
+  bool allows_divergence = false;      // For runs that corrupt a replica.
+  bool allows_undone_changes = false;  // For runs that forge a spec.
 
   std::size_t max_datagram_byte_count = 1472;
   bool sends_commands = true;

@@ -309,16 +309,15 @@ std::string NodeDisk::find_alarm() const {
 
 DiskReport NodeDisk::make_report() const {
   if (disk_ == nullptr) return {};
-  DiskReport report{.is_present = true,
-                    .cluster_id = document_.cluster_id,
-                    .document_revision = flushed_revision_,
-                    .predecessors = predecessors_,
-                    .alarm = find_alarm(),
-                    .written_byte_count = written_byte_count_,
-                    .flush_count = flush_count_};
+  DiskReport report{
+      .is_present = true,
+      .cluster_id = document_.cluster_id,
+      .document_revision = flushed_revision_,
+      .predecessors = predecessors_,
+      .condition = {/*has_failed=*/false, find_alarm(), written_byte_count_, flush_count_}};
   for (const auto& [group, file] : files_) {
     if (file.flushed) report.images.push_back(*file.flushed);
-    report.has_failed |= !file.error.empty() && !file.is_damaged;
+    report.condition.has_failed |= !file.error.empty() && !file.is_damaged;
   }
   return report;
 }

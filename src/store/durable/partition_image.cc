@@ -78,7 +78,10 @@ void PartitionState::record_durable_changes(std::span<const FunctionResult> resu
       core_.deployment.chain_end == checkpoint_.batch ||
       std::exchange(image_generation_, core_.notices.checkpoint_generation) !=
           core_.notices.checkpoint_generation;
-  if (stamp.has_recovery) core_.due_recovery.reset();
+  if (stamp.has_recovery &&
+      std::exchange(core_.due_recovery, std::nullopt) == RecoveryScope::kDurableTables) {
+    core_.recovery_end = checkpoint_.time + kRecoveryStepCount * kRecoveryStep;
+  }
 }
 
 void PartitionState::fill_image(disk::ImageHeader& header, disk::Update& update) {
@@ -109,6 +112,7 @@ void PartitionState::fill_mark(disk::Mark& mark) const {
   for (const RegisteredCollector& collector : log.collectors) {
     mark.collector_ids.push_back(collector.id);
   }
+  mark.has_gateways = core_.progress.may_have_gateways();
 }
 
 // The chain and the configuration stay those of the constructor, because no instance has the ones
@@ -121,6 +125,7 @@ void PartitionState::load_image(disk::Image& image) {
   core_.notices.kept_position = to_event_position(mark.event_end);
   core_.needs_reload_record = ConfigVersion{mark.config_version} != checkpoint_.config_version;
   core_.due_recovery = RecoveryScope::kDurableTables;
+  core_.progress.has_unknown_gateways = mark.has_gateways;
 
   std::vector<disk::StoredFunction> removed = image.header.functions;
   bool has_added_function = false;

@@ -67,7 +67,7 @@ void DelayReporter::record_edge_wait(Duration wait, ByteView records) {
 // A paused gateway may still send what the lost leader had released, until its lease ends.
 void DelayReporter::record_recovery() {
   const ProgressState& progress = context_.state.get_progress();
-  if (!is_needed() || !progress.has_recovery_loss || progress.gateways.empty()) return;
+  if (!is_needed() || !progress.has_recovery_loss || !progress.may_have_gateways()) return;
   const Duration timeout = context_.store.options.node.timeouts.edge_timeout;
   propose_delay({std::max(progress.stamped.complete_until, context_.state.get_time() - timeout),
                  context_.clock.get_time(context_.store.host_now) + timeout,

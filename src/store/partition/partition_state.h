@@ -91,6 +91,9 @@ class PartitionState final : public StateMachine {
   bool needs_reload_record() const { return core_.needs_reload_record; }
   // Set from a recovery until the functions' results of process_recovery are committed.
   std::optional<RecoveryScope> get_due_recovery() const { return core_.due_recovery; }
+  // Returns the end of the last recovery's steps; see kRecoveryStep.
+  Time get_recovery_end() const { return core_.recovery_end; }
+  bool is_recovering() const { return core_.due_recovery || checkpoint_.time < core_.recovery_end; }
   RecoveryEpoch get_recovery_epoch() const { return core_.recovery_epoch; }
   const ShardGenerations& get_shard_generations() const { return core_.shard_generations; }
 
@@ -156,6 +159,7 @@ class PartitionState final : public StateMachine {
     bool needs_reload_record = false;
     std::map<FunctionId, std::string> durable_tables;  // As in each function's last result.
     std::optional<RecoveryScope> due_recovery;
+    Time recovery_end;
   };
 
  private:

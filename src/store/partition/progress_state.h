@@ -16,15 +16,17 @@ struct ProgressState {
   Time packet_time;        // Of the last stamped packet.
   // The earliest FunctionResult::deferred_deadline of the checkpoint's batch.
   Time deferred_deadline = kNever;
-  bool has_recovery_loss = false;  // No record has followed the last recovery.
+  bool has_recovery_loss = false;     // No record has followed the last recovery.
+  bool has_unknown_gateways = false;  // That recovery has lost `gateways`, which was not empty.
 
+  bool may_have_gateways() const { return has_unknown_gateways || !gateways.empty(); }
   void record_stamp(const StampEntry& entry) {
     for (const RecordRun& run : entry.runs) {
       if (run.has_packets) packet_time = run.end_time;
     }
     if (entry.progress.empty()) return;
     stamped = entry.progress.back().progress;
-    has_recovery_loss = false;
+    has_recovery_loss = has_unknown_gateways = false;
   }
 
   void record_gateway(const GatewayEntry& entry) {

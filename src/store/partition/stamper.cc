@@ -84,7 +84,7 @@ bool Stamper::has_open_window(EdgeId edge) const {
 
 bool Stamper::has_capacity(EdgeId edge) const {
   return has_open_window(edge) && !context_.state.get_event_log().is_full() &&
-         (edge == 0 || !context_.state.get_due_recovery());
+         (edge == 0 || !context_.state.is_recovering());
 }
 
 bool Stamper::can_accept(EdgeId edge, ByteView records) const {
@@ -177,7 +177,7 @@ void Stamper::add_due_progress() {
     next = progress_tracker_.compute_progress(progress_);
   }
   if (is_paused(pause_revision_) || state.get_event_log().is_full() || is_reload_due_ ||
-      state.get_due_recovery())
+      state.is_recovering())
     return;
   const bool is_committed = state.get_checkpoint().batch >= progress_batch_;
   std::uint64_t count = 0;
@@ -227,7 +227,8 @@ void Stamper::add_due_reload() {
   add_records({}, record.get_view(), /*has_more=*/false, /*allows_commands=*/true);
 }
 
-// Requires that every batch is committed. Other records wait for this one's commit.
+// Requires that every batch is committed. Other records wait for this one's commit, and for the
+// steps in which its timers run.
 void Stamper::add_due_recovery() {
   const std::optional<RecoveryScope> scope = context_.state.get_due_recovery();
   if (!scope || !has_capacity()) return;
@@ -283,7 +284,9 @@ MonotonicTime Stamper::poll() {
   const bool is_idle = open_entry_.empty() &&
                        accepted_byte_count_ == context_.state.get_stamped_byte_count() &&
                        context_.state.get_stamped().batch == context_.state.get_checkpoint().batch;
-  const bool is_tick_due = now >= get_tick_time() && is_live() && has_capacity();
+  const bool is_tick_due =
+      (time_ < context_.state.get_recovery_end() || (now >= get_tick_time() && is_live())) &&
+      has_capacity();
   if (is_idle) add_due_recovery();
   if (is_idle && last_batch_ == context_.state.get_stamped().batch &&
       (is_tick_due || context_.state.needs_batch_for_events()))
@@ -310,7 +313,9 @@ std::uint64_t Stamper::get_window_byte_count(EdgeId edge) const {
 // Also opens a batch with room for `expected_byte_count`, if none is open. With a live clock all
 // records of a run have one time, as BatchStamps requires.
 void Stamper::open_run(const RecordRun& run, std::size_t expected_byte_count) {
-  if (is_live()) {
+  if (time_ < context_.state.get_recovery_end()) {
+    time_ += kRecoveryStep;
+  } else if (is_live()) {
     time_ = get_clock_time();
     if (open_entry_.empty()) report_clock_offset();
     const Duration delay = std::max(get_queueing_delay(context_.state, run.edge, time_),

@@ -278,6 +278,7 @@ ReplicaReport Replica::make_report() const {
         std::max(report.partition->stall_duration, gate_.get_wait(store_.now));
   }
   report.is_membership_durable = is_membership_durable();
+  report.min_voter_count = min_voter_count_;
   return report;
 }
 

@@ -9,6 +9,9 @@
 #include "collector/event_key.h"
 #include "collector/sealed_format.h"
 #include "control/state_directory.h"
+#include "disk/data_directory.h"
+#include "disk/frame_file.h"
+#include "disk/image.h"
 #include "launcher/interrupt.h"
 #include "traffic/mapped_file.h"
 #include "traffic/record_directory.h"
@@ -77,6 +80,28 @@ TEST(StoredFormatTest, EventArchiveMatchesItsVersion) {
       R"({"event_type":"a","public_ip":"b","subscriber_ip":"c","imsi":"d","session_id":"e"})",
       add_key);
   format.expect_golden("event-archive", EventArchive::kFormatVersion);
+}
+
+TEST(StoredFormatTest, DataDirectoryMatchesItsVersion) {
+  FormatDescription format;
+  format.add_encoding<disk::ImageHeader>("image header");
+  format.add_encoding<disk::Update>("update");
+  format.add_encoding<disk::StoredCluster>("cluster");
+  format.add_encoding<disk::StoredHolders>("holders");
+  SampleBatch sample;
+  for (const TableSet::Entry& entry : sample.executor.get_tables().get_entries()) {
+    if (entry.table->get_row_count() == 0) continue;
+    format.add_bytes("rows of " + entry.name,
+                     disk::encode_rows(entry.table->get_rows()).get_view());
+  }
+  const TemporaryDirectory temporary;
+  const auto files = disk::DataDirectory::try_lock(temporary.get_path());
+  const std::vector<disk::WriteRequest> requests{
+      {"file", disk::WriteKind::kReplace, {SharedBytes::copy_from(get_text_bytes("first"))}},
+      {"file", disk::WriteKind::kAppend, {SharedBytes::copy_from(get_text_bytes("second"))}}};
+  disk::FrameWriter(*files).execute_requests(requests);
+  format.add_bytes("frame file", files->read_file("file").get_view());
+  format.expect_golden("data-directory", disk::kFormatVersion);
 }
 
 TEST(StoredFormatTest, RecordMatchesItsVersion) {

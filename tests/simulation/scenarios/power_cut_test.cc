@@ -1,0 +1,265 @@
+// The promises of docs/durability.md, and that their oracles notice a missing mechanism.
+#include <gmock/gmock.h>
+
+#include "raft/membership.h"
+#include "simulation/durability_oracle.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace chainkeeper::simulation {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+class PowerCutTest : public Scenario {
+ protected:
+  PowerCutTest() {
+    settings.function_types = {"ledger"};
+    settings.partition_count = 1;
+    settings.has_disks = true;
+    settings.sends_commands = false;
+  }
+
+  void start() {
+    cluster = &start_cluster();
+    oracle.emplace(*cluster);
+    oracle->wait_for_confirmations(20);
+  }
+
+  Process& get_store(std::size_t index) { return *cluster->get_stores()[index]; }
+  SimulatedDisk& get_disk(std::size_t index) { return cluster->get_disks().get_disk(index); }
+  SimulatedFiles& get_files(std::size_t index) { return cluster->get_disks().get_files(index); }
+
+  // Starts the controller, the instances, and the store nodes of `indexes`.
+  void start_processes(const std::vector<std::size_t>& indexes) {
+    cluster->get_control_plane().start_controller(0);
+    for (std::size_t index = 0; index < cluster->get_instances().size(); ++index)
+      cluster->start_instance(index);
+    for (const std::size_t index : indexes) cluster->start_store(index);
+  }
+
+  void expect_no_restart(std::string_view obstacle) {
+    cluster->run_for(3s);
+    const GroupStatus group = cluster->call_controller(StatusRequest{}).status->groups.front();
+    EXPECT_EQ(group.generation, 0U);
+    EXPECT_EQ(group.health, GroupHealth::kLost);
+    EXPECT_THAT(group.restart_obstacle, HasSubstr(obstacle));
+  }
+
+  std::vector<std::size_t> list_voter_indexes() {
+    std::vector<std::size_t> indexes;
+    for (const NodeId& id : wait_for_leader(kFirstPartition).report.voters)
+      indexes.push_back(get_store_index(*cluster->get_network().find_process(id)));
+    return indexes;
+  }
+
+  // Tells the groups to move to three other nodes while the disks of their first voters stall.
+  // Then it cuts the power, and starts two of the first voters long before the others.
+  void move_with_stalled_disks(bool reports_success) {
+    settings.store_count = 6;
+    start();
+    oracle->skip_disk_checks();
+    const std::vector<std::size_t> first_indexes = list_voter_indexes();
+    oracle->set_sending(false);
+    cluster->run_for(200ms);
+    DrainRequest drain;
+    for (const std::size_t index : first_indexes) {
+      get_disk(index).stall(60s, reports_success);
+      drain.nodes.push_back(get_store(index).get_id());
+    }
+    cluster->call_controller(drain);
+    cluster->run_for(2s);
+    has_moved = list_voter_indexes() != first_indexes;
+    oracle->set_sending(true);
+    cluster->run_for(500ms);
+    cut_all_power(*cluster, random);
+    start_processes({first_indexes[0], first_indexes[1]});
+    cluster->run_for(3s);
+  }
+
+  Cluster* cluster = nullptr;
+  std::optional<DurabilityOracle> oracle;
+  Random random{1};
+  bool has_moved = false;
+};
+
+TEST_F(PowerCutTest, RestartsWithAllThatWasConfirmed) {
+  start();
+  cut_all_power(*cluster, random);
+  oracle->finish();
+  EXPECT_EQ(count_events(R"("has_all_tables":false)"), 1U);
+}
+
+TEST_F(PowerCutTest, RestartsFromAnyTwoDisksWithoutEtcd) {
+  start();
+  cluster->call_controller(ScaleRequest{"ledger_0", 1});
+  const ConfigVersion version = start_reload();
+  cluster->wait_for_convergence();
+  for (std::size_t absent = 0; absent < 3; ++absent) {
+    cut_all_power(*cluster, random);
+    cluster->get_control_plane().roll_back_etcd(0);
+    start_processes({(absent + 1) % 3, (absent + 2) % 3});
+    oracle->wait_for_confirmations(20);
+    cluster->start_store(absent);
+    cluster->wait_for_convergence();
+  }
+  const ClusterStatus status = *cluster->call_controller(StatusRequest{}).status;
+  EXPECT_EQ(status.config.version, version);
+  EXPECT_EQ(status.segments.front().instance_count, 1U);
+  oracle->finish();
+}
+
+TEST_F(PowerCutTest, KeepsAllTablesOfSurvivorThatHasEveryChange) {
+  start();
+  oracle->set_sending(false);
+  cluster->run_for(200ms);
+  for (const std::size_t index : {0, 1}) cut_power(*cluster, get_store(index), random);
+  oracle->finish();
+  EXPECT_EQ(count_events(R"("has_all_tables":true)"), 1U);
+}
+
+TEST_F(PowerCutTest, PrefersDisksToSurvivorThatLacksAChange) {
+  start();
+  get_store(2).pause(300ms);
+  cluster->get_network().isolate(get_store(2), 300ms);
+  oracle->wait_for_confirmations(4);
+  for (const std::size_t index : {0, 1}) cut_power(*cluster, get_store(index), random);
+  oracle->finish();
+  EXPECT_EQ(count_events(R"("has_all_tables":false)"), 1U);
+}
+
+TEST_F(PowerCutTest, StartsNoGenerationBesideNodeThatIsOnlySilent) {
+  start();
+  get_store(0).pause(4s);
+  cut_power(*cluster, get_store(1), random);
+  cluster->start_store(1);
+  expect_no_restart("may still run");
+  oracle->finish();
+  EXPECT_EQ(wait_for_leader(kFirstPartition).report.generation, 0U);
+}
+
+TEST_F(PowerCutTest, CountsNoEmptyDisk) {
+  start();
+  cut_all_power(*cluster, random);
+  get_files(0) = SimulatedFiles(100);
+  start_processes({0, 1});
+  expect_no_restart("fewer than a majority");
+  oracle->finish();
+}
+
+TEST_F(PowerCutTest, CountsNoDamagedDisk) {
+  start();
+  cut_all_power(*cluster, random);
+  for (const std::string& name : get_files(0).list_files()) {
+    if (name.ends_with("partition-0")) get_files(0).write_file(name, 600, get_bytes(random.draw()));
+  }
+  oracle->skip_disk_checks();
+  start_processes({0, 1});
+  expect_no_restart("fewer than a majority");
+  const ClusterStatus status = *cluster->call_controller(StatusRequest{}).status;
+  EXPECT_THAT(status.find_node(get_store(0).get_id())->disk.alarm, HasSubstr("damaged at offset"));
+  oracle->finish();
+}
+
+TEST_F(PowerCutTest, CountsNoDiskThatAnotherShowsToBeOld) {
+  start();
+  const SimulatedFiles backup = get_files(0).copy_flushed_files();
+  oracle->wait_for_confirmations(20);
+  get_disk(1).stall(60s);
+  oracle->wait_for_confirmations(20);
+  cut_all_power(*cluster, random);
+  get_files(0) = backup;
+  start_processes({0, 1});
+  expect_no_restart("fewer than a majority");
+  oracle->finish();
+}
+
+TEST_F(PowerCutTest, RecoversFromOneDiskOnOperatorsOrder) {
+  start();
+  oracle->set_sending(false);
+  cluster->run_for(200ms);
+  cut_all_power(*cluster, random);
+  for (const std::size_t index : {0, 1}) get_files(index) = SimulatedFiles(100 + index);
+  start_processes({0, 1, 2});
+  expect_no_restart("fewer than a majority");
+  cluster->recover_lost_groups();
+  oracle->finish();
+}
+
+TEST_F(PowerCutTest, ConfirmsWhileAnyOneDiskStalls) {
+  start();
+  for (std::size_t index = 0; index < 3; ++index) {
+    get_disk(index).stall(3s);
+    for (int step = 0; step < 2500; ++step) {
+      cluster->run_for(1ms);
+      ASSERT_LT(cluster->get_edge(0).get_longest_wait(), 10ms);
+    }
+    const ClusterStatus status = *cluster->call_controller(StatusRequest{}).status;
+    EXPECT_THAT(status.find_node(get_store(index).get_id())->disk.alarm, HasSubstr("has taken"));
+    cluster->run_for(1s);
+  }
+  oracle->finish();
+}
+
+TEST_F(PowerCutTest, ConfirmsNothingWhileTwoDisksAreFull) {
+  start();
+  get_files(0).is_full = get_files(1).is_full = true;
+  cluster->run_for(100ms);
+  const std::size_t confirmed_count = oracle->get_confirmed_count();
+  cluster->run_for(2s);
+
+  EXPECT_EQ(oracle->get_confirmed_count(), confirmed_count);
+  const ClusterStatus status = *cluster->call_controller(StatusRequest{}).status;
+  EXPECT_THAT(status.find_node(get_store(0).get_id())->disk.alarm, HasSubstr("No space"));
+  EXPECT_GE(status.groups.front().stall_duration, 1s);
+  get_files(0).is_full = false;
+  oracle->wait_for_confirmations(20);
+  cut_all_power(*cluster, random);
+  get_files(1).is_full = false;
+  oracle->finish();
+}
+
+TEST_F(PowerCutTest, KeepsMembershipUntilOldDisksShowTheNextOne) {
+  move_with_stalled_disks(/*reports_success=*/false);
+  EXPECT_FALSE(has_moved);
+  oracle->finish();
+}
+
+// Disks that claim to have the memberships make the leader leave them, as it would without the
+// rule.
+TEST_F(PowerCutTest, OracleFailsWithoutMembershipRule) {
+  move_with_stalled_disks(/*reports_success=*/true);
+  EXPECT_TRUE(has_moved);
+  EXPECT_THAT([&] { oracle->finish(); }, ThrowsMessage<Violation>(HasSubstr("R3: ")));
+}
+
+TEST_F(PowerCutTest, OracleOfConfirmationsFailsWithoutFlush) {
+  start();
+  for (std::size_t index = 0; index < 3; ++index) get_files(index).ignores_flushes = true;
+  EXPECT_THAT([&] { oracle->wait_for_confirmations(20); },
+              ThrowsMessage<Violation>(HasSubstr("R1: ")));
+}
+
+TEST_F(PowerCutTest, OracleOfRestartFailsWithoutFlush) {
+  start();
+  oracle->skip_disk_checks();
+  for (std::size_t index = 0; index < 3; ++index)
+    get_disk(index).stall(60s, /*reports_success=*/true);
+  oracle->wait_for_confirmations(20);
+  cut_all_power(*cluster, random);
+  EXPECT_THAT([&] { oracle->finish(); }, ThrowsMessage<Violation>(HasSubstr("R3: ")));
+}
+
+TEST_F(PowerCutTest, OracleFailsForGenerationBesideQuorum) {
+  start();
+  EXPECT_THAT(
+      [&] {
+        cluster->send_command(get_store(0),
+                              RecoverGroup{.group = kFirstPartition, .generation = 1});
+        cluster->run_for(10ms);
+      },
+      ThrowsMessage<Violation>(HasSubstr("R2: ")));
+}
+
+}  // namespace
+}  // namespace chainkeeper::simulation
