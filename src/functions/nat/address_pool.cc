@@ -62,6 +62,19 @@ PortBlock AddressPool::allocate_block(std::uint32_t address, Context& context) {
           usage.block_size};
 }
 
+void AddressPool::restore_block(const PortBlock& block, Context& context) {
+  AddressUsage& usage = *addresses_.find_or_insert(block.address);
+  usage.block_size = block.port_count;
+  const auto capacity = capacity_->find(0);
+  if (capacity && usage.block_count == 0 && !config_.drained_addresses.contains(block.address)) {
+    *capacity = *capacity + usage.get_capacity() - config_.get_blocks_per_address();
+  }
+  block_indexes_.allocate_index({block.address},
+                                (block.first_port - kFirstPublicPort) / block.port_count,
+                                /*count=*/1, /*random=*/0);
+  change_block_count(block.address, usage, +1, context);
+}
+
 PortBlock AddressPool::get_block(std::uint32_t address, std::uint16_t port) const {
   const std::uint16_t block_size = addresses_.peek(address)->block_size;
   return {address, static_cast<std::uint16_t>(port - (port - kFirstPublicPort) % block_size),

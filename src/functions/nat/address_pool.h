@@ -42,6 +42,9 @@ class AddressPool {
   // Requires that an allocated block contains `port`.
   PortBlock get_block(std::uint32_t address, std::uint16_t port) const;
 
+  // Allocates exactly `block`, which is free, after a power cut has emptied these tables.
+  void restore_block(const PortBlock& block, Context& context);
+
   void release_block(const PortBlock& block, Context& context);
 
   // Both count only usable addresses.

@@ -35,7 +35,10 @@ FunctionType make_nat_type() {
   type.migrate_state = [](const SavedFunctionState& state) {
     // Version 1 uses bits and tables that are empty in version 0, so no row needs a conversion.
     if (state.state_version == 0) nat::RestoredBlockLog::schedule_blocks(state);
-    for (SavedTables* partition : state.partitions) nat::import_session_owners(*partition);
+    for (SavedTables* partition : state.partitions) {
+      nat::import_session_owners(*partition);
+      nat::SubscriberTable::add_leases(*partition);
+    }
   };
   type.discard_outdated_state = [](const SavedFunctionState& state) {
     for (SavedTables* partition : state.partitions) nat::erase_session_owners(*partition);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <utility>
 
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
@@ -21,7 +22,8 @@ SubscriberTable::SubscriberTable(TableSetup& setup, const NatConfig& config, Add
       sessions_(sessions),
       subscribers_(setup, "subscribers", {.max_row_count = config.max_subscribers_per_partition}),
       blocks_(setup, kBlockTableName),
-      ports_(setup, "port_bitmaps") {
+      ports_(setup, "port_bitmaps"),
+      leases_(setup, std::bind_front(&SubscriberTable::recover_block, this)) {
   blocks_.set_expiry_handler(
       [this](const BlockRow& row, Context& context) { return_block_to_pool(row, context); });
   subscribers_.set_describer(
@@ -106,6 +108,7 @@ Translation SubscriberTable::allocate_from_blocks(Subscriber& subscriber,
 
 void SubscriberTable::activate_block(const BlockRow& row, Context& context) {
   row.set_deadline(kNever);
+  leases_.set_lease(row.get_key(), {row->subscriber_address, LeaseState::kOpen});
   emit_block_event("allocate", row.get_key(), row->subscriber_address, context);
 }
 
@@ -123,14 +126,50 @@ void SubscriberTable::release_port(const TransportAddress& public_end, Context& 
   const PortBlock block = pool_.get_block(public_end.address, public_end.port);
   ports_.release_index({public_end.address, public_end.protocol}, public_end.port);
   const BlockRow row = blocks_.find(block);
-  if (--row->mapping_count != 0) return;
-  emit_block_event("release", block, row->subscriber_address, context);
+  if (--row->mapping_count == 0) rest_block(row, context);
+}
+
+void SubscriberTable::rest_block(const BlockRow& row, Context& context) {
+  emit_block_event("release", row.get_key(), row->subscriber_address, context);
+  leases_.set_lease(row.get_key(), {row->subscriber_address, LeaseState::kResting});
   row.set_deadline(context.get_time() + config_.block_reuse_delay);
+}
+
+// Remote hosts may still send to the block's ports, so it rests for the whole delay.
+void SubscriberTable::recover_block(const PortBlock& block, const Lease& lease, Context& context) {
+  BlockRow row = blocks_.find(block);
+  if (!row) {
+    pool_.restore_block(block, context);
+    row = blocks_.insert(block);
+    row->subscriber_address = lease.subscriber_address;
+    const auto subscriber = lease.state == LeaseState::kOrphaned
+                                ? decltype(subscribers_)::Row()
+                                : subscribers_.find_or_insert(lease.subscriber_address);
+    if (subscriber) {
+      if (!subscriber->first_block || !config_.drained_addresses.contains(block.address))
+        subscriber->public_address = block.address;
+      row->next_block = std::exchange(subscriber->first_block, block);
+    }
+  }
+  if (lease.state == LeaseState::kOpen) return rest_block(row, context);
+  row.set_deadline(context.get_time() + config_.block_reuse_delay);
+}
+
+// A resting block may be that of an earlier holder of the address.
+void SubscriberTable::add_leases(SavedTables& partition) {
+  LeaseTable leases(partition);
+  partition.visit_rows(kBlockTableName, [&](ByteView key, ByteView value) {
+    const auto owner = load_unaligned<BlockOwner>(value.data());
+    leases.set_lease(load_unaligned<PortBlock>(key.data()),
+                     {owner.subscriber_address,
+                      owner.mapping_count != 0 ? LeaseState::kOpen : LeaseState::kOrphaned});
+  });
 }
 
 void SubscriberTable::return_block_to_pool(const BlockRow& row, Context& context) {
   const PortBlock block = row.get_key();
   pool_.release_block(block, context);
+  leases_.erase_lease(block);
   const auto subscriber = subscribers_.find(row->subscriber_address);
   if (!subscriber) return;
   PortBlock* link = &subscriber->first_block;
@@ -176,6 +215,9 @@ void SubscriberTable::emit_restored_block(const PortBlock& block, Context& conte
 }
 
 void SubscriberTable::release_subscriber(std::uint32_t subscriber_address) {
+  for (const PortBlock& block : list_blocks(subscriber_address)) {
+    leases_.set_lease(block, {subscriber_address, LeaseState::kOrphaned});
+  }
   if (const auto subscriber = subscribers_.find(subscriber_address)) subscriber.erase();
 }
 

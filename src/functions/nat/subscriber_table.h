@@ -8,6 +8,7 @@
 #include "address_pool.h"
 #include "chainkeeper/context.h"
 #include "index_allocator.h"
+#include "lease_table.h"
 #include "nat_config.h"
 #include "session_table.h"
 #include "translation.h"
@@ -38,6 +39,11 @@ class SubscriberTable {
   // Leaves the subscriber's blocks in no list for the rest of their delay, so that the next holder
   // of its address cannot take them. Requires that it has no flow.
   void release_subscriber(std::uint32_t subscriber_address);
+
+  // After a power cut: ends every lease, and lets its block rest for its subscriber.
+  void recover_blocks(Context& context) { leases_.schedule_recovery(context); }
+  // For state that was saved before there were leases.
+  static void add_leases(SavedTables& partition);
 
   std::size_t get_subscriber_count() const { return subscribers_.get_row_count(); }
   std::uint32_t get_unused_flow_quota(std::uint32_t subscriber_address) const;
@@ -73,6 +79,8 @@ class SubscriberTable {
                                    Context& context);
   Translation allocate_from_block(const BlockRow& row, std::uint8_t protocol, Context& context);
   void activate_block(const BlockRow& row, Context& context);
+  void rest_block(const BlockRow& row, Context& context);
+  void recover_block(const PortBlock& block, const Lease& lease, Context& context);
   void return_block_to_pool(const BlockRow& row, Context& context);
   Json format_lease(const PortBlock& block, std::uint32_t subscriber_address) const;
   void emit_block_event(std::string_view action, const PortBlock& block,
@@ -84,6 +92,7 @@ class SubscriberTable {
   Table<std::uint32_t, Subscriber> subscribers_;
   Table<PortBlock, BlockOwner> blocks_;
   IndexAllocator ports_;
+  LeaseTable leases_;  // Has the keys of blocks_.
 };
 
 }  // namespace chainkeeper::nat

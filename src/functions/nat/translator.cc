@@ -117,6 +117,13 @@ void Translator::process_reload(Context& context) {
   pool_.recount_usage(context);
 }
 
+// A survivor has every change of a lease, so its flows continue them. The shard may have lost this
+// partition's usage too.
+void Translator::process_recovery(RecoveryScope scope, Context& context) {
+  pool_.recount_usage(context);
+  if (scope == RecoveryScope::kDurableTables) subscribers_.recover_blocks(context);
+}
+
 void Translator::process_release(const IpAddress& subscriber, Context& context) {
   if (subscriber.is_ipv4()) release_translations(subscriber.to_ipv4(), context);
   sessions_.release_address(get_host_id(subscriber), context);

@@ -28,6 +28,7 @@ class Translator final : public Function {
                        Context& context) override;
   void complete_timer(std::span<const OperationResult> results, Context& context) override;
   void process_reload(Context& context) override;
+  void process_recovery(RecoveryScope scope, Context& context) override;
   void process_release(const IpAddress& subscriber, Context& context) override;
   SessionEffect admit_session(const SessionReport& report, Context& context) override;
   void process_session(const SessionReport& report, Context& context) override;
