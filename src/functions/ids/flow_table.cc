@@ -42,8 +42,8 @@ FlowTable::FlowTable(TableSetup& setup, const Settings& settings, QuotaTable& qu
       quotas_(quotas),
       buffers_(buffers),
       handle_expiry_(std::move(handle_expiry)),
-      tcp_flows_(setup, "flows"),
-      connectionless_flows_(setup, "flows"),
+      tcp_flows_(setup, "flows", {.expiry = Expiry::kDeferred}),
+      connectionless_flows_(setup, "flows", {.expiry = Expiry::kDeferred}),
       idle_index_(setup, tcp_flows_) {
   tcp_flows_.set_expiry_handler(
       [this](const TcpRow& row, Context& context) { release_flow(row.get_key(), *row, context); });

@@ -18,7 +18,8 @@ AddressPool::AddressPool(TableSetup& setup, const NatConfig& config, std::uint32
       addresses_(setup, "addresses"),
       totals_(setup, "address_totals"),
       block_indexes_(setup, "block_bitmaps"),
-      alarm_(setup, config, partition) {
+      alarm_(setup, config, partition),
+      capacity_(setup, "block_capacity") {
   addresses_.set_describer(
       [this](std::uint32_t address, const AddressUsage& usage, Time, Json& key, Json& value) {
         key = format_ipv4(address);
@@ -93,7 +94,7 @@ void AddressPool::recount_usage(Context& context) {
   Totals& totals = *totals_.find_or_insert(0);
   totals.block_count = 0;
   totals.full_address_count = 0;
-  std::uint64_t& capacity = *capacity_->find_or_insert(0);
+  std::uint64_t& capacity = *capacity_.find_or_insert(0);
   capacity = 0;
   for (const std::uint32_t address : usable_addresses_) {
     const AddressUsage* usage = addresses_.peek(address);
@@ -121,7 +122,7 @@ void AddressPool::change_block_count(std::uint32_t address, AddressUsage& usage,
   Totals& totals = *totals_.find_or_insert(0);
   totals.block_count += change;
   totals.full_address_count += static_cast<int>(is_full(usage)) - static_cast<int>(was_full);
-  if (const auto capacity = capacity_->find(0); capacity && usage.block_count == 0) {
+  if (const auto capacity = capacity_.find(0); capacity && usage.block_count == 0) {
     *capacity = *capacity + config_.get_blocks_per_address() - usage.get_capacity();
   }
   update_alarm(totals, context);
@@ -133,7 +134,7 @@ std::uint64_t AddressPool::get_used_block_count() const {
 }
 
 std::uint64_t AddressPool::get_total_block_count() const {
-  const std::uint64_t* capacity = capacity_->peek(0);
+  const std::uint64_t* capacity = capacity_.peek(0);
   return capacity != nullptr ? *capacity
                              : usable_addresses_.size() * config_.get_blocks_per_address();
 }

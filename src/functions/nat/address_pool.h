@@ -27,9 +27,6 @@ class AddressPool {
  public:
   AddressPool(TableSetup& setup, const NatConfig& config, std::uint32_t partition);
 
-  // Must be called once, in the order of tables that saved state requires.
-  void declare_capacity(TableSetup& setup) { capacity_.emplace(setup, "block_capacity"); }
-
   std::uint32_t get_first_address() const { return usable_addresses_.front(); }
 
   // Returns a lightly loaded address with a free block for a new subscriber, or nothing if all are
@@ -83,7 +80,7 @@ class AddressPool {
   PoolAlarm alarm_;
   // The blocks of the usable addresses, each at its own block size. One row, with key 0, from the
   // first reload on.
-  std::optional<Table<std::uint8_t, std::uint64_t>> capacity_;
+  Table<std::uint8_t, std::uint64_t> capacity_;
 };
 
 }  // namespace chainkeeper::nat

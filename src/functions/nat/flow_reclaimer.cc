@@ -46,16 +46,13 @@ FlowReclaimer::FlowReclaimer(TableSetup& setup, const NatConfig& config, FlowTab
       deliveries_(deliveries),
       timeouts_(timeouts),
       delays_(setup, "reclaim_delays", {.max_row_count = config.max_subscribers_per_partition}),
-      max_candidate_count_(config.max_flows_per_partition) {}
-
-void FlowReclaimer::declare_candidates(TableSetup& setup) {
-  const TableOptions options{.max_row_count = max_candidate_count_};
-  candidates_.emplace(setup, "reclaim_candidates", options);
-  candidates_->set_group_function([](const CandidateKey& key) {
+      candidates_(setup, "reclaim_candidates", {.max_row_count = config.max_flows_per_partition}),
+      pending_candidates_(setup, "pending_reclaim_candidates",
+                          {.max_row_count = config.max_flows_per_partition}) {
+  candidates_.set_group_function([](const CandidateKey& key) {
     return get_candidate_group(key.subscriber_address, key.flow.public_end.protocol);
   });
-  pending_candidates_.emplace(setup, "pending_reclaim_candidates", options);
-  pending_candidates_->set_expiry_handler([this](const auto& row, Context& context) {
+  pending_candidates_.set_expiry_handler([this](const auto& row, Context& context) {
     if (const auto flow = flows_.find_flow(row.get_key())) add_candidate(flow, context.get_time());
   });
 }
@@ -124,18 +121,18 @@ bool FlowReclaimer::end_candidates(std::uint32_t subscriber_address, ProtocolMas
   bool has_ended_flow = false;
   for (const std::uint8_t protocol : kFlowProtocols) {
     if ((protocols & get_protocol_bit(protocol)) == 0) continue;
-    candidates_->visit_group(get_candidate_group(subscriber_address, protocol),
-                             [&](const auto& row) {
-                               const PublicFlowKey key = row.get_key().flow;
-                               row.erase();
-                               // The flow may have ended or resumed since it became a candidate.
-                               const FlowTable::FlowRow flow = flows_.find_flow(key);
-                               if (!flow || flow->inside_address != subscriber_address) return;
-                               const std::optional<IdlePeriod> period = get_idle_period(flow);
-                               if (!period || !has_ended(*period, context)) return;
-                               flows_.end_flow(key, context);
-                               has_ended_flow = true;
-                             });
+    candidates_.visit_group(get_candidate_group(subscriber_address, protocol),
+                            [&](const auto& row) {
+                              const PublicFlowKey key = row.get_key().flow;
+                              row.erase();
+                              // The flow may have ended or resumed since it became a candidate.
+                              const FlowTable::FlowRow flow = flows_.find_flow(key);
+                              if (!flow || flow->inside_address != subscriber_address) return;
+                              const std::optional<IdlePeriod> period = get_idle_period(flow);
+                              if (!period || !has_ended(*period, context)) return;
+                              flows_.end_flow(key, context);
+                              has_ended_flow = true;
+                            });
   }
   return has_ended_flow;
 }
@@ -159,8 +156,8 @@ void FlowReclaimer::add_candidate(const FlowTable::FlowRow& flow, Time now) {
   const auto delay = delays_.find(flow->inside_address);
   if (!delay || end_time >= delay.get_deadline()) return;
   if (end_time <= now) {
-    candidates_->find_or_insert({flow.get_key(), flow->inside_address}, delay.get_deadline());
-  } else if (const auto pending = pending_candidates_->find_or_insert(flow.get_key(), end_time)) {
+    candidates_.find_or_insert({flow.get_key(), flow->inside_address}, delay.get_deadline());
+  } else if (const auto pending = pending_candidates_.find_or_insert(flow.get_key(), end_time)) {
     pending.set_deadline(end_time);
   }
 }

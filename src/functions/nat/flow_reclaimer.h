@@ -14,12 +14,8 @@ namespace chainkeeper::nat {
 // Below the quotas every flow keeps the timeout that the RFCs ask for, and costs nothing here.
 class FlowReclaimer {
  public:
-  // `deliveries` and `timeouts` may be constructed later.
   FlowReclaimer(TableSetup& setup, const NatConfig& config, FlowTable& flows,
                 const DeliveryTable& deliveries, const TimeoutHistory& timeouts);
-
-  // Must be called once, in the order of tables that saved state requires.
-  void declare_candidates(TableSetup& setup);
 
   // `limit` has refused the outbound `packet`. Returns whether any flow of its sender was ended.
   bool reclaim_flows(const Packet& packet, DropReason limit, Context& context);
@@ -53,10 +49,9 @@ class FlowReclaimer {
   // By subscriber, the protocols whose flows are not searched again before the row's deadline.
   Table<std::uint32_t, ProtocolMask> delays_;
   // The flows that have finished during a delay, so that a refusal finds them without a search.
-  std::optional<Table<CandidateKey, bool>> candidates_;
+  Table<CandidateKey, bool> candidates_;
   // The flows that become candidates at the row's deadline, if they stay idle.
-  std::optional<Table<PublicFlowKey, bool>> pending_candidates_;
-  std::uint32_t max_candidate_count_;
+  Table<PublicFlowKey, bool> pending_candidates_;
 };
 
 }  // namespace chainkeeper::nat

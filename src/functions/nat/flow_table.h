@@ -30,7 +30,6 @@ class FlowTable {
 
   using FlowRow = Table<PublicFlowKey, Flow>::Row;
 
-  // `deliveries` and `timeouts` may be constructed later.
   FlowTable(TableSetup& setup, const NatConfig& config, SubscriberTable& subscribers,
             DeliveryTable& deliveries, TimeoutHistory& timeouts);
 

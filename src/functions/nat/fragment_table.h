@@ -16,7 +16,6 @@ namespace chainkeeper::nat {
 // oldest. So neither complete datagrams nor those that lost a fragment can cause a refusal.
 class FragmentTable {
  public:
-  // `queues` may be constructed later.
   FragmentTable(TableSetup& setup, const NatConfig& config, DatagramQueues& queues);
 
   // Records the `translation` of a first fragment, which may be a drop. Returns it, or a drop if

@@ -31,7 +31,7 @@ FunctionType make_nat_type() {
     type.retired_tables.push_back("expired_" + name);
     type.retired_tables.push_back("expired_" + name + "_holders");
   }
-  type.retired_tables.emplace_back("expiry_counts");
+  type.retired_tables.insert(type.retired_tables.end(), {"expiry_counts", "fragment_windows"});
   type.migrate_state = [](const SavedFunctionState& state) {
     // Version 1 uses bits and tables that are empty in version 0, so no row needs a conversion.
     if (state.state_version == 0) nat::RestoredBlockLog::schedule_blocks(state);

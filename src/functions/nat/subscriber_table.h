@@ -22,7 +22,6 @@ class SubscriberTable {
  public:
   static constexpr std::string_view kBlockTableName = "blocks";
 
-  // `sessions` may be constructed later.
   SubscriberTable(TableSetup& setup, const NatConfig& config, AddressPool& pool,
                   const SessionTable& sessions);
 

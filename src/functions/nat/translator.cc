@@ -7,20 +7,16 @@ namespace chainkeeper::nat {
 Translator::Translator(TableSetup& setup, const NatConfig& config, std::uint32_t partition)
     : config_(config),
       pool_(setup, config, partition),
+      sessions_(setup, config),
       subscribers_(setup, config, pool_, sessions_),
+      deliveries_(setup),
+      timeouts_(setup, config.timeouts),
       flows_(setup, config, subscribers_, deliveries_, timeouts_),
+      datagram_queues_(setup),
       fragments_(setup, config, datagram_queues_),
       refusal_reporter_(setup, config, pool_.get_first_address()),
       reclaimer_(setup, config, flows_, deliveries_, timeouts_),
-      sessions_(setup, config),
-      fragment_windows_(setup, "fragment_windows"),
-      datagram_queues_(setup),
-      deliveries_(setup),
-      timeouts_(setup, config.timeouts) {
-  reclaimer_.declare_candidates(setup);
-  pool_.declare_capacity(setup);
-  restored_blocks_.emplace(setup, subscribers_);
-}
+      restored_blocks_(setup, subscribers_) {}
 
 void Translator::process_packet(const Packet& packet, Context& context) {
   if (has_spoofed_source(packet)) return context.drop(DropReason::kSpoofedSource);

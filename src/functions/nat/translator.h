@@ -1,9 +1,7 @@
 // The NAT of one partition: decides which packets are translated, passed or dropped.
 #pragma once
 
-#include <array>
 #include <cstdint>
-#include <optional>
 #include <span>
 
 #include "address_pool.h"
@@ -45,19 +43,16 @@ class Translator final : public Function {
 
   const NatConfig& config_;
   AddressPool pool_;
+  SessionTable sessions_;
   SubscriberTable subscribers_;
+  DeliveryTable deliveries_;
+  TimeoutHistory timeouts_;
   FlowTable flows_;
+  DatagramQueues datagram_queues_;
   FragmentTable fragments_;
   RefusalReporter refusal_reporter_;
   FlowReclaimer reclaimer_;
-  SessionTable sessions_;
-  // Saved state requires every earlier table, and new ones to come last. This one is unused.
-  Table<std::array<std::uint32_t, 3>, DatagramKey> fragment_windows_;
-  DatagramQueues datagram_queues_;
-  DeliveryTable deliveries_;
-  TimeoutHistory timeouts_;
-  // Its table follows those that the body of the constructor declares.
-  std::optional<RestoredBlockLog> restored_blocks_;
+  RestoredBlockLog restored_blocks_;
 };
 
 }  // namespace chainkeeper::nat

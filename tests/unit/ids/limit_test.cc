@@ -38,6 +38,20 @@ TEST(IdsLimitTest, I10InspectsOneMebibytePerDirection) {
   EXPECT_EQ(detector.count_expiring_rows(), 0);
 }
 
+TEST(IdsLimitTest, ASegmentThatWaitedInAGatewayFindsItsStream) {
+  Detector detector(make_evil_rule());
+  detector.use_live_clock();
+  Connection connection = open_connection(detector);
+  connection.write(detector, kOut, "evil sig");
+  detector.hold_progress(detector.get_time());
+  detector.advance_time(std::chrono::hours(3));
+  connection.write(detector, kOut, "nature");
+  EXPECT_EQ(detector.take_alerts(), kOneAlert);
+  detector.hold_progress(kNever);
+  detector.advance_time(std::chrono::hours(3));
+  EXPECT_EQ(detector.count_expiring_rows(), 0);
+}
+
 TEST(IdsLimitTest, AResetFlowWithoutAMatchExpiresAfterTheClosedTimeout) {
   Detector detector(make_evil_rule());
   Connection connection = open_connection(detector);

@@ -134,7 +134,6 @@ void NatTest::expect_empty_tables() {
                                        "refusals",
                                        "partition_refusals",
                                        "reclaim_delays",
-                                       "fragment_windows",
                                        "fragment_queues",
                                        "tcp_deliveries",
                                        "moved_mappings",
