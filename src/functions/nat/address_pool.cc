@@ -66,7 +66,7 @@ PortBlock AddressPool::allocate_block(std::uint32_t address, Context& context) {
 void AddressPool::restore_block(const PortBlock& block, Context& context) {
   AddressUsage& usage = *addresses_.find_or_insert(block.address);
   usage.block_size = block.port_count;
-  const auto capacity = capacity_->find(0);
+  const auto capacity = capacity_.find(0);
   if (capacity && usage.block_count == 0 && !config_.drained_addresses.contains(block.address)) {
     *capacity = *capacity + usage.get_capacity() - config_.get_blocks_per_address();
   }
