@@ -83,6 +83,7 @@ bench::ChainOptions make_chain_options(const BenchFlags& flags, bench::Workload 
     apply_instance_count(text, options);
   }
   options.rules_path = choose_rules_path(flags.workload);
+  options.forces_normalization = workload == bench::Workload::kMobile;
   return options;
 }
 

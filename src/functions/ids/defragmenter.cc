@@ -49,7 +49,7 @@ Defragmenter::Defragmenter(TableSetup& setup, const Settings& settings, QuotaTab
       quotas_(quotas),
       buffers_(buffers),
       report_anomaly_(std::move(report_anomaly)),
-      datagrams_(setup, "datagrams"),
+      datagrams_(setup, "datagrams", {.expiry = Expiry::kDeferred}),
       identifications_(setup, settings) {
   datagrams_.set_group_function([](const DatagramKey& key) {
     return get_datagram_group(key.flow.local_address, key.direction);

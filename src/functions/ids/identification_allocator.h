@@ -21,7 +21,7 @@ class IdentificationAllocator {
   };
 
   IdentificationAllocator(TableSetup& setup, const Settings& settings)
-      : settings_(settings), sequences_(setup, "identifications") {}
+      : settings_(settings), sequences_(setup, "identifications", {.expiry = Expiry::kDeferred}) {}
 
   // The IPv4 Authentication Header covers the identification (RFC 4302 section 3.3.3.1.1.1).
   static bool can_renumber(const Packet& packet) {
