@@ -12,8 +12,8 @@
 namespace chainkeeper {
 namespace {
 
-// By Evidence. A program that reads only `identity` gets only proven names.
-constexpr std::array kIdentityFieldNames{"", "reported_identity", "unconfirmed_identity",
+// By Evidence. A program that reads only `identity` gets a proven name, or null.
+constexpr std::array kIdentityFieldNames{"identity", "reported_identity", "unconfirmed_identity",
                                          "identity"};
 
 Json format_holding_json(const Holding& holding) {
@@ -21,8 +21,8 @@ Json format_holding_json(const Holding& holding) {
               {"start", format_time(holding.start)},
               {"end", holding.is_open ? Json() : Json(format_time(holding.end))},
               {"covered_until", format_time(holding.end)}};
-  if (holding.evidence != Evidence::kNone)
-    fields[kIdentityFieldNames.at(static_cast<std::size_t>(holding.evidence))] = holding.identity;
+  fields[kIdentityFieldNames.at(static_cast<std::size_t>(holding.evidence))] =
+      holding.evidence == Evidence::kNone ? Json() : Json(holding.identity);
   if (holding.evidence == Evidence::kUnconfirmed)
     fields["confirmed_until"] = format_time(holding.confirmed_until);
   if (const std::optional<PortLease>& lease = holding.lease) {

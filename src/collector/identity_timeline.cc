@@ -127,6 +127,9 @@ class SessionEvidence {
       const Duration age = opener.session_time.value_or(Duration::zero()) - kSessionTimeError;
       if (opener.stated - std::max(age, opener.max_unstated_delay) <= request.stated) return true;
     }
+    // A later arrival counts too, since the client's clock may have been set back.
+    if (request.timestamp && opener.timestamp)
+      return request.stated >= opener.stated || request.latest >= opener.latest;
     return request.latest >= (opener.timestamp ? opener.stated : opener.earliest);
   }
 

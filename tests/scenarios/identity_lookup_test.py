@@ -95,7 +95,7 @@ class IdentityLookupTest(DeploymentTest):
         truth = departure.holding
         if "public_ip" in answer:
             self.assertEqual(answer["subscriber_ip"], format_ipv4_address(truth.address_index))
-        if "identity" in answer:
+        if answer.get("identity"):
             self.assertEqual(answer["identity"], {"imsi": truth.imsi}, departure)
             return "proven"
         if "unconfirmed_identity" not in answer:

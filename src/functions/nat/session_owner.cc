@@ -2,9 +2,8 @@
 
 #include <algorithm>
 #include <chrono>
-#include <cstdlib>
 #include <string>
-#include <tuple>
+#include <utility>
 
 #include <nlohmann/json.hpp>
 
@@ -15,9 +14,13 @@ namespace {
 constexpr std::array kIdentityKeys{"imsi",     "calling_station_id",     "user_name",
                                    "imsi_hex", "calling_station_id_hex", "user_name_hex"};
 
-// A timestamp that is further from the arrival shows a wrong clock, which must not make an address
-// ignore its requests.
-constexpr std::int64_t kMaxTimestampErrorSeconds = 300;
+// A larger difference shows a wrong clock, which must not make an address ignore its requests.
+constexpr std::int64_t kMaxTimeErrorSeconds = 300;
+
+// It is false if `time` is so much earlier that the client's clock may have been set back.
+bool precedes_time(std::int64_t time, std::int64_t other) {
+  return time < other && other - time <= kMaxTimeErrorSeconds;
+}
 
 std::uint32_t to_unix_seconds(Time time) {
   return std::chrono::floor<std::chrono::seconds>(time.time_since_epoch()).count();
@@ -46,21 +49,21 @@ SessionEffect SessionOwner::apply_report(const SessionReport& report, Duration m
   Json owner_identity = get_identity();
   std::uint32_t time = subtract_seconds(to_unix_seconds(report.arrival_time), report.delay_seconds);
   const bool has_timestamp =
-      report.event_timestamp &&
-      std::abs(std::int64_t{*report.event_timestamp} - time) <= kMaxTimestampErrorSeconds;
+      report.event_timestamp && *report.event_timestamp <= time + kMaxTimeErrorSeconds;
   if (has_timestamp) time = *report.event_timestamp;
 
   Request request{make_session(report.session_id, identity)};
   request.change_time = time;
   request.start_time = subtract_seconds(time, report.session_seconds);
-  request.is_late =
-      std::tie(time, request.start_time) < std::tie(request_time_, request_start_time_);
+  request.is_late = precedes_time(time, request_time_) ||
+                    (time == request_time_ && request.start_time < request_start_time_);
   request.is_bearer = identity.contains("imsi") && owner_identity.contains("imsi") &&
                       identity["imsi"] == owner_identity["imsi"];
   request.known = find_session(request);
-  request.may_repeat_change =
-      request.known != nullptr &&
-      std::chrono::seconds(std::int64_t{time} - request.known->change_time) <= max_unstated_delay;
+  if (request.known != nullptr) {
+    const std::chrono::seconds age(std::int64_t{time} - request.known->change_time);
+    request.may_repeat_change = age <= max_unstated_delay && -age.count() <= kMaxTimeErrorSeconds;
+  }
 
   const SessionEffect effect =
       report.status == SessionStatus::kStart     ? apply_start(request, has_timestamp)
@@ -79,9 +82,10 @@ SessionEffect SessionOwner::apply_report(const SessionReport& report, Duration m
 
 SessionEffect SessionOwner::apply_start(const Request& request, bool has_timestamp) {
   if (const Session* known = request.known) {
-    const bool is_repeated = has_timestamp ? request.change_time < known->change_time ||
-                                                 request.change_time <= known->start_time
-                                           : request.may_repeat_change;
+    const bool is_repeated = has_timestamp
+                                 ? precedes_time(request.change_time, known->change_time) ||
+                                       request.change_time == known->start_time
+                                 : request.may_repeat_change;
     if (is_repeated) return SessionEffect::kNone;
   }
   if (request.is_late) {
@@ -94,7 +98,8 @@ SessionEffect SessionOwner::apply_start(const Request& request, bool has_timesta
 
 SessionEffect SessionOwner::apply_interim(const Request& request) {
   if (request.is_known_as(State::kOpen))
-    return request.change_time < request_time_ ? SessionEffect::kNone : SessionEffect::kUpdate;
+    return precedes_time(request.change_time, request_time_) ? SessionEffect::kNone
+                                                             : SessionEffect::kUpdate;
   if (request.is_late || (request.is_known_as(State::kStopped) && request.may_repeat_change))
     return SessionEffect::kNone;
   return open_session(request) ? SessionEffect::kUpdate : SessionEffect::kTakeover;
@@ -103,7 +108,7 @@ SessionEffect SessionOwner::apply_interim(const Request& request) {
 SessionEffect SessionOwner::apply_stop(const Request& request, bool is_last_bearer) {
   const bool is_open = request.is_known_as(State::kOpen);
   const bool is_repeated = is_open
-                               ? request.change_time < request.known->start_time
+                               ? precedes_time(request.change_time, request.known->start_time)
                                : request.is_known_as(State::kStopped) && request.may_repeat_change;
   if (is_repeated) return SessionEffect::kNone;
   store_session(request, State::kStopped);

@@ -93,6 +93,17 @@ TEST_F(IdentityLookupTest, LateStopWithdrawsTheNameFromItsTimestampOn) {
   EXPECT_EQ(find_name(100), "-");
 }
 
+TEST_F(IdentityLookupTest, StartOfTheNextHolderEndsASessionWhoseStopIsLost) {
+  send_at(100.2, {kStart, "alice", 95});
+  send_at(100.3, {kStart, "bob", 100});
+  endpoint = cluster.send_packet();
+  EXPECT_EQ(find_name(101), "bob?");
+  // The client's clock is set back.
+  send_at(110, {kStart, "carol", 50});
+  endpoint = cluster.send_packet();
+  EXPECT_EQ(find_name(111), "-");
+}
+
 TEST_F(IdentityLookupTest, SessionTimeShowsThatAnUndatedStopWasLate) {
   start_alice();
   send_at(125, {.status = kStop, .user = "alice", .session_time = 90});

@@ -120,6 +120,23 @@ TEST_F(LiveRuleTest, ClockThatIsDaysWrongDoesNotFreezeTheAddress) {
   EXPECT_EQ(send_at(30, {.user = "carol", .timestamp = -900'000}), kHandover);
 }
 
+TEST_F(LiveRuleTest, TimestampsOfASlowClockOrderTheUpdates) {
+  send_at(1000, alice_start);
+  send_at(1001, {kInterim, "alice", 130, 120, {}, "", "basic"});
+  EXPECT_EQ(send_at(1002, {kInterim, "alice", 70, {}, {}, "", "premium"}), kNone);
+  cluster.release_address();
+  EXPECT_EQ(send_at(1300, {kInterim, "alice", 430, 420, {}, "", "basic"}), kTakeover);
+}
+
+TEST_F(LiveRuleTest, OwnerAndBearersSurviveAPowerCut) {
+  send_at(10, alice_start);
+  send_at(11, {.user = "alice", .timestamp = 11, .session_id = "dedicated"});
+  cluster.get_harness().cut_power();
+  EXPECT_EQ(send_at(12, alice_start), kNone);
+  EXPECT_EQ(send_at(13, {kStop, "alice", 13, 2, {}, "dedicated"}), kNone);
+  EXPECT_EQ(cluster.get_owner(), "alice");
+}
+
 TEST_F(LiveRuleTest, ReleaseCommandOutlastsRepeatedRequestsButNotTheNextUpdate) {
   const RequestFields update{kInterim, "alice", 15, 5, {}, "", "premium"};
   send_at(10, alice_start);
