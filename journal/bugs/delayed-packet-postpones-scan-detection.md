@@ -7,3 +7,4 @@
   through other gateways. Packets that are [held for an address plan](held-packets-hide-wait.md) now report their wait, and so have that effect too.
 - **Open:** No fix has been tried. A shorter extension must not block subscribers whose answers are still in a gateway's backlog.
 - **Test:** `ScanBacklogKnownIssueTest.DelayedPacketDoesNotPostponeTheBlockOfAnotherSubscriber`, in which the block takes 62 s instead of 5 s.
+- **Closed** by [progress records](../scan-progress.md), which replace the mechanisms and tests above.

@@ -18,3 +18,4 @@
   partition that reports it, and excuses the burst; `ScanStallKnownIssueTest` shows that.
 - **Test:** `IdleScanKnownIssueTest` shows this bug. `IdleScanTest.RestartingGatewayMayLoseTheAnswersOfLaterAttempts` covers the
   first regression. The simulator's oracle, like `verify`, gets no ticks, which covers the second.
+- **Closed** by [progress records](../scan-progress.md), which replace the mechanisms and tests above.

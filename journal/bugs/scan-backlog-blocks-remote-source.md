@@ -23,3 +23,4 @@
   a recent one, and so hide scans in short backlogs (`AnswersOfEarlierHoursExcuseNoScanInABacklog`). This was tested on a shard, not on real processes.
 - **Remaining:** A backlog has no bound, and memory has. Once the answers of its time are forgotten, a scanner and a busy server have the
   same state, and the innocent source wins. `ScanBacklogKnownIssueTest` shows it.
+- **Closed** by [progress records](../scan-progress.md), which replace the mechanisms and tests above.

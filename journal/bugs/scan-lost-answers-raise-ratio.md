@@ -18,3 +18,4 @@
   the same packets. And `threshold` rejections before the lost attempts' timeouts block at once, while a gateway's failure takes 1 s to detect.
 - **Answers of subscribers:** An independent model-run test showed that stalled answers from another partition's subscribers stayed presumed, so the bound
   blocked their source. The round trip omits such delays; the answer's own delay now counts too (`ScanLateAnswerTest`, which failed before). No cost.
+- **Closed** by [progress records](../scan-progress.md), which replace the mechanisms and tests above.

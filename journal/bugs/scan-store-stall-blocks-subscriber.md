@@ -16,3 +16,4 @@
 - **Cost:** With a live clock, a scan is reported only after its partition's next packet. Six traffic models end with
   a burst into an idle partition, and need one more packet (`IdleScanKnownIssueTest`). The others must pass without it.
   [idle-partition-hides-scan.md](idle-partition-hides-scan.md) describes a failed fix.
+- **Closed** by [progress records](../scan-progress.md), which replace the mechanisms and tests above.

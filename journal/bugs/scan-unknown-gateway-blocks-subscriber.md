@@ -19,3 +19,4 @@
   unbounded report would end the detection of timeouts for good after any gateway's removal.
   The last scan of `EdgeCrashTest.AnswersThatAreRoutedToAnEdgeLongAfterItsFailureBlockNobody` is that scanner, so no change passes both tests.
   A subscriber that made attempts during the report now has [their presumed answers](scan-lost-answers-raise-ratio.md) for another `window`.
+- **Closed** by [progress records](../scan-progress.md), which replace the mechanisms and tests above.

@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import time
 import unittest
 from dataclasses import replace
 from signal import SIGCONT
@@ -59,16 +60,18 @@ class ScanDetectorTest(ClusterTest):
         self.start_chain()
         traffic = Traffic(SEED)
         connections = [traffic.make_connection("100.64.0.7") for _ in range(200)]
-        # The attempts take 4 s. The replayer holds each answer until its attempt has left.
+        # The attempts begin after 3 s. The replayer holds each answer until its attempt has left.
         write_capture(self.input_path, make_frames(
-            [*(connection.make_segment(0, SYN) for connection in connections),
+            [*(traffic.make_connection("100.64.0.9").make_segment(0, ACK) for _ in range(3000)),
+             *(connection.make_segment(0, SYN) for connection in connections),
              *(connection.make_segment(1, SYN | ACK) for connection in connections)], 1))
-        self.start_replay(50)
+        self.start_replay(1000)
         self.wait_for_status(lambda status: status["partitions"][0].get("packets"),
                              "the replay had begun")
         self.pause_processes("scan_detector:0")
-        self.wait_for_status(lambda status: status["partitions"][0].get("lag_packets", 0) >= 150,
-                             "the packets of three attempt timeouts were stamped")
+        self.wait_for_status(lambda status: status["partitions"][0].get("packets") == 3200,
+                             "the attempts were stamped, and had not left")
+        time.sleep(3)  # Three attempt timeouts.
         self.send_signal(SIGCONT, "scan_detector:0")
         self.assertEqual(self.replay.wait(), 0, (self.directory / "replay.log").read_text())
 

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "chainkeeper/program.h"
-#include "functions/scan_detector/scan_detector.h"
 #include "simulation/digest_function.h"
 #include "simulation/ledger_function.h"
 
@@ -63,9 +62,6 @@ std::string format_function_keys(const Settings& settings, std::string_view type
 const FunctionRegistry& get_simulated_functions() {
   static const FunctionRegistry registry = [] {
     FunctionRegistry types = get_builtin_functions();
-    // The simulated attempt_timeout is 1/50 of the default.
-    *std::ranges::find(types, "scan_detector", &FunctionType::name) =
-        make_scan_detector_type(kMaxEdgeLossReportDelay / 50);
     types.push_back(make_digest_type());
     types.push_back(make_ledger_type());
     return types;

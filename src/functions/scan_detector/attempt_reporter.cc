@@ -1,36 +1,44 @@
 #include "attempt_reporter.h"
 
+#include <algorithm>
+#include <chrono>
+
+#include "packet_kind.h"
+
 namespace chainkeeper::scan_detector {
+namespace {
+
+// Progress::complete_until is older only during a fault.
+constexpr std::chrono::seconds kMaxNormalProgressLag{1};
+constexpr std::chrono::milliseconds kArrivalTimeResolution{1};
+
+// A reply's own arrival is later by any delay of its attempt, so it would make the window depend
+// on that delay.
+Time get_reply_time(const PendingAttempt& attempt, const Context& context) {
+  return context.has_live_clock() ? attempt.span.arrival_time : context.get_time();
+}
+
+}  // namespace
 
 AttemptReporter::AttemptReporter(TableSetup& setup, const Settings& settings,
                                  std::uint32_t partition, Direction direction,
-                                 OutageMonitor& outage_monitor, const QueueingDelay& queueing_delay,
-                                 const ReloadTracker& reloads, HairpinSources& hairpin_sources)
+                                 OutageMonitor& outage_monitor, const ReloadTracker& reloads)
     : settings_(settings),
       partition_(static_cast<std::uint16_t>(partition)),
       direction_(direction),
       outage_monitor_(outage_monitor),
-      queueing_delay_(queueing_delay),
       reloads_(reloads),
-      hairpin_sources_(hairpin_sources),
-      reviews_(setup, has_subscriber_sources() ? "subscriber_reviews" : "remote_reviews",
-               {.max_row_count = settings.get_max_flow_count(direction)}) {
+      reviews_(
+          setup, has_subscriber_sources() ? "subscriber_reviews" : "remote_reviews",
+          {.max_row_count = settings.get_max_flow_count(direction), .expiry = Expiry::kDeferred}) {
   reviews_.set_expiry_handler(
       [this](ReviewTable::Row review, Context& context) { review_source(review, context); });
-}
-
-bool AttemptReporter::is_hairpin(const FlowKey& flow) const {
-  return has_subscriber_sources() && (settings_.plan.is_subscriber(flow.remote_address) ||
-                                      settings_.plan.find_public_index(flow.remote_address));
 }
 
 void AttemptReporter::report_attempt(const Packet& packet, bool is_tracked,
                                      Context& context) const {
   const HostId source = get_source(packet.flow);
-  if (context.has_live_clock() && is_hairpin(packet.flow)) {
-    hairpin_sources_.add_source(source, packet.time + settings_.attempt_timeout +
-                                            queueing_delay_.get_report_delay(context));
-  }
+  const Progress progress = context.get_progress();
   call_source(direction_,
               BeginAttempt{{source},
                            settings_.get_source_parameters(),
@@ -38,23 +46,25 @@ void AttemptReporter::report_attempt(const Packet& packet, bool is_tracked,
                            partition_,
                            settings_.get_enforcement(source),
                            is_tracked,
-                           packet.time - queueing_delay_.get_round_trip(),
-                           queueing_delay_.get_loss_time(is_hairpin_source(source))},
+                           progress.complete_until,
+                           progress.last_loss_time},
               context);
 }
 
-void AttemptReporter::report_dropped_attempt(const Packet& packet, Context& context) const {
+void AttemptReporter::report_dropped_attempt(const Packet& packet, Context& context) {
   if (packet.drop_state == DropState::kRefused) {
     const RecordRefusal refusal{{get_source(packet.flow)}, settings_.get_source_parameters()};
     return has_subscriber_sources() ? context.defer_operation(refusal) : context.post(refusal);
   }
   // The verdict is fixed, but only the result can tell that this failure needs an event.
-  RecordFailure failure = make_failure(packet.flow, packet.time);
+  RecordFailure failure =
+      make_failure(packet.flow, packet.arrival_time, packet.arrival_time, context);
   failure.is_new_attempt = 1;
+  failure.attempt.partition = partition_;
   if (reloads_.may_be_older_flow(packet.flow, packet.time)) {
     failure.rule.block_kind = BlockKind::kNone;  // It may be a late reply.
   }
-  call_source(direction_, failure, context);
+  report_target_failure(failure, context);
 }
 
 void AttemptReporter::report_retransmission(const FlowKey& flow, bool is_new_flow,
@@ -68,81 +78,56 @@ void AttemptReporter::report_reply(const Packet& packet) const {
   if (has_subscriber_sources()) outage_monitor_.record_reply(packet, packet.time);
 }
 
-void AttemptReporter::report_answer(const Packet& packet, std::uint32_t sequence,
+void AttemptReporter::report_answer(const Packet& packet, const PendingAttempt& attempt,
                                     Context& context) {
-  const RecordAnswer answer{{get_source(packet.flow)}, {sequence, partition_}, packet.time};
-  if (!has_subscriber_sources()) return context.post(answer);
-  context.defer_operation(answer);
-  outage_monitor_.record_answer(packet, context.get_time());
+  call_source(direction_,
+              RecordAnswer{{get_source(packet.flow)},
+                           {attempt.sequence, partition_},
+                           get_reply_time(attempt, context)},
+              context);
+  if (has_subscriber_sources()) outage_monitor_.record_answer(packet, context.get_time());
 }
 
-void AttemptReporter::report_late_answer(const FlowKey& flow, Context& context) const {
-  if (has_subscriber_sources())
-    outage_monitor_.record_late_answer(get_source(flow), context.get_time());
-  WithdrawTarget withdrawal{{get_source(flow)}, get_target(flow)};
-  withdrawal.is_delayed = queueing_delay_.may_have_delayed_answer(context);
-  withdrawal.partition_time = context.get_time();
-  call_source(direction_, withdrawal, context);
+void AttemptReporter::report_late_answer(const Packet& packet, Context& context) const {
+  const HostId source = get_source(packet.flow);
+  if (has_subscriber_sources()) outage_monitor_.record_late_answer(source, context.get_time());
+  call_source(direction_,
+              WithdrawTarget{{source}, get_target(packet.flow), {}, packet.arrival_time}, context);
 }
 
-void AttemptReporter::report_failure(const FlowKey& flow, std::uint32_t sequence, Time attempt_time,
-                                     FailureCause cause, Context& context) {
-  const Time now = context.get_time();
-  RecordFailure failure = make_failure(flow, now);
-  failure.attempt = {sequence, partition_};
-  failure.is_lost = cause == FailureCause::kLossInCluster;
-  if (cause == FailureCause::kLossInCluster && is_hairpin(flow))
-    hairpin_sources_.add_source(failure.source, now + settings_.window);
-  // A datagram in the middle of a flow needs no answer.
-  if (cause == FailureCause::kLossInCluster || cause == FailureCause::kResponse ||
-      (cause == FailureCause::kTimeout && reloads_.may_be_older_flow(flow, attempt_time))) {
+void AttemptReporter::report_rejection(const Packet& packet, const PendingAttempt& attempt,
+                                       Context& context) {
+  const Time timeout_time = attempt.span.arrival_time + settings_.attempt_timeout;
+  RecordFailure failure = make_failure(attempt.flow, get_reply_time(attempt, context),
+                                       std::min(packet.arrival_time, timeout_time), context);
+  failure.attempt = {attempt.sequence, partition_};
+  if (is_rejection_by_target(packet)) report_reply(packet);
+  if (attempt.is_response) {
     failure.rule.block_kind = BlockKind::kNone;
+  } else if (!is_rejection_by_target(packet)) {
+    return report_path_failure(failure, attempt, /*is_timeout=*/false, context);
   }
-  if (cause != FailureCause::kTimeout && cause != FailureCause::kNoRoute) {
+  report_target_failure(failure, context);
+}
+
+void AttemptReporter::report_timeout(const PendingAttempt& attempt, Context& context) {
+  const Time time = context.has_live_clock() ? attempt.span.arrival_time + settings_.attempt_timeout
+                                             : context.get_time();
+  RecordFailure failure = make_failure(attempt.flow, time, time, context);
+  failure.attempt = {attempt.sequence, partition_};
+  failure.span = attempt.span;
+  failure.is_unknown = is_affected_by_loss(attempt, context.get_progress());
+  // A datagram in the middle of a flow needs no answer either.
+  if (attempt.is_response || reloads_.may_be_older_flow(attempt.flow, attempt.span.arrival_time))
+    failure.rule.block_kind = BlockKind::kNone;
+  if (attempt.is_response || failure.is_unknown != 0)
     return call_source(direction_, failure, context);
-  }
-
-  failure.attempt_time = attempt_time;
-  if (has_subscriber_sources()) {
-    outage_monitor_.record_failure(flow, attempt_time, now);
-    failure.missing_answer_count = outage_monitor_.get_missing_answer_count(failure.source);
-    if (outage_monitor_.find_address_outage(failure.source).contains(attempt_time)) {
-      failure.rule.block_kind = BlockKind::kNone;
-    }
-  }
-  const bool defers_event =
-      cause == FailureCause::kTimeout && settings_.get_grace_period() < settings_.block_duration;
-  const bool has_review =
-      (defers_event || has_subscriber_sources()) && schedule_review(failure.source, now);
-  if (has_review && defers_event) {
-    // The timeout has included the current round trip already.
-    failure.report_time =
-        now + queueing_delay_.get_report_delay(context) - queueing_delay_.get_round_trip();
-  }
-  call_source(direction_, failure, context);
+  report_path_failure(failure, attempt, /*is_timeout=*/true, context);
 }
 
-void AttemptReporter::discard_attempt(const FlowKey& flow, std::uint32_t sequence,
-                                      Context& context) const {
-  context.defer_operation(DiscardAttempt{{get_source(flow)}, {sequence, partition_}});
-}
-
-void AttemptReporter::resume_reviews(Time now) {
-  if (reviews_.get_row_count() == 0) return;
-  reviews_.visit_rows_if([](Time) { return true; },
-                         [&](ReviewTable::Row review) { review.set_deadline(now); });
-}
-
-void AttemptReporter::excuse_failures(const LateLossReport& report, Time now) {
-  if (reviews_.get_row_count() == 0) return;
-  reviews_.visit_rows_if(
-      [&](Time failure_time) { return failure_time > report.start; },
-      [&](ReviewTable::Row review) {
-        if (report.loss == EdgeLoss::kHairpinPackets && !is_hairpin_source(review.get_key()))
-          return;
-        *review = kExcusedFailureTime;
-        review.set_deadline(now);
-      });
+void AttemptReporter::discard_attempt(const PendingAttempt& attempt, Context& context) const {
+  context.defer_operation(
+      DiscardAttempt{{get_source(attempt.flow)}, {attempt.sequence, partition_}});
 }
 
 HostId AttemptReporter::get_source(const FlowKey& flow) const {
@@ -155,10 +140,24 @@ Target AttemptReporter::get_target(const FlowKey& flow) const {
                                   : Target{flow.local_address, flow.local_port};
 }
 
-RecordFailure AttemptReporter::make_failure(const FlowKey& flow, Time now) const {
+bool AttemptReporter::is_affected_by_loss(const PendingAttempt& attempt,
+                                          const Progress& progress) const {
+  const auto follows_arrival = [&](Time loss_time) {
+    return loss_time != Time{} && loss_time >= attempt.span.arrival_time;
+  };
+  const IpAddress& destination = attempt.flow.remote_address;
+  return follows_arrival(progress.last_loss_time) ||
+         (follows_arrival(progress.last_hairpin_loss_time) &&
+          (settings_.plan.is_subscriber(destination) ||
+           settings_.plan.find_public_index(destination)));
+}
+
+RecordFailure AttemptReporter::make_failure(const FlowKey& flow, Time time, Time end_time,
+                                            const Context& context) const {
   RecordFailure failure;
   failure.source = get_source(flow);
-  failure.partition_time = now;
+  failure.time = time;
+  failure.end_time = context.has_live_clock() ? end_time + kArrivalTimeResolution : time;
   failure.parameters = settings_.get_source_parameters();
   failure.rule = settings_.get_detection_rule(failure.source);
   failure.max_target_row_count = settings_.max_target_count;
@@ -169,34 +168,59 @@ RecordFailure AttemptReporter::make_failure(const FlowKey& flow, Time now) const
   return failure;
 }
 
-bool AttemptReporter::schedule_review(HostId source, Time now) {
-  const Time grace_end = now + settings_.get_grace_period();
+void AttemptReporter::report_target_failure(RecordFailure failure, Context& context) {
+  const Time now = context.get_time();
+  const Time complete_until = context.get_progress().complete_until;
+  if (complete_until + kMaxNormalProgressLag < now && schedule_review(failure.source, now))
+      [[unlikely]] {
+    failure.is_stalled = 1;
+    failure.span.arrival_time = std::min(failure.time, complete_until);
+    failure.report_time = now + settings_.get_grace_period();
+  }
+  call_source(direction_, failure, context);
+}
+
+void AttemptReporter::report_path_failure(RecordFailure failure, const PendingAttempt& attempt,
+                                          bool is_timeout, Context& context) {
+  failure.span = attempt.span;
+  if (has_subscriber_sources()) {
+    outage_monitor_.record_failure(attempt.flow, attempt.span.departure_time, context.get_time());
+    failure.missing_answer_count = outage_monitor_.get_missing_answer_count(failure.source);
+    if (outage_monitor_.find_address_outage(failure.source).overlaps(attempt.span)) {
+      failure.rule.block_kind = BlockKind::kNone;
+    }
+  }
+  const Time complete_until = context.get_progress().complete_until;
+  const bool has_review =
+      (is_timeout || has_subscriber_sources()) && schedule_review(failure.source, complete_until);
+  if (has_review && is_timeout) failure.report_time = complete_until + settings_.get_grace_period();
+  call_source(direction_, failure, context);
+}
+
+bool AttemptReporter::schedule_review(HostId source, Time failure_time) {
+  const Time grace_end = failure_time + settings_.get_grace_period();
   const auto review = reviews_.find_or_insert(source, grace_end);
   if (!review) return false;
-  *review = now;
+  *review = std::max(*review, failure_time);
   review.set_deadline(std::min(review.get_deadline(), grace_end));
   return true;
 }
 
 // A subscriber gets a last review when an outage that began with its last failure must be known.
 void AttemptReporter::review_source(ReviewTable::Row review, Context& context) const {
-  const Time now = context.get_time();
   const HostId source = review.get_key();
-  const Time watermark = queueing_delay_.get_watermark(context);
+  const Progress progress = context.get_progress();
   call_source(direction_,
               ReviewBlock{{source},
-                          watermark,
-                          queueing_delay_.get_loss_time(is_hairpin_source(source)),
+                          progress.complete_until,
+                          progress.last_loss_time,
                           {outage_monitor_.find_address_outage(source)},
-                          settings_.get_enforcement(source),
-                          *review == kExcusedFailureTime},
+                          partition_,
+                          settings_.get_enforcement(source)},
               context);
-  if (*review == kExcusedFailureTime) return;
-  const Time grace_end = *review + queueing_delay_.get_report_delay(context);
-  if (now < grace_end) {
+  const Time grace_end = *review + settings_.get_grace_period();
+  if (progress.complete_until < grace_end) {
     review.set_deadline(grace_end);
-  } else if (watermark < grace_end) {
-    review.set_deadline(now + queueing_delay_.get_poll_interval(context));
   } else if (has_subscriber_sources()) {
     review.set_deadline(*review + settings_.attempt_timeout);
   }

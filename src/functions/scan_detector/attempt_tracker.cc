@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <chrono>
-#include <limits>
 
 namespace chainkeeper::scan_detector {
 namespace {
@@ -22,12 +21,12 @@ AttemptTracker::AttemptTracker(TableSetup& setup, const Settings& settings, Dire
       direction_(direction),
       max_flow_count_(settings.get_max_flow_count(direction)),
       flows_(setup, direction == Direction::kOutbound ? "subscriber_flows" : "remote_flows",
-             {.max_row_count = max_flow_count_}),
+             {.max_row_count = max_flow_count_, .expiry = Expiry::kDeferred}),
       untracked_subscribers_(
           setup, direction == Direction::kOutbound ? "untracked_senders" : "untracked_receivers",
           {.max_row_count = max_flow_count_}) {
   flows_.set_expiry_handler([this](FlowRow flow, Context& context) {
-    if (flow->state == State::kPending) handle_timeout(flow, context);
+    if (!flow->has_outcome()) handle_deadline(flow, context);
   });
 }
 
@@ -41,7 +40,7 @@ bool AttemptTracker::update_flow(const Packet& packet, PacketKind kind, Context&
   }
   const FlowRow flow = flows_.find(packet.flow);
   if (!flow) return false;
-  if (flow->state != State::kPending) {
+  if (flow->has_outcome()) {
     if (direction_ == Direction::kOutbound) dependencies_.late_replies.record_flow(packet);
     if (packet.direction == direction_ || flow->state == State::kAnswered)
       dependencies_.sources.record_flow(packet);
@@ -55,7 +54,7 @@ bool AttemptTracker::update_flow(const Packet& packet, PacketKind kind, Context&
     // Another initial sequence number is a new connection on the same ports (RFC 9293
     // section 3.4.1).
     if (flow->state == State::kReleased ||
-        (flow->state != State::kPending && flow->tcp_initial_sequence != packet.tcp_sequence)) {
+        (flow->has_outcome() && flow->tcp_initial_sequence != packet.tcp_sequence)) {
       flow.erase();
       return false;
     }
@@ -64,11 +63,8 @@ bool AttemptTracker::update_flow(const Packet& packet, PacketKind kind, Context&
     if (!is_from_source) handle_answer(flow, packet, context);
   } else if (flow->state == State::kAnswered) {
     if (packet.protocol == kTcp) flow.erase();
-  } else if (flow->state == State::kPending && kind == PacketKind::kRejection && !is_from_source) {
-    if (is_rejection_by_target(packet)) dependencies_.reporter.report_reply(packet);
-    report_failure(
-        flow, is_rejection_by_target(packet) ? FailureCause::kRejection : FailureCause::kNoRoute,
-        context);
+  } else if (!flow->has_outcome() && kind == PacketKind::kRejection && !is_from_source) {
+    dependencies_.reporter.report_rejection(packet, get_attempt(flow, context.get_time()), context);
     set_state(flow, State::kUnanswered, context.get_time());
   }
   return true;
@@ -82,7 +78,7 @@ void AttemptTracker::start_flow(const Packet& packet, ReplyMatch match, Context&
   if (!is_counted && (is_dropped || packet.protocol != kUdp)) return;
   if (direction_ == Direction::kOutbound) dependencies_.late_replies.record_flow(packet);
   dependencies_.sources.record_flow(packet);
-  const FlowRow flow = insert_flow(packet, now);
+  const FlowRow flow = insert_flow(packet, context);
   if (match == ReplyMatch::kServer && is_attempt(packet)) {
     if (flow) set_state(flow, State::kUnanswered, now);
     dependencies_.reporter.report_attempt(packet, /*is_tracked=*/false, context);
@@ -104,9 +100,8 @@ bool AttemptTracker::may_have_untracked_flow(const Packet& packet) const {
 
 void AttemptTracker::release_subscriber(const IpAddress& subscriber, Context& context) {
   flows_.visit_subscriber_rows(subscriber, [&](FlowRow flow) {
-    if (flow->state == State::kPending) {
-      dependencies_.reporter.discard_attempt(flow.get_key(), flow->attempt_sequence, context);
-    }
+    if (!flow->has_outcome())
+      dependencies_.reporter.discard_attempt(get_attempt(flow, context.get_time()), context);
     set_state(flow, State::kReleased, context.get_time());
   });
 }
@@ -122,25 +117,45 @@ bool AttemptTracker::is_attempt(const Packet& packet) const {
 }
 
 // Returns no row if the table has no capacity.
-AttemptTracker::FlowRow AttemptTracker::insert_flow(const Packet& packet, Time now) {
+AttemptTracker::FlowRow AttemptTracker::insert_flow(const Packet& packet, const Context& context) {
+  const Time now = context.get_time();
   // The last quarter of the table is reserved for flows that can still be answered.
   if (packet.drop_state != DropState::kNone && flows_.get_row_count() >= max_flow_count_ / 4 * 3) {
     return {};
   }
-  const FlowRow flow = flows_.insert(packet.flow, now + settings_.attempt_timeout);
+  // Progress::complete_until must exceed the arrival. In capture time a packet leaves as it
+  // arrives.
+  const Time deadline =
+      now + (context.has_live_clock() ? Milliseconds{1} : settings_.attempt_timeout);
+  const FlowRow flow = flows_.insert(packet.flow, deadline);
   if (flow) {
     *flow = {.attempt_sequence = static_cast<std::uint32_t>(packet.sequence),
              .tcp_initial_sequence = packet.tcp_sequence,
              .refresh_second = get_second(now) + 1,
+             .state = context.has_live_clock() ? State::kDeparting : State::kPending,
              .is_response = dependencies_.destinations.has_destination(packet)};
+    flow->set_age(deadline - packet.arrival_time);
   } else if (packet.protocol == kUdp) {
-    const Time deadline = std::chrono::ceil<seconds>(now + settings_.short_flow_timeout);
+    const Time end_time = std::chrono::ceil<seconds>(now + settings_.short_flow_timeout);
     const HostId subscriber = get_host_id(packet.flow.local_address);
-    if (const auto row = untracked_subscribers_.find_or_insert(subscriber, deadline)) {
-      row.set_deadline(deadline);
+    if (const auto row = untracked_subscribers_.find_or_insert(subscriber, end_time)) {
+      row.set_deadline(end_time);
     }
   }
   return flow;
+}
+
+// The deadline can be that of another attempt_timeout, before a reload.
+PendingAttempt AttemptTracker::get_attempt(FlowRow flow, Time now) const {
+  const Time arrival_time = flow.get_deadline() - Milliseconds{flow->deadline_age};
+  const Time departure_time =
+      flow->state == State::kDeparting
+          ? now
+          : std::max(arrival_time, std::min(flow.get_deadline() - settings_.attempt_timeout, now));
+  return {flow.get_key(),
+          flow->attempt_sequence,
+          {arrival_time, departure_time},
+          flow->is_response != 0};
 }
 
 // The flow may be refused until it is answered, so its retransmissions ask whether the block still
@@ -158,23 +173,27 @@ void AttemptTracker::handle_repeated_open(FlowRow flow, const Packet& packet, Co
 
 void AttemptTracker::handle_answer(FlowRow flow, const Packet& packet, Context& context) {
   if (flow->state != State::kAnswered) dependencies_.reporter.report_reply(packet);
-  if (flow->state == State::kPending) {
-    dependencies_.reporter.report_answer(packet, flow->attempt_sequence, context);
+  if (!flow->has_outcome()) {
+    dependencies_.reporter.report_answer(packet, get_attempt(flow, context.get_time()), context);
   } else if (flow->state == State::kUnanswered) {
-    dependencies_.reporter.report_late_answer(packet.flow, context);
+    dependencies_.reporter.report_late_answer(packet, context);
   }
   set_state(flow, State::kAnswered, context.get_time());
 }
 
-void AttemptTracker::handle_timeout(FlowRow flow, Context& context) {
-  // The time that the attempt or its answer waits inside the cluster does not count.
-  const Duration extension = settings_.get_grace_period();
-  if (flow->extension_count * extension < dependencies_.queueing_delay.get_round_trip() &&
-      flow->extension_count < std::numeric_limits<std::uint16_t>::max()) {
-    ++flow->extension_count;
-    return flow.set_deadline(context.get_time() + extension);
+// The first timer runs once the attempt has left, and the second once each reply that arrived
+// within attempt_timeout of that has been seen or reported lost.
+void AttemptTracker::handle_deadline(FlowRow flow, Context& context) {
+  const PendingAttempt attempt = get_attempt(flow, context.get_time());
+  if (flow->state == State::kDeparting) {
+    const Time deadline = context.get_time() + settings_.attempt_timeout;
+    flow->state = State::kPending;
+    flow->set_age(deadline - attempt.span.arrival_time);
+    // The arrival time stays the same, unless the age saturates.
+    return flow.set_deadline(
+        std::max(deadline, attempt.span.arrival_time + Milliseconds{flow->deadline_age}));
   }
-  report_failure(flow, FailureCause::kTimeout, context);
+  dependencies_.reporter.report_timeout(attempt, context);
   // The row stays for retransmissions and a late answer, unless pending attempts may need the
   // space.
   if (flows_.get_row_count() <= max_flow_count_ / 4 * 3) {
@@ -190,22 +209,7 @@ void AttemptTracker::set_state(FlowRow flow, State state, Time now) const {
       state == State::kAnswered ? std::chrono::ceil<seconds>(idle_timeout / 4) : seconds{1};
   flow->state = state;
   flow->refresh_second = get_second(now + refresh_interval);
-  if (state != State::kPending) flow.set_deadline(now + refresh_interval + idle_timeout);
-}
-
-void AttemptTracker::report_failure(FlowRow flow, FailureCause cause, Context& context) const {
-  // The deadline may be that of a longer attempt_timeout before a reload. A pending flow's
-  // refresh_second follows its last transmission.
-  const Time attempt_time = std::min(flow.get_deadline() - settings_.attempt_timeout -
-                                         flow->extension_count * settings_.get_grace_period(),
-                                     Time{seconds{flow->refresh_second}});
-  if (cause == FailureCause::kTimeout &&
-      attempt_time < dependencies_.reporter.get_loss_time(flow.get_key())) {
-    cause = FailureCause::kLossInCluster;
-  }
-  if (flow->is_response != 0) cause = FailureCause::kResponse;
-  dependencies_.reporter.report_failure(flow.get_key(), flow->attempt_sequence, attempt_time, cause,
-                                        context);
+  if (flow->has_outcome()) flow.set_deadline(now + refresh_interval + idle_timeout);
 }
 
 }  // namespace chainkeeper::scan_detector

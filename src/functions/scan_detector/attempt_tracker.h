@@ -1,6 +1,8 @@
 // The process phase of the scan detector: finds attempts and their first outcomes.
 #pragma once
 
+#include <algorithm>
+#include <chrono>
 #include <cstdint>
 
 #include "attempt_reporter.h"
@@ -8,7 +10,6 @@
 #include "chainkeeper/flow_key_table.h"
 #include "late_reply_filter.h"
 #include "packet_kind.h"
-#include "queueing_delay.h"
 #include "settings.h"
 #include "udp_senders.h"
 
@@ -21,28 +22,37 @@ namespace chainkeeper::scan_detector {
 class AttemptTracker {
  public:
   enum class State : std::uint8_t {
-    kPending,     // The row's deadline is the attempt's timeout.
+    kPending,     // The attempt has left. The row's deadline is its timeout.
     kAnswered,    // Also the state of a flow that is not an attempt.
     kUnanswered,  // The attempt has an outcome, and the destination has not answered.
     kDropped,     // As kUnanswered, and an earlier function dropped every packet.
     kReleased,    // Of a previous holder of the address. The row only recognizes replies.
+    kDeparting,   // As kPending, but it may be in the cluster until the row's timer runs.
   };
 
   struct Flow {
+    static constexpr Milliseconds kMaxAge{(1U << 24U) - 1};
+
     std::uint32_t attempt_sequence = 0;
     std::uint32_t tcp_initial_sequence = 0;
     // Packets before this second of stamp time do not write to the row.
     std::uint32_t refresh_second = 0;
-    State state = State::kPending;
-    std::uint8_t is_response = 0;       // If not 0, UdpSenders has its destination.
-    std::uint16_t extension_count = 0;  // Of a pending attempt's timeout, by one grace period each.
+    State state : 4 = State::kPending;
+    std::uint32_t is_response : 4 = 0;  // If not 0, UdpSenders had its destination.
+    // Without an outcome: the milliseconds from the attempt's arrival to the row's deadline.
+    std::uint32_t deadline_age : 24 = 0;
+
+    // Rounding dates the arrival up to 1 ms early, which only makes more losses count.
+    void set_age(Duration age) {
+      deadline_age =
+          std::chrono::ceil<Milliseconds>(std::clamp<Duration>(age, {}, kMaxAge)).count();
+    }
+    bool has_outcome() const { return state != State::kPending && state != State::kDeparting; }
   };
 
-  // The constructor only stores these, so their tables can follow its own.
   struct Dependencies {
     AttemptReporter& reporter;
     LateReplyFilter& late_replies;
-    const QueueingDelay& queueing_delay;
     UdpSenders& sources;
     const UdpSenders& destinations;
   };
@@ -69,13 +79,12 @@ class AttemptTracker {
 
   bool is_attempt(const Packet& packet) const;
 
-  FlowRow insert_flow(const Packet& packet, Time now);
+  FlowRow insert_flow(const Packet& packet, const Context& context);
+  PendingAttempt get_attempt(FlowRow flow, Time now) const;
   void handle_repeated_open(FlowRow flow, const Packet& packet, Context& context);
   void handle_answer(FlowRow flow, const Packet& packet, Context& context);
-  void handle_timeout(FlowRow flow, Context& context);
+  void handle_deadline(FlowRow flow, Context& context);
   void set_state(FlowRow flow, State state, Time now) const;
-
-  void report_failure(FlowRow flow, FailureCause cause, Context& context) const;
 
   const Settings& settings_;
   Dependencies dependencies_;

@@ -7,10 +7,10 @@
 namespace chainkeeper::scan_detector {
 
 CompletionHandler::CompletionHandler(TableSetup& setup, const Settings& settings,
-                                     BlockFilter& block_filter, PresumedAnswers& presumed_answers)
+                                     BlockFilter& block_filter)
     : settings_(settings),
       block_filter_(block_filter),
-      subscribers_(setup, presumed_answers),
+      subscribers_(setup),
       network_outages_(setup, "known_outages", {.phase = Phase::kComplete}) {}
 
 template <typename Operation>
@@ -19,7 +19,7 @@ std::optional<typename Operation::Result> CompletionHandler::resolve_result(
   if (!result.is_deferred) return result.get_result<Operation>();
   auto operation = result.get_operation<Operation>();
   if constexpr (std::is_same_v<Operation, RecordFailure>) {
-    if (get_network_outage(operation.source).contains(operation.attempt_time)) {
+    if (get_network_outage(operation.source).overlaps(operation.span)) {
       operation.rule.block_kind = BlockKind::kNone;
     }
   } else if constexpr (std::is_same_v<Operation, ReviewBlock>) {
@@ -57,7 +57,7 @@ bool CompletionHandler::complete_packet(const Packet& packet, const OperationRes
 void CompletionHandler::complete_operation(const OperationResult& result, Context& context) {
   const Time now = context.get_time();
   if (result.is<RecordAnswer>()) {
-    resolve_result<RecordAnswer>(result, now);
+    emit_detection<RecordAnswer>(result, context);
   } else if (result.is<RecordFailure>()) {
     emit_detection<RecordFailure>(result, context);
   } else if (result.is<RecordRefusal>()) {
@@ -71,6 +71,8 @@ void CompletionHandler::complete_operation(const OperationResult& result, Contex
                         resolve_result<SetBlock>(result, now).value_or(false), context);
   } else if (result.is<ExportBlocks>()) {
     export_blocks(context);
+  } else if (result.is<RestoreBlocks>()) {
+    subscribers_.restore_manual_blocks(now);
   } else if (const auto block = result.get_result<TakeBlock>()) {
     subscribers_.execute(*block, now);
   } else if (const auto outages = result.get_result<ReportOutcomes>()) {

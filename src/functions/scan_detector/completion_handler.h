@@ -15,12 +15,11 @@ namespace chainkeeper::scan_detector {
 // The subscribers are in this phase because their blocks depend on outages, which a shard reports.
 class CompletionHandler {
  public:
-  // Only stores `presumed_answers`, so its table can follow.
-  CompletionHandler(TableSetup& setup, const Settings& settings, BlockFilter& block_filter,
-                    PresumedAnswers& presumed_answers);
+  CompletionHandler(TableSetup& setup, const Settings& settings, BlockFilter& block_filter);
 
-  void prefetch_subscriber(HostId subscriber) {
+  void prefetch_subscriber(HostId subscriber, bool is_reply) {
     subscribers_.prefetch_rows(SourceOperation{subscriber});
+    if (is_reply) subscribers_.prefetch_answer_rows(subscriber);
   }
 
   // Returns whether `packet`, which called the operation of `result`, must be dropped.

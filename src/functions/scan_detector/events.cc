@@ -44,6 +44,11 @@ const char* find_command_error(std::string_view action, const std::optional<Pref
   return settings.is_allowlisted(hosts.first) ? "address is on the allowlist" : nullptr;
 }
 
+const char* get_reason_name(Withdrawal reason) {
+  if (reason == Withdrawal::kOutage) return "outage";
+  return reason == Withdrawal::kLoss ? "packet_loss" : "late_answers";
+}
+
 void emit_scan_event(HostId source, const Detection& detection, Context& context) {
   Json samples = Json::array();
   for (const Target& target : detection.samples) {
@@ -51,18 +56,23 @@ void emit_scan_event(HostId source, const Detection& detection, Context& context
     samples.push_back({{"dest_ip", to_string(target.address)}, {"dest_port", target.port}});
   }
   const DetectionRule& rule = detection.rule;
-  const Json scan = {{"action", rule.block_kind == BlockKind::kAlert ? "allowed" : "blocked"},
-                     {"threshold", rule.threshold},
-                     {"window_seconds", get_seconds(detection.window)},
-                     {"block_seconds", get_seconds(rule.block_duration)},
-                     {"failed_targets_in_window", detection.window_target_count},
-                     {"answered_in_window", detection.window_answer_count},
-                     {"attempts", detection.attempt_count},
-                     {"answered", detection.answered_count},
-                     {"failed", detection.failed_count},
-                     {"refused", detection.refused_count},
-                     {"sample_targets", samples}};
-  context.emit_event("scan", {{"src_ip", to_string(source)}, {"scan", scan}});
+  const bool is_proven = detection.event_kind == EventKind::kScan;
+  Json scan = {
+      {"action", is_proven && rule.block_kind != BlockKind::kAlert ? "blocked" : "allowed"},
+      {"threshold", rule.threshold},
+      {"window_seconds", get_seconds(detection.window)},
+      {"block_seconds", get_seconds(rule.block_duration)},
+      {"failed_targets_in_window", detection.window_target_count},
+      {"answered_in_window", detection.window_answer_count},
+      {"attempts", detection.attempt_count},
+      {"answered", detection.answered_count},
+      {"failed", detection.failed_count},
+      {"refused", detection.refused_count},
+      {"sample_targets", samples}};
+  if (detection.window_unknown_count > 0)
+    scan["unknown_in_window"] = detection.window_unknown_count;
+  context.emit_event(is_proven ? "scan" : "scan_suspected",
+                     {{"src_ip", to_string(source)}, {"scan", scan}});
 }
 
 }  // namespace
@@ -95,11 +105,11 @@ void emit_command_result(const SetBlock& operation, bool has_succeeded, Context&
 }
 
 void emit_detection_event(HostId source, const Detection& detection, Context& context) {
-  if (detection.event_kind == EventKind::kNone) return;
-  if (detection.event_kind == EventKind::kScan) return emit_scan_event(source, detection, context);
-  const bool is_outage = detection.event_kind == EventKind::kWithdrawnByOutage;
-  context.emit_event("scan_withdrawn", {{"src_ip", to_string(source)},
-                                        {"reason", is_outage ? "outage" : "late_answers"}});
+  if (detection.withdrawal != Withdrawal::kNone) {
+    context.emit_event("scan_withdrawn", {{"src_ip", to_string(source)},
+                                          {"reason", get_reason_name(detection.withdrawal)}});
+  }
+  if (detection.event_kind != EventKind::kNone) emit_scan_event(source, detection, context);
 }
 
 }  // namespace chainkeeper::scan_detector

@@ -1,13 +1,12 @@
 // Recognizes the UDP replies that arrive after a NAT has removed their mapping.
 #pragma once
 
-#include <algorithm>
-#include <array>
 #include <chrono>
 #include <cstdint>
 
 #include "chainkeeper/packet.h"
 #include "chainkeeper/table.h"
+#include "server_cache.h"
 #include "settings.h"
 
 namespace chainkeeper::scan_detector {
@@ -23,14 +22,12 @@ enum class ReplyMatch : std::uint8_t {
 // longer than the flow itself. A lossy summary of the answered ones lasts much longer.
 class LateReplyFilter {
  public:
-  // By the remote address and port: one bit for each of its answered flows.
-  using ServerTable = Table<std::uint64_t, std::array<std::uint64_t, 4>>;
-
-  // Only stores `servers`, so that table can follow its own.
-  LateReplyFilter(TableSetup& setup, const Settings& settings, ServerTable& servers)
+  LateReplyFilter(TableSetup& setup, const Settings& settings)
       : settings_(settings),
-        servers_(servers),
-        flows_(setup, "translated_flows", {.max_row_count = settings.max_subscriber_flow_count}) {}
+        servers_(setup),
+        flows_(setup, "translated_flows",
+               {.max_row_count = settings.max_subscriber_flow_count, .expiry = Expiry::kDeferred}) {
+  }
 
   // Call it at least four times per idle timeout for an active flow.
   void record_flow(const Packet& packet) {
@@ -45,11 +42,9 @@ class LateReplyFilter {
     if (packet.protocol != kUdp || !packet.is_translated || packet.flow.remote_port == kDnsPort)
       return;
     const PublicFlow key = get_key(packet);
-    const Time deadline = get_server_deadline(packet.time);
-    if (const auto server = servers_.find_or_insert(key.get_server(), deadline)) {
-      (*server)[key.get_bit_index() / 64] |= std::uint64_t{1} << (key.get_bit_index() % 64);
-      server.set_deadline(std::max(deadline, server.get_deadline()));
-    }
+    ServerCache::FlowBits bits{};
+    ServerCache::set_bit(bits, key.get_bit_index());
+    servers_.add_flows(key.get_server(), bits, packet.time);
   }
 
   // Requires a packet that belongs to no tracked flow.
@@ -60,7 +55,10 @@ class LateReplyFilter {
     const auto flow = flows_.find(get_key(packet));
     if (flow) flow.set_deadline(get_deadline(packet));
     if (flow || flows_.is_full()) return ReplyMatch::kFlow;
-    return has_server_answered(get_key(packet)) ? ReplyMatch::kServer : ReplyMatch::kNone;
+    const PublicFlow key = get_key(packet);
+    return servers_.has_flow(key.get_server(), key.get_bit_index(), packet.time)
+               ? ReplyMatch::kServer
+               : ReplyMatch::kNone;
   }
 
  private:
@@ -73,19 +71,6 @@ class LateReplyFilter {
     std::uint64_t get_server() const { return std::uint64_t{remote_address} << 16U | remote_port; }
     std::size_t get_bit_index() const { return (hash_value(public_address) + public_port) % 256; }
   };
-
-  bool has_server_answered(const PublicFlow& key) const {
-    const auto* bits = servers_.peek(key.get_server());
-    return bits != nullptr &&
-           ((*bits)[key.get_bit_index() / 64] >> (key.get_bit_index() % 64) & 1U) != 0;
-  }
-
-  // The shorter timeout keeps capacity for new servers.
-  Time get_server_deadline(Time now) const {
-    using std::chrono::hours;
-    const bool is_half_full = servers_.get_row_count() > settings_.max_remote_flow_count / 2;
-    return now + (is_half_full ? hours{1} : hours{24});
-  }
 
   static PublicFlow get_key(const Packet& packet) {
     const FlowKey& flow = packet.flow;
@@ -100,7 +85,7 @@ class LateReplyFilter {
   }
 
   const Settings& settings_;
-  ServerTable& servers_;
+  ServerCache servers_;
   Table<PublicFlow, bool> flows_;
 };
 

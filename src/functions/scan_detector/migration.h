@@ -1,5 +1,8 @@
 #pragma once
 
+#include <string>
+#include <vector>
+
 #include "chainkeeper/migration.h"
 
 namespace chainkeeper::scan_detector {
@@ -7,5 +10,8 @@ namespace chainkeeper::scan_detector {
 // State version 0 kept the subscribers' sources in the shards. Moves them to their partitions.
 // Versions 0 and 1 lack the row that tells a restored detector from one that a reload has added.
 void migrate_state(const SavedFunctionState& state);
+
+// Returns the value of FunctionType::retired_tables.
+std::vector<std::string> list_retired_tables();
 
 }  // namespace chainkeeper::scan_detector

@@ -24,14 +24,9 @@ inline constexpr std::uint16_t kMaxTargetsPerSource = 65535;
 
 inline constexpr std::size_t kSampleTargetCount = 5;
 
-// Returns the time within which a provisional block gets its next ReviewBlock. It grows with the
-// age of `watermark`, because one batch can run all reviews of a planned stop.
-inline Duration get_max_review_interval(Time watermark, Time now) {
-  constexpr int kAgeFactor = 7;
-  constexpr Duration kMaxAge = std::chrono::days(365);
-  const Duration age = watermark == Time{} ? Duration{} : now - std::clamp(watermark, {}, now);
-  return std::max<Duration>(std::chrono::hours(1), kAgeFactor * std::min(age, kMaxAge));
-}
+// Evidence is kept for this long after it has left the window, for outcomes that the cluster has
+// delayed. An attempt and its answer can each wait for the edge timeout, by default 30 s.
+inline constexpr std::chrono::seconds kMaxOutcomeDelay{60};
 
 // In order of precedence: a block replaces only a block of a lower kind.
 enum class BlockKind : std::uint8_t {
@@ -57,13 +52,20 @@ struct Target {
   friend bool operator==(const Target&, const Target&) = default;
 };
 
-// The attempts that began in this interval had no working path.
+// An attempt's first packet left the cluster between these times.
+struct AttemptSpan {
+  Time arrival_time;
+  Time departure_time;
+};
+
+// The attempts that left in this interval had no working path.
 struct Outage {
   Time start;
   Time end;
 
-  bool contains(Time attempt_time) const {
-    return attempt_time != Time{} && start <= attempt_time && attempt_time < end;
+  bool overlaps(const AttemptSpan& attempt) const {
+    return attempt.departure_time != Time{} && start <= attempt.departure_time &&
+           attempt.arrival_time < end;
   }
 };
 
@@ -86,9 +88,15 @@ struct DetectionRule {
   }
 };
 
-enum class EventKind : std::uint8_t { kNone, kScan, kWithdrawnByAnswers, kWithdrawnByOutage };
+enum class EventKind : std::uint8_t {
+  kNone,
+  kScan,
+  kSuspicion,  // A scan only if the unknown attempts failed. It starts no block.
+};
 
-// The evidence for a block, and the event to emit for it.
+enum class Withdrawal : std::uint8_t { kNone, kLateAnswers, kOutage, kLoss };
+
+// The evidence for a block, and the events to emit for it.
 struct Detection {
   std::uint64_t attempt_count = 0;
   std::uint64_t answered_count = 0;
@@ -100,13 +108,15 @@ struct Detection {
   std::uint16_t window_target_count = 0;
   std::array<Target, kSampleTargetCount> samples{};  // The newest first; unused entries are zero.
   EventKind event_kind = EventKind::kNone;
-  std::array<std::uint8_t, 7> reserved{};
+  Withdrawal withdrawal = Withdrawal::kNone;  // Of the source's previous block.
+  std::array<std::uint8_t, 2> reserved{};
+  std::uint32_t window_unknown_count = 0;
 };
 
 struct Refusal {
   // Relative, because a shard and a partition have different clocks. Zero if no block applies.
   Duration remaining_block_time{};
-  Detection detection;  // Has an event if this is the first use of the block.
+  Detection detection;  // Has an event if this attempt has confirmed or cancelled one.
 };
 
 struct SourceOperation {
@@ -126,16 +136,16 @@ struct BeginAttempt : SourceOperation {
   Enforcement enforcement = Enforcement::kNone;
   // If 0, no outcome follows, and the attempt is counted only if it is refused.
   std::uint8_t is_tracked = 0;
-  Time watermark;  // These two are as in QueueingDelay.
-  Time loss_time;
+  Time complete_until;  // These two are the partition's Progress.
+  Time last_loss_time;
 };
 
 struct RecordAnswer : SourceOperation {
   static constexpr std::uint8_t kCode = 2;
-  using Result = bool;  // Never returned.
+  using Result = Detection;
 
   AttemptId attempt;
-  Time partition_time;  // As in RecordFailure.
+  Time time;  // As in RecordFailure.
 };
 
 struct RecordFailure : SourceOperation {
@@ -143,19 +153,26 @@ struct RecordFailure : SourceOperation {
   using Result = Detection;
 
   AttemptId attempt;  // Unused if is_new_attempt.
-  // It decides the window. A shard's time is later by any backlog of the partition.
-  Time partition_time;
-  Time attempt_time;  // Zero unless an outage can have caused the failure.
-  // Unless it is zero, a block that this failure starts is provisional until a ReviewBlock or a
-  // BeginAttempt has this watermark.
+  // The outcome's time in the window. No delay in the cluster changes it: with a live clock it is
+  // the attempt's arrival, plus attempt_timeout if there was no reply.
+  Time time;
+  // Without delays, an attempt that arrived before this time could have been answered first.
+  Time end_time;
+  // Its departure_time is zero for a rejection by the target, which no outage can have caused.
+  AttemptSpan span;
+  // Unless it is zero, a block that this failure starts is provisional until `complete_until` has
+  // reached this time.
   Time report_time;
   SourceParameters parameters;
   DetectionRule rule;
   std::uint32_t max_target_row_count = 0;
   Target target;
   std::uint8_t is_new_attempt = 0;  // If not 0, the attempt failed on its first packet.
-  std::uint8_t is_lost = 0;  // If not 0, the cluster may have lost the attempt or its answer.
-  std::array<std::uint8_t, 2> reserved{};
+  std::uint8_t is_unknown = 0;  // If not 0, the cluster may have lost the attempt or its answer.
+  // If not 0, this is a rejection while other replies may be waiting in the cluster. A block is
+  // then provisional only if answers to the source's pending attempts would disprove it.
+  std::uint8_t is_stalled = 0;
+  std::uint8_t reserved = 0;
   // As ServiceHistory::get_missing_answer_count. It replaces a lower count of answers.
   std::uint16_t missing_answer_count = 0;
 };
@@ -196,9 +213,8 @@ struct WithdrawTarget : SourceOperation {
   using Result = Detection;
 
   Target target;
-  std::uint8_t is_delayed = 0;  // If not 0, the cluster may have made the answer late.
-  std::array<std::uint8_t, 5> reserved{};
-  Time partition_time;
+  std::array<std::uint8_t, 6> reserved{};
+  Time arrival_time;
 };
 
 // Withdraws a recent block that one of `outages` caused, or else reports it if that is due.
@@ -206,13 +222,12 @@ struct ReviewBlock : SourceOperation {
   static constexpr std::uint8_t kCode = 8;
   using Result = Detection;
 
-  Time watermark;  // These two are as in QueueingDelay.
-  Time loss_time;
+  Time complete_until;  // These two are the partition's Progress.
+  Time last_loss_time;
   std::array<Outage, 2> outages{};  // Of the source's public address, and of its IP version.
+  std::uint16_t partition = 0;
   Enforcement enforcement = Enforcement::kNone;
-  // If not 0, a source without a block loses its targets, because a loss may have caused them.
-  std::uint8_t discards_targets = 0;
-  std::array<std::uint8_t, 6> reserved{};
+  std::array<std::uint8_t, 5> reserved{};
 };
 
 // Ends an attempt that was pending when its subscriber was released.
@@ -223,7 +238,7 @@ struct DiscardAttempt : SourceOperation {
   AttemptId attempt;
 };
 
-// The last three move blocks after a change of the subscriber prefixes.
+// The next three move blocks after a change of the subscriber prefixes.
 
 // Continues a block, unless the source has one that takes precedence.
 struct ImportBlock : SourceOperation {
@@ -246,6 +261,16 @@ struct TakeBlock : SourceOperation {
 // Moves a partition's blocks of former subscribers to the shards. It is always deferred.
 struct ExportBlocks {
   static constexpr std::uint8_t kCode = 13;
+  using Result = bool;  // Never returned.
+
+  std::uint8_t reserved = 0;
+
+  static std::uint64_t get_shard_key() { return 0; }
+};
+
+// Rebuilds a partition's manual blocks from their durable table. It is always deferred.
+struct RestoreBlocks {
+  static constexpr std::uint8_t kCode = 14;
   using Result = bool;  // Never returned.
 
   std::uint8_t reserved = 0;

@@ -80,6 +80,8 @@ void OutageEstimator::close_slice(Duration slice_duration) {
 }
 
 void OutageEstimator::extend_outage(Duration slice_duration) {
+  // The answers that a stall of the cluster has held back precede its timeouts, all at once.
+  if (was_congested_ == 0 && sample_.answer_count * kBaselineScale > 2 * baseline_) return;
   if (sample_.last_failed_attempt_time < collapse_start_ ||
       sample_.failing_source_count <= kMinFailingPerServedSource * previous_served_source_count_) {
     return;

@@ -33,11 +33,10 @@ void OutageMonitor::Reputation::add_credit(int amount) {
   credit = static_cast<std::int8_t>(std::clamp(credit + amount, -kMaxCredit, kMaxCredit));
 }
 
-OutageMonitor::OutageMonitor(TableSetup& setup, const Settings& settings, ServiceHistory& services,
-                             SilenceTable& silence_samples)
+OutageMonitor::OutageMonitor(TableSetup& setup, const Settings& settings)
     : settings_(settings),
-      services_(services),
-      silence_samples_(silence_samples),
+      services_(setup, settings),
+      silence_samples_(setup, "silence_report"),
       slice_duration_(get_slice_duration(settings.attempt_timeout)),
       reputations_(setup, "reputations", {.max_row_count = settings.max_source_count}),
       address_estimators_(setup, "address_outages"),

@@ -14,12 +14,7 @@ namespace chainkeeper::scan_detector {
 // has one in a shard, which a partition calls four times per slice.
 class OutageMonitor {
  public:
-  // One row: the samples of the next report.
-  using SilenceTable = Table<bool, ByIpVersion<SilenceSample>>;
-
-  // Only stores `services` and `silence_samples`, so their tables can follow its own.
-  OutageMonitor(TableSetup& setup, const Settings& settings, ServiceHistory& services,
-                SilenceTable& silence_samples);
+  OutageMonitor(TableSetup& setup, const Settings& settings);
 
   // Prefetches the rows of record_answer.
   void prefetch_rows(const Packet& packet) {
@@ -73,8 +68,8 @@ class OutageMonitor {
   Time get_next_report_time(Time now) const;
 
   const Settings& settings_;
-  ServiceHistory& services_;
-  SilenceTable& silence_samples_;
+  ServiceHistory services_;
+  Table<bool, ByIpVersion<SilenceSample>> silence_samples_;  // One row: of the next report.
   Duration slice_duration_;
   Table<HostId, Reputation> reputations_;  // Of the subscribers that were answered.
   Table<std::uint32_t, OutageEstimator> address_estimators_;

@@ -19,6 +19,8 @@ class ReloadTracker {
 
   void record_partition_start();
   void record_reload(Context& context);
+  // Returns whether the subscriber prefixes differ from the recorded ones.
+  bool record_plan();
   void record_packet(Time now) {
     if (start_time_.get_row_count() == 0) [[unlikely]]
       *start_time_.insert({}) = now;
@@ -35,9 +37,6 @@ class ReloadTracker {
     std::uint64_t prefix_hash = 0;
     Duration max_block_duration{};  // Of all configurations.
   };
-
-  // Returns whether the subscriber prefixes differ from the recorded ones.
-  bool record_plan();
 
   const Settings& settings_;
   StartTable start_time_;

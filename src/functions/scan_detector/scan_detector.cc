@@ -21,28 +21,23 @@ class ScanDetector final : public Function {
   ScanDetector(TableSetup& setup, const Settings& settings, std::uint32_t partition)
       : settings_(settings),
         partition_(partition),
-        subscriber_attempts_(setup, settings, Direction::kOutbound,
-                             get_dependencies(Direction::kOutbound)),
-        remote_attempts_(setup, settings, Direction::kInbound,
-                         get_dependencies(Direction::kInbound)),
-        block_filter_(setup, settings),
-        completion_handler_(setup, settings, block_filter_, presumed_answers_),
-        outage_monitor_(setup, settings, services_, silence_samples_),
-        subscriber_reporter_(setup, settings, partition, Direction::kOutbound, outage_monitor_,
-                             queueing_delay_, reloads_, hairpin_sources_),
-        remote_reporter_(setup, settings, partition, Direction::kInbound, outage_monitor_,
-                         queueing_delay_, reloads_, hairpin_sources_),
-        late_replies_(setup, settings, udp_servers_),
-        queueing_delay_(setup, settings),
-        services_(setup, settings),
-        silence_samples_(setup, "silence_report"),
-        fragment_filter_(setup, settings),
-        udp_servers_(setup, "udp_servers", {.max_row_count = settings.max_remote_flow_count}),
         reloads_(setup, settings),
-        hairpin_sources_(setup, settings, queueing_delay_),
-        presumed_answers_(setup),
+        outage_monitor_(setup, settings),
+        subscriber_reporter_(setup, settings, partition, Direction::kOutbound, outage_monitor_,
+                             reloads_),
+        remote_reporter_(setup, settings, partition, Direction::kInbound, outage_monitor_,
+                         reloads_),
+        late_replies_(setup, settings),
         local_senders_(setup, settings, Direction::kOutbound),
-        remote_senders_(setup, settings, Direction::kInbound) {}
+        remote_senders_(setup, settings, Direction::kInbound),
+        subscriber_attempts_(
+            setup, settings, Direction::kOutbound,
+            {subscriber_reporter_, late_replies_, local_senders_, remote_senders_}),
+        remote_attempts_(setup, settings, Direction::kInbound,
+                         {remote_reporter_, late_replies_, remote_senders_, local_senders_}),
+        block_filter_(setup, settings),
+        fragment_filter_(setup, settings),
+        completion_handler_(setup, settings, block_filter_) {}
 
   bool prefetch_rows(const Packet& packet, int /*round*/) override {
     const PacketKind kind = classify_packet(packet);
@@ -56,16 +51,11 @@ class ScanDetector final : public Function {
   }
 
   void prefetch_completion_rows(const Packet& packet) override {
-    completion_handler_.prefetch_subscriber(get_host_id(packet.flow.local_address));
+    completion_handler_.prefetch_subscriber(get_host_id(packet.flow.local_address),
+                                            !packet.is_outbound());
   }
 
   void process_packet(const Packet& packet, Context& context) override {
-    if (queueing_delay_.is_idle(context.get_time())) [[unlikely]]
-      resume_reviews(context.get_time());
-    if (const auto report = queueing_delay_.record_packet(packet, context)) [[unlikely]] {
-      subscriber_reporter_.excuse_failures(*report, context.get_time());
-      remote_reporter_.excuse_failures(*report, context.get_time());
-    }
     reloads_.record_packet(packet.time);
     // Only the complete phase knows the refused flows. Its table is small, so a lookup there costs
     // less than a row for every flow in this phase.
@@ -115,10 +105,13 @@ class ScanDetector final : public Function {
   }
 
   void process_partition_start(Context& /*context*/) override { reloads_.record_partition_start(); }
-  void process_reload(Context& context) override {
-    reloads_.record_reload(context);
-    // With a longer attempt_timeout the partition may no longer be idle, so no packet would do it.
-    if (queueing_delay_.has_packet_gap(context.get_time())) resume_reviews(context.get_time());
+  void process_reload(Context& context) override { reloads_.record_reload(context); }
+
+  // Progress::last_loss_time makes the attempts that were pending unknown.
+  void process_recovery(RecoveryScope scope, Context& context) override {
+    if (scope != RecoveryScope::kDurableTables) return;
+    reloads_.record_plan();
+    context.defer_operation(RestoreBlocks{});
   }
 
   void process_release(const IpAddress& subscriber, Context& context) override {
@@ -133,48 +126,25 @@ class ScanDetector final : public Function {
   }
 
  private:
-  void resume_reviews(Time now) {
-    subscriber_reporter_.resume_reviews(now);
-    remote_reporter_.resume_reviews(now);
-    hairpin_sources_.resume_polling(now);
-  }
-
-  AttemptTracker::Dependencies get_dependencies(Direction direction) {
-    if (direction == Direction::kOutbound)
-      return {subscriber_reporter_, late_replies_, queueing_delay_, local_senders_,
-              remote_senders_};
-    return {remote_reporter_, late_replies_, queueing_delay_, remote_senders_, local_senders_};
-  }
-
   const Settings& settings_;
   std::uint32_t partition_;
-  // Saved state fixes the order of the members that have tables.
-  AttemptTracker subscriber_attempts_;
-  AttemptTracker remote_attempts_;
-  BlockFilter block_filter_;
-  CompletionHandler completion_handler_;
+  ReloadTracker reloads_;
   OutageMonitor outage_monitor_;
   AttemptReporter subscriber_reporter_;
   AttemptReporter remote_reporter_;
   LateReplyFilter late_replies_;
-  QueueingDelay queueing_delay_;
-  ServiceHistory services_;
-  OutageMonitor::SilenceTable silence_samples_;
-  FragmentFilter fragment_filter_;
-  LateReplyFilter::ServerTable udp_servers_;
-  ReloadTracker reloads_;
-  HairpinSources hairpin_sources_;
-  PresumedAnswers presumed_answers_;
   UdpSenders local_senders_;
   UdpSenders remote_senders_;
+  AttemptTracker subscriber_attempts_;
+  AttemptTracker remote_attempts_;
+  BlockFilter block_filter_;
+  FragmentFilter fragment_filter_;
+  CompletionHandler completion_handler_;
 };
 
-FunctionFactory load_detector(ConfigReader& config, const AddressPlan& plan,
-                              Duration max_loss_report_delay) {
-  Settings values = read_settings(config, plan);
-  values.max_loss_report_delay = max_loss_report_delay;
-  return [settings = std::make_shared<const Settings>(std::move(values))](TableSetup& setup,
-                                                                          std::uint32_t partition) {
+FunctionFactory load_detector(ConfigReader& config, const AddressPlan& plan) {
+  return [settings = std::make_shared<const Settings>(read_settings(config, plan))](
+             TableSetup& setup, std::uint32_t partition) {
     return std::make_unique<ScanDetector>(setup, *settings, partition);
   };
 }
@@ -182,19 +152,17 @@ FunctionFactory load_detector(ConfigReader& config, const AddressPlan& plan,
 }  // namespace
 }  // namespace scan_detector
 
-FunctionType make_scan_detector_type(Duration max_loss_report_delay) {
+FunctionType make_scan_detector_type() {
   return {
       .name = "scan_detector",
       .drop_reasons = {"source_blocked"},
       .sees_dropped_packets = true,
-      .load =
-          [=](ConfigReader& config, const AddressPlan& plan) {
-            return scan_detector::load_detector(config, plan, max_loss_report_delay);
-          },
+      .load = scan_detector::load_detector,
       .create_shared_state =
           [](SharedSetup& setup) { return std::make_unique<scan_detector::SharedTables>(setup); },
-      .state_version = 2,
-      .migrate_state = scan_detector::migrate_state};
+      .state_version = 3,
+      .migrate_state = scan_detector::migrate_state,
+      .retired_tables = scan_detector::list_retired_tables()};
 }
 
 }  // namespace chainkeeper

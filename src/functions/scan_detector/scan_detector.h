@@ -5,7 +5,6 @@
 
 namespace chainkeeper {
 
-// A simulation that scales the default timeouts down must scale `max_loss_report_delay` too.
-FunctionType make_scan_detector_type(Duration max_loss_report_delay = kMaxEdgeLossReportDelay);
+FunctionType make_scan_detector_type();
 
 }  // namespace chainkeeper

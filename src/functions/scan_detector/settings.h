@@ -23,7 +23,6 @@ struct Settings {
   Milliseconds block_duration{};
   Milliseconds udp_timeout{};
   Milliseconds short_flow_timeout{};
-  Duration max_loss_report_delay{};  // No key sets it.
   bool is_alert_only = false;
   std::vector<HostRange> allowlist;
   TranslatedHosts translated_hosts;

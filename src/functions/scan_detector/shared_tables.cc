@@ -25,11 +25,9 @@ void SharedTables::add_source_operations(SharedSetup& setup) {
 }
 
 SharedTables::SharedTables(SharedSetup& setup)
-    : remote_sources_(setup, presumed_answers_, &backlog_),
+    : remote_sources_(setup),
       outage_estimators_(setup, "network_outages"),
-      silence_detectors_(setup, "network_silences"),
-      backlog_(setup),
-      presumed_answers_(setup) {
+      silence_detectors_(setup, "network_silences") {
   add_source_operations<BeginAttempt, RecordAnswer, RecordFailure, RecordRefusal, QueryBlock,
                         SetBlock, WithdrawTarget, ReviewBlock, ImportBlock, TakeBlock>(setup);
   setup.add_operation<ReportOutcomes>(

@@ -13,6 +13,8 @@ class SharedTables final : public SharedState {
  public:
   explicit SharedTables(SharedSetup& setup);
 
+  void process_recovery(Time time) override { remote_sources_.restore_manual_blocks(time); }
+
  private:
   template <typename... Operations>
   void add_source_operations(SharedSetup& setup);
@@ -21,8 +23,6 @@ class SharedTables final : public SharedState {
   SourceTracker remote_sources_;
   Table<std::uint64_t, OutageEstimator> outage_estimators_;  // By get_ip_version_index.
   Table<std::uint64_t, SilenceDetector> silence_detectors_;  // Likewise.
-  BacklogEvidence backlog_;
-  PresumedAnswers presumed_answers_;
 };
 
 }  // namespace chainkeeper::scan_detector

@@ -1,6 +1,7 @@
 #include "source_tracker.h"
 
 #include <algorithm>
+#include <chrono>
 #include <limits>
 #include <utility>
 
@@ -19,12 +20,8 @@ const char* get_kind_name(BlockKind kind) {
   return kind == BlockKind::kAutomatic ? "automatic" : "manual";
 }
 
-// The last quarter of the target table is reserved for sources that are at least halfway to the
-// threshold, so that a flood of other sources cannot stop their detection.
-std::size_t get_target_row_limit(const RecordFailure& operation, std::uint32_t target_count) {
-  const std::size_t limit = operation.max_target_row_count;
-  return 2 * target_count >= operation.rule.threshold ? limit : limit - limit / 4;
-}
+// A review ends a provisional block long before this, unless a recovery has lost its timer.
+constexpr std::chrono::hours kMaxProvisionalDuration{1};
 
 // Spreads the removal of sources that appeared together over a sixteenth of the window. Removing
 // 400,000 rows at once stops the shard for 300 ms.
@@ -37,43 +34,19 @@ Duration get_removal_delay(HostId host, Duration window) {
 
 }  // namespace
 
-Duration SourceTracker::Source::get_remaining_block_time(Enforcement enforcement, Time now) const {
-  const BlockKind kind = get_block_kind(now);
-  const bool is_enforced =
-      (kind == BlockKind::kManual && enforcement != Enforcement::kNone) ||
-      (kind == BlockKind::kAutomatic && enforcement == Enforcement::kAllBlocks);
-  return is_enforced && is_provisional == 0 ? block_end - now : Duration::zero();
-}
-
-SourceTracker::SourceTracker(TableSetup& setup, PresumedAnswers& presumed_answers,
-                             BacklogEvidence* backlog)
-    : presumed_answers_(presumed_answers),
-      backlog_(backlog),
-      sources_(setup, "sources", kSourceTableOptions),
-      targets_(setup, "targets", kSourceTableOptions),
+SourceTracker::SourceTracker(TableSetup& setup)
+    : sources_(setup, "sources", kSourceTableOptions),
+      evidence_(setup),
       samples_(setup, "samples", kSourceTableOptions),
       blocks_(setup, "blocks", kSourceTableOptions),
+      manual_blocks_(setup, "manual_blocks", {.phase = Phase::kComplete, .is_durable = true}),
       refused_attempts_(setup),
       recent_detections_(setup, "recent_detections", kSourceTableOptions) {
-  targets_.set_group_function([](const TargetKey& key) { return key.source; });
-  set_expiry_handlers();
+  // An outcome can follow its attempt by any time, and then sets a deadline again.
+  sources_.set_expiry_handler([](SourceRow source, Context&) {
+    if (source->count_pending_attempts() > 0) source.set_deadline(kNever);
+  });
   set_describers();
-}
-
-void SourceTracker::set_expiry_handlers() {
-  // A partition can lag the shard by any time. Its outcome sets a deadline again.
-  sources_.set_expiry_handler([this](SourceRow source, Context& context) {
-    if (source->has_pending_attempts()) return source.set_deadline(kNever);
-    // The answers still count for the failures in a backlog, until these are a window old too.
-    if (source->answered_count != 0)
-      source.set_deadline(source->idle_deadline + source->window +
-                          get_removal_delay(source.get_key(), source->window));
-    if (source.get_deadline() <= context.get_time()) forget_answers(source, context.get_time());
-  });
-  targets_.set_expiry_handler([this](const auto& target, Context&) {
-    const SourceRow source = sources_.find(target.get_key().source);
-    if (source && source->generation == *target) --source->target_count;
-  });
 }
 
 void SourceTracker::set_describers() {
@@ -100,13 +73,15 @@ void SourceTracker::set_describers() {
 template <typename Operation>
 std::optional<Detection> SourceTracker::confirm_detection(DetectionRow recent,
                                                           const Operation& operation, Time now) {
-  if (recent->detection.event_kind == EventKind::kNone) return std::nullopt;
-  const bool has_loss = recent->attempt_time < operation.loss_time;
-  if (has_loss) presume_answers(sources_.find(recent.get_key()), now);
-  if (operation.enforcement == Enforcement::kNone || has_loss) {
-    return withdraw_detection(recent, EventKind::kWithdrawnByOutage, now);
+  if (recent->is_reported()) return std::nullopt;
+  if (operation.enforcement == Enforcement::kNone) {
+    return withdraw_detection(recent, Withdrawal::kOutage, now);
   }
-  if (operation.watermark < recent->report_time) return std::nullopt;
+  if ((recent->partition == operation.partition || recent->partition == kAnyPartition) &&
+      operation.last_loss_time != Time{} && operation.last_loss_time >= recent->span.arrival_time) {
+    return cancel_detection(recent, now);
+  }
+  if (operation.complete_until < recent->report_time) return std::nullopt;
   recent->detection.rule.block_kind =
       operation.enforcement == Enforcement::kAllBlocks ? BlockKind::kAutomatic : BlockKind::kAlert;
   return report_detection(recent, now);
@@ -128,16 +103,17 @@ std::optional<Refusal> SourceTracker::execute(const BeginAttempt& operation, Tim
   if (is_tracked || is_refused) ++source->attempt_count;
   if (is_refused) ++source->refused_count;
   if (is_tracked && is_refused) refused_attempts_.insert({operation.sequence, operation.partition});
-  if (source->get_block_kind(now) == BlockKind::kNone) return std::nullopt;
+  if (!detection && source->get_block_kind(now) == BlockKind::kNone) return std::nullopt;
   return Refusal{block_time, detection.value_or(Detection{})};
 }
 
-std::optional<bool> SourceTracker::execute(const RecordAnswer& operation, Time now) {
+std::optional<Detection> SourceTracker::execute(const RecordAnswer& operation, Time now) {
   const SourceRow source = find_pending_source(operation.source, operation.attempt, now);
   if (!source) return std::nullopt;
   ++source->answered_count;
-  source->add_answer(operation.partition_time, now);
-  return std::nullopt;
+  const Time time = std::clamp(operation.time, Time{}, now);
+  evidence_.add_answers(operation.source, time, 1, source->window, now);
+  return revise_detection(source, time, /*is_unknown=*/false, now);
 }
 
 std::optional<Detection> SourceTracker::execute(const RecordFailure& operation, Time now) {
@@ -148,21 +124,26 @@ std::optional<Detection> SourceTracker::execute(const RecordFailure& operation, 
   if (!source) return std::nullopt;
   if (is_new_attempt) ++source->attempt_count;
   ++source->failed_count;
-  if (operation.is_lost != 0) {
-    presumed_answers_.add_answers(operation.source, 1, operation.partition_time, source->window,
-                                  now);
-  }
-  if (operation.rule.block_kind == BlockKind::kNone) return std::nullopt;
-  if (source->get_block_kind(now) < operation.rule.block_kind) {
-    record_target(source, operation, now);
+  const bool is_evidence = operation.rule.block_kind != BlockKind::kNone;
+  const bool is_blocked = source->get_block_kind(now) >= operation.rule.block_kind;
+  if (operation.is_unknown != 0) {
+    const Time time = std::clamp(operation.span.arrival_time, Time{}, now);
+    evidence_.add_unknown_attempts(operation.source, time, 1, source->window, now);
+    if (is_evidence) evidence_.add_target(operation, now);
+    if (is_blocked) return revise_detection(source, time, /*is_unknown=*/true, now);
     return detect_scan(source, operation, now);
   }
-  // A failure never extends a block. It matters only if a late answer can follow it, or if its
+  if (!is_evidence) return std::nullopt;
+  if (!is_blocked) {
+    evidence_.add_target(operation, now);
+    return detect_scan(source, operation, now);
+  }
+  // A failure never extends a block. It matters only if the block can be withdrawn, or if its
   // target outlasts the block.
   const DetectionRow recent =
       is_new_attempt ? DetectionRow{} : recent_detections_.find(operation.source);
   if (!recent && now + source->window <= source->block_end) return std::nullopt;
-  if (record_target(source, operation, now) && recent) ++recent->target_count;
+  if (evidence_.add_target(operation, now) && recent) ++recent->target_count;
   return std::nullopt;
 }
 
@@ -189,54 +170,32 @@ std::optional<bool> SourceTracker::execute(const SetBlock& operation, Time now) 
 
 // Once the event is out, only the ratio ends the block: a scan's few slow targets must not.
 std::optional<Detection> SourceTracker::execute(const WithdrawTarget& operation, Time now) {
-  const SourceRow source = sources_.find(operation.source);
-  const auto target = targets_.find({operation.source, operation.target});
-  const std::optional<Time> failure_time =
-      backlog_ == nullptr ? std::nullopt
-                          : backlog_->withdraw_target(operation.source, operation.target);
-  if (!source) return std::nullopt;
-  const bool has_target = target && *target == source->generation;
-  if (operation.is_delayed != 0) {
-    source->add_answer(operation.partition_time, now);
-    if (!has_target) presumed_answers_.remove_answer(operation.source);
-  }
-  if (has_target) {
-    target.erase();
-    --source->target_count;
-  } else if (!failure_time || *failure_time + source->window <= operation.partition_time) {
+  if (!evidence_.withdraw_target(operation.source, operation.target, operation.arrival_time))
     return std::nullopt;
-  }
   const DetectionRow recent = recent_detections_.find(operation.source);
-  if (!recent) return std::nullopt;
-  const DetectionRule& rule = recent->detection.rule;
-  const bool is_reported = recent->detection.event_kind == EventKind::kNone;
-  if (rule.exceeds_ratio(--recent->target_count, ++recent->answer_count) &&
-      (is_reported || recent->target_count >= rule.threshold)) {
+  if (!recent || (recent->is_reported() &&
+                  operation.arrival_time >= recent->report_time + recent->detection.window)) {
     return std::nullopt;
   }
-  return withdraw_detection(recent, EventKind::kWithdrawnByAnswers, now);
+  const DetectionRule& rule = recent->detection.rule;
+  if (rule.exceeds_ratio(--recent->target_count,
+                         recent->count_possible_answers() + ++recent->late_answer_count) &&
+      (recent->is_reported() || recent->target_count >= rule.threshold)) {
+    return std::nullopt;
+  }
+  const bool is_reported = recent->is_reported();
+  const std::optional<Detection> result = withdraw_detection(recent, Withdrawal::kLateAnswers, now);
+  // A late answer does not count in the window, so the next failure would start a block again.
+  if (is_reported && result) discard_targets(operation.source);
+  return result;
 }
 
 std::optional<Detection> SourceTracker::execute(const ReviewBlock& operation, Time now) {
-  if (operation.discards_targets != 0) {
-    const SourceRow source = sources_.find(operation.source);
-    if (source && source->get_block_kind(now) == BlockKind::kNone) {
-      presume_answers(source, now);
-      discard_targets(source);
-    }
-  }
   const DetectionRow recent = recent_detections_.find(operation.source);
   if (!recent) return std::nullopt;
-  const auto has_caused_block = [&](const Outage& outage) {
-    return outage.contains(recent->attempt_time);
-  };
-  if (std::ranges::any_of(operation.outages, has_caused_block)) {
-    return withdraw_detection(recent, EventKind::kWithdrawnByOutage, now);
-  }
-  // The event may have to wait for longer than the block lasts.
-  if (recent->detection.event_kind != EventKind::kNone) {
-    recent.set_deadline(std::max(recent.get_deadline(),
-                                 now + 2 * get_max_review_interval(operation.watermark, now)));
+  if (std::ranges::any_of(operation.outages,
+                          [&](const Outage& outage) { return outage.overlaps(recent->span); })) {
+    return withdraw_detection(recent, Withdrawal::kOutage, now);
   }
   return confirm_detection(recent, operation, now);
 }
@@ -262,15 +221,24 @@ std::optional<ImportBlock> SourceTracker::execute(const TakeBlock& operation, Ti
 }
 
 void SourceTracker::forget_source(HostId host, Time now) {
-  // An event that waits for the partition's next packet can outlast its source's row.
   if (const DetectionRow recent = recent_detections_.find(host)) recent.erase();
-  presumed_answers_.forget_source(host);
+  if (const auto samples = samples_.find(host)) samples.erase();
+  evidence_.forget_source(host);
   const SourceRow source = sources_.find(host);
   if (!source) return;
   end_block(source, now);
-  discard_targets(source);
-  targets_.visit_group(host, [](const auto& target) { target.erase(); });
   source.erase();
+}
+
+void SourceTracker::restore_manual_blocks(Time now) {
+  manual_blocks_.visit_rows_if(
+      [](const Block&) { return true; },
+      [&](const auto& block) {
+        execute(
+            ImportBlock{
+                {block.get_key()}, block->start, block->end, block->window, BlockKind::kManual},
+            now);
+      });
 }
 
 SourceTracker::SourceRow SourceTracker::find_or_add_source(HostId host,
@@ -281,8 +249,7 @@ SourceTracker::SourceRow SourceTracker::find_or_add_source(HostId host,
     if (sources_.get_row_count() >= parameters.max_row_count) return {};
     source = sources_.insert(host, now + parameters.window);
   } else if (source->is_forgotten(now)) {
-    forget_answers(source, now);
-    *source = {.answers = source->answers};
+    *source = {};
   }
   source->window = parameters.window;
   refresh_source(source, now);
@@ -294,7 +261,7 @@ SourceTracker::SourceRow SourceTracker::find_pending_source(HostId host, Attempt
   if (refused_attempts_.erase(attempt)) return {};
   const SourceRow source = sources_.find(host);
   // Without a pending attempt, this one began while the source table was full.
-  if (!source || !source->has_pending_attempts()) return {};
+  if (!source || source->count_pending_attempts() == 0) return {};
   refresh_source(source, now);
   return source;
 }
@@ -304,107 +271,95 @@ void SourceTracker::refresh_source(SourceRow source, Time now) {
   source.set_deadline(source->get_end() + get_removal_delay(source.get_key(), source->window));
 }
 
-bool SourceTracker::record_target(SourceRow source, const RecordFailure& operation, Time now) {
-  const TargetKey key{operation.source, operation.target};
-  const Time deadline = std::clamp(operation.partition_time, Time{}, now) + source->window;
-  if (deadline <= now) return false;
-  auto target = targets_.find(key);
-  const bool is_new = !target || *target != source->generation;
-  if (is_new) {
-    if (source->target_count == kMaxTargetsPerSource) return false;
-    if (!target) {
-      if (targets_.get_row_count() >= get_target_row_limit(operation, source->target_count))
-        return false;
-      target = targets_.insert(key, deadline);
-    }
-    *target = source->generation;
-    ++source->target_count;
-  }
-  target.set_deadline(is_new ? deadline : std::max(deadline, target.get_deadline()));
-  return is_new;
-}
-
-SourceTracker::Samples SourceTracker::record_sample(SourceRow source, const Target& target,
-                                                    Time now) {
+void SourceTracker::record_sample(SourceRow source, const Target& target, Time now) {
   const auto samples = samples_.find_or_insert(source.get_key(), now + source->window);
   samples.set_deadline(now + source->window);
   // Overwrites an equal sample, or else the oldest, and moves it to the front.
   const auto replaced = std::find(samples->begin(), samples->end() - 1, target);
   *replaced = target;
   std::rotate(samples->begin(), replaced, replaced + 1);
-  return *samples;
 }
 
-void SourceTracker::forget_answers(SourceRow source, Time now) {
-  if (backlog_ == nullptr) return;
-  backlog_->record_forgotten_answers(source.get_key(), source->answered_count,
-                                     source->idle_deadline - source->window, now);
-}
-
-std::optional<SourceTracker::WindowCounts> SourceTracker::find_scan_window(
-    SourceRow source, const RecordFailure& operation, std::uint16_t late_target_count,
-    Time now) const {
-  const DetectionRule& rule = operation.rule;
-  const Time time = std::clamp(operation.partition_time, Time{}, now);
-  const auto count_presumed_answers = [&](std::uint16_t target_count) {
-    return presumed_answers_.count_answers(operation.source, target_count, rule.threshold, time,
-                                           source->window);
-  };
-  if (source->target_count >= rule.threshold) {
-    const std::uint32_t answer_count = source->answers.count_answers(time, source->window) +
-                                       count_presumed_answers(source->target_count);
-    const auto usual_count = std::max<std::uint32_t>(answer_count, operation.missing_answer_count);
-    if (rule.exceeds_ratio(source->target_count, usual_count))
-      return WindowCounts{source->target_count, answer_count};
-  }
-  if (late_target_count == 0 || late_target_count < rule.threshold) return std::nullopt;
-  // The times of the earlier answers are no longer known, so all of them count. Only `answers` has
-  // the late ones.
-  const auto forgotten_count =
-      backlog_->count_forgotten_answers(operation.source, time - source->window);
-  if (!forgotten_count) return std::nullopt;
-  const auto real_count =
-      std::max<std::uint64_t>(*forgotten_count + source->answered_count,
-                              source->answers.count_answers(time, source->window));
-  const auto answer_count = static_cast<std::uint32_t>(
-      std::min<std::uint64_t>(real_count + count_presumed_answers(late_target_count), UINT32_MAX));
-  if (!rule.exceeds_ratio(late_target_count, answer_count)) return std::nullopt;
-  return WindowCounts{late_target_count, answer_count};
+Detection SourceTracker::describe_window(SourceRow source, const ScanQuery& query,
+                                         const ScanWindow& window, EventKind event_kind) const {
+  const Samples* samples = samples_.peek(source.get_key());
+  return {.attempt_count = source->attempt_count,
+          .answered_count = source->answered_count,
+          .failed_count = source->failed_count,
+          .refused_count = source->refused_count,
+          .rule = query.rule,
+          .window = query.window,
+          .window_answer_count = window.answer_count,
+          .window_target_count = window.target_count,
+          .samples = samples == nullptr ? Samples{} : *samples,
+          .event_kind = event_kind,
+          .window_unknown_count = window.unknown_count};
 }
 
 std::optional<Detection> SourceTracker::detect_scan(SourceRow source,
                                                     const RecordFailure& operation, Time now) {
-  const std::uint16_t late_target_count =
-      backlog_ == nullptr ? 0 : backlog_->record_failure(operation, now);
-  if (std::max(source->target_count, late_target_count) + kSampleTargetCount <=
-      operation.rule.threshold)
+  if (evidence_.count_targets(operation.source) + kSampleTargetCount <= operation.rule.threshold)
     return std::nullopt;
-  const Samples samples = record_sample(source, operation.target, now);
-  const auto counts = find_scan_window(source, operation, late_target_count, now);
-  if (!counts) return std::nullopt;
-  const auto [target_count, answer_count] = *counts;
+  record_sample(source, operation.target, now);
+  const Time time = std::clamp(operation.time, Time{}, now);
+  const ScanQuery query{
+      .source = operation.source,
+      .time = time,
+      .end_time = std::clamp(operation.end_time, time, time + kMaxProvisionalDuration),
+      .rule = operation.rule,
+      .window = operation.parameters.window,
+      .missing_answer_count = operation.missing_answer_count};
+  const std::optional<ScanWindow> window =
+      operation.is_unknown != 0 ? std::nullopt : evidence_.find_proven_scan(query, now);
+  if (!window) return detect_suspicion(source, query, now);
+
   source->block_kind = operation.rule.block_kind;
-  source->block_end = std::clamp(operation.report_time, now, now + kMaxEdgeLossReportDelay) +
-                      operation.rule.block_duration;
+  source->block_end = now + kMaxProvisionalDuration;
   source->is_provisional = 1;
   refresh_source(source, now);
   const DetectionRow recent = recent_detections_.find_or_insert(source.get_key());
-  recent.set_deadline(source->get_end());
-  *recent = {.detection = {.attempt_count = source->attempt_count,
-                           .answered_count = source->answered_count,
-                           .failed_count = source->failed_count,
-                           .refused_count = source->refused_count,
-                           .rule = operation.rule,
-                           .window = operation.parameters.window,
-                           .window_answer_count = answer_count,
-                           .window_target_count = target_count,
-                           .samples = samples,
-                           .event_kind = EventKind::kScan},
-             .attempt_time = operation.attempt_time,
+  recent.set_deadline(source->block_end);
+  *recent = {.detection = describe_window(source, query, *window, EventKind::kScan),
+             .time = query.time,
+             .end_time = query.end_time,
+             .span = operation.span,
              .report_time = operation.report_time,
-             .target_count = target_count,
-             .answer_count = answer_count};
-  return operation.report_time == Time{} ? report_detection(recent, now) : std::nullopt;
+             .window_end_time = window->end_time,
+             .target_count = window->target_count,
+             .partition = operation.attempt.partition,
+             .missing_answer_count = operation.missing_answer_count};
+  const bool is_certain =
+      operation.is_stalled != 0
+          ? operation.rule.exceeds_ratio(window->target_count, recent->count_possible_answers() +
+                                                                   source->count_pending_attempts())
+          : operation.report_time == Time{};
+  return is_certain ? report_detection(recent, now) : std::nullopt;
+}
+
+std::optional<Detection> SourceTracker::detect_suspicion(SourceRow source, const ScanQuery& query,
+                                                         Time now) {
+  if (now < source->suspicion_end) return std::nullopt;
+  const std::optional<ScanWindow> window = evidence_.find_possible_scan(query);
+  if (!window) return std::nullopt;
+  source->suspicion_end = now + query.rule.block_duration;
+  return describe_window(source, query, *window, EventKind::kSuspicion);
+}
+
+// The loss may have taken the answers that the detection waits for, so its targets become
+// unknown.
+std::optional<Detection> SourceTracker::cancel_detection(DetectionRow recent, Time now) {
+  const HostId host = recent.get_key();
+  Detection detection = recent->detection;
+  evidence_.add_unknown_attempts(host, std::clamp(recent->span.arrival_time, Time{}, now),
+                                 recent->target_count, detection.window, now);
+  detection.window_unknown_count += recent->target_count;
+  detection.event_kind = EventKind::kSuspicion;
+  withdraw_detection(recent, Withdrawal::kLoss, now);
+  discard_targets(host);
+  const SourceRow source = sources_.find(host);
+  if (!source || now < source->suspicion_end) return std::nullopt;
+  source->suspicion_end = now + detection.rule.block_duration;
+  return detection;
 }
 
 // Starts the block of a detection that has no event yet.
@@ -415,22 +370,49 @@ std::optional<Detection> SourceTracker::report_detection(DetectionRow recent, Ti
     start_block(source, detection.rule.block_kind, detection.rule.block_duration, now);
   }
   recent->detection.event_kind = EventKind::kNone;
-  recent.set_deadline(std::min<Time>(recent.get_deadline(), now + detection.window));
+  recent->report_time = now;
+  recent.set_deadline(now + detection.window + kMaxOutcomeDelay);
   return detection;
 }
 
-// Returns the detection if its `scan` event needs a correction.
-std::optional<Detection> SourceTracker::withdraw_detection(DetectionRow recent,
-                                                           EventKind event_kind, Time now) {
-  Detection detection = recent->detection;
-  const bool is_reported = std::exchange(detection.event_kind, event_kind) == EventKind::kNone;
-  const SourceRow source = sources_.find(recent.get_key());
+std::optional<Detection> SourceTracker::revise_detection(SourceRow source, Time time,
+                                                         bool is_unknown, Time now) {
+  if (source->get_block_kind(now) == BlockKind::kNone) [[likely]]
+    return std::nullopt;
+  const DetectionRow recent = recent_detections_.find(source.get_key());
+  if (!recent || time >= recent->window_end_time) return std::nullopt;
+  Detection& detection = recent->detection;
+  ++(is_unknown ? detection.window_unknown_count : detection.window_answer_count);
+  if (detection.rule.exceeds_ratio(detection.window_target_count, recent->count_possible_answers()))
+    return std::nullopt;
+  const ScanQuery query{source.get_key(), recent->time,     recent->end_time,
+                        detection.rule,   detection.window, recent->missing_answer_count};
+  if (const std::optional<ScanWindow> window = evidence_.find_proven_scan(query, now)) {
+    detection = describe_window(source, query, *window, detection.event_kind);
+    recent->window_end_time = window->end_time;
+    return std::nullopt;
+  }
+  const std::optional<Detection> withdrawal =
+      withdraw_detection(recent, is_unknown ? Withdrawal::kLoss : Withdrawal::kLateAnswers, now);
+  std::optional<Detection> suspicion = detect_suspicion(source, query, now);
+  if (!suspicion) return withdrawal;
+  if (withdrawal) suspicion->withdrawal = withdrawal->withdrawal;
+  return suspicion;
+}
+
+// Returns a result if the detection's `scan` event needs a correction.
+std::optional<Detection> SourceTracker::withdraw_detection(DetectionRow recent, Withdrawal reason,
+                                                           Time now) {
+  const HostId host = recent.get_key();
+  const bool is_reported = recent->is_reported();
+  const BlockKind block_kind = recent->detection.rule.block_kind;
   recent.erase();
   // The block may have expired, or a manual one may have replaced it.
-  if (!source || source->get_block_kind(now) != detection.rule.block_kind) return std::nullopt;
+  const SourceRow source = sources_.find(host);
+  if (!source || source->get_block_kind(now) != block_kind) return std::nullopt;
   end_block(source, now);
-  if (is_reported || event_kind == EventKind::kWithdrawnByOutage) discard_targets(source);
-  return is_reported ? std::optional(detection) : std::nullopt;
+  if (reason == Withdrawal::kOutage) discard_targets(host);
+  return is_reported ? std::optional(Detection{.withdrawal = reason}) : std::nullopt;
 }
 
 void SourceTracker::start_block(SourceRow source, BlockKind kind, Duration duration, Time now) {
@@ -438,16 +420,20 @@ void SourceTracker::start_block(SourceRow source, BlockKind kind, Duration durat
   source->is_provisional = 0;
   source->block_end = now + duration;
   refresh_source(source, now);
-  const auto block = blocks_.find_or_insert(source.get_key(), source->block_end);
-  *block = {.start = now, .end = source->block_end, .kind = kind};
-  block.set_deadline(source->block_end);
+  const auto write_block = [&](Table<HostId, Block>& table) {
+    const auto block = table.find_or_insert(source.get_key(), source->block_end);
+    *block = {.start = now, .end = source->block_end, .kind = kind, .window = source->window};
+    block.set_deadline(source->block_end);
+  };
+  write_block(blocks_);
+  if (kind == BlockKind::kManual) write_block(manual_blocks_);
 }
 
 bool SourceTracker::lift_block(HostId host, Time now) {
   const SourceRow source = sources_.find(host);
   if (!source || source->get_block_kind(now) == BlockKind::kNone) return false;
   end_block(source, now);
-  discard_targets(source);
+  discard_targets(host);
   return true;
 }
 
@@ -455,21 +441,14 @@ void SourceTracker::end_block(SourceRow source, Time now) {
   source->block_end = now;
   refresh_source(source, now);
   if (const auto block = blocks_.find(source.get_key())) block.erase();
+  if (const auto block = manual_blocks_.find(source.get_key())) block.erase();
   if (const DetectionRow recent = recent_detections_.find(source.get_key())) recent.erase();
 }
 
-// Without the loss, these targets might have answered and so offset the source's later failures.
-void SourceTracker::presume_answers(SourceRow source, Time now) {
-  if (!source || source->target_count == 0) return;
-  presumed_answers_.add_answers(source.get_key(), source->target_count, now, source->window, now);
-}
-
 // With the old targets, the next failure would start a block again.
-void SourceTracker::discard_targets(SourceRow source) {
-  if (backlog_ != nullptr) backlog_->discard_targets(source.get_key());
-  ++source->generation;
-  source->target_count = 0;
-  if (const auto samples = samples_.find(source.get_key())) samples.erase();
+void SourceTracker::discard_targets(HostId source) {
+  evidence_.discard_targets(source);
+  if (const auto samples = samples_.find(source)) samples.erase();
 }
 
 }  // namespace chainkeeper::scan_detector

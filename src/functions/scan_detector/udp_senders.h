@@ -21,7 +21,8 @@ class UdpSenders {
       : settings_(settings),
         direction_(direction),
         endpoints_(setup, direction == Direction::kOutbound ? "local_senders" : "remote_senders",
-                   {.max_row_count = settings.get_max_flow_count(direction)}) {}
+                   {.max_row_count = settings.get_max_flow_count(direction),
+                    .expiry = Expiry::kDeferred}) {}
 
   // Call it at least four times per idle timeout for an active flow. The NAT's mapping already
   // shows that a translated local endpoint is open.

@@ -169,13 +169,6 @@ TEST_F(InstanceTrapTest, BlockedAttemptsDoNotRenewTheBlock) {
   Cluster& cluster = start_cluster();
   cluster.set_sending(false);
   cluster.run_for(1s);
-  // A scan of the earlier random traffic is reported only after the partition's next packet.
-  cluster.get_edge(0).submit_record(
-      0, RecordKind::kOutboundPacket,
-      build_packet(
-          {make_endpoint("100.64.2.1", 5000), make_endpoint("192.0.2.1", 80), kTcp, "", kTcpAck}));
-  cluster.get_edges()[0]->wake();
-  cluster.run_for(1s);
   const std::size_t scan_count = count_events("\"scan\"");
   std::vector<Verdict> verdicts;
   cluster.get_edge(0).set_outcome_observer(
@@ -184,16 +177,16 @@ TEST_F(InstanceTrapTest, BlockedAttemptsDoNotRenewTheBlock) {
     for (int index = 0; index < count; ++index) submit_packet(cluster, kTcp, first_port + index);
   };
 
-  // The attempts fail after 60 ms, and the block then lasts 100 ms.
+  // The block lasts 100 ms from its event, so the refused attempts time out after its end.
   probe_ports(100, 4);
-  cluster.run_for(80ms);
+  cluster.wait_until("the block", [&] { return count_events("\"scan\"") > scan_count; });
   probe_ports(200, 50);
   cluster.run_for(30ms);
   ASSERT_EQ(std::ranges::count(verdicts, Verdict::kDrop), 50);
   cluster.get_network().kill(get_active_instance(0));
   cluster.run_for(80ms);
   probe_ports(300, 1);
-  cluster.run_for(40ms);
+  cluster.run_for(1s);
   ASSERT_EQ(verdicts.size(), 55);
   EXPECT_EQ(verdicts.back(), Verdict::kForward);
   EXPECT_EQ(count_events("\"scan\""), scan_count + 1);

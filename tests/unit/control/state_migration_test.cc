@@ -8,28 +8,13 @@
 #include "chainkeeper/program.h"
 #include "functions/nat/address_pool.h"
 #include "functions/rate_limiter/assignment_directory.h"
-#include "functions/scan_detector/attempt_tracker.h"
-#include "functions/scan_detector/source_tracker.h"
 #include "state/table_set.h"
 
-namespace chainkeeper::scan_detector {
+namespace chainkeeper {
 namespace {
 
 using testing::HasSubstr;
 using testing::ThrowsMessage;
-
-// For a table that the migrated state does not have.
-class UnsavedTables final : public TableSetup {
- public:
-  Declaration& declare_table(std::string_view name, std::size_t key_byte_count,
-                             std::size_t value_byte_count, Phase phase) override {
-    return tables_.declare_table(declarations_, name, key_byte_count, value_byte_count, phase);
-  }
-
- private:
-  TableSet tables_{/*tracks_changes=*/false};
-  TableDeclarations declarations_;
-};
 
 class StateMigrationTest : public testing::Test {
  protected:
@@ -53,19 +38,6 @@ class StateMigrationTest : public testing::Test {
     migrate_snapshots(accessor, saved_layouts, snapshots);
   }
 
-  // Returns the counts of partition 0, partition 1 and shard 1.
-  std::vector<int> count_rows(std::string_view table_name) {
-    std::vector<int> counts;
-    access_snapshots([&](const SavedFunctionState& state) {
-      for (SavedTables* tables :
-           {state.partitions.at(0), state.partitions.at(1), state.shards.at(1)}) {
-        counts.push_back(0);
-        tables->visit_rows(table_name, [&](ByteView, ByteView) { ++counts.back(); });
-      }
-    });
-    return counts;
-  }
-
   LoadedChain chain;
   TableLayouts saved_layouts = describe_table_layouts(chain);
   std::map<GroupId, Snapshot> snapshots;
@@ -81,48 +53,6 @@ TEST_F(StateMigrationTest, AcceptsOnlyALowerVersionOfAFunctionThatCanMigrate) {
   chain.types[0].migrate_state = migrate_state;
   for (auto& [owner, lines] : saved_layouts) lines.front() = "state version 9";
   EXPECT_THAT(check_layouts, ThrowsMessage<InputError>(HasSubstr("saved with state version 9")));
-}
-
-TEST_F(StateMigrationTest, MovesOnlyTheScanStateOfSubscribersToTheirPartitions) {
-  const IpAddress address = parse_address("100.64.0.7").value();
-  const auto partition = static_cast<std::uint16_t>(chain.config.plan.get_partition(address));
-  const HostId subscriber = get_host_id(address);
-  const HostId remote = get_host_id(parse_address("192.0.2.1").value());
-  const Time now{std::chrono::hours{1}};
-  const SourceParameters parameters{Milliseconds{60'000}, 10};
-  UnsavedTables unsaved_tables;
-  PresumedAnswers presumed_answers(unsaved_tables);
-  access_snapshots([&](const SavedFunctionState& state) {
-    SourceTracker shard(*state.shards[1], presumed_answers);
-    std::uint32_t sequence = 0;
-    for (const HostId source : {subscriber, remote}) {
-      RecordFailure failure{
-          {source}, {}, now, {}, {}, parameters, {Milliseconds{9000}, 0, 1, BlockKind::kAutomatic},
-          10};
-      failure.is_new_attempt = 1;
-      shard.execute(failure, now);
-      shard.execute(
-          BeginAttempt{{source}, parameters, sequence++, partition, Enforcement::kAllBlocks, 1},
-          now);
-    }
-    // The subscriber's refused attempt has the sequence 0.
-    FlowKeyTable<AttemptTracker::Flow>(*state.partitions[partition], "subscriber_flows")
-        .insert({address, address});
-  });
-
-  migrate_snapshots(chain, saved_layouts, snapshots);
-
-  for (const char* table : {"sources", "targets", "samples", "blocks", "refused_attempts"}) {
-    EXPECT_THAT(count_rows(table), testing::ElementsAre(1 - partition, partition, 1)) << table;
-  }
-  access_snapshots([&](const SavedFunctionState& state) {
-    SourceTracker subscribers(*state.partitions[partition], presumed_answers);
-    EXPECT_EQ(subscribers.execute(QueryBlock{{subscriber}, Enforcement::kAllBlocks}, now),
-              std::chrono::seconds{9});
-    subscribers.discard_attempt({0, partition});
-    SourceTracker(*state.shards[1], presumed_answers).discard_attempt({1, partition});
-  });
-  EXPECT_THAT(count_rows("refused_attempts"), testing::ElementsAre(0, 0, 0));
 }
 
 class LimiterMigrationTest : public StateMigrationTest {
@@ -217,4 +147,4 @@ TEST_F(NatMigrationTest, ManySavedBlocksHaveSeveralDeadlines) {
 }
 
 }  // namespace
-}  // namespace chainkeeper::scan_detector
+}  // namespace chainkeeper

@@ -1,5 +1,4 @@
 // A shard executes the operations of a partition's backlog long after their stamps.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "functions/scan_detector/operations.h"
@@ -22,8 +21,8 @@ class ScanBacklogTest : public testing::Test {
     begin_attempt(shard_time);
     RecordFailure failure;
     failure.source = source_;
-    failure.partition_time = kStart + stamp_time;
-    if (is_timeout) failure.attempt_time = failure.partition_time - 5s;
+    failure.time = failure.end_time = kStart + stamp_time;
+    if (is_timeout) failure.span = {failure.time - 5s, failure.time - 5s};
     failure.parameters = kParameters;
     failure.rule = {300s, 4000, 100, BlockKind::kAutomatic};
     failure.max_target_row_count = 10'000;
@@ -34,11 +33,13 @@ class ScanBacklogTest : public testing::Test {
   // Returns whether the answer ends a block.
   bool record_late_answer(std::uint16_t port, Duration stamp_time, Duration shard_time) {
     return execute_operation(
-        WithdrawTarget{{source_}, {kSubscriber.address, port}, 0, {}, kStart + stamp_time},
+        WithdrawTarget{{source_}, {kSubscriber.address, port}, {}, kStart + stamp_time},
         shard_time);
   }
 
   void repeat_targets() { target_port_ = 0; }
+
+  int suspicion_count = 0;
 
  private:
   static constexpr Time kStart{1000h};
@@ -49,14 +50,17 @@ class ScanBacklogTest : public testing::Test {
                       shard_time);
   }
 
-  // Returns whether `operation` has a result.
+  // Returns whether `operation` starts or ends a block.
   template <typename Operation>
   bool execute_operation(const Operation& operation, Duration shard_time) {
     ByteWriter operations;
     write_operation(operations, {kStart, Operation::kCode, true, get_bytes(operation)});
     ByteWriter results;
     shard_.execute_operations(operations.get_view(), kStart + shard_time, results);
-    return results.size() > 1;
+    if (results.size() != 1 + sizeof(Detection)) return false;
+    const auto detection = load_unaligned<Detection>(results.get_view().data() + 1);
+    if (detection.event_kind == EventKind::kSuspicion) ++suspicion_count;
+    return detection.event_kind == EventKind::kScan || detection.withdrawal != Withdrawal::kNone;
   }
 
   HostId source_ = get_host_id(kServer.address);
@@ -92,8 +96,8 @@ TEST_F(ScanBacklogTest, ScanThatWaitsForAWindowIsDetected) {
 
 TEST_F(ScanBacklogTest, ScanInTheBacklogsOfTwoPartitionsIsDetected) {
   record_answer(0s);
-  for (int index = 0; index < 99; ++index) ASSERT_FALSE(record_failure(index % 50 * 1s, 600s));
-  EXPECT_TRUE(record_failure(20s, 600s));
+  for (int index = 0; index < 99; ++index) ASSERT_FALSE(record_failure(index % 50 * 1s, 110s));
+  EXPECT_TRUE(record_failure(20s, 110s));
 }
 
 TEST_F(ScanBacklogTest, FailuresThatOutlastEveryRecordOfTheirAnswersAreNoScan) {
@@ -125,8 +129,8 @@ TEST_F(ScanBacklogTest, LateAnswersInABacklogWithdrawTargetsAndEndTheBlock) {
 
 TEST_F(ScanBacklogTest, ScanThatStraddlesTheStartOfABacklogIsDetected) {
   for (int index = 0; index < 75; ++index) ASSERT_FALSE(record_failure(0s, 0s));
-  for (int index = 0; index < 24; ++index) ASSERT_FALSE(record_failure(55s, 600s));
-  EXPECT_TRUE(record_failure(55s, 600s));
+  for (int index = 0; index < 24; ++index) ASSERT_FALSE(record_failure(55s, 115s));
+  EXPECT_TRUE(record_failure(55s, 115s));
 }
 
 TEST_F(ScanBacklogTest, ScanOfAStalledAndARunningPartitionIsDetected) {
@@ -141,18 +145,20 @@ TEST_F(ScanBacklogTest, TargetsThatABacklogRepeatsCountOnce) {
   for (int index = 0; index < 99; ++index) ASSERT_FALSE(record_failure(30s, 100s));
 }
 
-TEST_F(ScanBacklogTest, ScanThatWaitsForOverAnHourIsDetected) {
+// A busy server and a scanner have the same state once their answers are forgotten.
+TEST_F(ScanBacklogTest, ScanThatOutlastsItsAnswersIsOnlySuspected) {
   record_answer(0s);
   for (int index = 0; index < 99; ++index) ASSERT_FALSE(record_failure(0s, 2h));
-  const bool is_detected = record_failure(0s, 2h);
-  EXPECT_TRUE(is_detected);
+  EXPECT_EQ(suspicion_count, 0);
+  EXPECT_FALSE(record_failure(0s, 2h));
+  EXPECT_EQ(suspicion_count, 1);
 }
 
 TEST_F(ScanBacklogTest, AnswersOfEarlierHoursExcuseNoScanInABacklog) {
   for (int index = 0; index < 1000; ++index) record_answer(0s);
   record_answer(3h);
-  for (int index = 0; index < 99; ++index) ASSERT_FALSE(record_failure(3h, 3h + 600s));
-  EXPECT_TRUE(record_failure(3h, 3h + 600s));
+  for (int index = 0; index < 99; ++index) ASSERT_FALSE(record_failure(3h, 3h + 100s));
+  EXPECT_TRUE(record_failure(3h, 3h + 100s));
 }
 
 TEST_F(ScanBacklogTest, FailuresThatOutlastTheirAnswersByDaysAreNoScan) {
@@ -160,37 +166,9 @@ TEST_F(ScanBacklogTest, FailuresThatOutlastTheirAnswersByDaysAreNoScan) {
   for (int index = 0; index < 200; ++index) ASSERT_FALSE(record_failure(0s, 48h));
 }
 
-using ScanBacklogKnownIssueTest = ScanBacklogTest;
-
-TEST_F(ScanBacklogKnownIssueTest, ScanThatWaitsForOverADayIsDetected) {
-  record_answer(0s);
+TEST_F(ScanBacklogTest, ScanThatWaitsForOverADayIsDetected) {
   for (int index = 0; index < 99; ++index) ASSERT_FALSE(record_failure(0s, 48h));
-  const bool is_detected = record_failure(0s, 48h);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_detected), "is_detected");
-}
-
-// The scan begins 8 s after the delayed packet, and its own packets have no delay.
-TEST_F(ScanBacklogKnownIssueTest, DelayedPacketDoesNotPostponeTheBlockOfAnotherSubscriber) {
-  const auto measure_seconds_until_block = [](Duration packet_delay) {
-    ScanChain chain({.partition_count = 1});
-    const Endpoint bystander = offset_endpoint(kSubscriber, 1);
-    const auto send_traffic = [&](Duration duration) {
-      for (Duration time{}; time < duration; time += 100ms) {
-        chain.send(make_segment(bystander, kServer, kTcpAck));
-        chain.advance_time(100ms);
-      }
-    };
-    chain.set_queueing_delay(packet_delay);
-    chain.send(make_segment(bystander, kServer, kTcpAck));
-    chain.set_queueing_delay(0s);
-    send_traffic(8s);
-    chain.send_syns(kSubscriber, kServer, 100);
-    int seconds = 0;
-    for (; seconds < 120 && !chain.get_counters(kSubscriber).blocked; ++seconds) send_traffic(1s);
-    return seconds;
-  };
-  ASSERT_EQ(measure_seconds_until_block(0s), 5);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(measure_seconds_until_block(23s), 5), "Which is: 62");
+  EXPECT_TRUE(record_failure(0s, 48h));
 }
 
 }  // namespace

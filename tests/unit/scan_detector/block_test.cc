@@ -190,6 +190,27 @@ TEST(ScanBlockTest, S7ManualBlockAppliesInEveryPartition) {
   EXPECT_FALSE(chain.run_command("unblock", "3fff::/64").contains("error"));
 }
 
+TEST(ScanBlockTest, OnlyManualBlocksSurviveAPowerCut) {
+  ScanChain chain;
+  run_scan(chain);
+  for (const char* address : {"100.64.0.8", "192.0.2.66", "192.0.2.67"})
+    chain.run_command("block", address);
+  chain.run_command("unblock", "192.0.2.67");
+  std::vector<Json> blocks = chain.get_rows("blocks");
+  std::erase_if(blocks, [](const Json& row) { return row.at("value").at("kind") != "manual"; });
+  ASSERT_THAT(blocks, SizeIs(2));
+  for (int round = 0; round < 2; ++round) {
+    chain.cut_power(100s);
+    EXPECT_EQ(chain.get_rows("blocks"), blocks);
+    EXPECT_EQ(chain.send_syns(offset_endpoint(kSubscriber, 1), kOtherServer, 1), 0);
+    EXPECT_EQ(chain.send_syns(kRemoteScanner, kSubscriber, 1), 0);
+    EXPECT_EQ(chain.send_syns(kSubscriber, kOtherServer, 1), 1);
+  }
+  chain.cut_power(100s);
+  EXPECT_THAT(chain.get_rows("blocks"), IsEmpty());
+  EXPECT_EQ(chain.send_syns(kRemoteScanner, kSubscriber, 1), 1);
+}
+
 const ChainOptions kWiderPlan{.subscriber_prefixes = "'100.64.0.0/10', '192.0.2.64/28'"};
 
 TEST(ScanBlockTest, BlockFollowsAnAddressThatEntersAndLeavesTheSubscriberPrefixes) {

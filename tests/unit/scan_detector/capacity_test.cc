@@ -101,7 +101,8 @@ TEST(ScanCapacityTest, AllRowsExpire) {
   for (const char* table :
        {"subscriber_flows", "remote_flows", "refused_flows", "sources", "targets", "samples",
         "blocks", "refused_attempts", "affected_subscribers", "recent_detections", "reputations",
-        "outcome_report", "subscriber_reviews", "remote_reviews"}) {
+        "outcome_report", "answers", "failures", "local_senders", "remote_senders",
+        "subscriber_reviews", "remote_reviews"}) {
     EXPECT_EQ(chain.count_rows("scan_detector", table), 0U) << table;
   }
 }

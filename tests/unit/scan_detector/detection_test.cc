@@ -59,6 +59,21 @@ TEST(ScanDetectionTest, S2AnswersCountForOneWindow) {
   }
 }
 
+TEST(ScanDetectionTest, ReloadOfTheWindowKeepsAnswersAndTargets) {
+  for (const std::string window : {"20s", "600s"}) {
+    ScanChain chain;
+    chain.send_exchanges(kSubscriber, make_endpoint("192.0.2.0", 80), 30, kTcpSyn);
+    chain.send_exchanges(kSubscriber, kServer, 60, kTcpRst);
+    chain.advance_time(10s);
+    chain.reload(make_config({.detector_keys = "window = '" + window + "'"}));
+    chain.send_exchanges(kSubscriber, make_endpoint("192.0.2.0", 81), 1, kTcpSyn);
+    chain.send_exchanges(kSubscriber, offset_endpoint(kServer, 60), 64, kTcpRst);
+    EXPECT_FALSE(chain.get_counters(kSubscriber).blocked) << window;
+    chain.send_exchanges(kSubscriber, offset_endpoint(kServer, 124), 1, kTcpRst);
+    EXPECT_TRUE(chain.get_counters(kSubscriber).blocked) << window;
+  }
+}
+
 TEST(ScanDetectionTest, S3ThresholdIsExactAcrossPartitionsAndFailovers) {
   ScanChain chain({.detector_keys = "shards = 4"});
   for (int index = 0; index < 99; index += 11) {

@@ -128,6 +128,15 @@ std::vector<Json> ScanChain::get_rows(std::string_view table_name) {
   return rows;
 }
 
+std::vector<std::string> ScanChain::take_event_types() {
+  std::vector<std::string> types;
+  for (const Json& event : take_events()) {
+    const std::string type = event.at("event_type");
+    if (type.starts_with("scan")) types.push_back(type);
+  }
+  return types;
+}
+
 std::vector<Json> ScanChain::take_scan_events() {
   std::vector<Json> events = take_events();
   std::erase_if(events, [](const Json& event) { return event.at("event_type") != "scan"; });

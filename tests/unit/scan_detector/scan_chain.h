@@ -80,6 +80,8 @@ class ScanChain : public Harness {
   SourceCounters get_counters(const Endpoint& source);
   std::vector<Json> get_rows(std::string_view table_name);
   std::vector<Json> take_scan_events();
+  // Returns the `event_type` of each event of the detector.
+  std::vector<std::string> take_event_types();
 
  private:
   AddressPlan plan_;  // Has only the partition count.

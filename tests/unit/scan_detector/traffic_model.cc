@@ -7,8 +7,6 @@
 #include <random>
 #include <set>
 
-#include "chainkeeper/host_id.h"
-
 namespace chainkeeper::scan_detector {
 namespace {
 
@@ -34,6 +32,7 @@ class ModelRun {
         chain_({.earlier_functions =
                     make_nat_config(model.public_prefix) + "max_blocks_per_subscriber = 16\n"}),
         host_offset_(static_cast<int>(random_() % 10'000)) {
+    if (model.has_live_clock) chain_.use_live_clock();
     chain_.advance_time(random_() % 1000 * 1ms);
     for (const HostGroup& group : model.groups) {
       for (int host = 0; host < group.host_count; ++host)
@@ -41,32 +40,25 @@ class ModelRun {
     }
   }
 
-  ModelResults run_model() {
+  ModelResult run_model() {
     for (; now_ < model_.duration; now_ += kStepDuration) {
-      const Interval& stall = model_.cluster_stall;
-      set_queueing_delay(stall.contains(now_) ? now_ - stall.start : 0s);
-      if (model_.store_stall.contains(now_)) {
-        chain_.advance_time(kStepDuration);
-        continue;
-      }
-      if (model_.store_stall.contains(now_ - kStepDuration)) {
-        set_queueing_delay(now_ - model_.store_stall.start);
-      }
-      while (!replies_.empty() && replies_.begin()->first <= now_) {
-        chain_.send(replies_.extract(replies_.begin()).mapped());
-      }
-      while (!attempts_.empty() && attempts_.begin()->first <= now_) {
-        send_attempt(attempts_.extract(attempts_.begin()).mapped());
+      const Interval& store_stall = model_.store_stall;
+      const bool is_stalled = store_stall.contains(now_) || model_.cluster_stall.contains(now_);
+      stall_start_ = is_stalled ? std::min(stall_start_, chain_.get_time()) : kNever;
+      chain_.hold_progress(stall_start_);
+      while (!store_stall.contains(now_)) {
+        const Duration reply_time = replies_.empty() ? 1h : replies_.begin()->first;
+        const Duration attempt_time = attempts_.empty() ? 1h : attempts_.begin()->first;
+        if (std::min(reply_time, attempt_time) > now_) break;
+        if (reply_time <= attempt_time) {
+          send_packet(replies_.extract(replies_.begin()).mapped(), reply_time);
+        } else {
+          send_attempt(attempts_.extract(attempts_.begin()).mapped(), attempt_time);
+        }
       }
       chain_.advance_time(kStepDuration);
     }
-    const ModelResult at_end = count_blocks();
-    // A partition without packets may be stalled, so it reports nobody until its next packet.
-    for (const auto& [source, attempt] : last_attempts_) {
-      chain_.send(make_segment(attempt.source, offset_endpoint(attempt.target, 0, 1), kTcpAck));
-    }
-    chain_.advance_time(1s);
-    return {at_end, count_blocks()};
+    return count_blocks();
   }
 
  private:
@@ -76,8 +68,10 @@ class ModelRun {
     Endpoint target;
   };
 
-  void set_queueing_delay(Duration delay) {
-    if (model_.has_live_clock) chain_.set_queueing_delay(delay);
+  HarnessResult send_packet(PacketBytes packet, Duration arrival_time) {
+    HarnessInput input = make_input(std::move(packet));
+    input.wait = now_ - arrival_time;
+    return chain_.send_batch({input}).front();
   }
 
   double draw_fraction() { return static_cast<double>(random_()) / 0x1p32; }
@@ -108,15 +102,15 @@ class ModelRun {
     }
   }
 
-  void send_attempt(const Attempt& attempt) {
+  void send_attempt(const Attempt& attempt, Duration arrival_time) {
     const HostGroup& group = *attempt.group;
-    last_attempts_[get_host_id(attempt.source.address)] = attempt;
     const HarnessResult result =
-        chain_.send(group.protocol == kIcmp ? make_icmp_message(attempt.source, attempt.target, 8)
+        send_packet(group.protocol == kIcmp ? make_icmp_message(attempt.source, attempt.target, 8)
                                             : build_packet({.source = attempt.source,
                                                             .destination = attempt.target,
                                                             .protocol = group.protocol,
-                                                            .tcp_flags = kTcpSyn}));
+                                                            .tcp_flags = kTcpSyn}),
+                    arrival_time);
     if (result.drop_reason == "source_blocked")
       refused_sources_.insert(format_source(attempt.source));
     if (!result.is_forwarded) return;
@@ -160,9 +154,11 @@ class ModelRun {
   }
 
   ModelResult count_blocks() {
-    for (const Json& event : chain_.take_scan_events())
-      reported_sources_.insert(event.at("src_ip").get<std::string>());
-    std::set<std::string> reported_sources = reported_sources_;
+    std::set<std::string> reported_sources;
+    for (const Json& event : chain_.take_events()) {
+      if (event.at("event_type") == "scan" || event.at("event_type") == "scan_suspected")
+        reported_sources.insert(event.at("src_ip").get<std::string>());
+    }
     ModelResult result{.scanner_count = static_cast<int>(scanners_.size())};
     std::map<std::string, SourceCounters> sources = chain_.get_sources();
     for (const std::string& scanner : scanners_) {
@@ -180,19 +176,18 @@ class ModelRun {
   ScanChain chain_;
   int host_offset_;
   Duration now_{};
+  Time stall_start_ = kNever;
   std::map<int, int> source_port_counts_;  // By host.
   std::multimap<Duration, Attempt> attempts_;
-  std::map<HostId, Attempt> last_attempts_;  // By source.
   std::multimap<Duration, PacketBytes> replies_;
   std::optional<IpAddress> first_public_address_;
   std::set<std::string> scanners_;
-  std::set<std::string> reported_sources_;
   std::set<std::string> refused_sources_;
 };
 
 }  // namespace
 
-ModelResults run_traffic_model(const TrafficModel& model, std::uint32_t seed) {
+ModelResult run_traffic_model(const TrafficModel& model, std::uint32_t seed) {
   return ModelRun(model, seed).run_model();
 }
 

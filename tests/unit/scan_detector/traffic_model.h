@@ -58,20 +58,15 @@ struct TrafficModel {
   Interval store_stall;    // Packets wait at the edge, and are stamped at its end.
   Duration duration = 70s;
   std::string public_prefix = "198.18.0.0/20";
-  bool has_live_clock = true;  // Otherwise no stamp reports a delay.
+  bool has_live_clock = true;
 };
 
 struct ModelResult {
   int scanner_count = 0;
   int blocked_scanner_count = 0;   // With a `scan` event, and still blocked at the end.
-  int blocked_innocent_count = 0;  // With a `scan` event, or with an attempt that a block dropped.
+  int blocked_innocent_count = 0;  // With an event, or with an attempt that a block dropped.
 };
 
-struct ModelResults {
-  ModelResult at_end;              // Of the model's own traffic.
-  ModelResult after_next_packets;  // One per source, which is no attempt.
-};
-
-ModelResults run_traffic_model(const TrafficModel& model, std::uint32_t seed);
+ModelResult run_traffic_model(const TrafficModel& model, std::uint32_t seed);
 
 }  // namespace chainkeeper::scan_detector

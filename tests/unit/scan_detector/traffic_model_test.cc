@@ -6,7 +6,6 @@
 #include <set>
 
 #include <fmt/core.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace chainkeeper::scan_detector {
@@ -315,22 +314,12 @@ std::vector<TrafficModel> list_scanner_models() {
 }
 
 // In these models a scanner's partition has no packet after the scan's timeouts.
-bool has_idle_scanner_partition(const TrafficModel& model) {
-  return std::set<std::string>{"LoneBurst",
-                               "ScanOfAnotherPortAfterBrowsing",
-                               "SimultaneousBursts",
-                               "BurstBeforeAStoreStall",
-                               "BurstJustAfterAnOutage",
-                               "BurstAfterTheLastTraffic"}
-      .contains(model.name);
-}
-
-// Capture time has no stalls, so these models need no further packet there.
 std::vector<TrafficModel> list_capture_time_models() {
+  const std::set<std::string> names{"LoneBurst", "ScanOfAnotherPortAfterBrowsing",
+                                    "SimultaneousBursts", "BurstJustAfterAnOutage",
+                                    "BurstAfterTheLastTraffic"};
   std::vector<TrafficModel> models = list_scanner_models();
-  std::erase_if(models, [](const TrafficModel& model) {
-    return !has_idle_scanner_partition(model) || model.store_stall.end != 0s;
-  });
+  std::erase_if(models, [&](const TrafficModel& model) { return !names.contains(model.name); });
   for (TrafficModel& model : models) model.has_live_clock = false;
   return models;
 }
@@ -343,12 +332,9 @@ TEST_P(ScanTrafficModelTest, BlocksEveryScannerAndNobodyElse) {
   const std::uint32_t seed_count = seed_count_text == nullptr ? 1 : std::stoul(seed_count_text);
   ModelResult total;
   for (std::uint32_t seed = 1; seed <= seed_count; ++seed) {
-    const auto [at_end, result] = run_traffic_model(GetParam(), seed);
+    const ModelResult result = run_traffic_model(GetParam(), seed);
     EXPECT_EQ(result.blocked_innocent_count, 0) << "seed " << seed;
     EXPECT_EQ(result.blocked_scanner_count, result.scanner_count) << "seed " << seed;
-    if (!GetParam().has_live_clock || !has_idle_scanner_partition(GetParam())) {
-      EXPECT_EQ(at_end.blocked_scanner_count, at_end.scanner_count) << "seed " << seed;
-    }
     total.blocked_innocent_count += result.blocked_innocent_count;
     total.blocked_scanner_count += result.blocked_scanner_count;
     total.scanner_count += result.scanner_count;
@@ -363,25 +349,14 @@ INSTANTIATE_TEST_SUITE_P(Scanner, ScanTrafficModelTest, testing::ValuesIn(list_s
 INSTANTIATE_TEST_SUITE_P(CaptureTime, ScanTrafficModelTest,
                          testing::ValuesIn(list_capture_time_models()));
 
-TEST(ScanStallKnownIssueTest, BurstBeforeAStoreStallIsDetectedWithOtherSeeds) {
+TEST(ScanStallTest, BurstBeforeAStoreStallIsDetectedWithOtherSeeds) {
   const std::vector<TrafficModel> models = list_scanner_models();
   const auto model = std::ranges::find(models, "BurstBeforeAStoreStall", &TrafficModel::name);
   ASSERT_NE(model, models.end());
-  int missed_count = 0;
   for (std::uint32_t seed = 2; seed <= 4; ++seed) {
-    const auto [at_end, result] = run_traffic_model(*model, seed);
-    EXPECT_EQ(result.blocked_innocent_count, 0);
-    missed_count += result.scanner_count - result.blocked_scanner_count;
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missed_count, 0), "missed_count");
-}
-
-TEST(IdleScanKnownIssueTest, ScannerIsBlockedWithoutALaterPacket) {
-  for (const TrafficModel& model : list_scanner_models()) {
-    if (!has_idle_scanner_partition(model)) continue;
-    const ModelResult result = run_traffic_model(model, /*seed=*/1).at_end;
-    const int missed_count = result.scanner_count - result.blocked_scanner_count;
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missed_count, 0), "missed_count");
+    const ModelResult result = run_traffic_model(*model, seed);
+    EXPECT_EQ(result.blocked_innocent_count, 0) << "seed " << seed;
+    EXPECT_EQ(result.blocked_scanner_count, 1) << "seed " << seed;
   }
 }
 

@@ -1,0 +1,65 @@
+# Judging scans by progress records
+
+## Problem
+
+The detector guessed from six bits of a stamp's time whether answers could still be inside the cluster. Each wrong guess had bred a
+special case: timeout extensions, late loss reports, presumed answers that counted only below twice `threshold`, polling reviews, a
+table of hairpin sources, and a second copy of every remote target. Five known issues remained, with wrong blocks and missed scans.
+
+## The rule
+
+An attempt has two deferred timers. The first runs once `complete_until` has passed its stamp, so the attempt has left. The second runs
+once `complete_until` has passed that moment by `attempt_timeout`. The attempt then fails, or is *unknown* if the last loss is not
+before its arrival. A block needs a scan with all unknown attempts answered, and an alert a scan with all of them failed.
+
+## Dating the outcomes
+
+The rule alone does not make delays harmless, because a stall releases outcomes together.
+
+| Option | Result |
+| --- | --- |
+| The time at which an outcome is known | A stall of 28 s turns 96 failures per window into 140. Rejected on paper; `StallThatReleasesFailuresTogetherMakesNoScan` has the case |
+| The reply's arrival, at most the attempt's plus `attempt_timeout` | A stall still moves 63 s of rejections into 60 s. Rejected on paper |
+| The attempt's arrival for every outcome | A page load whose first 100 attempts are silent is a scan before its later answers count. Rejected on paper |
+| **The attempt's arrival for replies, plus `attempt_timeout` for timeouts** | No delay changes these times. Chosen |
+
+Outcomes are then recorded out of order. `Evidence` counts them in 110 slices, 60 to a window, and searches every window that contains a new
+failure. The window that ends now keeps its exact count, so capture time has the same results as before. An answer or an unknown
+attempt that arrived before a detection counts against it, and withdraws the block unless another window is still a scan.
+
+Slices alone would miss a scan of exactly `threshold` targets in 59.5 s. Recounting a source's rows at that boundary would let
+one source cause hundreds of row visits per packet.
+
+## What the oracle found
+
+`scan_oracle.h` applies the documented rule by brute force to the traffic without faults. Its first 600 seeds showed:
+
+- An alert was lost when an attempt of the source, and not a review, cancelled a waiting detection.
+- Blocked subscribers' refused attempts look like an outage in a network without any other answer. That is a documented limit, so the
+  generated traffic has one ordinary subscriber.
+- A target that fails again moves to its later time, and is missing when a delayed window is judged: 1 of 6,672 scanners. An exact count needs
+  every failure of every target. The oracle now counts such a source as marginal. My first guess for that seed was wrong, but found another gap:
+  pending attempts counted as answers during a stall, and nothing judged that window again. Such a block is now provisional instead.
+
+The traffic model `BurstBeforeAStoreStall` still failed with the rule. The outage estimator took the stall's missing answers for a collapse.
+Those answers precede the timeouts in one slice, so a slice with twice the usual answers now starts no outage.
+
+RESULTS
+
+## Inherent limits
+
+- **Lost answers.** A scanner's silent targets and a client's lost answers give the same log. The source gets an alert, and no block
+  (`ScanThatLostAnswersCouldExplainIsOnlySuspected`).
+- **A gateway that is gone.** The leader has the same input whether or not a static route still sends answers there. Timeouts only alert until it
+  returns or is forgotten (`AnswersThatAreRoutedToACrashedGatewayBlockNobodyUntilItIsForgotten`).
+- **A backlog.** Its length is unbounded, and memory is not. Once a source's answers are forgotten, a busy server and a scanner have the same state, so
+  both get an alert (`ScanThatOutlastsItsAnswersIsOnlySuspected`). Evidence lasts 60 s beyond the window, which is two default edge timeouts. The
+  earlier tables kept it for an hour or a day, but a packet that waits for over an edge timeout is lost now.
+- **Attempts that are lost before their stamps** leave no record, so they cannot count for their source. Withholding every block by rejections for a
+  window after any loss would let a flood disable the detector.
+
+## Memory of the UDP servers
+
+The summaries of answered UDP flows lasted 24 hours, in up to 250,000 rows per partition, so a soak with ever new servers grew for its whole
+length. A lifetime by the number of flows would forget a server that has one flow in each of 200 partitions. They are now a 4-way cache of
+4,096 rows, 0.85 MB, in which a new server replaces the one with the fewest flows.

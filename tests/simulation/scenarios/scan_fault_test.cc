@@ -1,0 +1,254 @@
+// Silent attempts around the faults of gateways. No later packet follows them.
+#include <gmock/gmock.h>
+#include <nlohmann/json.hpp>
+
+#include "chainkeeper/packet_builder.h"
+#include "chainkeeper/program.h"
+#include "simulation/scenarios/scenario.h"
+
+namespace chainkeeper::simulation {
+namespace {
+
+class ScanFaultTest : public Scenario {
+ protected:
+  enum class Report : std::uint8_t { kNone, kAlert, kBlock };
+
+  static constexpr Duration kEdgeTimeout = 8s;
+
+  // Both edges have sent packets, and are idle.
+  void start_idle_cluster(EdgeRole edge_role = EdgeRole::kGateway) {
+    settings.registry = get_builtin_functions();
+    settings.edge_role = edge_role;
+    settings.function_types = {"scan_detector"};
+    settings.uses_default_scan_timeouts = true;
+    settings.sends_commands = false;
+    settings.partition_count = 1;
+    settings.edge_count = 2;
+    settings.timeouts.edge_timeout = kEdgeTimeout;
+    cluster = &start_cluster();
+    cluster->set_sending(false);
+    cluster->run_for(1s);
+  }
+
+  // Their timeouts are a scan of a new subscriber.
+  void send_attempts(const char* target = "203.0.113.200") {
+    ++subscriber_count_;
+    for (std::uint16_t port = 100; port < 104; ++port)
+      submit_packet(*cluster, kTcp, port, target, get_subscriber());
+    cluster->run_for(10ms);
+  }
+
+  // Returns the strongest report about the last subscriber.
+  Report get_report_after(Duration duration) {
+    cluster->run_for(duration);
+    Report report = Report::kNone;
+    const StoreHistory history = cluster->get_history();
+    for (const FunctionEvent& event : history.partitions.at(0).events) {
+      const Json fields = Json::parse(event.json);
+      if (fields.value("src_ip", "") != get_subscriber()) continue;
+      report =
+          std::max(report, fields.at("event_type") == "scan" ? Report::kBlock : Report::kAlert);
+    }
+    return report;
+  }
+
+  // A silent gateway delays the report by two edge timeouts.
+  Report get_final_report() { return get_report_after(2 * kEdgeTimeout + 6s); }
+
+  void expect_block_of_new_scanner() {
+    send_attempts();
+    EXPECT_EQ(get_report_after(5s), Report::kBlock);
+  }
+
+  void kill_edge(std::size_t index) { cluster->get_network().kill(*cluster->get_edges()[index]); }
+  void kill_leader() { cluster->get_network().kill(*wait_for_leader(kFirstPartition).process); }
+
+  void start_edge(std::size_t index) {
+    cluster->start_edge(index);
+    cluster->set_sending(false);
+    cluster->run_for(500ms);
+  }
+
+  void record_hairpin_loss() {
+    EdgeClient& edge = cluster->get_edge(1).get_client();
+    edge.advance_time(cluster->get_edges()[1]->get_time());
+    edge.record_loss(1, /*other_partition=*/0);
+  }
+
+  Cluster* cluster = nullptr;
+
+ private:
+  std::string get_subscriber() const { return "100.64.9." + std::to_string(subscriber_count_); }
+
+  int subscriber_count_ = 0;
+};
+
+TEST_F(ScanFaultTest, IdlePartitionBlocksAScanWithoutALaterPacket) {
+  start_idle_cluster();
+  send_attempts();
+  EXPECT_EQ(get_report_after(3700ms), Report::kNone);
+  EXPECT_EQ(get_report_after(1s), Report::kBlock);
+  cluster->finish();
+}
+
+TEST_F(ScanFaultTest, EndOfAReplayExcusesNoScan) {
+  start_idle_cluster(EdgeRole::kClient);
+  send_attempts();
+  kill_edge(1);
+  // The leader waits 2 s for a client that has not reported its exit.
+  EXPECT_EQ(get_report_after(7s), Report::kBlock);
+}
+
+TEST_F(ScanFaultTest, FailoverExcusesNoScan) {
+  start_idle_cluster();
+  send_attempts();
+  kill_leader();
+  EXPECT_EQ(get_report_after(5s), Report::kBlock);
+}
+
+TEST_F(ScanFaultTest, AnswersThatAreRoutedToACrashedGatewayBlockNobodyUntilItIsForgotten) {
+  start_idle_cluster();
+  const std::uint64_t incarnation = cluster->get_edges()[1]->get_id().incarnation;
+  send_attempts();
+  kill_edge(1);
+  EXPECT_EQ(get_final_report(), Report::kAlert);
+  kill_leader();
+  start_edge(2);  // It has another name.
+  send_attempts();
+  EXPECT_EQ(get_final_report(), Report::kAlert);
+  for (const Process* store : cluster->get_stores()) {
+    cluster->get_edges()[0]->send_datagram(
+        store->get_id().address, ForgetGateway{cluster->get_layout().cluster_id, incarnation});
+  }
+  cluster->run_for(1s);
+  expect_block_of_new_scanner();
+}
+
+TEST_F(ScanFaultTest, RestartOfEitherGatewayAffectsOnlyEarlierAttempts) {
+  start_idle_cluster();
+  for (const std::size_t index : {0, 1}) {
+    for (const Duration downtime : {0s, 6s, 11s}) {
+      send_attempts();
+      kill_edge(index);
+      cluster->run_for(downtime);
+      start_edge(index);
+      EXPECT_EQ(get_report_after(5s), Report::kAlert) << index << " " << downtime.count();
+      expect_block_of_new_scanner();
+    }
+  }
+}
+
+TEST_F(ScanFaultTest, CrashTogetherWithTheLeaderBlocksNobody) {
+  start_idle_cluster();
+  cluster->run_for(11s);
+  send_attempts();
+  kill_leader();
+  kill_edge(1);
+  EXPECT_EQ(get_final_report(), Report::kAlert);
+}
+
+TEST_F(ScanFaultTest, FailoverAroundARestartKeepsTheLossAndTheSuccessor) {
+  settings.store_count = settings.replica_count = 5;
+  start_idle_cluster();
+  send_attempts();
+  kill_edge(0);
+  cluster->run_for(2s);
+  kill_leader();
+  start_edge(0);
+  kill_leader();
+  EXPECT_EQ(get_report_after(5s), Report::kAlert);
+  expect_block_of_new_scanner();
+}
+
+TEST_F(ScanFaultTest, CrashOfAGatewayBeforeItsFirstPacketBlocksNobody) {
+  start_idle_cluster();
+  start_edge(2);
+  send_attempts();
+  kill_edge(2);
+  EXPECT_EQ(get_final_report(), Report::kAlert);
+}
+
+TEST_F(ScanFaultTest, CrashWithAShortAttemptTimeoutBlocksNobody) {
+  settings.scan_detector_keys = "threshold = 4\nattempt_timeout = '60ms'\n";
+  start_idle_cluster();
+  expect_block_of_new_scanner();
+  send_attempts();
+  kill_edge(1);
+  EXPECT_EQ(get_final_report(), Report::kAlert);
+}
+
+TEST_F(ScanFaultTest, CrashOfAnAnnouncingGatewayExcusesNoScanAfterTheEdgeTimeout) {
+  start_idle_cluster(EdgeRole::kAnnouncingGateway);
+  kill_edge(1);
+  send_attempts();
+  EXPECT_EQ(get_report_after(kEdgeTimeout + 5s), Report::kAlert);
+  kill_leader();
+  expect_block_of_new_scanner();
+}
+
+TEST_F(ScanFaultTest, StopOfAnAnnouncingGatewayExcusesNoScan) {
+  start_idle_cluster(EdgeRole::kAnnouncingGateway);
+  send_attempts();
+  cluster->get_edge(1).get_client().report_stop();
+  cluster->get_edges()[1]->wake();
+  cluster->run_for(200ms);
+  kill_edge(1);
+  kill_leader();
+  EXPECT_EQ(get_report_after(5s), Report::kBlock);
+}
+
+TEST_F(ScanFaultTest, GatewayThatIsCutOffPostponesTheTimeouts) {
+  start_idle_cluster();
+  send_attempts();
+  cluster->run_for(2900ms);
+  cluster->get_network().isolate(*cluster->get_edges()[1], 6s);
+  EXPECT_EQ(get_report_after(5900ms), Report::kNone);
+  EXPECT_EQ(get_report_after(2s), Report::kBlock);
+}
+
+TEST_F(ScanFaultTest, AnswersThatWaitInAGatewayThatOnlySendsBlockNobody) {
+  settings.replica_count = settings.store_count = 1;
+  settings.allows_lost_outcomes = true;
+  start_idle_cluster();
+  cluster->get_network().cut(*cluster->get_stores()[0], *cluster->get_edges()[1], 40s);
+  cluster->run_for(3s);
+  send_attempts();
+  cluster->get_edge(1).submit_record(
+      0, RecordKind::kInboundPacket,
+      build_packet({make_endpoint("203.0.113.200", 1), make_endpoint("100.64.1.1", 1)}));
+  cluster->get_edges()[1]->wake();
+  EXPECT_NE(get_final_report(), Report::kBlock);
+}
+
+TEST_F(ScanFaultTest, TimeInsideTheClusterDoesNotCountForTheTimeout) {
+  start_idle_cluster();
+  for (const Duration stall : {1700ms, 6000ms}) {
+    withhold_commits(stall);
+    send_attempts();
+    EXPECT_EQ(get_report_after(stall + 3500ms), Report::kNone);
+    EXPECT_EQ(get_report_after(1500ms), Report::kBlock);
+  }
+}
+
+TEST_F(ScanFaultTest, AttemptsThatOutlastTheEdgeTimeoutInsideTheClusterBlockNobody) {
+  settings.allows_lost_outcomes = true;
+  start_idle_cluster();
+  for (Process* instance : cluster->get_instances()) cluster->get_network().isolate(*instance, 12s);
+  send_attempts();
+  cluster->run_for(12s);
+  kill_leader();
+  EXPECT_EQ(get_final_report(), Report::kAlert);
+}
+
+TEST_F(ScanFaultTest, LossInAnotherPartitionAffectsOnlyAttemptsToSubscribers) {
+  start_idle_cluster();
+  for (const auto& [target, expected_report] :
+       {std::pair{"100.64.1.2", Report::kAlert}, {"203.0.113.200", Report::kBlock}}) {
+    send_attempts(target);
+    record_hairpin_loss();
+    EXPECT_EQ(get_report_after(5s), expected_report) << target;
+  }
+}
+
+}  // namespace
+}  // namespace chainkeeper::simulation
