@@ -103,6 +103,7 @@ std::int64_t measure_passed_burst(const std::vector<ModelPacket>& packets,
   std::ranges::copy_if(packets, std::back_inserter(passed),
                        [](const ModelPacket& packet) { return packet.drop_reason.empty(); });
   std::vector<std::int64_t> start_times;
+  start_times.reserve(passed.size());
   for (const ModelPacket& packet : passed) start_times.push_back(packet.arrival_ms);
   std::ranges::sort(start_times);
   start_times.erase(std::unique(start_times.begin(), start_times.end()), start_times.end());
