@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -151,9 +152,16 @@ class RateLimiter final : public Function {
   }
 
   void process_session(const SessionReport& report, Context& context) override {
-    if (report.status == SessionStatus::kStop || report.plan.empty()) return;
+    if (report.status == SessionStatus::kStop) return;
     const HostId host = get_host_id(report.subscriber);
-    assignments_.assign_plan(host, assignments_.select_plan_name(report), context);
+    const std::string& plan_name = assignments_.select_plan_name(report);
+    // A new owner inherits no plan, even if its own is unknown and therefore refused.
+    if (report.has_new_owner && std::ranges::count(settings_.plans, plan_name, &Plan::name) == 0) {
+      assignments_.erase_assignment(host, context);
+      apply_assignment(host, context);
+    }
+    if (report.plan.empty()) return;
+    assignments_.assign_plan(host, plan_name, context);
     apply_assignment(host, context);
   }
 

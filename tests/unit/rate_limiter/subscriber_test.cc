@@ -51,6 +51,27 @@ TEST_P(RateLimiterSubscriberTest, AssignedPlanSurvivesAPowerCut) {
   EXPECT_EQ(chain.drain_tokens(kSubscriber), 50'000U);
 }
 
+TEST_P(RateLimiterSubscriberTest, NewOwnerWithoutAValidPlanInheritsNone) {
+  for (const std::string plan : {"", "platinum"}) {
+    LimiterChain nat_chain(make_keys(),
+                           "[[function]]\ntype = 'nat'\npublic_prefixes = ['198.18.0.0/30']");
+    SessionReport report{.subscriber = make_endpoint(kSubscriber).address,
+                         .status = SessionStatus::kStart,
+                         .session_id = 1,
+                         .plan = "gold",
+                         .identity = R"({"imsi":"1"})"};
+    nat_chain.report_session(report);
+    ASSERT_TRUE(nat_chain.send(kSubscriber, 3000).is_forwarded);
+    nat_chain.advance_time(100s);
+    report.status = SessionStatus::kInterim;
+    report.session_id = 2;
+    report.plan = plan;
+    report.identity = R"({"imsi":"2"})";
+    nat_chain.report_session(report);
+    EXPECT_EQ(nat_chain.drain_tokens(kSubscriber), 2000U) << plan;
+  }
+}
+
 TEST_P(RateLimiterSubscriberTest, R5PlanChangeAppliesAtItsStampAndGrantsNoBurst) {
   chain.drain_tokens(kSubscriber);
   chain.advance_time(500ms);
