@@ -109,6 +109,9 @@ class Context {
   // Later functions see the new one in Packet::ip_id.
   virtual void set_ip_id(std::uint32_t ip_id) = 0;
 
+  // Replaces the identification in the quote of an IPv4 ICMP error.
+  virtual void set_quoted_ip_id(std::uint16_t ip_id) = 0;
+
   // Changes an unfragmented TCP segment, with its lengths and checksums. Calls add up. Later
   // functions see the result in each field of Packet but `bytes`.
   virtual void edit_tcp_segment(TcpEdit edit) = 0;

@@ -82,6 +82,9 @@ struct Packet {
   // In a first IPv6 fragment: the bytes of extension headers at the start of the fragment data.
   std::uint16_t fragment_transport_offset = 0;
   std::uint16_t tcp_window = 0;
+  // From the quoted IP header, if is_icmp_error and it is IPv4.
+  std::uint16_t quoted_ip_id = 0;
+  std::uint16_t quoted_ip_byte_count = 0;
   std::uint8_t protocol = 0;  // Differs from flow.protocol only for an ICMP error.
   std::uint8_t tcp_flags = 0;
   std::uint8_t tcp_window_scale = kNoWindowScale;  // Read only from segments with SYN.
@@ -97,6 +100,8 @@ struct Packet {
   bool has_bad_icmp_checksum : 1 = false;  // Computed only for ICMP errors.
   bool has_more_fragments : 1 = false;
   bool has_dont_fragment : 1 = false;
+  bool is_quote_fragment : 1 = false;  // These two are set like `quoted_ip_id`.
+  bool has_quoted_dont_fragment : 1 = false;
   bool is_hairpin : 1 = false;  // Inbound, and sent by a subscriber: it has left the chain once.
   // The edge has kept the payload; see Context::waive_payload. `bytes` then has only the headers,
   // `payload` is empty, the byte counts are those of the whole packet, and its checksum is valid.

@@ -3,7 +3,7 @@
 //   form     IPv4  IPv6  used for
 //   UDP        18    42  an unfragmented datagram without IP options or extension headers
 //   TCP        31    55  an unfragmented segment with less than 256 bytes of headers
-//   general    59    83  everything else
+//   general    63    87  everything else
 #include "packet/descriptor.h"
 
 #include "packet/headers.h"
@@ -19,12 +19,14 @@ constexpr std::uint8_t kTcpFormTag = 0x10;
 
 constexpr std::size_t kCommonBytes = 9;
 constexpr std::size_t kTcpBytes = 12;
-constexpr std::size_t kGeneralBytes = kTcpBytes + 28;
+constexpr std::size_t kGeneralBytes = kTcpBytes + 32;
 
 constexpr std::uint8_t kPortsFlag = 0x01;
 constexpr std::uint8_t kIcmpErrorFlag = 0x02;
 constexpr std::uint8_t kBadIcmpChecksumFlag = 0x04;
 constexpr std::uint8_t kMoreFragmentsFlag = 0x08;
+constexpr std::uint8_t kQuotedFragmentFlag = 0x10;
+constexpr std::uint8_t kQuotedDontFragmentFlag = 0x20;
 
 // The cursors check no bounds: the tag determines the size of a descriptor.
 struct WriteCursor {
@@ -64,7 +66,8 @@ void transfer_general_fields(auto& cursor, auto& packet) {
   transfer_tcp_fields(cursor, packet);
   cursor.transfer(packet.icmp_error_source, packet.payload_byte_count, packet.fragment_offset,
                   packet.fragment_transport_offset, packet.protocol, packet.flow.protocol,
-                  packet.icmp_type, packet.icmp_code);
+                  packet.icmp_type, packet.icmp_code, packet.quoted_ip_id,
+                  packet.quoted_ip_byte_count);
 }
 
 // Returns the size of a descriptor without its tag.
@@ -114,7 +117,9 @@ void encode_descriptor(const Packet& packet, ByteWriter& writer) {
   const std::uint8_t flags = (packet.has_ports ? kPortsFlag : 0) |
                              (packet.is_icmp_error ? kIcmpErrorFlag : 0) |
                              (packet.has_bad_icmp_checksum ? kBadIcmpChecksumFlag : 0) |
-                             (packet.has_more_fragments ? kMoreFragmentsFlag : 0);
+                             (packet.has_more_fragments ? kMoreFragmentsFlag : 0) |
+                             (packet.is_quote_fragment ? kQuotedFragmentFlag : 0) |
+                             (packet.has_quoted_dont_fragment ? kQuotedDontFragmentFlag : 0);
   cursor.transfer(static_cast<std::uint16_t>(packet.ip_id >> 16U), flags);
 }
 
@@ -148,6 +153,8 @@ void decode_descriptor(ByteReader& reader, Packet& packet) {
     packet.is_icmp_error = (flags & kIcmpErrorFlag) != 0;
     packet.has_bad_icmp_checksum = (flags & kBadIcmpChecksumFlag) != 0;
     packet.has_more_fragments = (flags & kMoreFragmentsFlag) != 0;
+    packet.is_quote_fragment = (flags & kQuotedFragmentFlag) != 0;
+    packet.has_quoted_dont_fragment = (flags & kQuotedDontFragmentFlag) != 0;
   }
 }
 

@@ -192,6 +192,13 @@ bool is_usable_quote(const Packet& error, const FlowKey& quoted_flow) {
     if (quoted.protocol == kTcp || quoted.protocol == kUdp) read_ports(transport.data(), quoted);
     if (is_icmp(quoted)) read_icmp_header(transport.data(), quoted);
   }
+  if (packet.is_ipv4()) {
+    packet.quoted_ip_id = quoted.ip_id;
+    packet.quoted_ip_byte_count =
+        load_big_endian16(&message[icmp::kHeaderBytes + ipv4::kLengthOffset]);
+    packet.is_quote_fragment = quoted.is_fragment();
+    packet.has_quoted_dont_fragment = quoted.has_dont_fragment;
+  }
   packet.icmp_error_source = packet.get_source_address();
   packet.flow = quoted.flow;
   packet.flow.protocol = quoted.protocol;

@@ -153,6 +153,19 @@ void rewrite_ip_id(MutableByteView bytes, std::uint32_t ip_id) {
   }
 }
 
+// The quoted header's checksum cancels the change, so the ICMP checksum stays.
+void rewrite_quoted_ip_id(MutableByteView bytes, std::uint16_t ip_id) {
+  Packet packet;
+  if (parse_packet(bytes, Direction::kInbound, packet) != ParseError::kNone || !packet.is_ipv4() ||
+      packet.protocol != kIcmp || packet.is_fragment() ||
+      !icmp::is_error(kIcmp, packet.icmp_type)) {
+    return;
+  }
+  const MutableByteView quote =
+      bytes.subspan(packet.payload.data() - bytes.data(), packet.payload.size());
+  if (ipv4::get_header_byte_count(quote) != 0) rewrite_ip_id(quote, ip_id);
+}
+
 MutableByteView rewrite_tcp_segment(MutableByteView bytes, unsigned edit_mask) {
   Packet packet;
   if (parse_packet(bytes, Direction::kOutbound, packet) != ParseError::kNone ||

@@ -18,6 +18,10 @@ void rewrite_local_endpoint(MutableByteView bytes, Direction direction, std::uin
 // fragment. Safe on any bytes; changes nothing in another packet.
 void rewrite_ip_id(MutableByteView bytes, std::uint32_t ip_id);
 
+// Replaces the identification in the quote of an IPv4 ICMP error. Safe on any bytes; changes
+// nothing in another packet.
+void rewrite_quoted_ip_id(MutableByteView bytes, std::uint16_t ip_id);
+
 // Applies each TcpEdit in `edit_mask`, and returns the part of `bytes` that remains. Safe on any
 // bytes; changes nothing in a packet that is not an unfragmented TCP segment.
 MutableByteView rewrite_tcp_segment(MutableByteView bytes, unsigned edit_mask);

@@ -19,6 +19,7 @@ enum class ActionKind : std::uint8_t {
   kDrop,           // code: the reason. port: the DropState.
   kTranslate,      // address, port.
   kSetIpId,        // address: the identification.
+  kSetQuotedIpId,  // port: the identification.
   kEditTcp,        // address: a mask of TcpEdit.
   kReportCost,     // address: nanoseconds.
   kLimitSession,   // code: the SessionEffect.
@@ -71,7 +72,7 @@ inline constexpr std::size_t kMaxEmittedBytes = 1500;
 // The bound on the emitted packets and ICMP errors of one callback.
 inline constexpr std::size_t kMaxGeneratedPacketCount = 128;
 // A callback has at most one action of each other kind.
-inline constexpr std::size_t kMaxCallbackActionCount = kMaxGeneratedPacketCount + 11;
+inline constexpr std::size_t kMaxCallbackActionCount = kMaxGeneratedPacketCount + 12;
 // The bound on the actions and emitted packets of one function for one record, in both phases.
 inline constexpr std::size_t kMaxRecordActionBytes =
     2 * (kMaxCallbackActionCount * sizeof(Action) + kMaxEmittedBytes);

@@ -244,6 +244,8 @@ void ParsedBatch::apply_actions(ActionList actions) {
       translate_packet(packet, action.address, action.port);
     } else if (action.kind == ActionKind::kSetIpId) {
       packet.ip_id = action.address;
+    } else if (action.kind == ActionKind::kSetQuotedIpId) {
+      packet.quoted_ip_id = action.port;
     } else if (action.kind == ActionKind::kEditTcp) {
       edit_segment(packet, action.address);
     } else if (action.kind == ActionKind::kLimitSession) {

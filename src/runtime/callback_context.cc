@@ -105,6 +105,13 @@ void CallbackContext::set_ip_id(std::uint32_t ip_id) {
   set_action(ActionKind::kSetIpId, packet_->is_ipv4() ? ip_id & 0xffffU : ip_id, 0);
 }
 
+void CallbackContext::set_quoted_ip_id(std::uint16_t ip_id) {
+  require_ipv4_packet("set_quoted_ip_id");
+  if (!packet_->is_icmp_error)
+    throw std::logic_error("Context::set_quoted_ip_id requires an ICMP error");
+  set_action(ActionKind::kSetQuotedIpId, 0, ip_id);
+}
+
 void CallbackContext::edit_tcp_segment(TcpEdit edit) {
   require_packet("edit_tcp_segment");
   if (packet_->protocol != kTcp || packet_->is_fragment()) {

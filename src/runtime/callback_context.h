@@ -106,6 +106,7 @@ class CallbackContext final : public Context {
   void defer() override;
   void translate(std::uint32_t address, std::uint16_t port) override;
   void set_ip_id(std::uint32_t ip_id) override;
+  void set_quoted_ip_id(std::uint16_t ip_id) override;
   void edit_tcp_segment(TcpEdit edit) override;
   void send_icmp_error(std::uint8_t type, std::uint8_t code, std::uint32_t source_address) override;
   void emit_packet(Direction direction, ByteView ip_packet) override;

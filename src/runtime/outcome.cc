@@ -165,6 +165,8 @@ void MergedActions::apply_next(MutableByteView body, Outcome& outcome, ByteWrite
         rewrite_local_endpoint(packet, get_direction(outcome.kind), action.address, action.port);
       } else if (action.kind == ActionKind::kSetIpId) {
         rewrite_ip_id(packet, action.address);
+      } else if (action.kind == ActionKind::kSetQuotedIpId) {
+        rewrite_quoted_ip_id(packet, action.port);
       } else if (action.kind == ActionKind::kEditTcp) {
         packet = rewrite_tcp_segment(packet, action.address);
       }

@@ -21,6 +21,7 @@ class ShardTimerContext final : public Context {
   void defer() override { refuse(); }
   void translate(std::uint32_t, std::uint16_t) override { refuse(); }
   void set_ip_id(std::uint32_t) override { refuse(); }
+  void set_quoted_ip_id(std::uint16_t) override { refuse(); }
   void edit_tcp_segment(TcpEdit) override { refuse(); }
   void send_icmp_error(std::uint8_t, std::uint8_t, std::uint32_t) override { refuse(); }
   void emit_packet(Direction, ByteView) override { refuse(); }

@@ -21,7 +21,8 @@ inline auto get_descriptor_fields(const Packet& packet) {
       packet.fragment_transport_offset, packet.tcp_window, packet.protocol, packet.tcp_flags,
       packet.tcp_window_scale, packet.icmp_type, packet.icmp_code, packet.ttl, packet.direction,
       packet.has_ports, packet.is_icmp_error, packet.has_bad_icmp_checksum,
-      packet.has_more_fragments, packet.has_dont_fragment);
+      packet.has_more_fragments, packet.has_dont_fragment, packet.quoted_ip_id,
+      packet.quoted_ip_byte_count, packet.is_quote_fragment, packet.has_quoted_dont_fragment);
 }
 
 inline void check_descriptor_round_trip(const Packet& packet) {
@@ -81,6 +82,7 @@ inline bool check_packet_properties(ByteView bytes, Direction direction, std::ui
   std::vector<std::uint8_t> rewritten(bytes.begin(), bytes.end());
   rewrite_local_endpoint(rewritten, direction, address, port);
   rewrite_ip_id(rewritten, port);
+  rewrite_quoted_ip_id(rewritten, port);
   std::vector<std::uint8_t> edited(bytes.begin(), bytes.end());
   edited.resize(rewrite_tcp_segment(edited, /*edit_mask=*/port).size());
   if (!is_valid) return false;

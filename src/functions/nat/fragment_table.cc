@@ -15,22 +15,17 @@ constexpr Duration kCompleteDatagramTimeout = std::chrono::milliseconds(100);
 // for the others.
 constexpr std::uint32_t kCongestedDatagramQuota = 4;
 
-// Destinations share counters, which bounds the table at this many rows per public address.
-constexpr std::uint32_t kIpIdBucketCount = 64;
-
-// A counter outlives the reassembly timers of receivers (RFC 1122 section 3.3.2).
-constexpr Duration kIpIdCounterTimeout = std::chrono::seconds(120);
-
 }  // namespace
 
-FragmentTable::FragmentTable(TableSetup& setup, const NatConfig& config, DatagramQueues& queues)
+FragmentTable::FragmentTable(TableSetup& setup, const NatConfig& config, DatagramQueues& queues,
+                             IpIdTable& ip_ids)
     : config_(config),
       queues_(queues),
+      ip_ids_(ip_ids),
       datagrams_(setup, "fragmented_datagrams",
                  {.max_row_count = config.max_fragmented_datagrams_per_partition,
                   .expiry = Expiry::kDeferred}),
-      datagram_counts_(setup, "fragmented_datagram_counts"),
-      ip_id_counters_(setup, "ip_id_counters", {.expiry = Expiry::kDeferred}) {
+      datagram_counts_(setup, "fragmented_datagram_counts") {
   datagrams_.set_expiry_handler(
       [this](const DatagramRow& datagram, Context& /*context*/) { release_quota(datagram); });
 }
@@ -64,7 +59,7 @@ Translation FragmentTable::add_first_fragment(const Packet& packet, Translation 
     datagram = datagrams_.insert(key, get_idle_deadline(packet.time, config_.fragment_timeout));
     datagram->translated_address = translation.address;
     if (packet.is_outbound()) {
-      datagram->translated_ip_id = allocate_ip_id(translation.address, packet, context);
+      datagram->translated_ip_id = ip_ids_.allocate_ip_id(packet, translation, context);
     }
   }
   datagram->contiguous_byte_count = 0;
@@ -149,20 +144,6 @@ void FragmentTable::release_quota(const DatagramRow& datagram) {
   const auto datagram_count =
       datagram_counts_.find(make_quota_key(datagram.get_key(), datagram->translated_address));
   if (--datagram_count->row_count == 0) datagram_count.erase();
-}
-
-std::uint16_t FragmentTable::allocate_ip_id(std::uint32_t public_address, const Packet& packet,
-                                            Context& context) {
-  const IpIdCounterKey key{
-      public_address,
-      static_cast<std::uint32_t>(hash_value(packet.flow.remote_address) % kIpIdBucketCount)};
-  auto counter = ip_id_counters_.find(key);
-  if (!counter) {
-    counter = ip_id_counters_.insert(key, get_idle_deadline(packet.time, kIpIdCounterTimeout));
-    *counter = static_cast<std::uint16_t>(context.generate_random());
-  }
-  refresh_deadline(counter, packet.time, kIpIdCounterTimeout);
-  return ++*counter;
 }
 
 }  // namespace chainkeeper::nat

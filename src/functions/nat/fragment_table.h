@@ -1,10 +1,11 @@
-// Translates the later fragments of a datagram like its first, and assigns IP identifications.
+// Translates the later fragments of a datagram like its first.
 #pragma once
 
 #include <cstdint>
 
 #include "chainkeeper/context.h"
 #include "datagram_queues.h"
+#include "ip_id_table.h"
 #include "nat_config.h"
 #include "translation.h"
 
@@ -16,18 +17,14 @@ namespace chainkeeper::nat {
 // oldest. So neither complete datagrams nor those that lost a fragment can cause a refusal.
 class FragmentTable {
  public:
-  FragmentTable(TableSetup& setup, const NatConfig& config, DatagramQueues& queues);
+  FragmentTable(TableSetup& setup, const NatConfig& config, DatagramQueues& queues,
+                IpIdTable& ip_ids);
 
   // Records the `translation` of a first fragment, which may be a drop. Returns it, or a drop if
   // the table is full.
   Translation add_first_fragment(const Packet& packet, Translation translation, Context& context);
 
   Translation translate_later_fragment(const Packet& packet, Context& context);
-
-  // Returns an identification that no other subscriber on `public_address` is using towards the
-  // destination of the outbound `packet` (RFC 7857 section 10).
-  std::uint16_t allocate_ip_id(std::uint32_t public_address, const Packet& packet,
-                               Context& context);
 
   void release_subscriber(std::uint32_t subscriber_address);
 
@@ -49,11 +46,6 @@ class FragmentTable {
     std::uint32_t reserved = 0;
   };
 
-  struct IpIdCounterKey {
-    std::uint32_t public_address = 0;
-    std::uint32_t destination_bucket = 0;
-  };
-
   using DatagramRow = Table<DatagramKey, Datagram>::Row;
 
   static DatagramKey make_datagram_key(const Packet& packet);
@@ -67,9 +59,9 @@ class FragmentTable {
 
   const NatConfig& config_;
   DatagramQueues& queues_;
+  IpIdTable& ip_ids_;
   Table<DatagramKey, Datagram> datagrams_;
   Table<QuotaKey, DatagramCounts> datagram_counts_;
-  Table<IpIdCounterKey, std::uint16_t> ip_id_counters_;
 };
 
 }  // namespace chainkeeper::nat

@@ -13,7 +13,8 @@ Translator::Translator(TableSetup& setup, const NatConfig& config, std::uint32_t
       timeouts_(setup, config.timeouts),
       flows_(setup, config, subscribers_, deliveries_, timeouts_),
       datagram_queues_(setup),
-      fragments_(setup, config, datagram_queues_),
+      ip_ids_(setup, config),
+      fragments_(setup, config, datagram_queues_, ip_ids_),
       refusal_reporter_(setup, config, pool_.get_first_address()),
       reclaimer_(setup, config, flows_, deliveries_, timeouts_),
       restored_blocks_(setup, subscribers_) {}
@@ -41,11 +42,7 @@ void Translator::process_packet(const Packet& packet, Context& context) {
     return;
   }
   context.translate(translation.address, translation.port);
-  // RFC 6864 section 5.3.1: a packet that a later router may fragment needs a unique ID too.
-  if (packet.is_outbound() && !packet.has_dont_fragment && !packet.is_fragment() &&
-      packet.ip_byte_count > config_.min_path_mtu) {
-    context.set_ip_id(fragments_.allocate_ip_id(translation.address, packet, context));
-  }
+  ip_ids_.translate_ip_id(packet, translation, context);
 }
 
 bool Translator::has_spoofed_source(const Packet& packet) const {

@@ -9,6 +9,7 @@
 #include "flow_reclaimer.h"
 #include "flow_table.h"
 #include "fragment_table.h"
+#include "ip_id_table.h"
 #include "nat_config.h"
 #include "refusal_reporter.h"
 #include "restored_block_log.h"
@@ -49,6 +50,7 @@ class Translator final : public Function {
   TimeoutHistory timeouts_;
   FlowTable flows_;
   DatagramQueues datagram_queues_;
+  IpIdTable ip_ids_;
   FragmentTable fragments_;
   RefusalReporter refusal_reporter_;
   FlowReclaimer reclaimer_;

@@ -1,5 +1,9 @@
 // ICMP errors, checksums and the header fields that must not change. The expected packets are built
 // anew, so equal bytes mean that each checksum equals one computed in full.
+#include <array>
+#include <random>
+#include <utility>
+
 #include "nat_fixture.h"
 #include "packet/checksum.h"
 
@@ -53,6 +57,64 @@ TEST_F(NatTest, N8DeliversFragmentationNeededWithItsMtu) {
       send_inbound(build_icmp_error(kRouter, public_end, 3, 4, ByteView(sent).first(548), 1280))
           .bytes,
       build_icmp_error(kRouter, kClient, 3, 4, ByteView(original).first(548), 1280));
+}
+
+// The sizes and flags cover the packets that keep their identification, and those that get one.
+TEST_F(NatTest, N8RestoresEveryFieldOfAQuotedPacket) {
+  std::mt19937 random(1);
+  std::vector<std::pair<PacketBytes, PacketBytes>> packets;  // As sent, and as translated.
+  std::uint16_t allocated_ip_id = 0;
+  for (int index = 0; index < 3000; ++index) {
+    const std::string payload(random() % 2 == 0 ? random() % 1400 : 536 + random() % 16, 'x');
+    // Some identifications equal one that the NAT has just given to another packet.
+    const std::uint16_t ip_id = random() % 2 == 0 ? random() : allocated_ip_id;
+    PacketBytes original = build_packet({.source = make_subscriber(random() % 3),
+                                         .destination = kServer,
+                                         .protocol = std::array{kTcp, kUdp, kIcmp}[random() % 3],
+                                         .payload = payload,
+                                         .icmp_type = 8,
+                                         .ip_id = ip_id,
+                                         .has_dont_fragment = random() % 3 == 0});
+    const bool is_fragmented = payload.size() > 64 && random() % 4 == 0;
+    if (is_fragmented) original = fragment_packet(original, 64, index).front();
+    packets.emplace_back(original, send_outbound(original).bytes);
+    const std::uint16_t sent_ip_id = get_ip_id(packets.back().second);
+    if (!is_fragmented && sent_ip_id != ip_id) allocated_ip_id = sent_ip_id;
+  }
+  advance_time(59s);
+  harness_->fail_over();
+  for (const auto& [original, sent] : packets) {
+    const auto build_error = [](ByteView quote) {
+      const Endpoint source{IpAddress::from_ipv4(load_big_endian32(&quote[12]))};
+      return build_icmp_error(kRouter, source, 11, 0, quote.first(kIpHeaderBytes + 8));
+    };
+    ASSERT_EQ(send_inbound(build_error(sent)).bytes, build_error(original));
+  }
+}
+
+TEST_F(NatTest, N8RestoresTheIdentificationAfterFragmentationOrReassembly) {
+  const std::string payload(1000, 'x');
+  const auto build_datagram = [&](const Endpoint& source, std::size_t byte_count,
+                                  std::uint16_t ip_id) {
+    return build_packet({.source = source,
+                         .destination = kServer,
+                         .payload = std::string_view(payload).substr(0, byte_count),
+                         .ip_id = ip_id});
+  };
+  const Endpoint public_end = open_flow(kUdp);
+  const auto expect_restored_quote = [&](ByteView quote, ByteView expected_quote) {
+    EXPECT_EQ(send_inbound(build_icmp_error(kServer, public_end, 3, 3, quote)).bytes,
+              build_icmp_error(kServer, kClient, 3, 3, expected_quote));
+  };
+  // A router fragments the packet.
+  const PacketBytes large = build_datagram(kClient, 1000, 7);
+  const PacketBytes sent = send_outbound(large).bytes;
+  expect_restored_quote(fragment_packet(sent, 64, get_ip_id(sent)).front(),
+                        fragment_packet(large, 64, 7).front());
+  // The receiver quotes a small datagram that it has reassembled.
+  const PacketBytes small = build_datagram(kClient, 100, 8);
+  const std::uint16_t ip_id = get_ip_id(send_outbound(fragment_packet(small, 64, 8).front()).bytes);
+  expect_restored_quote(build_datagram(public_end, 100, ip_id), small);
 }
 
 TEST_F(NatTest, N8DropsErrorsWithABadChecksumOrWithoutAMapping) {

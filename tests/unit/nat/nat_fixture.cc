@@ -131,6 +131,7 @@ void NatTest::expect_empty_tables() {
                                        "fragmented_datagrams",
                                        "fragmented_datagram_counts",
                                        "ip_id_counters",
+                                       "original_ip_ids",
                                        "refusals",
                                        "partition_refusals",
                                        "reclaim_delays",

@@ -9,8 +9,8 @@ namespace {
 TEST(DescriptorTest, RoundTripsInDocumentedSizeAndRejectsTruncation) {
   const std::vector<std::pair<PacketSpec, std::size_t>> cases{
       {{kSubscriber, kServer, kUdp, "abc"}, 18},     {{kSubscriber, kServer, kTcp, "abc"}, 31},
-      {{kSubscriber, kServer, kIcmp, "abc"}, 59},    {{kSubscriberV6, kServerV6, kUdp, "abc"}, 42},
-      {{kSubscriberV6, kServerV6, kTcp, "abc"}, 55}, {{kSubscriberV6, kServerV6, kIcmpV6}, 83}};
+      {{kSubscriber, kServer, kIcmp, "abc"}, 63},    {{kSubscriberV6, kServerV6, kUdp, "abc"}, 42},
+      {{kSubscriberV6, kServerV6, kTcp, "abc"}, 55}, {{kSubscriberV6, kServerV6, kIcmpV6}, 87}};
   for (const auto& [spec, expected_byte_count] : cases) {
     const PacketBytes bytes = build_packet(spec);
     ByteWriter writer;
