@@ -33,14 +33,13 @@ void BufferStore::prefetch_stream(const BufferOwner& owner) {
   quotas_.prefetch_accounts(owner.key, owner.allocation.get_pool(), owner.resource);
 }
 
-void BufferStore::prefetch_log(const BufferOwner& owner, const Log& log, Range range) const {
+void BufferStore::prefetch_pages(PageKey first_page, Range range) const {
   if (range.get_size() <= kPageBytes) return;
-  visit_pages(get_log_page(owner, log.index), range,
-              [&](const PageKey& key, Position /*offset*/, Range /*part*/) {
-                constexpr Position kPagesPerLoad = 128;
-                pages_.prefetch(key);
-                if ((key.index + 1) % kPagesPerLoad == 0) pages_.load_prefetched_rows();
-              });
+  visit_pages(first_page, range, [&](const PageKey& key, Position /*offset*/, Range /*part*/) {
+    constexpr Position kPagesPerLoad = 128;
+    pages_.prefetch(key);
+    if ((key.index + 1) % kPagesPerLoad == 0) pages_.load_prefetched_rows();
+  });
   pages_.load_prefetched_rows();
 }
 
@@ -151,6 +150,7 @@ bool BufferStore::hold(const BufferOwner& owner, RangeSet& held, Position begin,
     copy_held(owner, held, range, scratch_bytes_.data());
     bytes = scratch_bytes_;
   }
+  prefetch_pages(get_held_page(owner), range);
   write_pages(get_held_page(owner), begin, bytes);
   std::swap(held, merged);
   return true;

@@ -132,7 +132,9 @@ class BufferStore {
   }
 
   // Overlaps the cache misses of the pages in `range` of `log`, which need not exist.
-  void prefetch_log(const BufferOwner& owner, const Log& log, Range range) const;
+  void prefetch_log(const BufferOwner& owner, const Log& log, Range range) const {
+    prefetch_pages(get_log_page(owner, log.index), range);
+  }
 
   // Appends the bytes in `range` of `log` to `output`.
   void read_log(const BufferOwner& owner, const Log& log, Range range, std::string& output) const;
@@ -183,6 +185,7 @@ class BufferStore {
   template <typename Visit>
   static void visit_pages(PageKey first_page, Range range, Visit visit);
 
+  void prefetch_pages(PageKey first_page, Range range) const;
   void write_pages(PageKey first_page, Position begin, std::string_view bytes);
   void erase_log_pages(const BufferOwner& owner, std::uint32_t log_index);
   bool charge(const BufferOwner& owner, std::int64_t byte_count);

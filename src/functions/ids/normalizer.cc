@@ -143,10 +143,12 @@ bool Normalizer::copy_payload(Inspection& inspection) {
     leave_invariant(inspection, "stream.bad_checksum");
     return true;
   }
-  reclaimer_.reclaim_buffers(inspection, Resource::kUnacknowledgedBytes);
   if (copies_.add_segment(inspection, range)) [[likely]] {
     return true;
   }
+  // A flow that loses its copies leaves the invariant, so none does before the quota is full.
+  reclaimer_.reclaim_buffers(inspection, Resource::kUnacknowledgedBytes);
+  if (copies_.add_segment(inspection, range)) return true;
   ++inspection.counters.buffer_limit_hits;
   if (!settings_.drops_at_limit) {
     report_limit(inspection);

@@ -281,6 +281,18 @@ TEST_F(IdsNormalizerTest, EachLimitRaisesAnAnomalyAndStallsNoConnection) {
   }
 }
 
+TEST_F(IdsNormalizerTest, AnIdleFlowThatLosesItsCopiesRaisesAnAnomalyAtItsRetransmission) {
+  Detector limited(make_evil_rule(), {kNormalizing.settings + "max_buffer_bytes_per_host = 20000"});
+  const std::string payload(17'000, '.');
+  const HarnessInput unacknowledged = open_connection(limited).make_segment(kOut, 0, payload);
+  limited.send(unacknowledged);
+  limited.advance_time(2s);
+  open_connection(limited, {kClient.address, 1}).write(limited, kOut, payload);
+  EXPECT_EQ(take_anomalies(limited), Names{});
+  EXPECT_EQ(limited.send(unacknowledged).bytes, unacknowledged.bytes);
+  EXPECT_EQ(take_anomalies(limited), Names{"stream.limit"});
+}
+
 TEST_F(IdsNormalizerTest, WithLimitActionDropAFullQuotaKeepsTheInvariant) {
   Detector limited(make_evil_rule(), {kNormalizing.settings +
                                       "limit_action = 'drop'\nmax_buffer_bytes_per_host = 1400"});
