@@ -12,7 +12,8 @@ if(NOT CHAINKEEPER_SANITIZE)
   chainkeeper_add_fault_cases(7 all-all-fragments gateway-stores-large gateway-leader-full
     gateway-stores-full leader-function-tcp shard_leader-function-full rack_a-rack_b-full)
   # TCP's retransmissions from 200 ms on would come after 13 and 26 s.
-  chainkeeper_add_fault_cases(15 controller-all-full collector-all-full)
+  chainkeeper_add_fault_cases(15 controller-all-full collector-all-full leader-controller-large
+    leader-slow_uplink)
 
   add_test(NAME ModelCheck.RandomFaultsUnderLoss WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
     COMMAND python3 -m tests.network.model_check)

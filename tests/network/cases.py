@@ -36,6 +36,7 @@ class Case:
     expressions: tuple[str | None, str | None] = (None, None)
     pauses_first_role: bool = False
     path_mtu: int = MTU
+    uplink_mbits_per_second: int | None = None  # Of the first role.
     may_stop_traffic: bool = False
     max_delay_seconds: float = 1
     max_recovery_seconds: float = 3
@@ -63,6 +64,7 @@ def list_cases() -> list[Case]:
         *(Case(role, "all", "full", CUTS["full"])
           for role in ("leader", "controller", "collector", "etcd")),
         *(Case(role, "", "pause", pauses_first_role=True) for role in ROLES[1:]),
+        Case("leader", "", "slow_uplink", uplink_mbits_per_second=4, requests_per_second=500),
         Case("all", "all", "fragments", ("ip frag-off & 0x3fff != 0", None)),
         Case("all", "all", "mtu", path_mtu=1200),
         Case("all", "all", "loss", (match_randomly(5), None)),

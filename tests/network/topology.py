@@ -82,6 +82,12 @@ class Network:
             f"route replace {address} dev port{index} mtu lock {mtu}\n"
             for index, address in enumerate(self.addresses.values())))
 
+    def set_uplink_rate(self, host: str, mbits_per_second: int | None) -> None:
+        """Limits what `host` sends, with a queue of 20 ms. None ends the limit."""
+        qdisc = (f"tbf rate {mbits_per_second}mbit burst 16kb latency 20ms" if mbits_per_second
+                 else "pfifo")
+        run_in(host, "tc", "qdisc", "replace", "dev", "uplink", "root", *qdisc.split())
+
     def read_packet_count(self, counter: str) -> int:
         listing = json.loads(run_in("router", "nft", "--json", "list", "counter", "bed", counter))
         return int(listing["nftables"][-1]["counter"]["packets"])

@@ -88,6 +88,7 @@ class Trial:
         network.set_drop_rules(
             network.match_cut(self.sides[0], self.sides[1], self.case.expressions))
         network.set_path_mtu(self.case.path_mtu)
+        self.limit_uplinks(self.case.uplink_mbits_per_second)
         self.signal_paused_role(signal.SIGSTOP)
         self.write_log(f"the fault between {self.sides} started")
         duration = self.case.fixed_duration_seconds or self.settings.duration_seconds
@@ -96,11 +97,16 @@ class Trial:
         time.sleep(duration * 0.25)
         network.set_drop_rules([])
         network.set_path_mtu(MTU)
+        self.limit_uplinks(None)
         self.signal_paused_role(signal.SIGCONT)
         self.heal_time = time.monotonic()
         self.fault_status = status.result() if status.done() else {}
         self.result.health = self.fault_status.get("health", "none")
         self.write_log(f"the fault ended; its status was {json.dumps(self.fault_status)}")
+
+    def limit_uplinks(self, mbits_per_second: int | None) -> None:
+        for host in self.sides[0] if self.case.uplink_mbits_per_second else []:
+            self.cluster.network.set_uplink_rate(host, mbits_per_second)
 
     def signal_paused_role(self, number: signal.Signals) -> None:
         for host in self.sides[0] if self.case.pauses_first_role else []:
