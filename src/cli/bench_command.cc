@@ -34,6 +34,7 @@ struct BenchFlags {
   bool prints_json = false;
   bool runs_in_process = false;
   bool is_soak = false;
+  bool is_memory_only = false;
   std::uint32_t reload_count = 0;
   std::string overload_kind;
   std::optional<double> overload_rate;
@@ -138,6 +139,7 @@ bench::BenchmarkOptions make_benchmark_options(const BenchFlags& flags, const Ch
       .core_count = core_count,
       .generator = {.thread_count = thread_count, .sender = flags.sender},
       .cluster = {.log_directory = flags.log_directory,
+                  .is_memory_only = flags.is_memory_only,
                   .clock_mode = bench::get_clock_mode(workload),
                   .random_seed = flags.workload.seed}};
   options.generator.sender.max_datagram_byte_count = check_range(
@@ -290,6 +292,8 @@ void add_tuning_options(Command& command, BenchFlags& flags) {
                      "there are enough CPUs to pin them, else 0s");
   command.add_flag("--pin", flags.pins_cpus,
                    "Pin nodes and generator threads even if they must share CPUs");
+  command.add_flag("--memory-only", flags.is_memory_only,
+                   "The store nodes write nothing to disk; otherwise they use $TMPDIR");
   command.add_option("--log-dir DIR", flags.log_directory, "Keep the logs of the nodes there");
 }
 

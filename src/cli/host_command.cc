@@ -5,6 +5,7 @@
 #include "base/parallel.h"
 #include "cli/cluster_options.h"
 #include "cli/commands.h"
+#include "cli/data_directory_options.h"
 #include "cli/monitoring_options.h"
 #include "cli/output.h"
 #include "launcher/host_nodes.h"
@@ -20,6 +21,7 @@ struct HostCommandOptions {
   MonitoringOptions monitoring;
   std::string failure_domain;
   std::string crash_directory;
+  DataDirectoryOptions data;
   bool prints_json = false;
 };
 
@@ -47,6 +49,9 @@ int run_host(const HostCommandOptions& options) {
   forward_flag("--failure-domain",
                options.failure_domain.empty() ? host.name : options.failure_domain, arguments);
   forward_flag("--crash-dir", options.crash_directory, host.store_arguments);
+  check_data_directory_options(options.data);
+  host.data_directory = options.data.path;
+  if (options.data.is_memory_only) host.store_arguments.emplace_back("--memory-only");
   start_background_log();
   spdlog::set_formatter(make_json_log_formatter(host.name));
   run_host_nodes(plan_host_nodes(host), [&](const std::string& name, const NodeId& id) {
@@ -78,6 +83,9 @@ void add_host_command(Command& program) {
                    "Hold only shards, and by default run no instance");
   command.add_flag("--dedicated-cpus", host.has_dedicated_cpus,
                    "Pin each node to its own CPU, on which it polls instead of sleeping");
+  add_data_directory_options(command, options.data,
+                             "Store node N keeps what must survive a power cut in DIR/store-N "
+                             "(default: as for `store`)");
   command.add_option("--crash-dir DIR", options.crash_directory, "As for `store`");
   command.add_flag("--json", options.prints_json, "Print each name and ID as a line of JSON");
   add_cluster_options(command, options.cluster);

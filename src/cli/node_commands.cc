@@ -8,6 +8,7 @@
 #include "base/parallel.h"
 #include "cli/cluster_options.h"
 #include "cli/commands.h"
+#include "cli/data_directory_options.h"
 #include "cli/monitoring_options.h"
 #include "cli/output.h"
 #include "cli/program_version.h"
@@ -15,6 +16,7 @@
 #include "control/controller_client.h"
 #include "control/controller_watcher.h"
 #include "control/etcd_storage.h"
+#include "disk/threaded_disk.h"
 #include "instance/instance_node.h"
 #include "launcher/host_nodes.h"
 #include "launcher/interrupt.h"
@@ -47,6 +49,7 @@ struct ProcessOptions {
   std::uint32_t prefault_mebibytes = 0;
   std::string function;
   std::filesystem::path crash_directory;
+  DataDirectoryOptions data;
   bool checks_libraries = false;
   bool holds_only_shards = false;
   ControllerOptions controller{.version = get_program_version()};
@@ -206,6 +209,13 @@ int run_store(const ProcessOptions& options, const FunctionRegistry& registry) {
       spdlog::error("cannot save batch {} of partition {}: the disk is stalled", batch, partition);
     };
   }
+  TaskQueue disk_tasks(transport);
+  std::optional<disk::ThreadedDisk> disk;
+  const std::string& name = options.node.name;
+  if (auto files = open_data_directory(options.data, options.cluster,
+                                       name.empty() ? to_string(options.address) : name)) {
+    store.disk = &disk.emplace(std::move(files), [&disk_tasks] { disk_tasks.post_task([] {}); });
+  }
   StoreNode node(transport, registry, std::move(store));
   serve_node(transport, node, etcd, options);
 }
@@ -268,6 +278,9 @@ int run_controller(const ProcessOptions& options, const FunctionRegistry& regist
 void add_node_commands(Command& program, const FunctionRegistry& registry) {
   Command& store = program.add_subcommand("store", "Run one store node");
   ProcessOptions& store_options = add_node_options(store);
+  add_data_directory_options(store, store_options.data,
+                             "Where the node keeps what must survive a power cut (default: a "
+                             "directory under data/ in --cluster-dir)");
   store.add_option("--crash-dir DIR", store_options.crash_directory,
                    "Save each batch that repeatedly crashes instances here, as a capture");
   store.add_flag("--shards-only", store_options.holds_only_shards,
@@ -291,6 +304,9 @@ void add_node_commands(Command& program, const FunctionRegistry& registry) {
   controller.add_option("--restart-timeout TIME", options.controller.restart_timeout,
                         "How long a replica set that no other node can complete waits before its "
                         "groups move to other sets (default: 30s)");
+  controller.add_flag("--restart-paused-cluster", options.controller.restarts_paused_cluster,
+                      "If etcd is empty, restart the cluster on the store nodes' disks even if "
+                      "`save` or `down` had paused it, instead of waiting for `init`");
   controller.add_flag("--no-load-balancing", options.keeps_even_counts,
                       "Keep equal numbers of partitions on the nodes, however busy they are");
   controller.set_action([&] { return run_controller(options, registry); });

@@ -89,6 +89,7 @@ class Run {
     auto cluster = std::make_unique<LocalCluster>(
         chain_, LocalClusterOptions{.processes_path = directory_ / "processes.json",
                                     .log_directory = directory_ / "logs",
+                                    .is_memory_only = true,
                                     .clock_mode = ClockMode::kCapture,
                                     .random_seed = kRandomSeed,
                                     .busy_poll_duration = choose_busy_poll_duration(),

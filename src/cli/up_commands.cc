@@ -43,18 +43,26 @@ struct UpOptions {
 };
 
 void print_ready(const UpOptions& options, const LoadedChain& chain,
-                 const ClusterDirectory& directory, const SocketAddress& etcd, bool is_restored) {
+                 const ClusterDirectory& directory, const SocketAddress& etcd,
+                 const LocalClusterOptions& cluster) {
+  const bool is_restored = cluster.restorer != nullptr;
   const std::string path = directory.get_path();
   if (options.prints_json) {
     print_json({{"directory", path},
                 {"etcd", to_string(etcd)},
                 {"pid", getpid()},
-                {"restored", is_restored}});
+                {"restored", is_restored},
+                {"restarted", cluster.restarts_from_disks}});
   } else {
     fmt::print("The cluster is up: {} partitions on {} store nodes, with etcd at {}.\n",
                chain.config.cluster.partition_count, chain.config.cluster.store_node_count,
                to_string(etcd));
     if (is_restored) fmt::print("It has restored its saved state.\n");
+    if (cluster.restarts_from_disks) {
+      fmt::print(
+          "It had stopped without `down`, and has restarted from its disks, with the configuration "
+          "that it had.\n");
+    }
     fmt::print("Its logs and events are in {}. Next: `chainkeeper status`, `chainkeeper down`.\n",
                path);
   }
@@ -92,6 +100,14 @@ std::optional<StateRestorer> load_saved_state(const UpOptions& options, const St
   }
 }
 
+// A cluster that has not run past its saved set restores that, because it has the flows too.
+bool restarts_from_disks(const UpOptions& options, const ClusterDirectory& directory) {
+  if (options.discards_state || !directory.has_interrupted_cluster()) return false;
+  const StateDirectory state(directory.get_state_directory());
+  const std::optional<SavedSetId> set = state.find_set_id();
+  return !set || (state.is_consumed(*set) && !options.accepts_outdated_state);
+}
+
 int run_up(const UpOptions& options, const FunctionRegistry& registry) {
   if (options.controller_count == 0 || options.controller_count > 5) {
     throw InputError("--controllers must be from 1 to 5");
@@ -126,9 +142,13 @@ int run_up(const UpOptions& options, const FunctionRegistry& registry) {
                         "cannot open " + log_path));
   const FileDescriptor input(
       check_system_call(open("/dev/null", O_RDONLY | O_CLOEXEC), "cannot open /dev/null"));
+  const bool is_restart = restarts_from_disks(options, directory);
   std::optional<StateRestorer> restorer =
-      load_saved_state(options, StateDirectory(directory.get_state_directory()), chain, registry);
+      is_restart ? std::nullopt
+                 : load_saved_state(options, StateDirectory(directory.get_state_directory()), chain,
+                                    registry);
   const LocalClusterOptions cluster{
+      .restarts_from_disks = is_restart,
       .clock_mode = options.uses_capture_time ? ClockMode::kCapture : ClockMode::kLive,
       .random_seed = generate_random_id(),
       .timeouts = options.timeouts,
@@ -139,7 +159,7 @@ int run_up(const UpOptions& options, const FunctionRegistry& registry) {
   run_supervisor(chain, directory, cluster, start_lock, [&](const SocketAddress& etcd) {
     char exit_status = kExitSuccess;
     try {
-      print_ready(options, chain, directory, etcd, restorer.has_value());
+      print_ready(options, chain, directory, etcd, cluster);
     } catch (const std::system_error& error) {
       spdlog::error("the cluster is up, but {}", error.what());
       spdlog::default_logger()->flush();
@@ -300,8 +320,8 @@ void add_up_and_down_commands(Command& program, const FunctionRegistry& registry
   up.add_flag("--accept-outdated-state", options.accepts_outdated_state,
               "Load the saved state even if a cluster has run past it");
   up.set_footer(
-      "Restores the state that `down` saved, and returns once the cluster is ready. It listens "
-      "only on loopback.");
+      "Restores the state that `down` saved, or restarts from the disks after a crash, and returns "
+      "once the cluster is ready. It listens only on loopback.");
   up.set_action([&] { return run_up(options, registry); });
 
   Command& down = program.add_subcommand("down", "Stop the cluster that `up` started");

@@ -4,16 +4,14 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <fmt/core.h>
+
 #include "net/durable_file.h"
 
 namespace chainkeeper::disk {
 namespace {
 
-// The files hold subscribers' identities, and the configuration.
-FileDescriptor open_file(const std::filesystem::path& path, int flags) {
-  return FileDescriptor(check_system_call(open(path.c_str(), flags | O_CLOEXEC, 0600),
-                                          "cannot open " + path.string()));
-}
+constexpr mode_t kFileMode = 0600;  // The files hold subscribers' identities.
 
 struct stat get_file_status(const FileDescriptor& file) {
   struct stat status {};
@@ -31,13 +29,17 @@ void create_directories_durably(const std::filesystem::path& path) {
 }  // namespace
 
 std::unique_ptr<DataDirectory> DataDirectory::try_lock(const std::filesystem::path& path) {
-  const std::filesystem::path directory = std::filesystem::absolute(path);
-  create_directories_durably(directory);
-  FileDescriptor lock = open_file(directory / "lock", O_RDWR | O_CREAT);
+  create_directories_durably(std::filesystem::absolute(path));
+  const std::string description = "cannot lock " + path.string();
+  FileDescriptor directory(
+      check_system_call(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), description));
+  FileDescriptor lock(check_system_call(
+      openat(directory.get(), "lock", O_RDWR | O_CREAT | O_CLOEXEC, kFileMode), description));
   const int result = flock(lock.get(), LOCK_EX | LOCK_NB);
   if (result != 0 && errno == EWOULDBLOCK) return nullptr;
-  check_system_call(result, "cannot lock " + directory.string());
-  return std::make_unique<DataDirectory>(directory, std::move(lock));
+  check_system_call(result, description);
+  return std::make_unique<DataDirectory>(std::filesystem::canonical(path), std::move(directory),
+                                         std::move(lock));
 }
 
 // The number of a device can change in a reboot.
@@ -45,7 +47,8 @@ std::uint64_t DataDirectory::get_directory_id() const { return get_file_status(l
 
 std::vector<std::string> DataDirectory::list_files() const {
   std::vector<std::string> names;
-  for (const auto& entry : std::filesystem::directory_iterator(path_)) {
+  for (const auto& entry :
+       std::filesystem::directory_iterator(fmt::format("/proc/self/fd/{}", directory_.get()))) {
     names.push_back(entry.path().filename());
   }
   return names;
@@ -53,37 +56,56 @@ std::vector<std::string> DataDirectory::list_files() const {
 
 // A mapping would turn a bad sector into a signal.
 SharedBytes DataDirectory::read_file(const std::string& name) const {
-  const FileDescriptor file = open_file(path_ / name, O_RDONLY);
+  const std::string description = describe_failure("read", name);
+  const FileDescriptor file = open_file(name, O_RDONLY);
   SharedBytes bytes = SharedBytes::allocate(get_file_status(file).st_size);
   std::size_t offset = 0;
   for (ssize_t count = 1; count > 0 && offset < bytes.size(); offset += count) {
     count = check_system_call(
-        read(file.get(), bytes.get_mutable_data() + offset, bytes.size() - offset),
-        "cannot read " + (path_ / name).string());
+        read(file.get(), bytes.get_mutable_data() + offset, bytes.size() - offset), description);
   }
   return bytes.slice(bytes.get_view().first(offset));
 }
 
 void DataDirectory::create_file(const std::string& name) {
-  open_file(path_ / name, O_WRONLY | O_CREAT | O_TRUNC);
+  open_file(name, O_WRONLY | O_CREAT | O_TRUNC);
 }
 
 void DataDirectory::write_file(const std::string& name, std::uint64_t offset, ByteView bytes) {
-  write_at(open_file(path_ / name, O_WRONLY), offset, bytes,
-           "cannot write " + (path_ / name).string());
+  write_at(open_file(name, O_WRONLY), offset, bytes, describe_failure("write", name));
 }
 
 void DataDirectory::flush_file(const std::string& name) {
-  check_system_call(fdatasync(open_file(path_ / name, O_WRONLY).get()),
-                    "cannot flush " + (path_ / name).string());
+  const std::string description = describe_failure("flush", name);
+  const FileDescriptor file = open_file(name, O_WRONLY);
+  check_system_call(fdatasync(file.get()), description);
 }
 
 void DataDirectory::rename_file(const std::string& name, const std::string& new_name) {
-  std::filesystem::rename(path_ / name, path_ / new_name);
+  const std::string description = describe_failure("replace", new_name);
+  check_system_call(renameat(directory_.get(), name.c_str(), directory_.get(), new_name.c_str()),
+                    description);
 }
 
-void DataDirectory::remove_file(const std::string& name) { std::filesystem::remove(path_ / name); }
+void DataDirectory::remove_file(const std::string& name) {
+  const std::string description = describe_failure("remove", name);
+  const int result = unlinkat(directory_.get(), name.c_str(), 0);
+  if (result != 0 && errno != ENOENT) check_system_call(result, description);
+}
 
-void DataDirectory::flush_directory() { sync_directory(path_); }
+void DataDirectory::flush_directory() {
+  const std::string description = describe_failure("flush", "");
+  check_system_call(fsync(directory_.get()), description);
+}
+
+FileDescriptor DataDirectory::open_file(const std::string& name, int flags) const {
+  const std::string description = describe_failure("open", name);
+  return FileDescriptor(check_system_call(
+      openat(directory_.get(), name.c_str(), flags | O_CLOEXEC, kFileMode), description));
+}
+
+std::string DataDirectory::describe_failure(std::string_view verb, const std::string& name) const {
+  return fmt::format("cannot {} {}/{}", verb, path_.native(), name);
+}
 
 }  // namespace chainkeeper::disk

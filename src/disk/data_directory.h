@@ -8,15 +8,16 @@
 
 namespace chainkeeper::disk {
 
-// A directory of the operating system. This object holds its lock.
+// A directory of the operating system. This object holds its lock, and follows it through a rename.
+// It never writes to another directory at the same path, which another process may hold.
 class DataDirectory final : public FileSystem {
  public:
   // Creates the directory if necessary. Returns null if another object holds it. Throws
   // std::system_error.
   static std::unique_ptr<DataDirectory> try_lock(const std::filesystem::path& path);
 
-  DataDirectory(std::filesystem::path path, FileDescriptor lock)
-      : path_(std::move(path)), lock_(std::move(lock)) {}
+  DataDirectory(std::filesystem::path path, FileDescriptor directory, FileDescriptor lock)
+      : path_(std::move(path)), directory_(std::move(directory)), lock_(std::move(lock)) {}
 
   std::uint64_t get_directory_id() const override;
   std::string get_path() const override { return path_; }
@@ -30,7 +31,11 @@ class DataDirectory final : public FileSystem {
   void flush_directory() override;
 
  private:
+  FileDescriptor open_file(const std::string& name, int flags) const;
+  std::string describe_failure(std::string_view verb, const std::string& name) const;
+
   std::filesystem::path path_;
+  FileDescriptor directory_;
   FileDescriptor lock_;
 };
 

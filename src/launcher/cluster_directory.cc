@@ -14,12 +14,14 @@
 #include "control/controller_client.h"
 #include "launcher/local_credentials.h"
 #include "net/atomic_file.h"
+#include "net/durable_file.h"
 
 namespace chainkeeper {
 namespace {
 
 constexpr const char* kLockFile = "lock";
 constexpr const char* kEndpointsFile = "endpoints";
+constexpr const char* kStartedFile = "started";
 
 bool is_locked(const std::filesystem::path& directory) {
   const FileDescriptor file(open(directory.c_str(), O_RDONLY | O_CLOEXEC));
@@ -114,6 +116,21 @@ void ClusterDirectory::write_endpoints(const LocalEndpoints& endpoints,
                   to_string(endpoints.supervisor), endpoints.protocol_version));
   prepare();
   std::filesystem::rename(next_path, path_ / kEndpointsFile);
+}
+
+bool ClusterDirectory::has_interrupted_cluster() const {
+  return std::filesystem::exists(get_stores_directory() / kStartedFile);
+}
+
+void ClusterDirectory::mark_cluster_started() const {
+  replace_file_durably(get_stores_directory() / kStartedFile, {});
+}
+
+// An interruption must not leave the mark beside a part of the files.
+void ClusterDirectory::remove_stores() const {
+  if (std::filesystem::remove(get_stores_directory() / kStartedFile))
+    sync_directory(get_stores_directory());
+  std::filesystem::remove_all(get_stores_directory());
 }
 
 void ClusterDirectory::act_as_owner() const {

@@ -33,6 +33,7 @@ class ClusterDirectory {
   std::filesystem::path get_log_directory() const { return path_ / "logs"; }
   std::filesystem::path get_events_directory() const { return path_ / "events"; }
   std::filesystem::path get_state_directory() const { return path_ / "state"; }
+  std::filesystem::path get_stores_directory() const { return path_ / "stores"; }
   std::filesystem::path get_credentials_directory() const { return path_ / "credentials"; }
   std::filesystem::path get_processes_path() const { return path_ / "processes.json"; }
   std::filesystem::path get_restart_path() const { return path_ / "restart"; }
@@ -60,6 +61,12 @@ class ClusterDirectory {
   // Calls `prepare` once only a rename is left to do, which needs no free space.
   void write_endpoints(const LocalEndpoints& endpoints, const std::function<void()>& prepare) const;
   void remove_runtime_files() const;
+
+  // Returns whether the store nodes' directories hold a cluster that was up, and was not stopped.
+  bool has_interrupted_cluster() const;
+  // Makes that true, durably.
+  void mark_cluster_started() const;
+  void remove_stores() const;
 
   // From now on this process's new files are private, and belong to the cluster's owner even if
   // root runs it.

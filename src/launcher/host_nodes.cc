@@ -48,6 +48,10 @@ ProcessSpec make_node_spec(const HostOptions& options, const std::string& role,
   }
   if (role == "store") {
     if (options.holds_only_shards) arguments.emplace_back("--shards-only");
+    if (!options.data_directory.empty()) {
+      arguments.push_back("--data-dir=" +
+                          get_store_directory(options.data_directory, role_index).string());
+    }
     std::ranges::copy(options.store_arguments, std::back_inserter(arguments));
   }
   std::ranges::copy(options.node_arguments, std::back_inserter(arguments));
@@ -60,6 +64,11 @@ std::string get_host_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};
   check_system_call(gethostname(name.data(), HOST_NAME_MAX), "gethostname");
   return name.data();
+}
+
+std::filesystem::path get_store_directory(const std::filesystem::path& directory,
+                                          std::size_t store_index) {
+  return directory / fmt::format("store-{}", store_index);
 }
 
 // A packet costs the store nodes and the built-in chain about the same CPU time.

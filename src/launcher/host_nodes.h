@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <functional>
 #include <optional>
 #include <string>
@@ -21,11 +22,16 @@ struct HostOptions {
   std::optional<std::uint16_t> instance_count;
   bool holds_only_shards = false;
   bool has_dedicated_cpus = false;
+  std::filesystem::path data_directory;  // Has one for each store node. Empty for their default.
   std::vector<std::string> node_arguments;
   std::vector<std::string> store_arguments;
 };
 
 std::string get_host_name();
+
+// Returns the --data-dir of a store node whose host or local cluster has `directory`.
+std::filesystem::path get_store_directory(const std::filesystem::path& directory,
+                                          std::size_t store_index);
 
 // Returns the store nodes, then the instances. Throws InputError if they do not fit the ports or
 // the dedicated CPUs.

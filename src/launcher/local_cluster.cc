@@ -4,8 +4,10 @@
 #include <thread>
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include "control/controller_client.h"
+#include "launcher/host_nodes.h"
 #include "raft/membership.h"
 
 namespace chainkeeper {
@@ -15,8 +17,19 @@ namespace {
 constexpr Duration kStartTimeout = 900s;
 constexpr Duration kReportTimeout = 1s;
 constexpr Duration kLastReportTimeout = 5ms;
+// The controller waits 30 s for missing disks before it adopts their cluster.
+constexpr Duration kAdoptionTimeout = 60s;
+constexpr Duration kLostGroupTimeout = 5s;
 
 bool is_node(const LocalProcess& process) { return process.host.has_value(); }
+
+bool is_cluster_ready(const ClusterStatus& status) {
+  for (const NodeStatus& node : status.nodes) {
+    if (!node.error.empty()) throw std::runtime_error(node.name + ": " + node.error);
+    if (node.disk.has_failed) throw std::runtime_error(node.name + ": " + node.disk.alarm);
+  }
+  return status.is_converged && status.is_redundant();
+}
 
 std::filesystem::path create_log_directory(const LocalClusterOptions& options,
                                            const TemporaryDirectory& fallback) {
@@ -48,8 +61,16 @@ LocalCluster::LocalCluster(const LoadedChain& chain, const LocalClusterOptions& 
     processes.push_back(
         make_process(ProcessKind::kController, get_controller_name(index), "controller"));
   }
-  for (std::uint32_t index = 0; index < config_.cluster.store_node_count; ++index) {
+  for (std::uint32_t index = 0; index < config_.cluster.store_node_count ||
+                                std::filesystem::exists(get_store_directory(index));
+       ++index) {
     processes.push_back(make_node(ProcessKind::kStore, "store", 0));
+  }
+  if (options.restarts_from_disks) {
+    start_processes(std::move(processes));
+    restart_cluster();
+    group_.publish_list();
+    return;
   }
   for (std::size_t segment = 0; segment < config_.segments.size(); ++segment) {
     // Those beyond `instances` are the autoscaler's spares.
@@ -178,6 +199,9 @@ LocalProcess LocalCluster::make_process(ProcessKind kind, const std::string& nam
     process.spec.arguments.insert(process.spec.arguments.end(),
                                   {"--name=" + name, "--allow-fault-injection"});
   }
+  if (kind == ProcessKind::kController && options_.restarts_from_disks) {
+    process.spec.arguments.emplace_back("--restart-paused-cluster");
+  }
   return process;
 }
 
@@ -200,6 +224,11 @@ LocalProcess LocalCluster::make_node(ProcessKind kind, const std::string& role,
        format_duration_flag("failure-timeout", timeouts.failure_timeout),
        format_duration_flag("stall-timeout", timeouts.stall_timeout),
        format_duration_flag("edge-timeout", timeouts.edge_timeout)});
+  if (kind == ProcessKind::kStore) {
+    node.spec.arguments.push_back(options_.is_memory_only
+                                      ? "--memory-only"
+                                      : "--data-dir=" + get_store_directory(index).string());
+  }
   if (!options_.cpus.empty()) {
     const std::uint32_t cpu = node.cpu.emplace(choose_cpu(name));
     node.spec.arguments.push_back(fmt::format("--cpu={}", cpu));
@@ -270,17 +299,45 @@ void LocalCluster::initialize_cluster(const LoadedChain& chain, std::uint32_t no
   } else {
     client.send_request(request);
   }
-  const auto is_ready = [](const ClusterStatus& status) {
-    for (const NodeStatus& node : status.nodes) {
-      if (!node.error.empty()) throw std::runtime_error(node.name + ": " + node.error);
-    }
-    return status.is_converged && status.is_redundant();
-  };
-  const ClusterStatus status = client.wait_for_status(is_ready, "the cluster was ready");
+  const ClusterStatus status = client.wait_for_status(is_cluster_ready, "the cluster was ready");
   initial_access_.layout = request.layout;
   for (const GroupStatus& group : status.groups) {
     initial_access_.routes.push_back({group.group, group.voters});
   }
+}
+
+// The segments are those of the cluster on the disks, which reloads and `scale` may have changed.
+void LocalCluster::restart_cluster() {
+  const auto check_processes = [this] { throw_if_crashed(); };
+  const ClusterStatus adopted =
+      ControllerClient(get_etcd_endpoints(), kAdoptionTimeout, check_processes)
+          .wait_for_status(
+              [](const ClusterStatus& status) { return status.layout.has_value(); },
+              "the store nodes' disks showed a cluster; `up --discard-state` starts empty");
+  config_.segments = adopted.layout->segments;
+  for (std::size_t index = 0; index < adopted.segments.size(); ++index) {
+    const SegmentConfig& segment = config_.segments[index];
+    start_instances(segment.name, std::max(adopted.segments[index].instance_count,
+                                           segment.scaling.max_instance_count));
+  }
+  MonotonicTime lost_deadline = get_monotonic_time() + kLostGroupTimeout;
+  const auto is_settled = [&](const ClusterStatus& status) {
+    if (std::ranges::count(status.groups, GroupHealth::kLost, &GroupStatus::health) == 0) {
+      lost_deadline = get_monotonic_time() + kLostGroupTimeout;
+    }
+    return is_cluster_ready(status) || get_monotonic_time() >= lost_deadline;
+  };
+  const ClusterStatus status =
+      ControllerClient(get_etcd_endpoints(), kStartTimeout, check_processes)
+          .wait_for_status(is_settled, "the cluster was ready");
+  if (!status.is_redundant())
+    spdlog::warn("some groups cannot restart from their disks; see `status`");
+  initial_access_.layout = *status.layout;
+}
+
+std::filesystem::path LocalCluster::get_store_directory(std::uint32_t index) const {
+  return chainkeeper::get_store_directory(
+      options_.data_directory.empty() ? directory_.get_path() : options_.data_directory, index);
 }
 
 void LocalCluster::throw_if_crashed() const {

@@ -25,6 +25,10 @@ struct LocalClusterOptions {
   std::filesystem::path processes_path;  // Of processes.json; empty if it is not needed.
   std::filesystem::path log_directory;   // One file per process; empty for a temporary directory.
   std::filesystem::path credentials_directory;  // Empty for a temporary directory.
+  std::filesystem::path data_directory;  // Of the store nodes. Empty for a temporary directory.
+  bool is_memory_only = false;
+  // Restarts the cluster that `data_directory` holds, with its own configuration.
+  bool restarts_from_disks = false;
   ClockMode clock_mode = ClockMode::kLive;
   std::uint64_t random_seed = 0;
   Timeouts timeouts;
@@ -59,7 +63,8 @@ struct LocalProcess {
 class LocalCluster {
  public:
   // Returns once every group is fully redundant, and every partition has a warm active instance
-  // and, where the segment has two instances, a warm standby. Throws std::runtime_error.
+  // and, where the segment has two instances, a warm standby. Throws std::runtime_error. After a
+  // restart from disks it also returns if a group needs `recover`.
   LocalCluster(const LoadedChain& chain, const LocalClusterOptions& options);
 
   ClusterAccess get_access() const;
@@ -95,7 +100,8 @@ class LocalCluster {
   // Throws std::runtime_error unless a process that starts now has the cluster's libraries.
   void check_libraries();
 
-  // Starts the process of this name again, empty, unless it is running. Returns whether it did.
+  // Starts the process of this name again, with only its disk, unless it is running. Returns
+  // whether it did.
   bool restart_process(const std::string& name);
 
   // Starts instances of a segment until `count` are running, and returns the new ones.
@@ -112,6 +118,8 @@ class LocalCluster {
   LocalProcess make_instance(const std::string& segment);
   std::vector<LocalProcess> start_processes(std::vector<LocalProcess> processes);
   void initialize_cluster(const LoadedChain& chain, std::uint32_t node_count);
+  void restart_cluster();
+  std::filesystem::path get_store_directory(std::uint32_t index) const;
   void throw_if_crashed() const;
   std::vector<NodeId> refresh_reports(const std::vector<LocalProcess>& processes, Duration timeout);
 

@@ -42,7 +42,7 @@ ProcessSpec LocalEtcd::make_process_spec(const std::filesystem::path& data_direc
            "--auto-compaction-retention=1h",
            // A single member needs the timeout only for its first election.
            "--heartbeat-interval=10", "--election-timeout=50",
-           // A power loss ends a local cluster anyway, because all its replicas are in memory.
+           // After a power cut, `up` starts an empty etcd, which adopts the store nodes' copy.
            "--unsafe-no-fsync"},
       // The user's settings are for another etcd, and may name its directories.
       .excluded_variable_prefix = "ETCD_"};

@@ -182,7 +182,7 @@ void log_new_errors(const std::vector<std::string>& errors, std::size_t& logged_
   for (; logged_count < errors.size(); ++logged_count) spdlog::error("{}", errors[logged_count]);
 }
 
-// A full disk or process table must not end the cluster, whose state is only in memory.
+// A full disk or process table must not end the cluster, whose flows are only in memory.
 void start_due_processes(LocalCluster& cluster, DownProcess& down, CollectorRestarter& collector) {
   try {
     if (is_down_requested.exchange(false)) down.request_stop();
@@ -246,6 +246,17 @@ void run_supervisor(const LoadedChain& chain, const ClusterDirectory& initial_di
   options.log_directory = directory.get_log_directory();
   options.processes_path = directory.get_processes_path();
   options.credentials_directory = directory.get_credentials_directory();
+  options.data_directory = directory.get_stores_directory();
+  if (!options.restarts_from_disks) directory.remove_stores();
+  // It runs once the store nodes have ended. Their state is then saved, or is meant to be
+  // discarded.
+  const absl::Cleanup remove_stores = [&] {
+    try {
+      if (is_stop_requested) directory.remove_stores();
+    } catch (const std::system_error& error) {
+      spdlog::error("{}", error.what());
+    }
+  };
   LocalCluster cluster(chain, options);
   SocketTransport transport(kAnyLoopbackPort);
   DownProcess down(options.executable, directory);
@@ -255,6 +266,7 @@ void run_supervisor(const LoadedChain& chain, const ClusterDirectory& initial_di
   // After the mark, no failure may end the cluster.
   const SocketAddress etcd = cluster.get_etcd_endpoints().front().address;
   directory.write_endpoints({etcd, transport.get_id()}, [&] {
+    directory.mark_cluster_started();
     if (options.restorer != nullptr) options.restorer->mark_set_consumed();
   });
   CollectorRestarter collector(directory.get_events_directory());

@@ -25,6 +25,7 @@ tests:
       - {series: chainkeeper_store_leader_failovers_total, values: 0+0x5 64+0x4 65+1x30}
       - {series: chainkeeper_store_peer_failures_total, values: 0+0x5 1+0x4 3+2x30}
       - {series: chainkeeper_store_divergences_total, values: 0+0x10 1+0x30}
+      - {series: chainkeeper_store_disk_alarm, values: 0+0x10 1+0x30}
       - {series: 'chainkeeper_function_usage{resource="port_blocks"}', values: 70+0x10 85+0x30}
       - {series: 'chainkeeper_function_limit{resource="port_blocks"}', values: 100+0x40}
       - {series: 'chainkeeper_function_usage{function="a",resource="rules"}', values: 100-0.5x10 60+0x30}
@@ -39,6 +40,7 @@ tests:
           - {labels: '{alertname="ChainkeeperPartitionsStopped"}', value: 1}
           - {labels: '{alertname="ChainkeeperRedundancyLost"}', value: 1}
           - {labels: '{alertname="ChainkeeperReplicasDiverged"}', value: 1}
+          - {labels: '{alertname="ChainkeeperStoreDiskFailing"}', value: 1}
           - {labels: '{alertname="ChainkeeperControlPlaneDown"}', value: 1}
           - {labels: '{alertname="ChainkeeperProcessDown"}', value: 1}
           - {labels: '{alertname="ChainkeeperInstancesMissing"}', value: 1}

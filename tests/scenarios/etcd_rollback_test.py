@@ -68,6 +68,7 @@ class EtcdRollbackTest(DeploymentTest):
         self.send_signal(SIGKILL, *self.pids)
         time.sleep(0.5)
         shutil.rmtree(self.directory / "etcd-0")
+        shutil.rmtree(self.cluster_directory / "data")
         self.start_etcd(self.urls)
         self.initialize_cluster(self.config_path, 1)
         self.start_gateway()
@@ -80,6 +81,7 @@ class EtcdRollbackTest(DeploymentTest):
         self.send_signal(SIGKILL, *self.pids)
         time.sleep(0.5)
         shutil.rmtree(self.directory / "etcd-0")
+        shutil.rmtree(self.cluster_directory / "data")
         self.start_etcd(self.urls)
         self.initialize_cluster(self.config_path, 1)
         events_directory = self.directory / "events"

@@ -84,6 +84,14 @@ TEST_F(FrameFileTest, HasOneHolderAndCopyHasAnotherId) {
   EXPECT_NE(DataDirectory::try_lock(path.parent_path() / "copy")->get_directory_id(), id);
 }
 
+TEST_F(FrameFileTest, LeavesNewDirectoryAtItsPathAlone) {
+  std::filesystem::remove_all(path);
+  const auto successor = DataDirectory::try_lock(path);
+
+  EXPECT_THAT(write(WriteKind::kReplace, "base"), HasSubstr("No such file"));
+  EXPECT_THAT(successor->list_files(), ElementsAre("lock"));
+}
+
 TEST_F(FrameFileTest, ThreadAnnouncesResultsInOrder) {
   std::counting_semaphore announcements(0);
   ThreadedDisk disk(std::move(files), [&] { announcements.release(); });

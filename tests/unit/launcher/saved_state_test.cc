@@ -138,18 +138,23 @@ TEST_F(SavedStateTest, RefusesADamagedMixedOrOutdatedSetByName) {
   EXPECT_FALSE(is_blocked("100.64.0.8"));
 }
 
-TEST_F(SavedStateTest, RefusesASetAfterTheClusterRanPastIt) {
+TEST_F(SavedStateTest, RefusesASetAfterTheClusterRanPastItAndLostItsDisks) {
+  const auto remove_disks = [&] {
+    std::filesystem::remove_all(state_path.parent_path() / "stores");
+  };
   const Json first = run_json(up);
   run_json({"save"});
   EXPECT_THAT(run_command({"status"}).standard_output, HasSubstr("paused"));
   EXPECT_EQ(run_json({"resume"})["resumed"], true);
   run_json({"block", "100.64.0.7"});
   kill_cluster(first);
+  remove_disks();
   expect_refusal(up, "is outdated");
 
   EXPECT_EQ(run_json({"up", "--config", write_config(), "--discard-state"})["restored"], false);
   run_json({"down"});
   kill_cluster(run_json(up));
+  remove_disks();
   expect_refusal(up, "is outdated");
 }
 

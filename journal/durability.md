@@ -1,0 +1,68 @@
+# Surviving a power cut
+
+## The problem
+
+All state was in memory. After every process was killed the cluster stayed down until an operator ran `recover`. Every
+answered RADIUS request was gone, so a subscriber with 2 Mbit/s got 219 Mbit/s. So was the record of a lease whose packets had left.
+
+## Options
+
+| Design | Verdict |
+| --- | --- |
+| A synchronous Raft log | Stamp entries hold packets, and every batch would wait for two flushes |
+| An asynchronous log only | A subscriber gets a block and sends, the power fails before the flush, and no archive ever names that subscriber |
+| Wait for the collector | One disk, a cycle of 200 ms and a takeover of 2 s |
+| Log every delta, and keep connections | 31 B per packet and replica for `operator` and 78 B for `mobile`, from the size of commit entries. After minutes without power few connections are alive. Not built |
+| **Log only durable tables and records** | Chosen. The load follows subscribers |
+
+Within that design:
+
+- **One file per group, not one per node.** A node's log would share a flush among groups. But its compaction must copy the images
+  of dead processes, and one bad sector would take all groups. With a file per group, a compaction is a rename.
+- **The instance says which tables are durable,** in each result. The description in etcd could, but it reaches store nodes and instances at
+  different times, and in between a confirmed row would be on no disk. The list costs about 30 bytes per function and batch.
+- **One gate for everything.** Any durable change closes it for all later output of the group. A first plan let commands delay only their own
+  edge, but nearly every command emits a record, and so closes the gate anyway.
+- **The deferred follower's disk is a hedge.** It gets the entries early after 1.5 ms, or at once if one of the other two disks missed the previous flush.
+- **A failed disk does not end its node.** With `up` three nodes share one disk, and a full one would have ended every flow.
+- **The lock of the directory proves a death,** beside the reuse of an address. The systemd units and `up` use free ports.
+- **The flushed size is in the file's header.** A marker after each flush cannot show a truncated file.
+
+## Why a restart loses nothing
+
+Let I be the most advanced image that is back, and V the voters of its membership. A restart needs images from a majority of V, and
+proof that a majority of V has ended.
+
+A leader appends a membership only when the previous one is on the disks of a quorum. So a membership without a majority of V could only
+have been appended after a joint one was on a majority of V's disks, and then I would show that joint one. Hence every confirmation after
+I's membership included a majority of V, and one of those disks is back. Every earlier one precedes I. For the same reason the old generation can never commit again.
+
+| Without | Counterexample |
+| --- | --- |
+| The membership rule | {A, B, C} moves to {D, E, F}, a lease reaches D and E, and after a cut A and B start first |
+| Proof of death | The majority is only cut off, and two generations allocate from the same addresses |
+| The nonce in reports | A delayed report of an *earlier* process at a voter's address looks like its successor. Or a survivor's old report hides what it has confirmed since |
+| Reports of all members, if a live one is needed for the majority | A has flushed an entry and loses its disk. C reports, then gets the entry from a leader that is cut off from the controller, and completes its quorum |
+| `common_index` | A and C confirm an entry, A is restored from a backup, and A and B start first |
+| `min_voter_count` | The restarted group confirms on its single disk, and the loss of that one disk loses it |
+| One history | A survivor's flows with a disk's newer leases give a block two holders |
+| Partition 0 first | An old description in etcd gets new revisions that hide the newer one on the disks |
+
+An old disk is undetectable if nothing that is back has seen its later state: the inputs then equal those of an earlier cut.
+A collector can have seen it. The controller does not ask collectors, so that evidence is unused.
+
+## What failed
+
+- With two of three nodes back, the planner forms no replica set, so the restarted group kept one voter and its gate stayed
+  closed. The simulator found that. The reconciler now adds whichever nodes are there.
+- Requiring a *majority* of ended voters stopped a group of two voters for ever when one ended. What the proof needs is a set that meets every majority.
+- A restarted group appended its joint membership, and both incoming voters ended before any disk had it. The only voter on the disks was alive, and could never commit.
+  A group now also restarts if every member has ended or reports, and no live one can reach a quorum.
+- The NAT first ended its leases in timers 1 ns apart, and relied on the store's pacing of overdue timers. Deferred expiry replaced that
+  pacing, and deferred timers run after packets. A recovery now has 64 steps of its own.
+- A paused cluster must not run `process_recovery`: its saved set continues the leases that the recovery would end.
+
+## Question for separate machines
+
+SIGKILL keeps the page cache, and the simulator's disk is a model. Does the sequence of writes, flushes and renames keep every confirmed change on a real
+file system that loses its unflushed data? And how long does a restart with a million subscribers take? Three nodes for the replicas and one for the client answer that.
