@@ -20,22 +20,17 @@ constexpr std::array<Duration, 3> kSearchMargins{std::chrono::hours(1), std::chr
 // A request that arrives this soon after a time may not prove that time.
 constexpr Duration kMinProofDistance = std::chrono::minutes(1);
 
-TimeInterval widen_range(const TimeInterval& range, Duration margin) {
-  return {std::max(range.start - margin, Time{}), std::min(range.end + margin, kNever)};
-}
-
 class RecordReader {
  public:
-  RecordReader(const std::vector<std::filesystem::path>& directories,
-               const std::set<std::string>* cluster_ids)
-      : directories_(directories), cluster_ids_(cluster_ids) {}
+  RecordReader(const ArchiveCatalog& catalog, const std::set<std::string>* cluster_ids)
+      : catalog_(catalog), cluster_ids_(cluster_ids) {}
 
   // Calls `void(AccountingRecord&&, std::uint32_t partition)`.
   template <typename Visitor>
   void visit_records(const std::vector<EventKey>& keys, const TimeInterval& range,
                      Visitor visit) const {
     if (range.start >= range.end) return;
-    visit_keyed_events(directories_, keys, range, [&](std::string_view line, const Json& header) {
+    visit_keyed_events(catalog_, keys, range, [&](std::string_view line, const Json& header) {
       const EventPrefix prefix = peek_prefix(line).value();
       if ((prefix.event_type != kAccountingEvent && prefix.event_type != kSessionEvent) ||
           (cluster_ids_ != nullptr && !cluster_ids_->contains(header.at("cluster_id")))) {
@@ -47,7 +42,7 @@ class RecordReader {
   }
 
  private:
-  const std::vector<std::filesystem::path>& directories_;
+  const ArchiveCatalog& catalog_;
   const std::set<std::string>* cluster_ids_;
 };
 
@@ -73,10 +68,10 @@ void read_related_records(const RecordReader& reader, const std::string& address
 
 }  // namespace
 
-AccountingEvidence read_accounting_evidence(const std::vector<std::filesystem::path>& directories,
+AccountingEvidence read_accounting_evidence(const ArchiveCatalog& catalog,
                                             const std::string& address, const TimeInterval& range,
                                             const std::set<std::string>* cluster_ids) {
-  const RecordReader reader(directories, cluster_ids);
+  const RecordReader reader(catalog, cluster_ids);
   AccountingEvidence evidence;
   std::vector<AccountingRecord> records;
   TimeInterval stamps{kNever, Time{}};  // Of the first and the last record.
@@ -90,10 +85,10 @@ AccountingEvidence read_accounting_evidence(const std::vector<std::filesystem::p
                            records.push_back(std::move(record));
                          });
   };
-  TimeInterval window = widen_range(range, kSearchMargins.front());
+  TimeInterval window = range.widen(kSearchMargins.front());
   read_range(window);
   for (const Duration margin : kSearchMargins) {
-    const TimeInterval wider = widen_range(range, margin);
+    const TimeInterval wider = range.widen(margin);
     if (stamps.start > range.start)
       read_range({wider.start, std::exchange(window.start, wider.start)});
     if (stamps.end - kMinProofDistance < range.end)
@@ -101,9 +96,9 @@ AccountingEvidence read_accounting_evidence(const std::vector<std::filesystem::p
   }
   if (records.empty()) return evidence;
   stamps.end = std::max(stamps.end, range.end);
-  evidence.end = std::min(window.end, widen_range(stamps, kSearchMargins.front()).end);
-  read_related_records(reader, address,
-                       {widen_range(stamps, kMinProofDistance).start, evidence.end}, records);
+  evidence.end = std::min(window.end, stamps.widen(kSearchMargins.front()).end);
+  read_related_records(reader, address, {stamps.widen(kMinProofDistance).start, evidence.end},
+                       records);
   evidence.requests = date_requests(std::move(records));
   return evidence;
 }

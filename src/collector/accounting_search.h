@@ -2,13 +2,13 @@
 #pragma once
 
 #include <cstdint>
-#include <filesystem>
 #include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "collector/accounting_record.h"
+#include "collector/archive_catalog.h"
 #include "collector/port_history.h"
 
 namespace chainkeeper {
@@ -22,7 +22,7 @@ struct AccountingEvidence {
 
 // Reads at least `range`, and continues in each direction until it has a record of `address`. If
 // `cluster_ids` is not null, it reads only those clusters.
-AccountingEvidence read_accounting_evidence(const std::vector<std::filesystem::path>& directories,
+AccountingEvidence read_accounting_evidence(const ArchiveCatalog& catalog,
                                             const std::string& address, const TimeInterval& range,
                                             const std::set<std::string>* cluster_ids);
 

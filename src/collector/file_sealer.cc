@@ -6,21 +6,18 @@
 #include <algorithm>
 #include <charconv>
 #include <memory>
-#include <tuple>
 
 #include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
-#include <nlohmann/json.hpp>
 
 #include "base/codec.h"
+#include "chainkeeper/config.h"
 #include "collector/event_files.h"
 #include "collector/event_key.h"
 #include "collector/event_line.h"
-#include "collector/event_query.h"
 #include "collector/file_fingerprint.h"
 #include "collector/line_hash.h"
 #include "collector/sealed_file.h"
-#include "collector/time_reports.h"
 #include "net/durable_file.h"
 
 namespace chainkeeper {
@@ -70,10 +67,7 @@ class SealedFileBuilder {
     content_.write<std::uint32_t>(0);
     const std::uint32_t skipped_offset = get_offset();
     append_index();
-    for (const auto& [type, timestamps] : timestamps_) {
-      extend_interval(type, {parse_time(timestamps.first),
-                             parse_time(timestamps.second) + kTimestampResolution});
-    }
+    summary_.type_intervals = intervals_.get_intervals();
     const SealedTrailer trailer{get_offset()};
     append_frame(encode_to_bytes(summary_).get_view());
     encode(content_, trailer);
@@ -86,12 +80,8 @@ class SealedFileBuilder {
   void index_event(std::string_view line) {
     const std::optional<EventPrefix> prefix = peek_prefix(line);
     if (!prefix) throw InputError("the line is not an event");
-    add_timestamp(*prefix);
-    if (is_time_report(prefix->event_type)) {
-      extend_interval(std::string(prefix->event_type), get_reported_interval(Json::parse(line)));
-    }
+    intervals_.add_event(line, *prefix);
     if (is_late_session_end(*prefix)) {
-      extend_interval(std::string(kLateSessionEndType), {});
       entries_.push_back({hash_event_key(KeyField::kEventType, kLateSessionEndType)});
     }
     visit_line_keys(line, [&](KeyField field, std::string_view value) {
@@ -100,22 +90,6 @@ class SealedFileBuilder {
       entry.first_port = peek_port(line, R"("first_port":)", entry.first_port);
       entry.last_port = peek_port(line, R"("last_port":)", entry.last_port);
     });
-  }
-
-  // Timestamps have one length and one zone, so they sort as text.
-  void add_timestamp(const EventPrefix& prefix) {
-    auto found = timestamps_.find(prefix.event_type);
-    if (found == timestamps_.end()) {
-      found = timestamps_.try_emplace(std::string(prefix.event_type), prefix.timestamp, "").first;
-    }
-    auto& [first, last] = found->second;
-    if (prefix.timestamp < first) first = prefix.timestamp;
-    if (prefix.timestamp > last) last = prefix.timestamp;
-  }
-
-  void extend_interval(const std::string& type, const TimeInterval& interval) {
-    TimeInterval& hull = summary_.type_intervals.try_emplace(type, interval).first->second;
-    hull = {std::min(hull.start, interval.start), std::max(hull.end, interval.end)};
   }
 
   void finish_frame() {
@@ -171,8 +145,7 @@ class SealedFileBuilder {
   SealedSummary summary_;
   std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> compressor_{ZSTD_createCCtx(),
                                                                    ZSTD_freeCCtx};
-  // The first and the last one, by event_type.
-  std::map<std::string, std::pair<std::string, std::string>, std::less<>> timestamps_;
+  TypeIntervalBuilder intervals_;
   std::uint64_t plain_byte_count_ = 0;
   std::string frame_lines_;
   std::vector<IndexEntry> entries_;

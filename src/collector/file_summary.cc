@@ -22,15 +22,13 @@ namespace {
 // The coverage files of all directories, because an operator may move event files without them.
 class CoverageIndex {
  public:
-  explicit CoverageIndex(const std::vector<std::filesystem::path>& directories) {
-    for (const std::filesystem::path& directory : directories) {
-      for (const std::filesystem::path& path : list_coverage_files(directory)) {
-        read_unless_removed(path, [&](const std::filesystem::path&) {
-          Coverage coverage = read_coverage(path);
-          auto& copies = coverages_[{coverage.collector_id, coverage.file_number}];
-          copies[path.parent_path()] = std::move(coverage);
-        });
-      }
+  explicit CoverageIndex(const std::vector<std::filesystem::path>& paths) {
+    for (const std::filesystem::path& path : paths) {
+      read_unless_removed(path, [&](const std::filesystem::path&) {
+        Coverage coverage = read_coverage(path);
+        auto& copies = coverages_[{coverage.collector_id, coverage.file_number}];
+        copies[path.parent_path()] = std::move(coverage);
+      });
     }
   }
 
@@ -403,14 +401,15 @@ void link_files(FileSummaries& files) {
   }
 }
 
-void summarize_directory(const std::filesystem::path& directory, const CoverageIndex& index,
-                         const LineSelection& selection, FileSummaries& files) {
+void summarize_series(const FileSeries& series, const CoverageIndex& index,
+                      const LineSelection& selection, FileSummaries& files) {
+  if (series.empty()) return;
   std::vector<FileSummary> summaries;
   const auto summarize_file = [&](const std::filesystem::path& path) {
     return is_sealed_path(path) ? summarize_sealed_file(path, selection)
                                 : summarize_plain_file(path, index, selection);
   };
-  read_event_files<FileSummary>(list_event_files(directory), summarize_file, [&](FileSummary file) {
+  read_event_files<FileSummary>(series, summarize_file, [&](FileSummary file) {
     if (file.header.is_null()) return;
     file.last_number = file.number = file.header.at("file");
     file.collector_id = file.header.value("collector_id", "");
@@ -420,7 +419,7 @@ void summarize_directory(const std::filesystem::path& directory, const CoverageI
     summaries.push_back(std::move(file));
   });
   // The files of format 1 belong to the collector that has continued the directory, if any.
-  std::string collector_id = directory.string();
+  std::string collector_id = series.front().parent_path();
   for (FileSummary& file : summaries | std::views::reverse) {
     file.collector_id = collector_id = file.is_format_1() ? collector_id : file.collector_id;
     files.emplace(std::pair(collector_id, file.number), std::move(file));
@@ -429,21 +428,20 @@ void summarize_directory(const std::filesystem::path& directory, const CoverageI
 
 }  // namespace
 
-FileSummaries summarize_files(const std::vector<std::filesystem::path>& directories,
+FileSummaries summarize_files(const ArchiveCatalog& catalog, const TimeInterval& window,
                               const IpAddress& public_address, std::optional<std::uint16_t> port,
                               const TimeInterval& range) {
-  const std::vector<std::filesystem::path> all_directories = add_copy_directories(directories);
   // It is read first, so that it describes no line that a running collector writes after the scan.
-  const CoverageIndex index(all_directories);
+  const CoverageIndex index(catalog.get_coverage_paths());
   // The stamp times of `range` differ from it by a clock offset, which the first round finds.
   for (Duration margin = 60s;;) {
-    const LineSelection selection{
-        to_string(public_address),
-        port,
-        {range.start - margin, std::min(range.end, kNever - margin) + margin}};
+    const LineSelection selection{to_string(public_address), port, range.widen(margin)};
+    TimeInterval read_range = window;
+    extend_interval(read_range, selection.report_range);
     FileSummaries files;
-    for (const std::filesystem::path& directory : all_directories) {
-      summarize_directory(directory, index, selection, files);
+    for (const FileSeries& series :
+         catalog.select_files(read_range, /*includes_cluster_starts=*/true)) {
+      summarize_series(series, index, selection, files);
     }
     Duration offset{};
     for (const auto& [key, file] : files) offset = std::max(offset, file.clock_offset);

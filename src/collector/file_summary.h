@@ -10,6 +10,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "collector/archive_catalog.h"
 #include "collector/event_line.h"
 #include "collector/port_history.h"
 #include "protocol/event_messages.h"
@@ -72,10 +73,10 @@ struct FileSummary {
 // By collector and first file number.
 using FileSummaries = std::multimap<std::pair<std::string, std::uint32_t>, FileSummary>;
 
-// Without `port`, keeps the blocks of every port. Of the events of time_reports.h it keeps only
-// those that concern `range`. Throws InputError for a missing directory or a
-// damaged file.
-FileSummaries summarize_files(const std::vector<std::filesystem::path>& directories,
+// Reads the files that concern `window`, which contains `range`. Without `port`, keeps the blocks
+// of every port. Of the events of time_reports.h it keeps only those that concern `range`. Throws
+// InputError for a damaged file.
+FileSummaries summarize_files(const ArchiveCatalog& catalog, const TimeInterval& window,
                               const IpAddress& public_address, std::optional<std::uint16_t> port,
                               const TimeInterval& range);
 

@@ -25,9 +25,9 @@ bool may_have_identity(const PortLease& lease, const std::string& identity) {
 
 }  // namespace
 
-HandoverCheck::HandoverCheck(const std::vector<std::filesystem::path>& directories,
-                             const FileSummaries& files, const TimeInterval& range)
-    : directories_(directories), range_(range) {
+HandoverCheck::HandoverCheck(const ArchiveCatalog& catalog, const FileSummaries& files,
+                             const TimeInterval& range)
+    : catalog_(catalog), range_(range) {
   for (const auto& [key, file] : files) {
     for (const LateSessionEnd& end : file.late_session_ends)
       late_ends_.emplace(end.subscriber, &end);
@@ -84,7 +84,7 @@ void HandoverCheck::read_change_times(const std::vector<TimeInterval>& waits) {
                            std::ranges::max(waits, {}, &TimeInterval::end).end};
   change_times_.emplace();
   const std::vector<EventKey> keys{{KeyField::kEventType, std::string(kSessionEvent)}};
-  visit_keyed_events(directories_, keys, range, [&](std::string_view line, const Json&) {
+  visit_keyed_events(catalog_, keys, range, [&](std::string_view line, const Json&) {
     const Json event = Json::parse(line);
     const Time time = parse_time_field(event, "timestamp");
     if (std::ranges::any_of(waits, [&](const TimeInterval& wait) { return wait.contains(time); })) {

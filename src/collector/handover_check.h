@@ -3,7 +3,6 @@
 // an identity.
 #pragma once
 
-#include <filesystem>
 #include <map>
 #include <optional>
 #include <string>
@@ -18,7 +17,7 @@ namespace chainkeeper {
 // packet, or be overtaken by the next holder's, and the packet then gets the other's lease.
 class HandoverCheck {
  public:
-  HandoverCheck(const std::vector<std::filesystem::path>& directories, const FileSummaries& files,
+  HandoverCheck(const ArchiveCatalog& catalog, const FileSummaries& files,
                 const TimeInterval& range);
 
   // Adds the unknown intervals that concern the range. The histories must be of one public address.
@@ -28,7 +27,7 @@ class HandoverCheck {
   void mark_late_session_ends(PortHistory& history) const;
   void read_change_times(const std::vector<TimeInterval>& waits);
 
-  const std::vector<std::filesystem::path>& directories_;
+  const ArchiveCatalog& catalog_;
   TimeInterval range_;
   std::multimap<std::string, const LateSessionEnd*> late_ends_;  // By subscriber address.
   // By subscriber address. It takes another pass over the files, so it is read only when needed.

@@ -82,14 +82,14 @@ std::vector<IdentityInterval> list_reported_claims(std::vector<AccountingRecord>
 }
 
 // `leases` have one subscriber and one set of clusters.
-void append_lease_holdings(const Directories& directories, const PortHistory& history,
+void append_lease_holdings(const ArchiveCatalog& catalog, const PortHistory& history,
                            const std::vector<const PortLease*>& leases, const TimeInterval& range,
                            std::vector<Holding>& holdings) {
   const std::string& subscriber = leases.front()->subscriber;
   const TimeInterval hull{leases.front()->start,
                           std::ranges::max(leases, {}, &PortLease::end)->end};
   AccountingEvidence evidence = read_accounting_evidence(
-      directories, subscriber, intersect_intervals(hull, range), leases.front()->cluster_ids.get());
+      catalog, subscriber, intersect_intervals(hull, range), leases.front()->cluster_ids.get());
   std::erase_if(evidence.requests, [](const auto& request) { return request.is_reported; });
   const std::vector<IdentityInterval> claims = list_identity_claims(evidence.requests, subscriber);
   for (const PortLease* lease : leases) {
@@ -109,25 +109,25 @@ void append_lease_holdings(const Directories& directories, const PortHistory& hi
   }
 }
 
-LookupAnswer attribute_leases(const Directories& directories, const PortQuery& query,
+LookupAnswer attribute_leases(const ArchiveCatalog& catalog, const PortQuery& query,
                               PortHistory history) {
   std::map<std::pair<std::string, std::set<std::string>>, std::vector<const PortLease*>> groups;
   for (const PortLease& lease : history.leases)
     groups[{lease.subscriber, *lease.cluster_ids}].push_back(&lease);
   LookupAnswer answer{.unknown_intervals = std::move(history.unknown_intervals)};
   for (const auto& [key, leases] : groups)
-    append_lease_holdings(directories, history, leases, query.get_range(), answer.holdings);
+    append_lease_holdings(catalog, history, leases, query.get_range(), answer.holdings);
   for (Holding& holding : answer.holdings) holding.public_address = to_string(query.public_address);
   std::ranges::stable_sort(answer.holdings, {}, &TimeInterval::start);
   return answer;
 }
 
-std::vector<Holding> list_sessions(const Directories& directories, const std::string& subscriber,
+std::vector<Holding> list_sessions(const ArchiveCatalog& catalog, const std::string& subscriber,
                                    const TimeInterval& range) {
   const AccountingEvidence evidence =
-      read_accounting_evidence(directories, subscriber, range, /*cluster_ids=*/nullptr);
+      read_accounting_evidence(catalog, subscriber, range, /*cluster_ids=*/nullptr);
   if (!evidence.partition) return {};
-  const PortHistory history = find_partition_history(directories, *evidence.partition, range);
+  const PortHistory history = find_partition_history(catalog, *evidence.partition, range);
   std::vector<Holding> sessions;
   for (const IdentityInterval& interval : list_identities(
            evidence, list_identity_claims(evidence.requests, subscriber), history, std::nullopt)) {
@@ -150,7 +150,7 @@ bool has_imsi(const Holding& holding, const std::string& imsi) {
 }
 
 // Returns, for each address that a record gives to `imsi`, the time from the first such record on.
-std::map<std::string, TimeInterval> find_imsi_addresses(const Directories& directories,
+std::map<std::string, TimeInterval> find_imsi_addresses(const ArchiveCatalog& catalog,
                                                         const std::string& imsi, Time end) {
   std::map<std::string, TimeInterval> addresses;
   const auto add_event = [&](std::string_view line, const Json& /*header*/) {
@@ -162,12 +162,12 @@ std::map<std::string, TimeInterval> find_imsi_addresses(const Directories& direc
     TimeInterval& interval = addresses.try_emplace(event["subscriber_ip"], time, end).first->second;
     interval.start = std::max(std::min(interval.start, time), Time{});
   };
-  visit_keyed_events(directories, {{KeyField::kImsi, imsi}}, TimeInterval{}, add_event);
+  visit_keyed_events(catalog, {{KeyField::kImsi, imsi}}, TimeInterval{}, add_event);
   return addresses;
 }
 
 // Returns the public address and the first port of each block that `subscriber` may have had.
-std::set<std::pair<std::string, std::uint16_t>> find_blocks(const Directories& directories,
+std::set<std::pair<std::string, std::uint16_t>> find_blocks(const ArchiveCatalog& catalog,
                                                             const std::string& subscriber,
                                                             const TimeInterval& range) {
   std::set<std::pair<std::string, std::uint16_t>> blocks;
@@ -183,7 +183,7 @@ std::set<std::pair<std::string, std::uint16_t>> find_blocks(const Directories& d
     if (change.first >= range.start) blocks.insert(block);
     earlier_events[block] = std::max(earlier_events[block], change);
   };
-  visit_keyed_events(directories, {{KeyField::kSubscriberIp, subscriber}}, {Time{}, range.end},
+  visit_keyed_events(catalog, {{KeyField::kSubscriberIp, subscriber}}, {Time{}, range.end},
                      add_event);
   for (const auto& [block, change] : earlier_events) {
     if (change.second) blocks.insert(block);
@@ -191,15 +191,15 @@ std::set<std::pair<std::string, std::uint16_t>> find_blocks(const Directories& d
   return blocks;
 }
 
-void append_imsi_leases(const Directories& directories, const std::string& imsi,
+void append_imsi_leases(const ArchiveCatalog& catalog, const std::string& imsi,
                         const std::string& subscriber, const TimeInterval& range,
                         LookupAnswer& answer) {
-  for (const auto& [public_address, port] : find_blocks(directories, subscriber, range)) {
+  for (const auto& [public_address, port] : find_blocks(catalog, subscriber, range)) {
     const PortQuery query{parse_address(public_address).value(), port, std::nullopt, range};
-    PortHistory history = find_port_history(directories, query);
+    PortHistory history = find_port_history(catalog, query);
     std::erase_if(history.leases,
                   [&](const PortLease& lease) { return lease.subscriber != subscriber; });
-    const LookupAnswer leases = attribute_leases(directories, query, std::move(history));
+    const LookupAnswer leases = attribute_leases(catalog, query, std::move(history));
     std::ranges::copy_if(leases.holdings, std::back_inserter(answer.holdings),
                          [&](const Holding& holding) { return has_imsi(holding, imsi); });
     for (const UnknownInterval& unknown : leases.unknown_intervals)
@@ -219,14 +219,16 @@ LookupAnswer report_damage(Lookup look_up) {
 }  // namespace
 
 LookupAnswer look_up_port(const Directories& directories, const PortQuery& query) {
+  const ArchiveCatalog catalog(directories);
   return report_damage(
-      [&] { return attribute_leases(directories, query, find_port_history(directories, query)); });
+      [&] { return attribute_leases(catalog, query, find_port_history(catalog, query)); });
 }
 
 LookupAnswer look_up_subscriber(const Directories& directories, const IpAddress& address,
                                 const TimeInterval& range) {
+  const ArchiveCatalog catalog(directories);
   return report_damage([&] {
-    LookupAnswer answer{list_sessions(directories, format_host_key(get_host_key(address)), range)};
+    LookupAnswer answer{list_sessions(catalog, format_host_key(get_host_key(address)), range)};
     Time time = range.start;
     const auto add_gap = [&](Time end) {
       if (time < end)
@@ -243,15 +245,16 @@ LookupAnswer look_up_subscriber(const Directories& directories, const IpAddress&
 
 LookupAnswer look_up_imsi(const Directories& directories, const std::string& imsi,
                           const TimeInterval& range) {
+  const ArchiveCatalog catalog(directories);
   return report_damage([&] {
     LookupAnswer answer;
-    for (const auto& [subscriber, known] : find_imsi_addresses(directories, imsi, range.end)) {
+    for (const auto& [subscriber, known] : find_imsi_addresses(catalog, imsi, range.end)) {
       const TimeInterval searched = intersect_intervals(known, range);
       if (searched.start >= searched.end) continue;
-      std::vector<Holding> sessions = list_sessions(directories, subscriber, searched);
+      std::vector<Holding> sessions = list_sessions(catalog, subscriber, searched);
       std::erase_if(sessions, [&](const Holding& session) { return !has_imsi(session, imsi); });
       if (sessions.empty()) continue;
-      append_imsi_leases(directories, imsi, subscriber,
+      append_imsi_leases(catalog, imsi, subscriber,
                          intersect_intervals({sessions.front().start, sessions.back().end}, range),
                          answer);
       std::ranges::move(sessions, std::back_inserter(answer.holdings));

@@ -32,6 +32,8 @@ class KeyedSearch {
 
  private:
   bool is_match(std::string_view line) const {
+    // This is much faster than finding the line's keys.
+    if (keys_.size() == 1 && !contains_text(line, quoted_first_value_)) return false;
     bool has_key = false;
     visit_line_keys(line, [&](KeyField field, std::string_view value) {
       const auto found = escaped_values_.find(field);
@@ -71,18 +73,18 @@ class KeyedSearch {
   const std::vector<EventKey>& keys_;
   std::map<KeyField, std::set<std::string, std::less<>>> escaped_values_;
   TimeInterval range_;
+  std::string quoted_first_value_ =
+      keys_.empty() ? "" : '"' + escape_key_value(keys_[0].value) + '"';
 };
 
 }  // namespace
 
-void visit_keyed_events(const std::vector<std::filesystem::path>& directories,
-                        const std::vector<EventKey>& keys, const TimeInterval& range,
-                        const KeyedEventVisitor& visit) {
+void visit_keyed_events(const ArchiveCatalog& catalog, const std::vector<EventKey>& keys,
+                        const TimeInterval& range, const KeyedEventVisitor& visit) {
   const KeyedSearch search(keys, range);
-  for (const std::filesystem::path& directory : add_copy_directories(directories)) {
+  for (const FileSeries& series : catalog.select_files(range, /*includes_cluster_starts=*/false)) {
     read_event_files<KeyedLines>(
-        list_event_files(directory),
-        [&](const std::filesystem::path& path) { return search.search_file(path); },
+        series, [&](const std::filesystem::path& path) { return search.search_file(path); },
         [&](const KeyedLines& result) {
           for (const std::string& line : result.lines) visit(line, result.header);
         });

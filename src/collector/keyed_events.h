@@ -1,12 +1,12 @@
 // Finds the events of an address or a subscriber without reading the others.
 #pragma once
 
-#include <filesystem>
 #include <functional>
 #include <string_view>
 #include <vector>
 
 #include "chainkeeper/table.h"
+#include "collector/archive_catalog.h"
 #include "collector/event_key.h"
 #include "collector/port_history.h"
 
@@ -17,9 +17,8 @@ using KeyedEventVisitor = std::function<void(std::string_view line, const Json& 
 
 // Calls `visit` with each event that matches one of `keys` and has a timestamp in `range`, in the
 // order of each directory's files. An event that is in several files is visited for each. Throws
-// InputError for a missing directory or a damaged file.
-void visit_keyed_events(const std::vector<std::filesystem::path>& directories,
-                        const std::vector<EventKey>& keys, const TimeInterval& range,
-                        const KeyedEventVisitor& visit);
+// InputError for a damaged file.
+void visit_keyed_events(const ArchiveCatalog& catalog, const std::vector<EventKey>& keys,
+                        const TimeInterval& range, const KeyedEventVisitor& visit);
 
 }  // namespace chainkeeper

@@ -50,7 +50,13 @@ void mark_delayed_packets(const TimeInterval& range, const std::vector<TimeInter
   const auto is_earlier = [&](const TimeInterval& unknown) {
     return unknown.end > delay.start && unknown.end <= range.start;
   };
+  // The files may have a lease's release without its start.
+  const auto is_omitted_end = [&](const LeaseEnd& end) {
+    return !end.subscriber.empty() &&
+           is_omitted({{end.time, end.time}, end.subscriber, 0, 0, end.identity});
+  };
   if (std::ranges::any_of(history.leases, is_omitted) ||
+      std::ranges::any_of(history.lease_ends, is_omitted_end) ||
       (includes_unknown_holders && std::ranges::any_of(history.unknown_intervals, is_earlier))) {
     history.unknown_intervals.push_back(
         {{range.start, std::min(range.end, delay.end)},

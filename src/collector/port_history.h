@@ -1,6 +1,7 @@
 // The answer of a port look-up.
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <cstdint>
 #include <memory>
@@ -22,6 +23,9 @@ struct TimeInterval {
 
   bool contains(Time time) const { return start <= time && time < end; }
   bool overlaps(const TimeInterval& other) const { return start < other.end && other.start < end; }
+  TimeInterval widen(Duration margin) const {
+    return {std::max(start - margin, Time{}), std::min(end + margin, kNever)};
+  }
 };
 
 // A time during which a subscriber had a block of public ports.

@@ -1,6 +1,7 @@
 #include "collector/port_lookup.h"
 
 #include <algorithm>
+#include <chrono>
 #include <map>
 #include <ranges>
 #include <set>
@@ -146,11 +147,12 @@ bool has_holder(const PortHistory& answer, const LeaseEnd& end) {
   });
 }
 
-PortHistory answer_query(const std::vector<std::filesystem::path>& directories,
+PortHistory answer_query(const ArchiveCatalog& catalog, const TimeInterval& window,
                          const PortQuery& query) {
   const TimeInterval range = query.get_range();
-  const FileSummaries files = summarize_files(directories, query.public_address, query.port, range);
-  HandoverCheck handovers(directories, files, range);
+  const FileSummaries files =
+      summarize_files(catalog, window, query.public_address, query.port, range);
+  HandoverCheck handovers(catalog, files, range);
   const std::vector<ArchivedClusters> clusters = select_clusters(files);
   const std::vector<TimeInterval> hairpin_delays =
       list_hairpin_delays(clusters, /*includes_first_passes=*/true);
@@ -189,11 +191,30 @@ PortHistory answer_query(const std::vector<std::filesystem::path>& directories,
   return answer;
 }
 
+// An omitted file is a gap, so the files near the queried time give the right answer or none. The
+// window grows until they give all of it.
+PortHistory answer_from_nearest_files(const ArchiveCatalog& catalog, const PortQuery& query) {
+  constexpr int kMarginFactor = 12;
+  for (Duration margin = std::chrono::hours(2);; margin *= kMarginFactor) {
+    const TimeInterval window = query.get_range().widen(margin);
+    if (margin > std::chrono::days(100) || !catalog.is_self_contained(window)) break;
+    PortHistory answer = answer_query(catalog, window, query);
+    const bool has_later_file = catalog.has_later_file(window);
+    if (answer.unknown_intervals.empty()
+            ? !has_later_file || std::ranges::all_of(answer.leases, &PortLease::has_release)
+            : !has_later_file && !catalog.has_earlier_file(window)) {
+      return answer;
+    }
+  }
+  return answer_query(catalog, /*window=*/{}, query);
+}
+
 }  // namespace
 
-PortHistory find_partition_history(const std::vector<std::filesystem::path>& directories,
-                                   std::uint32_t partition, const TimeInterval& range) {
-  const FileSummaries files = summarize_files(directories, IpAddress{}, kFirstPublicPort, range);
+PortHistory find_partition_history(const ArchiveCatalog& catalog, std::uint32_t partition,
+                                   const TimeInterval& range) {
+  const FileSummaries files =
+      summarize_files(catalog, /*window=*/{}, IpAddress{}, kFirstPublicPort, range);
   const std::vector<ArchivedClusters> cluster_sets = select_clusters(files);
   PortHistory history;
   for (const ArchivedClusters& clusters : cluster_sets)
@@ -206,8 +227,12 @@ PortHistory find_partition_history(const std::vector<std::filesystem::path>& dir
 
 PortHistory find_port_history(const std::vector<std::filesystem::path>& directories,
                               const PortQuery& query) {
+  return find_port_history(ArchiveCatalog(directories), query);
+}
+
+PortHistory find_port_history(const ArchiveCatalog& catalog, const PortQuery& query) {
   try {
-    return answer_query(directories, query);
+    return answer_from_nearest_files(catalog, query);
   } catch (const Json::exception& error) {
     throw InputError(fmt::format("an event file has a damaged line: {}", error.what()));
   }

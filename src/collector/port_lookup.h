@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "chainkeeper/address.h"
+#include "collector/archive_catalog.h"
 #include "collector/port_history.h"
 
 namespace chainkeeper {
@@ -23,9 +24,10 @@ struct PortQuery {
 // that. Throws InputError for a missing directory or a damaged file.
 PortHistory find_port_history(const std::vector<std::filesystem::path>& directories,
                               const PortQuery& query);
+PortHistory find_port_history(const ArchiveCatalog& catalog, const PortQuery& query);
 
 // Returns only the delays, the clock offsets and the disjoint lifetimes of `partition`.
-PortHistory find_partition_history(const std::vector<std::filesystem::path>& directories,
-                                   std::uint32_t partition, const TimeInterval& range);
+PortHistory find_partition_history(const ArchiveCatalog& catalog, std::uint32_t partition,
+                                   const TimeInterval& range);
 
 }  // namespace chainkeeper

@@ -12,12 +12,10 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <string>
-#include <vector>
 
 #include "collector/coverage.h"
-#include "collector/port_history.h"
+#include "collector/type_intervals.h"
 
 namespace chainkeeper {
 
@@ -49,8 +47,7 @@ inline std::uint32_t get_bucket_index(std::uint32_t key_hash, std::uint32_t buck
 struct SealedSummary {
   std::string header;  // The first line, without its hash.
   Coverage coverage;   // Of all lines.
-  // By event_type. An interval has the events' timestamps, and the times that they report on.
-  std::map<std::string, TimeInterval> type_intervals;
+  TypeIntervals type_intervals;
   std::uint32_t bucket_count = 0;
   std::uint32_t bucket_offsets_offset = 0;
 };

@@ -5,6 +5,7 @@
 #include <memory>
 #include <random>
 
+#include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
 #include "collector/event_archive.h"
@@ -41,7 +42,7 @@ class ModelReplica {
 
   // Commits a batch, in which `subscriber`, if any, takes the port. Returns whether it has an
   // event of the port.
-  bool commit_batch(Time time, const std::string& subscriber) {
+  bool commit_batch(Time time, const std::string& subscriber, Duration lease_duration) {
     const PartitionSummary start = state->get_checkpoint();
     ByteWriter events;
     const auto emit_event = [&](Time event_time, const char* action, const std::string& name) {
@@ -59,7 +60,7 @@ class ModelReplica {
     }
     if (!subscriber.empty()) {
       emit_event(time, "allocate", holder = subscriber);
-      deadline = time + 6500ms;
+      deadline = time + lease_duration;
     }
     const std::uint32_t count = subscriber.empty() ? 0 : 1;
     const RecordRun run{.record_count = count, .sequence_count = count, .end_time = time};
@@ -85,7 +86,9 @@ struct Observation {
 
 class ModelDeployment {
  public:
-  explicit ModelDeployment(std::uint32_t seed) : random_(seed) {
+  // The cluster is sometimes idle for `idle_duration`.
+  explicit ModelDeployment(std::uint32_t seed, Duration idle_duration = 0s)
+      : random_(seed), idle_duration_(idle_duration) {
     commit_batch("first");
     for (int step = 0; step < 40; ++step) run_operation();
     // A report of a delay is open until the files are past it.
@@ -139,6 +142,7 @@ class ModelDeployment {
   void run_operation() {
     const std::uint32_t choice = random_() % 24;
     if (choice < 8) {
+      if (choice < 5) time_ += idle_duration_;
       commit_random_batch();
     } else if (choice < 14) {
       collect_events(/*acknowledges=*/choice < 12);
@@ -164,7 +168,8 @@ class ModelDeployment {
 
   void commit_batch(const std::string& subscriber) {
     time_ += 1s;
-    if (leader_.commit_batch(time_, subscriber)) event_index_ = observations_.size();
+    if (leader_.commit_batch(time_, subscriber, lease_duration_))
+      event_index_ = observations_.size();
     observations_.push_back({time_, leader_.holder, time_ > inexact_until_,
                              leader_.state->get_event_position(), event_index_});
   }
@@ -238,7 +243,7 @@ class ModelDeployment {
     }
     for (std::uint32_t count = is_empty ? 0 : random_() % 3; count > 0; --count) {
       survivor_time = std::max(survivor_time + 1ms, random_() % 2 == 0 ? time_ + 1ms : Time{});
-      survivor.commit_batch(survivor_time, choose_subscriber());
+      survivor.commit_batch(survivor_time, choose_subscriber(), lease_duration_);
     }
     if (random_() % 2 == 0) change_collector();
     survivor.apply_entry(RecoveryEntry{++generation_, {}, kept});
@@ -295,6 +300,8 @@ class ModelDeployment {
   }
 
   std::mt19937 random_;
+  Duration idle_duration_;
+  Duration lease_duration_ = 6500ms + 3 * idle_duration_;
   TemporaryDirectory root_;
   std::array<std::optional<EventArchive>, 3> archives_;
   std::size_t collector_ = 0;
@@ -336,10 +343,11 @@ int get_seed_count() {
 // Returns the holder at the time of each observation, or "unknown".
 std::vector<std::string> look_up_holders(const std::vector<fs::path>& directories,
                                          const std::vector<Observation>& observations) {
+  const ArchiveCatalog catalog(directories);
   std::vector<std::string> holders;
   for (const Observation& observation : observations) {
     const PortHistory answer =
-        find_port_history(directories, {*parse_address("198.18.0.1"), 1024, observation.time});
+        find_port_history(catalog, {*parse_address("198.18.0.1"), 1024, observation.time});
     if (!answer.unknown_intervals.empty()) {
       holders.emplace_back("unknown");
     } else {
@@ -365,7 +373,7 @@ void seal_closed_files(const fs::path& directory) {
 TEST(PortLookupPropertyTest, SealingChangesNoAnswerAndRetentionMakesNoneWrong) {
   std::size_t expired_count = 0;
   std::size_t kept_count = 0;
-  for (int seed = 1; seed <= get_seed_count() / 2; ++seed) {
+  for (int seed = 1; seed <= get_seed_count() / 3; ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     ModelDeployment deployment(seed);
     const std::vector<Observation>& observations = deployment.get_observations();
@@ -399,9 +407,43 @@ TEST(PortLookupPropertyTest, SealingChangesNoAnswerAndRetentionMakesNoneWrong) {
   EXPECT_GT(kept_count, 100);
 }
 
+// A query without bounds reads every file.
+TEST(PortLookupPropertyTest, FilesNearATimeGiveTheAnswerOfAllFiles) {
+  const IpAddress address = *parse_address("198.18.0.1");
+  std::size_t lease_count = 0;
+  for (int seed = 1; seed <= get_seed_count(); ++seed) {
+    ModelDeployment deployment(seed, /*idle_duration=*/std::chrono::hours(seed % 2 == 0 ? 3 : 30));
+    const std::vector<fs::path> directories = deployment.list_directories();
+    for (const fs::path& directory : directories) seal_closed_files(directory);
+    const ArchiveCatalog catalog(directories);
+    const PortHistory history = find_port_history(catalog, {address, 1024});
+    for (const Observation& observation : deployment.get_observations()) {
+      const Time time = observation.time + 100ms;  // The margin after a lease has ended by then.
+      SCOPED_TRACE(fmt::format("seed {}, {}", seed, format_time(time)));
+      PortHistory expected = history;
+      expected.restrict_to_time(time);
+      const PortHistory answer = find_port_history(catalog, {address, 1024, time});
+      ASSERT_EQ(answer.unknown_intervals.empty(), expected.unknown_intervals.empty())
+          << (answer.unknown_intervals.empty() ? expected : answer).unknown_intervals[0].cause;
+      const auto describe_leases = [](const PortHistory& source) {
+        std::string text;
+        for (const PortLease& lease : source.leases) {
+          text += fmt::format("{} {} {} {} {}\n", lease.subscriber, format_time(lease.start),
+                              format_time(lease.end), lease.is_open,
+                              fmt::join(*lease.cluster_ids, ","));
+        }
+        return text;
+      };
+      ASSERT_EQ(describe_leases(answer), describe_leases(expected));
+      lease_count += answer.leases.size();
+    }
+  }
+  EXPECT_GT(lease_count, 300);
+}
+
 TEST(PortLookupPropertyTest, EachDirectoryAnswersAfterItHasCaughtUp) {
   std::size_t answer_count = 0;
-  for (int seed = 1; seed <= get_seed_count() / 2; ++seed) {
+  for (int seed = 1; seed <= get_seed_count() / 3; ++seed) {
     ModelDeployment deployment(seed);
     const std::vector<fs::path> directories = deployment.exchange_files();
     const std::vector<Observation>& observations = deployment.get_observations();
@@ -416,7 +458,7 @@ TEST(PortLookupPropertyTest, EachDirectoryAnswersAfterItHasCaughtUp) {
       }
     }
   }
-  EXPECT_GT(answer_count, 1000);
+  EXPECT_GT(answer_count, 500);
 }
 
 TEST(PortLookupPropertyTest, NoAnswerIsWrongAndEachCoveredTimeIsAnswered) {

@@ -543,6 +543,16 @@ TEST_F(PortLookupTest, PacketThatWaitedInTheReceiversPartitionMayBeAnEarlierHold
   EXPECT_THAT(history.unknown_intervals.at(0).cause, testing::HasSubstr(format_second(10)));
 }
 
+// Alice's packet has the stamp time of her release.
+TEST_F(PortLookupTest, DelayedPacketMayBeOfALeaseWhoseStartIsMissing) {
+  collect_lines("events", {make_position(8, 1), make_position(30, 3)},
+                format_block(10, 2, "release", "alice") + format_block(10, 2, "allocate", "bob") +
+                    format_line(13, "packets_delayed", 3,
+                                {{"since", format_second(10)}, {"until", format_second(13)}}));
+  EXPECT_EQ(find_holder(12), "unknown");
+  EXPECT_EQ(find_holder(20), "bob");
+}
+
 TEST_F(PortLookupTest, PacketsOfADelayLeaveUpTo50MillisecondsAfterItsEnd) {
   collect_lines("events", {make_cluster_start(1), make_position(50, 9)},
                 format_block(5, 0, "allocate", "alice") + format_block(15, 1, "release", "alice") +

@@ -57,10 +57,11 @@ class SealedFileTest : public testing::Test {
 
   std::vector<std::string> find_keyed_lines(const EventKey& key, const TimeInterval& range) const {
     std::vector<std::string> lines;
-    visit_keyed_events({directory}, {key}, range, [&](std::string_view line, const Json& header) {
-      EXPECT_EQ(header.at("clock"), "live");
-      lines.emplace_back(line);
-    });
+    visit_keyed_events(ArchiveCatalog({directory}), {key}, range,
+                       [&](std::string_view line, const Json& header) {
+                         EXPECT_EQ(header.at("clock"), "live");
+                         lines.emplace_back(line);
+                       });
     return lines;
   }
 

@@ -1,0 +1,49 @@
+// The files that one look-up reads, and the times that each concerns.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "collector/port_history.h"
+
+namespace chainkeeper {
+
+struct CatalogFile {
+  std::filesystem::path path;
+  // It has the file's coverage, its events' timestamps, and the times that those report on.
+  TimeInterval interval;
+  // Whether the file's absence is sure to show as a gap, and to hide nothing about other times.
+  // That needs a live clock and line hashes.
+  bool can_be_omitted = false;
+  std::string cluster_id;
+};
+
+// The event files of one directory, oldest first.
+using FileSeries = std::vector<std::filesystem::path>;
+
+class ArchiveCatalog {
+ public:
+  // `directories` are those of collectors. Throws InputError for a missing directory or a damaged
+  // file.
+  explicit ArchiveCatalog(const std::vector<std::filesystem::path>& directories);
+
+  const std::vector<std::filesystem::path>& get_coverage_paths() const { return coverage_paths_; }
+
+  // Returns the files that concern a time in `range`, by directory. The first file of each cluster
+  // connects that to the others.
+  std::vector<FileSeries> select_files(const TimeInterval& range,
+                                       bool includes_cluster_starts) const;
+
+  // Returns whether what the files of `window` prove, all files prove too.
+  bool is_self_contained(const TimeInterval& window) const;
+  // These return whether `window` leaves out a file.
+  bool has_earlier_file(const TimeInterval& window) const;
+  bool has_later_file(const TimeInterval& window) const;
+
+ private:
+  std::vector<std::vector<CatalogFile>> directories_;
+  std::vector<std::filesystem::path> coverage_paths_;
+};
+
+}  // namespace chainkeeper
