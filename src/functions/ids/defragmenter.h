@@ -82,6 +82,8 @@ class Defragmenter {
 
   void release_subscriber(const IpAddress& subscriber);
 
+  const IdentificationAllocator& get_identifications() const { return identifications_; }
+
  private:
   using Row = Table<DatagramKey, Datagram>::Row;
 

@@ -21,7 +21,10 @@ class IdentificationAllocator {
   };
 
   IdentificationAllocator(TableSetup& setup, const Settings& settings)
-      : settings_(settings), sequences_(setup, "identifications", {.expiry = Expiry::kDeferred}) {}
+      : settings_(settings),
+        sequences_(setup, "identifications", {.expiry = Expiry::kDeferred}),
+        originals_(setup, "original_identifications",
+                   {.max_row_count = kMaxOriginalCount, .expiry = Expiry::kDeferred}) {}
 
   // The IPv4 Authentication Header covers the identification (RFC 4302 section 3.3.3.1.1.1).
   static bool can_renumber(const Packet& packet) {
@@ -42,10 +45,22 @@ class IdentificationAllocator {
   // With limit_action = "drop", an identification that is reused early is not spent.
   Assignment allocate_id(const Packet& fragment, Context& context);
 
+  // Gives the quote of an ICMP error the identification of its sender, if a reassembly replaced
+  // that.
+  void restore_quoted_id(const Packet& error, Context& context) const;
+
  private:
   static constexpr std::uint32_t kFirstIpv4Id = 0x8000;
   static constexpr std::size_t kMinPathMtu = 576;
   static constexpr std::size_t kBlockCount = 8;
+  static constexpr std::uint32_t kMaxOriginalCount = 262'144;
+
+  struct OriginalKey {
+    std::uint32_t local_address = 0;
+    std::uint32_t remote_address = 0;
+    std::uint16_t assigned_id = 0;
+    std::uint16_t is_outbound = 0;
+  };
 
   // It counts through kBlockCount equal blocks of the IPv4 range.
   struct Sequence {
@@ -54,8 +69,11 @@ class IdentificationAllocator {
     std::array<Time, kBlockCount> reuse_times{};  // From when each block is safe again.
   };
 
+  void record_original_id(const Packet& fragment, std::uint16_t assigned_id);
+
   const Settings& settings_;
   Table<std::uint32_t, Sequence> sequences_;
+  Table<OriginalKey, std::uint16_t> originals_;  // Of IPv4, as they arrived at the chain.
 };
 
 }  // namespace chainkeeper::ids

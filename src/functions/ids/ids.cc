@@ -62,6 +62,8 @@ class IntrusionDetector : public Function {
     Counters& counters = counters_.get_counters();
     if (!packet.is_fragment() && settings_.normalizes(context))
       IdentificationAllocator::avoid_assigned_range(packet, context);
+    if (packet.is_icmp_error) [[unlikely]]
+      defragmenter_.get_identifications().restore_quoted_id(packet, context);
     if (packet.is_payload_omitted) return process_headers(packet, context, counters);
     const Duration earlier_cost = matcher_.get_total_cost();
     if (packet.is_fragment()) [[unlikely]] {

@@ -43,7 +43,8 @@ std::uint16_t IpIdTable::allocate_ip_id(const Packet& packet, const Translation&
     *counter = static_cast<std::uint16_t>(context.generate_random());
   }
   refresh_deadline(counter, packet.time, kIpIdCounterTimeout);
-  const std::uint16_t ip_id = ++*counter;
+  // The normalizer of a later IDS would clear the highest bit of an unfragmented packet's.
+  const std::uint16_t ip_id = ++*counter & (packet.is_fragment() ? 0xffffU : 0x7fffU);
 
   const Duration timeout = originals_.get_row_count() < kMaxIpIdPageCount / 2
                                ? kOriginalIpIdTimeout

@@ -4,6 +4,7 @@
 #include <random>
 #include <utility>
 
+#include "chainkeeper/program.h"
 #include "nat_fixture.h"
 #include "packet/checksum.h"
 
@@ -59,8 +60,22 @@ TEST_F(NatTest, N8DeliversFragmentationNeededWithItsMtu) {
       build_icmp_error(kRouter, kClient, 3, 4, ByteView(original).first(548), 1280));
 }
 
+// The parameter adds an IDS whose normalizer changes identifications too.
+class NatQuoteTest : public NatTest, public testing::WithParamInterface<bool> {
+ protected:
+  NatQuoteTest() {
+    if (!GetParam()) return;
+    harness_.emplace(
+        get_builtin_functions(),
+        make_config({"[[function]]\ntype = 'ids'\nnormalize = true\nrules = ['test.rules']"}),
+        Harness::Files{{"test.rules", R"(alert udp any any -> any any (content:"y"; sid:1;))"}});
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Chains, NatQuoteTest, testing::Bool());
+
 // The sizes and flags cover the packets that keep their identification, and those that get one.
-TEST_F(NatTest, N8RestoresEveryFieldOfAQuotedPacket) {
+TEST_P(NatQuoteTest, N8RestoresEveryFieldOfAQuotedPacket) {
   std::mt19937 random(1);
   std::vector<std::pair<PacketBytes, PacketBytes>> packets;  // As sent, and as translated.
   std::uint16_t allocated_ip_id = 0;
@@ -68,13 +83,15 @@ TEST_F(NatTest, N8RestoresEveryFieldOfAQuotedPacket) {
     const std::string payload(random() % 2 == 0 ? random() % 1400 : 536 + random() % 16, 'x');
     // Some identifications equal one that the NAT has just given to another packet.
     const std::uint16_t ip_id = random() % 2 == 0 ? random() : allocated_ip_id;
-    PacketBytes original = build_packet({.source = make_subscriber(random() % 3),
-                                         .destination = kServer,
-                                         .protocol = std::array{kTcp, kUdp, kIcmp}[random() % 3],
-                                         .payload = payload,
-                                         .icmp_type = 8,
-                                         .ip_id = ip_id,
-                                         .has_dont_fragment = random() % 3 == 0});
+    PacketBytes original = build_packet(
+        {.source = make_subscriber(random() % 3),
+         .destination = {IpAddress::from_ipv4(kServer.address.to_ipv4() + index / 200),
+                         kServer.port},
+         .protocol = std::array{kTcp, kUdp, kIcmp}[GetParam() ? 1 + random() % 2 : random() % 3],
+         .payload = payload,
+         .icmp_type = 8,
+         .ip_id = ip_id,
+         .has_dont_fragment = random() % 3 == 0});
     const bool is_fragmented = payload.size() > 64 && random() % 4 == 0;
     if (is_fragmented) original = fragment_packet(original, 64, index).front();
     packets.emplace_back(original, send_outbound(original).bytes);
@@ -92,7 +109,7 @@ TEST_F(NatTest, N8RestoresEveryFieldOfAQuotedPacket) {
   }
 }
 
-TEST_F(NatTest, N8RestoresTheIdentificationAfterFragmentationOrReassembly) {
+TEST_P(NatQuoteTest, N8RestoresTheIdentificationAfterFragmentationOrReassembly) {
   const std::string payload(1000, 'x');
   const auto build_datagram = [&](const Endpoint& source, std::size_t byte_count,
                                   std::uint16_t ip_id) {
