@@ -10,10 +10,11 @@ from signal import SIGCONT
 
 from ..blackbox.chain import DEFAULT_PLAN_RANGE, Chain, format_address
 from ..blackbox.fixture import SEED, ClusterTest, read_pids, wait_until
-from ..blackbox.packets import (ACK, NANOSECONDS_PER_SECOND, SYN, UDP, Frame, Packet, encode_packet,
-                                write_capture)
+from ..blackbox.packets import (ACK, NANOSECONDS_PER_SECOND, SYN, TCP, UDP, Frame, Packet,
+                                encode_packet, write_capture)
 from ..blackbox.record import Json, parse_json_lines
 from ..blackbox.traffic import Packets, Traffic, make_frames
+from .deployment import DeploymentTest
 
 RELEASED_DIRECTORY = os.environ.get("CHAINKEEPER_RELEASED")
 RELEASED_START_SECONDS = 1_767_225_600
@@ -164,3 +165,37 @@ class ScanDetectorTest(ClusterTest):
         send_attempt(21)
         self.assertEqual(self.get_counters(scanner), {
             "attempts": 14, "answered": 0, "failed": 8, "refused": 5, "blocked": False})
+
+
+class ScanGatewayTest(DeploymentTest):
+    def test_gateway_that_is_gone_turns_blocks_into_alerts_until_it_is_forgotten(self) -> None:
+        (self.directory / "chain.toml").write_text(LIVE_CONFIG)
+        self.start_etcd(self.reserve_etcd_urls())
+        self.initialize_cluster(self.directory / "chain.toml", 2, "--edge-timeout=3s")
+        self.start_command("collector", "collector")
+        self.start_gateway("--name=lost")
+        lost_gateway = self.gateway
+        self.forward_packet(Packet(UDP, ("100.64.0.9", 5000), ("192.0.2.1", 4000)))
+        (self.directory / "gateway.log").rename(self.directory / "lost-gateway.log")
+        self.start_gateway("--name=kept")
+
+        def list_event_types(source: str) -> list[str]:
+            events = parse_json_lines(self.run_command("events", "--json", "--address", source))
+            return [event["event_type"] for event in events if event.get("src_ip") == source]
+
+        def scan_silent_ports(source: str) -> list[str]:
+            for port in range(1000, 1030):
+                self.forward_packet(Packet(TCP, (source, 5000), ("192.0.2.1", port), SYN))
+            wait_until(lambda: list_event_types(source), f"{source} was reported")
+            return list_event_types(source)
+
+        wait_until(lambda: list(self.cluster_directory.glob("events/events-*")),
+                   "the collector had started")
+        lost_gateway.kill()
+        self.assertEqual(scan_silent_ports("100.64.0.7"), ["scan_suspected"])
+        self.run_command("gateway", "forget", "lost")
+        self.wait_for_status(lambda status: "gateway forget" not in str(status["problems"]),
+                             "the gateway was forgotten")
+        self.assertEqual(scan_silent_ports("100.64.0.8"), ["scan"])
+        blocks = parse_json_lines(self.run_command("state", "--json", "--table=blocks"))
+        self.assertEqual([row["key"] for row in blocks], ["100.64.0.8"])

@@ -22,17 +22,19 @@ class ScanFaultTest : public Scenario {
     settings.function_types = {"scan_detector"};
     settings.uses_default_scan_timeouts = true;
     settings.sends_commands = false;
-    settings.partition_count = 1;
-    settings.edge_count = 2;
+    settings.partition_count = settings.edge_count = 2;
     settings.timeouts.edge_timeout = kEdgeTimeout;
     cluster = &start_cluster();
     cluster->set_sending(false);
     cluster->run_for(1s);
   }
 
-  // Their timeouts are a scan of a new subscriber.
+  // Their timeouts are a scan of a new subscriber of partition 0.
   void send_attempts(const char* target = "203.0.113.200") {
-    ++subscriber_count_;
+    const AddressPlan plan{.partition_count = 2};
+    do {
+      ++subscriber_index_;
+    } while (plan.get_partition(parse_address(get_subscriber()).value()) != 0);
     for (std::uint16_t port = 100; port < 104; ++port)
       submit_packet(*cluster, kTcp, port, target, get_subscriber());
     cluster->run_for(10ms);
@@ -78,9 +80,9 @@ class ScanFaultTest : public Scenario {
   Cluster* cluster = nullptr;
 
  private:
-  std::string get_subscriber() const { return "100.64.9." + std::to_string(subscriber_count_); }
+  std::string get_subscriber() const { return "100.64.9." + std::to_string(subscriber_index_); }
 
-  int subscriber_count_ = 0;
+  int subscriber_index_ = 0;
 };
 
 TEST_F(ScanFaultTest, IdlePartitionBlocksAScanWithoutALaterPacket) {
