@@ -36,6 +36,8 @@ Exact timers are no longer paced. Their pacer could not bound equal deadlines or
 
 - The first clock estimate took the minimum of each 10 s without allowing for drift inside the period. At 400 ppm it was 3.6 ms early.
 - A TUN queue that overflowed was no reported loss: a long delay had stood in for it. The reader now counts consecutive reads.
+- After a `recover`, a deferred timer runs again at another time, so its event was no longer recognized as a repeat. It now has its deadline.
+- Reporting the lost batches' packets as delayed for a whole lease made every port look-up undetermined for 30 s. The report now ends when `complete_until` passes the recovery.
 - Joining the threads' latest reports misses a packet that moves between two threads. `ProgressBoard` joins two complete rounds.
 
 ## Limits

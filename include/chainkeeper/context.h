@@ -5,7 +5,6 @@
 #include <stdexcept>
 #include <string_view>
 
-#include "chainkeeper/detail/stamp_delay.h"
 #include "chainkeeper/packet.h"
 #include "chainkeeper/progress.h"
 #include "chainkeeper/session.h"
@@ -15,9 +14,6 @@
 #include "chainkeeper/time.h"
 
 namespace chainkeeper {
-
-// Context::has_recent_edge_loss reports the failure of a gateway within this time.
-inline constexpr Duration kMaxEdgeLossReportDelay = std::chrono::milliseconds{1250};
 
 // Nothing that a function does is visible outside the cluster until its state changes are on a
 // majority of replicas. A method that is called where it is not allowed throws std::logic_error.
@@ -63,8 +59,8 @@ class Context {
   // An operation goes to the shard whose index is its shard key modulo this count.
   virtual std::uint32_t get_shard_count() const = 0;
 
-  // Returns whether stamp times follow the wall clock. Timers can then run during a fault, before
-  // the packets that wait at an edge get their stamps.
+  // Returns whether stamp times follow the wall clock. Exact timers can then run during a fault,
+  // before the packets that wait at an edge get their stamps.
   bool has_live_clock() const { return has_live_clock_; }
 
   // Returns the latest progress record, or zeros before the first. In capture time nothing waits
@@ -72,23 +68,6 @@ class Context {
   Progress get_progress() const { return has_live_clock_ ? progress_ : Progress{time_}; }
 
   // The remaining methods apply to the current packet. A packet is forwarded unless it is dropped.
-
-  // Returns an upper bound, less than twice too high, of how long earlier packets of the partition
-  // had been in the cluster or its edge when this one was stamped. It is zero below 15 ms, and in
-  // capture time. A timeout that awaits the reply to a packet should add it.
-  Duration get_queueing_delay() const {
-    return has_live_clock_ ? detail::decode_stamp_delay(time_) : Duration::zero();
-  }
-
-  // Returns whether an edge may have lost packets of the partition in about the last second or
-  // since the previous packet, as by shedding or a crash. A missing reply to an earlier packet is
-  // then no evidence against its sender or its receiver.
-  bool has_recent_edge_loss() const { return get_recent_edge_loss() != EdgeLoss::kNone; }
-
-  // Returns which packets that loss can include.
-  EdgeLoss get_recent_edge_loss() const {
-    return has_live_clock_ ? detail::decode_stamp_loss(time_) : EdgeLoss::kNone;
-  }
 
   // Requests complete_packet for a packet that calls no operation.
   virtual void defer() = 0;

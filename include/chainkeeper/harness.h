@@ -68,12 +68,6 @@ class Harness {
   // Sets Progress::last_loss_time, or last_hairpin_loss_time, of the next records to the present.
   void report_loss(bool is_hairpin = false);
 
-  // Sets the delay behind Context::get_queueing_delay. From then on, as with a live clock, each
-  // step of the time can be up to 63 ns longer.
-  void set_queueing_delay(Duration delay);
-  // The same for Context::has_recent_edge_loss and get_recent_edge_loss.
-  void set_edge_loss(bool has_loss, EdgeLoss scope = EdgeLoss::kAnyPackets);
-
   // With false, the functions get every payload, also those that they have waived.
   void set_payload_bypass(bool is_enabled);
 

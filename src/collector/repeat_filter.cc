@@ -31,9 +31,13 @@ bool RepeatFilter::check_repeat(std::string_view line) {
     });
     return false;
   }
+  // A deferred timer runs again at another time, and its deadline identifies it.
+  const bool is_of_deferred_timer =
+      prefix->fields.find(kTimerDeadlineKey) != std::string_view::npos;
+  const char* start = is_of_deferred_timer ? prefix->event_type.data() : line.data();
   const std::uint64_t hash =
       hash_bytes(get_text_bytes(prefix->fields),
-                 hash_bytes(get_text_bytes({line.data(), prefix->event_type.end()})));
+                 hash_bytes(get_text_bytes({start, prefix->event_type.end()})));
   while (recent_events.size() > kMaxRecentCount / partitions_.size()) recent_events.pop_front();
   recent_events.push_back({prefix->sequence, hash});
   const auto undone = undone_counts.find(hash);

@@ -87,7 +87,11 @@ void CallbackContext::write_event(std::string json, EventKind kind, std::uint64_
 }
 
 std::string CallbackContext::format_json(std::string_view event_type, const Json& fields) const {
-  return format_event(get_time(), event_type, position_.partition, sequence_, fields);
+  std::string json = format_event(get_time(), event_type, position_.partition, sequence_, fields);
+  if (timer_deadline_ != kNever)
+    json.insert(json.size() - 1,
+                fmt::format(R"(,{}"{}")", kTimerDeadlineKey, format_time(timer_deadline_)));
+  return json;
 }
 
 void CallbackContext::defer() {

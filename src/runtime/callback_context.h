@@ -64,6 +64,9 @@ class CallbackContext final : public Context {
 
   using Context::set_progress;
 
+  // The next callbacks are deferred timers with this deadline, until it is kNever.
+  void set_timer_deadline(Time deadline) { timer_deadline_ = deadline; }
+
   void mark_deferred() { is_deferred_ = true; }
   void mark_dropped() { is_dropped_ = true; }
 
@@ -146,6 +149,7 @@ class CallbackContext final : public Context {
   ResultLimiter& limiter_;
   FunctionOutput& output_;
   std::uint64_t discarded_event_count_ = 0;
+  Time timer_deadline_ = kNever;
   bool is_refusing_ = false;
   bool is_in_command_ = false;
 

@@ -46,6 +46,9 @@ inline constexpr Duration kDelayReportInterval = std::chrono::milliseconds(100);
 // The type of the function whose records a port look-up reads.
 inline constexpr std::string_view kLeaseFunctionType = "nat";
 
+// Starts the field that the events of a deferred timer have with a live clock.
+inline constexpr std::string_view kTimerDeadlineKey = R"("timer_deadline":)";
+
 // Returns one EVE object. `fields` is an object or null.
 std::string format_event(Time time, std::string_view event_type, std::uint32_t partition,
                          std::uint64_t sequence, const Json& fields);

@@ -262,9 +262,11 @@ void FunctionExecutor::run_deferred_timers(Phase phase, const BoundFunction& bou
   tables_.expire_deferred_rows(
       phase, context.get_progress().complete_until, kMaxTimersPerProgress,
       [&](std::size_t table_index, detail::RawRow row) {
+        context.set_timer_deadline(detail::get_row_deadline(row.data));
         run_expiry_handler(phase, bound, table_index, row, record_index, sequence, context);
       },
       &bound.declarations);
+  context.set_timer_deadline(kNever);
 }
 
 // The context's time never decreases, so a deferred timer keeps that of its progress record.

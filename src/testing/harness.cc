@@ -185,8 +185,6 @@ class Harness::Implementation {
   bool has_live_clock = false;
   Progress progress;
   Time progress_limit = kNever;
-  EdgeLoss edge_loss = EdgeLoss::kNone;
-  std::optional<Duration> queueing_delay;
   std::size_t delta_byte_count = 0;
 
  private:
@@ -290,16 +288,11 @@ std::vector<HarnessResult> Harness::send_batch(const std::vector<HarnessInput>& 
 void Harness::advance_time(Duration duration) {
   const Time end_time = get_time() + std::max(duration, Duration::zero());
   const Duration step = std::max(kProgressInterval, duration / kMaxProgressCount);
-  while (implementation_->has_live_clock && !implementation_->queueing_delay &&
-         get_time() + step < end_time) {
+  while (implementation_->has_live_clock && get_time() + step < end_time) {
     implementation_->time += step;
     implementation_->log_progress();
   }
   implementation_->time = end_time;
-  if (const std::optional<Duration> delay = implementation_->queueing_delay) {
-    implementation_->time =
-        detail::encode_stamp_delay(get_time(), *delay, implementation_->edge_loss);
-  }
   if (implementation_->has_live_clock) implementation_->log_progress();
   for (std::size_t partition = 0; partition < implementation_->partitions.size(); ++partition) {
     implementation_->run_control_record(partition, RecordKind::kTick, {});
@@ -324,17 +317,6 @@ void Harness::hold_progress(Time time) { implementation_->progress_limit = time;
 void Harness::report_loss(bool is_hairpin) {
   Progress& progress = implementation_->progress;
   (is_hairpin ? progress.last_hairpin_loss_time : progress.last_loss_time) = get_time();
-}
-
-void Harness::set_queueing_delay(Duration delay) {
-  use_live_clock();
-  implementation_->queueing_delay = delay;
-  implementation_->time = detail::encode_stamp_delay(get_time(), delay, implementation_->edge_loss);
-}
-
-void Harness::set_edge_loss(bool has_loss, EdgeLoss scope) {
-  implementation_->edge_loss = has_loss ? scope : EdgeLoss::kNone;
-  set_queueing_delay(implementation_->queueing_delay.value_or(Duration::zero()));
 }
 
 void Harness::set_payload_bypass(bool is_enabled) {

@@ -153,18 +153,16 @@ bool EdgeServer::accept_frame(Edge& edge, ByteView frame) {
     return false;
   }
   RecordRun run{edge.id, edge.address, edge.accepted, edge.acknowledged};
-  Duration wait{};
   if (context_.store.layout.clock_mode == ClockMode::kLive) {
     const MonotonicTime host_time = context_.store.host_now;
     run.arrivals.clock_offset = context_.clock.get_time(host_time).time_since_epoch() -
                                 host_time.time_since_epoch() + edge.clock.get_offset();
     // An upper bound needs no clock offset, but the datagram may have waited in the socket.
-    wait =
+    const Duration wait =
         edge.send_time - std::clamp(header.earliest_arrival_time, MonotonicTime{}, edge.send_time);
     if (wait >= kMinFirstPassFaultDuration && contains_second_pass(records)) extend_catch_up(0s);
     delay_reporter_.record_edge_wait(wait + context_.store.input_delays.get_max_delay(), records);
   }
-  stamper_.set_edge_wait(wait + context_.store.host_now - edge.clock.to_host_time(edge.send_time));
   edge.accepted += stamper_.add_records(run, records, header.has_more, edge.sends_commands);
   edge.last_stamp_byte_count = stamper_.get_accepted_byte_count();
   edge.proposed_acknowledged = edge.acknowledged;
@@ -278,7 +276,9 @@ void EdgeServer::report_delay() {
       if (run.edge != 0) oldest_time = std::min(oldest_time, run.end_time);
     }
   }
-  bool has_second_pass = false;
+  const Time lost_time = state.get_progress().find_lost_stamp_time();
+  oldest_time = std::min(oldest_time, lost_time);
+  bool has_second_pass = lost_time != kNever;
   for (const auto& [id, edge] : edges_) {
     const EdgeSession& session = get_session(id);
     has_second_pass |= edge.acknowledged < session.second_pass_end;

@@ -147,7 +147,7 @@ void PartitionState::apply(const RecoveryEntry& entry) {
   core_.notices.kept_position =
       std::min(get_event_position(), std::max(entry.kept, core_.event_log.acknowledged));
   core_.notices.add_recovery(get_stamped().batch + 1, entry);
-  core_.progress.has_recovery_loss = true;
+  core_.progress.record_recovery(get_time());
 }
 
 // An incomplete batch reached the survivor without its records, and its commit entry is lost. The

@@ -19,6 +19,23 @@ struct ProgressState {
   bool has_recovery_loss = false;     // No record has followed the last recovery.
   bool has_unknown_gateways = false;  // That recovery has lost `gateways`, which was not empty.
 
+  // After a recovery, the gateways may have packets of lost batches with stamps from the first of
+  // these on. They have left, or their lease has ended, once `complete_until` reaches the second.
+  Time first_lost_time = kNever;
+  Time recovery_time;
+
+  // `state_time` is that of the last batch that the recovery keeps.
+  void record_recovery(Time state_time) {
+    const Time until = stamped.complete_until;
+    first_lost_time = std::min(find_lost_stamp_time(), packet_time >= until ? until : state_time);
+    if (gateways.empty()) first_lost_time = kNever;
+    has_recovery_loss = true;
+  }
+  // Returns the earliest stamp of a lost batch whose packet may not have left, or kNever.
+  Time find_lost_stamp_time() const {
+    return has_recovery_loss || stamped.complete_until < recovery_time ? first_lost_time : kNever;
+  }
+
   bool may_have_gateways() const { return has_unknown_gateways || !gateways.empty(); }
   void record_stamp(const StampEntry& entry) {
     for (const RecordRun& run : entry.runs) {
@@ -26,6 +43,7 @@ struct ProgressState {
     }
     if (entry.progress.empty()) return;
     stamped = entry.progress.back().progress;
+    if (has_recovery_loss) recovery_time = entry.progress.front().time;
     has_recovery_loss = has_unknown_gateways = false;
   }
 

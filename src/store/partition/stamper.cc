@@ -5,8 +5,6 @@
 #include "runtime/event.h"
 #include "store/partition/second_pass.h"
 
-#include "chainkeeper/detail/stamp_delay.h"
-
 namespace chainkeeper {
 namespace {
 
@@ -31,17 +29,6 @@ std::size_t get_header_byte_count() {
       encode_to_bytes(PartitionEntry{StampEntry{}}).size() -
       encode_to_bytes(std::pair(StampEntry{}.runs, StampEntry{}.progress)).size();
   return byte_count;
-}
-
-// Returns the age of the oldest batch that is not committed, or that `edge` has not acknowledged.
-Duration get_queueing_delay(const PartitionState& state, EdgeId edge, Time now) {
-  const auto session = state.get_sessions().find(edge);
-  if (session != state.get_sessions().end() && !session->second.frames.empty()) {
-    return now - session->second.frames.front().stamps.max_time;
-  }
-  const BatchIndex checkpoint = state.get_checkpoint().batch;
-  if (state.get_stamped().batch == checkpoint) return Duration::zero();
-  return now - state.get_pending_batch(checkpoint + 1).stamp.end_time;
 }
 
 // Throws DecodeError for a command unless `allows_commands`, since someone on the path may have
@@ -185,7 +172,9 @@ void Stamper::add_due_progress() {
     count = std::clamp<std::uint64_t>((next_sequence_ - progress_sequence_) / kRecordsPerTimerStep,
                                       is_committed ? 1 : 0, kMaxConsecutiveTimerStepCount);
   } else if (is_committed) {
-    const bool awaits_packet = next != progress_ && packet_time_ >= progress_.complete_until;
+    const bool awaits_packet =
+        next != progress_ &&
+        std::max(packet_time_, state.get_progress().recovery_time) >= progress_.complete_until;
     const auto is_news = [&](Time Progress::*loss_time) {
       return next.*loss_time != progress_.*loss_time && packet_time_ >= progress_.*loss_time &&
              packet_time_ != Time{};
@@ -318,13 +307,6 @@ void Stamper::open_run(const RecordRun& run, std::size_t expected_byte_count) {
   } else if (is_live()) {
     time_ = get_clock_time();
     if (open_entry_.empty()) report_clock_offset();
-    const Duration delay = std::max(get_queueing_delay(context_.state, run.edge, time_),
-                                    std::exchange(edge_wait_, {}));
-    const EdgeLoss loss = time_ - progress_.last_loss_time < 1s &&
-                                  progress_.last_loss_time > progress_.complete_until - 1s
-                              ? EdgeLoss::kAnyPackets
-                              : EdgeLoss::kNone;
-    time_ = detail::encode_stamp_delay(time_, delay, loss);
   }
   open_header_.runs.push_back(run);
   open_header_.runs.back().arrivals.min_time = progress_.complete_until;

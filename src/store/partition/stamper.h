@@ -24,7 +24,6 @@ class Stamper {
   std::size_t add_records(const RecordRun& run, ByteView records, bool has_more,
                           bool allows_commands);
 
-  void set_edge_wait(Duration wait) { edge_wait_ = wait; }
   const ProgressTracker& get_progress_tracker() const { return progress_tracker_; }
 
   // PartitionState::get_stamped_byte_count reaches this once all records added so far are stamped.
@@ -74,7 +73,6 @@ class Stamper {
   std::size_t previous_entry_byte_count_ = 0;
   MonotonicTime open_time_;
   bool awaits_more_ = false;
-  Duration edge_wait_{};
   Time packet_time_ = context_.state.get_progress().packet_time;
   Time time_;
   Time clock_report_time_;

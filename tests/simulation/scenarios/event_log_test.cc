@@ -121,6 +121,34 @@ TEST_F(EventLogTest, NoPacketLeavesAGatewayAfterItsLease) {
   }));
 }
 
+// The parameter is how long the gateway is paused from the failure on.
+class RecoveryDelayTest : public EventLogTest, public testing::WithParamInterface<Duration> {};
+
+INSTANTIATE_TEST_SUITE_P(, RecoveryDelayTest, testing::Values(1ms, 10s));
+
+TEST_P(RecoveryDelayTest, PacketsOfLostBatchesAreReportedUntilEveryGatewayHasNone) {
+  settings.function_types = {"nat"};
+  settings.sends_commands = false;
+  settings.allows_lost_outcomes = true;
+  settings.partition_count = 1;
+  settings.edge_role = EdgeRole::kGateway;
+  Cluster& cluster = start_cluster();
+  cluster.run_for(1s);
+  const auto delays = record_events("packets_delayed");
+  const Time failure_time = cluster.get_wall_time();
+  cluster.set_sending(false);
+  cluster.get_edges().front()->pause(GetParam());
+  cluster.record_data_loss();
+  for (const std::size_t index : {0, 1}) cluster.start_store(index);
+  cluster.recover_lost_groups();
+  const Time end_time = std::max(cluster.get_wall_time(), failure_time + GetParam());
+  cluster.run_for(15s);
+  ASSERT_FALSE(delays->empty());
+  EXPECT_LE(delays->begin()->second.at("since"), format_time(failure_time));
+  EXPECT_GE(delays->rbegin()->second.at("until"), format_time(failure_time + GetParam()));
+  EXPECT_LE(delays->rbegin()->second.at("until"), format_time(end_time + 1s));
+}
+
 // Like a RADIUS listener, the edge has sent no packet. It dies before it has its last outcome.
 TEST_F(EventLogTest, NewLeaderReportsNoDelayForADeadEdgeWithoutPackets) {
   settings.function_types = {"nat", "digest"};

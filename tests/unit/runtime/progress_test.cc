@@ -156,6 +156,7 @@ TEST_P(ProgressTest, RowsWithOneDeadlineExpireInStepsAndInKeyOrder) {
     ++timer_counts.back();
     keys.push_back(__builtin_bswap16(event["key"].get<std::uint16_t>()));
     EXPECT_EQ(event["time"], count_nanoseconds(harness.get_time()));
+    EXPECT_EQ(event["timer_deadline"], format_time(start + 50ms));
   }
   EXPECT_EQ(timer_counts, std::vector(kStepCount, kMaxTimersPerProgress));
   EXPECT_TRUE(std::ranges::is_sorted(keys));
