@@ -12,7 +12,7 @@
 
 | Option | Why not |
 | --- | --- |
-| Read only the files near the queried time | A free port, or a long lease, needs its last event, which can be in any file. The slow case is then the undetermined one |
+| Only read the files near the queried time | A free port, or a long lease, needs its last event, which can be in any file. The slow case is then the undetermined one |
 | A database (SQLite) beside the files | A second source of truth. It must follow moved, deleted and restored files, which operators are allowed to make, and its random inserts cost more than the appends |
 | An index file beside each event file | It can be separated from its file, or be that of another file with the same number. Coverage files needed two fingerprints for that reason |
 | A Bloom filter per file | Every public address and subscriber is in nearly every file, so it excludes nothing |
@@ -28,13 +28,19 @@ The logic that decides an answer is unchanged: a sealed file gives it the same l
 - `packets_delayed` and `clock_offset` can be millions of lines, so each is read only if the times that it reports on are near the query. A clock offset
   moves that range, so the files are read again if one exceeds the margin.
 
+That still read every file in each of a look-up's passes. So a catalog of the files' times is built once, and a look-up starts with the files within 2 hours,
+and widens that window until its answer is complete. This is safe because an omitted file is a gap. A property test compares it with the answer from all files,
+and found that a gap was not always safe: a delayed packet with the stamp time of its lease's release went unnoticed if the lease's start was missing.
+
 The open file has no index. It is at most 256 MiB, and is scanned on every CPU.
 
 ## Retention
 
 The look-up already treats a missing file as a gap, and property tests delete files at random. So retention only deletes whole files, oldest first.
 Keeping the allocations of open leases in a reduced file was rejected: a restore names a position in the log, and a reduced file would answer for
-that position with the wrong holder. The cluster's time limits the host's, so one wrong clock deletes nothing early.
+that position with the wrong holder. But an always-on subscriber keeps its first block for months, and would be undetermined for good once its allocation
+had expired. So the NAT, whose state is the truth, records each active block again every 24 hours. That is one line per lease and day, beside 288 accounting records.
+The cluster's time limits the host's, so one wrong clock deletes nothing early.
 
 ## Two copies
 

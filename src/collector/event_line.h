@@ -16,6 +16,8 @@ inline constexpr Duration kTimestampResolution = std::chrono::microseconds(1);
 inline constexpr std::string_view kBlockEvent = "nat_block";
 // The event_type of a lease that restored state holds. It neither starts nor ends one.
 inline constexpr std::string_view kRestoredBlockEvent = "restored_nat_block";
+// Likewise, but it comes once a day, and proves the holder also after a gap.
+inline constexpr std::string_view kHeldBlockEvent = "held_nat_block";
 inline constexpr std::string_view kSessionEvent = "session";
 // Precedes kBlockEvent in the event_type of a line that repeats one after a `recover`. It is no new
 // event, but a look-up needs it, because the recovery undid the first one.

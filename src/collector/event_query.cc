@@ -180,8 +180,9 @@ void visit_events(const std::vector<std::filesystem::path>& roots, const EventFi
   const auto is_selected = [&](std::string_view line) {
     const std::optional<EventPrefix> prefix = peek_prefix(line);
     const bool is_for_lookup =
-        prefix && (prefix->is_repeated_block() || prefix->event_type == kRestoredBlockEvent ||
-                   prefix->event_type == kPacketsDelayedEvent);
+        prefix &&
+        (prefix->is_repeated_block() || prefix->event_type == kRestoredBlockEvent ||
+         prefix->event_type == kHeldBlockEvent || prefix->event_type == kPacketsDelayedEvent);
     if (is_for_lookup && !filter.event_type) return false;
     return RepeatFilter::is_boundary(line) || is_match(line);
   };

@@ -196,7 +196,8 @@ void add_port_line(std::string_view line, const EventPrefix& prefix, const LineS
   }
   const Json event = Json::parse(log_line.text);
   detector.add_event(event, file.segments[prefix.partition]);
-  if (event.at("event_type") == kBlockEvent || prefix.event_type == kRestoredBlockEvent) {
+  if (event.at("event_type") == kBlockEvent || prefix.event_type == kRestoredBlockEvent ||
+      prefix.event_type == kHeldBlockEvent) {
     file.address_partition = prefix.partition;
     log_line.first_port = event.at("first_port");
     log_line.last_port = event.at("last_port");

@@ -62,8 +62,10 @@ void LeaseHistory::handle_run(const LogRun& run) {
     const Json& type = event.at("event_type");
     if (type == kBlockEvent) {
       handle_block(event, run.start_time);
+    } else if (type == kHeldBlockEvent) {
+      handle_held_block(event);
     } else if (type == kRestoredBlockEvent) {
-      confirm_lease(parse_holder(event));
+      confirm_lease(parse_current_holder(event));
     } else if (type == kChainChangedEvent) {
       // The rest of its batch precedes it, and the file may end within that.
       if (parse_time_field(event, "timestamp") <= run.end.time) handle_chain_change(event);
@@ -81,14 +83,10 @@ void LeaseHistory::handle_block(const Json& event, Time run_start_time) {
   const SavedPartition position{position_.generation, event.at("sequence"),
                                 parse_time_field(event, "timestamp")};
   const bool is_release = event.at("action") == "release";
-  const PortHolder named = parse_holder(event);
+  const PortHolder named = is_release ? parse_current_holder(event) : parse_holder(event);
   if (is_release) confirm_lease(named);
+  reject_contradicted_holder(is_release ? named : PortHolder{});
   HolderInterval& previous = intervals_.back();
-  if (previous.holder.is_known() &&
-      !previous.holder.is_same_holder(is_release ? named : PortHolder{})) {
-    previous.holder = {.unknown_cause = "the block's events do not alternate, so some are missing"};
-    (changes_.empty() ? first_holder_ : changes_.back().holder) = previous.holder;
-  }
   previous.has_release = is_release;
   if (is_release) {
     lease_ends_.push_back({position.time, named.subscriber, named.identity});
@@ -102,6 +100,35 @@ void LeaseHistory::handle_block(const Json& event, Time run_start_time) {
                 is_release ? PortHolder{} : named},
                position.time);
   intervals_.back().has_allocation = !is_release && intervals_.back().start == position.time;
+}
+
+// For an event within a lease. The identity of an old archive's lease is in no record after the
+// upgrade.
+PortHolder LeaseHistory::parse_current_holder(const Json& event) const {
+  PortHolder named = parse_holder(event);
+  const PortHolder& holder = intervals_.back().holder;
+  if (named.identity.empty() && named.subscriber == holder.subscriber)
+    named.identity = holder.identity;
+  return named;
+}
+
+void LeaseHistory::handle_held_block(const Json& event) {
+  PortHolder named = parse_current_holder(event);
+  confirm_lease(named);
+  reject_contradicted_holder(named);
+  if (intervals_.back().holder.is_known()) return;
+  const SavedPartition position{position_.generation, event.at("sequence"),
+                                parse_time_field(event, "timestamp")};
+  named.is_allocation_missing = true;
+  apply_change({ChangeKind::kConfirmation, position, std::move(named)}, position.time);
+}
+
+// An event says that `expected` had the block just before it.
+void LeaseHistory::reject_contradicted_holder(const PortHolder& expected) {
+  PortHolder& holder = intervals_.back().holder;
+  if (!holder.is_known() || holder.is_same_holder(expected)) return;
+  holder = {.unknown_cause = "the block's events do not alternate, so some are missing"};
+  (changes_.empty() ? first_holder_ : changes_.back().holder) = holder;
 }
 
 // Returns whether one record has released the block without an identity, and allocated it to the

@@ -23,7 +23,9 @@ struct PortHolder {
   // One flag for each chain change that may have ended this lease, oldest first. An event of the
   // lease sets them. That may be in a later generation or cluster, so all copies share them.
   std::vector<std::shared_ptr<bool>> survival_flags;
-  bool is_verified = true;  // As in PortLease.
+  // These two are as in PortLease.
+  bool is_verified = true;
+  bool is_allocation_missing = false;
 
   bool is_known() const {
     return unknown_cause.empty() || (!survival_flags.empty() && *survival_flags.back());
@@ -64,7 +66,7 @@ class LeaseHistory {
   PortHolder find_last_holder(std::uint64_t next_sequence) const;
 
  private:
-  enum class ChangeKind : std::uint8_t { kAllocation, kRelease, kChainChange, kGap };
+  enum class ChangeKind : std::uint8_t { kAllocation, kRelease, kConfirmation, kChainChange, kGap };
 
   struct Change {
     ChangeKind kind = ChangeKind::kGap;
@@ -76,6 +78,9 @@ class LeaseHistory {
 
   void handle_run(const LogRun& run);
   void handle_block(const Json& event, Time run_start_time);
+  PortHolder parse_current_holder(const Json& event) const;
+  void handle_held_block(const Json& event);
+  void reject_contradicted_holder(const PortHolder& expected);
   bool is_identity_added(const PortHolder& named, const SavedPartition& position) const;
   void handle_chain_change(const Json& event);
   void confirm_lease(const PortHolder& named);

@@ -33,10 +33,11 @@ struct PortLease : TimeInterval {
   std::string subscriber;
   std::uint16_t first_port = 0;
   std::uint16_t last_port = 0;
-  std::string identity;      // A JSON object. Only an archive without requests has one.
-  bool has_release = false;  // Otherwise the events are complete only up to `end`.
-  bool is_open = false;      // It has no release, and the files end at `end`.
-  bool is_verified = true;   // Otherwise it is from a file without line hashes.
+  std::string identity;                // A JSON object. Only an archive without requests has one.
+  bool has_release = false;            // Otherwise the events are complete only up to `end`.
+  bool is_open = false;                // It has no release, and the files end at `end`.
+  bool is_verified = true;             // Otherwise it is from a file without line hashes.
+  bool is_allocation_missing = false;  // It began before `start`, at a time that no file has.
   // The end of the subscriber's previous lease of these ports, if any.
   Time previous_end;
   // The clusters whose accounting records concern the same network as this lease.

@@ -25,6 +25,7 @@ void append_lease(const HolderInterval& interval, std::vector<PortLease>& leases
   PortLease lease{interval,         holder.subscriber, holder.first_port,
                   holder.last_port, holder.identity,   interval.has_release};
   lease.is_verified = holder.is_verified;
+  lease.is_allocation_missing = holder.is_allocation_missing;
   lease.cluster_ids = interval.cluster_ids;
   const auto previous =
       std::ranges::find(leases.rbegin(), leases.rend(), lease.subscriber, &PortLease::subscriber);
@@ -199,10 +200,13 @@ PortHistory answer_from_nearest_files(const ArchiveCatalog& catalog, const PortQ
     const TimeInterval window = query.get_range().widen(margin);
     if (margin > std::chrono::days(100) || !catalog.is_self_contained(window)) break;
     PortHistory answer = answer_query(catalog, window, query);
-    const bool has_later_file = catalog.has_later_file(window);
-    if (answer.unknown_intervals.empty()
-            ? !has_later_file || std::ranges::all_of(answer.leases, &PortLease::has_release)
-            : !has_later_file && !catalog.has_earlier_file(window)) {
+    const bool is_unknown = !answer.unknown_intervals.empty();
+    const bool needs_earlier_files =
+        is_unknown || std::ranges::any_of(answer.leases, &PortLease::is_allocation_missing);
+    const bool needs_later_files =
+        is_unknown || !std::ranges::all_of(answer.leases, &PortLease::has_release);
+    if (!(needs_earlier_files && catalog.has_earlier_file(window)) &&
+        !(needs_later_files && catalog.has_later_file(window))) {
       return answer;
     }
   }

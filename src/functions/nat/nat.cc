@@ -37,7 +37,7 @@ FunctionType make_nat_type() {
     if (state.state_version == 0) nat::RestoredBlockLog::schedule_blocks(state);
     for (SavedTables* partition : state.partitions) {
       nat::import_session_owners(*partition);
-      nat::SubscriberTable::add_leases(*partition);
+      nat::SubscriberTable::add_leases(*partition, state.save_time);
     }
   };
   type.discard_outdated_state = [](const SavedFunctionState& state) {

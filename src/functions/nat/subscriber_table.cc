@@ -13,6 +13,11 @@ namespace {
 // A subscriber may create the mappings of this interval at once.
 constexpr Duration kMappingBurstInterval = std::chrono::seconds(1);
 
+// A lease can outlast the retention of its allocation's record.
+constexpr Duration kBlockConfirmationInterval = std::chrono::hours(24);
+constexpr std::string_view kConfirmationTableName = "block_confirmations";
+constexpr TableOptions kConfirmationOptions{.expiry = Expiry::kDeferred};
+
 }  // namespace
 
 SubscriberTable::SubscriberTable(TableSetup& setup, const NatConfig& config, AddressPool& pool,
@@ -23,7 +28,9 @@ SubscriberTable::SubscriberTable(TableSetup& setup, const NatConfig& config, Add
       subscribers_(setup, "subscribers", {.max_row_count = config.max_subscribers_per_partition}),
       blocks_(setup, kBlockTableName),
       ports_(setup, "port_bitmaps"),
-      leases_(setup, std::bind_front(&SubscriberTable::recover_block, this)) {
+      leases_(setup, std::bind_front(&SubscriberTable::recover_block, this)),
+      confirmations_(setup, kConfirmationTableName, kConfirmationOptions) {
+  confirmations_.set_expiry_handler(std::bind_front(&SubscriberTable::confirm_block, this));
   blocks_.set_expiry_handler(
       [this](const BlockRow& row, Context& context) { return_block_to_pool(row, context); });
   subscribers_.set_describer(
@@ -110,6 +117,16 @@ void SubscriberTable::activate_block(const BlockRow& row, Context& context) {
   row.set_deadline(kNever);
   leases_.set_lease(row.get_key(), {row->subscriber_address, LeaseState::kOpen});
   emit_block_event("allocate", row.get_key(), row->subscriber_address, context);
+  if (context.has_live_clock())
+    confirmations_.insert(row.get_key(), context.get_time() + kBlockConfirmationInterval);
+}
+
+void SubscriberTable::confirm_block(const ConfirmationTable::Row& row, Context& context) const {
+  if (!context.has_live_clock()) return;
+  const PortBlock block = row.get_key();
+  context.emit_record("held_nat_block",
+                      format_lease(block, blocks_.peek(block)->subscriber_address));
+  row.set_deadline(context.get_time() + kBlockConfirmationInterval);
 }
 
 Translation SubscriberTable::allocate_from_block(const BlockRow& row, std::uint8_t protocol,
@@ -131,6 +148,7 @@ void SubscriberTable::release_port(const TransportAddress& public_end, Context& 
 
 void SubscriberTable::rest_block(const BlockRow& row, Context& context) {
   emit_block_event("release", row.get_key(), row->subscriber_address, context);
+  if (const auto confirmation = confirmations_.find(row.get_key())) confirmation.erase();
   leases_.set_lease(row.get_key(), {row->subscriber_address, LeaseState::kResting});
   row.set_deadline(context.get_time() + config_.block_reuse_delay);
 }
@@ -156,13 +174,15 @@ void SubscriberTable::recover_block(const PortBlock& block, const Lease& lease, 
 }
 
 // A resting block may be that of an earlier holder of the address.
-void SubscriberTable::add_leases(SavedTables& partition) {
+void SubscriberTable::add_leases(SavedTables& partition, Time save_time) {
   LeaseTable leases(partition);
+  ConfirmationTable confirmations(partition, kConfirmationTableName, kConfirmationOptions);
   partition.visit_rows(kBlockTableName, [&](ByteView key, ByteView value) {
     const auto owner = load_unaligned<BlockOwner>(value.data());
-    leases.set_lease(load_unaligned<PortBlock>(key.data()),
-                     {owner.subscriber_address,
-                      owner.mapping_count != 0 ? LeaseState::kOpen : LeaseState::kOrphaned});
+    const auto block = load_unaligned<PortBlock>(key.data());
+    if (owner.mapping_count != 0) confirmations.insert(block, save_time);
+    leases.set_lease(block, {owner.subscriber_address,
+                             owner.mapping_count != 0 ? LeaseState::kOpen : LeaseState::kOrphaned});
   });
 }
 

@@ -42,7 +42,7 @@ class SubscriberTable {
   // After a power cut: ends every lease, and lets its block rest for its subscriber.
   void recover_blocks(Context& context) { leases_.schedule_recovery(context); }
   // For state that was saved before there were leases.
-  static void add_leases(SavedTables& partition);
+  static void add_leases(SavedTables& partition, Time save_time);
 
   std::size_t get_subscriber_count() const { return subscribers_.get_row_count(); }
   std::uint32_t get_unused_flow_quota(std::uint32_t subscriber_address) const;
@@ -73,11 +73,13 @@ class SubscriberTable {
   };
 
   using BlockRow = Table<PortBlock, BlockOwner>::Row;
+  using ConfirmationTable = Table<PortBlock, std::uint8_t>;
 
   Translation allocate_from_blocks(Subscriber& subscriber, const TransportAddress& inside,
                                    Context& context);
   Translation allocate_from_block(const BlockRow& row, std::uint8_t protocol, Context& context);
   void activate_block(const BlockRow& row, Context& context);
+  void confirm_block(const ConfirmationTable::Row& row, Context& context) const;
   void rest_block(const BlockRow& row, Context& context);
   void recover_block(const PortBlock& block, const Lease& lease, Context& context);
   void return_block_to_pool(const BlockRow& row, Context& context);
@@ -91,7 +93,8 @@ class SubscriberTable {
   Table<std::uint32_t, Subscriber> subscribers_;
   Table<PortBlock, BlockOwner> blocks_;
   IndexAllocator ports_;
-  LeaseTable leases_;  // Has the keys of blocks_.
+  LeaseTable leases_;                // Has the keys of blocks_.
+  ConfirmationTable confirmations_;  // A timer for each active block, with a live clock.
 };
 
 }  // namespace chainkeeper::nat

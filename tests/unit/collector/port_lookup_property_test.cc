@@ -46,18 +46,20 @@ class ModelReplica {
     const PartitionSummary start = state->get_checkpoint();
     ByteWriter events;
     const auto emit_event = [&](Time event_time, const char* action, const std::string& name) {
-      const Json fields{{"action", action},
-                        {"first_port", 1024},
-                        {"last_port", 1535},
-                        {"public_ip", "198.18.0.1"},
-                        {"subscriber_ip", name}};
-      encode(events, LoggedEvent{FunctionEvent{.json = format_event(event_time, "nat_block", 0,
-                                                                    start.next_sequence, fields),
-                                               .kind = EventKind::kRecord}});
+      Json fields{{"first_port", 1024},
+                  {"last_port", 1535},
+                  {"public_ip", "198.18.0.1"},
+                  {"subscriber_ip", name}};
+      if (action != nullptr) fields["action"] = action;
+      const char* type = action != nullptr ? "nat_block" : "held_nat_block";
+      encode(events, LoggedEvent{FunctionEvent{
+                         .json = format_event(event_time, type, 0, start.next_sequence, fields),
+                         .kind = EventKind::kRecord}});
     };
     if (!holder.empty() && (deadline <= time || !subscriber.empty())) {
       emit_event(std::min(deadline, time), "release", std::exchange(holder, {}));
     }
+    if (!holder.empty() && start.batch % 5 == 0) emit_event(time, nullptr, holder);
     if (!subscriber.empty()) {
       emit_event(time, "allocate", holder = subscriber);
       deadline = time + lease_duration;

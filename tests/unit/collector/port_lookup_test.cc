@@ -452,6 +452,16 @@ TEST_F(PortLookupTest, OnlyALeaseFromAFileWithHashesIsVerified) {
   EXPECT_THAT(flags, testing::ElementsAre(false, false, true));
 }
 
+TEST_F(PortLookupTest, LeaseWithAnIdentityOfAnOldArchiveEndsWithoutOne) {
+  std::string allocation = format_block(5, 0, "allocate", "alice");
+  allocation.insert(allocation.rfind('}'), R"(,"identity":{"imsi":"1"})");
+  collect_lines("events", {make_cluster_start(1), make_position(10, 1)}, allocation);
+  restore_cluster({0, 1, Time(10s)}, /*is_outdated=*/false, 20);
+  collect_lines("events", {make_cluster_start(20), make_position(40, 2)},
+                format_block(30, 1, "release", "alice"));
+  EXPECT_EQ(find_holder(25), "alice");
+}
+
 // The new file's cluster has no stamp before the save.
 TEST_F(PortLookupTest, FileWithoutCoverageHidesNoLeaseOfTheSavedCluster) {
   for (const ClockMode clock_mode : {ClockMode::kLive, ClockMode::kCapture}) {

@@ -218,6 +218,22 @@ TEST_F(SealedFileTest, ReportsInOtherFilesStillCastDoubt) {
   EXPECT_EQ(find_holder(Time(1200s)), "bob");
 }
 
+TEST_F(SealedFileTest, LeaseThatOutlastsTheRetentionIsAnsweredFromItsDailyRecord) {
+  add_block_event("allocate", "alice");
+  close_file();
+  add_event("alert", {});
+  add_event("held_nat_block", {{"first_port", 1024},
+                               {"last_port", 1535},
+                               {"public_ip", "198.18.0.1"},
+                               {"subscriber_ip", "alice"}});
+  add_event("alert", {});
+  close_file();
+  seal_files();
+  files.remove_expired_files(archive.get_open_file().number, position.time);
+  EXPECT_EQ(find_holder(position.time - 2s), "unknown");
+  EXPECT_EQ(find_holder(position.time), "alice");
+}
+
 TEST_F(SealedFileTest, RemovedFilesStayCollected) {
   add_block_event("allocate", "alice");
   const PartitionRanges ranges{{0, {{}, position}}};
