@@ -2,7 +2,7 @@
 # The checks of gateway-demo. Each prints one line, or ends the script.
 
 readonly subscriber=100.64.0.2 plan_subscriber=100.65.0.2
-readonly plan_bits_per_second=20000000 plan_burst_bits=8000000 # As in chain.toml.
+readonly plan_bits_per_second=20000000 plan_burst_bits=20000000 # As in chain.toml.
 readonly mebibyte=1048576
 
 report() { printf '  ok  %-12s %s\n' "$1" "${*:2}"; }
@@ -209,7 +209,7 @@ check_rate_limit() {
     measure_rate $((++port)) $((plan_bits_per_second * 4 / 5)) --time 3 $direction \
       --udp --bitrate $((2 * plan_bits_per_second)) --length 600
   done
-  report iperf3 "${rates[0]} Mbit/s up and ${rates[2]} down, on a plan of 20 Mbit/s with a 1 MB burst"
+  report iperf3 "${rates[0]} Mbit/s up and ${rates[2]} down, on a plan of 20 Mbit/s with a burst of 1 s"
 }
 
 check_signature_request() {
