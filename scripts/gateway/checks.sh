@@ -21,7 +21,7 @@ query_status() {
 }
 
 list_events() {
-  jq --compact-output "select(.event_type == \"$1\")" "$CHAINKEEPER_CLUSTER_DIR"/events/*.jsonl
+  "$chainkeeper" events --json --type "$1"
 }
 has_event() { [[ -n $(list_events "$1" 2>/dev/null) ]]; }
 
