@@ -41,7 +41,7 @@ Json format_holding_json(const Holding& holding) {
 
 std::string describe_identity(const Holding& holding) {
   if (holding.evidence == Evidence::kNone) return "";
-  const std::string text = " " + escape_terminal_controls(format_json_line(holding.identity));
+  std::string text = " " + escape_terminal_controls(format_json_line(holding.identity));
   if (holding.evidence == Evidence::kProven) return text;
   if (holding.evidence == Evidence::kReported) return text + " (reported, unconfirmed)";
   return fmt::format("{} (unconfirmed after {})", text, format_time(holding.confirmed_until));

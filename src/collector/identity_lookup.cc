@@ -149,20 +149,26 @@ bool has_imsi(const Holding& holding, const std::string& imsi) {
   return found != holding.identity.end() && found->second == imsi;
 }
 
-// Returns, for each address that a record gives to `imsi`, the time from the first such record on.
+// Returns, for each address of `imsi`, the time from its first request until its last Stop.
 std::map<std::string, TimeInterval> find_imsi_addresses(const ArchiveCatalog& catalog,
-                                                        const std::string& imsi, Time end) {
+                                                        const std::string& imsi) {
   std::map<std::string, TimeInterval> addresses;
+  // By address and session ID: the stamp of the last record, and whether that is a Stop.
+  std::map<std::pair<std::string, std::string>, std::pair<Time, bool>> last_records;
   const auto add_event = [&](std::string_view line, const Json& /*header*/) {
-    const Json event = Json::parse(line);
-    if (!event.contains("subscriber_ip")) return;
-    // A request's event can precede its stamp by its delay.
-    const Time time =
-        parse_time_field(event, "timestamp") - std::chrono::seconds(event.value("delay", 0U));
-    TimeInterval& interval = addresses.try_emplace(event["subscriber_ip"], time, end).first->second;
-    interval.start = std::max(std::min(interval.start, time), Time{});
+    const std::optional<AccountingRecord> record = parse_accounting_record(Json::parse(line));
+    if (!record || record->addresses.empty()) return;
+    const std::string& address = *record->addresses.begin();
+    Time& start = addresses.try_emplace(address, kNever, Time{}).first->second.start;
+    start = std::clamp(record->stamp_time - record->delay, Time{}, start);
+    auto& last = last_records[{address, record->session_id}];
+    last = std::max(last, std::pair(record->stamp_time, record->kind == RequestKind::kStop));
   };
   visit_keyed_events(catalog, {{KeyField::kImsi, imsi}}, TimeInterval{}, add_event);
+  for (const auto& [session, last] : last_records) {
+    Time& end = addresses.at(session.first).end;
+    end = std::max(end, last.second ? last.first : kNever);
+  }
   return addresses;
 }
 
@@ -248,7 +254,7 @@ LookupAnswer look_up_imsi(const Directories& directories, const std::string& ims
   const ArchiveCatalog catalog(directories);
   return report_damage([&] {
     LookupAnswer answer;
-    for (const auto& [subscriber, known] : find_imsi_addresses(catalog, imsi, range.end)) {
+    for (const auto& [subscriber, known] : find_imsi_addresses(catalog, imsi)) {
       const TimeInterval searched = intersect_intervals(known, range);
       if (searched.start >= searched.end) continue;
       std::vector<Holding> sessions = list_sessions(catalog, subscriber, searched);

@@ -29,12 +29,6 @@ std::optional<RunningCluster> ClusterWatcher::take_update() {
   return std::exchange(has_update_, false) ? std::optional(current_) : std::nullopt;
 }
 
-void ClusterWatcher::wait_for_confirmation(Duration timeout) {
-  std::unique_lock lock(mutex_);
-  confirmation_.wait_for(lock, timeout,
-                         [&] { return current_.plan_expiry > get_monotonic_time(); });
-}
-
 RunningCluster ClusterWatcher::copy_current_cluster() {
   const std::scoped_lock lock(mutex_);
   return current_;
@@ -96,7 +90,6 @@ void ClusterWatcher::follow_document(const RunningCluster& cluster, const std::s
     if (expiry <= current_.plan_expiry) continue;
     current_.plan_expiry = expiry;
     has_update_ = true;
-    confirmation_.notify_all();
     // A rolling restart may replace every store node while etcd is unreachable.
     if (get_monotonic_time() - lookup_time_ < kMaxStoreListAge) continue;
     addresses.clear();

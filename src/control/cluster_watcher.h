@@ -1,6 +1,5 @@
 #pragma once
 
-#include <condition_variable>
 #include <functional>
 #include <mutex>
 #include <optional>
@@ -21,9 +20,6 @@ class ClusterWatcher {
 
   std::optional<RunningCluster> take_update();
 
-  // Returns once the store nodes have confirmed the plan, or at the timeout.
-  void wait_for_confirmation(Duration timeout);
-
  private:
   void watch_cluster(const std::stop_token& token);
   void watch_store_nodes(const std::stop_token& token);
@@ -36,7 +32,6 @@ class ClusterWatcher {
   EtcdEndpoints endpoints_;
   std::optional<EtcdClient> etcd_;  // Of `endpoints_`. A TLS handshake costs more than a lookup.
   std::mutex mutex_;
-  std::condition_variable confirmation_;
   RunningCluster current_;
   MonotonicTime lookup_time_ = get_monotonic_time();  // When etcd last named the store nodes.
   bool has_update_ = false;

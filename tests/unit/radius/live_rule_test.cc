@@ -70,6 +70,11 @@ TEST_F(LiveRuleTest, InterimUpdateTakesOverWithoutEndingAFlow) {
   // A wrong decision lasts until the holder's next update.
   EXPECT_EQ(send_at(31, {kInterim, "alice", 31, 21, {}, "", "premium"}), kTakeover);
   EXPECT_EQ(describe_owner(), "alice premium");
+  // Only a new owner loses a plan that its update does not name.
+  send_at(32, {kInterim, "alice", 32, 22});
+  EXPECT_EQ(describe_owner(), "alice premium");
+  send_at(40, {kInterim, "carol", 40, 5});
+  EXPECT_EQ(describe_owner(), "carol ");
 }
 
 TEST_F(LiveRuleTest, InterimUpdateThatIsDatedAfterItsStopRestoresNothing) {
