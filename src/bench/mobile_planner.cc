@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "packet/headers.h"
+
 namespace chainkeeper::bench {
 namespace {
 
@@ -91,6 +93,17 @@ void MobilePlanner::plan_handshake(Flow& flow) {
       offset = add_message_packet(flow, message, offset);
     }
   }
+  acknowledge_train(flow);
+}
+
+// A receiver acknowledges data within 0.5 s (RFC 9293 section 3.8.6.3), and only a bulk flow has
+// its next train so soon. plan_ciphertext omits as many later ACKs, so the shares do not change.
+void MobilePlanner::acknowledge_train(Flow& flow) {
+  const std::optional<Direction> sender = train_.find_unacknowledged_direction();
+  if (!flow.is_tcp || flow.is_reserved || !sender) return;
+  const Direction direction = get_opposite(*sender);
+  train_.add_segment(flow, direction, kTcpAck);
+  ++advanced_ack_counts_[static_cast<std::size_t>(direction)];
 }
 
 void MobilePlanner::plan_bulk_opening() {
@@ -125,8 +138,15 @@ bool MobilePlanner::plan_due_train(std::uint64_t byte_count) {
 void MobilePlanner::plan_ciphertext(Flow& flow) {
   for (auto count = random_.generate_between(1, kMaxTrainLength); count > 0; --count) {
     const std::uint64_t bits = random_.generate();
-    add_ciphertext(flow, model_.shapes[(bits >> 32U) % model_.shapes.size()], bits);
+    const PacketShape shape = model_.shapes[(bits >> 32U) % model_.shapes.size()];
+    std::uint64_t& advanced_count = advanced_ack_counts_[static_cast<std::size_t>(shape.direction)];
+    if (flow.is_tcp && shape.ip_byte_count == 0 && advanced_count > 0 && !train_.is_empty()) {
+      --advanced_count;
+    } else {
+      add_ciphertext(flow, shape, bits);
+    }
   }
+  acknowledge_train(flow);
 }
 
 bool MobilePlanner::plan_record_start(Flow& flow, std::uint32_t byte_count) {

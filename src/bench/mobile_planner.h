@@ -5,6 +5,7 @@
 // other trains go to a random TLS or QUIC flow.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -42,7 +43,10 @@ class MobilePlanner {
   // are then within one record.
   bool plan_record_start(Flow& flow, std::uint32_t byte_count);
 
-  void finish_opening() { quic_byte_count_ = 0; }
+  void finish_opening() {
+    quic_byte_count_ = 0;
+    advanced_ack_counts_ = {};
+  }
 
  private:
   struct Transfer {
@@ -52,6 +56,7 @@ class MobilePlanner {
   };
 
   void choose_bulk_flows();
+  void acknowledge_train(Flow& flow);
   bool start_transfer(Transfer& transfer);
   bool plan_http_train();
   std::uint32_t add_message_packet(Flow& flow, const PooledMessage& message, std::uint32_t offset);
@@ -69,6 +74,7 @@ class MobilePlanner {
   std::uint64_t bulk_byte_count_ = 0;
   std::uint64_t http_byte_count_ = 0;
   std::uint64_t quic_byte_count_ = 0;
+  std::array<std::uint64_t, 2> advanced_ack_counts_{};  // By Direction; see acknowledge_train.
 };
 
 }  // namespace chainkeeper::bench

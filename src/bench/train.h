@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 
 #include "bench/packet_writer.h"
 #include "bench/traffic_model.h"
@@ -53,6 +54,16 @@ class Train {
     return byte_count;
   }
 
+  // Returns the direction of the last data, unless a packet in the other direction follows it.
+  std::optional<Direction> find_unacknowledged_direction() const {
+    for (std::uint32_t index = size_; index-- > 0;) {
+      const PacketSpec& packet = packets_[index];
+      if (packet.direction != packets_[size_ - 1].direction) break;
+      if (packet.payload_byte_count != 0) return packet.direction;
+    }
+    return std::nullopt;
+  }
+
   // Adds a TCP segment without payload.
   void add_segment(Flow& flow, Direction direction, std::uint8_t tcp_flags) {
     add_packet(flow, direction, tcp_flags, /*payload_byte_count=*/0, /*payload_offset=*/0);
@@ -75,7 +86,8 @@ class Train {
 
   const TrafficModel& model_;
   bool is_small_;
-  std::array<PacketSpec, 2 * kMaxTrainLength> packets_;  // Also fits a close and a TLS handshake.
+  // Also fits a close, a TLS handshake and its acknowledgement.
+  std::array<PacketSpec, 2 * kMaxTrainLength + 1> packets_;
   std::uint32_t size_ = 0;
   std::uint32_t next_index_ = 0;
 };

@@ -59,11 +59,11 @@ INSTANTIATE_TEST_SUITE_P(, BuiltinChainTest,
                                          Workload::kMobile),
                          [](const auto& test) { return std::string(get_name(test.param)); });
 
-TEST(MobileTrafficTest, TheDetectorParsesEveryProtocol) {
+TEST(MobileTrafficTest, TheDetectorParsesEveryProtocolAndNormalizesNothing) {
   const TrafficOptions traffic{Workload::kMobile, 1000, /*seed=*/5};
   const std::string config =
       "[network]\nsubscriber_prefixes = ['100.64.0.0/10', '2001:db8::/32']\n"
-      "[[function]]\ntype = 'ids'\nrules = ['test.rules']\n";
+      "[[function]]\ntype = 'ids'\nrules = ['test.rules']\nnormalize = true\n";
   const std::string rules = R"(
 alert tls any any -> any any (tls.sni; content:".com"; endswith; sid:1;)
 alert tls any any -> any any (tls.cert_issuer; content:"CN=Issuing CA 1"; sid:2;)
@@ -81,8 +81,13 @@ alert http any any -> any any (http.header; content:"gzip"; file.data; content:"
         Packet packet;
         parse_packet(bytes, Direction::kOutbound, packet);
         const bool is_outbound = plan.is_subscriber(packet.get_source_address());
-        detector.send_packet(is_outbound ? Direction::kOutbound : Direction::kInbound, bytes);
+        const HarnessResult result =
+            detector.send_packet(is_outbound ? Direction::kOutbound : Direction::kInbound, bytes);
+        ASSERT_TRUE(std::ranges::equal(result.bytes, bytes)) << result.drop_reason;
       });
+
+  // Only the few transfers in progress have unacknowledged or buffered bytes.
+  EXPECT_LT(detector.count_rows("ids", "pages"), traffic.flow_count);
 
   std::map<int, int> alert_counts;
   for (const Json& event : detector.take_events())
