@@ -2,11 +2,21 @@
 
 #include <algorithm>
 
-#include <xxhash.h>
-
 #include "stage_search.h"
 
 namespace chainkeeper::ids {
+namespace {
+
+// Returns the value nearest to `ranges` whose low 32 bits are `sequence`.
+Position unwrap_sequence(const RangeSet& ranges, std::uint32_t sequence) {
+  // The first range leaves room for any earlier ones.
+  if (ranges.is_empty()) return (Position{1} << 48U) + sequence;
+  const Position base = ranges.intervals[0].begin;
+  return base + static_cast<std::int32_t>(sequence - static_cast<std::uint32_t>(base));
+}
+
+}  // namespace
+
 // The copies are the held bytes of a second owner, which has a quota of its own.
 template <typename Use>
 void UnacknowledgedBytes::use_copies(const FlowKey& key, Flow& flow, Direction direction, Use use) {
@@ -15,7 +25,7 @@ void UnacknowledgedBytes::use_copies(const FlowKey& key, Flow& flow, Direction d
                         .is_inbound_pool = flow.allocation.is_inbound_pool,
                         .blob_mask = std::uint64_t{flow.unacknowledged_mask} << kFirstSlot};
   const BufferOwner owner{key, allocation, direction, Resource::kUnacknowledgedBytes};
-  buffers_.load(owner, BlobKind::kHeldRanges, segments_);
+  buffers_.load(owner, BlobKind::kHeldRanges, ranges_.intervals);
   use(owner);
   flow.unacknowledged_mask = allocation.blob_mask >> kFirstSlot;
 }
@@ -24,37 +34,27 @@ template <typename Use>
 bool UnacknowledgedBytes::test_payload(const Inspection& inspection, Range range, Use use) {
   const Packet& packet = inspection.packet;
   const std::uint32_t sequence = get_payload_sequence(packet);
-  const Position begin = inspection.get_stream().get_position(sequence);
-  if (range.intersect({begin, begin + std::ssize(packet.payload)}).is_empty()) return false;
+  const Window segment{.bytes = get_text(packet.payload),
+                       .begin = inspection.get_stream().get_position(sequence)};
+  range = range.intersect({segment.begin, segment.get_end()});
   bool result = false;
+  if (range.is_empty()) return result;
   use_copies(packet.flow, inspection.flow, packet.direction, [&](const BufferOwner& owner) {
-    result = use(owner, SegmentHash{sequence, static_cast<std::uint32_t>(packet.payload.size())});
+    result = use(owner, unwrap_sequence(ranges_, sequence) + range.begin - segment.begin,
+                 segment.get_bytes(range));
   });
   return result;
 }
 
-// A retransmission that is cut differently cannot be compared, and counts as a conflict.
 bool UnacknowledgedBytes::conflicts_with_segment(const Inspection& inspection, Range range) {
-  const ByteView payload = inspection.packet.payload;
-  return test_payload(inspection, range, [&](const auto& /*owner*/, SegmentHash segment) {
-    return std::ranges::any_of(segments_, [&](const SegmentHash& other) {
-      if (segment.sequence - other.sequence >= other.byte_count &&
-          other.sequence - segment.sequence >= segment.byte_count) {
-        return false;
-      }
-      segment.hash = XXH3_64bits(payload.data(), payload.size());
-      return segment != other;
-    });
+  return test_payload(inspection, range, [&](const auto& owner, Position begin, auto bytes) {
+    return buffers_.conflicts_with_held(owner, ranges_, begin, bytes);
   });
 }
 
 bool UnacknowledgedBytes::add_segment(const Inspection& inspection, Range range) {
-  const ByteView payload = inspection.packet.payload;
-  return !test_payload(inspection, range, [&](const auto& owner, SegmentHash segment) {
-    segment.hash = XXH3_64bits(payload.data(), payload.size());
-    if (std::ranges::count(segments_, segment) != 0) return false;
-    segments_.push_back(segment);
-    return !buffers_.store(owner, BlobKind::kHeldRanges, segments_);
+  return !test_payload(inspection, range, [&](const auto& owner, Position begin, auto bytes) {
+    return !buffers_.hold(owner, ranges_, begin, bytes);
   });
 }
 
@@ -66,30 +66,26 @@ void UnacknowledgedBytes::release_acknowledged(const Inspection& inspection) {
     return;
   }
   use_copies(packet.flow, inspection.flow, direction, [&](const BufferOwner& owner) {
-    const auto is_acknowledged = [&](const SegmentHash& segment) {
-      return packet.tcp_acknowledgement - segment.sequence - segment.byte_count <= kMaxUnseenBytes;
-    };
-    if (std::erase_if(segments_, is_acknowledged) != 0)
-      buffers_.store(owner, BlobKind::kHeldRanges, segments_);
+    // An acknowledgement far beyond the sent bytes is of another connection.
+    const Position position = unwrap_sequence(ranges_, packet.tcp_acknowledgement);
+    if (position <= ranges_.intervals.back().end + kMaxUnseenBytes) {
+      buffers_.release_held(owner, ranges_, position);
+    }
   });
 }
 
 Position UnacknowledgedBytes::count_bytes_in_flight(const Inspection& inspection) {
   const Packet& packet = inspection.packet;
   use_copies(packet.flow, inspection.flow, packet.direction, [](const BufferOwner& /*owner*/) {});
-  std::int32_t byte_count = 0;
-  for (const SegmentHash& segment : segments_) {
-    byte_count = std::max(
-        byte_count,
-        static_cast<std::int32_t>(inspection.get_stream().get_next_sequence() - segment.sequence));
-  }
-  return byte_count;
+  if (ranges_.is_empty()) return 0;
+  const Position next = unwrap_sequence(ranges_, inspection.get_stream().get_next_sequence());
+  return std::max<Position>(next - ranges_.intervals[0].begin, 0);
 }
 
 void UnacknowledgedBytes::erase_stream(const FlowKey& key, Flow& flow, Direction direction) {
   if ((flow.unacknowledged_mask & get_direction_bit(direction)) == 0) return;
   use_copies(key, flow, direction,
-             [&](const BufferOwner& owner) { buffers_.erase(owner, BlobKind::kHeldRanges); });
+             [&](const BufferOwner& owner) { buffers_.release_held(owner, ranges_, kUnbounded); });
 }
 
 }  // namespace chainkeeper::ids

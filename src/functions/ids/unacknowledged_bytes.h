@@ -30,23 +30,17 @@ class UnacknowledgedBytes {
   void erase_stream(const FlowKey& key, Flow& flow, Direction direction);
 
  private:
-  // Loads segments_, and calls `use(const BufferOwner&)`.
+  // Loads ranges_, and calls `use(const BufferOwner&)`.
   template <typename Use>
   void use_copies(const FlowKey& key, Flow& flow, Direction direction, Use use);
 
-  // Calls `bool use(owner, SegmentHash)`, unless `range` has none of the payload.
+  // Calls `bool use(owner, begin, bytes)`, unless `range` has none of the payload.
   template <typename Use>
   bool test_payload(const Inspection& inspection, Range range, Use use);
 
   BufferStore& buffers_;
-  struct SegmentHash {
-    std::uint32_t sequence = 0;
-    std::uint32_t byte_count = 0;
-    std::uint64_t hash = 0;
-
-    friend bool operator==(const SegmentHash&, const SegmentHash&) = default;
-  };
-  std::vector<SegmentHash> segments_;
+  // Unwrapped sequence numbers. Unlike stream positions, they do not move with urgent bytes.
+  RangeSet ranges_;
 };
 
 }  // namespace chainkeeper::ids
