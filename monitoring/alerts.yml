@@ -51,6 +51,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} gets no CPU {{ $value | humanizePercentage }} of the time. Look for a CPU quota or a competing process."
+      - alert: ChainkeeperCollectorDegraded
+        expr: chainkeeper_collector_degraded > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks events, or its disk is nearly full or fails. `chainkeeper status` says which."
       - alert: ChainkeeperEventsUncollected
         expr: max(chainkeeper_partition_uncollected_event_bytes) > 16 * 2^20
         for: 1m

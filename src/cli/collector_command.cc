@@ -38,6 +38,7 @@ struct CollectorCounters {
   std::uint64_t event_count = 0;
   std::uint64_t missed_batch_count = 0;
   std::size_t active_partition_count = 0;
+  bool has_problem = false;
 };
 
 void add_collector_metrics(const CollectorCounters& counters, MetricSet& metrics) {
@@ -47,6 +48,9 @@ void add_collector_metrics(const CollectorCounters& counters, MetricSet& metrics
                      counters.missed_batch_count);
   metrics.add_sample("collector_active_partitions", "Partitions that answer this collector.",
                      counters.active_partition_count);
+  metrics.add_sample("collector_degraded",
+                     "1 while the collector catches up, or its disk is nearly full or fails.",
+                     counters.has_problem ? 1 : 0);
 }
 
 // Laws require more than the 365 days of other durations.
@@ -119,6 +123,7 @@ class Collector {
     const auto [needed_file_number, problem] =
         maintainer_.exchange_state({open_file, reader_.list_file_servers()});
     reader_.set_collector_problem(problem);
+    counters_.has_problem = !problem.empty();
     if (needed_file_number == open_file.number ||
         archive_.get_open_duration() >= max_open_duration_) {
       archive_.close_file(get_wall_time());

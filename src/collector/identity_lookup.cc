@@ -1,6 +1,7 @@
 #include "collector/identity_lookup.h"
 
 #include <algorithm>
+#include <chrono>
 #include <map>
 #include <set>
 #include <tuple>
@@ -19,6 +20,8 @@ namespace chainkeeper {
 namespace {
 
 using Directories = std::vector<std::filesystem::path>;
+
+constexpr Duration kMaxLeaseGroupGap = std::chrono::hours(2);
 
 TimeInterval intersect_intervals(const TimeInterval& left, const TimeInterval& right) {
   return {std::max(left.start, right.start), std::min(left.end, right.end)};
@@ -112,9 +115,16 @@ void append_lease_holdings(const ArchiveCatalog& catalog, const PortHistory& his
 LookupAnswer attribute_leases(const ArchiveCatalog& catalog, const PortQuery& query,
                               PortHistory history) {
   std::map<std::pair<std::string, std::set<std::string>>, std::vector<const PortLease*>> groups;
-  for (const PortLease& lease : history.leases)
-    groups[{lease.subscriber, *lease.cluster_ids}].push_back(&lease);
   LookupAnswer answer{.unknown_intervals = std::move(history.unknown_intervals)};
+  for (const PortLease& lease : history.leases) {
+    std::vector<const PortLease*>& leases = groups[{lease.subscriber, *lease.cluster_ids}];
+    // A group reads every request from its first lease to its last.
+    if (!leases.empty() && lease.start - leases.back()->end > kMaxLeaseGroupGap) {
+      append_lease_holdings(catalog, history, std::exchange(leases, {}), query.get_range(),
+                            answer.holdings);
+    }
+    leases.push_back(&lease);
+  }
   for (const auto& [key, leases] : groups)
     append_lease_holdings(catalog, history, leases, query.get_range(), answer.holdings);
   for (Holding& holding : answer.holdings) holding.public_address = to_string(query.public_address);

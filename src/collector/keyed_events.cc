@@ -15,7 +15,7 @@ namespace chainkeeper {
 namespace {
 
 struct KeyedLines {
-  Json header;
+  std::string header;
   std::vector<std::string> lines;
 };
 
@@ -52,7 +52,7 @@ class KeyedSearch {
     file.visit_frame_lines(std::move(entries), [&](std::string_view line) {
       if (is_match(line)) result.lines.emplace_back(line);
     });
-    if (!result.lines.empty()) result.header = Json::parse(file.get_summary().header);
+    result.header = file.get_summary().header;
     return result;
   }
 
@@ -64,7 +64,7 @@ class KeyedSearch {
           if (peek_prefix(line)) {
             result.lines.emplace_back(line);
           } else {
-            result.header = Json::parse(line);
+            result.header = line;
           }
         });
     return result;
@@ -86,7 +86,9 @@ void visit_keyed_events(const ArchiveCatalog& catalog, const std::vector<EventKe
     read_event_files<KeyedLines>(
         series, [&](const std::filesystem::path& path) { return search.search_file(path); },
         [&](const KeyedLines& result) {
-          for (const std::string& line : result.lines) visit(line, result.header);
+          if (result.lines.empty()) return;
+          const Json header = Json::parse(result.header);
+          for (const std::string& line : result.lines) visit(line, header);
         });
   }
 }
