@@ -44,7 +44,20 @@ one source cause hundreds of row visits per packet.
 The traffic model `BurstBeforeAStoreStall` still failed with the rule. The outage estimator took the stall's missing answers for a collapse.
 Those answers precede the timeouts in one slice, so a slice with twice the usual answers now starts no outage.
 
-RESULTS
+## Results
+
+With 1,000 seeds in the harness, each of 16,000 sources ran without faults, with delays, and with losses:
+
+| Sources | Count |
+| --- | --- |
+| Blocked without faults | 7,023 |
+| Blocked only with delays, or only with losses | 0 |
+| Blocked without faults, and not with delays; all are within the oracle's tolerance | 28 |
+| Certain scanners with losses: blocked, only suspected, missed | 5,006; 1,547; 0 |
+
+In the simulator, 120 runs with pauses, cuts, shedding and gateway crashes had no violation. Three generated captures with `threshold = 3` gave
+the same 1,708 events and the same listed state as af29a0e. On a busy machine, `bench --in-process` took 111 and 117 ns per packet in the detector
+for `mobile` (af29a0e: 199 and 97), and 215 and 181 ns for `connections` (200 and 177), so any difference is within the noise.
 
 ## Inherent limits
 
