@@ -48,8 +48,9 @@ I's membership included a majority of V, and one of those disks is back. Every e
 | One history | A survivor's flows with a disk's newer leases give a block two holders |
 | Partition 0 first | An old description in etcd gets new revisions that hide the newer one on the disks |
 
-An old disk is undetectable if nothing that is back has seen its later state: the inputs then equal those of an earlier cut.
-A collector can have seen it. The controller does not ask collectors, so that evidence is unused.
+An old disk is undetectable if nothing that is back has seen its later state: the inputs then equal those of an earlier cut, after which
+the group must restart. A collector's own position is no evidence, since it passes batches that no disk needs. So each chunk of events names the log index that a
+quorum has flushed, and the collector reports that.
 
 ## What failed
 

@@ -6,6 +6,7 @@
 #include "cli/cluster_options.h"
 #include "cli/cluster_session.h"
 #include "cli/commands.h"
+#include "cli/history_witness.h"
 #include "cli/monitoring_options.h"
 #include "collector/archive_maintainer.h"
 #include "collector/event_archive.h"
@@ -74,10 +75,11 @@ Time get_wall_time() { return std::chrono::system_clock::now(); }
 class Collector {
  public:
   Collector(const CollectorOptions& options, std::optional<Duration> retention)
-      : session_(wait_for_cluster(get_etcd_endpoints(options.cluster))),
-        directory_(absolute(options.directory.empty()
+      : directory_(absolute(options.directory.empty()
                                 ? get_cluster_directory(options.cluster).get_events_directory()
                                 : options.directory)),
+        witness_(get_etcd_endpoints(options.cluster), directory_),
+        session_(wait_for_cluster(get_etcd_endpoints(options.cluster))),
         max_open_duration_(retention ? std::min(kMaxOpenDuration, *retention) : Duration::max()),
         archive_(directory_, session_.cluster.access.layout, get_wall_time()),
         maintainer_(directory_,
@@ -112,6 +114,8 @@ class Collector {
     reader_.acknowledge_events();
     session_.run_for(kCommitInterval);
     archive_.commit_events(get_wall_time());
+    witness_.record_positions(
+        {session_.cluster.access.layout.cluster_id, reader_.list_flushed_positions()});
     counters_.missed_batch_count = reader_.get_missed_count();
     counters_.active_partition_count = reader_.count_active_partitions();
     if (const auto update = watcher_.take_update()) session_.apply_lookup(update->access);
@@ -130,9 +134,10 @@ class Collector {
     }
   }
 
+  std::filesystem::path directory_;
+  HistoryWitness witness_;  // It reports while session_ waits for the cluster.
   ClusterSession session_;
   EventReader& reader_ = session_.client.get_event_reader();
-  std::filesystem::path directory_;
   Duration max_open_duration_;
   EventArchive archive_;
   ArchiveMaintainer maintainer_;

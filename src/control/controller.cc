@@ -197,6 +197,7 @@ void Controller::handle_message(const NodeId& from, ByteView message, MonotonicT
   has_input_ = true;
   dispatch(
       message, [&](NodeReport report) { registry_.record_report(from, std::move(report), now); },
+      [&](const CollectorReport& report) { registry_.record_collector_report(report); },
       [&](const ClusterDocument& document) { spec_recovery_.handle_document(document); },
       [&](LinkAnswer answer) {
         fallback_replicas_.get_remote_links().handle_answer(from, std::move(answer), now);

@@ -16,6 +16,9 @@ constexpr std::string_view kMissingDisksObstacle =
     "fewer than a majority of its data directories are back; an empty, damaged or outdated one "
     "does not count";
 
+// Look-ups of the time by which the chosen image is behind the best one are undetermined.
+constexpr Duration kMaxImageLag = 1s;
+
 std::optional<ImageView> find_best_image(const GroupView& group) {
   std::optional<ImageView> best;
   for (const ImageView& image : group.images) {
@@ -121,9 +124,13 @@ class RestartJudge {
     decision_.origin = {holders, /*has_survivor=*/false, view_.spec.config.version};
   }
 
-  // A disk is outdated if it lacks what another one knows it to have flushed.
+  // A disk is outdated if it lacks what another one knows it to have flushed. If the best one lacks
+  // what a collector knows a quorum to have flushed, all are.
   bool has_disk(const NodeId& voter) {
     const ImageReport& best = *best_->report;
+    if (best.get_position() <
+        view_.registry.get_collected_position(view_.get_cluster_id(), group_.group))
+      return false;
     return find_unwritten_disk(voter) ||
            std::ranges::any_of(group_.images, [&](const ImageView& image) {
              const ImageReport& report = *image.report;
@@ -173,6 +180,18 @@ class RestartJudge {
     }
   }
 
+  // Any image with every change will do, so the groups take turns among the nodes.
+  ImageView choose_image() const {
+    const ImageReport& best = *best_->report;
+    std::vector<ImageView> images = group_.images;
+    std::erase_if(images, [&](const ImageView& image) {
+      const ImageReport& report = *image.report;
+      return !report.is_complete || report.generation != best.generation ||
+             report.index < best.change_index || report.time < best.time - kMaxImageLag;
+    });
+    return images[(group_.group.function_id + group_.group.index) % images.size()];
+  }
+
   GroupOrigin choose_origin() const {
     std::optional<ReplicaView> survivor;
     for (const ReplicaView& replica : list_replicas()) {
@@ -182,7 +201,7 @@ class RestartJudge {
       }
     }
     GroupOrigin origin = find_better_image(group_, survivor)
-                             ? make_image_origin(*best_)
+                             ? make_image_origin(choose_image())
                              : GroupOrigin{{survivor->node}, /*has_survivor=*/true};
     origin.is_automatic = true;
     origin.source_generation = best_->report->generation;

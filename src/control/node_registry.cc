@@ -117,6 +117,14 @@ void NodeRegistry::record_heartbeat(const NodeId& from, const std::string& name,
   nodes_.at(from).heartbeat_time = now;
 }
 
+ImagePosition NodeRegistry::get_collected_position(std::uint64_t cluster_id,
+                                                   const GroupId& group) const {
+  const auto found = collector_reports_.find(cluster_id);
+  const bool is_known = found != collector_reports_.end() && group.is_partition() &&
+                        group.index < found->second.flushed_positions.size();
+  return is_known ? found->second.flushed_positions[group.index] : ImagePosition{};
+}
+
 void NodeRegistry::record_stalled_repair(const NodeId& id, std::string error,
                                          MonotonicTime end_time) {
   KnownNode& node = nodes_.at(id);

@@ -66,6 +66,12 @@ class NodeRegistry {
   // A gateway that sends only heartbeats for a node timeout becomes known, as a dead one.
   void record_heartbeat(const NodeId& from, const std::string& name, MonotonicTime now);
 
+  void record_collector_report(const CollectorReport& report) {
+    collector_reports_.try_emplace(report.cluster_id, report).first->second.merge_positions(report);
+  }
+  // Returns the latest position of `group` that any collector has reported, or zeros.
+  ImagePosition get_collected_position(std::uint64_t cluster_id, const GroupId& group) const;
+
   // Sets the repair_error of a known node until `end_time`.
   void record_stalled_repair(const NodeId& id, std::string error, MonotonicTime end_time);
 
@@ -95,6 +101,7 @@ class NodeRegistry {
   Duration node_timeout_;
   std::vector<SegmentConfig> segments_;
   std::map<NodeId, KnownNode> nodes_;
+  std::map<std::uint64_t, CollectorReport> collector_reports_;  // By cluster ID.
   // The times of the first and the last heartbeat of each gateway that has sent no report.
   std::map<NodeId, std::pair<MonotonicTime, MonotonicTime>> unreported_gateways_;
 };

@@ -139,8 +139,9 @@ void change_memberships(const ClusterView& view, std::vector<MembershipChange> c
     };
     if (std::ranges::any_of(involved, is_busy) || !have_bundles_of_group(view, *group, voters))
       continue;
-    const bool is_large =
-        !involved.empty() && group->leader.report->state_byte_count >= kLargeStateBytes;
+    // A restarted group has no traffic before its transfer.
+    const bool is_large = !involved.empty() && group->leader.report->min_voter_count <= 1 &&
+                          group->leader.report->state_byte_count >= kLargeStateBytes;
     if (is_large && !large_senders.insert(group->leader.node).second) continue;
     for (const NodeId& node : involved) ++transfer_counts[node];
     sender.send_command(group->leader.node,
@@ -226,7 +227,11 @@ std::vector<NodeId> get_target_voters(const ClusterView& view, const GroupView& 
                       view.is_drained(voter), view.registry.find_live_node(voter) == nullptr);
   });
   for (const NodeId& voter : current) {
-    while (target.size() < view.spec.replica_count && !contains_node(target, voter)) {
+    // A dead voter only keeps the group's size.
+    const std::size_t size = view.registry.find_live_node(voter) != nullptr
+                                 ? view.spec.replica_count
+                                 : std::min<std::size_t>(view.spec.replica_count, current.size());
+    while (target.size() < size && !contains_node(target, voter)) {
       target.push_back(view.is_candidate(voter) ? choose_additional_voter(view, target, current)
                                                 : voter);
     }

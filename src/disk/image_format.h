@@ -62,6 +62,7 @@ struct Mark {
   StoredPosition collected;  // The records up to here are no longer needed.
   std::vector<std::uint64_t> collector_ids;
   bool has_gateways = false;  // They may outlive the replica, and send its packets late.
+  Time complete_until;        // They had no earlier packet.
 };
 
 struct TableChanges {

@@ -68,12 +68,20 @@ void EventReader::handle_reply(const NodeId& from, const EventReply& reply, Mono
   if (std::ranges::any_of(reply.chunks, &EventChunk::has_more)) send_request(from, peer, now);
 }
 
+std::vector<ImagePosition> EventReader::list_flushed_positions() const {
+  std::vector<ImagePosition> positions;
+  positions.reserve(logs_.size());
+  for (const Log& log : logs_) positions.push_back(log.flushed_position);
+  return positions;
+}
+
 void EventReader::handle_chunk(const EventChunk& chunk) {
   if (chunk.partition >= logs_.size()) return;
   Log& log = logs_[chunk.partition];
   log.silence = {};
   log.awaits_reply = false;
   log.is_active = true;
+  log.flushed_position = std::max(log.flushed_position, chunk.flushed_position);
   EventRange range = chunk.range;
   if (!chunk.has_more) log.checkpoint = std::max(log.checkpoint.value_or(range.end), range.end);
   if (log.cursor) {

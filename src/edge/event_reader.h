@@ -59,6 +59,9 @@ class EventReader {
   // Returns the number of batches whose events the partitions forgot before this reader had them.
   std::uint64_t get_missed_count() const { return missed_count_; }
 
+  // Returns the latest EventChunk::flushed_position of each partition.
+  std::vector<ImagePosition> list_flushed_positions() const;
+
   void handle_reply(const NodeId& from, const EventReply& reply, MonotonicTime now);
   MonotonicTime poll(MonotonicTime now);
 
@@ -67,6 +70,7 @@ class EventReader {
     Cursor cursor;
     EventPosition acknowledged;
     std::optional<EventPosition> checkpoint;  // The latest that the cursor has reached.
+    ImagePosition flushed_position;
     bool is_active = false;
     bool awaits_reply = false;
     Duration silence{};  // Counted in polls, so a stall of this process adds nothing.

@@ -1,6 +1,7 @@
-// What a store node tells the controller about its data directory.
+// What the controller learns about the store nodes' data directories.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <utility>
@@ -46,6 +47,25 @@ struct DiskReport {
   // The incarnations that held this directory on this host. Its lock proves that they have ended.
   std::vector<std::uint64_t> predecessors;
   DiskCondition condition;
+};
+
+// From a collector. A disk that has less of a partition than this is outdated.
+struct CollectorReport {
+  static constexpr MessageType kType = MessageType::kCollectorReport;
+  std::uint64_t cluster_id = 0;
+  std::vector<ImagePosition> flushed_positions;  // By partition, as in EventChunk.
+
+  // Takes each later position of `other`, if that is of the same cluster.
+  void merge_positions(const CollectorReport& other) {
+    if (other.cluster_id != cluster_id) return;
+    flushed_positions.resize(std::max(flushed_positions.size(), other.flushed_positions.size()));
+    std::ranges::transform(other.flushed_positions, flushed_positions, flushed_positions.begin(),
+                           [](const ImagePosition& first, const ImagePosition& second) {
+                             return std::max(first, second);
+                           });
+  }
+
+  friend bool operator==(const CollectorReport&, const CollectorReport&) = default;
 };
 
 }  // namespace chainkeeper

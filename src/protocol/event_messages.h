@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/shared_bytes.h"
+#include "protocol/disk_report.h"
 #include "protocol/types.h"
 
 namespace chainkeeper {
@@ -81,6 +82,7 @@ struct EventChunk {
   EventRange range;
   std::vector<EventBatch> batches;  // Those of `range` that have events.
   bool has_more = false;            // Otherwise `range` ends at the checkpoint.
+  ImagePosition flushed_position;   // The disks of a quorum have reached it.
 };
 
 struct EventReply {

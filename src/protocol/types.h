@@ -202,6 +202,7 @@ enum class MessageType : std::uint8_t {
   kClearLoadError,
   kUnloadSegment,
   kAnnounceRevision,
+  kCollectorReport,
 
   kStreamPing = 56,
   kStreamPong,

@@ -57,6 +57,7 @@ DurabilityOracle::DurabilityOracle(Cluster& cluster)
       random_(process_.get_id().incarnation),
       ledger_(*std::ranges::find(cluster.get_layout().functions, "ledger", &FunctionConfig::type)),
       pending_commands_(cluster.get_layout().partition_count) {
+  collector_report_.flushed_positions.resize(pending_commands_.size());
   cluster.record_data_loss();
   process_
       .start<ClusterClient>(process_, cluster.make_access(), EdgeOptions{.sends_commands = true})
@@ -68,6 +69,12 @@ DurabilityOracle::DurabilityOracle(Cluster& cluster)
     };
     envelope.visit<RecoverGroup>(check);
     envelope.visit<BootstrapGroup>(check);
+    envelope.visit<EventReply>([this](const EventReply& reply) {
+      for (const EventChunk& chunk : reply.chunks) {
+        ImagePosition& position = collector_report_.flushed_positions.at(chunk.partition);
+        position = std::max(position, chunk.flushed_position);
+      }
+    });
   });
   send_command();
 }
@@ -80,6 +87,10 @@ void DurabilityOracle::wait_for_confirmations(std::size_t count) {
 void DurabilityOracle::send_command() {
   cluster_.get_scheduler().schedule_after(random_.draw_between(100us, 16ms),
                                           [this] { send_command(); });
+  const Process* controller = cluster_.get_control_plane().find_elected_controller();
+  if (controller != nullptr && sends_collector_reports_) {
+    process_.send_message(controller->get_id(), collector_report_);
+  }
   const std::uint64_t next_id = entries_.size();
   Command command{next_id, true};
   if (const std::uint64_t id = random_.draw_below(2 * next_id + 1);

@@ -24,6 +24,8 @@ class DurabilityOracle {
   void set_sending(bool is_sending) { is_sending_ = is_sending; }
   // Leaves R1 unchecked, to show that R3 fails by itself, or because a disk was replaced.
   void skip_disk_checks() { checks_disks_ = false; }
+  // From now on no new controller learns what the collector has seen.
+  void withhold_collector_reports() { sends_collector_reports_ = false; }
   std::size_t get_confirmed_count() const { return confirmed_count_; }
   // Runs until `count` more commands are confirmed.
   void wait_for_confirmations(std::size_t count);
@@ -52,12 +54,14 @@ class DurabilityOracle {
   Process& process_;
   Random random_;
   FunctionConfig ledger_;
-  std::vector<std::deque<Command>> pending_commands_;  // By partition.
-  std::map<std::uint64_t, Expectation> entries_;       // By ID.
+  CollectorReport collector_report_{cluster_.get_layout().cluster_id};  // It sends this too.
+  std::vector<std::deque<Command>> pending_commands_;                   // By partition.
+  std::map<std::uint64_t, Expectation> entries_;                        // By ID.
   std::set<std::uint64_t> confirmed_insertions_;
   std::size_t confirmed_count_ = 0;
   bool is_sending_ = true;
   bool checks_disks_ = true;
+  bool sends_collector_reports_ = true;
 };
 
 // Kills `process`, without notice to its peers. A store node's disk loses what it has not flushed.

@@ -113,6 +113,7 @@ void PartitionState::fill_mark(disk::Mark& mark) const {
     mark.collector_ids.push_back(collector.id);
   }
   mark.has_gateways = core_.progress.may_have_gateways();
+  mark.complete_until = core_.progress.committed_until;
 }
 
 // The chain and the configuration stay those of the constructor, because no instance has the ones
@@ -126,6 +127,7 @@ void PartitionState::load_image(disk::Image& image) {
   core_.needs_reload_record = ConfigVersion{mark.config_version} != checkpoint_.config_version;
   core_.due_recovery = RecoveryScope::kDurableTables;
   core_.progress.has_unknown_gateways = mark.has_gateways;
+  core_.progress.stamped.complete_until = core_.progress.committed_until = mark.complete_until;
 
   std::vector<disk::StoredFunction> removed = image.header.functions;
   bool has_added_function = false;

@@ -19,6 +19,7 @@ class ReleaseGate {
   void begin_term(Term term, LogIndex change_index, MonotonicTime now) {
     if (std::exchange(term_, term) == term) return;
     barriers_.clear();
+    flushed_index_ = 0;
     add_barrier(change_index, {}, now);
   }
 
@@ -26,6 +27,9 @@ class ReleaseGate {
   void add_barrier(LogIndex index, const EventPosition& limit, MonotonicTime now) {
     barriers_.push_back({index, limit, now});
   }
+
+  // Returns an index that the disks of a quorum have reached, or 0.
+  LogIndex get_flushed_index() const { return flushed_index_; }
 
   Duration get_wait(MonotonicTime now) const {
     return barriers_.empty() ? Duration{} : now - barriers_.front().time;
@@ -47,6 +51,7 @@ class ReleaseGate {
   }
 
   void remove_barriers(Transport& transport, LogIndex durable_index) {
+    flushed_index_ = durable_index == kMaxLogIndex ? 0 : durable_index;
     for (; !barriers_.empty() && barriers_.front().index <= durable_index; barriers_.pop_front()) {
       for (const auto& [to, reply] : barriers_.front().replies) transport.send_message(to, reply);
     }
@@ -64,6 +69,7 @@ class ReleaseGate {
   };
 
   Term term_ = 0;
+  LogIndex flushed_index_ = 0;
   std::deque<Barrier> barriers_;
 };
 

@@ -67,6 +67,8 @@ EventChunk EventServer::make_chunk(EventPosition start, std::size_t max_byte_cou
   const auto end_batch = std::ranges::upper_bound(log.batches, end, {}, &LoggedBatch::position);
   auto batch = std::ranges::upper_bound(log.batches, start, {}, &LoggedBatch::position);
   EventChunk chunk{.partition = context_.partition};
+  if (const LogIndex index = context_.gate.get_flushed_index())
+    chunk.flushed_position = {context_.generation, index};
   for (std::size_t byte_count = 0; batch < end_batch && byte_count <= max_byte_count; ++batch) {
     chunk.batches.push_back({batch->position, batch->events});
     byte_count += batch->count_bytes();

@@ -215,12 +215,13 @@ MonotonicTime Replica::poll() {
   return deadline;
 }
 
-// A transfer is not paced if the group cannot commit without its receiver.
+// A transfer is not paced if the group cannot commit, or release, without its receiver.
 void Replica::report_log_growth() {
   if (offers_.empty()) return;
   const std::vector<NodeId> voters = raft_.get_caught_up_voters();
-  const bool can_commit = raft_.get_membership().has_quorum(
-      [&](const NodeId& id) { return contains_node(voters, id); });
+  const bool can_commit =
+      min_voter_count_ == 0 && raft_.get_membership().has_quorum(
+                                   [&](const NodeId& id) { return contains_node(voters, id); });
   for (const auto& [receiver, offer] : offers_) {
     store_.snapshots.report_changes(
         offer.message.snapshot,

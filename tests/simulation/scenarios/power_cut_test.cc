@@ -60,6 +60,7 @@ class PowerCutTest : public Scenario {
     start();
     oracle->skip_disk_checks();
     const std::vector<std::size_t> first_indexes = list_voter_indexes();
+    oracle->withhold_collector_reports();
     oracle->set_sending(false);
     cluster->run_for(200ms);
     DrainRequest drain;
@@ -163,6 +164,7 @@ TEST_F(PowerCutTest, CountsNoDamagedDisk) {
 
 TEST_F(PowerCutTest, CountsNoDiskThatAnotherShowsToBeOld) {
   start();
+  oracle->withhold_collector_reports();
   const SimulatedFiles backup = get_files(0).copy_flushed_files();
   oracle->wait_for_confirmations(20);
   get_disk(1).stall(60s);
@@ -172,6 +174,16 @@ TEST_F(PowerCutTest, CountsNoDiskThatAnotherShowsToBeOld) {
   start_processes({0, 1});
   expect_no_restart("fewer than a majority");
   oracle->finish();
+}
+
+TEST_F(PowerCutTest, CountsNoDiskThatACollectorShowsToBeOld) {
+  start();
+  const std::array backups{get_files(0).copy_flushed_files(), get_files(1).copy_flushed_files()};
+  oracle->wait_for_confirmations(20);
+  cut_all_power(*cluster, random);
+  for (const std::size_t index : {0, 1}) get_files(index) = backups[index];
+  start_processes({0, 1});
+  expect_no_restart("fewer than a majority");
 }
 
 TEST_F(PowerCutTest, RecoversFromOneDiskOnOperatorsOrder) {
@@ -242,6 +254,7 @@ TEST_F(PowerCutTest, OracleOfConfirmationsFailsWithoutFlush) {
 
 TEST_F(PowerCutTest, OracleOfRestartFailsWithoutFlush) {
   start();
+  oracle->withhold_collector_reports();
   oracle->skip_disk_checks();
   for (std::size_t index = 0; index < 3; ++index)
     get_disk(index).stall(60s, /*reports_success=*/true);

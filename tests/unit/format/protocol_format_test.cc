@@ -60,7 +60,8 @@ using AllMessages = MessageList<
     RelayedClientWaiting, Ping, Pong, StreamPing, StreamPong, StreamQuery, StreamReport,
     TunnelHeader, LinkQuery, LinkAnswer, FetchPieces, Pieces, RequestSnapshot, SnapshotOffer,
     ClockQuery, ClockReply, QueryDocumentRevision, DocumentRevision, HangNotice, StateDigest,
-    DivergenceVerdict, RaftEnvelope, GatewayHeartbeat, RaftSnapshotOffer, RelayedHangNotice>;
+    DivergenceVerdict, RaftEnvelope, GatewayHeartbeat, RaftSnapshotOffer, RelayedHangNotice,
+    CollectorReport>;
 
 TEST(ProtocolFormatTest, MatchesItsVersion) {
   FormatDescription format;
