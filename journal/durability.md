@@ -59,6 +59,8 @@ quorum has flushed, and the collector reports that.
 - Requiring a *majority* of ended voters stopped a group of two voters for ever when one ended. What the proof needs is a set that meets every majority.
 - A restarted group appended its joint membership, and both incoming voters ended before any disk had it. The only voter on the disks was alive, and could never commit.
   A group now also restarts if every member has ended or reports, and no live one can reach a quorum.
+- The batches that a survivor had stamped and not committed wrote their rows and not their records, because the writer looked for them at the readers' position,
+  which waits during a recovery. A second cut within those milliseconds lost a lease's record. One seed in a thousand showed it.
 - The NAT first ended its leases in timers 1 ns apart, and relied on the store's pacing of overdue timers. Deferred expiry replaced that
   pacing, and deferred timers run after packets. A recovery now has 64 steps of its own.
 - A paused cluster must not run `process_recovery`: its saved set continues the leases that the recovery would end.

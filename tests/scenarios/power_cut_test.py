@@ -133,6 +133,14 @@ class ConfirmationTest(DeploymentTest):
         expected_count = len(self.translations) + 50
         wait_until(lambda: len(self.translations) >= expected_count, "50 more packets left")
 
+    def start_client(self) -> None:
+        """The time just before a cut is undetermined afterwards, so it sends for longer."""
+        self.start_edges()
+        self.thread.start()
+        self.wait_for_translations()
+        time.sleep(2)
+        self.wait_for_translations()
+
     def block_address(self) -> None:
         address = f"203.0.113.{len(self.blocked_addresses) + 1}"
         self.run_command("block", address)
@@ -223,9 +231,7 @@ class PowerCutTest(ConfirmationTest):
         self.start_site()
         self.wait_for_status(lambda status: len(status["nodes"]) >= 5, "all nodes registered")
         self.run_command("init", "--config", self.config_path)
-        self.start_edges()
-        self.thread.start()
-        self.wait_for_translations()
+        self.start_client()
 
     def test_nothing_confirmed_is_lost_with_every_process(self) -> None:
         self.start_traffic()
@@ -282,10 +288,8 @@ class PowerCutTest(ConfirmationTest):
         self.addCleanup(self.run_command, "down", "--discard-state")
         self.run_command("down")
         result = json.loads(self.run_command("up", "--json", "--config", self.config_path))
-        self.start_edges()
-        self.thread.start()
+        self.start_client()
         self.run_command("scale", "chain", 3)
-        self.wait_for_translations()
         self.block_address()
         self.pids["up"] = result["pid"]
         children = read_pids(self.cluster_directory)

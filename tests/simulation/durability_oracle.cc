@@ -203,6 +203,7 @@ void DurabilityOracle::check_tables() {
       }
     }
     add_ledger_ids(rows, ids[group]);
+    if (group.is_partition()) add_ledger_ids(rows, stored_ids_);
   }
   for (const auto& [id, is_expected] : entries_) {
     for (const GroupId& group : list_groups(id)) {
@@ -228,6 +229,9 @@ void DurabilityOracle::check_records() {
       require(recorded_ids.insert(event.at("id").get<std::uint64_t>()).second,
               "R3: a record repeats: {}", logged.json);
     }
+  }
+  for (const std::uint64_t id : stored_ids_) {
+    require(recorded_ids.contains(id), "R3: entry {} exists, and its record is lost", id);
   }
   for (const std::uint64_t id : confirmed_insertions_) {
     require(recorded_ids.contains(id), "R3: the record of the confirmed entry {} is lost", id);

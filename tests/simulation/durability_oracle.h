@@ -58,6 +58,7 @@ class DurabilityOracle {
   std::vector<std::deque<Command>> pending_commands_;                   // By partition.
   std::map<std::uint64_t, Expectation> entries_;                        // By ID.
   std::set<std::uint64_t> confirmed_insertions_;
+  std::set<std::uint64_t> stored_ids_;  // In the partitions at the end, confirmed or not.
   std::size_t confirmed_count_ = 0;
   bool is_sending_ = true;
   bool checks_disks_ = true;

@@ -70,7 +70,10 @@ void PartitionState::record_durable_changes(std::span<const FunctionResult> resu
     }
   }
   const std::deque<LoggedBatch>& batches = core_.event_log.batches;
-  if (!batches.empty() && batches.back().position == get_event_position()) {
+  // During a recovery get_event_position lags behind the checkpoint.
+  if (!batches.empty() &&
+      batches.back().position ==
+          EventPosition{core_.notices.checkpoint_generation, checkpoint_.batch}) {
     changes.must_precede_output |= append_stored_records(batches.back(), changes.batches);
   }
   // The first batch of a generation takes over the events of earlier batches.

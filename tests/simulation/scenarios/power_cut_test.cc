@@ -4,6 +4,7 @@
 #include "raft/membership.h"
 #include "simulation/durability_oracle.h"
 #include "simulation/scenarios/scenario.h"
+#include "store/store_node.h"
 
 namespace chainkeeper::simulation {
 namespace {
@@ -117,6 +118,26 @@ TEST_F(PowerCutTest, KeepsAllTablesOfSurvivorThatHasEveryChange) {
   for (const std::size_t index : {0, 1}) cut_power(*cluster, get_store(index), random);
   oracle->finish();
   EXPECT_EQ(count_events(R"("has_all_tables":true)"), 1U);
+}
+
+TEST_F(PowerCutTest, WritesRecordsOfBatchesThatSurvivorHadOnlyStamped) {
+  start();
+  withhold_commits(1s);
+  cluster->run_for(200ms);
+  const HostedReplica leader = wait_for_leader(kFirstPartition);
+  const BatchIndex last_batch =
+      leader.process->get_node<StoreNode>().find_leader(0)->get_state().get_stamped().batch;
+  // The commit of the next generation's first batch would rewrite the image.
+  drop_if<BatchResult>(
+      [=](const Envelope&, const BatchResult& result) { return result.batch > last_batch; });
+  for (std::size_t index = 0; index < 3; ++index) {
+    if (&get_store(index) != leader.process) cluster->start_store(index);
+  }
+  cluster->run_for(4s);
+  ASSERT_EQ(leader.process->get_node<StoreNode>().find_replica(kFirstPartition)->get_generation(),
+            1U);
+  cut_all_power(*cluster, random);
+  oracle->finish();
 }
 
 TEST_F(PowerCutTest, PrefersDisksToSurvivorThatLacksAChange) {
