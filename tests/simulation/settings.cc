@@ -62,8 +62,8 @@ std::string format_function_keys(const Settings& settings, std::string_view type
 const FunctionRegistry& get_simulated_functions() {
   static const FunctionRegistry registry = [] {
     FunctionRegistry types = get_builtin_functions();
-    types.push_back(make_digest_type());
     types.push_back(make_ledger_type());
+    types.push_back(make_digest_type());
     return types;
   }();
   return registry;
