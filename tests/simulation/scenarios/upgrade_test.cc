@@ -346,7 +346,7 @@ TEST_F(UpgradeTest, RefusesNodesWithAnotherStateVersion) {
   settings.build_count = 1;
   Cluster& cluster = start_cluster();
   static FunctionRegistry registry = settings.registry;
-  registry.back().state_version = 1;
+  std::ranges::find(registry, "digest", &FunctionType::name)->state_version = 1;
   start_new_store(cluster, registry);
   Process& instance = cluster.get_network().add_process("instance:new");
   instance.start<InstanceNode>(
