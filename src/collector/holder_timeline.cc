@@ -65,6 +65,14 @@ void HolderTimeline::append_time_errors(PortHistory& history) const {
     if (!cluster) continue;
     for (const auto& [generation, leases] : cluster->generations) {
       history.lifetimes.push_back(leases.get_lifetime());
+      if (const auto previous = cluster->generations.find(generation - 1);
+          previous != cluster->generations.end()) {
+        for (const TimeInterval& delay : leases.get_delays()) {
+          if (delay.start > leases.get_lifetime().start) continue;
+          Time& end = history.recovery_delay_ends[previous->second.get_lifetime().end];
+          end = std::max(end, delay.end);
+        }
+      }
       std::ranges::copy(leases.get_clock_offsets(), std::back_inserter(history.clock_offsets));
       std::ranges::copy(leases.get_delays(), std::back_inserter(history.delays));
       std::ranges::copy(leases.get_edge_waits(), std::back_inserter(history.edge_waits));

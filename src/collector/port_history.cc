@@ -84,10 +84,13 @@ void erase_outside(const TimeInterval& range, PortHistory& history) {
 void PortHistory::extend_open_delays(Duration edge_timeout) {
   for (auto* intervals : {&delays, &hairpin_delays, &second_pass_delays}) {
     for (TimeInterval& delay : *intervals) {
-      const TimeInterval reported = delay;
+      TimeInterval reported = delay;
       for (const auto& [start, end] : lifetimes) {
-        if (reported.start <= end && reported.end + 2 * kDelayReportInterval > end)
-          delay.end = std::max(delay.end, end + edge_timeout);
+        if (reported.start > end || reported.end + 2 * kDelayReportInterval <= end) continue;
+        const auto recovery = recovery_delay_ends.find(end);
+        const bool is_reported = recovery != recovery_delay_ends.end();
+        if (is_reported) reported.end = std::max(reported.end, recovery->second);
+        delay.end = std::max(delay.end, is_reported ? reported.end : end + edge_timeout);
       }
     }
   }

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <chrono>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
@@ -81,11 +82,14 @@ struct PortHistory {
   std::vector<TimeInterval> edge_waits;
   // The times that the files have of each cluster and generation. One ends at each save.
   std::vector<TimeInterval> lifetimes;
+  // By the end of a lifetime: the end of the delay that the following `recover` has reported.
+  std::map<Time, Time> recovery_delay_ends;
   // Only of live clusters, whose packets leave after their stamps.
   std::vector<LeaseEnd> lease_ends;
 
   // Nothing reports a delay after the end of its generation. One that may have lasted until then
   // continues for `edge_timeout`, after which a gateway sends none of that generation's packets.
+  // If the next generation reports when the last of them has left, it ends then instead.
   void extend_open_delays(Duration edge_timeout);
 
   // Returns the ends of the leases whose packets may have left at `time` without a reported delay.

@@ -601,6 +601,30 @@ TEST_F(PortLookupTest, DelayAtASaveLastsForTheEdgeTimeout) {
   }
 }
 
+TEST_F(PortLookupTest, DelayAtARecoveryEndsWithTheReportOfTheNextGeneration) {
+  const auto format_delay = [](int since_second, int until_second) {
+    return format_line(until_second, "packets_delayed", 3,
+                       {{"since", format_second(since_second)},
+                        {"until", format_second(until_second)},
+                        {"second_pass", false},
+                        {"edge_timeout_seconds", 25}});
+  };
+  for (const bool is_reported : {true, false}) {
+    fs::remove_all(get_path("events"));
+    collect_lines("events", {make_cluster_start(1), make_position(20, 3)},
+                  format_block(5, 0, "allocate", "alice") +
+                      format_block(15, 1, "release", "alice") + format_delay(10, 20));
+    collect_lines(
+        "events", {make_position(20, 3, 1), make_position(60, 4, 1)},
+        format_line(25, "partition_recovered", 3,
+                    {{"generation", 1}, {"kept_sequence", 3}, {"kept_until", format_second(20)}}) +
+            (is_reported ? format_delay(18, 28) : ""));
+    EXPECT_EQ(find_holder(27), "unknown");
+    EXPECT_EQ(find_holder(30), is_reported ? "nobody" : "unknown");
+    EXPECT_EQ(find_holder(46), "nobody");
+  }
+}
+
 TEST_F(PortLookupTest, DelayOfAnotherPartitionCountsOnlyWithASecondPass) {
   layout.partition_count = 2;
   const EventRange range{make_cluster_start(1), make_position(50, 9)};
