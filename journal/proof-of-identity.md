@@ -41,7 +41,12 @@ An outdated restore clears the owners only for a set that is marked as consumed.
 
 A reported delay gave status 3 whenever the identity of a lease had changed within it, and it extended every other doubt about the identity
 for up to `--edge-timeout`. A lease now has no identity, so status 3 needs another private address, or missing events, on that block
-within the delay. A name waits for the delay's end only if the subscriber had the block before the name was established.
+within the delay. A name waits for the delay's end only if the subscriber had the block before the person's first request, or within 50 ms
+of a handover. An unconfirmed name waits only if the archive knows another holder.
+
+A pause or a kill alone did not reproduce the reported status 3 at af29a0e. It took a kill under traffic, whose delay lasts for 30 s, and then an
+Interim-Update that added an identity, or a Start during a pause. The first version of the new rule measured the delay from the start of the proof,
+which is 1 to 2 s after the lease's. That withheld the proof of every session that began in those 30 s.
 
 A packet that leaves after its lease's release, with no later holder, still has status 3. Printing the private address alone would invite
 a look-up of that address at that time, which gives the next person.
@@ -56,3 +61,27 @@ a look-up of that address at that time, which gives the next person.
 | A session's last second | Event-Timestamp is rounded down, and may be ahead | No `identity` |
 
 ## Results
+
+`CHAINKEEPER_SEED=1000 CHAINKEEPER_HISTORY_COUNT=300 radius_test --gtest_filter='*NamesOnly*'` passes datagrams through the parser, the NAT, the
+event files and the look-up. In 18 profiles it compared 3.7 million answers with the generated truth, and no `identity` was wrong. *Normal* has sessions
+of 30 minutes, updates every 5 minutes, 2% loss, dual stack and bearers. *Stress* has sessions of 20 s, gaps of 1 s, 30% loss, 10% outage, moves and anomalies.
+
+| Client (about 120,000 packets each) | Proven | Unconfirmed, right | Unconfirmed, another person |
+| --- | --- | --- | --- |
+| Normal | 99.90% | 0.07% | 0.00% |
+| Normal, no updates | 99.89% | 0.08% | 0.00% |
+| No loss, a move at every tenth update | 92.3% | 5.1% | 0 |
+| Undated, moves | 96.3% | 3.4% | 0.00% |
+| 5% outage, moves | 95.2% | 4.0% | 0.01% |
+| Clock set back by 1 h | 34.2% | 0.5% | 0.00% |
+| Backups and `recover` | 80.9% | 1.9% | 0.01% |
+| Stress, reused IDs | 65.6% | 14.0% | 0.00% |
+| Stress, undated, reused IDs | 7.2% | 15.0% | 0.04% |
+| Stress, clock 10 s ahead | 8.0% | 29.9% | 0.08% |
+
+A move costs the time since the last update on the old address, since nothing dates the move. Four mutations each failed this test: ending a proof
+at `latest` (10 profiles), dating by the listener's clock (2), trusting a clock that is ahead (1), and ignoring contradictions and the session's start (7).
+
+`CHAINKEEPER_LOOKUP_COUNT=5000 python3 -m unittest tests.scenarios.identity_lookup_test` runs real processes and `radclient`, on a busy machine. Sessions last 2 to 16 s,
+a fifth of the time is an accounting outage, and it kills or pauses listeners, an instance, store nodes and the gateway.
+

@@ -23,7 +23,7 @@ identity, and the look-up's handling of gaps, recoveries and restores needed no 
 
 ## Which requests are late
 
-This was the design of 2b51db1. The files `bugs/radius-*.md` say what replaced it.
+This was the design of 2b51db1. The files `bugs/radius-*.md` say what replaced it, and `proof-of-identity.md` what replaced those.
 
 Sessions are ordered by their start, and not by the time of the request: a gateway can send the Stop of a
 stale session after its successor's Start. RADIUS times have whole seconds, so a row also keeps the IDs of

@@ -61,6 +61,7 @@ struct AccountingRecord {
 std::optional<AccountingRecord> parse_accounting_record(const Json& event);
 
 // Joins the records of each request, dates them, and removes the repetitions that add nothing.
+// The result is in stamp order.
 std::vector<AccountingRecord> date_requests(std::vector<AccountingRecord> records);
 
 }  // namespace chainkeeper

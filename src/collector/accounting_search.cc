@@ -72,7 +72,7 @@ AccountingEvidence read_accounting_evidence(const ArchiveCatalog& catalog,
                                             const std::string& address, const TimeInterval& range,
                                             const std::set<std::string>* cluster_ids) {
   const RecordReader reader(catalog, cluster_ids);
-  AccountingEvidence evidence;
+  AccountingEvidence evidence{.address = address};
   std::vector<AccountingRecord> records;
   TimeInterval stamps{kNever, Time{}};  // Of the first and the last record.
   const auto read_range = [&](const TimeInterval& part) {

@@ -14,6 +14,7 @@
 namespace chainkeeper {
 
 struct AccountingEvidence {
+  std::string address;
   // A result of date_requests, with all that list_identity_claims needs.
   std::vector<AccountingRecord> requests;
   Time end = kNever;                       // It lacks the records from this time on.

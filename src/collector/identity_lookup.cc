@@ -45,13 +45,32 @@ Duration find_clock_error(const PortHistory& history, Time time) {
   return error;
 }
 
+// Returns when the last other person before `claim` had left: kNever without a Stop, and nothing if
+// the requests show no such person.
+std::optional<Time> find_predecessor_end(const AccountingEvidence& evidence,
+                                         const IdentityInterval& claim) {
+  std::optional<Time> end;
+  for (const AccountingRecord& request : evidence.requests) {
+    if (request.latest > claim.held_since || !request.addresses.contains(evidence.address) ||
+        is_same_person(request.identity, claim.identity)) {
+      continue;
+    }
+    end = request.kind == RequestKind::kStop ? request.latest : kNever;
+  }
+  return end;
+}
+
 // A claim is about the time at which the subscriber sent a packet, and a query about the time at
-// which it left. So the claim starts once the packets from before it have left.
-void restrict_to_departures(const PortHistory& history, const std::optional<PortLease>& lease,
-                            IdentityInterval& claim) {
-  if (claim.evidence == Evidence::kReported) return;
-  const Duration margin = claim.evidence == Evidence::kProven ? kMaxUnreportedDelay : Duration{};
-  Time time = skip_delays(history.edge_waits, claim.start + margin);
+// which it left. So the claim starts once the packets of earlier holders have left.
+void restrict_to_departures(const AccountingEvidence& evidence, const PortHistory& history,
+                            const std::optional<PortLease>& lease, IdentityInterval& claim) {
+  const std::optional<Time> predecessor_end = find_predecessor_end(evidence, claim);
+  const bool is_proven = claim.evidence == Evidence::kProven;
+  if (claim.evidence == Evidence::kReported || (!is_proven && !predecessor_end)) return;
+  const Duration margin = is_proven ? kMaxUnreportedDelay : Duration{};
+  Time time = skip_delays(
+      history.edge_waits,
+      claim.held_since + (predecessor_end > claim.held_since - margin ? margin : Duration{}));
   // A packet that had its stamp by then is in this lease only if the subscriber had the block.
   const auto may_have_block = [&](const TimeInterval& delay) {
     return !lease || lease->start < time || lease->previous_end >= delay.start;
@@ -61,6 +80,7 @@ void restrict_to_departures(const PortHistory& history, const std::optional<Port
   std::ranges::copy_if(history.hairpin_delays, std::back_inserter(delays), may_have_block);
   // A packet between two subscribers passes two partitions.
   time = skip_delays(delays, skip_delays(delays, time + margin));
+  time = std::max(time, claim.start);
   claim.start = time + find_clock_error(history, time);
   claim.end -= find_clock_error(history, claim.end);
 }
@@ -71,7 +91,7 @@ std::vector<IdentityInterval> list_identities(const AccountingEvidence& evidence
                                               const std::optional<PortLease>& lease) {
   for (IdentityInterval& claim : claims) {
     claim.end = std::min(claim.end, evidence.end);
-    restrict_to_departures(history, lease, claim);
+    restrict_to_departures(evidence, history, lease, claim);
   }
   return resolve_claims(claims);
 }

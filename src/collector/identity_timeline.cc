@@ -14,6 +14,8 @@ using Requests = std::vector<const AccountingRecord*>;
 
 // Acct-Session-Time is the difference of two times that are rounded down.
 constexpr Duration kSessionTimeError = std::chrono::seconds(1);
+// That rounding, and the transit time of a request, date a session up to this much after its Start.
+constexpr Duration kMaxStartUncertainty = std::chrono::milliseconds(2500);
 // A packet gateway can date the last Interim-Update this much after the session's Stop.
 constexpr Duration kMaxInterimLag = std::chrono::seconds(2);
 // An older timestamp may show a clock that was set back, so it orders no two sessions.
@@ -94,7 +96,12 @@ class SessionEvidence {
     std::erase_if(identity, [&](const auto& attribute) {
       return !closer.has_unique_id && !closer.identity.contains(attribute.first);
     });
-    return {{std::max(first->latest, start.end), closer.earliest}, Evidence::kProven, identity};
+    const Time since = std::max(first->latest, start.end);
+    return {{since, closer.earliest},
+            Evidence::kProven,
+            identity,
+            /*confirmed_until=*/{},
+            since - first->latest <= kMaxStartUncertainty ? first->latest : since};
   }
 
   // Returns the time from `opener` until the first one at which a request may show its end.
@@ -106,7 +113,8 @@ class SessionEvidence {
     return {{opener.latest, end},
             opener.is_reported ? Evidence::kReported : Evidence::kUnconfirmed,
             opener.identity,
-            std::min(opener.stated, opener.latest)};
+            std::min(opener.stated, opener.latest),
+            opener.latest};
   }
 
  private:

@@ -25,6 +25,8 @@ struct IdentityInterval : TimeInterval {
   Evidence evidence = Evidence::kNone;
   AttributeMap identity;
   Time confirmed_until;  // Only for kUnconfirmed.
+  // Only of a claim: the time of the request with which it begins, at most seconds before `start`.
+  Time held_since;
 };
 
 // `requests` are a result of date_requests: those of `address`, the other ones of the same

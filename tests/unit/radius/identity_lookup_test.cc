@@ -185,12 +185,34 @@ TEST_F(IdentityLookupTest, FindsRequestsThatAreDaysApart) {
 }
 
 TEST_F(IdentityLookupTest, WaitInAnEdgeDefersTheName) {
-  cluster.advance_to(9);
+  send_at(1, {kStart, "bob", 1});
+  send_at(8, {kStop, "bob", 8, 7});
   add_delay(5, 30, /*is_before_stamp=*/true);
   start_alice();
   send_at(100, {kInterim, "alice", 100, 90});
   EXPECT_EQ(find_name(29), "-");
   EXPECT_EQ(find_name(31), "alice");
+}
+
+TEST_F(IdentityLookupTest, DelayLeavesTheOnlyKnownHolderUnconfirmed) {
+  endpoint = cluster.send_packet();
+  send_at(10, {kInterim, "alice", 10, 5});
+  add_delay(5, 60, /*is_before_stamp=*/false);
+  send_at(100, {kInterim, "alice", 100, 95});
+  EXPECT_EQ(find_name(30), "alice?");
+  EXPECT_EQ(find_name(61), "alice");
+}
+
+// Bob's last packet can have waited for its stamp without a report, and then in a paused gateway.
+TEST_F(IdentityLookupTest, DelayCastsDoubtOnALeaseThatFollowsAHandoverAtOnce) {
+  send_at(1, {kStart, "bob", 1});
+  send_at(10, {kStop, "bob", 10, 9});
+  send_at(10.01, {kStart, "alice", 10});
+  cluster.advance_to(10.02);
+  endpoint = cluster.send_packet();
+  add_delay(5, 60, /*is_before_stamp=*/false);
+  send_at(100, {kInterim, "alice", 100, 90});
+  EXPECT_EQ(find_name(30), "alice?");
 }
 
 TEST_F(IdentityLookupTest, DelayCastsDoubtOnlyIfTheBlockCanHaveHadAnotherHolder) {
@@ -205,8 +227,10 @@ TEST_F(IdentityLookupTest, DelayCastsDoubtOnlyIfTheBlockCanHaveHadAnotherHolder)
 }
 
 TEST_F(IdentityLookupTest, DelayCastsNoDoubtOnALeaseThatBeganWithinIt) {
+  send_at(1, {kStart, "bob", 1});
+  send_at(8, {kStop, "bob", 8, 7});
   send_at(10, {kStart, "alice", 10});
-  cluster.advance_to(20);
+  cluster.advance_to(10.01);
   endpoint = cluster.send_packet();
   add_delay(5, 60, /*is_before_stamp=*/false);
   send_at(100, {kInterim, "alice", 100, 90});
