@@ -1,5 +1,8 @@
 # Bytes that the receiver does not read
 
+The [normalizer](ids-normalizer.md) has since replaced the unconfirmed segments, the timestamp table and the
+alternative reassemblies. The two readings of urgent bytes remain in passive mode.
+
 ## Problem
 
 On overlap the first bytes win. So any segment that we accept and the receiver discards hides the

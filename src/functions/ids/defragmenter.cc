@@ -72,7 +72,8 @@ void Defragmenter::add_fragment(const Arrival& arrival, const DatagramHandler& i
     is_contradiction = false;
   }
   if (arrival.block_reason) arrival.context.drop(*arrival.block_reason);
-  if (!row && !(row = create_row(key, arrival))) return;
+  if (!row) row = create_row(key, arrival);
+  if (!row) return;
   if (arrival.block_reason) {
     row->is_blocked = true;
     row->block_reason = *arrival.block_reason;

@@ -125,7 +125,7 @@ class StreamTrial {
     const std::uint32_t choice = draw_number(1000);
     if (choice < 40 && !sent_by_host_.empty()) {
       pass_from_host(sent_by_host_[draw_number(sent_by_host_.size())]);
-    } else if (choice < 70 && !readers_.empty()) {
+    } else if (choice < 70 && !readers_.empty() && !scenario_.uses_syn_cookies) {
       send(readers_.back().socket.get_descriptor(), "XXXXX", 5, MSG_NOSIGNAL);
     } else if (choice < 90 && !scenario_.is_server) {
       readers_.back().socket.close_descriptor();
@@ -140,7 +140,8 @@ class StreamTrial {
     }
   }
 
-  // A SYN cookie covers the sequence number only to within 3, which is a defect of the receiver.
+  // Older kernels accept a SYN cookie whose two numbers have moved equally, to within 3, which the
+  // invariant excludes. So in those scenarios offsets are multiples of 4, and Linux sends no data.
   std::uint32_t round_offset(std::uint32_t offset) const {
     return scenario_.uses_syn_cookies ? offset & ~3U : offset;
   }

@@ -1,0 +1,124 @@
+# One hypothesis for each stream
+
+## Problem
+
+The detector forwarded ambiguous packets, and tracked everything that the receiver might have
+accepted: displaced connections, proposed SYNs, data before a SYN-ACK, unconfirmed bytes, timestamps,
+and up to 16 combinations of fragments. Over 30 entries of `bugs/` each added a hypothesis, and each
+hypothesis made new cases. Six kinds of miss or false drop remained. One of them has no passive
+solution: a decoy that is lost behind the detector and one that is delivered look identical, and
+need opposite results.
+
+## Design
+
+The detector is inline, so it keeps one hypothesis and makes it true. The handshake rules fix where
+a stream starts. Copies of unacknowledged bytes give each position one value. A new identification
+for each reassembly lets a receiver join only what the detector has joined.
+[The manual](../docs/functions/ids.md#normalization) has the rules and the assumptions.
+
+A Python model came first, with `recv()` on a Linux socket as the oracle. Three drafts with more
+lenient handshake rules failed against it. The product differs from the last model in four ways:
+
+- **Acknowledged bytes pass without their payload.** The model forwarded them, since their receiver
+  has them. But a server with SYN cookies repeats its sequence number, so after a RST it accepts other
+  bytes as a new connection. The model's safety runs had cookies off. Dropping such a segment
+  would stall a connection whose ACK was lost, so it leaves empty and still draws an ACK.
+- **An acknowledgement is checked against the contiguous bytes,** and not against the end of the
+  forwarded ones, so the flow row keeps its 88 B. That is exact only while the detector has every byte.
+  A limit, a recovery and a change of `stream_depth` therefore end a flow's normalization, with an
+  anomaly. We first expected a dropped ACK to heal through retransmission. It does not: the sender
+  repeats only the first hole, and never the bytes that were selectively acknowledged.
+- **Sequence numbers cannot wrap.** 256 segments beyond `stream_depth` could move the stream by 4 GiB,
+  onto bytes that the receiver still lacked.
+- **IPv4 identifications have two halves.** A counter that is shared with the NAT would not help without
+  a NAT: the sender of a large packet without DF chooses its identification, and a later router
+  fragments it. So reassemblies take the upper half, and such packets the lower one.
+
+An ordinary handshake is derived from the flow row. Only port reuse and further SYN-ACKs need a second row.
+
+## Copies or hashes
+
+Commit a2282b79 keeps 16 B per unacknowledged segment instead of its bytes. These are three
+alternating runs of `bench --workload mobile --flows 1000000 --rate 2000000 --duration 4s` on an
+otherwise idle machine with 32 vCPUs, against 995e6b85.
+
+| | Passive | Copies | Hashes |
+| --- | --- | --- | --- |
+| Chain, ns per packet without polling | 3,500, 3,233, 3,581 | 4,445, 3,729, 4,106 | 3,792, 3,716, 4,363 |
+| Store, the same | 2,512, 2,214, 2,443 | 3,093, 2,451, 2,490 | 2,275, 2,238, 2,885 |
+| p99, ms | 1.4, 1.3, 1.4 | 61, 1.5, 1.5 | 1.4, 1.4, 3.7 |
+| Memory per flow and replica, B | 822 | 1,693 | 1,119 |
+| Connections that complete while the path MTU changes | 80 of 80 | 5,000 of 5,000 | **64 of 80** |
+
+By the medians, copies cost the chain 17% and hashes 8%, but their ranges overlap. A hash cannot
+check a retransmission that is cut differently. Forwarding it would open the decoy again. Holding it
+until the rest arrives cannot work either, because after a timeout the sender repeats only the first
+piece. The published remedy rewrites ACKs (Vutukuru et al., 2008). We keep the copies.
+
+Most of that memory was the generator's fault: it never acknowledged a flow's last train. With that
+corrected, 100,000 flows on a busy machine took 930 B each instead of 1,959 B. The table predates the
+correction. Prefetching a segment's pages together lowered `write_pages` from 4.3% of an in-process
+profile to 1.1%, of which about 1% moved to the prefetch. Quota accounts (3%) and the release of
+pages (2.5%) are the largest remaining parts.
+
+## Safety
+
+`CHAINKEEPER_TRIAL_COUNT=13000 ids_test --gtest_filter='*LinuxStream*'` runs 104,000 seeds on Linux 7.3.
+In 65,809 the socket read data within the invariant. In 2,553 it read other data after an anomaly,
+and in none without one. The scenarios with SYN cookies avoid a defect of older kernels; without that
+restriction, 26,000 further trials had no violation either.
+With 50,000 seeds for each IP version, `*LinuxDatagram*` received 59,307 datagrams, all of them accepted.
+
+The first version of the test failed once, and was wrong: it replayed a SYN-ACK after it had
+advanced the detector's time by 140 s. That case is now a stated assumption.
+
+Each rule was then disabled by a temporary edit. These are the failing trials out of 4,000, or of 32,000\*,
+or of 1,000 for the last three rules on the left.
+
+| Disabled | Trials | Disabled | Trials |
+| --- | --- | --- | --- |
+| Comparison with the copies | 2,326 | Removal of acknowledged payload | 69 |
+| Removal of SYN data | 1,089 | Drop of fragments that need an edit | 41 |
+| No payload before the ACK | 686 | Limit anomaly | 10 |
+| Clearing URG | 227 | The ACK fits no replaced connection | 6 |
+| Midstream anomaly | 61 | Acknowledgement check | 2 |
+| Renumbering | 481 | The ACK selects a remembered SYN-ACK | 1 |
+| Halves of the IPv4 range | 73 | The ACK has the first sequence number\* | 14 |
+| Drop of contradicting fragments | 27 | A SYN-ACK answers a SYN\* | 0; 24 with the selection off too |
+
+Three more rules caused no failure in 32,000 trials: the drops for a bad checksum, for a missing ACK flag and for a sequence
+number outside the window. Linux discards those segments itself, so they are merely lost. The rules
+keep a corrupted or stray segment from taking a position, which would stall its connection. A unit test fails without each.
+
+## Liveness
+
+`normalizer_test.py` runs Linux clients through a VXLAN gateway. Each link loses 2%, reorders 4% and
+duplicates 1%. The clients use Fast Open and reuse their port at once, and the path MTU changes twice a
+second. These runs have `CHAINKEEPER_CONNECTION_COUNT=125`, on a busy machine.
+
+| Of 5,000 connections | Normalized | Passive |
+| --- | --- | --- |
+| Complete | 5,000 | 5,000 |
+| Median and 99th percentile | 47 ms, 2.1 s | 79 ms, 1.4 s |
+| Complete with forced SYN cookies; the others are reset | 4,600 | 4,350 |
+
+The tail is longer, probably because data waits for its retransmission when the handshake's ACK is lost.
+
+## Passive mode
+
+A capture keeps one connection per pair of ports, and promises nothing against a hostile sender. One
+public case failed at first: only its data segments have offloaded checksums. Those hold the sum of
+the pseudo-header, which now counts as valid in passive mode. We had rejected that test because anyone can forge it,
+which no longer matters: live traffic drops such a segment.
+
+Restarting a closed flow at a SYN made late retransmissions alert twice, so a closed connection also
+lasts until the SYN-ACK. Starting a new datagram at a first fragment that is 2 s late lost slow, reordered
+datagrams, so only a contradiction does that.
+
+## Inherent limits
+
+- **Midstream.** After a row has expired, a connection that was idle for long and one that a forged RST
+  has hidden send the same packets. `midstream` chooses between them.
+- **A late SYN with its SYN-ACK** is the same input as a new connection. The detector takes it for one, and the real
+  connection then stalls, which is the safe side. `IdsPortReuseTest` asserts that.
+- **IPv4 identifications** are finite. `limit_action` chooses between reuse and a drop.
