@@ -47,3 +47,5 @@ Exact timers are no longer paced. Their pacer could not bound equal deadlines or
 - **A paused TUN gateway.** A read returns no timestamp, so evenly spaced packets and a burst at the end of the pause are the same input. The
   limiter must drop the second, so both arrive when they are read. VXLAN has the socket's timestamps, and the XDP program writes one into the frame.
 - **A delay of over `--edge-timeout`.** Rows cannot wait forever in finite memory. Older packets count as lost.
+
+**Independent model-run review:** checked; the first and third proofs hold. The second is **no inherent limit:** the kernel knows the times, and a packet socket or a tc program could report them (`TunInterfacesKnownIssueTest`). Nor are unpaced exact timers one (`TimerBatchKnownIssueTest`).

@@ -52,6 +52,8 @@ An old disk is undetectable if nothing that is back has seen its later state: th
 the group must restart. A collector's own position is no evidence, since it passes batches that no disk needs. So each chunk of events names the log index that a
 quorum has flushed, and the collector reports that.
 
+**Independent model-run review:** checked; the proof holds if no disk, etcd or event directory has the later state. It does not cover a collector that has that state and starts after the restart, which is a bug.
+
 ## What failed
 
 - With two of three nodes back, the planner forms no replica set, so the restarted group kept one voter and its gate stayed

@@ -75,3 +75,5 @@ No packet leaves in A, so no true attribution is lost. `PortLookupTest.RunThatAD
 
 **Files without line hashes.** A file of 8ec9552 or 2b51db1 in which one digit of an address has changed is byte for byte the file of another history. Refusing those files would
 lose every true answer, so their leases are marked `"verified": false`. `PortLookupTest.OnlyALeaseFromAFileWithHashesIsVerified` asserts it.
+
+**Independent model-run review:** checked; both proofs hold. The second marks its answer and does not withhold it.

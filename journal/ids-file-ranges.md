@@ -32,6 +32,8 @@ Two of them cannot be decided: two versions without ETags look like one file, an
 - *Differing ETags.* Two mirrors of one file and a replaced file give the same packets. RFC 9110 section 15.3.7.3 lets a client combine
   only ranges with the same strong validator, so the IDS does not join them.
 
+**Independent model-run review:** checked; both proofs hold. Without ETags the IDS sides with detection, so it can block two harmless versions.
+
 ## Result
 
 `InterleavedFilesAndVersionsAgreeWithADictionary` compares 18,000 ranges with the oracle. A blocked download of 90 kB now keeps one row

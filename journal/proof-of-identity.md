@@ -60,6 +60,8 @@ a look-up of that address at that time, which gives the next person.
 | A client without Acct-Session-Time that reuses IDs | One long session; or two, whose inner requests are lost | No `identity` |
 | A session's last second | Event-Timestamp is rounded down, and may be ahead | No `identity` |
 
+**Independent model-run review:** checked; all four proofs hold, and each withholds `identity`. The second also ends flows, which is safe for the next holder and not for the present one.
+
 ## Results
 
 `CHAINKEEPER_SEED=1000 CHAINKEEPER_HISTORY_COUNT=300 radius_test --gtest_filter='*NamesOnly*'` passes datagrams through the parser, the NAT, the

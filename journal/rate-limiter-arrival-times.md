@@ -34,6 +34,8 @@ Unrecorded tokens, and those of a slot, count as the newest that they can be. Th
 within 7/8 of the burst lose nothing. The last eighth is a limit of finite memory: two sequences with the same sums per slot can need
 opposite verdicts for a late packet. The limiter then drops, which keeps the bound.
 
+**Independent model-run review:** checked; **no inherent limit.** The two sequences are equal only in the chosen summary, and the table above has an exact option. The last eighth stays open as `LimiterArrivalKnownIssueTest`.
+
 ## Grants for aggregates
 
 An aggregate needed one operation per packet, and kept its subscribers' buckets in the shard, with five operations to move them.

@@ -10,6 +10,7 @@ at 20% it dropped 59 of 400 packets that were within their plan.
 
 **Safe side:** time never goes back, runs at most 1% slow, and the offset is reported.
 **Test:** `ClockTest.StampTimeReturnsAtOnePercentAfterAllClocksWereAhead`.
+**Independent model-run review:** checked; the proof holds.
 
 ## A changed handler of a shared operation
 
@@ -18,6 +19,7 @@ changed handler, which it must refuse. Equivalence of programs is undecidable, s
 
 **Safe side:** the declared version decides, and replicas compare their state. This detects a false declaration, and does not prevent its results.
 **Test:** `ChangedHandlerTest.StoreNodeWithAnotherHandlerIsReportedWithinTenSeconds`.
+**Independent model-run review:** checked; the proof holds. No side is safe for both histories, so this one only detects.
 
 ## Two outer source ports of one VXLAN flow
 
@@ -27,6 +29,7 @@ which is the most that is possible, at one core's rate; `--threads 1` selects th
 
 **Safe side:** nothing is lost, the order within an outer port is kept, and P3 starts at the stamp.
 **Test:** `VxlanInterfacesTest.OneThreadReadsTheFramesOfAnOuterSourcePortInOrder`.
+**Independent model-run review:** checked; **no inherent limit.** The proof is about the sender's order, and the bug is the loss of the arrival order, which one reader keeps. It stays open as `VxlanInterfacesKnownIssueTest`.
 
 ## A second gateway on the same TUN devices
 
@@ -35,6 +38,7 @@ paused for good, waiting stops the flow, which the second gateway exists to prev
 
 **Safe side:** each flow moves at most once, and no packet is lost or repeated.
 **Test:** `TunInterfacesTest.SecondGatewayMovesAFlowAtMostOnceAndLosesNoPacket`.
+**Independent model-run review:** checked; the proof holds.
 
 ## A backlog near full load, and too few CPUs
 
@@ -43,6 +47,7 @@ dropping packets. Heartbeats and idle partitions also take CPU time, and at u â‰
 
 **Safe side:** packets wait, results stay right, and the cluster recovers once the capacity suffices.
 **Tests:** `RecoveryLimitTest.BacklogNearFullLoadDrainsAtTheSpareCapacity` and `FeedbackLoopTest.SaturationOfAllCpus`.
+**Independent model-run review:** checked; the resource is finite, and the formula is right. The CPU time of an idle partition is a cost, and no part of the proof.
 
 ## A partial fault on a slow network
 
@@ -51,3 +56,4 @@ detection, handover and replay therefore takes round trips, and no bound can be 
 
 **Safe side:** packets wait.
 **Test:** `RecoveryLimitTest.PartialFaultOnASlowNetworkCostsOneSecondPlusTheLongestNormalDelay`.
+**Independent model-run review:** checked; the proof holds for the term that grows with the delay.

@@ -71,6 +71,8 @@ for `mobile` (af29a0e: 199 and 97), and 215 and 181 ns for `connections` (200 an
 - **Attempts that are lost before their stamps** leave no record, so they cannot count for their source. Withholding every block by rejections for a
   window after any loss would let a flood disable the detector.
 
+**Independent model-run review:** checked; the first two proofs hold. The third holds for an alert instead of a block, but a scan that is missed after 60 s, with memory free, is **no inherent limit** (`ScanBacklogKnownIssueTest`). The fourth has two such histories but does not take the safe side, nor does a block whose late answers are lost (`ScanLostAnswerKnownIssueTest`). The target that fails again is a bug too (`ScanDelayKnownIssueTest`).
+
 ## Memory of the UDP servers
 
 The summaries of answered UDP flows lasted 24 hours, in up to 250,000 rows per partition, so a soak with ever new servers grew for its whole

@@ -9,7 +9,7 @@ from signal import SIGCONT, SIGKILL
 
 from ..blackbox.fixture import read_pids
 from .deployment import is_redundant_without
-from .port_record import PortRecordTest
+from .port_record import UNKNOWN, PortRecordTest
 
 RESTART_COUNT = int(os.environ.get("CHAINKEEPER_RESTART_COUNT", 1))
 
@@ -32,6 +32,9 @@ class MaintenanceTest(PortRecordTest):
                 self.stop_and_restore()
         self.stop_traffic()
         directories = [self.cluster_directory / "events", self.directory / "moved"]
+        # The first directory may have caught up.
+        self.assertEqual(self.count_answers(directories[:1]).keys() - {"stopped", UNKNOWN},
+                         {"right"})
         self.check_partial_lookups(self.directory / "moved")
         self.check_lookups(directories)
 

@@ -1,4 +1,6 @@
 // Edges that have exited, or that take no outcomes, must not stop the others.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/edge_segment.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -66,6 +68,24 @@ TEST_F(EdgeSessionTest, IdleGatewayIsMissingOnlyIfItsStatusIs) {
   cluster.get_network().isolate(*cluster.get_edges()[0], 4s);
   cluster.run_for(3s);
   EXPECT_TRUE(get_partition_report(0).lacks_gateway);
+  cluster.finish();
+}
+
+using StatusKnownIssueTest = EdgeSessionTest;
+
+// The gateway can forward no packet, but the partition reports that only once it has one.
+TEST_F(StatusKnownIssueTest, IdleGatewayThatOnlySendsIsMissing) {
+  settings.edge_count = 1;
+  settings.edge_role = EdgeRole::kGateway;
+  settings.sends_commands = false;
+  Cluster& cluster = start_cluster();
+  cluster.set_sending(false);
+  cluster.run_for(5s);
+  for (const Process* store : cluster.get_stores())
+    cluster.get_network().cut(*store, *cluster.get_edges()[0], 4s);
+  cluster.run_for(3s);
+  const bool lacks_gateway = get_partition_report(0).lacks_gateway;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(lacks_gateway), "lacks_gateway");
   cluster.finish();
 }
 

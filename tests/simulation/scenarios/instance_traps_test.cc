@@ -186,9 +186,10 @@ TEST_F(InstanceTrapTest, BlockedAttemptsDoNotRenewTheBlock) {
   cluster.get_network().kill(get_active_instance(0));
   cluster.run_for(80ms);
   probe_ports(300, 1);
-  cluster.run_for(1s);
+  cluster.run_for(40ms);
   ASSERT_EQ(verdicts.size(), 55);
   EXPECT_EQ(verdicts.back(), Verdict::kForward);
+  cluster.run_for(1s);
   EXPECT_EQ(count_events("\"scan\""), scan_count + 1);
   EXPECT_EQ(count_events("\"100.64.1.1\""), 1);
   cluster.finish();

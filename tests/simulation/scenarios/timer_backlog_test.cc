@@ -2,6 +2,8 @@
 #include <map>
 #include <set>
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/planned_stop.h"
 #include "simulation/scenarios/scenario.h"
 #include "store/replica/replica.h"
@@ -18,6 +20,7 @@ struct TimerLog {
   std::map<Time, std::set<std::int64_t>> keys;
   int total_count = 0;
   int row_count = kTimerCount;
+  Expiry expiry = Expiry::kDeferred;
   std::optional<int> count_at_reload;
   std::uint64_t repeat_count = 0;  // Each handler sets its timer again this often, 1 s later.
 
@@ -32,7 +35,7 @@ struct TimerLog {
 class DenseTimerFunction final : public Function {
  public:
   DenseTimerFunction(TableSetup& setup, Duration interval, TimerLog& log)
-      : rows_(setup, "rows", {.expiry = Expiry::kDeferred}), interval_(interval), log_(log) {
+      : rows_(setup, "rows", {.expiry = log.expiry}), interval_(interval), log_(log) {
     rows_.set_expiry_handler([this](const auto& row, Context& context) {
       if ((*row)++ < log_.repeat_count) row.set_deadline(context.get_time() + 1s);
       ++log_.total_count;
@@ -246,6 +249,17 @@ TEST_F(TimerBacklogTest, SharedTimersOfAStopUseBoundedSteps) {
   cluster.run_for(1s);
   EXPECT_EQ(log.total_count, kMaxTimersPerOperation);
   cluster.finish();
+}
+
+using TimerBatchKnownIssueTest = TimerBacklogTest;
+
+// The default expiry is exact, and has no bound per batch.
+TEST_F(TimerBatchKnownIssueTest, PacketsDoNotWaitForAllExactTimersOfAStop) {
+  log.expiry = TableOptions{}.expiry;
+  Cluster& cluster = start_with_timers();
+  pause_stores(cluster, 8s);
+  wait_for_timers(cluster, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(log.total_count, kTimerCount), "total_count");
 }
 
 }  // namespace

@@ -11,6 +11,7 @@
 #include <map>
 #include <set>
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "net/file_descriptor.h"
@@ -94,6 +95,30 @@ bool check_overflow_report() {
 TEST(TunInterfacesTest, ReportsAnOverflowOfItsQueue) {
   if (!std::async(std::launch::async, check_overflow_report).get())
     GTEST_SKIP() << "it needs CAP_SYS_ADMIN and /dev/net/tun";
+}
+
+// Returns whether a packet has the kernel's arrival time, or nothing without the privileges.
+std::optional<bool> check_arrival_time() {
+  if (!enter_new_network_namespace()) return std::nullopt;
+  GatewayCounters counters;
+  const std::unique_ptr<InterfaceSet> set = open_tun_interface_set({{"inside"}, {"outside"}});
+  std::vector<std::unique_ptr<Interfaces>> threads;
+  threads.push_back(set->open_queues({0, 1}, counters));
+  const FileDescriptor sender(socket(AF_PACKET, SOCK_DGRAM, 0));
+  send_to_inside_device(sender, build_packet({kSubscriber, kServer}));
+  std::vector<bool> flags;
+  receive_ipv4_packets(threads, [&](std::size_t, ByteView) {
+    flags.push_back(threads[0]->get_arrival_time().has_value());
+  });
+  EXPECT_EQ(flags.size(), 1U);
+  return flags == std::vector{true};
+}
+
+// Without it, the rate limiter polices the backlog of a paused gateway as one burst.
+TEST(TunInterfacesKnownIssueTest, PacketHasTheArrivalTimeOfTheKernel) {
+  const auto has_arrival_time = std::async(std::launch::async, check_arrival_time).get();
+  if (!has_arrival_time) GTEST_SKIP() << "it needs CAP_SYS_ADMIN and /dev/net/tun";
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(*has_arrival_time), "has_arrival_time");
 }
 
 TEST(TunInterfacesTest, OneThreadReadsTheWholePacketsAndTheFragmentsOfAFlow) {

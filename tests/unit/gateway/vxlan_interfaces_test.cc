@@ -9,6 +9,7 @@
 #include <thread>
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "chainkeeper/config.h"
 #include "gateway/batched_udp_socket.h"
@@ -135,6 +136,34 @@ TEST_F(VxlanInterfacesTest, OneThreadReadsTheFramesOfAnOuterSourcePortInOrder) {
     EXPECT_EQ(readers.size(), 1);
     EXPECT_EQ(received_packets, packets);
   }
+}
+
+using VxlanInterfacesKnownIssueTest = VxlanInterfacesTest;
+
+// A router gives a flow's fragments another outer source port than its whole packets.
+TEST_F(VxlanInterfacesKnownIssueTest, OneThreadReadsAFlowWhateverItsOuterSourcePorts) {
+  const auto second_thread = open_vxlan_interfaces(address_, options_, counters_);
+  const PacketBytes frame = build_frame(1, kGatewayMacAddress, kPeerMac, kIpv4EtherType,
+                                        build_packet({kSubscriber, kServer}));
+  constexpr int kPortCount = 64;
+  for (int index = 0; index < kPortCount; ++index) {
+    BatchedUdpSocket router(find_free_address());
+    std::ranges::copy(frame, router.append_datagram(address_, frame.size(), Ecn::kNotEct).begin());
+    router.flush();
+  }
+
+  std::set<const Interfaces*> readers;
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(10);
+  for (int received_count = 0; received_count < kPortCount;) {
+    ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+    for (Interfaces* thread : {interfaces_.get(), second_thread.get()}) {
+      thread->receive_packets(thread->get_descriptors().at(0), [&](Side, ByteView) {
+        readers.insert(thread);
+        ++received_count;
+      });
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(readers.size(), 1), "readers");
 }
 
 TEST_F(VxlanInterfacesTest, FlowKeepsItsThreadWhileTheOtherThreadsStart) {

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "runtime/action.h"
@@ -232,6 +233,28 @@ TEST_F(GatewayPauseTest, LaterFragmentIsNotHeldAfterAPauseThatExceedsTheHoldTime
   std::this_thread::sleep_for(1100ms);
   read_packet(fragments.back());
   EXPECT_EQ(workers[0].get_client().get_edge().get_pending_count(0), 2);
+}
+
+using HeldFragmentKnownIssueTest = GatewayPauseTest;
+
+// The first fragments have passed another gateway, and the NAT must keep their datagram.
+TEST_F(HeldFragmentKnownIssueTest, FragmentReportsThePausesBeforeAndDuringItsHold) {
+  const std::string payload(100, 'x');
+  const std::vector<PacketBytes> fragments = fragment_packet(
+      build_packet({kServer, {IpAddress::from_ipv4(0xc612'0000), 2000}, kUdp, payload}), 64, 7);
+  std::this_thread::sleep_for(kPause);
+  read_packet(fragments.back());
+  empty_kernel_queue(0);
+  std::this_thread::sleep_for(kPause);
+  EdgeClient& edge = workers[0].get_client().get_edge();
+  const MonotonicTime deadline = get_monotonic_time() + 60s;
+  while (edge.get_pending_count(0) == 0) {
+    ASSERT_LT(get_monotonic_time(), deadline);
+    workers[0].run_once(0s);
+  }
+  const Duration hold_timeout = 1s;
+  const Duration wait = get_reported_wait();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(wait, 2 * kPause + hold_timeout), "wait");
 }
 
 TEST_F(GatewayPauseTest, PausedThreadHoldsTheProgressOfAllPartitions) {

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "delivery_model.h"
@@ -70,6 +71,22 @@ TEST_P(LimiterArrivalTest, StallsOfSeveralGatewaysCostConformingArrivalsNothing)
   for (const char* table :
        {"subscribers", "token_history", "aggregate_subscribers", "aggregate_token_history"})
     EXPECT_EQ(chain.count_rows("rate_limiter", table), 0U) << table;
+}
+
+// The history of the tokens has a resolution of a sixteenth of the burst.
+TEST(LimiterArrivalKnownIssueTest, StallsOfSeveralGatewaysCostNothingOfTheWholeBurst) {
+  const ModelLimit limit{.bytes_per_ms = 100, .burst = 96'000};
+  std::size_t drop_count = 0;
+  for (std::uint32_t seed = 1; seed <= 12; ++seed) {
+    ModelRandom random(seed);
+    std::vector<ModelPacket> packets =
+        select_conforming(draw_arrivals(random, limit, 3000, 1), limit);
+    delay_packets(random, packets, /*gateway_count=*/2, /*max_stall_ms=*/20'000);
+    LimiterChain chain(limit.format_keys());
+    deliver_packets(chain, packets, /*has_live_clock=*/true);
+    drop_count += count_drops(packets);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 0U), "drop_count");
 }
 
 TEST(LimiterReloadInStallTest, PacketsThatWaitDuringAReloadKeepTheirSpacing) {

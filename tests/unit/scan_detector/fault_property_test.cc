@@ -2,6 +2,7 @@
 #include <cstdlib>
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "scan_chain.h"
 #include "scan_oracle.h"
@@ -155,6 +156,9 @@ TEST(ScanFaultPropertyTest, FaultsAddNoBlockAndHideNoScanner) {
     const auto without_faults = run_traffic("no faults", {}, false);
     const auto with_delays = run_traffic("delays", generate_faults(random, false), false);
     const auto with_losses = run_traffic("losses", generate_faults(random, true), true);
+    const scan_oracle::Scanners strict_scanners =
+        find_scanners(parameters, attempts, /*tolerates_repeated_targets=*/false);
+    EXPECT_EQ(count_missing(strict_scanners.certain, without_faults.blocked), 0U) << seed;
     counts["sources"] += parameters.source_count;
     counts["certain scanners"] += scanners.certain.size();
     counts["marginal sources"] += scanners.possible.size() - scanners.certain.size();
@@ -169,9 +173,27 @@ TEST(ScanFaultPropertyTest, FaultsAddNoBlockAndHideNoScanner) {
     counts["scanners only suspected"] += count_missing(scanners.certain, with_losses.blocked);
   }
   for (const auto& [name, count] : counts) fmt::print("{}: {}\n", name, count);
+  EXPECT_EQ(counts["blocked only with delays"], 0U);
+  EXPECT_EQ(counts["blocked only with losses"], 0U);
   EXPECT_LT(counts["marginal sources"], counts["sources"] / 4);
   EXPECT_GT(counts["scanners blocked with losses"], 0U);
   EXPECT_GT(counts["scanners only suspected"], 0U);
+}
+
+// A target keeps only the time of its last failure, so a window that is judged late lacks it.
+TEST(ScanDelayKnownIssueTest, DelaysHideNoScanWhoseTargetFailsAgain) {
+  const scan_oracle::Parameters parameters;
+  std::mt19937 random(678);
+  const std::vector<Attempt> attempts = generate_attempts(parameters, random);
+  const scan_oracle::Scanners scanners =
+      find_scanners(parameters, attempts, /*tolerates_repeated_targets=*/false);
+  const auto count_missed_scanners = [&](std::vector<GatewayFault> faults) {
+    const auto verdicts = FaultyRun(parameters, attempts, std::move(faults)).run_traffic();
+    return list_violations(scanners, verdicts, /*has_loss=*/false).size();
+  };
+  ASSERT_EQ(count_missed_scanners({}), 0U);
+  const std::size_t missed_count = count_missed_scanners(generate_faults(random, false));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missed_count, 0U), "missed_count");
 }
 
 }  // namespace

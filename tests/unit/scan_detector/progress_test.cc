@@ -1,5 +1,6 @@
 // With a live clock, an attempt times out by the progress records, and a loss makes it unknown.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "scan_chain.h"
 
@@ -274,6 +275,30 @@ TEST_P(ScanProgressTest, AttemptsThatArePendingInAStopOfAWeekBlockNobody) {
   end_stall();
   chain.advance_time(10s);
   EXPECT_THAT(chain.take_event_types(), ElementsAre("scan_suspected"));
+}
+
+using ScanLostAnswerKnownIssueTest = ScanProgressTest;
+
+INSTANTIATE_TEST_SUITE_P(Sources, ScanLostAnswerKnownIssueTest, testing::Bool());
+
+// Without the loss, the late answers end the block.
+TEST_P(ScanLostAnswerKnownIssueTest, LossOfLateAnswersLeavesNoLastingBlock) {
+  const auto is_blocked_after_late_answers = [&](bool are_lost) {
+    const int first_index = send_attempts(120);
+    chain.advance_time(kLiveReportDelay);
+    EXPECT_TRUE(is_blocked());
+    if (are_lost) {
+      report_loss();
+    } else {
+      send_answers(first_index, 120);
+    }
+    chain.advance_time(70s);
+    return is_blocked();
+  };
+  ASSERT_FALSE(is_blocked_after_late_answers(/*are_lost=*/false));
+  chain.advance_time(25h);  // The source then has no usual answers.
+  const bool has_block = is_blocked_after_late_answers(/*are_lost=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_block), "has_block");
 }
 
 TEST(ScanHairpinLossTest, OnlyAttemptsToSubscribersBecomeUnknown) {

@@ -119,7 +119,9 @@ struct Scanners {
   Sources possible;
 };
 
-inline Scanners find_scanners(const Parameters& parameters, const std::vector<Attempt>& attempts) {
+// Without `tolerates_repeated_targets`, such a target makes no source marginal.
+inline Scanners find_scanners(const Parameters& parameters, const std::vector<Attempt>& attempts,
+                              bool tolerates_repeated_targets = true) {
   constexpr std::size_t kFailureRatio = 4;
   const Duration window = parameters.window;
   const Duration tolerance = parameters.get_max_round_trip() + 2 * window / 60;
@@ -158,7 +160,8 @@ inline Scanners find_scanners(const Parameters& parameters, const std::vector<At
       if (!is_scan(end, start - tolerance, start + tolerance, end - tolerance, {})) continue;
       scanners.possible.insert(entry.first);
       if (is_scan(end, start + tolerance, start - tolerance,
-                  end + parameters.attempt_timeout + tolerance, window / 2)) {
+                  end + parameters.attempt_timeout + tolerance,
+                  tolerates_repeated_targets ? window / 2 : Duration{})) {
         scanners.certain.insert(entry.first);
         break;
       }
