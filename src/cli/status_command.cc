@@ -7,6 +7,7 @@
 #include "cli/program_version.h"
 #include "cli/status_json.h"
 #include "cli/status_problems.h"
+#include "cli/status_survival.h"
 
 namespace chainkeeper {
 namespace {
@@ -73,6 +74,7 @@ void print_overview(const ClusterStatus& cluster, const Json& status) {
        {"Redundancy",
         fmt::format("{} of {} groups have {} replicas", redundant_count,
                     partitions.size() + status["shards"].size(), format_cell(status["replicas"]))},
+       {"Survives", format_survival(status["survives"])},
        {"Load",
         fmt::format("{} packets/s; {} stamped, {} dropped by the chain, {} refused",
                     sum_field(stores, "packets_per_second"), sum_field(partitions, "packets"),

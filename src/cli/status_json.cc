@@ -8,6 +8,7 @@
 #include "base/protocol_version.h"
 #include "cli/operator_options.h"
 #include "cli/status_problems.h"
+#include "cli/status_survival.h"
 #include "runtime/action.h"
 
 namespace chainkeeper {
@@ -190,6 +191,7 @@ Json make_status_json(const ClusterStatus& status, const FunctionRegistry& regis
                {"controller", make_version_json(status.controller_version)},
                {"replicas", status.replica_count},
                {"redundant", status.is_redundant()},
+               {"survives", make_survival_json(status)},
                {"converged", status.is_converged},
                {"functions", Json::array()},
                {"drops", make_drops_json(status, registry)}});
