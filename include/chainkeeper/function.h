@@ -146,6 +146,12 @@ struct FunctionType {
   // erases the rows that would be harmful if they are no longer true.
   std::function<void(const SavedFunctionState& state)> discard_outdated_state;
 
+  // A restore into another number of partitions calls it, and then runs process_recovery with
+  // RecoveryScope::kDurableTables. It moves the rows of the durable tables from the partitions of
+  // `saved` to those of `next`, which are empty. Without it, any such row prevents that restore.
+  std::function<void(const SavedFunctionState& saved, const SavedFunctionState& next)>
+      repartition_state;
+
   // The names of earlier builds' tables, in partitions or shards. A restore discards them, after
   // migrate_state has seen them. A name that is still declared, with other sizes, is retired only
   // from a version that is migrated.

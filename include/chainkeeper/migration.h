@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "chainkeeper/address.h"
+#include "chainkeeper/host_id.h"
 #include "chainkeeper/table.h"
 
 namespace chainkeeper {
@@ -33,7 +34,19 @@ struct SavedFunctionState {
   AddressPlan plan;
   std::vector<SavedTables*> partitions;
   std::vector<SavedTables*> shards;
-  Time save_time;  // The latest stamp time of any partition.
+  Time save_time;           // The latest stamp time of any partition.
+  Time earliest_save_time;  // Every partition has reached it.
 };
+
+// Implements FunctionType::repartition_state for a table whose keys are HostIds.
+inline void move_subscriber_rows(const SavedFunctionState& saved, const SavedFunctionState& next,
+                                 std::string_view table_name) {
+  for (SavedTables* partition : saved.partitions) {
+    partition->move_rows(table_name, [&](ByteView key) {
+      const IpAddress subscriber = get_host_key(load_unaligned<HostId>(key.data()));
+      return next.partitions.at(next.plan.get_partition(subscriber));
+    });
+  }
+}
 
 }  // namespace chainkeeper

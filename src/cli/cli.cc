@@ -9,6 +9,7 @@
 
 #include "base/protocol_version.h"
 #include "chainkeeper/program.h"
+#include "cli/backup_command.h"
 #include "cli/commands.h"
 #include "cli/program_version.h"
 
@@ -72,6 +73,7 @@ int run_cli(int argc, const char* const* argv, const FunctionRegistry& registry)
   add_placement_commands(program);
   add_recover_command(program);
   add_save_commands(program);
+  add_backup_command(program);
   add_restart_command(program, registry);
   add_state_command(program, registry);
   add_event_commands(program);

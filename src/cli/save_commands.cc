@@ -12,6 +12,7 @@
 #include "cli/commands.h"
 #include "cli/operator_options.h"
 #include "cli/output.h"
+#include "cli/set_writer.h"
 #include "launcher/host_nodes.h"
 #include "launcher/interrupt.h"
 
@@ -32,43 +33,6 @@ void throw_if_interrupted() {
 
 SavedSetId get_set_id(const ClusterStatus& status) {
   return {status.layout->cluster_id, status.pause_revision};
-}
-
-bool has_one_config(const ClusterStatus& status) {
-  return !status.pending_version && status.layout->functions == status.config.chain.functions &&
-         status.is_active_in_all_partitions(status.config.version);
-}
-
-void check_can_save(const ClusterStatus& status, const StateDirectory& directory) {
-  if (std::ranges::count(status.groups, GroupHealth::kLost, &GroupStatus::health) > 0) {
-    throw std::runtime_error("a group has lost its majority; see `status`");
-  }
-  if (!directory.has_manifest()) return;
-  SavedSetId id;
-  try {
-    id = directory.read_manifest().id;
-  } catch (const InputError& error) {
-    throw InputError(fmt::format("{}; move that file away to save here", error.what()));
-  }
-  if (id.cluster_id == status.layout->cluster_id || directory.is_consumed(id)) return;
-  throw InputError(
-      fmt::format("{} holds set {} of another cluster, which has not been restored from there; use "
-                  "another directory, or move that one away",
-                  directory.get_path().string(), to_string(id)));
-}
-
-Snapshot fetch_snapshot(ClusterSession& session, const GroupId& group, PauseRevision revision,
-                        MonotonicTime deadline) {
-  std::optional<Snapshot> snapshot;
-  session.client.get_snapshot_reader().read_snapshot(
-      group, [&](Snapshot&& received) { snapshot = std::move(received); }, revision);
-  const auto is_done = [&] {
-    throw_if_interrupted();
-    return snapshot.has_value();
-  };
-  session.run_until(is_done, deadline - get_monotonic_time(),
-                    session.cluster.access.layout.format_group(group) + " was read");
-  return std::move(*snapshot);
 }
 
 // A restored NAT can have leases although it has logged no event.
@@ -100,21 +64,17 @@ SavedSetId write_set(const EtcdEndpoints& etcd, ControllerClient& client,
   if (!is_paused(status.pause_revision) || !has_one_config(status)) {
     throw std::runtime_error("a `resume` or a `reload` ran at the same time");
   }
-  Manifest manifest{get_set_id(status), *status.layout,
-                    pack_bundle(fetch_config_bundle(etcd, status.config.version)),
-                    status.table_layouts};
+  const Manifest manifest = make_manifest(etcd, status, get_set_id(status));
   // The files of a damaged set of this pause get replaced, and must not pass as a mix of two saves.
   if (directory.find_set_id() == manifest.id) directory.remove_manifest();
   ClusterSession session(etcd);
   for (const GroupStatus& group : status.groups) {
-    if (group.generation > 0) manifest.generations[group.group] = group.generation;
     directory.write_snapshot(manifest, group.group,
-                             fetch_snapshot(session, group.group, status.pause_revision, deadline));
+                             fetch_snapshot(session, group.group, status.pause_revision, deadline,
+                                            throw_if_interrupted));
   }
   const ClusterStatus after = client.fetch_status();
-  if (after.pause_revision != status.pause_revision ||
-      !std::ranges::equal(after.groups, status.groups, {}, &GroupStatus::generation,
-                          &GroupStatus::generation)) {
+  if (after.pause_revision != status.pause_revision || !have_same_generations(after, status)) {
     throw std::runtime_error("a `resume` or a `recover` ran at the same time");
   }
   directory.write_manifest(manifest);
@@ -316,7 +276,7 @@ SavedSetId save_state(const EtcdEndpoints& etcd, const StateDirectory& directory
   }
   // A copy has escaped its mark, and must not pass as current if this save fails.
   if (old_id && old_id->pause_revision < before.pause_revision) directory.mark_consumed(*old_id);
-  check_can_save(before, directory);
+  check_can_write_set(before, directory);
   ControllerClient client(etcd, timeout, throw_if_interrupted);
   before = end_consumed_pause(client, std::move(before), directory, location);
   directory.check_can_mark_consumed();  // Otherwise `resume` could not end the pause.

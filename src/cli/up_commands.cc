@@ -105,7 +105,7 @@ bool restarts_from_disks(const UpOptions& options, const ClusterDirectory& direc
   if (options.discards_state || !directory.has_interrupted_cluster()) return false;
   const StateDirectory state(directory.get_state_directory());
   const std::optional<SavedSetId> set = state.find_set_id();
-  return !set || (state.is_consumed(*set) && !options.accepts_outdated_state);
+  return !set || (state.is_outdated(*set) && !options.accepts_outdated_state);
 }
 
 int run_up(const UpOptions& options, const FunctionRegistry& registry) {

@@ -20,12 +20,14 @@ constexpr std::array<Duration, 3> kSearchMargins{std::chrono::hours(1), std::chr
 // A request that arrives this soon after a time may not prove that time.
 constexpr Duration kMinProofDistance = std::chrono::minutes(1);
 
+using PartitionOfCount = std::pair<std::uint32_t, std::uint32_t>;  // The count comes first.
+
 class RecordReader {
  public:
   RecordReader(const ArchiveCatalog& catalog, const std::set<std::string>* cluster_ids)
       : catalog_(catalog), cluster_ids_(cluster_ids) {}
 
-  // Calls `void(AccountingRecord&&, std::uint32_t partition)`.
+  // Calls `void(AccountingRecord&&, PartitionOfCount)`.
   template <typename Visitor>
   void visit_records(const std::vector<EventKey>& keys, const TimeInterval& range,
                      Visitor visit) const {
@@ -37,7 +39,8 @@ class RecordReader {
         return;
       }
       if (auto record = parse_accounting_record(Json::parse(line)))
-        visit(std::move(*record), prefix.partition);
+        visit(std::move(*record),
+              PartitionOfCount(header.value("partitions", 1U), prefix.partition));
     });
   }
 
@@ -55,7 +58,7 @@ void read_related_records(const RecordReader& reader, const std::string& address
   std::vector<EventKey> keys;
   keys.reserve(identities.size());
   for (const auto& [id, set] : identities) keys.push_back({KeyField::kSessionId, id});
-  reader.visit_records(keys, range, [&](AccountingRecord&& record, std::uint32_t) {
+  reader.visit_records(keys, range, [&](AccountingRecord&& record, PartitionOfCount) {
     const auto is_compatible = [&](const AttributeMap& identity) {
       return are_compatible(identity, record.identity);
     };
@@ -77,11 +80,11 @@ AccountingEvidence read_accounting_evidence(const ArchiveCatalog& catalog,
   TimeInterval stamps{kNever, Time{}};  // Of the first and the last record.
   const auto read_range = [&](const TimeInterval& part) {
     reader.visit_records({{KeyField::kSubscriberIp, address}}, part,
-                         [&](AccountingRecord&& record, std::uint32_t partition) {
+                         [&](AccountingRecord&& record, PartitionOfCount partition) {
                            if (!record.addresses.contains(address)) return;
                            stamps = {std::min(stamps.start, record.stamp_time),
                                      std::max(stamps.end, record.stamp_time)};
-                           evidence.partition = partition;
+                           evidence.partitions.insert(partition);
                            records.push_back(std::move(record));
                          });
   };

@@ -2,7 +2,7 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -17,8 +17,9 @@ struct AccountingEvidence {
   std::string address;
   // A result of date_requests, with all that list_identity_claims needs.
   std::vector<AccountingRecord> requests;
-  Time end = kNever;                       // It lacks the records from this time on.
-  std::optional<std::uint32_t> partition;  // Of the address, if it has a record.
+  Time end = kNever;  // It lacks the records from this time on.
+  // Of the address, by the partition count of each cluster in which it has a record.
+  std::map<std::uint32_t, std::uint32_t> partitions;
 };
 
 // Reads at least `range`, and continues in each direction until it has a record of `address`. If

@@ -19,11 +19,11 @@ ArchivedClusters group_by_cluster(const FileSummaries& files) {
                                          cluster.partition_count, kMaxPartitionCount);
     if (file.address_partition) cluster.address_partition = file.address_partition;
   }
-  // A restore keeps each address in its partition.
+  // A restore keeps each address in its partition, unless it changes their number.
   for (bool has_changed = true; std::exchange(has_changed, false);) {
     for (auto& [id, cluster] : clusters) {
       const auto saved = clusters.find(cluster.get_restored_id());
-      if (saved == clusters.end()) continue;
+      if (saved == clusters.end() || cluster.is_repartitioned()) continue;
       std::optional<std::uint32_t>& saved_partition = saved->second.address_partition;
       if (saved_partition.has_value() == cluster.address_partition.has_value()) continue;
       cluster.address_partition = saved_partition =

@@ -22,6 +22,12 @@ struct ArchivedCluster {
   std::string get_restored_id() const {
     return start_event == nullptr ? "" : start_event->value("restored_from", "");
   }
+
+  // Returns whether it was restored from a cluster with another number of partitions.
+  bool is_repartitioned() const {
+    return !get_restored_id().empty() && start_event->contains("partitions") &&
+           start_event->at("saved_partitions").size() != partition_count;
+  }
 };
 
 using ArchivedClusters = std::map<std::string, ArchivedCluster>;  // By ID.

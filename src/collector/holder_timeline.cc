@@ -149,7 +149,15 @@ void HolderTimeline::add_first_generation(const ArchivedCluster& cluster, std::u
   PortHolder holder;
   log.has_start &= cluster.start_event != nullptr;
   const std::string saved_id = cluster.get_restored_id();
-  if (!saved_id.empty()) {
+  if (cluster.is_repartitioned()) {
+    // Every lease has ended, and each partition starts after all saved ones.
+    for (std::uint32_t index = 0; index < cluster.start_event->at("saved_partitions").size();
+         ++index) {
+      const SavedPartition saved = get_saved_partition(*cluster.start_event, index);
+      origin = {0, std::max(origin.next_sequence, saved.next_sequence),
+                std::max(origin.time, saved.time)};
+    }
+  } else if (!saved_id.empty()) {
     origin = get_saved_partition(*cluster.start_event, partition);
     holder.unknown_cause =
         fmt::format("the state was restored from cluster {}, whose events are missing", saved_id);

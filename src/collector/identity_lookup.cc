@@ -156,8 +156,8 @@ std::vector<Holding> list_sessions(const ArchiveCatalog& catalog, const std::str
                                    const TimeInterval& range) {
   const AccountingEvidence evidence =
       read_accounting_evidence(catalog, subscriber, range, /*cluster_ids=*/nullptr);
-  if (!evidence.partition) return {};
-  const PortHistory history = find_partition_history(catalog, *evidence.partition, range);
+  if (evidence.partitions.empty()) return {};
+  const PortHistory history = find_partition_history(catalog, evidence.partitions, range);
   std::vector<Holding> sessions;
   for (const IdentityInterval& interval : list_identities(
            evidence, list_identity_claims(evidence.requests, subscriber), history, std::nullopt)) {

@@ -215,14 +215,20 @@ PortHistory answer_from_nearest_files(const ArchiveCatalog& catalog, const PortQ
 
 }  // namespace
 
-PortHistory find_partition_history(const ArchiveCatalog& catalog, std::uint32_t partition,
+PortHistory find_partition_history(const ArchiveCatalog& catalog,
+                                   const std::map<std::uint32_t, std::uint32_t>& partitions,
                                    const TimeInterval& range) {
   const FileSummaries files =
       summarize_files(catalog, /*window=*/{}, IpAddress{}, kFirstPublicPort, range);
-  const std::vector<ArchivedClusters> cluster_sets = select_clusters(files);
+  std::vector<ArchivedClusters> cluster_sets = select_clusters(files);
+  for (auto& [id, cluster] : cluster_sets | std::views::join) {
+    if (const auto found = partitions.find(cluster.partition_count); found != partitions.end())
+      cluster.address_partition = found->second;
+  }
   PortHistory history;
   for (const ArchivedClusters& clusters : cluster_sets)
-    HolderTimeline(clusters, partition, kFirstPublicPort).append_time_errors(history);
+    HolderTimeline(clusters, partitions.begin()->second, kFirstPublicPort)
+        .append_time_errors(history);
   history.hairpin_delays = list_hairpin_delays(cluster_sets, /*includes_first_passes=*/false);
   history.extend_open_delays(find_max_edge_timeout(files));
   history.lifetimes = merge_intervals(std::move(history.lifetimes));

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -26,8 +27,10 @@ PortHistory find_port_history(const std::vector<std::filesystem::path>& director
                               const PortQuery& query);
 PortHistory find_port_history(const ArchiveCatalog& catalog, const PortQuery& query);
 
-// Returns only the delays, the clock offsets and the disjoint lifetimes of `partition`.
-PortHistory find_partition_history(const ArchiveCatalog& catalog, std::uint32_t partition,
+// Returns only the delays, the clock offsets and the disjoint lifetimes of one partition of each
+// cluster. `partitions` has that by partition count, and is not empty.
+PortHistory find_partition_history(const ArchiveCatalog& catalog,
+                                   const std::map<std::uint32_t, std::uint32_t>& partitions,
                                    const TimeInterval& range);
 
 }  // namespace chainkeeper

@@ -52,8 +52,9 @@ void write_checked_file(const std::filesystem::path& path, const Parts&... parts
   replace_file_durably(path, content.get_view());
 }
 
-template <typename Content>
-Content read_checked_file(const std::filesystem::path& path) {
+// Returns `decode_body(reader, format_version)`.
+template <typename Decoder>
+auto read_checked_file(const std::filesystem::path& path, Decoder decode_body) {
   if (!std::filesystem::exists(path)) throw InputError(fmt::format("{} is missing", path.string()));
   const SharedBytes bytes = SharedBytes::allocate(std::filesystem::file_size(path));
   std::ifstream file(path, std::ios::binary);
@@ -64,16 +65,18 @@ Content read_checked_file(const std::filesystem::path& path) {
     ByteReader reader(bytes.get_view());
     if (get_text(reader.read_bytes(kMagic.size())) != kMagic)
       throw DecodeError("its signature is wrong");
-    if (const auto version = reader.read<std::uint32_t>(); version != kSavedStateFormatVersion) {
-      throw InputError(fmt::format("{} has format version {}, and this program reads only {}",
-                                   path.string(), version, kSavedStateFormatVersion));
+    const auto version = reader.read<std::uint32_t>();
+    if (version < kMinSavedStateFormatVersion || version > kSavedStateFormatVersion) {
+      throw InputError(fmt::format("{} has format version {}, and this program reads only {} to {}",
+                                   path.string(), version, kMinSavedStateFormatVersion,
+                                   kSavedStateFormatVersion));
     }
     const std::size_t checked_byte_count = bytes.size() - kChecksumBytes;
     if (load_unaligned<std::uint64_t>(bytes.data() + checked_byte_count) !=
         XXH3_64bits(bytes.data(), checked_byte_count)) {
       throw DecodeError("its checksum is wrong");
     }
-    return decode<Content>(reader);
+    return decode_body(reader, version);
   } catch (const DecodeError& error) {
     throw InputError(fmt::format("{} is damaged: {}", path.string(), error.what()));
   }
@@ -144,7 +147,7 @@ std::optional<SavedSetId> StateDirectory::find_set_id() const {
 std::optional<SavedSetId> StateDirectory::find_unconsumed_set(std::uint64_t cluster_id) const {
   try {
     const Manifest manifest = read_manifest();
-    if (manifest.id.cluster_id != cluster_id || is_consumed(manifest.id)) return std::nullopt;
+    if (manifest.id.cluster_id != cluster_id || is_outdated(manifest.id)) return std::nullopt;
     for (const GroupId& group : manifest.layout.list_groups()) read_snapshot(manifest, group);
     return manifest.id;
   } catch (const InputError&) {
@@ -153,14 +156,20 @@ std::optional<SavedSetId> StateDirectory::find_unconsumed_set(std::uint64_t clus
 }
 
 Manifest StateDirectory::read_manifest() const {
-  const auto stored = read_checked_file<StoredManifest>(path_ / kManifestFile);
-  return {stored.id, from_stored_layout(stored.layout), stored.bundle, stored.table_layouts,
-          stored.generations};
+  return read_checked_file(path_ / kManifestFile, [](ByteReader& reader, std::uint32_t version) {
+    const auto stored = decode<StoredManifest>(reader);
+    Manifest manifest{stored.id, from_stored_layout(stored.layout), stored.bundle,
+                      stored.table_layouts, stored.generations};
+    if (version >= 3) manifest.instance_counts = decode<decltype(manifest.instance_counts)>(reader);
+    return manifest;
+  });
 }
 
 Snapshot StateDirectory::read_snapshot(const Manifest& manifest, const GroupId& group) const {
   const std::filesystem::path path = get_snapshot_path(manifest, group);
-  auto [header, snapshot] = read_checked_file<std::pair<SnapshotHeader, Snapshot>>(path);
+  auto [header, snapshot] = read_checked_file(path, [](ByteReader& reader, std::uint32_t) {
+    return decode<std::pair<SnapshotHeader, Snapshot>>(reader);
+  });
   if (header.id != manifest.id) {
     throw InputError(fmt::format("{} belongs to set {}, and the manifest to set {}", path.string(),
                                  to_string(header.id), to_string(manifest.id)));
@@ -190,7 +199,7 @@ void StateDirectory::write_manifest(const Manifest& manifest) const {
   for (const auto& [group, generation] : manifest.generations) {
     stored.generations[to_stored_group(manifest.layout, group)] = generation;
   }
-  write_checked_file(path_ / kManifestFile, stored);
+  write_checked_file(path_ / kManifestFile, stored, manifest.instance_counts);
   sync_directory(path_.parent_path());
   remove_unlisted_snapshots();
 }

@@ -13,12 +13,15 @@
 namespace chainkeeper {
 
 // Also covers the layout of pages, the hash of subscribers to partitions, and that of shard keys.
-inline constexpr std::uint32_t kSavedStateFormatVersion = 2;
+inline constexpr std::uint32_t kSavedStateFormatVersion = 3;
+inline constexpr std::uint32_t kMinSavedStateFormatVersion = 2;
 
-// One pause of one cluster.
+// One pause of one cluster, or one backup of it.
 struct SavedSetId {
   std::uint64_t cluster_id = 0;
-  PauseRevision pause_revision = 0;
+  PauseRevision pause_revision = 0;  // Of a backup: any even number.
+
+  bool is_backup() const { return !is_paused(pause_revision); }
 
   friend bool operator==(const SavedSetId&, const SavedSetId&) = default;
 };
@@ -30,7 +33,8 @@ struct Manifest {
   ClusterLayout layout;
   PackedBundle bundle;  // The configuration that every partition used.
   TableLayouts table_layouts;
-  std::map<GroupId, Generation> generations;  // Only those above 0.
+  std::map<GroupId, Generation> generations;             // Only those above 0.
+  std::map<std::string, std::uint32_t> instance_counts;  // By segment. Format 2 has none.
 };
 
 // Holds at most one complete set. Methods throw InputError, which names the file, for bad content,
@@ -56,7 +60,7 @@ class StateDirectory {
   // Returns nothing unless there is an intact manifest.
   std::optional<SavedSetId> find_set_id() const;
 
-  // Returns the ID of an intact set of that cluster, unless it is consumed. It may still be an
+  // Returns the ID of an intact set of that cluster, unless it is outdated. It may still be an
   // outdated copy, which only the cluster's pause revision tells.
   std::optional<SavedSetId> find_unconsumed_set(std::uint64_t cluster_id) const;
 
@@ -73,6 +77,7 @@ class StateDirectory {
   // A set is consumed once a cluster may have run past it. The mark is durable on return.
   void mark_consumed(const SavedSetId& id) const;
   bool is_consumed(const SavedSetId& id) const;
+  bool is_outdated(const SavedSetId& id) const { return id.is_backup() || is_consumed(id); }
   // Throws unless both lists of consumed sets are writable. Creates them, and reserves disk space.
   void check_can_mark_consumed() const;
 

@@ -10,6 +10,9 @@
 #include <fmt/core.h>
 
 #include "chainkeeper/migration.h"
+#include "runtime/function_executor.h"
+#include "runtime/shard_executor.h"
+#include "state/durable_tables.h"
 #include "state/table_set.h"
 
 namespace chainkeeper {
@@ -57,6 +60,13 @@ Snapshot renumber_pages(Snapshot& snapshot, std::size_t function_index,
   return retired_pages;
 }
 
+void append_table_pages(Snapshot& snapshot, std::size_t function_index, const TableSet& tables) {
+  const std::vector<TableSet::Entry>& entries = tables.get_entries();
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    append_pages(snapshot, function_index, index, entries[index].table->share_pages());
+  }
+}
+
 // One function's tables of one snapshot.
 class SnapshotTables final : public SavedTables {
  public:
@@ -81,10 +91,13 @@ class SnapshotTables final : public SavedTables {
     std::erase_if(snapshot_, [&](const SnapshotPiece& piece) {
       return piece.kind == PieceKind::kPage && piece.function_id == function_index_;
     });
-    const std::vector<TableSet::Entry>& entries = current_tables_.get_entries();
-    for (std::size_t index = 0; index < entries.size(); ++index) {
-      append_pages(snapshot_, function_index_, index, entries[index].table->share_pages());
-    }
+    append_table_pages(snapshot_, function_index_, current_tables_);
+  }
+
+  bool has_rows() const {
+    return std::ranges::any_of(current_tables_.get_entries(), [](const TableSet::Entry& entry) {
+      return entry.table->get_row_count() > 0;
+    });
   }
 
   Declaration& declare_table(std::string_view name, std::size_t key_byte_count,
@@ -184,35 +197,133 @@ class SnapshotTables final : public SavedTables {
   std::deque<OpenTable> tables_;
 };
 
-}  // namespace
-
-void migrate_snapshots(const LoadedChain& chain, const TableLayouts& saved_layouts,
-                       std::map<GroupId, Snapshot>& snapshots, Time save_time, bool is_outdated) {
-  const TableLayouts layouts = describe_table_layouts(chain);
-  for (std::uint32_t index = 0; index < chain.types.size(); ++index) {
-    const FunctionConfig& function = chain.config.functions[index];
+// One function's tables of all groups.
+class FunctionTables {
+ public:
+  // Renumbers the pages of `snapshots`. `saved_layouts` describes them until then.
+  FunctionTables(const LoadedChain& chain, std::uint32_t function_index,
+                 const TableLayouts& saved_layouts, const TableLayouts& layouts,
+                 std::map<GroupId, Snapshot>& snapshots, bool opens_tables)
+      : state{.plan = chain.config.plan} {
+    const FunctionConfig& function = chain.config.functions[function_index];
     const TableMapping partition_mapping(list_partition_tables(saved_layouts, function),
                                          list_partition_tables(layouts, function));
     const TableMapping shard_mapping(list_shard_tables(saved_layouts, function),
                                      list_shard_tables(layouts, function));
-    const auto version = find_version_to_migrate(saved_layouts, chain, index);
-    const auto& discard_state = chain.types[index].discard_outdated_state;
-    const bool discards_state = is_outdated && discard_state;
-    SavedFunctionState state{
-        .state_version = version.value_or(0), .plan = chain.config.plan, .save_time = save_time};
-    std::deque<SnapshotTables> groups;
     for (auto& [group, snapshot] : snapshots) {
-      if (!group.is_partition() && group.function_id != index) continue;
+      if (!group.is_partition() && group.function_id != function_index) continue;
       const TableMapping& mapping = group.is_partition() ? partition_mapping : shard_mapping;
-      const Snapshot retired_pages = renumber_pages(snapshot, index, mapping);
-      if (!version && !discards_state) continue;
+      const Snapshot retired_pages = renumber_pages(snapshot, function_index, mapping);
+      if (!opens_tables) continue;
       (group.is_partition() ? state.partitions : state.shards)
-          .push_back(
-              &groups.emplace_back(chain.types[index], mapping, snapshot, retired_pages, index));
+          .push_back(&groups_.emplace_back(chain.types[function_index], mapping, snapshot,
+                                           retired_pages, function_index));
     }
-    if (version) chain.types[index].migrate_state(state);
-    if (discards_state) discard_state(state);
-    for (SnapshotTables& group : groups) group.write_snapshot();
+  }
+
+  bool has_rows() const { return std::ranges::any_of(groups_, &SnapshotTables::has_rows); }
+
+  void write_snapshots() {
+    for (SnapshotTables& group : groups_) group.write_snapshot();
+  }
+
+  SavedFunctionState state;
+
+ private:
+  std::deque<SnapshotTables> groups_;
+};
+
+// `tables` are those that the function declares.
+void erase_volatile_pages(Snapshot& snapshot, std::size_t function_index, const TableSet& tables) {
+  const std::uint64_t durable_mask = list_durable_tables(tables).mask;
+  std::erase_if(snapshot, [&](const SnapshotPiece& piece) {
+    return piece.kind == PieceKind::kPage && piece.function_id == function_index &&
+           (durable_mask >> piece.table_index & 1U) == 0;
+  });
+}
+
+// The other tables of a shard can refer to partitions.
+void recover_shard(const FunctionType& type, std::size_t function_index, Snapshot& snapshot) {
+  if (snapshot.empty()) throw DecodeError("the snapshot of a shard has no summary");
+  ShardExecutor executor(type);
+  erase_volatile_pages(snapshot, function_index, executor.get_tables());
+  executor.advance_time(decode_from_bytes<ShardSummary>(snapshot.front().bytes).time);
+  load_pages(snapshot, function_index, executor.get_tables());
+  executor.process_recovery();
+  snapshot.resize(1);
+  append_table_pages(snapshot, function_index, executor.get_tables());
+}
+
+PartitionSummary merge_summaries(const std::map<GroupId, Snapshot>& partitions) {
+  PartitionSummary merged;
+  for (const auto& [group, snapshot] : partitions) {
+    const auto summary = decode_from_bytes<PartitionSummary>(snapshot.front().bytes);
+    merged = {std::max(merged.batch, summary.batch),
+              std::max(merged.next_sequence, summary.next_sequence),
+              std::max(merged.time, summary.time), summary.config_version};
+  }
+  return merged;
+}
+
+}  // namespace
+
+void migrate_snapshots(const LoadedChain& chain, const TableLayouts& saved_layouts,
+                       std::map<GroupId, Snapshot>& snapshots, Time save_time) {
+  const TableLayouts layouts = describe_table_layouts(chain);
+  for (std::uint32_t index = 0; index < chain.types.size(); ++index) {
+    const auto version = find_version_to_migrate(saved_layouts, chain, index);
+    FunctionTables tables(chain, index, saved_layouts, layouts, snapshots, version.has_value());
+    if (!version) continue;
+    tables.state.state_version = *version;
+    tables.state.save_time = save_time;
+    chain.types[index].migrate_state(tables.state);
+    tables.write_snapshots();
+  }
+}
+
+void repartition_snapshots(const LoadedChain& saved_chain, const LoadedChain& next_chain,
+                           std::map<GroupId, Snapshot>& snapshots) {
+  std::map<GroupId, Snapshot> saved_partitions;
+  for (std::uint32_t index = 0; index < saved_chain.config.plan.partition_count; ++index) {
+    saved_partitions.insert(snapshots.extract(GroupId::for_partition(index)));
+  }
+  for (auto& [shard, snapshot] : snapshots) {
+    recover_shard(next_chain.types[shard.function_id], shard.function_id, snapshot);
+  }
+  const PartitionSummary summary = merge_summaries(saved_partitions);
+  for (std::uint32_t index = 0; index < next_chain.config.plan.partition_count; ++index) {
+    snapshots[GroupId::for_partition(index)] = {{.bytes = encode_to_bytes(summary)}};
+  }
+  const TableLayouts layouts = describe_table_layouts(next_chain);
+  for (std::uint32_t index = 0; index < next_chain.types.size(); ++index) {
+    const auto executor = make_empty_executor(next_chain, index);
+    for (auto& [group, snapshot] : saved_partitions)
+      erase_volatile_pages(snapshot, index, executor->get_tables());
+    FunctionTables saved(saved_chain, index, layouts, layouts, saved_partitions,
+                         /*opens_tables=*/true);
+    if (const auto& repartition_state = next_chain.types[index].repartition_state) {
+      FunctionTables next(next_chain, index, layouts, layouts, snapshots, /*opens_tables=*/true);
+      next.state.save_time = saved.state.save_time = summary.time;
+      repartition_state(saved.state, next.state);
+      next.write_snapshots();
+    } else if (saved.has_rows()) {
+      throw InputError(fmt::format(
+          "cluster.partitions must stay {}: {} has durable rows, and no repartition_state",
+          saved_chain.config.plan.partition_count, next_chain.config.functions[index].name));
+    }
+  }
+}
+
+void discard_outdated_rows(const LoadedChain& chain, std::map<GroupId, Snapshot>& snapshots,
+                           Time earliest_save_time, Time save_time) {
+  const TableLayouts layouts = describe_table_layouts(chain);
+  for (std::uint32_t index = 0; index < chain.types.size(); ++index) {
+    if (!chain.types[index].discard_outdated_state) continue;
+    FunctionTables tables(chain, index, layouts, layouts, snapshots, /*opens_tables=*/true);
+    tables.state.earliest_save_time = earliest_save_time;
+    tables.state.save_time = save_time;
+    chain.types[index].discard_outdated_state(tables.state);
+    tables.write_snapshots();
   }
 }
 

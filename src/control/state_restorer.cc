@@ -1,11 +1,13 @@
 #include "control/state_restorer.h"
 
+#include <algorithm>
 #include <optional>
 #include <thread>
 
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
+#include "chainkeeper/recovery.h"
 #include "control/state_migration.h"
 
 namespace chainkeeper {
@@ -23,54 +25,65 @@ void set_config_version(Snapshot& snapshot, ConfigVersion version) {
   snapshot.front().bytes = encode_to_bytes(summary);
 }
 
+// `saved_segments` are those of the saved chain file.
+void restore_instance_counts(const Manifest& manifest,
+                             const std::vector<SegmentConfig>& saved_segments,
+                             std::vector<SegmentConfig>& segments) {
+  for (SegmentConfig& segment : segments) {
+    const auto index = find_segment(saved_segments, segment.name);
+    const auto count = manifest.instance_counts.find(segment.name);
+    if (!index || count == manifest.instance_counts.end() ||
+        saved_segments[*index].instance_count != segment.instance_count) {
+      continue;
+    }
+    const ScalingPolicy& policy = segment.scaling;
+    segment.instance_count =
+        policy.is_enabled() ? std::clamp<std::uint32_t>(count->second, policy.min_instance_count,
+                                                        policy.max_instance_count)
+                            : std::clamp<std::uint32_t>(count->second, 1, kMaxInstanceCount);
+  }
+}
+
 }  // namespace
 
 StateRestorer::StateRestorer(StateDirectory directory, const LoadedChain& chain,
                              const FunctionRegistry& registry)
-    : directory_(std::move(directory)), manifest_(directory_.read_manifest()) {
+    : directory_(std::move(directory)),
+      manifest_(directory_.read_manifest()),
+      partition_count_(chain.config.cluster.partition_count),
+      segments_(chain.config.segments) {
   const std::string name = describe_set();
-  restore_point_.is_outdated = directory_.is_consumed(manifest_.id);
+  restore_point_.is_outdated = directory_.is_outdated(manifest_.id);
   directory_.check_can_mark_consumed();
   std::optional<LoadedChain> saved_chain;
   try {
-    const LoadedChain& saved = saved_chain.emplace(load_initial_chain(chain, registry));
+    const LoadedChain& saved = saved_chain.emplace(load_saved_chain(chain, registry));
     check_saved_table_layouts(manifest_.table_layouts, saved);
-    initial_config_ = make_config_revision(saved);
-    manifest_.bundle = pack_bundle(saved.bundle);
   } catch (const DecodeError& error) {
     throw InputError(fmt::format("the manifest of {} is damaged: {}", name, error.what()));
   } catch (const InputError& error) {
     throw InputError(fmt::format("{} does not fit {}: {}", name, chain.bundle.path, error.what()));
   }
   // The configuration, unlike the saved layout, has been validated.
-  manifest_.layout.partition_count = chain.config.cluster.partition_count;
+  manifest_.layout.partition_count = saved_chain->config.cluster.partition_count;
   manifest_.layout.functions = chain.config.functions;
-  for (const GroupId& group : manifest_.layout.list_groups()) {
-    snapshots_[group] = directory_.read_snapshot(manifest_, group);
-    if (!group.is_partition()) continue;
-    try {
-      restore_point_.partitions.push_back(
-          read_saved_partition(snapshots_[group], manifest_.generations[group]));
-      set_config_version(snapshots_[group], initial_config_.version);
-    } catch (const DecodeError& error) {
-      throw InputError(fmt::format("{} of {} is damaged: {}", manifest_.layout.format_group(group),
-                                   name, error.what()));
-    }
-  }
+  // The partitions start with the saved configuration, so that the functions see any change as a
+  // reload. No reload changes the number of partitions.
+  const LoadedChain& initial_chain = changes_partition_count() ? chain : *saved_chain;
+  initial_config_ = make_config_revision(initial_chain);
+  manifest_.bundle = pack_bundle(initial_chain.bundle);
+  read_snapshots();
   try {
-    migrate_snapshots(*saved_chain, manifest_.table_layouts, snapshots_,
-                      std::ranges::max(restore_point_.partitions, {}, &SavedPartition::time).time,
-                      restore_point_.is_outdated);
+    convert_snapshots(*saved_chain, initial_chain);
   } catch (const DecodeError& error) {
     throw InputError(fmt::format("a table of {} is damaged: {}", name, error.what()));
   }
 }
 
-// The partitions start with the saved configuration, so that the functions see any change as a
-// reload. This program may refuse values that an earlier one accepted; then they start with
-// `chain`.
-LoadedChain StateRestorer::load_initial_chain(const LoadedChain& chain,
-                                              const FunctionRegistry& registry) const {
+// This program may refuse values that an earlier one accepted; then `chain` replaces the saved
+// configuration.
+LoadedChain StateRestorer::load_saved_chain(const LoadedChain& chain,
+                                            const FunctionRegistry& registry) {
   const ConfigBundle bundle = unpack_bundle(manifest_.bundle);
   ChainConfig config;
   try {
@@ -80,8 +93,18 @@ LoadedChain StateRestorer::load_initial_chain(const LoadedChain& chain,
   }
   config.cluster.replica_count = chain.config.cluster.replica_count;
   check_same_functions(config.get_chain(), chain.config.get_chain());
+  restore_instance_counts(manifest_, config.segments, segments_);
   config.segments = chain.config.segments;
-  check_reload(config, chain.config);
+  ChainConfig next = chain.config;
+  next.cluster.partition_count = next.plan.partition_count = config.cluster.partition_count;
+  check_reload(config, next);
+  // Functions move the rows of added or removed subscribers only at a reload.
+  if (config.cluster.partition_count != partition_count_ &&
+      !std::ranges::equal(config.plan.subscriber_prefixes, next.plan.subscriber_prefixes)) {
+    throw InputError(
+        "cluster.partitions and network.subscriber_prefixes cannot change together; change the "
+        "prefixes by `reload` afterwards");
+  }
   try {
     LoadedChain saved = load_chain(bundle, registry);
     saved.config = std::move(config);
@@ -89,7 +112,42 @@ LoadedChain StateRestorer::load_initial_chain(const LoadedChain& chain,
   } catch (const InputError& error) {
     spdlog::warn("starting with {}, because the saved copy no longer loads: {}", chain.bundle.path,
                  error.what());
-    return chain;
+    LoadedChain replacement = chain;
+    replacement.config = std::move(next);
+    return replacement;
+  }
+}
+
+void StateRestorer::read_snapshots() {
+  for (const GroupId& group : manifest_.layout.list_groups()) {
+    snapshots_[group] = directory_.read_snapshot(manifest_, group);
+    if (!group.is_partition()) continue;
+    try {
+      restore_point_.partitions.push_back(
+          read_saved_partition(snapshots_[group], manifest_.generations[group]));
+      set_config_version(snapshots_[group], initial_config_.version);
+    } catch (const DecodeError& error) {
+      throw InputError(fmt::format("{} of {} is damaged: {}", manifest_.layout.format_group(group),
+                                   describe_set(), error.what()));
+    }
+  }
+}
+
+// To the functions, an outdated set is a survivor that lacks its last batches, and new partitions
+// are disks after a power cut.
+void StateRestorer::convert_snapshots(const LoadedChain& saved_chain, const LoadedChain& chain) {
+  const auto [earliest, latest] =
+      std::ranges::minmax(restore_point_.partitions, {}, &SavedPartition::time);
+  migrate_snapshots(saved_chain, manifest_.table_layouts, snapshots_, latest.time);
+  if (changes_partition_count()) repartition_snapshots(saved_chain, chain, snapshots_);
+  if (restore_point_.is_outdated)
+    discard_outdated_rows(chain, snapshots_, earliest.time, latest.time);
+  if (!changes_partition_count() && !restore_point_.is_outdated) return;
+  const RecoveryScope scope =
+      changes_partition_count() ? RecoveryScope::kDurableTables : RecoveryScope::kAllTables;
+  for (auto& [group, snapshot] : snapshots_) {
+    if (group.is_partition())
+      snapshot.push_back({.kind = PieceKind::kRecovery, .bytes = encode_to_bytes(scope)});
   }
 }
 
@@ -98,15 +156,16 @@ std::string StateRestorer::describe_set() const {
 }
 
 void StateRestorer::check_not_outdated() const {
-  if (!directory_.is_consumed(manifest_.id)) return;
-  throw InputError(
-      fmt::format("{} is outdated: a cluster has run past it and stopped without saving. "
-                  "--accept-outdated-state loads it nevertheless",
-                  describe_set()));
+  if (!directory_.is_outdated(manifest_.id)) return;
+  throw InputError(fmt::format(
+      "{} is outdated: {}. --accept-outdated-state loads it nevertheless", describe_set(),
+      manifest_.id.is_backup() ? "it is a backup, so its cluster has run past it"
+                               : "a cluster has run past it and stopped without saving"));
 }
 
 bool StateRestorer::has_started(const ClusterLayout& layout) const {
   return layout.restored_cluster_id == manifest_.id.cluster_id &&
+         layout.partition_count == partition_count_ &&
          std::ranges::equal(encode_to_bytes(layout.restore_point.partitions).get_view(),
                             encode_to_bytes(restore_point_.partitions).get_view());
 }
@@ -118,6 +177,13 @@ void StateRestorer::initialize_cluster(InitRequest& request, const SocketAddress
         fmt::format("the state in {} was saved {} --capture-time", directory_.get_path().string(),
                     manifest_.layout.clock_mode == ClockMode::kCapture ? "with" : "without"));
   }
+  if (changes_partition_count()) {
+    spdlog::warn(
+        "{} has {} partitions, and is restored into {}: identities, assigned plans and manual "
+        "blocks are kept, and all connections restart",
+        describe_set(), manifest_.layout.partition_count, partition_count_);
+  }
+  request.layout.segments = segments_;
   if (request.config.version != initial_config_.version) {
     request.pending_config = std::exchange(request.config, initial_config_);
     request.pending_bundle = std::exchange(request.bundle, manifest_.bundle);

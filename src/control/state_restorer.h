@@ -3,6 +3,7 @@
 
 #include <map>
 #include <stop_token>
+#include <vector>
 
 #include "control/controller_client.h"
 #include "control/state_directory.h"
@@ -16,8 +17,12 @@ class StateRestorer {
   StateRestorer(StateDirectory directory, const LoadedChain& chain,
                 const FunctionRegistry& registry);
 
-  // Throws InputError if the set is consumed.
+  // Throws InputError if the set is a backup, or consumed.
   void check_not_outdated() const;
+
+  // Returns the chain's segments. Each has its saved instance count, unless the chain file has
+  // changed `instances`.
+  const std::vector<SegmentConfig>& get_segments() const { return segments_; }
 
   // Returns whether the cluster with `layout` was started from this set.
   bool has_started(const ClusterLayout& layout) const;
@@ -33,12 +38,19 @@ class StateRestorer {
   void mark_set_consumed() const { directory_.mark_consumed(manifest_.id); }
 
  private:
-  LoadedChain load_initial_chain(const LoadedChain& chain, const FunctionRegistry& registry) const;
+  LoadedChain load_saved_chain(const LoadedChain& chain, const FunctionRegistry& registry);
+  void read_snapshots();
+  void convert_snapshots(const LoadedChain& saved_chain, const LoadedChain& chain);
+  bool changes_partition_count() const {
+    return manifest_.layout.partition_count != partition_count_;
+  }
   std::string describe_set() const;
   void serve_snapshots(SocketTransport& transport, const std::stop_token& token) const;
 
   StateDirectory directory_;
   Manifest manifest_;
+  std::uint32_t partition_count_;  // Of the new cluster.
+  std::vector<SegmentConfig> segments_;
   ConfigRevision initial_config_;
   RestorePoint restore_point_;
   std::map<GroupId, Snapshot> snapshots_;

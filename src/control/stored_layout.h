@@ -1,4 +1,4 @@
-// A ClusterLayout as format version 2 of the saved state has it. These structs are that format, so
+// A ClusterLayout as the saved state has it. These structs are that format, so
 // their fields must not change.
 #pragma once
 

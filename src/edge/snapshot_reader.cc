@@ -11,9 +11,11 @@ constexpr std::size_t kMaxConcurrentReadCount = 16;
 }  // namespace
 
 void SnapshotReader::read_snapshot(const GroupId& group, Handler handler,
-                                   PauseRevision pause_revision) {
-  reads_[++last_request_id_] = {
-      .group = group, .handler = std::move(handler), .pause_revision = pause_revision};
+                                   PauseRevision pause_revision, FetchPriority priority) {
+  reads_[++last_request_id_] = {.group = group,
+                                .handler = std::move(handler),
+                                .pause_revision = pause_revision,
+                                .priority = priority};
 }
 
 void SnapshotReader::handle_offer(const NodeId& from, const SnapshotOffer& offer,
@@ -21,7 +23,7 @@ void SnapshotReader::handle_offer(const NodeId& from, const SnapshotOffer& offer
   const auto found = reads_.find(offer.request_id);
   if (found == reads_.end() || found->second.fetcher || offer.snapshot.piece_count == 0) return;
   found->second.snapshot.clear();
-  found->second.fetcher.emplace(transport_, from, offer.snapshot, FetchPriority::kUrgent, now);
+  found->second.fetcher.emplace(transport_, from, offer.snapshot, found->second.priority, now);
 }
 
 void SnapshotReader::handle_pieces(const NodeId& from, Pieces& pieces, MonotonicTime now) {

@@ -22,7 +22,8 @@ class SnapshotReader {
       : transport_(transport), locator_(locator) {}
 
   // Retries until it can call `handler`, once. The handler may start another read.
-  void read_snapshot(const GroupId& group, Handler handler, PauseRevision pause_revision = 0);
+  void read_snapshot(const GroupId& group, Handler handler, PauseRevision pause_revision = 0,
+                     FetchPriority priority = FetchPriority::kUrgent);
   std::size_t get_pending_count() const { return reads_.size(); }
 
   void handle_offer(const NodeId& from, const SnapshotOffer& offer, MonotonicTime now);
@@ -34,6 +35,7 @@ class SnapshotReader {
     GroupId group;
     Handler handler;
     PauseRevision pause_revision = 0;
+    FetchPriority priority = FetchPriority::kUrgent;
     MonotonicTime next_request_time;
     std::optional<SnapshotFetcher> fetcher;
     Snapshot snapshot;

@@ -72,6 +72,7 @@ LocalCluster::LocalCluster(const LoadedChain& chain, const LocalClusterOptions& 
     group_.publish_list();
     return;
   }
+  if (options.restorer != nullptr) config_.segments = options.restorer->get_segments();
   for (std::size_t segment = 0; segment < config_.segments.size(); ++segment) {
     // Those beyond `instances` are the autoscaler's spares.
     const SegmentConfig& config = config_.segments[segment];

@@ -18,6 +18,7 @@ enum class PieceKind : std::uint8_t {
   kSummary,   // Always first: a PartitionSummary or a ShardSummary.
   kPage,      // The next page of a table.
   kInternal,  // Needed only by replicas.
+  kRecovery,  // A RecoveryScope, for the first record of a restored partition. No file has it.
 };
 
 struct SnapshotPiece {

@@ -39,6 +39,10 @@ class LeaseTable {
   // The handler runs in the steps of the recovery, since one batch cannot hold a large pool.
   void schedule_recovery(Context& context);
 
+  // Moves each lease to the partition of its public address. Its subscriber is now usually in
+  // another one, so the lease ends with the saved cluster, and its block rests as an orphan.
+  static void repartition_leases(const SavedFunctionState& saved, const SavedFunctionState& next);
+
  private:
   Table<PortBlock, Lease> leases_;
 };

@@ -4,6 +4,7 @@
 
 #include "nat_config.h"
 #include "pool_alarm.h"
+#include "restore_quarantine.h"
 #include "restored_block_log.h"
 #include "session_migration.h"
 #include "translation.h"
@@ -42,6 +43,13 @@ FunctionType make_nat_type() {
   };
   type.discard_outdated_state = [](const SavedFunctionState& state) {
     for (SavedTables* partition : state.partitions) nat::erase_session_owners(*partition);
+    nat::RestoreQuarantine::schedule_quarantine(state);
+  };
+  type.repartition_state = [](const SavedFunctionState& saved, const SavedFunctionState& next) {
+    move_subscriber_rows(saved, next, nat::SessionTable::kOwnerTableName);
+    nat::LeaseTable::repartition_leases(saved, next);
+    if (nat::RestoreQuarantine::has_quarantine(saved))
+      nat::RestoreQuarantine::schedule_quarantine(next);
   };
   return type;
 }

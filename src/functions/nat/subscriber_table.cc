@@ -21,10 +21,11 @@ constexpr TableOptions kConfirmationOptions{.expiry = Expiry::kDeferred};
 }  // namespace
 
 SubscriberTable::SubscriberTable(TableSetup& setup, const NatConfig& config, AddressPool& pool,
-                                 const SessionTable& sessions)
+                                 const SessionTable& sessions, const RestoreQuarantine& quarantine)
     : config_(config),
       pool_(pool),
       sessions_(sessions),
+      quarantine_(quarantine),
       subscribers_(setup, "subscribers", {.max_row_count = config.max_subscribers_per_partition}),
       blocks_(setup, kBlockTableName),
       ports_(setup, "port_bitmaps"),
@@ -54,6 +55,8 @@ Translation SubscriberTable::allocate_port(const TransportAddress& inside, Time 
                                            Context& context) {
   auto subscriber = subscribers_.find(inside.address);
   if (!subscriber && subscribers_.is_full()) return Translation::from_drop(DropReason::kTableFull);
+  if (!subscriber && quarantine_.refuses_new_leases())
+    return Translation::from_drop(DropReason::kRestoreQuarantine);
 
   Time mapping_rate_time;
   if (config_.max_mappings_per_second != 0) {
@@ -100,6 +103,8 @@ Translation SubscriberTable::allocate_from_blocks(Subscriber& subscriber,
   if (active_block_count >= config_.max_blocks_per_subscriber) {
     return Translation::from_drop(DropReason::kPortQuota);
   }
+  if (quarantine_.refuses_new_leases())
+    return Translation::from_drop(DropReason::kRestoreQuarantine);
 
   if (!row_to_activate) {
     const PortBlock block = pool_.allocate_block(subscriber.public_address, context);

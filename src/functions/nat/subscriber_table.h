@@ -10,6 +10,7 @@
 #include "index_allocator.h"
 #include "lease_table.h"
 #include "nat_config.h"
+#include "restore_quarantine.h"
 #include "session_table.h"
 #include "translation.h"
 
@@ -23,7 +24,7 @@ class SubscriberTable {
   static constexpr std::string_view kBlockTableName = "blocks";
 
   SubscriberTable(TableSetup& setup, const NatConfig& config, AddressPool& pool,
-                  const SessionTable& sessions);
+                  const SessionTable& sessions, const RestoreQuarantine& quarantine);
 
   // Returns a public address and port for `inside`, or the limit that refuses it.
   Translation allocate_port(const TransportAddress& inside, Time arrival_time, Context& context);
@@ -90,6 +91,7 @@ class SubscriberTable {
   const NatConfig& config_;
   AddressPool& pool_;
   const SessionTable& sessions_;
+  const RestoreQuarantine& quarantine_;
   Table<std::uint32_t, Subscriber> subscribers_;
   Table<PortBlock, BlockOwner> blocks_;
   IndexAllocator ports_;

@@ -27,15 +27,16 @@ enum class DropReason : std::uint8_t {
   // From here on, the limit belongs to the partition.
   kPoolExhausted,
   kTableFull,
+  kRestoreQuarantine,
   kNone,
 };
 
 inline constexpr std::array<std::string_view, static_cast<std::size_t>(DropReason::kNone)>
     kDropReasonNames{
-        "no_mapping",           "filtered",          "spoofed_source",   "private_destination",
-        "unsupported_protocol", "bad_icmp_checksum", "unknown_fragment", "fragment_quota",
-        "port_quota",           "flow_quota",        "mapping_rate",     "address_full",
-        "pool_exhausted",       "table_full"};
+        "no_mapping",           "filtered",          "spoofed_source",    "private_destination",
+        "unsupported_protocol", "bad_icmp_checksum", "unknown_fragment",  "fragment_quota",
+        "port_quota",           "flow_quota",        "mapping_rate",      "address_full",
+        "pool_exhausted",       "table_full",        "restore_quarantine"};
 
 // One end of a mapping. The protocol separates the port spaces (RFC 7857 section 5).
 struct TransportAddress {

@@ -8,7 +8,8 @@ Translator::Translator(TableSetup& setup, const NatConfig& config, std::uint32_t
     : config_(config),
       pool_(setup, config, partition),
       sessions_(setup, config),
-      subscribers_(setup, config, pool_, sessions_),
+      quarantine_(setup, config),
+      subscribers_(setup, config, pool_, sessions_, quarantine_),
       deliveries_(setup),
       timeouts_(setup, config.timeouts),
       flows_(setup, config, subscribers_, deliveries_, timeouts_),
@@ -84,6 +85,10 @@ Translation Translator::find_translation(const Packet& packet, Context& context)
 Translation Translator::translate_flow(const Packet& packet, Context& context) {
   if (packet.has_bad_icmp_checksum) return Translation::from_drop(DropReason::kBadIcmpChecksum);
   if (!packet.has_ports) return Translation::from_drop(DropReason::kUnsupportedProtocol);
+  if (quarantine_.suspends_saved_leases()) [[unlikely]] {
+    return Translation::from_drop(packet.is_outbound() ? DropReason::kRestoreQuarantine
+                                                       : DropReason::kFiltered);
+  }
 
   Translation translation = packet.is_outbound() ? flows_.translate_outbound(packet, context)
                                                  : flows_.translate_inbound(packet);
@@ -107,6 +112,7 @@ void Translator::complete_timer(std::span<const OperationResult> results, Contex
 
 void Translator::process_reload(Context& context) {
   timeouts_.record_timeouts();
+  quarantine_.process_reload(context);
   pool_.recount_usage(context);
 }
 
@@ -114,6 +120,7 @@ void Translator::process_reload(Context& context) {
 // partition's usage too.
 void Translator::process_recovery(RecoveryScope scope, Context& context) {
   pool_.recount_usage(context);
+  quarantine_.process_recovery(context);
   if (scope == RecoveryScope::kDurableTables) subscribers_.recover_blocks(context);
 }
 

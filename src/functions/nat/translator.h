@@ -12,6 +12,7 @@
 #include "ip_id_table.h"
 #include "nat_config.h"
 #include "refusal_reporter.h"
+#include "restore_quarantine.h"
 #include "restored_block_log.h"
 #include "subscriber_table.h"
 #include "translation.h"
@@ -45,6 +46,7 @@ class Translator final : public Function {
   const NatConfig& config_;
   AddressPool pool_;
   SessionTable sessions_;
+  RestoreQuarantine quarantine_;
   SubscriberTable subscribers_;
   DeliveryTable deliveries_;
   TimeoutHistory timeouts_;

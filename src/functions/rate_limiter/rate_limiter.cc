@@ -402,6 +402,10 @@ FunctionType make_rate_limiter_type() {
           [](SharedSetup& setup) { return std::make_unique<rate_limiter::LimiterShard>(setup); },
       .state_version = 2,
       .migrate_state = rate_limiter::migrate_saved_state,
+      .repartition_state =
+          [](const SavedFunctionState& saved, const SavedFunctionState& next) {
+            move_subscriber_rows(saved, next, rate_limiter::PlanAssignments::kTableName);
+          },
       .retired_tables = rate_limiter::list_retired_tables()};
 }
 

@@ -162,6 +162,10 @@ FunctionType make_scan_detector_type() {
           [](SharedSetup& setup) { return std::make_unique<scan_detector::SharedTables>(setup); },
       .state_version = 3,
       .migrate_state = scan_detector::migrate_state,
+      .repartition_state =
+          [](const SavedFunctionState& saved, const SavedFunctionState& next) {
+            move_subscriber_rows(saved, next, "manual_blocks");
+          },
       .retired_tables = scan_detector::list_retired_tables()};
 }
 

@@ -57,6 +57,8 @@ void PartitionState::load_piece(SnapshotPiece&& piece) {
     checkpoint_ = decode_from_bytes<PartitionSummary>(piece.bytes);
   } else if (piece.kind == PieceKind::kPage && function_index) {
     tables_[*function_index].append_page(piece.table_index, std::move(piece.bytes));
+  } else if (piece.kind == PieceKind::kRecovery) {
+    core_.due_recovery = decode_from_bytes<RecoveryScope>(piece.bytes);
   } else if (piece.kind == PieceKind::kInternal && piece.table_index == kCorePiece) {
     unloaded_buffers_.clear();
     core_ = decode_from_bytes<Core>(piece.bytes);

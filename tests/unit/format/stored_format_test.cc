@@ -31,7 +31,8 @@ void add_saved_files(FormatDescription& format) {
       {.cluster_id = 1, .random_seed = 2, .partition_count = 1, .functions = {{"f", "type", 1}}},
       "bundle",
       {{"owner", {"table"}}},
-      {{shard, 4}}};
+      {{shard, 4}},
+      {{"segment", 6}}};
   directory.write_snapshot(
       manifest, shard, {{PieceKind::kPage, 0, 5, SharedBytes::copy_from(get_text_bytes("page"))}});
   directory.write_manifest(manifest);

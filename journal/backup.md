@@ -1,0 +1,58 @@
+# Backups, outdated restores and another number of partitions
+
+## The cut of a backup
+
+A backup needed `save` and `resume`, which stop all traffic. Without a pause the groups' snapshots
+are of different times. Only the pairs of a shard and a partition matter: a shard that is ahead of
+a partition counts an operation twice, because the restored partition runs its timer again. So the
+shards are read first, and each partition only after it has committed every batch that it had
+stamped by then.
+
+| How to know that | Verdict |
+| --- | --- |
+| Wait until `status` shows `committed_record_count` at the earlier `stamped_record_count` | The first design, and wrong on paper in two ways. A report is up to 200 ms old, so it can precede the shards' snapshots. And a batch of ticks runs timers without any sequence number |
+| A flag in `RequestSnapshot`, for which the leader waits | A replaced leader has nothing pending and answers at once. It also needs state per request in the store node |
+| Commit a command that no function receives, and accept only a snapshot past its sequence number | Chosen. It needs no new message, it proves the leadership, and a recovering partition refuses it until its tables are whole |
+
+The snapshots are read one at a time with the background pace that replicas use for each other.
+
+A set's ID has the pause revision, which is odd. A backup takes an even number from the clock. So
+its files never have the names of the previous set, the manifest's rename completes it, and
+"outdated" is a property of the ID that no copy of the directory can lose.
+
+## Leases after the set
+
+The cluster that ran past a set may have leased any block until it stopped, and nothing in the set
+says when that was. The restore is the only upper bound.
+
+| Option | Verdict |
+| --- | --- |
+| As before: allocate at once, and document it | A block gets a new holder while remote hosts still send to the old one |
+| The command waits for `block_reuse_delay` | Also stops IPv6, RADIUS and commands, and trusts the clock of the operator's host |
+| Read the later leases from the archive | The archive can end before the cluster did, and a restore must not need it |
+| The NAT starts no lease for `block_reuse_delay` after its first stamp | Chosen |
+
+A lease that is open in the set cannot have gone to anybody else before the set's time plus the
+delay. So the leases of a recent set continue at once, and those of an older one wait too. This is
+an inherent limit: a history in which the old cluster stopped at the backup, and one in which it
+gave the block away a second ago, leave the same set.
+
+The first stamp comes from a recovery record, as after `recover`. Functions already handle that
+case: the last batches are undone although their packets have left. The NAT recounts its pool in
+the shard, and the IDS stops trusting the sequence numbers of its normalized flows.
+
+## Another number of partitions
+
+A subscriber's partition is a hash of its address, and a public address's partition is its index
+modulo the count. After a change nearly every subscriber is in another partition than its blocks,
+so its flows cannot continue. What remains is exactly what survives a power cut, and the same
+`process_recovery` rebuilds the rest.
+
+Steering by key size would need no hook, but a `PortBlock` and a `HostId` both have 8 bytes. So a
+function moves its own rows, and one that has durable rows and no hook prevents the restore.
+
+The new partitions could log the release of each lease. The look-up would then have to join two
+partitions' logs, for an address whose old partition it may not know. Instead the leases end with
+the saved cluster, their blocks rest as orphans, and the look-up starts such a cluster with no
+holder. Each new partition starts at the highest saved sequence number, so that functions do not
+take it for one that has seen every flow from its start.
