@@ -128,7 +128,7 @@ max_flows = {row_limit}
 max_flows_per_host = {row_limit}
 {})",
                      format_function("ids", options), names.str(), kStreamDepthBytes,
-                     options.forces_normalization ? "normalize = true\n" : "",
+                     options.normalize ? fmt::format("normalize = {}\n", *options.normalize) : "",
                      fmt::arg("row_limit", get_partition_row_limit(traffic, options)));
 }
 

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <string>
 
 #include "bench/workload.h"
@@ -26,7 +27,7 @@ struct ChainOptions {
   std::uint32_t scan_threshold = 100;
   // Closed connections expire within a run, so that it measures the cost of their removal too.
   std::chrono::seconds tcp_transitory_timeout{5};
-  bool forces_normalization = false;  // The IDS then normalizes without a live clock too.
+  std::optional<bool> normalize;  // The IDS's key. Unset, it follows the cluster's clock.
   std::string generated_rules_name = "generated.rules";
   // If set, its rules replace the generated ones, except those of the planted signatures.
   std::filesystem::path rules_path;

@@ -84,7 +84,7 @@ bench::ChainOptions make_chain_options(const BenchFlags& flags, bench::Workload 
     apply_instance_count(text, options);
   }
   options.rules_path = choose_rules_path(flags.workload);
-  options.forces_normalization = workload == bench::Workload::kMobile;
+  if (workload == bench::Workload::kMobile) options.normalize = true;  // Also in process.
   return options;
 }
 

@@ -93,6 +93,9 @@ int run_router_bench(const RouterFlags& flags, const FunctionRegistry& registry)
       apply_instance_count(std::to_string(std::max(chain.partition_count, 4U)), chain);
     }
     chain.rules_path = choose_rules_path(flags.workload);
+    // The routers send a reply without awaiting the packet that it answers, so it can reach the
+    // gateway first. The normalizer would drop it, and nothing is retransmitted.
+    chain.normalize = false;
     write_chain_files(bench::make_builtin_chain(traffic_options, chain), flags.config_output_path);
     return kExitSuccess;
   }
