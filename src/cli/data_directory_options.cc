@@ -6,6 +6,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/monotonic_time.h"
 #include "control/etcd_schema.h"
 #include "disk/data_directory.h"
 

@@ -6,6 +6,7 @@
 
 #include "config/chain_config.h"
 #include "protocol/edge_frames.h"
+#include "protocol/edge_status.h"
 #include "protocol/types.h"
 #include "simulation/network.h"
 
