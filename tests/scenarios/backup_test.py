@@ -314,3 +314,18 @@ class InstanceCountTest(SavedSetTest):
         self.assertEqual(self.restart_and_count_instances(), [3, 1, 2])
         self.write_config(nat_instance_count=2)
         self.assertEqual(self.restart_and_count_instances(), [2, 1, 2])
+
+    def test_counts_of_all_instances_return_on_hosts_without_a_collector(self) -> None:
+        self.write_config()
+        for index, flags in enumerate((["--all-instances"],
+                                       ["--state-dir", str(self.backup_directory)])):
+            shutil.rmtree(self.directory / "etcd-0", ignore_errors=True)
+            self.start_etcd(self.reserve_etcd_urls())
+            self.start_nodes(6)
+            self.run_command("init", "--config", self.config_path, *flags)
+            self.assertEqual([function["instances"] for function in self.get_status()["functions"]],
+                             [2, 2, 2])
+            if index == 0:
+                time.sleep(1)  # The partitions log progress records, which are not events.
+                self.run_command("save", "--state-dir", self.backup_directory, "--timeout=30s")
+            self.send_signal(SIGKILL, *self.pids)

@@ -67,12 +67,16 @@ void EventLog::append(std::uint32_t partition, const EventPosition& position, By
   std::size_t byte_count = events.size();
   for (const ByteView bytes : function_events) byte_count += bytes.size();
   if (keeps_events) events.reserve(byte_count);
+  std::size_t verifier_byte_count = 0;
   for (const ByteView bytes : function_events) {
     const ByteView orders = visit_function_events(bytes, add_event);
-    if (keeps_notices) events.write_bytes(orders);
+    if (!keeps_notices) continue;
+    events.write_bytes(orders);
+    verifier_byte_count += orders.size();
   }
   write_notices();
   if (events.empty()) return;
+  if (events.size() > verifier_byte_count) last_event = position;
 
   const bool is_exact = events.size() == events.capacity();
   batches.push_back({position,

@@ -35,6 +35,7 @@ struct EventLog {
 
   EventPosition start;  // `batches` has every batch with events after this position.
   EventPosition acknowledged;
+  EventPosition last_event;  // The last batch with more than entries for the verifier.
   std::vector<RegisteredCollector> collectors;  // Empty until there has been one.
   std::uint64_t acknowledged_byte_count = 0;
   std::uint64_t unacknowledged_byte_count = 0;

@@ -32,7 +32,7 @@ PartitionSummary PartitionState::get_stamped() const {
 // A look-up continues a lease across a restore only if a collector's files reach the save.
 bool PartitionState::is_flushed() const {
   const EventLog& log = core_.event_log;
-  return core_.pending_batches.empty() && log.unacknowledged_byte_count == 0 &&
+  return core_.pending_batches.empty() && log.last_event <= log.acknowledged &&
          !needs_batch_for_events() && core_.due_recovery != RecoveryScope::kDurableTables &&
          (log.collectors.empty() || log.acknowledged == get_event_position());
 }
