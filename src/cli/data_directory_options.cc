@@ -6,9 +6,9 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/monotonic_time.h"
 #include "control/etcd_schema.h"
 #include "disk/data_directory.h"
+#include "net/socket_transport.h"
 
 namespace chainkeeper {
 namespace {
