@@ -1,5 +1,6 @@
 // The promises of docs/durability.md, and that their oracles notice a missing mechanism.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "raft/membership.h"
 #include "simulation/durability_oracle.h"
@@ -205,6 +206,25 @@ TEST_F(PowerCutTest, CountsNoDiskThatACollectorShowsToBeOld) {
   for (const std::size_t index : {0, 1}) get_files(index) = backups[index];
   start_processes({0, 1});
   expect_no_restart("fewer than a majority");
+}
+
+using OldDiskKnownIssueTest = PowerCutTest;
+
+// The collector has seen the later state, but is still starting. A restart does not wait for it.
+TEST_F(OldDiskKnownIssueTest, RestartWaitsForACollectorThatKnowsLaterHistory) {
+  start();
+  oracle->skip_disk_checks();
+  const std::array backups{get_files(0).copy_flushed_files(), get_files(1).copy_flushed_files()};
+  oracle->wait_for_confirmations(20);
+  oracle->set_sending(false);
+  oracle->withhold_collector_reports();
+  cut_all_power(*cluster, random);
+  for (const std::size_t index : {0, 1}) get_files(index) = backups[index];
+  start_processes({0, 1});
+  cluster->run_for(1s);
+  const Generation generation =
+      cluster->call_controller(StatusRequest{}).status->groups.front().generation;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(generation, 0U), "generation");
 }
 
 TEST_F(PowerCutTest, RecoversFromOneDiskOnOperatorsOrder) {
