@@ -40,7 +40,7 @@ paused for good, waiting stops the flow, which the second gateway exists to prev
 **Test:** `TunInterfacesTest.SecondGatewayMovesAFlowAtMostOnceAndLosesNoPacket`.
 **Independent model-run review:** checked; the proof holds.
 
-## A backlog near full load, and too few CPUs
+## A backlog near full load
 
 Capacity is finite. A stall of T at utilization u leaves T·u of work, which the spare capacity 1 − u serves in T·u / (1 − u). No fixed time bounds that without
 dropping packets. Heartbeats and idle partitions also take CPU time, and at u ≥ 1 nothing drains.

@@ -4,7 +4,6 @@ import os
 import select
 import subprocess
 import time
-import unittest
 from contextlib import suppress
 from pathlib import Path
 
@@ -22,7 +21,7 @@ DRAIN_SECONDS = 20
 START_SECONDS = 120
 
 
-class SaturationKnownIssueTest(DeploymentTest):
+class SaturationTest(DeploymentTest):
     def setUp(self) -> None:
         super().setUp()
         config_path = self.directory / "chain.toml"
@@ -48,7 +47,6 @@ class SaturationKnownIssueTest(DeploymentTest):
             count += 1
         return count
 
-    @unittest.expectedFailure
     def test_gateway_forwards_a_low_rate_to_816_partitions_on_two_cpus(self) -> None:
         start_time = time.monotonic()
         count = 0
@@ -56,7 +54,7 @@ class SaturationKnownIssueTest(DeploymentTest):
             source = f"100.64.{index % 20}.{index // 20 % 250 + 1}"
             self.send_packet(Packet(UDP, (source, 5000), ("192.0.2.1", 4000)))
             count += self.count_packets_until(start_time + index / PACKETS_PER_SECOND)
-        count += self.count_packets_until(time.monotonic() + DRAIN_SECONDS)
-        if count == PACKET_COUNT:
-            self.skipTest("the two CPUs were not saturated")
+        deadline = time.monotonic() + DRAIN_SECONDS
+        while count < PACKET_COUNT and time.monotonic() < deadline:
+            count += self.count_packets_until(min(time.monotonic() + 0.1, deadline))
         self.assertEqual(count, PACKET_COUNT)
