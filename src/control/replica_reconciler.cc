@@ -154,6 +154,7 @@ bool remove_excluded_replicas(const ClusterView& view, const GroupView& group,
   const ReplicaReport& leader = *group.leader.report;
   const auto is_voter = [&](const NodeId& id) { return contains_node(leader.voters, id); };
   std::vector<NodeId> excluded;
+  excluded.reserve(group.obsolete_replicas.size());
   for (const ReplicaView& replica : group.obsolete_replicas) excluded.push_back(replica.node);
   for (const ReplicaView& replica : group.replicas) {
     if (!is_voter(replica.node)) excluded.push_back(replica.node);
