@@ -125,7 +125,7 @@ void GroupClock::count_first_votes(const Votes& votes, HostClocks& clocks, const
 }
 
 Duration GroupClock::get_offset() const {
-  return std::max(median_->filtered_offset, logged_offset_.value_or(Duration::min()));
+  return std::max(median_.value().filtered_offset, logged_offset_.value_or(Duration::min()));
 }
 
 }  // namespace chainkeeper

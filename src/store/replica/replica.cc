@@ -195,7 +195,7 @@ MonotonicTime Replica::poll() {
       for (SharedBytes& entry : partition_leader_->get_proposals()) raft_.propose(std::move(entry));
       partition_leader_->get_proposals().clear();
     }
-  } else if (!group_.is_partition() && raft_.can_propose() &&
+  } else if (!group_.is_partition() && is_leading() && raft_.can_propose() &&
              store_.layout.clock_mode == ClockMode::kLive &&
              store_.now - last_shard_entry_time_ >= kShardTickInterval) {
     propose_shard_entry({}, std::nullopt);
