@@ -26,7 +26,7 @@ std::string get_cluster_id(const SealedSummary& summary) {
   return Json::parse(summary.header).at("cluster_id");
 }
 
-// Calls `visit` with each sealed file that is intact.
+// Calls `visit` with each sealed file that can be read.
 void visit_sealed_files(
     const std::filesystem::path& root,
     const std::function<void(const SealedFileName&, const SealedSummary&)>& visit) {
@@ -38,7 +38,7 @@ void visit_sealed_files(
           visit({directory == root ? "" : directory.filename(), get_file_number(path)},
                 SealedFile(path).get_summary());
         });
-      } catch (const InputError& error) {
+      } catch (const std::exception& error) {
         spdlog::warn("{}", error.what());
       }
     }
@@ -121,7 +121,7 @@ Time ClosedFiles::find_end_time(const std::filesystem::path& path) {
         }
       }
     }
-  } catch (const InputError& error) {
+  } catch (const std::exception& error) {
     spdlog::warn("{}", error.what());
   }
   return end_times_[path] = end_time;

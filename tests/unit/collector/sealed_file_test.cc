@@ -247,6 +247,27 @@ TEST_F(SealedFileTest, RemovedFilesStayCollected) {
       archive.get_open_file().cluster_id, ranges));
 }
 
+TEST_F(SealedFileTest, UnreadableFileStopsNoCollector) {
+  add_block_event("allocate", "alice");
+  const std::filesystem::path path = get_sealed_path(close_file());
+  add_block_event("release", "alice");
+  close_file();
+  seal_files();
+  remove(path);
+  create_symlink(path, path);
+  EXPECT_EQ(ClosedFiles(directory).list_missing_files({}).size(), 1);
+}
+
+// The recovery has kept nothing, so its range has none of the batches 5 to 9.
+TEST(CollectedRangesTest, RangeAcrossARecoveryContainsNoLostBatch) {
+  CollectedRanges known;
+  known.add_ranges("cluster", {{0, {{0, 0}, {0, 4}}}});
+  known.add_ranges("cluster", {{0, {{0, 4}, {1, 3}}}});
+  EXPECT_TRUE(known.contains_ranges("cluster", {{0, {{0, 1}, {0, 4}}}}));
+  EXPECT_FALSE(known.contains_ranges("cluster", {{0, {{0, 4}, {0, 9}}}}));
+  EXPECT_TRUE(known.contains_ranges("cluster", {{0, {{0, 9}, {1, 2}}}}));
+}
+
 TEST_F(SealedFileTest, ServesNoFileOutsideItsDirectory) {
   EXPECT_THROW(files.get_path({"../other", 1}), InputError);
 }
