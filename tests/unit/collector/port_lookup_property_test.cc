@@ -397,7 +397,8 @@ TEST(PortLookupPropertyTest, SealingChangesNoAnswerAndRetentionMakesNoneWrong) {
           ASSERT_EQ(holders[index], expected.holder) << index;
           ++kept_count;
         } else if (expected_holders[index] != "unknown") {
-          ASSERT_TRUE(!expected.is_exact || !expected.event_index ||
+          // At an allocation, packets of a holder in a removed file may still leave.
+          ASSERT_TRUE(!expected.is_exact || expected.event_index.value_or(index) == index ||
                       observations[*expected.event_index].time <= cutoff)
               << index;
           ++expired_count;
