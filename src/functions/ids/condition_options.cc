@@ -268,11 +268,13 @@ void classify_rule(Rule& rule, bool has_negated_address) {
   const bool has_no_tests =
       rule.payload_plan.chains.empty() && !has_packet_tests(rule) && !rule.tests_flow_variables();
   const bool has_application = rule.applications != kAllApplications || !rule.sections.empty();
+  const bool only_sets_flowbits =
+      rule.flow_integers.empty() && std::ranges::all_of(rule.flowbits, is_set);
   if (has_application) {
     rule.acts_on_flow = has_no_tests && !rule.tests_host_bits();
+    rule.is_detection_only &= rule.acts_on_flow && only_sets_flowbits;
   } else {
-    rule.acts_on_flow = has_no_tests && !rule.is_to_server && rule.flow_integers.empty() &&
-                        std::ranges::all_of(rule.flowbits, is_set);
+    rule.acts_on_flow = has_no_tests && !rule.is_to_server && only_sets_flowbits;
     rule.is_address_only = rule.acts_on_flow && !has_negated_address;
   }
 }

@@ -54,7 +54,9 @@ struct Stream {
   std::uint16_t has_deferred_rules : 1 = 0;
   // The flow is blocked because limit_action dropped a segment of this stream.
   std::uint16_t is_blocked_by_limit : 1 = 0;
-  std::uint16_t reserved_bits : 3 = 0;
+  // Protocol detection has ended, and the rules on its result have not seen a packet since.
+  std::uint16_t has_new_protocol : 1 = 0;
+  std::uint16_t reserved_bits : 2 = 0;
   // The receiver has acknowledged a segment whose checksum is bad here.
   std::uint16_t has_offloaded_checksums : 1 = 0;
 

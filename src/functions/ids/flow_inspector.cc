@@ -221,6 +221,10 @@ void FlowInspector::drop_conflicting_segment(const Inspection& inspection) {
   matcher_.start_packet(inspection);
   matcher_.match_headers(packet.protocol == kTcp ? reassembler_.inspect_segment(inspection)
                                                  : inspect_payload(inspection));
+  if (Stream& stream = inspection.get_stream(); stream.has_new_protocol) [[unlikely]] {
+    // After a server's greeting, only the client's bytes may identify the protocol.
+    stream.has_new_protocol = inspection.get_application() == Application::kUnknown;
+  }
   if (inspection.has_overlap_conflict) [[unlikely]] {
     reporter_.report_overlap(inspection);
   }

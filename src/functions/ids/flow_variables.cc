@@ -58,7 +58,10 @@ void FlowVariables::change_integer(const FlowInteger& integer) {
   const std::optional<std::uint32_t> old_value = find_integer(integer.name_hash);
   const std::uint32_t base = integer.operation == kAssign ? 0 : old_value.value_or(0);
   const std::uint32_t operand = get_operand(integer);
-  const std::uint32_t value = integer.operation == kSubtract ? base - operand : base + operand;
+  // Saturates, so that a count below zero does not pass a test for a large one.
+  const std::uint32_t value = integer.operation == kSubtract
+                                  ? base - std::min(operand, base)
+                                  : base + std::min(operand, UINT32_MAX - base);
   const std::uint64_t name = std::uint64_t{integer.name_hash} << 32U;
   if (old_value) {
     std::ranges::replace(words_, name | *old_value, name | value);

@@ -85,6 +85,8 @@ struct Rule {
 
   bool acts_on_flow = false;     // Even when it matches a single packet.
   bool is_address_only = false;  // It matches only the first packet in each direction.
+  // It tests only `app-layer-protocol`, and matches once for each detection in each direction.
+  bool is_detection_only = false;
 
   bool matches_streams() const {
     return (protocol == RuleProtocol::kTcp || protocol == RuleProtocol::kIp) &&

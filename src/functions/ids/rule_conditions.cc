@@ -97,11 +97,19 @@ bool passes_fragment_flags_test(const FlagsTest& test, const Inspection& inspect
          passes_flags_test(test, (headers.network[6] >> 5U) & (headers.is_reassembled ? 6U : 7U));
 }
 
-// An address-only verdict is also tried on later packets, so that a reloaded blocklist stops open
-// flows. Without a reload it has matched the first packet, unless a pass rule overrode it there.
+// The first datagram in each direction of a UDP flow ends its protocol detection.
+bool ends_protocol_detection(const Inspection& inspection) {
+  return inspection.get_stream().has_new_protocol ||
+         (inspection.packet.protocol == kUdp && inspection.is_first_in_direction);
+}
+
+// An address-only or detection-only verdict is also tried on later packets, so that a reloaded rule
+// stops open flows. Without a reload it has already matched, unless a pass rule overrode it.
 bool sees_packet(const Rule& rule, const Inspection& inspection) {
   if (inspection.packet.is_fragment()) return rule.sees_fragments;
-  return !rule.is_address_only || inspection.is_first_in_direction ||
+  if (!rule.is_address_only && !rule.is_detection_only) return true;
+  return (rule.is_address_only ? inspection.is_first_in_direction
+                               : ends_protocol_detection(inspection)) ||
          (rule.action != Action::kAlert && !rule.has_shared_condition() &&
           !inspection.flow.has_passed_packet);
 }
@@ -147,7 +155,13 @@ bool matches_flow_state(const Rule& rule, const Inspection& inspection) {
 }
 
 bool matches_application(ApplicationSet applications, const Inspection& inspection) {
-  if (!inspection.is_dns()) return has_application(applications, inspection.flow.application);
+  if (!inspection.is_dns()) {
+    // A later datagram may still identify the flow, so its row does not store a failure.
+    const Application application = inspection.flow.application;
+    const bool has_failed =
+        application == Application::kUnknown && inspection.packet.protocol == kUdp;
+    return has_application(applications, has_failed ? Application::kFailed : application);
+  }
   return has_application(applications, Application::kDns) ||
          has_application(applications, inspection.get_application());
 }

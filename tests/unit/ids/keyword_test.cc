@@ -100,6 +100,18 @@ TEST(IdsKeywordTest, FlowintsCountInStreamOrder) {
   }
 }
 
+TEST(IdsKeywordTest, FlowintsSaturateAtBothLimits) {
+  for (const std::string options :
+       {"flowint:n,=,1; flowint:n,-,2;", "flowint:n,=,4294967294; flowint:n,+,2;"}) {
+    const std::string expected_value = options.ends_with("-,2;") ? "0" : "4294967295";
+    Detector detector(make_rule("udp", R"(content:"change"; noalert;)" + options, 2) +
+                      make_rule("udp", R"(content:"test"; flowint:n,==,)" + expected_value + ";"));
+    detector.send_udp("change");
+    detector.send_udp("test");
+    EXPECT_EQ(detector.take_alerts(), kOneAlert) << options;
+  }
+}
+
 TEST(IdsKeywordTest, XbitsFollowAHostAcrossPartitionsUntilTheyExpire) {
   Detector detector(
       make_rule("udp", R"(content:"probe"; xbits:set,bad,track ip_src,expire 10; xbits:noalert;)") +

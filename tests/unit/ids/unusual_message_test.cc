@@ -168,6 +168,21 @@ TEST(IdsUnusualMessageTest, MailAttachmentsInEveryOrdinaryFormAreDecoded) {
   }
 }
 
+TEST(IdsUnusualMessageTest, AForwardedMailIsReadWithAndWithoutItsDeclaredEncoding) {
+  const std::string mail = "Content-Type: x/y; name=ab.exe\r\n\r\nMZevil";
+  const std::string encoded = "Q29udGVudC1UeXBlOiB4L3k7IG5hbWU9YWIuZXhlDQoNCk1aZXZpbA==";
+  for (const std::string& part : {"base64\r\n\r\n" + encoded, "base64\r\n\r\n:" + encoded,
+                                  "base64\r\n\r\n" + mail, "quoted-printable\r\n\r\n" + mail}) {
+    SCOPED_TRACE(part);
+    expect_alert_counts(
+        "smtp",
+        {"EHLO a\r\nDATA\r\nContent-Type: multipart/mixed; boundary=b\r\n\r\n--b\r\n"
+         "Content-Type: message/rfc822\r\nContent-Transfer-Encoding: " +
+         part + "\r\n--b--\r\n.\r\n"},
+        {{R"(file.data; content:"MZevil"; bsize:6;)", 1}, {R"(file.name; content:"ab.exe";)", 1}});
+  }
+}
+
 TEST(IdsUnusualMessageTest, AWriteInAChainOfSmbCommandsIsInspected) {
   // LOCKING_ANDX names WRITE_ANDX at the offset 40, which has 7 bytes at the offset 70.
   std::string message = "\xffSMB\x24" + std::string(65, '\0') + "MALWARE";

@@ -127,12 +127,14 @@ void ApplicationInspector::inspect_datagram(Inspection& inspection) {
   if (packet.get_destination_port() == kDnsPort) {
     parsers_->dns.inspect_message(get_text(packet.payload), {});
   }
-  parsers_->quic.inspect_datagram(inspection, get_text(packet.payload));
   Application& application = inspection.flow.application;
+  const Application previous_application = application;
+  parsers_->quic.inspect_datagram(inspection, get_text(packet.payload));
   if (application == Application::kUnknown && !inspection.is_dns() &&
       is_nfs_call(get_text(packet.payload))) {
     application = Application::kNfs;
   }
+  if (application != previous_application) inspection.get_stream().has_new_protocol = true;
   if (application == Application::kNfs) parsers_->nfs.inspect_datagram(get_text(packet.payload));
 }
 
@@ -220,6 +222,7 @@ void ApplicationInspector::detect_protocol(std::string_view& bytes) {
   if (detected == Application::kFailed && !is_midway && !stream.is_to_server()) {
     // HttpParser skips the bytes before a status line.
     if (application == Application::kHttp && !stream.requests.empty()) detected = application;
+    if (application == Application::kTls && starts_with_ssl2_record(bytes)) detected = application;
     // RFC 4253 section 4.2: lines of text may precede a server's banner.
     if ((application == Application::kUnknown || application == Application::kSsh) &&
         parsers_->has_rules(Application::kSsh) && bytes.front() >= ' ' &&
@@ -236,6 +239,9 @@ void ApplicationInspector::detect_protocol(std::string_view& bytes) {
   if (is_accepted && detected == Application::kTls && application != detected) {
     // The peer's next bytes are its handshake, which inspect_stream must not take for ciphertext.
     inspection.flow.get_stream(reverse_direction(inspection.packet.direction)).is_unparsed = false;
+  }
+  if (!is_midway || (is_accepted && application != detected)) {
+    inspection.get_stream().has_new_protocol = true;
   }
   // A server's greeting seldom identifies its protocol, so only the client's stream can fail.
   if (is_accepted || (application == Application::kUnknown && stream.is_to_server())) {

@@ -60,7 +60,7 @@ constexpr auto kBufferSpellings = [] {
       {{kFileMagic, kAnyHttp | make_application_set(kSmtp)}, "file.magic"},
       {{kServerName, kOnlyTls, kClient}, "tls.sni tls_sni"},
       {{kServerName, make_application_set(kQuic), kClient}, "quic.sni"},
-      {{kQuicVersion, make_application_set(kQuic), kClient}, "quic.version"},
+      {{kQuicVersion, make_application_set(kQuic)}, "quic.version"},
       {{kTlsAlpn, kOnlyTls}, "tls.alpn"},
       {{kJa3String, kTlsOrQuic, kClient}, "ja3.string ja3_string"},
       {{kJa3Hash, kTlsOrQuic, kClient}, "ja3.hash ja3_hash"},

@@ -77,6 +77,7 @@ const std::vector<MimeFiles::File>& MimeFiles::extract_files(const HeaderList& h
                                                              std::string_view body) {
   files_.clear();
   decoded_files_.clear();
+  reparse_budget_bytes_ = 2 * body.size();
   add_entity(headers, body, 0);
   return files_;
 }
@@ -93,6 +94,7 @@ void MimeFiles::add_entity(const HeaderList& headers, std::string_view body, int
   const bool is_message = starts_ignoring_case(get_header("content-type"), "message/");
   if (!name && !is_message) return;
   const std::string_view encoding = get_header("content-transfer-encoding");
+  const std::string_view raw_body = body;
   if (equals_ignoring_case(encoding, "base64")) {
     decode_base64(body, decoded_files_.emplace_back(), /*skips_other_characters=*/true);
     body = decoded_files_.back();
@@ -101,8 +103,14 @@ void MimeFiles::add_entity(const HeaderList& headers, std::string_view body, int
     body = decoded_files_.back();
   }
   if (name) files_.push_back({*name, body});
-  if (is_message && depth < kMaxMultipartDepth) {
-    add_entity(part_headers_, part_headers_.parse_fields(body), depth + 1);
+  if (!is_message || depth >= kMaxMultipartDepth) return;
+  add_entity(part_headers_, part_headers_.parse_fields(body), depth + 1);
+  // That section allows a forwarded mail neither encoding, so some readers ignore a declared one.
+  // Without a colon, `raw_body` has no header.
+  if (raw_body.data() != body.data() && raw_body.size() <= reparse_budget_bytes_ &&
+      raw_body.find(':') != std::string_view::npos) {
+    reparse_budget_bytes_ -= raw_body.size();
+    add_entity(part_headers_, part_headers_.parse_fields(raw_body), depth + 1);
   }
 }
 

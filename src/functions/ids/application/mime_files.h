@@ -1,6 +1,7 @@
 // Extracts the files of a multipart upload (RFC 7578) or of a mail (RFC 2046).
 #pragma once
 
+#include <cstddef>
 #include <deque>
 #include <string>
 #include <string_view>
@@ -32,6 +33,7 @@ class MimeFiles {
   std::vector<File> files_;
   std::deque<std::string> decoded_files_;
   HeaderList part_headers_;
+  std::size_t reparse_budget_bytes_ = 0;  // Keeps the work linear in the size of the body.
 };
 
 }  // namespace chainkeeper::ids

@@ -55,6 +55,8 @@ constexpr auto kProtocolSignatures = [] {
       {"\0???\1?\0\1\0\0\0\0\0"sv, kDns},  // A recursive query with one question.
       {"\x80???????\0\0\0\0\0\0\0\2\0\1\x86\xa3"sv, kNfs},
       {"\x80???????\0\0\0\1\0\0\0\0"sv, kNfs, kServer, false, 2049},
+      {"\x80?\1\0\2"sv, kTls},  // A hello in the format of SSL 2.
+      {"\x80?\1\3", kTls},
       {"EHLO", kSmtp},
       {"HELO", kSmtp},
       {"220", kSmtp, kServer, false, 25},

@@ -11,6 +11,11 @@ namespace chainkeeper::ids {
 inline constexpr char kTlsHandshakeRecord = 22;
 inline constexpr std::string_view kHttp2Preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
+// The first bit of a record's length is set in SSL 2, and that of its type never in later versions.
+constexpr bool starts_with_ssl2_record(std::string_view bytes) {
+  return !bytes.empty() && static_cast<unsigned char>(bytes.front()) >= 0x80;
+}
+
 struct StreamStart {
   std::string_view bytes;
   bool is_to_server = false;

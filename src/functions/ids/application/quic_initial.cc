@@ -50,6 +50,18 @@ std::uint64_t read_quic_integer(FieldReader& reader) {
   return ((first_byte & 0x3fU) << (8 * further_size)) | reader.read_number(further_size);
 }
 
+std::optional<std::string_view> read_hello_version(std::string_view datagram) {
+  FieldReader reader(datagram);
+  const std::uint64_t first_byte = reader.read_number(1);
+  const std::string_view number = reader.read_bytes(4);
+  if (first_byte < 0x80 || reader.is_truncated()) return std::nullopt;
+  const QuicVersion& version = get_quic_version(number);
+  // In both versions, the types of 0-RTT and Handshake are the two after that of Initial.
+  const std::uint64_t type_offset = ((first_byte >> 4U) - version.initial_type) & 3U;
+  if (number == version.number && (type_offset == 1 || type_offset == 2)) return std::nullopt;
+  return number;
+}
+
 // RFC 9000 section 17.2.2.
 std::optional<InitialPacket> read_initial_packet(std::string_view datagram) {
   FieldReader reader(datagram);

@@ -28,6 +28,10 @@ struct InitialPacket {
 // Returns the Initial packet of version 1 or 2 that `datagram` starts with.
 std::optional<InitialPacket> read_initial_packet(std::string_view datagram);
 
+// Returns the version of the long header (RFC 8999 section 5.1) that `datagram` starts with. The
+// packets of version 1 and 2 that follow a hello, which are 0-RTT and Handshake, have no result.
+std::optional<std::string_view> read_hello_version(std::string_view datagram);
+
 class InitialDecryptor {
  public:
   InitialDecryptor();

@@ -24,17 +24,55 @@ void skip_ack_frame(FieldReader& reader, bool has_ecn_counts) {
   for (; field_count > 0 && !reader.is_truncated(); --field_count) read_quic_integer(reader);
 }
 
+// Whether a client's `datagram` with a long header starts a connection of a version other than 1 or
+// 2. It is padded (RFC 9000 section 14.1), and has a deployed version or the port of HTTP/3.
+bool starts_other_quic_version(const Inspection& inspection, std::string_view datagram) {
+  using namespace std::string_view_literals;
+  constexpr std::size_t kMinFirstDatagramBytes = 1200;
+  constexpr std::uint16_t kHttp3Port = 443;
+  constexpr std::size_t kMaxIdBytes = 20;
+  if (!inspection.is_to_server() || inspection.is_dns() ||
+      datagram.size() < kMinFirstDatagramBytes) {
+    return false;
+  }
+  // Google's versions, the IETF's drafts, and Facebook's versions.
+  for (const std::string_view prefix :
+       {"Q04"sv, "Q05"sv, "T05"sv, "\xff\0\0"sv, "\xfa\xce\xb0"sv}) {
+    if (datagram.substr(1).starts_with(prefix)) return true;
+  }
+  FieldReader reader(datagram.substr(5));
+  return inspection.packet.get_destination_port() == kHttp3Port &&
+         reader.read_vector(1).size() <= kMaxIdBytes && reader.read_vector(1).size() <= kMaxIdBytes;
+}
+
 }  // namespace
 
 void QuicParser::inspect_datagram(Inspection& inspection, std::string_view datagram) {
-  while (const auto packet = read_initial_packet(datagram)) {
-    inspection.flow.application = Application::kQuic;
-    if (!inspection.is_to_server() || !transactions_.get_rules(Application::kQuic).last_progress) {
-      return;
-    }
+  const auto version = read_hello_version(datagram);
+  if (!version) return;
+  auto packet = read_initial_packet(datagram);
+  Application& application = inspection.flow.application;
+  if (packet ||
+      (application == Application::kUnknown && starts_other_quic_version(inspection, datagram))) {
+    application = Application::kQuic;
+  }
+  if (application != Application::kQuic || !transactions_.get_rules(application).last_progress)
+    return;
+  if (!packet || !inspection.is_to_server()) {
+    handshake_.parse_messages({}, inspection.is_to_server());
+    return match_version(datagram, *version);
+  }
+  for (; packet; packet = read_initial_packet(datagram)) {
     inspect_packet(inspection, *packet);
     datagram.remove_prefix(packet->bytes.size());
   }
+}
+
+// Matches the rules that need no ClientHello.
+void QuicParser::match_version(std::string_view packet, std::string_view version) {
+  handshake_.set_payload(packet, version);
+  handshake_.set_progress(Progress::kStart);
+  transactions_.match_transaction(handshake_, {}, Progress::kStart, Progress::kStart);
 }
 
 void QuicParser::inspect_packet(Inspection& inspection, const InitialPacket& packet) {
@@ -53,10 +91,10 @@ void QuicParser::inspect_packet(Inspection& inspection, const InitialPacket& pac
   join_crypto_frames();
   const TlsHandshake::Layout layout = handshake_.parse_messages(hello_bytes_, /*is_client=*/true);
   if (layout.is_malformed) counters_.record_malformed_message();
+  if (!frames_.empty()) match_version(packet.bytes, packet.version);
   if (layout.hello_end != 0) {
-    handshake_.set_payload(packet.bytes, packet.version);
     handshake_.set_progress(kHelloProgress);
-    transactions_.match_transaction(handshake_, {}, Progress::kStart, kHelloProgress);
+    transactions_.match_transaction(handshake_, {}, kHelloProgress, kHelloProgress);
   }
   if (layout.hello_end == 0 && !layout.has_ended && !frames_.empty()) {
     append_vector(state_, 1, connection_id_);

@@ -1,4 +1,5 @@
-// Joins the ClientHello in a QUIC client's Initial packets, and passes it to the matcher.
+// Joins the ClientHello in a QUIC client's Initial packets, and passes it and the versions of long
+// headers to the matcher.
 #pragma once
 
 #include <string>
@@ -21,10 +22,11 @@ class QuicParser {
              ProtocolCounters& counters)
       : buffers_(buffers), matcher_(matcher), transactions_(transactions), counters_(counters) {}
 
-  // Sets the flow's application if `datagram` starts with an Initial packet.
+  // Sets the flow's application if `datagram` starts a QUIC connection.
   void inspect_datagram(Inspection& inspection, std::string_view datagram);
 
  private:
+  void match_version(std::string_view packet, std::string_view version);
   void inspect_packet(Inspection& inspection, const InitialPacket& packet);
   std::optional<std::string_view> decrypt_packet(const InitialPacket& packet);
   std::string_view select_connection(std::string_view id);

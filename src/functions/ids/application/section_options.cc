@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "../rule_syntax.h"
 #include "file_magic.h"
@@ -19,6 +20,18 @@ ApplicationSet find_named_applications(std::string_view name) {
   const auto* const found = std::ranges::find(kApplicationNames, name);
   if (name.empty() || found == kApplicationNames.end()) return 0;
   return make_application_set(found - kApplicationNames.begin());
+}
+
+bool is_hexadecimal(Buffer buffer) {
+  return buffer == Buffer::kCertificateFingerprint || buffer == Buffer::kCertificateSerial ||
+         buffer == Buffer::kJa3Hash;
+}
+
+// A QUIC packet's header is known before its ClientHello, which is matched only when complete.
+Progress get_section_progress(const BufferChoice& choice) {
+  const bool is_quic_name = choice.buffer == Buffer::kServerName &&
+                            has_application(choice.applications, Application::kQuic);
+  return is_quic_name ? Progress::kHeaders : get_progress(choice.buffer);
 }
 
 void restrict_rule(std::string_view keyword, const BufferChoice& choice, Rule& rule) {
@@ -66,7 +79,10 @@ void SectionOptions::add_option(std::string_view keyword, std::string_view value
 
 void SectionOptions::add_protocol_test(std::string_view value) {
   const bool is_negated = consume_prefix(value, "!");
-  const ApplicationSet named = find_named_applications(value);
+  const std::vector<std::string_view> items = split_items(value, ",");
+  // A flow has one protocol, which is what the mode `final` tests.
+  const bool has_supported_mode = items.size() == 1 || (items.size() == 2 && items[1] == "final");
+  const ApplicationSet named = has_supported_mode ? find_named_applications(items[0]) : 0;
   if (named == 0) throw_unsupported_argument("app-layer-protocol", value);
   applications_ &=
       is_negated ? kAllApplications ^ named ^ make_application_set(Application::kUnknown) : named;
@@ -88,6 +104,9 @@ void SectionOptions::add_payload_option(std::string_view keyword, std::string_vi
     if (keyword == "base64_data") sticky_ = section;
   }
   section->options.add_option(keyword, value);
+  if (keyword == "content" && is_hexadecimal(section->choice.buffer)) {
+    section->options.add_option("nocase", {});
+  }
 }
 
 SectionOptions::Section& SectionOptions::add_section(std::string_view keyword,
@@ -107,6 +126,7 @@ SectionOptions::Section& SectionOptions::find_or_add_section(std::string_view ke
 
 void SectionOptions::finish_rule(Rule& rule) {
   if (applications_ != kAllApplications) {
+    rule.is_detection_only = rule.applications == kAllApplications && sections_.size() == 1;
     restrict_rule("app-layer-protocol", {.applications = applications_}, rule);
   }
   MatchPlan payload_plan = payload_->options.take_payload_plan();
@@ -117,7 +137,7 @@ void SectionOptions::finish_rule(Rule& rule) {
   sections_.pop_front();
   for (Section& section : sections_) {
     restrict_rule(section.keyword, section.choice, rule);
-    rule.progress = std::max(rule.progress, get_progress(section.choice.buffer));
+    rule.progress = std::max(rule.progress, get_section_progress(section.choice));
     // A missing database must stop the load, and not the first packet.
     if (std::string text; section.choice.buffer == Buffer::kFileMagic)
       append_file_description("", text);

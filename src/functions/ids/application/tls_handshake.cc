@@ -23,11 +23,20 @@ constexpr std::uint16_t kPointFormatsExtension = 11;
 constexpr std::uint16_t kAlpnExtension = 16;
 constexpr std::uint16_t kVersionsExtension = 43;
 
+constexpr std::uint16_t kSsl2 = 2;
 constexpr std::uint16_t kSsl3 = 0x300;
 constexpr std::uint16_t kTls13 = 0x304;
 
 // RFC 8701 section 2.
 bool is_grease(std::uint64_t value) { return (value & 0x0f0fU) == 0x0a0aU && value % 0x101 == 0; }
+
+std::optional<std::string_view> find_version_name(std::uint16_t version) {
+  if (version == kSsl2) return kTlsVersionNames.front();
+  if (version >= kSsl3 && version <= kTls13) return kTlsVersionNames[version - kSsl3 + 1];
+  // The drafts of TLS 1.3, and Facebook's variants of them.
+  if (version >> 8U == 0x7f || version >> 8U == 0xfb) return kTlsVersionNames.back();
+  return std::nullopt;
+}
 
 void append_ja3_number(std::uint64_t value, std::string& text) {
   if (is_grease(value)) return;
@@ -49,6 +58,7 @@ void append_ja3_field(std::string_view list, std::size_t item_size, std::string&
 TlsHandshake::Layout TlsHandshake::parse_messages(std::string_view bytes, bool is_client) {
   clear_values();
   is_client_ = is_client;
+  is_ssl2_hello_ = false;
   extensions_ = certificate_list_ = {};
   certificate_.reset();
   Layout layout;
@@ -84,6 +94,22 @@ TlsHandshake::Layout TlsHandshake::parse_messages(std::string_view bytes, bool i
     layout.has_ended |= type == kCertificateMessage || type >= kServerHelloDone;
   }
   return layout;
+}
+
+// RFC 5246 appendix E.2. A server's hello has two more bytes before its version.
+TlsHandshake::Layout TlsHandshake::parse_ssl2_hello(std::string_view record, bool is_client) {
+  constexpr std::size_t kSsl2ServerHello = 4;
+  parse_messages({}, is_client);
+  is_ssl2_hello_ = true;
+  FieldReader reader(record);
+  reader.read_number(2);  // The length.
+  const std::size_t type = reader.read_number(1);
+  reader.read_bytes(is_client ? 0 : 2);
+  legacy_version_ = reader.read_number(2);
+  if (reader.is_truncated()) return {};
+  if (type != (is_client ? kClientHello : kSsl2ServerHello)) return {.has_ended = true};
+  const std::size_t end = record.size() - reader.get_rest().size();
+  return {.server_name_end = end, .hello_end = end, .has_ended = true};
 }
 
 // RFC 8446 sections 4.1.2 and 4.1.3. Returns whether `body` has all fields before the extensions.
@@ -137,7 +163,8 @@ std::uint16_t TlsHandshake::get_version() const {
   FieldReader versions(find_extension(kVersionsExtension).value_or(""));
   if (is_client_) versions.read_number(1);
   while (versions.has_bytes()) {
-    if (const std::uint16_t version = versions.read_number(2); !is_grease(version)) return version;
+    const std::uint16_t version = versions.read_number(2);
+    if (find_version_name(version)) return version;
   }
   return legacy_version_;
 }
@@ -158,8 +185,8 @@ void TlsHandshake::compute_values(Buffer buffer, Values& values) {
       return;
     }
     case Buffer::kTlsVersion:
-      // The drafts of TLS 1.3 have higher numbers.
-      return values.add_view(kTlsVersionNames[std::clamp(get_version(), kSsl3, kTls13) - kSsl3]);
+      if (const auto name = find_version_name(get_version())) values.add_view(*name);
+      return;
     case Buffer::kTlsAlpn: {
       FieldReader list(find_extension(kAlpnExtension).value_or(""));
       list.read_number(2);
@@ -167,9 +194,11 @@ void TlsHandshake::compute_values(Buffer buffer, Values& values) {
       return;
     }
     case Buffer::kJa3String:
+      if (is_ssl2_hello_) return;
       compute_ja3(values.text);
       return values.add_text();
     case Buffer::kJa3Hash:
+      if (is_ssl2_hello_) return;
       append_md5_text(get_value(Buffer::kJa3String), values.text);
       return values.add_text();
     case Buffer::kCertificates:

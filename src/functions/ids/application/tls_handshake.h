@@ -20,8 +20,8 @@ inline constexpr Progress kHelloProgress = Progress::kHeaders;
 inline constexpr Progress kCertificateProgress = Progress::kEnd;
 
 // The values of Buffer::kTlsVersion.
-inline constexpr std::array<std::string_view, 5> kTlsVersionNames{"sslv3", "tls1.0", "tls1.1",
-                                                                  "tls1.2", "tls1.3"};
+inline constexpr std::array<std::string_view, 6> kTlsVersionNames{"sslv2",  "sslv3",  "tls1.0",
+                                                                  "tls1.1", "tls1.2", "tls1.3"};
 
 class TlsHandshake : public Transaction {
  public:
@@ -39,6 +39,9 @@ class TlsHandshake : public Transaction {
 
   // `bytes` are the first handshake bytes, and must outlive the use of the buffers.
   Layout parse_messages(std::string_view bytes, bool is_client);
+
+  // Reads only the version. `record` is the start of a stream in the format of SSL 2.
+  Layout parse_ssl2_hello(std::string_view record, bool is_client);
 
   // Sets Buffer::kPayload and, for QUIC, Buffer::kQuicVersion.
   void set_payload(std::string_view payload, std::string_view quic_version = {});
@@ -58,6 +61,7 @@ class TlsHandshake : public Transaction {
   void compute_ja3(std::string& text) const;
 
   bool is_client_ = false;
+  bool is_ssl2_hello_ = false;
   Progress progress_ = Progress::kStart;
   std::string_view payload_;
   std::string_view quic_version_;

@@ -37,6 +37,7 @@ bool join_handshake_fragments(std::string_view records, std::string& handshake) 
 
 // Returns the records up to the end of their first `handshake_size` handshake bytes.
 std::string_view cut_handshake_records(std::string_view records, std::size_t handshake_size) {
+  if (starts_with_ssl2_record(records)) return records.substr(0, handshake_size);
   for (std::string_view rest = records;;) {
     const std::string_view fragment = take_handshake_fragment(rest).value_or("");
     if (handshake_size <= fragment.size())
@@ -55,8 +56,11 @@ void TlsParser::parse_bytes(std::string_view& bytes) {
   if (state.input.size + part.size() >= state.number) {
     const auto records = stream_.join_log(state.input, part);
     if (!records) return;
-    const bool may_continue = join_handshake_fragments(*records, handshake_bytes_);
-    const auto layout = handshake_.parse_messages(handshake_bytes_, stream_.is_to_server());
+    const bool is_ssl2 = starts_with_ssl2_record(*records);
+    const bool may_continue = is_ssl2 || join_handshake_fragments(*records, handshake_bytes_);
+    const auto layout = is_ssl2
+                            ? handshake_.parse_ssl2_hello(*records, stream_.is_to_server())
+                            : handshake_.parse_messages(handshake_bytes_, stream_.is_to_server());
     const bool needs_more = match_new_parts(layout, *records, begin);
     if (layout.is_malformed) return stream_.stop_at_malformed_data();
     if (!needs_more || !may_continue || layout.has_ended)

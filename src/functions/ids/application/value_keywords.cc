@@ -75,19 +75,21 @@ ValueCondition parse_application_event(std::string_view value) {
           [name](std::string_view event, Time /*now*/) { return event == *name; }};
 }
 
-// A list of names of kTlsVersionNames, each of which `!` may precede.
+// A list of names of kTlsVersionNames. A leading `!` negates the whole list, and any other only
+// excludes its name.
 ValueCondition parse_version_list(std::string_view value) {
-  std::vector<std::pair<std::string_view, bool>> tests;
-  for (std::string_view item : split_items(value, ",")) {
-    const bool is_negated = consume_prefix(item, "!");
+  const std::vector<std::string_view> items = split_items(value, ",");
+  if (items.empty()) throw_unexpected("a version", value);
+  const bool is_negated = items.front().starts_with('!');
+  std::vector<std::string_view> names;
+  for (std::string_view item : items) {
+    const bool is_excluded = consume_prefix(item, "!");
     const auto* const name = std::ranges::find(kTlsVersionNames, to_lowercase(item));
-    if (name == kTlsVersionNames.end()) throw_unexpected("a version from SSL 3 to TLS 1.3", item);
-    tests.emplace_back(*name, is_negated);
+    if (name == kTlsVersionNames.end()) throw_unexpected("a version from SSL 2 to TLS 1.3", item);
+    if (is_negated || !is_excluded) names.push_back(*name);
   }
-  if (tests.empty()) throw_unexpected("a version", value);
-  return {make_tls_choice(Buffer::kTlsVersion), [tests](std::string_view version, Time /*now*/) {
-            return std::ranges::any_of(
-                tests, [&](const auto& test) { return (version == test.first) != test.second; });
+  return {make_tls_choice(Buffer::kTlsVersion), [=](std::string_view version, Time /*now*/) {
+            return (std::ranges::count(names, version) != 0) != is_negated;
           }};
 }
 
@@ -164,7 +166,7 @@ ValueParser find_value_parser(std::string_view keyword) {
        }},
       {"tls.fingerprint",
        [](std::string_view value) {
-         return parse_text_test("tls.cert_fingerprint", value, contains_exact_text);
+         return parse_text_test("tls.cert_fingerprint", value, contains_ignoring_case);
        }},
       {"tls.version",
        [](std::string_view value) {
