@@ -85,5 +85,16 @@ A move costs the time since the last update on the old address, since nothing da
 at `latest` (10 profiles), dating by the listener's clock (2), trusting a clock that is ahead (1), and ignoring contradictions and the session's start (7).
 
 `CHAINKEEPER_LOOKUP_COUNT=5000 python3 -m unittest tests.scenarios.identity_lookup_test` runs real processes and `radclient`, on a busy machine. Sessions last 2 to 16 s,
-a fifth of the time is an accounting outage, and it kills or pauses listeners, an instance, store nodes and the gateway.
+a fifth of the time is an accounting outage, and it kills or pauses listeners, an instance, store nodes and the gateway. A second
+case restores a backup and runs `recover`.
+
+| Run of 5,000 look-ups | Wrong `identity` | Proven | Unconfirmed, right | Unconfirmed, another person | No name | Status 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Faults, seed 1 | 0 | 2,745 | 813 | 360 | 1,078 | 4 |
+| Faults, seed 7 | 0 | 2,795 | 745 | 460 | 991 | 9 |
+
+An unconfirmed name is that often another person's because whole sessions fit into the outage of 22 s, and leave no request.
+
+The second case found two omissions of `events --imsi`. It took a block's last `release` as final, which a restore or a `recover` can undo. And it searched for
+leases only during the sessions that it printed, which a delay can shorten.
 

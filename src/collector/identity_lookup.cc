@@ -13,6 +13,7 @@
 #include "collector/accounting_search.h"
 #include "collector/event_line.h"
 #include "collector/event_query.h"
+#include "collector/file_summary.h"
 #include "collector/keyed_events.h"
 #include "runtime/event.h"
 
@@ -22,6 +23,9 @@ namespace {
 using Directories = std::vector<std::filesystem::path>;
 
 constexpr Duration kMaxLeaseGroupGap = std::chrono::hours(2);
+
+// A look-up of sessions reads the files of this much time around its range.
+constexpr Duration kSessionContext = std::chrono::hours(1);
 
 TimeInterval intersect_intervals(const TimeInterval& left, const TimeInterval& right) {
   return {std::max(left.start, right.start), std::min(left.end, right.end)};
@@ -152,19 +156,21 @@ LookupAnswer attribute_leases(const ArchiveCatalog& catalog, const PortQuery& qu
   return answer;
 }
 
-std::vector<Holding> list_sessions(const ArchiveCatalog& catalog, const std::string& subscriber,
-                                   const TimeInterval& range) {
-  const AccountingEvidence evidence =
-      read_accounting_evidence(catalog, subscriber, range, /*cluster_ids=*/nullptr);
+std::vector<Holding> list_sessions(const ArchiveCatalog& catalog,
+                                   const AccountingEvidence& evidence, const TimeInterval& range) {
+  const std::string& subscriber = evidence.address;
   if (evidence.partitions.empty()) return {};
-  const PortHistory history = find_partition_history(catalog, evidence.partitions, range);
+  const TimeInterval window{std::max(range.start - kSessionContext, Time{}),
+                            std::min(range.end + kSessionContext, kNever)};
+  const PortHistory history = find_partition_history(catalog, evidence.partitions, window);
   std::vector<Holding> sessions;
   for (const IdentityInterval& interval : list_identities(
            evidence, list_identity_claims(evidence.requests, subscriber), history, std::nullopt)) {
     for (const TimeInterval& lifetime : history.lifetimes) {
       Holding session{interval, subscriber};
       static_cast<TimeInterval&>(session) = intersect_intervals(interval, lifetime);
-      session.is_open = session.end == history.lifetimes.back().end;
+      session.is_open =
+          session.end == history.lifetimes.back().end && !catalog.has_later_file(window);
       if (session.evidence != Evidence::kNone && session.start < session.end &&
           session.overlaps(range)) {
         sessions.push_back(std::move(session));
@@ -174,7 +180,7 @@ std::vector<Holding> list_sessions(const ArchiveCatalog& catalog, const std::str
   return sessions;
 }
 
-bool has_imsi(const Holding& holding, const std::string& imsi) {
+bool has_imsi(const IdentityInterval& holding, const std::string& imsi) {
   const auto found = holding.identity.find("imsi");
   return found != holding.identity.end() && found->second == imsi;
 }
@@ -202,35 +208,59 @@ std::map<std::string, TimeInterval> find_imsi_addresses(const ArchiveCatalog& ca
   return addresses;
 }
 
+// Returns the times whose changes a restore or a `recover` has undone.
+std::vector<TimeInterval> list_rollbacks(const ArchiveCatalog& catalog) {
+  std::vector<TimeInterval> rollbacks;
+  const TimeInterval no_time{Time{}, Time{}};
+  for (const auto& [key, file] :
+       summarize_files(catalog, no_time, IpAddress{}, /*port=*/0, no_time)) {
+    Time save_time = kNever;
+    for (const Json& saved : file.header.value("saved_partitions", Json::array()))
+      save_time = std::min(save_time, parse_time_field(saved, "time"));
+    if (save_time != kNever)
+      rollbacks.push_back({save_time, parse_time_field(file.header, "restored_at")});
+  }
+  const auto add_recovery = [&](std::string_view line, const Json& /*header*/) {
+    const Json event = Json::parse(line);
+    if (!event.contains("kept_until")) return;
+    rollbacks.push_back(
+        {parse_time_field(event, "kept_until"), parse_time_field(event, "timestamp")});
+  };
+  visit_keyed_events(catalog, {{KeyField::kEventType, std::string(kPartitionRecoveredEvent)}},
+                     TimeInterval{}, add_recovery);
+  return rollbacks;
+}
+
 // Returns the public address and the first port of each block that `subscriber` may have had.
-std::set<std::pair<std::string, std::uint16_t>> find_blocks(const ArchiveCatalog& catalog,
-                                                            const std::string& subscriber,
-                                                            const TimeInterval& range) {
+std::set<std::pair<std::string, std::uint16_t>> find_blocks(
+    const ArchiveCatalog& catalog, const std::vector<TimeInterval>& rollbacks,
+    const std::string& subscriber, const TimeInterval& range) {
   std::set<std::pair<std::string, std::uint16_t>> blocks;
-  // Of the last event before the range: its time, and whether it leaves the block allocated.
-  std::map<std::pair<std::string, std::uint16_t>, std::pair<Time, bool>> earlier_events;
+  // Of each block's last event: its time, and whether it leaves the block allocated.
+  std::map<std::pair<std::string, std::uint16_t>, std::pair<Time, bool>> last_events;
   const auto add_event = [&](std::string_view line, const Json& /*header*/) {
     if (!peek_prefix(line)->event_type.ends_with(kBlockEvent)) return;
     const Json event = Json::parse(line);
     const std::pair<std::string, std::uint16_t> block{event.at("public_ip"),
                                                       event.at("first_port")};
-    const std::pair change(parse_time_field(event, "timestamp"),
-                           event.value("action", "") != "release");
-    if (change.first >= range.start) blocks.insert(block);
-    earlier_events[block] = std::max(earlier_events[block], change);
+    const Time time = parse_time_field(event, "timestamp");
+    const auto is_undone = [&](const TimeInterval& rollback) { return rollback.contains(time); };
+    if (time >= range.start || std::ranges::any_of(rollbacks, is_undone)) blocks.insert(block);
+    last_events[block] =
+        std::max(last_events[block], std::pair(time, event.value("action", "") != "release"));
   };
   visit_keyed_events(catalog, {{KeyField::kSubscriberIp, subscriber}}, {Time{}, range.end},
                      add_event);
-  for (const auto& [block, change] : earlier_events) {
+  for (const auto& [block, change] : last_events) {
     if (change.second) blocks.insert(block);
   }
   return blocks;
 }
 
-void append_imsi_leases(const ArchiveCatalog& catalog, const std::string& imsi,
-                        const std::string& subscriber, const TimeInterval& range,
-                        LookupAnswer& answer) {
-  for (const auto& [public_address, port] : find_blocks(catalog, subscriber, range)) {
+void append_imsi_leases(const ArchiveCatalog& catalog, const std::vector<TimeInterval>& rollbacks,
+                        const std::string& imsi, const std::string& subscriber,
+                        const TimeInterval& range, LookupAnswer& answer) {
+  for (const auto& [public_address, port] : find_blocks(catalog, rollbacks, subscriber, range)) {
     const PortQuery query{parse_address(public_address).value(), port, std::nullopt, range};
     PortHistory history = find_port_history(catalog, query);
     std::erase_if(history.leases,
@@ -264,7 +294,9 @@ LookupAnswer look_up_subscriber(const Directories& directories, const IpAddress&
                                 const TimeInterval& range) {
   const ArchiveCatalog catalog(directories);
   return report_damage([&] {
-    LookupAnswer answer{list_sessions(catalog, format_host_key(get_host_key(address)), range)};
+    const AccountingEvidence evidence = read_accounting_evidence(
+        catalog, format_host_key(get_host_key(address)), range, /*cluster_ids=*/nullptr);
+    LookupAnswer answer{list_sessions(catalog, evidence, range)};
     Time time = range.start;
     const auto add_gap = [&](Time end) {
       if (time < end)
@@ -284,16 +316,24 @@ LookupAnswer look_up_imsi(const Directories& directories, const std::string& ims
   const ArchiveCatalog catalog(directories);
   return report_damage([&] {
     LookupAnswer answer;
+    const std::vector<TimeInterval> rollbacks = list_rollbacks(catalog);
     for (const auto& [subscriber, known] : find_imsi_addresses(catalog, imsi)) {
       const TimeInterval searched = intersect_intervals(known, range);
       if (searched.start >= searched.end) continue;
-      std::vector<Holding> sessions = list_sessions(catalog, subscriber, searched);
-      std::erase_if(sessions, [&](const Holding& session) { return !has_imsi(session, imsi); });
-      if (sessions.empty()) continue;
-      append_imsi_leases(catalog, imsi, subscriber,
-                         intersect_intervals({sessions.front().start, sessions.back().end}, range),
+      const AccountingEvidence evidence =
+          read_accounting_evidence(catalog, subscriber, searched, /*cluster_ids=*/nullptr);
+      // A delay can withhold the name of a session, and not that of its lease.
+      TimeInterval claimed{kNever, Time{}};
+      for (const IdentityInterval& claim : list_identity_claims(evidence.requests, subscriber)) {
+        if (has_imsi(claim, imsi) && claim.overlaps(searched))
+          claimed = {std::min(claimed.start, claim.start), std::max(claimed.end, claim.end)};
+      }
+      if (claimed.start >= claimed.end) continue;
+      append_imsi_leases(catalog, rollbacks, imsi, subscriber, intersect_intervals(claimed, range),
                          answer);
-      std::ranges::move(sessions, std::back_inserter(answer.holdings));
+      std::ranges::copy_if(list_sessions(catalog, evidence, searched),
+                           std::back_inserter(answer.holdings),
+                           [&](const Holding& session) { return has_imsi(session, imsi); });
     }
     std::ranges::stable_sort(answer.holdings, {}, &TimeInterval::start);
     merge_overlaps(answer.unknown_intervals);

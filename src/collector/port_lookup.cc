@@ -218,8 +218,7 @@ PortHistory answer_from_nearest_files(const ArchiveCatalog& catalog, const PortQ
 PortHistory find_partition_history(const ArchiveCatalog& catalog,
                                    const std::map<std::uint32_t, std::uint32_t>& partitions,
                                    const TimeInterval& range) {
-  const FileSummaries files =
-      summarize_files(catalog, /*window=*/{}, IpAddress{}, kFirstPublicPort, range);
+  const FileSummaries files = summarize_files(catalog, range, IpAddress{}, kFirstPublicPort, range);
   std::vector<ArchivedClusters> cluster_sets = select_clusters(files);
   for (auto& [id, cluster] : cluster_sets | std::views::join) {
     if (const auto found = partitions.find(cluster.partition_count); found != partitions.end())

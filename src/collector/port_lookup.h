@@ -28,7 +28,8 @@ PortHistory find_port_history(const std::vector<std::filesystem::path>& director
 PortHistory find_port_history(const ArchiveCatalog& catalog, const PortQuery& query);
 
 // Returns only the delays, the clock offsets and the disjoint lifetimes of one partition of each
-// cluster. `partitions` has that by partition count, and is not empty.
+// cluster. `partitions` has that by partition count, and is not empty. It reads only the files that
+// concern `range`.
 PortHistory find_partition_history(const ArchiveCatalog& catalog,
                                    const std::map<std::uint32_t, std::uint32_t>& partitions,
                                    const TimeInterval& range);

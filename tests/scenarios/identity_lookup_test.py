@@ -5,6 +5,7 @@ CHAINKEEPER_LOOKUP_COUNT sets the number of look-ups. The traffic grows with it.
 
 import os
 import random
+import shutil
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -13,10 +14,10 @@ from datetime import UTC, datetime
 from signal import SIGCONT, SIGKILL
 
 from ..blackbox.chain import Chain
-from ..blackbox.fixture import SEED
+from ..blackbox.fixture import SEED, read_pids
 from ..blackbox.record import Json, parse_json_lines
 from .access_network import SECRET
-from .deployment import DeploymentTest
+from .deployment import DeploymentTest, list_groups
 from .packet_gateway import Departure, PacketGateway, format_ipv4_address, format_ipv6_prefix
 
 LOOKUP_COUNT = int(os.environ.get("CHAINKEEPER_LOOKUP_COUNT", 100))
@@ -73,16 +74,34 @@ class IdentityLookupTest(DeploymentTest):
         time.sleep(2 * FAULT_INTERVAL_SECONDS)
         self.network.has_outage = False
 
-    def inject_faults(self) -> None:
-        faults: list[Callable[[], None]] = [
-            self.restart_listener, lambda: self.pause_briefly("radius:0", "radius:1"),
-            lambda: self.send_signal(SIGKILL, "nat:0"), self.interrupt_accounting,
-            lambda: self.pause_briefly("gateway"), lambda: self.pause_briefly("store:1", "store:2"),
-            self.restart_gateway, lambda: self.send_signal(SIGKILL, "store:0")]
-        time.sleep(3)
-        for fault in faults:
-            fault()
-            time.sleep(FAULT_INTERVAL_SECONDS)
+    def save_backup(self) -> None:
+        self.run_command("save")
+        self.run_command("resume")
+        shutil.copytree(self.cluster_directory / "state", self.directory / "backup")
+
+    def restore_backup(self) -> None:
+        for name in ("radius:0", "radius:1"):
+            self.kill_child(name)
+        self.run_command("down", "--discard-state")
+        shutil.copytree(self.directory / "backup", self.cluster_directory / "state",
+                        dirs_exist_ok=True)
+        self.run_command("up", "--config", self.config_path, "--accept-outdated-state")
+        self.pids |= read_pids(self.cluster_directory)
+        for index in range(2):
+            self.start_listener(index)
+        self.restart_gateway()
+
+    def recover_from_paused_store(self) -> None:
+        self.pause_processes("store:2")
+        time.sleep(2)
+        self.send_signal(SIGKILL, "store:0", "store:1")
+        self.send_signal(SIGCONT, "store:2")
+        for index in range(2):
+            self.start_store(f"new:{index}")
+        self.wait_for_status(
+            lambda status: all(group["health"] == "lost" for group in list_groups(status)),
+            "every group was lost")
+        self.run_command("recover", "--accept-data-loss")
 
     def look_up(self, departure: Departure, *flags: str) -> list[Json]:
         """Status 1 would deny a packet that has left."""
@@ -127,15 +146,41 @@ class IdentityLookupTest(DeploymentTest):
                     and answer["first_port"] <= port <= answer["last_port"]]
         self.assertEqual(self.check_answer(departure, lease), "proven")
 
-    def test_no_lookup_names_a_wrong_person(self) -> None:
+    def test_no_lookup_names_a_wrong_person_under_faults(self) -> None:
+        self.check_lookups([
+            self.restart_listener, lambda: self.pause_briefly("radius:0", "radius:1"),
+            lambda: self.send_signal(SIGKILL, "nat:0"), self.interrupt_accounting,
+            lambda: self.pause_briefly("gateway"), lambda: self.pause_briefly("store:1", "store:2"),
+            self.restart_gateway, lambda: self.send_signal(SIGKILL, "store:0")])
+
+    def test_no_lookup_names_a_wrong_person_after_lost_state(self) -> None:
+        self.check_lookups([self.save_backup, lambda: time.sleep(4), self.restore_backup,
+                            lambda: time.sleep(2), self.recover_from_paused_store],
+                           may_lose_records=True)
+
+    def forget_lost_stops(self) -> None:
+        """An answered Stop is lost with its partition's state, unless the collector has it."""
+        stopped_imsis = {event["request_identity"]["imsi"] for event in parse_json_lines(
+            self.run_command("events", "--type=accounting")) if event.get("last_bearer")}
+        for holding in self.network.holdings:
+            if holding.imsi not in stopped_imsis:
+                holding.stop_timestamp = None
+
+    def check_lookups(self, faults: list[Callable[[], None]],
+                      may_lose_records: bool = False) -> None:
         with ThreadPoolExecutor(1) as executor:
             traffic = executor.submit(self.network.run_traffic)
             try:
-                self.inject_faults()
+                time.sleep(3)
+                for fault in faults:
+                    fault()
+                    time.sleep(FAULT_INTERVAL_SECONDS)
             finally:
                 self.network.is_running = False
             traffic.result()
         self.wait_for_events()
+        if may_lose_records:
+            self.forget_lost_stops()
         departures = random.Random(SEED).sample(self.network.departures, LOOKUP_COUNT)
         with ThreadPoolExecutor(2) as executor:
             kinds = list(executor.map(self.check_port_lookup, departures))

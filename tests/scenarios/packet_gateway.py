@@ -156,7 +156,8 @@ class PacketGateway:
                     holding.stop_timestamp = now
 
         # Of 20 requests, one is lost, one is late and one is repeated.
-        delays = self.random.choice([[], [4.0], [0.0, 4.0], *[[0.0]] * 17])
+        choices: list[list[float]] = [[], [4.0], [0.0, 4.0]]
+        delays = self.random.choice(choices + [[0.0]] * 17)
         for delay in [] if self.has_outage else delays:
             self.clients.submit(run_client, self.random.uniform(0, delay),
                                 self.random.sample(self.listeners, len(self.listeners)))

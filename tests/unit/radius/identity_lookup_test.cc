@@ -288,6 +288,25 @@ TEST_F(IdentityLookupTest, ImsiLookupListsOnlyThatPersonsPartOfALease) {
   EXPECT_EQ(describe_answer(look_up_imsi(cluster.collect_events(), "alice", range)), "");
 }
 
+TEST_F(IdentityLookupTest, ImsiLookupFindsALeaseWhoseReleaseWasUndone) {
+  for (const bool is_restore : {true, false}) {
+    AccountingCluster undone;
+    undone.advance_to(10);
+    undone.send_packet();
+    undone.save_state();
+    undone.advance_to(20);
+    undone.send_request({kStart, "bob", 20});
+    undone.advance_to(25);
+    undone.collect_events();
+    is_restore ? undone.restore_backup(30) : undone.recover_partition(30);
+    undone.advance_to(100);
+    undone.send_request({kInterim, "bob", 100, 80});
+    const TimeInterval range{AccountingCluster::to_time(50), AccountingCluster::to_time(60)};
+    EXPECT_EQ(describe_answer(look_up_imsi(undone.collect_events(), "bob", range)), "bobbob")
+        << is_restore;
+  }
+}
+
 class UniqueIdLookupTest : public IdentityLookupTest {
  protected:
   UniqueIdLookupTest() : IdentityLookupTest("unique_session_ids = true") {}

@@ -166,6 +166,7 @@ class HistoryRun {
     const LookupAnswer sessions =
         look_up_subscriber(directories, AccountingCluster::get_ipv6_address(sample.address), {});
     const LookupAnswer leases = look_up_imsi(directories, sample.user, {});
+    const LookupAnswer ports = look_up_port(directories, {packets_.front().endpoint.address});
     for (const SentPacket& packet : packets_) {
       const TrueHolding& truth = history_.holdings[packet.holding];
       const Time time = AccountingCluster::to_time(packet.time);
@@ -173,12 +174,19 @@ class HistoryRun {
         if (truth.is_dual_stack && truth.address == sample.address && session.contains(time))
           check_holding(session, truth, packet.time);
       }
-      for (const Holding& holding : leases.holdings) {
-        if (holding.lease && holding.contains(time) &&
-            holding.lease->first_port <= packet.endpoint.port &&
-            packet.endpoint.port <= holding.lease->last_port) {
-          check_holding(holding, truth, packet.time);
-        }
+      const auto has_packet = [&](const Holding& holding) {
+        return holding.lease && holding.contains(time) &&
+               holding.lease->first_port <= packet.endpoint.port &&
+               packet.endpoint.port <= holding.lease->last_port;
+      };
+      const auto lease = std::ranges::find_if(leases.holdings, has_packet);
+      if (lease != leases.holdings.end()) check_holding(*lease, truth, packet.time);
+      // The look-up of a person omits no lease that the look-up of its port proves. With a clock
+      // that is an hour slow, the proof can be outside the records that a shorter range reads.
+      const auto port = std::ranges::find_if(ports.holdings, has_packet);
+      if (profile_.clock_step == 0 && truth.user == sample.user && port != ports.holdings.end() &&
+          port->evidence == Evidence::kProven) {
+        EXPECT_TRUE(lease != leases.holdings.end()) << "at " << packet.time;
       }
     }
   }
