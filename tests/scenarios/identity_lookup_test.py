@@ -23,7 +23,10 @@ from .packet_gateway import Departure, PacketGateway, format_ipv4_address, forma
 LOOKUP_COUNT = int(os.environ.get("CHAINKEEPER_LOOKUP_COUNT", 100))
 DEVICE_COUNT = 8 + LOOKUP_COUNT // 250
 FAULT_INTERVAL_SECONDS = 1 + LOOKUP_COUNT / 500
-CHAIN = Chain(("nat", "rate_limiter"), partition_count=2, has_live_clock=True, has_ipv6=True)
+# The pool has 126 blocks in each partition, so that they change hands.
+NAT_SETTINGS = 'public_prefixes = ["198.18.0.0/31"]\nblock_reuse_delay = "1s"\n'
+CHAIN = Chain(("nat", "rate_limiter"), partition_count=2, has_live_clock=True, has_ipv6=True,
+              settings={"nat": NAT_SETTINGS})
 
 
 def format_time(seconds: float) -> str:

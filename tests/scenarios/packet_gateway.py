@@ -10,7 +10,6 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
-from threading import Thread
 from typing import NamedTuple
 
 from ..blackbox.packets import UDP, Packet, decode_packet, encode_packet
@@ -69,8 +68,7 @@ class PacketGateway:
 
     def run_traffic(self) -> None:
         """Returns once `is_running` is false, and every session has ended."""
-        receiver = Thread(target=self.receive_packets)
-        receiver.start()
+        receiver = self.clients.submit(self.receive_packets)
         while self.is_running:
             for device in self.devices:
                 self.advance_device(device)
@@ -78,7 +76,7 @@ class PacketGateway:
         for device in self.devices:
             self.detach_device(device)
         self.clients.shutdown()
-        receiver.join()
+        receiver.result()
 
     def advance_device(self, device: Device) -> None:
         now = time.time()
@@ -175,5 +173,7 @@ class PacketGateway:
                 return
             seconds, microseconds = struct.unpack("qq", messages[0][2])
             packet = decode_packet(frame[len(INSIDE_HEADER):])
+            if packet.protocol != UDP:  # An outdated restore suspends the allocation of blocks.
+                continue
             self.departures.append(Departure(seconds + microseconds / 1e6, packet.source,
                                              self.senders[int.from_bytes(packet.payload)]))
