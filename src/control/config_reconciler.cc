@@ -258,6 +258,7 @@ bool ConfigReconciler::activate_config(const ClusterView& view, bool is_spec_pub
       const SharedBytes reload = encode_to_bytes(ConditionalReload{
           version, report->committed_record_count, view.spec.revision, view.spec.config.chain});
       reload_ends_[partition] = {group.generation, 0};
+      edge_->get_edge().advance_time(now);
       edge_->get_edge().submit_record(partition, {RecordKind::kReload, {}, reload.get_view()});
       next_submit_times_[partition] = now + kResubmitDelay;
     }

@@ -7,7 +7,16 @@
 #include "store/partition/second_pass.h"
 
 namespace chainkeeper {
-namespace {}  // namespace
+namespace {
+
+bool contains_packet(ByteView records) {
+  for (ByteReader reader(records); !reader.is_at_end();) {
+    if (is_packet(read_record(reader).kind)) return true;
+  }
+  return false;
+}
+
+}  // namespace
 
 bool DelayReporter::is_needed() {
   has_leases_ = has_leases_ || std::ranges::count(context_.state.get_chain().functions,
@@ -48,7 +57,7 @@ void DelayReporter::expire_short_waits(Time now) {
 
 // The margins let one report cover the following frames, and the departure of their packets.
 void DelayReporter::record_edge_wait(Duration wait, ByteView records) {
-  if (!is_needed()) return;
+  if (!is_needed() || !contains_packet(records)) return;
   const Time now = context_.clock.get_time(context_.store.host_now);
   if (wait <= kMaxUnreportedDelay) {
     expire_short_waits(now);

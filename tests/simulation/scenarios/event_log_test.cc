@@ -91,6 +91,20 @@ TEST_F(EventLogTest, ReportsPacketsThatWaitForAnInstanceOrAnEdge) {
   cluster.finish();
 }
 
+TEST_F(EventLogTest, ReloadReportsNoDelay) {
+  settings.function_types = {"nat"};
+  settings.sends_commands = false;
+  Cluster& cluster = start_cluster();
+  const auto delays = record_events("packets_delayed", /*is_before_stamp=*/true);
+  cluster.run_for(2s);
+  const ConfigVersion version = start_reload();
+  cluster.wait_until("the reload",
+                     [&] { return get_partition_report(0).config_version == version; });
+  cluster.run_for(1s);
+  EXPECT_TRUE(delays->empty()) << delays->begin()->second;
+  cluster.finish();
+}
+
 TEST_F(EventLogTest, NoPacketLeavesAGatewayAfterItsLease) {
   settings.allows_lost_outcomes = true;
   settings.function_types = {"nat"};
