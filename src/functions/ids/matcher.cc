@@ -229,6 +229,18 @@ void Matcher::match_isolated(const Window& window, bool defers_ordered_rules) {
   advance_rules(window, isolated_matches_);
 }
 
+void Matcher::match_undetected_bytes(const Window& window, Application previous) {
+  isolated_matches_.clear();
+  if (!select_rules(window)) return;
+  select_stream_rules(isolated_matches_);
+  const ApplicationSet matched =
+      make_application_set(previous, inspection_->is_dns() ? Application::kDns : previous);
+  std::erase_if(stream_rules_, [&](std::uint32_t rule_index) {
+    return (rules_.get_rule(rule_index).applications & matched) != 0;
+  });
+  advance_rules(window, isolated_matches_);
+}
+
 bool Matcher::match_payload(const Window& payload, Range new_bytes) {
   if (selection_.packet_rules.empty() && !group_->has_packet_probes()) return false;
   Window window{.bytes = payload.bytes, .begin = payload.begin, .origin = payload.begin};

@@ -88,6 +88,10 @@ class Matcher {
   // or a growing match are left out too, and the stream's has_deferred_rules records that.
   void match_isolated(const Window& window, bool defers_ordered_rules = false);
 
+  // Matches bytes that arrived before protocol detection replaced `previous`, with the rules that
+  // `previous` has kept from matching them.
+  void match_undetected_bytes(const Window& window, Application previous);
+
   // Matches the selected packet rules against `payload`, which was part of the window of
   // select_rules. A stream rule must match some of `new_bytes`. Returns whether one of those may
   // match if the message ends with `payload`.

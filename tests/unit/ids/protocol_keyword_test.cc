@@ -97,13 +97,12 @@ TEST(IdsProtocolKeywordTest, QuicVersionMatchesTheLongHeadersOfOtherVersions) {
 TEST(IdsProtocolKeywordTest, ARuleOnTheProtocolAloneAlertsOncePerDirection) {
   const std::string request = "GET / HTTP/1.1\r\n\r\n";
   const std::string response = "HTTP/1.1 204 No Content\r\n\r\n";
-  std::vector<std::pair<std::string, int>> cases{
-      {"app-layer-protocol:http;", 2},
-      {"app-layer-protocol:http,final;", 2},
-      {"flow:to_server; app-layer-protocol:!tls;", 1},
-      {"app-layer-protocol:!http;", 0},
-      {"app-layer-protocol:failed;", 0},
-      {R"(app-layer-protocol:http; content:"GET /";)", 2}};
+  std::vector<std::pair<std::string, int>> cases{{"app-layer-protocol:http;", 2},
+                                                 {"app-layer-protocol:http,final;", 2},
+                                                 {"flow:to_server; app-layer-protocol:!tls;", 1},
+                                                 {"app-layer-protocol:!http;", 0},
+                                                 {"app-layer-protocol:failed;", 0},
+                                                 {R"(app-layer-protocol:http; content:"GET";)", 2}};
   expect_alert_counts("tcp", {request, response, request, response}, cases);
   // This rule starts the HTTP parser.
   cases.emplace_back(R"(http.stat_code; content:"204";)", 2);
@@ -114,6 +113,22 @@ TEST(IdsProtocolKeywordTest, ARuleOnTheProtocolAloneAlertsOncePerDirection) {
                       {"", "220 mail\r\n", "EHLO a\r\n", "250 ok\r\n", "STARTTLS\r\n", "220 go\r\n",
                        make_client_hello("a"), make_tls_records(make_server_handshake())},
                       {{"app-layer-protocol:smtp;", 2}, {"app-layer-protocol:tls;", 2}});
+}
+
+TEST(IdsProtocolKeywordTest, ASignatureThatEndsBeforeTheDetectionMatchesOnce) {
+  const Conversation conversation{"OPTIONS /a HTTP/1.1\r\n\r\n"};
+  expect_alert_counts("http", conversation,
+                      {{R"(content:"OPTIONS"; depth:7;)", 1},
+                       {R"(content:"PTI"; content:"ON"; distance:0;)", 1},
+                       {R"(content:"OPT"; content:"/a"; distance:0;)", 1},
+                       {R"(content:"OPT"; content:"/a";)", 1},
+                       {R"(pcre:"/^OP[A-Z]+/";)", 1},
+                       {R"(content:"OPT"; content:!"IONS"; within:4;)", 0},
+                       {R"(content:"PTI"; depth:3;)", 0}});
+  expect_alert_counts("tcp", conversation,
+                      {{R"(content:"OPT";)", 1},
+                       {R"(app-layer-protocol:!tls; content:"OPT";)", 1},
+                       {R"(app-layer-protocol:tls; content:"OPT";)", 0}});
 }
 
 TEST(IdsProtocolKeywordTest, AnUnidentifiedUdpFlowHasFailedDetection) {

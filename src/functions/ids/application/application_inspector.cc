@@ -2,6 +2,7 @@
 
 #include <array>
 #include <string>
+#include <utility>
 
 #include "dns_parser.h"
 #include "file_transfer_parser.h"
@@ -66,7 +67,8 @@ Parser get_parser_for(Application application) {
 struct ApplicationInspector::Parsers {
   Parsers(TableSetup& setup, const Settings& settings, const RuleSet& rules, QuotaTable& quotas,
           BufferStore& buffers, Matcher& matcher)
-      : counters(setup),
+      : matcher(matcher),
+        counters(setup),
         transactions(rules, matcher),
         stream(buffers, matcher, counters),
         http_inspector(settings, rules, matcher, transactions, stream),
@@ -93,6 +95,7 @@ struct ApplicationInspector::Parsers {
              !stream.requests.empty()));
   }
 
+  Matcher& matcher;
   ProtocolCounters counters;
   TransactionMatcher transactions;
   ParserStream stream;
@@ -245,7 +248,16 @@ void ApplicationInspector::detect_protocol(std::string_view& bytes) {
   }
   // A server's greeting seldom identifies its protocol, so only the client's stream can fail.
   if (is_accepted || (application == Application::kUnknown && stream.is_to_server())) {
-    application = detected;
+    const Application previous = std::exchange(application, detected);
+    const Position begin = stream.get_position(bytes);
+    const Position earlier_size = inspection.get_stream().get_next_position() - begin;
+    if (previous != detected && earlier_size > 0) {
+      parsers_->matcher.match_undetected_bytes({.bytes = bytes.substr(0, earlier_size),
+                                                .begin = begin,
+                                                .origin = kOrigin,
+                                                .is_open = true},
+                                               previous);
+    }
   }
   // The response to CONNECT starts another protocol, which may have rules.
   const bool has_rules =
