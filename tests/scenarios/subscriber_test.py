@@ -90,9 +90,9 @@ class SubscriberTest(ClusterTest):
                           ("subscriber", "set-plan", "100.64.0.7", "unknown"),
                           ("command", "unknown", "100.64.0.7", "{}"),
                           ("command", "nat", "100.64.0.7", "{"),
+                          ("command", "nat", "100.64.0.7", "[1, 2]"),
                           ("command", "nat", "100.64.0.7", json.dumps("x" * 70_000)),
                           ("command", "nat", "100.64.0.7", "[" * 30_000 + "]" * 30_000),
                           ("command", "rate_limiter", "100.64.0.7", "[1, 2]")):
             self.run_command(*arguments, expected_status=2)
         self.assertEqual(self.run_json_command("state"), state)
-        self.run_command("command", "nat", "100.64.0.7", "[1, 2]")
