@@ -48,6 +48,16 @@ struct StoredPosition {
   Time time;
 };
 
+// A gateway that a partition waits for, also while it is down.
+struct StoredGateway {
+  std::uint64_t incarnation = 0;
+  std::string name;
+  std::uint64_t interface_hash = 0;
+  SocketAddress address;
+  bool announces_routes = false;
+  Time contact_time;
+};
+
 // Describes a replica after it has applied the log up to `index`.
 struct Mark {
   std::uint64_t index = 0;
@@ -61,6 +71,7 @@ struct Mark {
   StoredPosition event_end;  // Readers may have got the events up to here.
   StoredPosition collected;  // The records up to here are no longer needed.
   std::vector<std::uint64_t> collector_ids;
+  std::vector<StoredGateway> gateways;
   bool has_gateways = false;  // They may outlive the replica, and send its packets late.
   Time complete_until;        // They had no earlier packet.
 };

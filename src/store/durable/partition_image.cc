@@ -87,6 +87,13 @@ void PartitionState::record_durable_changes(std::span<const FunctionResult> resu
   }
 }
 
+// After a restart that forgot a gateway, the replies that it misses would count as unanswered.
+void PartitionState::apply(const GatewayEntry& entry) {
+  get_durable_changes().must_precede_output |=
+      core_.progress.gateways.contains(entry.edge) != entry.registration.has_value();
+  core_.progress.record_gateway(entry);
+}
+
 void PartitionState::fill_image(disk::ImageHeader& header, disk::Update& update) {
   for (std::size_t index = 0; index < tables_.size(); ++index) {
     const FunctionConfig& function = get_chain().functions[index];
@@ -115,6 +122,12 @@ void PartitionState::fill_mark(disk::Mark& mark) const {
   for (const RegisteredCollector& collector : log.collectors) {
     mark.collector_ids.push_back(collector.id);
   }
+  mark.gateways.clear();
+  for (const auto& [id, gateway] : core_.progress.gateways) {
+    mark.gateways.push_back({id, gateway.identity.name, gateway.identity.interface_hash,
+                             gateway.address, gateway.role == EdgeRole::kAnnouncingGateway,
+                             gateway.contact_time});
+  }
   mark.has_gateways = core_.progress.may_have_gateways();
   mark.complete_until = core_.progress.committed_until;
 }
@@ -129,6 +142,13 @@ void PartitionState::load_image(disk::Image& image) {
   core_.notices.kept_position = to_event_position(mark.event_end);
   core_.needs_reload_record = ConfigVersion{mark.config_version} != checkpoint_.config_version;
   core_.due_recovery = RecoveryScope::kDurableTables;
+  for (const disk::StoredGateway& gateway : mark.gateways) {
+    core_.progress.gateways[gateway.incarnation] = {
+        {gateway.name, gateway.interface_hash},
+        gateway.address,
+        gateway.announces_routes ? EdgeRole::kAnnouncingGateway : EdgeRole::kGateway,
+        gateway.contact_time};
+  }
   core_.progress.has_unknown_gateways = mark.has_gateways;
   core_.progress.stamped.complete_until = core_.progress.committed_until = mark.complete_until;
 

@@ -180,7 +180,7 @@ class PartitionState final : public StateMachine {
   void apply(const RecoveryEntry& entry);
   void apply(const ShardRecoveryEntry& entry);
   void apply(const DelayEntry& entry) { core_.notices.add_delay(get_stamped().batch + 1, entry); }
-  void apply(const GatewayEntry& entry) { core_.progress.record_gateway(entry); }
+  void apply(const GatewayEntry& entry);
   void apply(const ClockOffsetEntry& entry) {
     core_.notices.clock_offsets[get_stamped().batch + 1] = entry;
   }

@@ -17,7 +17,7 @@ struct ProgressState {
   // The earliest FunctionResult::deferred_deadline of the checkpoint's batch.
   Time deferred_deadline = kNever;
   bool has_recovery_loss = false;     // No record has followed the last recovery.
-  bool has_unknown_gateways = false;  // That recovery has lost `gateways`, which was not empty.
+  bool has_unknown_gateways = false;  // That recovery has lost the progress of `gateways`.
 
   // After a recovery, the gateways may have packets of lost batches with stamps from the first of
   // these on. They have left, or their lease has ended, once `complete_until` reaches the second.

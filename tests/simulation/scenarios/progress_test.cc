@@ -5,6 +5,7 @@
 
 #include "chainkeeper/packet_builder.h"
 #include "packet/parser.h"
+#include "simulation/durability_oracle.h"
 #include "simulation/scenarios/scenario.h"
 
 namespace chainkeeper::simulation {
@@ -235,6 +236,31 @@ TEST_F(ClusterProgressTest, CrashedGatewayLosesPacketsUntilItIsForgotten) {
   }
   expect_no_further_loss();
   EXPECT_GE(get_progress().last_loss_time, forget_time);
+  EXPECT_THAT(get_partition_report(0).silent_gateways, testing::IsEmpty());
+}
+
+TEST_F(ClusterProgressTest, RestartFromDisksWaitsForGatewayThatStartsLate) {
+  settings.has_disks = true;
+  start_idle_cluster();
+  const Time cut_time = cluster->get_wall_time();
+  for (const int index : {0, 1}) kill_edge(index);
+  Random random(1);
+  cluster->record_data_loss();
+  for (Process* store : cluster->get_stores()) cut_power(*cluster, *store, random);
+  for (int index = 0; index < settings.store_count; ++index) cluster->start_store(index);
+  cluster->start_edge(0);
+  cluster->set_sending(false);
+  cluster->run_for(3s);
+  request_records();
+  cluster->run_for(3s);
+  EXPECT_LE(get_progress().complete_until, cut_time);
+  EXPECT_EQ(get_partition_report(0).silent_gateways.size(), 1);
+
+  const Time start_time = cluster->get_wall_time();
+  cluster->start_edge(1);
+  cluster->set_sending(false);
+  expect_no_further_loss();
+  EXPECT_GE(get_progress().last_loss_time, start_time);
   EXPECT_THAT(get_partition_report(0).silent_gateways, testing::IsEmpty());
 }
 
