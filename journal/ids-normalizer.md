@@ -122,3 +122,5 @@ datagrams, so only a contradiction does that.
 - **A late SYN with its SYN-ACK** is the same input as a new connection. The detector takes it for one, and the real
   connection then stalls, which is the safe side. `IdsPortReuseTest` asserts that.
 - **IPv4 identifications** are finite. `limit_action` chooses between reuse and a drop.
+
+**Independent model-run review:** checked; all three hold. By default the first and third forward the packet, and raise `anomaly`.

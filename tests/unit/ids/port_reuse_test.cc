@@ -174,6 +174,19 @@ TEST_P(IdsPortReuseTest, NoTwoLateSegmentsChangeTheResult) {
   }
 }
 
+// A Linux client answers a late segment with a RST, and repeats its SYN.
+TEST_P(IdsPortReuseTest, NoCopyOfTheSynAfterALateSegmentAndAResetChangesTheResult) {
+  for (const ReuseCase& reuse : make_reuse_cases(kFarDistances)) {
+    for (std::size_t earlier = 0; earlier < kEarlierSegmentCount && !HasFailure(); ++earlier)
+      expect_exact_result(reuse, {{earlier, 1}, {kClientResetIndex, 1}, {kEarlierSegmentCount, 1}});
+  }
+}
+
+TEST_P(IdsPortReuseTest, ACopyOfTheSynAfterALateAckAndALateSynRaisesNoSecondAlert) {
+  for (const ReuseCase& reuse : make_reuse_cases({200'000, 300'000}))
+    expect_exact_result(reuse, {{4, 3}, {kSynIndex, 3}, {kEarlierSegmentCount, 4}});
+}
+
 TEST(IdsReplacedConnectionTest, ALateRetransmissionAfterTheNextSynRaisesNoSecondAlert) {
   Detector detector(make_evil_rule());
   const Connection earlier = open_connection(detector);
