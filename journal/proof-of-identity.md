@@ -92,7 +92,9 @@ case restores a backup and runs `recover`.
 | --- | --- | --- | --- | --- | --- | --- |
 | Faults, seed 1 | 0 | 2,745 | 813 | 360 | 1,078 | 4 |
 | Faults, seed 7 | 0 | 2,795 | 745 | 460 | 991 | 9 |
+| Faults, seed 5, blocks reused after 1 s | 0 | 2,728 | 859 | 398 | 1,010 | 5 |
 | Backup and `recover`, seed 3 | 0 | 3,567 | 624 | 0 | 781 | 28 |
+| The same, seed 4, blocks reused after 1 s | 0 | 3,643 | 562 | 0 | 739 | 56 |
 
 An unconfirmed name is that often another person's because whole sessions fit into the outage of 22 s, and leave no request.
 
