@@ -16,7 +16,7 @@ namespace {
 
 using Key = std::array<std::uint8_t, 3>;
 using Value = std::array<std::uint64_t, 3>;
-using Expiry = std::pair<Time, Key>;
+using ExpiredRow = std::pair<Time, Key>;
 
 class Tables : public TableSetup {
  public:
@@ -33,8 +33,8 @@ class Tables : public TableSetup {
     return writer.release();
   }
 
-  std::vector<Expiry> expire(Time now) {
-    std::vector<Expiry> expired;
+  std::vector<ExpiredRow> expire(Time now) {
+    std::vector<ExpiredRow> expired;
     set.expire_rows(Phase::kProcess, now, [&](std::size_t, detail::RawRow raw) {
       const Table<Key, Value>::Row row(raw);
       expired.emplace_back(row.get_deadline(), row.get_key());
@@ -82,12 +82,12 @@ void change_random_row(std::mt19937_64& random, Time now, Tables& tables,
   }
 }
 
-std::vector<Expiry> expire_model(std::map<Key, ModelRow>& model, Time now) {
-  std::set<Expiry> expired;
+std::vector<ExpiredRow> expire_model(std::map<Key, ModelRow>& model, Time now) {
+  std::set<ExpiredRow> expired;
   for (const auto& [key, row] : model) {
     if (row.deadline <= now) expired.emplace(row.deadline, key);
   }
-  for (const Expiry& expiry : expired) model.erase(expiry.second);
+  for (const ExpiredRow& expiry : expired) model.erase(expiry.second);
   return {expired.begin(), expired.end()};
 }
 
