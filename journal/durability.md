@@ -65,9 +65,35 @@ quorum has flushed, and the collector reports that.
   which waits during a recovery. A second cut within those milliseconds lost a lease's record. One seed in a thousand showed it.
 - The NAT first ended its leases in timers 1 ns apart, and relied on the store's pacing of overdue timers. Deferred expiry replaced that
   pacing, and deferred timers run after packets. A recovery now has 64 steps of its own.
+- A restarted shard waits for a second clock, but logged a tick before that, from an uninitialized offset. Its time jumped by decades, and every manual
+  block expired. The simulator did not show it; the first run on separate machines lost 5 of 92 blocks. Reading the offset too early now throws.
+- Images did not name the registered gateways. If one started 25 s after the other, the replies that it missed blocked innocent clients. A registration is now a durable change.
 - A paused cluster must not run `process_recovery`: its saved set continues the leases that the recovery would end.
 
 ## Question for separate machines
 
 SIGKILL keeps the page cache, and the simulator's disk is a model. Does the sequence of writes, flushes and renames keep every confirmed change on a real
 file system that loses its unflushed data? And how long does a restart with a million subscribers take? Three nodes for the replicas and one for the client answer that.
+
+Each node had 2 cores and ext4, and ran etcd, a controller, a store node and an instance; two also ran a collector. A power loss killed
+them and dropped the unflushed data, and they started again 1 s later. The fourth node ran the gateway, the RADIUS listener and a client
+that started up to 200 sessions a second. The network is tunnelled and the processors vary, so the times are only indicative.
+
+| After 20 cuts of all three nodes, then 20 of the same two | Confirmed | Lost or wrong |
+| --- | --- | --- |
+| Owners and plans of open sessions | 30,697 | 0 |
+| Stops | 9,864 | 0 |
+| Manual blocks | 59 | 0 |
+| Packets whose lease is in the archive | 49,388 | 0, and no block had two holders |
+| Look-ups of a random sample of 200 packets | 94 right, 106 undetermined | 0 |
+
+| From the processes' start to the next packet | Time |
+| --- | --- |
+| All three nodes, 16 cuts | 5.6 to 6.8 s, of which the controller's election takes about 4 s |
+| Two nodes, 18 cuts | 0.8 to 7.2 s |
+| All three nodes with 1,005,000 subscribers, two cuts, first to last partition | 21 to 24 s, and 15 to 18 s. The target of 10 s is **missed** |
+
+In the other six cuts the next one came first. With a million subscribers the groups had loaded their images after 5 to 6 s. The rest went to
+copying them to the other replicas and the instances, and to ending the leases, on two cores per node; it was not profiled.
+
+That power loss tears no sector, and any flush also saves all renames. Only the simulator tests those two.
