@@ -14,7 +14,17 @@ stamped by then.
 | A flag in `RequestSnapshot`, for which the leader waits | A replaced leader has nothing pending and answers at once. It also needs state per request in the store node |
 | Commit a command that no function receives, and accept only a snapshot past its sequence number | Chosen. It needs no new message, it proves the leadership, and a recovering partition refuses it until its tables are whole |
 
-The snapshots are read one at a time with the background pace that replicas use for each other.
+The snapshots are read one at a time with the background pace that replicas use for each other. With
+4 million flows in 6 partitions, 300,000 packets/s for 25 s, and one backup after another, on an
+otherwise idle machine with 32 cores, alternately:
+
+| | Longest delay, ms | p99, ms | Lost | A whole backup |
+| --- | --- | --- | --- | --- |
+| No backup | 9.4, 10.0 | 2.70, 2.67 | 0 | |
+| Backups | 11.0, 13.9, 10.5 | 2.88, 2.83, 2.79 | 0 | 1.24 GB in 28.0, 29.6 and 28.9 s |
+
+A third run without backups failed the script's checks, and its message was not kept. The last
+backup of each run outlasted the traffic. The urgent pace of `save` was not measured.
 
 A set's ID has the pause revision, which is odd. A backup takes an even number from the clock. So
 its files never have the names of the previous set, the manifest's rename completes it, and

@@ -193,7 +193,7 @@ void add_backup_command(Command& program) {
   backup.add_required_option("--state-dir DIR", options.state_directory,
                              "Receives the files, and keeps its previous set until they are whole");
   add_operator_options(
-      backup, options, 600s,
+      backup, options, 3600s,
       "`init --state-dir DIR --accept-outdated-state` starts a cluster from the files.");
   backup.set_action([&] { return run_backup(options); });
 }

@@ -257,9 +257,10 @@ class RepartitionTest(SavedSetTest):
         with socket(type=SOCK_DGRAM) as client:
             client.settimeout(TIMEOUT_SECONDS)
             for index in range(count):
-                name = b"user-%d" % index
+                name, imsi = b"user-%d" % index, b"%015d" % index
                 client.sendto(encode_attributes(
                     [(40, START.to_bytes(4)), (44, name), (1, name), (11, b"gold"), (41, bytes(4)),
+                     (26, (10415).to_bytes(4) + bytes((1, 17)) + imsi),
                      (8, bytes(map(int, get_subscriber(index).split("."))))], index), address)
                 client.recv(4096)
         listener.kill()
@@ -298,6 +299,14 @@ class RepartitionTest(SavedSetTest):
         self.assertIsNone(self.try_translation(10))
         self.check_block_holders(REUSE_DELAY_SECONDS)
         self.check_recorded_lookups()
+        for index in range(6):
+            holdings = parse_json_lines(self.run_command(
+                "events", "--json", f"--imsi={index:015}", expected_status=(0, 3)))
+            self.assertEqual({holding["subscriber_ip"] for holding in holdings},
+                             {get_subscriber(index)})
+            self.assertEqual({holding["public_ip"] for holding in holdings if "public_ip" in holding},
+                             {translation.endpoint[0] for translation in self.translations
+                              if translation.subscriber == get_subscriber(index)})
 
 
 class InstanceCountTest(SavedSetTest):
