@@ -40,12 +40,18 @@ says when that was. The restore is the only upper bound.
 | As before: allocate at once, and document it | A block gets a new holder while remote hosts still send to the old one |
 | The command waits for `block_reuse_delay` | Also stops IPv6, RADIUS and commands, and trusts the clock of the operator's host |
 | Read the later leases from the archive | The archive can end before the cluster did, and a restore must not need it |
-| The NAT starts no lease for `block_reuse_delay` after its first stamp | Chosen |
+| The NAT starts no lease for `block_reuse_delay` after its first stamp | Built, as `restore_quarantine` |
 
 A lease that is open in the set cannot have gone to anybody else before the set's time plus the
 delay. So the leases of a recent set continue at once, and those of an older one wait too. This is
 an inherent limit: a history in which the old cluster stopped at the backup, and one in which it
 gave the block away a second ago, leave the same set.
+
+The quarantine was the default at first. It is now off unless the key is set: earlier releases
+forward at once after `--accept-outdated-state`, and a restore usually follows the old cluster's end
+by more than the delay, so that it would only add two minutes to the outage. The cost is that a
+quick restore with the defaults can reuse a block after less than its rest: 0.8 s instead of 4 s in
+`backup_test` without the quarantine. The restore warns of that.
 
 The first stamp comes from a recovery record, as after `recover`. Functions already handle that
 case: the last batches are undone although their packets have left. The NAT recounts its pool in

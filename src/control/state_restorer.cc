@@ -183,6 +183,12 @@ void StateRestorer::initialize_cluster(InitRequest& request, const SocketAddress
         "blocks are kept, and all connections restart",
         describe_set(), manifest_.layout.partition_count, partition_count_);
   }
+  if (restore_point_.is_outdated && !request.config.plan.public_prefixes.empty()) {
+    spdlog::warn(
+        "{} is outdated: ports that were leased after it can be reused without their rest, unless "
+        "the NAT has restore_quarantine, or the old cluster has been down for block_reuse_delay",
+        describe_set());
+  }
   request.layout.segments = segments_;
   if (request.config.version != initial_config_.version) {
     request.pending_config = std::exchange(request.config, initial_config_);

@@ -31,6 +31,7 @@ instances = {nat_instance_count}
 public_prefixes = ["198.18.0.0/29"]
 port_block_size = 32256
 block_reuse_delay = "{reuse_delay_seconds}s"
+restore_quarantine = "{quarantine_seconds}s"
 udp_timeout = "3600s"
 [[function]]
 type = "scan_detector"
@@ -57,10 +58,12 @@ class SavedSetTest(PortRecordTest):
         self.addCleanup(self.run_command, "down", "--discard-state")
 
     def write_config(self, partition_count: int = 2, nat_instance_count: int = 1,
-                     reuse_delay_seconds: int = REUSE_DELAY_SECONDS) -> None:
+                     reuse_delay_seconds: int = REUSE_DELAY_SECONDS,
+                     has_quarantine: bool = True) -> None:
         self.config_path.write_text(CONFIG.format(
             partition_count=partition_count, nat_instance_count=nat_instance_count,
-            reuse_delay_seconds=reuse_delay_seconds))
+            reuse_delay_seconds=reuse_delay_seconds,
+            quarantine_seconds=reuse_delay_seconds if has_quarantine else 0))
 
     def run_for_errors(self, *arguments: Argument, expected_status: int = 0) -> str:
         process = subprocess.run([self.program, *map(str, arguments)], env=self.environment,
@@ -155,12 +158,12 @@ class BackupTest(SavedSetTest):
         self.assertIsNone(self.try_translation(5))
         self.wait_for_status(lambda status: "restore_quarantine" in str(status["drops"]),
                              "the NAT refused the new subscriber")
-        self.write_config(reuse_delay_seconds=0)
+        self.write_config(reuse_delay_seconds=3600, has_quarantine=False)
         self.run_command("reload", "--config", self.config_path)
         self.wait_for_translation(5)
 
-    def test_no_block_has_two_holders_after_an_old_backup(self) -> None:
-        self.write_config(partition_count=1)
+    def restore_old_backup(self, has_quarantine: bool) -> None:
+        self.write_config(partition_count=1, has_quarantine=has_quarantine)
         self.start_local_cluster()
         self.start_gateway()
         for index in range(8):
@@ -176,14 +179,35 @@ class BackupTest(SavedSetTest):
             self.wait_for_translation(index)
         self.replace_state_by_backup()
         stop_seconds = time.time()
-        self.start_local_cluster("--accept-outdated-state")
+        self.assertIn("without their rest", self.start_local_cluster("--accept-outdated-state"))
         self.stops.append((stop_seconds, stop_seconds + 0.01))
 
         for indexes in zip(range(8), range(200, 208)):
             wait_until(lambda: all([self.try_translation(index) for index in indexes]),
                        f"subscribers {indexes} had ports")
+
+    def test_no_block_has_two_holders_after_an_old_backup(self) -> None:
+        self.restore_old_backup(has_quarantine=True)
         self.check_block_holders(REUSE_DELAY_SECONDS)
         self.check_recorded_lookups()
+
+    def test_lookups_stay_right_without_a_quarantine(self) -> None:
+        self.restore_old_backup(has_quarantine=False)
+        self.check_recorded_lookups()
+
+    def test_chain_file_of_the_restore_can_add_the_quarantine(self) -> None:
+        self.write_config(reuse_delay_seconds=3600, has_quarantine=False)
+        self.start_local_cluster()
+        self.write_backup()
+        self.replace_state_by_backup()
+        self.write_config(reuse_delay_seconds=3600)
+        self.start_local_cluster("--accept-outdated-state")
+        self.run_command("reload", "--config", self.config_path)  # Waits for the restore's own.
+        self.start_gateway()
+        wait_until(lambda: self.try_translation(0) is None
+                   and "restore_quarantine" in str(self.get_status()["drops"]),
+                   "the NAT refused the subscriber")
+        self.assertEqual(self.translations, [])
 
     def test_backups_lose_no_packet_during_a_move_a_failover_and_a_reload(self) -> None:
         self.write_config(partition_count=4, nat_instance_count=2, reuse_delay_seconds=3600)
@@ -194,8 +218,9 @@ class BackupTest(SavedSetTest):
         packet = Packet(UDP, (get_subscriber(0), 5000), SERVER)
         self.router.settimeout(TIMEOUT_SECONDS)
         self.config_path.write_text(self.config_path.read_text().replace("2Gbit", "3Gbit"))
-        for change in (["move", "nat", "--fraction=1"],
-                       ["reload", "--config", str(self.config_path)], []):
+        changes: list[list[Argument]] = [["move", "nat", "--fraction=1"],
+                                         ["reload", "--config", self.config_path], []]
+        for change in changes:
             backup = self.start_command("backup", *arguments)
             if change:
                 other = self.start_command("change", *change)
@@ -304,7 +329,7 @@ class RepartitionTest(SavedSetTest):
                 "events", "--json", f"--imsi={index:015}", expected_status=(0, 3)))
             self.assertEqual({holding["subscriber_ip"] for holding in holdings},
                              {get_subscriber(index)})
-            self.assertEqual({holding["public_ip"] for holding in holdings if "public_ip" in holding},
+            self.assertEqual({holding.get("public_ip") for holding in holdings} - {None},
                              {translation.endpoint[0] for translation in self.translations
                               if translation.subscriber == get_subscriber(index)})
 

@@ -18,14 +18,15 @@ void RestoreQuarantine::schedule_quarantine(const SavedFunctionState& state) {
     PeriodTable periods(*partition, kQuarantineTableName);
     const auto period = periods.find_or_insert({});
     // The leases of a set from within a quarantine may be suspended already.
-    *period = {state.earliest_save_time, kNever, period->suspends_saved_leases};
+    *period = {state.earliest_save_time, kNever, period->suspends_saved_leases & period->is_active};
     period.set_deadline(kNever);
   }
 }
 
 bool RestoreQuarantine::has_quarantine(const SavedFunctionState& state) {
   return std::ranges::any_of(state.partitions, [](SavedTables* partition) {
-    return PeriodTable(*partition, kQuarantineTableName).get_row_count() != 0;
+    const Period* period = PeriodTable(*partition, kQuarantineTableName).peek({});
+    return period != nullptr && period->is_active != 0;
   });
 }
 
@@ -46,9 +47,14 @@ void RestoreQuarantine::process_reload(Context& context) {
 }
 
 void RestoreQuarantine::set_end_time(const PeriodTable::Row& period, Time now) const {
-  const Time end_time = period->start_time + config_.block_reuse_delay;
-  if (end_time <= now) return period.erase();
-  period.set_deadline(end_time);
+  const Time end_time = period->start_time + config_.restore_quarantine;
+  if (end_time > now) {
+    period->is_active = 1;
+    return period.set_deadline(end_time);
+  }
+  const Time rest_end_time = period->start_time + config_.block_reuse_delay;
+  if (period->is_active != 0 || rest_end_time <= now) return period.erase();
+  period.set_deadline(rest_end_time);
 }
 
 }  // namespace chainkeeper::nat

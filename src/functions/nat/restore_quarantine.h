@@ -10,7 +10,7 @@
 namespace chainkeeper::nat {
 
 // The cluster that ran past the set may have leased any block until the restore. So no lease starts
-// for `block_reuse_delay` (RFC 6888 REQ-8). The leases of the set continue meanwhile only if the
+// for `restore_quarantine` (RFC 6888 REQ-8). The leases of the set continue meanwhile only if the
 // set is too recent for their blocks to have had another holder.
 class RestoreQuarantine {
  public:
@@ -21,10 +21,12 @@ class RestoreQuarantine {
   static bool has_quarantine(const SavedFunctionState& state);
 
   void process_recovery(Context& context);
-  // Applies a changed `block_reuse_delay`.
+  // Applies a changed `restore_quarantine`. A restore applies its chain file by a reload.
   void process_reload(Context& context);
 
-  bool refuses_new_leases() const { return periods_.get_row_count() != 0; }
+  bool refuses_new_leases() const {
+    return periods_.get_row_count() != 0 && periods_.peek({})->is_active != 0;
+  }
   bool suspends_saved_leases() const {
     return refuses_new_leases() && periods_.peek({})->suspends_saved_leases != 0;
   }
@@ -33,7 +35,8 @@ class RestoreQuarantine {
   struct Period {
     Time save_time;
     Time start_time = kNever;  // Until process_recovery.
-    std::uint64_t suspends_saved_leases = 0;
+    std::uint32_t suspends_saved_leases = 0;
+    std::uint32_t is_active = 0;  // Otherwise the row only waits for a reload that sets the key.
   };
   using PeriodTable = Table<std::uint8_t, Period>;
 
