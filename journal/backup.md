@@ -46,7 +46,7 @@ A lease that is open in the set cannot have gone to anybody else before the set'
 delay. So the leases of a recent set continue at once, and those of an older one wait too. This is
 an inherent limit: a history in which the old cluster stopped at the backup, and one in which it
 gave the block away a second ago, leave the same set.
-**Independent model-run review:** checked; the proof holds, and waiting is the safe side.
+**Independent model-run review:** checked; the proof holds. Waiting is the safe side, and **the default does not take it**.
 
 The quarantine was the default at first. It is now off unless the key is set: earlier releases
 forward at once after `--accept-outdated-state`, and a restore usually follows the old cluster's end
