@@ -97,3 +97,18 @@ In the other six cuts the next one came first. With a million subscribers the gr
 copying them to the other replicas and the instances, and to ending the leases, on two cores per node; it was not profiled.
 
 That power loss tears no sector, and any flush also saves all renames. Only the simulator tests those two.
+
+## Cost
+
+These are three alternating runs of `bench --workload mobile --rate 400000 --flows 400000 --duration 8s`, with and without `--memory-only`,
+**on a busy machine** (a load average of 60 on 32 cores). A quiet machine has not measured it.
+
+| | `--memory-only` | With disks | Target |
+| --- | --- | --- | --- |
+| Bytes written per packet, by all store nodes | 0 | 0.015 to 0.017 | Under 2: met. The full log would write 78 per replica, by calculation |
+| Busy time of store nodes and instances | 29.0, 30.9, 31.0 s | 31.9, 33.2, 32.9 s | Under 3% more: **not shown**; the medians differ by 7% |
+| Of which the store nodes | 13.2, 15.3, 14.9 s | 14.6, 15.4, 15.0 s | |
+| p99 | 16, 12, 9 ms | 14, 133, 13 ms | Under 0.5 ms more: **not shown** |
+
+Most of the difference is in the instances, which write nothing. The timed part had no flush, because every subscriber had its block by then, so
+these runs do not measure the release gate.
