@@ -34,6 +34,29 @@ and found that a gap was not always safe: a delayed packet with the stamp time o
 
 The open file has no index. It is at most 256 MiB, and is scanned on every CPU.
 
+### Measurements
+
+`scripts/archive-bench` on 4 CPUs of a shared, busy machine (load 50 on 32 CPUs), with the files in the page cache; the range of three runs. No cold cache and no idle machine was measured.
+Each archive has about 10 GB of lines in 64 partitions, and an open file of 250 MB. Sealing makes a file of 256 MiB 35.8 MB, with its index.
+
+| Look-up | A million subscribers, 100 minutes, 40 files | 2,500 subscribers, 30 days, 17,000 files |
+| --- | --- | --- |
+| A port at a time | 0.33 to 0.53 s | 0.32 to 0.77 s |
+| All ports of an address at a time | 0.52 to 1.16 s | 0.55 to 1.40 s |
+| A subscriber address at a time | 0.33 to 0.40 s | 0.84 to 1.66 s |
+| A time that no file covers, which reads every file | | 1.31 to 2.52 s |
+| A port for 80 minutes; for a day | 1.03 to 1.33 s | 0.41 to 0.93 s |
+| An IMSI for 80 minutes; for a day | 2.8 to 4.3 s | 3.0 to 5.2 s |
+| A port for all 30 days, 418 leases | | 6.8 to 12.0 s |
+| Largest resident memory | 56 MB | 71 MB |
+
+The second archive is the extrapolation: it has the file count, and the events per address, of a million subscribers in 30 days. The first shows that
+files of full size cost no more. Neither has the full month's 8.6 million delay reports, which only a look-up of a long range would read.
+
+The look-up of a whole month first took 176 s, because a subscriber's leases were one group, which read every request between the first and the last.
+An IMSI still makes one port look-up for each of its blocks, and each pass scans the open file again if that is in the range. One pass for all blocks,
+and an index of the open file in memory, are the next steps.
+
 ## Retention
 
 The look-up already treats a missing file as a gap, and property tests delete files at random. So retention only deletes whole files, oldest first.
