@@ -28,6 +28,7 @@ frames, and can go to all store nodes at once. It also bounds a packet's departu
 | Shards | 8 timers before each operation | A count per log entry depends on ticks, which the verifier does not see |
 | A gateway that exits without `--announce` | Stays registered | Unregistering it after a second without input. A static route still leads there, and the answers that it loses would block their subscribers |
 | A successor | The same name | The same host: a restart of one gateway would replace its crashed neighbour |
+| A fragment that waits for its first one | It arrives at its release, but at most the hold timeout after it was received, and holds the progress from then on | Its own arrival time: with two gateways some fragment always waits, so all deferred timers would be 1 s later. The time of its release alone: after a pause the NAT had dropped the datagram |
 | A packet to a new pool prefix | The first function's instance names the second partition | The leader cannot: a configuration is opaque to it |
 
 Exact timers are no longer paced. Their pacer could not bound equal deadlines or periodic timers, and made packets wait for all steps.

@@ -57,9 +57,8 @@ Forwarder::Forwarder(AddressPlan plan, Interfaces& interfaces, RecordSink submit
       interfaces_(interfaces),
       submit_record_(std::move(submit_record)),
       counters_(counters),
-      orderer_([this](ByteView bytes, Direction direction,
-                      std::uint64_t /*tag*/) { submit_packet(get_record_kind(direction), bytes); },
-               fragment_limits) {
+      orderer_(std::bind_front(&Forwarder::submit_fragment, this), fragment_limits),
+      hold_timeout_(fragment_limits.hold_timeout) {
   update_mtus();
 }
 
@@ -125,6 +124,35 @@ void Forwarder::accept_packet(Side side, ByteView bytes) {
   } else {
     submit_packet(get_record_kind(direction), packet.bytes);
   }
+}
+
+void Forwarder::order_fragment(ByteView bytes, Direction direction) {
+  orderer_.submit_packet(bytes, direction, ++fragment_tag_, get_orderer_time());
+  if (submitted_tag_ == fragment_tag_) return;
+  held_fragment_times_[fragment_tag_] = {
+      arrival_time_, held_input_starts_.insert(std::min(arrival_time_, input_start_))};
+}
+
+void Forwarder::submit_fragment(ByteView bytes, Direction direction, std::uint64_t tag) {
+  const auto held = held_fragment_times_.extract(tag);
+  if (!held) {
+    submitted_tag_ = tag;
+    return submit_packet(get_record_kind(direction), bytes);
+  }
+  const FragmentTimes& times = held.mapped();
+  const MonotonicTime release_time = arrival_time_;
+  arrival_time_ = std::clamp(release_time, times.arrival_time, times.arrival_time + hold_timeout_);
+  handle_input_start_(std::min(input_start_, *times.input_start + hold_timeout_));
+  held_input_starts_.erase(times.input_start);
+  submit_packet(get_record_kind(direction), bytes);
+  handle_input_start_(input_start_);
+  arrival_time_ = release_time;
+}
+
+MonotonicTime Forwarder::get_first_held_time() const {
+  return std::min(held_packets_.empty() ? MonotonicTime::max() : held_packets_.front().arrival_time,
+                  held_input_starts_.empty() ? MonotonicTime::max()
+                                             : *held_input_starts_.begin() + hold_timeout_);
 }
 
 void Forwarder::refuse_packet(Side side, ByteView bytes, GatewayDrop reason) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <set>
 #include <vector>
 
 #include "edge/fragment_orderer.h"
@@ -18,6 +19,8 @@ class Forwarder {
   using RecordSink = std::function<bool(std::uint32_t partition, const Record& record)>;
   // Returns true if another thread's forwarder gets the packet, through accept_packet.
   using PacketHandoff = std::function<bool(Side side, ByteView bytes)>;
+  // Receives the time since which the next records for the RecordSink may have waited.
+  using InputStartHandler = std::function<void(MonotonicTime time)>;
 
   Forwarder(AddressPlan plan, Interfaces& interfaces, RecordSink submit_record,
             GatewayCounters& counters, const FragmentLimits& fragment_limits = {});
@@ -25,6 +28,7 @@ class Forwarder {
   Forwarder& operator=(const Forwarder&) = delete;
 
   void set_handoff(PacketHandoff try_hand_off) { try_hand_off_ = std::move(try_hand_off); }
+  void set_input_start_handler(InputStartHandler handler) { handle_input_start_ = std::move(handler); }
 
   // From `expiry` on, a reload may have replaced `plan`. A packet that it refuses is then held,
   // until a later plan accepts it or a current one refuses it.
@@ -35,15 +39,16 @@ class Forwarder {
   // Excludes `duration`, in which no input was read, from the timeouts of fragments. Call it
   // before advance_time.
   void record_pause(Duration duration) { total_pause_duration_ += duration; }
-  // Sets when the next packets reached the gateway. A fragment that has waited for the first one
-  // arrives when it is released.
+  // Sets when the next packets reached the gateway. A fragment that waits for the first one arrives
+  // when it is released, but at most `hold_timeout` after this time. So a hold alone delays no
+  // progress, and a pause of the gateway does not make the fragment late.
   void set_arrival_time(MonotonicTime time) { arrival_time_ = time; }
   // For the RecordSink and the PacketHandoff.
   MonotonicTime get_arrival_time() const { return arrival_time_; }
-  // Returns the arrival time of the oldest packet that waits for a plan.
-  MonotonicTime get_first_held_time() const {
-    return held_packets_.empty() ? MonotonicTime::max() : held_packets_.front().arrival_time;
-  }
+  // The next packets may have waited in the kernel since `time`. Calls the InputStartHandler.
+  void set_input_start(MonotonicTime time) { handle_input_start_(input_start_ = time); }
+  // Returns a lower bound of the arrival times of the packets that wait for a plan or a fragment.
+  MonotonicTime get_first_held_time() const;
   void handle_received_packet(Side side, ByteView bytes);
   // For a packet that another forwarder has received and handed off.
   void accept_packet(Side side, ByteView bytes);
@@ -69,12 +74,16 @@ class Forwarder {
     MonotonicTime arrival_time;
   };
 
+  struct FragmentTimes {
+    MonotonicTime arrival_time;
+    std::multiset<MonotonicTime>::iterator input_start;
+  };
+
   void submit_packet(RecordKind kind, ByteView bytes);
   void dispatch_packet(Side side, ByteView bytes);
   bool must_hold_packet(Side side, ByteView bytes) const;
-  void order_fragment(ByteView bytes, Direction direction) {
-    orderer_.submit_packet(bytes, direction, /*tag=*/0, get_orderer_time());
-  }
+  void order_fragment(ByteView bytes, Direction direction);
+  void submit_fragment(ByteView bytes, Direction direction, std::uint64_t tag);
   void refuse_packet(Side side, ByteView bytes, GatewayDrop reason);
   bool is_local(const IpAddress& address) const;
   std::optional<GatewayDrop> check_addresses(const Packet& packet) const;
@@ -97,6 +106,13 @@ class Forwarder {
   PacketHandoff try_hand_off_;
   GatewayCounters& counters_;
   FragmentOrderer orderer_;
+  Duration hold_timeout_;
+  std::uint64_t fragment_tag_ = 0;   // Of the last fragment for `orderer_`.
+  std::uint64_t submitted_tag_ = 0;  // Of the last one that it did not hold.
+  absl::flat_hash_map<std::uint64_t, FragmentTimes> held_fragment_times_;  // By tag.
+  std::multiset<MonotonicTime> held_input_starts_;
+  InputStartHandler handle_input_start_ = [](MonotonicTime) {};
+  MonotonicTime input_start_ = MonotonicTime::max();
   Duration now_{};
   Duration total_pause_duration_{};
   MonotonicTime arrival_time_;

@@ -60,6 +60,8 @@ GatewayWorker::GatewayWorker(std::size_t index, std::deque<HandoffQueue>& queues
                           {get_record_kind(direction), {}, packet});
     });
   }
+  forwarder_.set_input_start_handler(
+      [this](MonotonicTime time) { get_edge().record_input_delay(now_ - time, now_); });
   forwarder_.set_plan(plan, options.initial_plan_expiry);
   open_session(access);
 }
@@ -136,7 +138,7 @@ void GatewayWorker::advance_time() {
   }
   input_start_ = backlog_.find_start_time(now_).value_or(now_);
   get_edge().advance_time(now_);
-  get_edge().record_input_delay(now_ - input_start_, now_);
+  forwarder_.set_input_start(input_start_);
   forwarder_.advance_time(now_);
 }
 
@@ -282,8 +284,7 @@ void GatewayWorker::receive_packets(int descriptor) {
 void GatewayWorker::receive_handoffs() {
   advance_time();
   queues_[index_].consume_buffers([this](ByteView records) {
-    get_edge().record_input_delay(
-        now_ - std::min(input_start_, queues_[index_].get_consumed_arrival_time()), now_);
+    forwarder_.set_input_start(std::min(input_start_, queues_[index_].get_consumed_arrival_time()));
     for (ByteReader reader(records); !reader.is_at_end(); --handoff_balance_) {
       const Record record = read_record(reader);
       ++load_packet_count_;

@@ -4,7 +4,6 @@
 
 #include <thread>
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "runtime/action.h"
@@ -116,6 +115,7 @@ TEST(GatewayWorkerTest, HeldPacketsUseTheThreadOfTheLaterPacketsOfTheirFlow) {
 class GatewayPauseTest : public testing::Test {
  protected:
   static constexpr Duration kPause = 300ms;
+  static constexpr Duration kHoldTimeout = 1s;  // Of a fragment.
 
   GatewayPauseTest() {
     while (queues_.size() < inputs_.size()) queues_.emplace_back(1U << 20U);
@@ -235,13 +235,12 @@ TEST_F(GatewayPauseTest, LaterFragmentIsNotHeldAfterAPauseThatExceedsTheHoldTime
   EXPECT_EQ(workers[0].get_client().get_edge().get_pending_count(0), 2);
 }
 
-using HeldFragmentKnownIssueTest = GatewayPauseTest;
-
 // The first fragments have passed another gateway, and the NAT must keep their datagram.
-TEST_F(HeldFragmentKnownIssueTest, FragmentReportsThePausesBeforeAndDuringItsHold) {
+TEST_F(GatewayPauseTest, HeldFragmentReportsThePausesBeforeAndDuringItsHold) {
   const std::string payload(100, 'x');
   const std::vector<PacketBytes> fragments = fragment_packet(
       build_packet({kServer, {IpAddress::from_ipv4(0xc612'0000), 2000}, kUdp, payload}), 64, 7);
+  const MonotonicTime start_time = get_monotonic_time();
   std::this_thread::sleep_for(kPause);
   read_packet(fragments.back());
   empty_kernel_queue(0);
@@ -252,9 +251,28 @@ TEST_F(HeldFragmentKnownIssueTest, FragmentReportsThePausesBeforeAndDuringItsHol
     ASSERT_LT(get_monotonic_time(), deadline);
     workers[0].run_once(0s);
   }
-  const Duration hold_timeout = 1s;
-  const Duration wait = get_reported_wait();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(wait, 2 * kPause + hold_timeout), "wait");
+  EXPECT_LE(edge.collect_progress().get_progress(0).own.complete_until, start_time + kHoldTimeout);
+  EXPECT_GE(get_reported_wait(), 2 * kPause);
+}
+
+TEST_F(GatewayPauseTest, HeldFragmentHoldsTheProgressOnlyFromItsTimeoutOn) {
+  const std::string payload(100, 'x');
+  read_packet(
+      fragment_packet(
+          build_packet({kServer, {IpAddress::from_ipv4(0xc612'0000), 2000}, kUdp, payload}), 64, 7)
+          .back());
+  const MonotonicTime read_time = get_monotonic_time();
+  for (std::size_t index = 0; index < workers.size(); ++index) empty_kernel_queue(index);
+  std::this_thread::sleep_for(kHoldTimeout + kPause);
+  const auto get_complete_until = [&] {
+    return board.get_progress().get_progress(0).own.complete_until;
+  };
+  while (get_complete_until() <= read_time + kPause) {
+    ASSERT_LT(get_monotonic_time(), read_time + 60s);
+    run_workers(10ms);
+  }
+  run_workers(kPause);
+  EXPECT_LE(get_complete_until(), read_time + kHoldTimeout);
 }
 
 TEST_F(GatewayPauseTest, PausedThreadHoldsTheProgressOfAllPartitions) {
