@@ -22,6 +22,7 @@ frames, and can go to all store nodes at once. It also bounds a packet's departu
 | Where a wait is stored | 2 bytes per record, on a 1 ms grid of the clock. A descriptor has them only when they change | Per run: kernel timestamps and second passes differ by packet, and would cut a frame at each. A rounded difference reorders arrivals by up to 1 ms |
 | Clock conversion | The least difference between send and receive times, so never early | The wait that the edge measures misses the time in a paused leader's socket |
 | Status traffic | One datagram per gateway, store node and 100 ms, with at most 24 exceptional partitions | A probe per partition: 2,500 per second and gateway thread at 1,000 partitions. One time for the whole gateway: one halted partition would disable the timeouts of all |
+| An idle gateway that can only send | Its status requests a reply from each store node twice a second, and `status` counts it as cut off after 2 s without one | Its progress alone: without a packet it is never late |
 | How the verifier sees a record | An entry in the event log, with the next sequence number and a time of its own | A sequence number of its own leaves a gap in each edge's history, and in `packets.csv` |
 | When a record is logged | While packets or due timers wait for it | Every 100 ms: without a collector an idle partition's event log would fill in about 17 hours |
 | Timers per record | 1,024, and the next record at once | 32,768 per 100 ms: at 5 us per NAT flow that is a stall of 160 ms, and less than an overload can add |

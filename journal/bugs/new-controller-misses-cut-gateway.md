@@ -18,6 +18,4 @@
 - **On the way:** The leader's own role for the edge ends 10 s into the cut for a gateway with `--announce`. It now keeps the reported one too.
 - **Test:** `StatusJsonTest.PartialCutOfAGatewayWithoutHeartbeatsIsAnOutage` and `EdgeContactTest`.
 - **Rerun:** Four answers in 16 s were `healthy` before, and are `unavailable` now.
-- **Limit:** A gateway from which nothing at all has arrived since the controller started looks like one that has exited, so `status` can say `healthy`.
-  `StatusKnownIssueTest` shows it. The new controller's status equals that of a cluster without gateways, so a fix must pass the known
-  gateways from one controller to the next, and extend the test with that step. None has been tried.
+- **Since then:** Partitions register their gateways (`ClusterProgressTest.NewControllerLearnsOfGatewaysThatAreCutOff`).

@@ -7,6 +7,7 @@ namespace chainkeeper {
 namespace {
 
 constexpr Duration kAddedRecipientLifetime = 60s;
+constexpr Duration kReplyLifetime = kEdgeSilenceTimeout / 2;
 constexpr Duration kStopRetryInterval = 20ms;
 constexpr Duration kStopTimeout = 1s;
 // With many store nodes the interval grows, up to a third of kEdgeSilenceTimeout.
@@ -40,7 +41,12 @@ void StatusSender::send_status(EdgeProgress progress, MonotonicTime now) {
   std::set<SocketAddress> recipients(store_addresses_.begin(), store_addresses_.end());
   for (const auto& [address, expiry_time] : added_recipients_) recipients.insert(address);
   for (const SocketAddress& address : stop_confirmations_) recipients.erase(address);
-  for (const SocketAddress& address : recipients) transport_.send_datagram(address, status_);
+  std::erase_if(reply_expiry_times_, [now](const auto& entry) { return now >= entry.second; });
+  for (const SocketAddress& address : recipients) {
+    status_.requests_reply =
+        status_.role != EdgeRole::kClient && !reply_expiry_times_.contains(address);
+    transport_.send_datagram(address, status_);
+  }
 
   if (is_stopped()) {
     const bool has_ended = recipients.empty() || now >= stop_deadline_;
@@ -67,6 +73,7 @@ void StatusSender::resume_reports() {
 void StatusSender::handle_reply(const SocketAddress& from, const EdgeStatusReply& reply,
                                 MonotonicTime now) {
   if (reply.incarnation != status_.incarnation) return;
+  reply_expiry_times_[from] = now + kReplyLifetime;
   if (!reply.has_stopped) return add_recipient(from, now);
   if (is_stopped()) stop_confirmations_.insert(from);
 }

@@ -39,6 +39,7 @@ class StatusSender {
   std::optional<MonotonicTime> start_time_;
   std::vector<SocketAddress> store_addresses_;
   std::map<SocketAddress, MonotonicTime> added_recipients_;  // With their expiry times.
+  std::map<SocketAddress, MonotonicTime> reply_expiry_times_;
   std::set<SocketAddress> stop_confirmations_;
   MonotonicTime stop_deadline_;
   MonotonicTime send_time_ = MonotonicTime::min();

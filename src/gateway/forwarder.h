@@ -28,7 +28,9 @@ class Forwarder {
   Forwarder& operator=(const Forwarder&) = delete;
 
   void set_handoff(PacketHandoff try_hand_off) { try_hand_off_ = std::move(try_hand_off); }
-  void set_input_start_handler(InputStartHandler handler) { handle_input_start_ = std::move(handler); }
+  void set_input_start_handler(InputStartHandler handler) {
+    handle_input_start_ = std::move(handler);
+  }
 
   // From `expiry` on, a reload may have replaced `plan`. A packet that it refuses is then held,
   // until a later plan accepts it or a current one refuses it.

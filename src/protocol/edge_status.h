@@ -72,13 +72,15 @@ struct EdgeStatus {
   std::uint64_t incarnation = 0;
   GatewayIdentity identity;  // Empty for a client.
   EdgeRole role = EdgeRole::kClient;
-  bool has_stopped = false;  // It has no packet, and no router sends it any.
+  bool has_stopped = false;     // It has no packet, and no router sends it any.
+  bool requests_reply = false;  // A gateway has had no recent reply from the recipient.
   MonotonicTime start_time;
   MonotonicTime send_time;
   EdgeProgress progress;
 };
 
-// Confirms a status with `has_stopped`, or else asks a silent gateway for its status.
+// Confirms a status with `has_stopped` or `requests_reply`, or asks a silent gateway for its
+// status.
 struct EdgeStatusReply {
   static constexpr DatagramType kType = DatagramType::kEdgeStatusReply;
   std::uint64_t incarnation = 0;

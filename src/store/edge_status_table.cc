@@ -19,8 +19,9 @@ void EdgeStatusTable::handle_status(const SocketAddress& from, EdgeStatus status
   const auto [entry, is_new] = edges_.try_emplace(status.incarnation);
   ReportedEdge& edge = entry->second;
   if (!is_new && status.send_time < edge.status.send_time) return;
-  if (status.has_stopped)
-    transport_.send_datagram(from, EdgeStatusReply{status.incarnation, /*has_stopped=*/true});
+  if (status.has_stopped || status.requests_reply)
+    transport_.send_datagram(from, EdgeStatusReply{status.incarnation, status.has_stopped});
+  if (is_new || !status.requests_reply) edge.confirmation_time = now;
   edge.clock.record_datagram(status.send_time, host_now, now);
   edge.address = from;
   edge.contact_time = now;

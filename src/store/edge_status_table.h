@@ -13,6 +13,8 @@ struct ReportedEdge {
   SocketAddress address;
   EdgeClock clock;
   MonotonicTime contact_time;  // Without this node's pauses.
+  // The same for the last status that showed that this node's datagrams reach the edge.
+  MonotonicTime confirmation_time;
 
   bool is_silent(MonotonicTime now) const { return now - contact_time >= kEdgeSilenceTimeout; }
 };

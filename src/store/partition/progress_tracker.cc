@@ -8,7 +8,8 @@ namespace {
 
 // No router sends to a client, so one that is silent for this long has probably exited.
 constexpr Duration kSilentClientTimeout = 2s;
-// `status` reports a gateway whose `complete_until` is this old.
+// `status` reports a gateway whose `complete_until` is this old, or that receives nothing for as
+// long.
 constexpr Duration kLateGatewayTimeout = 2s;
 
 }  // namespace
@@ -41,9 +42,10 @@ Progress ProgressTracker::compute_progress(const Progress& previous) {
   for (const auto& [id, gateway] : gateways_) {
     const auto edge = edges.find(id);
     if (edge == edges.end()) own_until = std::min(own_until, previous.complete_until);
-    are_all_gateways_late_ &= edge == edges.end()
-                                  ? gateway.silence_start != Time{}
-                                  : now_ - add_edge(edge->second) >= kLateGatewayTimeout;
+    are_all_gateways_late_ &=
+        edge == edges.end() ? gateway.silence_start != Time{}
+                            : now_ - add_edge(edge->second) >= kLateGatewayTimeout ||
+                                  store.now - edge->second.confirmation_time >= kLateGatewayTimeout;
   }
   for (const auto& [id, edge] : edges) {
     if (edge.status.role == EdgeRole::kClient && !edge.status.has_stopped &&

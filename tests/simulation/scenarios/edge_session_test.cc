@@ -1,6 +1,4 @@
 // Edges that have exited, or that take no outcomes, must not stop the others.
-#include <gtest/gtest-spi.h>
-
 #include "simulation/edge_segment.h"
 #include "simulation/scenarios/scenario.h"
 
@@ -71,10 +69,7 @@ TEST_F(EdgeSessionTest, IdleGatewayIsMissingOnlyIfItsStatusIs) {
   cluster.finish();
 }
 
-using StatusKnownIssueTest = EdgeSessionTest;
-
-// The gateway can forward no packet, but the partition reports that only once it has one.
-TEST_F(StatusKnownIssueTest, IdleGatewayThatOnlySendsIsMissing) {
+TEST_F(EdgeSessionTest, IdleGatewayThatOnlySendsIsMissing) {
   settings.edge_count = 1;
   settings.edge_role = EdgeRole::kGateway;
   settings.sends_commands = false;
@@ -84,8 +79,9 @@ TEST_F(StatusKnownIssueTest, IdleGatewayThatOnlySendsIsMissing) {
   for (const Process* store : cluster.get_stores())
     cluster.get_network().cut(*store, *cluster.get_edges()[0], 4s);
   cluster.run_for(3s);
-  const bool lacks_gateway = get_partition_report(0).lacks_gateway;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(lacks_gateway), "lacks_gateway");
+  EXPECT_TRUE(get_partition_report(0).lacks_gateway);
+  cluster.run_for(2s);
+  EXPECT_FALSE(get_partition_report(0).lacks_gateway);
   cluster.finish();
 }
 

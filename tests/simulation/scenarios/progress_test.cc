@@ -321,7 +321,8 @@ TEST_F(ClusterProgressTest, ExitOfAClientIsNoLoss) {
 TEST_F(ClusterProgressTest, LossInAnotherPartitionIsOnlyAHairpinLoss) {
   start_idle_cluster();
   request_records();
-  const Time loss_time = cluster->get_wall_time();
+  // The group's clock is a median of measurements, and can be microseconds behind the wall clock.
+  const Time loss_time = cluster->get_wall_time() - 100us;
   EdgeClient& edge = cluster->get_edge(1).get_client();
   edge.advance_time(cluster->get_edges()[1]->get_time());
   edge.record_loss(1, /*other_partition=*/0);
