@@ -32,7 +32,9 @@ frames, and can go to all store nodes at once. It also bounds a packet's departu
 | A fragment that waits for its first one | It arrives at its release, but at most the hold timeout after it was received, and holds the progress from then on | Its own arrival time: with two gateways some fragment always waits, so all deferred timers would be 1 s later. The time of its release alone: after a pause the NAT had dropped the datagram |
 | A packet to a new pool prefix | The first function's instance names the second partition | The leader cannot: a configuration is opaque to it |
 
-Exact timers are no longer paced. Their pacer could not bound equal deadlines or periodic timers, and made packets wait for all steps.
+Exact timers precede every later stamp, so packets must wait for them. Deleting their pacer was wrong: one batch of millions of timers can
+exceed the limit of a result, and halt the partition. It now samples only the exact tables, which each result names. A replica that has
+applied no result samples all tables for one step. It cannot bound equal deadlines or periodic timers (`TimerBatchKnownIssueTest`).
 
 ## What failed
 
@@ -50,4 +52,4 @@ Exact timers are no longer paced. Their pacer could not bound equal deadlines or
   limiter must drop the second, so both arrive when they are read. VXLAN has the socket's timestamps, and the XDP program writes one into the frame.
 - **A delay of over `--edge-timeout`.** Rows cannot wait forever in finite memory. Older packets count as lost.
 
-**Independent model-run review:** checked; the first and third proofs hold. The second is **no inherent limit:** the kernel knows the times, and a packet socket or a tc program could report them (`TunInterfacesKnownIssueTest`). Nor are unpaced exact timers one (`TimerBatchKnownIssueTest`).
+**Independent model-run review:** checked; the first and third proofs hold. The second is **no inherent limit:** the kernel knows the times, and a packet socket or a tc program could report them (`TunInterfacesKnownIssueTest`). Nor are large batches of exact timers one (`TimerBatchKnownIssueTest`).

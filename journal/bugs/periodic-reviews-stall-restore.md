@@ -9,5 +9,5 @@
 - **Rejected:** A pacer that assumes every timer to be periodic takes many small steps for ordinary tables.
 - **Test:** `ScanWithdrawalTest.WeekWithoutAPacketHasFewReviews`.
 - **Rerun:** The first packet left 6.3 s after `up` began, at a load average of about 70 on 32 CPUs.
-- **Open:** The pacer still counts a periodic timer once (`TimerBatchKnownIssueTest.PeriodicTimersUseBoundedBatches`).
+- **Open:** The pacer still counts a periodic timer once (`TimerBatchKnownIssueTest.PeriodicExactTimersUseBoundedBatches`).
 - **Cost:** The first packet after two `attempt_timeout`s, instead of 30 s, visits all waiting reviews.

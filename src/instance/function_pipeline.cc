@@ -290,7 +290,8 @@ SharedBytes FunctionPipeline::encode_result(OpenBatch& batch) const {
   const FunctionResult result{
       get_action_bytes(output.actions), output.emitted_bytes.get_view(),
       output.events.get_view(),         {output.deltas[0].get_view(), output.deltas[1].get_view()},
-      durable_tables_.get_view(),       output.deferred_deadline};
+      durable_tables_.get_view(),       output.deferred_deadline,
+      output.deferred_table_mask};
   return encode_to_bytes(result, 32 + result.actions.size() + result.emitted_bytes.size() +
                                      result.events.size() + result.deltas[0].size() +
                                      result.deltas[1].size() + durable_tables_.size());

@@ -101,8 +101,10 @@ struct FunctionResult {
   ByteView emitted_bytes;
   ByteView events;
   PhaseDeltas deltas;
-  ByteView durable_tables;          // From encode_durable_tables.
-  Time deferred_deadline = kNever;  // As in FunctionOutput.
+  ByteView durable_tables;  // From encode_durable_tables.
+  // Both as in FunctionOutput.
+  Time deferred_deadline = kNever;
+  std::uint64_t deferred_table_mask = 0;
 
   ActionList get_action_list() const { return {actions, emitted_bytes}; }
 };

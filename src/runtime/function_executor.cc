@@ -168,6 +168,7 @@ void FunctionExecutor::process_batch(const ParsedBatch& batch, FunctionOutput& o
   context.report_discarded_events();
   finish_phase(Phase::kProcess, output);
   output.deferred_deadline = tables_.find_deferred_deadline(Phase::kProcess, batch.get_end_time());
+  output.deferred_table_mask = get_deferred_table_mask(current_->declarations);
 }
 
 void FunctionExecutor::complete_batch(const ParsedBatch& batch, std::span<const ByteView> results,

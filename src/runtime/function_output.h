@@ -38,6 +38,7 @@ struct FunctionOutput {
 
   // The first deadline of a deferred timer, if it is at or before the batch's end time.
   Time deferred_deadline = kNever;
+  std::uint64_t deferred_table_mask = 0;  // Has a bit for the index of each deferred table.
 
   ActionList get_action_list() const {
     return {get_action_bytes(actions), emitted_bytes.get_view(), to_stage(function_id)};

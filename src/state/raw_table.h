@@ -73,6 +73,7 @@ class RawTable {
                           absl::FunctionRef<void(detail::RawRow)> handler);
 
   void set_deferred_expiry(bool is_deferred);
+  bool has_deferred_expiry() const { return is_deferred_; }
   // Call it after a change of PhaseSummary::has_deferred_expiry.
   void select_bounds();
 

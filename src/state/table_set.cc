@@ -10,6 +10,16 @@
 
 namespace chainkeeper {
 
+std::uint64_t get_deferred_table_mask(const TableDeclarations& declarations) {
+  static_assert(kMaxTableCount <= 64);
+  std::uint64_t mask = 0;
+  for (std::size_t index = 0; index < declarations.size(); ++index) {
+    const RawTable* table = declarations[index].table;
+    if (table != nullptr && table->has_deferred_expiry()) mask |= std::uint64_t{1} << index;
+  }
+  return mask;
+}
+
 TableShape TableSet::Entry::get_shape() const {
   const std::size_t key_byte_count = table->get_key_byte_count();
   return {name, phase, key_byte_count,

@@ -20,6 +20,9 @@ constexpr std::size_t to_index(Phase phase) { return static_cast<std::size_t>(ph
 // The callbacks that one function object attached to the tables, by table index.
 using TableDeclarations = std::deque<TableSetup::Declaration>;
 
+// Returns a bit for the index of each table that `declarations` has with Expiry::kDeferred.
+std::uint64_t get_deferred_table_mask(const TableDeclarations& declarations);
+
 using RowVisitor = std::function<void(std::string_view table, const Json& key, const Json& value)>;
 
 // The tables of one function in one partition or shard. They outlive a function object, so a

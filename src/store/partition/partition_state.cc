@@ -113,6 +113,7 @@ void PartitionState::set_chain(Chain chain) {
     }
   };
   rearrange(tables_, [] { return ReplicatedTables(); });
+  deferred_table_masks_.clear();
   for (RetainedBatch& batch : retained_batches_) {
     retained_byte_count_ -= count_bytes(batch);
     rearrange(batch.results, [] { return encode_to_bytes(FunctionResult{}); });
@@ -176,10 +177,12 @@ void PartitionState::apply_results(const StampedBatch& batch, const CommitEntry&
   std::array<ByteView, kMaxFunctionCount + 1> events;
   ProgressState& progress = core_.progress;
   progress.deferred_deadline = kNever;
+  deferred_table_masks_.resize(results.size());
   for (std::size_t function = 0; function < results.size(); ++function) {
     results[function] = decode_from_bytes<FunctionResult>(entry.results.at(function));
     for (const ByteView delta : results[function].deltas) tables_[function].prefetch_delta(delta);
     events[function] = results[function].events;
+    deferred_table_masks_[function] = results[function].deferred_table_mask;
     progress.deferred_deadline =
         std::min(progress.deferred_deadline, results[function].deferred_deadline);
   }

@@ -125,6 +125,9 @@ class PartitionState final : public StateMachine {
 
   const InstanceAssignment& get_assignment() const { return core_.deployment.assignment; }
   const NamedAssignment& get_named_assignment() const { return core_.deployment.named_assignment; }
+  // By function, as in FunctionResult. It is empty until this replica has applied a commit of the
+  // current chain.
+  std::span<const std::uint64_t> get_deferred_table_masks() const { return deferred_table_masks_; }
   ReplicatedTables& get_tables(std::size_t function_index) { return tables_[function_index]; }
 
   // As in ReplicatedTables. A snapshot applies all deferred deltas at once, so it should wait.
@@ -197,6 +200,7 @@ class PartitionState final : public StateMachine {
   PartitionSummary checkpoint_;
   Core core_;
   std::vector<ReplicatedTables> tables_;  // By function.
+  std::vector<std::uint64_t> deferred_table_masks_;
   std::deque<RetainedBatch> retained_batches_;
   std::size_t retained_byte_count_ = 0;
   std::uint64_t total_retained_byte_count_ = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "runtime/event.h"
+#include "store/partition/expiry_pacer.h"
 #include "store/partition/second_pass.h"
 
 namespace chainkeeper {
@@ -20,6 +21,8 @@ constexpr std::uint32_t kMaxTickSlotCount = 10;
 // than packets can add them.
 constexpr std::uint64_t kRecordsPerTimerStep = kMaxTimersPerProgress / 4;
 constexpr std::uint64_t kMaxConsecutiveTimerStepCount = 8;
+// A shorter time without a stamp is no stop, and its exact timers run in one batch.
+constexpr Duration kMinSampledInterval = 500ms;
 // The records of a run share a time, and a packet must not seem to have arrived much earlier.
 constexpr Duration kMaxRunDuration = 1ms;
 
@@ -71,7 +74,31 @@ bool Stamper::has_open_window(EdgeId edge) const {
 
 bool Stamper::has_capacity(EdgeId edge) const {
   return has_open_window(edge) && !context_.state.get_event_log().is_full() &&
-         (edge == 0 || !context_.state.is_recovering());
+         (edge == 0 || !(context_.state.is_recovering() || has_exact_backlog()));
+}
+
+// Returns the time up to which one batch may run the exact timers.
+Time Stamper::find_step_end() const {
+  const std::pair start(context_.state.get_checkpoint().batch, time_);
+  if (std::exchange(step_start_, start) == start) return step_end_;
+  const std::span<const std::uint64_t> masks = context_.state.get_deferred_table_masks();
+  ExpiryPacer pacer(time_);
+  for (std::size_t function = 0; function < context_.state.get_chain().functions.size();
+       ++function) {
+    const std::vector<RowStore>& tables = context_.state.get_tables(function).peek_tables();
+    for (std::size_t index = 0; index < tables.size(); ++index) {
+      if (masks.empty() || (masks[function] >> index & 1U) == 0) pacer.sample_rows(tables[index]);
+    }
+  }
+  return step_end_ = pacer.find_step_end();
+}
+
+// Returns whether the stamp time must reach the clock in several ticks, one for each commit.
+bool Stamper::has_exact_backlog() const {
+  if (!is_live() || time_ < context_.state.get_recovery_end()) return false;
+  const Time clock_time = get_clock_time();
+  return (may_have_exact_backlog_ || clock_time - time_ >= kMinSampledInterval) &&
+         find_step_end() < clock_time;
 }
 
 bool Stamper::can_accept(EdgeId edge, ByteView records) const {
@@ -164,7 +191,7 @@ void Stamper::add_due_progress() {
     next = progress_tracker_.compute_progress(progress_);
   }
   if (is_paused(pause_revision_) || state.get_event_log().is_full() || is_reload_due_ ||
-      state.is_recovering())
+      state.is_recovering() || has_exact_backlog())
     return;
   const bool is_committed = state.get_checkpoint().batch >= progress_batch_;
   std::uint64_t count = 0;
@@ -220,7 +247,7 @@ void Stamper::add_due_reload() {
 // steps in which its timers run.
 void Stamper::add_due_recovery() {
   const std::optional<RecoveryScope> scope = context_.state.get_due_recovery();
-  if (!scope || !has_capacity()) return;
+  if (!scope || !has_capacity() || has_exact_backlog()) return;
   ByteWriter record;
   write_record(record, {RecordKind::kRecovery, time_, get_bytes(*scope)});
   add_records({}, record.get_view(), /*has_more=*/false, /*allows_commands=*/true);
@@ -273,12 +300,18 @@ MonotonicTime Stamper::poll() {
   const bool is_idle = open_entry_.empty() &&
                        accepted_byte_count_ == context_.state.get_stamped_byte_count() &&
                        context_.state.get_stamped().batch == context_.state.get_checkpoint().batch;
+  const bool is_step_due = is_idle && has_capacity() && has_exact_backlog();
+  if (is_step_due && context_.state.has_deferred_deltas()) {
+    context_.state.apply_deferred_deltas();
+    step_start_.reset();
+    return now;
+  }
   const bool is_tick_due =
       (time_ < context_.state.get_recovery_end() || (now >= get_tick_time() && is_live())) &&
       has_capacity();
   if (is_idle) add_due_recovery();
   if (is_idle && last_batch_ == context_.state.get_stamped().batch &&
-      (is_tick_due || context_.state.needs_batch_for_events()))
+      (is_tick_due || is_step_due || context_.state.needs_batch_for_events()))
     open_run({.end_time = time_}, 0);
   close_batch();
   return MonotonicTime::max();
@@ -305,7 +338,13 @@ void Stamper::open_run(const RecordRun& run, std::size_t expected_byte_count) {
   if (time_ < context_.state.get_recovery_end()) {
     time_ += kRecoveryStep;
   } else if (is_live()) {
-    time_ = get_clock_time();
+    may_have_exact_backlog_ = has_exact_backlog();
+    if (!may_have_exact_backlog_) {
+      time_ = get_clock_time();
+    } else if (expected_byte_count == 0) {
+      // Only a tick takes a step, because no timer can then be changing the sampled deadlines.
+      time_ = find_step_end();
+    }
     if (open_entry_.empty()) report_clock_offset();
   }
   open_header_.runs.push_back(run);

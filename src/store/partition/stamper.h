@@ -12,10 +12,12 @@ class Stamper {
   explicit Stamper(LeaderContext& context);
 
   // Returns false if the window of `edge` or the event log is full, or the partition is paused.
+  // Edges also wait for a backlog of exact timers.
   // That window holds all uncommitted batches and the outcomes of `edge` alone, so an edge that
   // acknowledges nothing stops no other. Edge 0 is the leader itself.
   bool has_capacity(EdgeId edge = 0) const;
-  // A reload does not wait for the event log, whose collector may start only after it.
+  // A reload waits neither for overdue timers nor for the event log, whose collector may start only
+  // after it.
   bool can_accept(EdgeId edge, ByteView records) const;
 
   // Adds `records`, which `run` describes up to its record count and with the clock offset. Returns
@@ -47,6 +49,8 @@ class Stamper {
   Time get_clock_time() const {
     return std::max(time_, context_.clock.get_time(context_.store.host_now));
   }
+  Time find_step_end() const;
+  bool has_exact_backlog() const;
   bool needs_new_run(const RecordRun& run) const;
   void add_due_progress();
   void add_progress(const Progress& progress);
@@ -67,6 +71,10 @@ class Stamper {
   std::uint64_t progress_sequence_ = 0;                        // Of the record after it.
   MonotonicTime next_progress_time_;
   bool has_unreported_loss_ = context_.state.get_progress().has_recovery_loss;
+  bool may_have_exact_backlog_ = true;  // This leader's stamps have not reached its clock.
+  // The result of find_step_end, and the checkpoint and the stamp time that it is for.
+  mutable Time step_end_;
+  mutable std::optional<std::pair<BatchIndex, Time>> step_start_;
   bool is_reload_due_ = context_.state.needs_reload_record();
   StampEntry open_header_;
   ByteWriter open_entry_;  // Starts with room for the encoded header.

@@ -1,11 +1,13 @@
 // Many timers that become due while a partition stamps nothing.
 #include <map>
 #include <set>
+#include <utility>
 
 #include <gtest/gtest-spi.h>
 
 #include "simulation/planned_stop.h"
 #include "simulation/scenarios/scenario.h"
+#include "store/partition/expiry_pacer.h"
 #include "store/replica/replica.h"
 
 namespace chainkeeper::simulation {
@@ -251,15 +253,65 @@ TEST_F(TimerBacklogTest, SharedTimersOfAStopUseBoundedSteps) {
   cluster.finish();
 }
 
-using TimerBatchKnownIssueTest = TimerBacklogTest;
+class ExactTimerBacklogTest : public TimerBacklogTest {
+ protected:
+  static constexpr int kMaxStepCount = ExpiryPacer::kRowsPerStep * 3 / 2;
 
-// The default expiry is exact, and has no bound per batch.
-TEST_F(TimerBatchKnownIssueTest, PacketsDoNotWaitForAllExactTimersOfAStop) {
-  log.expiry = TableOptions{}.expiry;
+  ExactTimerBacklogTest() { log.expiry = TableOptions{}.expiry; }
+
+  // Returns the most timers that ran within 20 us, which is less than a commit takes.
+  int measure_largest_step(Cluster& cluster, int count = kTimerCount) const {
+    int previous_count = 0;
+    int max_count = 0;
+    cluster.wait_until(
+        "the timers",
+        [&] {
+          max_count =
+              std::max(max_count, log.total_count - std::exchange(previous_count, log.total_count));
+          return log.total_count >= count;
+        },
+        /*check_interval=*/20us);
+    return max_count;
+  }
+};
+
+TEST_F(ExactTimerBacklogTest, TimersOfAStopUseBoundedBatches) {
   Cluster& cluster = start_with_timers();
   pause_stores(cluster, 8s);
-  wait_for_timers(cluster, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(log.total_count, kTimerCount), "total_count");
+  EXPECT_LE(measure_largest_step(cluster), kMaxStepCount);
+  cluster.finish();
+}
+
+TEST_F(ExactTimerBacklogTest, NewLeaderUsesBoundedBatches) {
+  Cluster& cluster = start_with_timers();
+  const std::size_t leader_index = get_store_index(*wait_for_leader(kFirstPartition).process);
+  cluster.get_stores()[leader_index]->pause(20s);
+  for (std::size_t index = 0; index < cluster.get_stores().size(); ++index) {
+    if (index != leader_index) cluster.get_stores()[index]->pause(8s);
+  }
+  cluster.run_for(8s);
+  EXPECT_LE(measure_largest_step(cluster), kMaxStepCount);
+  cluster.finish();
+}
+
+using TimerBatchKnownIssueTest = ExactTimerBacklogTest;
+
+// No stamp time separates them.
+TEST_F(TimerBatchKnownIssueTest, ExactTimersWithOneDeadlineUseBoundedBatches) {
+  Cluster& cluster = start_with_timers(/*interval=*/0s);
+  pause_stores(cluster, 8s);
+  const int step_count = measure_largest_step(cluster);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(step_count, kMaxStepCount), "step_count");
+}
+
+// The pacer counts each row once.
+TEST_F(TimerBatchKnownIssueTest, PeriodicExactTimersUseBoundedBatches) {
+  log.row_count = 10'000;
+  log.repeat_count = 9;
+  Cluster& cluster = start_with_timers();
+  pause_stores(cluster, 20s);
+  const int step_count = measure_largest_step(cluster, 100'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(step_count, kMaxStepCount), "step_count");
 }
 
 }  // namespace
