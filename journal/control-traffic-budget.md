@@ -45,7 +45,7 @@ The oracle found two more loops.
 Raft, reports to the controller and the instances' requests to a paused shard showed no loop.
 
 On real processes, on a machine with a load of 40 to 140 on 32 CPUs, the gateway of the first paragraph is sent at most 2,400 packets/s after the heal. Its limit of 1 s
-on the delay held in 16 of 20 runs on eight CPUs, and in 7 of 10 on four. Those processes had a lower priority than the other work. In the one failed run that was traced, some
+on the delay held in 24 of 30 runs on eight CPUs, and in 7 of 10 on four. Those processes had a lower priority than the other work. In the one failed run that was traced, some
 waited for a CPU during all of the late seconds. Such runs also log connections that deliver nothing although heartbeats pass, which may be a further loop.
 
 ## Options not taken
