@@ -291,8 +291,17 @@ void repartition_snapshots(const LoadedChain& saved_chain, const LoadedChain& ne
     recover_shard(next_chain.types[shard.function_id], shard.function_id, snapshot);
   }
   const PartitionSummary summary = merge_summaries(saved_partitions);
+  Snapshot empty_partition{{.bytes = encode_to_bytes(summary)}};
+  // These are the gateways. Each registers with every partition, so the longest list is taken.
+  for (const auto& [group, snapshot] : saved_partitions) {
+    for (const SnapshotPiece& piece : snapshot) {
+      if (piece.kind != PieceKind::kInternal) continue;
+      empty_partition.resize(2);
+      if (piece.bytes.size() > empty_partition[1].bytes.size()) empty_partition[1] = piece;
+    }
+  }
   for (std::uint32_t index = 0; index < next_chain.config.plan.partition_count; ++index) {
-    snapshots[GroupId::for_partition(index)] = {{.bytes = encode_to_bytes(summary)}};
+    snapshots[GroupId::for_partition(index)] = empty_partition;
   }
   const TableLayouts layouts = describe_table_layouts(next_chain);
   for (std::uint32_t index = 0; index < next_chain.types.size(); ++index) {

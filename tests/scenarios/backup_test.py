@@ -363,3 +363,26 @@ class InstanceCountTest(SavedSetTest):
                 time.sleep(1)  # The partitions log progress records, which are not events.
                 self.run_command("save", "--state-dir", self.backup_directory, "--timeout=30s")
             self.send_signal(SIGKILL, *self.pids)
+
+
+class SavedGatewayTest(SavedSetTest):
+    def test_restored_cluster_waits_for_a_gateway_that_starts_late(self) -> None:
+        self.write_config(reuse_delay_seconds=0)
+        self.start_local_cluster()
+        self.start_gateway("--name=late")
+        self.wait_for_translation(0)
+        self.wait_for_events()
+        self.gateway.kill()
+        for partition_count, uses_backup in (2, False), (2, True), (3, False):
+            if uses_backup:
+                self.write_backup()
+                self.replace_state_by_backup()
+            else:
+                self.run_command("down")
+            self.write_config(partition_count=partition_count, reuse_delay_seconds=0)
+            self.start_local_cluster("--accept-outdated-state")
+            self.wait_for_status(lambda status: "late is silent" in str(status["problems"]),
+                                 "the partitions waited for the gateway")
+        self.start_gateway("--name=late")
+        self.wait_for_translation(0)
+        self.wait_for_status(lambda status: status["health"] == "healthy", "the gateway returned")

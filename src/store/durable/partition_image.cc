@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include "store/partition/partition_state.h"
+#include "store/partition/stored_gateways.h"
 
 namespace chainkeeper {
 namespace {
@@ -122,12 +123,7 @@ void PartitionState::fill_mark(disk::Mark& mark) const {
   for (const RegisteredCollector& collector : log.collectors) {
     mark.collector_ids.push_back(collector.id);
   }
-  mark.gateways.clear();
-  for (const auto& [id, gateway] : core_.progress.gateways) {
-    mark.gateways.push_back({id, gateway.identity.name, gateway.identity.interface_hash,
-                             gateway.address, gateway.role == EdgeRole::kAnnouncingGateway,
-                             gateway.contact_time});
-  }
+  mark.gateways = list_stored_gateways(core_.progress);
   mark.has_gateways = core_.progress.may_have_gateways();
   mark.complete_until = core_.progress.committed_until;
 }
@@ -142,13 +138,7 @@ void PartitionState::load_image(disk::Image& image) {
   core_.notices.kept_position = to_event_position(mark.event_end);
   core_.needs_reload_record = ConfigVersion{mark.config_version} != checkpoint_.config_version;
   core_.due_recovery = RecoveryScope::kDurableTables;
-  for (const disk::StoredGateway& gateway : mark.gateways) {
-    core_.progress.gateways[gateway.incarnation] = {
-        {gateway.name, gateway.interface_hash},
-        gateway.address,
-        gateway.announces_routes ? EdgeRole::kAnnouncingGateway : EdgeRole::kGateway,
-        gateway.contact_time};
-  }
+  register_stored_gateways(mark.gateways, core_.progress);
   core_.progress.has_unknown_gateways = mark.has_gateways;
   core_.progress.stamped.complete_until = core_.progress.committed_until = mark.complete_until;
 

@@ -1,11 +1,14 @@
 // The methods of PartitionState that write, read and compare its snapshots.
 #include "store/partition/partition_state.h"
 
+#include "store/partition/stored_gateways.h"
+
 namespace chainkeeper {
 namespace {
 
-// Distinguishes the internal pieces of a snapshot, in their table_index.
-enum InternalPiece : std::uint8_t { kCorePiece, kBufferPiece };
+// Distinguishes the internal pieces of a snapshot, in their table_index. Saved state has only
+// kGatewayPiece.
+enum InternalPiece : std::uint8_t { kCorePiece, kBufferPiece, kGatewayPiece };
 
 }  // namespace
 
@@ -33,6 +36,10 @@ Snapshot PartitionState::take_snapshot(bool is_for_replica) {
   }
   for (std::size_t function = 0; function < tables_.size(); ++function) {
     share_function_pages(function, snapshot);
+  }
+  if (!is_for_replica && !core_.progress.gateways.empty()) {
+    snapshot.push_back({PieceKind::kInternal, 0, kGatewayPiece,
+                        encode_to_bytes(list_stored_gateways(core_.progress))});
   }
   return snapshot;
 }
@@ -64,6 +71,9 @@ void PartitionState::load_piece(SnapshotPiece&& piece) {
     core_ = decode_from_bytes<Core>(piece.bytes);
     tables_.resize(get_chain().functions.size());
     for (SharedBytes* buffer : list_buffers(core_)) unloaded_buffers_.push_back(buffer);
+  } else if (piece.kind == PieceKind::kInternal && piece.table_index == kGatewayPiece) {
+    register_stored_gateways(decode_from_bytes<std::vector<disk::StoredGateway>>(piece.bytes),
+                             core_.progress);
   } else if (piece.kind == PieceKind::kInternal && !unloaded_buffers_.empty()) {
     *unloaded_buffers_.front() = std::move(piece.bytes);
     unloaded_buffers_.pop_front();
