@@ -139,6 +139,21 @@ class SavedSetTest(PortRecordTest):
         return {row["key"]: row["value"] for row in rows}
 
 
+class BackupRestoreKnownIssueTest(SavedSetTest):
+    def test_block_rests_after_a_restore_with_default_settings(self) -> None:
+        self.write_config(partition_count=1, reuse_delay_seconds=3600, has_quarantine=False)
+        self.start_local_cluster()
+        self.start_gateway()
+        self.write_backup()
+        for index in range(16):
+            self.wait_for_translation(index)
+        self.replace_state_by_backup()
+        self.start_local_cluster("--accept-outdated-state")
+        self.wait_for_translation(100)
+        with self.assertRaisesRegex(AssertionError, "not greater than or equal to 3600"):
+            self.check_block_holders(3600)
+
+
 class BackupTest(SavedSetTest):
     def test_recent_backup_continues_its_flows_and_starts_no_lease(self) -> None:
         self.write_config(reuse_delay_seconds=3600)
