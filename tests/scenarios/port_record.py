@@ -25,6 +25,7 @@ SEND_INTERVAL_SECONDS = 0.05
 MAX_CLOCK_OFFSET_SECONDS = 0.05
 MAX_DEPARTURE_LAG_SECONDS = 0.05
 PARTITION_COUNT = 2
+DELAY_REPORT_INTERVAL_SECONDS = 0.1
 UNKNOWN = "unknown"
 
 # Each packet is from a new subscriber, so a free block gets another holder at once, and a wrong
@@ -138,6 +139,10 @@ class PortRecordTest(DeploymentTest):
             start, end = (datetime.fromisoformat(event[key]).timestamp()
                           for key in ("since", "until"))
             end += 0 if event["before_stamp"] else MAX_DEPARTURE_LAG_SECONDS
+            # docs/events.md: a delay that lasts at a save counts for the edge timeout.
+            for stop_start, stop_end in self.stops:
+                if start <= stop_end and stop_start <= end + 2 * DELAY_REPORT_INTERVAL_SECONDS:
+                    end = max(end, stop_end + event["edge_timeout_seconds"])
             if delays and delays[-1].public_address == address and start <= delays[-1].end_seconds:
                 _, start, previous_end = delays.pop()
                 end = max(end, previous_end)
