@@ -130,19 +130,23 @@ class PortRecordTest(DeploymentTest):
 
     def read_delays(self, directories: list[Path]) -> list[Delay]:
         """Returns the reported delays. Those of a partition that overlap are one."""
-        events = parse_json_lines(self.run_command(
-            "events", "--type=packets_delayed",
+        events, starts = (parse_json_lines(self.run_command(
+            "events", f"--type={event_type}",
             *(f"--events-dir={directory}" for directory in directories)))
+            for event_type in ("packets_delayed", "cluster_start"))
+        saved_partitions = [event["saved_partitions"] for event in starts
+                            if event.get("saved_partitions")]
         delays: list[Delay] = []
         for event in sorted(events, key=lambda event: (event["partition"], event["since"])):
             address = f"198.18.0.{event['partition']}"
-            start, end = (datetime.fromisoformat(event[key]).timestamp()
-                          for key in ("since", "until"))
-            end += 0 if event["before_stamp"] else MAX_DEPARTURE_LAG_SECONDS
+            start, until = (datetime.fromisoformat(event[key]).timestamp()
+                            for key in ("since", "until"))
+            end = until + (0 if event["before_stamp"] else MAX_DEPARTURE_LAG_SECONDS)
             # docs/events.md: a delay that lasts at a save counts for the edge timeout.
-            for stop_start, stop_end in self.stops:
-                if start <= stop_end and stop_start <= end + 2 * DELAY_REPORT_INTERVAL_SECONDS:
-                    end = max(end, stop_end + event["edge_timeout_seconds"])
+            for saved in saved_partitions:
+                save_seconds = datetime.fromisoformat(saved[event["partition"]]["time"]).timestamp()
+                if start <= save_seconds < until + 2 * DELAY_REPORT_INTERVAL_SECONDS:
+                    end = max(end, save_seconds + event["edge_timeout_seconds"])
             if delays and delays[-1].public_address == address and start <= delays[-1].end_seconds:
                 _, start, previous_end = delays.pop()
                 end = max(end, previous_end)
