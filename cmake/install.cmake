@@ -14,6 +14,7 @@ install(CODE [[
   foreach(page IN LISTS pages)
     file(READ "${page}" text)
     string(REPLACE "../journal/" "journal/" text "${text}")
+    string(REPLACE "../docs/" "../" text "${text}")
     string(REGEX REPLACE "[.][.]/(examples|monitoring)/" "../../chainkeeper/\\1/" text "${text}")
     file(WRITE "${page}" "${text}")
   endforeach()
