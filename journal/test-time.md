@@ -67,3 +67,20 @@ with 664 of the 704 tests.
 | `fuzz`, one fuzzer at a time | 136 |
 | `lint` | 580 |
 | Sum | 2,997: 50 minutes |
+
+## Overlapping the stages
+
+At 774 source files a run took 28 to 31 minutes on 32 cores. The stages ran in sequence, each Python test reserved 8 CPUs although it mostly
+waits, and 14 tests ran alone for 8 minutes.
+
+| Change | Effect, from single runs on a loaded machine |
+| --- | --- |
+| The sanitizer build, the fuzzer build and the linters run at low priority beside the cluster tests | They use the CPUs that those tests leave idle |
+| Python tests reserve 2 CPUs; the fault matrix and the gateway demos 8 instead of the machine | The cluster tests take 6 minutes |
+| Test sources at `-O1`, in units of six files | `LeaseHistoryTest.AgreesWithAModel...` takes 6.7 s of CPU time instead of 16.3. Compiling takes twice as long, which the merging repays |
+| A sanitizer build without the fuzzers' counters | One more build, in the background. Not timed by itself |
+
+The stage `quick` takes 40 s once it is built.
+
+A nice value counts only within its session, and `up` starts a new one. So the background work took half of the two CPUs of the saturation test, which now runs
+last and alone. In that run its client also counted 15 packets fewer than the gateway had sent, after bursts that exceeded its socket buffer.

@@ -1,7 +1,7 @@
 chainkeeper_add_python_tests()
 # The start of its 96 nodes would stall other tests.
 set_tests_properties(saturation_test.test_gateway_forwards_a_low_rate_to_816_partitions_on_two_cpus
-  PROPERTIES RUN_SERIAL ON)
+  PROPERTIES RUN_SERIAL ON LABELS exclusive)
 
 add_executable(chainkeeper_defective defective_program.cc)
 target_link_libraries(chainkeeper_defective PRIVATE chainkeeper_program)

@@ -2,6 +2,7 @@
 
 import os
 import select
+import socket
 import subprocess
 import time
 from contextlib import suppress
@@ -33,6 +34,8 @@ class SaturationTest(DeploymentTest):
             self.start_gateway("--threads=1")
         except (AssertionError, subprocess.TimeoutExpired) as error:
             self.skipTest(f"the cluster did not start: {error}")
+        # A stall ends with a burst of over 1,000 packets, which the default buffer cannot hold.
+        self.router.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 25)
         # On two CPUs the start alone can exceed START_SECONDS.
         cpus = sorted(os.sched_getaffinity(0))[-2:]
         for pid in (*read_pids(self.cluster_directory).values(), self.gateway.pid):
