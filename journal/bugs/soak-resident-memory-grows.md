@@ -9,3 +9,6 @@
   1,225 MB. That run saw 32 CPUs, and probably prefaulted its heaps, so it does not show that the growth is new.
 - **Test:** None; the soak takes 30 minutes.
 - **Later finding:** The growing table was the scan detector's `udp_servers`. It is now a [cache of constant size](../scan-progress.md#memory-of-the-udp-servers).
+- **Repeated** with the same command at bb5a4237, on a busy machine: 72 million packets were verified through 597 faults, with no loss and a longest delay of
+  240 ms. The tables (49.9 to 50.1 MB) and the stores' resident size (805 to 830 MB) were within the limit. Their heap was not: it grew from 340 to 512 MB.
+  That cause is untraced. The disk log wrote 10.9 B per packet, against 0.016 in a short run at a high rate without faults.
