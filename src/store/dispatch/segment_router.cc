@@ -39,8 +39,10 @@ void SegmentRouter::handle_disconnect(const NodeId& peer) {
   }
   if (active_ != nullptr && active_->get_id() == peer && dispatched_batch_ > accepted_batch_) {
     penalize_link(*active_);
-    has_lost_instance_ = true;
-    switch_to(nullptr);
+    // A hedge keeps its batches, so that a crash on them counts too.
+    has_lost_instance_ = hedge_ == nullptr;
+    if (hedge_ != nullptr) record_failover(*hedge_, "failed");
+    switch_to(hedge_);
   }
   crashes_.record_crash_evidence(peer);
 }

@@ -116,6 +116,30 @@ TEST_F(DefectiveFunctionTest, ExitAfterTheFailureTimeoutCountsAsACrash) {
   expect_suspension(100ms);
 }
 
+// SIGKILL sends no HangNotice, and the leader reads both disconnects before its next poll.
+TEST_F(DefectiveFunctionTest, CrashOfAHedgingStandbyCountsAfterThatOfTheActiveInstance) {
+  settings.partition_count = 1;
+  settings.function_types = {"nat"};
+  Cluster& cluster = start_cluster();
+  Process& leader = *wait_for_leader(kFirstPartition).process;
+  Process& active = get_active_instance(0);
+  Process* standby = nullptr;
+  observe<ProcessBatch>([&](const Envelope& envelope, const ProcessBatch&) {
+    if (envelope.to == &active || std::exchange(standby, envelope.to) != nullptr) return;
+    standby->pause(1s);
+  });
+  active.pause(1s);
+  for (int step = 0; step < 40 && standby == nullptr; ++step) cluster.run_for(1ms);
+  ASSERT_EQ(sum_counter(&NodeCounters::hedge_count), 1);
+
+  leader.pause(5ms);
+  cluster.get_network().kill(active);
+  cluster.run_for(1ms);
+  cluster.get_network().kill(*standby);
+  cluster.run_for(1s);
+  EXPECT_THAT(get_partition_report(0).alarm, testing::StartsWith("suspended: 2 instances"));
+}
+
 TEST_F(DefectiveFunctionTest, HangCountsAsACrash) { expect_suspension(3600s); }
 
 TEST_F(DefectiveFunctionTest, HangCountsAsACrashIfTheStallTimeoutExpiresFirst) {
