@@ -11,7 +11,7 @@ chainkeeper_add_test(cluster . chainkeeper_cluster_support)
 foreach(mode tun vxlan xdp-vxlan xdp-ethernet)
   add_test(NAME GatewayDemo.${mode} COMMAND ${PROJECT_SOURCE_DIR}/scripts/gateway-demo ${mode})
   set_tests_properties(GatewayDemo.${mode} PROPERTIES ENVIRONMENT CHAINKEEPER=$<TARGET_FILE:chainkeeper>
-    SKIP_RETURN_CODE 77 PROCESSORS 8 COST 100 TIMEOUT 900 LABELS cluster)
+    SKIP_RETURN_CODE 77 PROCESSORS 8 COST 100 TIMEOUT 900 LABELS exclusive)
 endforeach()
 
 # The window fits every queue, so a slow machine loses no packet.

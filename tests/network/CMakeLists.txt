@@ -1,10 +1,11 @@
-# One case for each mechanism. Each has the promised time limits, so it reserves many CPUs.
+# One case for each mechanism. Each has the promised time limits, so it reserves many CPUs, and
+# runs after the builds have ended.
 function(chainkeeper_add_fault_cases duration_seconds)
   foreach(case IN LISTS ARGN)
     add_test(NAME FaultMatrix.${case} COMMAND ${PROJECT_SOURCE_DIR}/scripts/fault-matrix ${case}
       --program $<TARGET_FILE:chainkeeper> --duration ${duration_seconds})
     set_tests_properties(FaultMatrix.${case} PROPERTIES SKIP_RETURN_CODE 77 PROCESSORS 8 COST 100
-      TIMEOUT 900 LABELS cluster)
+      TIMEOUT 900 LABELS exclusive)
   endforeach()
 endfunction()
 
