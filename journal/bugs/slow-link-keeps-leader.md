@@ -19,3 +19,12 @@ per minute, and a general overload costs at most one election per group.
 **Cost.** A link that stays limited is tried again every 15 s, and each try delays its partitions by up to 1 s. The slow-node rule makes the same trade.
 
 **Test.** `OverloadedLinkTest`.
+
+## Only one follower saw the congestion
+
+`FaultMatrix.leader-slow_uplink` failed twice in CI, with delays of 1.4 and 2.1 s. The logs of both runs have the first follower's verdict after 0.45 s, and the second's after 2 s or never.
+The second refused every pre-vote, because its leader was alive. The test's queue holds only 20 ms, so the link drops packets, replication changes to UDP, and a connection is late only if it
+loses a segment. The simulator's limited link had a long queue, and delayed all connections alike.
+
+Both followers had marked the link as lossy within 0.4 s. So a follower now joins another's campaign if the leader's link is lossy and the quorum's links are not.
+Loss alone starts no campaign: a saturated leader's full socket buffer loses heartbeats too. **Test:** `PartlyCongestedLinkTest`.

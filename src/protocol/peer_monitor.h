@@ -29,6 +29,7 @@ class PeerMonitor {
   bool is_backlogged(const NodeId& peer) { return use_peer({peer}).stream->is_backlogged(now_); }
   // As in StreamMonitor.
   bool is_congested(const NodeId& peer) { return use_peer({peer}).stream->is_congested(); }
+  bool is_lossy(const NodeId& peer) { return use_peer({peer}).is_lossy; }
   bool verify_prompt_stream(const NodeId& peer) {
     return verify({peer}) && use_peer({peer}).stream->is_prompt(now_);
   }

@@ -1,6 +1,7 @@
 // A repair shares each store node's slow link with the traffic.
 #include <algorithm>
 #include <array>
+#include <random>
 #include <set>
 #include <tuple>
 
@@ -139,6 +140,43 @@ TEST_F(OverloadedLinkTest, LeaderIsReplacedOnceWithinOneSecond) {
   EXPECT_EQ(leaders.size(), 1);
   EXPECT_FALSE(leaders.contains(leader.process));
   cluster.finish();
+}
+
+// A link with a short queue drops datagrams, and delays only the connections that lose segments.
+class PartlyCongestedLinkTest : public OverloadedLinkTest {
+ protected:
+  // Returns whether the leader is replaced within 1 s, if only one follower sees its congestion.
+  bool run_until_replacement(std::size_t follower_index, bool has_datagram_loss) {
+    Cluster& cluster = start_cluster();
+    Network& network = cluster.get_network();
+    const HostedReplica leader = wait_for_leader(kFirstPartition);
+    std::vector<NodeId> followers = leader.report.voters;
+    std::erase(followers, leader.process->get_id());
+    network.set_filter([=, random = std::mt19937{1}](const Envelope& envelope) mutable {
+      return !has_datagram_loss || envelope.from != leader.process ||
+             envelope.kind != InputKind::kDatagram || random() % 4 != 0;
+    });
+    for (int step = 0; step < 100; ++step) {
+      network.delay_messages(*leader.process, *network.find_process(followers[follower_index]),
+                             std::min(step, 20) * 20ms);
+      cluster.run_for(10ms);
+    }
+    const bool is_replaced = wait_for_leader(kFirstPartition).process != leader.process;
+    cluster.finish();
+    return is_replaced;
+  }
+};
+
+TEST_F(PartlyCongestedLinkTest, LossMakesTheSecondFollowerJoinTheFirst) {
+  EXPECT_TRUE(run_until_replacement(0, /*has_datagram_loss=*/true));
+}
+
+TEST_F(PartlyCongestedLinkTest, LossMakesTheFirstFollowerJoinTheSecond) {
+  EXPECT_TRUE(run_until_replacement(1, /*has_datagram_loss=*/true));
+}
+
+TEST_F(PartlyCongestedLinkTest, OneSlowConnectionDeposesNoLeader) {
+  EXPECT_FALSE(run_until_replacement(1, /*has_datagram_loss=*/false));
 }
 
 TEST_F(OverloadedLinkTest, OverloadOfEveryLinkChangesTheLeaderAtMostOnce) {
