@@ -46,13 +46,17 @@ A lease that is open in the set cannot have gone to anybody else before the set'
 delay. So the leases of a recent set continue at once, and those of an older one wait too. This is
 an inherent limit: a history in which the old cluster stopped at the backup, and one in which it
 gave the block away a second ago, leave the same set.
-**Independent model-run review:** checked; the proof holds. Waiting is the safe side, and **the default does not take it**.
+**Independent model-run review:** checked; the proof holds. Waiting is the safe side, and the default takes it.
 
-The quarantine was the default at first. It is now off unless the key is set: earlier releases
-forward at once after `--accept-outdated-state`, and a restore usually follows the old cluster's end
-by more than the delay, so that it would only add two minutes to the outage. The cost is that a
-quick restore with the defaults can reuse a block after less than its rest: 0.8 s instead of 4 s in
-`backup_test` without the quarantine. The restore warns of that.
+For a while it was off by default, because earlier releases forward at once, and most restores
+follow the old cluster's end by more than the delay. That was wrong: a quick restore reused a block
+after 0.8 s instead of 4 s in `backup_test`, and only the operator knows that the old cluster has
+been down for long enough. Two ways to serve more during the quarantine failed on paper:
+
+| Option | Why not |
+| --- | --- |
+| Lease the blocks that were never used first | Nothing bounds how many the old cluster leased after the set |
+| Keep a reserve that only a restored cluster leases | It takes capacity from every cluster, and a second restore of the same set reuses it |
 
 The first stamp comes from a recovery record, as after `recover`. Functions already handle that
 case: the last batches are undone although their packets have left. The NAT recounts its pool in

@@ -185,8 +185,9 @@ void StateRestorer::initialize_cluster(InitRequest& request, const SocketAddress
   }
   if (restore_point_.is_outdated && !request.config.plan.public_prefixes.empty()) {
     spdlog::warn(
-        "{} is outdated: ports that were leased after it can be reused without their rest, unless "
-        "the NAT has restore_quarantine, or the old cluster has been down for block_reuse_delay",
+        "{} is outdated, so the NAT starts no lease for its restore_quarantine, by default "
+        "block_reuse_delay. If the old cluster has been down for that long, reload with "
+        "restore_quarantine = \"0s\"; otherwise that reuses ports without their rest",
         describe_set());
   }
   request.layout.segments = segments_;

@@ -31,7 +31,7 @@ instances = {nat_instance_count}
 public_prefixes = ["198.18.0.0/29"]
 port_block_size = 32256
 block_reuse_delay = "{reuse_delay_seconds}s"
-restore_quarantine = "{quarantine_seconds}s"
+{quarantine_setting}
 udp_timeout = "3600s"
 [[function]]
 type = "scan_detector"
@@ -63,7 +63,7 @@ class SavedSetTest(PortRecordTest):
         self.config_path.write_text(CONFIG.format(
             partition_count=partition_count, nat_instance_count=nat_instance_count,
             reuse_delay_seconds=reuse_delay_seconds,
-            quarantine_seconds=reuse_delay_seconds if has_quarantine else 0))
+            quarantine_setting="" if has_quarantine else 'restore_quarantine = "0s"'))
 
     def run_for_errors(self, *arguments: Argument, expected_status: int = 0) -> str:
         process = subprocess.run([self.program, *map(str, arguments)], env=self.environment,
@@ -137,21 +137,6 @@ class SavedSetTest(PortRecordTest):
     def list_rows(self, table: str) -> dict[str, Json]:
         rows = parse_json_lines(self.run_command("state", "--json", f"--table={table}"))
         return {row["key"]: row["value"] for row in rows}
-
-
-class BackupRestoreKnownIssueTest(SavedSetTest):
-    def test_block_rests_after_a_restore_with_default_settings(self) -> None:
-        self.write_config(partition_count=1, reuse_delay_seconds=3600, has_quarantine=False)
-        self.start_local_cluster()
-        self.start_gateway()
-        self.write_backup()
-        for index in range(16):
-            self.wait_for_translation(index)
-        self.replace_state_by_backup()
-        self.start_local_cluster("--accept-outdated-state")
-        self.wait_for_translation(100)
-        with self.assertRaisesRegex(AssertionError, "not greater than or equal to 3600"):
-            self.check_block_holders(3600)
 
 
 class BackupTest(SavedSetTest):

@@ -52,7 +52,7 @@ void read_durations(ConfigReader& reader, NatConfig& config) {
   config.block_reuse_delay =
       warn_if_below(reader, "block_reuse_delay", reader.get_duration("block_reuse_delay", 120s),
                     120s, "RFC 6888 REQ-8");
-  config.restore_quarantine = reader.get_duration("restore_quarantine", 0s);
+  config.restore_quarantine = reader.get_duration("restore_quarantine", config.block_reuse_delay);
 }
 
 void read_limits(ConfigReader& reader, NatConfig& config) {
