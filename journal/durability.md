@@ -52,7 +52,22 @@ An old disk is undetectable if nothing that is back has seen its later state: th
 the group must restart. A collector's own position is no evidence, since it passes batches that no disk needs. So each chunk of events names the log index that a
 quorum has flushed, and the collector reports that.
 
-**Independent model-run review:** checked; the proof holds if no disk, etcd or event directory has the later state. It does not cover a collector that has that state and starts after the restart, which is a bug.
+**Independent model-run review:** checked; the proof holds if no disk, etcd or event directory has the later state. It did not cover a collector that has that state and starts after the restart, which was a bug.
+
+A restart now waits for each collector that the image names. A registration is a durable change, and a collector flushes its evidence.
+
+| Wait | Verdict |
+| --- | --- |
+| For any one collector | Its directory can be from the same backup as the disks |
+| For all, without a timeout | The loss of one host with a collector would stop the cluster after the next power cut, against R2 |
+| **For all, up to 30 s** | Chosen. A lost collector and one that starts later give the same input until then, like a third disk that is not back |
+
+The shards have no witness, so they wait while any partition waits or is proven outdated. The timeout is a limit that nobody else has checked.
+
+## Look-ups after a restart
+
+Images once lacked the gateways, so a restart reported a delay of a whole edge timeout, and every look-up of the next 30 s was undetermined.
+With the gateways and the time of the last packet in the image, the rule for a survivor applies: the delay ends once every registered gateway has no old packet.
 
 ## What failed
 

@@ -114,8 +114,8 @@ class Collector {
     reader_.acknowledge_events();
     session_.run_for(kCommitInterval);
     archive_.commit_events(get_wall_time());
-    witness_.record_positions(
-        {session_.cluster.access.layout.cluster_id, reader_.list_flushed_positions()});
+    witness_.record_positions({session_.cluster.access.layout.cluster_id,
+                               reader_.list_flushed_positions(), archive_.get_collector_id()});
     counters_.missed_batch_count = reader_.get_missed_count();
     counters_.active_partition_count = reader_.count_active_partitions();
     if (const auto update = watcher_.take_update()) session_.apply_lookup(update->access);

@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "control/controller_client.h"
-#include "net/atomic_file.h"
+#include "net/durable_file.h"
 
 namespace chainkeeper {
 namespace {
@@ -17,9 +17,9 @@ constexpr Duration kWitnessInterval = 200ms;
 CollectorReport read_witness_file(const std::filesystem::path& path) {
   try {
     const Json json = Json::parse(std::ifstream(path));
-    return {json.at("cluster_id"), json.at("flushed_positions")};
+    return {json.at("cluster_id"), json.at("flushed_positions"), json.at("collector_id")};
   } catch (const Json::exception&) {
-    return {};  // A new directory has none, and a power cut can leave it empty.
+    return {};  // A new directory has none.
   }
 }
 
@@ -43,8 +43,9 @@ void HistoryWitness::record_positions(CollectorReport report) {
     if (std::exchange(report_, report) == report) return;
   }
   const Json json{{"cluster_id", report.cluster_id},
-                  {"flushed_positions", report.flushed_positions}};
-  write_file_atomically(path_, json.dump() + "\n");
+                  {"flushed_positions", report.flushed_positions},
+                  {"collector_id", report.collector_id}};
+  replace_file_durably(path_, get_text_bytes(json.dump() + "\n"));
 }
 
 void HistoryWitness::send_reports(std::future<void> stop_request) {

@@ -12,7 +12,6 @@ namespace chainkeeper {
 
 // Sends that evidence to the elected controller, from a thread of its own. After a power cut that
 // must happen before the cluster runs, so the evidence is also a file in the collector's directory.
-// Any earlier content of that file is true too, so it is never flushed.
 class HistoryWitness {
  public:
   HistoryWitness(const EtcdEndpoints& etcd, const std::filesystem::path& directory);

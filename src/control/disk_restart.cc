@@ -15,6 +15,9 @@ constexpr std::string_view kMayRunObstacle =
 constexpr std::string_view kMissingDisksObstacle =
     "fewer than a majority of its data directories are back; an empty, damaged or outdated one "
     "does not count";
+constexpr std::string_view kMissingCollectorObstacle =
+    "a collector has not yet reported whether its data directories are outdated; it waits up to "
+    "30 s for that";
 
 // Look-ups of the time by which the chosen image is behind the best one are undetermined.
 constexpr Duration kMaxImageLag = 1s;
@@ -124,19 +127,33 @@ class RestartJudge {
     decision_.origin = {holders, /*has_survivor=*/false, view_.spec.config.version};
   }
 
-  // A disk is outdated if it lacks what another one knows it to have flushed. If the best one lacks
-  // what a collector knows a quorum to have flushed, all are.
+  // A disk is outdated if it lacks what another one knows it to have flushed.
   bool has_disk(const NodeId& voter) {
     const ImageReport& best = *best_->report;
-    if (best.get_position() <
-        view_.registry.get_collected_position(view_.get_cluster_id(), group_.group))
-      return false;
     return find_unwritten_disk(voter) ||
            std::ranges::any_of(group_.images, [&](const ImageView& image) {
              const ImageReport& report = *image.report;
              return report.is_complete && report.generation == best.generation &&
                     report.index >= best.common_index && contains_node(report.writers, voter);
            });
+  }
+
+  // If the best disk lacks what a collector knows a quorum to have flushed, all are outdated.
+  bool is_behind_collector() const {
+    return best_->report->get_position() <
+           view_.registry.get_collected_position(view_.get_cluster_id(), group_.group);
+  }
+
+  bool awaits_collector() const {
+    const auto has_reported = [&](std::uint64_t collector_id) {
+      return view_.registry.has_collector_report(view_.get_cluster_id(), collector_id);
+    };
+    const auto has_just_returned = [&](const ImageView& image) {
+      const KnownNode& node = view_.registry.get_nodes().at(image.node);
+      return node.report_time - node.first_report_time < kCollectorReportTimeout;
+    };
+    return !std::ranges::all_of(best_->report->collector_ids, has_reported) &&
+           std::ranges::any_of(group_.images, has_just_returned);
   }
 
   bool is_ended_or_live(const NodeId& node) {
@@ -171,6 +188,10 @@ class RestartJudge {
     if (has_stopped &&
         !meets_every_majority(voters, [&](const NodeId& id) { return has_disk(id); })) {
       decision_.obstacle = kMissingDisksObstacle;
+    } else if (has_stopped && (is_behind_collector() || awaits_collector())) {
+      decision_.may_have_outdated_disks = true;
+      decision_.obstacle =
+          is_behind_collector() ? kMissingDisksObstacle : kMissingCollectorObstacle;
     } else if (has_stopped &&
                (meets_every_majority(voters, has_final_disk) || are_all_members_known())) {
       // A live member's disk can still grow, and complete the quorum of a leader that is cut off.
@@ -255,9 +276,12 @@ std::optional<ClusterSpec> restart_lost_groups(const ClusterView& view, std::uin
                                                CommandSender& sender) {
   std::vector<std::pair<const GroupView*, RestartDecision>> restarts;
   std::set<NodeId> nodes;
+  // No collector reads the shards, but they have the disks of the partitions, which come first.
+  bool may_have_outdated_disks = false;
   for (const GroupView& group : view.groups) {
     RestartDecision decision = decide_restart(view, group);
-    if (!decision.origin) continue;
+    may_have_outdated_disks |= decision.may_have_outdated_disks;
+    if (!decision.origin || (may_have_outdated_disks && !group.group.is_partition())) continue;
     nodes.insert(decision.members.begin(), decision.members.end());
     nodes.insert(decision.witnesses.begin(), decision.witnesses.end());
     restarts.emplace_back(&group, std::move(decision));

@@ -12,12 +12,18 @@
 
 namespace chainkeeper {
 
+// A collector can prove the disks outdated. One that has not reported this long after their return
+// counts as lost, because a group must restart after the loss of any host.
+inline constexpr Duration kCollectorReportTimeout = 30s;
+
 struct RestartDecision {
   std::optional<GroupOrigin> origin;
   std::string_view obstacle;  // Without an origin. Empty if the group runs, or no disk has it.
   // The origin holds only if each of `witnesses` wrote its report after all `members` had started.
   std::set<NodeId> witnesses;
   std::vector<NodeId> members;
+  // Enough disks are back, but a collector has shown that they are outdated, or can still do so.
+  bool may_have_outdated_disks = false;
 };
 
 // A group restarts if a majority of its last voters has provably ended, and the disks of a majority

@@ -70,6 +70,7 @@ void NodeRegistry::record_report(const NodeId& from, NodeReport report, Monotoni
       if (id.address == from.address) other.expiry_time = std::min(other.expiry_time, now);
     }
     node.id = from;
+    node.first_report_time = now;
     node.sampled_record_count = report.counters.processed_record_count;
     node.sampled_busy_time = report.busy_time;
     node.sampled_descheduled_time = report.descheduled_time;

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -13,6 +14,7 @@ namespace chainkeeper {
 struct KnownNode {
   NodeId id;
   NodeReport report;  // The latest.
+  MonotonicTime first_report_time;
   MonotonicTime report_time;
   MonotonicTime expiry_time;
   MonotonicTime confirmed_expiry_time;  // Applies if a peer reports that the node is silent.
@@ -68,6 +70,10 @@ class NodeRegistry {
 
   void record_collector_report(const CollectorReport& report) {
     collector_reports_.try_emplace(report.cluster_id, report).first->second.merge_positions(report);
+    reporting_collectors_.emplace(report.cluster_id, report.collector_id);
+  }
+  bool has_collector_report(std::uint64_t cluster_id, std::uint64_t collector_id) const {
+    return reporting_collectors_.contains({cluster_id, collector_id});
   }
   // Returns the latest position of `group` that any collector has reported, or zeros.
   ImagePosition get_collected_position(std::uint64_t cluster_id, const GroupId& group) const;
@@ -101,7 +107,8 @@ class NodeRegistry {
   Duration node_timeout_;
   std::vector<SegmentConfig> segments_;
   std::map<NodeId, KnownNode> nodes_;
-  std::map<std::uint64_t, CollectorReport> collector_reports_;  // By cluster ID.
+  std::map<std::uint64_t, CollectorReport> collector_reports_;              // By cluster ID.
+  std::set<std::pair<std::uint64_t, std::uint64_t>> reporting_collectors_;  // Cluster ID, own ID.
   // The times of the first and the last heartbeat of each gateway that has sent no report.
   std::map<NodeId, std::pair<MonotonicTime, MonotonicTime>> unreported_gateways_;
 };

@@ -72,8 +72,8 @@ struct Mark {
   StoredPosition collected;  // The records up to here are no longer needed.
   std::vector<std::uint64_t> collector_ids;
   std::vector<StoredGateway> gateways;
-  bool has_gateways = false;  // They may outlive the replica, and send its packets late.
-  Time complete_until;        // They had no earlier packet.
+  Time packet_time;     // Of the last stamped packet.
+  Time complete_until;  // The gateways had no earlier packet.
 };
 
 struct TableChanges {
@@ -112,9 +112,8 @@ struct Update {
 struct StoredCluster {
   std::uint64_t cluster_id = 0;
   std::uint64_t revision = 0;
-  // A copy of the description in etcd, if the node has one. Like that, it is for the programs of
-  // one protocol version.
-  std::uint32_t protocol_version = 0;
+  // The encoded ClusterSpec, if the node has one. Its fields are part of this format, and
+  // stored_format_test fails if they change while kFormatVersion stays.
   std::string description;
 };
 

@@ -68,6 +68,7 @@ LocalCluster::LocalCluster(const LoadedChain& chain, const LocalClusterOptions& 
   }
   if (options.restarts_from_disks) {
     start_processes(std::move(processes));
+    start_collector(options.events_directory);
     restart_cluster();
     group_.publish_list();
     return;

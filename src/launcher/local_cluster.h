@@ -29,6 +29,7 @@ struct LocalClusterOptions {
   bool is_memory_only = false;
   // Restarts the cluster that `data_directory` holds, with its own configuration.
   bool restarts_from_disks = false;
+  std::filesystem::path events_directory;  // Of the collector that such a restart waits for.
   ClockMode clock_mode = ClockMode::kLive;
   std::uint64_t random_seed = 0;
   Timeouts timeouts;

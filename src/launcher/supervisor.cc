@@ -247,6 +247,7 @@ void run_supervisor(const LoadedChain& chain, const ClusterDirectory& initial_di
   options.processes_path = directory.get_processes_path();
   options.credentials_directory = directory.get_credentials_directory();
   options.data_directory = directory.get_stores_directory();
+  options.events_directory = directory.get_events_directory();
   if (!options.restarts_from_disks) directory.remove_stores();
   // It runs once the store nodes have ended. Their state is then saved, or is meant to be
   // discarded.

@@ -27,6 +27,7 @@ struct ImageReport {
   std::vector<NodeId> voters;
   std::vector<NodeId> other_members;
   Time time;
+  std::vector<std::uint64_t> collector_ids;
 
   ImagePosition get_position() const { return {generation, index}; }
 };
@@ -54,6 +55,7 @@ struct CollectorReport {
   static constexpr MessageType kType = MessageType::kCollectorReport;
   std::uint64_t cluster_id = 0;
   std::vector<ImagePosition> flushed_positions;  // By partition, as in EventChunk.
+  std::uint64_t collector_id = 0;
 
   // Takes each later position of `other`, if that is of the same cluster.
   void merge_positions(const CollectorReport& other) {

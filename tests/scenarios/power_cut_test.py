@@ -270,13 +270,12 @@ class PowerCutTest(ConfirmationTest):
             shutil.copytree(self.directory / f"{name}.old", self.directory / name,
                             dirs_exist_ok=True)
 
-        # Evidence counts only once the controller has it.
         self.start_etcd(self.etcd_urls)
         self.start_node("controller:0")
-        self.start_collector()
-        self.wait_for_status(lambda status: "partitions" in status, "the controller was ready")
-        time.sleep(2)
         self.start_store_nodes(STORES)
+        self.wait_for_status(lambda status: "a collector has not yet" in str(status["problems"]),
+                             "the restart waited for the collector")
+        self.start_collector()
 
         status = self.wait_for_status(
             lambda status: any("outdated one does not count" in problem and "partitions 0-1"

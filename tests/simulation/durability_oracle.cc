@@ -84,6 +84,15 @@ void DurabilityOracle::wait_for_confirmations(std::size_t count) {
   cluster_.wait_until("confirmed commands", [&] { return confirmed_count_ >= expected_count; });
 }
 
+void DurabilityOracle::register_collector() {
+  collector_report_.collector_id = 1;
+  EventReader& reader = process_.get_node<ClusterClient>().get_event_reader();
+  reader.set_collector({collector_report_.collector_id, "oracle"}, {});
+  reader.start([](std::uint32_t, LoggedEvent&&) {});
+  process_.wake();
+  cluster_.run_for(200ms);
+}
+
 void DurabilityOracle::send_command() {
   cluster_.get_scheduler().schedule_after(random_.draw_between(100us, 16ms),
                                           [this] { send_command(); });

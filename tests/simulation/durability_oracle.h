@@ -26,6 +26,9 @@ class DurabilityOracle {
   void skip_disk_checks() { checks_disks_ = false; }
   // From now on no new controller learns what the collector has seen.
   void withhold_collector_reports() { sends_collector_reports_ = false; }
+  void resume_collector_reports() { sends_collector_reports_ = true; }
+  // Makes the partitions know that collector.
+  void register_collector();
   std::size_t get_confirmed_count() const { return confirmed_count_; }
   // Runs until `count` more commands are confirmed.
   void wait_for_confirmations(std::size_t count);

@@ -45,9 +45,9 @@ GroupId parse_group(const std::string& file_name) {
 
 ImageReport describe_image(const GroupId& group, const disk::ImageHeader& header,
                            const disk::Mark& mark) {
-  return {group,       header.generation,  header.is_complete,  header.writers,
-          mark.index,  mark.change_index,  mark.common_index,   mark.membership_index,
-          mark.voters, mark.other_members, mark.checkpoint.time};
+  return {group,       header.generation,  header.is_complete,   header.writers,
+          mark.index,  mark.change_index,  mark.common_index,    mark.membership_index,
+          mark.voters, mark.other_members, mark.checkpoint.time, mark.collector_ids};
 }
 
 // Returns nothing if there is no such file. Throws std::runtime_error.
@@ -57,6 +57,17 @@ std::optional<Content> read_single_frame(const disk::FileSystem& files, const st
   const std::vector<SharedBytes> frames = disk::read_frames(files.read_file(name));
   if (frames.empty()) throw DecodeError("it has no frame");
   return decode_from_bytes<Content>(frames.front());
+}
+
+// The file has no protocol version, so that a program of any protocol can read it.
+std::string remove_protocol_magic(ByteView document) {
+  return std::string(get_text(document.subspan(std::min(document.size(), sizeof(kProtocolMagic)))));
+}
+
+SharedBytes add_protocol_magic(const std::string& description) {
+  if (description.empty()) return {};
+  const std::string document = std::string(get_text(get_bytes(kProtocolMagic))) + description;
+  return SharedBytes::copy_from(get_text_bytes(document));
 }
 
 template <typename... Contents>
@@ -86,12 +97,7 @@ NodeDisk::NodeDisk(disk::Disk* disk, const NodeId& self) : disk_(disk) {
 void NodeDisk::read_cluster() {
   const auto stored = read_single_frame<disk::StoredCluster>(disk_->get_files(), kClusterFileName);
   if (!stored) return;
-  if (stored->protocol_version != kProtocolVersion) {
-    throw DecodeError(fmt::format("its cluster runs protocol {}, and this program protocol {}",
-                                  stored->protocol_version, kProtocolVersion));
-  }
-  document_ = {stored->cluster_id, stored->revision,
-               SharedBytes::copy_from(get_text_bytes(stored->description))};
+  document_ = {stored->cluster_id, stored->revision, add_protocol_magic(stored->description)};
   flushed_revision_ = stored->revision;
 }
 
@@ -142,8 +148,8 @@ void NodeDisk::save_document(const ClusterDocument& document) {
 void NodeDisk::write_cluster(const std::string& file_name) {
   submit_write(
       file_name, {.kind = WriteKind::kReplace, .document_revision = document_.revision},
-      encode_frames(disk::StoredCluster{document_.cluster_id, document_.revision, kProtocolVersion,
-                                        std::string(get_text(document_.content.get_view()))}));
+      encode_frames(disk::StoredCluster{document_.cluster_id, document_.revision,
+                                        remove_protocol_magic(document_.content.get_view())}));
 }
 
 void NodeDisk::join_cluster(const ClusterLayout& layout) {

@@ -95,6 +95,15 @@ void PartitionState::apply(const GatewayEntry& entry) {
   core_.progress.record_gateway(entry);
 }
 
+// A restart waits for the collectors that its image names.
+void PartitionState::apply(const AcknowledgeEventsEntry& entry) {
+  get_durable_changes().must_precede_output |=
+      !std::ranges::equal(core_.event_log.collectors, entry.collectors, {},
+                          &RegisteredCollector::id, &RegisteredCollector::id);
+  core_.event_log.collectors = entry.collectors;
+  core_.event_log.acknowledge(std::min(entry.position, get_event_position()));
+}
+
 void PartitionState::fill_image(disk::ImageHeader& header, disk::Update& update) {
   for (std::size_t index = 0; index < tables_.size(); ++index) {
     const FunctionConfig& function = get_chain().functions[index];
@@ -124,7 +133,7 @@ void PartitionState::fill_mark(disk::Mark& mark) const {
     mark.collector_ids.push_back(collector.id);
   }
   mark.gateways = list_stored_gateways(core_.progress);
-  mark.has_gateways = core_.progress.may_have_gateways();
+  mark.packet_time = core_.progress.packet_time;
   mark.complete_until = core_.progress.committed_until;
 }
 
@@ -139,7 +148,7 @@ void PartitionState::load_image(disk::Image& image) {
   core_.needs_reload_record = ConfigVersion{mark.config_version} != checkpoint_.config_version;
   core_.due_recovery = RecoveryScope::kDurableTables;
   register_stored_gateways(mark.gateways, core_.progress);
-  core_.progress.has_unknown_gateways = mark.has_gateways;
+  core_.progress.packet_time = mark.packet_time;
   core_.progress.stamped.complete_until = core_.progress.committed_until = mark.complete_until;
 
   std::vector<disk::StoredFunction> removed = image.header.functions;

@@ -73,17 +73,6 @@ void DelayReporter::record_edge_wait(Duration wait, ByteView records) {
   propose_delay(reported_wait);
 }
 
-// A paused gateway may still send what the lost leader had released, until its lease ends. Only the
-// registered ones can be waited for instead.
-void DelayReporter::record_recovery() {
-  const ProgressState& progress = context_.state.get_progress();
-  if (!is_needed() || !progress.has_recovery_loss || !progress.has_unknown_gateways) return;
-  const Duration timeout = context_.store.options.node.timeouts.edge_timeout;
-  propose_delay({std::max(progress.stamped.complete_until, context_.state.get_time() - timeout),
-                 context_.clock.get_time(context_.store.host_now) + timeout,
-                 /*is_before_stamp=*/false, /*has_second_pass=*/true});
-}
-
 void DelayReporter::propose_delay(DelayEntry delay) {
   delay.edge_timeout = context_.store.options.node.timeouts.edge_timeout;
   context_.propose(delay);

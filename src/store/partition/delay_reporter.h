@@ -24,9 +24,6 @@ class DelayReporter {
   // Call it for a frame that is being stamped, whose oldest record has waited for `wait`.
   void record_edge_wait(Duration wait, ByteView records);
 
-  // Call it at the start of a term.
-  void record_recovery();
-
  private:
   void propose_delay(DelayEntry delay);
   void expire_short_waits(Time now);

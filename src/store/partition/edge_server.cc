@@ -39,7 +39,6 @@ EdgeServer::EdgeServer(LeaderContext& context)
       send_report(get_or_add_edge(id, session.address), /*is_probe=*/true);
     }
   }
-  delay_reporter_.record_recovery();
   report_delay();
 }
 

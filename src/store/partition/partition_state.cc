@@ -93,11 +93,6 @@ EntryReplacement PartitionState::apply_commit(const CommitEntry& entry) {
   return {batch.log_index, encode_to_bytes(PartitionEntry{std::move(batch.stamp)})};
 }
 
-void PartitionState::apply(const AcknowledgeEventsEntry& entry) {
-  core_.event_log.collectors = entry.collectors;
-  core_.event_log.acknowledge(std::min(entry.position, get_event_position()));
-}
-
 void PartitionState::apply(const BuildEntry& entry) {
   if (core_.deployment.set_build(entry)) core_.notices.builds.push_back(entry);
 }

@@ -16,8 +16,7 @@ struct ProgressState {
   Time packet_time;        // Of the last stamped packet.
   // The earliest FunctionResult::deferred_deadline of the checkpoint's batch.
   Time deferred_deadline = kNever;
-  bool has_recovery_loss = false;     // No record has followed the last recovery.
-  bool has_unknown_gateways = false;  // That recovery has lost the progress of `gateways`.
+  bool has_recovery_loss = false;  // No record has followed the last recovery.
 
   // After a recovery, the gateways may have packets of lost batches with stamps from the first of
   // these on. They have left, or their lease has ended, once `complete_until` reaches the second.
@@ -36,7 +35,6 @@ struct ProgressState {
     return has_recovery_loss || stamped.complete_until < recovery_time ? first_lost_time : kNever;
   }
 
-  bool may_have_gateways() const { return has_unknown_gateways || !gateways.empty(); }
   void record_stamp(const StampEntry& entry) {
     for (const RecordRun& run : entry.runs) {
       if (run.has_packets) packet_time = run.end_time;
@@ -44,7 +42,7 @@ struct ProgressState {
     if (entry.progress.empty()) return;
     stamped = entry.progress.back().progress;
     if (has_recovery_loss) recovery_time = entry.progress.front().time;
-    has_recovery_loss = has_unknown_gateways = false;
+    has_recovery_loss = false;
   }
 
   void record_gateway(const GatewayEntry& entry) {

@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "chainkeeper/packet_builder.h"
+#include "simulation/durability_oracle.h"
 #include "simulation/scenarios/scenario.h"
 #include "store/store_node.h"
 
@@ -135,12 +136,17 @@ TEST_F(EventLogTest, NoPacketLeavesAGatewayAfterItsLease) {
   }));
 }
 
-// The parameter is how long the gateway is paused from the failure on.
-class RecoveryDelayTest : public EventLogTest, public testing::WithParamInterface<Duration> {};
+// The parameters are how long the gateway is paused from the failure on, and whether the group
+// restarts from its disks.
+class RecoveryDelayTest : public EventLogTest,
+                          public testing::WithParamInterface<std::tuple<Duration, bool>> {};
 
-INSTANTIATE_TEST_SUITE_P(, RecoveryDelayTest, testing::Values(1ms, 10s));
+INSTANTIATE_TEST_SUITE_P(, RecoveryDelayTest,
+                         testing::Combine(testing::Values(1ms, 10s), testing::Bool()));
 
 TEST_P(RecoveryDelayTest, PacketsOfLostBatchesAreReportedUntilEveryGatewayHasNone) {
+  const auto [pause_duration, has_disks] = GetParam();
+  settings.has_disks = has_disks;
   settings.function_types = {"nat"};
   settings.sends_commands = false;
   settings.allows_lost_outcomes = true;
@@ -151,15 +157,22 @@ TEST_P(RecoveryDelayTest, PacketsOfLostBatchesAreReportedUntilEveryGatewayHasNon
   const auto delays = record_events("packets_delayed");
   const Time failure_time = cluster.get_wall_time();
   cluster.set_sending(false);
-  cluster.get_edges().front()->pause(GetParam());
+  cluster.get_edges().front()->pause(pause_duration);
   cluster.record_data_loss();
-  for (const std::size_t index : {0, 1}) cluster.start_store(index);
-  cluster.recover_lost_groups();
-  const Time end_time = std::max(cluster.get_wall_time(), failure_time + GetParam());
+  if (has_disks) {
+    Random random(1);
+    for (Process* store : cluster.get_stores()) cut_power(cluster, *store, random);
+    for (const std::size_t index : {0, 1, 2}) cluster.start_store(index);
+    cluster.wait_for_convergence();
+  } else {
+    for (const std::size_t index : {0, 1}) cluster.start_store(index);
+    cluster.recover_lost_groups();
+  }
+  const Time end_time = std::max(cluster.get_wall_time(), failure_time + pause_duration);
   cluster.run_for(15s);
   ASSERT_FALSE(delays->empty());
   EXPECT_LE(delays->begin()->second.at("since"), format_time(failure_time));
-  EXPECT_GE(delays->rbegin()->second.at("until"), format_time(failure_time + GetParam()));
+  EXPECT_GE(delays->rbegin()->second.at("until"), format_time(failure_time + pause_duration));
   EXPECT_LE(delays->rbegin()->second.at("until"), format_time(end_time + 1s));
 }
 

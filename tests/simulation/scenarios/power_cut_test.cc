@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "control/disk_restart.h"
 #include "raft/membership.h"
 #include "simulation/durability_oracle.h"
 #include "simulation/scenarios/scenario.h"
@@ -208,11 +209,10 @@ TEST_F(PowerCutTest, CountsNoDiskThatACollectorShowsToBeOld) {
   expect_no_restart("fewer than a majority");
 }
 
-using OldDiskKnownIssueTest = PowerCutTest;
-
-// The collector has seen the later state, but is still starting. A restart does not wait for it.
-TEST_F(OldDiskKnownIssueTest, RestartWaitsForACollectorThatKnowsLaterHistory) {
+// The collector has seen the later state, but is still starting.
+TEST_F(PowerCutTest, RestartWaitsForACollectorThatKnowsLaterHistory) {
   start();
+  oracle->register_collector();
   oracle->skip_disk_checks();
   const std::array backups{get_files(0).copy_flushed_files(), get_files(1).copy_flushed_files()};
   oracle->wait_for_confirmations(20);
@@ -221,10 +221,27 @@ TEST_F(OldDiskKnownIssueTest, RestartWaitsForACollectorThatKnowsLaterHistory) {
   cut_all_power(*cluster, random);
   for (const std::size_t index : {0, 1}) get_files(index) = backups[index];
   start_processes({0, 1});
-  cluster->run_for(1s);
-  const Generation generation =
-      cluster->call_controller(StatusRequest{}).status->groups.front().generation;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(generation, 0U), "generation");
+  cluster->run_for(kCollectorReportTimeout - 5s);
+  expect_no_restart("a collector has not yet reported");
+  oracle->resume_collector_reports();
+  cluster->run_for(5s);
+  expect_no_restart("fewer than a majority");
+  const ClusterStatus status = *cluster->call_controller(StatusRequest{}).status;
+  for (const GroupStatus& group : status.groups) EXPECT_EQ(group.generation, 0U);
+}
+
+TEST_F(PowerCutTest, RestartsAtTheCollectorsReportOrWithoutALostCollector) {
+  start();
+  oracle->register_collector();
+  for (const bool is_collector_lost : {false, true}) {
+    if (is_collector_lost) oracle->withhold_collector_reports();
+    cut_all_power(*cluster, random);
+    start_processes({0, 1, 2});
+    cluster->run_for(is_collector_lost ? kCollectorReportTimeout + 3s : 3s);
+    EXPECT_TRUE(cluster->find_leader(kFirstPartition).has_value());
+    cluster->wait_for_convergence();
+  }
+  oracle->finish();
 }
 
 TEST_F(PowerCutTest, RecoversFromOneDiskOnOperatorsOrder) {

@@ -8,6 +8,7 @@
 #include "collector/event_archive.h"
 #include "collector/event_key.h"
 #include "collector/sealed_format.h"
+#include "control/cluster_spec.h"
 #include "control/state_directory.h"
 #include "disk/data_directory.h"
 #include "disk/frame_file.h"
@@ -88,6 +89,7 @@ TEST(StoredFormatTest, DataDirectoryMatchesItsVersion) {
   format.add_encoding<disk::ImageHeader>("image header");
   format.add_encoding<disk::Update>("update");
   format.add_encoding<disk::StoredCluster>("cluster");
+  format.add_encoding<ClusterSpec>("description");
   format.add_encoding<disk::StoredHolders>("holders");
   SampleBatch sample;
   for (const TableSet::Entry& entry : sample.executor.get_tables().get_entries()) {
