@@ -35,6 +35,7 @@ struct HarnessInput {
   // Packet::arrival_time is this much before the current time, rounded up to a whole millisecond,
   // but not before Progress::complete_until. It needs use_live_clock and hold_progress.
   Duration wait{};
+  bool is_replayed = false;  // As in Packet.
 };
 
 class Harness {

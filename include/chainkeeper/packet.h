@@ -106,6 +106,8 @@ struct Packet {
   // The edge has kept the payload; see Context::waive_payload. `bytes` then has only the headers,
   // `payload` is empty, the byte counts are those of the whole packet, and its checksum is valid.
   bool is_payload_omitted : 1 = false;
+  // It is from a capture, whatever the cluster's clock, so no endpoint reacts to its outcome.
+  bool is_replayed : 1 = false;
 
   bool is_outbound() const { return direction == Direction::kOutbound; }
   bool is_ipv4() const { return flow.local_address.is_ipv4(); }

@@ -16,6 +16,7 @@ constexpr std::uint8_t kIpv6Tag = 0x02;
 constexpr std::uint8_t kDontFragmentTag = 0x04;
 constexpr std::uint8_t kUdpFormTag = 0x08;
 constexpr std::uint8_t kTcpFormTag = 0x10;
+constexpr std::uint8_t kReplayedTag = 0x20;
 
 constexpr std::size_t kCommonBytes = 9;
 constexpr std::size_t kTcpBytes = 12;
@@ -84,7 +85,8 @@ std::size_t get_udp_form_header_bytes(std::uint8_t tag) {
 std::uint8_t choose_tag(const Packet& packet) {
   const bool is_ipv4 = packet.is_ipv4() && packet.flow.remote_address.is_ipv4();
   const std::uint8_t tag = (packet.is_outbound() ? 0 : kInboundTag) | (is_ipv4 ? 0 : kIpv6Tag) |
-                           (packet.has_dont_fragment ? kDontFragmentTag : 0);
+                           (packet.has_dont_fragment ? kDontFragmentTag : 0) |
+                           (packet.is_replayed ? kReplayedTag : 0);
   if (!packet.has_ports || packet.is_fragment() || packet.ip_id > 0xffff) return tag;
   const std::size_t header_byte_count = packet.ip_byte_count - packet.payload_byte_count;
   if (packet.protocol == kTcp && header_byte_count <= 0xff) return tag | kTcpFormTag;
@@ -128,6 +130,7 @@ void decode_descriptor(ByteReader& reader, Packet& packet) {
   ReadCursor cursor{reader.read_bytes(get_body_byte_count(tag)).data()};
   reset_packet((tag & kInboundTag) != 0 ? Direction::kInbound : Direction::kOutbound, packet);
   packet.has_dont_fragment = (tag & kDontFragmentTag) != 0;
+  packet.is_replayed = (tag & kReplayedTag) != 0;
   if ((tag & kIpv6Tag) != 0) {
     cursor.transfer(packet.flow.local_address, packet.flow.remote_address);
   } else {

@@ -120,6 +120,7 @@ void ParsedBatch::parse_records(ByteView records, std::uint64_t first_sequence, 
                                ? parse_headers(input.body, direction, record.packet)
                                : parse_packet(input.body, direction, record.packet);
       record.follows_omission = input.follows_omission;
+      record.packet.is_replayed = input.is_replayed;
       if (input.is_resumed && !input.is_payload_omitted && input.body.size() >= sizeof(Resumption))
           [[unlikely]] {
         resume_last_record(load_unaligned<Resumption>(input.body.last(sizeof(Resumption)).data()));
@@ -195,6 +196,7 @@ void ParsedBatch::write_descriptors(ByteWriter& writer) const {
     } else if (record.is_resumed) [[unlikely]] {
       Packet untranslated;
       parse_packet(record.packet.bytes, record.packet.direction, untranslated);
+      untranslated.is_replayed = record.packet.is_replayed;
       encode_descriptor(untranslated, writer);
       writer.write(resumptions_.at(&record - records_.data()));
     } else if (!is_malformed) {

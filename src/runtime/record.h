@@ -78,6 +78,7 @@ struct Record {
   // without its payload refuses it too, so that the flow returns in order.
   bool follows_omission = false;
   WaitCode wait = 0;
+  bool is_replayed = false;  // As in Packet.
 };
 
 // Follows a packet that is sent again whole, because a function has refused it without its payload.
@@ -98,6 +99,7 @@ inline constexpr std::size_t kRecordHeaderBytes = 13;
 inline constexpr std::uint8_t kPayloadOmittedFlag = 0x80;   // In the kind of a packet.
 inline constexpr std::uint8_t kResumedFlag = 0x40;          // Likewise.
 inline constexpr std::uint8_t kFollowsOmissionFlag = 0x20;  // Likewise.
+inline constexpr std::uint8_t kReplayedFlag = 0x10;         // Likewise.
 
 inline void set_record_time(std::uint8_t* record, Time time) { store_unaligned(record, time); }
 
@@ -130,6 +132,7 @@ inline void mark_payload_omitted(MutableByteView body) {
 
 // Marks the packet record whose body starts at `body`.
 inline void mark_resumed(MutableByteView body) { *(body.data() - 1) |= kResumedFlag; }
+inline void mark_replayed(MutableByteView body) { *(body.data() - 1) |= kReplayedFlag; }
 inline void mark_follows_omission(MutableByteView body) {
   *(body.data() - 1) |= kFollowsOmissionFlag;
 }
@@ -141,6 +144,7 @@ inline void write_record(ByteWriter& writer, const Record& record) {
   if (record.is_payload_omitted) mark_payload_omitted(body);
   if (record.is_resumed) mark_resumed(body);
   if (record.follows_omission) mark_follows_omission(body);
+  if (record.is_replayed) mark_replayed(body);
 }
 
 // Throws DecodeError unless `kind` is known and `body` fits it.
@@ -149,14 +153,16 @@ void check_record(RecordKind kind, ByteView body);
 // Throws DecodeError.
 inline Record read_record(ByteReader& reader) {
   const std::uint8_t* header = reader.read_bytes(kRecordHeaderBytes).data();
-  constexpr std::uint8_t kFlagMask = kPayloadOmittedFlag | kResumedFlag | kFollowsOmissionFlag;
+  constexpr std::uint8_t kFlagMask =
+      kPayloadOmittedFlag | kResumedFlag | kFollowsOmissionFlag | kReplayedFlag;
   const Record record{static_cast<RecordKind>(header[12] & ~kFlagMask),
                       load_unaligned<Time>(header),
                       reader.read_bytes(load_unaligned<std::uint16_t>(header + 8)),
                       (header[12] & kPayloadOmittedFlag) != 0,
                       (header[12] & kResumedFlag) != 0,
                       (header[12] & kFollowsOmissionFlag) != 0,
-                      load_unaligned<WaitCode>(header + 10)};
+                      load_unaligned<WaitCode>(header + 10),
+                      (header[12] & kReplayedFlag) != 0};
   if (!is_packet(record.kind) || record.body.size() > kMaxPacketBytes) [[unlikely]] {
     check_record(static_cast<RecordKind>(header[12]), record.body);
   }

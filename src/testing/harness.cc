@@ -268,7 +268,10 @@ std::vector<HarnessResult> Harness::send_batch(const std::vector<HarnessInput>& 
         const HarnessInput& input = packets[index];
         const RecordKind kind =
             input.is_hairpin ? RecordKind::kHairpinPacket : get_record_kind(input.direction);
-        Record record{kind, get_time(), input.bytes};
+        Record record{.kind = kind,
+                      .time = get_time(),
+                      .body = input.bytes,
+                      .is_replayed = input.is_replayed};
         if (implementation_->has_live_clock) {
           record.wait = get_wait_code(
               get_time(),

@@ -167,6 +167,7 @@ TrafficTotals Replayer::get_totals() const {
 }
 
 void Replayer::write_body(const SentPacket& packet, MutableByteView body) const {
+  if (is_packet(packet.kind)) mark_replayed(body);
   if (packet.is_resumed) [[unlikely]] {
     mark_resumed(body);
     body = body.first(body.size() - sizeof(Resumption));

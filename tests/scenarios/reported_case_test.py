@@ -4,7 +4,6 @@ import csv
 import json
 import os
 import re
-import shutil
 import unittest
 from collections import Counter
 from pathlib import Path
@@ -100,9 +99,7 @@ class AlertFloodTest(DeploymentTest):
         case_directory = Path(REPORTS_DIRECTORY, "alert_flood")
         self.start_etcd(self.reserve_etcd_urls())
         # The cluster has a live clock, and the capture has only the client's packets.
-        shutil.copy(case_directory / "test.rules", self.directory)
-        config_path = self.directory / "chain.toml"
-        config_path.write_text((case_directory / "chain.toml").read_text() + "\nnormalize = false")
+        config_path = case_directory / "chain.toml"
         self.initialize_cluster(config_path, 2, "--failure-timeout=10s", "--stall-timeout=60s")
         self.run_command("replay", "--input", case_directory / "input.pcap", "--output-dir",
                          self.output_directory)

@@ -99,7 +99,7 @@ Membership ConnectionTracker::update_handshake(Inspection& inspection) {
   } else if (has_tcp_flags(packet, kTcpSyn)) {
     membership = apply_syn(inspection, handshake);
   } else {
-    if (!settings_.normalizes(inspection.context)) infer_missing_syn_ack(inspection, handshake);
+    if (!settings_.normalizes(inspection)) infer_missing_syn_ack(inspection, handshake);
     if (flow.is_opening) membership = apply_opening_segment(inspection, handshake);
   }
   store_handshake(inspection, handshake);
@@ -155,7 +155,7 @@ Membership ConnectionTracker::apply_syn_ack(Inspection& inspection, Handshake& h
   if (!answers_peer || !flow.is_opening || handshake.opener != opener) {
     if (answers_peer && stream.starts_at(origin_sequence)) return Membership::kMember;
     const bool needs_proposal =
-        flow.is_normalized || (proposal.size != 0 && settings_.normalizes(inspection.context));
+        flow.is_normalized || (proposal.size != 0 && settings_.normalizes(inspection));
     if (!is_proposed && needs_proposal) return Membership::kInvalid;
     // The remaining SYN-ACKs without a proposal have lost their SYN, or follow the first data.
     if (!is_proposed && answers_peer && !stream.has_origin) {
@@ -241,7 +241,7 @@ void ConnectionTracker::start_connection(Inspection& inspection, Handshake& hand
   flow.client_direction = opener;
   flow.get_stream(opener).set_origin(origin_sequence);
   flow.is_opening = true;
-  flow.is_normalized = inspection.has_row() && settings_.normalizes(inspection.context);
+  flow.is_normalized = inspection.has_row() && settings_.normalizes(inspection);
 }
 
 void ConnectionTracker::store_handshake(const Inspection& inspection, const Handshake& handshake) {

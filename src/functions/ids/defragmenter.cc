@@ -138,7 +138,8 @@ bool Defragmenter::check_overlap(const Arrival& arrival, const BufferOwner& owne
   }
   const bool is_dropped =
       datagram.is_void ||
-      (is_contradiction && (settings_.has_drop_rules || settings_.normalizes(arrival.context)));
+      (is_contradiction &&
+       (settings_.has_drop_rules || settings_.normalizes(arrival.fragment, arrival.context)));
   if (is_dropped) arrival.context.drop(DropReason::kFragmentOverlap);
   return !is_dropped;
 }
@@ -171,8 +172,8 @@ bool Defragmenter::inspect_datagram(const Arrival& arrival, const BufferOwner& o
 // Also clears held_. Returns no row at a limit.
 Defragmenter::Row Defragmenter::create_row(const DatagramKey& key, const Arrival& arrival) {
   const Packet& fragment = arrival.fragment;
-  const bool is_renumbered =
-      settings_.normalizes(arrival.context) && IdentificationAllocator::can_renumber(fragment);
+  const bool is_renumbered = settings_.normalizes(arrival.fragment, arrival.context) &&
+                             IdentificationAllocator::can_renumber(fragment);
   const auto charge_row = [&] {
     return quotas_.charge(key.flow, arrival.pool, Resource::kFragmentBytes, kDatagramRowBytes);
   };
@@ -225,7 +226,7 @@ bool Defragmenter::allocate_or_evict(const DatagramKey& key, const Arrival& arri
                    allocate)) {
     return true;
   }
-  if (settings_.normalizes(arrival.context))
+  if (settings_.normalizes(arrival.fragment, arrival.context))
     report_anomaly_(arrival.fragment, arrival.context, "fragment.limit");
   return false;
 }

@@ -196,7 +196,7 @@ void FlowInspector::inspect_alone(const Inspection& inspection, Flow temporary_f
   }
   // The FIN was lost behind the detector, and the parser cannot continue the message.
   const bool follows_close =
-      has_unconfirmed_close(stream) && settings_.keeps_first_bytes(inspection.context) &&
+      has_unconfirmed_close(stream) && settings_.keeps_first_bytes(inspection) &&
       stream.get_position(get_end_sequence(packet)) > stream.get_next_position();
   if (follows_close || normalizer_.conflicts_with_copies(inspection)) [[unlikely]] {
     drop_conflicting_segment(inspection);
@@ -234,7 +234,7 @@ void FlowInspector::drop_conflicting_segment(const Inspection& inspection) {
       // Data may follow a RST that has overtaken it or is lost behind the detector. The parser
       // must see that data, so it runs until the flow expires.
       const bool stops_parser =
-          (packet.tcp_flags & kTcpRst) == 0 || !settings_.keeps_first_bytes(inspection.context);
+          (packet.tcp_flags & kTcpRst) == 0 || !settings_.keeps_first_bytes(inspection);
       finish_message(inspection, packet.direction, get_end_sequence(packet), stops_parser);
     } else {
       update_public_endpoint(inspection);
@@ -298,7 +298,7 @@ void FlowInspector::finish_message(Inspection& cause, Direction direction, std::
       (!cause.has_packet || stream.get_next_sequence() == sequence)) {
     applications_.close_stream(inspection);
     // Otherwise later data passes, and may restart the parser.
-    if (settings_.keeps_first_bytes(cause.context))
+    if (settings_.keeps_first_bytes(cause))
       inspection.get_stream().parser = static_cast<std::uint8_t>(Parser::kClosed);
   }
   apply_matches(inspection);

@@ -60,7 +60,7 @@ class IntrusionDetector : public Function {
 
   void process_packet(const Packet& packet, Context& context) override {
     Counters& counters = counters_.get_counters();
-    if (!packet.is_fragment() && settings_.normalizes(context))
+    if (!packet.is_fragment() && settings_.normalizes(packet, context))
       IdentificationAllocator::avoid_assigned_range(packet, context);
     if (packet.is_icmp_error) [[unlikely]]
       defragmenter_.get_identifications().restore_quoted_id(packet, context);
@@ -192,7 +192,7 @@ class IntrusionDetector : public Function {
     ++counters.bad_checksums;
     const std::optional<Flow> flow = flows_.read_flow(packet.flow);
     const bool is_inspected = settings_.checksum_policy != ChecksumPolicy::kVerify;
-    const bool is_dropped = settings_.normalizes(context);
+    const bool is_dropped = settings_.normalizes(packet, context);
     Flow temporary_flow = flow.value_or(make_flow(packet));
     const Stream& stream = temporary_flow.get_stream(packet.direction);
     if (!is_dropped && is_inspected &&

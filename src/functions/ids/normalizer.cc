@@ -15,7 +15,8 @@ constexpr Position kMaxWindowBytes = Position{1} << 30U;
 
 // Bytes that have passed under other settings have no copies.
 void Normalizer::apply_settings(const Context& context, Counters& counters) const {
-  const Position end = settings_.normalizes(context) ? kOrigin + settings_.copied_depth : 0;
+  const Position end =
+      settings_.normalizes_live_traffic(context) ? kOrigin + settings_.copied_depth : 0;
   if (counters.normalized_end == end) [[likely]] {
     return;
   }
@@ -26,10 +27,13 @@ void Normalizer::apply_settings(const Context& context, Counters& counters) cons
 bool Normalizer::edit_segment(Inspection& inspection) {
   const Packet& packet = inspection.packet;
   Flow& flow = inspection.flow;
-  if (flow.is_normalized && flow.allocation.id <= inspection.counters.last_midstream_id)
+  // The bytes of a replayed segment are not compared or copied.
+  if (flow.is_normalized && (flow.allocation.id <= inspection.counters.last_midstream_id ||
+                             !settings_.normalizes(inspection))) {
     flow.is_normalized = false;
+  }
   if ((packet.tcp_flags & (kTcpSyn | kTcpUrg)) == 0 || has_tcp_flags(packet, kTcpRst) ||
-      !settings_.normalizes(inspection.context)) [[likely]] {
+      !settings_.normalizes(inspection)) [[likely]] {
     return true;
   }
   const bool has_syn = has_tcp_flags(packet, kTcpSyn);
@@ -48,8 +52,7 @@ std::optional<DropReason> Normalizer::check_segment(const Inspection& inspection
                                                     Membership membership) {
   const Packet& packet = inspection.packet;
   const Flow& flow = inspection.flow;
-  if (!settings_.normalizes(inspection.context) || has_tcp_flags(packet, kTcpRst) ||
-      flow.is_blocked) {
+  if (!settings_.normalizes(inspection) || has_tcp_flags(packet, kTcpRst) || flow.is_blocked) {
     return std::nullopt;
   }
   if (flow.is_passed && !(flow.is_normalized && has_tcp_flags(packet, kTcpSyn)))
@@ -126,8 +129,7 @@ bool Normalizer::copy_payload(Inspection& inspection) {
   const Packet& packet = inspection.packet;
   const Flow& flow = inspection.flow;
   const Stream& stream = inspection.get_stream();
-  if (!settings_.keeps_first_bytes(inspection.context) || !belongs_to_stream(packet, stream))
-    return true;
+  if (!settings_.keeps_first_bytes(inspection) || !belongs_to_stream(packet, stream)) return true;
   const Range range{stream.get_next_position(), kOrigin + settings_.copied_depth};
   const Position begin = stream.get_position(packet.tcp_sequence);
   if (begin >= range.end) return true;
@@ -179,7 +181,7 @@ void Normalizer::report_limit(const Inspection& inspection) {
 
 void Normalizer::leave_invariant(const Inspection& inspection, std::string_view event_name) {
   Flow& flow = inspection.flow;
-  if (flow.has_left_invariant || !settings_.normalizes(inspection.context)) return;
+  if (flow.has_left_invariant || !settings_.normalizes(inspection)) return;
   flow.is_normalized = false;
   flow.has_left_invariant = true;
   reporter_.report_anomaly(inspection.packet, inspection.context, event_name);

@@ -40,7 +40,7 @@ bool Reassembler::inspect_segment(Inspection& inspection) {
     inspect_alone(inspection);
     return true;
   }
-  if (has_tcp_flags(packet, kTcpUrg) && !settings_.normalizes(inspection.context))
+  if (has_tcp_flags(packet, kTcpUrg) && !settings_.normalizes(inspection))
     urgent_filter_.record_pointer(inspection);
 
   const Position depth_end = kOrigin + settings_.stream_depth;

@@ -45,7 +45,7 @@ struct Settings {
   Duration closed_timeout = std::chrono::seconds(10);
   Duration fragment_timeout = std::chrono::seconds(60);
   ChecksumPolicy checksum_policy = ChecksumPolicy::kAdaptive;
-  // Unset, it is on with a live clock. In a capture nobody retransmits what the normalizer removes.
+  // Unset, it is on for live traffic. In a capture nobody retransmits what the normalizer removes.
   std::optional<bool> normalize;
   bool drops_midstream = false;
   bool drops_at_limit = false;
@@ -60,13 +60,22 @@ struct Settings {
   std::shared_ptr<const NumberSet> subscribers;
   std::shared_ptr<const NumberSet> public_addresses;
 
-  bool normalizes(const Context& context) const {
+  bool normalizes_live_traffic(const Context& context) const {
     return normalize.value_or(context.has_live_clock());
   }
 
+  bool normalizes(const Packet& packet, const Context& context) const {
+    return normalize.value_or(context.has_live_clock() && !packet.is_replayed);
+  }
+
+  // `inspection` is an Inspection.
+  bool normalizes(const auto& inspection) const {
+    return normalizes(inspection.packet, inspection.context);
+  }
+
   // Returns whether a TCP segment is dropped if it contradicts forwarded ones.
-  bool keeps_first_bytes(const Context& context) const {
-    return has_payload_drop_rules || normalizes(context);
+  bool keeps_first_bytes(const auto& inspection) const {
+    return has_payload_drop_rules || normalizes(inspection);
   }
 };
 

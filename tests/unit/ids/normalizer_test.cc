@@ -53,6 +53,29 @@ TEST(IdsNormalizeSettingTest, ItIsOnWithALiveClockUnlessDisabled) {
   EXPECT_THROW(Detector(make_evil_rule(), {"normalize = false\nmidstream = 'drop'"}), InputError);
 }
 
+TEST(IdsNormalizeSettingTest, AReplayedCaptureIsPassiveBesideLiveTraffic) {
+  Detector detector(make_evil_rule());
+  detector.use_live_clock();
+  const auto replay_segment = [&](HarnessInput segment) {
+    segment.is_replayed = true;
+    EXPECT_EQ(detector.send_batch({segment}).at(0).bytes, segment.bytes);
+  };
+  const Connection live = open_connection(detector);
+  const Connection captured{make_endpoint("100.64.0.7", 40001)};
+  replay_segment(captured.make_segment(kOut, -1, "data", kTcpSyn));
+  replay_segment(captured.make_segment(kOut, 4, "evil signature"));
+  EXPECT_EQ(detector.take_alerts(), kOneAlert);
+  EXPECT_TRUE(detector.send(live.make_segment(kOut, 0, "harmless bytes")).is_forwarded);
+  EXPECT_EQ(detector.send(live.make_segment(kOut, 0, "evil signature")).drop_reason,
+            "stream_overlap");
+  EXPECT_EQ(take_anomalies(detector), Names{"stream.overlap_different_data"});
+
+  // A capture of the live connection takes positions in its stream.
+  replay_segment(live.make_segment(kOut, 14, "harmless bytes"));
+  detector.send(live.make_segment(kOut, 28, "later"));
+  EXPECT_EQ(take_anomalies(detector), Names{"stream.midstream"});
+}
+
 TEST_F(IdsNormalizerTest, ASynLosesItsDataFinAndFastOpenOptionAlsoBehindANat) {
   Detector translating(make_evil_rule() + make_rule("tcp", "flags:S+; dsize:>0;", 2),
                        {kNormalizing.settings, kNatFunction});
