@@ -62,7 +62,7 @@ std::map<std::string, std::vector<Duration>> subtract_busy_times(
   return busy_times;
 }
 
-// Gives each generator thread the CPU of its partition's leader, if the CpuPlan asks for that.
+// Gives each generator thread the CPU of its partitions' leader, if the CpuPlan asks for that.
 GeneratorOptions choose_generator_cpus(const BenchmarkOptions& options, LocalCluster& cluster) {
   GeneratorOptions generator = options.generator;
   if (!options.cluster.shares_store_cpus) return generator;
@@ -75,10 +75,11 @@ GeneratorOptions choose_generator_cpus(const BenchmarkOptions& options, LocalClu
           std::ranges::find(processes, replica.leader, &LocalProcess::id)->cpu;
     }
   }
-  for (const std::uint32_t partition : order_by_leader(cluster.get_access())) {
+  const std::vector<std::uint32_t> order = order_by_leader(cluster.get_access());
+  for (std::size_t thread = 0; thread < generator.thread_count; ++thread) {
+    const std::uint32_t partition = order[thread * order.size() / generator.thread_count];
     // A partition in an election has no leader.
-    generator.cpus.push_back(
-        cpus_by_partition[partition].value_or(options.cluster.cpus[partition]));
+    generator.cpus.push_back(cpus_by_partition[partition].value_or(options.cluster.cpus[thread]));
   }
   return generator;
 }

@@ -31,13 +31,13 @@ std::string format_cluster(const ChainOptions& options) {
 partitions = {}
 replicas = 3
 store_nodes = {}
-hosts = 3
+hosts = {}
 
 [network]
 subscriber_prefixes = ["{}", "{}"]
 )",
-                     options.partition_count, options.store_node_count, kIpv4Subscribers,
-                     kIpv6Subscribers);
+                     options.partition_count, options.store_node_count, options.host_count,
+                     kIpv4Subscribers, kIpv6Subscribers);
 }
 
 std::string format_function(const std::string& type, const ChainOptions& options) {
@@ -160,11 +160,13 @@ ChainOptions get_default_chain_options(Workload workload, std::uint32_t core_cou
   options.instance_counts = {{"nat", 4}, {"scan_detector", 4}, {"rate_limiter", 4}, {"ids", 4}};
   options.layout = layout;
   if (layout == Layout::kCombined && core_count >= 14) {
-    // Each partition has a store node and an instance, which gives the largest batches. Two cores
-    // remain: for the controller, and for a replica set that holds only the shards.
-    options.partition_count = (core_count - 2) / 6 * 3;
-    options.store_node_count = options.partition_count + 3;
-    for (auto& [function, count] : options.instance_counts) count = options.partition_count;
+    // Two cores remain: for the controller, and for a replica set that holds only the shards. With
+    // two partitions per node, a failure adds half a node's load to each of two others. More
+    // partitions would have smaller batches.
+    const std::uint32_t leader_count = (core_count - 2) / 6 * 3;
+    options.partition_count = 2 * leader_count;
+    options.store_node_count = leader_count + 3;
+    for (auto& [function, count] : options.instance_counts) count = leader_count;
     return options;
   }
   if (!is_large_machine) return options;

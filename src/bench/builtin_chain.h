@@ -21,6 +21,7 @@ enum class Layout : std::uint8_t {
 struct ChainOptions {
   std::uint32_t partition_count = 0;
   std::uint32_t store_node_count = 0;
+  std::uint32_t host_count = 3;
   std::uint32_t shard_count = 1;                         // Of each function with shared state.
   std::map<std::string, std::uint32_t> instance_counts;  // By function.
   Layout layout = Layout::kSeparate;

@@ -35,20 +35,25 @@ std::uint32_t count_nodes_without_shards(const ChainConfig& config) {
   return cluster.partition_count - cluster.partition_count % cluster.replica_count;
 }
 
-bool has_two_cpus_per_partition(const ChainConfig& config, std::size_t cpu_count) {
+// Returns the number of store nodes that lead partitions if each of them and each instance can have
+// a CPU, beside one replica set for the shards. Otherwise returns 0.
+std::uint32_t count_dedicated_leaders(const ChainConfig& config, std::size_t cpu_count) {
   const ClusterConfig& cluster = config.cluster;
-  return config.segments.size() == 1 &&
-         config.segments.front().instance_count == cluster.partition_count &&
-         cluster.store_node_count == cluster.partition_count + cluster.replica_count &&
-         cluster.partition_count % cluster.replica_count == 0 &&
-         cpu_count >= 2 * cluster.partition_count + 2;
+  const std::uint32_t leader_count = cluster.store_node_count - cluster.replica_count;
+  const bool fits = config.segments.size() == 1 && leader_count > 0 &&
+                    leader_count % cluster.replica_count == 0 &&
+                    cluster.partition_count % leader_count == 0 &&
+                    cpu_count >= leader_count + config.segments.front().instance_count + 2;
+  return fits ? leader_count : 0;
 }
 
-CpuPlan assign_cpu_pairs(const ClusterConfig& cluster, const std::vector<std::uint32_t>& cpus) {
-  const auto instance_cpus = cpus.end() - cluster.partition_count;
-  CpuPlan plan{.node_cpus = {instance_cpus - cluster.partition_count, instance_cpus},
-               .service_cpus = {cpus[0]}};
-  plan.node_cpus.resize(cluster.store_node_count, cpus[1]);
+CpuPlan assign_leader_cpus(const ChainConfig& config, std::uint32_t leader_count,
+                           const std::vector<std::uint32_t>& cpus) {
+  const auto instance_cpus = cpus.end() - config.segments.front().instance_count;
+  CpuPlan plan{.node_cpus = {instance_cpus - leader_count, instance_cpus},
+               .service_cpus = {cpus[0]},
+               .shard_store_count = config.cluster.store_node_count - leader_count};
+  plan.node_cpus.resize(config.cluster.store_node_count, cpus[1]);
   plan.node_cpus.insert(plan.node_cpus.end(), instance_cpus, cpus.end());
   return plan;
 }
@@ -56,15 +61,14 @@ CpuPlan assign_cpu_pairs(const ClusterConfig& cluster, const std::vector<std::ui
 }  // namespace
 
 std::uint32_t choose_thread_count(const ChainConfig& config, std::uint32_t core_count) {
-  return has_two_cpus_per_partition(config, core_count) ? config.cluster.partition_count
-                                                        : std::max(core_count / 8, 1U);
+  const std::uint32_t leader_count = count_dedicated_leaders(config, core_count);
+  return leader_count > 0 ? leader_count : std::max(core_count / 8, 1U);
 }
 
 std::optional<CpuPlan> plan_dedicated_cpus(const LoadedChain& chain, std::uint32_t thread_count,
                                            const std::vector<std::uint32_t>& cpus) {
-  if (thread_count == chain.config.cluster.partition_count &&
-      has_two_cpus_per_partition(chain.config, cpus.size())) {
-    return assign_cpu_pairs(chain.config.cluster, cpus);
+  if (thread_count == count_dedicated_leaders(chain.config, cpus.size())) {
+    return assign_leader_cpus(chain.config, thread_count, cpus);
   }
   std::vector<bool> is_dedicated(chain.config.cluster.store_node_count, true);
   for (const SegmentConfig& segment : chain.config.segments) {

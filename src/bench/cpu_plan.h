@@ -12,15 +12,15 @@ struct CpuPlan {
   std::vector<std::uint32_t> node_cpus;  // Of the store nodes, then of each segment's instances.
   std::vector<std::uint32_t> generator_cpus;  // Empty if each thread runs on its leader's CPU.
   std::vector<std::uint32_t> service_cpus;    // For the controller, etcd and background threads.
+  std::uint32_t shard_store_count = 0;        // The last store nodes, which hold only shards.
 };
 
-// Returns one generator thread per partition if each partition can have two CPUs, and otherwise one
-// per 8 cores.
+// Returns one generator thread per leader if those and the instances can have a CPU each, and
+// otherwise one per 8 cores.
 std::uint32_t choose_thread_count(const ChainConfig& config, std::uint32_t core_count);
 
-// If it can, gives each partition two CPUs: one for its instance, and one that its leader shares
-// with its generator thread, so that the packets pass between those two in a cache. The store nodes
-// of the shards then share one CPU.
+// If it can, gives a CPU to each instance, and one to each leader and its generator thread, so that
+// the packets pass between those two in a cache. The store nodes of the shards then share one CPU.
 //
 // Otherwise gives a CPU of its own to each store node, generator thread and instance that reads
 // payload, and leaves one for the controller and etcd. The other instances share the rest, at most

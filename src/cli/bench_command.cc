@@ -43,6 +43,7 @@ struct BenchFlags {
 
   std::optional<std::uint32_t> partition_count;
   std::optional<std::uint32_t> store_node_count;
+  std::optional<std::uint32_t> host_count;
   std::optional<std::uint32_t> shard_count;
   std::string layout;
   std::vector<std::string> instance_counts;
@@ -78,6 +79,8 @@ bench::ChainOptions make_chain_options(const BenchFlags& flags, bench::Workload 
       check_range("--partitions", flags.partition_count.value_or(options.partition_count), 1, 4096);
   options.store_node_count = check_range(
       "--store-nodes", flags.store_node_count.value_or(options.store_node_count), 3, 256);
+  options.host_count = check_range("--hosts", flags.host_count.value_or(options.host_count), 3,
+                                   options.store_node_count);
   options.shard_count =
       check_range("--shards", flags.shard_count.value_or(options.shard_count), 1, 64);
   for (const std::string& text : flags.instance_counts) {
@@ -96,11 +99,11 @@ LoadedChain load_bench_chain(const BenchFlags& flags, const bench::TrafficOption
     if (!options.rules_path.empty()) print_warnings(chain.warnings);
     return chain;
   }
-  if (flags.partition_count || flags.store_node_count || flags.shard_count ||
+  if (flags.partition_count || flags.store_node_count || flags.host_count || flags.shard_count ||
       !flags.instance_counts.empty() || !flags.layout.empty()) {
     throw InputError(
-        "with --config, set --partitions, --store-nodes, --shards, --layout and --instances in "
-        "that file");
+        "with --config, set --partitions, --store-nodes, --hosts, --shards, --layout and "
+        "--instances in that file");
   }
   LoadedChain chain = load_chain_file(flags.config_path, registry);
   if (!flags.workload.rules_path.empty()) {
@@ -201,6 +204,7 @@ void assign_cpus(const BenchFlags& flags, const LoadedChain& chain,
     options.cluster.cpus = plan->node_cpus;
     options.cluster.has_dedicated_cpus = true;
     options.cluster.shares_store_cpus = plan->generator_cpus.empty();
+    options.cluster.shard_store_count = plan->shard_store_count;
     options.generator.cpus = plan->generator_cpus;
     options.service_cpus = plan->service_cpus;
   } else if (flags.pins_cpus) {
@@ -268,6 +272,7 @@ void add_overload_options(Command& command, BenchFlags& flags) {
 void add_tuning_options(Command& command, BenchFlags& flags) {
   command.add_option("--partitions N", flags.partition_count, "Default: from the core count");
   command.add_option("--store-nodes N", flags.store_node_count, "Default: from the core count");
+  command.add_option("--hosts N", flags.host_count, "Failure domains of the nodes; default 3");
   command.add_option("--layout NAME", flags.layout,
                      "combined: each instance runs all functions; separate: one function. Default: "
                      "combined, unless --instances names a function");

@@ -1,13 +1,24 @@
 #include "control/instance_placement.h"
 
 #include <algorithm>
+#include <array>
 #include <numeric>
 #include <tuple>
+#include <utility>
 
 #include <absl/container/flat_hash_map.h>
 
 namespace chainkeeper {
 namespace {
+
+// The partitions of a failed instance go to at most about this many others. More would lower each
+// one's gain little, and every further peer costs a leader a system call per update.
+constexpr std::size_t kMaxTakeoverFanOut = 4;
+
+enum class FailureScope : std::uint8_t { kInstance, kDomain, kHost };
+
+// By FailureScope, then by instance.
+using TakeoverCounts = std::array<std::vector<std::uint32_t>*, 3>;
 
 // Works with indexes into SegmentPlacement::instances.
 class PartitionPlacer {
@@ -80,10 +91,6 @@ class PartitionPlacer {
 
   void set_active(std::uint32_t partition, std::uint32_t instance) {
     assign(partition, instance, actives_, active_counts_);
-  }
-
-  void set_standby(std::uint32_t partition, std::uint32_t instance) {
-    assign(partition, instance, standbys_, standby_counts_);
   }
 
   HostIp get_host(std::uint32_t instance) const { return instances_[instance].id.get_host(); }
@@ -171,20 +178,55 @@ class PartitionPlacer {
     return get_host(instance) == sites_[partition].successor_host;
   }
 
-  // An instance with no active partition is the best standby: a failover overloads nothing.
-  std::uint32_t choose_standby(std::uint32_t partition, std::uint32_t quota) {
-    const std::vector<int>& links = get_link_counts(partition);
-    return find_cheapest(instances_.size(), [&](std::uint32_t index) {
-      const std::uint32_t count = standby_counts_[index];
-      return std::tuple(!can_be_standby(partition, index), !is_near_successor(partition, index),
-                        active_counts_[index] > 0, std::max(count + 1, quota), links[index] == 0,
-                        count);
-    });
+  // Returns, for each failure that ends the active instance of `partition`, how many partitions
+  // each instance would take over.
+  TakeoverCounts get_takeover_counts(std::uint32_t partition) {
+    const std::uint32_t active = actives_[partition];
+    const auto get_counts = [&](FailureScope scope, std::uint64_t id) {
+      return &takeover_counts_.try_emplace({scope, id}, instances_.size()).first->second;
+    };
+    return {get_counts(FailureScope::kInstance, active),
+            get_counts(FailureScope::kDomain, instances_[active].domain),
+            get_counts(FailureScope::kHost, static_cast<std::uint64_t>(get_host(active)))};
   }
 
-  // The quota is only a goal, because the failure domains may not allow an even split.
+  void set_standby(std::uint32_t partition, std::uint32_t instance) {
+    for (std::vector<std::uint32_t>* counts : get_takeover_counts(partition)) {
+      if (standbys_[partition] != kUnplaced) --(*counts)[standbys_[partition]];
+      if (instance != kUnplaced) ++(*counts)[instance];
+    }
+    assign(partition, instance, standbys_, standby_counts_);
+  }
+
+  // Moves the standby only if that lowers its cost, because the new one needs a snapshot. Each move
+  // lowers the sum of all standbys' costs, so repeated calls end. Returns whether it has moved.
+  bool improve_standby(std::uint32_t partition) {
+    const std::uint32_t old = standbys_[partition];
+    set_standby(partition, kUnplaced);
+    const std::uint32_t quota = divide_rounding_up(order_.size(), instances_.size());
+    const std::uint32_t share = divide_rounding_up(quota, kMaxTakeoverFanOut);
+    const TakeoverCounts takeovers = get_takeover_counts(partition);
+    const auto get_cost = [&](std::uint32_t index) {
+      return std::tuple(!is_near_successor(partition, index), (*takeovers[0])[index] / share,
+                        (*takeovers[1])[index] / share, (*takeovers[2])[index] / share,
+                        std::max(standby_counts_[index] + 1, quota));
+    };
+    // An instance with no active partition is the best standby: a failover overloads nothing.
+    const auto get_rank = [&](std::uint32_t index) {
+      return std::tuple(!can_be_standby(partition, index), !is_near_successor(partition, index),
+                        active_counts_[index] > 0);
+    };
+    const std::vector<int>& links = get_link_counts(partition);
+    const std::uint32_t best = find_cheapest(instances_.size(), [&](std::uint32_t index) {
+      return std::tuple(get_rank(index), get_cost(index), links[index] == 0,
+                        standby_counts_[index]);
+    });
+    const bool moves = old == kUnplaced || get_cost(best) < get_cost(old);
+    set_standby(partition, moves ? best : old);
+    return moves;
+  }
+
   void place_standbys() {
-    const std::uint32_t quota = (order_.size() + instances_.size() - 1) / instances_.size();
     for (const std::uint32_t partition : order_) {
       // Both of the old instances are warm.
       for (const NodeId& old : {get_old(partition).active, get_old(partition).standby}) {
@@ -198,17 +240,10 @@ class PartitionPlacer {
       }
     }
     for (const std::uint32_t partition : order_) {
-      const std::uint32_t standby = standbys_[partition];
-      if (standby != kUnplaced && is_near_successor(partition, standby)) continue;
-      const std::uint32_t instance = choose_standby(partition, quota);
-      if (standby == kUnplaced || is_near_successor(partition, instance))
-        set_standby(partition, instance);
+      if (standbys_[partition] == kUnplaced) improve_standby(partition);
     }
-    for (const std::uint32_t partition : order_) {
-      const std::uint32_t standby = standbys_[partition];
-      if (standby_counts_[standby] <= quota || active_counts_[standby] == 0) continue;
-      const std::uint32_t instance = choose_standby(partition, quota);
-      if (standby_counts_[instance] < quota) set_standby(partition, instance);
+    for (bool has_moved = true; std::exchange(has_moved, false);) {
+      for (const std::uint32_t partition : order_) has_moved |= improve_standby(partition);
     }
   }
 
@@ -226,6 +261,7 @@ class PartitionPlacer {
   bool has_several_hosts_ = false;
   absl::flat_hash_map<NodeId, std::uint32_t> indexes_;
   std::map<std::uint32_t, std::vector<int>> link_counts_;  // By leader slot.
+  std::map<std::pair<FailureScope, std::uint64_t>, std::vector<std::uint32_t>> takeover_counts_;
 };
 
 }  // namespace

@@ -67,10 +67,13 @@ void select_instances(std::vector<SegmentPlacement>& segments,
 
 // Gives each partition an active instance, on its leader's host unless that would leave the
 // instances unevenly loaded. The standby is in another failure domain or else on another host,
-// and on the successor's host if possible. Within a host, and among the hosts without store nodes,
-// it balances the active instances by weight with the fewest moves. It moves none if `pins` (by
-// partition) is not empty. The partitions of one leader share as few instances as they can, because
-// each peer costs a leader one system call per loop. Applying it again changes nothing.
+// and on the successor's host if possible. Among those, the partitions of one instance, then of one
+// domain and then of one host get different standbys, so that a failure adds little to each.
+//
+// Within a host, and among the hosts without store nodes, it balances the active instances by
+// weight with the fewest moves. It moves none if `pins` (by partition) is not empty. Otherwise the
+// partitions of one leader share as few instances as they can, because each peer costs a leader one
+// system call per loop. Applying it again changes nothing.
 void place_partitions(SegmentPlacement& placement, const StoreTopology& topology,
                       const std::map<std::uint16_t, NodeId>& pins);
 

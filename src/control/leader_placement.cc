@@ -1,6 +1,7 @@
 #include "control/leader_placement.h"
 
 #include <algorithm>
+#include <map>
 #include <tuple>
 
 #include <absl/container/flat_hash_map.h>
@@ -14,7 +15,8 @@ class LeaderPlacer {
       : placement_(placement),
         leader_slots_(placement.leader_slots),
         set_size_(constraints.replica_count),
-        partition_count_(leader_slots_.size() - constraints.shard_count),
+        shard_function_ids_(constraints.shard_function_ids),
+        partition_count_(leader_slots_.size() - shard_function_ids_.size()),
         nodes_(placement.list_slot_nodes()),
         sets_(placement.replica_sets.size()),
         partition_counts_(nodes_.size()),
@@ -43,32 +45,41 @@ class LeaderPlacer {
   struct SetProperties {
     bool is_complete = true;
     bool holds_only_shards = false;
+    std::map<std::uint8_t, int> shard_counts;  // By function ID.
   };
+
+  std::uint8_t get_function_id(std::size_t shard) const {
+    return shard_function_ids_[shard - partition_count_];
+  }
 
   void count_group(std::size_t group, int increment) {
     const std::uint32_t slot = leader_slots_[group];
     if (slot == kUnplaced) return;
     (group < partition_count_ ? partition_counts_ : shard_counts_)[slot] += increment;
     if (group < partition_count_) return;
+    sets_[slot / set_size_].shard_counts[get_function_id(group)] += increment;
     for (const NodeId& member : placement_.replica_sets[slot / set_size_]) {
       shard_replica_counts_[member.get_host()] += increment;
     }
   }
 
-  // Every replica of a shard works for all partitions, so shards avoid each other's hosts. Where
-  // all sets are on the same hosts, they fill the last set, which may then have no partition.
-  // Returns whether the shard has moved.
+  // Every replica of a shard works for all partitions, so shards avoid each other's hosts. A
+  // function has several shards because one node is too slow for it, so those also avoid each
+  // other's sets. Otherwise they fill the last set, which may then have no partition. Returns
+  // whether the shard has moved.
   bool place_shard(std::size_t shard) {
     const std::uint32_t old_slot = leader_slots_[shard];
     count_group(shard, -1);
     const std::uint32_t new_slot = find_cheapest(nodes_.size(), [&](std::uint32_t slot) {
-      const SetProperties& set = sets_[slot / set_size_];
+      SetProperties& set = sets_[slot / set_size_];
       int neighbor_count = 0;
       for (const NodeId& member : placement_.replica_sets[slot / set_size_]) {
         neighbor_count += shard_replica_counts_[member.get_host()];
       }
       return std::tuple(slot != old_slot && !set.is_complete, !set.holds_only_shards,
-                        shard_counts_[slot], neighbor_count, slot != old_slot, -std::int64_t{slot});
+                        shard_counts_[slot], neighbor_count,
+                        set.shard_counts[get_function_id(shard)], slot != old_slot,
+                        -std::int64_t{slot});
     });
     placement_.move_leader(shard, new_slot);
     count_group(shard, 1);
@@ -171,6 +182,7 @@ class LeaderPlacer {
   ReplicaPlacement& placement_;
   const std::vector<std::uint32_t>& leader_slots_;
   std::uint32_t set_size_;
+  const std::vector<std::uint8_t>& shard_function_ids_;
   std::size_t partition_count_;
   std::vector<NodeId> nodes_;  // By slot.
   std::vector<SetProperties> sets_;

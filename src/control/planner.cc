@@ -180,7 +180,9 @@ void Planner::infer_weights(const ClusterView& view) {
 Planner::Inputs Planner::collect_inputs(const ClusterView& view) const {
   Inputs inputs{view.spec.revision,
                 {.replica_count = view.spec.replica_count, .drained_nodes = view.drained_nodes}};
-  inputs.replicas.shard_count = view.groups.size() - view.spec.layout.partition_count;
+  for (const GroupView& shard : std::span(view.groups).subspan(view.spec.layout.partition_count)) {
+    inputs.replicas.shard_function_ids.push_back(shard.group.function_id);
+  }
   inputs.replicas.is_recovering = std::ranges::any_of(view.spec.origins, [&](const auto& origin) {
     const GroupId& group = origin.first;
     return view.spec.get_generation(group) > 0 &&

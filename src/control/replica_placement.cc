@@ -316,7 +316,7 @@ class SetBuilder {
       return holds_only_shards(list_live_members(set)) == is_for_shards;
     });
     const std::size_t group_count =
-        is_for_shards ? constraints_.shard_count : placement_.leader_slots.size();
+        is_for_shards ? constraints_.shard_function_ids.size() : placement_.leader_slots.size();
     if (set_count * set_size_ >= group_count) return false;
     absl::flat_hash_map<std::uint64_t, int> domain_counts;
     absl::flat_hash_map<HostIp, int> host_counts;

@@ -47,7 +47,7 @@ struct ReplicaConstraints {
   bool dissolves_degraded_sets = false;
   // An operator has confirmed that the sets without a majority will not get it back.
   bool is_recovering = false;
-  std::size_t shard_count = 0;  // The last groups are the shards.
+  std::vector<std::uint8_t> shard_function_ids;  // The last groups are the shards.
 
   friend bool operator==(const ReplicaConstraints&, const ReplicaConstraints&) = default;
 };

@@ -230,6 +230,10 @@ LocalProcess LocalCluster::make_node(ProcessKind kind, const std::string& role,
     node.spec.arguments.push_back(options_.is_memory_only
                                       ? "--memory-only"
                                       : "--data-dir=" + get_store_directory(index).string());
+    const std::uint32_t store_count = config_.cluster.store_node_count;
+    if (index < store_count && index + options_.shard_store_count >= store_count) {
+      node.spec.arguments.emplace_back("--shards-only");
+    }
   }
   if (!options_.cpus.empty()) {
     const std::uint32_t cpu = node.cpu.emplace(choose_cpu(name));

@@ -38,8 +38,9 @@ struct LocalClusterOptions {
   // Store nodes, then instances, are each pinned to the next of these CPUs, and further nodes to
   // one with the fewest running nodes. Empty for no pinning.
   std::vector<std::uint32_t> cpus;
-  bool has_dedicated_cpus = false;  // `cpus` has an entry for every initial node.
-  bool shares_store_cpus = false;   // Threads of this process run on the store nodes' CPUs.
+  bool has_dedicated_cpus = false;      // `cpus` has an entry for every initial node.
+  bool shares_store_cpus = false;       // Threads of this process run on the store nodes' CPUs.
+  std::uint32_t shard_store_count = 0;  // The last initial store nodes get --shards-only.
   std::uint32_t store_prefault_mebibytes = 0;
   std::uint32_t instance_prefault_mebibytes = 0;
   // Null to start empty. Used only by the constructor, which does not mark the set as consumed.

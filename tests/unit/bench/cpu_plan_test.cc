@@ -47,7 +47,7 @@ TEST(CpuPlanTest, StoreNodesWithShardsKeepDedicatedCpus) {
   }
 }
 
-TEST(CpuPlanTest, CombinedLayoutGivesEachPartitionTwoCpus) {
+TEST(CpuPlanTest, CombinedLayoutGivesEachLeaderAndInstanceOneCpu) {
   const ChainOptions options =
       get_default_chain_options(Workload::kOperator, 32, Layout::kCombined);
   const LoadedChain chain =
@@ -59,6 +59,7 @@ TEST(CpuPlanTest, CombinedLayoutGivesEachPartitionTwoCpus) {
       plan_dedicated_cpus(chain, choose_thread_count(chain.config, 32), cpus).value_or(CpuPlan{});
 
   EXPECT_TRUE(plan.generator_cpus.empty());
+  EXPECT_EQ(plan.shard_store_count, 3);
   ASSERT_EQ(plan.node_cpus.size(), 18 + 15);
   for (std::size_t index = 0; index < plan.node_cpus.size(); ++index) {
     const bool holds_shards = index >= 15 && index < 18;

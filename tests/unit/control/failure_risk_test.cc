@@ -180,7 +180,7 @@ TEST_F(HostPlacementTest, NoHostOrDomainHasAnAvoidableMajorityWhileNodesComeAndG
   for (int seed = 0; seed < 500 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937 random(seed);
-    constraints = {.replica_count = random() % 2 == 0 ? 3U : 5U, .shard_count = 2};
+    constraints = {.replica_count = random() % 2 == 0 ? 3U : 5U, .shard_function_ids = {1, 2}};
     placement = {};
     const std::uint32_t domain_count = 1 + random() % 5;
     const std::uint32_t host_count = 1 + random() % 3;
@@ -230,7 +230,7 @@ TEST_F(HostPlacementTest, EverySetHasTheLeastRiskAlthoughHostsAreInSeveralDomain
   for (int seed = 0; seed < 400 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937 random(seed);
-    constraints = {.replica_count = random() % 2 == 0 ? 3U : 5U, .shard_count = 2};
+    constraints = {.replica_count = random() % 2 == 0 ? 3U : 5U, .shard_function_ids = {1, 2}};
     placement = {};
     const bool has_both_kinds = random() % 3 == 0;
     for (std::uint32_t count = constraints.replica_count + random() % 6; count > 0; --count) {
@@ -250,7 +250,7 @@ TEST_F(HostPlacementTest, EachKindOfNodeFormsTheMostSetsPossibleAfterAnyFaults) 
   for (int seed = 0; seed < 400 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937 random(seed);
-    constraints = {.replica_count = random() % 4 == 0 ? 5U : 3U, .shard_count = 2};
+    constraints = {.replica_count = random() % 4 == 0 ? 5U : 3U, .shard_function_ids = {1, 2}};
     placement = {};
     const std::uint32_t domain_count = 2 + random() % 4;
     const std::uint32_t shard_node_count = random() % 2 * constraints.replica_count;
@@ -271,7 +271,7 @@ TEST_F(HostPlacementTest, EachKindOfNodeFormsTheMostSetsPossibleAfterAnyFaults) 
 }
 
 TEST_F(HostPlacementTest, NodesForShardsReturnToASetThatOrdinarySparesHaveRepaired) {
-  constraints.shard_count = 1;
+  constraints.shard_function_ids = {1};
   for (std::uint32_t index = 0; index < 8; ++index) {
     constraints.stores.push_back(make_node(index % 3, index, /*holds_only_shards=*/index >= 5));
   }
@@ -326,7 +326,7 @@ TEST_F(HostPlacementTest, FiveReplicasReturnToTwoTwoOneAfterEachRackRestarts) {
 }
 
 TEST_F(HostPlacementTest, NodesForShardsFormTheirOwnSetAgainAfterEachRackIsDrained) {
-  constraints.shard_count = 1;
+  constraints.shard_function_ids = {1};
   for (std::uint32_t index = 0; index < 6; ++index) {
     constraints.stores.push_back(make_node(index % 3, index / 3, /*holds_only_shards=*/index >= 3));
   }

@@ -181,8 +181,9 @@ TEST(ReplicaPlacementTest, InfersThePlacementOfAHalfFinishedRepair) {
 }
 
 TEST(ReplicaPlacementTest, NodesForShardsFormASetWithEveryShardAndNoPartition) {
-  ReplicaConstraints constraints{
-      .replica_count = kReplicaCount, .stores = make_candidates(10, 3), .shard_count = 4};
+  ReplicaConstraints constraints{.replica_count = kReplicaCount,
+                                 .stores = make_candidates(10, 3),
+                                 .shard_function_ids = {1, 1, 2, 2}};
   for (const int index : {1, 3, 8}) constraints.stores[index].holds_only_shards = true;
   ReplicaPlacement placement = place_new_groups(24, constraints);
   for (const std::set<NodeId>& expected : {std::set{make_id(1), make_id(3), make_id(8)},
@@ -197,11 +198,22 @@ TEST(ReplicaPlacementTest, NodesForShardsFormASetWithEveryShardAndNoPartition) {
 
 // `bench` assigns CPUs by this layout.
 TEST(ReplicaPlacementTest, OnOneHostTheShardsFillTheLastSetAndEachOtherNodeLeadsOnePartition) {
-  const ReplicaPlacement placement = place_new_groups(
-      18, {.replica_count = kReplicaCount, .stores = make_candidates(18, 3), .shard_count = 3});
+  const ReplicaPlacement placement = place_new_groups(18, {.replica_count = kReplicaCount,
+                                                           .stores = make_candidates(18, 3),
+                                                           .shard_function_ids = {1, 2, 3}});
   for (std::size_t group = 0; group < 18; ++group) {
     EXPECT_EQ(placement.list_slot_nodes()[placement.leader_slots[group]], make_id(group));
   }
+}
+
+TEST(ReplicaPlacementTest, ShardsOfOneFunctionAreOnDifferentSets) {
+  const ReplicaConstraints constraints{.replica_count = kReplicaCount,
+                                       .stores = make_candidates(24, 3),
+                                       .shard_function_ids = {1, 1}};
+  const ReplicaPlacement placement = place_new_groups(22, constraints);
+
+  check_replica_properties(placement, constraints);
+  EXPECT_NE(get_members(placement, 20), get_members(placement, 21));
 }
 
 TEST(ReplicaPlacementTest, EachNodeSucceedsOneLeaderIfEachLeadsOneGroup) {
@@ -306,6 +318,17 @@ class InstancePlacementTest : public testing::Test {
     return max_count;
   }
 
+  // Returns the most partitions that one instance takes over if those of `failed` end.
+  int count_largest_takeover(const std::vector<Candidate>& failed) const {
+    std::map<NodeId, int> counts;
+    int largest_count = 0;
+    for (const auto& [active, standby] : placement.partitions) {
+      if (std::ranges::count(failed, active, &Candidate::id) == 0) continue;
+      largest_count = std::max(largest_count, ++counts[standby]);
+    }
+    return largest_count;
+  }
+
   SegmentPlacement placement;
   StoreTopology topology;
 };
@@ -351,9 +374,34 @@ TEST_F(InstancePlacementTest, PeersOfALeaderDoNotGrowWithTheCluster) {
     SCOPED_TRACE(scale);
     create_partitions(16 * scale, 3 * scale);
     place_on(make_candidates(3 * scale, 3));
-    EXPECT_LE(get_max_peer_count(), 4);
-    place_on(make_candidates(4 * scale, 3));
     EXPECT_LE(get_max_peer_count(), 6);
+    place_on(make_candidates(4 * scale, 3));
+    EXPECT_LE(get_max_peer_count(), 8);
+  }
+}
+
+TEST_F(InstancePlacementTest, FailureAddsTheLeastPossibleLoadToEachInstanceAlsoAfterRestarts) {
+  for (const std::size_t domain_count : {3, 9}) {
+    for (const int partitions_per_instance : {2, 3, 4}) {
+      SCOPED_TRACE(testing::Message() << domain_count << " domains, " << partitions_per_instance);
+      std::vector<Candidate> instances = make_candidates(18, domain_count);
+      create_partitions(partitions_per_instance * instances.size(), instances.size());
+      for (std::size_t step = 0; step < instances.size(); ++step) {
+        place_on(instances);
+        for (const Candidate& instance : instances) {
+          ASSERT_EQ(count_largest_takeover({instance}), 1);
+          std::vector<Candidate> domain = instances;
+          std::erase_if(domain, [&](const auto& other) { return other.domain != instance.domain; });
+          ASSERT_EQ(count_largest_takeover(domain),
+                    divide_rounding_up(partitions_per_instance * domain.size(),
+                                       instances.size() - domain.size()));
+        }
+        const std::uint64_t domain = instances.front().domain;
+        instances.erase(instances.begin());
+        place_on(instances);
+        instances.push_back({make_id(100 + step), domain});
+      }
+    }
   }
 }
 
