@@ -33,7 +33,7 @@ class SharedBytes {
     return *this;
   }
   ~SharedBytes() {
-    if (block_ != nullptr && --block_->reference_count == 0) ::operator delete(block_);
+    if (block_ != nullptr && --block_->reference_count == 0) free_block(block_);
   }
 
   // The content is uninitialized and aligned to 16 bytes.
@@ -41,6 +41,14 @@ class SharedBytes {
     SharedBytes result;
     result.block_ = new (::operator new(sizeof(Block) + byte_count)) Block;
     result.bytes_ = {reinterpret_cast<std::uint8_t*>(result.block_ + 1), byte_count};
+    return result;
+  }
+
+  // The content is uninitialized, aligned to a cache line, and an allocation of its own.
+  static SharedBytes allocate_aligned(std::size_t byte_count) {
+    SharedBytes result = allocate(0);
+    result.block_->aligned_content = ::operator new(byte_count, kAlignment);
+    result.bytes_ = {static_cast<std::uint8_t*>(result.block_->aligned_content), byte_count};
     return result;
   }
 
@@ -63,6 +71,10 @@ class SharedBytes {
   std::size_t size() const { return bytes_.size(); }
   bool empty() const { return bytes_.empty(); }
   ByteView get_view() const { return bytes_; }
+  // Returns whether the range starts a result of allocate_aligned.
+  bool is_aligned_allocation() const {
+    return block_ != nullptr && block_->aligned_content == data();
+  }
   bool is_unique() const { return block_ == nullptr || block_->reference_count == 1; }
 
   // The caller ensures that no other reference expects the content to be constant.
@@ -81,7 +93,15 @@ class SharedBytes {
  private:
   struct alignas(16) Block {
     std::size_t reference_count = 1;
+    void* aligned_content = nullptr;  // If null, the content follows the block.
   };
+
+  static constexpr std::align_val_t kAlignment{64};
+
+  [[gnu::noinline]] static void free_block(Block* block) {
+    if (block->aligned_content != nullptr) ::operator delete(block->aligned_content, kAlignment);
+    ::operator delete(block);
+  }
 
   Block* block_ = nullptr;
   MutableByteView bytes_;

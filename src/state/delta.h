@@ -15,6 +15,7 @@
 
 #include "base/byte_reader.h"
 #include "chainkeeper/detail/raw_table.h"
+#include "state/row_diff.h"
 #include "state/row_store.h"
 
 namespace chainkeeper {
@@ -29,7 +30,7 @@ struct DeltaSection {
 
 // The header of a row change is a little-endian number of 4 to 8 bytes: the slot, and above it one
 // bit for each word of the row.
-inline constexpr unsigned kSlotBitCount = std::countr_zero(RowStore::kMaxSlotCount);
+inline constexpr unsigned kSlotBitCount = detail::SlotIndex::kSlotBitCount;
 
 constexpr std::size_t count_change_header_bytes(std::size_t row_byte_count) {
   return (kSlotBitCount + row_byte_count / detail::kWordBytes + 7) / 8;
@@ -43,9 +44,9 @@ inline void store_change_header(std::uint8_t* output, std::size_t byte_count, st
   store_unaligned<std::uint32_t>(output + byte_count - 4, header >> (8 * (byte_count - 4)));
 }
 
-inline std::uint64_t load_change_header(ByteView bytes) {
-  const std::uint64_t high = load_unaligned<std::uint32_t>(&bytes[bytes.size() - 4]);
-  return load_unaligned<std::uint32_t>(bytes.data()) | high << (8 * (bytes.size() - 4));
+inline std::uint64_t load_change_header(const std::uint8_t* header, std::size_t byte_count) {
+  const std::uint64_t high = load_unaligned<std::uint32_t>(header + byte_count - 4);
+  return load_unaligned<std::uint32_t>(header) | high << (8 * (byte_count - 4));
 }
 
 struct RowChange {
@@ -54,12 +55,8 @@ struct RowChange {
   const std::uint8_t* words = nullptr;
 
   void apply_to(std::uint8_t* row, std::size_t row_byte_count) const {
-    if (word_mask == 0) std::memset(row, 0, row_byte_count);
-    const std::uint8_t* word = words;
-    for (std::uint32_t mask = word_mask; mask != 0; mask &= mask - 1) {
-      std::memcpy(row + std::countr_zero(mask) * detail::kWordBytes, word, detail::kWordBytes);
-      word += detail::kWordBytes;
-    }
+    if (word_mask != 0) return kRowDiff.store_changed_words(row, word_mask, words);
+    std::memset(row, 0, row_byte_count);
   }
 };
 
@@ -80,19 +77,28 @@ void visit_delta_sections(ByteView delta, Visitor visit) {
 
 [[noreturn]] void throw_bad_word_mask(std::uint32_t slot, std::uint64_t word_mask);
 
+[[noreturn]] void throw_truncated_change(std::size_t byte_count);
+
 // Calls `visit(const RowChange&)` for each change of one section. Throws DecodeError.
 template <typename Visitor>
-void visit_row_changes(ByteView changes, std::size_t row_byte_count, Visitor visit) {
+[[gnu::always_inline]] inline void visit_row_changes(ByteView changes, std::size_t row_byte_count,
+                                                     Visitor visit) {
   const std::size_t header_byte_count = count_change_header_bytes(row_byte_count);
-  for (ByteReader reader(changes); !reader.is_at_end();) {
-    const std::uint64_t header = load_change_header(reader.read_bytes(header_byte_count));
+  const std::uint64_t max_word_mask =
+      (std::uint64_t{1} << (row_byte_count / detail::kWordBytes)) - 1;
+  const std::uint8_t* change = changes.data();
+  for (std::size_t rest = changes.size(); rest != 0;) {
+    if (rest < header_byte_count) throw_truncated_change(rest);
+    const std::uint64_t header = load_change_header(change, header_byte_count);
     const auto slot = static_cast<std::uint32_t>(header % RowStore::kMaxSlotCount);
     const std::uint64_t word_mask = header >> kSlotBitCount;
-    if (word_mask >> (row_byte_count / detail::kWordBytes) != 0) [[unlikely]] {
-      throw_bad_word_mask(slot, word_mask);
-    }
-    const ByteView words = reader.read_bytes(std::popcount(word_mask) * detail::kWordBytes);
-    visit(RowChange{slot, static_cast<std::uint32_t>(word_mask), words.data()});
+    if (word_mask > max_word_mask) throw_bad_word_mask(slot, word_mask);
+    const std::size_t byte_count =
+        header_byte_count + std::popcount(word_mask) * detail::kWordBytes;
+    if (rest < byte_count) throw_truncated_change(rest);
+    visit(RowChange{slot, static_cast<std::uint32_t>(word_mask), change + header_byte_count});
+    change += byte_count;
+    rest -= byte_count;
   }
 }
 
@@ -109,12 +115,7 @@ inline std::uint32_t extend_slot_count(std::uint32_t slot_count, std::uint32_t s
   return (slot / RowStore::kPageRowCount + 1) * RowStore::kPageRowCount;
 }
 
-// Prefetches the words that `change` will write.
-inline void prefetch_row_change(const RowStore& rows, const RowChange& change,
-                                PrefetchQueue& queue) {
-  if (change.word_mask == 0) return rows.prefetch_row(change.slot, queue);
-  rows.prefetch_words(change.slot, std::countr_zero(change.word_mask),
-                      std::bit_width(change.word_mask) - 1, queue);
-}
+// Prefetches the words that `changes` will write. Throws DecodeError.
+void prefetch_row_changes(const RowStore& rows, ByteView changes, PrefetchQueue& queue);
 
 }  // namespace chainkeeper

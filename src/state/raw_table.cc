@@ -5,6 +5,8 @@
 #include <stdexcept>
 #include <utility>
 
+#include <absl/container/fixed_array.h>
+
 #include "base/append.h"
 #include "base/node_id.h"
 #include "state/row_diff.h"
@@ -49,12 +51,11 @@ RawRow RawTable::open_row(std::uint32_t slot) {
   std::uint8_t* row = rows_.get_mutable_row(slot);
   if (tracks_changes_ && (load_word(row) & kOpenedFlag) == 0) {
     opened_slots_.push_back(slot);
-    summary_.opened_byte_count += kWordBytes + get_row_byte_count();
-    std::uint8_t* original = original_rows_.extend(get_row_byte_count());
-    std::memcpy(original, row, get_row_byte_count());
-    const std::uint64_t header = load_word(row) | kOpenedFlag;
-    store_unaligned(row, header);
-    store_unaligned(original, header);
+    const std::size_t row_byte_count = get_row_byte_count();
+    summary_.opened_byte_count += kWordBytes + row_byte_count;
+    summary_.opened_table_mask |= get_table_bit();
+    std::memcpy(original_rows_.extend(row_byte_count), row, row_byte_count);
+    store_unaligned(row, load_word(row) | kOpenedFlag);
   }
   return {this, row};
 }
@@ -73,6 +74,7 @@ RawRow RawTable::insert_row(const std::uint8_t* key, std::uint32_t hash, Time de
   slots_.mark_used(slot);
   schedule_row(slot, deadline);
   ++insertion_count_;
+  summary_.inserted_table_mask |= get_table_bit();
   return row;
 }
 
@@ -101,13 +103,15 @@ void RawTable::erase_row(RawRow row) {
   store_unaligned(row.data, opened_flag);
 }
 
-void RawTable::schedule_row(std::uint32_t slot, Time deadline) {
+inline void RawTable::schedule_row(std::uint32_t slot, Time deadline) {
+  if (deadline == kNever) return;
   timers_.schedule(slot, deadline);
   lower_bounds_to(deadline);
 }
 
 inline void RawTable::lower_bounds_to(Time deadline) {
   bounds_->earliest = std::min(bounds_->earliest, deadline);
+  bounds_->table_mask |= get_table_bit();
   bounds_->by_table[table_index_] = std::min(bounds_->by_table[table_index_], deadline);
 }
 
@@ -135,7 +139,6 @@ void RawTable::prefetch_found_rows(PrefetchQueue& queue) {
 
 void RawTable::prefetch_free_rows(PrefetchQueue& queue) {
   constexpr std::size_t kMaxRowCount = 256;
-  if (insertion_count_ == 0) return;
   slots_.visit_free_slots(std::min(std::exchange(insertion_count_, 0) + 1, kMaxRowCount),
                           [&](std::uint32_t slot) { rows_.prefetch_row(slot, queue); });
 }
@@ -155,7 +158,7 @@ Time RawTable::find_queued_deadline(Time now, ExpiryPrefetcher prefetcher) {
     const Time bound = timers_.get_lower_bound();
     if (bound > now || bound == kNever) return bound;
     if (!timers_.has_imminent_timers()) {
-      load_next_timers(prefetcher);
+      load_next_timers(now, prefetcher);
       continue;
     }
     const std::uint32_t slot = timers_.get_first_slot();
@@ -167,11 +170,11 @@ Time RawTable::find_queued_deadline(Time now, ExpiryPrefetcher prefetcher) {
 }
 
 // Most of these timers are outdated, since their rows were extended or erased.
-void RawTable::load_next_timers(ExpiryPrefetcher prefetcher) {
-  const std::span<const std::uint32_t> slots = timers_.take_next_slots();
+void RawTable::load_next_timers(Time now, ExpiryPrefetcher prefetcher) {
+  const std::span<const std::uint32_t> slots = timers_.take_next_slots(now);
   for (const std::uint32_t slot : slots) slots_.prefetch(slot);
   for (PrefetchQueue queue; const std::uint32_t slot : slots) {
-    rows_.prefetch_words(slot, 0, key_byte_count_ / kWordBytes, queue);
+    rows_.prefetch_row(slot, queue);
   }
   for (const std::uint32_t slot : slots) {
     const Time deadline = get_timer_deadline(rows_.get_row(slot));
@@ -223,26 +226,29 @@ std::size_t RawTable::expire_rows(Time deadline, std::size_t max_row_count,
 }
 
 void RawTable::write_delta(ByteWriter& writer) {
-  if (opened_slots_.empty()) return;
   const std::size_t row_byte_count = get_row_byte_count();
   const std::size_t header_byte_count = count_change_header_bytes(row_byte_count);
   const std::size_t section_offset = writer.size();
   std::uint8_t* const section =
       writer.extend(sizeof(DeltaSection) + opened_slots_.size() * (kWordBytes + row_byte_count) +
                     kDiffOverrunBytes);
+  // A pass of its own, since a store just before the comparison would stall its wider load.
+  for (const std::uint32_t slot : opened_slots_) {
+    std::uint8_t* row = rows_.get_mutable_row(slot);
+    store_unaligned(row, load_word(row) & ~kOpenedFlag);
+  }
   std::uint8_t* output = section + sizeof(DeltaSection);
   const std::uint8_t* original = original_rows_.data();
   for (const std::uint32_t slot : opened_slots_) {
-    std::uint8_t* row = rows_.get_mutable_row(slot);
-    std::uint8_t* words = output + header_byte_count;
-    const std::uint32_t mask =
-        is_used(row) ? copy_changed_words({row, row_byte_count}, original, words) : 0;
-    store_unaligned(row, load_word(row) & ~kOpenedFlag);
-    if (mask != 0 || is_used(original) != is_used(row) || (!is_used(row) && is_page_start(slot))) {
+    const std::uint8_t* row = rows_.locate_row(slot, row_byte_count);
+    if (is_used(row)) {
+      const std::uint32_t mask =
+          kRowDiff.copy_changed_words({row, row_byte_count}, original, output + header_byte_count);
       store_change_header(output, header_byte_count, slot, mask);
-      // Clearing the flag before the comparison would stall its wider load.
-      store_unaligned(words, load_word(words) & ~((mask & 1U) * kOpenedFlag));
-      output = words + std::popcount(mask) * kWordBytes;
+      output += (mask != 0 ? header_byte_count : 0) + std::popcount(mask) * kWordBytes;
+    } else if (is_used(original) || is_page_start(slot)) {
+      store_change_header(output, header_byte_count, slot, /*word_mask=*/0);
+      output += header_byte_count;
     }
     original += row_byte_count;
   }
@@ -255,49 +261,32 @@ void RawTable::write_delta(ByteWriter& writer) {
   original_rows_.clear();
 }
 
-void RawTable::prefetch_changes(const DeltaSection& section, ByteView changes,
-                                PrefetchQueue& queue) const {
-  if (section.row_byte_count != get_row_byte_count()) return;
-  visit_row_changes(changes, section.row_byte_count, [&](const RowChange& change) {
-    // A change of the header word, or an erasure, may also read the key.
-    if (change.word_mask == 0 || (change.word_mask & 1U) != 0)
-      return rows_.prefetch_row(change.slot, queue);
-    prefetch_row_change(rows_, change, queue);
+void RawTable::apply_changes(ByteView changes) {
+  const std::size_t row_byte_count = get_row_byte_count();
+  const std::uint32_t header_and_key_mask =
+      (std::uint64_t{2} << (key_byte_count_ / kWordBytes)) - 1;
+  visit_row_changes(changes, row_byte_count, [&](const RowChange& change) {
+    extend_slot_count(rows_.get_slot_count(), change.slot);
+    std::uint8_t* row = rows_.get_mutable_row(change.slot);
+    if (change.word_mask != 0 && (change.word_mask & header_and_key_mask) == 0)
+      return change.apply_to(row, row_byte_count);
+    apply_change(change, row, /*has_key_words=*/(change.word_mask & header_and_key_mask) > 1);
   });
 }
 
-void RawTable::apply_changes(const DeltaSection& section, ByteView changes) {
-  const std::size_t row_byte_count = get_row_byte_count();
-  if (section.row_byte_count != row_byte_count) {
-    throw DecodeError(fmt::format("delta has rows of {} bytes for table {}, expected {}",
-                                  section.row_byte_count, section.table_index, row_byte_count));
-  }
-  try {
-    visit_row_changes(changes, row_byte_count,
-                      [&](const RowChange& change) { apply_change(change); });
-  } catch (const DecodeError&) {
-    apply_index_changes();
-    throw;
-  }
-  apply_index_changes();
-}
-
-inline void RawTable::apply_change(const RowChange& change) {
-  extend_slot_count(rows_.get_slot_count(), change.slot);
-  std::uint8_t* row = rows_.get_mutable_row(change.slot);
-  const std::uint32_t key_mask = ((1U << (key_byte_count_ / kWordBytes)) - 1) << 1U;
-  if (change.word_mask != 0 && (change.word_mask & (key_mask | 1U)) == 0) {
-    change.apply_to(row, get_row_byte_count());
-    return;
-  }
-  const bool is_same_key = is_used(row) && change.word_mask != 0 &&
-                           (change.word_mask & key_mask) == 0 &&
-                           (load_word(change.words) & kUsedFlag) != 0;
-  const Time old_deadline = is_same_key ? get_timer_deadline(row) : kNever;
-  if (is_used(row) && !is_same_key) queue_index_change(change.slot, row, /*is_insertion=*/false);
+inline void RawTable::apply_change(const RowChange& change, std::uint8_t* row, bool has_key_words) {
+  const std::uint64_t old_header = load_word(row);
+  const std::uint64_t header = change.word_mask == 0          ? 0
+                               : (change.word_mask & 1U) != 0 ? load_word(change.words)
+                                                              : old_header;
+  const bool is_same_key = (old_header & header & kUsedFlag) != 0 && !has_key_words;
+  if ((old_header & kUsedFlag) != 0 && !is_same_key)
+    queue_index_change(change.slot, row, /*is_insertion=*/false);
   change.apply_to(row, get_row_byte_count());
-  if (is_used(row) && !is_same_key) queue_index_change(change.slot, row, /*is_insertion=*/true);
-  if (get_timer_deadline(row) < old_deadline) schedule_row(change.slot, get_timer_deadline(row));
+  if ((header & kUsedFlag) == 0) return;
+  if (!is_same_key) queue_index_change(change.slot, row, /*is_insertion=*/true);
+  if (!is_same_key || (header & detail::kDeadlineMask) < (old_header & detail::kDeadlineMask))
+    schedule_row(change.slot, Time{Duration{header & detail::kDeadlineMask}});
 }
 
 void RawTable::append_page(SharedBytes page) {
@@ -309,6 +298,7 @@ void RawTable::append_page(SharedBytes page) {
     queue_index_change(slot, row, /*is_insertion=*/true);
     schedule_row(slot, detail::get_row_deadline(row));
   }
+  prefetch_index_changes();
   apply_index_changes();
 }
 
@@ -350,13 +340,23 @@ void RawTable::visit_in_key_order(std::vector<std::uint32_t>& slots,
 }
 
 void RawTable::sort_by_key(std::vector<std::uint32_t>& slots) const {
-  std::ranges::sort(slots, [&](std::uint32_t left, std::uint32_t right) {
-    return std::memcmp(rows_.get_row(left) + kWordBytes, rows_.get_row(right) + kWordBytes,
-                       key_byte_count_) < 0;
+  struct SortedSlot {
+    std::uint64_t key_prefix;  // Ordered as the first bytes of the key are.
+    std::uint32_t slot;
+  };
+  const auto get_slot_key = [&](std::uint32_t slot) { return rows_.get_row(slot) + kWordBytes; };
+  absl::FixedArray<SortedSlot, 256> sorted(slots.size());
+  std::ranges::transform(slots, sorted.begin(), [&](std::uint32_t slot) {
+    return SortedSlot{__builtin_bswap64(load_word(get_slot_key(slot))), slot};
   });
+  std::ranges::sort(sorted, [&](const SortedSlot& left, const SortedSlot& right) {
+    if (left.key_prefix != right.key_prefix) return left.key_prefix < right.key_prefix;
+    return std::memcmp(get_slot_key(left.slot), get_slot_key(right.slot), key_byte_count_) < 0;
+  });
+  std::ranges::transform(sorted, slots.begin(), &SortedSlot::slot);
 }
 
-void RawTable::add_to_group(std::uint32_t slot, const std::uint8_t* row) {
+inline void RawTable::add_to_group(std::uint32_t slot, const std::uint8_t* row) {
   if (get_group_) group_index_.insert(mix_hash(hash_seed_, get_group_(row + kWordBytes)), slot);
 }
 
@@ -364,16 +364,20 @@ std::uint32_t RawTable::hash_row(const std::uint8_t* row) const {
   return detail::hash_key(get_key(row), hash_seed_);
 }
 
-void RawTable::queue_index_change(std::uint32_t slot, const std::uint8_t* row, bool is_insertion) {
+inline void RawTable::queue_index_change(std::uint32_t slot, const std::uint8_t* row,
+                                         bool is_insertion) {
   append_fields(index_changes_, hash_row(row), slot, is_insertion);
   is_insertion ? add_to_group(slot, row) : group_index_.erase(slot);
 }
 
-void RawTable::apply_index_changes() {
+void RawTable::prefetch_index_changes() const {
   for (const IndexChange& change : index_changes_) {
     index_.prefetch(change.hash);
     slots_.prefetch(change.slot);
   }
+}
+
+void RawTable::apply_index_changes() {
   for (const auto [hash, slot, is_insertion] : index_changes_) {
     if (is_insertion) {
       index_.insert(hash, slot);

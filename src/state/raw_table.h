@@ -22,12 +22,18 @@ struct DeadlineBounds {
   DeadlineBounds() { by_table.fill(kNever); }
 
   Time earliest = kNever;
+  std::uint64_t table_mask = 0;  // Has the bit of each table whose bound is before kNever.
   std::array<Time, kMaxTableCount> by_table;
 };
 
-// What the tables of one phase maintain together, so that no packet has to ask each of them.
+// What the tables of one phase maintain together, so that no packet or batch has to ask each of
+// them.
 struct PhaseSummary {
   std::size_t opened_byte_count = 0;  // An upper bound of the row changes in the next delta.
+  // These have a bit for the index of each table with work for the named method.
+  std::uint64_t opened_table_mask = 0;      // write_delta
+  std::uint64_t prefetched_table_mask = 0;  // prefetch_buckets and prefetch_found_rows
+  std::uint64_t inserted_table_mask = 0;    // prefetch_free_rows
   DeadlineBounds exact;
   DeadlineBounds deferred;
   bool has_deferred_expiry = false;  // Otherwise every table is exact.
@@ -48,8 +54,6 @@ class RawTable {
   detail::RawRow insert_row(const std::uint8_t* key, std::uint32_t hash, Time deadline);
   void erase_row(detail::RawRow row);
   void reschedule_row(const std::uint8_t* row, Time deadline);
-
-  bool has_prefetched_keys() const { return !prefetch_list_.get_hashes().empty(); }
 
   // A lookup misses the cache twice. The first call loads the index buckets of the keys passed to
   // Table::prefetch. The second, once those have had time to arrive, loads their rows.
@@ -87,9 +91,10 @@ class RawTable {
   // Appends the changes since the previous call.
   void write_delta(ByteWriter& writer);
 
-  // Both throw DecodeError.
-  void prefetch_changes(const DeltaSection& section, ByteView changes, PrefetchQueue& queue) const;
-  void apply_changes(const DeltaSection& section, ByteView changes);
+  // Throws DecodeError. In any case apply_index_changes must follow before the table's next use.
+  void apply_changes(ByteView changes);
+  void prefetch_index_changes() const;
+  void apply_index_changes();
 
   void append_page(SharedBytes page);
   const RowStore& get_rows() const { return rows_; }
@@ -131,10 +136,10 @@ class RawTable {
   void visit_in_key_order(std::vector<std::uint32_t>& slots,
                           const std::function<void(detail::RawRow)>& visit);
   void sort_by_key(std::vector<std::uint32_t>& slots) const;
-  void load_next_timers(ExpiryPrefetcher prefetcher);
-  void apply_change(const RowChange& change);
+  void load_next_timers(Time now, ExpiryPrefetcher prefetcher);
+  void apply_change(const RowChange& change, std::uint8_t* row, bool has_key_words);
   void queue_index_change(std::uint32_t slot, const std::uint8_t* row, bool is_insertion);
-  void apply_index_changes();
+  std::uint64_t get_table_bit() const { return std::uint64_t{1} << table_index_; }
 
   std::size_t table_index_;
   std::size_t key_byte_count_;  // Padded to whole words.
@@ -157,10 +162,9 @@ class RawTable {
   Time due_deadline_;
   // The content of the rows handed out since the last delta, at that time, and their slots.
   ByteWriter original_rows_;
-  // Each batch reads the rest even of an unused table, so its sizes share one cache line.
-  alignas(64) std::vector<std::uint32_t> opened_slots_;
+  std::vector<std::uint32_t> opened_slots_;
   std::size_t insertion_count_ = 0;  // Since prefetch_free_rows.
-  detail::PrefetchList prefetch_list_;
+  detail::PrefetchList prefetch_list_{summary_.prefetched_table_mask, get_table_bit()};
 };
 
 }  // namespace chainkeeper

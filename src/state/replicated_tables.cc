@@ -36,9 +36,7 @@ void ReplicatedTables::prefetch_delta(ByteView delta) const {
   PrefetchQueue queue;
   visit_delta_sections(delta, [&](const DeltaSection& section, ByteView changes) {
     if (section.table_index < tables_.size() && tables_[section.table_index].get_slot_count() > 0) {
-      const RowStore& rows = tables_[section.table_index];
-      visit_row_changes(changes, rows.get_row_byte_count(),
-                        [&](const RowChange& change) { prefetch_row_change(rows, change, queue); });
+      prefetch_row_changes(tables_[section.table_index], changes, queue);
     }
   });
 }

@@ -14,19 +14,21 @@ void RowStore::append_page(SharedBytes page) {
     throw DecodeError(fmt::format("page has {} bytes, expected {}", page.size(),
                                   row_byte_count_ * kPageRowCount));
   }
-  if (reinterpret_cast<std::uintptr_t>(page.data()) % alignof(std::uint64_t) != 0) {
-    page = SharedBytes::copy_from(page.get_view());
-  }
+  if (!page.is_aligned_allocation()) page = copy_page(page);
   addresses_.push_back(reinterpret_cast<std::uintptr_t>(page.data()) | kSharedFlag);
   pages_.push_back(std::move(page));
 }
 
-// The page starts at a cache line, so that a row of 32 or 64 bytes is within one.
+// The page starts at a cache line, so that a row of 32 or 64 bytes is within one. A header in the
+// same allocation would take most pages to the allocator's next size class, up to 25% larger.
 SharedBytes RowStore::allocate_page() const {
-  const std::size_t byte_count = row_byte_count_ * kPageRowCount;
-  const SharedBytes block = SharedBytes::allocate(byte_count + kCacheLineBytes);
-  const std::size_t offset = -reinterpret_cast<std::uintptr_t>(block.data()) % kCacheLineBytes;
-  return block.slice(block.get_view().subspan(offset, byte_count));
+  return SharedBytes::allocate_aligned(row_byte_count_ * kPageRowCount);
+}
+
+SharedBytes RowStore::copy_page(const SharedBytes& page) const {
+  SharedBytes copy = allocate_page();
+  std::memcpy(copy.get_mutable_data(), page.data(), copy.size());
+  return copy;
 }
 
 void RowStore::make_page_writable(std::uint32_t page) {
@@ -36,10 +38,8 @@ void RowStore::make_page_writable(std::uint32_t page) {
     append_page(std::move(zeros));
   }
   if (!pages_[page].is_unique()) {
-    SharedBytes copy = allocate_page();
-    std::memcpy(copy.get_mutable_data(), pages_[page].data(), copy.size());
-    copied_byte_count_ += copy.size();
-    pages_[page] = std::move(copy);
+    pages_[page] = copy_page(pages_[page]);
+    copied_byte_count_ += pages_[page].size();
   }
   addresses_[page] = reinterpret_cast<std::uintptr_t>(pages_[page].data());
 }

@@ -14,7 +14,7 @@ namespace chainkeeper {
 // An array of fixed-size rows, indexed by slot, in copy-on-write pages. A free row is all zeros.
 class RowStore : public detail::PageDirectory {
  public:
-  static constexpr std::uint32_t kMaxSlotCount = 1U << 26U;
+  static constexpr std::uint32_t kMaxSlotCount = 1U << detail::SlotIndex::kSlotBitCount;
 
   explicit RowStore(std::size_t row_byte_count = 0) : row_byte_count_(row_byte_count) {}
 
@@ -26,13 +26,11 @@ class RowStore : public detail::PageDirectory {
     return locate_row(slot, row_byte_count_);
   }
 
-  // These do nothing if there is no row in `slot`. No page may be added while `queue` exists.
+  // These do nothing if there is no row in `slot`.
   void prefetch_words(std::uint32_t slot, std::size_t first_index, std::size_t last_index,
                       PrefetchQueue& queue) const {
     if (slot >= get_slot_count()) return;
-    // kSharedFlag moves the address only within the word.
-    queue.add_range(addresses_[slot / kPageRowCount],
-                    slot % kPageRowCount * row_byte_count_ + first_index * detail::kWordBytes,
+    queue.add_range(get_row(slot) + first_index * detail::kWordBytes,
                     (last_index - first_index) * detail::kWordBytes);
   }
 
@@ -55,13 +53,14 @@ class RowStore : public detail::PageDirectory {
   // Returns the size of the copies that were made since the previous call.
   std::size_t take_copied_byte_count() { return std::exchange(copied_byte_count_, 0); }
 
-  // Adopts the next page of a snapshot. Throws DecodeError if its size does not fit.
+  // Adopts or copies the next page of a snapshot. Throws DecodeError if its size does not fit.
   void append_page(SharedBytes page);
 
  private:
-  static constexpr std::size_t kCacheLineBytes = 64;
+  static_assert(detail::kMaxRowBytes <= PrefetchQueue::kMaxRangeBytes);
 
   SharedBytes allocate_page() const;
+  SharedBytes copy_page(const SharedBytes& page) const;
   void make_page_writable(std::uint32_t page);
 
   std::size_t row_byte_count_;

@@ -2,13 +2,23 @@
 
 #include <xxhash.h>
 
+#include <bit>
 #include <stdexcept>
+#include <utility>
 
 #include <nlohmann/json.hpp>
 
 #include "state/guarded_call.h"
 
 namespace chainkeeper {
+namespace {
+
+template <typename Visitor>
+void visit_table_indexes(std::uint64_t table_mask, Visitor visit) {
+  for (; table_mask != 0; table_mask &= table_mask - 1) visit(std::countr_zero(table_mask));
+}
+
+}  // namespace
 
 std::uint64_t get_deferred_table_mask(const TableDeclarations& declarations) {
   static_assert(kMaxTableCount <= 64);
@@ -81,26 +91,29 @@ void TableSet::enable_deferred_expiry() {
   for (Entry& entry : entries_) entry.table->select_bounds();
 }
 
-// Afterwards each bound that is at or before `now` is the deadline of a row.
-inline void TableSet::update_bounds(DeadlineBounds& bounds, Time now,
-                                    const TableDeclarations* declarations) {
-  Time::rep min_count = kNever.time_since_epoch().count();
-  for (std::size_t index = 0; index < entries_.size(); ++index) {
+// Afterwards each bound that is at or before `now` is the deadline of a row. Returns the index of
+// the first table that has the earliest bound.
+inline std::size_t TableSet::update_bounds(DeadlineBounds& bounds, Time now,
+                                           const TableDeclarations* declarations) {
+  Time earliest = kNever;
+  std::size_t earliest_index = 0;
+  visit_table_indexes(bounds.table_mask, [&](std::size_t index) {
     Time& bound = bounds.by_table[index];
     if (bound <= now) bound = find_next_deadline(index, now, declarations);
-    min_count = std::min(min_count, bound.time_since_epoch().count());
-  }
-  bounds.earliest = Time{Duration{min_count}};
+    if (bound == kNever) bounds.table_mask &= ~(std::uint64_t{1} << index);
+    earliest_index = bound < earliest ? index : earliest_index;
+    earliest = std::min(earliest, bound);
+  });
+  bounds.earliest = earliest;
+  return earliest_index;
 }
 
 void TableSet::expire_bounded_rows(DeadlineBounds& bounds, Time now, std::size_t max_row_count,
                                    ExpiryHandler handler, const TableDeclarations* declarations) {
   now = std::min(now, kNever - Duration{1});
   while (max_row_count > 0) {
-    update_bounds(bounds, now, declarations);
+    const std::size_t index = update_bounds(bounds, now, declarations);
     if (bounds.earliest > now) return;
-    const std::size_t index =
-        std::ranges::find(bounds.by_table, bounds.earliest) - bounds.by_table.begin();
     max_row_count -= entries_[index].table->expire_rows(
         bounds.earliest, max_row_count, [&](detail::RawRow row) { handler(index, row); });
   }
@@ -112,44 +125,62 @@ Time TableSet::find_deferred_deadline(Phase phase, Time now) {
   return bounds.earliest <= now ? bounds.earliest : kNever;
 }
 
+std::uint64_t TableSet::take_table_mask(std::uint64_t PhaseSummary::*mask) {
+  return std::exchange(summaries_.front().*mask, 0) | std::exchange(summaries_.back().*mask, 0);
+}
+
+template <typename Visitor>
+void TableSet::visit_tables(std::uint64_t table_mask, Visitor visit) {
+  visit_table_indexes(table_mask, [&](std::size_t index) { visit(*entries_[index].table); });
+}
+
 void TableSet::prefetch_found_rows() {
-  std::array<RawTable*, kMaxTableCount> tables;
-  std::size_t table_count = 0;
-  for (const Entry& entry : entries_) {
-    tables[table_count] = entry.table.get();
-    table_count += entry.table->has_prefetched_keys() ? 1 : 0;
-  }
-  for (const RawTable* table : std::span(tables).first(table_count)) table->prefetch_buckets();
+  const std::uint64_t table_mask = take_table_mask(&PhaseSummary::prefetched_table_mask);
+  visit_tables(table_mask, [](const RawTable& table) { table.prefetch_buckets(); });
   PrefetchQueue queue;
-  for (RawTable* table : std::span(tables).first(table_count)) table->prefetch_found_rows(queue);
+  visit_tables(table_mask, [&](RawTable& table) { table.prefetch_found_rows(queue); });
   queue.load_ranges();
 }
 
 void TableSet::prefetch_free_rows() {
   PrefetchQueue queue;
-  for (Entry& entry : entries_) entry.table->prefetch_free_rows(queue);
+  visit_tables(take_table_mask(&PhaseSummary::inserted_table_mask),
+               [&](RawTable& table) { table.prefetch_free_rows(queue); });
 }
 
 void TableSet::write_delta(Phase phase, ByteWriter& writer) {
-  summaries_[to_index(phase)].opened_byte_count = 0;
-  for (Entry& entry : entries_) {
-    if (entry.phase == phase) entry.table->write_delta(writer);
-  }
+  PhaseSummary& summary = summaries_[to_index(phase)];
+  summary.opened_byte_count = 0;
+  visit_tables(std::exchange(summary.opened_table_mask, 0),
+               [&](RawTable& table) { table.write_delta(writer); });
 }
 
 void TableSet::prefetch_delta(ByteView delta) {
   PrefetchQueue queue;
   visit_delta_sections(delta, [&](const DeltaSection& section, ByteView changes) {
-    get_table(section.table_index).prefetch_changes(section, changes, queue);
+    prefetch_row_changes(get_table(section).get_rows(), changes, queue);
   });
 }
 
 void TableSet::apply_delta(ByteView delta, Time time) {
   prefetch_delta(delta);
-  visit_delta_sections(delta, [&](const DeltaSection& section, ByteView changes) {
-    RawTable& table = get_table(section.table_index);
-    table.apply_changes(section, changes);
-    // A standby discards outdated timer entries now, so that a takeover finds no backlog.
+  std::uint64_t table_mask = 0;
+  const auto update_indexes = [&] {
+    visit_tables(table_mask, [](const RawTable& table) { table.prefetch_index_changes(); });
+    visit_tables(table_mask, [](RawTable& table) { table.apply_index_changes(); });
+  };
+  try {
+    visit_delta_sections(delta, [&](const DeltaSection& section, ByteView changes) {
+      table_mask |= std::uint64_t{1} << section.table_index;
+      get_table(section).apply_changes(changes);
+    });
+  } catch (const DecodeError&) {
+    update_indexes();
+    throw;
+  }
+  update_indexes();
+  // A standby discards outdated timer entries now, so that a takeover finds no backlog.
+  visit_tables(table_mask, [&](RawTable& table) {
     table.find_next_deadline(time, [](const std::uint8_t*) {});
   });
 }
@@ -189,6 +220,16 @@ RawTable& TableSet::get_table(std::size_t table_index) {
                                   entries_.size()));
   }
   return *entries_[table_index].table;
+}
+
+RawTable& TableSet::get_table(const DeltaSection& section) {
+  RawTable& table = get_table(section.table_index);
+  if (section.row_byte_count != table.get_row_byte_count()) {
+    throw DecodeError(fmt::format("delta has rows of {} bytes for table {}, expected {}",
+                                  section.row_byte_count, section.table_index,
+                                  table.get_row_byte_count()));
+  }
+  return table;
 }
 
 }  // namespace chainkeeper

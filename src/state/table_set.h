@@ -106,10 +106,17 @@ class TableSet {
   void append_table(const TableShape& shape);
   void expire_bounded_rows(DeadlineBounds& bounds, Time now, std::size_t max_row_count,
                            ExpiryHandler handler, const TableDeclarations* declarations);
-  void update_bounds(DeadlineBounds& bounds, Time now, const TableDeclarations* declarations);
+  std::size_t update_bounds(DeadlineBounds& bounds, Time now,
+                            const TableDeclarations* declarations);
   Time find_next_deadline(std::size_t table_index, Time now, const TableDeclarations* declarations);
   void prefetch_delta(ByteView delta);
+  // Returns that mask for both phases, and clears it.
+  std::uint64_t take_table_mask(std::uint64_t PhaseSummary::*mask);
+  template <typename Visitor>
+  void visit_tables(std::uint64_t table_mask, Visitor visit);
+  // Both throw DecodeError.
   RawTable& get_table(std::size_t table_index);
+  RawTable& get_table(const DeltaSection& section);
 
   bool tracks_changes_;
   std::vector<Entry> entries_;

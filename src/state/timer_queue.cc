@@ -11,6 +11,7 @@ namespace chainkeeper {
 namespace {
 
 constexpr Duration kImminentInterval = std::chrono::milliseconds(1);
+constexpr Duration kOverdueInterval = std::chrono::milliseconds(8);
 constexpr std::size_t kMaxPendingCount = 128;
 
 }  // namespace
@@ -24,9 +25,11 @@ void TimerQueue::schedule(std::uint32_t slot, Time deadline) {
   distant_bound_ = std::min(distant_bound_, deadline);
 }
 
-std::span<const std::uint32_t> TimerQueue::take_next_slots() {
+std::span<const std::uint32_t> TimerQueue::take_next_slots(Time now) {
   flush_pending();
-  horizon_ = std::min(distant_bound_ + kImminentInterval, kNever - Duration{1});
+  horizon_ = std::min(
+      std::clamp(now, distant_bound_ + kImminentInterval, distant_bound_ + kOverdueInterval),
+      kNever - Duration{1});
   visited_nodes_.resize(levels_.size());
   visited_nodes_.back().assign(1, 0);
   // Breadth first, so that the nodes of one level are loaded together.

@@ -41,9 +41,10 @@ class TimerQueue {
   std::uint32_t get_first_slot() const { return imminent_.top().slot; }
   void remove_first() { imminent_.pop(); }
 
-  // Removes the timers within a millisecond of the lower bound, and returns their slots for the
-  // caller to schedule again. Requires !has_imminent_timers() and a lower bound before kNever.
-  std::span<const std::uint32_t> take_next_slots();
+  // Removes the timers within a millisecond of the lower bound, or within a few if they are due at
+  // `now`, and returns their slots for the caller to schedule again. Requires
+  // !has_imminent_timers() and a lower bound before kNever.
+  std::span<const std::uint32_t> take_next_slots(Time now = {});
 
  private:
   static constexpr std::uint32_t kArity = 8;

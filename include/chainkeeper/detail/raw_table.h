@@ -64,9 +64,14 @@ class PageDirectory {
 // The hashes whose rows are to be loaded.
 class PrefetchList {
  public:
+  // A list that is not empty sets `table_bit` in `table_mask`.
+  PrefetchList(std::uint64_t& table_mask, std::uint64_t table_bit)
+      : table_mask_(table_mask), table_bit_(table_bit) {}
+
   // The packets of a train repeat the hashes of their two directions. Those are left out without
   // a branch, which would be unpredictable.
   void add_hash(std::uint32_t hash) {
+    table_mask_ |= table_bit_;
     hashes_[end_] = hash;
     const std::uint32_t difference = std::min(hash ^ hashes_[end_ - 1], hash ^ hashes_[end_ - 2]);
     end_ = std::min(end_ + (difference != 0 ? 1 : 0), hashes_.size() - 1);
@@ -78,6 +83,8 @@ class PrefetchList {
  private:
   static constexpr std::size_t kBegin = 2;
 
+  std::uint64_t& table_mask_;
+  std::uint64_t table_bit_;
   std::size_t end_ = kBegin;
   std::array<std::uint32_t, 260> hashes_{};
 };

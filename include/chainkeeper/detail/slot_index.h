@@ -8,39 +8,48 @@
 #include <array>
 #include <bit>
 #include <cstdint>
-#include <vector>
 
 namespace chainkeeper::detail {
 
 // Maps key hashes to slots. A bucket is one cache line, whose entries are compared at once, so a
-// lookup has no unpredictable branch. An entry keeps 32 bits of the hash, so growth and erasure
-// read no row. A large index has 64 segments that grow one at a time, so that no insertion pauses
-// for long.
+// lookup has no unpredictable branch. The highest bits of a hash select one of 64 segments, which
+// grow one at a time, so that no insertion pauses for long. An entry keeps the lowest 22 bits,
+// which select the bucket, so growth reads no row.
 class SlotIndex {
  public:
+  static constexpr unsigned kSlotBitCount = 26;
   static constexpr std::uint32_t kNoSlot = ~std::uint32_t{0};
 
-  // Returns the first slot with `hash` for which `is_match(slot)` holds, or kNoSlot.
+  SlotIndex() = default;
+  SlotIndex(const SlotIndex&) = delete;
+  SlotIndex& operator=(const SlotIndex&) = delete;
+  ~SlotIndex();
+
+  // Returns a slot that was inserted with `hash` and for which `is_match(slot)` holds, or kNoSlot.
+  // `is_match` may also receive the slots of other hashes.
   template <typename Predicate>
   [[gnu::always_inline]] std::uint32_t find(std::uint32_t hash, Predicate is_match) const {
-    const Segment& segment = segments_[get_segment_index(hash)];
-    for (std::uint32_t step = 0;; ++step) {
-      const Bucket& bucket = segment.buckets[(hash + step) & segment.mask];
-      for (unsigned matches = bucket.match_hash(hash); matches != 0; matches &= matches - 1) {
-        const std::uint32_t slot = bucket.slots[std::countr_zero(matches)];
+    const Segment& segment = get_segment(hash);
+    const std::uint32_t home = segment.get_home(hash);
+    for (std::uint32_t position = home;;) {
+      const Bucket& bucket = segment.buckets[position];
+      for (unsigned matches = bucket.match_tag(hash); matches != 0; matches &= matches - 1) {
+        const std::uint32_t slot = bucket.entries[std::countr_zero(matches)] & kSlotMask;
         if (is_match(slot)) [[likely]] {
           return slot;
         }
       }
-      if (bucket.overflow_count == 0 || step == segment.mask) [[likely]] {
+      if (bucket.overflow_count == 0) [[likely]] {
         return kNoSlot;
       }
+      position = segment.get_successor(position);
+      if (position == home) return kNoSlot;
     }
   }
 
   void prefetch(std::uint32_t hash) const {
-    const Segment& segment = segments_[get_segment_index(hash)];
-    __builtin_prefetch(&segment.buckets[hash & segment.mask]);
+    const Segment& segment = get_segment(hash);
+    __builtin_prefetch(&segment.buckets[segment.get_home(hash)]);
   }
 
   std::size_t size() const { return size_; }
@@ -50,49 +59,62 @@ class SlotIndex {
   void erase(std::uint32_t hash, std::uint32_t slot);
 
  private:
+  static constexpr unsigned kSegmentBitCount = 6;
+  static constexpr unsigned kTagBitCount = 16;
+  static constexpr unsigned kKeptBitCount = kTagBitCount + 32 - kSlotBitCount;
+  static constexpr std::uint32_t kSlotMask = (1U << kSlotBitCount) - 1;
+
   struct alignas(64) Bucket {
-    static constexpr unsigned kCapacity = 7;
+    static constexpr unsigned kCapacity = 10;
 
-    std::array<std::uint32_t, kCapacity> hashes{};
-    std::uint32_t overflow_count = 0;  // The entries in later buckets that passed this one.
-    std::array<std::uint32_t, kCapacity> slots{};
-    std::uint32_t used_mask = 0;
+    std::array<std::uint16_t, kCapacity> tags;  // The lowest bits of the hashes.
+    std::uint16_t used_mask;
+    std::uint16_t overflow_count;  // The entries in later buckets that passed this one.
+    std::array<std::uint32_t, kCapacity>
+        entries;  // A slot, and above it the next bits of its hash.
 
-    // Returns the mask of the used entries that have `hash`.
-    unsigned match_hash(std::uint32_t hash) const {
+    // Returns the mask of the used entries that have the tag of `hash`.
+    unsigned match_tag(std::uint32_t hash) const {
 #ifdef __SSE2__
       const auto* lanes = reinterpret_cast<const __m128i*>(this);
-      const __m128i key = _mm_set1_epi32(static_cast<int>(hash));
-      const __m128i words =
-          _mm_packs_epi32(_mm_cmpeq_epi32(lanes[0], key), _mm_cmpeq_epi32(lanes[1], key));
-      return _mm_movemask_epi8(_mm_packs_epi16(words, words)) & used_mask;
+      const __m128i tag = _mm_set1_epi16(static_cast<short>(hash));
+      return _mm_movemask_epi8(
+                 _mm_packs_epi16(_mm_cmpeq_epi16(lanes[0], tag), _mm_cmpeq_epi16(lanes[1], tag))) &
+             used_mask;
 #else
       unsigned mask = 0;
-      for (unsigned index = 0; index < kCapacity; ++index) mask |= (hashes[index] == hash) << index;
+      for (unsigned index = 0; index < kCapacity; ++index)
+        mask |= (tags[index] == static_cast<std::uint16_t>(hash)) << index;
       return mask & used_mask;
 #endif
     }
   };
 
+  // The only bucket of every segment that has had no entry. It is never written.
+  static inline Bucket empty_bucket{};
+
   struct Segment {
-    std::vector<Bucket> buckets = std::vector<Bucket>(1);
-    std::uint32_t mask = 0;
+    Bucket* buckets = &empty_bucket;
+    std::uint32_t bucket_count = 0;
     std::uint32_t size = 0;
 
-    void insert(std::uint32_t hash, std::uint32_t slot);
+    std::uint32_t get_home(std::uint32_t hash) const {
+      return (std::uint64_t{hash % (1U << kKeptBitCount)} * bucket_count) >> kKeptBitCount;
+    }
+    std::uint32_t get_successor(std::uint32_t position) const {
+      return position + 1 == bucket_count ? 0 : position + 1;
+    }
+    void grow();
     void store_entry(std::uint32_t hash, std::uint32_t slot);
   };
 
-  template <typename Visitor>
-  static void visit_entries(const std::vector<Bucket>& buckets, Visitor visit);
-
-  std::size_t get_segment_index(std::uint32_t hash) const {
-    return (std::uint64_t{hash} * segment_count_) >> 32U;
+  const Segment& get_segment(std::uint32_t hash) const {
+    return segments_[hash >> (32 - kSegmentBitCount)];
   }
+  Segment& get_segment(std::uint32_t hash) { return segments_[hash >> (32 - kSegmentBitCount)]; }
 
-  std::vector<Segment> segments_ = std::vector<Segment>(1);
-  std::uint64_t segment_count_ = 1;
   std::size_t size_ = 0;
+  std::array<Segment, 1U << kSegmentBitCount> segments_;
 };
 
 }  // namespace chainkeeper::detail
