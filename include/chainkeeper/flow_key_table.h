@@ -1,6 +1,7 @@
 // A table of flows whose IPv4 rows do not store IPv6-sized addresses.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <string_view>
@@ -93,6 +94,17 @@ class FlowKeyTable {
     const auto visit_row = [&](auto row) { visit(Row(row)); };
     ipv4_rows_.visit_rows_if(is_selected, visit_row);
     ipv6_rows_.visit_rows_if(is_selected, visit_row);
+  }
+
+  // Each slot has an IPv4 row and an IPv6 row.
+  template <typename Visitor>
+  std::uint32_t scan_slots(std::uint32_t first_slot, std::uint32_t slot_count,
+                           Visitor visit) const {
+    const std::uint32_t next_ipv4_slot = ipv4_rows_.scan_slots(
+        first_slot, slot_count, [&](const Ipv4Key& key, const Value& value, Time deadline) {
+          visit(unpack_key(key), value, deadline);
+        });
+    return std::min(next_ipv4_slot, ipv6_rows_.scan_slots(first_slot, slot_count, visit));
   }
 
   template <typename Handler>

@@ -241,6 +241,24 @@ class Table {
         [&](detail::RawRow raw) { visit(Row(raw)); });
   }
 
+  // Calls `void(const Key&, const Value&, Time deadline)`, which must change no table, for the rows
+  // in `slot_count` slots from `first_slot` on. Returns the slot of the next row, or UINT32_MAX. A
+  // row keeps its slot, which is equal on every instance, so a scan can continue in later
+  // callbacks.
+  template <typename Visitor>
+  std::uint32_t scan_slots(std::uint32_t first_slot, std::uint32_t slot_count,
+                           Visitor visit) const {
+    static_assert(kNoSlot == UINT32_MAX);
+    std::uint32_t slot = detail::find_used_slot(table_, first_slot);
+    for (; slot != kNoSlot && slot - first_slot < slot_count;
+         slot = detail::find_used_slot(table_, slot + 1)) {
+      const std::uint8_t* row = lookup_.pages.locate_row(slot, kRowBytes);
+      visit(load_unaligned<Key>(row + detail::kWordBytes),
+            *reinterpret_cast<const Value*>(row + kValueOffset), detail::get_row_deadline(row));
+    }
+    return slot;
+  }
+
   // Sets `void(const Key&, const Value&, Time now, Json& key, Json& value)`, which presents a row
   // in state listings. Rows of a table without a describer, and rows for which it leaves `key`
   // null, are not listed.

@@ -51,7 +51,7 @@ TableShape parse_table(const std::string& line) {
                        kSizes)) {
     const std::size_t key_byte_count = std::stoul(match[2]);
     const std::size_t row_byte_count = std::stoul(match[3]);
-    if (key_byte_count > 0 && detail::kWordBytes + key_byte_count < row_byte_count &&
+    if (detail::kWordBytes + key_byte_count < row_byte_count &&
         row_byte_count <= detail::kMaxRowBytes &&
         (key_byte_count | row_byte_count) % detail::kWordBytes == 0) {
       return {line.substr(kPrefix.size(), name_end - kPrefix.size()),

@@ -60,11 +60,16 @@ RawRow RawTable::open_row(std::uint32_t slot) {
   return {this, row};
 }
 
-RawRow RawTable::insert_row(const std::uint8_t* key, std::uint32_t hash, Time deadline) {
+inline std::uint32_t RawTable::find_free_slot() {
   const std::uint32_t slot = slots_.find_free_slot();
   if (slot >= RowStore::kMaxSlotCount) {
     throw std::length_error(fmt::format("a table holds at most {} rows", RowStore::kMaxSlotCount));
   }
+  return slot;
+}
+
+RawRow RawTable::insert_row(const std::uint8_t* key, std::uint32_t hash, Time deadline) {
+  const std::uint32_t slot = find_free_slot();
   const RawRow row = open_row(slot);
   store_unaligned(row.data, load_word(row.data) | kUsedFlag |
                                 static_cast<std::uint64_t>(deadline.time_since_epoch().count()));
@@ -98,9 +103,37 @@ void RawTable::erase_row(RawRow row) {
   index_.erase(hash, slot);
   group_index_.erase(slot);
   slots_.mark_free(slot);
-  const std::uint64_t opened_flag = load_word(row.data) & kOpenedFlag;
-  std::memset(row.data, 0, get_row_byte_count());
-  store_unaligned(row.data, opened_flag);
+  clear_row(row.data);
+}
+
+inline void RawTable::clear_row(std::uint8_t* row) const {
+  const std::uint64_t opened_flag = load_word(row) & kOpenedFlag;
+  std::memset(row, 0, get_row_byte_count());
+  store_unaligned(row, opened_flag);
+}
+
+inline void RawTable::mark_keyless_slot(std::uint32_t slot, bool is_used) {
+  is_used ? slots_.mark_used(slot) : slots_.mark_free(slot);
+  is_used ? ++keyless_row_count_ : --keyless_row_count_;
+}
+
+std::pair<std::uint32_t, std::uint8_t*> RawTable::insert_keyless_row() {
+  const std::uint32_t slot = find_free_slot();
+  const std::size_t opened_count = opened_slots_.size();
+  std::uint8_t* row = open_row(slot).data;
+  // A slot that this batch has used before needed no prefetch.
+  insertion_count_ += opened_slots_.size() - opened_count;
+  summary_.inserted_table_mask |= get_table_bit();
+  store_unaligned(row, load_word(row) | kUsedFlag |
+                           static_cast<std::uint64_t>(kNever.time_since_epoch().count()));
+  mark_keyless_slot(slot, /*is_used=*/true);
+  return {slot, row};
+}
+
+void RawTable::erase_keyless_row(std::uint32_t slot) {
+  if (!slots_.is_used(slot)) throw std::logic_error("SlotTable::erase_row received a free slot");
+  clear_row(open_row(slot).data);
+  mark_keyless_slot(slot, /*is_used=*/false);
 }
 
 inline void RawTable::schedule_row(std::uint32_t slot, Time deadline) {
@@ -366,6 +399,7 @@ std::uint32_t RawTable::hash_row(const std::uint8_t* row) const {
 
 inline void RawTable::queue_index_change(std::uint32_t slot, const std::uint8_t* row,
                                          bool is_insertion) {
+  if (key_byte_count_ == 0) return mark_keyless_slot(slot, is_insertion);
   append_fields(index_changes_, hash_row(row), slot, is_insertion);
   is_insertion ? add_to_group(slot, row) : group_index_.erase(slot);
 }
@@ -409,6 +443,16 @@ RawRow insert_row(RawTable& table, const std::uint8_t* key, std::uint32_t hash, 
 }
 
 void erase_row(RawRow row) { row.table->erase_row(row); }
+
+std::pair<std::uint32_t, std::uint8_t*> insert_keyless_row(RawTable& table) {
+  return table.insert_keyless_row();
+}
+
+void erase_keyless_row(RawTable& table, std::uint32_t slot) { table.erase_keyless_row(slot); }
+
+std::uint32_t find_used_slot(const RawTable& table, std::uint32_t first_slot) {
+  return table.get_slots().find_used_slot(first_slot).value_or(SlotIndex::kNoSlot);
+}
 
 void reschedule_row(RawRow row, Time earlier_deadline) {
   row.table->reschedule_row(row.data, earlier_deadline);

@@ -55,6 +55,10 @@ class RawTable {
   void erase_row(detail::RawRow row);
   void reschedule_row(const std::uint8_t* row, Time deadline);
 
+  std::pair<std::uint32_t, std::uint8_t*> insert_keyless_row();
+  void erase_keyless_row(std::uint32_t slot);
+  const SlotAllocator& get_slots() const { return slots_; }
+
   // A lookup misses the cache twice. The first call loads the index buckets of the keys passed to
   // Table::prefetch. The second, once those have had time to arrive, loads their rows.
   void prefetch_buckets() const;
@@ -116,7 +120,7 @@ class RawTable {
     return {row + detail::kWordBytes, key_byte_count_};
   }
   std::size_t get_key_byte_count() const { return key_byte_count_; }
-  std::size_t get_row_count() const { return index_.size(); }
+  std::size_t get_row_count() const { return index_.size() + keyless_row_count_; }
   std::size_t get_row_byte_count() const { return rows_.get_row_byte_count(); }
 
  private:
@@ -126,6 +130,9 @@ class RawTable {
     bool is_insertion = false;
   };
 
+  std::uint32_t find_free_slot();
+  void clear_row(std::uint8_t* row) const;
+  void mark_keyless_slot(std::uint32_t slot, bool is_used);
   std::uint32_t hash_row(const std::uint8_t* row) const;
   std::uint32_t find_slot(const std::uint8_t* row, std::uint32_t hash) const;
   void schedule_row(std::uint32_t slot, Time deadline);
@@ -154,6 +161,7 @@ class RawTable {
   detail::GroupFunction get_group_;
   GroupIndex group_index_;  // Empty without get_group_.
   SlotAllocator slots_;
+  std::size_t keyless_row_count_ = 0;
   TimerQueue timers_;
   std::vector<IndexChange> index_changes_;  // Applied together, so that their misses overlap.
   // The timers of `due_deadline_` that expire_rows has taken from `timers_` and not yet run, in

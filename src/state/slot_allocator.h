@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 namespace chainkeeper {
@@ -34,6 +35,14 @@ class SlotAllocator {
         }
       }
     }
+  }
+
+  std::optional<std::uint32_t> find_used_slot(std::uint32_t first_slot) const {
+    std::uint64_t mask = ~(get_bit(first_slot) - 1);
+    for (std::size_t word = first_slot / 64; word < used_.size(); ++word, mask = UINT64_MAX) {
+      if ((used_[word] & mask) != 0) return word * 64 + std::countr_zero(used_[word] & mask);
+    }
+    return std::nullopt;
   }
 
   bool is_used(std::uint32_t slot) const {

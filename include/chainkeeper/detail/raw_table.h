@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <functional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "chainkeeper/bytes.h"
@@ -125,6 +126,13 @@ std::uint8_t* open_row(RawTable& table, std::uint32_t slot);
 RawRow insert_row(RawTable& table, const std::uint8_t* key, std::uint32_t hash, Time deadline);
 void erase_row(RawRow row);
 void reschedule_row(RawRow row, Time earlier_deadline);
+
+// For a table whose keys have no bytes, and which therefore has no index.
+std::pair<std::uint32_t, std::uint8_t*> insert_keyless_row(RawTable& table);
+void erase_keyless_row(RawTable& table, std::uint32_t slot);
+
+// Returns the first slot from `first_slot` on that has a row, or SlotIndex::kNoSlot.
+std::uint32_t find_used_slot(const RawTable& table, std::uint32_t first_slot);
 
 void set_deferred_expiry(RawTable& table, bool is_deferred);
 
