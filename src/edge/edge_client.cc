@@ -26,7 +26,7 @@ EdgeClient::EdgeClient(Transport& transport, GroupLocator& locator, const Cluste
       clock_mode_(layout.clock_mode),
       options_(options),
       streams_(layout.partition_count),
-      output_{.transport = transport, .is_authenticated_whole = options.sends_commands},
+      output_{.transport = transport},
       status_(transport, layout.cluster_id, options.role, options.identity) {
   if (clock_mode_ != ClockMode::kLive) options_.role = EdgeRole::kClient;
   if (options.sheds_load && clock_mode_ == ClockMode::kLive) {

@@ -32,7 +32,7 @@ struct EdgeOptions {
   // For a sender that calls resubmit_packet: the packets behind a refused one are refused too, so
   // that the function sees their flow in order.
   bool orders_refusals = true;
-  // Required for any record that is_command. It makes each datagram's tag cover all its bytes.
+  // Required for any record that is_command.
   bool sends_commands = false;
   // For a sender that cannot wait, and so calls admit_record. It has no effect in capture time.
   bool sheds_load = false;

@@ -65,12 +65,24 @@ bool ClusterKey::write_text(int descriptor) const {
 AuthenticationTag ClusterKey::compute_tag(Purpose purpose,
                                           std::initializer_list<ByteView> parts) const {
   AuthenticationTag tag{};
+  compute_hash(purpose, parts, tag);
+  return tag;
+}
+
+TrafficSecret ClusterKey::derive_secret(Purpose purpose,
+                                        std::initializer_list<ByteView> parts) const {
+  TrafficSecret secret{};
+  compute_hash(purpose, parts, secret);
+  return secret;
+}
+
+void ClusterKey::compute_hash(Purpose purpose, std::initializer_list<ByteView> parts,
+                              MutableByteView hash) const {
   crypto_generichash_state state;
-  crypto_generichash_init(&state, secret_.data(), secret_.size(), tag.size());
+  crypto_generichash_init(&state, secret_.data(), secret_.size(), hash.size());
   crypto_generichash_update(&state, get_bytes(purpose).data(), sizeof(purpose));
   for (const ByteView part : parts) crypto_generichash_update(&state, part.data(), part.size());
-  crypto_generichash_final(&state, tag.data(), tag.size());
-  return tag;
+  crypto_generichash_final(&state, hash.data(), hash.size());
 }
 
 void set_process_key(const std::optional<ClusterKey>& key) { process_key = key; }

@@ -12,11 +12,12 @@
 namespace chainkeeper {
 
 using AuthenticationTag = std::array<std::uint8_t, 16>;
+using TrafficSecret = std::array<std::uint8_t, 32>;
 
 class ClusterKey {
  public:
   // Separates the uses of the key, so that a tag for one is useless for another.
-  enum class Purpose : std::uint8_t { kConnection, kWholeDatagram, kDatagramHeader, kDocument };
+  enum class Purpose : std::uint8_t { kConnection, kDatagramSecret, kChallenge, kDocument, kId };
 
   // The file holds 64 hexadecimal digits, and must not be accessible to other users. Throws
   // InputError, whose message never has the content.
@@ -31,10 +32,16 @@ class ClusterKey {
 
   // Keyed BLAKE2b of `purpose` and the joined `parts`.
   AuthenticationTag compute_tag(Purpose purpose, std::initializer_list<ByteView> parts) const;
+  TrafficSecret derive_secret(Purpose purpose, std::initializer_list<ByteView> parts) const;
+
+  // Returns the byte by which datagrams name this key. Two keys can have the same.
+  std::uint8_t compute_id() const { return compute_tag(Purpose::kId, {})[0]; }
 
  private:
   ClusterKey() = default;
 
+  void compute_hash(Purpose purpose, std::initializer_list<ByteView> parts,
+                    MutableByteView hash) const;
   bool write_text(int descriptor) const;
 
   std::array<std::uint8_t, 32> secret_{};

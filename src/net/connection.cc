@@ -51,7 +51,7 @@ bool Connection::receive(const MessageHandler& handle) {
       const SharedBytes message = std::move(large_message_);
       large_message_ = {};
       large_message_offset_ = 0;
-      handle(message.get_view(), &message);
+      handle({message.get_mutable_data(), message.size()}, &message);
     }
     if (!handle_buffered_input(handle)) return false;
     if (byte_count < large_byte_count + kInputBytes) break;
@@ -71,7 +71,7 @@ bool Connection::discard_input() {
 
 // Leaves less than a frame header in the input buffer.
 bool Connection::handle_buffered_input(const MessageHandler& handle) {
-  ByteView input = input_.get_view();
+  MutableByteView input(input_.data(), input_.size());
   while (input.size() >= sizeof(FrameHeader)) {
     const auto header = load_unaligned<FrameHeader>(input.data());
     if (header.message_byte_count > max_message_byte_count_) {

@@ -12,7 +12,7 @@ namespace chainkeeper {
 class Connection {
  public:
   // `owner` is null, or holds `message` and little else.
-  using MessageHandler = std::function<void(ByteView message, const SharedBytes* owner)>;
+  using MessageHandler = std::function<void(MutableByteView message, const SharedBytes* owner)>;
 
   Connection(FileDescriptor socket, bool lends_pages)
       : socket_(std::move(socket)), writer_(socket_.get(), lends_pages) {}

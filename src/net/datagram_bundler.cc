@@ -10,7 +10,7 @@ namespace {
 using BundledSize = std::uint16_t;
 
 constexpr std::uint8_t kControlBundleType = kFirstBulkDatagramType - 1;
-constexpr std::uint8_t kBulkBundleType = kContinuationDatagramType - 1;
+constexpr std::uint8_t kBulkBundleType = 254;
 constexpr std::size_t kMaxOpenBundleCount = 64;  // Bounds the search for a peer's bundle.
 
 }  // namespace
@@ -42,8 +42,7 @@ void DatagramBundler::add_datagram(const SocketAddress& to, const BulkDatagram& 
   if (bundle->bytes.size() + byte_count > kBaseDatagramBytes) send_bundle(*bundle);
   if (bundle->datagram_count++ == 0) {
     bundle->bytes.write(type);
-    bundle->first_options = {.max_padded_byte_count = datagram.max_padded_byte_count,
-                             .is_authenticated_whole = datagram.is_authenticated_whole};
+    bundle->max_padded_byte_count = datagram.max_padded_byte_count;
   }
   bundle->bytes.write(static_cast<BundledSize>(datagram.size()));
   bundle->bytes.write_bytes(datagram.header);
@@ -52,12 +51,9 @@ void DatagramBundler::add_datagram(const SocketAddress& to, const BulkDatagram& 
 
 void DatagramBundler::send_bundle(Bundle& bundle) {
   if (bundle.datagram_count == 0) return;
-  BulkDatagram datagram = bundle.first_options;
-  datagram.header = bundle.bytes.get_view();
+  BulkDatagram datagram{bundle.bytes.get_view(), {}, bundle.max_padded_byte_count};
   if (std::exchange(bundle.datagram_count, 0) == 1) {
     datagram.header = datagram.header.subspan(sizeof(bundle.type) + sizeof(BundledSize));
-  } else {
-    datagram.is_authenticated_whole = true;  // Its headers exceed what a short tag covers.
   }
   send_(bundle.peer, datagram);
   bundle.bytes.clear();

@@ -32,7 +32,7 @@ class DatagramBundler {
     std::uint8_t type = 0;
     ByteWriter bytes;
     std::size_t datagram_count = 0;
-    BulkDatagram first_options;  // Without its bytes.
+    std::size_t max_padded_byte_count = 0;  // Of the first datagram.
   };
 
   void add_datagram(const SocketAddress& to, const BulkDatagram& datagram);

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <array>
+#include <chrono>
+#include <utility>
 
 #include "net/ancillary_data.h"
 
@@ -12,7 +14,6 @@ namespace chainkeeper {
 namespace {
 
 using DatagramSize = std::uint16_t;
-static_assert(kDatagramTrailerBytes == sizeof(DatagramSize) + sizeof(AuthenticationTag));
 
 constexpr std::size_t kIpAndUdpHeaderBytes = 28;
 constexpr std::size_t kMaxSegmentBytes = 9216;
@@ -31,10 +32,11 @@ iovec to_iovec(ByteView bytes) { return {const_cast<std::uint8_t*>(bytes.data())
 }  // namespace
 
 DatagramPort::DatagramPort(const NodeSockets& sockets, const ClusterKey* key)
-    : sockets_(sockets),
-      address_(get_local_address(sockets.listener)),
-      queued_bytes_(kMaxDatagramBytes) {
-  if (key != nullptr) key_.emplace(*key);
+    : sockets_(sockets), queued_bytes_(kMaxDatagramBytes) {
+  if (key != nullptr) {
+    encryptor_.emplace(*key, get_local_address(sockets.listener));
+    decryptor_.emplace(*key, get_local_address(sockets.listener));
+  }
   check_system_call(set_option(sockets.bulk_datagrams, SOL_UDP, UDP_GRO, 1), "UDP_GRO");
 }
 
@@ -44,17 +46,27 @@ std::size_t DatagramPort::get_max_payload_bytes(const SocketAddress& to) {
   return found->second;
 }
 
+void DatagramPort::refresh_peers(MonotonicTime now) {
+  max_payload_byte_counts_.clear();
+  if (!encryptor_) return;
+  encryptor_->expire_sessions();
+  decryptor_->expire_sessions();
+  backlog_.drop_idle_queues(now - kRefreshInterval);
+  unprobed_peers_.insert(notice_recipients_.begin(), notice_recipients_.end());
+}
+
 void DatagramPort::send(const SocketAddress& to, const BulkDatagram& datagram) {
+  if (encryptor_ && !encryptor_->has_challenge(to)) {
+    backlog_.add_datagram(to, datagram, std::chrono::steady_clock::now());
+    unprobed_peers_.insert(to);
+    return;
+  }
   const std::size_t byte_count = datagram.size() + get_trailer_byte_count();
   const bool is_bulk = datagram.header[0] >= kFirstBulkDatagramType;
   if (!is_bulk || byte_count > kMaxSegmentBytes) {
     if (is_bulk) flush();
-    std::array<std::uint8_t, kDatagramTrailerBytes> trailer;
-    write_trailer(to, datagram, trailer.data());
-    std::array parts{to_iovec(datagram.header), to_iovec(datagram.body),
-                     iovec{trailer.data(), get_trailer_byte_count()}};
-    send_parts(to, parts);
-    return;
+    single_datagram_.clear();
+    return send_alone(to, append_datagram(to, datagram, single_datagram_));
   }
   // The last datagram is not padded, so its own limit matters only once another follows.
   const std::size_t segment_byte_count = std::max(largest_queued_byte_count_, byte_count);
@@ -64,10 +76,7 @@ void DatagramPort::send(const SocketAddress& to, const BulkDatagram& datagram) {
     flush();
   }
   queue_destination_ = to;
-  queued_bytes_.write_bytes(datagram.header);
-  queued_bytes_.write_bytes(datagram.body);
-  write_trailer(to, datagram, queued_bytes_.extend(get_trailer_byte_count()));
-  queued_datagrams_.push_back(queued_bytes_.get_view().last(byte_count));
+  queued_datagrams_.push_back(append_datagram(to, datagram, queued_bytes_));
   largest_queued_byte_count_ = std::max(largest_queued_byte_count_, byte_count);
   max_padded_byte_count_ =
       std::min(max_padded_byte_count_,
@@ -75,6 +84,8 @@ void DatagramPort::send(const SocketAddress& to, const BulkDatagram& datagram) {
 }
 
 void DatagramPort::flush() {
+  for (const SocketAddress& peer : unprobed_peers_) send_alone(peer, encryptor_->make_probe(peer));
+  unprobed_peers_.clear();
   if (queued_datagrams_.empty()) return;
   // Datagrams that need no padding are contiguous, and share one part.
   std::array<iovec, 2 * kMaxDatagramsPerCall> parts;
@@ -93,10 +104,7 @@ void DatagramPort::flush() {
   if (queued_datagrams_.size() == 1 ||
       !send_parts(queue_destination_, std::span(parts).first(part_count),
                   largest_queued_byte_count_)) {
-    for (const ByteView datagram : queued_datagrams_) {
-      iovec part = to_iovec(datagram);
-      send_parts(queue_destination_, {&part, 1});
-    }
+    for (const ByteView datagram : queued_datagrams_) send_alone(queue_destination_, datagram);
   }
   queued_bytes_.clear();
   queued_datagrams_.clear();
@@ -104,21 +112,46 @@ void DatagramPort::flush() {
   max_padded_byte_count_ = kMaxDatagramBytes;
 }
 
-void DatagramPort::send_at_once(const SocketAddress& to, const BulkDatagram& datagram) const {
-  std::array<std::uint8_t, kDatagramTrailerBytes> trailer;
-  write_trailer(to, datagram, trailer.data());
-  std::array parts{to_iovec(datagram.header), to_iovec(datagram.body),
-                   iovec{trailer.data(), get_trailer_byte_count()}};
+// The probes also renew the session of a recipient that has restarted.
+void DatagramPort::set_notice_recipients(std::set<SocketAddress> recipients) {
+  if (!encryptor_) return;
+  notice_recipients_ = std::move(recipients);
+  unprobed_peers_.insert(notice_recipients_.begin(), notice_recipients_.end());
+}
+
+void DatagramPort::send_notice(const SocketAddress& to, const BulkDatagram& datagram) {
+  std::array<std::uint8_t, kBaseDatagramBytes> buffer;
+  CHECK_INVARIANT(datagram.size() <= buffer.size(), "a notice has {} bytes", datagram.size());
+  std::ranges::copy(datagram.body, std::ranges::copy(datagram.header, buffer.begin()).out);
+  const MutableByteView bytes(buffer.data(), datagram.size());
+  const std::optional<DatagramTrailer> trailer =
+      encryptor_ ? encryptor_->encrypt_notice(to, bytes)
+                 : DatagramTrailer{static_cast<DatagramSize>(bytes.size())};
+  if (!trailer) return;
+  std::array parts{to_iovec(bytes), to_iovec(get_bytes(*trailer).first(get_trailer_byte_count()))};
   sockaddr_in address = to_sockaddr(to);
   const msghdr header{&address, sizeof(address), parts.data(), parts.size()};
   sendmsg(sockets_.control_datagrams.get(), &header, 0);
 }
 
-void DatagramPort::write_trailer(const SocketAddress& to, const BulkDatagram& datagram,
-                                 std::uint8_t* trailer) const {
-  store_unaligned(trailer, static_cast<DatagramSize>(datagram.size()));
-  if (!key_) return;
-  store_unaligned(trailer + sizeof(DatagramSize), key_->compute_tag(address_, to, datagram));
+// Returns the datagram with its trailer. To copy the parts and encrypt them in one call is faster
+// than to encrypt each part from its source (journal/link-encryption.md).
+ByteView DatagramPort::append_datagram(const SocketAddress& to, const BulkDatagram& datagram,
+                                       ByteWriter& output) {
+  output.write_bytes(datagram.header);
+  output.write_bytes(datagram.body);
+  const MutableByteView bytes(output.data() + output.size() - datagram.size(), datagram.size());
+  if (encryptor_) {
+    output.write(encryptor_->encrypt_in_place(to, bytes));
+  } else {
+    output.write(static_cast<DatagramSize>(bytes.size()));
+  }
+  return output.get_view().last(bytes.size() + get_trailer_byte_count());
+}
+
+void DatagramPort::send_alone(const SocketAddress& to, ByteView bytes) {
+  iovec part = to_iovec(bytes);
+  send_parts(to, {&part, 1});
 }
 
 // Returns false if the kernel refuses the request, and not only has a full buffer.
@@ -141,6 +174,7 @@ bool DatagramPort::send_parts(const SocketAddress& to, std::span<iovec> parts,
 // One buffer stays in the second-level cache; the several of a `recvmmsg` would not.
 void DatagramPort::receive(int descriptor, MutableByteView scratch, const Handler& handle) {
   CHECK_INVARIANT(scratch.size() >= kReceiveBufferBytes, "scratch has {} bytes", scratch.size());
+  challenged_session_.reset();
   std::size_t byte_count = 0;
   for (std::size_t buffer_count = 0;
        buffer_count < kMaxBuffersPerReceive && byte_count < kMaxDatagramBytesPerReceive;
@@ -151,7 +185,7 @@ void DatagramPort::receive(int descriptor, MutableByteView scratch, const Handle
     msghdr header{&address, sizeof(address), &vector, 1, &control, sizeof(control)};
     const ssize_t result = recvmsg(descriptor, &header, 0);
     if (result < 0) return;
-    const ByteView buffer = scratch.first(result);
+    const MutableByteView buffer = scratch.first(result);
     const std::size_t step =
         find_ancillary_value<int>(header, SOL_UDP, UDP_GRO).value_or(kReceiveBufferBytes);
     for (std::size_t offset = 0; offset < buffer.size(); offset += step) {
@@ -162,22 +196,36 @@ void DatagramPort::receive(int descriptor, MutableByteView scratch, const Handle
   }
 }
 
-void DatagramPort::receive_segment(const SocketAddress& from, ByteView segment,
-                                   const Handler& handle) const {
+void DatagramPort::receive_segment(const SocketAddress& from, MutableByteView segment,
+                                   const Handler& handle) {
   if (segment.size() <= get_trailer_byte_count()) return;
   const ByteView trailer = segment.last(get_trailer_byte_count());
   const std::size_t byte_count = load_unaligned<DatagramSize>(trailer.data());
   if (byte_count == 0 || byte_count > segment.size() - trailer.size()) return;
-  const ByteView datagram = segment.first(byte_count);
-  if (!key_ ||
-      key_->verify_tag(load_unaligned<AuthenticationTag>(trailer.data() + sizeof(DatagramSize)),
-                       from, address_, datagram)) {
-    handle(from, datagram);
+  const MutableByteView datagram = segment.first(byte_count);
+  if (!decryptor_) return handle(from, datagram);
+  const auto fields = load_unaligned<DatagramTrailer>(trailer.data());
+  if (fields.channel == DatagramChannel::kChallenge) return handle_challenge(from, fields);
+  const DatagramDecryptor::Result result = decryptor_->decrypt_in_place(from, datagram, fields);
+  if (result == DatagramDecryptor::Result::kAccepted) {
+    if (datagram[0] != kSessionDatagramType) handle(from, datagram);
+  } else if (result == DatagramDecryptor::Result::kNeedsChallenge &&
+             std::exchange(challenged_session_, fields.session) != fields.session) {
+    send_alone(from, decryptor_->make_challenge(from, fields.session));
+  }
+}
+
+// The probe makes the peer remember the session before its challenge can change.
+void DatagramPort::handle_challenge(const SocketAddress& from, const DatagramTrailer& trailer) {
+  if (!encryptor_->handle_challenge(from, trailer)) return;
+  unprobed_peers_.insert(from);
+  for (const DatagramBacklog::Datagram& datagram : backlog_.take_datagrams(from)) {
+    send(from, {datagram.bytes.get_view(), {}, datagram.max_padded_byte_count});
   }
 }
 
 std::size_t DatagramPort::get_trailer_byte_count() const {
-  return key_ ? kDatagramTrailerBytes : sizeof(DatagramSize);
+  return encryptor_ ? kDatagramTrailerBytes : sizeof(DatagramSize);
 }
 
 }  // namespace chainkeeper

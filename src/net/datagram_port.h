@@ -5,21 +5,26 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
 #include "base/byte_writer.h"
-#include "net/datagram_key.h"
+#include "net/datagram_backlog.h"
+#include "net/datagram_decryptor.h"
+#include "net/datagram_encryptor.h"
 #include "net/node.h"
 #include "net/sockets.h"
 
 namespace chainkeeper {
 
-// A node's UDP port. On the wire a datagram is followed by padding, its size and, with a cluster
-// key, a tag. The padding makes consecutive datagrams equally long, so that they pass the network
-// stack as one buffer (UDP segmentation and receive offload).
+// A node's UDP port. On the wire a datagram is followed by padding and its size, or, with a cluster
+// key, a DatagramTrailer. The padding makes consecutive datagrams equally long, so that they pass
+// the network stack as one buffer (UDP segmentation and receive offload).
 class DatagramPort {
  public:
+  static constexpr Duration kRefreshInterval = 10s;
+
   using Handler = std::function<void(const SocketAddress& from, ByteView datagram)>;
 
   // `sockets` must outlive the object. `key` may be null.
@@ -27,30 +32,44 @@ class DatagramPort {
 
   // Returns the largest UDP payload that the route to `to` allows.
   std::size_t get_max_payload_bytes(const SocketAddress& to);
-  // Makes that ask the kernel again, because a route's MTU may have grown.
-  void forget_routes() { max_payload_byte_counts_.clear(); }
 
-  // A small bulk datagram may wait for flush(). A failure is a loss, which the protocols repair.
+  // Call it once per kRefreshInterval. It forgets the routes, whose MTU may have grown, and the
+  // idle sessions.
+  void refresh_peers(MonotonicTime now);
+
+  // A small bulk datagram may wait for flush(), and the first ones to a peer for its challenge. A
+  // failure is a loss, which the protocols repair.
   void send(const SocketAddress& to, const BulkDatagram& datagram);
   void flush();
 
-  // Sends a control datagram. Async-signal-safe, and callable from any thread.
-  void send_at_once(const SocketAddress& to, const BulkDatagram& datagram) const;
+  // Keeps a session to each of `recipients`, for send_notice.
+  void set_notice_recipients(std::set<SocketAddress> recipients);
+  // Sends a control datagram of at most kBaseDatagramBytes at once. Async-signal-safe, and callable
+  // from one other thread at a time.
+  void send_notice(const SocketAddress& to, const BulkDatagram& datagram);
 
   // Reads a bounded amount from one of the two sockets, so that it cannot delay other input.
   void receive(int descriptor, MutableByteView scratch, const Handler& handle);
+  // Handles one UDP payload, and decrypts it in place.
+  void receive_segment(const SocketAddress& from, MutableByteView segment, const Handler& handle);
 
  private:
-  void write_trailer(const SocketAddress& to, const BulkDatagram& datagram,
-                     std::uint8_t* trailer) const;
+  ByteView append_datagram(const SocketAddress& to, const BulkDatagram& datagram,
+                           ByteWriter& output);
+  void send_alone(const SocketAddress& to, ByteView bytes);
   bool send_parts(const SocketAddress& to, std::span<iovec> parts,
                   std::size_t segment_byte_count = 0);
-  void receive_segment(const SocketAddress& from, ByteView segment, const Handler& handle) const;
+  void handle_challenge(const SocketAddress& from, const DatagramTrailer& trailer);
   std::size_t get_trailer_byte_count() const;
 
   const NodeSockets& sockets_;
-  SocketAddress address_;
-  std::optional<DatagramKey> key_;
+  std::optional<DatagramEncryptor> encryptor_;  // Both exist with a cluster key.
+  std::optional<DatagramDecryptor> decryptor_;
+  DatagramBacklog backlog_;
+  std::set<SocketAddress> unprobed_peers_;  // Each gets a probe at the next flush.
+  std::set<SocketAddress> notice_recipients_;
+  std::optional<SessionId> challenged_session_;  // The last one, during a call of receive.
+  ByteWriter single_datagram_;
   std::map<std::uint32_t, std::size_t> max_payload_byte_counts_;  // By IP address.
 
   SocketAddress queue_destination_;

@@ -25,7 +25,8 @@ std::optional<MessageBuffer> Handshake::handle_message(ByteView message) {
   MessageBuffer reply;
   if (tls_->continue_handshake(reader.get_remaining(), reply)) {
     state_ = State::kComplete;
-    if (tls_->has_negotiated_plaintext()) tls_.reset();
+    if (!tls_->has_negotiated_plaintext()) cipher_ = tls_->create_cipher();
+    tls_.reset();
   }
   return reply.size() == 0 ? std::nullopt : std::optional(std::move(reply));
 }

@@ -16,8 +16,8 @@ namespace chainkeeper {
 class Handshake {
  public:
   // `peer` is empty for an accepted connection. `key` may be null, and must outlive the object.
-  // Only nodes have a `setting`. If neither end's authenticates the link, TLS ends with its
-  // handshake.
+  // Only nodes have a `setting`. If neither end's protects the link, its messages are
+  // plaintext.
   Handshake(const NodeId& self, const NodeId& peer, const ClusterKey* key,
             std::optional<PacketAuthentication> setting = std::nullopt);
 
@@ -37,8 +37,8 @@ class Handshake {
     return tls_ ? tls_->find_client_nonce() : std::nullopt;
   }
 
-  // Returns the session for all later messages, or null for plaintext. Requires is_complete().
-  std::unique_ptr<TlsSession> take_tls_session() { return std::move(tls_); }
+  // Returns the cipher for all later messages, or null for plaintext. Requires is_complete().
+  std::unique_ptr<StreamCipher> take_cipher() { return std::move(cipher_); }
 
  private:
   enum class State : std::uint8_t { kAwaitsHello, kAwaitsTls, kComplete, kMisdirected };
@@ -60,6 +60,7 @@ class Handshake {
   std::optional<PacketAuthentication> setting_;
   State state_ = State::kAwaitsHello;
   std::unique_ptr<TlsSession> tls_;
+  std::unique_ptr<StreamCipher> cipher_;
 };
 
 }  // namespace chainkeeper

@@ -43,7 +43,7 @@ void install_signal_stack() {
 
 }  // namespace
 
-HangNotifier::HangNotifier(const DatagramPort& port)
+HangNotifier::HangNotifier(DatagramPort& port)
     : port_(port), watchdog_([this](const std::stop_token& stop) { watch_progress(stop); }) {
   thread_notifier = this;
   install_signal_stack();
@@ -65,7 +65,7 @@ void HangNotifier::send_notices() {
   const std::uint64_t suffix = suffix_.load(std::memory_order_relaxed);
   for (const TaggedDatagram& notice : notices_) {
     if (notice.tag != tag) continue;
-    port_.send_at_once(notice.recipient, {notice.bytes.get_view(), get_bytes(suffix)});
+    port_.send_notice(notice.recipient, {notice.bytes.get_view(), get_bytes(suffix)});
   }
   is_locked_.clear();
 }

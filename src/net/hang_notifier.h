@@ -15,7 +15,7 @@ namespace chainkeeper {
 class HangNotifier {
  public:
   // `port` must outlive the object.
-  explicit HangNotifier(const DatagramPort& port);
+  explicit HangNotifier(DatagramPort& port);
   ~HangNotifier();
   HangNotifier(const HangNotifier&) = delete;
   HangNotifier& operator=(const HangNotifier&) = delete;
@@ -34,7 +34,7 @@ class HangNotifier {
  private:
   void watch_progress(const std::stop_token& stop);
 
-  const DatagramPort& port_;
+  DatagramPort& port_;
   std::atomic<bool> has_progress_ = true;
   std::atomic<std::uint32_t> tag_ = 0;
   std::atomic<std::uint64_t> suffix_ = 0;

@@ -27,6 +27,14 @@ class MessageBuffer {
     referenced_byte_count_ += bytes.size();
   }
 
+  // Appends `byte_count` uninitialized bytes. The result is valid until the next append.
+  std::uint8_t* extend(std::size_t byte_count) {
+    if (byte_count < kMinReferenceBytes) return inline_bytes_.extend(byte_count);
+    const SharedBytes buffer = SharedBytes::allocate(SharedBytes::round_batch_capacity(byte_count));
+    write_shared_bytes(buffer.slice(buffer.get_view().first(byte_count)));
+    return buffer.get_mutable_data();
+  }
+
   void append(const MessageBuffer& other) {
     for (const auto& [offset, bytes] : other.references_) {
       references_.emplace_back(inline_bytes_.size() + offset, bytes);

@@ -19,7 +19,7 @@ namespace chainkeeper {
 
 // The largest UDP payload, and how much of it the transport may need for itself.
 inline constexpr std::size_t kMaxDatagramBytes = 65'507;
-inline constexpr std::size_t kDatagramTrailerBytes = 18;
+inline constexpr std::size_t kDatagramTrailerBytes = 40;
 // RFC 791: every host accepts an IP packet of 576 bytes.
 inline constexpr std::size_t kBaseDatagramBytes = 576 - 28 - kDatagramTrailerBytes;
 inline constexpr std::size_t kMaxDatagramsPerCall = 64;  // UDP_MAX_SEGMENTS of Linux 6.1.
@@ -29,15 +29,11 @@ inline constexpr std::size_t kMaxMessageBytes = std::size_t{256} << 20U;
 // that heartbeats never wait behind them.
 inline constexpr std::uint8_t kFirstBulkDatagramType = 128;
 
-// A datagram of this type has a short header and then only traffic, so its tag covers few bytes.
-inline constexpr std::uint8_t kContinuationDatagramType = 255;
-
 struct TaggedDatagram {
   SocketAddress recipient;
   SharedBytes bytes;
   std::uint32_t tag = 0;
 };
-inline constexpr std::size_t kAuthenticatedContinuationBytes = 24;
 
 // An event loop that makes no progress for this long, while its process runs, has hung.
 inline constexpr Duration kHangTimeout = 250ms;
@@ -50,8 +46,7 @@ struct BulkDatagram {
   ByteView body;
   // The transport may pad it to this size, to send it together with larger ones.
   std::size_t max_padded_byte_count = 0;
-  bool is_authenticated_whole = false;  // Otherwise its tag may cover only the headers.
-  bool may_share_packet = false;        // It may wait for the end of the iteration.
+  bool may_share_packet = false;  // It may wait for the end of the iteration.
 };
 
 // Carries some of a node's messages instead of its connections.

@@ -32,7 +32,7 @@ bool is_link_authenticated(PacketAuthentication setting, const SocketAddress& fi
 }
 
 std::string describe_authentication_mismatch(std::string_view subject) {
-  return fmt::format("only {} has {}=0; set it for every gateway and node, or for none", subject,
+  return fmt::format("only {} has {}=0; set it for every node, or for none", subject,
                      kAuthenticatePacketsVariable);
 }
 

@@ -1,4 +1,4 @@
-// Which links authenticate packets, batches and replication whole, as every link does commands.
+// Which connections among store nodes and instances are encrypted, as all other traffic is.
 #pragma once
 
 #include <cstdint>
@@ -8,8 +8,8 @@
 
 namespace chainkeeper {
 
-// It about doubles the CPU time (journal/authentication.md). Set the variable to 0 only if IPsec or
-// WireGuard protects the links between hosts.
+// Encryption costs about 100 ns per kB at each end (journal/link-encryption.md). Set the variable
+// to 0 only if IPsec or WireGuard protects the links between hosts.
 inline constexpr const char* kAuthenticatePacketsVariable = "CHAINKEEPER_AUTHENTICATE_PACKETS";
 
 enum class PacketAuthentication : std::uint8_t { kNever, kBetweenHosts, kAlways };

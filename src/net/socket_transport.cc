@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <array>
+#include <set>
 
 #include <spdlog/spdlog.h>
 
@@ -27,7 +28,6 @@ constexpr Duration kContendedHandshakeTimeout = 250ms;
 constexpr Duration kSimultaneousOpenInterval = 500ms;
 constexpr Duration kLinkCheckInterval = 250ms;
 constexpr Duration kMaxBackoffDuration = 750ms;
-constexpr Duration kRouteCheckInterval = 10s;
 constexpr Duration kMaxOutputDelay = 1ms;
 constexpr Duration kMaxYieldDuration = 1ms;  // After that, a loop that yielded is descheduled.
 constexpr Duration kAcceptRetryDelay = 500ms;
@@ -100,7 +100,11 @@ void SocketTransport::disconnect(const NodeId& peer) {
 }
 
 void SocketTransport::set_hang_notices(const std::vector<TaggedDatagram>& notices) {
-  if (hang_notifier_) hang_notifier_->set_notices(notices);
+  if (!hang_notifier_) return;
+  std::set<SocketAddress> recipients;
+  for (const TaggedDatagram& notice : notices) recipients.insert(notice.recipient);
+  datagrams_.set_notice_recipients(std::move(recipients));
+  hang_notifier_->set_notices(notices);
 }
 
 void SocketTransport::run_once(Node& node, Duration max_wait) {
@@ -108,9 +112,9 @@ void SocketTransport::run_once(Node& node, Duration max_wait) {
   MonotonicTime now = get_monotonic_time();
   close_links_after_pause(now);
   if (now >= link_check_time_) abort_stalled_links(now);
-  if (now >= route_check_time_) {
-    route_check_time_ = now + kRouteCheckInterval;
-    datagrams_.forget_routes();
+  if (now >= peer_check_time_) {
+    peer_check_time_ = now + DatagramPort::kRefreshInterval;
+    datagrams_.refresh_peers(now);
   }
   while (!quarantine_.empty() && now >= quarantine_.front().release_time) quarantine_.pop_front();
   if (now >= isolation_end_) isolation_.blocks_input = isolation_.blocks_output = false;
@@ -260,8 +264,10 @@ void SocketTransport::queue_message(Link& link, const MessageBuffer& message) {
   if (link.connection.get_queued_byte_count() == 0) {
     unflushed_descriptors_.push_back(link.connection.get_descriptor());
   }
-  if (link.tls && message.size() > 0) {
-    link.connection.queue_message(link.tls->encrypt_message(message));
+  if (link.cipher && message.size() > 0) {
+    link.cipher->encrypt_message(message, ciphertext_);
+    link.connection.queue_message(ciphertext_);
+    ciphertext_.clear();
   } else {
     link.connection.queue_message(message);
   }
@@ -279,9 +285,9 @@ void SocketTransport::continue_handshake(Link& link, ByteView message) {
   if (link.handshake.is_misdirected()) close_link(link, false);
   if (!link.handshake.is_complete()) return;
   link.peer = link.handshake.get_peer();
-  link.tls = link.handshake.take_tls_session();
+  link.cipher = link.handshake.take_cipher();
   // A forged receipt would release lent pages early, and expose their next content.
-  if (link.tls) link.connection.disable_lending();
+  if (link.cipher) link.connection.disable_lending();
   link.connection.allow_large_messages();
   // The peer has abandoned the older connection, whose close a cut may hide for many seconds.
   if (const auto old = links_by_peer_.find(link.peer);
@@ -372,36 +378,32 @@ void SocketTransport::set_interest(int operation, int descriptor, std::uint32_t 
 }
 
 void SocketTransport::receive_messages(Link& link, Node& node, MonotonicTime now) {
-  const bool is_open = link.connection.receive([&](ByteView message, const SharedBytes* owner) {
-    close_links_after_pause(get_monotonic_time());  // After the read, which may have been late.
-    if (link.is_closed) return;
-    input_owner_ = owner;
-    try {
-      handle_link_message(link, message, node, now);
-    } catch (const DecodeError& error) {
-      // Anybody can connect, and must not be able to fill the log.
-      if (!link.peer.is_empty() || now >= next_handshake_log_time_) {
-        if (link.peer.is_empty()) next_handshake_log_time_ = now + kHandshakeLogInterval;
-        spdlog::warn("closing the connection to {}: {}", to_string(link.handshake.get_peer()),
-                     error.what());
-      }
-      close_link(link, true);
-    }
-  });
+  const bool is_open =
+      link.connection.receive([&](MutableByteView message, const SharedBytes* owner) {
+        close_links_after_pause(get_monotonic_time());  // After the read, which may have been late.
+        if (link.is_closed) return;
+        input_owner_ = owner;
+        try {
+          handle_link_message(link, message, node, now);
+        } catch (const DecodeError& error) {
+          // Anybody can connect, and must not be able to fill the log.
+          if (!link.peer.is_empty() || now >= next_handshake_log_time_) {
+            if (link.peer.is_empty()) next_handshake_log_time_ = now + kHandshakeLogInterval;
+            spdlog::warn("closing the connection to {}: {}", to_string(link.handshake.get_peer()),
+                         error.what());
+          }
+          close_link(link, true);
+        }
+      });
   input_owner_ = nullptr;
   if (!is_open) close_link(link, true);
   if (!link.is_closed && link.connection.is_acknowledgement_due()) queue_message(link, {});
 }
 
-void SocketTransport::handle_link_message(Link& link, ByteView message, Node& node,
+void SocketTransport::handle_link_message(Link& link, MutableByteView frame, Node& node,
                                           MonotonicTime now) {
-  if (!link.handshake.is_complete()) return continue_handshake(link, message);
-  SharedBytes plaintext;
-  if (link.tls) {
-    plaintext = link.tls->decrypt_message(message);
-    message = plaintext.get_view();
-    input_owner_ = &plaintext;
-  }
+  if (!link.handshake.is_complete()) return continue_handshake(link, frame);
+  const ByteView message = link.cipher ? link.cipher->decrypt_message(frame) : frame;
   const bool is_injection = dispatch(message, [&](const InjectIsolation& isolation) {
     if (!allows_fault_injection_) return;
     isolation_ = isolation;

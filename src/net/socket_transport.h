@@ -80,8 +80,8 @@ class SocketTransport final : public Transport {
   // and must not destroy this object while a peer may still read.
   void enable_zero_copy() { lends_pages_ = true; }
 
-  // For a node. Its new connections to other nodes use TLS only for their handshake, unless either
-  // setting authenticates that link.
+  // For a node. Its new connections to other nodes are plaintext after their handshake, unless
+  // either setting protects that link.
   void set_packet_authentication(PacketAuthentication setting) { packet_authentication_ = setting; }
 
   // A failed connection does not prove that its peer has stopped reading. So lent pages are kept
@@ -110,7 +110,7 @@ class SocketTransport final : public Transport {
     std::vector<MessageBuffer> held_messages;   // Until the handshake is complete.
     std::optional<MonotonicTime> backoff_time;  // The peer has acknowledged nothing since then.
     std::uint64_t acknowledged_byte_count = 0;  // At the last check.
-    std::unique_ptr<TlsSession> tls;            // Null during the handshake, and for plaintext.
+    std::unique_ptr<StreamCipher> cipher;       // Null during the handshake, and for plaintext.
     bool has_new_greeting = false;  // The peer's first message has the key, and is no replay.
     bool awaits_writability = false;
     bool is_closed = false;
@@ -138,7 +138,7 @@ class SocketTransport final : public Transport {
   void handle_event(const epoll_event& event, Node& node, MonotonicTime now);
   void set_interest(int operation, int descriptor, std::uint32_t events);
   void receive_messages(Link& link, Node& node, MonotonicTime now);
-  void handle_link_message(Link& link, ByteView message, Node& node, MonotonicTime now);
+  void handle_link_message(Link& link, MutableByteView frame, Node& node, MonotonicTime now);
   void receive_datagrams(int descriptor,
                          absl::FunctionRef<void(const SocketAddress&, ByteView)> handle);
 
@@ -161,6 +161,7 @@ class SocketTransport final : public Transport {
   std::vector<NodeId> disconnected_peers_;
   std::map<int, std::function<void()>> watchers_;
   std::vector<std::uint8_t> scratch_;
+  MessageBuffer ciphertext_;  // Empty between calls; it only keeps its memory.
   InjectIsolation isolation_{.blocks_input = false, .blocks_output = false};
   Duration busy_time_{};
   Duration wait_time_{};
@@ -168,7 +169,7 @@ class SocketTransport final : public Transport {
   bool has_unaccounted_input_ = false;  // The time since last_input_time_ is not in busy_time_.
   MonotonicTime isolation_end_;
   MonotonicTime link_check_time_;
-  MonotonicTime route_check_time_;
+  MonotonicTime peer_check_time_;
   MonotonicTime next_handshake_log_time_;
   NonceHistory greeting_nonces_;
   MonotonicTime accept_retry_time_ = MonotonicTime::max();  // Until then the listener is ignored.

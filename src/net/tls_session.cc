@@ -12,10 +12,7 @@
 namespace chainkeeper {
 namespace {
 
-using MessageSize = std::uint32_t;
-
-constexpr std::size_t kMaxRecordPlaintextBytes = SSL3_RT_MAX_PLAIN_LENGTH;
-constexpr std::size_t kRecordOverheadBytes = 22;  // The header, the content type and the tag.
+constexpr std::string_view kExporterLabel = "EXPORTER-chainkeeper-messages";
 constexpr std::string_view kKeyIdentity = "chainkeeper";
 constexpr std::string_view kPlaintextProtocolList = "\x09plaintext";  // RFC 7301 section 3.1.
 
@@ -69,14 +66,6 @@ SSL* create_connection() {
   return ssl;
 }
 
-// Throws DecodeError unless the call that returned `result` succeeded, or needs more input.
-void check_tls_result(const SSL* ssl, int result, std::string_view cause) {
-  if (result == 1 || SSL_get_error(ssl, result) == SSL_ERROR_WANT_READ) return;
-  const char* reason = ERR_reason_error_string(ERR_peek_last_error());
-  ERR_clear_error();
-  throw DecodeError(fmt::format("{} (TLS: {})", cause, reason != nullptr ? reason : "closed"));
-}
-
 }  // namespace
 
 TlsSession::TlsSession(const Options& options)
@@ -93,14 +82,19 @@ bool TlsSession::continue_handshake(ByteView input, MessageBuffer& output) {
   BIO_write(SSL_get_rbio(ssl_.get()), input.data(), input.size());
   ERR_clear_error();
   const int result = SSL_do_handshake(ssl_.get());
-  check_tls_result(ssl_.get(), result, "the peer has a different cluster key");
+  if (result != 1 && SSL_get_error(ssl_.get(), result) != SSL_ERROR_WANT_READ) {
+    const char* reason = ERR_reason_error_string(ERR_peek_last_error());
+    ERR_clear_error();
+    throw DecodeError(fmt::format("the peer has a different cluster key (TLS: {})",
+                                  reason != nullptr ? reason : "closed"));
+  }
   // A server can ignore the key and present a certificate instead.
   if (result == 1 && SSL_session_reused(ssl_.get()) != 1) {
     throw DecodeError("the peer has not used the cluster key");
   }
-  ByteWriter records;
-  take_output(records);
-  output.write_bytes(records.get_view());
+  BIO* records = SSL_get_wbio(ssl_.get());
+  const std::size_t byte_count = BIO_ctrl_pending(records);
+  BIO_read(records, output.extend(byte_count), byte_count);
   return result == 1;
 }
 
@@ -118,74 +112,15 @@ bool TlsSession::has_negotiated_plaintext() const {
   return size != 0;
 }
 
-// The size is encrypted too, because the frame around the records is not authenticated.
-MessageBuffer TlsSession::encrypt_message(const MessageBuffer& message) {
-  const std::size_t byte_count = sizeof(MessageSize) + message.size();
-  ByteWriter records(byte_count +
-                     (byte_count / kMaxRecordPlaintextBytes + 1) * kRecordOverheadBytes);
-  ByteWriter plaintext(std::min(byte_count, kMaxRecordPlaintextBytes));
-  plaintext.write(static_cast<MessageSize>(message.size()));
-  message.visit_parts([&](ByteView part) {
-    while (plaintext.size() + part.size() > kMaxRecordPlaintextBytes) {
-      const std::size_t free_byte_count = kMaxRecordPlaintextBytes - plaintext.size();
-      plaintext.write_bytes(part.first(free_byte_count));
-      part = part.subspan(free_byte_count);
-      write_records(plaintext.get_view(), records);
-      plaintext.clear();
-    }
-    plaintext.write_bytes(part);
-  });
-  write_records(plaintext.get_view(), records);
-  MessageBuffer output;
-  output.write_shared_bytes(records.release());
-  return output;
-}
-
-SharedBytes TlsSession::decrypt_message(ByteView records) {
-  std::array<std::uint8_t, sizeof(MessageSize)> prefix{};
-  const std::size_t record_byte_count = records.size();
-  read_plaintext(records, prefix);
-  const auto byte_count = load_unaligned<MessageSize>(prefix.data());
-  if (byte_count > record_byte_count) {
-    throw DecodeError(
-        fmt::format("a frame of {} bytes has a message of {}", record_byte_count, byte_count));
-  }
-  SharedBytes message = SharedBytes::allocate(byte_count);
-  read_plaintext(records, {message.get_mutable_data(), byte_count});
-  if (!records.empty() || BIO_ctrl_pending(SSL_get_rbio(ssl_.get())) != 0) {
-    throw DecodeError("a frame continues after the TLS records of its message");
-  }
-  return message;
-}
-
-void TlsSession::write_records(ByteView plaintext, ByteWriter& output) {
-  CHECK_INVARIANT(SSL_write(ssl_.get(), plaintext.data(), plaintext.size()) > 0,
-                  "SSL_write of {} bytes failed", plaintext.size());
-  take_output(output);
-}
-
-// OpenSSL gets one full record at a time, so that its input buffer stays small.
-void TlsSession::read_plaintext(ByteView& records, MutableByteView plaintext) {
-  ERR_clear_error();
-  while (!plaintext.empty()) {
-    if (SSL_pending(ssl_.get()) == 0) {
-      if (records.empty()) throw DecodeError("a frame ends within the TLS records of its message");
-      const std::size_t input_byte_count =
-          std::min(records.size(), kMaxRecordPlaintextBytes + kRecordOverheadBytes);
-      BIO_write(SSL_get_rbio(ssl_.get()), records.data(), input_byte_count);
-      records = records.subspan(input_byte_count);
-    }
-    std::size_t byte_count = 0;
-    const int result = SSL_read_ex(ssl_.get(), plaintext.data(), plaintext.size(), &byte_count);
-    check_tls_result(ssl_.get(), result, "a message is not authentic");
-    plaintext = plaintext.subspan(byte_count);
-  }
-}
-
-void TlsSession::take_output(ByteWriter& output) {
-  BIO* buffer = SSL_get_wbio(ssl_.get());
-  const std::size_t byte_count = BIO_ctrl_pending(buffer);
-  BIO_read(buffer, output.extend(byte_count), byte_count);
+// RFC 8446 section 7.5.
+std::unique_ptr<StreamCipher> TlsSession::create_cipher() const {
+  std::array<TrafficSecret, 2> secrets{};  // The client's output, and then the server's.
+  CHECK_INVARIANT(SSL_export_keying_material(ssl_.get(), reinterpret_cast<std::uint8_t*>(&secrets),
+                                             sizeof(secrets), kExporterLabel.data(),
+                                             kExporterLabel.size(), nullptr, 0, 0) == 1,
+                  "SSL_export_keying_material failed");
+  if (!options_.is_client) std::swap(secrets[0], secrets[1]);
+  return std::make_unique<StreamCipher>(secrets[0], secrets[1]);
 }
 
 }  // namespace chainkeeper

@@ -7,10 +7,12 @@
 
 #include "net/cluster_key.h"
 #include "net/message_buffer.h"
+#include "net/traffic_cipher.h"
 
 namespace chainkeeper {
 
-// One end of a TLS 1.3 connection with a pre-shared key (RFC 8446 section 2.2), without I/O.
+// One end of a TLS 1.3 handshake with a pre-shared key (RFC 8446 section 2.2), without I/O. It
+// yields the secrets for the connection's messages, which are not TLS records.
 class TlsSession {
  public:
   struct Options {
@@ -36,15 +38,10 @@ class TlsSession {
   // Returns true if both ends have `allows_plaintext`.
   bool has_negotiated_plaintext() const;
 
-  MessageBuffer encrypt_message(const MessageBuffer& message);
-  // Throws DecodeError unless `records` is the peer's next result of encrypt_message.
-  SharedBytes decrypt_message(ByteView records);
+  // Call it only once, because each result starts its counters at 0.
+  std::unique_ptr<StreamCipher> create_cipher() const;
 
  private:
-  void write_records(ByteView plaintext, ByteWriter& output);
-  void read_plaintext(ByteView& records, MutableByteView plaintext);
-  void take_output(ByteWriter& output);
-
   Options options_;  // OpenSSL's callbacks hold its address.
   std::unique_ptr<SSL, void (*)(SSL*)> ssl_;
 };

@@ -8,7 +8,7 @@ namespace chainkeeper {
 namespace {
 
 // It leaves room for a segment after the longest header.
-constexpr std::size_t kMinStreamPayloadBytes = 200;
+constexpr std::size_t kMinStreamPayloadBytes = 182 + kDatagramTrailerBytes;
 
 }  // namespace
 
@@ -53,8 +53,7 @@ SendWindow::SentSegment DatagramStream::send_segment(const SegmentHeader& header
   encode(writer, header);
   const std::size_t max_byte_count = mtu_.get_max_datagram_bytes();
   const ByteView segment = bytes.first(std::min(bytes.size(), max_byte_count - writer.size()));
-  output.transport.send_bulk_datagram(
-      output.peer, {writer.get_view(), segment, max_byte_count, output.is_authenticated_whole});
+  output.transport.send_bulk_datagram(output.peer, {writer.get_view(), segment, max_byte_count});
   const auto datagram_byte_count = static_cast<std::uint16_t>(writer.size() + segment.size());
   writer.truncate(owner_byte_count);
   return {segment.size(), datagram_byte_count};
@@ -74,9 +73,8 @@ void DatagramStream::send_padded_report(LossReport report, bool is_probe, std::s
   encode(writer, StreamHeader{{window_.get_base(), assembler_.get_received(), std::move(report)},
                               {window_.get_end(), window_.take_serial(), is_probe}});
   const std::vector<std::uint8_t> padding(byte_count - std::min(byte_count, writer.size()));
-  output.transport.send_bulk_datagram(
-      output.peer, {writer.get_view(), padding, PathMtu::kBaseBytes, output.is_authenticated_whole,
-                    /*may_share_packet=*/byte_count == 0});
+  output.transport.send_bulk_datagram(output.peer, {writer.get_view(), padding, PathMtu::kBaseBytes,
+                                                    /*may_share_packet=*/byte_count == 0});
   writer.truncate(owner_byte_count);
 }
 

@@ -16,7 +16,6 @@ struct StreamOutput {
   ByteWriter header;  // A StreamHeader follows it.
   // If it is not empty, it precedes a SegmentHeader in each datagram but the first of a frame.
   ByteWriter continuation_header;
-  bool is_authenticated_whole = false;  // As in BulkDatagram.
 };
 
 // One end of a reliable, ordered stream of frames in each direction, over datagrams that fit the

@@ -30,10 +30,9 @@ struct IngressHeader {
   std::uint16_t max_datagram_byte_count = 0;  // For the egress.
   EdgeSequence stamped = 0;                   // The edge sends no record before this one again.
   EdgeSequence received = 0;                  // It has the outcomes before this one.
-  // The datagrams of both directions are authenticated whole. Only then may they hold commands.
-  bool sends_commands = false;
-  std::uint32_t wait_milliseconds = 0;  // Of the oldest frame that is not stamped.
-  MonotonicTime send_time;              // On the edge's clock.
+  bool sends_commands = false;                // Only then may its frames hold commands.
+  std::uint32_t wait_milliseconds = 0;        // Of the oldest frame that is not stamped.
+  MonotonicTime send_time;                    // On the edge's clock.
 };
 
 // Followed by a SegmentHeader.
@@ -111,8 +110,6 @@ struct EgressFrameHeader {
 inline constexpr std::size_t kIngressHeaderBytes = 92;
 inline constexpr std::size_t kIngressContinuationBytes = 24;
 inline constexpr std::size_t kEgressHeaderBytes = 95;
-static_assert(kIngressContinuationBytes <= kAuthenticatedContinuationBytes);
-static_assert(static_cast<std::uint8_t>(IngressContinuation::kType) == kContinuationDatagramType);
 
 // With the FrameSize.
 inline constexpr std::size_t kIngressFrameHeaderBytes = 29;

@@ -17,7 +17,7 @@ namespace chainkeeper {
 using FrameSize = std::uint32_t;
 inline constexpr std::size_t kMaxFrameBytes = std::size_t{128} << 10U;
 inline constexpr std::size_t kMaxStreamWindowBytes = std::size_t{4} << 20U;
-// A header with this many gaps lies within the bytes that a datagram's tag covers.
+// A header with this many gaps fits in kBaseDatagramBytes.
 inline constexpr std::size_t kMaxReportedGapCount = 16;
 
 // Followed by the segment.

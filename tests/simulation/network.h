@@ -73,13 +73,8 @@ class Process final : public Transport {
   void send_encoded_message(const NodeId& to, const MessageBuffer& message) override;
   void send_encoded_datagram(const SocketAddress& to, ByteView datagram) override;
   void send_bulk_datagram(const SocketAddress& to, const BulkDatagram& datagram) override {
-    // A new leader announces itself before it knows the edge. Any tag covers all of that header.
-    has_sent_partial_tag_ |= !datagram.is_authenticated_whole && !datagram.body.empty() &&
-                             DatagramType{datagram.header[0]} != DatagramType::kTunnel;
     send_observed_datagram(to, datagram);
   }
-  // Counts only the streams between edges and leaders.
-  bool has_sent_partial_tag() const { return has_sent_partial_tag_; }
   StreamStatus get_stream_status(const NodeId& peer) const override;
   void disconnect(const NodeId& peer) override;
   void set_hang_notices(const std::vector<TaggedDatagram>& notices) override {
@@ -169,7 +164,6 @@ class Process final : public Transport {
   Duration link_free_time_{};
   Duration input_cost_{};
   Duration busy_end_time_{};
-  bool has_sent_partial_tag_ = false;
   bool is_hung_ = false;
   bool refuses_connections_ = false;
   bool is_output_discarded_ = false;

@@ -245,7 +245,6 @@ void EdgeServer::release_frame(Edge& edge, const OutcomeFrame& outcomes) {
 StreamOutput& EdgeServer::prepare_output(Edge& edge) {
   const EdgeSession& session = get_session(edge.id);
   output_.peer = edge.address;
-  output_.is_authenticated_whole = edge.sends_commands;
   set_datagram_header(
       output_.header,
       EgressHeader{edge.id, context_.partition, context_.generation, context_.term,

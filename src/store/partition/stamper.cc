@@ -43,7 +43,7 @@ std::size_t count_edge_records(ByteView records, ClockMode clock_mode, bool allo
     if (kind <= RecordKind::kTick) continue;
     if (kind == RecordKind::kProgress) throw DecodeError("an edge has sent a progress record");
     if (!allows_commands && (is_command(kind) || clock_mode == ClockMode::kLive))
-      throw DecodeError("a frame that is not authenticated whole has a command");
+      throw DecodeError("the frame of an edge without sends_commands has a command");
   }
   return count;
 }

@@ -1,4 +1,4 @@
-// Commands travel only in datagrams whose tags cover every byte.
+// Only an edge that declares commands may send them.
 #include <gmock/gmock.h>
 
 #include "simulation/edge_segment.h"
@@ -8,20 +8,6 @@ namespace chainkeeper::simulation {
 namespace {
 
 using CommandFrameTest = Scenario;
-
-TEST_F(CommandFrameTest, BothDirectionsOfAnEdgeWithCommandsAreAuthenticatedWhole) {
-  Cluster& cluster = start_cluster();
-  cluster.get_network().get_conditions().datagram_loss_probability = 0.05;
-  std::set<const Process*> senders;
-  observe<IngressHeader>(
-      [&](const Envelope& envelope, const auto&) { senders.insert(envelope.from); });
-  observe<EgressHeader>(
-      [&](const Envelope& envelope, const auto&) { senders.insert(envelope.from); });
-  cluster.run_for(500ms);
-  cluster.finish();
-  EXPECT_GE(senders.size(), 2);
-  for (const Process* sender : senders) EXPECT_FALSE(sender->has_sent_partial_tag());
-}
 
 TEST_F(CommandFrameTest, LeaderRefusesAPacketThatWasAlteredIntoACommand) {
   constexpr std::size_t kKindOffset = kIngressFrameHeaderBytes + kRecordHeaderBytes - 1;
@@ -33,7 +19,6 @@ TEST_F(CommandFrameTest, LeaderRefusesAPacketThatWasAlteredIntoACommand) {
         std::exchange(is_altered, true)) {
       return;
     }
-    EXPECT_TRUE(envelope.from->has_sent_partial_tag());
     store_unaligned(envelope.bytes.get_mutable_data() + kIngressHeaderBytes + kKindOffset,
                     RecordKind::kCommand);
   });

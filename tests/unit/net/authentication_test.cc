@@ -1,8 +1,9 @@
-// Altered messages and datagrams of a peer that has the cluster key.
+// Altered messages of a peer that has the cluster key.
 #include <gmock/gmock.h>
 
-#include "net/datagram_key.h"
+#include "base/byte_reader.h"
 #include "net/handshake.h"
+#include "support/link_encryption.h"
 
 namespace chainkeeper {
 namespace {
@@ -12,20 +13,6 @@ using enum PacketAuthentication;
 
 constexpr SocketAddress kFirstHost{0xc000'0201, 7000};
 constexpr SocketAddress kSecondHost{0xc000'0202, 7000};
-
-ClusterKey create_random_key() {
-  const std::string path = testing::TempDir() + "key-" + std::to_string(generate_random_id());
-  ClusterKey::generate_file(path);
-  const ClusterKey key = ClusterKey::read_file(path);
-  std::filesystem::remove(path);
-  return key;
-}
-
-Bytes flatten_message(const MessageBuffer& message) {
-  Bytes bytes;
-  message.visit_parts([&](ByteView part) { bytes.insert(bytes.end(), part.begin(), part.end()); });
-  return bytes;
-}
 
 class AuthenticationTest : public testing::Test {
  protected:
@@ -44,19 +31,25 @@ class AuthenticationTest : public testing::Test {
       message = flatten_message(receiver->handle_message(message).value_or(MessageBuffer{}));
     }
     ASSERT_TRUE(initiator.is_complete() && acceptor.is_complete() && message.empty());
-    client = initiator.take_tls_session();
-    server = acceptor.take_tls_session();
+    client = initiator.take_cipher();
+    server = acceptor.take_cipher();
   }
 
   Bytes encrypt_text(std::string_view text) const {
     MessageBuffer message;
     message.write_bytes(get_text_bytes(text));
-    return flatten_message(client->encrypt_message(message));
+    MessageBuffer frame;
+    client->encrypt_message(message, frame);
+    return flatten_message(frame);
+  }
+
+  std::string decrypt_text(Bytes frame) const {
+    return std::string(get_text(server->decrypt_message(frame)));
   }
 
   ClusterKey key = create_random_key();
-  std::unique_ptr<TlsSession> client;
-  std::unique_ptr<TlsSession> server;
+  std::unique_ptr<StreamCipher> client;
+  std::unique_ptr<StreamCipher> server;
 };
 
 TEST_F(AuthenticationTest, UsesPlaintextOnlyIfBothEndsAllowIt) {
@@ -69,7 +62,7 @@ TEST_F(AuthenticationTest, UsesPlaintextOnlyIfBothEndsAllowIt) {
   }
 }
 
-TEST_F(AuthenticationTest, NodesUseTlsBetweenHostsUnlessBothOptOut) {
+TEST_F(AuthenticationTest, NodesEncryptBetweenHostsUnlessBothOptOut) {
   connect_nodes(kFirstHost, kSecondHost, kBetweenHosts, kBetweenHosts);
   EXPECT_TRUE(client && server);
   connect_nodes(kFirstHost, {kFirstHost.ip, 7001}, kBetweenHosts, kBetweenHosts);
@@ -79,24 +72,6 @@ TEST_F(AuthenticationTest, NodesUseTlsBetweenHostsUnlessBothOptOut) {
   EXPECT_THAT([&] { connect_nodes(kFirstHost, kSecondHost, kNever, kBetweenHosts); },
               testing::ThrowsMessage<DecodeError>(
                   testing::HasSubstr("only the peer has CHAINKEEPER_AUTHENTICATE_PACKETS=0")));
-}
-
-TEST_F(AuthenticationTest, ByDefaultNoByteOfAPacketCanChangeBetweenHosts) {
-  unsetenv("CHAINKEEPER_AUTHENTICATE_PACKETS");
-  const DatagramKey datagram_key(key);
-  Bytes bytes(1400, kFirstBulkDatagramType);
-  const AuthenticationTag tag = datagram_key.compute_tag(kFirstHost, kSecondHost, {bytes});
-  EXPECT_TRUE(datagram_key.verify_tag(tag, kFirstHost, kSecondHost, bytes));
-  ++bytes.back();
-  EXPECT_FALSE(datagram_key.verify_tag(tag, kFirstHost, kSecondHost, bytes));
-}
-
-TEST_F(AuthenticationTest, RefusesThePacketsOfAHostThatHasOptedOutAlone) {
-  const DatagramKey sender(key, kNever);
-  const Bytes bytes(1400, kFirstBulkDatagramType);
-  const AuthenticationTag tag = sender.compute_tag(kFirstHost, kSecondHost, {bytes});
-  EXPECT_TRUE(sender.verify_tag(tag, kFirstHost, kSecondHost, bytes));
-  EXPECT_FALSE(DatagramKey(key, kBetweenHosts).verify_tag(tag, kFirstHost, kSecondHost, bytes));
 }
 
 TEST_F(AuthenticationTest, RefusesAHelloWithAnAlteredSender) {
@@ -112,48 +87,38 @@ TEST_F(AuthenticationTest, RefusesAMessageWithAnyAlteredByte) {
     complete_handshake();
     Bytes records = encrypt_text("block");
     records[index] ^= 1U;
-    EXPECT_THROW(server->decrypt_message(records), DecodeError) << index;
+    EXPECT_THROW(decrypt_text(records), DecodeError) << index;
   }
 }
 
 TEST_F(AuthenticationTest, RefusesInjectedRepeatedSkippedAndTruncatedMessages) {
   complete_handshake();
-  EXPECT_THROW(server->decrypt_message(get_text_bytes("unblock 100.64.0.7")), DecodeError);
+  EXPECT_THROW(decrypt_text(Bytes(30, 1)), DecodeError);
 
   complete_handshake();
   const Bytes first = encrypt_text("first");
-  EXPECT_EQ(get_text(server->decrypt_message(first).get_view()), "first");
-  EXPECT_THROW(server->decrypt_message(first), DecodeError);
+  EXPECT_EQ(decrypt_text(first), "first");
+  EXPECT_THROW(decrypt_text(first), DecodeError);
 
   complete_handshake();
   encrypt_text("skipped");
-  EXPECT_THROW(server->decrypt_message(encrypt_text("second")), DecodeError);
+  EXPECT_THROW(decrypt_text(encrypt_text("second")), DecodeError);
 
-  complete_handshake();
-  Bytes records = encrypt_text(std::string(20'000, 'a'));
-  records.resize(5 + load_big_endian16(&records[3]));  // The first of two whole records.
-  EXPECT_THROW(server->decrypt_message(records), DecodeError);
+  for (const std::size_t byte_count : {1, 16, 16'400, 20'015}) {
+    complete_handshake();
+    Bytes frame = encrypt_text(std::string(20'000, 'a'));
+    frame.resize(byte_count);
+    EXPECT_THROW(decrypt_text(frame), DecodeError);
+  }
 }
 
-TEST_F(AuthenticationTest, WholeDatagramTagCoversEveryByteAndCannotBeDowngraded) {
-  const DatagramKey datagram_key(key);
-  const SocketAddress from{1, 2};
-  const SocketAddress to{3, 4};
-  for (const std::uint8_t type : {kFirstBulkDatagramType, kContinuationDatagramType}) {
-    Bytes bytes(1400, type);
-    AuthenticationTag tag =
-        datagram_key.compute_tag(from, to,
-                                 {ByteView(bytes).first(24), ByteView(bytes).subspan(24), 0,
-                                  /*is_authenticated_whole=*/true});
-    EXPECT_TRUE(datagram_key.verify_tag(tag, from, to, bytes));
-    for (std::uint8_t& byte : bytes) {
-      byte ^= 1U;
-      EXPECT_FALSE(datagram_key.verify_tag(tag, from, to, bytes));
-      byte ^= 1U;
-    }
-    tag[0] ^= 1U;
-    EXPECT_FALSE(datagram_key.verify_tag(tag, from, to, bytes));
-  }
+TEST_F(AuthenticationTest, RefusesAReflectedMessageAndOneOfAnotherConnection) {
+  complete_handshake();
+  const Bytes frame = encrypt_text("block");
+  Bytes reflected = frame;
+  EXPECT_THROW(client->decrypt_message(reflected), DecodeError);
+  complete_handshake();
+  EXPECT_THROW(decrypt_text(frame), DecodeError);
 }
 
 }  // namespace

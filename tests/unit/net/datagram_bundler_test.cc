@@ -23,8 +23,7 @@ TEST(DatagramBundlerTest, KeepsTheBytesAndOrderOfEachPeersBulkDatagrams) {
       received[to].emplace_back(datagram.begin(), datagram.end());
       ++count;
     });
-    EXPECT_TRUE(count == 1 ||
-                (packet.is_authenticated_whole && packet.size() <= kBaseDatagramBytes));
+    EXPECT_TRUE(count == 1 || packet.size() <= kBaseDatagramBytes);
   });
   for (int index = 0; index < 20'000; ++index) {
     const SocketAddress peer{static_cast<std::uint32_t>(random() % (index < 10'000 ? 3 : 100)), 1};

@@ -406,8 +406,25 @@ TEST_F(ClusterKeyTest, RefusesAPeerWithNoKeyOrAnotherKey) {
   expect_nothing_received();
 }
 
-TEST_F(ClusterKeyTest, RefusesARecordedDatagramFromAnotherAddress) {
+TEST_F(ClusterKeyTest, DeliversTheDatagramsThatWaitedForTheChallengeInOrder) {
+  std::vector<std::size_t> expected_sizes{1, 1400, 300, 1400, 20'000, 1400, 7};
+  for (const std::size_t size : expected_sizes) {
+    const std::vector bytes(size, kFirstBulkDatagramType);
+    sender.transport->send_bulk_datagram(receiver.transport->get_id().address, {bytes, {}, 1400});
+  }
+  ASSERT_TRUE(run_until([&] { return receiver.datagram_sizes.size() == expected_sizes.size(); }));
+  EXPECT_EQ(receiver.datagram_sizes, expected_sizes);
+}
+
+TEST_F(ClusterKeyTest, ARestartedReceiverRefusesARecordedDatagramAndAcceptsNewOnes) {
   const SocketAddress address = receiver.transport->get_id().address;
+  const auto send_until_received = [&](std::uint8_t type) {
+    return run_until([&] {
+      sender.transport->send_encoded_datagram(address, std::array{type});
+      return std::ranges::count(receiver.datagram_types, type) > 0;
+    });
+  };
+  ASSERT_TRUE(send_until_received(2));
   receiver.transport.reset();
   std::array<std::uint8_t, 100> recorded{};
   ssize_t byte_count = 0;
@@ -415,16 +432,36 @@ TEST_F(ClusterKeyTest, RefusesARecordedDatagramFromAnotherAddress) {
     const FileDescriptor recorder = open_shared_datagram_socket(address);
     sender.transport->send_encoded_datagram(address, std::array<std::uint8_t, 1>{1});
     ASSERT_TRUE(run_until([&] {
-      if (byte_count <= 0) byte_count = recv(recorder.get(), recorded.data(), recorded.size(), 0);
-      return byte_count > 0;
+      if (recorded[0] != 1) byte_count = recv(recorder.get(), recorded.data(), recorded.size(), 0);
+      return recorded[0] == 1;
     }));
   }
   receiver.transport.emplace(address, false, key);
+  ASSERT_TRUE(send_until_received(3));
+
+  const SocketAddress sender_address = sender.transport->get_id().address;
+  sender.transport.reset();
   const sockaddr_in native = to_sockaddr(address);
-  ASSERT_EQ(sendto(open_node_sockets(kLoopback).control_datagrams.get(), recorded.data(),
-                   byte_count, 0, reinterpret_cast<const sockaddr*>(&native), sizeof(native)),
-            byte_count);
-  expect_nothing_received();
+  for (const SocketAddress& source : {sender_address, kLoopback}) {
+    ASSERT_EQ(sendto(open_datagram_socket(source).get(), recorded.data(), byte_count, 0,
+                     reinterpret_cast<const sockaddr*>(&native), sizeof(native)),
+              byte_count);
+  }
+  sender.transport.emplace(sender_address, false, key);
+  ASSERT_TRUE(send_until_received(4));
+  EXPECT_EQ(std::ranges::count(receiver.datagram_types, 1), 0);
+}
+
+TEST_F(ClusterKeyTest, AHungLoopNotifiesAPeerToWhichItHasSentNothing) {
+  sender.transport->enable_hang_notices();
+  sender.transport->set_hang_notices(
+      {{receiver.transport->get_id().address, encode_to_bytes(std::uint8_t{9})}});
+  for (const MonotonicTime end = get_monotonic_time() + 60s; receiver.datagram_types.empty();) {
+    ASSERT_LT(get_monotonic_time(), end);
+    for (int count = 0; count < 2; ++count) sender.transport->run_once(sender, 1ms);
+    receiver.transport->run_once(receiver, 2 * kHangTimeout);
+  }
+  EXPECT_EQ(receiver.datagram_types.front(), 9);
 }
 
 TEST_F(ClusterKeyTest, RecordedOrTruncatedGreetingsNeverPauseTheListener) {
@@ -475,10 +512,14 @@ TEST_F(ClusterKeyTest, RefusesARecordedHandshake) {
   EXPECT_THROW(second_acceptor.handle_message(proof.get_view()), DecodeError);
 }
 
-TEST_F(ClusterKeyTest, DeliversMessagesOfAnySizeThroughTls) {
+TEST_F(ClusterKeyTest, DeliversEncryptedMessagesOfAnySize) {
   sender.transport->enable_zero_copy();
   std::vector<std::string> expected{"", std::string(5'000'000, 'a')};
-  for (std::size_t size = 16'360; size < 16'400; ++size) expected.emplace_back(size, 'b');
+  for (const std::size_t boundary : {1024, 12'288, 16'384, 65'536}) {
+    for (std::size_t size = boundary - 30; size < boundary + 10; ++size) {
+      expected.emplace_back(size, 'b');
+    }
+  }
   for (const std::string& text : expected) {
     sender.transport->send_message(receiver.transport->get_id(), make_payload(text));
   }

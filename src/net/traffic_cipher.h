@@ -1,0 +1,101 @@
+// AES-128-GCM for one direction of a link. docs/wire-format.md specifies the construction.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "net/cluster_key.h"
+#include "net/message_buffer.h"
+
+namespace chainkeeper {
+
+// A plaintext takes one counter value, and one more for each full 64 KiB.
+inline std::uint64_t get_counter_increment(std::size_t byte_count) {
+  return 1 + (byte_count >> 16U);
+}
+
+// The counter's bits above these select the key. A key thus encrypts about 2^34 blocks, which is
+// below the limit of RFC 8446 section 5.5.
+inline constexpr unsigned kKeyCounterBitCount = 22;
+
+// Selects the CPU's fastest implementation. Call it before a signal handler may encrypt. Throws
+// InputError if the CPU lacks AES-NI.
+void initialize_traffic_ciphers();
+
+// The expanded key of one epoch, which is a range of counters.
+struct EpochKey {
+  EpochKey(const TrafficSecret& secret, std::uint64_t counter);
+
+  bool covers_counter(std::uint64_t counter) const {
+    return counter >> kKeyCounterBitCount == epoch;
+  }
+  std::array<std::uint8_t, 12> make_nonce(std::uint64_t counter) const;
+
+  alignas(64) std::array<std::uint8_t, 1024> schedule;
+  std::array<std::uint8_t, 12> nonce_mask;
+  std::uint64_t epoch;
+};
+
+// Invariant: a secret is given to at most one Encryptor, which cannot be copied and whose counter
+// only grows. So no nonce repeats under a key.
+class Encryptor {
+ public:
+  explicit Encryptor(const TrafficSecret& secret, std::uint64_t first_counter = 0)
+      : secret_(secret), counter_(first_counter) {}
+  Encryptor(const Encryptor&) = delete;
+  Encryptor& operator=(const Encryptor&) = delete;
+
+  // Returns the counter of the next plaintext.
+  std::uint64_t get_counter() const { return counter_; }
+
+  // Async-signal-safe.
+  AuthenticationTag encrypt_in_place(ByteView associated_data, MutableByteView bytes);
+
+  // Writes the ciphertext and then the tag to `output`.
+  void encrypt_message(const MessageBuffer& message, std::uint8_t* output);
+
+ private:
+  std::array<std::uint8_t, 12> take_nonce(std::size_t byte_count);
+
+  TrafficSecret secret_;
+  std::uint64_t counter_;
+  std::optional<EpochKey> key_;
+};
+
+class Decryptor {
+ public:
+  explicit Decryptor(const TrafficSecret& secret) : secret_(secret), key_(secret, 0) {}
+
+  // Returns false if the input is not authentic. `bytes` must then be discarded.
+  [[nodiscard]] bool decrypt_in_place(std::uint64_t counter, ByteView associated_data,
+                                      MutableByteView bytes, const AuthenticationTag& tag);
+
+ private:
+  TrafficSecret secret_;
+  EpochKey key_;  // Of the latest authentic input.
+};
+
+// Both directions of a connection. The counters are implicit, so a message is authentic only in
+// its own position.
+class StreamCipher {
+ public:
+  StreamCipher(const TrafficSecret& output_secret, const TrafficSecret& input_secret)
+      : encryptor_(output_secret), decryptor_(input_secret) {}
+
+  // Appends the ciphertext and the tag to `output`.
+  void encrypt_message(const MessageBuffer& message, MessageBuffer& output) {
+    encryptor_.encrypt_message(message, output.extend(message.size() + sizeof(AuthenticationTag)));
+  }
+
+  // Returns the plaintext, which replaces the start of `frame`. Throws DecodeError unless `frame`
+  // is the peer's next message.
+  ByteView decrypt_message(MutableByteView frame);
+
+ private:
+  Encryptor encryptor_;
+  Decryptor decryptor_;
+  std::uint64_t input_counter_ = 0;
+};
+
+}  // namespace chainkeeper
