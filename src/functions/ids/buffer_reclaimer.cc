@@ -2,18 +2,22 @@
 
 #include <algorithm>
 #include <chrono>
+#include <functional>
 #include <utility>
 
 namespace chainkeeper::ids {
 namespace {
 
-// Buffers are freed above the first share of a limit. A search frees them down to the second.
+// Buffers are freed above the first share of a limit. The search of a subscriber's flows, which has
+// no small bound, frees them down to the second.
 constexpr std::uint32_t kHighUsageEighths = 7;
 constexpr std::uint32_t kLowUsageEighths = 6;
 
-// These bound the work of searches that free too little. The second kind reads the whole table.
-constexpr Duration kSubscriberSearchInterval = std::chrono::seconds(1);
-constexpr Duration kTableSearchInterval = std::chrono::seconds(5);
+constexpr std::uint32_t kSlotsPerSearch = 256;
+constexpr std::size_t kMaxEvictionsPerSearch = 8;  // Of a clock hand.
+constexpr Duration kMinEvictedIdleTime = std::chrono::seconds(1);
+constexpr Duration kRevolutionDelay = std::chrono::seconds(1);
+constexpr Duration kHandTimeout = std::chrono::minutes(10);
 
 }  // namespace
 
@@ -23,59 +27,55 @@ void BufferReclaimer::reclaim_buffers(const Inspection& inspection, Resource res
     if (!quotas_.exceeds_eighths(account, resource, kHighUsageEighths)) [[likely]] {
       continue;
     }
-    if (account.scope != QuotaTable::Scope::kSubscriber && flows_.get_idle_index().is_complete()) {
-      evict_indexed_flows(inspection, account, resource);
-    } else if (recent_searches_.peek(account) == nullptr) {
-      reclaim_account(inspection, account, resource);
-    }
+    const Hand* hand = hands_.peek(account);
+    if (hand == nullptr || hand->is_moving)
+      search_flows(inspection, account, resource,
+                   hand != nullptr ? *hand : Hand{.is_moving = true});
   }
 }
 
-void BufferReclaimer::evict_indexed_flows(const Inspection& inspection,
-                                          const QuotaTable::AccountKey& account,
-                                          Resource resource) {
-  IdleFlowIndex& index = flows_.get_idle_index();
-  for (int count = 0; count < kMaxEvictedOwnerCount; ++count) {
-    const std::optional<FlowKey> key = index.pop_flow(account, resource);
-    if (!key) return;
-    if (*key == inspection.packet.flow) {
-      index.record_activity(*key, inspection.packet.time);
-    } else if (flows_.free_buffers(*key, resource)) {
-      ++inspection.counters.buffer_limit_hits;
-    }
-    if (!quotas_.exceeds_eighths(account, resource, kHighUsageEighths)) return;
-  }
-}
-
-// Searches the subscriber's flows, or all flows for a shared account whose index is incomplete.
-void BufferReclaimer::reclaim_account(const Inspection& inspection,
-                                      const QuotaTable::AccountKey& account, Resource resource) {
+void BufferReclaimer::search_flows(const Inspection& inspection,
+                                   const QuotaTable::AccountKey& account, Resource resource,
+                                   Hand hand) {
   const Packet& packet = inspection.packet;
-  const bool is_subscriber = account.scope == QuotaTable::Scope::kSubscriber;
-  IdleFlowIndex& index = flows_.get_idle_index();
-  bool is_index_complete = !is_subscriber;
+  const auto add_candidate = [&](const FlowKey& key, const Flow& flow, Duration idle_time) {
+    const auto accounts = QuotaTable::make_keys(key, flow.allocation.get_pool(), resource);
+    if (idle_time >= kMinEvictedIdleTime && flow.has_reclaimable_buffers(resource) &&
+        accounts[static_cast<std::size_t>(account.scope)] == account && key != packet.flow) {
+      candidates_.push_back({flow.has_large_buffers(), idle_time, key});
+    }
+  };
   candidates_.clear();
-  flows_.visit_buffered_flows(is_subscriber ? &packet.flow.local_address : nullptr, packet.time,
-                              [&](const FlowKey& key, Flow& flow, Duration idle_time) {
-                                if (is_index_complete && flow.has_reclaimable_buffers())
-                                  is_index_complete = index.contains_flow(key);
-                                const auto accounts = QuotaTable::make_keys(
-                                    key, flow.allocation.get_pool(), resource);
-                                if (idle_time >= kMinReclaimedIdleTime && key != packet.flow &&
-                                    accounts[static_cast<std::size_t>(account.scope)] == account) {
-                                  candidates_.push_back({flow.has_large_buffers(), idle_time, key});
-                                }
-                              });
-  if (is_index_complete) index.mark_complete();
+  const bool is_subscriber = account.scope == QuotaTable::Scope::kSubscriber;
+  std::uint32_t next_slot = UINT32_MAX;
+  if (is_subscriber) {
+    flows_.visit_buffered_flows(packet.flow.local_address, packet.time, add_candidate);
+  } else {
+    next_slot =
+        flows_.scan_buffered_flows(hand.next_slot, kSlotsPerSearch, packet.time, add_candidate);
+  }
   std::ranges::stable_sort(candidates_, std::greater(), [](const Candidate& candidate) {
     return std::pair(candidate.has_large_buffers, candidate.idle_time);
   });
-  for (const Candidate& candidate : candidates_) {
-    if (flows_.free_buffers(candidate.key, resource)) ++inspection.counters.buffer_limit_hits;
-    if (!quotas_.exceeds_eighths(account, resource, kLowUsageEighths)) return;
+  const std::uint32_t target_eighths = is_subscriber ? kLowUsageEighths : kHighUsageEighths;
+  const std::size_t max_count = is_subscriber ? SIZE_MAX : kMaxEvictionsPerSearch;
+  bool has_room = false;
+  std::size_t count = 0;
+  for (; !has_room && count < std::min(candidates_.size(), max_count); ++count) {
+    flows_.free_buffers(candidates_[count].key, resource);
+    has_room = !quotas_.exceeds_eighths(account, resource, target_eighths);
   }
-  recent_searches_.insert(
-      account, packet.time + (is_subscriber ? kSubscriberSearchInterval : kTableSearchInterval));
+  inspection.counters.buffer_limit_hits += count;
+  hand.has_evicted |= count > 0;
+  // The hand waits for the candidates that are still needed.
+  if (has_room || count == candidates_.size()) hand.next_slot = next_slot;
+
+  if (const auto row = hands_.find(account)) row.erase();
+  if (hand.next_slot != UINT32_MAX) {
+    *hands_.insert(account, packet.time + kHandTimeout) = hand;
+  } else if (is_subscriber ? !has_room : !hand.has_evicted) {
+    hands_.insert(account, packet.time + kRevolutionDelay);
+  }
 }
 
 }  // namespace chainkeeper::ids

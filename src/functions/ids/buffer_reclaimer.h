@@ -1,7 +1,11 @@
-// Frees the buffers of idle flows when a quota is nearly full.
+// Frees the buffers of idle flows when a quota is nearly full, and costs nothing before that.
 //
 // A connection can end without a packet that shows it, and its row then stays for hours. Its
 // buffers must not keep later flows from being inspected.
+//
+// A packet that finds an account nearly full searches some flows, and evicts the longest idle of
+// them until the account has room. For a subscriber's account those are all its flows. Each other
+// account has a clock hand, which moves over the flow table by a fixed number of slots per search.
 #pragma once
 
 #include <cstdint>
@@ -14,7 +18,7 @@ namespace chainkeeper::ids {
 class BufferReclaimer {
  public:
   BufferReclaimer(TableSetup& setup, QuotaTable& quotas, FlowTable& flows)
-      : quotas_(quotas), flows_(flows), recent_searches_(setup, "reclaimed_quotas") {}
+      : quotas_(quotas), flows_(flows), hands_(setup, "reclaimed_quotas") {}
 
   // Makes room in the accounts that the inspected flow is charged to.
   void reclaim_buffers(const Inspection& inspection, Resource resource);
@@ -26,14 +30,20 @@ class BufferReclaimer {
     FlowKey key;
   };
 
-  void evict_indexed_flows(const Inspection& inspection, const QuotaTable::AccountKey& account,
-                           Resource resource);
-  void reclaim_account(const Inspection& inspection, const QuotaTable::AccountKey& account,
-                       Resource resource);
+  // A revolution starts without a row. One that is not moving delays that until it expires.
+  struct Hand {
+    std::uint32_t next_slot = 0;
+    bool is_moving = false;
+    bool has_evicted = false;  // In this revolution.
+    std::uint16_t reserved = 0;
+  };
+
+  void search_flows(const Inspection& inspection, const QuotaTable::AccountKey& account,
+                    Resource resource, Hand hand);
 
   QuotaTable& quotas_;
   FlowTable& flows_;
-  Table<QuotaTable::AccountKey, std::uint8_t> recent_searches_;  // A row delays the next search.
+  Table<QuotaTable::AccountKey, Hand> hands_;
   std::vector<Candidate> candidates_;
 };
 

@@ -1,6 +1,6 @@
 #include "buffer_store.h"
 
-#include <cstring>
+#include <utility>
 
 namespace chainkeeper::ids {
 namespace {
@@ -13,45 +13,16 @@ constexpr std::size_t kMaxHeldRangeCount = 2048;
 BufferStore::BufferStore(TableSetup& setup, QuotaTable& quotas)
     : quotas_(quotas),
       blobs_(setup, "blobs"),
-      pages_(setup, "pages"),
+      interned_blobs_(setup),
+      pages_(setup),
       created_id_counts_(setup, "buffer_ids") {}
 
-template <typename Visit>
-void BufferStore::visit_pages(PageKey first_page, Range range, Visit visit) {
-  if (range.is_empty()) return;
-  for (Position index = range.begin / kPageBytes; index * kPageBytes < range.end; ++index) {
-    const Range part = range.intersect({index * kPageBytes, (index + 1) * kPageBytes});
-    visit(PageKey{first_page.owner_key, first_page.index + index}, part.begin % kPageBytes, part);
-  }
-}
-
 void BufferStore::prefetch_stream(const BufferOwner& owner) {
-  for (const BlobKind kind :
-       {BlobKind::kRetainedBytes, BlobKind::kPartialMatches, BlobKind::kParserState}) {
-    blobs_.prefetch(make_key(owner, kind));
+  using enum BlobKind;
+  for (const BlobKind kind : {kRetainedBytes, kPartialMatches, kHeldRanges, kParserState}) {
+    if (owner.has_blob(kind) && owner.get_interned_index(kind) == InternedBlobs::kNoIndex)
+      blobs_.prefetch(make_key(owner, kind));
   }
-  quotas_.prefetch_accounts(owner.key, owner.allocation.get_pool(), owner.resource);
-}
-
-void BufferStore::prefetch_pages(PageKey first_page, Range range) const {
-  if (range.get_size() <= kPageBytes) return;
-  visit_pages(first_page, range, [&](const PageKey& key, Position /*offset*/, Range /*part*/) {
-    constexpr Position kPagesPerLoad = 128;
-    pages_.prefetch(key);
-    if ((key.index + 1) % kPagesPerLoad == 0) pages_.load_prefetched_rows();
-  });
-  pages_.load_prefetched_rows();
-}
-
-std::int64_t BufferStore::count_page_bytes(const RangeSet& ranges) {
-  Position page_count = 0;
-  Position next_index = 0;
-  for (const Range& range : ranges.intervals) {
-    const Position end_index = (range.end + kPageBytes - 1) / kPageBytes;
-    page_count += end_index - std::max(next_index, range.begin / kPageBytes);
-    next_index = end_index;
-  }
-  return page_count * kPageRowBytes;
 }
 
 bool BufferStore::charge(const BufferOwner& owner, std::int64_t byte_count) {
@@ -69,8 +40,18 @@ bool BufferStore::write_blob(const BufferOwner& owner, std::uint64_t key,
 bool BufferStore::store_bytes(const BufferOwner& owner, BlobKind kind, ByteView bytes) {
   if (bytes.empty() && !owner.has_blob(kind)) return true;
   const std::uint64_t key = make_key(owner, kind);
-  const std::size_t old_byte_count = owner.has_blob(kind) ? blobs_.get_byte_count(key) : 0;
-  if (!write_blob(owner, key, old_byte_count, bytes)) return false;
+  const InternedBlobs::Index old_index = owner.get_interned_index(kind);
+  const bool has_rows = owner.has_blob(kind) && old_index == InternedBlobs::kNoIndex;
+  InternedBlobs::Index* index = owner.find_interned_index(kind);
+  const InternedBlobs::Index new_index =
+      index != nullptr ? interned_blobs_.add_reference(bytes) : InternedBlobs::kNoIndex;
+  const ByteView own_bytes = new_index == InternedBlobs::kNoIndex ? bytes : ByteView();
+  if ((has_rows || !own_bytes.empty()) &&
+      !write_blob(owner, key, has_rows ? blobs_.get_byte_count(key) : 0, own_bytes)) {
+    return false;
+  }
+  if (old_index != InternedBlobs::kNoIndex) interned_blobs_.remove_reference(old_index);
+  if (index != nullptr) *index = new_index;
   if (bytes.empty() == owner.has_blob(kind))
     owner.allocation.blob_mask ^= 1U << owner.get_slot(kind);
   return true;
@@ -91,7 +72,8 @@ void BufferStore::erase_all(const BufferOwner& owner, bool has_rare_blobs, BlobK
   load(owner, BlobKind::kHeldRanges, held.intervals);
   release_held(owner, held, kUnbounded);
   if (owner.has_blob(BlobKind::kParserState)) {
-    for (std::uint32_t index = 0; index < Log::kIndexCount; ++index) erase_log_pages(owner, index);
+    for (std::uint32_t index = 0; index < Log::kIndexCount; ++index)
+      refund_pages(owner, pages_.erase_run(get_log_id(owner), get_log_begin(index)));
   }
   for (int kind = 0; kind <= static_cast<int>(last_kind); ++kind) {
     erase(owner, static_cast<BlobKind>(kind));
@@ -99,38 +81,24 @@ void BufferStore::erase_all(const BufferOwner& owner, bool has_rare_blobs, BlobK
 }
 
 bool BufferStore::append_log(const BufferOwner& owner, Log& log, std::string_view bytes) {
-  const Range range{log.size, log.size + std::ssize(bytes)};
-  const auto count_pages = [](Position size) { return (size + kPageBytes - 1) / kPageBytes; };
-  const Position page_count = count_pages(range.end) - count_pages(range.begin);
-  if (page_count > 0 && !charge(owner, page_count * kPageRowBytes)) return false;
-  prefetch_log(owner, log, range);
-  write_pages(get_log_page(owner, log.index), range.begin, bytes);
-  log.size = range.end;
+  const Position end = log.size + std::ssize(bytes);
+  const auto count_pages = [](Position size) {
+    return (size + PageStore::kPageBytes - 1) / PageStore::kPageBytes;
+  };
+  const Position page_count = count_pages(end) - count_pages(log.size);
+  if (page_count > 0 && !charge_pages(owner, page_count)) return false;
+  pages_.write_bytes(get_log_id(owner), get_log_begin(log.index) + log.size, bytes);
+  log.size = end;
   return true;
 }
 
 void BufferStore::read_log(const BufferOwner& owner, const Log& log, Range range,
                            std::string& output) const {
-  prefetch_log(owner, log, range);
-  visit_pages(get_log_page(owner, log.index), range,
-              [&](const PageKey& key, Position offset, Range part) {
-                output.append(pages_.peek(key)->data() + offset, part.get_size());
-              });
-}
-
-void BufferStore::erase_log_pages(const BufferOwner& owner, std::uint32_t log_index) {
-  const PageKey first_page = get_log_page(owner, log_index);
-  PageKey key = first_page;
-  for (; const auto page = pages_.find(key); ++key.index) page.erase();
-  charge(owner, (first_page.index - key.index) * kPageRowBytes);
-}
-
-void BufferStore::write_pages(PageKey first_page, Position begin, std::string_view bytes) {
-  visit_pages(first_page, {begin, begin + std::ssize(bytes)},
-              [&](const PageKey& key, Position offset, Range part) {
-                std::memcpy(pages_.find_or_insert(key)->data() + offset, &bytes[part.begin - begin],
-                            part.get_size());
-              });
+  if (range.is_empty()) return;
+  const Position begin = get_log_begin(log.index);
+  const std::size_t offset = output.size();
+  output.resize(offset + range.get_size());
+  pages_.read_bytes(get_log_id(owner), {begin + range.begin, begin + range.end}, &output[offset]);
 }
 
 bool BufferStore::hold(const BufferOwner& owner, RangeSet& held, Position begin,
@@ -139,10 +107,11 @@ bool BufferStore::hold(const BufferOwner& owner, RangeSet& held, Position begin,
   RangeSet& merged = scratch_ranges_;
   merged = held;
   merged.add(range);
-  const std::int64_t page_byte_count = count_page_bytes(merged) - count_page_bytes(held);
-  if (merged.intervals.size() > kMaxHeldRangeCount || !charge(owner, page_byte_count)) return false;
+  const std::int64_t page_count = PageStore::count_pages(merged) - PageStore::count_pages(held);
+  if (merged.intervals.size() > kMaxHeldRangeCount || !charge_pages(owner, page_count))
+    return false;
   if (!store(owner, BlobKind::kHeldRanges, merged.intervals)) {
-    charge(owner, -page_byte_count);
+    refund_pages(owner, page_count);
     return false;
   }
   if (held.overlaps(range)) {
@@ -150,8 +119,7 @@ bool BufferStore::hold(const BufferOwner& owner, RangeSet& held, Position begin,
     copy_held(owner, held, range, scratch_bytes_.data());
     bytes = scratch_bytes_;
   }
-  prefetch_pages(get_held_page(owner), range);
-  write_pages(get_held_page(owner), begin, bytes);
+  pages_.write_bytes(get_held_id(owner), begin, bytes);
   std::swap(held, merged);
   return true;
 }
@@ -159,11 +127,9 @@ bool BufferStore::hold(const BufferOwner& owner, RangeSet& held, Position begin,
 void BufferStore::copy_held(const BufferOwner& owner, const RangeSet& held, Range range,
                             char* destination) const {
   for (const Range& held_range : held.intervals) {
-    visit_pages(get_held_page(owner), held_range.intersect(range),
-                [&](const PageKey& key, Position offset, Range part) {
-                  std::memcpy(destination + (part.begin - range.begin),
-                              pages_.peek(key)->data() + offset, part.get_size());
-                });
+    const Range part = held_range.intersect(range);
+    if (!part.is_empty())
+      pages_.read_bytes(get_held_id(owner), part, destination + (part.begin - range.begin));
   }
 }
 
@@ -182,13 +148,12 @@ void BufferStore::release_held(const BufferOwner& owner, RangeSet& held, Positio
   kept = held;
   kept.remove(Range{0, position});
   store(owner, BlobKind::kHeldRanges, kept.intervals);  // It does not grow.
-  const auto erase_page = [&](const PageKey& key, Position /*offset*/, Range /*part*/) {
-    if (kept.overlaps({key.index * kPageBytes, (key.index + 1) * kPageBytes})) return;
-    if (const auto page = pages_.find(key)) page.erase();
-  };
+  const Position kept_begin = kept.is_empty() ? kUnbounded : kept.intervals[0].begin;
+  const Range erased{0, kept_begin - kept_begin % PageStore::kPageBytes};
+  std::int64_t page_count = 0;
   for (const Range& range : held.intervals)
-    visit_pages(get_held_page(owner), range.intersect({0, position}), erase_page);
-  charge(owner, count_page_bytes(kept) - count_page_bytes(held));
+    page_count += pages_.erase_pages(get_held_id(owner), range.intersect(erased));
+  refund_pages(owner, page_count);
   std::swap(held, kept);
 }
 

@@ -3,12 +3,15 @@
 
 #include <array>
 #include <cstdint>
+#include <cstring>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "chainkeeper/blob_table.h"
+#include "interned_blobs.h"
 #include "interval_set.h"
+#include "page_store.h"
 #include "quota_table.h"
 
 namespace chainkeeper::ids {
@@ -57,12 +60,30 @@ struct Allocation {
   }
 };
 
+// The blobs that are in InternedBlobs: kPartialMatches by Direction, and then kFlowbits.
+using InternedIndexes = std::array<InternedBlobs::Index, 3>;
+
 // One direction of a flow, or a datagram.
 struct BufferOwner {
   const FlowKey& key;
   Allocation& allocation;
   Direction direction;
   Resource resource = Resource::kBufferBytes;
+  InternedIndexes* interned_indexes = nullptr;  // Null if the owner's row has none.
+
+  // Returns null if the blob cannot be interned.
+  InternedBlobs::Index* find_interned_index(BlobKind kind) const {
+    if (interned_indexes == nullptr) return nullptr;
+    if (kind == BlobKind::kPartialMatches) return &(*interned_indexes)[static_cast<int>(direction)];
+    return kind == BlobKind::kFlowbits && direction == Direction::kOutbound
+               ? &interned_indexes->back()
+               : nullptr;
+  }
+
+  InternedBlobs::Index get_interned_index(BlobKind kind) const {
+    const InternedBlobs::Index* index = find_interned_index(kind);
+    return index != nullptr ? *index : InternedBlobs::kNoIndex;
+  }
 
   std::uint8_t get_slot(BlobKind kind) const { return get_blob_slot(kind, direction); }
   bool has_blob(BlobKind kind) const {
@@ -91,16 +112,18 @@ class BufferStore {
             .is_inbound_pool = pool == Direction::kInbound};
   }
 
-  // A few blobs stay in the CPU cache, so prefetch_stream would cost more than it saves.
-  bool has_many_blobs() const { return blobs_.get_chunk_count() >= kMinPrefetchedChunkCount; }
-
-  // Prefetches the rows that an in-order segment may need.
+  // Prefetches the blobs that an in-order segment may need.
   void prefetch_stream(const BufferOwner& owner);
 
   template <PlainData Element>
   void load(const BufferOwner& owner, BlobKind kind, std::vector<Element>& elements) const {
     elements.clear();
-    if (owner.has_blob(kind)) blobs_.read(make_key(owner, kind), elements);
+    if (!owner.has_blob(kind)) return;
+    const InternedBlobs::Index index = owner.get_interned_index(kind);
+    if (index == InternedBlobs::kNoIndex) return blobs_.read(make_key(owner, kind), elements);
+    const ByteView bytes = interned_blobs_.get_value(index);
+    elements.resize(bytes.size() / sizeof(Element));
+    std::memcpy(static_cast<void*>(elements.data()), bytes.data(), bytes.size());
   }
 
   template <PlainData Element>
@@ -116,7 +139,9 @@ class BufferStore {
                         elements.size() * sizeof(typename Container::value_type)});
   }
 
-  void erase(const BufferOwner& owner, BlobKind kind) { store_bytes(owner, kind, {}); }
+  void erase(const BufferOwner& owner, BlobKind kind) {
+    if (owner.has_blob(kind)) store_bytes(owner, kind, {});
+  }
   void erase(const BufferOwner& owner, RareBlobKind kind) { store_bytes(owner, kind, {}); }
 
   // Frees everything in the owner's direction, up to the blob of `last_kind`.
@@ -126,14 +151,8 @@ class BufferStore {
   bool append_log(const BufferOwner& owner, Log& log, std::string_view bytes);
   void erase_log(const BufferOwner& owner, Log& log) {
     if (log.size == 0) return;
-    prefetch_log(owner, log, {0, log.size});
-    erase_log_pages(owner, log.index);
+    refund_pages(owner, pages_.erase_run(get_log_id(owner), get_log_begin(log.index)));
     log.size = 0;
-  }
-
-  // Overlaps the cache misses of the pages in `range` of `log`, which need not exist.
-  void prefetch_log(const BufferOwner& owner, const Log& log, Range range) const {
-    prefetch_pages(get_log_page(owner, log.index), range);
   }
 
   // Appends the bytes in `range` of `log` to `output`.
@@ -156,38 +175,31 @@ class BufferStore {
   void release_held(const BufferOwner& owner, RangeSet& held, Position position);
 
  private:
-  static constexpr Position kPageBytes = 232;
-  static constexpr std::size_t kMinPrefetchedChunkCount = 2048;
-
-  struct PageKey {
-    std::uint64_t owner_key = 0;
-    Position index = 0;
-  };
-  using Page = std::array<char, kPageBytes>;
-  static constexpr Position kPageRowBytes = sizeof(std::uint64_t) + sizeof(PageKey) + sizeof(Page);
   using Blobs = BlobTable<std::uint64_t>;
 
   static std::uint64_t make_key(const BufferOwner& owner, BlobKind kind) {
     return (std::uint64_t{owner.allocation.id} << 4U) | owner.get_slot(kind);
   }
-  static PageKey get_held_page(const BufferOwner& owner) {
-    return {make_key(owner, BlobKind::kHeldRanges)};
+  static std::uint64_t get_held_id(const BufferOwner& owner) {
+    return make_key(owner, BlobKind::kHeldRanges);
   }
-  static PageKey get_log_page(const BufferOwner& owner, std::uint32_t log_index) {
-    return {make_key(owner, BlobKind::kParserState), Position{log_index} << 32U};
+  // All logs of an owner are in one array.
+  static std::uint64_t get_log_id(const BufferOwner& owner) {
+    return make_key(owner, BlobKind::kParserState);
+  }
+  static Position get_log_begin(std::uint32_t log_index) {
+    return (Position{log_index} << 32U) * PageStore::kPageBytes;
   }
   static std::uint64_t make_key(const BufferOwner& owner, RareBlobKind kind) {
     return make_key(owner, static_cast<BlobKind>(kind)) | std::uint64_t{1} << 63U;
   }
-  static std::int64_t count_page_bytes(const RangeSet& ranges);
 
-  // Calls `visit(PageKey, offset_in_page, part)` for each page that `range` touches.
-  template <typename Visit>
-  static void visit_pages(PageKey first_page, Range range, Visit visit);
-
-  void prefetch_pages(PageKey first_page, Range range) const;
-  void write_pages(PageKey first_page, Position begin, std::string_view bytes);
-  void erase_log_pages(const BufferOwner& owner, std::uint32_t log_index);
+  bool charge_pages(const BufferOwner& owner, std::int64_t page_count) {
+    return charge(owner, page_count * PageStore::kChargedPageBytes);
+  }
+  void refund_pages(const BufferOwner& owner, std::int64_t page_count) {
+    charge_pages(owner, -page_count);
+  }
   bool charge(const BufferOwner& owner, std::int64_t byte_count);
   bool store_bytes(const BufferOwner& owner, BlobKind kind, ByteView bytes);
   bool store_bytes(const BufferOwner& owner, RareBlobKind kind, ByteView bytes);
@@ -196,7 +208,8 @@ class BufferStore {
 
   QuotaTable& quotas_;
   Blobs blobs_;
-  Table<PageKey, Page> pages_;
+  InternedBlobs interned_blobs_;
+  PageStore pages_;
   Table<std::uint64_t, std::uint64_t> created_id_counts_;  // Has only the key 0.
   RangeSet scratch_ranges_;
   std::string scratch_bytes_;

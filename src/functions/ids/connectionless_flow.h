@@ -1,13 +1,14 @@
 // The row of a flow that is not TCP.
 #pragma once
 
+#include <array>
 #include <cstdint>
 
 #include "flow.h"
 
 namespace chainkeeper::ids {
 
-// The fields of a Flow that can change without TCP, in one word. Such a flow has no close, so its
+// The fields of a Flow that can change without TCP, in two words. Such a flow has no close, so its
 // row stays for a whole idle timeout, and these rows outnumber those of TCP flows.
 struct ConnectionlessFlow {
   static constexpr unsigned kFlowbitsSlot =
@@ -29,21 +30,24 @@ struct ConnectionlessFlow {
   std::uint64_t reserved : 5 = 0;
   std::uint64_t is_quic : 1 = 0;
   std::uint64_t has_parser_state : 1 = 0;
+  std::array<std::uint32_t, 2> quic_byte_counts{};  // By Direction, up to stream_depth.
 
   static ConnectionlessFlow from_flow(const Flow& flow) {
-    return {.id = flow.allocation.id,
-            .is_inbound_pool = flow.allocation.is_inbound_pool,
-            .has_flowbits = (flow.allocation.blob_mask >> kFlowbitsSlot) & 1U,
-            .is_client_remote = flow.client_direction == Direction::kInbound,
-            .has_sent_outbound = flow.get_stream(Direction::kOutbound).has_sent,
-            .has_sent_inbound = flow.get_stream(Direction::kInbound).has_sent,
-            .is_blocked = flow.is_blocked,
-            .may_be_blocked = flow.may_be_blocked,
-            .is_passed = flow.is_passed,
-            .has_passed_packet = flow.has_passed_packet,
-            .is_nfs = flow.application == Application::kNfs,
-            .is_quic = flow.application == Application::kQuic,
-            .has_parser_state = (flow.allocation.blob_mask >> kParserSlot) & 1U};
+    return {
+        .id = flow.allocation.id,
+        .is_inbound_pool = flow.allocation.is_inbound_pool,
+        .has_flowbits = (flow.allocation.blob_mask >> kFlowbitsSlot) & 1U,
+        .is_client_remote = flow.client_direction == Direction::kInbound,
+        .has_sent_outbound = flow.get_stream(Direction::kOutbound).has_sent,
+        .has_sent_inbound = flow.get_stream(Direction::kInbound).has_sent,
+        .is_blocked = flow.is_blocked,
+        .may_be_blocked = flow.may_be_blocked,
+        .is_passed = flow.is_passed,
+        .has_passed_packet = flow.has_passed_packet,
+        .is_nfs = flow.application == Application::kNfs,
+        .is_quic = flow.application == Application::kQuic,
+        .has_parser_state = (flow.allocation.blob_mask >> kParserSlot) & 1U,
+        .quic_byte_counts = {flow.streams[0].next_position_low, flow.streams[1].next_position_low}};
   }
 
   Application get_application() const {
@@ -57,11 +61,13 @@ struct ConnectionlessFlow {
                              .blob_mask = (std::uint64_t{has_flowbits} << kFlowbitsSlot) |
                                           (std::uint64_t{has_parser_state} << kParserSlot)},
               .client_direction = is_client_remote ? Direction::kInbound : Direction::kOutbound,
-              .application = get_application(),
               .is_blocked = is_blocked != 0,
               .is_passed = is_passed != 0,
               .may_be_blocked = may_be_blocked != 0,
+              .application = get_application(),
               .has_passed_packet = has_passed_packet != 0};
+    flow.streams[0].next_position_low = quic_byte_counts[0];
+    flow.streams[1].next_position_low = quic_byte_counts[1];
     flow.get_stream(Direction::kOutbound).has_sent = has_sent_outbound;
     flow.get_stream(Direction::kInbound).has_sent = has_sent_inbound;
     flow.is_established = flow.is_answered();

@@ -1,4 +1,4 @@
-// The order in which the owners of buffers are evicted from the accounts that subscribers share.
+// The order in which the partial files are evicted from the accounts that subscribers share.
 #pragma once
 
 #include <array>

@@ -63,7 +63,8 @@ struct Stream {
   // Whether the end of the sender's message or stream may cause a match.
   bool is_undecided() const { return awaits_message_end || has_partial_message; }
 
-  // The position of the first byte that was not delivered in order.
+  // The position of the first byte that was not delivered in order. With QUIC, the number of
+  // inspected bytes.
   Position get_next_position() const {
     return (Position{next_position_high} << 32U) | next_position_low;
   }
@@ -94,7 +95,11 @@ struct Flow {
   std::array<Stream, 2> streams;  // By Direction.
   Allocation allocation;
   Direction client_direction = Direction::kOutbound;
-  bool is_established = false;
+  bool is_established : 1 = false;
+  bool is_blocked : 1 = false;
+  bool is_passed : 1 = false;
+  bool may_be_blocked : 1 = false;  // The shared state knows whether a drop rule has applied.
+  std::uint8_t reserved_bits : 4 = 0;
   std::uint8_t is_reset : 1 = 0;
   std::uint8_t is_opening : 1 = 0;  // The client has sent its SYN, and acknowledged no answer.
   std::uint8_t has_server_syn : 1 = 0;
@@ -105,9 +110,7 @@ struct Flow {
   std::uint8_t is_normalized : 1 = 0;
   std::uint8_t has_left_invariant : 1 = 0;  // An anomaly has reported why it does not.
   Application application = Application::kUnknown;
-  bool is_blocked = false;
-  bool is_passed = false;
-  bool may_be_blocked = false;  // The shared state knows whether a drop rule has applied.
+  InternedIndexes interned_indexes{};
   std::uint8_t has_passed_packet : 1 = 0;
   std::uint8_t has_dropped_packet : 1 = 0;  // Or it may have, as above.
   std::uint8_t is_hairpin : 1 = 0;
@@ -132,16 +135,22 @@ struct Flow {
            ((allocation.blob_mask >> get_blob_slot(BlobKind::kHeldRanges, direction)) & 1U) != 0;
   }
 
-  bool has_buffers() const {
-    return allocation.blob_mask != 0 || has_rare_blobs || unacknowledged_mask != 0;
+  BufferOwner get_owner(const FlowKey& key, Direction direction) {
+    const bool has_tcp_row = key.protocol == kTcp && allocation.id != 0;
+    return {key, allocation, direction, Resource::kBufferBytes,
+            has_tcp_row ? &interned_indexes : nullptr};
   }
 
-  // Returns whether FlowTable::free_buffers may free any of `resource`. It keeps the flowbits.
+  // Returns whether FlowTable::free_buffers returns any of `resource`. It keeps the flowbits.
   bool has_reclaimable_buffers(Resource resource) const {
+    if (resource == Resource::kUnacknowledgedBytes) return unacknowledged_mask != 0;
     constexpr unsigned kMask = (1U << get_blob_slot(BlobKind::kFlowbits, Direction::kOutbound)) - 1;
-    return resource == Resource::kUnacknowledgedBytes
-               ? unacknowledged_mask != 0
-               : (allocation.blob_mask & kMask) != 0 || has_rare_blobs;
+    const unsigned interned_mask = (interned_indexes[0] != InternedBlobs::kNoIndex ? 1U : 0U) |
+                                   (interned_indexes[1] != InternedBlobs::kNoIndex ? 2U : 0U);
+    return (allocation.blob_mask & kMask &
+            ~(interned_mask << get_blob_slot(BlobKind::kPartialMatches, Direction::kOutbound))) !=
+               0 ||
+           has_rare_blobs;
   }
 
   bool has_reclaimable_buffers() const {
@@ -254,7 +263,7 @@ struct Inspection {
   Stream& get_stream() const { return flow.get_stream(packet.direction); }
   BufferOwner get_owner() const { return get_owner(packet.direction); }
   BufferOwner get_owner(Direction direction) const {
-    return {packet.flow, flow.allocation, direction};
+    return flow.get_owner(packet.flow, direction);
   }
 
   void record_limit(std::uint64_t Counters::*counter) {

@@ -45,7 +45,6 @@ FlowInspector::FlowInspector(TableSetup& setup, const Settings& settings, const 
       matcher_(matcher),
       reporter_(reporter),
       connections_(setup, settings, buffers, flows),
-      quic_depths_(setup, settings),
       applications_(setup, settings, rules, quotas, buffers, matcher),
       reassembler_(settings, buffers, matcher, applications_),
       actions_(settings, rules, buffers, reporter),
@@ -135,8 +134,9 @@ bool FlowInspector::ignores_payload(const Packet& packet, const Flow& flow) cons
   if (flow.is_blocked && blocks_.needs_review(packet.flow)) return false;
   const bool is_decided = flow.is_blocked || flow.is_passed;
   if (packet.protocol != kTcp) {
-    return is_decided || (flow.application == Application::kQuic && !is_dns_flow(packet.flow) &&
-                          quic_depths_.has_reached_depth(packet));
+    return is_decided ||
+           (flow.application == Application::kQuic && !is_dns_flow(packet.flow) &&
+            flow.get_stream(packet.direction).get_next_position() >= settings_.stream_depth);
   }
   // See FlowTable::accept_valid_checksum.
   const auto can_restart = [&](const Stream& stream) {
@@ -167,6 +167,7 @@ bool FlowInspector::inspect_fragment(const Packet& fragment, Context& context, C
 void FlowInspector::inspect_alone(const Inspection& inspection, Flow temporary_flow) {
   temporary_flow.unacknowledged_mask = 0;
   temporary_flow.allocation = {};
+  temporary_flow.interned_indexes = {};
   temporary_flow.has_rare_blobs = temporary_flow.has_handshake_row = false;
   for (Stream& stream : temporary_flow.streams) {
     stream.awaits_message_end = false;
@@ -239,6 +240,8 @@ void FlowInspector::drop_conflicting_segment(const Inspection& inspection) {
     } else {
       update_public_endpoint(inspection);
     }
+  } else if (inspection.get_owner(Direction::kInbound).has_blob(BlobKind::kPublicEndpoint)) {
+    update_public_endpoint(inspection);
   }
   if (inspection.is_over_limit && settings_.drops_at_limit) drop_at_limit(inspection);
 }
@@ -249,13 +252,28 @@ bool FlowInspector::inspect_payload(Inspection& inspection) {
   if (window.bytes.empty()) return false;
   applications_.inspect_datagram(inspection);
   if (inspection.flow.application == Application::kQuic) {
-    window.bytes = window.bytes.substr(0, quic_depths_.count_datagram(inspection));
+    window.bytes = window.bytes.substr(0, count_quic_bytes(inspection));
     if (window.bytes.empty()) return false;
   }
   inspection.counters.inspected_bytes += window.bytes.size();
   matcher_.select_rules(window);
   matcher_.match_payload(window, {0, window.get_end()});
   return true;
+}
+
+// Counts the datagram of a QUIC flow, and returns how many of its bytes are within the depth.
+std::size_t FlowInspector::count_quic_bytes(const Inspection& inspection) const {
+  constexpr Position kMaxQuicDepth = UINT32_MAX;  // A greater one is unlimited.
+  const Position size = std::ssize(inspection.packet.payload);
+  if (settings_.stream_depth > kMaxQuicDepth || !inspection.has_row()) return size;
+  Stream& stream = inspection.get_stream();
+  const Position byte_count =
+      std::clamp<Position>(settings_.stream_depth - stream.get_next_position(), 0, size);
+  stream.set_next_position(stream.get_next_position() + byte_count);
+  inspection.counters.beyond_depth_bytes += size - byte_count;
+  if (byte_count < size && settings_.drops_beyond_depth)
+    inspection.context.drop(DropReason::kStreamDepth);
+  return byte_count;
 }
 
 void FlowInspector::apply_matches(Inspection& inspection) {
@@ -311,7 +329,7 @@ void FlowInspector::finish_matches(const FlowKey& key, Flow& flow, Context& cont
                                    Counters& counters) {
   if (!flow.may_match_at_expiry()) return;
   Packet packet{.flow = key, .time = context.get_time()};
-  buffers_.load({key, flow.allocation, Direction::kInbound}, BlobKind::kPublicEndpoint,
+  buffers_.load(flow.get_owner(key, Direction::kInbound), BlobKind::kPublicEndpoint,
                 public_endpoint_);
   if (!public_endpoint_.empty()) {
     packet.is_translated = true;
@@ -332,7 +350,6 @@ void FlowInspector::finish_matches(const FlowKey& key, Flow& flow, Context& cont
 void FlowInspector::erase_rows(const FlowKey& key, Flow& flow) {
   connections_.erase_row(key, flow);
   if (flow.is_blocked || flow.may_be_blocked) blocks_.erase_row(key);
-  if (flow.application == Application::kQuic) quic_depths_.erase_row(key);
 }
 
 // Keeps the translation while the flow's expiry may raise an alert. If the quota has no room,

@@ -9,7 +9,6 @@
 #include "connection_tracker.h"
 #include "flow_table.h"
 #include "normalizer.h"
-#include "quic_depth_table.h"
 #include "reassembler.h"
 #include "reporter.h"
 #include "rule_actions.h"
@@ -24,10 +23,6 @@ class FlowInspector {
 
   // Frees the state that outlives the subscriber's flows.
   void release_subscriber(const IpAddress& subscriber);
-
-  void prefetch_rows(const Packet& packet) {
-    if (packet.protocol == kUdp) quic_depths_.prefetch_row(packet);
-  }
 
   // Precedes the lookup of a TCP flow.
   void apply_settings(const Context& context, Counters& counters) const {
@@ -68,6 +63,7 @@ class FlowInspector {
   void drop_conflicting_segment(const Inspection& inspection);
   void match_packet(Inspection& inspection);
   bool inspect_payload(Inspection& inspection);
+  std::size_t count_quic_bytes(const Inspection& inspection) const;
   void apply_matches(Inspection& inspection);
   void inspect_acknowledgement(Inspection& inspection);
   void finish_message(Inspection& cause, Direction direction, std::uint32_t sequence,
@@ -80,7 +76,6 @@ class FlowInspector {
   Matcher& matcher_;
   Reporter& reporter_;
   ConnectionTracker connections_;
-  QuicDepthTable quic_depths_;
   ApplicationInspector applications_;
   Reassembler reassembler_;
   RuleActions actions_;

@@ -43,8 +43,7 @@ FlowTable::FlowTable(TableSetup& setup, const Settings& settings, QuotaTable& qu
       buffers_(buffers),
       handle_expiry_(std::move(handle_expiry)),
       tcp_flows_(setup, "flows", {.expiry = Expiry::kDeferred}),
-      connectionless_flows_(setup, "flows", {.expiry = Expiry::kDeferred}),
-      idle_index_(setup, tcp_flows_) {
+      connectionless_flows_(setup, "flows", {.expiry = Expiry::kDeferred}) {
   tcp_flows_.set_expiry_handler(
       [this](const TcpRow& row, Context& context) { release_flow(row.get_key(), *row, context); });
   tcp_flows_.set_expiry_prefetcher([this](const FlowKey& key, const Flow& flow) {
@@ -58,33 +57,31 @@ FlowTable::FlowTable(TableSetup& setup, const Settings& settings, QuotaTable& qu
   });
 }
 
-// A new flow also needs its quotas. Only a SYN or a datagram is likely to start one. The payload of
-// a segment may need the blobs of its stream.
+// A new flow also needs its quotas, and a segment those and the blobs of its stream.
 bool FlowTable::prefetch_rows(const Packet& packet, int round) {
   const FlowKey& key = packet.flow;
   if (round != 0) {
     prefetch_dependent_rows(packet);
     return false;
   }
-  if (key.protocol != kTcp) {
-    connectionless_flows_.prefetch(key);
-    return !packet.is_payload_omitted;
-  }
-  tcp_flows_.prefetch(key);
-  return packet.tcp_flags == kTcpSyn || (buffers_.has_many_blobs() && !packet.payload.empty());
+  key.protocol == kTcp ? tcp_flows_.prefetch(key) : connectionless_flows_.prefetch(key);
+  return !packet.is_payload_omitted;
 }
 
 [[gnu::noinline]] void FlowTable::prefetch_dependent_rows(const Packet& packet) {
   const FlowKey& key = packet.flow;
-  const Flow* flow = key.protocol == kTcp ? tcp_flows_.peek(key) : nullptr;
-  if (flow != nullptr) {
-    Allocation allocation = flow->allocation;
-    if (allocation.blob_mask != 0 || !flow->get_stream(packet.direction).is_unparsed) {
-      buffers_.prefetch_stream({key, allocation, packet.direction});
-    }
-  } else if (key.protocol == kTcp || connectionless_flows_.peek(key) == nullptr) {
-    quotas_.prefetch_accounts(key, packet.direction);
+  const Flow* row = key.protocol == kTcp ? tcp_flows_.peek(key) : nullptr;
+  if (row == nullptr) {
+    if (key.protocol == kTcp || connectionless_flows_.peek(key) == nullptr)
+      quotas_.prefetch_accounts(key, packet.direction);
+    return;
   }
+  if (packet.payload.empty() && row->unacknowledged_mask == 0) return;
+  quotas_.prefetch_accounts(key, row->allocation.get_pool());
+  if (!row->has_reclaimable_buffers()) return;
+  Flow flow = *row;
+  buffers_.prefetch_stream(flow.get_owner(key, packet.direction));
+  unacknowledged_.prefetch_ranges(key, flow);
 }
 
 std::optional<Flow> FlowTable::read_flow(const FlowKey& key) const {
@@ -112,27 +109,31 @@ void FlowTable::visit_undecided_flows(const std::function<void(const FlowKey&, F
                            [&](const TcpRow& row) { visit(row.get_key(), *row); });
 }
 
-void FlowTable::visit_buffered_flows(
-    const IpAddress* subscriber, Time now,
-    const std::function<void(const FlowKey&, Flow&, Duration)>& visit) {
-  const auto visit_row = [&](const TcpRow& row) {
-    if (!row->has_buffers()) return;
-    const Duration timeout = get_timeout(*row, row.get_key());
-    visit(row.get_key(), *row, now + timeout + timeout / 8 - row.get_deadline());
-  };
-  if (subscriber != nullptr) return tcp_flows_.visit_subscriber_rows(*subscriber, visit_row);
-  tcp_flows_.visit_rows_if([](const Flow& flow) { return flow.has_buffers(); }, visit_row);
+void FlowTable::visit_buffered_flows(const IpAddress& subscriber, Time now,
+                                     const BufferedFlowVisitor& visit) {
+  tcp_flows_.visit_subscriber_rows(subscriber, [&](const TcpRow& row) {
+    if (!row->has_reclaimable_buffers()) return;
+    visit(row.get_key(), *row, get_idle_time(*row, row.get_key(), row.get_deadline(), now));
+  });
 }
 
-bool FlowTable::free_buffers(const FlowKey& key, Resource resource) {
+std::uint32_t FlowTable::scan_buffered_flows(std::uint32_t first_slot, std::uint32_t slot_count,
+                                             Time now, const BufferedFlowVisitor& visit) const {
+  return tcp_flows_.scan_slots(first_slot, slot_count,
+                               [&](const FlowKey& key, const Flow& flow, Time deadline) {
+                                 if (flow.has_reclaimable_buffers())
+                                   visit(key, flow, get_idle_time(flow, key, deadline, now));
+                               });
+}
+
+void FlowTable::free_buffers(const FlowKey& key, Resource resource) {
   Flow& flow = *tcp_flows_.find(key);
-  const Flow old_flow = flow;
   for (const Direction direction : {Direction::kOutbound, Direction::kInbound}) {
     if (resource == Resource::kUnacknowledgedBytes) {
       unacknowledged_.erase_stream(key, flow, direction);
       continue;
     }
-    const BufferOwner owner{key, flow.allocation, direction};
+    const BufferOwner owner = flow.get_owner(key, direction);
     Stream& stream = flow.get_stream(direction);
     if (owner.has_blob(BlobKind::kParserState)) {
       stream.parser = 0;
@@ -140,20 +141,15 @@ bool FlowTable::free_buffers(const FlowKey& key, Resource resource) {
     }
     stream.has_partial_message = stream.needs_polling = stream.awaits_message_end = false;
     stream.is_last_segment_undecided = stream.has_deferred_rules = false;
-    buffers_.erase_all(owner, old_flow.has_rare_blobs, BlobKind::kParserState);
-    flow.has_rare_blobs = false;
+    buffers_.erase_all(owner, flow.has_rare_blobs, BlobKind::kParserState);
   }
-  const bool has_freed = flow.allocation.blob_mask != old_flow.allocation.blob_mask ||
-                         flow.has_rare_blobs != old_flow.has_rare_blobs ||
-                         flow.unacknowledged_mask != old_flow.unacknowledged_mask;
-  flow.has_lost_buffers |= has_freed;
-  return has_freed;
+  flow.has_rare_blobs &= resource == Resource::kUnacknowledgedBytes;
+  flow.has_lost_buffers = true;
 }
 
 FlowTable::TcpRow FlowTable::find_or_create_tcp_row(const Packet& packet, Counters& counters) {
   if (const TcpRow row = tcp_flows_.find(packet.flow)) return row;
   if (!quotas_.charge(packet.flow, packet.direction, Resource::kFlows, 1)) return {};
-  if (tcp_flows_.get_row_count() == 0) idle_index_.mark_complete();
   const TcpRow row = tcp_flows_.insert(packet.flow, packet.time + settings_.unanswered_timeout);
   *row = make_tracked_flow(packet, counters);
   return row;
@@ -170,7 +166,6 @@ FlowTable::ConnectionlessRow FlowTable::find_or_create_connectionless_row(const 
 }
 
 void FlowTable::release_flow(const FlowKey& key, Flow flow, Context& context) {
-  if (key.protocol == kTcp) idle_index_.erase_flow(key);
   handle_expiry_(key, flow, context);
   erase_buffers(key, flow);
   quotas_.charge(key, flow.allocation.get_pool(), Resource::kFlows, -1);
@@ -210,8 +205,7 @@ void FlowTable::restart_stream(Flow& flow, const FlowKey& key, Direction directi
   unacknowledged_.erase_stream(key, flow, direction);
   Stream& stream = flow.get_stream(direction);
   // The SYN may have set flowbits, which are stored under one of the directions.
-  buffers_.erase_all({key, flow.allocation, direction}, flow.has_rare_blobs,
-                     BlobKind::kParserState);
+  buffers_.erase_all(flow.get_owner(key, direction), flow.has_rare_blobs, BlobKind::kParserState);
   stream = {.has_sent = stream.has_sent, .has_sent_valid_checksum = stream.has_sent_valid_checksum};
   stream.set_origin(origin_sequence);
 }
@@ -234,7 +228,7 @@ void FlowTable::finish_packet(const RowHandle& row, Flow& flow, const Packet& pa
   // The deadline moves in steps, so that most packets do not change it.
   const Duration timeout = get_timeout(flow, packet.flow);
   const Time latest_deadline = packet.time + timeout + timeout / 8;
-  const Duration step = packet.protocol == kTcp && flow.has_buffers()
+  const Duration step = packet.protocol == kTcp && flow.has_reclaimable_buffers()
                             ? std::min(kBufferedDeadlineStep, timeout / 8)
                             : timeout / 8;
   if (row.get_deadline() < latest_deadline - step || row.get_deadline() > latest_deadline) {
@@ -243,11 +237,18 @@ void FlowTable::finish_packet(const RowHandle& row, Flow& flow, const Packet& pa
 }
 
 void FlowTable::erase_buffers(const FlowKey& key, Flow& flow) {
+  if (flow.allocation.blob_mask == 0 && !flow.has_reclaimable_buffers()) return;
   for (const Direction direction : {Direction::kOutbound, Direction::kInbound}) {
-    buffers_.erase_all({key, flow.allocation, direction}, flow.has_rare_blobs);
+    buffers_.erase_all(flow.get_owner(key, direction), flow.has_rare_blobs);
     unacknowledged_.erase_stream(key, flow, direction);
   }
   flow.has_rare_blobs = false;
+}
+
+Duration FlowTable::get_idle_time(const Flow& flow, const FlowKey& key, Time deadline,
+                                  Time now) const {
+  const Duration timeout = get_timeout(flow, key);
+  return now + timeout + timeout / 8 - deadline;
 }
 
 Duration FlowTable::get_timeout(const Flow& flow, const FlowKey& key) const {

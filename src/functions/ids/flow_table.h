@@ -7,7 +7,6 @@
 #include "chainkeeper/flow_key_table.h"
 #include "connectionless_flow.h"
 #include "flow.h"
-#include "idle_flow_index.h"
 #include "settings.h"
 #include "unacknowledged_bytes.h"
 
@@ -16,12 +15,11 @@ namespace chainkeeper::ids {
 class FlowTable {
  public:
   using ExpiryHandler = std::function<void(const FlowKey&, Flow&, Context&)>;
+  using BufferedFlowVisitor = std::function<void(const FlowKey&, const Flow&, Duration idle_time)>;
 
   // `handle_expiry` runs before the buffers of an expired or released flow are freed.
   FlowTable(TableSetup& setup, const Settings& settings, QuotaTable& quotas, BufferStore& buffers,
             ExpiryHandler handle_expiry);
-
-  IdleFlowIndex& get_idle_index() { return idle_index_; }
 
   bool prefetch_rows(const Packet& packet, int round);
   std::optional<Flow> read_flow(const FlowKey& key) const;
@@ -31,13 +29,16 @@ class FlowTable {
   // Calls `visit` for each flow that may match at its expiry. Reads the whole table.
   void visit_undecided_flows(const std::function<void(const FlowKey&, Flow&)>& visit);
 
-  // Calls `visit(key, flow, idle_time)` for each TCP flow with buffers: those of `subscriber`, or
-  // all if that is null.
-  void visit_buffered_flows(const IpAddress* subscriber, Time now,
-                            const std::function<void(const FlowKey&, Flow&, Duration)>& visit);
+  // The next two call `visit` for the TCP flows that have reclaimable buffers.
+  void visit_buffered_flows(const IpAddress& subscriber, Time now,
+                            const BufferedFlowVisitor& visit);
 
-  // Frees what a TCP flow has of `resource`, except its flowbits. Returns whether it had any.
-  bool free_buffers(const FlowKey& key, Resource resource);
+  // Returns the result of Table::scan_slots.
+  std::uint32_t scan_buffered_flows(std::uint32_t first_slot, std::uint32_t slot_count, Time now,
+                                    const BufferedFlowVisitor& visit) const;
+
+  // Frees what a TCP flow has of `resource`, except its flowbits. Requires that it has any.
+  void free_buffers(const FlowKey& key, Resource resource);
 
   // Forgets all that is known about the connection, as if `packet` were its first.
   void restart_flow(Flow& flow, const Packet& packet);
@@ -57,13 +58,7 @@ class FlowTable {
     if (packet.flow.protocol == kTcp) {
       const TcpRow row = find_or_create_tcp_row(packet, counters);
       if (!row) return false;
-      const bool had_buffers = row->has_reclaimable_buffers();
-      const Time old_deadline = row.get_deadline();
       if (inspect(*row)) finish_packet(row, *row, packet);
-      // The deadline of a flow with buffers moves several times within kMinReclaimedIdleTime.
-      if (had_buffers ? row.get_deadline() != old_deadline : row->has_reclaimable_buffers()) {
-        idle_index_.record_activity(packet.flow, packet.time);
-      }
       return true;
     }
     const ConnectionlessRow row = find_or_create_connectionless_row(packet, counters);
@@ -92,6 +87,7 @@ class FlowTable {
   void finish_packet(const RowHandle& row, Flow& flow, const Packet& packet);
   void release_flow(const FlowKey& key, Flow flow, Context& context);
   void erase_buffers(const FlowKey& key, Flow& flow);
+  Duration get_idle_time(const Flow& flow, const FlowKey& key, Time deadline, Time now) const;
   Duration get_timeout(const Flow& flow, const FlowKey& key) const;
 
   const Settings& settings_;
@@ -101,7 +97,6 @@ class FlowTable {
   ExpiryHandler handle_expiry_;
   FlowKeyTable<Flow> tcp_flows_;
   FlowKeyTable<ConnectionlessFlow> connectionless_flows_;
-  IdleFlowIndex idle_index_;
 };
 
 // Returns the state of a flow whose first packet is `packet`, before that packet is applied.

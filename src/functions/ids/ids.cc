@@ -47,7 +47,6 @@ class IntrusionDetector : public Function {
         inspector_(setup, settings_, rules, quotas_, buffers_, flows_, matcher_, reporter_) {}
 
   bool prefetch_rows(const Packet& packet, int round) override {
-    if (round == 0) inspector_.prefetch_rows(packet);
     return flows_.prefetch_rows(packet, round);
   }
 

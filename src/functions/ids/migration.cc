@@ -4,8 +4,10 @@
 #include <array>
 #include <cstddef>
 #include <cstring>
+#include <utility>
 
 #include "chainkeeper/flow_key_table.h"
+#include "connectionless_flow.h"
 #include "defragmenter.h"
 #include "unacknowledged_bytes.h"
 
@@ -25,6 +27,11 @@ struct DatagramVersion0 {
   std::uint8_t flags = 0;
 };
 
+struct PageKeyVersion0 {
+  std::uint64_t array_id = 0;
+  Position index = 0;
+};
+
 constexpr auto kSelectsAnyRow = [](const auto& /*value*/) { return true; };
 
 // Each step returns the quota of the buffers that it frees.
@@ -41,10 +48,48 @@ class PartitionMigration {
     });
   }
 
-  void convert_flows() {
+  // Version 0 has a row for each resource of an account. Flows and buffer bytes share the first.
+  void convert_quotas() {
+    Table<QuotaTable::AccountKey, std::array<std::uint32_t, 2>>(saved_, "quotas")
+        .scan_slots(0, UINT32_MAX, [&](const auto& account, const auto& usage, Time /*deadline*/) {
+          const auto resource = static_cast<Resource>(account.resource_index + 1);
+          if (resource == kFragmentHistoryBytes) return;
+          quotas_.add_saved_usage(account, Resource::kFlows, usage[0]);
+          quotas_.add_saved_usage(
+              account, resource == kEarlyBytes ? Resource::kBufferBytes : resource, usage[1]);
+        });
+  }
+
+  void convert_pages() {
+    PageStore pages(saved_);
+    Table<PageKeyVersion0, std::array<char, PageStore::kPageBytes>>(saved_, "pages")
+        .scan_slots(0, UINT32_MAX, [&](PageKeyVersion0 key, const auto& page, Time /*deadline*/) {
+          pages.write_bytes(key.array_id, key.index * PageStore::kPageBytes,
+                            {page.data(), page.size()});
+        });
+  }
+
+  // Version 0 has only the first word of a ConnectionlessFlow in its row.
+  void convert_connectionless_flows() {
+    FlowKeyTable<ConnectionlessFlow> flows(saved_, "flows");
+    const FlowKeyTable<std::array<std::uint32_t, 2>> depths(saved_, "quic_depths");
+    FlowKeyTable<std::uint64_t>(saved_, "flows")
+        .scan_slots(0, UINT32_MAX, [&](const FlowKey& key, std::uint64_t word, Time deadline) {
+          ConnectionlessFlow& flow = *flows.insert(key, deadline);
+          std::memcpy(static_cast<void*>(&flow), &word, sizeof(word));
+          if (const auto* byte_counts = depths.peek(key)) flow.quic_byte_counts = *byte_counts;
+        });
+  }
+
+  void convert_tcp_flows() {
     FlowKeyTable<Flow>(saved_, "flows").visit_rows_if(kSelectsAnyRow, [&](const auto& row) {
       Flow& flow = *row;
       erase_retired_blobs(row.get_key(), flow);
+      // Version 0 has a byte for each of these flags.
+      const InternedIndexes flags = std::exchange(flow.interned_indexes, {});
+      flow.is_blocked = flags[0] != 0;
+      flow.is_passed = flags[1] != 0;
+      flow.may_be_blocked = flags[2] != 0;
       flow.is_normalized = flow.has_left_invariant = flow.has_handshake_row = false;
       flow.is_one_directional = flow.reserved = 0;
       for (Stream& stream : flow.streams) stream.reserved_bit = stream.reserved_bits = 0;
@@ -69,7 +114,7 @@ class PartitionMigration {
         .visit_rows_if(kSelectsAnyRow, [&](const auto& row) {
           const FlowKey key = row.get_key();
           for (const Direction direction : {Direction::kOutbound, Direction::kInbound})
-            buffers_.erase_all({key, *row, direction, kEarlyBytes});
+            buffers_.erase_all({key, *row, direction});
         });
   }
 
@@ -93,7 +138,6 @@ class PartitionMigration {
           buffers_.erase_all(owner);
           quotas_.charge(key.flow, row->allocation.get_pool(), owner.resource, -kDatagramRowBytes);
         });
-    quotas_.erase_accounts(kFragmentHistoryBytes);
   }
 
  private:
@@ -117,7 +161,10 @@ void migrate_state(const SavedFunctionState& state) {
   for (SavedTables* saved : state.partitions) {
     PartitionMigration migration(*saved);
     migration.convert_counters();
-    migration.convert_flows();
+    migration.convert_quotas();
+    migration.convert_pages();
+    migration.convert_connectionless_flows();
+    migration.convert_tcp_flows();
     migration.free_displaced_flows();
     migration.free_early_segments();
     migration.convert_datagrams();
@@ -125,8 +172,21 @@ void migrate_state(const SavedFunctionState& state) {
 }
 
 std::vector<std::string> list_retired_tables() {
-  return {"counters",          "datagrams",      "displaced_flows",    "dropped_datagram_counts",
-          "dropped_datagrams", "early_segments", "fragment_histories", "fragment_history_blobs",
+  return {"buffered_flows",
+          "counters",
+          "datagrams",
+          "displaced_flows",
+          "dropped_datagram_counts",
+          "dropped_datagrams",
+          "early_segments",
+          "flows",
+          "fragment_histories",
+          "fragment_history_blobs",
+          "idle_flow_index_flags",
+          "idle_flow_queues",
+          "pages",
+          "quic_depths",
+          "quotas",
           "tcp_timestamps"};
 }
 

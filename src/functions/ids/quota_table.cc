@@ -20,41 +20,47 @@ bool charges_remote_host(Direction pool, Resource resource) {
 }  // namespace
 
 QuotaTable::QuotaTable(TableSetup& setup, const Settings& settings)
-    : settings_(settings), accounts_(setup, "quotas") {}
+    : settings_(settings),
+      tables_{{{setup, "pool_quotas"}, {setup, "subscriber_quotas"}, {setup, "remote_quotas"}}} {}
+
+[[gnu::always_inline]] inline std::uint32_t QuotaTable::get_usage(const AccountKey& account,
+                                                                  Resource resource) const {
+  const Usage* usage =
+      tables_[static_cast<std::size_t>(account.scope)].peek({account.host, account.pool});
+  return usage != nullptr ? (*usage)[static_cast<std::size_t>(resource)] : 0;
+}
 
 bool QuotaTable::charge(const FlowKey& key, Direction pool, Resource resource,
                         std::int64_t amount) {
   if (amount == 0) return true;
   const std::array<AccountKey, 3> keys = make_keys(key, pool, resource);
-  const std::span accounts(keys.data(), charges_remote_host(pool, resource) ? 3 : 2);
-  const std::size_t index = resource == Resource::kFlows ? 0 : 1;
-  if (amount > 0) {
-    for (const AccountKey& account : accounts) {
-      const Usage* usage = accounts_.peek(account);
-      if ((usage != nullptr ? (*usage)[index] : 0) + amount > get_limit(account, resource))
-        return false;
-    }
+  const std::size_t account_count = charges_remote_host(pool, resource) ? 3 : 2;
+  const auto index = static_cast<std::size_t>(resource);
+  std::array<Accounts::Row, 3> rows;
+  bool has_room = true;
+  std::size_t row_count = 0;
+  for (; row_count < account_count && has_room; ++row_count) {
+    const AccountKey& account = keys[row_count];
+    rows[row_count] = open_account(account);
+    has_room = amount < 0 || (*rows[row_count])[index] + amount <= get_limit(account, resource);
   }
-  for (const AccountKey& account : accounts) {
-    const auto usage = accounts_.find_or_insert(account);
-    (*usage)[index] += amount;
-    if (*usage == Usage{}) usage.erase();
+  for (const Accounts::Row& row : std::span(rows).first(row_count)) {
+    if (has_room) (*row)[index] += amount;
+    if ((*row)[index] == 0 && *row == Usage{}) row.erase();
   }
-  return true;
+  return has_room;
 }
 
-void QuotaTable::erase_accounts(Resource resource) {
-  const std::uint16_t index = make_keys({}, Direction::kOutbound, resource)[0].resource_index;
-  accounts_.visit_rows_if([](const Usage& /*usage*/) { return true; },
-                          [&](const auto& row) {
-                            if (row.get_key().resource_index == index) row.erase();
-                          });
+void QuotaTable::add_saved_usage(const AccountKey& account, Resource resource,
+                                 std::uint32_t amount) {
+  if (amount != 0) (*open_account(account))[static_cast<std::size_t>(resource)] += amount;
 }
 
-void QuotaTable::prefetch_accounts(const FlowKey& key, Direction pool, Resource resource) {
-  const std::array<AccountKey, 3> keys = make_keys(key, pool, resource);
-  accounts_.prefetch(keys[1]);
-  if (charges_remote_host(pool, resource)) accounts_.prefetch(keys[2]);
+void QuotaTable::prefetch_accounts(const FlowKey& key, Direction pool) {
+  const std::array<AccountKey, 3> keys = make_keys(key, pool, Resource::kFlows);
+  tables_[1].prefetch({keys[1].host, keys[1].pool});
+  if (charges_remote_host(pool, Resource::kFlows))
+    tables_[2].prefetch({keys[2].host, keys[2].pool});
 }
 
 std::array<QuotaTable::AccountKey, 3> QuotaTable::make_keys(const FlowKey& key, Direction pool,
@@ -69,8 +75,10 @@ std::array<QuotaTable::AccountKey, 3> QuotaTable::make_keys(const FlowKey& key, 
 
 bool QuotaTable::exceeds_eighths(const AccountKey& account, Resource resource,
                                  std::uint32_t count) const {
-  const Usage* usage = accounts_.peek(account);
-  return usage != nullptr && (*usage)[1] > get_limit(account, resource) / 8 * count;
+  const std::uint32_t threshold = get_limit(account, resource) / 8 * count;
+  // No host has more than its pool, whose row is in the CPU cache.
+  return get_usage({.pool = account.pool}, resource) > threshold &&
+         get_usage(account, resource) > threshold;
 }
 
 std::uint32_t QuotaTable::get_max_file_bytes(const Settings& settings) {
@@ -92,10 +100,9 @@ std::uint32_t QuotaTable::get_limit(const AccountKey& account, Resource resource
     return limit.per_host;
   }
   const AccountKey pool{{}, Scope::kPartition, account.pool, account.resource_index};
-  const Usage* usage = accounts_.peek(pool);
   const std::uint32_t pool_limit = get_limit(pool, resource);
   const std::uint32_t free_byte_count =
-      pool_limit - std::min(pool_limit, usage != nullptr ? (*usage)[1] : 0);
+      pool_limit - std::min(pool_limit, get_usage(pool, resource));
   return std::min(limit.per_host,
                   std::max(free_byte_count / kFragmentShareDivisor, kMinFragmentShareBytes));
 }

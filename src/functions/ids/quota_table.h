@@ -33,10 +33,8 @@ class QuotaTable {
   // false, and changes nothing, if that would exceed a limit.
   bool charge(const FlowKey& key, Direction pool, Resource resource, std::int64_t amount);
 
-  // For a migration that retires `resource`. Reads the whole table.
-  void erase_accounts(Resource resource);
-
-  void prefetch_accounts(const FlowKey& key, Direction pool, Resource resource = Resource::kFlows);
+  // Prefetches the accounts that every flow of `key` has.
+  void prefetch_accounts(const FlowKey& key, Direction pool);
 
   enum class Scope : std::uint32_t { kPartition, kSubscriber, kRemote };
 
@@ -55,13 +53,30 @@ class QuotaTable {
   // Returns whether the bytes of `account` exceed that many eighths of their limit.
   bool exceeds_eighths(const AccountKey& account, Resource resource, std::uint32_t count) const;
 
- private:
-  using Usage = std::array<std::uint32_t, 2>;  // Flows and bytes. A row with no usage is erased.
+  // For a migration. No limit applies.
+  void add_saved_usage(const AccountKey& account, Resource resource, std::uint32_t amount);
 
+ private:
+  // One row has all resources of a host, so the row of a subscriber lasts as long as its flows.
+  struct RowKey {
+    HostId host{};
+    std::uint64_t pool = 0;
+  };
+
+  // By Resource. A row with no usage is erased.
+  using Usage = std::array<std::uint32_t, static_cast<std::size_t>(Resource::kFileBytes) + 1>;
+  using Accounts = Table<RowKey, Usage>;
+
+  Accounts::Row open_account(const AccountKey& account) {
+    return tables_[static_cast<std::size_t>(account.scope)].find_or_insert(
+        {account.host, account.pool});
+  }
+
+  std::uint32_t get_usage(const AccountKey& account, Resource resource) const;
   std::uint32_t get_limit(const AccountKey& account, Resource resource) const;
 
   const Settings& settings_;
-  Table<AccountKey, Usage> accounts_;
+  std::array<Accounts, 3> tables_;  // By Scope, so that each remembers its most recent rows.
 };
 
 // Calls `erase` for the first half of the remaining `rows` until `allocate` returns true. Returns

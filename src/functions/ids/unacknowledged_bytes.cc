@@ -15,19 +15,24 @@ Position unwrap_sequence(const RangeSet& ranges, std::uint32_t sequence) {
   return base + static_cast<std::int32_t>(sequence - static_cast<std::uint32_t>(base));
 }
 
-}  // namespace
+constexpr unsigned kFirstRangesSlot = get_blob_slot(BlobKind::kHeldRanges, Direction::kOutbound);
 
 // The copies are the held bytes of a second owner, which has a quota of its own.
+Allocation get_copy_allocation(const Flow& flow) {
+  return {.id = flow.allocation.id | Allocation::kSecondIdBit,
+          .is_inbound_pool = flow.allocation.is_inbound_pool,
+          .blob_mask = std::uint64_t{flow.unacknowledged_mask} << kFirstRangesSlot};
+}
+
+}  // namespace
+
 template <typename Use>
 void UnacknowledgedBytes::use_copies(const FlowKey& key, Flow& flow, Direction direction, Use use) {
-  constexpr unsigned kFirstSlot = get_blob_slot(BlobKind::kHeldRanges, Direction::kOutbound);
-  Allocation allocation{.id = flow.allocation.id | Allocation::kSecondIdBit,
-                        .is_inbound_pool = flow.allocation.is_inbound_pool,
-                        .blob_mask = std::uint64_t{flow.unacknowledged_mask} << kFirstSlot};
+  Allocation allocation = get_copy_allocation(flow);
   const BufferOwner owner{key, allocation, direction, Resource::kUnacknowledgedBytes};
   buffers_.load(owner, BlobKind::kHeldRanges, ranges_.intervals);
   use(owner);
-  flow.unacknowledged_mask = allocation.blob_mask >> kFirstSlot;
+  flow.unacknowledged_mask = allocation.blob_mask >> kFirstRangesSlot;
 }
 
 template <typename Use>
@@ -80,6 +85,12 @@ Position UnacknowledgedBytes::count_bytes_in_flight(const Inspection& inspection
   if (ranges_.is_empty()) return 0;
   const Position next = unwrap_sequence(ranges_, inspection.get_stream().get_next_sequence());
   return std::max<Position>(next - ranges_.intervals[0].begin, 0);
+}
+
+void UnacknowledgedBytes::prefetch_ranges(const FlowKey& key, const Flow& flow) {
+  Allocation allocation = get_copy_allocation(flow);
+  for (const Direction direction : {Direction::kOutbound, Direction::kInbound})
+    buffers_.prefetch_stream({key, allocation, direction});
 }
 
 void UnacknowledgedBytes::erase_stream(const FlowKey& key, Flow& flow, Direction direction) {

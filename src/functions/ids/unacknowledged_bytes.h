@@ -28,6 +28,7 @@ class UnacknowledgedBytes {
   Position count_bytes_in_flight(const Inspection& inspection);
 
   void erase_stream(const FlowKey& key, Flow& flow, Direction direction);
+  void prefetch_ranges(const FlowKey& key, const Flow& flow);
 
  private:
   // Loads ranges_, and calls `use(const BufferOwner&)`.

@@ -150,7 +150,7 @@ TEST(IdsDropTest, BlockedDownloadsKeepOnlyTheMarkOfTheirFile) {
   EXPECT_EQ(download_malware(detector, connection, 90000), "drop_rule");
   EXPECT_EQ(detector.count_rows("ids", "partial_files"), 1);
   EXPECT_EQ(detector.count_rows("ids", "pages"), 0);
-  EXPECT_EQ(detector.count_rows("ids", "blobs"), 0);
+  EXPECT_EQ(detector.count_blob_rows(), 0);
   detector.advance_time(21min);
   EXPECT_EQ(detector.count_rows("ids", "flows"), 1);
   EXPECT_EQ(detector.count_buffer_rows(), 0);

@@ -94,7 +94,8 @@ TEST(IdsFileRangeTest, RangesOfOtherUrlsAreNotJoined) {
   client.url = "/other";
   EXPECT_TRUE(client.fetch_range(kRangeFile, 10, 22));
   detector.advance_time(std::chrono::hours(3));
-  for (const char* table : {"partial_files", "pages", "blobs", "quotas"}) {
+  for (const char* table : {"partial_files", "pages", "extents", "blobs", "pool_quotas",
+                            "subscriber_quotas", "remote_quotas"}) {
     EXPECT_EQ(detector.count_rows("ids", table), 0) << table;
   }
 }
@@ -486,7 +487,7 @@ TEST(IdsFileRangeTest, InterleavedFilesAndVersionsAgreeWithADictionary) {
     }
     EXPECT_GT(joined_match_count, 50);
     detector.advance_time(std::chrono::hours(3));
-    EXPECT_EQ(detector.count_buffer_rows() + detector.count_rows("ids", "quotas"), 0);
+    EXPECT_EQ(detector.count_buffer_rows() + detector.count_quota_rows(), 0);
   }
 }
 

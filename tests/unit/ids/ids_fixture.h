@@ -97,15 +97,23 @@ class Detector : public Harness {
   }
 
   std::size_t count_buffer_rows() const {
-    return count_rows("ids", "blobs") + count_rows("ids", "pages");
+    return count_blob_rows() + count_rows("ids", "pages") + count_rows("ids", "extents");
+  }
+
+  std::size_t count_blob_rows() const {
+    return count_rows("ids", "blobs") + count_rows("ids", "interned_blobs");
+  }
+
+  std::size_t count_quota_rows() const {
+    return count_rows("ids", "pool_quotas") + count_rows("ids", "subscriber_quotas") +
+           count_rows("ids", "remote_quotas");
   }
 
   // The rows that must be gone once every timeout has passed.
   std::size_t count_expiring_rows() const {
     return count_buffer_rows() + count_rows("ids", "flows") + count_rows("ids", "datagrams") +
-           count_rows("ids", "quotas") + count_rows("ids", "idle_flow_queues") +
-           count_rows("ids", "partial_file_queues") + count_rows("ids", "handshakes") +
-           count_rows("ids", "identifications");
+           count_quota_rows() + count_rows("ids", "partial_file_queues") +
+           count_rows("ids", "handshakes") + count_rows("ids", "identifications");
   }
 };
 

@@ -241,7 +241,7 @@ TEST(IdsLimitTest, StreamDepthAppliesToEachDirectionOfQuicButNotToOtherUdp) {
               expected_trace);
     EXPECT_EQ(detector.sum_counter("beyond_depth_bytes"), is_quic ? initial.size() + 1000 : 0);
     detector.advance_time(std::chrono::hours(1));
-    EXPECT_EQ(detector.count_rows("ids", "quic_depths"), 0);
+    EXPECT_EQ(detector.count_expiring_rows(), 0);
   }
 }
 
@@ -283,8 +283,8 @@ TEST(IdsLimitTest, RowSizeDependsOnProtocolAndIpVersion) {
     }
     return detector.count_state_bytes() - previous_byte_count;
   };
-  EXPECT_EQ(measure_row_bytes(kClient, kServer, kUdp), 32);
-  EXPECT_EQ(measure_row_bytes(kClientV6, kServerV6, kUdp), 56);
+  EXPECT_EQ(measure_row_bytes(kClient, kServer, kUdp), 40);
+  EXPECT_EQ(measure_row_bytes(kClientV6, kServerV6, kUdp), 64);
   EXPECT_EQ(measure_row_bytes(kClient, kServer, kTcp), 88);
   EXPECT_EQ(measure_row_bytes(kClientV6, kServerV6, kTcp), 112);
 }
@@ -304,6 +304,17 @@ TEST(IdsLimitTest, AFlowWithoutMatchesHasOneRowAndSmallDeltas) {
   detector.send_batch(batch);
   EXPECT_LE((detector.count_delta_bytes() - initial_delta_bytes) / kFlowCount, 32);
   EXPECT_LE(detector.count_state_bytes() / kFlowCount, 120);
+}
+
+TEST(IdsLimitTest, ATranslatedFlowKeepsNoBufferOnceItsMessageIsComplete) {
+  Detector detector(make_rule("http", R"(http.user_agent; content:"evil";)"),
+                    {.earlier_functions = kNatFunction});
+  Connection connection;
+  detector.send(connection.make_segment(kOut, -1, "", kTcpSyn));
+  connection.write(detector, kOut, "GET / HTTP/1.1\r\nHost: a");
+  ASSERT_GT(detector.count_buffer_rows(), 0);
+  connection.write(detector, kOut, "\r\n\r\n");
+  EXPECT_EQ(detector.count_buffer_rows(), 0);
 }
 
 // Fills `max_buffer_bytes` with idle flows. Returns the most buffer rows that one packet frees.
@@ -356,7 +367,66 @@ TEST(IdsBufferQuotaTest, ASharedAccountEvictsTheLongestIdleFlowsFirst) {
     }
     detector.advance_time(std::chrono::hours(3));
     EXPECT_EQ(detector.count_expiring_rows(), 0);
-    EXPECT_EQ(detector.count_rows("ids", "buffered_flows"), 0);
+  }
+}
+
+// The flows with buffers follow many searches' worth of slots without any, and are of both IP
+// versions. Each later flow needs room in the partition's account.
+TEST(IdsBufferQuotaTest, TheClockHandReachesIdleFlowsAnywhereInTheTable) {
+  Detector detector(make_evil_rule(),
+                    {.settings = "max_buffer_bytes = '256KiB'", .partition_count = 1});
+  std::uint32_t flow_count = 0;
+  const auto open_next_connection = [&] {
+    const std::string suffix = std::to_string(++flow_count);
+    return flow_count % 2 == 0
+               ? open_connection(detector, {IpAddress::from_ipv4(0x64400001 + flow_count), 4000},
+                                 make_forged_source(flow_count))
+               : open_connection(detector, make_endpoint("2001:db8:0:" + suffix + "::1", 4000),
+                                 make_endpoint("3fff:" + suffix + "::1", 80));
+  };
+  while (flow_count < 3000) open_next_connection();
+  std::vector<Connection> connections;
+  for (std::size_t index = 0; index < 2000; ++index) {
+    connections.push_back(open_next_connection());
+    detector.send(connections.back().make_segment(kOut, 4, " signature"));
+    detector.advance_time(std::chrono::milliseconds(10));
+    if (index % 100 == 0) detector.fail_over();
+    // The first of each ten flows completes its signature before it has been idle for a second.
+    if (index % 10 != 9) continue;
+    detector.send(connections[index - 9].make_segment(kOut, 0, "evil"));
+    ASSERT_EQ(detector.take_alerts(), kOneAlert) << index;
+  }
+  EXPECT_GT(detector.sum_counter("buffer_limit_hits"), 1000);
+  EXPECT_EQ(detector.sum_counter("out_of_order_limit_hits"), 0);
+  detector.advance_time(std::chrono::hours(3));
+  EXPECT_EQ(detector.count_expiring_rows() + detector.count_rows("ids", "reclaimed_quotas"), 0);
+}
+
+// Streams with equal states share a row. The others have more values than there are indexes.
+TEST(IdsLimitTest, FlowsShareEqualPartialMatchesAndFlowbits) {
+  const std::string rules =
+      make_rule("tcp", R"(content:"start"; content:"the end"; distance:0; flowbits:isset,a;)") +
+      make_rule("tcp", R"(content:"start"; flowbits:set,a; noalert;)", 2);
+  for (const bool has_equal_offsets : {true, false}) {
+    Detector detector(rules, {.partition_count = 1});
+    std::vector<Connection> connections;
+    for (std::uint16_t port = 1; port <= 600; ++port) {
+      connections.push_back(open_connection(detector, {kClient.address, port}));
+      const std::string padding(has_equal_offsets ? 0 : port, '.');
+      connections.back().write(detector, port % 2 == 0 ? kOut : kIn,
+                               padding + "start" + std::string(20, '.'));
+    }
+    detector.fail_over();
+    EXPECT_EQ(detector.count_buffer_rows(), has_equal_offsets ? 2 : 601);
+    for (Connection& connection : connections) {
+      const Direction direction = connection.local.port % 2 == 0 ? kOut : kIn;
+      connection.write(detector, direction == kOut ? kIn : kOut, "the end");
+      ASSERT_EQ(detector.take_alerts(), AlertCounts{});
+      connection.write(detector, direction, "the end");
+      ASSERT_EQ(detector.take_alerts(), kOneAlert);
+    }
+    detector.advance_time(std::chrono::hours(3));
+    EXPECT_EQ(detector.count_expiring_rows(), 0);
   }
 }
 
@@ -378,10 +448,10 @@ TEST(IdsBufferQuotaTest, ASharedAccountEvictsIdleFlowsOnReusedPorts) {
   detector.send(connection.make_segment(kOut, 0, "evil"));
   EXPECT_EQ(detector.take_alerts(), kOneAlert);
   detector.advance_time(std::chrono::hours(3));
-  EXPECT_EQ(detector.count_expiring_rows() + detector.count_rows("ids", "buffered_flows"), 0);
+  EXPECT_EQ(detector.count_expiring_rows(), 0);
 }
 
-// No flow is idle while the account fills, so the inspected flow is then the first in its queue.
+// No flow is idle while the account fills, so the inspected flow is then the longest idle.
 TEST(IdsBufferQuotaTest, APacketDoesNotEvictItsOwnFlow) {
   Detector detector(make_evil_rule(),
                     {.settings = "max_buffer_bytes = '64KiB'", .partition_count = 1});
@@ -396,7 +466,6 @@ TEST(IdsBufferQuotaTest, APacketDoesNotEvictItsOwnFlow) {
   detector.advance_time(std::chrono::seconds(2));
   detector.send(oldest.make_segment(kOut, 0, "evil"));
   EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}}));
-  EXPECT_EQ(detector.count_rows("ids", "reclaimed_quotas"), 0) << "a table scan has run";
 }
 
 }  // namespace

@@ -184,7 +184,7 @@ TEST(IdsRuleFileTest, I5ReloadKeepsFlowsAndPartialMatches) {
       kept + make_rule("tcp", R"(flow:established; content:"new"; flowbits:isset,user;)", 4));
   connection.write(detector, kOut, " part, rule, new ........");
   EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}, {4, 1}}));
-  EXPECT_EQ(detector.count_rows("ids", "blobs"), 1) << "only the flowbits remain";
+  EXPECT_EQ(detector.count_blob_rows(), 1) << "only the flowbits remain";
 }
 
 TEST(IdsRuleFileTest, I5FailedReloadKeepsTheOldRules) {
