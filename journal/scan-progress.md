@@ -71,7 +71,35 @@ for `mobile` (af29a0e: 199 and 97), and 215 and 181 ns for `connections` (200 an
 - **Attempts that are lost before their stamps** leave no record, so they cannot count for their source. Withholding every block by rejections for a
   window after any loss would let a flood disable the detector.
 
-**Independent model-run review:** checked; the first two proofs hold. The third holds for an alert instead of a block, but a scan that is missed after 60 s, with memory free, is **no inherent limit** (`ScanBacklogKnownIssueTest`). The fourth has two such histories but does not take the safe side, nor does a block whose late answers are lost (`ScanLostAnswerKnownIssueTest`). The target that fails again is a bug too (`ScanDelayKnownIssueTest`).
+**Independent model-run review:** checked; the first two proofs hold. The third holds for an alert instead of a block, but a scan that is missed after 60 s, with memory free, is **no inherent limit** (`ScanBacklogKnownIssueTest`). The fourth has two such histories but does not take the safe side, nor does a block whose late answers are lost (`ScanLostAnswerKnownIssueTest`). The target that fails again was a bug too. The next three sections followed from this review.
+
+## Losses that leave no trace
+
+An attempt that a gateway loses before its stamp, and a late answer that it loses, are in no table. The property test lost neither. Once it lost
+attempts, 2 of its 20 seeds blocked an innocent source.
+
+| Option | Verdict |
+| --- | --- |
+| Gateways report their lost attempts by source | A gateway that crashes reports nothing, and a flood with forged sources fills any summary |
+| No block for any window with a loss | The only rule that is safe for every source. But rejections must block while a gateway is gone, and a block must outlast a planned stop, which is a loss too |
+| That rule for each source that has had an answer | A gateway's start is a loss, so for a window after it no scanner with one open target was blocked. Three simulator seeds showed that |
+| **That rule for each source that has had an answer, and was active at the loss** | Chosen. Nearly every client is one |
+
+A partition or shard keeps the latest loss that any operation has told it. Timers for every source with a rejection would double the operations of a scan,
+so a block is checked by the source's next attempt, or by a review that it has anyway. A scanner with one answer now gets only an alert until a loss has left its window.
+A source whose answers were all lost, or whose first attempts were, can still be blocked (`ScanLostAnswerKnownIssueTest`): that needs a decision between the subset promise and the two above.
+
+## Targets that fail again
+
+A window needs only to know whether a target failed in it. So a target still counts at its last failure, and `RepeatCounts` adds it to the earlier
+windows, by their last slice. A mask of 64 bits in the target's row says which those are, so failures can come in any order and be withdrawn.
+The oracle no longer tolerates such targets.
+
+## Scans across a long backlog
+
+A shard cannot tell an idle partition from one with a backlog, so it cannot know how long to keep its targets. But a backlog divides a scan in two parts,
+and one has half of the threshold. So a source that reaches half gets a row of 40 B for a day, and a failure whose window has forgotten targets raises an alert
+if its source has such a row for that time, or half a threshold of such failures. Keeping a summary of every source instead would fill `max_sources` in any busy shard.
 
 ## Memory of the UDP servers
 

@@ -13,13 +13,17 @@ namespace {
 constexpr TableOptions kExactOptions{.phase = Phase::kComplete};
 constexpr TableOptions kSummaryOptions{.phase = Phase::kComplete, .expiry = Expiry::kDeferred};
 
+constexpr std::uint16_t kBucketCount = 4096;
+constexpr std::uint16_t kAllTargetsKey = kBucketCount;
+constexpr std::uint32_t kMaxPartialScanCount = 65'536;
+constexpr std::chrono::hours kPartialScanRetention{24};
+
 // Rounding saves most writes of a deadline.
 Time get_retention_end(Milliseconds window, Time now) {
   return std::chrono::ceil<std::chrono::seconds>(now + window + kMaxOutcomeDelay);
 }
 
 std::uint16_t get_source_bucket(HostId source) {
-  constexpr std::uint64_t kBucketCount = 4096;
   return (hash_value(source) >> 32U) % kBucketCount;  // The low bits select the shard.
 }
 
@@ -43,7 +47,15 @@ Evidence::Evidence(TableSetup& setup)
       targets_(setup, "targets", kExactOptions),
       failures_(setup, "failures", kSummaryOptions),
       suspicions_(setup, "suspicions", kSummaryOptions),
-      forgotten_times_(setup, "forgotten_times", kExactOptions) {
+      forgotten_times_(setup, "forgotten_times", kExactOptions),
+      partial_scans_(setup, "partial_scans",
+                     {.max_row_count = kMaxPartialScanCount,
+                      .phase = Phase::kComplete,
+                      .expiry = Expiry::kDeferred}),
+      repeated_failures_(setup, "repeated_failures", SliceCounts::kSlicesPerWindow),
+      // With one more slice, the count includes every target of an exact window.
+      repeated_suspicions_(setup, "repeated_suspicions", SliceCounts::kSlicesPerWindow + 1),
+      loss_time_(setup, "loss_time", kExactOptions) {
   targets_.set_group_function([](const TargetKey& key) { return key.source; });
   targets_.set_expiry_handler([this](TargetRow target, Context&) { expire_target(target); });
   const auto forget_answers = [this](SliceTable::Row slices, Context&) {
@@ -74,6 +86,10 @@ bool Evidence::add_target(const RecordFailure& failure, Time now) {
   record_suspicion(target, failures, time, failure.is_unknown != 0);
 
   bool is_new = false;
+  if (failure.is_unknown == 0) {
+    repeated_failures_.add_failure(failure.source, target->failure_windows, target->failure_time,
+                                   time, failures->slices, failures.get_deadline());
+  }
   if (failure.is_unknown == 0 && time > target->failure_time) {
     is_new = target->is_in_window == 0 &&
              (target->failure_time == Time{} || target->failure_time + window <= time);
@@ -106,9 +122,26 @@ void Evidence::discard_targets(HostId source) {
   if (const FailuresRow failures = failures_.find(source))
     *failures = {SliceCounts(failures->slices.get_window()), 0, failures->generation + 1};
   if (const auto suspicions = suspicions_.find(source)) suspicions.erase();
+  remove_target_summaries(source);
+}
+
+void Evidence::remove_target_summaries(HostId source) {
+  if (const auto partial_scan = partial_scans_.find(source)) partial_scan.erase();
+  repeated_failures_.remove_source(source);
+  repeated_suspicions_.remove_source(source);
+}
+
+void Evidence::record_loss(Time time) {
+  if (time != Time{} && !has_loss_since(time)) *loss_time_.find_or_insert({}) = time;
+}
+
+bool Evidence::has_loss_since(Time time) const {
+  const Time* loss_time = loss_time_.peek({});
+  return loss_time != nullptr && *loss_time >= time;
 }
 
 void Evidence::forget_source(HostId source) {
+  remove_target_summaries(source);
   targets_.visit_group(source, [](TargetRow target) { target.erase(); });
   if (const FailuresRow failures = failures_.find(source)) failures.erase();
   for (SliceTable* table : {&answers_, &unknown_attempts_, &suspicions_}) {
@@ -124,15 +157,45 @@ std::uint32_t Evidence::count_targets(HostId source) const {
                    suspicions == nullptr ? 0 : suspicions->count_events({}, kNever)});
 }
 
+bool Evidence::record_partial_scan(const ScanQuery& query, std::uint32_t target_count, Time now) {
+  const bool has_half = 2 * target_count >= query.rule.threshold;
+  const bool is_late = !has_all_targets(query);
+  if (!has_half && !is_late) return false;
+  const Time deadline = std::chrono::ceil<std::chrono::hours>(now + kPartialScanRetention);
+  const auto partial_scan = partial_scans_.find_or_insert(query.source, deadline);
+  if (!partial_scan) return false;
+  partial_scan.set_deadline(deadline);
+  if (has_half) {
+    partial_scan->time =
+        std::max<Time>(partial_scan->time, std::chrono::ceil<std::chrono::seconds>(query.time));
+  }
+  return is_late && (partial_scan->time + query.window > query.time ||
+                     2 * ++partial_scan->late_failure_count >= query.rule.threshold);
+}
+
+bool Evidence::has_all_targets(const ScanQuery& query) const {
+  const Time* forgotten_time = forgotten_times_.peek(kAllTargetsKey);
+  const Failures* failures = failures_.peek(query.source);
+  return (forgotten_time == nullptr || *forgotten_time <= query.time) &&
+         (failures == nullptr || failures->slices.covers(query.time - query.window));
+}
+
 template <typename Predicate>
 std::optional<ScanWindow> Evidence::search_slices(const ScanQuery& query, const SliceCounts& slices,
-                                                  std::int64_t slice_count,
+                                                  const RepeatCounts& repeats,
                                                   Predicate is_scan) const {
+  const std::int64_t slice_count = repeats.get_slice_count();
   const std::int64_t first_index = slices.get_index(query.time);
   const std::int64_t last_index = std::min(first_index + slice_count - 1, slices.get_last_index());
   for (std::int64_t index = first_index; index <= last_index; ++index) {
-    if (slices.count_slices(index, index) == 0) continue;  // Only a failure completes a scan.
-    const std::uint32_t target_count = slices.count_slices(index - slice_count + 1, index);
+    const std::uint32_t repeat_count = repeats.count_targets(query.source, index);
+    // Only a failure completes a scan.
+    if (index != first_index && slices.count_slices(index, index) == 0 &&
+        repeat_count <= repeats.count_targets(query.source, index - 1)) {
+      continue;
+    }
+    const std::uint32_t target_count =
+        slices.count_slices(index - slice_count + 1, index) + repeat_count;
     if (target_count < query.rule.threshold) continue;
     const Time start = slices.get_start(index) - query.window;
     const Time end = slices.get_start(index + 1) + (query.end_time - query.time);
@@ -158,7 +221,7 @@ std::optional<ScanWindow> Evidence::find_proven_scan(const ScanQuery& query, Tim
     if (is_scan(window, start)) return window;
   }
   if (query.time >= now) return std::nullopt;
-  return search_slices(query, failures->slices, SliceCounts::kSlicesPerWindow, is_scan);
+  return search_slices(query, failures->slices, repeated_failures_, is_scan);
 }
 
 std::optional<ScanWindow> Evidence::find_possible_scan(const ScanQuery& query) const {
@@ -169,9 +232,8 @@ std::optional<ScanWindow> Evidence::find_possible_scan(const ScanQuery& query) c
     return exceeds_ratio(query, window.target_count, window.answer_count) &&
            (suspicions != nullptr || !has_all_answers(query, start));
   };
-  // With one more slice, the count includes every target of an exact window.
   return search_slices(query, suspicions == nullptr ? failures->slices : *suspicions,
-                       SliceCounts::kSlicesPerWindow + 1, is_scan);
+                       repeated_suspicions_, is_scan);
 }
 
 void Evidence::add_events(SliceTable& table, HostId source, Time time, std::uint32_t count,
@@ -190,6 +252,7 @@ Evidence::FailuresRow Evidence::open_failures(HostId source, Milliseconds window
   const FailuresRow failures = failures_.find_or_insert(source, deadline);
   failures.set_deadline(std::max(failures.get_deadline(), deadline));
   if (failures->slices.get_window() != window) {
+    if (failures->slices.get_window() != Milliseconds::zero()) remove_target_summaries(source);
     failures->slices = SliceCounts(window);
     if (const auto suspicions = suspicions_.find(source)) suspicions.erase();
   }
@@ -207,6 +270,9 @@ void Evidence::record_suspicion(TargetRow target, FailuresRow failures, Time tim
     }
     suspicions.set_deadline(failures.get_deadline());
   }
+  repeated_suspicions_.add_failure(failures.get_key(), target->suspicion_windows,
+                                   target->suspicion_time, time, failures->slices,
+                                   failures.get_deadline());
   if (time <= target->suspicion_time) return;
   if (suspicions) {
     if (target->suspicion_time != Time{}) suspicions->remove_event(target->suspicion_time);
@@ -216,6 +282,13 @@ void Evidence::record_suspicion(TargetRow target, FailuresRow failures, Time tim
 }
 
 void Evidence::expire_target(TargetRow target) {
+  if (target->is_in_window == 0 && target->is_retained != 0) {
+    const Time window_end =
+        std::chrono::ceil<std::chrono::seconds>(target.get_deadline() - kMaxOutcomeDelay);
+    const Time* forgotten_time = forgotten_times_.peek(kAllTargetsKey);
+    if (forgotten_time == nullptr || *forgotten_time < window_end)
+      *forgotten_times_.find_or_insert(kAllTargetsKey) = window_end;
+  }
   const FailuresRow failures = failures_.find(target.get_key().source);
   if (!failures || target->generation != failures->generation) return;
   if (std::exchange(target->is_in_window, 0) != 0) {
@@ -231,12 +304,17 @@ void Evidence::expire_target(TargetRow target) {
 
 void Evidence::remove_target(TargetRow target, FailuresRow failures) {
   if (target->is_in_window != 0) --failures->window_target_count;
+  repeated_failures_.remove_target(failures.get_key(), target->failure_windows,
+                                   target->failure_time);
+  repeated_suspicions_.remove_target(failures.get_key(), target->suspicion_windows,
+                                     target->suspicion_time);
   if (target->failure_time != Time{}) failures->slices.remove_event(target->failure_time);
   if (const auto suspicions = suspicions_.find(failures.get_key()))
     suspicions->remove_event(target->suspicion_time);
 }
 
 bool Evidence::has_all_answers(const ScanQuery& query, Time start) const {
+  if (has_loss_since(std::max(start, query.exposure_start))) return false;
   const Time* forgotten_time = forgotten_times_.peek(get_source_bucket(query.source));
   if (forgotten_time != nullptr && *forgotten_time > start + query.window) return false;
   return std::ranges::all_of(std::array{&answers_, &unknown_attempts_},

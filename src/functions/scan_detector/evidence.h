@@ -10,6 +10,7 @@
 
 #include "chainkeeper/table.h"
 #include "operations.h"
+#include "repeat_counts.h"
 #include "slice_counts.h"
 
 namespace chainkeeper::scan_detector {
@@ -22,6 +23,7 @@ struct ScanQuery {
   DetectionRule rule;
   Milliseconds window{};
   std::uint32_t missing_answer_count = 0;  // As in RecordFailure.
+  Time exposure_start = kNever;            // As Source::get_exposure_start.
 };
 
 struct ScanWindow {
@@ -52,14 +54,28 @@ class Evidence {
   void discard_targets(HostId source);
   void forget_source(HostId source);
 
+  // Takes a partition's Progress::last_loss_time.
+  void record_loss(Time time);
+  // Returns whether any partition may have lost a packet that arrived at or after `time`.
+  bool has_loss_since(Time time) const;
+
   // Returns an upper bound on the failed and unknown targets in any window.
   std::uint32_t count_targets(HostId source) const;
+
+  // Takes each failure, with the result of count_targets. Returns whether a window with that
+  // failure can be a scan by targets that are no longer stored, as after a backlog.
+  bool record_partial_scan(const ScanQuery& query, std::uint32_t target_count, Time now);
 
   // Returns a window that is a scan even if every unknown attempt was answered.
   std::optional<ScanWindow> find_proven_scan(const ScanQuery& query, Time now) const;
   // Returns a window that is a scan if every unknown attempt failed, and if the answers that are
-  // no longer stored did not exist. Returns nothing if there is neither of the two.
+  // lost or no longer stored did not exist. Returns nothing if there is neither of the two.
   std::optional<ScanWindow> find_possible_scan(const ScanQuery& query) const;
+
+  ScanWindow count_stored_outcomes(const ScanQuery& query) const {
+    return count_window(query.source, count_targets(query.source), query.time - query.window,
+                        query.end_time);
+  }
 
   void prefetch_answers(HostId source) const { answers_.prefetch(source); }
   void prefetch_target(HostId source, const Target& target) const {
@@ -77,6 +93,8 @@ class Evidence {
   struct TargetTimes {
     Time failure_time;    // Of its last failure, or zero.
     Time suspicion_time;  // Of its last failed or unknown attempt.
+    RepeatCounts::WindowMask failure_windows = 0;
+    RepeatCounts::WindowMask suspicion_windows = 0;
     std::uint32_t generation = 0;
     std::uint8_t is_in_window = 0;  // If not 0, it leaves the window at the row's deadline.
     std::uint8_t is_retained = 0;   // If not 0, the row stays for outcomes that are recorded late.
@@ -90,6 +108,12 @@ class Evidence {
     std::uint32_t generation = 0;           // Incremented to discard the targets.
   };
 
+  // A backlog divides a scan into the targets before it and those in it, and one part has half.
+  struct PartialScan {
+    Time time;  // Of the latest failure with which the source had half of the threshold.
+    std::uint64_t late_failure_count = 0;  // Those whose windows had forgotten targets.
+  };
+
   using SliceTable = Table<HostId, SliceCounts>;
   using TargetRow = Table<TargetKey, TargetTimes>::Row;
   using FailuresRow = Table<HostId, Failures>::Row;
@@ -98,17 +122,20 @@ class Evidence {
                          Milliseconds window, Time now);
   FailuresRow open_failures(HostId source, Milliseconds window, Time now);
   void record_suspicion(TargetRow target, FailuresRow failures, Time time, bool is_unknown);
+  bool has_all_targets(const ScanQuery& query) const;
+  void remove_target_summaries(HostId source);
   void expire_target(TargetRow target);
   void remove_target(TargetRow target, FailuresRow failures);
 
-  // Returns whether every answer and unknown attempt of the source since `start` is still stored.
+  // Returns whether every answer and unknown attempt of the source since `start` is stored. A loss
+  // can take any number of attempts that would have been answered, and leaves no trace of them.
   bool has_all_answers(const ScanQuery& query, Time start) const;
   ScanWindow count_window(HostId source, std::uint32_t target_count, Time start, Time end) const;
-  // Returns the first window of `slice_count` slices for which `bool(const ScanWindow&, Time
+  // Returns the first window for which `bool(const ScanWindow&, Time
   // start)` is true.
   template <typename Predicate>
   std::optional<ScanWindow> search_slices(const ScanQuery& query, const SliceCounts& slices,
-                                          std::int64_t slice_count, Predicate is_scan) const;
+                                          const RepeatCounts& repeats, Predicate is_scan) const;
 
   // Only recent sources have rows in the tables by HostId, which bounds them.
   SliceTable answers_;
@@ -116,8 +143,13 @@ class Evidence {
   Table<TargetKey, TargetTimes> targets_;
   Table<HostId, Failures> failures_;
   SliceTable suspicions_;  // The targets by suspicion_time, if a recent one is unknown.
-  // By a hash of the source: until when an expired row of the first two tables would count.
+  // By a hash of the source: until when an expired row of the first two tables would count. The
+  // row kAllTargetsKey has the same for the retained rows of `targets_`.
   Table<std::uint16_t, Time> forgotten_times_;
+  Table<HostId, PartialScan> partial_scans_;
+  RepeatCounts repeated_failures_;
+  RepeatCounts repeated_suspicions_;
+  Table<std::uint8_t, Time> loss_time_;  // At most one row, with key 0.
 };
 
 }  // namespace chainkeeper::scan_detector

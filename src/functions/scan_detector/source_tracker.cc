@@ -73,12 +73,14 @@ void SourceTracker::set_describers() {
 template <typename Operation>
 std::optional<Detection> SourceTracker::confirm_detection(DetectionRow recent,
                                                           const Operation& operation, Time now) {
-  if (recent->is_reported()) return std::nullopt;
+  if (recent->is_reported()) return review_losses(recent, operation.complete_until, now);
   if (operation.enforcement == Enforcement::kNone) {
     return withdraw_detection(recent, Withdrawal::kOutage, now);
   }
-  if ((recent->partition == operation.partition || recent->partition == kAnyPartition) &&
-      operation.last_loss_time != Time{} && operation.last_loss_time >= recent->span.arrival_time) {
+  if (may_lack_answers(recent) ||
+      ((recent->partition == operation.partition || recent->partition == kAnyPartition) &&
+       operation.last_loss_time != Time{} &&
+       operation.last_loss_time >= recent->span.arrival_time)) {
     return cancel_detection(recent, now);
   }
   if (operation.complete_until < recent->report_time) return std::nullopt;
@@ -88,6 +90,7 @@ std::optional<Detection> SourceTracker::confirm_detection(DetectionRow recent,
 }
 
 std::optional<Refusal> SourceTracker::execute(const BeginAttempt& operation, Time now) {
+  evidence_.record_loss(operation.last_loss_time);
   const bool is_tracked = operation.is_tracked != 0;
   const SourceRow source = is_tracked
                                ? find_or_add_source(operation.source, operation.parameters, now)
@@ -170,6 +173,7 @@ std::optional<bool> SourceTracker::execute(const SetBlock& operation, Time now) 
 
 // Once the event is out, only the ratio ends the block: a scan's few slow targets must not.
 std::optional<Detection> SourceTracker::execute(const WithdrawTarget& operation, Time now) {
+  if (const SourceRow source = sources_.find(operation.source)) source->has_late_answer = 1;
   if (!evidence_.withdraw_target(operation.source, operation.target, operation.arrival_time))
     return std::nullopt;
   const DetectionRow recent = recent_detections_.find(operation.source);
@@ -191,6 +195,7 @@ std::optional<Detection> SourceTracker::execute(const WithdrawTarget& operation,
 }
 
 std::optional<Detection> SourceTracker::execute(const ReviewBlock& operation, Time now) {
+  evidence_.record_loss(operation.last_loss_time);
   const DetectionRow recent = recent_detections_.find(operation.source);
   if (!recent) return std::nullopt;
   if (std::ranges::any_of(operation.outages,
@@ -248,8 +253,9 @@ SourceTracker::SourceRow SourceTracker::find_or_add_source(HostId host,
   if (!source) {
     if (sources_.get_row_count() >= parameters.max_row_count) return {};
     source = sources_.insert(host, now + parameters.window);
+    source->first_time = now;
   } else if (source->is_forgotten(now)) {
-    *source = {};
+    *source = {.first_time = now};
   }
   source->window = parameters.window;
   refresh_source(source, now);
@@ -298,9 +304,6 @@ Detection SourceTracker::describe_window(SourceRow source, const ScanQuery& quer
 
 std::optional<Detection> SourceTracker::detect_scan(SourceRow source,
                                                     const RecordFailure& operation, Time now) {
-  if (evidence_.count_targets(operation.source) + kSampleTargetCount <= operation.rule.threshold)
-    return std::nullopt;
-  record_sample(source, operation.target, now);
   const Time time = std::clamp(operation.time, Time{}, now);
   const ScanQuery query{
       .source = operation.source,
@@ -308,10 +311,16 @@ std::optional<Detection> SourceTracker::detect_scan(SourceRow source,
       .end_time = std::clamp(operation.end_time, time, time + kMaxProvisionalDuration),
       .rule = operation.rule,
       .window = operation.parameters.window,
-      .missing_answer_count = operation.missing_answer_count};
+      .missing_answer_count = operation.missing_answer_count,
+      .exposure_start = source->get_exposure_start()};
+  const std::uint32_t target_count = evidence_.count_targets(operation.source);
+  const bool may_lack_targets = evidence_.record_partial_scan(query, target_count, now);
+  if (target_count + kSampleTargetCount <= operation.rule.threshold && !may_lack_targets)
+    return std::nullopt;
+  record_sample(source, operation.target, now);
   const std::optional<ScanWindow> window =
       operation.is_unknown != 0 ? std::nullopt : evidence_.find_proven_scan(query, now);
-  if (!window) return detect_suspicion(source, query, now);
+  if (!window) return detect_suspicion(source, query, may_lack_targets, now);
 
   source->block_kind = operation.rule.block_kind;
   source->block_end = now + kMaxProvisionalDuration;
@@ -325,6 +334,7 @@ std::optional<Detection> SourceTracker::detect_scan(SourceRow source,
              .span = operation.span,
              .report_time = operation.report_time,
              .window_end_time = window->end_time,
+             .window_start_time = query.time - query.window,
              .target_count = window->target_count,
              .partition = operation.attempt.partition,
              .missing_answer_count = operation.missing_answer_count};
@@ -337,12 +347,13 @@ std::optional<Detection> SourceTracker::detect_scan(SourceRow source,
 }
 
 std::optional<Detection> SourceTracker::detect_suspicion(SourceRow source, const ScanQuery& query,
-                                                         Time now) {
+                                                         bool may_lack_targets, Time now) {
   if (now < source->suspicion_end) return std::nullopt;
   const std::optional<ScanWindow> window = evidence_.find_possible_scan(query);
-  if (!window) return std::nullopt;
+  if (!window && !may_lack_targets) return std::nullopt;
   source->suspicion_end = now + query.rule.block_duration;
-  return describe_window(source, query, *window, EventKind::kSuspicion);
+  return describe_window(source, query, window ? *window : evidence_.count_stored_outcomes(query),
+                         EventKind::kSuspicion);
 }
 
 // The loss may have taken the answers that the detection waits for, so its targets become
@@ -354,12 +365,31 @@ std::optional<Detection> SourceTracker::cancel_detection(DetectionRow recent, Ti
                                  recent->target_count, detection.window, now);
   detection.window_unknown_count += recent->target_count;
   detection.event_kind = EventKind::kSuspicion;
-  withdraw_detection(recent, Withdrawal::kLoss, now);
+  const std::optional<Detection> withdrawal = withdraw_detection(recent, Withdrawal::kLoss, now);
+  if (withdrawal) detection.withdrawal = withdrawal->withdrawal;
   discard_targets(host);
   const SourceRow source = sources_.find(host);
-  if (!source || now < source->suspicion_end) return std::nullopt;
+  if (!source || now < source->suspicion_end) return withdrawal;
   source->suspicion_end = now + detection.rule.block_duration;
   return detection;
+}
+
+bool SourceTracker::may_lack_answers(DetectionRow recent) const {
+  const Source* source = sources_.peek(recent.get_key());
+  return source != nullptr && evidence_.has_loss_since(std::max(recent->window_start_time,
+                                                                source->get_exposure_start()));
+}
+
+// Late answers can end a block for one window after its event.
+std::optional<Detection> SourceTracker::review_losses(DetectionRow recent, Time complete_until,
+                                                      Time now) {
+  if (may_lack_answers(recent)) return cancel_detection(recent, now);
+  if (recent->window_start_time != kNever &&
+      complete_until >= recent->report_time + recent->detection.window) {
+    recent->window_start_time = kNever;
+    recent.set_deadline(now + kMaxOutcomeDelay);
+  }
+  return std::nullopt;
 }
 
 // Starts the block of a detection that has no event yet.
@@ -371,7 +401,9 @@ std::optional<Detection> SourceTracker::report_detection(DetectionRow recent, Ti
   }
   recent->detection.event_kind = EventKind::kNone;
   recent->report_time = now;
-  recent.set_deadline(now + detection.window + kMaxOutcomeDelay);
+  // Only the source's next attempt or review can tell of a loss.
+  recent.set_deadline(
+      now + std::max<Duration>(detection.window + kMaxOutcomeDelay, detection.rule.block_duration));
   return detection;
 }
 
@@ -385,8 +417,13 @@ std::optional<Detection> SourceTracker::revise_detection(SourceRow source, Time 
   ++(is_unknown ? detection.window_unknown_count : detection.window_answer_count);
   if (detection.rule.exceeds_ratio(detection.window_target_count, recent->count_possible_answers()))
     return std::nullopt;
-  const ScanQuery query{source.get_key(), recent->time,     recent->end_time,
-                        detection.rule,   detection.window, recent->missing_answer_count};
+  const ScanQuery query{source.get_key(),
+                        recent->time,
+                        recent->end_time,
+                        detection.rule,
+                        detection.window,
+                        recent->missing_answer_count,
+                        source->get_exposure_start()};
   if (const std::optional<ScanWindow> window = evidence_.find_proven_scan(query, now)) {
     detection = describe_window(source, query, *window, detection.event_kind);
     recent->window_end_time = window->end_time;
@@ -394,7 +431,8 @@ std::optional<Detection> SourceTracker::revise_detection(SourceRow source, Time 
   }
   const std::optional<Detection> withdrawal =
       withdraw_detection(recent, is_unknown ? Withdrawal::kLoss : Withdrawal::kLateAnswers, now);
-  std::optional<Detection> suspicion = detect_suspicion(source, query, now);
+  std::optional<Detection> suspicion =
+      detect_suspicion(source, query, /*may_lack_targets=*/false, now);
   if (!suspicion) return withdrawal;
   if (withdrawal) suspicion->withdrawal = withdrawal->withdrawal;
   return suspicion;

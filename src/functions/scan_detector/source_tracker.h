@@ -71,7 +71,8 @@ class SourceTracker {
   Detection describe_window(SourceRow source, const ScanQuery& query, const ScanWindow& window,
                             EventKind event_kind) const;
   std::optional<Detection> detect_scan(SourceRow source, const RecordFailure& operation, Time now);
-  std::optional<Detection> detect_suspicion(SourceRow source, const ScanQuery& query, Time now);
+  std::optional<Detection> detect_suspicion(SourceRow source, const ScanQuery& query,
+                                            bool may_lack_targets, Time now);
 
   // Reports or cancels a detection that has no event yet, or lets it wait. `operation` is a
   // BeginAttempt or a ReviewBlock.
@@ -79,6 +80,10 @@ class SourceTracker {
   std::optional<Detection> confirm_detection(DetectionRow recent, const Operation& operation,
                                              Time now);
   std::optional<Detection> cancel_detection(DetectionRow recent, Time now);
+  // Returns whether a loss may have taken attempts or late answers that disprove the detection.
+  bool may_lack_answers(DetectionRow recent) const;
+  // Takes a reported detection, and a partition's Progress::complete_until.
+  std::optional<Detection> review_losses(DetectionRow recent, Time complete_until, Time now);
   std::optional<Detection> report_detection(DetectionRow recent, Time now);
   // Counts an answered or unknown attempt that arrived at `time` against the source's detection.
   std::optional<Detection> revise_detection(SourceRow source, Time time, bool is_unknown, Time now);

@@ -61,6 +61,10 @@ class AccountingCluster {
 
   // Writes the new events, and returns the directories of a look-up.
   std::vector<std::filesystem::path> collect_events();
+  void discard_uncollected_events() {
+    take_events();
+    lines_.clear();
+  }
 
   void save_state();
   // Both return to the saved state at `seconds`, and lose the events that were not collected.

@@ -184,6 +184,16 @@ TEST_F(IdentityLookupTest, FindsRequestsThatAreDaysApart) {
   EXPECT_EQ(find_name(250'000), "alice");
 }
 
+// The files then have only the Stop, which does not show when the session got this address.
+TEST_F(IdentityLookupTest, SessionWhoseStartTheRetentionRemovedIsNotProven) {
+  send_at(10, {kStart, "alice", 10});
+  cluster.advance_to(100);
+  cluster.discard_uncollected_events();
+  endpoint = cluster.send_packet();
+  send_at(500'000, {kStop, "alice", 500'000, 499'990});
+  EXPECT_EQ(find_name(250'000), "-");
+}
+
 TEST_F(IdentityLookupTest, WaitInAnEdgeDefersTheName) {
   send_at(1, {kStart, "bob", 1});
   send_at(8, {kStop, "bob", 8, 7});

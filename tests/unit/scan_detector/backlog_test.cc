@@ -1,5 +1,4 @@
 // A shard executes the operations of a partition's backlog long after their stamps.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "functions/scan_detector/operations.h"
@@ -191,14 +190,29 @@ TEST_F(ScanBacklogTest, ScanWithAnAnswerThatWaitsForOverADayIsReported) {
   EXPECT_TRUE(record_failure(0s, 48h) || suspicion_count == 1);
 }
 
-using ScanBacklogKnownIssueTest = ScanBacklogTest;
+// The shard forgets the first targets 60 s after their window.
+TEST_F(ScanBacklogTest, ScanThatStraddlesTheStartOfATenMinuteBacklogIsReported) {
+  Duration start{};
+  for (const int early_count : {1, 25, 49, 50, 75, 99}) {
+    start += 48h;
+    suspicion_count = 0;
+    for (int index = 0; index < early_count; ++index) ASSERT_FALSE(record_failure(start, start));
+    for (int index = early_count; index < 100; ++index)
+      ASSERT_FALSE(record_failure(start + 55s, start + 600s));
+    EXPECT_EQ(suspicion_count, 1) << early_count;
+  }
+}
 
-// The shard forgets the first 75 targets 60 s after their window, although no table is full.
-TEST_F(ScanBacklogKnownIssueTest, ScanThatStraddlesTheStartOfATenMinuteBacklogIsReported) {
-  for (int index = 0; index < 75; ++index) ASSERT_FALSE(record_failure(0s, 0s));
-  for (int index = 0; index < 24; ++index) ASSERT_FALSE(record_failure(55s, 600s));
-  const bool is_reported = record_failure(55s, 600s) || suspicion_count == 1;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_reported), "is_reported");
+TEST_F(ScanBacklogTest, ScanInABacklogIsReportedAfterLaterFailuresOfAnotherPartition) {
+  ASSERT_FALSE(record_failure(600s, 600s));
+  for (int index = 0; index < 100; ++index) ASSERT_FALSE(record_failure(0s, 600s));
+  EXPECT_EQ(suspicion_count, 1);
+}
+
+TEST_F(ScanBacklogTest, FewFailuresAroundTheStartOfABacklogAreNoAlert) {
+  for (int index = 0; index < 49; ++index) ASSERT_FALSE(record_failure(0s, 0s));
+  for (int index = 0; index < 49; ++index) ASSERT_FALSE(record_failure(55s, 600s));
+  EXPECT_EQ(suspicion_count, 0);
 }
 
 }  // namespace

@@ -196,10 +196,9 @@ TEST_P(ScanProgressTest, UnknownAttemptsToOneTargetAreNoAlert) {
 }
 
 TEST_P(ScanProgressTest, EachUnknownAttemptCountsAsOneAnswer) {
-  const int first_index = send_attempts(120);
+  send_attempts(120);
   report_loss();
   chain.advance_time(5s);
-  send_answers(first_index, 60);  // After a retransmission.
   EXPECT_FALSE(is_blocked_after_rejections(480));
   EXPECT_TRUE(is_blocked_after_rejections(1));
 }
@@ -277,11 +276,56 @@ TEST_P(ScanProgressTest, AttemptsThatArePendingInAStopOfAWeekBlockNobody) {
   EXPECT_THAT(chain.take_event_types(), ElementsAre("scan_suspected"));
 }
 
+// The loss may have taken any number of attempts that would have been answered.
+TEST_P(ScanProgressTest, SourceWithAnAnswerIsOnlySuspectedUntilALossHasLeftTheWindow) {
+  send_answers(send_attempts(1), 1);
+  chain.advance_time(1s);
+  report_loss();
+  chain.advance_time(50s);
+  EXPECT_FALSE(is_blocked_after_rejections(200));
+  EXPECT_THAT(chain.take_event_types(), ElementsAre("scan_suspected"));
+  chain.advance_time(11s);
+  EXPECT_TRUE(is_blocked_after_rejections(1));
+}
+
+TEST_P(ScanProgressTest, LossBeforeTheFirstAttemptOfASourceWithAnAnswerPreventsNoBlock) {
+  report_loss();
+  send_answers(send_attempts(1), 1);
+  EXPECT_TRUE(is_blocked_after_rejections(100));
+}
+
+TEST_P(ScanProgressTest, NextAttemptEndsABlockWhoseLateAnswersMayBeLost) {
+  for (const Duration silence : {1s, 200s}) {
+    const int first_index = send_attempts(120);
+    chain.advance_time(kLiveReportDelay);
+    send_answers(first_index, 1);
+    ASSERT_TRUE(is_blocked());
+    report_loss();
+    chain.advance_time(silence);
+    send_attempts(1);
+    EXPECT_FALSE(is_blocked());
+    EXPECT_THAT(chain.take_event_types(), ElementsAre("scan", "scan_withdrawn", "scan_suspected"));
+    chain.advance_time(25h);
+  }
+}
+
+TEST_P(ScanProgressTest, LossAfterTheTimeForLateAnswersEndsNoBlock) {
+  send_answers(send_attempts(1), 1);
+  ASSERT_TRUE(is_blocked_after_rejections(100));
+  chain.advance_time(61s);
+  send_attempts(1);
+  report_loss();
+  chain.advance_time(1s);
+  send_attempts(1);
+  EXPECT_TRUE(is_blocked());
+}
+
 using ScanLostAnswerKnownIssueTest = ScanProgressTest;
 
 INSTANTIATE_TEST_SUITE_P(Sources, ScanLostAnswerKnownIssueTest, testing::Bool());
 
-// Without the loss, the late answers end the block.
+// Without the loss, the late answers end the block. A loss is no excuse for a source that has had
+// no answer at all, here and in RejectionsBlockAtOnceInAStallAndALoss.
 TEST_P(ScanLostAnswerKnownIssueTest, LossOfLateAnswersLeavesNoLastingBlock) {
   const auto is_blocked_after_late_answers = [&](bool are_lost) {
     const int first_index = send_attempts(120);

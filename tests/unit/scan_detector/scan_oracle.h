@@ -111,17 +111,14 @@ inline std::vector<Attempt> generate_attempts(const Parameters& parameters, std:
 
 using Sources = std::set<std::string>;
 
-// The detector dates a reply by its attempt, counts in slices of a sixtieth of the window, and
-// keeps one time per target. So a source is only in `possible` if its verdict changes within those
-// tolerances, or depends on a target that fails again before a delayed window can be judged.
+// The detector dates a reply by its attempt, and counts in slices of a sixtieth of the window. So a
+// source is only in `possible` if its verdict changes within those tolerances.
 struct Scanners {
   Sources certain;
   Sources possible;
 };
 
-// Without `tolerates_repeated_targets`, such a target makes no source marginal.
-inline Scanners find_scanners(const Parameters& parameters, const std::vector<Attempt>& attempts,
-                              bool tolerates_repeated_targets = true) {
+inline Scanners find_scanners(const Parameters& parameters, const std::vector<Attempt>& attempts) {
   constexpr std::size_t kFailureRatio = 4;
   const Duration window = parameters.window;
   const Duration tolerance = parameters.get_max_round_trip() + 2 * window / 60;
@@ -135,9 +132,8 @@ inline Scanners find_scanners(const Parameters& parameters, const std::vector<At
   Scanners scanners;
   for (const auto& entry : attempts_by_source) {
     const auto is_scan = [&](Duration end, Duration failure_start, Duration answer_start,
-                             Duration answer_end, Duration max_delay) {
+                             Duration answer_end) {
       std::set<Endpoint> targets;
-      std::vector<Endpoint> repeated_targets;
       std::size_t answer_count = 0;
       for (const Attempt& attempt : entry.second) {
         const Duration time = get_outcome_time(attempt);
@@ -145,11 +141,8 @@ inline Scanners find_scanners(const Parameters& parameters, const std::vector<At
           if (answer_start < time && time < answer_end) ++answer_count;
         } else if (failure_start < time && time <= end) {
           targets.insert(attempt.target);
-        } else if (end < time && time <= end + max_delay) {
-          repeated_targets.push_back(attempt.target);
         }
       }
-      for (const Endpoint& target : repeated_targets) targets.erase(target);
       return std::ssize(targets) >= parameters.threshold &&
              targets.size() > kFailureRatio * answer_count;
     };
@@ -157,11 +150,10 @@ inline Scanners find_scanners(const Parameters& parameters, const std::vector<At
       if (attempt.reply == Reply::kAnswer) continue;
       const Duration end = get_outcome_time(attempt);
       const Duration start = end - window;
-      if (!is_scan(end, start - tolerance, start + tolerance, end - tolerance, {})) continue;
+      if (!is_scan(end, start - tolerance, start + tolerance, end - tolerance)) continue;
       scanners.possible.insert(entry.first);
       if (is_scan(end, start + tolerance, start - tolerance,
-                  end + parameters.attempt_timeout + tolerance,
-                  tolerates_repeated_targets ? window / 2 : Duration{})) {
+                  end + parameters.attempt_timeout + tolerance)) {
         scanners.certain.insert(entry.first);
         break;
       }
