@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <cstdlib>
 #include <system_error>
 
 #include <fmt/format.h>
@@ -13,6 +14,7 @@
 #include "cli/output.h"
 #include "cli/workload_options.h"
 #include "launcher/packet_thread.h"
+#include "net/packet_authentication.h"
 
 namespace chainkeeper {
 namespace {
@@ -220,8 +222,18 @@ void assign_cpus(const BenchFlags& flags, const LoadedChain& chain,
   options.generator.scales_flush_interval = plan && !flags.flush_interval;
 }
 
+// Returns whether every link is encrypted. The nodes inherit the variable.
+bool choose_link_encryption(bench::Workload workload) {
+  if (bench::runs_as_deployed(workload) &&
+      get_packet_authentication() == PacketAuthentication::kBetweenHosts) {
+    setenv(kAuthenticatePacketsVariable, "1", /*overwrite=*/1);
+  }
+  return get_packet_authentication() == PacketAuthentication::kAlways;
+}
+
 int run_bench(const BenchFlags& flags, const FunctionRegistry& registry) {
   const bench::Workload workload = bench::parse_workload(flags.workload.name);
+  const bool encrypts_links = choose_link_encryption(workload);
   bench::TrafficOptions traffic =
       make_traffic_options(flags.workload, bench::get_default_flow_count(workload));
   const std::uint32_t core_count = list_usable_cpus().size();
@@ -249,11 +261,16 @@ int run_bench(const BenchFlags& flags, const FunctionRegistry& registry) {
     errors.insert(errors.begin(), *report.verification->violation);
   }
   Json summary = bench::make_report_summary(chain, traffic, report);
+  summary["links_encrypted"] = encrypts_links && !flags.runs_in_process;
   if (!errors.empty()) summary["verified"] = false;
   std::ranges::move(bench::check_soak(report), std::back_inserter(errors));
   if (!errors.empty()) summary["error"] = errors.front();
   for (const std::string& error : errors) fmt::print(stderr, "error: {}\n", error);
   fmt::print(flags.prints_json ? stderr : stdout, "{}", bench::format_report_summary(summary));
+  if (!flags.runs_in_process) {
+    fmt::print(flags.prints_json ? stderr : stdout, "Connections among the nodes were {}.\n",
+               encrypts_links ? "encrypted, as between hosts" : "plaintext, as within a host");
+  }
   if (flags.prints_json) print_json(summary);
   return errors.empty() ? kExitSuccess : kExitFailure;
 }

@@ -45,6 +45,7 @@ TEST_F(BenchTest, VerifiesMobileTrafficWithTheLiveClockThroughAFailover) {
 
   EXPECT_NEAR(summary["packets"]["offered"], 10'000, 10);
   EXPECT_GT(summary["failovers"], 0);
+  EXPECT_EQ(summary["links_encrypted"], true);
   EXPECT_LT(summary["latency_us"]["max"], 60e6)
       << "latency counts from the due time, not the stamp";
 }
