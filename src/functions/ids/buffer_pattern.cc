@@ -21,6 +21,31 @@ std::optional<Content> BufferPattern::find_prefilter_content() const {
   return best;
 }
 
+BufferPattern::Bounds BufferPattern::find_bounds(const Literal& literal) const {
+  Bounds bounds;
+  for (const Part& part : parts) {
+    if (!part.transforms.is_empty()) continue;
+    for (const NumberTest& test : part.size_tests) {
+      if (test.comparison == Comparison::kEqual || test.comparison == Comparison::kLess ||
+          test.comparison == Comparison::kLessOrEqual) {
+        bounds.buffer_size = std::min(bounds.buffer_size, test.value);
+      }
+    }
+    for (const Chain& chain : part.plan.chains) {
+      const PayloadCheck& lead = chain.stages.front().checks.front();
+      const auto* content = lead.get_if<Content>();
+      if (chain.is_negated || lead.is_negated || lead.offset.variable_index || content == nullptr ||
+          !content->depth || content->depth->variable_index) {
+        continue;
+      }
+      const Position end = lead.offset.constant + content->depth->constant;
+      if (content->literal == literal) bounds.literal_end = std::min(bounds.literal_end, end);
+      if (content->must_end_buffer) bounds.buffer_size = std::min(bounds.buffer_size, end);
+    }
+  }
+  return bounds;
+}
+
 bool BufferPattern::matches_buffer(std::string_view bytes, bool is_open, TransformScratch& scratch,
                                    SearchState& state) const {
   return absence != Absence::kRequired && std::ranges::all_of(parts, [&](const Part& part) {

@@ -36,6 +36,14 @@ struct BufferPattern {
   // Returns the most selective literal that the untransformed buffer has in every match.
   std::optional<Content> find_prefilter_content() const;
 
+  // Upper bounds that hold in every match.
+  struct Bounds {
+    Position literal_end = kUnbounded;  // Of the first occurrence.
+    Position buffer_size = kUnbounded;
+  };
+
+  Bounds find_bounds(const Literal& literal) const;
+
   // If `is_open`, more bytes may follow, and the result is true only if they cannot change it.
   bool matches_buffer(std::string_view bytes, bool is_open, TransformScratch& scratch,
                       SearchState& state) const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <span>
 #include <tuple>
 #include <utility>
 
@@ -177,6 +178,40 @@ void choose_triggers(Stage& stage) {
   }
 }
 
+// Returns the literal that `check` finds at a bounded distance from the cursor.
+std::optional<LiteralGuard> find_relative_guard(const PayloadCheck& check) {
+  const Position offset = check.offset.constant;
+  if (!check.is_relative || offset < 0 || check.offset.variable_index) return std::nullopt;
+  if (const auto* content = check.get_if<Content>();
+      content != nullptr && content->depth && !content->depth->variable_index) {
+    return LiteralGuard{content->literal, {offset, offset + content->depth->constant}};
+  }
+  const auto* regex = check.get_if<Regex>();
+  if (regex == nullptr || offset != 0 || regex->get_guard().literal.bytes.empty())
+    return std::nullopt;
+  return regex->get_guard();
+}
+
+// Chooses the longest literal at a bounded distance from the first content.
+void choose_guard(Stage& stage) {
+  const auto* lead = stage.checks.front().get_if<Content>();
+  // A scan does not find the last occurrence of a run.
+  if (lead == nullptr || stage.triggers.empty() || is_run(stage.triggers.front().bytes)) return;
+  Position lowest_cursor = std::ssize(lead->literal.bytes);
+  Position highest_cursor = lowest_cursor;
+  for (const PayloadCheck& check : std::span(stage.checks).subspan(1)) {
+    if (!check.moves_cursor()) continue;
+    std::optional<LiteralGuard> guard = find_relative_guard(check);
+    if (!guard) return;
+    guard->offsets = {lowest_cursor + guard->offsets.begin, highest_cursor + guard->offsets.end};
+    if (!stage.guard || guard->literal.bytes.size() > stage.guard->literal.bytes.size())
+      stage.guard = guard;
+    if (check.get_if<Content>() == nullptr) return;
+    lowest_cursor = guard->offsets.begin + std::ssize(guard->literal.bytes);
+    highest_cursor = guard->offsets.end;
+  }
+}
+
 // Returns a size that no matching buffer reaches, or kUnbounded. Rules test a length field at the
 // start with a jump that no data may follow.
 Position find_size_limit(const CheckList& checks) {
@@ -216,7 +251,8 @@ Chain make_chain(CheckList checks, bool is_whole_rule, bool can_split) {
   for (Stage& stage : chain.stages) {
     measure_stage(stage);
     if (is_whole_rule && std::ranges::any_of(stage.checks, is_unbounded_search)) {
-      stage.decision_limit = std::min(kUndecidedStartBytes, find_size_limit(stage.checks));
+      stage.size_limit = find_size_limit(stage.checks);
+      stage.decision_limit = std::min(kUndecidedStartBytes, stage.size_limit);
     }
   }
   return chain;
@@ -317,7 +353,10 @@ MatchPlan make_match_plan(std::vector<PayloadCheck> checks) {
   }
   propagate_lookbehind(plan);
   for (Chain& chain : plan.chains) {
-    for (Stage& stage : chain.stages) choose_triggers(stage);
+    for (Stage& stage : chain.stages) {
+      choose_triggers(stage);
+      choose_guard(stage);
+    }
   }
   std::ranges::stable_sort(plan.chains, {}, [](const Chain& chain) {
     const bool is_regex = chain.stages.front().checks.front().get_if<Regex>() != nullptr;

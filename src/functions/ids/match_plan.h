@@ -7,6 +7,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <vector>
 
 #include "literal_search.h"
@@ -31,7 +32,8 @@ struct Stage {
   std::vector<PayloadCheck> checks;
   // Every match starts with one of these. Empty if the stage must be tried on each segment.
   std::vector<Literal> triggers;
-  Position lookbehind = 0;   // Bytes before the start of a match that the checks may read.
+  std::optional<LiteralGuard> guard;  // It follows the first content.
+  Position lookbehind = 0;            // Bytes before the start of a match that the checks may read.
   Position span = 0;         // Bytes from the start of a match that they may read, if constant.
   Position min_advance = 0;  // From the start of a match to its end. May be negative.
   // Bytes before the start of a match that a stream retains: `lookbehind`, or more if a later stage
@@ -41,6 +43,7 @@ struct Stage {
   bool is_at_start = false;
   // If is_at_start: the stage fails if it is still undecided after this many bytes of a stream.
   Position decision_limit = kUnbounded;
+  Position size_limit = kUnbounded;  // No buffer or stream of this size has a match.
 };
 
 struct Chain {

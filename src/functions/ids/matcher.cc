@@ -41,13 +41,6 @@ constexpr std::int64_t kSearchSetupStepCount = 12;
 constexpr std::int64_t kScannedBytesPerStep = 3;
 constexpr Position kUnchargedRetainedBytes = 256;
 
-RuleProtocol get_rule_protocol(const Packet& packet) {
-  if (packet.protocol == kTcp) return RuleProtocol::kTcp;
-  if (packet.protocol == kUdp) return RuleProtocol::kUdp;
-  return packet.protocol == kIcmp || packet.protocol == kIcmpV6 ? RuleProtocol::kIcmp
-                                                                : RuleProtocol::kIp;
-}
-
 // Most payload rules are only for HTTP, so the other streams have groups without them.
 bool may_be_http(const Inspection& inspection) {
   const Application application = inspection.flow.application;
@@ -93,31 +86,26 @@ inline const Matcher::Host& Matcher::classify_host(const IpAddress& address, Hos
   return host;
 }
 
-void Matcher::start_packet(Inspection& inspection) {
-  const Packet& packet = inspection.packet;
-  const bool has_ports = packet.protocol == kTcp || packet.protocol == kUdp;
-  inspection_ = &inspection;
-  source_port_ = has_ports ? packet.get_source_port() : 0;
-  destination_port_ = has_ports ? packet.get_destination_port() : 0;
+void Matcher::classify_endpoints() {
+  const Packet& packet = inspection_->packet;
   const std::size_t source_index = packet.is_outbound() ? 0 : 1;
   source_ = &classify_host(packet.get_source_address(), hosts_[source_index]);
   destination_ = &classify_host(packet.get_destination_address(), hosts_[1 - source_index]);
   networks_ = 2 * source_->is_subscriber + destination_->is_subscriber;
-  select_group();
-  matches_.clear();
-  parser_step_count_ = 0;
-  search_step_count_ = 0;
-  search_state_ = {};
 }
 
 [[gnu::always_inline]] inline void Matcher::select_group() {
+  // This packet may have revealed the flow's protocol.
+  if (group_ != nullptr && has_http_rules_ == may_be_http(*inspection_)) return;
+  if (source_ == nullptr) classify_endpoints();
   has_http_rules_ = may_be_http(*inspection_);
-  group_ = &rules_.get_payload_group(get_rule_protocol(inspection_->packet), has_http_rules_,
-                                     inspection_->is_to_server(), networks_);
+  group_ =
+      &rules_.get_payload_group(protocol_, has_http_rules_, inspection_->is_to_server(), networks_);
   group_->select_ports(source_port_, destination_port_, ports_);
 }
 
 void Matcher::match_header_rules(bool has_new_payload) {
+  if (group_ == nullptr) select_group();
   header_rules_.clear();
   ports_.select_rules(&PortRules::header_probes, {}, header_rules_);
   group_->select_address_rules(source_->number, destination_->number, header_rules_);
@@ -133,19 +121,31 @@ void Matcher::match_header_rules(bool has_new_payload) {
 }
 
 bool Matcher::select_rules(const Window& window) {
-  // This packet may have revealed the flow's protocol.
-  if (has_http_rules_ != may_be_http(*inspection_)) select_group();
+  select_group();
   selection_.stages.clear();
   selection_.packet_rules.clear();
-  group_->scan(window.bytes, ports_, literal_indexes_, selection_);
+  group_->scan(window.bytes, ports_, literal_hits_);
+  // Whether the scan reports the literals of other ports depends on the CPU.
+  for (const LiteralHits::Hit& hit : literal_hits_.get_hits()) {
+    const RuleGroup::Selection& found = group_->get_selection(hit);
+    for (const StageTrigger& stage : found.stages) {
+      if (applies_to_flow(stage.rule_index) && stage.passes_guard(window.bytes, hit))
+        selection_.stages.push_back(stage);
+    }
+    for (const std::uint32_t index : found.packet_rules) selection_.packet_rules.push_back(index);
+  }
   stream_rules_.clear();
   ports_.select_rules(&PortRules::stream_probes, window, stream_rules_);
-  filter_rules(stream_rules_);
-  // Whether the scan reports the literals of other ports depends on the CPU.
-  return !stream_rules_.empty() ||
-         std::ranges::any_of(selection_.stages, [&](const StageTrigger& stage) {
-           return matches_endpoints(stage.rule_index);
-         });
+  std::erase_if(stream_rules_, [&](std::uint32_t index) { return !applies_to_flow(index); });
+  return !stream_rules_.empty() || !selection_.stages.empty();
+}
+
+// A stream follows a rule for another protocol, since detection may restart, but never after TLS.
+inline bool Matcher::applies_to_flow(std::uint32_t rule_index) {
+  return (inspection_->flow.application != Application::kTls ||
+          has_application(rules_.get_summary(rule_index).applications, Application::kTls) ||
+          inspection_->is_dns()) &&
+         matches_endpoints(rule_index);
 }
 
 // Adds the rules that `partial_matches` polls, and those with a chain that awaits a triggered
@@ -161,9 +161,10 @@ void Matcher::select_stream_rules(const std::vector<PartialMatch>& partial_match
   std::ranges::sort(selection_.stages, {}, &StageTrigger::rule_index);
   for (const StageTrigger& stage : selection_.stages) stream_rules_.push_back(stage.rule_index);
   for (const PartialMatch& item : partial_matches) {
-    if (const auto index = find_polled_rule(rules_, item)) stream_rules_.push_back(*index);
+    const auto index = find_polled_rule(rules_, item);
+    if (index && matches_endpoints(*index)) stream_rules_.push_back(*index);
   }
-  filter_rules(stream_rules_);
+  sort_unique(stream_rules_);
 }
 
 Position Matcher::match_stream(const Window& window, std::vector<PartialMatch>& partial_matches) {
@@ -241,15 +242,15 @@ void Matcher::match_undetected_bytes(const Window& window, Application previous)
   advance_rules(window, isolated_matches_);
 }
 
-bool Matcher::match_payload(const Window& payload, Range new_bytes) {
+bool Matcher::match_payload(const Window& payload, Range new_bytes, bool is_whole_stream) {
   if (selection_.packet_rules.empty() && !group_->has_packet_probes()) return false;
   Window window{.bytes = payload.bytes, .begin = payload.begin, .origin = payload.begin};
   select_payload_rules(window);
   bool is_undecided = false;
   for (const std::uint32_t rule_index : selection_.packet_rules) {
     const Rule& rule = rules_.get_rule(rule_index);
-    if (!matches_conditions(rule, *inspection_)) continue;
     window.is_open = payload.is_open && rule.matches_streams() && rule.action != Action::kDrop;
+    if ((is_whole_stream && window.is_open) || !matches_conditions(rule, *inspection_)) continue;
     const auto range = find_in_buffer(rule.payload_plan, window);
     is_undecided |= is_search_undecided_;
     if (!range ||
@@ -299,9 +300,7 @@ bool Matcher::charge_steps(std::int64_t step_count) {
   return false;
 }
 
-bool Matcher::matches_endpoints(std::uint32_t rule_index) const {
-  if (const auto is_match = rules_.match_networks(rule_index, networks_)) return *is_match;
-  const Rule& rule = rules_.get_rule(rule_index);
+bool Matcher::matches_endpoint_sets(const Rule& rule) const {
   const auto matches_pair = [&](const EndpointSet& source, const EndpointSet& destination) {
     return destination.contains(destination_->number, destination_port_) &&
            source.contains(source_->number, source_port_);
@@ -353,9 +352,9 @@ std::optional<Range> Matcher::find_in_buffer(const MatchPlan& plan, const Window
   return range;
 }
 
-void Matcher::remove_other_rules(RuleIndexes& rule_indexes) const {
-  sort_unique(rule_indexes);
+void Matcher::remove_other_rules(RuleIndexes& rule_indexes) {
   std::erase_if(rule_indexes, [&](std::uint32_t index) { return !matches_endpoints(index); });
+  sort_unique(rule_indexes);
 }
 
 // Only a positive chain that can match anywhere may be idle: the search of another can also show

@@ -46,7 +46,20 @@ class Matcher {
   Matcher(TableSetup& setup, const RuleSet& rules);
 
   // `inspection` must outlive the calls for this packet.
-  void start_packet(Inspection& inspection);
+  void start_packet(Inspection& inspection) {
+    const Packet& packet = inspection.packet;
+    inspection_ = &inspection;
+    protocol_ = get_rule_protocol(packet);
+    const bool has_ports = protocol_ <= RuleProtocol::kUdp;
+    source_port_ = has_ports ? packet.get_source_port() : 0;
+    destination_port_ = has_ports ? packet.get_destination_port() : 0;
+    source_ = nullptr;
+    group_ = nullptr;
+    matches_.clear();
+    parser_step_count_ = 0;
+    search_step_count_ = 0;
+    search_state_ = {};
+  }
 
   Inspection& get_inspection() const { return *inspection_; }
   void release_subscriber(const IpAddress& subscriber) { step_budget_.refill(subscriber); }
@@ -60,7 +73,8 @@ class Matcher {
 
   // Matches the rules that need no payload.
   void match_headers(bool has_new_payload) {
-    if (group_->has_header_rules()) match_header_rules(has_new_payload);
+    if (rules_.may_have_header_rules(protocol_, source_port_, destination_port_))
+      match_header_rules(has_new_payload);
   }
 
   // Selects the rules that may match in `window`. Returns whether any stream rule was selected.
@@ -94,8 +108,9 @@ class Matcher {
 
   // Matches the selected packet rules against `payload`, which was part of the window of
   // select_rules. A stream rule must match some of `new_bytes`. Returns whether one of those may
-  // match if the message ends with `payload`.
-  bool match_payload(const Window& payload, Range new_bytes);
+  // match if the message ends with `payload`. If `is_whole_stream`, match_stream has searched the
+  // same bytes.
+  bool match_payload(const Window& payload, Range new_bytes, bool is_whole_stream = false);
 
   // Adds the matches that match_payload left undecided, now that `payload` has ended its message.
   void match_final_payload(const Window& payload);
@@ -103,10 +118,15 @@ class Matcher {
   // Returns whether a drop rule matches if the message ends with the latest window of match_stream.
   bool drops_at_message_end() const { return drops_at_message_end_; }
 
-  bool matches_endpoints(std::uint32_t rule_index) const;
+  bool matches_endpoints(std::uint32_t rule_index) {
+    if (source_ == nullptr) classify_endpoints();
+    const auto is_match =
+        rules_.get_summary(rule_index).match_endpoints(networks_, source_port_, destination_port_);
+    return is_match ? *is_match : matches_endpoint_sets(rules_.get_rule(rule_index));
+  }
 
   // Sorts the indexes, and removes repeats and the rules for other endpoints.
-  void filter_rules(RuleIndexes& rule_indexes) const {
+  void filter_rules(RuleIndexes& rule_indexes) {
     if (!rule_indexes.empty()) remove_other_rules(rule_indexes);
   }
 
@@ -127,10 +147,20 @@ class Matcher {
     bool is_subscriber = false;
   };
 
+  static RuleProtocol get_rule_protocol(const Packet& packet) {
+    if (packet.protocol == kTcp) return RuleProtocol::kTcp;
+    if (packet.protocol == kUdp) return RuleProtocol::kUdp;
+    return packet.protocol == kIcmp || packet.protocol == kIcmpV6 ? RuleProtocol::kIcmp
+                                                                  : RuleProtocol::kIp;
+  }
+
+  void classify_endpoints();
   // Sets `host`, unless it has `address` already.
   const Host& classify_host(const IpAddress& address, Host& host) const;
+  bool matches_endpoint_sets(const Rule& rule) const;
+  bool applies_to_flow(std::uint32_t rule_index);
   void match_header_rules(bool has_new_payload);
-  void remove_other_rules(RuleIndexes& rule_indexes) const;
+  void remove_other_rules(RuleIndexes& rule_indexes);
   bool has_stream_match(std::uint32_t rule_index) const;
   void start_search(std::size_t byte_count);
   void charge_search();
@@ -150,6 +180,8 @@ class Matcher {
   const RuleSet& rules_;
   StepBudget step_budget_;
   Inspection* inspection_ = nullptr;
+  RuleProtocol protocol_ = RuleProtocol::kIp;
+  // Most packets have no payload to match, so group_ and source_ are null until they are needed.
   const RuleGroup* group_ = nullptr;
   NetworkPair networks_ = 0;
   bool has_http_rules_ = false;  // Of group_.
@@ -165,7 +197,7 @@ class Matcher {
   RuleGroup::Selection selection_;
   RuleIndexes stream_rules_;
   RuleIndexes header_rules_;
-  std::vector<std::uint32_t> literal_indexes_;
+  LiteralHits literal_hits_;
   std::vector<ChainCursor> cursors_;
   std::vector<ChainCursor> final_cursors_;
   std::vector<PartialMatch> isolated_matches_;

@@ -3,9 +3,10 @@
 #include <algorithm>
 #include <bit>
 #include <cstring>
+#include <limits>
+#include <utility>
 
 #include "block_search.h"
-#include "literal_scanner.h"
 #include "literal_search.h"
 #include "rule_syntax.h"
 
@@ -39,6 +40,82 @@ void NibbleMatcher::visit_prefix_bytes(const Literal& literal, Visitor visit) {
   }
 }
 
+// Puts each literal where it adds the fewest candidates in random bytes and in lowercase text.
+class NibbleMatcher::BucketChooser {
+ public:
+  explicit BucketChooser(VectorLevel level) : is_wide_(level == VectorLevel::kAvx512Vbmi) {}
+
+  // Returns the literal's bucket.
+  std::size_t add_prefix(const Literal& literal) {
+    Bucket added;
+    visit_prefix_bytes(
+        literal, [&](std::size_t offset, std::uint8_t byte) { added[offset].add_byte(byte); });
+    std::pair<double, std::size_t> best{std::numeric_limits<double>::infinity(), 0};
+    for (std::size_t index = 0; index < kBucketCount; ++index) {
+      const double rate = estimate_hit_rate(merge_buckets(buckets_[index], added));
+      best = std::min(best, {rate - rates_[index], index});
+    }
+    buckets_[best.second] = merge_buckets(buckets_[best.second], added);
+    rates_[best.second] += best.first;
+    return best.second;
+  }
+
+  // Returns the probability that an offset of random bytes is a candidate.
+  double estimate_random_rate() const {
+    double rate = 0;
+    for (const Bucket& bucket : buckets_) rate += estimate_hit_rate(bucket, /*text_weight=*/0);
+    return rate;
+  }
+
+ private:
+  // The values of one byte, as each kind of table distinguishes them.
+  struct ByteSet {
+    void add_byte(std::uint8_t byte) {
+      low_bits[byte / 64 % 2] |= std::uint64_t{1} << (byte % 64U);
+      low_nibbles |= 1U << (byte % 16U);
+      high_nibbles |= 1U << (byte / 16U);
+    }
+
+    std::array<std::uint64_t, 2> low_bits{};
+    unsigned low_nibbles = 0;
+    unsigned high_nibbles = 0;
+  };
+
+  using Bucket = std::array<ByteSet, kPrefixBytes>;
+
+  static Bucket merge_buckets(Bucket bucket, const Bucket& other) {
+    for (std::size_t offset = 0; offset < kPrefixBytes; ++offset) {
+      bucket[offset].low_bits[0] |= other[offset].low_bits[0];
+      bucket[offset].low_bits[1] |= other[offset].low_bits[1];
+      bucket[offset].low_nibbles |= other[offset].low_nibbles;
+      bucket[offset].high_nibbles |= other[offset].high_nibbles;
+    }
+    return bucket;
+  }
+
+  // Text counts as three quarters from 0x60 to 0x7f, and one quarter from 0x20 to 0x3f.
+  double estimate_hit_rate(const Bucket& bucket, double text_weight = 1) const {
+    double random_rate = 1;
+    double text_rate = text_weight;
+    for (const auto& [low_bits, low_nibbles, high_nibbles] : bucket) {
+      const auto count_values = [low = low_nibbles, high = high_nibbles](unsigned high_mask) {
+        return std::popcount(low) * std::popcount(high & high_mask);
+      };
+      random_rate *= is_wide_ ? (std::popcount(low_bits[0]) + std::popcount(low_bits[1])) / 128.0
+                              : count_values(0xffff) / 256.0;
+      text_rate *=
+          (is_wide_ ? 3 * std::popcount(low_bits[1] >> 32U) + std::popcount(low_bits[0] >> 32U)
+                    : 3 * count_values(0xc0) + count_values(0x0c)) /
+          128.0;
+    }
+    return random_rate + text_rate;
+  }
+
+  bool is_wide_;
+  std::array<Bucket, kBucketCount> buckets_{};
+  std::array<double, kBucketCount> rates_{};  // Those of buckets_.
+};
+
 NibbleMatcher::NibbleMatcher(const std::vector<Literal>& literals,
                              std::vector<std::uint32_t> indexes, VectorLevel level)
     : level_(level) {
@@ -46,10 +123,12 @@ NibbleMatcher::NibbleMatcher(const std::vector<Literal>& literals,
   std::ranges::stable_sort(indexes, {}, [&](std::uint32_t index) {
     return std::min(literals[index].bytes.size(), kPrefixBytes);
   });
+  BucketChooser buckets(level);
   for (const std::uint32_t index : indexes) {
-    const std::size_t bucket = choose_bucket(literals[index]);
-    add_prefix(tables_, literals[index], bucket);
+    const std::size_t bucket = buckets.add_prefix(literals[index]);
     visit_prefix_bytes(literals[index], [&](std::size_t offset, std::uint8_t byte) {
+      tables_[offset][0][byte % 16] |= 1U << bucket;
+      tables_[offset][1][byte / 16] |= 1U << bucket;
       wide_tables_[offset][byte % 128] |= 1U << bucket;
     });
     const std::size_t size = literals[index].bytes.size();
@@ -59,101 +138,39 @@ NibbleMatcher::NibbleMatcher(const std::vector<Literal>& literals,
     prefix_groups_.back().masks[lane] = mask;
     prefix_groups_.back().prefixes[lane] = load_prefix_word(literals[index].bytes) & mask;
     entries_.push_back({literals[index], index});
-    if (!LiteralScanner::is_database_literal(literals[index]))
-      short_entries_.push_back(entries_.back());
     min_literal_size_ = std::min(min_literal_size_, size);
   }
-}
-
-void NibbleMatcher::add_prefix(Tables& tables, const Literal& literal, std::size_t bucket) {
-  visit_prefix_bytes(literal, [&](std::size_t offset, std::uint8_t byte) {
-    tables[offset][0][byte % 16] |= 1U << bucket;
-    tables[offset][1][byte / 16] |= 1U << bucket;
-  });
-}
-
-// Returns the probability that random bytes are a candidate for `bucket`.
-double NibbleMatcher::estimate_hit_rate(const Tables& tables, std::size_t bucket) {
-  double rate = 1;
-  for (const auto& byte_tables : tables) {
-    for (const NibbleTable& table : byte_tables) {
-      const auto nibble_count =
-          std::ranges::count_if(table, [&](unsigned bits) { return (bits >> bucket & 1U) != 0; });
-      rate *= static_cast<double>(nibble_count) / 16;
-    }
-  }
-  return rate;
-}
-
-// Returns by how much `literal` would raise that probability with wide_tables_.
-double NibbleMatcher::estimate_wide_increase(const Literal& literal, std::size_t bucket) const {
-  double old_rate = 1;
-  double new_rate = 1;
-  for (std::size_t offset = 0; offset < kPrefixBytes; ++offset) {
-    const auto has_bucket = [&](unsigned bits) { return (bits >> bucket & 1U) != 0; };
-    const auto& table = wide_tables_[offset];
-    const auto count = static_cast<double>(std::ranges::count_if(table, has_bucket));
-    old_rate *= count / 128;
-    if (offset >= literal.bytes.size()) continue;
-    const bool is_new = !has_bucket(table[literal.bytes[offset] & 127]);
-    new_rate *= (count + (is_new ? 1 + literal.ignores_case : 0)) / 128;
-  }
-  return new_rate - old_rate;
-}
-
-std::size_t NibbleMatcher::choose_bucket(const Literal& literal) const {
-  std::array<double, kBucketCount> increases{};
-  for (std::size_t bucket = 0; bucket < kBucketCount; ++bucket) {
-    if (level_ == VectorLevel::kAvx512Vbmi) {
-      increases[bucket] = estimate_wide_increase(literal, bucket);
-      continue;
-    }
-    Tables tables = tables_;
-    add_prefix(tables, literal, bucket);
-    increases[bucket] = estimate_hit_rate(tables, bucket) - estimate_hit_rate(tables_, bucket);
-  }
-  return std::ranges::min_element(increases) - increases.begin();
-}
-
-bool NibbleMatcher::try_scan(std::string_view bytes, std::vector<std::uint32_t>& indexes) const {
-#ifdef __x86_64__
-  std::size_t offset = 0;
-  if (level_ == VectorLevel::kAvx2) offset = scan_blocks(bytes, indexes);
-  if (level_ == VectorLevel::kAvx512Vbmi) offset = scan_wide_blocks(bytes, indexes);
-  if (offset != std::string_view::npos) return false;
-  // The blocks leave out the offsets from which no whole prefix follows.
-  for (std::size_t size = std::min(bytes.size(), kPrefixBytes - 1); size >= min_literal_size_;
-       --size) {
-    confirm_candidate(bytes.substr(bytes.size() - size), indexes);
-  }
-  return true;
-#else
-  return false;
-#endif
-}
-
-void NibbleMatcher::search_short_literals(std::string_view bytes,
-                                          std::vector<std::uint32_t>& indexes) const {
-  for (const Entry& entry : short_entries_) {
-    if (find_literal(bytes, entry.literal) != std::string_view::npos)
-      indexes.push_back(entry.index);
-  }
+  // A candidate costs about as much as an AnchorTable does for 100 bytes.
+  is_selective_ = level != VectorLevel::kNone && buckets.estimate_random_rate() < 1.0 / 100;
 }
 
 #ifdef __x86_64__
-[[gnu::target("avx2,tune=haswell")]] void NibbleMatcher::confirm_candidate(
-    std::string_view rest, std::vector<std::uint32_t>& indexes) const {
-  const std::uint32_t word = load_prefix_word(rest);
-  for (std::size_t first = 0; const auto& [masks, prefixes] : prefix_groups_) {
-    const __m256i matches = (masks & word) == prefixes;
-    for (unsigned lanes = _mm256_movemask_ps(_mm256_castsi256_ps(matches)); lanes != 0;
-         lanes &= lanes - 1) [[unlikely]] {
-      const auto& [literal, index] = entries_[first + std::countr_zero(lanes)];
-      if (starts_with_cut_literal(rest, literal)) indexes.push_back(index);
+struct NibbleMatcher::CandidateVisitor {
+  [[gnu::target("avx2,tune=haswell")]] bool operator()(std::size_t offset) {
+    if (remaining_count-- == 0) return false;
+    const std::string_view rest = bytes.substr(offset);
+    const std::uint32_t word = load_prefix_word(rest);
+    for (std::size_t first = 0; const auto& [masks, prefixes] : matcher.prefix_groups_) {
+      const __m256i matches = (masks & word) == prefixes;
+      for (unsigned lanes = _mm256_movemask_ps(_mm256_castsi256_ps(matches)); lanes != 0;
+           lanes &= lanes - 1) {
+        const auto& [literal, index] = matcher.entries_[first + std::countr_zero(lanes)];
+        if (accepts_cut_literals ? starts_with_cut_literal(rest, literal)
+                                 : starts_with_literal(rest, literal)) {
+          hits.add_occurrence(index, rest.data());
+        }
+      }
+      first += PrefixGroup::kSize;
     }
-    first += PrefixGroup::kSize;
+    return true;
   }
-}
+
+  const NibbleMatcher& matcher;
+  std::string_view bytes;
+  LiteralHits& hits;
+  std::size_t remaining_count = SIZE_MAX;
+  bool accepts_cut_literals = false;
+};
 
 struct NibbleMatcher::BlockTest {
   static constexpr std::size_t kStride = 32;
@@ -199,30 +216,58 @@ struct NibbleMatcher::WideBlockTest {
   std::size_t span_byte_count = kPrefixBytes;
 };
 
-struct NibbleMatcher::CandidateVisitor {
-  static constexpr int kMaxCandidateCount = 24;
-
-  bool operator()(std::size_t offset) {
-    if (++candidate_count > kMaxCandidateCount) return false;
-    matcher.confirm_candidate(bytes.substr(offset), indexes);
-    return true;
-  }
-
-  const NibbleMatcher& matcher;
-  std::string_view bytes;
-  std::vector<std::uint32_t>& indexes;
-  int candidate_count = 0;
-};
-
 [[gnu::target("avx2,tune=haswell")]] std::size_t NibbleMatcher::scan_blocks(
-    std::string_view bytes, std::vector<std::uint32_t>& indexes) const {
-  return search_blocks(bytes, BlockTest{tables_}, CandidateVisitor{*this, bytes, indexes});
+    const CandidateVisitor& visitor) const {
+  return search_blocks(visitor.bytes, BlockTest{tables_}, visitor);
 }
 
 [[gnu::target("avx512vbmi")]] std::size_t NibbleMatcher::scan_wide_blocks(
-    std::string_view bytes, std::vector<std::uint32_t>& indexes) const {
-  return search_blocks(bytes, WideBlockTest{wide_tables_}, CandidateVisitor{*this, bytes, indexes});
+    const CandidateVisitor& visitor) const {
+  return search_blocks(visitor.bytes, WideBlockTest{wide_tables_}, visitor);
+}
+
+// Returns false if `visitor` has given up.
+bool NibbleMatcher::visit_candidates(CandidateVisitor visitor) const {
+  if ((level_ == VectorLevel::kAvx2 ? scan_blocks(visitor) : scan_wide_blocks(visitor)) !=
+      std::string_view::npos) {
+    return false;
+  }
+  // The blocks leave out the offsets from which no whole prefix follows.
+  for (std::size_t size = std::min(visitor.bytes.size(), kPrefixBytes - 1);
+       size >= min_literal_size_; --size) {
+    const std::size_t offset = visitor.bytes.size() - size;
+    const auto first_byte = static_cast<std::uint8_t>(visitor.bytes[offset]);
+    if (wide_tables_[0][first_byte % 128] != 0) visitor(offset);
+  }
+  return true;
 }
 #endif
+
+void NibbleMatcher::scan(std::string_view bytes, LiteralHits& hits) const {
+  if (entries_.empty()) return;
+#ifdef __x86_64__
+  if (level_ != VectorLevel::kNone)
+    return static_cast<void>(visit_candidates({*this, bytes, hits}));
+#endif
+  for (const auto& [literal, index] : entries_) {
+    for (std::string_view rest = bytes;; rest.remove_prefix(1)) {
+      const std::size_t offset = find_literal(rest, literal);
+      if (offset == std::string_view::npos) break;
+      rest.remove_prefix(offset);
+      hits.add_occurrence(index, rest.data());
+    }
+  }
+}
+
+bool NibbleMatcher::try_scan([[maybe_unused]] std::string_view bytes,
+                             [[maybe_unused]] LiteralHits& hits) const {
+#ifdef __x86_64__
+  constexpr std::size_t kMaxCandidateCount = 24;
+  return is_selective_ &&
+         visit_candidates({*this, bytes, hits, kMaxCandidateCount, /*accepts_cut_literals=*/true});
+#else
+  return false;
+#endif
+}
 
 }  // namespace chainkeeper::ids

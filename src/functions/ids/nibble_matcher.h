@@ -7,7 +7,8 @@
 #include <string_view>
 #include <vector>
 
-#include "payload_check.h"
+#include "literal_hits.h"
+#include "literal_search.h"
 #include "vector_level.h"
 
 namespace chainkeeper::ids {
@@ -21,12 +22,14 @@ class NibbleMatcher {
   NibbleMatcher(const std::vector<Literal>& literals, std::vector<std::uint32_t> indexes,
                 VectorLevel level);
 
-  // Appends the indexes of the literals that occur, or are cut by the end of `bytes`. Gives up, and
-  // returns false, at so many candidates that another algorithm is faster.
-  bool try_scan(std::string_view bytes, std::vector<std::uint32_t>& indexes) const;
+  void scan(std::string_view bytes, LiteralHits& hits) const;
 
-  // Searches for each literal that LiteralScanner::scan_database omits.
-  void search_short_literals(std::string_view bytes, std::vector<std::uint32_t>& indexes) const;
+  // Whether try_scan is worth its time on random bytes.
+  bool is_selective() const { return is_selective_; }
+
+  // Also finds the literals that the end of `bytes` cuts. Gives up, and returns false, at so many
+  // candidates that another algorithm is faster.
+  bool try_scan(std::string_view bytes, LiteralHits& hits) const;
 
  private:
   static constexpr std::size_t kBucketCount = 8;
@@ -49,28 +52,25 @@ class NibbleMatcher {
     Words prefixes = ~masks;
   };
 
+  class BucketChooser;
   struct BlockTest;
   struct WideBlockTest;
   struct CandidateVisitor;
 
   template <typename Visitor>
   static void visit_prefix_bytes(const Literal& literal, Visitor visit);
-  static void add_prefix(Tables& tables, const Literal& literal, std::size_t bucket);
-  static double estimate_hit_rate(const Tables& tables, std::size_t bucket);
-  double estimate_wide_increase(const Literal& literal, std::size_t bucket) const;
-  std::size_t choose_bucket(const Literal& literal) const;
-  std::size_t scan_blocks(std::string_view bytes, std::vector<std::uint32_t>& indexes) const;
-  std::size_t scan_wide_blocks(std::string_view bytes, std::vector<std::uint32_t>& indexes) const;
-  void confirm_candidate(std::string_view rest, std::vector<std::uint32_t>& indexes) const;
+  bool visit_candidates(CandidateVisitor visitor) const;
+  std::size_t scan_blocks(const CandidateVisitor& visitor) const;
+  std::size_t scan_wide_blocks(const CandidateVisitor& visitor) const;
 
   // By offset and by the low 7 bits of a byte: one bit for each bucket. Only AVX-512 uses them.
   alignas(64) std::array<std::array<std::uint8_t, 128>, kPrefixBytes> wide_tables_{};
   Tables tables_{};
   VectorLevel level_;
+  bool is_selective_ = false;
   std::size_t min_literal_size_ = kPrefixBytes;
   std::vector<PrefixGroup> prefix_groups_;  // Those of entries_.
   std::vector<Entry> entries_;              // The shortest first.
-  std::vector<Entry> short_entries_;
 };
 
 }  // namespace chainkeeper::ids

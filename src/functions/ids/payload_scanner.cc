@@ -26,32 +26,39 @@ PayloadScanner::PayloadScanner(std::vector<Literal> literals, VectorLevel level)
       level_(level),
       prefixes_(index_prefixes(literals_)),
       text_filter_(literals_, level),
-      scanner_(literals_, level) {}
+      table_(literals_, level) {}
 
-NibbleMatcher PayloadScanner::make_matcher(std::vector<std::uint32_t> indexes) const {
-  return {literals_, std::move(indexes), level_};
+PayloadScanner::Matchers PayloadScanner::make_matchers(
+    const std::vector<std::uint32_t>& indexes) const {
+  std::vector<std::uint32_t> short_indexes = indexes;
+  std::erase_if(short_indexes, [&](std::uint32_t index) {
+    return AnchorTable::accepts_literal(literals_[index]);
+  });
+  return {{literals_, indexes, level_}, {literals_, std::move(short_indexes), level_}};
 }
 
-void PayloadScanner::scan(std::string_view bytes, std::span<const NibbleMatcher* const> matchers,
-                          std::vector<std::uint32_t>& indexes) const {
-  indexes.clear();
-  const auto scan_other_literals = [&](const NibbleMatcher* matcher) {
-    return matcher->try_scan(bytes, indexes);
+void PayloadScanner::scan(std::string_view bytes, std::span<const Matchers* const> matchers,
+                          LiteralHits& hits) const {
+  hits.reset(literals_.size());
+  const auto scan_other_literals = [&](const Matchers* item) {
+    return item->other_literals.try_scan(bytes, hits);
   };
-  if (text_filter_.may_have_literal(bytes, prefixes_) ||
-      !std::ranges::all_of(matchers, scan_other_literals)) {
-    indexes.clear();
-    scan_distinct_parts(bytes, [&](std::string_view part) {
-      scanner_.scan_database(part, indexes);
-      for (const NibbleMatcher* matcher : matchers) matcher->search_short_literals(part, indexes);
-    });
-    append_cut_literals(bytes, indexes);
+  const auto is_selective = [](const Matchers* item) {
+    return item->other_literals.is_selective();
+  };
+  if (std::ranges::all_of(matchers, is_selective) &&
+      !text_filter_.may_have_literal(bytes, prefixes_) &&
+      std::ranges::all_of(matchers, scan_other_literals)) {
+    return;
   }
-  sort_unique(indexes);
+  scan_distinct_parts(bytes, [&](std::string_view part) {
+    table_.scan(part, hits);
+    for (const Matchers* item : matchers) item->short_literals.scan(part, hits);
+  });
+  add_cut_literals(bytes, hits);
 }
 
-void PayloadScanner::append_cut_literals(std::string_view bytes,
-                                         std::vector<std::uint32_t>& indexes) const {
+void PayloadScanner::add_cut_literals(std::string_view bytes, LiteralHits& hits) const {
   if (bytes.size() < kMinCutLiteralBytes) return;
   bytes.remove_prefix(bytes.size() - std::min(bytes.size(), kMaxTriggerBytes - 1));
   const std::size_t padding_size = bytes.size() - (bytes.find_last_not_of(bytes.back()) + 1);
@@ -60,7 +67,8 @@ void PayloadScanner::append_cut_literals(std::string_view bytes,
     if (size <= padding_size) size = kMinCutLiteralBytes;
     const std::string_view suffix(bytes.end() - size, size);
     for (const auto& entry : prefixes_.find_entries(make_prefix_key(suffix.data()))) {
-      if (starts_with_cut_literal(suffix, literals_[entry.value])) indexes.push_back(entry.value);
+      if (starts_with_cut_literal(suffix, literals_[entry.value]))
+        hits.add_occurrence(entry.value, suffix.data());
     }
   }
 }

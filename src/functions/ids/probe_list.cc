@@ -33,22 +33,26 @@ GuardBytes load_guard_bytes(std::string_view bytes, std::size_t index) {
 
 }  // namespace
 
+void Probe::set_guard(const Chain& chain) {
+  const PayloadCheck& lead = chain.stages.front().checks.front();
+  const auto* content = lead.get_if<Content>();
+  if (lead.is_negated || content == nullptr || !content->depth ||
+      std::cmp_not_equal(content->depth->constant, content->literal.bytes.size()) ||
+      !std::in_range<std::uint16_t>(lead.offset.constant)) {
+    return;
+  }
+  guard_offset = lead.offset.constant;
+  const auto [bytes, mask] = load_guard_bytes(content->literal.bytes, 0);
+  guard_mask = mask & (content->literal.ignores_case ? kCaseMask * 0x0101010101010101U : mask);
+  guard = bytes & guard_mask;
+}
+
 Probe make_probe(const MatchPlan& plan, std::uint32_t rule_index) {
   Probe probe{.rule_index = rule_index};
   for (const Chain& chain : plan.chains) {
-    const PayloadCheck& lead = chain.stages.front().checks.front();
-    const auto* content = lead.get_if<Content>();
-    if (chain.is_negated || lead.is_negated || content == nullptr || !content->depth ||
-        std::cmp_not_equal(content->depth->constant, content->literal.bytes.size()) ||
-        !std::in_range<std::uint16_t>(lead.offset.constant)) {
-      continue;
-    }
-    probe.guard_offset = lead.offset.constant;
-    const auto [bytes, mask] = load_guard_bytes(content->literal.bytes, 0);
-    probe.guard_mask =
-        mask & (content->literal.ignores_case ? kCaseMask * 0x0101010101010101U : mask);
-    probe.guard = bytes & probe.guard_mask;
-    break;
+    if (chain.is_negated) continue;
+    if (probe.guard_mask == 0) probe.set_guard(chain);
+    probe.size_limit = std::min(probe.size_limit, chain.stages.front().size_limit);
   }
   return probe;
 }
@@ -75,7 +79,8 @@ void ProbeList::test_probes(const Window& window, RuleIndexes& rule_indexes) con
     for (const Probe& probe : probes) {
       const auto [bytes, mask] = load_guard_bytes(window.bytes, probe.guard_offset - window_offset);
       if (((bytes ^ probe.guard) & probe.guard_mask & mask) == 0 &&
-          window_offset < probe.start_limit) {
+          window_offset < probe.start_limit &&
+          window.get_end() - window.origin < probe.size_limit) {
         rule_indexes.push_back(probe.rule_index);
       }
     }

@@ -20,6 +20,10 @@ struct Probe {
   std::uint32_t rule_index = 0;
   // The probe applies only to a window that begins at a smaller offset.
   Position start_limit = 1;
+  Position size_limit = kUnbounded;  // And ends at a smaller one.
+
+  // Takes the guard from the first content of `chain`, if its position is fixed.
+  void set_guard(const Chain& chain);
 
   bool tests_first_byte() const { return guard_mask != 0 && guard_offset == 0; }
 };

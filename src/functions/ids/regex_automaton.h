@@ -17,9 +17,6 @@ namespace chainkeeper::ids {
 // Glushkov's automaton: a state is a node that matches one byte, and a set of states is a word.
 class RegexAutomaton {
  public:
-  // Returns the bytes that a node of the kind kByte or kClass matches.
-  using ByteSetSource = std::function<std::bitset<256>(const RegexNode&)>;
-
   struct Result {
     std::optional<std::size_t> start;  // Of the first match that may be unfinished at the end.
     bool may_be_complete = false;      // Only from run_forwards.

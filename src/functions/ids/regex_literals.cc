@@ -1,12 +1,17 @@
 #include "regex_literals.h"
 
 #include <algorithm>
+#include <cstdint>
+#include <iterator>
 #include <utility>
 
 namespace chainkeeper::ids {
 namespace {
 
 constexpr std::size_t kMaxPrefixCount = 64;
+constexpr std::size_t kMaxExpandedClassSize = 6;
+constexpr std::size_t kMaxExpandedPrefixBytes = 8;
+constexpr std::size_t kMaxExpandedPrefixCount = 16;
 constexpr std::size_t kMaxRequiredLiteralCount = 4;
 constexpr std::size_t kMaxRequiredLiteralBytes = 12;
 
@@ -38,21 +43,41 @@ RegexPrefixes concatenate(RegexPrefixes heads, const RegexPrefixes& tails) {
   return result;
 }
 
-RegexPrefixes list_prefixes(const RegexNode& node) {
+// With `get_bytes`, the prefixes also pass optional nodes and small classes.
+RegexPrefixes list_prefixes(const RegexNode& node, const ByteSetSource* get_bytes) {
   using enum RegexNode::Kind;
-  if (node.is_optional || node.kind == kClass || node.kind == kUnknown) return {{}};
+  if (node.kind == kUnknown || (get_bytes == nullptr && (node.is_optional || node.kind == kClass)))
+    return {{}};
   RegexPrefixes prefixes;
-  if (node.kind != kAlternation)
+  if (node.kind == kClass) {
+    const std::bitset<256> bytes = (*get_bytes)(node);
+    if (bytes.count() > kMaxExpandedClassSize) return {{}};
+    for (std::size_t byte = 0; byte < bytes.size(); ++byte) {
+      if (bytes[byte]) prefixes.push_back({std::string(1, byte), true});
+    }
+  } else if (node.kind != kAlternation) {
     prefixes.push_back({std::string(node.kind == kByte, node.byte), true});
+  }
   for (const RegexNode& child : node.children) {
     if (node.kind == kAlternation) {
-      for (RegexPrefix& prefix : list_prefixes(child)) prefixes.push_back(std::move(prefix));
+      std::ranges::move(list_prefixes(child, get_bytes), std::back_inserter(prefixes));
     } else if (std::ranges::any_of(prefixes, &RegexPrefix::is_whole)) {
-      prefixes = concatenate(std::move(prefixes), list_prefixes(child));
+      prefixes = concatenate(std::move(prefixes), list_prefixes(child, get_bytes));
+      for (RegexPrefix& prefix : prefixes) {
+        if (get_bytes != nullptr && prefix.bytes.size() >= kMaxExpandedPrefixBytes)
+          prefix.is_whole = false;
+      }
     }
   }
   if (node.is_repeated) mark_partial(prefixes);
+  if (node.is_optional) prefixes.push_back({"", true});
   return prefixes;
+}
+
+std::size_t find_min_prefix_size(const RegexPrefixes& prefixes) {
+  std::size_t size = prefixes.empty() ? 0 : SIZE_MAX;
+  for (const RegexPrefix& prefix : prefixes) size = std::min(size, prefix.bytes.size());
+  return size;
 }
 
 RequiredLiterals choose_literals(const RegexNode& sequence, bool avoids_start);
@@ -94,13 +119,36 @@ RequiredLiterals choose_literals(const RegexNode& sequence, bool avoids_start) {
 
 }  // namespace
 
-std::vector<std::string> find_regex_prefixes(const RegexNode& pattern) {
-  std::vector<std::string> literals;
-  for (RegexPrefix& prefix : list_prefixes(pattern)) {
-    if (prefix.bytes.empty()) return {};
-    literals.push_back(std::move(prefix.bytes));
+std::vector<std::string> find_regex_prefixes(const RegexNode& pattern,
+                                             const ByteSetSource& get_bytes) {
+  RegexPrefixes prefixes = list_prefixes(pattern, nullptr);
+  if (find_min_prefix_size(prefixes) == 0) return {};
+  if (find_min_prefix_size(prefixes) == 1) {
+    RegexPrefixes expanded = list_prefixes(pattern, &get_bytes);
+    if (find_min_prefix_size(expanded) > 1 && expanded.size() <= kMaxExpandedPrefixCount)
+      prefixes = std::move(expanded);
   }
+  std::vector<std::string> literals;
+  for (RegexPrefix& prefix : prefixes) literals.push_back(std::move(prefix.bytes));
   return literals;
+}
+
+FixedLiteral find_fixed_literal(const RegexNode& sequence) {
+  using enum RegexNode::Kind;
+  FixedLiteral best;
+  FixedLiteral run;
+  for (const RegexNode& child : sequence.children) {
+    if (child.kind == kAssertion) continue;
+    if (child.is_optional || child.is_repeated || (child.kind != kByte && child.kind != kClass))
+      break;
+    if (child.kind == kByte) {
+      run.bytes += child.byte;
+    } else {
+      run = {.offset = run.offset + run.bytes.size() + 1};
+    }
+    if (run.bytes.size() > best.bytes.size()) best = run;
+  }
+  return best;
 }
 
 RequiredLiterals find_required_literals(const RegexNode& sequence) {

@@ -2,7 +2,9 @@
 // tree matches at least everything that the pattern does.
 #pragma once
 
+#include <bitset>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string_view>
 #include <vector>
@@ -27,6 +29,9 @@ struct RegexNode {
   std::string_view text;
   std::vector<RegexNode> children;
 };
+
+// Returns the bytes that a node of the kind kByte or kClass matches.
+using ByteSetSource = std::function<std::bitset<256>(const RegexNode&)>;
 
 // Returns a sequence, or nothing if some construct could change the meaning of the others.
 std::optional<RegexNode> parse_regex(std::string_view pattern);

@@ -220,7 +220,14 @@ Regex::Regex(std::string_view pattern, std::string_view flags) {
   ignores_case_ = (options & PCRE2_CASELESS) != 0;
   if (!is_anchored_) lookbehind_ = compute_lookbehind(code_.get(), pattern);
   if (!tree) return;
-  if (!is_anchored_) prefixes_ = find_regex_prefixes(*tree);
+  if (is_anchored_) {
+    const auto [bytes, offset] = find_fixed_literal(*tree);
+    guard_ = {{ignores_case_ ? to_lowercase(bytes) : bytes, ignores_case_},
+              {static_cast<Position>(offset), static_cast<Position>(offset + bytes.size())}};
+  } else {
+    prefixes_ = find_regex_prefixes(
+        *tree, [&](const RegexNode& node) { return list_matching_bytes(node, options); });
+  }
   for (const std::string& bytes : find_required_literals(*tree).literals) {
     required_literals_.push_back({ignores_case_ ? to_lowercase(bytes) : bytes, ignores_case_});
   }

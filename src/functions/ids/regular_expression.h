@@ -64,6 +64,8 @@ class Regex {
   Position get_lookbehind() const { return lookbehind_; }
   // Every match starts with one of these. Empty if no such list is known.
   const std::vector<std::string>& get_prefixes() const { return prefixes_; }
+  // If is_anchored: every match has this literal at these offsets. It may be empty.
+  const LiteralGuard& get_guard() const { return guard_; }
 
  private:
   struct Head;
@@ -77,6 +79,7 @@ class Regex {
   std::vector<std::string> prefixes_;
   std::vector<Literal> required_literals_;  // Every match contains one. Empty if none is known.
   std::shared_ptr<Head> head_;
+  LiteralGuard guard_;
   Position lookbehind_ = 0;
   bool is_anchored_ = false;
   bool has_start_assertion_ = false;

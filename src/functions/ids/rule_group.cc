@@ -45,6 +45,12 @@ bool has_trigger_below(const Stage& stage, std::size_t byte_count) {
 
 }  // namespace
 
+bool StageTrigger::passes_guard(std::string_view bytes, const LiteralHits::Hit& hit) const {
+  if (guard == nullptr || guard->offsets.end > bytes.data() + bytes.size() - hit.last) return true;
+  return find_literal({hit.first + guard->offsets.begin, hit.last + guard->offsets.end},
+                      guard->literal) != std::string_view::npos;
+}
+
 // A trigger that is too short for the TextFilter slows the scan of ciphertext, and few flows reach
 // a stage after a selective one. In web pages, however, long first stages such as "<script" are
 // common.
@@ -106,26 +112,30 @@ RuleGroup::Selection& RuleGroup::add_literal(const Rule& rule, const Literal& li
 void RuleGroup::add_stream_rule(const Rule& rule, std::uint32_t rule_index) {
   Probe probe = make_probe(rule.payload_plan, rule_index);
   probe.start_limit = 0;
+  std::vector<const Chain*> probed_chains;
   for (const Chain& chain : rule.payload_plan.chains) {
     for (const Stage& stage : chain.stages) {
       if (&stage == chain.stages.data() && needs_stream_probe(rule, chain)) {
         probe.start_limit = std::max(probe.start_limit, chain.get_start_limit());
+        probed_chains.push_back(&chain);
         continue;
       }
       for (const Literal& trigger : stage.triggers) {
         add_literal(rule, trigger)
             .stages.push_back({rule.text_hash & kRuleKeyMask, rule_index,
                                static_cast<std::uint8_t>(&chain - rule.payload_plan.chains.data()),
-                               static_cast<std::uint8_t>(&stage - chain.stages.data())});
+                               static_cast<std::uint8_t>(&stage - chain.stages.data()),
+                               stage.guard ? &*stage.guard : nullptr});
       }
     }
   }
+  // A negated chain changes the stream's state only if it matches.
+  if (probe.guard_mask == 0 && probed_chains.size() == 1) probe.set_guard(*probed_chains.front());
   if (probe.start_limit > 0) add_probe(rule, &PortRules::stream_probes, probe);
 }
 
 void RuleGroup::add_packet_rule(const Rule& rule, std::uint32_t rule_index) {
   const Probe probe = make_probe(rule.payload_plan, rule_index);
-  has_header_rules_ |= rule.payload_plan.chains.empty();
   if (rule.payload_plan.chains.empty()) return add_probe(rule, &PortRules::header_probes, probe);
   const Content* content = rule.payload_plan.find_best_content();
   if (needs_packet_probe(rule, probe, content)) {
@@ -136,7 +146,6 @@ void RuleGroup::add_packet_rule(const Rule& rule, std::uint32_t rule_index) {
 }
 
 void RuleGroup::add_address_rule(const Rule& rule, std::uint32_t rule_index, bool is_by_source) {
-  has_header_rules_ = true;
   const NumberSet& addresses = *(is_by_source ? rule.source : rule.destination).addresses;
   if (is_by_source || rule.is_bidirectional) by_source_address_.add_rule(addresses, rule_index);
   if (!is_by_source || rule.is_bidirectional)
@@ -171,28 +180,21 @@ void RuleGroup::assign_matchers(
     std::ranges::set_union(own_indexes, literal_indexes.at(&most_ports_),
                            std::back_inserter(indexes));
     if (indexes.empty()) continue;
-    if (!matchers_.contains(indexes)) matchers_.emplace(indexes, scanner_->make_matcher(indexes));
-    rules->matcher = &matchers_.at(indexes);
+    if (!matchers_.contains(indexes)) matchers_.emplace(indexes, scanner_->make_matchers(indexes));
+    rules->matchers = &matchers_.at(indexes);
   }
 }
 
-void RuleGroup::scan(std::string_view bytes, const PortSelection& ports,
-                     std::vector<std::uint32_t>& scratch, Selection& selection) const {
-  if (!scanner_) return;
-  std::array<const NibbleMatcher*, 2> matchers{};
+void RuleGroup::scan(std::string_view bytes, const PortSelection& ports, LiteralHits& hits) const {
+  if (!scanner_) return hits.reset(0);
+  std::array<const PayloadScanner::Matchers*, 2> matchers{};
   std::size_t matcher_count = 0;
   for (const PortRules* rules : ports.get_rules().subspan(1)) {
-    if (rules->matcher != nullptr) matchers[matcher_count++] = rules->matcher;
+    if (rules->matchers != nullptr) matchers[matcher_count++] = rules->matchers;
   }
-  if (matcher_count == 0 && most_ports_.matcher != nullptr)
-    matchers[matcher_count++] = most_ports_.matcher;
-  scanner_->scan(bytes, {matchers.data(), matcher_count}, scratch);
-  for (const std::uint32_t literal_index : scratch) {
-    const Selection& found = selections_[literal_index];
-    selection.stages.insert(selection.stages.end(), found.stages.begin(), found.stages.end());
-    selection.packet_rules.insert(selection.packet_rules.end(), found.packet_rules.begin(),
-                                  found.packet_rules.end());
-  }
+  if (matcher_count == 0 && most_ports_.matchers != nullptr)
+    matchers[matcher_count++] = most_ports_.matchers;
+  scanner_->scan(bytes, {matchers.data(), matcher_count}, hits);
 }
 
 }  // namespace chainkeeper::ids

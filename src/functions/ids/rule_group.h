@@ -26,6 +26,10 @@ struct StageTrigger {
   std::uint32_t rule_index = 0;
   std::uint8_t chain_index = 0;
   std::uint8_t stage_index = 0;
+  const LiteralGuard* guard = nullptr;
+
+  // Returns false only if no match starts at an occurrence of `hit`, whatever follows `bytes`.
+  bool passes_guard(std::string_view bytes, const LiteralHits::Hit& hit) const;
 };
 
 // Leaves some later stages without triggers, so that a stream which has reached them polls them.
@@ -40,7 +44,7 @@ struct PortRules {
   ProbeList packet_probes;
   ProbeList header_probes;  // The rules that can match a packet without payload.
   // For the literals of these rules, and of those for most ports.
-  const NibbleMatcher* matcher = nullptr;
+  const PayloadScanner::Matchers* matchers = nullptr;
 };
 
 // The parts of a group that apply to one packet.
@@ -94,7 +98,6 @@ class RuleGroup {
   }
 
   bool has_packet_probes() const { return has_packet_probes_; }
-  bool has_header_rules() const { return has_header_rules_; }
 
   void select_address_rules(__uint128_t source, __uint128_t destination,
                             RuleIndexes& rule_indexes) const {
@@ -102,10 +105,12 @@ class RuleGroup {
     by_destination_address_.select_rules(destination, rule_indexes);
   }
 
-  // Appends at least the rules for `ports` whose literals occur in `bytes`. `scratch` is
-  // overwritten.
-  void scan(std::string_view bytes, const PortSelection& ports, std::vector<std::uint32_t>& scratch,
-            Selection& selection) const;
+  // Replaces `hits` with at least the literals of the rules for `ports` that occur in `bytes`.
+  void scan(std::string_view bytes, const PortSelection& ports, LiteralHits& hits) const;
+
+  const Selection& get_selection(const LiteralHits::Hit& hit) const {
+    return selections_[hit.index];
+  }
 
  private:
   struct PendingLiteral {
@@ -120,15 +125,15 @@ class RuleGroup {
 
   std::shared_ptr<const PayloadScanner> scanner_;
   bool has_packet_probes_ = false;
-  bool has_header_rules_ = false;
   PortRules most_ports_;
   AddressIndex by_source_address_;
   AddressIndex by_destination_address_;
   PortMap<PortRules> by_source_port_;
   PortMap<PortRules> by_destination_port_;
-  std::map<std::vector<std::uint32_t>, NibbleMatcher> matchers_;  // By their literal indexes.
-  std::vector<Selection> selections_;                             // By literal index.
-  std::map<Literal, PendingLiteral> pending_literals_;            // Empty after compile().
+  std::map<std::vector<std::uint32_t>, PayloadScanner::Matchers>
+      matchers_;                                        // By their literal indexes.
+  std::vector<Selection> selections_;                   // By literal index.
+  std::map<Literal, PendingLiteral> pending_literals_;  // Empty after compile().
 };
 
 }  // namespace chainkeeper::ids

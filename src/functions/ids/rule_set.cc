@@ -28,6 +28,15 @@ bool applies_to(const Rule& rule, RuleProtocol protocol) {
          (rule.flags_tests.empty() && rule.stream_size_tests.empty() && !rule.sees_only_stream);
 }
 
+RuleSummary::PortBounds find_port_bounds(const NumberSet& ports) {
+  return {static_cast<std::uint16_t>(ports.intervals.front().begin),
+          static_cast<std::uint16_t>(ports.intervals.back().end - 1)};
+}
+
+bool fills_bounds(const NumberSet& ports, RuleSummary::PortBounds bounds) {
+  return ports.count_values() == bounds.last - bounds.first + 1U;
+}
+
 }  // namespace
 
 RuleSet::RuleSet(std::vector<Rule> rules, const std::vector<Prefix>& subscriber_prefixes)
@@ -35,7 +44,7 @@ RuleSet::RuleSet(std::vector<Rule> rules, const std::vector<Prefix>& subscriber_
   for (std::uint32_t index = 0; index < rules_.size(); ++index) {
     Rule& rule = rules_[index];
     remove_short_triggers(rule);
-    network_matches_.push_back(compute_network_matches(rule));
+    summaries_.push_back(summarize_rule(rule));
     signature_indexes_.emplace(rule.signature.get_key(), index);
     if (!rule.sections.empty()) buffer_index_.add_rule(rule, index);
   }
@@ -133,6 +142,18 @@ const Signature* RuleSet::find_signature(std::uint64_t signature_key) const {
   return found == signature_indexes_.end() ? nullptr : &rules_[found->second].signature;
 }
 
+void RuleSet::add_header_rule_ports(const Rule& rule, PortFilter& filter) {
+  const NumberSet& ports =
+      rule.source.ports->count_values() < rule.destination.ports->count_values()
+          ? *rule.source.ports
+          : *rule.destination.ports;
+  if (ports.count_values() >= filter.size()) filter.set();
+  if (filter.all()) return;
+  for (const auto& interval : ports.intervals) {
+    for (auto port = interval.begin; port < interval.end; ++port) filter.set(port % filter.size());
+  }
+}
+
 void RuleSet::add_payload_rule(std::uint32_t index, RuleProtocol protocol, NetworkGroups& groups) {
   const Rule& rule = rules_[index];
   if (!rule.sections.empty() || !applies_to(rule, protocol)) return;
@@ -140,6 +161,8 @@ void RuleSet::add_payload_rule(std::uint32_t index, RuleProtocol protocol, Netwo
   const bool sees_packets =
       !sees_stream || (rule.payload_plan.is_anchored() && !rule.sees_only_stream);
   const bool has_no_payload = rule.payload_plan.chains.empty();
+  if (has_no_payload)
+    add_header_rule_ports(rule, header_rule_ports_[static_cast<std::size_t>(protocol)]);
   const bool is_by_source =
       has_no_payload && summarize_addresses(rule.source).is_indexed &&
       (!summarize_addresses(rule.destination).is_indexed ||
@@ -147,7 +170,7 @@ void RuleSet::add_payload_rule(std::uint32_t index, RuleProtocol protocol, Netwo
   const bool is_by_address =
       is_by_source || (has_no_payload && summarize_addresses(rule.destination).is_indexed);
   for (std::size_t networks = 0; networks < groups.size(); ++networks) {
-    if (match_networks(index, networks) == false) continue;
+    if (!summaries_[index].may_match(networks)) continue;
     RuleGroup& group = groups[networks];
     if (sees_stream) group.add_stream_rule(rule, index);
     if (is_by_address) group.add_address_rule(rule, index, is_by_source);
@@ -176,22 +199,26 @@ const RuleSet::AddressSummary& RuleSet::summarize_addresses(const EndpointSet& e
                               AddressIndex::is_selective(*endpoint.addresses)};
 }
 
-RuleSet::NetworkMatches RuleSet::compute_network_matches(const Rule& rule) {
+RuleSummary RuleSet::summarize_rule(const Rule& rule) {
   const AddressSummary& source = summarize_addresses(rule.source);
   const AddressSummary& destination = summarize_addresses(rule.destination);
-  const bool has_all_ports = rule.source.ports->count_values() == kPortLimit &&
-                             rule.destination.ports->count_values() == kPortLimit;
-  NetworkMatches matches;
+  RuleSummary summary{.applications = rule.applications};
+  if (!rule.is_bidirectional) {
+    summary.source_ports = find_port_bounds(*rule.source.ports);
+    summary.destination_ports = find_port_bounds(*rule.destination.ports);
+  }
+  const bool has_all_ports = fills_bounds(*rule.source.ports, summary.source_ports) &&
+                             fills_bounds(*rule.destination.ports, summary.destination_ports);
   for (const unsigned first : {0, 1}) {
     for (const unsigned second : {0, 1}) {
       const unsigned bits =
           (1U << (2 * first + second)) | (rule.is_bidirectional ? 1U << (2 * second + first) : 0);
-      if (source.has_some[first] && destination.has_some[second]) matches.possible |= bits;
+      if (source.has_some[first] && destination.has_some[second]) summary.possible_networks |= bits;
       if (source.has_all[first] && destination.has_all[second] && has_all_ports)
-        matches.certain |= bits;
+        summary.certain_networks |= bits;
     }
   }
-  return matches;
+  return summary;
 }
 
 }  // namespace chainkeeper::ids

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -16,6 +17,36 @@ namespace chainkeeper::ids {
 
 // 2 if the source is a subscriber, plus 1 if the destination is.
 using NetworkPair = std::uint8_t;
+
+// Decides the header of most rules without a load of the Rule.
+struct RuleSummary {
+  // The lowest and the highest port.
+  struct PortBounds {
+    std::uint16_t first = 0;
+    std::uint16_t last = UINT16_MAX;
+
+    bool contains(std::uint16_t port) const { return port >= first && port <= last; }
+  };
+
+  // Returns whether the rule's addresses and ports match, if these values decide that.
+  std::optional<bool> match_endpoints(NetworkPair networks, std::uint16_t source_port,
+                                      std::uint16_t destination_port) const {
+    if (!may_match(networks) || !source_ports.contains(source_port) ||
+        !destination_ports.contains(destination_port)) {
+      return false;
+    }
+    return ((certain_networks >> networks) & 1U) != 0 ? std::optional(true) : std::nullopt;
+  }
+
+  bool may_match(NetworkPair networks) const { return ((possible_networks >> networks) & 1U) != 0; }
+
+  // These two have a bit for each NetworkPair.
+  std::uint8_t possible_networks = 0;
+  std::uint8_t certain_networks = 0;  // With all ports within the bounds.
+  ApplicationSet applications = kAllApplications;
+  PortBounds source_ports;
+  PortBounds destination_ports;
+};
 
 class RuleSet {
  public:
@@ -48,25 +79,23 @@ class RuleSet {
     return payload_groups_[get_group_index(protocol, has_http_rules)][is_to_server][networks];
   }
 
+  // Returns false only if no rule without payload keywords applies to these ports.
+  bool may_have_header_rules(RuleProtocol protocol, std::uint16_t source_port,
+                             std::uint16_t destination_port) const {
+    const PortFilter& ports = header_rule_ports_[static_cast<std::size_t>(protocol)];
+    return ports[source_port % ports.size()] || ports[destination_port % ports.size()];
+  }
+
   bool is_subscriber(__uint128_t address) const { return subscribers_.contains(address); }
 
-  // Returns whether the rule's addresses and ports match, if `networks` alone decides that.
-  std::optional<bool> match_networks(std::uint32_t index, NetworkPair networks) const {
-    const auto& [possible, certain] = network_matches_[index];
-    if ((((possible ^ certain) >> networks) & 1U) != 0) return std::nullopt;
-    return ((certain >> networks) & 1U) != 0;
-  }
+  const RuleSummary& get_summary(std::uint32_t index) const { return summaries_[index]; }
 
   const BufferIndex& get_buffer_index() const { return buffer_index_; }
 
  private:
   using NetworkGroups = std::array<RuleGroup, 4>;  // By NetworkPair.
 
-  // Each has a bit for each NetworkPair.
-  struct NetworkMatches {
-    std::uint8_t possible = 0;
-    std::uint8_t certain = 0;
-  };
+  using PortFilter = std::bitset<4096>;  // By the low bits of a port.
 
   // How a set of addresses relates to the subscribers. The arrays are by whether an address is one.
   struct AddressSummary {
@@ -88,18 +117,20 @@ class RuleSet {
   static void compile_groups(NetworkGroups& groups);
   void index_stream_rules();
   void index_verdict_rules();
+  static void add_header_rule_ports(const Rule& rule, PortFilter& filter);
   void add_payload_groups(RuleProtocol protocol, bool has_http_rules);
   void add_payload_rule(std::uint32_t index, RuleProtocol protocol, NetworkGroups& groups);
   const AddressSummary& summarize_addresses(const EndpointSet& endpoint);
-  NetworkMatches compute_network_matches(const Rule& rule);
+  RuleSummary summarize_rule(const Rule& rule);
 
   std::vector<Rule> rules_;
   NumberSet subscribers_;
   __uint128_t subscriber_count_ = subscribers_.count_values();
   std::map<const NumberSet*, AddressSummary> address_summaries_;
-  std::vector<NetworkMatches> network_matches_;  // By rule index.
+  std::vector<RuleSummary> summaries_;  // By rule index.
   std::array<std::array<NetworkGroups, 2>, 5>
-      payload_groups_;  // By get_group_index and is_to_server.
+      payload_groups_;                           // By get_group_index and is_to_server.
+  std::array<PortFilter, 4> header_rule_ports_;  // By RuleProtocol.
   BufferIndex buffer_index_;
   KeyIndex stream_rule_indexes_;
   KeyIndex polled_stages_;

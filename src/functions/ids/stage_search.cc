@@ -121,16 +121,13 @@ class StageSearch {
 
   // Returns the first position in `range` from which the window ends with a part of `literal`.
   std::optional<Position> find_partial_literal(const Literal& literal, Range range) const {
-    const auto size = static_cast<Position>(literal.bytes.size());
+    if (!window_.can_grow()) return std::nullopt;
     const Position end = window_.get_end();
-    const char first_byte = literal.bytes[0] | 0x20;
-    for (Position start = std::max(range.begin, end - size + 1); start + size <= range.end;
-         ++start) {
-      if (start >= end) return start;
-      if ((window_.bytes[start - window_.begin] | 0x20) != first_byte) continue;
-      if (is_prefix_of(window_.get_bytes({start, end}), literal)) return start;
-    }
-    return std::nullopt;
+    const Position last_start = range.end - std::ssize(literal.bytes);
+    Position start = std::max(range.begin, end - std::ssize(literal.bytes) + 1);
+    if (start < end && start <= last_start)
+      start += static_cast<Position>(find_literal_prefix(window_.get_bytes({start, end}), literal));
+    return start <= last_start ? std::optional(start) : std::nullopt;
   }
 
   Outcome run_negated_content(const Content& content, std::size_t index, Position cursor,

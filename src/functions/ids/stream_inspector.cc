@@ -30,7 +30,8 @@ void StreamInspector::deliver(Inspection& inspection, std::string_view bytes, bo
   const bool must_end_message = has_stream_rules && matcher_.drops_at_message_end();
   const bool is_payload_undecided =
       is_payload && matcher_.match_payload({.bytes = bytes, .begin = position, .is_open = true},
-                                           {position, window.get_end()});
+                                           {position, window.get_end()},
+                                           position == kOrigin && window.begin == kOrigin);
   if (is_payload_undecided) {
     if (!has_stream_rules) load_partial_matches(inspection);
     resume_position = std::min(resume_position, position);

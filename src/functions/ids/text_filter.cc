@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "block_search.h"
-#include "literal_scanner.h"
 
 namespace chainkeeper::ids {
 namespace {
@@ -98,7 +97,7 @@ struct WideAlphabetTest {
 }  // namespace
 
 bool TextFilter::accepts_literal(const Literal& literal) {
-  return literal.bytes.size() >= kRunBytes && LiteralScanner::is_database_literal(literal) &&
+  return literal.bytes.size() >= kRunBytes && !is_run(literal.bytes) &&
          std::all_of(literal.bytes.begin(), literal.bytes.begin() + kRunBytes,
                      [](std::uint8_t byte) { return byte < 0x80; });
 }

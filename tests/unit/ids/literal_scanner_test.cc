@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <map>
 #include <random>
 
 #include "functions/ids/literal_search.h"
@@ -22,34 +23,92 @@ std::string change_case(std::string text, char (*change)(char)) {
   return text;
 }
 
-bool ends_with_cut_literal(std::string_view text, std::string_view literal) {
-  for (; literal.size() >= kMinCutLiteralBytes; literal.remove_suffix(1)) {
-    if (text.ends_with(literal)) return true;
+// By literal index: the offsets of the first and the last occurrence. The last is 0 for a run.
+using Occurrences = std::map<std::uint32_t, std::pair<std::size_t, std::size_t>>;
+
+Occurrences list_hits(const LiteralHits& hits, const std::vector<Literal>& literals,
+                      std::string_view bytes) {
+  Occurrences occurrences;
+  for (const auto& [index, first, last] : hits.get_hits()) {
+    occurrences[index] = {first - bytes.data(),
+                          is_run(literals[index].bytes) ? 0 : last - bytes.data()};
   }
-  return false;
+  EXPECT_EQ(occurrences.size(), hits.get_hits().size());
+  return occurrences;
 }
 
-std::vector<std::uint32_t> scan_sorted(const LiteralScanner& scanner, std::string_view bytes) {
-  std::vector<std::uint32_t> indexes;
-  scanner.scan(bytes, indexes);
-  sort_unique(indexes);
-  return indexes;
+Occurrences scan_bytes(const LiteralScanner& scanner, const std::vector<Literal>& literals,
+                       std::string_view bytes) {
+  LiteralHits hits;
+  scanner.scan(bytes, hits);
+  return list_hits(hits, literals, bytes);
+}
+
+Occurrences search_directly(const std::vector<Literal>& literals, const std::string& bytes,
+                            bool accepts_cuts) {
+  const std::string folded = change_case(bytes, to_lower);
+  Occurrences occurrences;
+  for (std::uint32_t index = 0; index < literals.size(); ++index) {
+    const std::string_view text = literals[index].ignores_case ? folded : bytes;
+    const std::string_view literal = literals[index].bytes;
+    std::size_t first = text.find(literal);
+    std::size_t last = text.rfind(literal);
+    for (auto size = literal.size() - 1; accepts_cuts && size >= kMinCutLiteralBytes; --size) {
+      if (!text.ends_with(literal.substr(0, size))) continue;
+      last = text.size() - size;
+      first = std::min(first, last);
+    }
+    if (first != std::string::npos) occurrences[index] = {first, is_run(literal) ? 0 : last};
+  }
+  return occurrences;
+}
+
+VectorLevel choose_level(std::uint32_t number) {
+  return std::min(static_cast<VectorLevel>(number % 3), detect_vector_level());
 }
 
 TEST(LiteralScannerTest, FindsALiteralAtEveryOffsetOfRepeatedBytes) {
   const std::vector<Literal> literals{{"x"},
                                       {"1ab"},
+                                      {"...4"},
                                       {"abcd2", true},
+                                      {"5....."},
                                       {"3456ab7890"},
+                                      {std::string(9, '-')},
                                       {std::string(31, '.') + "!"},
                                       {"?" + std::string(31, '.')}};
-  const LiteralScanner scanner(literals);
-  EXPECT_TRUE(scan_sorted(scanner, {}).empty());
-  for (std::uint32_t index = 0; index < literals.size(); ++index) {
-    for (std::size_t offset = 0; offset < 600; ++offset) {
-      const std::string bytes =
-          std::string(offset, '.') + literals[index].bytes + std::string(offset * 7 % 400, '.');
-      ASSERT_EQ(scan_sorted(scanner, bytes), std::vector{index}) << offset;
+  for (std::uint32_t level = 0; level < 3; ++level) {
+    const LiteralScanner scanner(literals, choose_level(level));
+    EXPECT_TRUE(scan_bytes(scanner, literals, {}).empty());
+    for (const Literal& literal : literals) {
+      for (std::size_t offset = 0; offset < 600; ++offset) {
+        const std::string bytes =
+            std::string(offset, '.') + literal.bytes + std::string(offset * 7 % 400, '.');
+        ASSERT_EQ(scan_bytes(scanner, literals, bytes), search_directly(literals, bytes, false))
+            << literal.bytes << " at " << offset;
+      }
+    }
+  }
+}
+
+TEST(LiteralScannerTest, FindsTheSameLiteralsAsADirectSearchInRuns) {
+  std::mt19937 random(1);
+  const auto draw_runs = [&](std::size_t size) {
+    std::string bytes;
+    while (bytes.size() < size) bytes.append(1 + random() % 14, "aA\0 "[random() % 4]);
+    return bytes.substr(0, size);
+  };
+  for (std::uint32_t round = 0; round < 90; ++round) {
+    std::vector<Literal> literals(30);
+    for (Literal& literal : literals) {
+      literal = {draw_runs(1 + random() % LiteralScanner::kMaxLiteralBytes), random() % 2 == 0};
+      if (literal.ignores_case) literal.bytes = change_case(literal.bytes, to_lower);
+    }
+    const LiteralScanner scanner(literals, choose_level(round));
+    for (std::size_t size = 0; size < 4000; size += 1 + size / 4) {
+      const std::string bytes = draw_runs(size + random() % 8);
+      ASSERT_EQ(scan_bytes(scanner, literals, bytes), search_directly(literals, bytes, false))
+          << "round " << round << ", size " << bytes.size();
     }
   }
 }
@@ -66,16 +125,18 @@ TEST(LiteralScannerTest, FindsTheSameLiteralsAsADirectSearch) {
                  random() % 2 == 0};
       if (literal.ignores_case) literal.bytes = change_case(literal.bytes, to_lower);
     }
-    const auto level = std::min(static_cast<VectorLevel>(seed / 12), detect_vector_level());
+    const auto level = choose_level(seed / 12);
     const LiteralScanner buffer_scanner(literals, level);
     const PayloadScanner scanner(literals, level);
     std::vector<std::uint32_t> indexes;
     for (std::uint32_t index = 0; index < literals.size(); ++index) {
       if (!TextFilter::accepts_literal(literals[index])) indexes.push_back(index);
     }
-    const NibbleMatcher matcher = scanner.make_matcher(indexes);
-    const std::vector<const NibbleMatcher*> matchers(indexes.empty() ? 0 : 1, &matcher);
-    for (std::size_t size = 0; size < 1200; size += 1 + size / 100) {
+    const PayloadScanner::Matchers port_matchers = scanner.make_matchers(indexes);
+    const std::vector<const PayloadScanner::Matchers*> matchers(indexes.empty() ? 0 : 1,
+                                                                &port_matchers);
+    LiteralHits hits;
+    for (std::size_t size = 0; size < 3200; size += 1 + size / 80) {
       const Literal& planted = literals[random() % literals.size()];
       std::string bytes =
           draw_bytes(random, size, random() % 4 != 0) +
@@ -83,21 +144,17 @@ TEST(LiteralScannerTest, FindsTheSameLiteralsAsADirectSearch) {
           draw_bytes(random, random() % 3 * (random() % 40), true);
       if (random() % 4 == 0) bytes.resize(size + random() % (planted.bytes.size() + 1));
       const std::string folded = change_case(bytes, to_lower);
-      std::vector<std::uint32_t> expected;
-      std::vector<std::uint32_t> expected_with_cuts;
-      for (std::uint32_t index = 0; index < literals.size(); ++index) {
-        const std::string& text = literals[index].ignores_case ? folded : bytes;
-        const std::size_t offset = text.find(literals[index].bytes);
-        ASSERT_EQ(find_literal(bytes, literals[index]), offset);
-        if (offset != std::string::npos) expected.push_back(index);
-        if (offset != std::string::npos || ends_with_cut_literal(text, literals[index].bytes))
-          expected_with_cuts.push_back(index);
+      for (const Literal& literal : literals) {
+        const std::string& text = literal.ignores_case ? folded : bytes;
+        ASSERT_EQ(find_literal(bytes, literal, level), text.find(literal.bytes));
       }
-      ASSERT_EQ(scan_sorted(buffer_scanner, bytes), expected)
+      ASSERT_EQ(scan_bytes(buffer_scanner, literals, bytes),
+                search_directly(literals, bytes, false))
           << "seed " << seed << ", size " << size;
-      scanner.scan(bytes, matchers, indexes);
-      ASSERT_EQ(indexes, expected_with_cuts) << "seed " << seed << ", size " << size;
-      found_count += indexes.size();
+      scanner.scan(bytes, matchers, hits);
+      ASSERT_EQ(list_hits(hits, literals, bytes), search_directly(literals, bytes, true))
+          << "seed " << seed << ", size " << size;
+      found_count += hits.get_hits().size();
     }
   }
   EXPECT_GT(found_count, 3000);

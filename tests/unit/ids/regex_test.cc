@@ -57,6 +57,8 @@ TEST(IdsRegexTest, FindsEveryMatchAndRetainsItsStartInEveryPrefix) {
       };
       ASSERT_TRUE(regex.get_prefixes().empty() ||
                   std::ranges::any_of(regex.get_prefixes(), starts_match));
+      const auto& [literal, offsets] = regex.get_guard();
+      ASSERT_TRUE(starts_with_literal(text.substr(offsets.begin), literal));
       for (Position size = expected.range.begin + 1; size < expected.range.end; ++size) {
         const Regex::Result partial = search_text(regex, text.substr(0, size), true);
         if (partial.outcome == Outcome::kMatch) continue;

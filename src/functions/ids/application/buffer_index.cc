@@ -10,28 +10,38 @@ namespace {
 struct BufferLiteral {
   Buffer buffer = Buffer::kPayload;
   Literal literal;
+  BufferPattern::Bounds bounds;
 };
+
+// Nearly all messages have one of two values in these buffers.
+bool has_standard_values(Buffer buffer) {
+  return buffer == Buffer::kHttpMethod || buffer == Buffer::kHttpStatusCode ||
+         buffer == Buffer::kHttpStatusMessage || buffer == Buffer::kHttpProtocol;
+}
 
 // Most messages have one of a few values in these buffers, so a literal there selects badly.
 bool has_common_values(Buffer buffer) {
-  return buffer == Buffer::kHttpMethod || buffer == Buffer::kHttpStatusCode ||
-         buffer == Buffer::kHttpStatusMessage || buffer == Buffer::kHttpProtocol ||
-         buffer == Buffer::kHttpContentType || buffer == Buffer::kHttpHeaderNames ||
-         buffer == Buffer::kHttpConnection || buffer == Buffer::kHttpAccept ||
-         buffer == Buffer::kHttpAcceptEncoding || buffer == Buffer::kHttpAcceptLanguage;
+  return has_standard_values(buffer) || buffer == Buffer::kHttpContentType ||
+         buffer == Buffer::kHttpHeaderNames || buffer == Buffer::kHttpConnection ||
+         buffer == Buffer::kHttpAccept || buffer == Buffer::kHttpAcceptEncoding ||
+         buffer == Buffer::kHttpAcceptLanguage;
 }
 
 std::optional<BufferLiteral> choose_buffer_literal(const Rule& rule) {
   std::optional<BufferLiteral> best;
-  std::tuple<bool, bool, std::size_t> best_rank;
+  std::tuple<bool, bool, bool, std::size_t> best_rank;
   for (const BufferSection& section : rule.sections) {
     const auto content = section.pattern.find_prefilter_content();
     if (!content) continue;
     const std::size_t size = content->literal.bytes.size();
     const std::tuple rank(content->is_fast_pattern && size >= kMinSelectiveBytes,
-                          size >= kMinSelectiveBytes && !has_common_values(section.buffer), size);
+                          size >= kMinSelectiveBytes && !has_common_values(section.buffer),
+                          !has_standard_values(section.buffer) &&
+                              section.buffer != Buffer::kPayload &&
+                              get_progress(section.buffer) < Progress::kBody,
+                          size);
     if (rank <= best_rank) continue;
-    best = {section.buffer, content->literal};
+    best = {section.buffer, content->literal, section.pattern.find_bounds(content->literal)};
     best_rank = rank;
   }
   return best;
@@ -41,7 +51,8 @@ void add_message_rule(const std::optional<BufferLiteral>& choice, std::uint32_t 
                       bool is_http, MessageRules& rules) {
   if (!choice) return rules.unfiltered_rules.push_back(rule_index);
   const bool is_in_body = is_http && get_progress(choice->buffer) == Progress::kBody;
-  if (!is_in_body) rules.prefilters[choice->buffer].add_rule(choice->literal, rule_index);
+  if (!is_in_body)
+    rules.prefilters[choice->buffer].add_rule(choice->literal, rule_index, choice->bounds);
   if (is_in_body || (is_http && choice->buffer == Buffer::kPayload)) {
     rules.body_prefilter.add_rule(choice->literal, rule_index);
   }
@@ -56,31 +67,40 @@ bool matches_raw_body(const Rule& rule) {
          });
 }
 
-void BufferPrefilter::add_rule(Literal literal, std::uint32_t rule_index) {
+void BufferPrefilter::add_rule(Literal literal, std::uint32_t rule_index,
+                               BufferPattern::Bounds bounds) {
   literal.bytes.erase(0, literal.bytes.size() - std::min(literal.bytes.size(), kMaxLiteralBytes));
-  pending_literals_[std::move(literal)].push_back(rule_index);
+  const auto narrow_bound = [](Position bound) -> std::int32_t {
+    return std::clamp<Position>(bound, -1, INT32_MAX);
+  };
+  pending_literals_[literal].push_back(
+      {rule_index, narrow_bound(bounds.literal_end - std::ssize(literal.bytes)),
+       narrow_bound(bounds.buffer_size)});
 }
 
 void BufferPrefilter::compile() {
   if (pending_literals_.empty()) return;
   std::vector<Literal> literals;
-  for (auto& [literal, rule_indexes] : pending_literals_) {
+  for (const auto& [literal, entries] : pending_literals_) {
     literals.push_back(literal);
-    rule_indexes_.push_back(std::move(rule_indexes));
+    entries_.insert(entries_.end(), entries.begin(), entries.end());
+    entry_offsets_.push_back(entries_.size());
   }
   scanner_.emplace(literals);
   pending_literals_.clear();
 }
 
-void BufferPrefilter::select_rules(std::string_view bytes, std::vector<std::uint32_t>& scratch,
+void BufferPrefilter::select_rules(std::string_view bytes, LiteralHits& scratch,
                                    std::vector<std::uint32_t>& rule_indexes) const {
   if (!scanner_ || bytes.empty()) return;
-  scratch.clear();
   scanner_->scan(bytes, scratch);
-  sort_unique(scratch);
-  for (const std::uint32_t literal_index : scratch) {
-    const auto& found = rule_indexes_[literal_index];
-    rule_indexes.insert(rule_indexes.end(), found.begin(), found.end());
+  for (const LiteralHits::Hit& hit : scratch.get_hits()) {
+    for (auto index = entry_offsets_[hit.index]; index < entry_offsets_[hit.index + 1]; ++index) {
+      const Entry& entry = entries_[index];
+      if (hit.first - bytes.data() <= entry.max_offset &&
+          std::ssize(bytes) <= entry.max_buffer_size)
+        rule_indexes.push_back(entry.rule_index);
+    }
   }
 }
 

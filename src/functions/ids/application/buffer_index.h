@@ -18,17 +18,25 @@ class BufferPrefilter {
  public:
   static constexpr std::size_t kMaxLiteralBytes = LiteralScanner::kMaxLiteralBytes;
 
-  void add_rule(Literal literal, std::uint32_t rule_index);
+  void add_rule(Literal literal, std::uint32_t rule_index, BufferPattern::Bounds bounds = {});
   void compile();
 
-  // Appends the rules whose literal occurs in `bytes`. `scratch` is overwritten.
-  void select_rules(std::string_view bytes, std::vector<std::uint32_t>& scratch,
+  // Appends the rules whose literal occurs in `bytes` within their bounds. `scratch` is
+  // overwritten.
+  void select_rules(std::string_view bytes, LiteralHits& scratch,
                     std::vector<std::uint32_t>& rule_indexes) const;
 
  private:
-  std::map<Literal, std::vector<std::uint32_t>> pending_literals_;  // Empty after compile().
+  struct Entry {
+    std::uint32_t rule_index = 0;
+    std::int32_t max_offset = 0;  // Of the literal's first occurrence.
+    std::int32_t max_buffer_size = 0;
+  };
+
+  std::map<Literal, std::vector<Entry>> pending_literals_;  // Empty after compile().
   std::optional<LiteralScanner> scanner_;
-  std::vector<std::vector<std::uint32_t>> rule_indexes_;  // By literal index.
+  std::vector<Entry> entries_;
+  std::vector<std::uint32_t> entry_offsets_{0};  // By literal index, and one more for the end.
 };
 
 // Returns whether an HTTP rule has payload keywords, and otherwise only buffers of the head. Those

@@ -8,7 +8,7 @@
 namespace chainkeeper::ids {
 namespace {
 
-void append_digest_text(const EVP_MD* algorithm, std::string_view bytes, std::string_view separator,
+void append_digest_text(const EVP_MD* algorithm, std::string_view bytes, bool has_colons,
                         std::string& text) {
   std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
   unsigned size = 0;
@@ -16,11 +16,14 @@ void append_digest_text(const EVP_MD* algorithm, std::string_view bytes, std::st
       EVP_Digest(bytes.data(), bytes.size(), digest.data(), &size, algorithm, nullptr) == 1);
   // fmt takes half as long as the hash itself.
   constexpr std::string_view kDigits = "0123456789abcdef";
+  std::array<char, 3 * digest.size()> digits;
+  char* end = digits.data();
   for (unsigned index = 0; index < size; ++index) {
-    if (index > 0) text += separator;
-    text += kDigits[digest[index] / 16];
-    text += kDigits[digest[index] % 16];
+    if (index > 0 && has_colons) *end++ = ':';
+    *end++ = kDigits[digest[index] / 16];
+    *end++ = kDigits[digest[index] % 16];
   }
+  text.append(digits.data(), end - digits.data());
 }
 
 }  // namespace
@@ -35,12 +38,12 @@ void append_digest(const char* algorithm, std::string_view bytes, std::string& o
 
 void append_md5_text(std::string_view bytes, std::string& text) {
   static const EVP_MD* const algorithm = EVP_MD_fetch(nullptr, "MD5", nullptr);
-  append_digest_text(algorithm, bytes, "", text);
+  append_digest_text(algorithm, bytes, /*has_colons=*/false, text);
 }
 
 void append_sha1_fingerprint(std::string_view bytes, std::string& text) {
   static const EVP_MD* const algorithm = EVP_MD_fetch(nullptr, "SHA1", nullptr);
-  append_digest_text(algorithm, bytes, ":", text);
+  append_digest_text(algorithm, bytes, /*has_colons=*/true, text);
 }
 
 void require_openssl_success(bool is_successful) {

@@ -1,6 +1,7 @@
 #include "tls_handshake.h"
 
 #include <algorithm>
+#include <charconv>
 #include <iterator>
 
 #include <fmt/format.h>
@@ -27,6 +28,8 @@ constexpr std::uint16_t kSsl2 = 2;
 constexpr std::uint16_t kSsl3 = 0x300;
 constexpr std::uint16_t kTls13 = 0x304;
 
+constexpr std::size_t kMaxJa3NumberBytes = 6;  // With its separator.
+
 // RFC 8701 section 2.
 bool is_grease(std::uint64_t value) { return (value & 0x0f0fU) == 0x0a0aU && value % 0x101 == 0; }
 
@@ -38,18 +41,20 @@ std::optional<std::string_view> find_version_name(std::uint16_t version) {
   return std::nullopt;
 }
 
-void append_ja3_number(std::uint64_t value, std::string& text) {
-  if (is_grease(value)) return;
-  if (!text.empty() && text.back() != ',') text += '-';
-  const fmt::format_int digits(value);
-  text.append(digits.data(), digits.size());
+// Each of the two returns the end of what it has written at `text`.
+char* write_ja3_number(std::uint16_t value, char* text) {
+  if (is_grease(value)) return text;
+  if (text[-1] != ',') *text++ = '-';
+  return std::to_chars(text, text + kMaxJa3NumberBytes, value).ptr;
 }
 
-void append_ja3_field(std::string_view list, std::size_t item_size, std::string& text) {
-  text += ',';
+template <std::size_t kItemSize>
+char* write_ja3_field(std::string_view list, char* text) {
+  *text++ = ',';
   for (FieldReader reader(list); reader.has_bytes();) {
-    append_ja3_number(reader.read_number(item_size), text);
+    text = write_ja3_number(reader.read_number(kItemSize), text);
   }
+  return text;
 }
 
 }  // namespace
@@ -231,18 +236,26 @@ void TlsHandshake::compute_certificate_values(Buffer buffer, Values& values) {
 }
 
 void TlsHandshake::compute_ja3(std::string& text) const {
-  append_ja3_number(legacy_version_, text);
-  append_ja3_field(cipher_suites_, 2, text);
-  text += ',';
-  for (FieldReader reader(extensions_); reader.has_bytes(); reader.read_vector(2)) {
-    append_ja3_number(reader.read_number(2), text);
-  }
-  if (!is_client_) return;
   const auto read_list = [&](std::uint16_t type, std::size_t length_byte_count) {
-    return FieldReader(find_extension(type).value_or("")).read_vector(length_byte_count);
+    return is_client_
+               ? FieldReader(find_extension(type).value_or("")).read_vector(length_byte_count)
+               : "";
   };
-  append_ja3_field(read_list(kGroupsExtension, 2), 2, text);
-  append_ja3_field(read_list(kPointFormatsExtension, 1), 1, text);
+  const std::string_view groups = read_list(kGroupsExtension, 2);
+  const std::string_view point_formats = read_list(kPointFormatsExtension, 1);
+  // Each of the five fields may also have a separator and a truncated item.
+  text.resize(kMaxJa3NumberBytes * (10 + (cipher_suites_.size() + groups.size()) / 2 +
+                                    extensions_.size() / 4 + point_formats.size()));
+  char* end = text.data();
+  if (!is_grease(legacy_version_))
+    end = std::to_chars(end, end + kMaxJa3NumberBytes, legacy_version_).ptr;
+  end = write_ja3_field<2>(cipher_suites_, end);
+  *end++ = ',';
+  for (FieldReader reader(extensions_); reader.has_bytes(); reader.read_vector(2)) {
+    end = write_ja3_number(reader.read_number(2), end);
+  }
+  if (is_client_) end = write_ja3_field<1>(point_formats, write_ja3_field<2>(groups, end));
+  text.resize(end - text.data());
 }
 
 }  // namespace chainkeeper::ids

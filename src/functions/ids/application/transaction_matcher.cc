@@ -27,14 +27,14 @@ void TransactionMatcher::select_rules(Transaction& transaction, Progress last, b
     if (get_progress(buffer) > last) break;
     if (omits_magic && buffer == Buffer::kFileMagic) continue;
     for (const std::string_view value : load_values(transaction, buffer)) {
-      prefilter.select_rules(value, literal_indexes_, candidates_);
+      prefilter.select_rules(value, literal_hits_, candidates_);
     }
   }
   matcher_.filter_rules(candidates_);
 }
 
 void TransactionMatcher::select_body_rules(std::string_view bytes) {
-  get_rules(Application::kHttp).body_prefilter.select_rules(bytes, literal_indexes_, candidates_);
+  get_rules(Application::kHttp).body_prefilter.select_rules(bytes, literal_hits_, candidates_);
   matcher_.filter_rules(candidates_);
 }
 

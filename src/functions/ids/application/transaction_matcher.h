@@ -51,7 +51,7 @@ class TransactionMatcher {
   const RuleSet& rules_;
   Matcher& matcher_;
   std::vector<std::uint32_t> candidates_;
-  std::vector<std::uint32_t> literal_indexes_;
+  LiteralHits literal_hits_;
 };
 
 }  // namespace chainkeeper::ids
