@@ -16,8 +16,8 @@ constexpr int kFrameStride = 4;
 constexpr int kFrameBytes = 8;
 constexpr int kHashOffset = 2;
 constexpr int kHashedBytes = 3;
-constexpr std::size_t kMinBucketCount = 1U << 7U;
-constexpr std::size_t kMaxBucketCount = 1U << 15U;
+constexpr std::size_t kMinFilterCount = 1U << 7U;
+constexpr std::size_t kMaxFilterCount = 1U << 15U;
 
 // A literal of 4 or 5 bytes lacks the first or last hashed byte in some frame. Only a nibble of
 // those is hashed, so such an anchor is in 16 buckets.
@@ -191,7 +191,7 @@ AnchorTable::AnchorTable(const std::vector<Literal>& literals, VectorLevel level
   }
   if (indexes.empty()) return;
   filters_.assign(
-      std::clamp(std::bit_ceil(kFrameStride * indexes.size()), kMinBucketCount, kMaxBucketCount),
+      std::clamp(std::bit_ceil(kFrameStride * indexes.size()), kMinFilterCount, kMaxFilterCount),
       UINT64_MAX);
   hash_shift_ = 32 - std::countr_zero(filters_.size());
   // The shortest literals have the fewest choices, so they choose first.
