@@ -119,6 +119,17 @@ inline IpAddress get_host_key(IpAddress address) {
 // Formats a host key: "100.64.0.7" or "2001:db8::/64".
 std::string format_host_key(const IpAddress& host_key);
 
+// RFC 6052 section 2.1.
+inline constexpr Prefix kWellKnownNat64Prefix{{{0x00, 0x64, 0xff, 0x9b}}, 96};
+
+// Returns whether `prefix` is IPv6 and has a length of 32, 40, 48, 56, 64 or 96.
+bool is_valid_nat64_prefix(const Prefix& prefix);
+
+// RFC 6052 section 2.2: the IPv4 address follows the prefix, and skips bits 64 to 71. Both are safe
+// with any prefix length.
+IpAddress embed_ipv4_address(const Prefix& prefix, std::uint32_t ipv4_address);
+IpAddress extract_ipv4_address(const IpAddress& address, std::uint8_t prefix_length);
+
 // The addresses of a chain, and the partition that owns each.
 struct AddressPlan {
   std::uint32_t partition_count = 1;
@@ -126,10 +137,25 @@ struct AddressPlan {
   // Disjoint IPv4 prefixes. Pool address i, counted in list order, belongs to partition
   // i % partition_count, so appending a prefix moves no address.
   std::vector<Prefix> public_prefixes;
+  // Disjoint IPv6 prefixes under which subscribers address IPv4 hosts. They contain no subscriber.
+  std::vector<Prefix> nat64_prefixes;
+  // A gateway fragments a larger NAT64 packet that had no DF flag (RFC 7915 section 4.1).
+  std::uint32_t min_ipv6_mtu = 1280;
 
   bool is_subscriber(const IpAddress& address) const {
-    return subscriber_prefixes.contains(address);
+    return subscriber_prefixes.contains(address) && find_nat64_prefix(address) == nullptr;
   }
+
+  const Prefix* find_nat64_prefix(const IpAddress& address) const {
+    for (const Prefix& prefix : nat64_prefixes) {
+      if (prefix.contains(address)) return &prefix;
+    }
+    return nullptr;
+  }
+
+  // Returns the partition of the second pass of an outbound packet to `destination`, or nothing if
+  // it leaves on the outside.
+  std::optional<std::uint32_t> find_receiver_partition(IpAddress destination) const;
 
   // Returns the index of `address` in the public pool, or nothing if it is not a pool address.
   std::optional<std::uint32_t> find_public_index(const IpAddress& address) const;

@@ -84,6 +84,20 @@ class Context {
   // `port` is ignored if the packet has no ports.
   virtual void translate(std::uint32_t address, std::uint16_t port) = 0;
 
+  // The next two are for the chain's first function (RFC 7915). The edge drops a packet that has no
+  // translation, with the reason "untranslatable". The other methods treat the packet as IPv4.
+
+  // Makes an outbound IPv6 packet IPv4, to the address that its destination has after
+  // `prefix_length` bits. Call it first, and then `translate` or `drop`.
+  virtual void translate_to_ipv4(std::uint8_t prefix_length) = 0;
+
+  // Makes an inbound IPv4 packet IPv6, from its source within `prefix` to `address` and `port`.
+  virtual void translate_to_ipv6(const IpAddress& address, std::uint16_t port,
+                                 const Prefix& prefix) = 0;
+
+  // Lowers the Maximum Segment Size option of an unfragmented TCP SYN to at most `byte_count`.
+  virtual void clamp_tcp_mss(std::uint16_t byte_count) = 0;
+
   // Replaces the identification of an IPv6 fragment, or that of an IPv4 packet by the low 16 bits.
   // Later functions see the new one in Packet::ip_id.
   virtual void set_ip_id(std::uint32_t ip_id) = 0;
@@ -100,7 +114,9 @@ class Context {
                                std::uint32_t source_address) = 0;
 
   // Releases a new IP packet together with this one, as if it travelled in `direction`. It does not
-  // pass through the chain. The packets emitted for one packet may total 1,500 bytes.
+  // pass through the chain. The packets emitted for one packet may total 1,500 bytes. For a NAT64
+  // flow, an inbound IPv4 packet is translated to the subscriber's IPv6 address, and keeps its
+  // port.
   virtual void emit_packet(Direction direction, ByteView ip_packet) = 0;
 
   // Declares that the function needs no payload of this packet's flow and direction for `lifetime`

@@ -127,7 +127,11 @@ struct FunctionType {
   bool needs_payload = false;
   bool sees_dropped_packets = false;
   // The function must come first, and its `public_prefixes` key sets AddressPlan::public_prefixes.
+  // Likewise `nat64_prefixes` and `min_ipv6_mtu`.
   bool owns_public_prefixes = false;
+  // The function handles a flow with an IPv6 local and an IPv4 remote address; see
+  // Packet::is_nat64. A chain with `nat64_prefixes` requires that of each function.
+  bool accepts_nat64_flows = false;
 
   // Validates the configuration and does the expensive preparation. Throws InputError.
   std::function<FunctionFactory(ConfigReader& config, const AddressPlan& plan)> load;

@@ -53,7 +53,8 @@ enum class DropState : std::uint8_t {
 
 struct Packet {
   // The flow as the subscriber sees it. An inbound packet shows the public address and port as its
-  // local end until a function translates it. For an ICMP error this is the quoted flow.
+  // local end until a function translates it. For an ICMP error this is the quoted flow. After
+  // NAT64 the remote address is IPv4 in both directions.
   FlowKey flow;
   Time time;  // Of the stamp. It never decreases.
   // When the packet reached its gateway, on the clock of `time`, and at most `time`. It is never
@@ -110,7 +111,12 @@ struct Packet {
   bool is_replayed : 1 = false;
 
   bool is_outbound() const { return direction == Direction::kOutbound; }
-  bool is_ipv4() const { return flow.local_address.is_ipv4(); }
+  // The packet is IPv4 on the outside. The protocols, the ICMP type and code, `ip_id` and
+  // `has_dont_fragment` are then those of IPv4, also with NAT64.
+  bool is_ipv4() const { return flow.remote_address.is_ipv4(); }
+  bool is_nat64() const { return is_ipv4() && !flow.local_address.is_ipv4(); }
+  // The version in which it arrived, which is that of `bytes` and `ip_byte_count`.
+  bool has_ipv4_header() const { return is_outbound() ? flow.local_address.is_ipv4() : is_ipv4(); }
   bool is_fragment() const { return has_more_fragments || fragment_offset != 0; }
 
   // The sender and the receiver, on the subscriber's side of any translation.
@@ -133,6 +139,9 @@ struct Packet {
 // result keeps the fragment's translation, its payload points into `data`, and its `bytes` is
 // empty. Returns nothing if `data` has no valid transport header.
 std::optional<Packet> parse_reassembled(const Packet& first_fragment, ByteView data);
+
+// Gives an outbound IPv6 packet the fields that it has after Context::translate_to_ipv4.
+void convert_to_ipv4(Packet& packet, std::uint8_t prefix_length);
 
 // Returns whether the TCP, UDP or ICMP checksum of `packet` is valid or absent. Requires
 // `packet.bytes`, and a packet that is not a fragment.

@@ -41,8 +41,8 @@ struct PacketSpec {
 
 PacketBytes build_packet(const PacketSpec& spec);
 
-// Splits an IPv4 packet, or an IPv6 packet without extension headers, into fragments with
-// `data_byte_count` bytes of data each, a multiple of 8.
+// Splits an IPv4 packet, or an IPv6 packet with no extension header but a Fragment header, into
+// fragments with `data_byte_count` bytes of data each, a multiple of 8.
 std::vector<PacketBytes> fragment_packet(ByteView packet, std::size_t data_byte_count,
                                          std::uint32_t ip_id);
 

@@ -17,6 +17,14 @@ std::uint64_t count_addresses(const Prefix& ipv4_prefix) {
   return std::uint64_t{1} << (128U - ipv4_prefix.length);
 }
 
+// Returns where the byte at `index` of an embedded IPv4 address is.
+std::size_t get_embedded_byte_index(std::uint8_t prefix_length, std::size_t index) {
+  constexpr std::size_t kReservedByteIndex = 8;
+  const std::size_t first_index = std::min<std::size_t>(prefix_length, kIpv4MappedBits) / 8;
+  index += first_index;
+  return index + (first_index <= kReservedByteIndex && index >= kReservedByteIndex ? 1 : 0);
+}
+
 }  // namespace
 
 std::optional<IpAddress> parse_address(std::string_view text) {
@@ -65,6 +73,28 @@ std::string format_host_key(const IpAddress& host_key) {
   return host_key.is_ipv4() ? to_string(host_key) : to_string(Prefix{host_key, 64});
 }
 
+bool is_valid_nat64_prefix(const Prefix& prefix) {
+  constexpr std::array kPrefixLengths{32, 40, 48, 56, 64, 96};
+  return !prefix.address.is_ipv4() && std::ranges::count(kPrefixLengths, prefix.length) != 0;
+}
+
+IpAddress embed_ipv4_address(const Prefix& prefix, std::uint32_t ipv4_address) {
+  IpAddress address = prefix.address;
+  for (std::size_t index = 0; index < sizeof(ipv4_address); ++index) {
+    address.bytes[get_embedded_byte_index(prefix.length, index)] = ipv4_address >> (24 - 8 * index);
+  }
+  return address;
+}
+
+IpAddress extract_ipv4_address(const IpAddress& address, std::uint8_t prefix_length) {
+  std::uint32_t ipv4_address = 0;
+  for (std::size_t index = 0; index < sizeof(ipv4_address); ++index) {
+    ipv4_address =
+        ipv4_address << 8U | address.bytes[get_embedded_byte_index(prefix_length, index)];
+  }
+  return IpAddress::from_ipv4(ipv4_address);
+}
+
 PrefixSet::PrefixSet(std::vector<Prefix> prefixes) : prefixes_(prefixes) {
   // In this order, a prefix follows those that contain it.
   std::ranges::sort(prefixes);
@@ -103,6 +133,14 @@ std::uint32_t AddressPlan::get_partition(const IpAddress& local_address) const {
   if (const auto index = find_public_index(local_address)) return *index % partition_count;
   return static_cast<std::uint32_t>(
       ((hash_value(get_host_key(local_address)) >> 32U) * partition_count) >> 32U);
+}
+
+std::optional<std::uint32_t> AddressPlan::find_receiver_partition(IpAddress destination) const {
+  if (const Prefix* prefix = find_nat64_prefix(destination)) {
+    destination = extract_ipv4_address(destination, prefix->length);
+  }
+  if (!is_subscriber(destination) && !find_public_index(destination)) return std::nullopt;
+  return get_partition(destination);
 }
 
 std::vector<std::uint32_t> AddressPlan::get_public_addresses(std::uint32_t partition) const {

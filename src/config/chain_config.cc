@@ -83,6 +83,37 @@ void read_public_prefixes(ConfigReader& reader, AddressPlan& plan) {
   }
 }
 
+void read_nat64_settings(ConfigReader& reader, AddressPlan& plan) {
+  constexpr std::string_view kKey = "nat64_prefixes";
+  constexpr std::size_t kMaxPrefixCount = 8;
+  constexpr std::size_t kReservedByteIndex = 8;
+  for (const Prefix& prefix : reader.get_prefixes(kKey)) {
+    const auto reject = [&](std::string_view cause) {
+      reader.reject(kKey, fmt::format("{} {}", to_string(prefix), cause));
+    };
+    if (!is_valid_nat64_prefix(prefix)) {
+      reject("is not an IPv6 prefix of length 32, 40, 48, 56, 64 or 96");
+    }
+    if (prefix.address.bytes[kReservedByteIndex] != 0) {
+      reject("must have zeros in bits 64 to 71 (RFC 6052 section 2.2)");
+    }
+    for (const Prefix& other : plan.nat64_prefixes) {
+      if (prefix.contains(other.address) || other.contains(prefix.address))
+        reject("overlaps " + to_string(other));
+    }
+    for (const Prefix& other : plan.subscriber_prefixes) {
+      if (prefix.length <= other.length && prefix.contains(other.address))
+        reject("contains the subscriber prefix " + to_string(other));
+    }
+    plan.nat64_prefixes.push_back(prefix);
+  }
+  if (plan.nat64_prefixes.size() > kMaxPrefixCount) {
+    reader.reject(kKey, fmt::format("has {} prefixes, expected at most {}",
+                                    plan.nat64_prefixes.size(), kMaxPrefixCount));
+  }
+  plan.min_ipv6_mtu = reader.get_integer("min_ipv6_mtu", plan.min_ipv6_mtu, 1280, 65535);
+}
+
 const FunctionType& read_function_type(ConfigReader& reader, const FunctionRegistry& registry) {
   if (!reader.has_key("type")) reader.reject("type", "is required");
   const std::string name = reader.get_string("type", "");
@@ -111,6 +142,12 @@ void read_function(ConfigReader& reader, const FunctionRegistry& registry, Chain
       reader.reject("type", fmt::format("\"{}\" must be the first function", type.name));
     }
     read_public_prefixes(reader, config.plan);
+    read_nat64_settings(reader, config.plan);
+  }
+  if (!config.plan.nat64_prefixes.empty() && !type.accepts_nat64_flows) {
+    reader.reject("type", fmt::format("\"{}\" does not set FunctionType::accepts_nat64_flows, so "
+                                      "the chain cannot have nat64_prefixes",
+                                      type.name));
   }
   FunctionConfig function{read_function_name(reader, type, config.functions), type.name};
   if (type.create_shared_state)

@@ -13,8 +13,8 @@
 namespace chainkeeper {
 
 // Keeps the order of flows while refused packets pass the chain again: it holds the forwarded
-// packets that would overtake one. A flow is a direction and a remote address here, because
-// translations keep those, and fragments have them. `Tag` is what the caller needs to deliver a
+// packets that would overtake one. A flow is a direction and the remote address with which it
+// leaves, because fragments have those. `Tag` is what the caller needs to deliver a
 // packet.
 template <typename Tag>
 class FlowOrderBuffer {
@@ -24,7 +24,7 @@ class FlowOrderBuffer {
   template <typename Deliver>
   void add_outcome(const Tag& tag, const Outcome& outcome, Deliver deliver) {
     if (outcome.refused != nullptr) [[unlikely]] {
-      resumed_flows_.push_back(hash_flow(outcome.refused->bytes, outcome.kind));
+      resumed_flows_.push_back(hash_flow(outcome.waiver->translated_remote_address, outcome.kind));
       flows_[resumed_flows_.back()].emplace_back();
       return;
     }
@@ -56,7 +56,11 @@ class FlowOrderBuffer {
   static std::uint64_t hash_flow(ByteView bytes, RecordKind kind) {
     Packet packet;
     if (parse_packet(bytes, get_direction(kind), packet) != ParseError::kNone) return 0;
-    return hash_value(packet.flow.remote_address, static_cast<std::uint64_t>(packet.direction));
+    return hash_flow(packet.flow.remote_address, kind);
+  }
+
+  static std::uint64_t hash_flow(const IpAddress& remote_address, RecordKind kind) {
+    return hash_value(remote_address, static_cast<std::uint64_t>(get_direction(kind)));
   }
 
   template <typename Deliver>

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "chainkeeper/packet_builder.h"
+#include "packet/family_translation.h"
 #include "packet/headers.h"
 #include "packet/parser.h"
 
@@ -71,7 +72,7 @@ void Forwarder::update_mtus() {
 void Forwarder::set_plan(AddressPlan plan, MonotonicTime expiry) {
   const bool has_changed =
       !std::ranges::equal(plan.subscriber_prefixes, plan_.subscriber_prefixes) ||
-      plan.public_prefixes != plan_.public_prefixes;
+      plan.public_prefixes != plan_.public_prefixes || plan.nat64_prefixes != plan_.nat64_prefixes;
   plan_ = std::move(plan);
   plan_expiry_ = expiry.time_since_epoch();
   // Even an expired plan accepts the later packets of a flow, so the held ones must precede them.
@@ -171,8 +172,8 @@ void Forwarder::handle_outcome(const Outcome& outcome) {
     ++counters_.hairpin_count;
     submit_second_pass(outcome.reentry_partition, outcome.packet);
   } else if (outcome.verdict == Verdict::kForward) {
-    send_packet(outcome.kind == RecordKind::kOutboundPacket ? Side::kOutside : Side::kInside,
-                outcome.packet);
+    const Side side = outcome.kind == RecordKind::kOutboundPacket ? Side::kOutside : Side::kInside;
+    outcome.is_nat64 ? send_nat64_packet(side, outcome) : send_packet(side, outcome.packet);
   } else if (outcome.verdict == Verdict::kDrop) {
     ++counters_.chain_drop_counts[{outcome.drop_stage, outcome.drop_reason}];
   } else {
@@ -190,8 +191,7 @@ void Forwarder::deliver_generated_packets(const Outcome& outcome) {
 std::optional<std::uint32_t> Forwarder::find_receiver_partition(const Record& record) const {
   if (record.kind != RecordKind::kOutboundPacket) return std::nullopt;
   const std::optional<IpAddress> destination = read_destination_address(record.body);
-  if (!destination || !is_local(*destination)) return std::nullopt;
-  return plan_.get_partition(*destination);
+  return destination ? plan_.find_receiver_partition(*destination) : std::nullopt;
 }
 
 bool Forwarder::is_local(const IpAddress& address) const {
@@ -200,27 +200,32 @@ bool Forwarder::is_local(const IpAddress& address) const {
 
 std::optional<GatewayDrop> Forwarder::check_addresses(const Packet& packet) const {
   if (packet.is_outbound()) {
-    // An inside router's IPv4 error has the quoted subscriber as its local address. Its IPv6 error
-    // has the router's own, and path MTU discovery needs that one too.
-    if (plan_.is_subscriber(packet.flow.local_address) ||
-        (!packet.is_ipv4() && has_icmp_error_type(packet))) {
-      return std::nullopt;
-    }
+    // An inside router's error has the quoted subscriber as its local address.
+    if (plan_.is_subscriber(packet.flow.local_address)) return std::nullopt;
     return GatewayDrop::kNotFromSubscriber;
   }
-  // RFC 2827. Only a hairpinned packet may enter inbound with such a source.
-  if (is_local(packet.get_source_address())) return GatewayDrop::kSpoofedSource;
+  // RFC 2827. Only a hairpinned or translated packet may have such a source.
+  const IpAddress& source = packet.get_source_address();
+  if (is_local(source) || plan_.find_nat64_prefix(source) != nullptr) {
+    return GatewayDrop::kSpoofedSource;
+  }
   if (!is_local(packet.flow.local_address)) return GatewayDrop::kUnknownDestination;
   return std::nullopt;
 }
 
 std::size_t Forwarder::get_egress_mtu(const Packet& packet) const {
-  if (mtus_.inside == mtus_.outside || !packet.is_outbound()) return mtus_.inside;
-  return is_local(packet.flow.remote_address) ? mtus_.inside : mtus_.outside;
+  if (mtus_.inside == mtus_.outside || !packet.is_outbound() ||
+      plan_.find_receiver_partition(packet.flow.remote_address)) {
+    return mtus_.inside;
+  }
+  if (plan_.find_nat64_prefix(packet.flow.remote_address) == nullptr) return mtus_.outside;
+  // RFC 7915 section 5.1.1: a packet of the minimum MTU is fragmented after its translation.
+  return std::clamp(mtus_.outside + ipv6::kHeaderBytes - ipv4::kMinHeaderBytes, kMinIpv6Mtu,
+                    kMaxPacketBytes);
 }
 
-// The chain never changes a packet's size, so the MTU is enforced before it. An error then quotes
-// the addresses that its receiver knows, and the NAT keeps the identifications of fragments unique.
+// The MTU is enforced before the chain. An error then quotes the addresses that its receiver knows,
+// and the NAT keeps the identifications of fragments unique.
 void Forwarder::handle_oversized_packet(Side side, const Packet& packet, std::size_t mtu) {
   if (packet.is_ipv4() && !packet.has_dont_fragment) {
     ++counters_.fragmented_count;
@@ -230,17 +235,44 @@ void Forwarder::handle_oversized_packet(Side side, const Packet& packet, std::si
     }
     return;
   }
-  counters_.add_drops(GatewayDrop::kTooBig);
-  // RFC 1812 section 4.3.2.7: no error about an error or about a later fragment.
-  if (has_icmp_error_type(packet) || packet.fragment_offset != 0 || !take_error_token()) return;
-  ++counters_.too_big_error_count;
-  send_packet(side, build_too_big_error(packet, mtu));
+  if (admit_too_big_error(packet)) send_packet(side, build_too_big_error(packet, mtu));
 }
 
-bool Forwarder::take_error_token() {
+// Only the chain knows whether an inbound packet grows. So the gateway acts as the next router, and
+// the NAT translates its error like that of any other (RFC 7915 sections 4.1 and 5.2).
+void Forwarder::send_nat64_packet(Side side, const Outcome& outcome) {
+  const bool is_inside = side == Side::kInside;
+  const std::size_t mtu = is_inside && !outcome.has_dont_fragment
+                              ? std::min<std::size_t>(mtus_.inside, plan_.min_ipv6_mtu)
+                              : mtus_[side];
+  if (outcome.packet.size() <= mtu) return send_packet(side, outcome.packet);
+  if (!outcome.has_dont_fragment) {
+    ++counters_.fragmented_count;
+    const std::size_t header_byte_count =
+        is_inside ? ipv6::kHeaderBytes + ipv6::kFragmentHeaderBytes : ipv4::kMinHeaderBytes;
+    for (const PacketBytes& bytes :
+         fragment_packet(outcome.packet, (mtu - header_byte_count) / 8 * 8, outcome.ip_id)) {
+      send_packet(side, bytes);
+    }
+    return;
+  }
+  Packet packet;
+  parse_packet(outcome.packet, get_direction(outcome.kind), packet);
+  if (!admit_too_big_error(packet)) return;
+  const MonotonicTime arrival_time = std::exchange(arrival_time_, MonotonicTime{now_});
+  submit_packet(get_record_kind(get_ingress_direction(side)), build_too_big_error(packet, mtu));
+  arrival_time_ = arrival_time;
+}
+
+// Counts the drop of `packet`, and returns whether its sender gets an error.
+bool Forwarder::admit_too_big_error(const Packet& packet) {
+  counters_.add_drops(GatewayDrop::kTooBig);
+  // RFC 1812 section 4.3.2.7: no error about an error or about a later fragment.
+  if (has_icmp_error_type(packet) || packet.fragment_offset != 0) return false;
   const Duration full_time = std::max(error_bucket_full_time_, now_) + kErrorInterval;
   if (full_time > now_ + kErrorBurstCount * kErrorInterval) return false;
   error_bucket_full_time_ = full_time;
+  ++counters_.too_big_error_count;
   return true;
 }
 

@@ -92,7 +92,8 @@ class Forwarder {
   void update_mtus();
   std::size_t get_egress_mtu(const Packet& packet) const;
   void handle_oversized_packet(Side side, const Packet& packet, std::size_t mtu);
-  bool take_error_token();
+  bool admit_too_big_error(const Packet& packet);
+  void send_nat64_packet(Side side, const Outcome& outcome);
   Duration get_orderer_time() const { return now_ - total_pause_duration_; }
   void deliver_generated_packet(RecordKind cause, Direction direction, ByteView bytes);
   void send_packet(Side side, ByteView bytes);

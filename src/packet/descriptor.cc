@@ -83,7 +83,7 @@ std::size_t get_udp_form_header_bytes(std::uint8_t tag) {
 }
 
 std::uint8_t choose_tag(const Packet& packet) {
-  const bool is_ipv4 = packet.is_ipv4() && packet.flow.remote_address.is_ipv4();
+  const bool is_ipv4 = packet.is_ipv4() && !packet.is_nat64();
   const std::uint8_t tag = (packet.is_outbound() ? 0 : kInboundTag) | (is_ipv4 ? 0 : kIpv6Tag) |
                            (packet.has_dont_fragment ? kDontFragmentTag : 0) |
                            (packet.is_replayed ? kReplayedTag : 0);

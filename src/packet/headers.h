@@ -48,6 +48,33 @@ inline constexpr std::uint8_t kRoutingHeader = 43;
 inline constexpr std::uint8_t kFragmentHeader = 44;
 inline constexpr std::uint8_t kAuthenticationHeader = 51;
 inline constexpr std::uint8_t kDestinationOptionsHeader = 60;
+
+// Returns the size of the extension header of type `protocol` at the start of `rest`: 0 if that is
+// no extension header, and more than rest.size() if it is truncated.
+inline std::size_t get_extension_byte_count(std::uint8_t protocol, ByteView rest) {
+  const std::size_t length_field = rest.size() >= 2 ? rest[1] : 0;
+  switch (protocol) {
+    case kHopByHopHeader:
+    case kRoutingHeader:
+    case kDestinationOptionsHeader:
+      return (length_field + 1) * 8;
+    case kAuthenticationHeader:
+      return (length_field + 2) * 4;  // RFC 4302 section 2.2.
+    case kFragmentHeader:
+      return kFragmentHeaderBytes;
+    default:
+      return 0;
+  }
+}
+
+// `offset` is in bytes.
+inline void write_fragment_header(std::uint8_t* header, std::uint8_t protocol, std::size_t offset,
+                                  bool has_more_fragments, std::uint32_t ip_id) {
+  header[0] = protocol;
+  header[1] = 0;
+  store_big_endian16(header + 2, offset | (has_more_fragments ? 1U : 0U));
+  store_big_endian32(header + 4, ip_id);
+}
 }  // namespace ipv6
 
 // RFC 9293 section 3.1.
@@ -87,6 +114,19 @@ inline bool is_error(std::uint8_t protocol, std::uint8_t type) {
   return protocol == kIcmp ? type == 3 || type == 11 || type == 12 : type >= 1 && type <= 4;
 }
 }  // namespace icmp
+
+// Calls `visit(Bytes option)` for each IPv4 or TCP option that has a length, up to a malformed one.
+template <typename Bytes, typename Visitor>
+void visit_options(Bytes options, Visitor visit) {
+  constexpr std::uint8_t kEndOfOptions = 0;
+  constexpr std::uint8_t kNoOperation = 1;
+  while (options.size() >= 2 && options[0] != kEndOfOptions) {
+    const std::size_t byte_count = options[0] == kNoOperation ? 1 : options[1];
+    if (byte_count == 0 || byte_count > options.size()) return;
+    if (byte_count >= 2) visit(options.first(byte_count));
+    options = options.subspan(byte_count);
+  }
+}
 
 inline Direction get_opposite(Direction direction) {
   return direction == Direction::kOutbound ? Direction::kInbound : Direction::kOutbound;

@@ -95,9 +95,14 @@ PacketBytes build_ipv6_fragment(ByteView header, ByteView data, std::size_t offs
   bytes.insert(bytes.end(), data.begin(), data.end());
   store_big_endian16(&bytes[ipv6::kPayloadLengthOffset], bytes.size() - ipv6::kHeaderBytes);
   bytes[ipv6::kNextHeaderOffset] = ipv6::kFragmentHeader;
-  bytes[ipv6::kHeaderBytes] = header[ipv6::kNextHeaderOffset];
-  store_big_endian16(&bytes[ipv6::kHeaderBytes + 2], offset | (has_more ? 1U : 0U));
-  store_big_endian32(&bytes[ipv6::kHeaderBytes + 4], ip_id);
+  // The original may itself be a fragment.
+  const bool is_fragment = header.size() > ipv6::kHeaderBytes;
+  const std::uint16_t original_field =
+      is_fragment ? load_big_endian16(&header[ipv6::kHeaderBytes + 2]) : 0;
+  ipv6::write_fragment_header(&bytes[ipv6::kHeaderBytes],
+                              header[is_fragment ? ipv6::kHeaderBytes : ipv6::kNextHeaderOffset],
+                              (original_field & 0xfff8U) + offset,
+                              has_more || (original_field & 1U) != 0, ip_id);
   return bytes;
 }
 
@@ -143,7 +148,12 @@ std::vector<PacketBytes> fragment_packet(ByteView packet, std::size_t data_byte_
   if (!is_ipv4 && (packet.size() < ipv6::kHeaderBytes || packet[0] >> 4U != 6)) {
     throw std::invalid_argument("packet has no complete IP header");
   }
-  const ByteView header = packet.first(is_ipv4 ? ipv4_header_byte_count : ipv6::kHeaderBytes);
+  constexpr std::size_t kIpv6FragmentBytes = ipv6::kHeaderBytes + ipv6::kFragmentHeaderBytes;
+  const bool is_ipv6_fragment = packet.size() >= kIpv6FragmentBytes &&
+                                packet[ipv6::kNextHeaderOffset] == ipv6::kFragmentHeader;
+  const ByteView header = packet.first(is_ipv4            ? ipv4_header_byte_count
+                                       : is_ipv6_fragment ? kIpv6FragmentBytes
+                                                          : ipv6::kHeaderBytes);
   const ByteView data = packet.subspan(header.size());
   std::vector<PacketBytes> fragments;
   for (std::size_t offset = 0; offset < data.size(); offset += data_byte_count) {

@@ -47,24 +47,6 @@ bool is_icmp(const Packet& packet) {
   return ParseError::kNone;
 }
 
-// Returns the size of the extension header of type `protocol` at the start of `rest`: 0 if that is
-// no extension header, and more than rest.size() if it is truncated.
-std::size_t get_extension_byte_count(std::uint8_t protocol, ByteView rest) {
-  const std::size_t length_field = rest.size() >= 2 ? rest[1] : 0;
-  switch (protocol) {
-    case ipv6::kHopByHopHeader:
-    case ipv6::kRoutingHeader:
-    case ipv6::kDestinationOptionsHeader:
-      return (length_field + 1) * 8;
-    case ipv6::kAuthenticationHeader:
-      return (length_field + 2) * 4;  // RFC 4302 section 2.2.
-    case ipv6::kFragmentHeader:
-      return ipv6::kFragmentHeaderBytes;
-    default:
-      return 0;
-  }
-}
-
 ParseError read_ipv6_header(ByteView bytes, Packet& packet) {
   if (packet.flow.local_address.is_ipv4() || packet.flow.remote_address.is_ipv4()) {
     return ParseError::kBadIpAddress;
@@ -74,7 +56,7 @@ ParseError read_ipv6_header(ByteView bytes, Packet& packet) {
   packet.payload = bytes.subspan(ipv6::kHeaderBytes);
   ByteView rest = packet.payload;
   while (packet.fragment_offset == 0) {
-    const std::size_t byte_count = get_extension_byte_count(packet.protocol, rest);
+    const std::size_t byte_count = ipv6::get_extension_byte_count(packet.protocol, rest);
     if (byte_count == 0) break;
     // RFC 7112: a first fragment must hold the whole header chain.
     if (byte_count > rest.size()) return ParseError::kBadExtensionHeader;
@@ -123,7 +105,7 @@ IpAddress find_checksum_destination(const Packet& packet) {
   std::uint8_t protocol = packet.bytes[ipv6::kNextHeaderOffset];
   ByteView rest = packet.bytes.subspan(ipv6::kHeaderBytes);
   while (true) {
-    const std::size_t byte_count = get_extension_byte_count(protocol, rest);
+    const std::size_t byte_count = ipv6::get_extension_byte_count(protocol, rest);
     if (byte_count == 0 || byte_count > rest.size()) return destination;
     if (protocol == ipv6::kRoutingHeader) {
       destination = find_final_destination(rest.first(byte_count)).value_or(destination);
@@ -170,11 +152,9 @@ void read_icmp_header(const std::uint8_t* header, Packet& packet) {
 bool is_usable_quote(const Packet& error, const FlowKey& quoted_flow) {
   // An error goes to the sender of the quoted packet.
   if (!error.is_outbound()) return quoted_flow.local_address == error.flow.local_address;
-  if (quoted_flow.remote_address != error.flow.remote_address) return false;
-  // RFC 5508 REQ-5: a router on the inside may report an IPv4 packet, and its error must be
-  // translated. IPv6 needs no translation, so such an error stays a packet of the router itself.
-  return error.is_ipv4() ||
-         get_host_key(quoted_flow.local_address) == get_host_key(error.flow.local_address);
+  // RFC 5508 REQ-5 and RFC 6146 section 3.4: a router on the inside may report a subscriber's
+  // packet, and its error must be translated.
+  return quoted_flow.remote_address == error.flow.remote_address;
 }
 
 // RFC 4884 extensions start at least 128 bytes into the quote, after every IPv4 field that is read
@@ -312,7 +292,7 @@ ParseError read_icmp(ByteView message, Packet& packet) {
 // Returns the offset of the IP addresses if a TCP header follows them directly, or 0.
 std::size_t find_adjacent_addresses(const Packet& packet) {
   if (packet.protocol != kTcp || packet.bytes.empty()) return 0;
-  if (packet.is_ipv4())
+  if (packet.has_ipv4_header())
     return (packet.bytes[0] & 0xfU) * 4 == ipv4::kMinHeaderBytes ? ipv4::kSourceOffset : 0;
   return packet.bytes[ipv6::kNextHeaderOffset] == kTcp ? ipv6::kSourceOffset : 0;
 }
@@ -374,17 +354,23 @@ ParseError parse_headers(ByteView bytes, Direction direction, Packet& packet) {
 
 std::uint32_t steer_packet(const AddressPlan& plan, ByteView bytes, Direction direction) {
   const bool is_outbound = direction == Direction::kOutbound;
+  // Only an outbound error can have a local host other than that of its outer header.
+  const auto steer_by_parsing = [&] {
+    Packet packet;
+    parse_packet(bytes, direction, packet);
+    return plan.get_partition(packet.flow.local_address);
+  };
   if (bytes.size() >= ipv4::kMinHeaderBytes && bytes[0] >> 4U == 4) {
-    // Only an outbound IPv4 error can have a local host other than that of its outer header.
-    if (is_outbound && bytes[ipv4::kProtocolOffset] == kIcmp) [[unlikely]] {
-      Packet packet;
-      parse_packet(bytes, direction, packet);
-      return plan.get_partition(packet.flow.local_address);
-    }
+    if (is_outbound && bytes[ipv4::kProtocolOffset] == kIcmp) [[unlikely]]
+      return steer_by_parsing();
     return plan.get_partition(IpAddress::from_ipv4(
         load_big_endian32(&bytes[is_outbound ? ipv4::kSourceOffset : ipv4::kDestinationOffset])));
   }
   if (bytes.size() < ipv6::kHeaderBytes || bytes[0] >> 4U != 6) return 0;
+  if (const std::uint8_t protocol = bytes[ipv6::kNextHeaderOffset];
+      is_outbound && protocol != kTcp && protocol != kUdp) [[unlikely]] {
+    return steer_by_parsing();
+  }
   return plan.get_partition(load_unaligned<IpAddress>(
       &bytes[is_outbound ? ipv6::kSourceOffset : ipv6::kDestinationOffset]));
 }
@@ -422,7 +408,7 @@ bool has_valid_checksum(const Packet& packet) {
   // The checksum covers the addresses as they arrived, not those of a translated `packet.flow`.
   if (const std::size_t offset = find_adjacent_addresses(packet); offset != 0) [[likely]] {
     const std::size_t header_byte_count =
-        packet.is_ipv4() ? ipv4::kMinHeaderBytes : ipv6::kHeaderBytes;
+        packet.has_ipv4_header() ? ipv4::kMinHeaderBytes : ipv6::kHeaderBytes;
     const std::uint32_t segment_byte_count = packet.bytes.size() - header_byte_count;
     return finish_checksum(sum_words(packet.bytes.subspan(offset)) +
                            __builtin_bswap32(kTcp << 16U | segment_byte_count)) == 0;

@@ -1,10 +1,9 @@
 #include "packet/rewrite.h"
 
 #include <algorithm>
-#include <functional>
 
 #include "chainkeeper/tcp_edit.h"
-#include "packet/checksum.h"
+#include "packet/checksum_change.h"
 #include "packet/headers.h"
 #include "packet/parser.h"
 
@@ -12,31 +11,6 @@ namespace chainkeeper {
 namespace {
 
 constexpr std::size_t kUrgentPointerOffset = 18;
-
-// The one's complement sum of the new words and the complements of the old ones (RFC 1624).
-using SumChange = std::uint64_t;
-
-// `value` is in memory order.
-template <typename Word>
-SumChange replace_field(std::uint8_t* field, Word value) {
-  const auto complement = static_cast<Word>(~load_unaligned<Word>(field));
-  store_unaligned(field, value);
-  return SumChange{complement} + value;
-}
-
-// RFC 1624 equation 3. Returns the change that the new checksum makes to an enclosing checksum.
-SumChange adjust_checksum(std::uint8_t* field, SumChange change) {
-  const auto complement = static_cast<std::uint16_t>(~load_unaligned<std::uint16_t>(field));
-  return replace_field(field, finish_checksum(complement + change));
-}
-
-// RFC 768: 0 means that there is no checksum, and a computed 0 is sent as 0xffff.
-SumChange adjust_udp_checksum(std::uint8_t* field, SumChange change) {
-  if (load_unaligned<std::uint16_t>(field) == 0) return 0;
-  const SumChange checksum_change = adjust_checksum(field, change);
-  if (load_unaligned<std::uint16_t>(field) == 0) store_unaligned(field, std::uint16_t{0xffff});
-  return checksum_change;
-}
 
 // `transport` has at least 8 bytes.
 SumChange rewrite_transport(MutableByteView transport, std::uint8_t protocol, bool is_source,
@@ -49,10 +23,8 @@ SumChange rewrite_transport(MutableByteView transport, std::uint8_t protocol, bo
       return 0;
     }
     const SumChange change = replace_field(&transport[icmp::kIdentifierOffset], port_word);
-    std::uint8_t* checksum = &transport[icmp::kChecksumOffset];
-    const SumChange checksum_change = adjust_checksum(checksum, change);
-    // RFC 1624 assumes a nonzero word. An echo reply can have none, and then needs 0xffff.
-    if (std::ranges::all_of(transport, std::logical_not())) store_big_endian16(checksum, 0xffff);
+    const SumChange checksum_change = adjust_checksum(&transport[icmp::kChecksumOffset], change);
+    repair_zero_message(transport);
     return change + checksum_change;
   }
   if (protocol != kTcp && protocol != kUdp) return 0;
@@ -101,20 +73,26 @@ SumChange sum_segment(ByteView segment) {
 
 // RFC 7413 section 4.1.1, and its experimental form (RFC 6994). The option becomes padding.
 void remove_fast_open_option(MutableByteView options) {
-  constexpr std::uint8_t kEndOfOptions = 0;
   constexpr std::uint8_t kNoOperation = 1;
   constexpr std::uint8_t kFastOpen = 34;
   constexpr std::uint8_t kExperiment = 254;
   constexpr std::uint16_t kFastOpenExperimentId = 0xf989;
-  while (options.size() >= 2 && options[0] != kEndOfOptions) {
-    const std::size_t byte_count = options[0] == kNoOperation ? 1 : options[1];
-    if (byte_count == 0 || byte_count > options.size()) return;
-    if (options[0] == kFastOpen || (options[0] == kExperiment && byte_count >= 4 &&
-                                    load_big_endian16(&options[2]) == kFastOpenExperimentId)) {
-      std::ranges::fill(options.first(byte_count), kNoOperation);
+  visit_options(options, [&](MutableByteView option) {
+    if (option[0] == kFastOpen || (option[0] == kExperiment && option.size() >= 4 &&
+                                   load_big_endian16(&option[2]) == kFastOpenExperimentId)) {
+      std::ranges::fill(option, kNoOperation);
     }
-    options = options.subspan(byte_count);
+  });
+}
+
+// Returns no bytes unless `bytes` is an unfragmented TCP segment.
+MutableByteView find_tcp_segment(MutableByteView bytes, Packet& packet) {
+  if (parse_packet(bytes, Direction::kOutbound, packet) != ParseError::kNone ||
+      packet.protocol != kTcp || packet.is_fragment()) {
+    return {};
   }
+  const ByteView segment = find_transport_message(packet);
+  return bytes.subspan(segment.data() - bytes.data(), segment.size());
 }
 
 // `bytes` is a well-formed IP packet, apart from its length field.
@@ -168,14 +146,10 @@ void rewrite_quoted_ip_id(MutableByteView bytes, std::uint16_t ip_id) {
 
 MutableByteView rewrite_tcp_segment(MutableByteView bytes, unsigned edit_mask) {
   Packet packet;
-  if (parse_packet(bytes, Direction::kOutbound, packet) != ParseError::kNone ||
-      packet.protocol != kTcp || packet.is_fragment()) {
-    return bytes;
-  }
-  const ByteView old_segment = find_transport_message(packet);
-  const std::size_t header_offset = old_segment.data() - bytes.data();
-  const SumChange old_sum = sum_segment(old_segment);
-  MutableByteView segment = bytes.subspan(header_offset, old_segment.size());
+  MutableByteView segment = find_tcp_segment(bytes, packet);
+  if (segment.empty()) return bytes;
+  const std::size_t header_offset = segment.data() - bytes.data();
+  const SumChange old_sum = sum_segment(segment);
   if (has_tcp_edit(edit_mask, TcpEdit::kClearUrgent)) {
     segment[tcp::kFlagsOffset] &= ~kTcpUrg;
     store_big_endian16(&segment[kUrgentPointerOffset], 0);
@@ -189,6 +163,24 @@ MutableByteView rewrite_tcp_segment(MutableByteView bytes, unsigned edit_mask) {
   }
   adjust_checksum(&segment[tcp::kChecksumOffset], finish_checksum(old_sum) + sum_segment(segment));
   return bytes;
+}
+
+// RFC 9293 section 3.7.1. The option can start at an odd offset, so the whole header is summed.
+void rewrite_tcp_mss(MutableByteView bytes, std::uint16_t max_byte_count) {
+  constexpr std::uint8_t kMaxSegmentSize = 2;
+  Packet packet;
+  const MutableByteView segment = find_tcp_segment(bytes, packet);
+  if (segment.empty() || (packet.tcp_flags & kTcpSyn) == 0) return;
+  const MutableByteView header = segment.first(segment.size() - packet.payload.size());
+  visit_options(header.subspan(tcp::kMinHeaderBytes), [&](MutableByteView option) {
+    if (option[0] != kMaxSegmentSize || option.size() != 4 ||
+        load_big_endian16(&option[2]) <= max_byte_count) {
+      return;
+    }
+    const SumChange old_sum = sum_words(header);
+    store_big_endian16(&option[2], max_byte_count);
+    adjust_checksum(&header[tcp::kChecksumOffset], finish_checksum(old_sum) + sum_words(header));
+  });
 }
 
 void build_icmp_error(ByteView original, std::uint8_t type, std::uint8_t code,

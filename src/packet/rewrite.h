@@ -26,6 +26,9 @@ void rewrite_quoted_ip_id(MutableByteView bytes, std::uint16_t ip_id);
 // bytes; changes nothing in a packet that is not an unfragmented TCP segment.
 MutableByteView rewrite_tcp_segment(MutableByteView bytes, unsigned edit_mask);
 
+// As Context::clamp_tcp_mss. Safe on any bytes.
+void rewrite_tcp_mss(MutableByteView bytes, std::uint16_t max_byte_count);
+
 inline constexpr std::size_t kMaxIcmpErrorBytes = 96;
 
 // Appends an ICMP error for the sender of the well-formed IPv4 packet `original`. It quotes the IP

@@ -22,6 +22,7 @@ std::string_view get_stage_name(const ChainConfig& config, std::size_t stage) {
 
 std::string_view get_drop_reason_name(const FunctionType* type, std::uint8_t reason) {
   if (type == nullptr && reason == kAbsentFunctionReason) return "absent_function";
+  if (type == nullptr && reason == kUntranslatableReason) return "untranslatable";
   if (type == nullptr) return get_name(static_cast<ParseError>(reason));
   if (reason < type->drop_reasons.size()) return type->drop_reasons[reason];
   return reason == kPayloadOmittedReason ? "payload_omitted" : "exception";

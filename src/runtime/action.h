@@ -16,11 +16,15 @@ constexpr std::uint8_t to_stage(FunctionId id) { return id + 1; }
 constexpr FunctionId to_function_id(std::size_t stage) { return stage - 1; }
 
 enum class ActionKind : std::uint8_t {
-  kDrop,           // code: the reason. port: the DropState.
-  kTranslate,      // address, port.
-  kSetIpId,        // address: the identification.
-  kSetQuotedIpId,  // port: the identification.
-  kEditTcp,        // address: a mask of TcpEdit.
+  kDrop,             // code: the reason. port: the DropState.
+  kTranslate,        // address, port.
+  kSetIpId,          // address: the identification.
+  kSetQuotedIpId,    // port: the identification.
+  kEditTcp,          // address: a mask of TcpEdit.
+  kClampMss,         // port: the limit.
+  kTranslateToIpv4,  // code: the prefix length. address, port: the public ones, or 0 without any.
+  kAddressPart,      // These two are as in Ipv6ActionCodec.
+  kTranslateToIpv6,
   kReportCost,     // address: nanoseconds.
   kLimitSession,   // code: the SessionEffect.
   kAcceptCommand,  // The function is the receiver of the command.
@@ -33,6 +37,10 @@ enum class ActionKind : std::uint8_t {
   // functions, which merge_actions sets.
   kRefuseOmission,
 };
+
+constexpr bool is_family_action(ActionKind kind) {
+  return kind >= ActionKind::kTranslateToIpv4 && kind <= ActionKind::kTranslateToIpv6;
+}
 
 struct Action {
   std::uint16_t record_index = 0;
@@ -66,13 +74,15 @@ inline constexpr std::uint8_t kExceptionReason = 0xff;
 inline constexpr std::uint8_t kPayloadOmittedReason = 0xfe;
 // Of the parser stage: the chain of a command's stamp has no function with its ID.
 inline constexpr std::uint8_t kAbsentFunctionReason = 0xfd;
+// Of the parser stage: the edge has found that a NAT64 packet has no translation.
+inline constexpr std::uint8_t kUntranslatableReason = 0xfc;
 
 // The bound on the packets generated for one packet, with their headers in an outcome.
 inline constexpr std::size_t kMaxEmittedBytes = 1500;
 // The bound on the emitted packets and ICMP errors of one callback.
 inline constexpr std::size_t kMaxGeneratedPacketCount = 128;
-// A callback has at most one action of each other kind.
-inline constexpr std::size_t kMaxCallbackActionCount = kMaxGeneratedPacketCount + 12;
+// A callback has at most four kAddressPart actions, and one of each other kind.
+inline constexpr std::size_t kMaxCallbackActionCount = kMaxGeneratedPacketCount + 19;
 // The bound on the actions and emitted packets of one function for one record, in both phases.
 inline constexpr std::size_t kMaxRecordActionBytes =
     2 * (kMaxCallbackActionCount * sizeof(Action) + kMaxEmittedBytes);

@@ -5,6 +5,7 @@
 
 #include "chainkeeper/tcp_edit.h"
 #include "packet/descriptor.h"
+#include "runtime/nat64_action.h"
 
 namespace chainkeeper {
 namespace {
@@ -21,10 +22,11 @@ constexpr std::uint8_t kHasResumption = 0x80;  // It follows the packet's descri
 
 constexpr std::uint32_t kAllStagesMask = std::numeric_limits<std::uint32_t>::max();
 
-void translate_packet(Packet& packet, std::uint32_t address, std::uint16_t port) {
+// `address` is IPv4 unless the packet is inbound.
+void translate_packet(Packet& packet, const IpAddress& address, std::uint16_t port) {
   if (packet.is_outbound()) {
     packet.is_translated = true;
-    packet.public_address = address;
+    packet.public_address = address.to_ipv4();
     packet.public_port = packet.has_ports ? port : 0;
     return;
   }
@@ -33,7 +35,7 @@ void translate_packet(Packet& packet, std::uint32_t address, std::uint16_t port)
     packet.public_address = packet.flow.local_address.to_ipv4();
     packet.public_port = packet.flow.local_port;
   }
-  packet.flow.local_address = IpAddress::from_ipv4(address);
+  packet.flow.local_address = address;
   if (packet.has_ports) packet.flow.local_port = port;
 }
 
@@ -43,6 +45,57 @@ void edit_segment(Packet& packet, unsigned edit_mask) {
   packet.tcp_flags &= ~kTcpFin;
   packet.ip_byte_count -= std::exchange(packet.payload_byte_count, 0);
   packet.payload = packet.payload.first(0);
+}
+
+// Calls `add(Action)` for each rewrite of `resumption`.
+template <typename Add>
+void visit_resumed_actions(const Resumption& resumption, std::uint16_t record_index,
+                           const Packet& packet, Add add) {
+  const std::uint8_t prefix_length = resumption.ipv6_addresses.prefix.length;
+  if (prefix_length == 0) {
+    if (resumption.is_translated != 0 && packet.is_ipv4()) {
+      add({record_index, ActionKind::kTranslate, 0, resumption.address, resumption.port});
+    }
+  } else if (packet.is_outbound()) {
+    add({record_index, ActionKind::kTranslateToIpv4, prefix_length, resumption.address,
+         resumption.port});
+  } else {
+    Ipv6ActionCodec::encode(record_index, resumption.ipv6_addresses, resumption.port, add);
+  }
+  if (resumption.has_ip_id != 0) add({record_index, ActionKind::kSetIpId, 0, resumption.ip_id});
+  if (resumption.tcp_edit_mask != 0) {
+    add({record_index, ActionKind::kEditTcp, 0, resumption.tcp_edit_mask});
+  }
+}
+
+[[gnu::always_inline]] inline void apply_action(const Action& action, ParsedRecord& record,
+                                                Ipv6ActionCodec& codec) {
+  Packet& packet = record.packet;
+  if (action.kind == ActionKind::kTranslate) [[likely]] {
+    translate_packet(packet, IpAddress::from_ipv4(action.address), action.port);
+  } else if (action.kind == ActionKind::kDrop) {
+    const bool is_unreachable = action.port == static_cast<std::uint16_t>(DropState::kUnreachable);
+    packet.drop_state = is_unreachable ? DropState::kUnreachable : DropState::kRefused;
+  } else if (action.kind == ActionKind::kAddressPart) {
+    codec.add_part(action);
+  } else if (action.kind == ActionKind::kTranslateToIpv6) {
+    translate_packet(packet, codec.take_addresses(action).local_address, action.port);
+  } else if (action.kind == ActionKind::kTranslateToIpv4) {
+    convert_to_ipv4(packet, action.code);
+    if (action.address != 0) {
+      translate_packet(packet, IpAddress::from_ipv4(action.address), action.port);
+    }
+  } else if (action.kind == ActionKind::kSetIpId) {
+    packet.ip_id = action.address;
+  } else if (action.kind == ActionKind::kSetQuotedIpId) {
+    packet.quoted_ip_id = action.port;
+  } else if (action.kind == ActionKind::kEditTcp) {
+    edit_segment(packet, action.address);
+  } else if (action.kind == ActionKind::kLimitSession) {
+    record.session_effect = static_cast<SessionEffect>(action.code);
+  } else if (action.kind == ActionKind::kRefuseOmission) {
+    record.skipped_stage_mask = kAllStagesMask;
+  }
 }
 
 }  // namespace
@@ -85,10 +138,9 @@ void ParsedBatch::resume_last_record(const Resumption& resumption) {
   resumptions_[record_count_ - 1] = resumption;
   record.is_resumed = true;
   record.skipped_stage_mask = resumption.skipped_stage_mask;
-  edit_segment(record.packet, resumption.tcp_edit_mask);
-  if (resumption.is_translated != 0 && record.packet.is_ipv4())
-    translate_packet(record.packet, resumption.address, resumption.port);
-  if (resumption.has_ip_id != 0) record.packet.ip_id = resumption.ip_id;
+  Ipv6ActionCodec codec;
+  visit_resumed_actions(resumption, /*record_index=*/0, record.packet,
+                        [&](const Action& action) { apply_action(action, record, codec); });
 }
 
 inline void ParsedBatch::stamp_record(ParsedRecord& record, RecordKind kind, Time time,
@@ -216,45 +268,20 @@ void ParsedBatch::write_parser_actions(ByteWriter& writer) const {
     }
     if (!record.is_resumed) continue;
     writer.write(Action{record_index, ActionKind::kResume});
-    const Resumption& resumption = resumptions_.at(index);
-    if (resumption.is_translated != 0 && record.packet.is_ipv4()) {
-      writer.write(
-          Action{record_index, ActionKind::kTranslate, 0, resumption.address, resumption.port});
-    }
-    if (resumption.has_ip_id != 0) {
-      writer.write(Action{record_index, ActionKind::kSetIpId, 0, resumption.ip_id});
-    }
-    if (resumption.tcp_edit_mask != 0) {
-      writer.write(Action{record_index, ActionKind::kEditTcp, 0, resumption.tcp_edit_mask});
-    }
+    visit_resumed_actions(resumptions_.at(index), record_index, record.packet,
+                          [&](const Action& action) { writer.write(action); });
   }
 }
 
 void ParsedBatch::apply_actions(ActionList actions) {
+  Ipv6ActionCodec codec;
   for (std::size_t index = 0; index < actions.size(); ++index) {
     const Action action = actions[index];
     if (action.record_index >= record_count_) [[unlikely]] {
       throw DecodeError(
           fmt::format("action names record {} of {}", action.record_index, record_count_));
     }
-    Packet& packet = records_[action.record_index].packet;
-    if (action.kind == ActionKind::kDrop) {
-      const bool is_unreachable =
-          action.port == static_cast<std::uint16_t>(DropState::kUnreachable);
-      packet.drop_state = is_unreachable ? DropState::kUnreachable : DropState::kRefused;
-    } else if (action.kind == ActionKind::kTranslate) {
-      translate_packet(packet, action.address, action.port);
-    } else if (action.kind == ActionKind::kSetIpId) {
-      packet.ip_id = action.address;
-    } else if (action.kind == ActionKind::kSetQuotedIpId) {
-      packet.quoted_ip_id = action.port;
-    } else if (action.kind == ActionKind::kEditTcp) {
-      edit_segment(packet, action.address);
-    } else if (action.kind == ActionKind::kLimitSession) {
-      records_[action.record_index].session_effect = static_cast<SessionEffect>(action.code);
-    } else if (action.kind == ActionKind::kRefuseOmission) {
-      records_[action.record_index].skipped_stage_mask = kAllStagesMask;
-    }
+    apply_action(action, records_[action.record_index], codec);
   }
 }
 

@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 
 #include "runtime/event.h"
+#include "runtime/nat64_action.h"
 #include "runtime/operation.h"
 #include "runtime/payload_waiver.h"
 #include "state/guarded_call.h"
@@ -100,8 +101,33 @@ void CallbackContext::defer() {
 }
 
 void CallbackContext::translate(std::uint32_t address, std::uint16_t port) {
-  require_ipv4_packet("translate");
-  set_action(ActionKind::kTranslate, address, port);
+  if (packet_ != nullptr && packet_->flow.local_address.is_ipv4()) [[likely]] {
+    return set_action(ActionKind::kTranslate, address, port);
+  }
+  if (find_action(ActionKind::kTranslateToIpv4) == nullptr) {
+    throw std::logic_error("Context::translate is allowed only for an IPv4 packet");
+  }
+  set_action(ActionKind::kTranslateToIpv4, address, port);
+}
+
+void CallbackContext::translate_to_ipv4(std::uint8_t prefix_length) {
+  require_first_translation("translate_to_ipv4", Direction::kOutbound);
+  add_action(ActionKind::kTranslateToIpv4, prefix_length, 0, 0);
+}
+
+void CallbackContext::translate_to_ipv6(const IpAddress& address, std::uint16_t port,
+                                        const Prefix& prefix) {
+  require_first_translation("translate_to_ipv6", Direction::kInbound);
+  Ipv6ActionCodec::encode(record_index_, {address, prefix}, port, [&](const Action& action) {
+    add_action(action.kind, action.code, action.address, action.port);
+  });
+}
+
+void CallbackContext::clamp_tcp_mss(std::uint16_t byte_count) {
+  require_packet("clamp_tcp_mss");
+  const Action* earlier = find_action(ActionKind::kClampMss);
+  set_action(ActionKind::kClampMss, 0,
+             earlier != nullptr ? std::min(earlier->port, byte_count) : byte_count);
 }
 
 void CallbackContext::set_ip_id(std::uint32_t ip_id) {
@@ -215,9 +241,22 @@ void CallbackContext::require_packet(const char* method) const {
   }
 }
 
-void CallbackContext::require_ipv4_packet(const char* method) const {
-  if (packet_ == nullptr || !packet_->is_ipv4()) [[unlikely]] {
+void CallbackContext::require_ipv4_packet(const char* method) {
+  if (packet_ == nullptr ||
+      (!packet_->is_ipv4() && find_action(ActionKind::kTranslateToIpv4) == nullptr)) [[unlikely]] {
     throw std::logic_error(fmt::format("Context::{} is allowed only for an IPv4 packet", method));
+  }
+}
+
+void CallbackContext::require_first_translation(const char* method, Direction direction) {
+  require_packet(method);
+  const bool is_outbound = direction == Direction::kOutbound;
+  if (packet_->direction != direction || packet_->is_ipv4() == is_outbound ||
+      packet_->is_translated ||
+      find_action(is_outbound ? ActionKind::kTranslateToIpv4 : ActionKind::kTranslateToIpv6) !=
+          nullptr) {
+    throw std::logic_error(fmt::format("Context::{} is allowed only for an untranslated {} packet",
+                                       method, is_outbound ? "outbound IPv6" : "inbound IPv4"));
   }
 }
 

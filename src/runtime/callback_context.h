@@ -108,6 +108,10 @@ class CallbackContext final : public Context {
   void emit_record(std::string_view event_type, const Json& fields) override;
   void defer() override;
   void translate(std::uint32_t address, std::uint16_t port) override;
+  void translate_to_ipv4(std::uint8_t prefix_length) override;
+  void translate_to_ipv6(const IpAddress& address, std::uint16_t port,
+                         const Prefix& prefix) override;
+  void clamp_tcp_mss(std::uint16_t byte_count) override;
   void set_ip_id(std::uint32_t ip_id) override;
   void set_quoted_ip_id(std::uint16_t ip_id) override;
   void edit_tcp_segment(TcpEdit edit) override;
@@ -133,7 +137,8 @@ class CallbackContext final : public Context {
   void write_event(std::string json, EventKind kind, std::uint64_t count = 0);
   std::string format_json(std::string_view event_type, const Json& fields) const;
   void require_packet(const char* method) const;
-  void require_ipv4_packet(const char* method) const;
+  void require_ipv4_packet(const char* method);
+  void require_first_translation(const char* method, Direction direction);
   // Returns the current callback's action of `kind`, or null.
   Action* find_action(ActionKind kind);
   // Replaces that action, or adds it.

@@ -10,21 +10,10 @@
 namespace chainkeeper {
 namespace {
 
-void write_generated_packet(const Action& action, ByteView emitted_packet, RecordKind kind,
-                            ByteView original, ByteWriter& writer) {
-  const std::size_t offset = writer.size();
-  if (action.kind == ActionKind::kIcmpError && ipv4::get_header_byte_count(original) == 0) return;
-  writer.extend(kGeneratedHeaderBytes);
-  auto direction = static_cast<Direction>(action.code);
-  if (action.kind == ActionKind::kEmit) {
-    writer.write_bytes(emitted_packet);
-  } else {
-    direction = kind == RecordKind::kOutboundPacket ? Direction::kInbound : Direction::kOutbound;
-    build_icmp_error(original, action.code, action.port, action.address, writer);
-  }
-  store_unaligned(writer.data() + offset,
-                  static_cast<std::uint16_t>(writer.size() - offset - kGeneratedHeaderBytes));
-  store_unaligned(writer.data() + offset + 2, direction);
+void set_drop(Outcome& outcome, std::uint8_t stage, std::uint8_t reason) {
+  outcome.verdict = Verdict::kDrop;
+  outcome.drop_stage = stage;
+  outcome.drop_reason = reason;
 }
 
 // `stages` starts with the parser, which has no bit.
@@ -123,20 +112,48 @@ ByteView MergedActions::visit_actions(Visitor visit) const {
   return rest;
 }
 
+void MergedActions::write_generated_packet(const Action& action, ByteView emitted_packet,
+                                           const Outcome& outcome, ByteView original,
+                                           ByteWriter& writer) const {
+  const std::size_t offset = writer.size();
+  writer.extend(kGeneratedHeaderBytes);
+  const Direction direction = action.kind == ActionKind::kEmit
+                                  ? static_cast<Direction>(action.code)
+                                  : get_opposite(get_direction(outcome.kind));
+  const bool needs_ipv6 = outcome.is_nat64 && direction == Direction::kInbound;
+  if (action.kind == ActionKind::kEmit) {
+    if (needs_ipv6 && ipv4::get_header_byte_count(emitted_packet) != 0) {
+      family_change_.make_ipv6_packet(emitted_packet, writer);
+    } else {
+      writer.write_bytes(emitted_packet);
+    }
+  } else if (needs_ipv6) {
+    family_change_.write_icmp_error(original, action, writer);
+  } else if (ipv4::get_header_byte_count(original) != 0) {
+    build_icmp_error(original, action.code, action.port, action.address, writer);
+  }
+  const std::size_t byte_count = writer.size() - offset - kGeneratedHeaderBytes;
+  if (byte_count == 0) return writer.truncate(offset);
+  store_unaligned(writer.data() + offset, static_cast<std::uint16_t>(byte_count));
+  store_unaligned(writer.data() + offset + 2, direction);
+}
+
 // An ICMP error quotes the original packet, so the rewrites come last.
 void MergedActions::apply_next(MutableByteView body, Outcome& outcome, ByteWriter& generated) {
   generated.clear();
   bool has_waiver = false;
   bool lacks_receiver = outcome.kind == RecordKind::kCommand;
   const ByteView rest = visit_actions([&](const Action& action, ByteView emitted_packet) {
+    if (action.kind == ActionKind::kTranslate) return;
     if (action.kind == ActionKind::kDrop && outcome.verdict == Verdict::kForward) {
-      outcome.verdict = Verdict::kDrop;
-      outcome.drop_stage = action.stage;
-      outcome.drop_reason = action.code;
+      set_drop(outcome, action.stage, action.code);
+    } else if (is_family_action(action.kind)) {
+      outcome.is_nat64 = true;
+      family_change_.add_action(action, body);
     } else if (action.kind >= ActionKind::kWaivePayload) [[unlikely]] {
       has_waiver = true;
     } else if (action.kind >= ActionKind::kIcmpError) [[unlikely]] {
-      write_generated_packet(action, emitted_packet, outcome.kind, body, generated);
+      write_generated_packet(action, emitted_packet, outcome, body, generated);
     } else if (action.kind == ActionKind::kReportCost) [[unlikely]] {
       outcome.reported_cost += Duration{action.address};
     } else if (action.kind == ActionKind::kLimitSession) [[unlikely]] {
@@ -150,9 +167,7 @@ void MergedActions::apply_next(MutableByteView body, Outcome& outcome, ByteWrite
     }
   });
   if (lacks_receiver && outcome.verdict == Verdict::kForward) [[unlikely]] {
-    outcome.verdict = Verdict::kDrop;
-    outcome.drop_stage = kParserStage;
-    outcome.drop_reason = kAbsentFunctionReason;
+    set_drop(outcome, kParserStage, kAbsentFunctionReason);
   }
   outcome.generated = generated.get_view();
   if (has_waiver) [[unlikely]] {
@@ -169,12 +184,34 @@ void MergedActions::apply_next(MutableByteView body, Outcome& outcome, ByteWrite
         rewrite_quoted_ip_id(packet, action.port);
       } else if (action.kind == ActionKind::kEditTcp) {
         packet = rewrite_tcp_segment(packet, action.address);
+      } else if (action.kind == ActionKind::kClampMss) {
+        rewrite_tcp_mss(packet, action.port);
+      } else if (action.kind == ActionKind::kTranslateToIpv4 &&
+                 outcome.kind == RecordKind::kOutboundPacket) {
+        packet = FamilyChange::make_ipv4_packet(body, action, outcome.sequence, generated);
+      } else if (action.kind == ActionKind::kTranslateToIpv6) {
+        rewrite_local_endpoint(packet, Direction::kInbound, /*address=*/0, action.port);
       }
     });
     outcome.packet = packet;
+    if (outcome.is_nat64) finish_nat64_packet(outcome, generated);
   }
   bytes_ = rest;
   ++record_index_;
+}
+
+// `outcome.packet` is the IPv4 form, or empty if it has none.
+void MergedActions::finish_nat64_packet(Outcome& outcome, ByteWriter& generated) const {
+  if (ipv4::get_header_byte_count(outcome.packet) != 0) {
+    outcome.ip_id = load_big_endian16(&outcome.packet[ipv4::kIdOffset]);
+    outcome.has_dont_fragment =
+        (load_big_endian16(&outcome.packet[ipv4::kFragmentOffset]) & ipv4::kDontFragment) != 0;
+  }
+  if (outcome.kind != RecordKind::kOutboundPacket) {
+    outcome.packet = family_change_.make_ipv6_packet(outcome.packet, generated);
+  }
+  if (outcome.packet.empty()) set_drop(outcome, kParserStage, kUntranslatableReason);
+  outcome.generated = generated.get_view().first(outcome.generated.size());
 }
 
 void MergedActions::read_waiver(ByteView body, Outcome& outcome) {
@@ -183,12 +220,20 @@ void MergedActions::read_waiver(ByteView body, Outcome& outcome) {
   // A refused packet may have no payload; see Record::follows_omission.
   if (parse_headers(body, direction, packet) != ParseError::kNone)
     parse_packet(body, direction, packet);
-  waiver_ = {packet.flow, packet.flow.local_address, packet.tcp_sequence, packet.direction};
+  const IpAddress remote_address =
+      outcome.is_nat64 ? family_change_.translate_remote_address(packet.flow.remote_address)
+                       : packet.flow.remote_address;
+  waiver_ = {packet.flow, packet.flow.local_address, remote_address, packet.tcp_sequence,
+             packet.direction};
   refused_ = {trim_to_ip_length(body), {}};
   Resumption& resumption = refused_.resumption;
+  if (outcome.is_nat64) resumption.ipv6_addresses = family_change_.get_addresses();
   visit_actions([&](const Action& action, ByteView /*emitted_packet*/) {
-    if (action.kind == ActionKind::kTranslate) {
-      waiver_.translated_address = IpAddress::from_ipv4(action.address);
+    if (action.kind == ActionKind::kTranslate || action.kind == ActionKind::kTranslateToIpv4 ||
+        action.kind == ActionKind::kTranslateToIpv6) {
+      waiver_.translated_address = action.kind == ActionKind::kTranslateToIpv6
+                                       ? resumption.ipv6_addresses.local_address
+                                       : IpAddress::from_ipv4(action.address);
       resumption.address = action.address;
       resumption.port = action.port;
       resumption.is_translated = 1;

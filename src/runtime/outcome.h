@@ -7,6 +7,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "runtime/action.h"
+#include "runtime/family_change.h"
 #include "runtime/payload_waiver.h"
 #include "runtime/record.h"
 
@@ -39,6 +40,10 @@ struct Outcome {
   // effect, so a history marks only these records, and the verifier executes the others whole.
   bool is_omission_refused = false;
   bool is_resumed = false;  // The record had a Resumption.
+  // NAT64 has changed the size of `packet`. The other two are then from its IPv4 header.
+  bool is_nat64 = false;
+  bool has_dont_fragment = false;
+  std::uint16_t ip_id = 0;
   const RefusedPacket* refused =
       nullptr;  // If that refusal is its only drop. Valid like the views.
   // An outbound packet to a subscriber must pass this partition next, as a kHairpinPacket.
@@ -87,7 +92,8 @@ class MergedActions {
   explicit MergedActions(ByteView bytes) : bytes_(bytes) {}
 
   // Applies the next record's actions to its `body` in place, and sets the verdict and the packets
-  // of `outcome`, whose kind must be set. Generated packets replace the content of `generated`.
+  // of `outcome`, whose kind and sequence must be set. Generated packets, and a packet that NAT64
+  // has translated, replace the content of `generated`.
   void apply_next(MutableByteView body, Outcome& outcome, ByteWriter& generated);
   void skip_next();
 
@@ -96,10 +102,14 @@ class MergedActions {
   template <typename Visitor>
   ByteView visit_actions(Visitor visit) const;
 
+  void write_generated_packet(const Action& action, ByteView emitted_packet, const Outcome& outcome,
+                              ByteView original, ByteWriter& writer) const;
   void read_waiver(ByteView body, Outcome& outcome);
+  void finish_nat64_packet(Outcome& outcome, ByteWriter& generated) const;
 
   PayloadWaiver waiver_;
   RefusedPacket refused_;
+  FamilyChange family_change_;  // Of the current record, if Outcome::is_nat64.
   ByteView bytes_;
   std::size_t record_index_ = 0;
 };

@@ -16,8 +16,10 @@ inline constexpr std::size_t kMinOmittedPayloadBytes = 32;
 
 // The kWaivePayload actions of one packet.
 struct PayloadWaiver {
-  FlowKey flow;                  // As the packet arrived.
-  IpAddress translated_address;  // Equals `flow.local_address` without a translation.
+  FlowKey flow;  // As the packet arrived.
+  // The addresses of `flow` on the other side of any translation.
+  IpAddress translated_address;
+  IpAddress translated_remote_address;
   std::uint32_t tcp_sequence = 0;
   Direction direction = Direction::kOutbound;
   std::uint32_t stage_mask = 0;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <chrono>
 #include <cstdint>
 #include <string_view>
@@ -11,6 +12,7 @@
 #include "base/byte_writer.h"
 #include "chainkeeper/packet.h"
 #include "config/chain_config.h"
+#include "packet/family_translation.h"
 
 namespace chainkeeper {
 
@@ -92,6 +94,8 @@ struct Resumption {
   std::uint8_t tcp_edit_mask = 0;
   std::uint8_t is_translated : 1 = 0;
   std::uint8_t has_ip_id : 7 = 0;  // Fills the byte, so that there is no padding.
+  Ipv6Addresses ipv6_addresses;    // With NAT64; otherwise the prefix has length 0.
+  std::array<std::uint8_t, 3> reserved{};
 };
 
 // Encoded as the time (8 bytes), the body size (2), the wait (2), the kind (1) and the body.

@@ -16,10 +16,10 @@ void add_reentry_actions(const ParsedBatch& batch, ConfigVersion version,
       plan = &get_plan(get_reload_version(record.packet.bytes));
     if (record.kind != RecordKind::kOutboundPacket || record.parse_error != ParseError::kNone)
       continue;
-    const IpAddress& destination = record.packet.get_destination_address();
-    if (!plan->is_subscriber(destination) && !plan->find_public_index(destination)) continue;
-    actions.push_back({static_cast<std::uint16_t>(index), ActionKind::kReenter, 0,
-                       plan->get_partition(destination)});
+    if (const auto partition =
+            plan->find_receiver_partition(record.packet.get_destination_address())) {
+      actions.push_back({static_cast<std::uint16_t>(index), ActionKind::kReenter, 0, *partition});
+    }
   }
   std::ranges::inplace_merge(actions, actions.begin() + earlier_count, {}, &Action::record_index);
 }

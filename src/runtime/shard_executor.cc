@@ -20,6 +20,9 @@ class ShardTimerContext final : public Context {
   std::uint32_t get_shard_count() const override { refuse(); }
   void defer() override { refuse(); }
   void translate(std::uint32_t, std::uint16_t) override { refuse(); }
+  void translate_to_ipv4(std::uint8_t) override { refuse(); }
+  void translate_to_ipv6(const IpAddress&, std::uint16_t, const Prefix&) override { refuse(); }
+  void clamp_tcp_mss(std::uint16_t) override { refuse(); }
   void set_ip_id(std::uint32_t) override { refuse(); }
   void set_quoted_ip_id(std::uint16_t) override { refuse(); }
   void edit_tcp_segment(TcpEdit) override { refuse(); }

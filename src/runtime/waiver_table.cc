@@ -78,10 +78,12 @@ void WaiverTable::apply_waiver(const PayloadWaiver& waiver, std::uint64_t record
   // A pair outlives its waivers, so that their renewal takes effect at once.
   const Time pair_expiry = time_ + 2 * waiver.lifetime;
   latest_expiry_ = std::max(latest_expiry_, pair_expiry);
-  const std::array addresses{waiver.flow.local_address, waiver.translated_address};
+  const std::array pair_hashes{
+      hash_address_pair(waiver.flow.local_address, waiver.flow.remote_address),
+      hash_address_pair(waiver.translated_address, waiver.translated_remote_address)};
   bool knows_later_barriers = true;
-  for (std::size_t index = 0; index < addresses.size(); ++index) {
-    const std::uint64_t hash = hash_address_pair(addresses[index], waiver.flow.remote_address);
+  for (std::size_t index = 0; index < pair_hashes.size(); ++index) {
+    const std::uint64_t hash = pair_hashes[index];
     Entry& pair = entries_.try_emplace(hash, Entry{pair_expiry, next_record_number_}).first->second;
     pair.expiry = std::max(pair.expiry, pair_expiry);
     knows_later_barriers &= pair.first_record_number <= entry.first_record_number;

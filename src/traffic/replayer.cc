@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/parallel.h"
+#include "packet/family_translation.h"
 #include "packet/headers.h"
 #include "packet/parser.h"
 #include "packet/rewrite.h"
@@ -34,11 +35,20 @@ PacketRoute route_packet(const AddressPlan& plan, ByteView bytes) {
   const bool is_outbound = plan.is_subscriber(packet.get_source_address());
   PacketRoute route{.direction = is_outbound ? Direction::kOutbound : Direction::kInbound};
   route.partition = steer_packet(plan, bytes, route.direction);
-  const IpAddress& destination = packet.get_destination_address();
-  if (is_outbound && (plan.is_subscriber(destination) || plan.find_public_index(destination))) {
-    route.hairpin_partition = steer_packet(plan, bytes, Direction::kInbound);
+  if (is_outbound) {
+    route.hairpin_partition = plan.find_receiver_partition(packet.get_destination_address());
   }
   return route;
+}
+
+// A tap on the inside shows the replies of NAT64 after their translation. Returns `bytes`, or the
+// packet that its remote host sent, in `buffer`.
+ByteView undo_nat64(ByteView bytes, const ReplyDecision& decision, ByteWriter& buffer) {
+  return decision.nat64_prefix_length != 0 &&
+                 translate_to_ipv4(bytes, Direction::kInbound, decision.address,
+                                   decision.nat64_prefix_length, /*ip_id=*/0, buffer)
+             ? buffer.get_view()
+             : bytes;
 }
 
 std::vector<PacketRoute> route_packets(const AddressPlan& plan,
@@ -173,9 +183,12 @@ void Replayer::write_body(const SentPacket& packet, MutableByteView body) const 
     body = body.first(body.size() - sizeof(Resumption));
     store_unaligned(body.data() + body.size(), resumptions_.at({packet.packet_index, packet.kind}));
   }
-  // std::ranges::copy of libstdc++ 12 does not call memmove for spans.
-  std::copy_n(get_original_body(packet.packet_index, packet.kind).data(), body.size(), body.data());
   const ReplyDecision& decision = packet.decision;
+  ByteWriter buffer;
+  const ByteView original =
+      undo_nat64(get_original_body(packet.packet_index, packet.kind), decision, buffer);
+  // std::ranges::copy of libstdc++ 12 does not call memmove for spans.
+  std::copy_n(original.data(), body.size(), body.data());
   if (decision.action == ReplyAction::kReaddress) {
     rewrite_local_endpoint(body, Direction::kInbound, decision.address, decision.port);
   }
@@ -347,7 +360,9 @@ void Replayer::send_ticks(const SkewLimit& limit, MonotonicTime now) {
 
 void Replayer::append_record(std::uint32_t partition_index, PendingRecord record,
                              MonotonicTime now) {
-  const ByteView body = get_original_body(record.pass.packet_index, record.pass.kind);
+  ByteWriter buffer;
+  const ByteView body = undo_nat64(get_original_body(record.pass.packet_index, record.pass.kind),
+                                   record.decision, buffer);
   record.byte_count = (record.is_resumed ? trim_to_ip_length(body) : body).size();
   const SentPacket packet = record.get_packet();
   write_body(packet,

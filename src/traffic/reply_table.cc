@@ -78,6 +78,9 @@ ReplyTable::FlowReference ReplyTable::resolve_packet(ByteView bytes, Direction d
   } else if (is_behind_nat(packet.flow)) {
     flow.action = ReplyAction::kLeaveUnsent;  // Unless its first fragment has a decision.
   }
+  if (const Prefix* prefix = plan_.find_nat64_prefix(packet.get_source_address())) {
+    flow.nat64_prefix_length = prefix->length;
+  }
   flow.is_inbound_fragment = packet.is_fragment();
   return flow;
 }
@@ -134,7 +137,8 @@ ReplyDecision ReplyTable::decide_inbound_packet(const FlowReference& flow, ByteV
 }
 
 bool ReplyTable::is_behind_nat(const FlowKey& flow) const {
-  return !plan_.public_prefixes.empty() && flow.local_address.is_ipv4();
+  return !plan_.public_prefixes.empty() &&
+         (flow.local_address.is_ipv4() || plan_.find_nat64_prefix(flow.remote_address) != nullptr);
 }
 
 std::uint32_t ReplyTable::resolve_outbound_flow(const FlowKey& flow) {
@@ -166,7 +170,7 @@ ReplyDecision ReplyTable::decide_for_flow(const FlowReference& flow) const {
   const Binding& binding = bindings_[flow.binding_index];
   if (!binding.is_current && binding.pending_count > 0) return {.action = ReplyAction::kHold};
   if (!binding.has_left_chain) return {.action = ReplyAction::kLeaveUnsent};
-  return {binding.address, binding.port, flow.action};
+  return {binding.address, binding.port, flow.action, flow.nat64_prefix_length};
 }
 
 }  // namespace chainkeeper

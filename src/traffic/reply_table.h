@@ -17,6 +17,7 @@ struct ReplyDecision {
   std::uint32_t address = 0;  // The new destination, for kReaddress.
   std::uint16_t port = 0;
   ReplyAction action = ReplyAction::kSend;
+  std::uint8_t nat64_prefix_length = 0;  // If set, the packet left its remote host as IPv4.
 };
 
 // Returns a lower bound on the time for which the NAT of `chain` keeps an idle mapping.
@@ -31,6 +32,7 @@ class ReplyTable {
   struct FlowReference {
     std::uint32_t binding_index = kNoBinding;
     ReplyAction action = ReplyAction::kSend;  // Of an inbound packet, if its binding allows it.
+    std::uint8_t nat64_prefix_length = 0;     // Of an inbound packet's source.
     bool is_inbound_fragment = false;
     bool can_renew_mapping = false;  // Of an outbound packet, however recent its predecessor.
   };

@@ -252,7 +252,7 @@ bool Defragmenter::has_first_fragment(const Packet& fragment) const {
 }
 
 // RFC 1071. The checksum covers the addresses that the fragments arrived with.
-bool Defragmenter::has_bad_tcp_checksum(const Packet& segment) const {
+bool Defragmenter::has_bad_tcp_checksum(ByteView network) const {
   if (has_route_) return false;
   const ByteView message = get_text_bytes(data_).subspan(transport_offset_);
   std::uint64_t sum = kTcp + message.size();
@@ -261,12 +261,7 @@ bool Defragmenter::has_bad_tcp_checksum(const Packet& segment) const {
       sum += bytes[index] << (index % 2 == 0 ? 8U : 0U);
   };
   add_bytes(message);
-  const IpAddress local_address = segment.is_translated && !segment.is_outbound()
-                                      ? IpAddress::from_ipv4(segment.public_address)
-                                      : segment.flow.local_address;
-  // The prefix of an IPv4-mapped address adds 0xffff, which is zero in this arithmetic.
-  add_bytes(get_bytes(local_address));
-  add_bytes(get_bytes(segment.flow.remote_address));
+  add_bytes(network[0] >> 4U == 4 ? network.subspan(12, 8) : network.subspan(8, 32));
   return sum % 0xffff != 0;
 }
 

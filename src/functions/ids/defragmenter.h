@@ -76,9 +76,9 @@ class Defragmenter {
   // Returns whether the first fragment of the datagram of `fragment` awaits reassembly.
   bool has_first_fragment(const Packet& fragment) const;
 
-  // `segment` is being passed to a DatagramHandler. A checksum that covers the final destination of
-  // a source route is not bad.
-  bool has_bad_tcp_checksum(const Packet& segment) const;
+  // `network` is the header of the segment that a DatagramHandler has. A checksum that covers the
+  // final destination of a source route is not bad.
+  bool has_bad_tcp_checksum(ByteView network) const;
 
   void release_subscriber(const IpAddress& subscriber);
 

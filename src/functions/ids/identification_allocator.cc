@@ -34,7 +34,7 @@ IdentificationAllocator::Assignment IdentificationAllocator::allocate_id(const P
   if (assignment.is_reused_early && settings_.drops_at_limit) return assignment;
   block_reuse_time = reuse_time;
   ++sequence->count;
-  record_original_id(fragment, assignment.ip_id);
+  if (!fragment.is_nat64()) record_original_id(fragment, assignment.ip_id);
   return assignment;
 }
 
@@ -53,7 +53,10 @@ void IdentificationAllocator::record_original_id(const Packet& fragment,
 }
 
 void IdentificationAllocator::restore_quoted_id(const Packet& error, Context& context) const {
-  if (!error.is_ipv4() || (error.has_quoted_dont_fragment && !error.is_quote_fragment)) return;
+  if (!error.flow.local_address.is_ipv4() ||
+      (error.has_quoted_dont_fragment && !error.is_quote_fragment)) {
+    return;
+  }
   // A NAT may have changed Packet::quoted_ip_id.
   if (const std::uint16_t* original =
           originals_.peek({error.flow.local_address.to_ipv4(), error.flow.remote_address.to_ipv4(),

@@ -148,7 +148,7 @@ class IntrusionDetector : public Function {
     // A checksum may cover the final destination of a source route.
     const bool is_valid =
         is_verified &&
-        (headers.is_reassembled ? !defragmenter_.has_bad_tcp_checksum(packet)
+        (headers.is_reassembled ? !defragmenter_.has_bad_tcp_checksum(headers.network)
                                 : has_valid_checksum(packet) || has_source_route(headers.network));
     if (packet.protocol == kTcp) inspector_.apply_settings(context, counters);
     if (is_verified && !is_valid &&
@@ -265,6 +265,7 @@ FunctionType make_ids_type() {
           .drop_reasons = {"drop_rule", "fragment_overlap", "inspection_limit", "stream_depth",
                            "invalid_segment", "stream_overlap", "one_directional", "midstream"},
           .needs_payload = true,
+          .accepts_nat64_flows = true,
           .load = ids::load_detector,
           .create_shared_state = ids::create_threshold_state,
           .state_version = ids::kStateVersion,

@@ -40,7 +40,7 @@ bool has_source_route(ByteView network) {
 bool has_partial_checksum(const Packet& segment, const PacketHeaders& headers) {
   constexpr std::size_t kChecksumOffset = 16;
   const ByteView addresses =
-      segment.is_ipv4() ? headers.network.subspan(12, 8) : headers.network.subspan(8, 32);
+      segment.has_ipv4_header() ? headers.network.subspan(12, 8) : headers.network.subspan(8, 32);
   std::size_t sum = kTcp + headers.transport.size() + segment.payload.size();
   for (std::size_t offset = 0; offset < addresses.size(); offset += 2)
     sum += load_big_endian16(&addresses[offset]);

@@ -43,6 +43,9 @@ bool allows_icmp_error(const Packet& packet) {
 void send_unreachable(const Packet& packet, Context& context) {
   constexpr std::size_t kQuotedDataBytes = 8;
   constexpr std::size_t kMaxQuoteBytes = 512;
+  if (packet.is_nat64() && packet.is_outbound()) {
+    return context.send_icmp_error(3, 10, packet.flow.remote_address.to_ipv4());
+  }
   const std::size_t quote_byte_count =
       std::min({find_headers(packet).network.size() + kQuotedDataBytes, packet.bytes.size(),
                 kMaxQuoteBytes});
@@ -55,15 +58,17 @@ void send_unreachable(const Packet& packet, Context& context) {
 
 }  // namespace
 
-// A generated packet does not pass the NAT, so an outbound one needs the public endpoint.
+// A generated packet does not pass the NAT, so an outbound one needs the public endpoint. With
+// NAT64 an inbound one is IPv4 too, and the edge replaces its address.
 void emit_flow_packet(PacketSpec spec, Direction direction, const Packet& packet,
                       Context& context) {
   const bool is_outbound = direction == Direction::kOutbound;
   const Endpoint remote{packet.flow.remote_address, packet.flow.remote_port};
-  const Endpoint local =
-      is_outbound && packet.is_translated
-          ? Endpoint{IpAddress::from_ipv4(packet.public_address), packet.public_port}
-          : Endpoint{packet.flow.local_address, packet.flow.local_port};
+  Endpoint local{packet.flow.local_address, packet.flow.local_port};
+  if (packet.is_translated && is_outbound) local.port = packet.public_port;
+  if (packet.is_translated && (is_outbound || packet.is_nat64())) {
+    local.address = IpAddress::from_ipv4(packet.public_address);
+  }
   spec.source = is_outbound ? local : remote;
   spec.destination = is_outbound ? remote : local;
   context.emit_packet(direction, build_packet(spec));

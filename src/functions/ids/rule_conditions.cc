@@ -39,7 +39,7 @@ std::optional<std::int64_t> read_header_field(HeaderField field, const Inspectio
   constexpr std::uint8_t kMaxSegmentSizeOption = 2;
   const Packet& packet = inspection.packet;
   const auto& [network, transport, is_reassembled] = inspection.headers;
-  const bool has_ipv4_header = packet.is_ipv4() && !network.empty();
+  const bool has_ipv4_header = packet.has_ipv4_header() && !network.empty();
   const bool has_tcp_header = packet.protocol == kTcp && !transport.empty();
   switch (field) {
     case HeaderField::kIpVersion:
@@ -79,7 +79,7 @@ std::optional<std::int64_t> read_header_field(HeaderField field, const Inspectio
 }
 
 bool passes_header_test(const HeaderTest& test, const Inspection& inspection) {
-  if (test.field == HeaderField::kIpOption && inspection.packet.is_ipv4()) {
+  if (test.field == HeaderField::kIpOption && inspection.packet.has_ipv4_header()) {
     bool has_option = false;
     visit_header_options(inspection.headers.network, [&](std::uint8_t type, ByteView /*data*/) {
       has_option |= passes_test(test.test, type);
@@ -93,7 +93,7 @@ bool passes_header_test(const HeaderTest& test, const Inspection& inspection) {
 bool passes_fragment_flags_test(const FlagsTest& test, const Inspection& inspection) {
   const PacketHeaders& headers = inspection.headers;
   // A reassembled datagram has no More Fragments flag, which is the lowest of the three.
-  return inspection.packet.is_ipv4() && !headers.network.empty() &&
+  return inspection.packet.has_ipv4_header() && !headers.network.empty() &&
          passes_flags_test(test, (headers.network[6] >> 5U) & (headers.is_reassembled ? 6U : 7U));
 }
 

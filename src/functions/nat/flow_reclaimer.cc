@@ -58,7 +58,8 @@ FlowReclaimer::FlowReclaimer(TableSetup& setup, const NatConfig& config, FlowTab
 }
 
 bool FlowReclaimer::reclaim_flows(const Packet& packet, DropReason limit, Context& context) {
-  const std::uint32_t subscriber_address = packet.flow.local_address.to_ipv4();
+  const std::uint32_t subscriber_address =
+      get_subscriber_address(packet.flow.local_address.to_ipv4());
   const bool needs_port = limit == DropReason::kPortQuota || limit == DropReason::kAddressFull;
   const bool needs_row = limit == DropReason::kFlowQuota || limit == DropReason::kTableFull;
   if (!needs_port && !needs_row) return false;
@@ -121,18 +122,18 @@ bool FlowReclaimer::end_candidates(std::uint32_t subscriber_address, ProtocolMas
   bool has_ended_flow = false;
   for (const std::uint8_t protocol : kFlowProtocols) {
     if ((protocols & get_protocol_bit(protocol)) == 0) continue;
-    candidates_.visit_group(get_candidate_group(subscriber_address, protocol),
-                            [&](const auto& row) {
-                              const PublicFlowKey key = row.get_key().flow;
-                              row.erase();
-                              // The flow may have ended or resumed since it became a candidate.
-                              const FlowTable::FlowRow flow = flows_.find_flow(key);
-                              if (!flow || flow->inside_address != subscriber_address) return;
-                              const std::optional<IdlePeriod> period = get_idle_period(flow);
-                              if (!period || !has_ended(*period, context)) return;
-                              flows_.end_flow(key, context);
-                              has_ended_flow = true;
-                            });
+    candidates_.visit_group(
+        get_candidate_group(subscriber_address, protocol), [&](const auto& row) {
+          const PublicFlowKey key = row.get_key().flow;
+          row.erase();
+          // The flow may have ended or resumed since it became a candidate.
+          const FlowTable::FlowRow flow = flows_.find_flow(key);
+          if (!flow || get_subscriber_address(flow->inside_address) != subscriber_address) return;
+          const std::optional<IdlePeriod> period = get_idle_period(flow);
+          if (!period || !has_ended(*period, context)) return;
+          flows_.end_flow(key, context);
+          has_ended_flow = true;
+        });
   }
   return has_ended_flow;
 }
@@ -141,7 +142,8 @@ void FlowReclaimer::update_candidate(const Packet& packet, const Translation& tr
   const TransportAddress original{packet.flow.local_address.to_ipv4(), packet.flow.local_port,
                                   packet.flow.protocol};
   const TransportAddress translated{translation.address, translation.port, packet.flow.protocol};
-  if (delays_.peek((packet.is_outbound() ? original : translated).address) == nullptr) return;
+  const TransportAddress& inside = packet.is_outbound() ? original : translated;
+  if (delays_.peek(get_subscriber_address(inside.address)) == nullptr) return;
   const FlowTable::FlowRow flow =
       flows_.find_flow({packet.is_outbound() ? translated : original,
                         packet.flow.remote_address.to_ipv4(), packet.flow.remote_port});
@@ -153,10 +155,11 @@ void FlowReclaimer::add_candidate(const FlowTable::FlowRow& flow, Time now) {
   const std::optional<IdlePeriod> period = get_idle_period(flow);
   if (!period) return;
   const Time end_time = period->get_end_time();
-  const auto delay = delays_.find(flow->inside_address);
+  const std::uint32_t subscriber_address = get_subscriber_address(flow->inside_address);
+  const auto delay = delays_.find(subscriber_address);
   if (!delay || end_time >= delay.get_deadline()) return;
   if (end_time <= now) {
-    candidates_.find_or_insert({flow.get_key(), flow->inside_address}, delay.get_deadline());
+    candidates_.find_or_insert({flow.get_key(), subscriber_address}, delay.get_deadline());
   } else if (const auto pending = pending_candidates_.find_or_insert(flow.get_key(), end_time)) {
     pending.set_deadline(end_time);
   }

@@ -45,17 +45,17 @@ std::string format_end(std::uint32_t address, std::uint32_t port) {
   return fmt::format("{}:{}", format_ipv4(address), port);
 }
 
-std::string format_transport_address(const TransportAddress& end) {
-  const char* protocol = end.protocol == kTcp ? "TCP" : end.protocol == kUdp ? "UDP" : "ICMP";
-  return fmt::format("{} {}", protocol, format_end(end.address, end.port));
+std::string_view get_protocol_name(std::uint8_t protocol) {
+  return protocol == kTcp ? "TCP" : protocol == kUdp ? "UDP" : "ICMP";
 }
 
 }  // namespace
 
 FlowTable::FlowTable(TableSetup& setup, const NatConfig& config, SubscriberTable& subscribers,
-                     DeliveryTable& deliveries, TimeoutHistory& timeouts)
+                     AliasTable& aliases, DeliveryTable& deliveries, TimeoutHistory& timeouts)
     : config_(config),
       subscribers_(subscribers),
+      aliases_(aliases),
       deliveries_(deliveries),
       timeouts_(timeouts),
       flows_(setup, "flows",
@@ -78,16 +78,18 @@ FlowTable::FlowTable(TableSetup& setup, const NatConfig& config, SubscriberTable
 
 void FlowTable::set_describers() {
   mappings_.set_describer(
-      [](const TransportAddress& inside, const Mapping& mapping, Time, Json& key, Json& value) {
-        key = format_transport_address(inside);
+      [this](const TransportAddress& inside, const Mapping& mapping, Time, Json& key, Json& value) {
+        key = fmt::format("{} {}:{}", get_protocol_name(inside.protocol),
+                          aliases_.format_host(inside.address, /*has_brackets=*/true), inside.port);
         value = {{"public_ip", format_ipv4(mapping.public_address)},
                  {"public_port", mapping.public_port}};
       });
   flows_.set_describer(
-      [](const PublicFlowKey& flow_key, const Flow& flow, Time, Json& key, Json& value) {
-        key = fmt::format("{} {}", format_transport_address(flow_key.public_end),
+      [this](const PublicFlowKey& flow_key, const Flow& flow, Time, Json& key, Json& value) {
+        key = fmt::format("{} {} {}", get_protocol_name(flow_key.public_end.protocol),
+                          format_end(flow_key.public_end.address, flow_key.public_end.port),
                           format_end(flow_key.remote_address, flow_key.remote_port));
-        value = {{"subscriber_ip", format_ipv4(flow.inside_address)},
+        value = {{"subscriber_ip", aliases_.format_host(flow.inside_address)},
                  {"subscriber_port", flow.inside_port}};
         if (flow_key.public_end.protocol == kTcp) value["state"] = flow.state.get_tcp_state_name();
       });
@@ -134,6 +136,11 @@ Translation FlowTable::translate_inbound(const Packet& packet) {
                                                    : DropReason::kFiltered);
 }
 
+bool FlowTable::has_flow(const Packet& packet) const {
+  const Mapping* mapping = mappings_.peek(get_local_end(packet));
+  return mapping != nullptr && flows_.peek(make_outbound_key(packet, *mapping)) != nullptr;
+}
+
 // Keepalives would hold a UDP mapping on a drained address forever, and UDP applications survive a
 // new mapping. A TCP connection does not, so it stays until it ends.
 bool FlowTable::must_leave_address(std::uint32_t public_address, std::uint8_t protocol) const {
@@ -156,10 +163,10 @@ FlowTable::FlowRow FlowTable::find_predecessor(const Packet& packet) {
 // RFC 6888 REQ-11: at a limit, the new flow is refused and no existing one is evicted.
 // REQ-5: a mapping grows only while it has fewer flows than its subscriber has left. So one socket
 // takes at most half of the quota, and n sockets that grow together leave 1 / (n + 1) of it.
-DropReason FlowTable::check_flow_limits(std::uint32_t subscriber_address, const Packet& packet,
+DropReason FlowTable::check_flow_limits(std::uint32_t inside_address, const Packet& packet,
                                         std::uint32_t mapping_flow_count) {
   if (mapping_flow_count >= config_.max_flows_per_mapping ||
-      (mapping_flow_count >= subscribers_.get_unused_flow_quota(subscriber_address) &&
+      (mapping_flow_count >= subscribers_.get_unused_flow_quota(inside_address) &&
        !find_predecessor(packet))) {
     return DropReason::kFlowQuota;
   }
@@ -182,6 +189,7 @@ Translation FlowTable::create_mapping(const Packet& packet, Context& context) {
   // The port was unknown until now. Overlap the cache misses of the two rows that it selects.
   flows_.prepare_insert(key);
   reverse_mappings_.prepare_insert(key.public_end);
+  aliases_.change_mapping_count(inside.address, +1, packet.time);
   insert_flow(key, insert_mapping(inside, mapping), packet, mapping.is_dns_only);
   return translation;
 }
@@ -300,6 +308,7 @@ void FlowTable::expire_flow(const FlowRow& flow, Context& context) {
   const auto reverse_mapping = reverse_mappings_.find(key.public_end);
   if (--reverse_mapping->flow_count != 0) return;
   reverse_mapping.erase();
+  aliases_.change_mapping_count(inside.address, -1, context.get_time());
   if (const auto moved = moved_mappings_.find({inside, key.public_end})) moved.erase();
   // After a drain, `inside` may have a newer mapping or none.
   const auto mapping = mappings_.find(inside);
@@ -316,6 +325,7 @@ void FlowTable::prefetch_for_expiry(const PublicFlowKey& key, const Flow& flow) 
   mappings_.prefetch({flow.inside_address, flow.inside_port, key.public_end.protocol});
   subscribers_.prefetch_subscriber(flow.inside_address);
   subscribers_.prefetch_port(key.public_end);
+  if (is_alias(flow.inside_address)) aliases_.prefetch_host(flow.inside_address);
 }
 
 // An outbound packet needs its mapping, and then its flow, or else its subscriber and that one's

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 
+#include "alias_table.h"
 #include "chainkeeper/context.h"
 #include "delivery_table.h"
 #include "flow_state.h"
@@ -31,13 +32,20 @@ class FlowTable {
   using FlowRow = Table<PublicFlowKey, Flow>::Row;
 
   FlowTable(TableSetup& setup, const NatConfig& config, SubscriberTable& subscribers,
-            DeliveryTable& deliveries, TimeoutHistory& timeouts);
+            AliasTable& aliases, DeliveryTable& deliveries, TimeoutHistory& timeouts);
 
   // Both require an IPv4 packet that has ports.
   Translation translate_outbound(const Packet& packet, Context& context);
   Translation translate_inbound(const Packet& packet);
 
   FlowRow find_flow(const PublicFlowKey& key) { return flows_.find(key); }
+
+  // Returns whether the flow of the outbound `packet` exists.
+  bool has_flow(const Packet& packet) const;
+  // Returns null unless the flow of the inbound `packet` exists.
+  const Flow* peek_flow(const Packet& packet) const {
+    return flows_.peek(make_inbound_key(packet));
+  }
 
   // `visit` may call end_flow.
   void visit_subscriber_flows(std::uint32_t subscriber_address,
@@ -79,7 +87,7 @@ class FlowTable {
 
   bool must_leave_address(std::uint32_t public_address, std::uint8_t protocol) const;
   FlowRow find_predecessor(const Packet& packet);
-  DropReason check_flow_limits(std::uint32_t subscriber_address, const Packet& packet,
+  DropReason check_flow_limits(std::uint32_t inside_address, const Packet& packet,
                                std::uint32_t mapping_flow_count = 0);
   Translation create_mapping(const Packet& packet, Context& context);
   Translation use_mapping(const Packet& packet, Mapping mapping);
@@ -94,6 +102,7 @@ class FlowTable {
 
   const NatConfig& config_;
   SubscriberTable& subscribers_;
+  AliasTable& aliases_;
   DeliveryTable& deliveries_;
   TimeoutHistory& timeouts_;
   Table<PublicFlowKey, Flow> flows_;

@@ -37,8 +37,8 @@ DatagramKey FragmentTable::make_datagram_key(const Packet& packet) {
 
 FragmentTable::QuotaKey FragmentTable::make_quota_key(const DatagramKey& key,
                                                       std::uint32_t translated_address) {
-  if (key.direction == Direction::kOutbound) return {key.local_address, 1};
-  return {translated_address, 0};
+  if (key.direction == Direction::kOutbound) return {get_subscriber_address(key.local_address), 1};
+  return {get_subscriber_address(translated_address), 0};
 }
 
 Translation FragmentTable::add_first_fragment(const Packet& packet, Translation translation,

@@ -45,6 +45,8 @@ std::uint16_t IpIdTable::allocate_ip_id(const Packet& packet, const Translation&
   refresh_deadline(counter, packet.time, kIpIdCounterTimeout);
   // The normalizer of a later IDS would clear the highest bit of an unfragmented packet's.
   const std::uint16_t ip_id = ++*counter & (packet.is_fragment() ? 0xffffU : 0x7fffU);
+  // An unfragmented IPv6 packet has no identification to restore.
+  if (is_alias(packet.flow.local_address.to_ipv4()) && !packet.is_fragment()) return ip_id;
 
   const Duration timeout = originals_.get_row_count() < kMaxIpIdPageCount / 2
                                ? kOriginalIpIdTimeout

@@ -13,12 +13,28 @@ constexpr std::string_view kLeaseTableName = "leases";
 }  // namespace
 
 LeaseTable::LeaseTable(TableSetup& setup, RecoveryHandler handle_recovery)
-    : leases_(setup, kLeaseTableName, {.is_durable = true}) {
-  leases_.set_expiry_handler(
-      [handler = std::move(handle_recovery)](const auto& row, Context& context) {
-        row.set_deadline(kNever);
-        handler(row.get_key(), Lease(*row), context);
-      });
+    : leases_(setup, kLeaseTableName, {.is_durable = true}),
+      ipv6_subscribers_(setup, "ipv6_lease_subscribers", {.is_durable = true}) {
+  leases_.set_expiry_handler([this, handler = std::move(handle_recovery)](const auto& row,
+                                                                          Context& context) {
+    row.set_deadline(kNever);
+    const HostId* ipv6_subscriber = ipv6_subscribers_.peek(row.get_key());
+    handler(row.get_key(),
+            ipv6_subscriber != nullptr ? *ipv6_subscriber
+                                       : get_host_id(IpAddress::from_ipv4(row->subscriber_address)),
+            row->state, context);
+  });
+}
+
+void LeaseTable::set_lease(const PortBlock& block, HostId subscriber, LeaseState state) {
+  const IpAddress address = get_host_key(subscriber);
+  *leases_.find_or_insert(block) = {address.is_ipv4() ? address.to_ipv4() : 0, state};
+  if (!address.is_ipv4()) *ipv6_subscribers_.find_or_insert(block) = subscriber;
+}
+
+void LeaseTable::erase_lease(const PortBlock& block) {
+  leases_.find(block).erase();
+  if (const auto subscriber = ipv6_subscribers_.find(block)) subscriber.erase();
 }
 
 void LeaseTable::schedule_recovery(Context& context) {

@@ -6,6 +6,7 @@
 
 #include "address_pool.h"
 #include "chainkeeper/context.h"
+#include "chainkeeper/host_id.h"
 #include "chainkeeper/migration.h"
 
 namespace chainkeeper::nat {
@@ -17,7 +18,7 @@ enum class LeaseState : std::uint32_t {
 };
 
 struct Lease {
-  std::uint32_t subscriber_address = 0;
+  std::uint32_t subscriber_address = 0;  // 0 for an IPv6 subscriber.
   LeaseState state = LeaseState::kOpen;
 };
 
@@ -26,15 +27,14 @@ struct Lease {
 class LeaseTable {
  public:
   // Receives each lease after a power cut, before any packet, and must end an open one. Another cut
-  // can make it receive a lease twice.
-  using RecoveryHandler = std::function<void(const PortBlock&, const Lease&, Context&)>;
+  // can make it receive a lease twice. The subscriber of an orphaned lease is unspecified.
+  using RecoveryHandler =
+      std::function<void(const PortBlock&, HostId subscriber, LeaseState, Context&)>;
 
   explicit LeaseTable(TableSetup& setup, RecoveryHandler handle_recovery = nullptr);
 
-  void set_lease(const PortBlock& block, const Lease& lease) {
-    *leases_.find_or_insert(block) = lease;
-  }
-  void erase_lease(const PortBlock& block) { leases_.find(block).erase(); }
+  void set_lease(const PortBlock& block, HostId subscriber, LeaseState state);
+  void erase_lease(const PortBlock& block);
 
   // The handler runs in the steps of the recovery, since one batch cannot hold a large pool.
   void schedule_recovery(Context& context);
@@ -45,6 +45,7 @@ class LeaseTable {
 
  private:
   Table<PortBlock, Lease> leases_;
+  Table<PortBlock, HostId> ipv6_subscribers_;  // Of the leases that have one.
 };
 
 }  // namespace chainkeeper::nat

@@ -17,6 +17,7 @@ FunctionType make_nat_type() {
   type.name = "nat";
   type.drop_reasons.assign(nat::kDropReasonNames.begin(), nat::kDropReasonNames.end());
   type.owns_public_prefixes = true;
+  type.accepts_nat64_flows = true;
   type.load = [](ConfigReader& reader, const AddressPlan& plan) -> FunctionFactory {
     return [config = std::make_shared<const nat::NatConfig>(nat::load_config(reader, plan))](
                TableSetup& setup, std::uint32_t partition) {

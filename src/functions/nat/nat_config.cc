@@ -65,6 +65,8 @@ void read_limits(ConfigReader& reader, NatConfig& config) {
       read_count("reserved_blocks_per_address", 0, 0, config.get_blocks_per_address() - 1);
   config.pool_alarm_percent = read_count("pool_alarm_percent", 80, 10, 100);
   config.min_path_mtu = read_count("min_path_mtu", 576, 68, 65535);
+  // RFC 9293 section 3.7.1: every host accepts 536 bytes.
+  if (reader.has_key("tcp_mss")) config.tcp_mss = read_count("tcp_mss", 0, 536, 65495);
   config.max_blocks_per_subscriber = read_count("max_blocks_per_subscriber", 4, 1, 1024);
   config.max_flows_per_subscriber = read_count("max_flows_per_subscriber", 8192);
   config.max_flows_per_mapping = read_count("max_flows_per_mapping", 65535, 1, 65535);
@@ -84,8 +86,7 @@ void read_bypass_prefixes(ConfigReader& reader, NatConfig& config) {
   const std::vector<Prefix> prefixes = reader.get_prefixes(kKey);
   for (const Prefix& prefix : prefixes) {
     if (!prefix.address.is_ipv4()) {
-      reader.reject(kKey,
-                    fmt::format("{} is not IPv4; IPv6 is never translated", to_string(prefix)));
+      reader.reject(kKey, fmt::format("{} is not an IPv4 prefix", to_string(prefix)));
     }
     if (overlaps_any(prefix, config.plan.public_prefixes)) {
       reader.reject(kKey, fmt::format("{} overlaps public_prefixes", to_string(prefix)));
@@ -138,6 +139,10 @@ NatConfig load_config(ConfigReader& reader, const AddressPlan& plan) {
   read_limits(reader, config);
   read_bypass_prefixes(reader, config);
   read_drained_prefixes(reader, config);
+  if (!plan.nat64_prefixes.empty() &&
+      std::ranges::all_of(plan.subscriber_prefixes, &IpAddress::is_ipv4, &Prefix::address)) {
+    reader.warn("nat64_prefixes", "network.subscriber_prefixes has no IPv6 prefix to use them");
+  }
   report_pool_capacity(reader, config);
   return config;
 }

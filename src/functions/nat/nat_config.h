@@ -45,6 +45,7 @@ struct NatConfig {
 
   std::uint16_t port_block_size = 0;
   std::uint16_t min_path_mtu = 0;
+  std::uint16_t tcp_mss = 0;  // For an IPv4 subscriber. 0 means no limit.
   std::uint32_t reserved_blocks_per_address = 0;
   std::uint32_t pool_alarm_percent = 0;
   std::uint32_t max_blocks_per_subscriber = 0;

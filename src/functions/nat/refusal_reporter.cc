@@ -22,7 +22,7 @@ constexpr std::uint32_t kFirstMulticastAddress = 0xe0000000;
 }  // namespace
 
 RefusalReporter::RefusalReporter(TableSetup& setup, const NatConfig& config,
-                                 std::uint32_t icmp_source_address)
+                                 const AliasTable& aliases, std::uint32_t icmp_source_address)
     : icmp_source_address_(icmp_source_address),
       subscriber_episodes_(setup, "refusals",
                            {.max_row_count = config.max_subscribers_per_partition}),
@@ -33,9 +33,9 @@ RefusalReporter::RefusalReporter(TableSetup& setup, const NatConfig& config,
     episode.set_deadline(episode->next_icmp_time);
   });
   subscriber_episodes_.set_describer(
-      [](std::uint32_t address, const Episode& episode, Time, Json& key, Json& value) {
-        if (episode.reasons == 0) return;
-        key = format_ipv4(address);
+      [&aliases](std::uint32_t address, const Episode& episode, Time, Json& key, Json& value) {
+        if (episode.reasons == 0 || address == kFirstAlias) return;
+        key = to_string(aliases.get_subscriber_id(address));
         Json& reasons = value["reasons"];
         for (std::size_t index = 0; index < kDropReasonNames.size(); ++index) {
           if (((episode.reasons >> index) & 1U) != 0) reasons.push_back(kDropReasonNames[index]);
@@ -50,17 +50,20 @@ RefusalReporter::EpisodeTable::Row RefusalReporter::continue_episode(EpisodeTabl
   return episode;
 }
 
-void RefusalReporter::report_refusal(const Packet& packet, DropReason reason, Context& context) {
+void RefusalReporter::report_refusal(const Packet& packet, HostId subscriber, DropReason reason,
+                                     Context& context) {
   const auto reason_index = static_cast<std::uint32_t>(reason);
   const auto add_reason = [reason_index](Episode& episode) {
     const std::uint64_t bit = std::uint64_t{1} << reason_index;
     return (std::exchange(episode.reasons, episode.reasons | bit) & bit) == 0;
   };
-  const std::uint32_t subscriber_address = packet.flow.local_address.to_ipv4();
+  const std::uint32_t subscriber_address =
+      get_subscriber_address(packet.flow.local_address.to_ipv4());
   const auto episode = continue_episode(subscriber_episodes_, subscriber_address, packet.time);
   bool is_first_refusal = episode && add_reason(*episode);
   // A limit of the partition gets one event, however many subscribers it refuses.
-  const bool is_partition_limit = reason >= DropReason::kPoolExhausted;
+  const bool is_partition_limit =
+      reason >= DropReason::kPoolExhausted && reason <= DropReason::kRestoreQuarantine;
   if (is_partition_limit) {
     is_first_refusal =
         add_reason(*continue_episode(partition_episodes_, reason_index, packet.time));
@@ -68,7 +71,7 @@ void RefusalReporter::report_refusal(const Packet& packet, DropReason reason, Co
   if (is_first_refusal) {
     context.emit_event("nat_quota", {{"reason", kDropReasonNames[reason_index]},
                                      {"scope", is_partition_limit ? "partition" : "subscriber"},
-                                     {"subscriber_ip", format_ipv4(subscriber_address)}});
+                                     {"subscriber_ip", to_string(subscriber)}});
   }
   send_unreachable(packet, kIcmpHostUnreachable, episode, context);
 }
@@ -76,8 +79,8 @@ void RefusalReporter::report_refusal(const Packet& packet, DropReason reason, Co
 // RFC 5508 REQ-8.
 void RefusalReporter::report_unsupported_protocol(const Packet& packet, Context& context) {
   // No limit has refused the packet, so it does not extend an episode.
-  const auto episode = subscriber_episodes_.find_or_insert(packet.flow.local_address.to_ipv4(),
-                                                           packet.time + kIcmpInterval);
+  const auto episode = subscriber_episodes_.find_or_insert(
+      get_subscriber_address(packet.flow.local_address.to_ipv4()), packet.time + kIcmpInterval);
   send_unreachable(packet, kIcmpAdministrativelyProhibited, episode, context);
 }
 

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 
+#include "alias_table.h"
 #include "chainkeeper/context.h"
 #include "nat_config.h"
 #include "translation.h"
@@ -11,11 +12,12 @@ namespace chainkeeper::nat {
 
 class RefusalReporter {
  public:
-  RefusalReporter(TableSetup& setup, const NatConfig& config, std::uint32_t icmp_source_address);
+  RefusalReporter(TableSetup& setup, const NatConfig& config, const AliasTable& aliases,
+                  std::uint32_t icmp_source_address);
 
   // Emits a `nat_quota` event unless `reason` has occurred recently, and answers the outbound
   // `packet` with a rate-limited ICMP host unreachable.
-  void report_refusal(const Packet& packet, DropReason reason, Context& context);
+  void report_refusal(const Packet& packet, HostId subscriber, DropReason reason, Context& context);
 
   // Answers an outbound `packet` of a protocol without ports with a rate-limited ICMP error.
   void report_unsupported_protocol(const Packet& packet, Context& context);

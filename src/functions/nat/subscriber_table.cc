@@ -21,9 +21,11 @@ constexpr TableOptions kConfirmationOptions{.expiry = Expiry::kDeferred};
 }  // namespace
 
 SubscriberTable::SubscriberTable(TableSetup& setup, const NatConfig& config, AddressPool& pool,
-                                 const SessionTable& sessions, const RestoreQuarantine& quarantine)
+                                 AliasTable& aliases, const SessionTable& sessions,
+                                 const RestoreQuarantine& quarantine)
     : config_(config),
       pool_(pool),
+      aliases_(aliases),
       sessions_(sessions),
       quarantine_(quarantine),
       subscribers_(setup, "subscribers", {.max_row_count = config.max_subscribers_per_partition}),
@@ -35,25 +37,26 @@ SubscriberTable::SubscriberTable(TableSetup& setup, const NatConfig& config, Add
   blocks_.set_expiry_handler(
       [this](const BlockRow& row, Context& context) { return_block_to_pool(row, context); });
   subscribers_.set_describer(
-      [](std::uint32_t address, const Subscriber& subscriber, Time, Json& key, Json& value) {
+      [this](std::uint32_t address, const Subscriber& subscriber, Time, Json& key, Json& value) {
         if (subscriber.flow_count == 0) return;
-        key = format_ipv4(address);
+        key = to_string(aliases_.get_subscriber_id(address));
         value = {{"public_ip", format_ipv4(subscriber.public_address)},
                  {"flows", subscriber.flow_count}};
       });
   blocks_.set_describer(
-      [](const PortBlock& block, const BlockOwner& owner, Time, Json& key, Json& value) {
+      [this](const PortBlock& block, const BlockOwner& owner, Time, Json& key, Json& value) {
         if (owner.mapping_count == 0) return;
         key = fmt::format("{}:{}-{}", format_ipv4(block.address), block.first_port,
                           block.get_last_port());
-        value = {{"subscriber_ip", format_ipv4(owner.subscriber_address)},
+        value = {{"subscriber_ip", to_string(aliases_.get_subscriber_id(owner.subscriber_address))},
                  {"mappings", owner.mapping_count}};
       });
 }
 
 Translation SubscriberTable::allocate_port(const TransportAddress& inside, Time arrival_time,
                                            Context& context) {
-  auto subscriber = subscribers_.find(inside.address);
+  const std::uint32_t subscriber_address = get_subscriber_address(inside.address);
+  auto subscriber = subscribers_.find(subscriber_address);
   if (!subscriber && subscribers_.is_full()) return Translation::from_drop(DropReason::kTableFull);
   if (!subscriber && quarantine_.refuses_new_leases())
     return Translation::from_drop(DropReason::kRestoreQuarantine);
@@ -72,7 +75,7 @@ Translation SubscriberTable::allocate_port(const TransportAddress& inside, Time 
   if (!subscriber || config_.drained_addresses.contains(subscriber->public_address)) {
     const std::optional<std::uint32_t> address = pool_.choose_address();
     if (!address) return Translation::from_drop(DropReason::kPoolExhausted);
-    if (!subscriber) subscriber = subscribers_.insert(inside.address);
+    if (!subscriber) subscriber = subscribers_.insert(subscriber_address);
     subscriber->public_address = *address;
   }
 
@@ -111,7 +114,8 @@ Translation SubscriberTable::allocate_from_blocks(Subscriber& subscriber,
     // RFC 7857 section 4: refuse the flow rather than use a second address.
     if (!block) return Translation::from_drop(DropReason::kAddressFull);
     row_to_activate = blocks_.insert(block);
-    *row_to_activate = {.next_block = subscriber.first_block, .subscriber_address = inside.address};
+    *row_to_activate = {.next_block = subscriber.first_block,
+                        .subscriber_address = get_subscriber_address(inside.address)};
     subscriber.first_block = block;
   }
   activate_block(row_to_activate, context);
@@ -120,7 +124,8 @@ Translation SubscriberTable::allocate_from_blocks(Subscriber& subscriber,
 
 void SubscriberTable::activate_block(const BlockRow& row, Context& context) {
   row.set_deadline(kNever);
-  leases_.set_lease(row.get_key(), {row->subscriber_address, LeaseState::kOpen});
+  leases_.set_lease(row.get_key(), aliases_.get_subscriber_id(row->subscriber_address),
+                    LeaseState::kOpen);
   emit_block_event("allocate", row.get_key(), row->subscriber_address, context);
   if (context.has_live_clock())
     confirmations_.insert(row.get_key(), context.get_time() + kBlockConfirmationInterval);
@@ -154,27 +159,30 @@ void SubscriberTable::release_port(const TransportAddress& public_end, Context& 
 void SubscriberTable::rest_block(const BlockRow& row, Context& context) {
   emit_block_event("release", row.get_key(), row->subscriber_address, context);
   if (const auto confirmation = confirmations_.find(row.get_key())) confirmation.erase();
-  leases_.set_lease(row.get_key(), {row->subscriber_address, LeaseState::kResting});
+  leases_.set_lease(row.get_key(), aliases_.get_subscriber_id(row->subscriber_address),
+                    LeaseState::kResting);
   row.set_deadline(context.get_time() + config_.block_reuse_delay);
 }
 
 // Remote hosts may still send to the block's ports, so it rests for the whole delay.
-void SubscriberTable::recover_block(const PortBlock& block, const Lease& lease, Context& context) {
+void SubscriberTable::recover_block(const PortBlock& block, HostId holder, LeaseState state,
+                                    Context& context) {
   BlockRow row = blocks_.find(block);
   if (!row) {
     pool_.restore_block(block, context);
     row = blocks_.insert(block);
-    row->subscriber_address = lease.subscriber_address;
-    const auto subscriber = lease.state == LeaseState::kOrphaned
-                                ? decltype(subscribers_)::Row()
-                                : subscribers_.find_or_insert(lease.subscriber_address);
+    decltype(subscribers_)::Row subscriber;
+    if (state != LeaseState::kOrphaned) {
+      row->subscriber_address = aliases_.find_or_insert_subscriber(holder, context);
+      subscriber = subscribers_.find_or_insert(row->subscriber_address);
+    }
     if (subscriber) {
       if (!subscriber->first_block || !config_.drained_addresses.contains(block.address))
         subscriber->public_address = block.address;
       row->next_block = std::exchange(subscriber->first_block, block);
     }
   }
-  if (lease.state == LeaseState::kOpen) return rest_block(row, context);
+  if (state == LeaseState::kOpen) return rest_block(row, context);
   row.set_deadline(context.get_time() + config_.block_reuse_delay);
 }
 
@@ -186,8 +194,8 @@ void SubscriberTable::add_leases(SavedTables& partition, Time save_time) {
     const auto owner = load_unaligned<BlockOwner>(value.data());
     const auto block = load_unaligned<PortBlock>(key.data());
     if (owner.mapping_count != 0) confirmations.insert(block, save_time);
-    leases.set_lease(block, {owner.subscriber_address,
-                             owner.mapping_count != 0 ? LeaseState::kOpen : LeaseState::kOrphaned});
+    leases.set_lease(block, get_host_id(IpAddress::from_ipv4(owner.subscriber_address)),
+                     owner.mapping_count != 0 ? LeaseState::kOpen : LeaseState::kOrphaned);
   });
 }
 
@@ -218,11 +226,12 @@ std::vector<PortBlock> SubscriberTable::list_blocks(std::uint32_t subscriber_add
 Json SubscriberTable::format_lease(const PortBlock& block, std::uint32_t subscriber_address) const {
   // An initializer list would allocate a temporary array for each field.
   Json fields;
-  fields["subscriber_ip"] = format_ipv4(subscriber_address);
+  const HostId subscriber = aliases_.get_subscriber_id(subscriber_address);
+  fields["subscriber_ip"] = to_string(subscriber);
   fields["public_ip"] = format_ipv4(block.address);
   fields["first_port"] = block.first_port;
   fields["last_port"] = block.get_last_port();
-  sessions_.add_identity(get_host_id(IpAddress::from_ipv4(subscriber_address)), fields);
+  sessions_.add_identity(subscriber, fields);
   return fields;
 }
 
@@ -241,27 +250,27 @@ void SubscriberTable::emit_restored_block(const PortBlock& block, Context& conte
 
 void SubscriberTable::release_subscriber(std::uint32_t subscriber_address) {
   for (const PortBlock& block : list_blocks(subscriber_address)) {
-    leases_.set_lease(block, {subscriber_address, LeaseState::kOrphaned});
+    leases_.set_lease(block, aliases_.get_subscriber_id(subscriber_address), LeaseState::kOrphaned);
   }
   if (const auto subscriber = subscribers_.find(subscriber_address)) subscriber.erase();
 }
 
-std::uint32_t SubscriberTable::get_unused_flow_quota(std::uint32_t subscriber_address) const {
-  const Subscriber* subscriber = subscribers_.peek(subscriber_address);
+std::uint32_t SubscriberTable::get_unused_flow_quota(std::uint32_t inside_address) const {
+  const Subscriber* subscriber = subscribers_.peek(get_subscriber_address(inside_address));
   const std::uint32_t quota = config_.max_flows_per_subscriber;
   return subscriber == nullptr ? quota : quota - std::min(quota, subscriber->flow_count);
 }
 
-void SubscriberTable::change_flow_count(std::uint32_t subscriber_address, int change) {
-  subscribers_.find(subscriber_address)->flow_count += change;
+void SubscriberTable::change_flow_count(std::uint32_t inside_address, int change) {
+  subscribers_.find(get_subscriber_address(inside_address))->flow_count += change;
 }
 
-void SubscriberTable::prefetch_subscriber(std::uint32_t subscriber_address) {
-  subscribers_.prefetch(subscriber_address);
+void SubscriberTable::prefetch_subscriber(std::uint32_t inside_address) {
+  subscribers_.prefetch(get_subscriber_address(inside_address));
 }
 
 void SubscriberTable::prefetch_first_block(const TransportAddress& inside) {
-  const Subscriber* subscriber = subscribers_.peek(inside.address);
+  const Subscriber* subscriber = subscribers_.peek(get_subscriber_address(inside.address));
   if (subscriber == nullptr) return;
   const PortBlock block = subscriber->first_block;
   blocks_.prefetch(block);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "address_pool.h"
+#include "alias_table.h"
 #include "chainkeeper/context.h"
 #include "index_allocator.h"
 #include "lease_table.h"
@@ -19,12 +20,15 @@ namespace chainkeeper::nat {
 // A block is active while it has a mapping. After its release it stays in its subscriber's list for
 // `block_reuse_delay`, in which only that subscriber can take it again (RFC 6888 REQ-8). A
 // subscriber has a row while its list is not empty.
+//
+// An `inside_address` can be that of any host of a subscriber; see get_subscriber_address.
 class SubscriberTable {
  public:
   static constexpr std::string_view kBlockTableName = "blocks";
 
   SubscriberTable(TableSetup& setup, const NatConfig& config, AddressPool& pool,
-                  const SessionTable& sessions, const RestoreQuarantine& quarantine);
+                  AliasTable& aliases, const SessionTable& sessions,
+                  const RestoreQuarantine& quarantine);
 
   // Returns a public address and port for `inside`, or the limit that refuses it.
   Translation allocate_port(const TransportAddress& inside, Time arrival_time, Context& context);
@@ -46,13 +50,16 @@ class SubscriberTable {
   static void add_leases(SavedTables& partition, Time save_time);
 
   std::size_t get_subscriber_count() const { return subscribers_.get_row_count(); }
-  std::uint32_t get_unused_flow_quota(std::uint32_t subscriber_address) const;
+  bool has_blocks(std::uint32_t subscriber_address) const {
+    return subscribers_.peek(subscriber_address) != nullptr;
+  }
+  std::uint32_t get_unused_flow_quota(std::uint32_t inside_address) const;
 
   // Requires that the subscriber has a port.
-  void change_flow_count(std::uint32_t subscriber_address, int change);
+  void change_flow_count(std::uint32_t inside_address, int change);
 
   // The two stages of prefetching for allocate_port.
-  void prefetch_subscriber(std::uint32_t subscriber_address);
+  void prefetch_subscriber(std::uint32_t inside_address);
   void prefetch_first_block(const TransportAddress& inside);
 
   // Prefetches for release_port.
@@ -82,7 +89,7 @@ class SubscriberTable {
   void activate_block(const BlockRow& row, Context& context);
   void confirm_block(const ConfirmationTable::Row& row, Context& context) const;
   void rest_block(const BlockRow& row, Context& context);
-  void recover_block(const PortBlock& block, const Lease& lease, Context& context);
+  void recover_block(const PortBlock& block, HostId holder, LeaseState state, Context& context);
   void return_block_to_pool(const BlockRow& row, Context& context);
   Json format_lease(const PortBlock& block, std::uint32_t subscriber_address) const;
   void emit_block_event(std::string_view action, const PortBlock& block,
@@ -90,6 +97,7 @@ class SubscriberTable {
 
   const NatConfig& config_;
   AddressPool& pool_;
+  AliasTable& aliases_;
   const SessionTable& sessions_;
   const RestoreQuarantine& quarantine_;
   Table<std::uint32_t, Subscriber> subscribers_;

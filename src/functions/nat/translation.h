@@ -1,4 +1,5 @@
-// The values that the parts of the NAT exchange. Addresses are IPv4 in host byte order.
+// The values that the parts of the NAT exchange. Addresses are IPv4 in host byte order. On the
+// inside they can also be the aliases of IPv6 hosts; see AliasTable.
 #pragma once
 
 #include <array>
@@ -24,19 +25,34 @@ enum class DropReason : std::uint8_t {
   kFlowQuota,
   kMappingRate,
   kAddressFull,
-  // From here on, the limit belongs to the partition.
+  // The next three limits belong to the partition.
   kPoolExhausted,
   kTableFull,
   kRestoreQuarantine,
+  kAddressQuota,
+  kPrefixConflict,
   kNone,
 };
 
 inline constexpr std::array<std::string_view, static_cast<std::size_t>(DropReason::kNone)>
     kDropReasonNames{
-        "no_mapping",           "filtered",          "spoofed_source",    "private_destination",
-        "unsupported_protocol", "bad_icmp_checksum", "unknown_fragment",  "fragment_quota",
-        "port_quota",           "flow_quota",        "mapping_rate",      "address_full",
-        "pool_exhausted",       "table_full",        "restore_quarantine"};
+        "no_mapping",           "filtered",          "spoofed_source",     "private_destination",
+        "unsupported_protocol", "bad_icmp_checksum", "unknown_fragment",   "fragment_quota",
+        "port_quota",           "flow_quota",        "mapping_rate",       "address_full",
+        "pool_exhausted",       "table_full",        "restore_quarantine", "address_quota",
+        "prefix_conflict"};
+
+// Aliases take 224.0.0.0/4, which is multicast and so the address of no subscriber.
+inline constexpr std::uint32_t kFirstAlias = 0xe0000000;
+inline constexpr std::uint32_t kAliasCount = 1U << 28U;
+inline constexpr std::uint32_t kAliasHostMask = 0xff;
+
+constexpr bool is_alias(std::uint32_t address) { return address - kFirstAlias < kAliasCount; }
+
+// Returns the key of the blocks and quotas of an inside address.
+constexpr std::uint32_t get_subscriber_address(std::uint32_t address) {
+  return is_alias(address) ? address & ~kAliasHostMask : address;
+}
 
 // One end of a mapping. The protocol separates the port spaces (RFC 7857 section 5).
 struct TransportAddress {

@@ -1,59 +1,177 @@
 #include "translator.h"
 
+#include <algorithm>
+#include <functional>
+
 #include "pool_alarm.h"
 
 namespace chainkeeper::nat {
+namespace {
+
+constexpr std::uint16_t kIpv6HeaderGrowthBytes = 20;
+
+Packet make_ipv4_view(const Packet& packet, const Prefix& prefix, std::uint32_t alias) {
+  Packet view = packet;
+  convert_to_ipv4(view, prefix.length);
+  view.flow.local_address = IpAddress::from_ipv4(alias);
+  view.ip_byte_count -= kIpv6HeaderGrowthBytes;
+  return view;
+}
+
+// RFC 7915 section 1.2. The ICMPv6 checksum covers the length, which no fragment has.
+bool is_fragmented_icmp(const Packet& packet) {
+  return packet.protocol == kIcmp && packet.is_fragment();
+}
+
+// RFC 1812 section 5.3.7, and RFC 6052 section 3.1 for the well-known prefix. The ranges for
+// documentation and benchmarks count as global, so that they serve their purpose.
+bool is_reachable_by_nat64(const NatConfig& config, const Prefix& prefix, std::uint32_t address) {
+  const std::uint32_t first_byte = address >> 24U;
+  if (first_byte == 0 || first_byte == 127 || first_byte >= 224 || address >> 16U == 0xa9fe ||
+      config.plan.subscriber_prefixes.contains(address)) {
+    return false;
+  }
+  const bool is_private = first_byte == 10 || address >> 20U == 0xac1 || address >> 16U == 0xc0a8 ||
+                          address >> 22U == 0x6440 >> 6U;
+  return !is_private || prefix != kWellKnownNat64Prefix ||
+         config.public_addresses.contains(address);
+}
+
+}  // namespace
 
 Translator::Translator(TableSetup& setup, const NatConfig& config, std::uint32_t partition)
     : config_(config),
       pool_(setup, config, partition),
+      aliases_(setup, config, std::bind_front(&Translator::try_release_alias, this)),
       sessions_(setup, config),
       quarantine_(setup, config),
-      subscribers_(setup, config, pool_, sessions_, quarantine_),
+      subscribers_(setup, config, pool_, aliases_, sessions_, quarantine_),
       deliveries_(setup),
       timeouts_(setup, config.timeouts),
-      flows_(setup, config, subscribers_, deliveries_, timeouts_),
+      flows_(setup, config, subscribers_, aliases_, deliveries_, timeouts_),
       datagram_queues_(setup),
       ip_ids_(setup, config),
       fragments_(setup, config, datagram_queues_, ip_ids_),
-      refusal_reporter_(setup, config, pool_.get_first_address()),
+      refusal_reporter_(setup, config, aliases_, pool_.get_first_address()),
       reclaimer_(setup, config, flows_, deliveries_, timeouts_),
       restored_blocks_(setup, subscribers_) {}
 
 void Translator::process_packet(const Packet& packet, Context& context) {
   if (has_spoofed_source(packet)) return context.drop(DropReason::kSpoofedSource);
-  if (!packet.is_ipv4() || is_bypassed(packet)) return;
-
-  const Translation translation = find_translation(packet, context);
-  if (translation.is_dropped()) {
-    if (translation.drop_reason == DropReason::kPrivateDestination &&
-        has_listed_local_end(packet)) {
-      return;
-    }
-    const bool is_unreachable =
-        translation.drop_reason == DropReason::kNoMapping && !packet.is_outbound();
-    context.drop(translation.drop_reason,
-                 is_unreachable ? DropState::kUnreachable : DropState::kRefused);
-    if (translation.is_refused_at_limit()) {
-      refusal_reporter_.report_refusal(packet, translation.drop_reason, context);
-    } else if (translation.drop_reason == DropReason::kUnsupportedProtocol &&
-               packet.is_outbound() && packet.protocol != kIcmp) {
-      refusal_reporter_.report_unsupported_protocol(packet, context);
-    }
-    return;
+  clamp_mss(packet, !packet.is_ipv4(), context);
+  if (packet.is_ipv4()) {
+    if (!is_bypassed(packet)) translate_packet(packet, context);
+  } else if (const Prefix* prefix = config_.plan.find_nat64_prefix(packet.flow.remote_address)) {
+    translate_from_ipv6(packet, *prefix, context);
   }
-  context.translate(translation.address, translation.port);
+}
+
+// Full segments then have the same size on the inside, whatever their IP version.
+inline void Translator::clamp_mss(const Packet& packet, bool is_ipv6_inside,
+                                  Context& context) const {
+  if (config_.tcp_mss != 0 && (packet.tcp_flags & kTcpSyn) != 0) [[unlikely]] {
+    context.clamp_tcp_mss(config_.tcp_mss - (is_ipv6_inside ? kIpv6HeaderGrowthBytes : 0));
+  }
+}
+
+// `packet` is IPv4, or the IPv4 view of an outbound NAT64 packet.
+void Translator::translate_packet(const Packet& packet, Context& context) {
+  const Translation translation = find_translation(packet, context);
+  if (translation.is_dropped()) return drop_packet(packet, translation.drop_reason, context);
+  if (is_alias(translation.address) && !packet.is_outbound()) {
+    translate_to_ipv6(packet, translation, context);
+  } else {
+    context.translate(translation.address, translation.port);
+  }
   ip_ids_.translate_ip_id(packet, translation, context);
+}
+
+void Translator::drop_packet(const Packet& packet, DropReason reason, Context& context) {
+  if (reason == DropReason::kPrivateDestination && has_listed_local_end(packet)) return;
+  const bool is_unreachable = reason == DropReason::kNoMapping && !packet.is_outbound();
+  context.drop(reason, is_unreachable ? DropState::kUnreachable : DropState::kRefused);
+  if (Translation::from_drop(reason).is_refused_at_limit()) {
+    refusal_reporter_.report_refusal(
+        packet, aliases_.get_subscriber_id(packet.flow.local_address.to_ipv4()), reason, context);
+  } else if (reason == DropReason::kUnsupportedProtocol && packet.is_outbound() &&
+             packet.protocol != kIcmp) {
+    refusal_reporter_.report_unsupported_protocol(packet, context);
+  }
+}
+
+// NAT64 is NAT44 of the host's alias (RFC 6146 section 3.5).
+void Translator::translate_from_ipv6(const Packet& packet, const Prefix& prefix, Context& context) {
+  // An inbound error can quote a packet to the prefix that never passed the NAT.
+  if (!packet.is_outbound() || !config_.plan.is_subscriber(packet.flow.local_address)) {
+    return context.drop(DropReason::kSpoofedSource);
+  }
+  context.translate_to_ipv4(prefix.length);
+  Packet view = make_ipv4_view(packet, prefix, kFirstAlias);
+  if (!is_reachable_by_nat64(config_, prefix, view.flow.remote_address.to_ipv4())) {
+    return context.drop(DropReason::kPrivateDestination);
+  }
+  if (is_fragmented_icmp(view)) return context.drop(DropReason::kUnsupportedProtocol);
+
+  const AliasTable::Host host{packet.flow.local_address, prefix};
+  Translation alias;
+  if (const auto known_alias = aliases_.find_host_alias(host)) {
+    alias.address = *known_alias;
+  } else if (packet.is_icmp_error || packet.fragment_offset != 0) {
+    return context.drop(packet.is_icmp_error ? DropReason::kNoMapping
+                                             : DropReason::kUnknownFragment);
+  } else {
+    alias = aliases_.insert_host(host, context);
+  }
+  view.flow.local_address = IpAddress::from_ipv4(alias.address);
+  if (!alias.is_dropped() && config_.plan.nat64_prefixes.size() > 1 &&
+      has_flow_in_other_prefix(view, host)) {
+    alias.drop_reason = DropReason::kPrefixConflict;
+  }
+  if (!alias.is_dropped()) return translate_packet(view, context);
+  context.drop(alias.drop_reason);
+  refusal_reporter_.report_refusal(view, get_host_id(host.address), alias.drop_reason, context);
+}
+
+// Later functions see no prefix, so they would take the two connections for one.
+bool Translator::has_flow_in_other_prefix(Packet view, const AliasTable::Host& host) const {
+  return view.has_ports && !view.is_icmp_error &&
+         std::ranges::any_of(config_.plan.nat64_prefixes, [&](const Prefix& prefix) {
+           const auto alias = prefix != host.prefix
+                                  ? aliases_.find_host_alias({host.address, prefix})
+                                  : std::nullopt;
+           view.flow.local_address = IpAddress::from_ipv4(alias.value_or(0));
+           return alias && flows_.has_flow(view);
+         });
+}
+
+void Translator::translate_to_ipv6(const Packet& packet, const Translation& translation,
+                                   Context& context) {
+  // Only a fragmented datagram can outlive its host. A removed prefix has no return path.
+  const AliasTable::Host* host = aliases_.find_host(translation.address);
+  if (host == nullptr) return context.drop(DropReason::kUnknownFragment);
+  if (std::ranges::count(config_.plan.nat64_prefixes, host->prefix) == 0) {
+    return context.drop(DropReason::kFiltered);
+  }
+  // The source of an error may be any router (RFC 7915 section 4.1).
+  if (!is_reachable_by_nat64(config_, host->prefix, packet.flow.remote_address.to_ipv4())) {
+    return context.drop(DropReason::kSpoofedSource);
+  }
+  if (is_fragmented_icmp(packet)) return context.drop(DropReason::kUnsupportedProtocol);
+  context.translate_to_ipv6(host->address, translation.port, host->prefix);
+  clamp_mss(packet, /*is_ipv6_inside=*/true, context);
 }
 
 bool Translator::has_spoofed_source(const Packet& packet) const {
   if (packet.is_outbound()) {
+    const std::uint32_t source = packet.flow.local_address.to_ipv4();
     return packet.is_ipv4() &&
-           !config_.plan.subscriber_prefixes.contains(packet.flow.local_address.to_ipv4());
+           (!config_.plan.subscriber_prefixes.contains(source) || is_alias(source));
   }
   if (packet.is_hairpin) return false;
   const IpAddress& source = packet.get_source_address();
-  if (!source.is_ipv4()) return config_.plan.is_subscriber(source);
+  if (!source.is_ipv4()) {
+    return config_.plan.is_subscriber(source) || config_.plan.find_nat64_prefix(source) != nullptr;
+  }
   return config_.plan.subscriber_prefixes.contains(source.to_ipv4()) ||
          config_.public_addresses.contains(source.to_ipv4());
 }
@@ -125,8 +243,17 @@ void Translator::process_recovery(RecoveryScope scope, Context& context) {
 }
 
 void Translator::process_release(const IpAddress& subscriber, Context& context) {
-  if (subscriber.is_ipv4()) release_translations(subscriber.to_ipv4(), context);
+  if (const auto address = aliases_.find_subscriber_address(get_host_id(subscriber))) {
+    release_translations(*address, context);
+  }
   sessions_.release_address(get_host_id(subscriber), context);
+}
+
+// The next subscriber with this alias must inherit nothing.
+bool Translator::try_release_alias(std::uint32_t alias, Context& context) {
+  if (subscribers_.has_blocks(alias)) return false;
+  release_translations(alias, context);
+  return true;
 }
 
 void Translator::release_translations(std::uint32_t address, Context& context) {
@@ -155,7 +282,33 @@ std::vector<ResourceUsage> Translator::get_usage() const {
 }
 
 bool Translator::prefetch_rows(const Packet& packet, int round) {
+  if (!config_.plan.nat64_prefixes.empty() && packet.is_ipv4() != packet.is_outbound()) {
+    return prefetch_nat64_rows(packet, round);
+  }
   return packet.is_ipv4() && flows_.prefetch_rows(packet, round);
+}
+
+// The alias adds a round: after the flow of an inbound packet, and before an outbound one's
+// mapping.
+bool Translator::prefetch_nat64_rows(const Packet& packet, int round) {
+  if (!packet.is_outbound()) {
+    if (round == 0) {
+      flows_.prefetch_rows(packet, round);
+    } else if (const FlowTable::Flow* flow = flows_.peek_flow(packet);
+               flow != nullptr && is_alias(flow->inside_address)) {
+      aliases_.prefetch_host(flow->inside_address);
+    }
+    return round == 0;
+  }
+  const Prefix* prefix = config_.plan.find_nat64_prefix(packet.flow.remote_address);
+  if (prefix == nullptr) return false;
+  const AliasTable::Host host{packet.flow.local_address, *prefix};
+  if (round == 0) {
+    aliases_.prefetch_host_alias(host);
+    return true;
+  }
+  const std::optional<std::uint32_t> alias = aliases_.find_host_alias(host);
+  return alias && flows_.prefetch_rows(make_ipv4_view(packet, *prefix, *alias), round - 1);
 }
 
 }  // namespace chainkeeper::nat

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "address_pool.h"
+#include "alias_table.h"
 #include "chainkeeper/function.h"
 #include "flow_reclaimer.h"
 #include "flow_table.h"
@@ -39,12 +40,21 @@ class Translator final : public Function {
   bool has_spoofed_source(const Packet& packet) const;
   bool is_bypassed(const Packet& packet) const;
   bool has_listed_local_end(const Packet& packet) const;
+  void clamp_mss(const Packet& packet, bool is_ipv6_inside, Context& context) const;
+  void translate_packet(const Packet& packet, Context& context);
+  void drop_packet(const Packet& packet, DropReason reason, Context& context);
+  void translate_from_ipv6(const Packet& packet, const Prefix& prefix, Context& context);
+  void translate_to_ipv6(const Packet& packet, const Translation& translation, Context& context);
+  bool has_flow_in_other_prefix(Packet view, const AliasTable::Host& host) const;
+  bool prefetch_nat64_rows(const Packet& packet, int round);
+  bool try_release_alias(std::uint32_t alias, Context& context);
   Translation translate_flow(const Packet& packet, Context& context);
   Translation find_translation(const Packet& packet, Context& context);
   void release_translations(std::uint32_t address, Context& context);
 
   const NatConfig& config_;
   AddressPool pool_;
+  AliasTable aliases_;
   SessionTable sessions_;
   RestoreQuarantine quarantine_;
   SubscriberTable subscribers_;

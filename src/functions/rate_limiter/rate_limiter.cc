@@ -397,6 +397,7 @@ FunctionType make_rate_limiter_type() {
   return {
       .name = "rate_limiter",
       .drop_reasons = {"over_subscriber_rate", "over_aggregate_rate"},
+      .accepts_nat64_flows = true,
       .load = rate_limiter::load_limiter,
       .create_shared_state =
           [](SharedSetup& setup) { return std::make_unique<rate_limiter::LimiterShard>(setup); },

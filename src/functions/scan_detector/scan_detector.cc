@@ -157,6 +157,7 @@ FunctionType make_scan_detector_type() {
       .name = "scan_detector",
       .drop_reasons = {"source_blocked"},
       .sees_dropped_packets = true,
+      .accepts_nat64_flows = true,
       .load = scan_detector::load_detector,
       .create_shared_state =
           [](SharedSetup& setup) { return std::make_unique<scan_detector::SharedTables>(setup); },

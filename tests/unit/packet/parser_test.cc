@@ -174,12 +174,13 @@ TEST(ParserTest, N8SteersErrorOfInsideRouterToQuotedIpv4Subscriber) {
   EXPECT_EQ(steer_packet(plan, error, kOutbound), plan.get_partition(kSubscriber.address));
 }
 
-TEST(ParserTest, UsesOutboundIpv6QuoteOnlyFromTheSameSubscriber) {
-  const PacketBytes quoted = build_packet({kServerV6, kSubscriberV6});
-  EXPECT_EQ(parse_valid(build_error(make_endpoint("2001:db8::1"), kServerV6, quoted)).flow,
-            parse_valid(quoted, kInbound).flow);
-  EXPECT_FALSE(
-      parse_valid(build_error(make_endpoint("2001:db8:1::1"), kServerV6, quoted)).is_icmp_error);
+TEST(ParserTest, SteersTheIpv6ErrorOfAnInsideRouterByItsQuote) {
+  const PacketBytes error = build_error(make_endpoint("2001:db8:1::1"), kServerV6,
+                                        build_packet({kServerV6, kSubscriberV6}));
+  EXPECT_TRUE(parse_valid(error).is_icmp_error);
+  EXPECT_EQ(parse_valid(error).flow.local_address, kSubscriberV6.address);
+  const AddressPlan plan{.partition_count = 4096};
+  EXPECT_EQ(steer_packet(plan, error, kOutbound), plan.get_partition(kSubscriberV6.address));
 }
 
 TEST(ParserTest, NamesTheDefectOfMalformedPackets) {
