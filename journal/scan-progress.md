@@ -106,3 +106,9 @@ if its source has such a row for that time, or half a threshold of such failures
 The summaries of answered UDP flows lasted 24 hours, in up to 250,000 rows per partition, so a soak with ever new servers grew for its whole
 length. A lifetime by the number of flows would forget a server that has one flow in each of 200 partitions. They are now a 4-way cache of
 4,096 rows, 0.85 MB, in which a new server replaces the one with the fewest flows.
+
+## Tables with deferred expiry
+
+Packets wait for overdue exact timers after a stop. `sources`, `services`, `reputations` and the two tables of refused flows are now deferred: their readers
+compare the time, or an overdue row only prolongs a memory of hours. `targets` stays exact, because its timers keep the count of the window that ends now.
+So does `missing_answers`, whose overdue row would spare a source in a stall.

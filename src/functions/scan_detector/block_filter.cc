@@ -6,11 +6,17 @@
 #include "packet_kind.h"
 
 namespace chainkeeper::scan_detector {
+namespace {
+
+// A row can outlast its block, so each reader compares block_end.
+constexpr TableOptions kFilterTableOptions{.phase = Phase::kComplete, .expiry = Expiry::kDeferred};
+
+}  // namespace
 
 BlockFilter::BlockFilter(TableSetup& setup, const Settings& settings)
     : settings_(settings),
-      refused_flows_(setup, "refused_flows", {.phase = Phase::kComplete}),
-      affected_subscribers_(setup, "affected_subscribers", {.phase = Phase::kComplete}) {
+      refused_flows_(setup, "refused_flows", kFilterTableOptions),
+      affected_subscribers_(setup, "affected_subscribers", kFilterTableOptions) {
   refused_flows_.set_group_function(
       [](const FlowKey& key) { return get_host_id(key.local_address); });
 }
@@ -28,13 +34,14 @@ bool BlockFilter::filter_attempt(const Packet& packet, Duration block_time, Time
 
 bool BlockFilter::filter_retransmission(const Packet& packet, Duration block_time, Time now) {
   // A flow without a row is older than the block, unless the table had no capacity for it.
-  if (!find_flow(packet.flow) && has_capacity(packet.direction)) return false;
+  const FlowRow flow = find_flow(packet.flow);
+  if ((!flow || now >= flow->block_end) && has_capacity(packet.direction)) return false;
   return filter_attempt(packet, block_time, now);
 }
 
 bool BlockFilter::filter_affected_packet(const Packet& packet, Time now) {
   const FlowRow flow = refused_flows_.find(packet.flow);
-  if (!flow) return false;
+  if (!flow || now >= flow->block_end) return false;
   // The other end opens a flow of its own. Otherwise a forged attempt could keep a subscriber from
   // reaching the blocked address.
   if (packet.direction != flow->direction && classify_packet(packet) == PacketKind::kOpen) {

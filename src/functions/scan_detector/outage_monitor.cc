@@ -38,7 +38,8 @@ OutageMonitor::OutageMonitor(TableSetup& setup, const Settings& settings)
       services_(setup, settings),
       silence_samples_(setup, "silence_report"),
       slice_duration_(get_slice_duration(settings.attempt_timeout)),
-      reputations_(setup, "reputations", {.max_row_count = settings.max_source_count}),
+      reputations_(setup, "reputations",
+                   {.max_row_count = settings.max_source_count, .expiry = Expiry::kDeferred}),
       address_estimators_(setup, "address_outages"),
       pending_report_(setup, "outcome_report") {
   pending_report_.set_expiry_handler([this](const auto& report, Context& context) {

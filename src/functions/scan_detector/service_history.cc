@@ -22,7 +22,8 @@ void increment_saturating(std::uint16_t& count) {
 
 ServiceHistory::ServiceHistory(TableSetup& setup, const Settings& settings)
     : settings_(settings),
-      services_(setup, "services", {.max_row_count = settings.max_target_count}),
+      services_(setup, "services",
+                {.max_row_count = settings.max_target_count, .expiry = Expiry::kDeferred}),
       missing_answers_(setup, "missing_answers", {.max_row_count = settings.max_source_count}) {
   services_.set_group_function([](const ServiceKey& key) { return key.subscriber; });
 }

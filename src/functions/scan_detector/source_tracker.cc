@@ -35,7 +35,7 @@ Duration get_removal_delay(HostId host, Duration window) {
 }  // namespace
 
 SourceTracker::SourceTracker(TableSetup& setup)
-    : sources_(setup, "sources", kSourceTableOptions),
+    : sources_(setup, "sources", {.phase = Phase::kComplete, .expiry = Expiry::kDeferred}),
       evidence_(setup),
       samples_(setup, "samples", kSourceTableOptions),
       blocks_(setup, "blocks", kSourceTableOptions),

@@ -320,6 +320,22 @@ TEST_P(ScanProgressTest, LossAfterTheTimeForLateAnswersEndsNoBlock) {
   EXPECT_TRUE(is_blocked());
 }
 
+TEST(ScanOverdueRowTest, RefusedFlowPassesWhenItsBlockEndsInAStall) {
+  ScanChain chain({.detector_keys = "block_duration = '10s'", .partition_count = 1});
+  chain.use_live_clock();
+  chain.send_exchanges(kSubscriber, kServer, 100, kTcpRst);
+  const auto is_forwarded = [&](std::uint8_t flags) {
+    const PacketBytes segment = make_segment(offset_endpoint(kSubscriber, 0, 500), kServer, flags);
+    return chain.send_batch({make_input(segment)}).front().is_forwarded;
+  };
+  ASSERT_FALSE(is_forwarded(kTcpSyn));
+  ASSERT_FALSE(is_forwarded(kTcpAck));
+  chain.hold_progress(chain.get_time());
+  chain.advance_time(11s);
+  ASSERT_EQ(chain.count_rows("scan_detector", "refused_flows"), 1U);
+  EXPECT_TRUE(is_forwarded(kTcpAck));
+}
+
 using ScanLostAnswerKnownIssueTest = ScanProgressTest;
 
 INSTANTIATE_TEST_SUITE_P(Sources, ScanLostAnswerKnownIssueTest, testing::Bool());
