@@ -361,6 +361,21 @@ TEST_P(ScanLostAnswerKnownIssueTest, LossOfLateAnswersLeavesNoLastingBlock) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_block), "has_block");
 }
 
+TEST_P(ScanLostAnswerKnownIssueTest, LossOfTheFirstAttemptsOfASourceStartsNoBlock) {
+  const auto is_blocked_after_first_attempts = [&](bool are_lost) {
+    if (are_lost) {
+      report_loss();
+    } else {
+      send_answers(send_attempts(40), 40);
+    }
+    return is_blocked_after_rejections(110);
+  };
+  ASSERT_FALSE(is_blocked_after_first_attempts(/*are_lost=*/false));
+  chain.advance_time(25h);
+  const bool has_block = is_blocked_after_first_attempts(/*are_lost=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_block), "has_block");
+}
+
 TEST(ScanHairpinLossTest, OnlyAttemptsToSubscribersBecomeUnknown) {
   for (const auto& [target, expected_event] :
        {std::pair{kServer, "scan"},
