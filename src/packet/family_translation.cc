@@ -230,20 +230,19 @@ class FamilyTranslator {
                                fields.data_byte_count);
     };
     const SumChange change = finish_checksum(sum_header(original)) + sum_header(header);
+    // RFC 792: even a quote has 8 bytes of the transport header.
+    if (message.size() < udp::kHeaderBytes) return false;
     if (header.protocol == kTcp) {
       if (message.size() < tcp::kChecksumOffset + 2) return is_quote;
       adjust_checksum(&message[tcp::kChecksumOffset], change);
     } else if (header.protocol == kUdp) {
-      if (message.size() < udp::kHeaderBytes) return is_quote;
       if (load_unaligned<std::uint16_t>(&message[udp::kChecksumOffset]) == 0 && !is_quote) {
         return add_udp_checksum(header, message);
       }
       adjust_udp_checksum(&message[udp::kChecksumOffset], change);
     } else if (header.is_icmp()) {
       // Section 4.3: an error that quotes an error is dropped.
-      if (message.size() < icmp::kHeaderBytes || icmp::is_error(original.protocol, message[0])) {
-        return false;
-      }
+      if (icmp::is_error(original.protocol, message[0])) return false;
       const std::optional<IcmpHeader> fields = translate_icmp_fields(message, {});
       if (!fields) return false;
       const auto type_word = __builtin_bswap16(fields->type << 8U | fields->code);

@@ -25,6 +25,7 @@ DEVICE_COUNT = 8 + LOOKUP_COUNT // 250
 FAULT_INTERVAL_SECONDS = 1 + LOOKUP_COUNT / 500
 # The pool has 126 blocks in each partition, so that they change hands.
 NAT_SETTINGS = 'public_prefixes = ["198.18.0.0/31"]\nblock_reuse_delay = "1s"\n'
+NAT_SETTINGS += 'nat64_prefixes = ["64:ff9b::/96"]\n'
 CHAIN = Chain(("nat", "rate_limiter"), partition_count=2, has_live_clock=True, has_ipv6=True,
               settings={"nat": NAT_SETTINGS})
 
@@ -116,7 +117,10 @@ class IdentityLookupTest(DeploymentTest):
         """Returns the kind of the answer."""
         truth = departure.holding
         if "public_ip" in answer:
-            self.assertEqual(answer["subscriber_ip"], format_ipv4_address(truth.address_index))
+            self.assertEqual(answer["subscriber_ip"],
+                             f"{format_ipv6_prefix(truth.address_index)}/64"
+                             if self.network.uses_nat64
+                             else format_ipv4_address(truth.address_index))
         if answer.get("identity"):
             self.assertEqual(answer["identity"], {"imsi": truth.imsi}, departure)
             return "proven"
@@ -160,6 +164,11 @@ class IdentityLookupTest(DeploymentTest):
         self.check_lookups([self.save_backup, lambda: time.sleep(4), self.restore_backup,
                             lambda: time.sleep(2), self.recover_from_paused_store],
                            may_lose_records=True)
+
+    def test_lookup_proves_the_person_behind_nat64(self) -> None:
+        self.network.uses_nat64 = True
+        self.check_lookups([lambda: self.send_signal(SIGKILL, "nat:0"), self.restart_gateway,
+                            lambda: self.send_signal(SIGKILL, "store:0"), lambda: time.sleep(5)])
 
     def forget_lost_stops(self) -> None:
         """An answered Stop is lost with its partition's state, unless the collector has it."""

@@ -63,6 +63,7 @@ class PacketGateway:
         self.departures: list[Departure] = []
         self.request_count = 0
         self.has_outage = False
+        self.uses_nat64 = False
         self.is_running = True
         self.clients = ThreadPoolExecutor(8 * device_count)
 
@@ -92,8 +93,11 @@ class PacketGateway:
             device.update_time = now + INTERIM_SECONDS
         assert device.holding
         self.senders.append(device.holding)
-        packet = Packet(UDP, (format_ipv4_address(device.holding.address_index), 4000),
-                        ("192.0.2.1", 9), payload=(len(self.senders) - 1).to_bytes(4))
+        index = device.holding.address_index
+        source, server = ((f"{format_ipv6_prefix(index)}7", "64:ff9b::c000:201") if self.uses_nat64
+                          else (format_ipv4_address(index), "192.0.2.1"))
+        packet = Packet(UDP, (source, 4000), (server, 9),
+                        payload=(len(self.senders) - 1).to_bytes(4))
         self.router.sendto(INSIDE_HEADER + encode_packet(packet), self.gateway)
 
     def assign_address(self, device: Device, imsi: str) -> None:

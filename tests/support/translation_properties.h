@@ -3,6 +3,8 @@
 
 #include <algorithm>
 
+#include <fmt/format.h>
+
 #include "base/invariant.h"
 #include "packet/family_translation.h"
 #include "packet/headers.h"
@@ -66,7 +68,7 @@ inline bool check_translation_properties(ByteView bytes, Direction direction,
   CHECK_INVARIANT(ipv6.flow == ipv4.flow && ipv6.protocol == ipv4.protocol &&
                       ipv6.is_icmp_error == ipv4.is_icmp_error && ipv6.ttl == ipv4.ttl &&
                       ipv6.has_more_fragments == ipv4.has_more_fragments,
-                  "the two versions of a packet of protocol {} differ", ipv4.protocol);
+                  "the two versions of {:02x} differ", fmt::join(bytes, ""));
   return true;
 }
 

@@ -13,6 +13,7 @@ using testing::IsEmpty;
 using enum RecordKind;
 
 const Endpoint kPublic = make_endpoint("198.18.0.5", 2000);
+const Endpoint kNat64Server = make_endpoint("64:ff9b::192.0.2.1", 443);
 
 class ForwarderTest : public testing::Test, public Interfaces {
  protected:
@@ -36,7 +37,8 @@ class ForwarderTest : public testing::Test, public Interfaces {
 
   const AddressPlan plan_{16,
                           {*parse_prefix("100.64.0.0/10"), *parse_prefix("2001:db8::/48")},
-                          {*parse_prefix("198.18.0.0/24")}};
+                          {*parse_prefix("198.18.0.0/24")},
+                          {kWellKnownNat64Prefix}};
   const std::string large_payload_ = std::string(1440, 'x');
   bool has_capacity_ = true;
   std::vector<Submitted> submitted_;
@@ -162,6 +164,45 @@ TEST_F(ForwarderTest, AnswersOversizedPacketsWithTheEgressMtu) {
   check_error(sent_.outside[0], kServer, 3);
   check_error(sent_.outside[1], kServerV6, 2);
   check_error(sent_.inside[0], kSubscriber, 3);
+}
+
+TEST_F(ForwarderTest, ChecksNat64PacketsByTheirEmbeddedAddressAndTranslatedSize) {
+  receive(Side::kInside, {kSubscriberV6, kNat64Server, kUdp, std::string(1472, 'x')});
+  receive(Side::kInside, {kSubscriberV6, kNat64Server, kUdp, std::string(1473, 'x')});
+  receive(Side::kOutside, {kNat64Server, kSubscriberV6});
+  EXPECT_EQ(submitted_.size(), 1);
+  ASSERT_EQ(sent_.inside.size(), 1);
+  EXPECT_EQ(load_big_endian32(&sent_.inside[0][44]), 1520);
+  EXPECT_EQ(counters_.get_drop_count(GatewayDrop::kSpoofedSource), 1);
+  const PacketBytes hairpin = build_packet({kSubscriberV6, make_endpoint("64:ff9b::198.18.0.5")});
+  EXPECT_EQ(forwarder_.find_receiver_partition({kOutboundPacket, {}, hairpin}), 5);
+}
+
+TEST_F(ForwarderTest, FragmentsANat64PacketWithoutDontFragmentToTheMinimumMtu) {
+  const PacketBytes whole =
+      build_packet({kNat64Server, kSubscriberV6, kUdp, std::string(2592, 'x')});
+  std::vector<PacketBytes> expected = fragment_packet(whole, 1232, 7);
+  for (const PacketBytes& bytes : {whole, fragment_packet(whole, 2464, 7)[0]}) {
+    forwarder_.handle_outcome(
+        {.kind = kInboundPacket, .packet = bytes, .is_nat64 = true, .ip_id = 7});
+    EXPECT_EQ(std::exchange(sent_.inside, {}), expected);
+    expected.pop_back();
+  }
+}
+
+TEST_F(ForwarderTest, ReportsANat64PacketThatOutgrewTheMtuThroughTheChain) {
+  for (const std::size_t byte_count : {1400, 1401}) {
+    const PacketBytes bytes =
+        build_packet({kNat64Server, kSubscriberV6, kUdp, std::string(byte_count - 48, 'x')});
+    forwarder_.handle_outcome(
+        {.kind = kInboundPacket, .packet = bytes, .is_nat64 = true, .has_dont_fragment = true});
+  }
+  EXPECT_THAT(sent_.inside, ElementsAre(testing::SizeIs(1400)));
+  ASSERT_THAT(submitted_, ElementsAre(FieldsAre(plan_.get_partition(kSubscriberV6.address),
+                                                kOutboundPacket, testing::SizeIs(1280))));
+  const Packet error = parse_valid(submitted_[0].bytes);
+  EXPECT_TRUE(error.is_icmp_error && error.icmp_type == 2 && has_valid_checksum(error));
+  EXPECT_EQ(load_big_endian32(error.payload.data() - 4), 1400);
 }
 
 TEST_F(ForwarderTest, LimitsTheRateOfTooBigErrors) {

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "support/packet_properties.h"
+#include "support/translation_properties.h"
 #include "unit/packet/test_packets.h"
 
 namespace chainkeeper {
@@ -100,6 +101,7 @@ TEST_P(RewritePropertyTest, N8RewritesQuoteAndEveryChecksumThatIsPresent) {
 TEST_P(RewritePropertyTest, PropertiesHoldForMutatedPackets) {
   constexpr int kIterationCount = 30000;
   int valid_count = 0;
+  int translated_count = 0;
   for (int iteration = 0; iteration < kIterationCount; ++iteration) {
     PacketBytes bytes = iteration % 2 == 0 ? generate_template().build(kSubscriber, kInbound)
                                            : build_packet({kServerV6, kSubscriberV6, kTcp, "data"});
@@ -111,8 +113,11 @@ TEST_P(RewritePropertyTest, PropertiesHoldForMutatedPackets) {
     for (auto count = random_() % 3; count > 0; --count)
       bytes[random_() % bytes.size()] = random_();
     valid_count += check_packet_properties(bytes, GetParam(), random_(), random_()) ? 1 : 0;
+    translated_count +=
+        check_translation_properties(bytes, GetParam(), 32 + iteration % 9 * 8) ? 1 : 0;
   }
   EXPECT_GT(valid_count, kIterationCount / 2);
+  EXPECT_GT(translated_count, kIterationCount / 4);
   EXPECT_LT(valid_count, kIterationCount);
 }
 

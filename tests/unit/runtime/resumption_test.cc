@@ -22,6 +22,10 @@ constexpr FunctionId kLastCounterId = 0;
 
 constexpr std::uint16_t kTranslatedIpId = 77;
 const Endpoint kPublicEndpoint = make_endpoint("198.18.0.1", 4000);
+const Endpoint kRemoteEndpoint = make_endpoint("192.0.2.1", 2000);
+const Endpoint kIpv6Endpoint = make_endpoint("2001:db8:1:2:3:4:5:6", 1000);
+const Prefix kNat64Prefix = *parse_prefix("2001:db8:64:7:8:9::/96");
+const Endpoint kEmbeddedEndpoint = make_endpoint("2001:db8:64:7:8:9:192.0.2.1", 2000);
 
 // Appends its ID to `visited_ids` for each packet. It accepts no omitted payload.
 class RecordingFunction final : public Function {
@@ -33,8 +37,13 @@ class RecordingFunction final : public Function {
     visited_ids_.push_back(id_);
     if (id_ != kTranslatorId) {
       EXPECT_EQ(packet.public_port, kPublicEndpoint.port);
+      EXPECT_EQ(packet.flow.remote_address, kRemoteEndpoint.address);
       return;
     }
+    if (!packet.is_outbound()) {
+      return context.translate_to_ipv6(kIpv6Endpoint.address, kIpv6Endpoint.port, kNat64Prefix);
+    }
+    if (!packet.is_ipv4()) context.translate_to_ipv4(kNat64Prefix.length);
     context.translate(kPublicEndpoint.address.to_ipv4(), kPublicEndpoint.port);
     context.set_ip_id(kTranslatedIpId);
   }
@@ -48,30 +57,37 @@ class ResumptionTest : public testing::Test {
  protected:
   // Lets the inspector refuse a packet, and passes it through `chain` with its Resumption. Expects
   // that it leaves translated. Returns the functions that see it in the second pass.
-  std::vector<int> resume_in_chain(const std::vector<FunctionId>& chain) {
-    PacketBytes body = build_packet({.source = make_endpoint("100.64.0.1", 1000),
-                                     .destination = make_endpoint("192.0.2.1", 2000),
-                                     .payload = std::string(100, 'x')});
+  std::vector<int> resume_in_chain(const std::vector<FunctionId>& chain,
+                                   const Endpoint& source = make_endpoint("100.64.0.1", 1000),
+                                   const Endpoint& destination = kRemoteEndpoint) {
+    const std::string payload(100, 'x');
+    PacketBytes body = build_packet({source, destination, kUdp, payload});
+    const RecordKind kind =
+        source == kRemoteEndpoint ? RecordKind::kInboundPacket : RecordKind::kOutboundPacket;
     Resumption resumption;
     EXPECT_THAT(run_chain({kTranslatorId, kFirstCounterId, kInspectorId, kLastCounterId},
-                          {RecordKind::kOutboundPacket, Time{}, body, /*is_payload_omitted=*/true},
+                          {kind, Time{}, body, /*is_payload_omitted=*/true},
                           [&](const Outcome& outcome) {
                             ASSERT_NE(outcome.refused, nullptr);
                             resumption = outcome.refused->resumption;
                           }),
                 ElementsAre(kTranslatorId, kFirstCounterId));
     std::ranges::copy(get_bytes(resumption), std::back_inserter(body));
-    return run_chain(chain, {.kind = RecordKind::kOutboundPacket, .body = body, .is_resumed = true},
-                     [](const Outcome& outcome) {
-                       EXPECT_TRUE(outcome.is_resumed);
-                       Packet packet;
-                       ASSERT_EQ(parse_packet(outcome.packet, Direction::kOutbound, packet),
-                                 ParseError::kNone);
-                       EXPECT_EQ(packet.flow.local_address, kPublicEndpoint.address);
-                       EXPECT_EQ(packet.flow.local_port, kPublicEndpoint.port);
-                       EXPECT_EQ(packet.ip_id, kTranslatedIpId);
-                       EXPECT_EQ(packet.payload.size(), 100);
-                     });
+    return run_chain(
+        chain, {.kind = kind, .body = body, .is_resumed = true}, [&](const Outcome& outcome) {
+          EXPECT_TRUE(outcome.is_resumed);
+          if (kind == RecordKind::kInboundPacket) {
+            EXPECT_THAT(outcome.packet, testing::ElementsAreArray(build_packet(
+                                            {kEmbeddedEndpoint, kIpv6Endpoint, kUdp, payload})));
+            return;
+          }
+          Packet packet;
+          ASSERT_EQ(parse_packet(outcome.packet, Direction::kOutbound, packet), ParseError::kNone);
+          EXPECT_EQ(packet.flow.local_address, kPublicEndpoint.address);
+          EXPECT_EQ(packet.flow.local_port, kPublicEndpoint.port);
+          EXPECT_EQ(packet.ip_id, kTranslatedIpId);
+          EXPECT_EQ(packet.payload.size(), 100);
+        });
   }
 
  private:
@@ -114,6 +130,14 @@ class ResumptionTest : public testing::Test {
 
 TEST_F(ResumptionTest, ContinuesAtTheRefusingFunction) {
   EXPECT_THAT(resume_in_chain({kTranslatorId, kFirstCounterId, kInspectorId, kLastCounterId}),
+              ElementsAre(kInspectorId, kLastCounterId));
+}
+
+TEST_F(ResumptionTest, KeepsANat64TranslationInBothDirections) {
+  const std::vector chain{kTranslatorId, kFirstCounterId, kInspectorId, kLastCounterId};
+  EXPECT_THAT(resume_in_chain(chain, kIpv6Endpoint, kEmbeddedEndpoint),
+              ElementsAre(kInspectorId, kLastCounterId));
+  EXPECT_THAT(resume_in_chain(chain, kRemoteEndpoint, kPublicEndpoint),
               ElementsAre(kInspectorId, kLastCounterId));
 }
 

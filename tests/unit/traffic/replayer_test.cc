@@ -187,6 +187,21 @@ TEST(ReplayerTest, HoldsAReplyUntilItKnowsTheTranslation) {
   EXPECT_EQ(results[2].sequence, 2);
 }
 
+TEST(ReplayerTest, SendsTheReplyOfANat64FlowAsIpv4) {
+  ReplayFixture fixture{
+      R"({type = "nat", public_prefixes = ["198.18.0.0/30"], nat64_prefixes = ["64:ff9b::/96"]})"};
+  const Endpoint handset = make_endpoint("2001:db8::7", 5000);
+  const Endpoint server = make_endpoint("64:ff9b::203.0.113.1", 80);
+  const PacketBytes reply = build_packet({server, handset, kUdp, "reply"});
+  fixture.add_udp(0ms, handset, server);
+  fixture.add_packet(1ms, reply);
+  fixture.start();
+
+  const std::vector<PacketResult> results = fixture.finish();
+  ASSERT_EQ(results[1].status, Status::kForwarded);
+  EXPECT_EQ(fixture.egress[results[1].egress_index], reply);
+}
+
 TEST(ReplayerTest, ReaddressesTheQuoteOfAnIcmpError) {
   ReplayFixture fixture{std::string(kNat)};
   const PacketBytes probe = build_packet({make_subscriber(0), make_server(), kUdp, "probe"});
