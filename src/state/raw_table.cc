@@ -60,7 +60,7 @@ RawRow RawTable::open_row(std::uint32_t slot) {
   return {this, row};
 }
 
-inline std::uint32_t RawTable::find_free_slot() {
+[[gnu::always_inline]] inline std::uint32_t RawTable::find_free_slot() {
   const std::uint32_t slot = slots_.find_free_slot();
   if (slot >= RowStore::kMaxSlotCount) {
     throw std::length_error(fmt::format("a table holds at most {} rows", RowStore::kMaxSlotCount));
@@ -112,18 +112,20 @@ inline void RawTable::clear_row(std::uint8_t* row) const {
   store_unaligned(row, opened_flag);
 }
 
-inline void RawTable::mark_keyless_slot(std::uint32_t slot, bool is_used) {
+[[gnu::always_inline]] inline void RawTable::mark_keyless_slot(std::uint32_t slot, bool is_used) {
   is_used ? slots_.mark_used(slot) : slots_.mark_free(slot);
   is_used ? ++keyless_row_count_ : --keyless_row_count_;
 }
 
 std::pair<std::uint32_t, std::uint8_t*> RawTable::insert_keyless_row() {
   const std::uint32_t slot = find_free_slot();
-  const std::size_t opened_count = opened_slots_.size();
-  std::uint8_t* row = open_row(slot).data;
+  std::uint8_t* row = rows_.get_mutable_row(slot);
   // A slot that this batch has used before needed no prefetch.
-  insertion_count_ += opened_slots_.size() - opened_count;
-  summary_.inserted_table_mask |= get_table_bit();
+  if ((load_word(row) & kOpenedFlag) == 0) {
+    open_row(slot);
+    ++insertion_count_;
+    summary_.inserted_table_mask |= get_table_bit();
+  }
   store_unaligned(row, load_word(row) | kUsedFlag |
                            static_cast<std::uint64_t>(kNever.time_since_epoch().count()));
   mark_keyless_slot(slot, /*is_used=*/true);
@@ -132,7 +134,9 @@ std::pair<std::uint32_t, std::uint8_t*> RawTable::insert_keyless_row() {
 
 void RawTable::erase_keyless_row(std::uint32_t slot) {
   if (!slots_.is_used(slot)) throw std::logic_error("SlotTable::erase_row received a free slot");
-  clear_row(open_row(slot).data);
+  std::uint8_t* row = rows_.get_mutable_row(slot);
+  if ((load_word(row) & kOpenedFlag) == 0) open_row(slot);
+  clear_row(row);
   mark_keyless_slot(slot, /*is_used=*/false);
 }
 

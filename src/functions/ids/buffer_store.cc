@@ -13,13 +13,14 @@ constexpr std::size_t kMaxHeldRangeCount = 2048;
 BufferStore::BufferStore(TableSetup& setup, QuotaTable& quotas)
     : quotas_(quotas),
       blobs_(setup, "blobs"),
+      single_ranges_(setup, "held_ranges"),
       interned_blobs_(setup),
       pages_(setup),
       created_id_counts_(setup, "buffer_ids") {}
 
 void BufferStore::prefetch_stream(const BufferOwner& owner) {
   using enum BlobKind;
-  for (const BlobKind kind : {kRetainedBytes, kPartialMatches, kHeldRanges, kParserState}) {
+  for (const BlobKind kind : {kRetainedBytes, kPartialMatches, kParserState}) {
     if (owner.has_blob(kind) && owner.get_interned_index(kind) == InternedBlobs::kNoIndex)
       blobs_.prefetch(make_key(owner, kind));
   }
@@ -32,9 +33,7 @@ bool BufferStore::charge(const BufferOwner& owner, std::int64_t byte_count) {
 
 bool BufferStore::write_blob(const BufferOwner& owner, std::uint64_t key,
                              std::size_t old_byte_count, ByteView bytes) {
-  return charge(owner, static_cast<std::int64_t>(Blobs::count_storage_bytes(bytes.size()) -
-                                                 Blobs::count_storage_bytes(old_byte_count))) &&
-         blobs_.write(key, bytes);
+  return charge(owner, count_added_bytes(old_byte_count, bytes.size())) && blobs_.write(key, bytes);
 }
 
 bool BufferStore::store_bytes(const BufferOwner& owner, BlobKind kind, ByteView bytes) {
@@ -101,26 +100,49 @@ void BufferStore::read_log(const BufferOwner& owner, const Log& log, Range range
   pages_.read_bytes(get_log_id(owner), {begin + range.begin, begin + range.end}, &output[offset]);
 }
 
+// Swaps `held` with `next_held`, and charges that together with `page_count` new pages.
+bool BufferStore::replace_held_ranges(const BufferOwner& owner, RangeSet& held, RangeSet& next_held,
+                                      std::int64_t page_count) {
+  const std::size_t old_count = held.intervals.size();
+  const std::size_t count = next_held.intervals.size();
+  if (!charge(owner, page_count * PageStore::kChargedPageBytes +
+                         count_added_bytes(old_count * sizeof(Range), count * sizeof(Range)))) {
+    return false;
+  }
+  const std::uint64_t key = get_held_id(owner);
+  const auto row = old_count == 1 ? single_ranges_.find(key) : Table<std::uint64_t, Range>::Row();
+  if (count == 1) {
+    *(row ? row : single_ranges_.insert(key)) = next_held.intervals[0];
+  } else if (row) {
+    row.erase();
+  }
+  if (count > 1 || (old_count > 0 && !row)) {
+    blobs_.write(key, {reinterpret_cast<const std::uint8_t*>(next_held.intervals.data()),
+                       count > 1 ? count * sizeof(Range) : 0});
+  }
+  if ((count == 0) != (old_count == 0))
+    owner.allocation.blob_mask ^= 1U << owner.get_slot(BlobKind::kHeldRanges);
+  std::swap(held, next_held);
+  return true;
+}
+
 bool BufferStore::hold(const BufferOwner& owner, RangeSet& held, Position begin,
                        std::string_view bytes) {
   const Range range{begin, begin + static_cast<Position>(bytes.size())};
   RangeSet& merged = scratch_ranges_;
   merged = held;
   merged.add(range);
-  const std::int64_t page_count = PageStore::count_pages(merged) - PageStore::count_pages(held);
-  if (merged.intervals.size() > kMaxHeldRangeCount || !charge_pages(owner, page_count))
-    return false;
-  if (!store(owner, BlobKind::kHeldRanges, merged.intervals)) {
-    refund_pages(owner, page_count);
-    return false;
-  }
   if (held.overlaps(range)) {
     scratch_bytes_ = bytes;
     copy_held(owner, held, range, scratch_bytes_.data());
     bytes = scratch_bytes_;
   }
+  if (merged.intervals.size() > kMaxHeldRangeCount ||
+      !replace_held_ranges(owner, held, merged,
+                           PageStore::count_pages(merged) - PageStore::count_pages(held))) {
+    return false;
+  }
   pages_.write_bytes(get_held_id(owner), begin, bytes);
-  std::swap(held, merged);
   return true;
 }
 
@@ -147,14 +169,12 @@ void BufferStore::release_held(const BufferOwner& owner, RangeSet& held, Positio
   RangeSet& kept = scratch_ranges_;
   kept = held;
   kept.remove(Range{0, position});
-  store(owner, BlobKind::kHeldRanges, kept.intervals);  // It does not grow.
   const Position kept_begin = kept.is_empty() ? kUnbounded : kept.intervals[0].begin;
   const Range erased{0, kept_begin - kept_begin % PageStore::kPageBytes};
   std::int64_t page_count = 0;
   for (const Range& range : held.intervals)
     page_count += pages_.erase_pages(get_held_id(owner), range.intersect(erased));
-  refund_pages(owner, page_count);
-  std::swap(held, kept);
+  replace_held_ranges(owner, held, kept, -page_count);  // Nothing grows.
 }
 
 }  // namespace chainkeeper::ids

@@ -6,6 +6,7 @@
 #include <cstring>
 #include <string>
 #include <string_view>
+#include <type_traits>
 #include <vector>
 
 #include "chainkeeper/blob_table.h"
@@ -115,10 +116,21 @@ class BufferStore {
   // Prefetches the blobs that an in-order segment may need.
   void prefetch_stream(const BufferOwner& owner);
 
+  // Prefetches the rows that `hold` needs for a byte at `position`, which need not exist.
+  void prefetch_held(const BufferOwner& owner, Position position) const {
+    single_ranges_.prefetch(get_held_id(owner));
+    pages_.prefetch_extent(get_held_id(owner), position);
+  }
+
   template <PlainData Element>
   void load(const BufferOwner& owner, BlobKind kind, std::vector<Element>& elements) const {
     elements.clear();
     if (!owner.has_blob(kind)) return;
+    if constexpr (std::is_same_v<Element, Range>) {
+      const Range* range =
+          kind == BlobKind::kHeldRanges ? single_ranges_.peek(get_held_id(owner)) : nullptr;
+      if (range != nullptr) return elements.push_back(*range);
+    }
     const InternedBlobs::Index index = owner.get_interned_index(kind);
     if (index == InternedBlobs::kNoIndex) return blobs_.read(make_key(owner, kind), elements);
     const ByteView bytes = interned_blobs_.get_value(index);
@@ -194,6 +206,11 @@ class BufferStore {
     return make_key(owner, static_cast<BlobKind>(kind)) | std::uint64_t{1} << 63U;
   }
 
+  static std::int64_t count_added_bytes(std::size_t old_blob_size, std::size_t blob_size) {
+    return static_cast<std::int64_t>(Blobs::count_storage_bytes(blob_size) -
+                                     Blobs::count_storage_bytes(old_blob_size));
+  }
+
   bool charge_pages(const BufferOwner& owner, std::int64_t page_count) {
     return charge(owner, page_count * PageStore::kChargedPageBytes);
   }
@@ -203,11 +220,15 @@ class BufferStore {
   bool charge(const BufferOwner& owner, std::int64_t byte_count);
   bool store_bytes(const BufferOwner& owner, BlobKind kind, ByteView bytes);
   bool store_bytes(const BufferOwner& owner, RareBlobKind kind, ByteView bytes);
+  bool replace_held_ranges(const BufferOwner& owner, RangeSet& held, RangeSet& next_held,
+                           std::int64_t page_count);
   bool write_blob(const BufferOwner& owner, std::uint64_t key, std::size_t old_byte_count,
                   ByteView bytes);
 
   QuotaTable& quotas_;
   Blobs blobs_;
+  // Replaces a kHeldRanges blob of one range, which is the usual case. It has the same charge.
+  Table<std::uint64_t, Range> single_ranges_;
   InternedBlobs interned_blobs_;
   PageStore pages_;
   Table<std::uint64_t, std::uint64_t> created_id_counts_;  // Has only the key 0.

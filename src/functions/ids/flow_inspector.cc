@@ -50,7 +50,8 @@ FlowInspector::FlowInspector(TableSetup& setup, const Settings& settings, const 
       actions_(settings, rules, buffers, reporter),
       blocks_(setup, rules, matcher),
       reclaimer_(setup, quotas, flows),
-      normalizer_(settings, buffers, reclaimer_, reporter) {}
+      normalizer_(settings, buffers, reclaimer_, reporter),
+      fast_path_(settings, rules, flows, normalizer_, reassembler_) {}
 
 void FlowInspector::release_subscriber(const IpAddress& subscriber) {
   applications_.release_subscriber(subscriber);

@@ -7,6 +7,7 @@
 #include "block_table.h"
 #include "buffer_reclaimer.h"
 #include "connection_tracker.h"
+#include "fast_path.h"
 #include "flow_table.h"
 #include "normalizer.h"
 #include "reassembler.h"
@@ -23,6 +24,8 @@ class FlowInspector {
 
   // Frees the state that outlives the subscriber's flows.
   void release_subscriber(const IpAddress& subscriber);
+
+  FastPath& get_fast_path() { return fast_path_; }
 
   // Precedes the lookup of a TCP flow.
   void apply_settings(const Context& context, Counters& counters) const {
@@ -82,6 +85,7 @@ class FlowInspector {
   BlockTable blocks_;
   BufferReclaimer reclaimer_;
   Normalizer normalizer_;
+  FastPath fast_path_;
   std::vector<PublicEndpoint> public_endpoint_;  // Of the expiring flow. At most one element.
 };
 

@@ -10,9 +10,6 @@ namespace {
 
 constexpr std::uint16_t kFirstUnprivilegedPort = 1024;
 
-// The deadline of a flow with buffers tells its idle time to within this step.
-constexpr Duration kBufferedDeadlineStep = std::chrono::milliseconds(250);
-
 bool is_from_server(const Packet& packet) {
   if (packet.protocol != kTcp) return false;
   if (has_tcp_flags(packet, kTcpSyn)) return has_tcp_flags(packet, kTcpAck);
@@ -77,11 +74,10 @@ bool FlowTable::prefetch_rows(const Packet& packet, int round) {
     return;
   }
   if (packet.payload.empty() && row->unacknowledged_mask == 0) return;
-  quotas_.prefetch_accounts(key, row->allocation.get_pool());
-  if (!row->has_reclaimable_buffers()) return;
-  Flow flow = *row;
-  buffers_.prefetch_stream(flow.get_owner(key, packet.direction));
-  unacknowledged_.prefetch_ranges(key, flow);
+  quotas_.prefetch_accounts(key, row->allocation.get_pool(), Resource::kUnacknowledgedBytes);
+  unacknowledged_.prefetch_rows(packet, *row);
+  if (row->has_reclaimable_buffers(Resource::kBufferBytes))
+    buffers_.prefetch_stream(Flow(*row).get_owner(key, packet.direction));
 }
 
 std::optional<Flow> FlowTable::read_flow(const FlowKey& key) const {
@@ -225,15 +221,7 @@ void FlowTable::restart_flow(Flow& flow, const Packet& packet) {
 
 void FlowTable::finish_packet(const RowHandle& row, Flow& flow, const Packet& packet) {
   if (flow.is_blocked && packet.protocol == kTcp) erase_buffers(packet.flow, flow);
-  // The deadline moves in steps, so that most packets do not change it.
-  const Duration timeout = get_timeout(flow, packet.flow);
-  const Time latest_deadline = packet.time + timeout + timeout / 8;
-  const Duration step = packet.protocol == kTcp && flow.has_reclaimable_buffers()
-                            ? std::min(kBufferedDeadlineStep, timeout / 8)
-                            : timeout / 8;
-  if (row.get_deadline() < latest_deadline - step || row.get_deadline() > latest_deadline) {
-    row.set_deadline(latest_deadline);
-  }
+  restart_timeout(row, flow, packet);
 }
 
 void FlowTable::erase_buffers(const FlowKey& key, Flow& flow) {
@@ -249,21 +237,6 @@ Duration FlowTable::get_idle_time(const Flow& flow, const FlowKey& key, Time dea
                                   Time now) const {
   const Duration timeout = get_timeout(flow, key);
   return now + timeout + timeout / 8 - deadline;
-}
-
-Duration FlowTable::get_timeout(const Flow& flow, const FlowKey& key) const {
-  const bool is_stopped = flow.is_blocked || flow.may_be_blocked;
-  if (!is_stopped && (key.protocol == kTcp ? flow.is_closed() : is_dns_flow(key))) {
-    // Without its row, the late retransmission of a FIN would meet the rules that it was spared,
-    // that of data would match again, and a SYN-ACK would not find its SYN.
-    const bool needs_row =
-        key.protocol == kTcp &&
-        (flow.has_passed_packet || flow.has_payload_match || flow.has_handshake_row);
-    return std::max(settings_.closed_timeout,
-                    needs_row ? settings_.unanswered_timeout : Duration{});
-  }
-  if (!flow.is_answered() || !flow.is_established) return settings_.unanswered_timeout;
-  return key.protocol == kTcp ? settings_.tcp_timeout : settings_.udp_timeout;
 }
 
 }  // namespace chainkeeper::ids

@@ -1,6 +1,8 @@
 // Creates and expires flows.
 #pragma once
 
+#include <chrono>
+#include <cstdint>
 #include <functional>
 #include <optional>
 
@@ -14,6 +16,8 @@ namespace chainkeeper::ids {
 
 class FlowTable {
  public:
+  using TcpRow = FlowKeyTable<Flow>::Row;
+  using ConnectionlessRow = FlowKeyTable<ConnectionlessFlow>::Row;
   using ExpiryHandler = std::function<void(const FlowKey&, Flow&, Context&)>;
   using BufferedFlowVisitor = std::function<void(const FlowKey&, const Flow&, Duration idle_time)>;
 
@@ -23,6 +27,35 @@ class FlowTable {
 
   bool prefetch_rows(const Packet& packet, int round);
   std::optional<Flow> read_flow(const FlowKey& key) const;
+
+  // Returns the result of `bool test(const Flow&)`, or false if there is no flow.
+  template <typename Test>
+  bool test_flow(const FlowKey& key, Test test) const {
+    if (key.protocol == kTcp) {
+      const Flow* flow = tcp_flows_.peek(key);
+      return flow != nullptr && test(*flow);
+    }
+    const ConnectionlessFlow* flow = connectionless_flows_.peek(key);
+    return flow != nullptr && test(flow->to_flow());
+  }
+
+  [[gnu::always_inline]] TcpRow find_tcp_row(const FlowKey& key) { return tcp_flows_.find(key); }
+  [[gnu::always_inline]] ConnectionlessRow find_connectionless_row(const FlowKey& key) {
+    return connectionless_flows_.find(key);
+  }
+
+  // The deadline moves in steps, so that most packets do not change it.
+  [[gnu::always_inline]] void restart_timeout(const RowHandle& row, const Flow& flow,
+                                              const Packet& packet) const {
+    const Duration timeout = get_timeout(flow, packet.flow);
+    const Time latest_deadline = packet.time + timeout + timeout / 8;
+    const Duration slack = latest_deadline - row.get_deadline();
+    if (slack < Duration{} || slack > timeout / 8 ||
+        (slack > kBufferedDeadlineStep && packet.protocol == kTcp &&
+         flow.has_reclaimable_buffers())) {
+      row.set_deadline(latest_deadline);
+    }
+  }
 
   void release_subscriber(const IpAddress& subscriber, Context& context);
 
@@ -78,8 +111,8 @@ class FlowTable {
   void skip_payload(Flow& flow, const Packet& packet);
 
  private:
-  using TcpRow = FlowKeyTable<Flow>::Row;
-  using ConnectionlessRow = FlowKeyTable<ConnectionlessFlow>::Row;
+  // The deadline of a flow with buffers tells its idle time to within this step.
+  static constexpr Duration kBufferedDeadlineStep = std::chrono::milliseconds(250);
 
   void prefetch_dependent_rows(const Packet& packet);
   TcpRow find_or_create_tcp_row(const Packet& packet, Counters& counters);
@@ -98,6 +131,22 @@ class FlowTable {
   FlowKeyTable<Flow> tcp_flows_;
   FlowKeyTable<ConnectionlessFlow> connectionless_flows_;
 };
+
+[[gnu::always_inline]] inline Duration FlowTable::get_timeout(const Flow& flow,
+                                                              const FlowKey& key) const {
+  const bool is_stopped = flow.is_blocked || flow.may_be_blocked;
+  if (!is_stopped && (key.protocol == kTcp ? flow.is_closed() : is_dns_flow(key))) {
+    // Without its row, the late retransmission of a FIN would meet the rules that it was spared,
+    // that of data would match again, and a SYN-ACK would not find its SYN.
+    const bool needs_row =
+        key.protocol == kTcp &&
+        (flow.has_passed_packet || flow.has_payload_match || flow.has_handshake_row);
+    return std::max(settings_.closed_timeout,
+                    needs_row ? settings_.unanswered_timeout : Duration{});
+  }
+  if (!flow.is_answered() || !flow.is_established) return settings_.unanswered_timeout;
+  return key.protocol == kTcp ? settings_.tcp_timeout : settings_.udp_timeout;
+}
 
 // Returns the state of a flow whose first packet is `packet`, before that packet is applied.
 Flow make_flow(const Packet& packet);

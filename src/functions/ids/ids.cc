@@ -53,25 +53,17 @@ class IntrusionDetector : public Function {
   bool accepts_omitted_payload(const Packet& packet) const override {
     // A later fragment is refused together with the first one.
     if (packet.fragment_offset != 0) return defragmenter_.has_first_fragment(packet);
-    const std::optional<Flow> flow = flows_.read_flow(packet.flow);
-    return flow && inspector_.ignores_payload(packet, *flow);
+    return flows_.test_flow(
+        packet.flow, [&](const Flow& flow) { return inspector_.ignores_payload(packet, flow); });
   }
 
   void process_packet(const Packet& packet, Context& context) override {
     Counters& counters = counters_.get_counters();
     if (!packet.is_fragment() && settings_.normalizes(packet, context))
       IdentificationAllocator::avoid_assigned_range(packet, context);
-    if (packet.is_icmp_error) [[unlikely]]
-      defragmenter_.get_identifications().restore_quoted_id(packet, context);
-    if (packet.is_payload_omitted) return process_headers(packet, context, counters);
-    const Duration earlier_cost = matcher_.get_total_cost();
-    if (packet.is_fragment()) [[unlikely]] {
-      process_fragment(packet, context, counters);
-    } else {
-      process_datagram(packet, find_headers(packet), context, counters);
-    }
-    const Duration cost = matcher_.get_total_cost() - earlier_cost;
-    if (cost >= kMinReportedCost) context.report_cost(cost);
+    if (!packet.payload.empty() ||
+        !inspector_.get_fast_path().process_packet(packet, context, counters))
+      inspect_packet(packet, context, counters);
   }
 
   void process_recovery(RecoveryScope /*scope*/, Context& /*context*/) override {
@@ -111,6 +103,21 @@ class IntrusionDetector : public Function {
   }
 
  private:
+  [[gnu::noinline]] void inspect_packet(const Packet& packet, Context& context,
+                                        Counters& counters) {
+    if (packet.is_icmp_error) [[unlikely]]
+      defragmenter_.get_identifications().restore_quoted_id(packet, context);
+    if (packet.is_payload_omitted) return process_headers(packet, context, counters);
+    const Duration earlier_cost = matcher_.get_total_cost();
+    if (packet.is_fragment()) [[unlikely]] {
+      process_fragment(packet, context, counters);
+    } else {
+      process_datagram(packet, find_headers(packet), context, counters);
+    }
+    const Duration cost = matcher_.get_total_cost() - earlier_cost;
+    if (cost >= kMinReportedCost) context.report_cost(cost);
+  }
+
   // The flow's state and the rules' conditions use the size of the payload, so zeros stand for it.
   void process_headers(Packet packet, Context& context, Counters& counters) {
     static constexpr std::array<std::uint8_t, UINT16_MAX> kZeros{};

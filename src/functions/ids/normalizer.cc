@@ -13,10 +13,28 @@ constexpr Position kMaxWindowBytes = Position{1} << 30U;
 
 }  // namespace
 
+inline Position Normalizer::get_normalized_end(const Context& context) const {
+  return settings_.normalizes_live_traffic(context) ? kOrigin + settings_.copied_depth : 0;
+}
+
+// The bytes of a replayed segment are not compared or copied.
+inline bool Normalizer::must_demote(const Inspection& inspection) const {
+  return inspection.flow.allocation.id <= inspection.counters.last_midstream_id ||
+         !settings_.normalizes(inspection);
+}
+
+bool Normalizer::accepts_without_change(const Inspection& inspection) {
+  const Flow& flow = inspection.flow;
+  if (inspection.counters.normalized_end != get_normalized_end(inspection.context)) return false;
+  if (flow.is_normalized)
+    return !must_demote(inspection) && !flow.has_lost_buffers && fits_streams(inspection);
+  return inspection.packet.payload_byte_count == 0 || flow.has_left_invariant ||
+         !settings_.normalizes(inspection);
+}
+
 // Bytes that have passed under other settings have no copies.
 void Normalizer::apply_settings(const Context& context, Counters& counters) const {
-  const Position end =
-      settings_.normalizes_live_traffic(context) ? kOrigin + settings_.copied_depth : 0;
+  const Position end = get_normalized_end(context);
   if (counters.normalized_end == end) [[likely]] {
     return;
   }
@@ -27,11 +45,7 @@ void Normalizer::apply_settings(const Context& context, Counters& counters) cons
 bool Normalizer::edit_segment(Inspection& inspection) {
   const Packet& packet = inspection.packet;
   Flow& flow = inspection.flow;
-  // The bytes of a replayed segment are not compared or copied.
-  if (flow.is_normalized && (flow.allocation.id <= inspection.counters.last_midstream_id ||
-                             !settings_.normalizes(inspection))) {
-    flow.is_normalized = false;
-  }
+  if (flow.is_normalized && must_demote(inspection)) flow.is_normalized = false;
   if ((packet.tcp_flags & (kTcpSyn | kTcpUrg)) == 0 || has_tcp_flags(packet, kTcpRst) ||
       !settings_.normalizes(inspection)) [[likely]] {
     return true;
@@ -90,11 +104,11 @@ bool Normalizer::fits_streams(const Inspection& inspection) {
   }
   const Stream& stream = inspection.get_stream();
   const Position begin = stream.get_position(packet.tcp_sequence);
-  const Position end = begin + std::ssize(packet.payload);
+  const Position end = begin + packet.payload_byte_count;
   // A keepalive has the sequence number before the next one.
   if (begin < kOrigin - 1 || end > stream.get_next_position() + kMaxUnseenBytes) return false;
   // The sequence numbers must not wrap around to bytes that the receiver still lacks.
-  return end <= kOrigin + kMaxWindowBytes || packet.payload.empty() ||
+  return end <= kOrigin + kMaxWindowBytes || end == begin ||
          copies_.count_bytes_in_flight(inspection) <= kMaxWindowBytes;
 }
 

@@ -30,6 +30,10 @@ class Normalizer {
   // Precedes the lookup of a TCP flow.
   void apply_settings(const Context& context, Counters& counters) const;
 
+  // Returns whether apply_settings, edit_segment and check_segment would do nothing. Requires a
+  // member of an established flow without a verdict, whose only control flag is ACK.
+  bool accepts_without_change(const Inspection& inspection);
+
   // The next methods apply to the inspected segment, in this order.
 
   // Removes the data of a SYN and the urgent pointer. Returns false if the segment needs such an
@@ -55,6 +59,8 @@ class Normalizer {
   void report_limit(const Inspection& inspection);
 
  private:
+  Position get_normalized_end(const Context& context) const;
+  bool must_demote(const Inspection& inspection) const;
   bool fits_streams(const Inspection& inspection);
   bool report_one_direction(const Inspection& inspection);
   void leave_invariant(const Inspection& inspection, std::string_view event_name);

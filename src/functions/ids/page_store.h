@@ -26,6 +26,10 @@ class PageStore {
   // Returns the number of pages that `ranges` touch.
   static std::int64_t count_pages(const RangeSet& ranges);
 
+  void prefetch_extent(std::uint64_t array_id, Position position) const {
+    extents_.prefetch({array_id, position / kExtentBytes});
+  }
+
   void write_bytes(std::uint64_t array_id, Position begin, std::string_view bytes);
 
   // Requires that all of `range` was written.

@@ -1,7 +1,6 @@
 #include "quota_table.h"
 
 #include <algorithm>
-#include <span>
 
 namespace chainkeeper::ids {
 namespace {
@@ -30,22 +29,51 @@ QuotaTable::QuotaTable(TableSetup& setup, const Settings& settings)
   return usage != nullptr ? (*usage)[static_cast<std::size_t>(resource)] : 0;
 }
 
+[[gnu::always_inline]] inline QuotaTable::Accounts::Row QuotaTable::open_account(
+    const AccountKey& account) {
+  return tables_[static_cast<std::size_t>(account.scope)].find_or_insert(
+      {account.host, account.pool});
+}
+
+[[gnu::always_inline]] inline std::uint32_t QuotaTable::get_limit(const AccountKey& account,
+                                                                  Resource resource) const {
+  const Limit& limit = resource == Resource::kFlows ? settings_.flow_limit : settings_.buffer_limit;
+  const std::uint32_t quarter = (limit.per_partition + 3) / 4;
+  const bool is_inbound = static_cast<Direction>(account.pool) == Direction::kInbound;
+  if (account.scope == Scope::kPartition) return is_inbound ? quarter : limit.per_partition;
+  // A popular server sends to many subscribers at once.
+  if (account.scope == Scope::kRemote && !is_inbound) return quarter;
+  if (resource != Resource::kFragmentBytes && resource != Resource::kFileBytes)
+    return limit.per_host;
+  return std::min(limit.per_host, get_pool_share(account.pool, resource));
+}
+
+[[gnu::noinline]] std::uint32_t QuotaTable::get_pool_share(std::uint16_t pool,
+                                                           Resource resource) const {
+  const AccountKey account{.pool = pool};
+  const std::uint32_t limit = get_limit(account, resource);
+  const std::uint32_t free_byte_count = limit - std::min(limit, get_usage(account, resource));
+  return std::max(free_byte_count / kFragmentShareDivisor, kMinFragmentShareBytes);
+}
+
 bool QuotaTable::charge(const FlowKey& key, Direction pool, Resource resource,
                         std::int64_t amount) {
   if (amount == 0) return true;
   const std::array<AccountKey, 3> keys = make_keys(key, pool, resource);
-  const std::size_t account_count = charges_remote_host(pool, resource) ? 3 : 2;
   const auto index = static_cast<std::size_t>(resource);
-  std::array<Accounts::Row, 3> rows;
-  bool has_room = true;
-  std::size_t row_count = 0;
-  for (; row_count < account_count && has_room; ++row_count) {
-    const AccountKey& account = keys[row_count];
-    rows[row_count] = open_account(account);
-    has_room = amount < 0 || (*rows[row_count])[index] + amount <= get_limit(account, resource);
-  }
-  for (const Accounts::Row& row : std::span(rows).first(row_count)) {
-    if (has_room) (*row)[index] += amount;
+  const auto has_room_in = [&](const Accounts::Row& row, const AccountKey& account)
+      __attribute__((always_inline)) {
+    return !row || (*row)[index] + amount <= get_limit(account, resource);
+  };
+  const std::array rows{
+      open_account(keys[0]), open_account(keys[1]),
+      charges_remote_host(pool, resource) ? open_account(keys[2]) : Accounts::Row()};
+  const bool has_room =
+      amount < 0 || (has_room_in(rows[0], keys[0]) && has_room_in(rows[1], keys[1]) &&
+                     has_room_in(rows[2], keys[2]));
+  for (const Accounts::Row& row : rows) {
+    if (!row) break;
+    (*row)[index] += has_room ? amount : 0;
     if ((*row)[index] == 0 && *row == Usage{}) row.erase();
   }
   return has_room;
@@ -56,11 +84,10 @@ void QuotaTable::add_saved_usage(const AccountKey& account, Resource resource,
   if (amount != 0) (*open_account(account))[static_cast<std::size_t>(resource)] += amount;
 }
 
-void QuotaTable::prefetch_accounts(const FlowKey& key, Direction pool) {
-  const std::array<AccountKey, 3> keys = make_keys(key, pool, Resource::kFlows);
+void QuotaTable::prefetch_accounts(const FlowKey& key, Direction pool, Resource resource) {
+  const std::array<AccountKey, 3> keys = make_keys(key, pool, resource);
   tables_[1].prefetch({keys[1].host, keys[1].pool});
-  if (charges_remote_host(pool, Resource::kFlows))
-    tables_[2].prefetch({keys[2].host, keys[2].pool});
+  if (charges_remote_host(pool, resource)) tables_[2].prefetch({keys[2].host, keys[2].pool});
 }
 
 std::array<QuotaTable::AccountKey, 3> QuotaTable::make_keys(const FlowKey& key, Direction pool,
@@ -75,10 +102,19 @@ std::array<QuotaTable::AccountKey, 3> QuotaTable::make_keys(const FlowKey& key, 
 
 bool QuotaTable::exceeds_eighths(const AccountKey& account, Resource resource,
                                  std::uint32_t count) const {
-  const std::uint32_t threshold = get_limit(account, resource) / 8 * count;
+  return get_usage(account, resource) > get_limit(account, resource) / 8 * count;
+}
+
+bool QuotaTable::has_account_above(const FlowKey& key, Direction pool, Resource resource,
+                                   std::uint32_t eighth_count) const {
+  const std::array<AccountKey, 3> keys = make_keys(key, pool, resource);
   // No host has more than its pool, whose row is in the CPU cache.
-  return get_usage({.pool = account.pool}, resource) > threshold &&
-         get_usage(account, resource) > threshold;
+  const std::uint32_t pool_usage = get_usage(keys[0], resource);
+  const auto is_above = [&](const AccountKey& account) __attribute__((always_inline)) {
+    return pool_usage > get_limit(account, resource) / 8 * eighth_count &&
+           exceeds_eighths(account, resource, eighth_count);
+  };
+  return is_above(keys[0]) || is_above(keys[1]) || is_above(keys[2]);
 }
 
 std::uint32_t QuotaTable::get_max_file_bytes(const Settings& settings) {
@@ -87,24 +123,6 @@ std::uint32_t QuotaTable::get_max_file_bytes(const Settings& settings) {
   return std::min(
       {limit.per_host, limit.per_partition / 4,
        std::max(limit.per_partition / (kFragmentShareDivisor + 1), kMinFragmentShareBytes)});
-}
-
-std::uint32_t QuotaTable::get_limit(const AccountKey& account, Resource resource) const {
-  const Limit& limit = resource == Resource::kFlows ? settings_.flow_limit : settings_.buffer_limit;
-  const std::uint32_t quarter = (limit.per_partition + 3) / 4;
-  const bool is_inbound = static_cast<Direction>(account.pool) == Direction::kInbound;
-  if (account.scope == Scope::kPartition) return is_inbound ? quarter : limit.per_partition;
-  // A popular server sends to many subscribers at once.
-  if (account.scope == Scope::kRemote && !is_inbound) return quarter;
-  if (resource != Resource::kFragmentBytes && resource != Resource::kFileBytes) {
-    return limit.per_host;
-  }
-  const AccountKey pool{{}, Scope::kPartition, account.pool, account.resource_index};
-  const std::uint32_t pool_limit = get_limit(pool, resource);
-  const std::uint32_t free_byte_count =
-      pool_limit - std::min(pool_limit, get_usage(pool, resource));
-  return std::min(limit.per_host,
-                  std::max(free_byte_count / kFragmentShareDivisor, kMinFragmentShareBytes));
 }
 
 }  // namespace chainkeeper::ids

@@ -33,8 +33,7 @@ class QuotaTable {
   // false, and changes nothing, if that would exceed a limit.
   bool charge(const FlowKey& key, Direction pool, Resource resource, std::int64_t amount);
 
-  // Prefetches the accounts that every flow of `key` has.
-  void prefetch_accounts(const FlowKey& key, Direction pool);
+  void prefetch_accounts(const FlowKey& key, Direction pool, Resource resource = Resource::kFlows);
 
   enum class Scope : std::uint32_t { kPartition, kSubscriber, kRemote };
 
@@ -53,6 +52,10 @@ class QuotaTable {
   // Returns whether the bytes of `account` exceed that many eighths of their limit.
   bool exceeds_eighths(const AccountKey& account, Resource resource, std::uint32_t count) const;
 
+  // Returns whether that holds for any account of make_keys.
+  bool has_account_above(const FlowKey& key, Direction pool, Resource resource,
+                         std::uint32_t eighth_count) const;
+
   // For a migration. No limit applies.
   void add_saved_usage(const AccountKey& account, Resource resource, std::uint32_t amount);
 
@@ -67,13 +70,11 @@ class QuotaTable {
   using Usage = std::array<std::uint32_t, static_cast<std::size_t>(Resource::kFileBytes) + 1>;
   using Accounts = Table<RowKey, Usage>;
 
-  Accounts::Row open_account(const AccountKey& account) {
-    return tables_[static_cast<std::size_t>(account.scope)].find_or_insert(
-        {account.host, account.pool});
-  }
-
+  Accounts::Row open_account(const AccountKey& account);
   std::uint32_t get_usage(const AccountKey& account, Resource resource) const;
   std::uint32_t get_limit(const AccountKey& account, Resource resource) const;
+
+  std::uint32_t get_pool_share(std::uint16_t pool, Resource resource) const;
 
   const Settings& settings_;
   std::array<Accounts, 3> tables_;  // By Scope, so that each remembers its most recent rows.

@@ -54,7 +54,7 @@ bool Reassembler::inspect_segment(Inspection& inspection) {
     has_new_bytes = inspect_unordered(inspection, segment);
   }
   segment.bytes = get_text(packet.payload);
-  if (segment.get_end() > depth_end) pass_depth(inspection, segment);
+  if (segment.get_end() > depth_end) pass_depth(inspection, get_range(segment));
   return has_new_bytes;
 }
 
@@ -117,10 +117,10 @@ void Reassembler::inspect_retransmission(const Inspection& inspection, const Win
   for (Match& match : matcher_.get_matches()) match.repetition = Repetition::kRetransmitted;
 }
 
-void Reassembler::pass_depth(Inspection& inspection, const Window& segment) {
+void Reassembler::pass_depth(Inspection& inspection, Range range) {
   const Position depth_end = kOrigin + settings_.stream_depth;
   const Stream& stream = inspection.get_stream();
-  inspection.counters.beyond_depth_bytes += segment.get_end() - std::max(segment.begin, depth_end);
+  inspection.counters.beyond_depth_bytes += range.end - std::max(range.begin, depth_end);
   if (settings_.drops_beyond_depth && inspection.has_packet) {
     inspection.drop_packet(DropReason::kStreamDepth);
   }
@@ -131,8 +131,8 @@ void Reassembler::pass_depth(Inspection& inspection, const Window& segment) {
   }
   // The position is still needed to validate a RST. A segment far ahead of an unfinished stream
   // must not move it, or one such segment would end the inspection.
-  if (stream.get_next_position() >= depth_end && segment.get_end() > stream.get_next_position()) {
-    streams_.skip_to(inspection, segment.get_end());
+  if (stream.get_next_position() >= depth_end && range.end > stream.get_next_position()) {
+    streams_.skip_to(inspection, range.end);
   }
 }
 

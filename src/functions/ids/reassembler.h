@@ -45,6 +45,9 @@ class Reassembler {
   // Returns whether the segment has payload bytes that were not inspected before.
   bool inspect_segment(Inspection& inspection);
 
+  // Accounts for the payload at `range`, which ends beyond stream_depth.
+  void pass_depth(Inspection& inspection, Range range);
+
   // Decides the conditions on absent bytes if the stream has no gap and ends before `end_sequence`.
   // Acknowledged gaps are skipped first. At expiry, all gaps are.
   void finish_message(Inspection& inspection, std::uint32_t end_sequence);
@@ -58,7 +61,6 @@ class Reassembler {
   void inspect_alone(Inspection& inspection);
   void match_packet_rules(const Window& segment);
   void inspect_retransmission(const Inspection& inspection, const Window& segment);
-  void pass_depth(Inspection& inspection, const Window& segment);
   bool inspect_unordered(Inspection& inspection, const Window& segment);
   bool is_keepalive(const Inspection& inspection, const Window& segment);
   bool ends_acknowledged_bytes(const Inspection& inspection, Position position);

@@ -87,10 +87,17 @@ Position UnacknowledgedBytes::count_bytes_in_flight(const Inspection& inspection
   return std::max<Position>(next - ranges_.intervals[0].begin, 0);
 }
 
-void UnacknowledgedBytes::prefetch_ranges(const FlowKey& key, const Flow& flow) {
+void UnacknowledgedBytes::prefetch_rows(const Packet& packet, const Flow& flow) const {
   Allocation allocation = get_copy_allocation(flow);
-  for (const Direction direction : {Direction::kOutbound, Direction::kInbound})
-    buffers_.prefetch_stream({key, allocation, direction});
+  const Direction peer = reverse_direction(packet.direction);
+  if (!packet.payload.empty()) {
+    buffers_.prefetch_held({packet.flow, allocation, packet.direction},
+                           unwrap_sequence({}, packet.tcp_sequence));
+  }
+  if ((flow.unacknowledged_mask & get_direction_bit(peer)) != 0) {
+    buffers_.prefetch_held({packet.flow, allocation, peer},
+                           unwrap_sequence({}, packet.tcp_acknowledgement - 1));
+  }
 }
 
 void UnacknowledgedBytes::erase_stream(const FlowKey& key, Flow& flow, Direction direction) {

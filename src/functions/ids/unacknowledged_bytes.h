@@ -28,7 +28,9 @@ class UnacknowledgedBytes {
   Position count_bytes_in_flight(const Inspection& inspection);
 
   void erase_stream(const FlowKey& key, Flow& flow, Direction direction);
-  void prefetch_ranges(const FlowKey& key, const Flow& flow);
+
+  // Prefetches the rows for the payload and the acknowledgement of `packet`.
+  void prefetch_rows(const Packet& packet, const Flow& flow) const;
 
  private:
   // Loads ranges_, and calls `use(const BufferOwner&)`.

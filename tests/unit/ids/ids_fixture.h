@@ -101,7 +101,8 @@ class Detector : public Harness {
   }
 
   std::size_t count_blob_rows() const {
-    return count_rows("ids", "blobs") + count_rows("ids", "interned_blobs");
+    return count_rows("ids", "blobs") + count_rows("ids", "held_ranges") +
+           count_rows("ids", "interned_blobs");
   }
 
   std::size_t count_quota_rows() const {
