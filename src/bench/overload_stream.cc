@@ -74,10 +74,6 @@ void OverloadStream::commit_step(OverloadStep step) {
   }
 }
 
-void OverloadStream::handle_outcome(OverloadStep step, const Outcome& outcome) {
-  if (step.kind == OverloadStep::Kind::kOpen) translations_.push_back(read_translation(outcome));
-}
-
 void OverloadStream::plan_open(std::uint16_t subscriber) {
   const Subscriber& host = hosts_[subscriber];
   const std::uint32_t opened_count = subscribers_[subscriber].opened_count;

@@ -37,8 +37,10 @@ class OverloadStream {
   Record write_step(OverloadStep step, MutableByteView buffer);
   void commit_step(OverloadStep step);
 
-  // Call it with the outcome of each committed step, in order.
-  void handle_outcome(OverloadStep step, const Outcome& outcome);
+  const PacketSpec& get_written_packet() const { return train_.get_taken_packet(); }
+
+  // Call it for each committed kOpen, in order.
+  void add_translation(const Translation& translation) { translations_.push_back(translation); }
 
   std::deque<Translation> take_translations() { return std::move(translations_); }
 

@@ -43,10 +43,6 @@ constexpr double kTrainsPerFlow =
     (kPacketsPerNewFlow * (1 - kOverLimitPacketShare) - kControlPacketsPerFlow) / kMeanTrainLength;
 constexpr double kMaxEndProbability = (kEndProbabilityExponent + 1) / kTrainsPerFlow;
 
-std::uint64_t get_remote_address(const PacketSpec& spec) {
-  return (spec.direction == kOutbound ? spec.destination : spec.source).address;
-}
-
 }  // namespace
 
 Translation read_translation(const Outcome& outcome) {
@@ -150,17 +146,14 @@ std::uint64_t PacketStream::count_established_flows() const {
   return std::ranges::count_if(flows_, &Flow::is_established);
 }
 
-void PacketStream::record_shed_packet() {
-  const PacketSpec& spec = train_.get_taken_packet();
-  if (spec.is_tcp && remote_hosts_with_gaps_.insert(get_remote_address(spec)).second) {
-    count_signature_after_gap();
-  }
+void PacketStream::record_gap(std::uint64_t remote_address) {
+  if (remote_hosts_with_gaps_.insert(remote_address).second)
+    counters_.signature_after_gap_count += remote_hosts_with_signatures_.count(remote_address);
 }
 
-void PacketStream::count_signature_after_gap() {
-  counters_.signature_after_gap_count +=
-      accounting_.last_packet_counter == &counters_.signature_count && train_.is_empty() &&
-      remote_hosts_with_gaps_.contains(get_remote_address(train_.get_taken_packet()));
+void PacketStream::record_signature(const PacketSpec& spec) {
+  remote_hosts_with_signatures_.insert(get_remote_address(spec));
+  counters_.signature_after_gap_count += remote_hosts_with_gaps_.count(get_remote_address(spec));
 }
 
 // Skips the send times at which there is nothing to send.

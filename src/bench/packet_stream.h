@@ -34,6 +34,10 @@ struct Translation {
 // `outcome` is that of a flow's first packet.
 Translation read_translation(const Outcome& outcome);
 
+inline std::uint64_t get_remote_address(const PacketSpec& spec) {
+  return (spec.direction == Direction::kOutbound ? spec.destination : spec.source).address;
+}
+
 // Totals of the packets that a stream has written.
 struct StreamCounters {
   std::uint64_t packet_count = 0;
@@ -76,8 +80,9 @@ class PacketStream {
     return true;
   }
 
-  // The packet that was just written is not sent. It still needs an outcome, in its turn.
-  void record_shed_packet();
+  const PacketSpec& get_written_packet() const { return train_.get_taken_packet(); }
+  // A TCP segment that was written for the host with `remote_address` is never sent.
+  void record_gap(std::uint64_t remote_address);
 
   // Call it with the outcome of each packet, in order.
   void handle_outcome(const Outcome& outcome) {
@@ -136,14 +141,14 @@ class PacketStream {
     counters_.byte_count += spec.ip_byte_count;
     if (accounting_.last_packet_counter && train_.is_empty()) {
       ++*accounting_.last_packet_counter;
-      if (!remote_hosts_with_gaps_.empty()) count_signature_after_gap();
+      if (accounting_.last_packet_counter == &counters_.signature_count) record_signature(spec);
     }
     if (accounting_.inbound_bucket && spec.direction == Direction::kInbound) [[unlikely]] {
       counters_.over_limit_count +=
           !accounting_.inbound_bucket->try_take(spec.ip_byte_count, next_time_);
     }
   }
-  void count_signature_after_gap();
+  void record_signature(const PacketSpec& spec);
 
   bool plan_next_train(Time end);
   bool plan_train();
@@ -198,6 +203,7 @@ class PacketStream {
   std::deque<std::uint64_t> awaited_indexes_;  // Of the first packets without an outcome.
   std::uint64_t outcome_count_ = 0;
   std::unordered_set<std::uint64_t> remote_hosts_with_gaps_;
+  std::unordered_multiset<std::uint64_t> remote_hosts_with_signatures_;
 };
 
 }  // namespace chainkeeper::bench

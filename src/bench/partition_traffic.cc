@@ -8,11 +8,24 @@ PartitionTraffic::PartitionTraffic(const TrafficModel& model, std::uint32_t part
       stream_(std::in_place, model, partition, /*learns_translations=*/true),
       overload_stream_(std::in_place, model, partition) {}
 
-void PartitionTraffic::record_shed_packet(Time due_time) {
-  last_due_time_ = due_time;
-  stream_->record_shed_packet();
-  edits_.push_back({.position = stream_->get_counters().packet_count - 1, .is_shed = true});
-  skip_shed_outcomes();
+void PartitionTraffic::record_postponed_packet(const PendingPacket& packet,
+                                               const PacketSpec& spec) {
+  edits_.push_back({packet_count_, Edit::Kind::kPostpone});
+  postponed_packets_[packet_count_++] = {
+      packet, spec.is_tcp ? std::optional(get_remote_address(spec)) : std::nullopt};
+}
+
+void PartitionTraffic::record_released_packet(std::uint64_t index) {
+  edits_.push_back({packet_count_, Edit::Kind::kRelease, index});
+  sent_packets_.push_back(postponed_packets_.extract(index).mapped().packet);
+}
+
+PendingPacket PartitionTraffic::record_dropped_packet(std::uint64_t index) {
+  edits_.push_back({packet_count_, Edit::Kind::kDrop, index});
+  const auto [packet, tcp_remote_address] = postponed_packets_.extract(index).mapped();
+  if (tcp_remote_address && !packet.is_added) stream_->record_gap(*tcp_remote_address);
+  add_translation(packet, {.verdict = Verdict::kLost});
+  return packet;
 }
 
 double PartitionTraffic::get_overload_share() const {
@@ -21,28 +34,35 @@ double PartitionTraffic::get_overload_share() const {
          model_.options.overloading_subscriber_count;
 }
 
-void PartitionTraffic::record_added_packet(OverloadStep step, Time due_time) {
+PendingPacket PartitionTraffic::take_added_packet(OverloadStep step, Time due_time) {
   overload_stream_->commit_step(step);
-  due_times_.push_back(due_time);
-  edits_.push_back(
-      {stream_->get_counters().packet_count, /*is_shed=*/false, step.kind, step.subscriber});
-  skip_shed_outcomes();
+  edits_.push_back({packet_count_, Edit::Kind::kAdd,
+                    std::uint64_t{step.subscriber} << 8U | static_cast<std::uint8_t>(step.kind)});
+  return {due_time,
+          step.kind == OverloadStep::Kind::kOpen ? overload_translations_.add_request()
+                                                 : TranslationOrder::kNoRequest,
+          /*is_added=*/true};
 }
 
-void PartitionTraffic::handle_added_outcome(const Outcome& outcome) {
-  overload_stream_->handle_outcome(edits_[next_edit_index_++].get_step(), outcome);
-  skip_shed_outcomes();
-}
-
-// Afterwards, an edit at outcome_position_ is an added packet.
-void PartitionTraffic::skip_shed_outcomes() {
-  for (; next_edit_index_ < edits_.size(); ++next_edit_index_, ++outcome_position_) {
-    const Edit& edit = edits_[next_edit_index_];
-    next_edit_position_ = edit.position;
-    if (!edit.is_shed || edit.position != outcome_position_) return;
-    stream_->handle_outcome({.verdict = Verdict::kLost});
+void PartitionTraffic::add_translation(const PendingPacket& packet, const Outcome& outcome) {
+  if (packet.translation_request == TranslationOrder::kNoRequest) [[likely]]
+    return;
+  const Translation translation = read_translation(outcome);
+  if (packet.is_added) {
+    overload_translations_.add_translation(packet.translation_request, translation,
+                                           *overload_stream_);
+  } else {
+    stream_translations_.add_translation(packet.translation_request, translation, *stream_);
   }
-  next_edit_position_ = UINT64_MAX;
+}
+
+// Returns the next edit, if it has `kind` and concerns the next packet.
+std::optional<PartitionTraffic::Edit> PartitionTraffic::take_edit(Edit::Kind kind) {
+  if (edits_.empty() || edits_.front().position != packet_count_ || edits_.front().kind != kind)
+    return std::nullopt;
+  const Edit edit = edits_.front();
+  edits_.pop_front();
+  return edit;
 }
 
 void PartitionTraffic::set_rate(Time start, double packets_per_second) {
@@ -57,10 +77,11 @@ Time PartitionTraffic::record_stamp(const Outcome& outcome) {
     stamps_.push_back({outcome.sequence, outcome.time, outcome.wait});
   }
   // A surplus outcome is for the verifier to report.
-  if (due_times_.empty()) return last_due_time_;
-  const Time due_time = due_times_.front();
-  due_times_.pop_front();
-  return due_time;
+  if (sent_packets_.empty()) return last_due_time_;
+  const PendingPacket packet = sent_packets_.front();
+  sent_packets_.pop_front();
+  add_translation(packet, outcome);
+  return packet.due_time;
 }
 
 PartitionTraffic::LiveStamp PartitionTraffic::take_stamp() {
@@ -72,6 +93,7 @@ void PartitionTraffic::rewind(std::span<const ReloadStamp> reloads) {
   reloads_.assign(reloads.begin(), reloads.end());
   end_time_ = stream_->get_next_time();
   next_change_index_ = 0;
+  packet_count_ = 0;
   stream_.emplace(model_, partition_, /*learns_translations=*/true, stream_->take_translations());
   overload_stream_.emplace(model_, partition_, overload_stream_->take_translations());
 }
@@ -88,13 +110,19 @@ void PartitionTraffic::read_records(ByteWriter& records, std::size_t max_record_
     ++read_count_;
     return body;
   };
+  // Returns the memory for the next packet of either stream.
+  const auto allocate_packet = [&](RecordKind kind, Time time, std::size_t byte_count) {
+    const bool is_postponed = take_edit(Edit::Kind::kPostpone).has_value();
+    const std::uint64_t index = packet_count_++;
+    if (!is_postponed) return allocate(kind, time, byte_count);
+    RegeneratedPacket& packet = regenerated_packets_[index];
+    packet = {kind, std::vector<std::uint8_t>(byte_count)};
+    return MutableByteView(packet.bytes);
+  };
   std::array<std::uint8_t, kFullPacketBytes> buffer;
-  const auto discard = [&](RecordKind, Time, std::size_t) { return MutableByteView(buffer); };
-  for (std::size_t record_count = 0; record_count < max_record_count;) {
+  for (const std::uint64_t first = read_count_; read_count_ - first < max_record_count;) {
     const bool is_last_rate = next_change_index_ == rate_changes_.size();
     const Time end = is_last_rate ? end_time_ : rate_changes_[next_change_index_].previous_end;
-    const bool is_edited =
-        !edits_.empty() && edits_.front().position == stream_->get_counters().packet_count;
     if (!reloads_.empty() && !skipped_sequences_.empty() &&
         skipped_sequences_.front() == read_count_) {
       const ReloadStamp& reload = reloads_.front();
@@ -103,18 +131,20 @@ void PartitionTraffic::read_records(ByteWriter& records, std::size_t max_record_
       reloads_.pop_front();
       skipped_sequences_.pop_front();
       ++read_count_;
-      ++record_count;
-    } else if (is_edited && !edits_.front().is_shed) {
-      const OverloadStep step = edits_.front().get_step();
+    } else if (const auto release = take_edit(Edit::Kind::kRelease)) {
+      const auto packet = regenerated_packets_.extract(release->operand);
+      const auto& [kind, bytes] = packet.mapped();
+      std::ranges::copy(bytes, allocate(kind, {}, bytes.size()).begin());
+    } else if (const auto drop = take_edit(Edit::Kind::kDrop)) {
+      regenerated_packets_.erase(drop->operand);
+    } else if (const auto addition = take_edit(Edit::Kind::kAdd)) {
+      const OverloadStep step{static_cast<OverloadStep::Kind>(addition->operand & 0xffU),
+                              static_cast<std::uint16_t>(addition->operand >> 8U)};
       const Record record = overload_stream_->write_step(step, buffer);
-      std::ranges::copy(record.body, allocate(record.kind, {}, record.body.size()).begin());
+      std::ranges::copy(record.body, allocate_packet(record.kind, {}, record.body.size()).begin());
       overload_stream_->commit_step(step);
-      edits_.pop_front();
-      ++record_count;
-    } else if (is_edited && stream_->write_next(end, discard)) {
-      edits_.pop_front();
-    } else if (!is_edited && stream_->write_next(end, allocate)) {
-      ++record_count;
+    } else if (stream_->write_next(end, allocate_packet)) {
+      continue;
     } else if (is_last_rate) {
       return;
     } else {

@@ -7,8 +7,11 @@
 #include <span>
 #include <vector>
 
+#include <absl/container/flat_hash_map.h>
+
 #include "bench/overload_stream.h"
 #include "bench/packet_stream.h"
+#include "bench/translation_order.h"
 #include "verify/outcome_digests.h"
 
 namespace chainkeeper::bench {
@@ -19,8 +22,15 @@ struct RateChange {
   double packets_per_second = 0;
 };
 
+// A packet that has neither an outcome nor was dropped.
+struct PendingPacket {
+  Time due_time;
+  std::uint32_t translation_request = TranslationOrder::kNoRequest;
+  bool is_added = false;  // Of an overload.
+};
+
 // Records only the rate schedule, the translations, digests of the outcomes and, with the live
-// clock, the stamp time of each batch and the packets that were shed or added.
+// clock, the stamp time of each batch and the packets that were added, postponed or dropped.
 class PartitionTraffic final : public PartitionSource {
  public:
   PartitionTraffic(const TrafficModel& model, std::uint32_t partition);
@@ -32,25 +42,37 @@ class PartitionTraffic final : public PartitionSource {
   // Use this instead of PacketStream::set_rate.
   void set_rate(Time start, double packets_per_second);
 
-  // Call it for each packet that is sent.
-  void record_due_time(Time time) {
-    last_due_time_ = time;
-    if (uses_live_clock_) due_times_.push_back(time);
+  // Call it after the stream has written a packet, and then one of the next two.
+  PendingPacket take_stream_packet(Time due_time) {
+    last_due_time_ = due_time;
+    if (!uses_live_clock_ || !stream_->take_translation_request()) return {due_time};
+    return {due_time, stream_translations_.add_request()};
   }
+  void record_sent_packet(const PendingPacket& packet) {
+    ++packet_count_;
+    if (uses_live_clock_) sent_packets_.push_back(packet);
+  }
+  // The edge has not sent the packet of `spec` at once.
+  void record_postponed_packet(const PendingPacket& packet, const PacketSpec& spec);
+
+  // Returns the index that the next packet gets.
+  std::uint64_t get_packet_count() const { return packet_count_; }
+  // One of them follows for each postponed packet.
+  void record_released_packet(std::uint64_t index);
+  PendingPacket record_dropped_packet(std::uint64_t index);
 
   Time get_last_due_time() const { return last_due_time_; }
-
-  // Call it, instead of record_due_time, for a packet of the stream that is shed.
-  void record_shed_packet(Time due_time);
 
   OverloadStream& get_overload_stream() { return *overload_stream_; }
   // Returns this partition's share of an overload.
   double get_overload_share() const;
-  // Call it for each packet of an overload that is sent. It commits `step`.
-  void record_added_packet(OverloadStep step, Time due_time);
+  // As take_stream_packet, for a packet of an overload. It commits `step`.
+  PendingPacket take_added_packet(OverloadStep step, Time due_time);
 
   // Returns whether the next outcome is that of such a packet.
-  bool awaits_added_packet() const { return outcome_position_ == next_edit_position_; }
+  bool awaits_added_packet() const {
+    return !sent_packets_.empty() && sent_packets_.front().is_added;
+  }
 
   // Returns the time at which the packet was due.
   Time handle_outcome(const Outcome& outcome) {
@@ -61,12 +83,7 @@ class PartitionTraffic final : public PartitionSource {
     position_.advance(outcome);
     if (outcome.kind == RecordKind::kTick && outcome.verdict != Verdict::kLost)
       return last_due_time_;
-    if (awaits_added_packet()) [[unlikely]] {
-      handle_added_outcome(outcome);
-    } else {
-      stream_->handle_outcome(outcome);
-      if (++outcome_position_ == next_edit_position_) skip_shed_outcomes();
-    }
+    if (!uses_live_clock_) stream_->handle_outcome(outcome);
     digests_.add_outcome(outcome);
     if (outcome.is_omission_refused) refused_sequences_.push_back(outcome.sequence);
     return uses_live_clock_ ? record_stamp(outcome) : outcome.time;
@@ -85,12 +102,26 @@ class PartitionTraffic final : public PartitionSource {
  private:
   // A difference between the stream's packets and those that were sent.
   struct Edit {
-    std::uint64_t position : 45;  // The number of earlier packets of the stream.
-    bool is_shed : 1;             // The packet at `position`. Otherwise a step precedes it.
-    OverloadStep::Kind step_kind : 2;
-    std::uint16_t step_subscriber;
+    enum class Kind : std::uint8_t {
+      kAdd,       // The packet with the index `position` is the OverloadStep in `operand`.
+      kPostpone,  // That packet is not sent in its turn.
+      kRelease,   // The postponed packet with the index `operand` precedes it.
+      kDrop,      // That one is never sent.
+    };
 
-    OverloadStep get_step() const { return {step_kind, step_subscriber}; }
+    std::uint64_t position : 62;
+    Kind kind : 2;
+    std::uint64_t operand = 0;
+  };
+
+  struct PostponedPacket {
+    PendingPacket packet;
+    std::optional<std::uint64_t> tcp_remote_address;
+  };
+
+  struct RegeneratedPacket {
+    RecordKind kind{};
+    std::vector<std::uint8_t> bytes;
   };
 
   struct LiveStamp {
@@ -99,8 +130,8 @@ class PartitionTraffic final : public PartitionSource {
     WaitCode wait = 0;
   };
 
-  void handle_added_outcome(const Outcome& outcome);
-  void skip_shed_outcomes();
+  void add_translation(const PendingPacket& packet, const Outcome& outcome);
+  std::optional<Edit> take_edit(Edit::Kind kind);
   Time record_stamp(const Outcome& outcome);
   LiveStamp take_stamp();
 
@@ -109,9 +140,11 @@ class PartitionTraffic final : public PartitionSource {
   std::optional<PacketStream> stream_;
   std::optional<OverloadStream> overload_stream_;
   std::deque<Edit> edits_;
-  std::size_t next_edit_index_ = 0;  // The first one that the outcomes have not passed.
-  std::uint64_t next_edit_position_ = UINT64_MAX;
-  std::uint64_t outcome_position_ = 0;
+  std::uint64_t packet_count_ = 0;  // Of both streams.
+  TranslationOrder stream_translations_;
+  TranslationOrder overload_translations_;
+  absl::flat_hash_map<std::uint64_t, PostponedPacket> postponed_packets_;      // By index.
+  absl::flat_hash_map<std::uint64_t, RegeneratedPacket> regenerated_packets_;  // Likewise.
   OutcomeDigests digests_;
   StampPosition position_;
   std::vector<RateChange> rate_changes_;
@@ -120,7 +153,7 @@ class PartitionTraffic final : public PartitionSource {
   Time last_due_time_;
 
   bool uses_live_clock_ = runs_as_deployed(model_.options.workload);
-  std::deque<Time> due_times_;    // Of the packets without an outcome.
+  std::deque<PendingPacket> sent_packets_;
   std::deque<LiveStamp> stamps_;  // Each change of the time or the wait.
   std::uint64_t read_count_ = 0;
   std::deque<std::uint64_t> skipped_sequences_;

@@ -19,6 +19,10 @@ constexpr std::uint64_t kOpenLoopPendingCount = UINT64_MAX;
 // The packets that are not queued this long after the end of a trial count as lost.
 constexpr Duration kGracePeriod = 2s;
 constexpr Duration kOutcomeTimeout = 60s;
+// Without an overload, later packets stay due instead of filling the fair queue. So a fault shows
+// as a delay, whatever the rate.
+constexpr std::size_t kMaxQueuedPacketCount = 16'384;
+constexpr Duration kMaxTargetDelay = 1s;
 
 }  // namespace
 
@@ -41,6 +45,23 @@ Sender::Sender(const ClusterAccess& access, const SenderOptions& options,
   client_.get_edge().set_outcome_handler([this](std::uint32_t partition, const Outcome& outcome) {
     handle_outcome(partition, outcome);
   });
+  client_.get_edge().set_queue_handlers(
+      {.handle_release =
+           [this](std::uint32_t partition, const QueuedPacket& packet) {
+             partitions_by_index_[partition]->record_released_packet(packet.tag);
+           },
+       .handle_drop =
+           [this](std::uint32_t partition, const QueuedPacket& packet) {
+             drop_packet(*partitions_by_index_[partition], packet.tag, packet.bytes.size());
+           }});
+  set_latency_limit(options.latency_limit);
+}
+
+void Sender::set_latency_limit(Duration limit) {
+  latency_limit_ = limit;
+  client_.get_edge().set_target_delay(
+      kDefaultTargetDelay *
+      (std::clamp<Duration>(limit, kLatencyLimit, kMaxTargetDelay) / kLatencyLimit));
 }
 
 TrialResult Sender::run_closed_loop(TrialControl& control) {
@@ -148,17 +169,18 @@ bool Sender::send_packets(Time end, std::uint64_t max_pending_count) {
   for (PartitionTraffic* traffic : partitions_) {
     const std::uint32_t partition = traffic->get_partition();
     if (edge.get_pending_count(partition) >= max_pending_count) continue;
+    Time due_time;
     const auto allocate = [&](RecordKind kind, Time time, std::size_t byte_count) {
-      traffic->record_due_time(time);
-      return edge.append_record(partition, kind, time, byte_count);
+      return edge.append_record(partition, kind, due_time = time, byte_count);
     };
-    const bool may_shed =
-        max_pending_count == kOpenLoopPendingCount && edge.is_congested(partition);
     std::uint32_t packet_count = 0;
-    while (packet_count < kMaxBurstPacketCount && edge.has_capacity(partition) &&
-           (may_shed ? offer_packet(*traffic, end)
-                     : traffic->get_stream().write_next(end, allocate))) {
-      ++packet_count;
+    for (; packet_count < kMaxBurstPacketCount && edge.has_capacity(partition); ++packet_count) {
+      if (max_pending_count != kOpenLoopPendingCount || edge.is_bypassed(partition)) [[likely]] {
+        if (!traffic->get_stream().write_next(end, allocate)) break;
+        traffic->record_sent_packet(traffic->take_stream_packet(due_time));
+      } else if (!offer_packet(*traffic, end)) {
+        break;
+      }
     }
     has_more |= packet_count == kMaxBurstPacketCount;
   }
@@ -166,23 +188,48 @@ bool Sender::send_packets(Time end, std::uint64_t max_pending_count) {
   return has_more;
 }
 
-// Queues or sheds the next packet of the workload. Returns false if none is due before `end`.
+// Offers the next packet of the workload. Returns false if none is due before `end`, or it must
+// wait.
 bool Sender::offer_packet(PartitionTraffic& traffic, Time end) {
+  if (!control_->overload &&
+      client_.get_edge().get_queued_count(traffic.get_partition()) >= kMaxQueuedPacketCount) {
+    return false;
+  }
   Record record;
   const auto allocate = [&](RecordKind kind, Time time, std::size_t byte_count) {
     record = {kind, time, ByteView(offered_packet_).first(byte_count)};
     return MutableByteView(offered_packet_);
   };
   if (!traffic.get_stream().write_next(end, allocate)) return false;
-  EdgeClient& edge = client_.get_edge();
-  if (edge.admit_record(traffic.get_partition(), record)) {
-    traffic.record_due_time(record.time);
-    return edge.submit_record(traffic.get_partition(), record);
+  const PacketSpec& spec = traffic.get_stream().get_written_packet();
+  const Admission admission = offer_record(traffic, record, spec, /*is_added=*/false);
+  const PendingPacket packet = traffic.take_stream_packet(record.time);
+  if (admission == Admission::kSent) {
+    traffic.record_sent_packet(packet);
+    return true;
   }
-  traffic.record_shed_packet(record.time);
-  shed_byte_count_ += record.body.size();
-  if (control_->overload) ++get_phase_totals(record.time).offered_count;
+  traffic.record_postponed_packet(packet, spec);
+  if (admission == Admission::kRefused)
+    drop_packet(traffic, traffic.get_packet_count() - 1, record.body.size());
   return true;
+}
+
+// The generator's replies do not wait for their requests, so both directions share one order.
+Admission Sender::offer_record(PartitionTraffic& traffic, const Record& record,
+                               const PacketSpec& spec, bool is_added) {
+  EdgeClient& edge = client_.get_edge();
+  return edge.offer_packet(
+      traffic.get_partition(),
+      {record.kind, record.body, {edge.get_time()}, traffic.get_packet_count()},
+      mix_hash(is_added ? UINT64_MAX : 0, get_remote_address(spec)));
+}
+
+void Sender::drop_packet(PartitionTraffic& traffic, std::uint64_t index, std::size_t byte_count) {
+  const PendingPacket packet = traffic.record_dropped_packet(index);
+  if (!packet.is_added) shed_byte_count_ += byte_count;
+  if (!control_->overload) return;
+  ++(packet.is_added ? result_.overload.get_added() : get_phase_totals(packet.due_time))
+        .offered_count;
 }
 
 // Offers the packets of the overload that are due at `offset` from the start of the trial. Returns
@@ -190,7 +237,6 @@ bool Sender::offer_packet(PartitionTraffic& traffic, Time end) {
 bool Sender::send_overload(Duration offset) {
   const OverloadPlan& plan = *control_->overload;
   if (plan.get_phase(offset) != OverloadPhase::kDuring) return false;
-  EdgeClient& edge = client_.get_edge();
   bool has_more = false;
   for (std::size_t index = 0; index < partitions_.size(); ++index) {
     PartitionTraffic& traffic = *partitions_[index];
@@ -203,14 +249,17 @@ bool Sender::send_overload(Duration offset) {
       const std::optional<OverloadStep> step = stream.choose_step();
       if (!step) continue;
       const Record record = stream.write_step(*step, offered_packet_);
-      if (edge.admit_record(traffic.get_partition(), record) &&
-          edge.submit_record(traffic.get_partition(), record)) {
-        traffic.record_added_packet(
-            *step, control_->start + plan.start +
-                       std::chrono::duration_cast<Duration>(1s * (position / rate)));
-      } else {
+      const PacketSpec& spec = stream.get_written_packet();
+      const Admission admission = offer_record(traffic, record, spec, /*is_added=*/true);
+      if (admission == Admission::kRefused) {
         ++result_.overload.get_added().offered_count;
+        continue;
       }
+      const PendingPacket packet = traffic.take_added_packet(
+          *step, control_->start + plan.start +
+                     std::chrono::duration_cast<Duration>(1s * (position / rate)));
+      admission == Admission::kSent ? traffic.record_sent_packet(packet)
+                                    : traffic.record_postponed_packet(packet, spec);
     }
     has_more |= position < due_count;
   }

@@ -53,12 +53,13 @@ class Sender final : private Node {
          std::vector<PartitionTraffic*> partitions);
 
   void set_flush_interval(Duration interval) { flush_interval_ = interval; }
-  void set_latency_limit(Duration limit) { latency_limit_ = limit; }
+  // A higher limit than the default raises EdgeOptions::target_delay in proportion.
+  void set_latency_limit(Duration limit);
 
   // Sends the packets before `control.end` as fast as the cluster answers.
   TrialResult run_closed_loop(TrialControl& control);
 
-  // Sends each packet when it is due, or sheds it as a gateway would. It gives up on the rest when
+  // Sends each packet when it is due, through the queues of a gateway. It gives up on the rest when
   // `control.max_late_count` is exceeded, or a while after the end.
   TrialResult run_open_loop(TrialControl& control);
 
@@ -79,6 +80,9 @@ class Sender final : private Node {
   void begin_trial(TrialControl& control);
   bool send_packets(Time end, std::uint64_t max_pending_count);
   bool offer_packet(PartitionTraffic& traffic, Time end);
+  Admission offer_record(PartitionTraffic& traffic, const Record& record, const PacketSpec& spec,
+                         bool is_added);
+  void drop_packet(PartitionTraffic& traffic, std::uint64_t index, std::size_t byte_count);
   bool send_overload(Duration offset);
   TrafficTotals& get_phase_totals(Time due_time);
   bool has_sent_all() const;

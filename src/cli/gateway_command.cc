@@ -172,8 +172,10 @@ void add_gateway_command(Command& program, const FunctionRegistry& registry) {
                      "Under load, how long a packet may wait for a larger batch (default 500us)");
   command.add_flag("--no-payload-bypass", options.worker.ignores_payload_waivers,
                    "Also send the payload that no function will read");
+  command.add_option("--target-delay TIME", options.worker.target_delay,
+                     "In an overload, how long packets may queue in the cluster (default 4ms)");
   command.add_flag("--no-shedding", options.worker.queues_overload,
-                   "Queue an overload instead of shedding it, for a load test with a closed loop");
+                   "Queue an overload in the order of arrival, for a load test with a closed loop");
   command.add_flag("--announce", options.announces,
                    "Tell the host's routing daemon when this gateway can forward");
   command.add_option("--withdraw-time TIME", options.withdraw_duration,

@@ -25,20 +25,23 @@ EdgeClient::EdgeClient(Transport& transport, GroupLocator& locator, const Cluste
       cluster_id_(layout.cluster_id),
       clock_mode_(layout.clock_mode),
       options_(options),
+      window_byte_count_(layout.window_byte_count),
       streams_(layout.partition_count),
       output_{.transport = transport},
       status_(transport, layout.cluster_id, options.role, options.identity) {
   if (clock_mode_ != ClockMode::kLive) options_.role = EdgeRole::kClient;
-  if (options.sheds_load && clock_mode_ == ClockMode::kLive) {
-    shedder_.emplace(layout.partition_count, transport.get_id().incarnation);
-  }
+  const std::uint64_t seed = transport.get_id().incarnation;
+  if (options.sheds_load && clock_mode_ == ClockMode::kLive) classifier_.emplace(seed);
   for (std::size_t index = 0; index < streams_.size(); ++index) {
     streams_[index].partition = index;
     set_max_frame_size(streams_[index], kInitialPayloadBytes);
-    streams_[index].costly_flows = CostlyFlowQueue(transport.get_id().incarnation);
+    if (classifier_) {
+      streams_[index].scheduler =
+          std::make_unique<PacketScheduler>(*classifier_, options.target_delay, seed + index);
+    }
     if (options.ignores_payload_waivers) continue;
-    streams_[index].waivers = WaiverTable(kMaxWaiverEntryCount / streams_.size(),
-                                          transport.get_id().incarnation, options.orders_refusals);
+    streams_[index].waivers =
+        WaiverTable(kMaxWaiverEntryCount / streams_.size(), seed, options.orders_refusals);
   }
 }
 
@@ -63,8 +66,9 @@ MutableByteView EdgeClient::append_record(Stream& stream, RecordKind kind, Time 
   if (clock_mode_ == ClockMode::kLive) {
     time = Time{origin.arrival_time.time_since_epoch()};
     stream.earliest_arrival_time =
-        std::min({stream.earliest_arrival_time, origin.arrival_time, input_start_});
+        std::min({stream.earliest_arrival_time, origin.get_earliest_time(), input_start_});
     has_new_packets_ |= is_packet(kind);
+    if (stream.scheduler) stream.scheduler->get_window().record_sent_packet(body_byte_count);
   }
   stream.queued_byte_count += byte_count;
   if (is_frame_full) send_frames(stream);
@@ -121,12 +125,8 @@ MonotonicTime EdgeClient::poll(MonotonicTime now) {
   now_ = now;
   input_start_ = MonotonicTime::max();
   MonotonicTime deadline = report_status();
+  if (classifier_) deadline = std::min(deadline, poll_schedulers());
   for (Stream& stream : streams_) {
-    if (shedder_ && options_.role != EdgeRole::kClient) {
-      stream.costly_flows.update_activation(is_congested(stream.partition), now);
-      if (stream.costly_flows.is_enabled() && release_held_packets(stream))
-        flush_partition(stream.partition);
-    }
     // A probe would replace this reply, and does not show the leader that its datagrams arrive.
     if (stream.link.is_report_due())
       stream.link.send_report(/*is_probe=*/false, prepare_output(stream));
@@ -137,12 +137,6 @@ MonotonicTime EdgeClient::poll(MonotonicTime now) {
       }
       send_frames(stream);
       deadline = std::min(deadline, probe_waiting_stream(stream));
-    }
-    if (shedder_) {
-      const MonotonicTime oldest_time =
-          stream.frames.empty() ? now : stream.frames.front().time.value_or(now);
-      shedder_->get_controller(stream.partition)
-          .poll(now - oldest_time, !has_capacity(stream.partition), stream.is_catching_up, now);
     }
     if (stream.feedback_deadline && now >= *stream.feedback_deadline) {
       stream.link.send_report(/*is_probe=*/false, prepare_output(stream));
@@ -172,30 +166,15 @@ void EdgeClient::set_max_frame_size(Stream& stream, std::size_t path_payload_byt
       (kIngressHeaderBytes - kIngressContinuationBytes);
 }
 
-// Returns whether it has appended a record.
-bool EdgeClient::release_held_packets(Stream& stream) {
-  const EdgeSequence first = stream.appended;
-  stream.costly_flows.release_packets(
-      [&](const CostlyFlowQueue::HeldPacket& packet) {
-        std::ranges::copy(
-            packet.bytes,
-            append_record(stream, packet.kind, Time(), packet.bytes.size(), packet.origin).begin());
-        return stream.appended - 1;
-      },
-      [&](const CostlyFlowQueue::HeldPacket& packet) {
-        ++shed_count_;
-        record_loss(stream.partition, packet.origin.other_partition);
-      });
-  return stream.appended != first;
-}
-
-void EdgeClient::close_frame(Stream& stream) {
+void EdgeClient::close_frame(Stream& stream) const {
   if (stream.closed == stream.appended) return;
   const ByteView bytes =
       stream.block.get_view().first(stream.block_offset).subspan(stream.open_frame_offset);
-  stream.frames.push_back({stream.closed, stream.appended, stream.block.slice(bytes)});
-  stream.frames.back().earliest_arrival_time =
-      std::exchange(stream.earliest_arrival_time, MonotonicTime::max());
+  Frame& frame =
+      stream.frames.emplace_back(Frame{stream.closed, stream.appended, stream.block.slice(bytes)});
+  frame.earliest_arrival_time = std::exchange(stream.earliest_arrival_time, MonotonicTime::max());
+  frame.close_time = now_;
+  if (stream.scheduler) frame.mark = stream.scheduler->get_window().get_mark();
   stream.open_frame_offset = stream.block_offset;
   stream.closed = stream.appended;
 }

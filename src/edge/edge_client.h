@@ -3,13 +3,13 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <utility>
 #include <vector>
 
-#include "edge/costly_flow_queue.h"
 #include "edge/delay_summary.h"
-#include "edge/load_shedder.h"
+#include "edge/packet_scheduler.h"
 #include "edge/status_sender.h"
 #include "protocol/datagram_stream.h"
 #include "protocol/edge_frames.h"
@@ -19,6 +19,8 @@
 #include "runtime/waiver_table.h"
 
 namespace chainkeeper {
+
+inline constexpr Duration kDefaultTargetDelay = 4ms;
 
 struct EdgeOptions {
   // The largest UDP payload in either direction; the path's MTU may lower it. With 1, each record
@@ -34,8 +36,11 @@ struct EdgeOptions {
   bool orders_refusals = true;
   // Required for any record that is_command.
   bool sends_commands = false;
-  // For a sender that cannot wait, and so calls admit_record. It has no effect in capture time.
+  // For a sender that cannot wait, and so calls offer_packet. It has no effect in capture time.
   bool sheds_load = false;
+  // With `sheds_load`: the queueing inside the cluster that an overload may cause. See
+  // CreditWindow.
+  Duration target_delay = kDefaultTargetDelay;
   EdgeRole role = EdgeRole::kClient;  // It has no effect in capture time.
   GatewayIdentity identity;           // An empty name selects the default.
   // One thread of a gateway sends the status of all, which this returns. The others send none.
@@ -54,6 +59,16 @@ struct EdgeCounters {
 // partition. The views are valid during the call. It may append records.
 using OutcomeHandler = std::function<void(std::uint32_t partition, const Outcome& outcome)>;
 
+enum class Admission : std::uint8_t { kSent, kQueued, kRefused };
+
+// One of them receives each packet whose admission was kQueued. They may not queue records.
+struct QueueHandlers {
+  using Handler = std::function<void(std::uint32_t partition, const QueuedPacket& packet)>;
+
+  Handler handle_release = [](std::uint32_t, const QueuedPacket&) {};  // It has been appended.
+  Handler handle_drop = [](std::uint32_t, const QueuedPacket&) {};
+};
+
 // Sends records to the leaders of their partitions until they are stamped, exactly once, and
 // applies the released actions to them. Use it through ClusterClient.
 class EdgeClient {
@@ -67,39 +82,25 @@ class EdgeClient {
     return streams_[partition].queued_byte_count < options_.max_queued_byte_count;
   }
 
-  // While this is false, admit_record returns true for every record.
-  bool is_congested(std::uint32_t partition) const {
-    return shedder_ && shedder_->is_congested(partition);
+  void set_target_delay(Duration delay);  // As in EdgeOptions.
+  void set_queue_handlers(QueueHandlers handlers) { queue_handlers_ = std::move(handlers); }
+
+  // Appends `packet`, or queues or refuses it as PacketScheduler does. `order_key` replaces that of
+  // its flow. Without `sheds_load` it equals submit_record.
+  Admission offer_packet(std::uint32_t partition, const QueuedPacket& packet,
+                         std::optional<OrderKey> order_key = {});
+
+  // While this is true, append_record can replace offer_packet for a packet that is no fragment.
+  bool is_bypassed(std::uint32_t partition) const {
+    const Stream& stream = streams_[partition];
+    return has_capacity(partition) && (!stream.scheduler || stream.scheduler->is_bypassed());
   }
 
-  // Returns false if the partition is overloaded, and the caller must drop the packet of `record`
-  // instead of queueing it.
-  bool admit_record(std::uint32_t partition, const Record& record,
-                    std::optional<std::uint16_t> other_partition = {}) {
-    if (!is_congested(partition) || !is_packet(record.kind) ||
-        shedder_->admit_packet(partition, record, now_)) {
-      return true;
-    }
-    record_loss(partition, other_partition);
-    return false;
+  // Returns whether a drop now is due to the partition's load, as opposed to a stall.
+  bool is_overloaded(std::uint32_t partition) const {
+    const Stream& stream = streams_[partition];
+    return stream.scheduler && !stream.scheduler->is_stalled(now_);
   }
-
-  // Returns true if the client has taken the admitted packet of `record` into its CostlyFlowQueue.
-  // It then appends the record later, or sheds it.
-  bool hold_costly_packet(std::uint32_t partition, const Record& record,
-                          const PacketOrigin& origin) {
-    Stream& stream = streams_[partition];
-    if (!stream.costly_flows.is_enabled()) [[likely]]
-      return false;
-    // A new flow waits for the outcome of this packet, so no held packet may take its capacity.
-    release_held_packets(stream);
-    if (!stream.costly_flows.is_enabled() || !has_capacity(partition)) return false;
-    const bool is_held = stream.costly_flows.hold_packet(record, origin);
-    release_held_packets(stream);
-    return is_held;
-  }
-  // Returns how many of those packets were shed since the previous call.
-  std::uint64_t take_shed_count() { return std::exchange(shed_count_, 0); }
 
   // Tells the functions that packets of one or of any partition were lost for the cluster's own
   // reasons. The client does so itself for those that it refuses, or reports as lost.
@@ -114,6 +115,7 @@ class EdgeClient {
 
   // The client reads no clock. Records without a PacketOrigin arrive at its latest time.
   void advance_time(MonotonicTime now) { now_ = std::max(now_, now); }
+  MonotonicTime get_time() const { return now_; }
   // The records up to the next poll may have waited for `duration` before their caller read them.
   void record_input_delay(Duration duration, MonotonicTime now) { input_start_ = now - duration; }
 
@@ -144,9 +146,13 @@ class EdgeClient {
   // Returns the number of records without an outcome, in one partition or in all.
   std::uint64_t get_pending_count(std::uint32_t partition) const {
     const Stream& stream = streams_[partition];
-    return stream.appended - stream.received + stream.costly_flows.get_held_count();
+    return stream.appended - stream.received + stream.get_queued_count();
   }
   std::uint64_t get_pending_count() const;
+  // Returns the number of those that wait in the fair queue.
+  std::size_t get_queued_count(std::uint32_t partition) const {
+    return streams_[partition].get_queued_count();
+  }
 
   // Returns the number of appended records that are known to be stamped.
   std::uint64_t get_stamped_count(std::uint32_t partition) const {
@@ -170,6 +176,8 @@ class EdgeClient {
     SharedBytes sent_bytes;  // The same without the waived payloads, from the first transmission.
     MonotonicTime earliest_arrival_time;              // As in IngressFrameHeader.
     std::uint64_t min_waiver_sequence = kNoOmission;  // Of `sent_bytes`; see IngressFrameHeader.
+    MonotonicTime close_time;
+    CreditWindow::Mark mark;
   };
 
   struct HairpinRecord {
@@ -178,6 +186,10 @@ class EdgeClient {
   };
 
   struct Stream {
+    std::size_t get_queued_count() const {
+      return scheduler ? scheduler->get_queue().get_packet_count() : 0;
+    }
+
     std::uint16_t partition = 0;
     Generation generation = 0;
     std::uint64_t term = 0;
@@ -199,9 +211,8 @@ class EdgeClient {
     EdgeSequence sent = 0;  // To the current leader.
     DatagramStream link;
     bool is_window_full = false;  // The leader's.
-    bool is_catching_up = false;  // As in EgressHeader.
     PartitionProgress losses;
-    CostlyFlowQueue costly_flows;
+    std::unique_ptr<PacketScheduler> scheduler;  // With `sheds_load`.
     std::deque<HairpinRecord> hairpins;  // The records with another pass, until their outcomes.
 
     EdgeSequence received = 0;
@@ -219,13 +230,17 @@ class EdgeClient {
   void set_max_frame_size(Stream& stream, std::size_t path_payload_byte_count) const;
   MutableByteView append_record(Stream& stream, RecordKind kind, Time time,
                                 std::size_t body_byte_count, const PacketOrigin& origin);
-  bool release_held_packets(Stream& stream);
-  static void close_frame(Stream& stream);
+  void close_frame(Stream& stream) const;
   void send_frames(Stream& stream);
   void send_frame(Stream& stream, Frame& frame);
   StreamOutput& prepare_output(Stream& stream);
   std::uint32_t get_wait_milliseconds(const Stream& stream) const;
   std::optional<Time> get_live_time(Duration offset = {}) const;
+
+  // In edge_admission.cc.
+  MonotonicTime poll_schedulers();
+  void append_packet(Stream& stream, const QueuedPacket& packet, Duration expected_cost);
+  void drop_queued_packet(Stream& stream, const QueuedPacket& packet);
 
   // In edge_outcomes.cc.
   bool adopt_leader(Stream& stream, Generation generation, std::uint64_t term,
@@ -251,14 +266,16 @@ class EdgeClient {
   ClockMode clock_mode_;
   EdgeOptions options_;
   OutcomeHandler handle_outcome_ = [](std::uint32_t, const Outcome&) {};
-  std::vector<Stream> streams_;  // By partition.
-  std::optional<LoadShedder> shedder_;
+  QueueHandlers queue_handlers_;
+  std::size_t window_byte_count_;
+  std::optional<PacketClassifier> classifier_;  // With `sheds_load`.
+  std::vector<Stream> streams_;                 // By partition.
+  std::size_t backlog_count_ = 0;               // The streams with queued packets at the last poll.
   ProbeQueue probes_{{.turn_interval = 1ms}};
   StreamOutput output_;
   ByteWriter frame_header_;
   ByteWriter generated_packets_;
   EdgeCounters counters_;
-  std::uint64_t shed_count_ = 0;
   DelaySummary delays_;
   StatusSender status_;
   MonotonicTime input_start_ = MonotonicTime::max();

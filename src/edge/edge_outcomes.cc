@@ -34,7 +34,6 @@ void EdgeClient::handle_datagram(const SocketAddress& from, ByteView datagram, M
   record_stamped_frames(stream, header.stamped);
   report_lost_records(stream, header.base);
   stream.is_window_full = header.is_window_full;
-  stream.is_catching_up = header.is_catching_up;
   if (header.reload_end_sequence > stream.reload_end_sequence) withdraw_waivers(stream, header);
   // The leader sends refused outcomes again, or reports them as lost.
   const bool is_refused = options_.role != EdgeRole::kClient && now >= header.lease_end;
@@ -131,7 +130,8 @@ void EdgeClient::retire_record(Stream& stream, Visitor visit) {
   delays_.add_delay(delay, retired.end - retired.first);
   stream.latency =
       smooth_delay(stream.latency, std::min(delay, kMaxSmoothedLatency), /*weight=*/16);
-  if (shedder_) shedder_->get_controller(stream.partition).record_frame_delay(delay);
+  if (stream.scheduler)
+    stream.scheduler->retire_frame(retired.mark, retired.close_time, stream.stamps.min_time, now_);
   stream.frames.pop_front();
   --stream.stamped_frame_count;
   stream.received_offset = kIngressFrameHeaderBytes;
@@ -166,11 +166,9 @@ void EdgeClient::receive_outcomes(Stream& stream, ByteView frame) {
       if (clock_mode_ == ClockMode::kLive && is_packet(record.kind))
         outcome.wait = stamps.arrivals.get_wait(outcome.time, record.time);
       stamps.first_sequence += record.kind == RecordKind::kTick ? 0 : 1;
-      const bool is_sampled = shedder_ && shedder_->sample_record(stream.partition, record);
-      const std::optional<std::uint64_t> flow_hash = stream.costly_flows.identify_flow(record);
+      if (stream.scheduler) stream.scheduler->begin_outcome(record);
       merged_actions.apply_next(body, outcome, generated_packets_);
-      stream.costly_flows.record_outcome(flow_hash, outcome.reported_cost);
-      if (shedder_) shedder_->record_outcome(stream.partition, record, outcome, is_sampled, now_);
+      if (stream.scheduler) stream.scheduler->end_outcome(outcome);
       if (outcome.waiver != nullptr && outcome.sequence >= stream.reload_end_sequence) {
         stream.waivers.apply_waiver(*outcome.waiver, sequence,
                                     get_live_time().value_or(outcome.time),
@@ -195,7 +193,6 @@ void EdgeClient::report_lost_records(Stream& stream, EdgeSequence end) {
     ++counters_.lost_record_count;
     retire_record(stream, [&](const Record& record, MutableByteView /*body*/) {
       if (is_packet(record.kind)) record_loss(stream.partition, outcome_origin_.other_partition);
-      stream.costly_flows.record_outcome(stream.costly_flows.identify_flow(record), /*cost=*/0s);
       handle_outcome_(stream.partition,
                       Outcome{.verdict = Verdict::kLost, .is_resumed = record.is_resumed});
     });

@@ -29,10 +29,12 @@ EdgeProgress EdgeClient::collect_progress() const {
     for (const Frame& frame : stream.frames)
       own.own.add_pending_packet(frame.earliest_arrival_time);
     for (const HairpinRecord& record : stream.hairpins) add_hairpin_packet(record.origin);
-    stream.costly_flows.visit_held_packets([&](const CostlyFlowQueue::HeldPacket& packet) {
-      own.own.add_pending_packet(packet.origin.arrival_time);
-      add_hairpin_packet(packet.origin);
-    });
+    if (stream.scheduler) {
+      stream.scheduler->get_queue().visit_origins([&](const PacketOrigin& origin) {
+        own.own.add_pending_packet(origin.arrival_time);
+        add_hairpin_packet(origin);
+      });
+    }
     if (get_pending_count(stream.partition) > 0 ||
         std::max(own.own.loss_time, own.hairpin.loss_time) != MonotonicTime::min()) {
       progress.partitions[stream.partition].merge_progress(own);

@@ -125,7 +125,6 @@ void GatewayWorker::run_once(Duration max_wait) {
   interfaces_->flush();
   choose_input_mode();
   report_losses();
-  counters_.add_drops(GatewayDrop::kOverload, get_edge().take_shed_count());
   if (now_ >= next_report_time_) report_progress();
 }
 
@@ -221,6 +220,7 @@ void GatewayWorker::open_session(const ClusterAccess& access) {
   EdgeOptions options{.ignores_payload_waivers = options_.ignores_payload_waivers,
                       .sheds_load = !options_.queues_overload,
                       .role = options_.role};
+  options.target_delay = options_.target_delay;
   options.identity = options_.identity;
   options.sends_status = index_ == 0;
   options.get_progress = [this] {
@@ -246,6 +246,10 @@ void GatewayWorker::open_session(const ClusterAccess& access) {
   session_ = std::move(session);
 
   get_edge().set_outcome_handler(std::bind_front(&GatewayWorker::handle_outcome, this));
+  get_edge().set_queue_handlers(
+      {.handle_drop = [this](std::uint32_t partition, const QueuedPacket&) {
+        count_refusal(partition);
+      }});
   set_polling(false);
   session_->transport.watch_descriptor(queues_[index_].get_descriptor(),
                                        [this] { receive_handoffs(); });
@@ -304,16 +308,18 @@ void GatewayWorker::receive_handoffs() {
 
 bool GatewayWorker::submit_record(std::uint32_t partition, const Record& record) {
   if (record.kind == RecordKind::kHairpinPacket && try_hand_off(partition, record)) return true;
-  const PacketOrigin origin{
-      is_packet(record.kind) ? forwarder_.get_arrival_time() : get_monotonic_time(),
-      find_other_partition(partition, record)};
-  if (!get_edge().admit_record(partition, record, origin.other_partition)) {
-    counters_.add_drops(GatewayDrop::kOverload);
-    return true;
-  }
   session_->flushes.add_record(partition);
-  return get_edge().hold_costly_packet(partition, record, origin) ||
-         get_edge().submit_record(partition, record, origin);
+  if (!is_packet(record.kind))
+    return get_edge().submit_record(partition, record, {get_monotonic_time()});
+  const PacketOrigin origin{forwarder_.get_arrival_time(), find_other_partition(partition, record)};
+  if (get_edge().offer_packet(partition, {record.kind, record.body, origin}) == Admission::kRefused)
+    count_refusal(partition);
+  return true;
+}
+
+void GatewayWorker::count_refusal(std::uint32_t partition) {
+  counters_.add_drops(get_edge().is_overloaded(partition) ? GatewayDrop::kOverload
+                                                          : GatewayDrop::kQueueFull);
 }
 
 // Returns nothing unless `record` is a packet between subscribers of two partitions.

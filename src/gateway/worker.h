@@ -16,9 +16,10 @@
 namespace chainkeeper {
 
 struct WorkerOptions {
-  Duration flush_interval = 500us;       // As in FlushSchedule.
-  bool ignores_payload_waivers = false;  // As in EdgeOptions.
-  bool queues_overload = false;          // Instead of shedding it.
+  Duration flush_interval = 500us;              // As in FlushSchedule.
+  bool ignores_payload_waivers = false;         // As in EdgeOptions.
+  bool queues_overload = false;                 // Instead of shedding it.
+  Duration target_delay = kDefaultTargetDelay;  // As in EdgeOptions.
   EdgeRole role = EdgeRole::kGateway;
   GatewayIdentity identity;                                  // As in EdgeOptions.
   MonotonicTime initial_plan_expiry = MonotonicTime::max();  // As in Forwarder::set_plan.
@@ -111,6 +112,7 @@ class GatewayWorker {
   void receive_packets(int descriptor);
   void receive_handoffs();
   bool submit_record(std::uint32_t partition, const Record& record);
+  void count_refusal(std::uint32_t partition);
   std::optional<std::uint16_t> find_other_partition(std::uint32_t partition,
                                                     const Record& record) const;
   bool try_hand_off(std::uint32_t partition, const Record& record);

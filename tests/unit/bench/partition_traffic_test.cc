@@ -98,7 +98,7 @@ TEST_F(PartitionTrafficTest, RegeneratesTheRecordsAfterStallsRateChangesAndEarly
   EXPECT_TRUE(std::ranges::equal(regenerated.get_view(), records_.get_view()));
 }
 
-TEST(OverloadTrafficTest, RegeneratesTheRecordsWithoutShedPacketsAndWithAddedOnes) {
+TEST(OverloadTrafficTest, RegeneratesTheRecordsWithAddedPostponedAndDroppedPackets) {
   for (const OverloadKind kind :
        {OverloadKind::kPackets, OverloadKind::kFlows, OverloadKind::kText}) {
     const TrafficModel model{
@@ -119,18 +119,47 @@ TEST(OverloadTrafficTest, RegeneratesTheRecordsWithoutShedPacketsAndWithAddedOne
       record = {record_kind, Time{}, ByteView(buffer).first(byte_count)};
       return MutableByteView(buffer);
     };
-    while (traffic.get_stream().get_next_time() < kOpeningEndTime) {
+    struct Postponed {
+      std::uint64_t index = 0;
+      bool is_added = false;
+      RecordKind kind{};
+      std::vector<std::uint8_t> bytes;
+    };
+    std::vector<Postponed> postponed;
+    const auto send_or_postpone = [&](const PendingPacket& packet, const PacketSpec& spec) {
+      if (random.generate_below(2) == 0) {
+        postponed.push_back({traffic.get_packet_count(),
+                             packet.is_added,
+                             record.kind,
+                             {record.body.begin(), record.body.end()}});
+        return traffic.record_postponed_packet(packet, spec);
+      }
+      write_record(records, record);
+      traffic.record_sent_packet(packet);
+      added_count += packet.is_added ? 1 : 0;
+    };
+    while (traffic.get_stream().get_next_time() < kOpeningEndTime || !postponed.empty()) {
       for (int count = 0; count < 20 && traffic.get_stream().write_next(kOpeningEndTime, allocate);
            ++count) {
-        random.generate_below(4) == 0 ? traffic.record_shed_packet({})
-                                      : write_record(records, record);
-        const std::optional<OverloadStep> step = traffic.get_overload_stream().choose_step();
+        send_or_postpone(traffic.take_stream_packet({}), traffic.get_stream().get_written_packet());
+        OverloadStream& overload = traffic.get_overload_stream();
+        const std::optional<OverloadStep> step = overload.choose_step();
         if (!step) continue;
-        record = traffic.get_overload_stream().write_step(*step, buffer);
+        record = overload.write_step(*step, buffer);
         if (random.generate_below(4) == 0) continue;
-        write_record(records, record);
-        traffic.record_added_packet(*step, {});
-        ++added_count;
+        send_or_postpone(traffic.take_added_packet(*step, {}), overload.get_written_packet());
+      }
+      for (std::size_t count = (postponed.size() + 1) / 2; count > 0; --count) {
+        std::swap(postponed[random.generate_below(postponed.size())], postponed.back());
+        const Postponed& packet = postponed.back();
+        if (random.generate_below(4) == 0) {
+          traffic.record_dropped_packet(packet.index);
+        } else {
+          write_record(records, {packet.kind, Time{}, packet.bytes});
+          traffic.record_released_packet(packet.index);
+          added_count += packet.is_added ? 1 : 0;
+        }
+        postponed.pop_back();
       }
       for (ByteReader reader(records.get_view().subspan(answered_byte_count));
            !reader.is_at_end();) {

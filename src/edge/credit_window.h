@@ -1,0 +1,131 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "edge/load_average.h"
+
+namespace chainkeeper {
+
+// A *cost* is an estimate of the cluster's CPU time: this, plus Outcome::reported_cost.
+constexpr Duration get_base_cost(std::size_t byte_count) { return 1us + Duration{byte_count}; }
+
+// Bounds the cost that one edge has in flight to one partition, to what that partition delivers in
+// the *horizon*: twice its unloaded delay plus a target. A stamped packet can be neither dropped
+// nor overtaken, so any further backlog must wait at the edge.
+//
+// A stall at the usual load is best drained in the order of arrival. So the window is *enforced*
+// only once it is full while the load surges, or has been full for kBurstDuration. That decides
+// where packets wait, and never whether they are dropped.
+class CreditWindow {
+ public:
+  // The totals when a frame was closed.
+  struct Mark {
+    Duration base_cost{};
+    Duration charged_cost{};
+    Duration delivered_cost{};
+  };
+
+  explicit CreditWindow(Duration target_delay) : target_delay_(target_delay) {}
+
+  void set_target_delay(Duration delay) { target_delay_ = delay; }
+
+  // While this is true, a packet needs no credit.
+  bool admits_without_credit() const { return sent_.charged_cost < free_limit_; }
+  bool has_credit() const { return !is_full() && sent_.charged_cost < paced_limit_; }
+  bool is_enforced() const { return now_ < enforcement_end_; }
+  // Call it when a packet must wait for credit.
+  void start_enforcement();
+
+  // Charges the packet with get_mean_reported_cost.
+  void record_sent_packet(std::size_t byte_count) {
+    sent_.base_cost += get_base_cost(byte_count);
+    sent_.charged_cost += get_base_cost(byte_count) + mean_reported_cost_;
+  }
+  // Replaces that estimate for the last packet.
+  void set_expected_cost(Duration cost) { sent_.charged_cost += cost - mean_reported_cost_; }
+  Duration get_mean_reported_cost() const { return mean_reported_cost_; }
+
+  Mark get_mark() const { return sent_; }
+  // Call it for each outcome.
+  void add_reported_cost(Duration cost) {
+    sent_.delivered_cost += cost;
+    ++outcome_count_;
+  }
+  // The frame with `mark`, which left at `send_time`, has all its outcomes. `stamp_time` is that of
+  // the last one.
+  void retire_frame(const Mark& mark, MonotonicTime send_time, Time stamp_time, MonotonicTime now);
+
+  // `oldest_send_time` is that of the first frame that is not retired, or `now`.
+  void poll(MonotonicTime oldest_send_time, bool has_waiting_packets, MonotonicTime now);
+  // Returns when a waiting packet may have credit without a further outcome.
+  MonotonicTime get_pacing_deadline() const {
+    return is_full() ? MonotonicTime::max() : now_ + get_horizon() / kPacingStepCount;
+  }
+
+ private:
+  // The window's size without any delivery.
+  static constexpr Duration kMinSize = 250us;
+  static constexpr Duration kBurstDuration = 1s;
+  // The load surges if its mean over kRecentPeriod exceeds that over kUsualPeriod by
+  // kSurgeFactor.
+  static constexpr Duration kRecentPeriod = 100ms;
+  static constexpr Duration kUsualPeriod = 500ms;
+  static constexpr double kSurgeFactor = 1.125;
+  // A frame that is this many horizons old shows that the costs in flight are underestimated.
+  static constexpr int kOverdueFactor = 4;
+  // A window that leaves at once forms one batch, and the chain's steps then idle in turn.
+  static constexpr int kPacingStepCount = 8;
+  static constexpr double kPacingGain = 2;
+  static constexpr int kMaxDrainRoundCount = 4;
+  static constexpr int kMinHorizonsPerDrain = 32;
+  static constexpr Duration kMinDrainInterval = 2s;
+
+  // A standing queue hides the unloaded delay. So all edges empty it at the same whole seconds of
+  // the partition's clock, much as BBR does.
+  struct Drain {
+    std::int64_t second = 0;  // Of the last outcome outside a drain.
+    int round_count = 0;      // 0 unless one is in progress.
+    MonotonicTime round_start;
+    Duration min_delay{};
+  };
+
+  Duration get_horizon() const { return 2 * unloaded_delay_ + target_delay_; }
+  Duration get_size() const { return is_overdue_ || drain_.round_count > 0 ? kMinSize : size_; }
+  bool is_full() const { return sent_.charged_cost - retired_.charged_cost >= get_size(); }
+  void continue_drain(MonotonicTime send_time, MonotonicTime now);
+  void update_loads();
+
+  Mark sent_;
+  Duration free_limit_ = kMinSize;  // This and the other limits are of `sent_.charged_cost`.
+  Duration mean_reported_cost_{};
+  std::int64_t outcome_count_ = 0;  // Since `load_time_`.
+  Mark retired_;
+  Duration target_delay_;
+  Duration size_ = kMinSize;
+  Duration paced_limit_ = Duration::max();
+  Duration surge_limit_{};
+  bool is_overdue_ = false;
+  MonotonicTime now_;
+  MonotonicTime credit_time_;  // When credit was last left over.
+  MonotonicTime enforcement_end_;
+
+  double delivery_rate_ = 0;  // Cost per time, smoothed over a few frames.
+  // Its highest value in this period and the previous one. A period
+  // lasts kRecentPeriod and a round trip, so no stall ends both.
+  std::array<double, 2> delivery_rates_{};
+  MonotonicTime rate_period_start_;
+  Duration unloaded_delay_{};
+  Drain drain_;
+
+  LoadAverage recent_load_{kRecentPeriod};
+  LoadAverage usual_load_{kUsualPeriod};
+  // The load before the enforcement. It adds to the delivery rate, so that the edges of one
+  // partition share it by their earlier loads.
+  double earlier_load_ = 0;
+  MonotonicTime load_time_;
+  Mark averaged_sent_;  // The totals at `load_time_`.
+  Duration averaged_retired_cost_{};
+};
+
+}  // namespace chainkeeper

@@ -1,0 +1,85 @@
+// The part of EdgeClient that passes the packets of a sender that cannot wait through the
+// PacketScheduler of their partition.
+#include <algorithm>
+
+#include "edge/edge_client.h"
+#include "packet/datagram_hash.h"
+
+namespace chainkeeper {
+namespace {
+
+// For the fair queues of all partitions together.
+constexpr std::size_t kMaxBacklogBytes = std::size_t{256} << 20U;
+
+}  // namespace
+
+void EdgeClient::set_target_delay(Duration delay) {
+  for (Stream& stream : streams_) {
+    if (stream.scheduler) stream.scheduler->get_window().set_target_delay(delay);
+  }
+}
+
+Admission EdgeClient::offer_packet(std::uint32_t partition, const QueuedPacket& packet,
+                                   std::optional<OrderKey> order_key) {
+  Stream& stream = streams_[partition];
+  if (!stream.scheduler || (is_bypassed(partition) && !may_be_fragment(packet.bytes))) [[likely]] {
+    return submit_record(partition, {packet.kind, Time(), packet.bytes}, packet.origin)
+               ? Admission::kSent
+               : Admission::kRefused;
+  }
+  QueuedPacket offered = packet;
+  offered.origin.input_start = std::min(packet.origin.input_start, input_start_);
+  // One partition may hold as much as its leader and its stream would without a scheduler.
+  const std::size_t max_byte_count =
+      std::min(options_.max_queued_byte_count + window_byte_count_,
+               kMaxBacklogBytes / std::max<std::size_t>(backlog_count_, 1));
+  const EdgeSequence appended = stream.appended;
+  if (stream.scheduler->offer_packet(
+          offered, order_key, has_capacity(partition), max_byte_count,
+          [&](const QueuedPacket& sent, Duration expected_cost) {
+            append_packet(stream, sent, expected_cost);
+          },
+          [&](const QueuedPacket& dropped) { drop_queued_packet(stream, dropped); })) {
+    return stream.appended == appended ? Admission::kQueued : Admission::kSent;
+  }
+  record_loss(partition, packet.origin.other_partition);
+  return Admission::kRefused;
+}
+
+// Returns the next deadline.
+MonotonicTime EdgeClient::poll_schedulers() {
+  MonotonicTime deadline = MonotonicTime::max();
+  backlog_count_ = 0;
+  for (Stream& stream : streams_) {
+    PacketScheduler& scheduler = *stream.scheduler;
+    scheduler.poll(stream.frames.empty() ? now_ : stream.frames.front().close_time, now_);
+    const EdgeSequence appended = stream.appended;
+    while (has_capacity(stream.partition) &&
+           scheduler.release_packet(
+               [&](const QueuedPacket& sent, Duration expected_cost) {
+                 append_packet(stream, sent, expected_cost);
+                 queue_handlers_.handle_release(stream.partition, sent);
+               },
+               [&](const QueuedPacket& dropped) { drop_queued_packet(stream, dropped); })) {
+    }
+    if (stream.appended != appended) flush_partition(stream.partition);
+    if (stream.get_queued_count() == 0) continue;
+    ++backlog_count_;
+    deadline = std::min(deadline, scheduler.get_window().get_pacing_deadline());
+  }
+  return deadline;
+}
+
+void EdgeClient::append_packet(Stream& stream, const QueuedPacket& packet, Duration expected_cost) {
+  std::copy_n(
+      packet.bytes.data(), packet.bytes.size(),
+      append_record(stream, packet.kind, Time(), packet.bytes.size(), packet.origin).data());
+  stream.scheduler->get_window().set_expected_cost(expected_cost);
+}
+
+void EdgeClient::drop_queued_packet(Stream& stream, const QueuedPacket& packet) {
+  record_loss(stream.partition, packet.origin.other_partition);
+  queue_handlers_.handle_drop(stream.partition, packet);
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,79 @@
+#include "edge/packet_classifier.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "packet/datagram_hash.h"
+#include "packet/parser.h"
+
+namespace chainkeeper {
+
+AccountKey PacketClassifier::find_account(const Packet& packet) const {
+  const FlowKey& flow = packet.flow;
+  if (packet.is_outbound()) return hash_account(AccountKind::kHost, flow.local_address);
+  if (const std::optional<AccountKey> owner = find_owner(packet)) return *owner;
+  for (const AccountKey account : {hash_account(AccountKind::kSender, flow.remote_address),
+                                   hash_account(AccountKind::kAddress, flow.local_address)}) {
+    if (drop_scores_[account % kDropScoreCount] >= kUnwantedScore) return account;
+  }
+  if (!packet.is_ipv4()) return hash_account(AccountKind::kHost, flow.local_address);
+  return hash_account(AccountKind::kPortRange, flow.local_address,
+                      flow.local_port / kPortRangeSize);
+}
+
+OrderKey PacketClassifier::assign_order_key(const Packet& packet) {
+  const OrderKey flow_key =
+      mix_hash(hash_value(packet.flow, hash_seed_), static_cast<std::uint64_t>(packet.direction));
+  if (!packet.is_fragment()) [[likely]]
+    return flow_key;
+  const std::uint64_t datagram_hash = hash_datagram(packet, hash_seed_);
+  if (packet.fragment_offset == 0) {
+    if (datagram_flows_.size() >= kMaxDatagramCount)
+      older_datagram_flows_ = std::exchange(datagram_flows_, {});
+    return datagram_flows_[datagram_hash] = flow_key;
+  }
+  for (const auto* flows : {&datagram_flows_, &older_datagram_flows_}) {
+    if (const auto found = flows->find(datagram_hash); found != flows->end()) return found->second;
+  }
+  return flow_key;
+}
+
+AccountKey PacketClassifier::record_outcome(const Packet& received, ByteView forwarded) {
+  Packet translated;
+  const bool is_forwarded =
+      parse_packet(forwarded, received.direction, translated) == ParseError::kNone;
+  if (!received.is_outbound() && !find_owner(received)) update_drop_scores(received, !is_forwarded);
+  if (is_forwarded && received.has_ports) {
+    const auto& [inside, outside] = received.is_outbound()
+                                        ? std::pair(&received, &std::as_const(translated))
+                                        : std::pair(&std::as_const(translated), &received);
+    const std::uint64_t hash = hash_value(outside->flow, hash_seed_);
+    const AccountKey account = hash_account(AccountKind::kHost, inside->flow.local_address);
+    flow_owners_[hash % kFlowOwnerCount] = {static_cast<std::uint32_t>(hash >> 32U), account};
+    return account;
+  }
+  return find_account(received);
+}
+
+AccountKey PacketClassifier::hash_account(AccountKind kind, const IpAddress& address,
+                                          std::uint16_t port) const {
+  return hash_value(get_host_key(address),
+                    mix_hash(hash_seed_, static_cast<std::uint64_t>(kind) << 16U | port));
+}
+
+std::optional<AccountKey> PacketClassifier::find_owner(const Packet& inbound) const {
+  const std::uint64_t hash = hash_value(inbound.flow, hash_seed_);
+  const FlowOwner& owner = flow_owners_[hash % kFlowOwnerCount];
+  return owner.flow_tag == hash >> 32U ? std::optional(owner.account) : std::nullopt;
+}
+
+void PacketClassifier::update_drop_scores(const Packet& inbound, bool is_dropped) {
+  for (const AccountKey account :
+       {hash_account(AccountKind::kSender, inbound.flow.remote_address),
+        hash_account(AccountKind::kAddress, inbound.flow.local_address)}) {
+    std::uint8_t& score = drop_scores_[account % kDropScoreCount];
+    score = std::clamp(score + (is_dropped ? 1 : -1), 0, 2 * kUnwantedScore);
+  }
+}
+
+}  // namespace chainkeeper

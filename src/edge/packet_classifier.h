@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include <absl/container/flat_hash_map.h>
+
+#include "chainkeeper/packet.h"
+
+namespace chainkeeper {
+
+// A keyed hash that names who pays for a packet: a subscriber, or a source of unwanted traffic.
+using AccountKey = std::uint32_t;
+// A keyed hash that is equal for packets that must keep their order.
+using OrderKey = std::uint64_t;
+
+// Names the account and the flow of each packet, in tables of fixed size.
+//
+// Behind a NAT an inbound packet does not name its subscriber, so outcomes teach the owners of
+// forwarded flows. Any other inbound packet is charged to its sender if the chain drops most such
+// packets of that sender, else to its address if the same holds there, and else to its port range.
+class PacketClassifier {
+ public:
+  explicit PacketClassifier(std::uint64_t hash_seed) : hash_seed_(hash_seed) {}
+
+  AccountKey find_account(const Packet& packet) const;
+
+  // It must see each first fragment, so that the later ones follow it in its flow.
+  OrderKey assign_order_key(const Packet& packet);
+
+  // `received` is a packet as it arrived, and `forwarded` has its bytes after the chain, or none.
+  // Returns its account, by what was learned.
+  AccountKey record_outcome(const Packet& received, ByteView forwarded);
+
+ private:
+  struct FlowOwner {
+    std::uint32_t flow_tag = 0;
+    AccountKey account = 0;
+  };
+
+  enum class AccountKind : std::uint8_t { kHost, kPortRange, kSender, kAddress };
+
+  static constexpr std::size_t kFlowOwnerCount = 1U << 18U;
+  static constexpr std::size_t kDropScoreCount = 1U << 16U;
+  static constexpr std::size_t kMaxDatagramCount = 1U << 16U;
+  static constexpr std::uint16_t kPortRangeSize = 64;
+  static constexpr std::uint8_t kUnwantedScore = 16;
+
+  AccountKey hash_account(AccountKind kind, const IpAddress& address, std::uint16_t port = 0) const;
+  std::optional<AccountKey> find_owner(const Packet& inbound) const;
+  void update_drop_scores(const Packet& inbound, bool is_dropped);
+
+  std::uint64_t hash_seed_;
+  // Direct-mapped, by the flow as the outside sees it.
+  std::vector<FlowOwner> flow_owners_ = std::vector<FlowOwner>(kFlowOwnerCount);
+  // By AccountKey: the dropped packets of flows without an owner, less the forwarded ones.
+  std::vector<std::uint8_t> drop_scores_ = std::vector<std::uint8_t>(kDropScoreCount);
+  // The flows of the latest fragmented datagrams, in two generations.
+  absl::flat_hash_map<std::uint64_t, OrderKey> datagram_flows_;
+  absl::flat_hash_map<std::uint64_t, OrderKey> older_datagram_flows_;
+};
+
+}  // namespace chainkeeper

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "edge/credit_window.h"
+#include "edge/fair_queue.h"
+#include "runtime/outcome.h"
+
+namespace chainkeeper {
+
+// The one rule for overload, for one edge and one partition: the packets beyond the CreditWindow
+// wait in a FairQueue, and are dropped only if that is full or after kQueueTimeout. While the
+// window is not enforced, a packet costs two additions, and one outcome in kMeanSampleInterval is
+// parsed.
+class PacketScheduler {
+ public:
+  // Counts only the time in which the partition delivers, so neither a stall nor a pause.
+  static constexpr Duration kQueueTimeout = 10s;
+
+  // `classifier` must outlive the scheduler.
+  PacketScheduler(PacketClassifier& classifier, Duration target_delay, std::uint64_t seed)
+      : classifier_(classifier), window_(target_delay), random_state_(seed) {}
+
+  CreditWindow& get_window() { return window_; }
+  const FairQueue& get_queue() const { return queue_; }
+  const AccountWeights& get_weights() const { return weights_; }
+
+  // While this is true, the caller may send a packet that is no fragment without offer_packet.
+  bool is_bypassed() const { return window_.admits_without_credit(); }
+
+  // Sends `packet` or queues it, unless it returns false. `order_key` replaces that of its flow.
+  // Without `can_send`, it waits whatever the credit.
+  bool offer_packet(const QueuedPacket& packet, std::optional<OrderKey> order_key, bool can_send,
+                    std::size_t max_byte_count, FairQueue::PacketSender send_packet,
+                    FairQueue::DropHandler drop_packet);
+
+  // Returns false if no packet is queued, or the window is full. `send_packet` must call
+  // CreditWindow::record_sent_packet and set_expected_cost, here and above.
+  bool release_packet(FairQueue::PacketSender send_packet, FairQueue::DropHandler drop_packet) {
+    if (queue_.get_packet_count() == 0 || !window_.has_credit()) return false;
+    queue_.pop_packet(service_time_, send_packet, drop_packet);
+    return true;
+  }
+
+  // Call both for each outcome: the first before the actions rewrite `record`, and the second
+  // afterwards.
+  void begin_outcome(const Record& record) {
+    if (--sample_countdown_ == 0 || is_enforced_) [[unlikely]]
+      parse_record(record);
+  }
+  void end_outcome(const Outcome& outcome) {
+    window_.add_reported_cost(outcome.reported_cost);
+    if (is_parsed_) [[unlikely]]
+      charge_outcome(outcome);
+  }
+
+  // As in CreditWindow.
+  void retire_frame(const CreditWindow::Mark& mark, MonotonicTime send_time, Time stamp_time,
+                    MonotonicTime now);
+  void poll(MonotonicTime oldest_send_time, MonotonicTime now);
+
+  bool is_stalled(MonotonicTime now) const { return now - delivery_time_ > kMaxDeliveryGap; }
+
+ private:
+  static constexpr std::uint32_t kMeanSampleInterval = 64;
+  static constexpr Duration kMaxDeliveryGap = 500ms;
+
+  void parse_record(const Record& record);
+  void charge_outcome(const Outcome& outcome);
+
+  PacketClassifier& classifier_;
+  CreditWindow window_;
+  std::uint32_t sample_countdown_ = 1;
+  bool is_enforced_ = false;
+  bool is_parsed_ = false;
+  bool is_sample_ = false;
+  Packet received_;  // If is_parsed_.
+  std::uint64_t random_state_;
+  AccountWeights weights_;
+  FairQueue queue_{weights_};
+  Duration service_time_{};
+  MonotonicTime delivery_time_;
+};
+
+}  // namespace chainkeeper

@@ -1,0 +1,115 @@
+// Compares each subscriber's service with a fluid model of weighted max-min fairness.
+#include <numeric>
+
+#include <gtest/gtest.h>
+
+#include "overload_model.h"
+
+namespace chainkeeper::overload_model {
+namespace {
+
+constexpr Duration kFluidStep = 2ms;
+constexpr std::size_t kFluidSubscriberCount = 12;
+
+// In seconds of cost.
+struct FluidSubscriber {
+  Group* group = nullptr;
+  double weight = 1;
+  double offered_cost = 0;
+  double served_cost = 0;
+  double fluid_cost = 0;  // Its service in the fluid model.
+};
+
+// Divides `cost` in proportion to the weights, and gives nobody more than it has offered.
+void serve_fluid(std::vector<FluidSubscriber>& subscribers, double cost) {
+  const auto get_level = [](const FluidSubscriber* subscriber) {
+    return (subscriber->offered_cost - subscriber->fluid_cost) / subscriber->weight;
+  };
+  std::vector<FluidSubscriber*> order;
+  double total_weight = 0;
+  for (FluidSubscriber& subscriber : subscribers) {
+    order.push_back(&subscriber);
+    total_weight += subscriber.weight;
+  }
+  std::ranges::sort(order, {}, get_level);
+  for (FluidSubscriber* subscriber : order) {
+    const double share = subscriber->weight * std::min(get_level(subscriber), cost / total_weight);
+    subscriber->fluid_cost += share;
+    cost -= share;
+    total_weight -= subscriber->weight;
+  }
+}
+
+class FluidServiceTest : public testing::TestWithParam<std::uint64_t> {};
+
+// The first subscriber floods throughout, and the others change their rates at random.
+TEST_P(FluidServiceTest, EachSubscriberGetsItsFluidServiceThroughFloodsAndStalls) {
+  std::mt19937_64 random(GetParam());
+  const auto generate_real = [&](double max) {
+    return std::uniform_real_distribution<double>(0, max)(random);
+  };
+  Model model(/*edge_count=*/1, GetParam());
+  model.max_byte_count = SIZE_MAX / 2;
+  model.path_delay = kTick * (1 + random() % 8);
+  std::vector<FluidSubscriber> subscribers(kFluidSubscriberCount);
+  const auto set_load = [](Group& group, double load) {
+    group.packets_per_second = load / to_seconds(kPacketCost + group.extra_cost);
+  };
+  for (std::uint32_t index = 0; index < subscribers.size(); ++index) {
+    Group& group = model.add_group({.first_subscriber = index,
+                                    .subscriber_count = 1,
+                                    .outbound_share = generate_real(1),
+                                    .extra_cost = 20us * (1 + random() % 10),
+                                    .flow_count = static_cast<std::uint16_t>(1 + random() % 4)});
+    set_load(group, generate_real(index % 4 == 0 ? 0.2 : 0.01));
+    subscribers[index].group = &group;
+  }
+  model.run_for(3s);
+  set_load(*subscribers[0].group, 2);
+  model.run_for(200ms);
+  double total_weight = 0;
+  for (FluidSubscriber& subscriber : subscribers)
+    total_weight += subscriber.weight = model.get_weight(*subscriber.group);
+
+  const Duration initial_busy_time = model.get_busy_time();
+  double available_cost = 0;
+  for (int step = 0; step < 6s / kFluidStep; ++step) {
+    if (random() % 50 == 0) {
+      set_load(*subscribers[1 + random() % (subscribers.size() - 1)].group,
+               generate_real(random() % 3 == 0 ? 1 : 0.02));
+    }
+    if (random() % (model.speed == 0 ? 50 : 500) == 0) model.speed = 1 - model.speed;
+    model.run_for(kFluidStep);
+    double cost = 0;
+    for (FluidSubscriber& subscriber : subscribers) {
+      const Group& group = *subscriber.group;
+      const double packet_cost =
+          to_seconds(get_base_cost(0) + kUsualReportedCost + group.extra_cost);
+      subscriber.offered_cost = static_cast<double>(group.counters.offered_count) * packet_cost;
+      const double served_cost = static_cast<double>(group.counters.served_count) * packet_cost;
+      cost += served_cost - std::exchange(subscriber.served_cost, served_cost);
+      if (step == 0) subscriber.fluid_cost = served_cost;
+      ASSERT_EQ(group.counters.dropped_count, 0) << "step " << step;
+    }
+    if (step == 0) continue;
+    available_cost += model.speed * to_seconds(kFluidStep);
+    serve_fluid(subscribers, cost);
+    for (const FluidSubscriber& subscriber : subscribers) {
+      // A subscriber can be ahead by its burst credit, and behind by its share of the others'. The
+      // packets in flight are committed.
+      const double credit = to_seconds(FairQueue::kBurstCredit);
+      const double window = 2 * to_seconds(kDefaultTargetDelay + 2 * (model.path_delay + 1ms));
+      const double difference = subscriber.served_cost - subscriber.fluid_cost;
+      ASSERT_LE(difference, credit * subscriber.weight + window)
+          << "step " << step << ", subscriber " << subscriber.group->first_subscriber;
+      ASSERT_GE(difference, -credit * total_weight - window)
+          << "step " << step << ", subscriber " << subscriber.group->first_subscriber;
+    }
+  }
+  EXPECT_GT(to_seconds(model.get_busy_time() - initial_busy_time), 0.95 * available_cost);
+}
+
+INSTANTIATE_TEST_SUITE_P(, FluidServiceTest, testing::Range<std::uint64_t>(1, 13));
+
+}  // namespace
+}  // namespace chainkeeper::overload_model
