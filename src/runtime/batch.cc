@@ -1,5 +1,6 @@
 #include "runtime/batch.h"
 
+#include <array>
 #include <limits>
 #include <utility>
 
@@ -102,7 +103,7 @@ void visit_resumed_actions(const Resumption& resumption, std::uint16_t record_in
 
 void ParsedBatch::start_batch(std::uint64_t first_sequence, Time end_time) {
   record_count_ = 0;
-  progress_end_ = 0;
+  control_indexes_.clear();
   reloaded_versions_.clear();
   resumptions_.clear();
   has_malformed_packets_ = false;
@@ -110,21 +111,20 @@ void ParsedBatch::start_batch(std::uint64_t first_sequence, Time end_time) {
   end_time_ = end_time;
 }
 
-inline ParsedRecord& ParsedBatch::add_record() {
+[[gnu::always_inline]] inline ParsedRecord& ParsedBatch::add_record() {
   if (record_count_ == records_.size()) [[unlikely]] {
     if (record_count_ == kMaxBatchRecordCount) {
       throw DecodeError(fmt::format("batch has more than {} records", kMaxBatchRecordCount));
     }
     records_.emplace_back();
   }
-  // The records of an earlier batch have usually left the cache.
-  constexpr std::size_t kPrefetchDistance = 8;
-  const auto* later = reinterpret_cast<const char*>(
-      &records_[std::min(record_count_ + kPrefetchDistance, records_.size() - 1)]);
-  for (std::size_t offset = 0; offset < sizeof(ParsedRecord); offset += 64) {
-    __builtin_prefetch(later + offset, /*rw=*/1);
-  }
   ParsedRecord& record = records_[record_count_++];
+  // The records of an earlier batch have usually left the cache. The address need not exist.
+  const std::uintptr_t later = reinterpret_cast<std::uintptr_t>(&record) + 8 * sizeof(ParsedRecord);
+  for (std::size_t offset = 0; offset < sizeof(ParsedRecord); offset += 64) {
+    // NOLINTNEXTLINE(performance-no-int-to-ptr)
+    __builtin_prefetch(reinterpret_cast<const void*>(later + offset), /*rw=*/1);
+  }
   record.parse_error = ParseError::kNone;
   record.is_resumed = false;
   record.follows_omission = false;
@@ -151,14 +151,40 @@ inline void ParsedBatch::stamp_record(ParsedRecord& record, RecordKind kind, Tim
   record.packet.sequence = next_sequence_;
   record.packet.is_hairpin = kind == RecordKind::kHairpinPacket;
   next_sequence_ += takes_sequence(kind) ? 1 : 0;
-  has_malformed_packets_ |= record.parse_error != ParseError::kNone;
-  if (is_packet(kind)) [[likely]]
+  if (is_packet(kind) && record.parse_error == ParseError::kNone) [[likely]]
     return;
+  record.skipped_stage_mask = kAllStagesMask;
+  has_malformed_packets_ |= is_packet(kind);
+  if (is_packet(kind)) return;
   record.session_effect = SessionEffect::kHandover;
-  if (kind == RecordKind::kProgress) progress_end_ = record_count_;
+  control_indexes_.push_back(record_count_ - 1);
   if (kind == RecordKind::kReload) {
     reloaded_versions_.push_back(get_reload_version(record.packet.bytes));
   }
+}
+
+// It has no branch, which would be unpredictable. It is a pass of its own, since it loads whole
+// words, which would stall just after the parser's narrower stores.
+void ParsedBatch::find_trains() {
+  static constexpr Packet kNoPacket;
+  std::array previous_packets{&kNoPacket, &kNoPacket};  // By direction.
+  train_indexes_.resize(records_.size());
+  std::size_t count = 0;
+  std::uint16_t index = 0;
+  for (const ParsedRecord& record : get_records()) {
+    const Packet& packet = record.packet;
+    const Packet& previous =
+        *std::exchange(previous_packets[packet.is_outbound() ? 0 : 1], &packet);
+    std::uint64_t difference = (packet.tcp_flags ^ previous.tcp_flags) & ~kTcpPsh;
+    difference |= static_cast<unsigned>(packet.payload.empty() < previous.payload.empty());
+    for (std::size_t offset = 0; offset < sizeof(FlowKey); offset += sizeof(std::uint64_t)) {
+      difference |= load_unaligned<std::uint64_t>(&get_bytes(packet.flow)[offset]) ^
+                    load_unaligned<std::uint64_t>(&get_bytes(previous.flow)[offset]);
+    }
+    train_indexes_[count] = index++;
+    count += difference != 0 ? 1 : 0;
+  }
+  train_count_ = count;
 }
 
 void ParsedBatch::parse_records(ByteView records, std::uint64_t first_sequence, Time end_time) {
@@ -182,6 +208,7 @@ void ParsedBatch::parse_records(ByteView records, std::uint64_t first_sequence, 
     }
     stamp_record(record, input.kind, input.time, input.wait);
   }
+  find_trains();
 }
 
 void ParsedBatch::parse_descriptors(ByteView descriptors, std::uint64_t first_sequence,
@@ -211,6 +238,7 @@ void ParsedBatch::parse_descriptors(ByteView descriptors, std::uint64_t first_se
     }
     stamp_record(record, kind, Time{Duration{nanoseconds & detail::kDeadlineMask}}, wait);
   }
+  find_trains();
 }
 
 void ParsedBatch::write_descriptors(ByteWriter& writer) const {

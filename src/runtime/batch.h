@@ -21,8 +21,9 @@ struct ParsedRecord {
   // Only for kSession: the limit that the earlier functions have set.
   SessionEffect session_effect = SessionEffect::kHandover;
   bool is_resumed : 1 = false;
-  bool follows_omission : 1 = false;     // As in Record.
-  std::uint32_t skipped_stage_mask = 0;  // These functions do not see the packet.
+  bool follows_omission : 1 = false;  // As in Record.
+  // These functions see no packet here: all of them, unless the record is a well-formed packet.
+  std::uint32_t skipped_stage_mask = 0;
 };
 
 // Refers to the bytes that it was read from. The readers throw DecodeError.
@@ -45,14 +46,22 @@ class ParsedBatch {
   std::span<const ParsedRecord> get_records() const { return {records_.data(), record_count_}; }
   // Returns the configuration of each reload record.
   const std::vector<ConfigVersion>& get_reloaded_versions() const { return reloaded_versions_; }
-  // Returns the index after the last progress record, or 0.
-  std::size_t get_progress_end() const { return progress_end_; }
+  // Returns the ascending indexes of the records that are no packets.
+  std::span<const std::uint16_t> get_control_indexes() const { return control_indexes_; }
+  // Returns the ascending indexes of the packets that start a train, among some of the other
+  // records. Each other packet has the flow
+  // and the TCP flags, PSH aside, of the previous one in its direction, and payload only if that
+  // one has. So it needs the same rows.
+  std::span<const std::uint16_t> get_train_indexes() const {
+    return {train_indexes_.data(), train_count_};
+  }
   std::uint64_t get_next_sequence() const { return next_sequence_; }
   Time get_end_time() const { return end_time_; }
 
  private:
   void start_batch(std::uint64_t first_sequence, Time end_time);
   ParsedRecord& add_record();
+  void find_trains();
   void resume_last_record(const Resumption& resumption);
   void stamp_record(ParsedRecord& record, RecordKind kind, Time time, WaitCode wait);
 
@@ -60,7 +69,9 @@ class ParsedBatch {
   std::size_t record_count_ = 0;
   std::map<std::size_t, Resumption> resumptions_;  // By record index.
   std::vector<ConfigVersion> reloaded_versions_;
-  std::size_t progress_end_ = 0;
+  std::vector<std::uint16_t> control_indexes_;
+  std::vector<std::uint16_t> train_indexes_;  // Never shrinks.
+  std::size_t train_count_ = 0;
   bool has_malformed_packets_ = false;
   std::uint64_t next_sequence_ = 0;
   Time end_time_;

@@ -17,6 +17,12 @@
 namespace chainkeeper {
 namespace {
 
+constexpr std::uint32_t get_kind_bit(ActionKind kind) { return 1U << static_cast<unsigned>(kind); }
+
+[[noreturn, gnu::noinline]] void throw_missing_packet(const char* method) {
+  throw std::logic_error(fmt::format("Context::{} is allowed only for a packet", method));
+}
+
 void require_object(const Json& fields) {
   if (!fields.is_object() && !fields.is_null()) {
     throw std::logic_error("Context::emit_event requires an object as `fields`");
@@ -39,7 +45,7 @@ std::uint64_t CallbackContext::generate_random() {
                                              (position_.function_id << 1U) | to_index(phase_)};
   const std::array<std::uint64_t, 3> input{
       sequence_, static_cast<std::uint64_t>(get_time().time_since_epoch().count()),
-      random_state_++};
+      callback_.random_state++};
   std::array<std::uint8_t, crypto_shorthash_BYTES> output{};
   crypto_shorthash(output.data(), get_bytes(input).data(), sizeof(input), get_bytes(key).data());
   return load_unaligned<std::uint64_t>(output.data());
@@ -97,7 +103,7 @@ std::string CallbackContext::format_json(std::string_view event_type, const Json
 
 void CallbackContext::defer() {
   require_packet("defer");
-  is_deferred_ = true;
+  callback_.is_deferred = true;
 }
 
 void CallbackContext::translate(std::uint32_t address, std::uint16_t port) {
@@ -160,10 +166,10 @@ void CallbackContext::send_icmp_error(std::uint8_t type, std::uint8_t code,
 
 void CallbackContext::emit_packet(Direction direction, ByteView ip_packet) {
   require_packet("emit_packet");
-  emitted_byte_count_ += ip_packet.size();
-  if (emitted_byte_count_ > kMaxEmittedBytes) {
+  callback_.emitted_byte_count += ip_packet.size();
+  if (callback_.emitted_byte_count > kMaxEmittedBytes) {
     throw std::logic_error(fmt::format("Context::emit_packet received {} bytes, the limit is {}",
-                                       emitted_byte_count_, kMaxEmittedBytes));
+                                       callback_.emitted_byte_count, kMaxEmittedBytes));
   }
   add_generated_packet(ActionKind::kEmit, static_cast<std::uint8_t>(direction),
                        output_.emitted_bytes.size(), ip_packet.size());
@@ -225,20 +231,18 @@ void CallbackContext::issue_operation(std::uint8_t code, std::uint64_t shard_key
 // The operation is about to be appended to `operations`.
 void CallbackContext::add_call(std::uint32_t shard, const ByteWriter& operations) {
   append_fields(output_.calls, shard, static_cast<std::uint32_t>(operations.size()));
-  ++call_count_;
-  is_deferred_ = true;
+  ++callback_.call_count;
+  callback_.is_deferred = true;
 }
 
 void CallbackContext::drop_packet(std::uint8_t reason, DropState state) {
   require_packet("drop");
-  if (std::exchange(is_dropped_, true)) return;
+  if (std::exchange(callback_.is_dropped, true) || packet_->drop_state != DropState::kNone) return;
   add_action(ActionKind::kDrop, reason, 0, static_cast<std::uint16_t>(state));
 }
 
-void CallbackContext::require_packet(const char* method) const {
-  if (packet_ == nullptr) [[unlikely]] {
-    throw std::logic_error(fmt::format("Context::{} is allowed only for a packet", method));
-  }
+inline void CallbackContext::require_packet(const char* method) const {
+  if (packet_ == nullptr) throw_missing_packet(method);
 }
 
 void CallbackContext::require_ipv4_packet(const char* method) {
@@ -260,10 +264,10 @@ void CallbackContext::require_first_translation(const char* method, Direction di
   }
 }
 
-Action* CallbackContext::find_action(ActionKind kind) {
-  const std::span actions = std::span(output_.actions).subspan(first_action_index_);
-  const auto found = std::ranges::find(actions, kind, &Action::kind);
-  return found == actions.end() ? nullptr : &*found;
+inline Action* CallbackContext::find_action(ActionKind kind) {
+  if ((callback_.action_kind_mask & get_kind_bit(kind)) == 0) [[likely]]
+    return nullptr;
+  return &*std::ranges::find(output_.actions.rbegin(), output_.actions.rend(), kind, &Action::kind);
 }
 
 void CallbackContext::set_action(ActionKind kind, std::uint32_t address, std::uint16_t port) {
@@ -275,7 +279,7 @@ void CallbackContext::set_action(ActionKind kind, std::uint32_t address, std::ui
 
 void CallbackContext::add_generated_packet(ActionKind kind, std::uint8_t code,
                                            std::uint32_t address, std::uint16_t port) {
-  if (++generated_packet_count_ > kMaxGeneratedPacketCount) [[unlikely]] {
+  if (++callback_.generated_packet_count > kMaxGeneratedPacketCount) [[unlikely]] {
     throw std::logic_error(fmt::format("a callback generates over {} packets for one packet",
                                        kMaxGeneratedPacketCount));
   }
@@ -284,6 +288,7 @@ void CallbackContext::add_generated_packet(ActionKind kind, std::uint8_t code,
 
 void CallbackContext::add_action(ActionKind kind, std::uint8_t code, std::uint32_t address,
                                  std::uint16_t port) {
+  callback_.action_kind_mask |= get_kind_bit(kind);
   append_fields(output_.actions, static_cast<std::uint16_t>(record_index_), kind, code, address,
                 port);
 }

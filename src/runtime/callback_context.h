@@ -5,6 +5,7 @@
 
 #include "base/append.h"
 #include "chainkeeper/context.h"
+#include "runtime/batch.h"
 #include "runtime/event.h"
 #include "runtime/function_output.h"
 #include "runtime/record.h"
@@ -39,27 +40,22 @@ class CallbackContext final : public Context {
 
   // Starts a callback at or before the record `record_index`. `packet` is null unless it is a
   // packet callback. `salt` distinguishes the random values of callbacks with the same stamp.
-  void begin_callback(std::size_t record_index, std::uint64_t sequence, Time time,
-                      const Packet* packet, std::uint64_t salt = 0) {
+  [[gnu::always_inline]] void begin_callback(std::size_t record_index, std::uint64_t sequence,
+                                             Time time, const Packet* packet,
+                                             std::uint64_t salt = 0) {
     count_step();
     set_time(std::max(get_time(), time));
     record_index_ = record_index;
     sequence_ = sequence;
     packet_ = packet;
-    random_state_ = salt;
-    call_count_ = 0;
-    emitted_byte_count_ = 0;
-    generated_packet_count_ = 0;
-    first_action_index_ = output_.actions.size();
-    is_deferred_ = false;
-    is_dropped_ = packet != nullptr && packet->drop_state != DropState::kNone;
+    callback_ = {.random_state = salt};
   }
 
   // Ends a callback of the process phase, and records whether it needs the complete phase.
-  void end_callback(bool is_timer) {
-    if (!is_deferred_) return;
-    append_fields(output_.completions, static_cast<std::uint32_t>(record_index_), call_count_,
-                  get_time(), is_timer, is_dropped_);
+  [[gnu::always_inline]] void end_callback(bool is_timer) {
+    if (!callback_.is_deferred) return;
+    append_fields(output_.completions, static_cast<std::uint32_t>(record_index_),
+                  callback_.call_count, get_time(), is_timer, callback_.is_dropped);
   }
 
   using Context::set_progress;
@@ -67,18 +63,18 @@ class CallbackContext final : public Context {
   // The next callbacks are deferred timers with this deadline, until it is kNever.
   void set_timer_deadline(Time deadline) { timer_deadline_ = deadline; }
 
-  void mark_deferred() { is_deferred_ = true; }
-  void mark_dropped() { is_dropped_ = true; }
+  void mark_deferred() { callback_.is_deferred = true; }
+  void mark_dropped() { callback_.is_dropped = true; }
 
   // An operator waits for the events of a command, so they are records.
   void set_in_command(bool is_in_command) { is_in_command_ = is_in_command; }
 
   // Returns whether the function may have the current packet. Otherwise the result is full, and the
-  // packet is dropped, as is each later one before the batch's `end_sequence`.
-  bool admit_packet(std::uint64_t end_sequence) {
+  // packet is dropped, as is each later one of `batch`.
+  bool admit_packet(const ParsedBatch& batch) {
     if (!limiter_.refuses_packet(sequence_)) [[likely]]
       return true;
-    refuse_packet(end_sequence);
+    refuse_packet(batch.get_next_sequence());
     return false;
   }
 
@@ -121,6 +117,18 @@ class CallbackContext final : public Context {
   void report_cost(Duration cost) override;
 
  private:
+  // What the current callback has done. It is small, since each callback clears it.
+  struct CallbackState {
+    std::uint64_t random_state = 0;
+    std::size_t emitted_byte_count = 0;
+    std::uint32_t generated_packet_count = 0;
+    std::uint32_t call_count = 0;
+    std::uint32_t action_kind_mask = 0;
+    bool is_deferred = false;
+    bool is_dropped = false;  // By this function, in either phase.
+    std::uint16_t reserved = 0;
+  };
+
   void count_step() {
     constexpr std::uint32_t kStepsPerReport = 32;
     if (++step_count_ % kStepsPerReport == 0 && position_.report_progress) [[unlikely]] {
@@ -161,13 +169,7 @@ class CallbackContext final : public Context {
   std::size_t record_index_ = 0;
   std::uint64_t sequence_ = 0;
   const Packet* packet_ = nullptr;
-  std::uint64_t random_state_ = 0;
-  std::size_t emitted_byte_count_ = 0;
-  std::size_t generated_packet_count_ = 0;
-  std::size_t first_action_index_ = 0;  // Of the current callback.
-  std::uint32_t call_count_ = 0;
-  bool is_deferred_ = false;
-  bool is_dropped_ = false;
+  CallbackState callback_;
 };
 
 }  // namespace chainkeeper

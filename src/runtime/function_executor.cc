@@ -17,8 +17,25 @@ constexpr std::size_t kPrefetchGroupSize = 256;
 constexpr std::size_t kMinExpiryWaveSize = 1024;
 constexpr int kMaxPrefetchRoundCount = 3;
 
+// Selects the packets that a function sees.
+class PacketFilter {
+ public:
+  PacketFilter(const FunctionType& type, const FunctionPosition& position)
+      : stage_bit_(get_stage_bit(to_stage(position.function_id))),
+        drop_state_mask_(type.sees_dropped_packets ? 0 : UINT8_MAX) {}
+
+  bool accepts(const ParsedRecord& record) const {
+    return ((record.skipped_stage_mask & stage_bit_) |
+            (static_cast<std::uint8_t>(record.packet.drop_state) & drop_state_mask_)) == 0;
+  }
+
+ private:
+  std::uint32_t stage_bit_;
+  std::uint32_t drop_state_mask_;
+};
+
 template <typename Callback>
-void run_guarded(CallbackContext& context, Callback callback) {
+[[gnu::always_inline]] inline void run_guarded(CallbackContext& context, Callback callback) {
   call_guarded(callback, [&](const std::exception& error) { context.handle_exception(error); });
 }
 
@@ -102,6 +119,7 @@ void FunctionExecutor::select_config(ConfigVersion version) {
                                  TableOptions{.phase = Phase::kComplete});
   current_->function = (*current_->factory)(setup, position_.partition);
   progress_.emplace(setup, "_progress");
+  deferred_table_mask_ = get_deferred_table_mask(current_->declarations);
 }
 
 TableSetup::Declaration& FunctionExecutor::declare_table(std::string_view name,
@@ -112,10 +130,61 @@ TableSetup::Declaration& FunctionExecutor::declare_table(std::string_view name,
                                phase);
 }
 
-inline bool FunctionExecutor::is_visible(const ParsedRecord& record) const {
-  return is_packet(record.kind) && record.parse_error == ParseError::kNone &&
-         (record.packet.drop_state == DropState::kNone || type_.sees_dropped_packets) &&
-         (record.skipped_stage_mask & get_stage_bit(to_stage(position_.function_id))) == 0;
+template <bool kNeedsPayload>
+[[gnu::noinline]] std::size_t FunctionExecutor::process_packets(const ParsedBatch& batch,
+                                                                std::size_t index,
+                                                                std::size_t end_index,
+                                                                CallbackContext& context) {
+  const PacketFilter filter(type_, position_);
+  Function& function = *current_->function;
+  const ParsedRecord* record = &batch.get_records()[index];
+  do {
+    if (!filter.accepts(*record)) [[unlikely]] {
+      if (!is_packet(record->kind)) break;
+      continue;
+    }
+    const Packet& packet = record->packet;
+    if (kNeedsPayload) prefetch_later_records(packet.bytes);
+    context.begin_callback(index, packet.sequence, packet.time, &packet);
+    if (!context.admit_packet(batch)) continue;
+    run_guarded(context, [&] {
+      if (kNeedsPayload && must_refuse_packet(function, *record)) [[unlikely]]
+        return context.refuse_omission();
+      function.process_packet(packet, context);
+    });
+    context.end_callback(/*is_timer=*/false);
+  } while (++index != end_index && !tables_.has_due_rows(Phase::kProcess, (++record)->packet.time));
+  return index;
+}
+
+void FunctionExecutor::process_records(const ParsedBatch& batch, std::size_t begin_index,
+                                       std::size_t end_index, CallbackContext& context,
+                                       FunctionOutput& output) {
+  for (std::size_t index = begin_index; index < end_index;) {
+    const ParsedRecord& record = batch.get_records()[index];
+    const Packet& stamp = record.packet;
+    run_timers(Phase::kProcess, *current_, index, stamp.sequence, stamp.time, context);
+    if (stamp.sequence == 0 && takes_sequence(record.kind)) {
+      context.begin_callback(index, 0, stamp.time, nullptr);
+      run_guarded(context, [&] { current_->function->process_partition_start(context); });
+      context.end_callback(/*is_timer=*/true);
+    }
+    if (is_packet(record.kind)) {
+      index = type_.needs_payload ? process_packets<true>(batch, index, end_index, context)
+                                  : process_packets<false>(batch, index, end_index, context);
+      continue;
+    }
+    if (record.kind == RecordKind::kProgress) {
+      process_progress_record(record, index, context);
+    } else {
+      context.begin_callback(index, stamp.sequence, stamp.time, nullptr);
+      context.set_in_command(record.kind == RecordKind::kCommand);
+      process_control_record(record, context, output);
+      context.set_in_command(false);
+      context.end_callback(/*is_timer=*/false);
+    }
+    ++index;
+  }
 }
 
 void FunctionExecutor::process_batch(const ParsedBatch& batch, FunctionOutput& output) {
@@ -125,55 +194,25 @@ void FunctionExecutor::process_batch(const ParsedBatch& batch, FunctionOutput& o
   const Progress* progress = progress_->peek({});
   output.start_progress = progress != nullptr ? *progress : Progress{};
   context.set_progress(output.start_progress);
-  const auto start_partition = [&](std::size_t index) {
-    context.begin_callback(index, 0, records[index].packet.time, nullptr);
-    run_guarded(context, [&] { current_->function->process_partition_start(context); });
-    context.end_callback(/*is_timer=*/true);
-  };
-  for (std::size_t index = 0; index < records.size(); ++index) {
-    if (index % kPrefetchGroupSize == 0) {
-      prefetch_rows(records.subspan(index, std::min(kPrefetchGroupSize, records.size() - index)));
-    }
-    const ParsedRecord& record = records[index];
-    const Packet& packet = record.packet;
-    if (tables_.has_due_rows(Phase::kProcess, packet.time)) {
-      run_timers(Phase::kProcess, *current_, index, packet.sequence, packet.time, context);
-    }
-    if (packet.sequence == 0 && takes_sequence(record.kind)) [[unlikely]]
-      start_partition(index);
-    if (is_visible(record)) {
-      if (type_.needs_payload) prefetch_later_records(packet.bytes);
-      context.begin_callback(index, packet.sequence, packet.time, &packet);
-      if (!context.admit_packet(batch.get_next_sequence())) continue;
-      run_guarded(context, [&] {
-        Function& function = *current_->function;
-        if (type_.needs_payload && must_refuse_packet(function, record)) [[unlikely]] {
-          return context.refuse_omission();
-        }
-        function.process_packet(packet, context);
-      });
-      context.end_callback(/*is_timer=*/false);
-    } else if (record.kind == RecordKind::kProgress) {
-      process_progress_record(record, index, context);
-    } else if (!is_packet(record.kind)) {
-      context.begin_callback(index, packet.sequence, packet.time, nullptr);
-      context.set_in_command(record.kind == RecordKind::kCommand);
-      process_control_record(record, context, output);
-      context.set_in_command(false);
-      context.end_callback(/*is_timer=*/false);
-    }
+  std::span<const std::uint16_t> trains = batch.get_train_indexes();
+  for (std::size_t index = 0; index < records.size();) {
+    const std::size_t train_count = std::min(kPrefetchGroupSize, trains.size());
+    prefetch_rows(records, trains.first(train_count));
+    trains = trains.subspan(train_count);
+    const std::size_t end_index = trains.empty() ? records.size() : trains.front();
+    process_records(batch, std::exchange(index, end_index), end_index, context, output);
   }
   run_timers(Phase::kProcess, *current_, records.size(), batch.get_next_sequence(),
              batch.get_end_time(), context);
   context.report_discarded_events();
   finish_phase(Phase::kProcess, output);
   output.deferred_deadline = tables_.find_deferred_deadline(Phase::kProcess, batch.get_end_time());
-  output.deferred_table_mask = get_deferred_table_mask(current_->declarations);
+  output.deferred_table_mask = deferred_table_mask_;
 }
 
 void FunctionExecutor::complete_batch(const ParsedBatch& batch, std::span<const ByteView> results,
                                       FunctionOutput& output) {
-  if (!output.completions.empty() || batch.get_progress_end() > 0 ||
+  if (!output.completions.empty() || !batch.get_control_indexes().empty() ||
       tables_.has_due_rows(Phase::kComplete, batch.get_end_time())) {
     const std::size_t process_action_count = output.actions.size();
     run_completions(batch, results, output);
@@ -211,13 +250,15 @@ void FunctionExecutor::reset_output(FunctionOutput& output) const {
   output.functions.assign(1, current_);
 }
 
-void FunctionExecutor::prefetch_rows(std::span<const ParsedRecord> records) {
+void FunctionExecutor::prefetch_rows(std::span<const ParsedRecord> records,
+                                     std::span<const std::uint16_t> train_indexes) {
+  const PacketFilter filter(type_, position_);
   Function& function = *current_->function;
   std::array<const Packet*, kPrefetchGroupSize> packets;
   std::size_t packet_count = 0;
-  for (const ParsedRecord& record : records) {
-    packets[packet_count] = &record.packet;
-    packet_count += is_visible(record) ? 1 : 0;
+  for (const std::size_t index : train_indexes) {
+    packets[packet_count] = &records[index].packet;
+    packet_count += filter.accepts(records[index]) ? 1 : 0;
   }
   for (int round = 0; round < kMaxPrefetchRoundCount && packet_count > 0; ++round) {
     for (const Packet* packet : std::span(packets).first(std::exchange(packet_count, 0))) {
@@ -349,7 +390,7 @@ void FunctionExecutor::run_completions(const ParsedBatch& batch, std::span<const
     context.begin_callback(completion->record_index, packet.sequence, completion->time, &packet);
     if (completion->is_dropped) context.mark_dropped();
     ++completion;
-    if (!context.admit_packet(batch.get_next_sequence())) return;
+    if (!context.admit_packet(batch)) return;
     run_guarded(context,
                 [&] { (*bound)->function->complete_packet(packet, packet_results, context); });
   };
@@ -380,27 +421,35 @@ void FunctionExecutor::run_completions(const ParsedBatch& batch, std::span<const
   };
 
   const std::span<const ParsedRecord> records = batch.get_records();
+  const auto get_time = [&](std::size_t index) {
+    return index == records.size() ? batch.get_end_time() : records[index].packet.time;
+  };
+  std::span<const std::uint16_t> control_indexes = batch.get_control_indexes();
+  const auto completions_end = output.completions.end();
   for (std::size_t index = 0;; ++index) {
-    // Without a reload, a progress record or a timer, only the records with completions matter.
-    const bool awaits_reload = bound + 1 != output.functions.end();
-    for (; !awaits_reload && index >= batch.get_progress_end() &&
-           !tables_.has_due_rows(Phase::kComplete, batch.get_end_time());
-         ++index) {
-      index = completion == output.completions.end() ? records.size() : completion->record_index;
-      if (index == records.size() || completion->is_timer || !is_packet(records[index].kind)) break;
-      complete_packet(records[index].packet);
+    // Until a timer is due, only the control records and the records with completions matter.
+    if (!control_indexes.empty() && control_indexes.front() < index)
+      control_indexes = control_indexes.subspan(1);
+    std::size_t next_index = control_indexes.empty() ? records.size() : control_indexes.front();
+    while (completion != completions_end && completion->record_index < next_index &&
+           !completion->is_timer && !tables_.has_due_rows(Phase::kComplete, completion->time)) {
+      index = completion->record_index + 1;
+      complete_packet(records[index - 1].packet);
     }
+    if (completion != completions_end)
+      next_index = std::min<std::size_t>(next_index, completion->record_index);
+    if (!tables_.has_due_rows(Phase::kComplete, get_time(next_index))) index = next_index;
     const bool is_end = index == records.size();
     const std::uint64_t sequence =
         is_end ? batch.get_next_sequence() : records[index].packet.sequence;
     const auto has_completion = [&] {
-      return completion != output.completions.end() && completion->record_index == index;
+      return completion != completions_end && completion->record_index == index;
     };
     while (has_completion() && completion->is_timer) {
       run_timers(Phase::kComplete, **bound, index, sequence, completion->time, context);
       complete_control(sequence, nullptr);
     }
-    const Time time = is_end ? batch.get_end_time() : records[index].packet.time;
+    const Time time = get_time(index);
     if (tables_.has_due_rows(Phase::kComplete, time)) {
       run_timers(Phase::kComplete, **bound, index, sequence, time, context);
     }

@@ -51,9 +51,15 @@ class FunctionExecutor : private TableSetup {
     tables_.reserve_tables(shapes);
   }
 
-  bool is_visible(const ParsedRecord& record) const;
   void reset_output(FunctionOutput& output) const;
-  void prefetch_rows(std::span<const ParsedRecord> records);
+  void prefetch_rows(std::span<const ParsedRecord> records,
+                     std::span<const std::uint16_t> train_indexes);
+  void process_records(const ParsedBatch& batch, std::size_t begin_index, std::size_t end_index,
+                       CallbackContext& context, FunctionOutput& output);
+  // Returns the index of the first record that is not a packet, or that a timer precedes.
+  template <bool kNeedsPayload>
+  std::size_t process_packets(const ParsedBatch& batch, std::size_t index, std::size_t end_index,
+                              CallbackContext& context);
   void prefetch_completion_rows(const ParsedBatch& batch, const FunctionOutput& output);
   void run_timers(Phase phase, const BoundFunction& bound, std::size_t record_index,
                   std::uint64_t sequence, Time now, CallbackContext& context);
@@ -78,6 +84,7 @@ class FunctionExecutor : private TableSetup {
       {{tables_, Phase::kProcess}, {tables_, Phase::kComplete}}};
   std::shared_ptr<BoundFunction> current_;  // Of the process phase.
   ConfigVersion version_{};
+  std::uint64_t deferred_table_mask_ = 0;          // Of current_.
   std::vector<OperationCounts> operation_counts_;  // By phase; declared with current_.
   std::optional<Table<bool, Progress>> progress_;  // The last record; declared with current_.
   std::vector<ByteReader> result_readers_;

@@ -11,7 +11,7 @@ namespace chainkeeper {
 // same input throws alike. A lack of memory is local to this process, so it must not become a
 // result. It propagates, and stops the node.
 template <typename Callback, typename Handler>
-void call_guarded(Callback callback, Handler handle_exception) {
+[[gnu::always_inline]] inline void call_guarded(Callback callback, Handler handle_exception) {
   try {
     callback();
   } catch (const std::bad_array_new_length& exception) {
@@ -27,7 +27,7 @@ void call_guarded(Callback callback, Handler handle_exception) {
 
 // A prefetch callback affects only speed, also if it throws.
 template <typename Callback>
-void call_prefetcher(Callback callback) {
+[[gnu::always_inline]] inline void call_prefetcher(Callback callback) {
   call_guarded(callback, [](const std::exception&) {});
 }
 
