@@ -44,11 +44,11 @@ class SharedBytes {
     return result;
   }
 
-  // The content is uninitialized, aligned to a cache line, and an allocation of its own.
-  static SharedBytes allocate_aligned(std::size_t byte_count) {
-    SharedBytes result = allocate(0);
-    result.block_->aligned_content = ::operator new(byte_count, kAlignment);
-    result.bytes_ = {static_cast<std::uint8_t*>(result.block_->aligned_content), byte_count};
+  // Refers to `bytes`, and calls `release(bytes)` when the last reference has ended.
+  static SharedBytes adopt(MutableByteView bytes, void (*release)(MutableByteView)) {
+    SharedBytes result = allocate(sizeof(bytes));
+    result.block_->release = release;
+    result.bytes_ = *new (result.block_ + 1) MutableByteView(bytes);
     return result;
   }
 
@@ -71,9 +71,10 @@ class SharedBytes {
   std::size_t size() const { return bytes_.size(); }
   bool empty() const { return bytes_.empty(); }
   ByteView get_view() const { return bytes_; }
-  // Returns whether the range starts a result of allocate_aligned.
-  bool is_aligned_allocation() const {
-    return block_ != nullptr && block_->aligned_content == data();
+  // Returns whether the range is a whole result of adopt().
+  bool is_adopted() const {
+    return block_ != nullptr && block_->release != nullptr &&
+           block_->get_adopted_bytes().size() == size();
   }
   bool is_unique() const { return block_ == nullptr || block_->reference_count == 1; }
 
@@ -93,13 +94,15 @@ class SharedBytes {
  private:
   struct alignas(16) Block {
     std::size_t reference_count = 1;
-    void* aligned_content = nullptr;  // If null, the content follows the block.
+    void (*release)(MutableByteView) = nullptr;  // If null, the content follows the block.
+
+    MutableByteView get_adopted_bytes() const {
+      return *std::launder(reinterpret_cast<const MutableByteView*>(this + 1));
+    }
   };
 
-  static constexpr std::align_val_t kAlignment{64};
-
   [[gnu::noinline]] static void free_block(Block* block) {
-    if (block->aligned_content != nullptr) ::operator delete(block->aligned_content, kAlignment);
+    if (block->release != nullptr) block->release(block->get_adopted_bytes());
     ::operator delete(block);
   }
 

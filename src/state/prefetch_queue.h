@@ -3,7 +3,6 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
-#include <span>
 
 namespace chainkeeper {
 
@@ -12,55 +11,50 @@ namespace chainkeeper {
 // 35 ns with 100 instructions between two prefetches (journal/table-memory-access.md).
 class PrefetchQueue {
  public:
-  static constexpr std::size_t kCacheLineBytes = 64;
-  static constexpr std::size_t kMaxRangeBytes = 4 * kCacheLineBytes;
-
   PrefetchQueue() = default;
   PrefetchQueue(const PrefetchQueue&) = delete;
   PrefetchQueue& operator=(const PrefetchQueue&) = delete;
-  ~PrefetchQueue() { prefetch_addresses(); }
-
-  void add_address(const void* address) {
-    reserve_range();
-    *end_++ = static_cast<const std::uint8_t*>(address);
+  ~PrefetchQueue() {
+    if (count_ != 0) prefetch_ranges();
   }
 
-  // Adds the bytes from `first` to `first + distance`, inclusive: at most kMaxRangeBytes.
-  void add_range(const std::uint8_t* first, std::size_t distance) {
-    reserve_range();
-    const std::uint8_t** end = end_;
-    *end++ = first;
-#pragma clang loop unroll(disable) vectorize(disable)
-    for (std::size_t step = kCacheLineBytes; step < distance; step += kCacheLineBytes)
-      *end++ = first + step;
-    *end++ = first + distance;
-    end_ = end;
+  void add_address(const void* address) {
+    static constexpr std::uintptr_t kZero = 0;
+    add_range(kZero, reinterpret_cast<std::uintptr_t>(address), 0);
+  }
+
+  // Adds the bytes from `base + offset` to `base + offset + distance`, inclusive. `base` is read in
+  // the burst too, because it is often a cache miss itself. It must stay valid for the life of the
+  // queue.
+  void add_range(const std::uintptr_t& base, std::uintptr_t offset, std::uintptr_t distance) {
+    if (count_ == ranges_.size()) [[unlikely]] {
+      prefetch_ranges();
+    }
+    ranges_[count_++] = {&base, offset, distance};
   }
 
   // Empties the queue, and waits for its cache lines. The CPU may discard a prefetch, which costs
   // a later read a whole miss. Applying a delta is faster with the destructor alone.
-  void load_ranges() {
-    for (const volatile std::uint8_t* address : prefetch_addresses()) static_cast<void>(*address);
-  }
+  void load_ranges();
 
  private:
-  static constexpr std::size_t kMaxRangeAddressCount = kMaxRangeBytes / kCacheLineBytes + 1;
+  struct Range {
+    const std::uintptr_t* base;
+    std::uintptr_t offset;
+    std::uintptr_t distance;
 
-  void reserve_range() {
-    if (end_ > addresses_.end() - kMaxRangeAddressCount) [[unlikely]]
-      prefetch_addresses();
-  }
+    const std::uint8_t* get_first_byte() const {
+      // NOLINTNEXTLINE(performance-no-int-to-ptr)
+      return reinterpret_cast<const std::uint8_t*>(*base + offset);
+    }
+  };
 
-  std::span<const std::uint8_t*> prefetch_addresses() {
-    const std::span addresses(addresses_.data(), end_);
-#pragma clang loop unroll_count(4)
-    for (const std::uint8_t* address : addresses) __builtin_prefetch(address);
-    end_ = addresses_.data();
-    return addresses;
-  }
+  template <typename Visitor>
+  void take_cache_lines(Visitor visit);
+  void prefetch_ranges();
 
-  std::array<const std::uint8_t*, 1024> addresses_;
-  const std::uint8_t** end_ = addresses_.data();
+  std::uint32_t count_ = 0;
+  std::array<Range, 256> ranges_;
 };
 
 }  // namespace chainkeeper

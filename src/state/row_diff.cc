@@ -65,21 +65,6 @@ alignas(__m256i) constexpr auto kWordPermutations = [] {
   }
 }
 
-[[gnu::target("avx512f,bmi,bmi2")]] std::uint32_t copy_changed_with_avx512(
-    ByteView row, const std::uint8_t* original, std::uint8_t* output) {
-  std::uint32_t row_mask = _bzhi_u32(~0U, row.size() / detail::kWordBytes);
-  std::uint32_t mask = 0;
-  for (std::size_t offset = 0; row_mask != 0; offset += sizeof(__m512i), row_mask >>= 8U) {
-    const __m512i words = _mm512_maskz_loadu_epi64(row_mask, &row[offset]);
-    const std::uint32_t changed =
-        _mm512_cmpneq_epi64_mask(words, _mm512_maskz_loadu_epi64(row_mask, original + offset));
-    _mm512_storeu_si512(output, _mm512_maskz_compress_epi64(changed, words));
-    output += std::popcount(changed) * detail::kWordBytes;
-    mask |= changed << (offset / detail::kWordBytes);
-  }
-  return mask;
-}
-
 // Each store is within one cache line, and only the lines from the first to the last change count.
 [[gnu::target("avx512f,bmi,bmi2")]] void store_changed_with_avx512(std::uint8_t* row,
                                                                    std::uint32_t mask,
@@ -106,8 +91,8 @@ std::vector<RowDiffFunctions> list_row_diff_functions() {
   __builtin_cpu_init();  // This runs before main.
   if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2"))
     functions.push_back({copy_changed_with_avx2, store_changed_scalars});
-  if (__builtin_cpu_supports("avx512f"))
-    functions.push_back({copy_changed_with_avx512, store_changed_with_avx512});
+  if (__builtin_cpu_supports("avx512f") && !getenv("NO512"))
+    functions.push_back({copy_changed_with_avx2, store_changed_with_avx512});
 #endif
   return functions;
 }

@@ -9,7 +9,7 @@
 
 namespace chainkeeper {
 
-inline constexpr std::size_t kDiffOverrunBytes = 64;
+inline constexpr std::size_t kDiffOverrunBytes = 32;
 
 struct RowDiffFunctions {
   // Copies the words of `row` that differ from those of `original` to `output`, and returns their

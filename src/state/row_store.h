@@ -26,15 +26,17 @@ class RowStore : public detail::PageDirectory {
     return locate_row(slot, row_byte_count_);
   }
 
-  // These do nothing if there is no row in `slot`.
-  void prefetch_words(std::uint32_t slot, std::size_t first_index, std::size_t last_index,
-                      PrefetchQueue& queue) const {
+  // These do nothing if there is no row in `slot`. No page may be added while `queue` exists.
+  [[gnu::always_inline]] void prefetch_words(std::uint32_t slot, std::size_t first_index,
+                                             std::size_t last_index, PrefetchQueue& queue) const {
     if (slot >= get_slot_count()) return;
-    queue.add_range(get_row(slot) + first_index * detail::kWordBytes,
+    // kSharedFlag moves the address only within the word.
+    queue.add_range(addresses_[slot / kPageRowCount],
+                    slot % kPageRowCount * row_byte_count_ + first_index * detail::kWordBytes,
                     (last_index - first_index) * detail::kWordBytes);
   }
 
-  void prefetch_row(std::uint32_t slot, PrefetchQueue& queue) const {
+  [[gnu::always_inline]] void prefetch_row(std::uint32_t slot, PrefetchQueue& queue) const {
     prefetch_words(slot, 0, row_byte_count_ / detail::kWordBytes - 1, queue);
   }
 
@@ -57,10 +59,6 @@ class RowStore : public detail::PageDirectory {
   void append_page(SharedBytes page);
 
  private:
-  static_assert(detail::kMaxRowBytes <= PrefetchQueue::kMaxRangeBytes);
-
-  SharedBytes allocate_page() const;
-  SharedBytes copy_page(const SharedBytes& page) const;
   void make_page_writable(std::uint32_t page);
 
   std::size_t row_byte_count_;

@@ -10,6 +10,7 @@ namespace {
 
 // At this mean, 4% of the entries are outside their own bucket. An entry takes 11 to 16 bytes.
 constexpr std::size_t kMaxEntriesPerBucket = 6;
+constexpr std::uint32_t kSmallSlotCount = 8192;
 
 }  // namespace
 
@@ -33,29 +34,49 @@ inline void SlotIndex::Segment::store_entry(std::uint32_t hash, std::uint32_t sl
   }
 }
 
-// The sizes are 2^n and 1.5 * 2^n, which the allocator does not round up.
-[[gnu::noinline]] void SlotIndex::Segment::grow() {
-  const std::span old_buckets(buckets, bucket_count);
-  const std::uint32_t new_count = bucket_count + (std::bit_floor(bucket_count | 2U) / 2);
-  buckets = new Bucket[new_count]();
-  bucket_count = new_count;
-  for (const Bucket& bucket : old_buckets) {
+template <typename Visitor>
+void SlotIndex::Segment::drain_entries(Visitor visit) && {
+  for (const Bucket& bucket : std::span(buckets, bucket_count)) {
     for (unsigned mask = bucket.used_mask; mask != 0; mask &= mask - 1) {
       const std::uint32_t entry = bucket.entries[std::countr_zero(mask)];
-      store_entry(entry >> kSlotBitCount << kTagBitCount | bucket.tags[std::countr_zero(mask)],
-                  entry & kSlotMask);
+      visit(entry >> kSlotBitCount << kTagBitCount | bucket.tags[std::countr_zero(mask)],
+            entry & kSlotMask);
     }
   }
-  if (!old_buckets.empty()) delete[] old_buckets.data();
+  if (bucket_count != 0) delete[] buckets;
+}
+
+// The sizes are 2^n and 1.5 * 2^n, which the allocator does not round up.
+[[gnu::noinline]] void SlotIndex::Segment::grow() {
+  const std::uint32_t new_count = bucket_count + (std::bit_floor(bucket_count | 2U) / 2);
+  std::exchange(*this, {new Bucket[new_count](), new_count, size})
+      .drain_entries([this](std::uint32_t hash, std::uint32_t slot) { store_entry(hash, slot); });
+}
+
+inline void SlotIndex::Segment::insert(std::uint32_t hash, std::uint32_t slot) {
+  if (size == bucket_count * kMaxEntriesPerBucket) [[unlikely]]
+    grow();
+  ++size;
+  store_entry(hash, slot);
+}
+
+[[gnu::noinline]] void SlotIndex::record_small_entry(std::uint32_t hash, std::uint32_t slot) {
+  if (slot < kSmallSlotCount) {
+    if (slot >= hashes_.size()) hashes_.resize(slot + 1);
+    hashes_[slot] = hash;
+    return;
+  }
+  segment_mask_ = segments_.size() - 1;
+  const std::vector<std::uint32_t> hashes = std::move(hashes_);
+  std::exchange(segments_.front(), {}).drain_entries([&](std::uint32_t, std::uint32_t old_slot) {
+    get_segment(hashes[old_slot]).insert(hashes[old_slot], old_slot);
+  });
 }
 
 void SlotIndex::insert(std::uint32_t hash, std::uint32_t slot) {
-  Segment& segment = get_segment(hash);
-  if (segment.size == segment.bucket_count * kMaxEntriesPerBucket) [[unlikely]]
-    segment.grow();
-  ++segment.size;
+  if (segment_mask_ == 0) record_small_entry(hash, slot);
   ++size_;
-  segment.store_entry(hash, slot);
+  get_segment(hash).insert(hash, slot);
 }
 
 void SlotIndex::erase(std::uint32_t hash, std::uint32_t slot) {

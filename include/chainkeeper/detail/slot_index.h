@@ -8,13 +8,15 @@
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <utility>
+#include <vector>
 
 namespace chainkeeper::detail {
 
 // Maps key hashes to slots. A bucket is one cache line, whose entries are compared at once, so a
-// lookup has no unpredictable branch. The highest bits of a hash select one of 64 segments, which
-// grow one at a time, so that no insertion pauses for long. An entry keeps the lowest 22 bits,
-// which select the bucket, so growth reads no row.
+// lookup has no unpredictable branch. An entry keeps the lowest 22 bits of its hash, which select
+// the bucket, so growth reads no row. In a large index the highest bits select one of 64 segments,
+// which grow one at a time, so that no insertion pauses for long.
 class SlotIndex {
  public:
   static constexpr unsigned kSlotBitCount = 26;
@@ -104,16 +106,25 @@ class SlotIndex {
     std::uint32_t get_successor(std::uint32_t position) const {
       return position + 1 == bucket_count ? 0 : position + 1;
     }
+    void insert(std::uint32_t hash, std::uint32_t slot);
     void grow();
     void store_entry(std::uint32_t hash, std::uint32_t slot);
+    // Calls `visit(kept bits of the hash, slot)` for each entry, and frees the buckets.
+    template <typename Visitor>
+    void drain_entries(Visitor visit) &&;
   };
 
   const Segment& get_segment(std::uint32_t hash) const {
-    return segments_[hash >> (32 - kSegmentBitCount)];
+    return segments_[hash >> (32 - kSegmentBitCount) & segment_mask_];
   }
-  Segment& get_segment(std::uint32_t hash) { return segments_[hash >> (32 - kSegmentBitCount)]; }
+  Segment& get_segment(std::uint32_t hash) {
+    return const_cast<Segment&>(std::as_const(*this).get_segment(hash));
+  }
+  void record_small_entry(std::uint32_t hash, std::uint32_t slot);
 
-  std::size_t size_ = 0;
+  std::vector<std::uint32_t> hashes_;  // By slot, while the index is small and has one segment.
+  alignas(32) std::size_t size_ = 0;
+  std::uint32_t segment_mask_ = 0;
   std::array<Segment, 1U << kSegmentBitCount> segments_;
 };
 
