@@ -145,6 +145,8 @@ void EdgeClient::receive_outcomes(Stream& stream, ByteView frame) {
     throw DecodeError(fmt::format("an egress frame starts at record {}, expected at most {}",
                                   header.first, stream.received));
   }
+  if (header.payload_stage_mask == 0 && header.stamps.first_sequence >= stream.reload_end_sequence)
+    stream.waivers.waive_all();
   MergedActions merged_actions(reader.get_remaining());
   const EdgeSequence end = std::min(header.first + header.record_count, stream.stamped);
   for (EdgeSequence sequence = header.first; sequence < end; ++sequence) {

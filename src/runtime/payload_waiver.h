@@ -41,17 +41,21 @@ inline std::uint32_t get_payload_stage_mask(std::span<const FunctionConfig> func
 // RFC 8999 section 5.1. `payload` is not empty.
 inline bool has_quic_long_header(ByteView payload) { return (payload[0] & 0x80U) != 0; }
 
-// Returns whether a waiver can apply to `packet`, provided that its checksum is valid.
-inline bool is_omittable(const Packet& packet) {
+// Returns whether the headers of `packet` can stand for it, and are worth sending alone.
+inline bool has_separable_payload(const Packet& packet) {
   if (packet.payload.size() < kMinOmittedPayloadBytes || packet.is_fragment() ||
       packet.ip_byte_count > kMaxPacketBytes - sizeof(Resumption)) {
     return false;
   }
-  if (packet.protocol == kTcp) {
-    return (packet.tcp_flags & (kTcpAck | kTcpSyn | kTcpFin | kTcpRst | kTcpUrg)) == kTcpAck;
-  }
-  return packet.protocol == kUdp && !has_quic_long_header(packet.payload) &&
-         &packet.payload.back() == &packet.bytes.back();
+  return packet.protocol == kTcp ||
+         (packet.protocol == kUdp && &packet.payload.back() == &packet.bytes.back());
+}
+
+// Returns whether a function's waiver can apply to `packet`, provided that its checksum is valid.
+inline bool is_omittable(const Packet& packet) {
+  if (!has_separable_payload(packet)) return false;
+  if (packet.protocol == kUdp) return !has_quic_long_header(packet.payload);
+  return (packet.tcp_flags & (kTcpAck | kTcpSyn | kTcpFin | kTcpRst | kTcpUrg)) == kTcpAck;
 }
 
 }  // namespace chainkeeper

@@ -33,8 +33,9 @@ SharedBytes WaiverTable::omit_payloads(const SharedBytes& frame, std::size_t pre
                                        std::uint64_t end, std::optional<Time> live_time,
                                        OmissionCounters& counters) {
   omissions_.clear();
-  for (ByteReader reader(frame.get_view().subspan(prefix_byte_count));
-       (!entries_.empty() || tracker_.has_pending_flows()) && !reader.is_at_end();) {
+  ByteReader reader(frame.get_view().subspan(prefix_byte_count));
+  omit_every_payload(reader);
+  while ((!entries_.empty() || tracker_.has_pending_flows()) && !reader.is_at_end()) {
     std::size_t count = 0;
     while (count < group_.size() && !reader.is_at_end()) read_candidate(reader, group_[count++]);
     for (const Candidate& candidate : std::span(group_).first(count)) {
@@ -94,7 +95,7 @@ void WaiverTable::apply_waiver(const PayloadWaiver& waiver, std::uint64_t record
 
 void WaiverTable::advance_time(Time time) {
   time_ = std::max(time_, time);
-  if (time_ >= latest_expiry_) withdraw_all();
+  if (time_ >= latest_expiry_) entries_.clear();
 }
 
 std::uint64_t WaiverTable::hash_flow(const FlowKey& flow, Direction direction) const {
@@ -113,6 +114,23 @@ std::uint64_t WaiverTable::hash_datagram(const Packet& fragment) const {
                                          static_cast<std::uint32_t>(fragment.direction)};
   return hash_value(key,
                     hash_address_pair(fragment.flow.local_address, fragment.flow.remote_address));
+}
+
+// No function can refuse these packets, or see their checksums.
+void WaiverTable::omit_every_payload(ByteReader& reader) {
+  Packet packet;
+  for (; is_all_waived_ && !reader.is_at_end(); ++next_record_number_) {
+    const Record record = read_record(reader);
+    if (record.kind > RecordKind::kTick) withdraw_all();
+    if (!is_packet(record.kind) || record.is_resumed ||
+        parse_packet(record.body, get_direction(record.kind), packet) != ParseError::kNone ||
+        !has_separable_payload(packet)) {
+      continue;
+    }
+    omissions_.push_back({record.body.data() - kRecordHeaderBytes,
+                          static_cast<std::uint16_t>(packet.payload.data() - record.body.data()),
+                          static_cast<std::uint16_t>(record.body.size())});
+  }
 }
 
 void WaiverTable::read_candidate(ByteReader& reader, Candidate& candidate) const {

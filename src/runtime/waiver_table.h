@@ -65,7 +65,13 @@ class WaiverTable {
   // Frees the table once all its entries have expired.
   void advance_time(Time time);
 
-  void withdraw_all() { entries_.clear(); }
+  // For a chain in which no function needs payload. It lasts until withdraw_all().
+  void waive_all() { is_all_waived_ = max_entry_count_ > 0; }
+
+  void withdraw_all() {
+    entries_.clear();
+    is_all_waived_ = false;
+  }
 
   std::size_t get_entry_count() const { return entries_.size(); }
 
@@ -96,6 +102,7 @@ class WaiverTable {
   std::uint64_t hash_address_pair(const IpAddress& local, const IpAddress& remote) const;
   std::uint64_t hash_datagram(const Packet& fragment) const;
   std::uint64_t hash_flow_or_datagram(const Packet& packet) const;
+  void omit_every_payload(ByteReader& reader);
   void read_candidate(ByteReader& reader, Candidate& candidate) const;
   void examine_packet(const Candidate& candidate);
   void order_whole_packet(const Candidate& candidate);
@@ -108,6 +115,7 @@ class WaiverTable {
   std::size_t max_entry_count_;
   std::uint64_t hash_seed_;
   bool orders_refusals_;
+  bool is_all_waived_ = false;
   OmissionTracker tracker_;
   absl::flat_hash_map<std::uint64_t, Entry> entries_;
   // By the hash of an address pair: the number of the record after its latest barrier. Only pairs

@@ -106,6 +106,31 @@ TEST_F(ChainChangeTest, SwitchesASegmentBetweenDescriptorsAndPayload) {
   cluster.finish();
 }
 
+TEST_F(ChainChangeTest, EdgeOmitsEveryPayloadExactlyWhileNoFunctionNeedsOne) {
+  settings.function_types = {"nat", "ids"};
+  settings.absent_functions = {{1}, {}};
+  settings.max_payload_byte_count = 200;
+  settings.max_flow_packet_count = 1;  // So the IDS waives nothing.
+  Cluster& cluster = start_cluster();
+  int refusal_count = 0;
+  cluster.get_edge(0).set_outcome_observer([&](std::uint32_t, const Outcome& outcome) {
+    refusal_count += outcome.is_omission_refused ? 1 : 0;
+  });
+  const auto count_omissions = [&] {
+    const OmissionCounters& omissions = cluster.get_edge(0).get_client().get_counters().omissions;
+    const std::uint64_t earlier_count = omissions.record_count;
+    cluster.run_for(300ms);
+    return omissions.record_count - earlier_count;
+  };
+  EXPECT_GT(count_omissions(), 20);
+  change_chain(cluster);
+  EXPECT_EQ(count_omissions(), 0);
+  change_chain(cluster);
+  EXPECT_GT(count_omissions(), 20);
+  cluster.finish();
+  EXPECT_EQ(refusal_count, 0);
+}
+
 TEST_F(ChainChangeTest, KeepsTheOldChainUntilANewSegmentHasAnInstance) {
   settings.absent_functions = {{2}, {}};
   Cluster& cluster = start_cluster();

@@ -1,7 +1,10 @@
+#include <random>
+
 #include <gtest/gtest.h>
 
 #include "chainkeeper/harness.h"
 #include "chainkeeper/packet_builder.h"
+#include "runtime/batch.h"
 #include "runtime/waiver_table.h"
 
 namespace chainkeeper {
@@ -79,6 +82,55 @@ TEST(PayloadWaiverTest, TableIsBoundedAndReusesExpiredEntries) {
   EXPECT_LE(table.get_entry_count(), 100);
   add_waiver(1, Time{3 * kWaiverLifetime});
   EXPECT_EQ(table.get_entry_count(), 2);
+}
+
+// Returns what the functions without payload receive for `records`, and what the parser drops.
+std::string describe_records(const SharedBytes& records) {
+  ParsedBatch batch;
+  batch.parse_records(records.get_view(), /*first_sequence=*/0, Time{});
+  ByteWriter writer;
+  batch.write_descriptors(writer);
+  batch.write_parser_actions(writer);
+  return std::string(get_text(writer.get_view()));
+}
+
+TEST(PayloadWaiverTest, AChainWithoutPayloadGetsEqualDescriptorsFromTheHeadersOfAnyPacket) {
+  std::mt19937 random(1);
+  WaiverTable table(/*max_entry_count=*/100);
+  table.waive_all();
+  OmissionCounters counters;
+  for (std::uint64_t count = 1; count <= 20'000; ++count) {
+    const bool is_ipv4 = random() % 2 == 0;
+    const std::string payload(random() % 200, static_cast<char>(random()));
+    PacketBytes packet = build_packet({make_endpoint(is_ipv4 ? "100.64.0.1" : "2001:db8::1", 1000),
+                                       make_endpoint(is_ipv4 ? "192.0.2.1" : "3fff::1", 2000),
+                                       random() % 2 == 0 ? kTcp : kUdp, payload,
+                                       static_cast<std::uint8_t>(random())});
+    for (auto damage_count = random() % 3; damage_count > 0; --damage_count)
+      packet[random() % std::min<std::size_t>(packet.size(), 60)] ^= 1U << (random() % 8);
+    packet.resize(packet.size() + (random() % 8 == 0 ? 4 : 0));
+    ByteWriter writer;
+    write_record(writer, {static_cast<RecordKind>(random() % 3), Time{}, packet});
+    const SharedBytes frame = writer.release();
+    ASSERT_EQ(describe_records(table.omit_payloads(frame, 0, count, Time{}, counters)),
+              describe_records(frame));
+  }
+  EXPECT_GT(counters.record_count, 12'000);
+}
+
+TEST(PayloadWaiverTest, AReloadInAFrameEndsTheWaiverOfAllPayload) {
+  const PacketBytes packet =
+      build_packet({make_endpoint("100.64.0.1", 1000), make_endpoint("192.0.2.1", 2000), kUdp,
+                    std::string(100, 'x')});
+  ByteWriter writer;
+  write_record(writer, {RecordKind::kOutboundPacket, Time{}, packet});
+  write_record(writer, {RecordKind::kReload, Time{}, get_bytes(ConfigVersion{})});
+  write_record(writer, {RecordKind::kOutboundPacket, Time{}, packet});
+  WaiverTable table(/*max_entry_count=*/100);
+  table.waive_all();
+  OmissionCounters counters;
+  table.omit_payloads(writer.release(), 0, /*end=*/3, Time{}, counters);
+  EXPECT_EQ(counters.byte_count, 100);
 }
 
 }  // namespace
