@@ -108,7 +108,8 @@ class Function {
 
   // Runs shortly before process_packet, for a group of packets, with `round` 0. If it returns true,
   // it runs again in the next round, when the rows that it asked for are loading, so that it can
-  // prefetch the rows whose keys they store. There are at most three rounds.
+  // prefetch the rows whose keys they store. There are at most three rounds. It does not run for a
+  // packet that repeats the flow and the TCP flags of the previous one in its direction.
   virtual bool prefetch_rows(const Packet& /*packet*/, int /*round*/) { return false; }
 
   // Runs shortly before complete_packet, for a packet that called an operation.

@@ -149,7 +149,8 @@ inline void ParsedBatch::stamp_record(ParsedRecord& record, RecordKind kind, Tim
   record.packet.time = time;
   record.packet.arrival_time = get_arrival_time(time, wait);
   record.packet.sequence = next_sequence_;
-  record.packet.is_hairpin = kind == RecordKind::kHairpinPacket;
+  // An unconditional write of a flag would wait for the parser's stores, since it reads them.
+  if (kind == RecordKind::kHairpinPacket) record.packet.is_hairpin = true;
   next_sequence_ += takes_sequence(kind) ? 1 : 0;
   if (is_packet(kind) && record.parse_error == ParseError::kNone) [[likely]]
     return;
@@ -198,7 +199,7 @@ void ParsedBatch::parse_records(ByteView records, std::uint64_t first_sequence, 
                                ? parse_headers(input.body, direction, record.packet)
                                : parse_packet(input.body, direction, record.packet);
       record.follows_omission = input.follows_omission;
-      record.packet.is_replayed = input.is_replayed;
+      if (input.is_replayed) record.packet.is_replayed = true;
       if (input.is_resumed && !input.is_payload_omitted && input.body.size() >= sizeof(Resumption))
           [[unlikely]] {
         resume_last_record(load_unaligned<Resumption>(input.body.last(sizeof(Resumption)).data()));

@@ -15,7 +15,6 @@
 
 #include "base/byte_reader.h"
 #include "chainkeeper/detail/raw_table.h"
-#include "state/row_diff.h"
 #include "state/row_store.h"
 
 namespace chainkeeper {
@@ -55,8 +54,12 @@ struct RowChange {
   const std::uint8_t* words = nullptr;
 
   void apply_to(std::uint8_t* row, std::size_t row_byte_count) const {
-    if (word_mask != 0) return kRowDiff.store_changed_words(row, word_mask, words);
-    std::memset(row, 0, row_byte_count);
+    if (word_mask == 0) std::memset(row, 0, row_byte_count);
+    const std::uint8_t* word = words;
+    for (std::uint32_t mask = word_mask; mask != 0; mask &= mask - 1) {
+      std::memcpy(row + std::countr_zero(mask) * detail::kWordBytes, word, detail::kWordBytes);
+      word += detail::kWordBytes;
+    }
   }
 };
 

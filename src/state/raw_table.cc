@@ -19,6 +19,9 @@ using detail::kUsedFlag;
 using detail::kWordBytes;
 using detail::RawRow;
 
+// In opened_slots_: the slot had no row, and so has no entry in original_rows_.
+constexpr std::uint32_t kFreeSlotFlag = 1U << 31U;
+
 std::uint64_t get_hash_seed() {
   static const std::uint64_t seed = generate_random_id();
   return seed;
@@ -40,25 +43,28 @@ Time get_timer_deadline(const std::uint8_t* row) {
 
 RawTable::RawTable(std::size_t table_index, std::size_t key_byte_count,
                    std::size_t value_byte_count, bool tracks_changes, PhaseSummary& summary)
-    : table_index_(table_index),
+    : rows_(kWordBytes + detail::round_up_to_words(key_byte_count) +
+            detail::round_up_to_words(value_byte_count)),
+      table_index_(table_index),
       key_byte_count_(detail::round_up_to_words(key_byte_count)),
       tracks_changes_(tracks_changes),
       summary_(summary),
-      hash_seed_(get_hash_seed()),
-      rows_(kWordBytes + key_byte_count_ + detail::round_up_to_words(value_byte_count)) {}
+      hash_seed_(get_hash_seed()) {}
 
-RawRow RawTable::open_row(std::uint32_t slot) {
+inline std::uint8_t* RawTable::open_slot(std::uint32_t slot, bool is_free) {
   std::uint8_t* row = rows_.get_mutable_row(slot);
   if (tracks_changes_ && (load_word(row) & kOpenedFlag) == 0) {
-    opened_slots_.push_back(slot);
     const std::size_t row_byte_count = get_row_byte_count();
+    opened_slots_.push_back(slot | (is_free ? kFreeSlotFlag : 0));
     summary_.opened_byte_count += kWordBytes + row_byte_count;
     summary_.opened_table_mask |= get_table_bit();
-    std::memcpy(original_rows_.extend(row_byte_count), row, row_byte_count);
+    if (!is_free) std::memcpy(original_rows_.extend(row_byte_count), row, row_byte_count);
     store_unaligned(row, load_word(row) | kOpenedFlag);
   }
-  return {this, row};
+  return row;
 }
+
+RawRow RawTable::open_row(std::uint32_t slot) { return {this, open_slot(slot, /*is_free=*/false)}; }
 
 [[gnu::always_inline]] inline std::uint32_t RawTable::find_free_slot() {
   const std::uint32_t slot = slots_.find_free_slot();
@@ -70,7 +76,7 @@ RawRow RawTable::open_row(std::uint32_t slot) {
 
 RawRow RawTable::insert_row(const std::uint8_t* key, std::uint32_t hash, Time deadline) {
   const std::uint32_t slot = find_free_slot();
-  const RawRow row = open_row(slot);
+  const RawRow row{this, open_slot(slot, /*is_free=*/true)};
   store_unaligned(row.data, load_word(row.data) | kUsedFlag |
                                 static_cast<std::uint64_t>(deadline.time_since_epoch().count()));
   std::memcpy(row.data + kWordBytes, key, key_byte_count_);
@@ -83,24 +89,19 @@ RawRow RawTable::insert_row(const std::uint8_t* key, std::uint32_t hash, Time de
   return row;
 }
 
-inline std::uint32_t RawTable::find_slot(const std::uint8_t* row, std::uint32_t hash) const {
-  const std::uint32_t found =
-      index_.find(hash, [&](std::uint32_t slot) { return rows_.get_row(slot) == row; });
-  CHECK_INVARIANT(found != detail::SlotIndex::kNoSlot,
-                  "a row was used after its callback returned");
-  return found;
-}
-
 void RawTable::reschedule_row(const std::uint8_t* row, Time deadline) {
   if (!is_used(row)) throw std::logic_error("Row::set_deadline was called on an erased row");
-  schedule_row(find_slot(row, hash_row(row)), deadline);
+  const std::uint32_t slot =
+      index_.find(hash_row(row), [&](std::uint32_t found) { return rows_.get_row(found) == row; });
+  CHECK_INVARIANT(slot != detail::SlotIndex::kNoSlot, "a row was used after its callback returned");
+  schedule_row(slot, deadline);
 }
 
 void RawTable::erase_row(RawRow row) {
   if (!is_used(row.data)) throw std::logic_error("Row::erase was called on an erased row");
-  const std::uint32_t hash = hash_row(row.data);
-  const std::uint32_t slot = find_slot(row.data, hash);
-  index_.erase(hash, slot);
+  const std::uint32_t slot = index_.erase_if(
+      hash_row(row.data), [&](std::uint32_t found) { return rows_.get_row(found) == row.data; });
+  CHECK_INVARIANT(slot != detail::SlotIndex::kNoSlot, "a row was used after its callback returned");
   group_index_.erase(slot);
   slots_.mark_free(slot);
   clear_row(row.data);
@@ -122,7 +123,7 @@ std::pair<std::uint32_t, std::uint8_t*> RawTable::insert_keyless_row() {
   std::uint8_t* row = rows_.get_mutable_row(slot);
   // A slot that this batch has used before needed no prefetch.
   if ((load_word(row) & kOpenedFlag) == 0) {
-    open_row(slot);
+    open_slot(slot, /*is_free=*/true);
     ++insertion_count_;
     summary_.inserted_table_mask |= get_table_bit();
   }
@@ -271,23 +272,26 @@ void RawTable::write_delta(ByteWriter& writer) {
                     kDiffOverrunBytes);
   // A pass of its own, since a store just before the comparison would stall its wider load.
   for (const std::uint32_t slot : opened_slots_) {
-    std::uint8_t* row = rows_.get_mutable_row(slot);
+    std::uint8_t* row = rows_.get_mutable_row(slot & ~kFreeSlotFlag);
     store_unaligned(row, load_word(row) & ~kOpenedFlag);
   }
   std::uint8_t* output = section + sizeof(DeltaSection);
-  const std::uint8_t* original = original_rows_.data();
-  for (const std::uint32_t slot : opened_slots_) {
+  static constexpr std::array<std::uint8_t, detail::kMaxRowBytes> kFreeRow{};
+  const std::uint8_t* next_original = original_rows_.data();
+  for (const std::uint32_t entry : opened_slots_) {
+    const std::uint32_t slot = entry & ~kFreeSlotFlag;
+    const std::uint8_t* original = entry == slot ? next_original : kFreeRow.data();
+    next_original += entry == slot ? row_byte_count : 0;
     const std::uint8_t* row = rows_.locate_row(slot, row_byte_count);
     if (is_used(row)) {
       const std::uint32_t mask =
-          kRowDiff.copy_changed_words({row, row_byte_count}, original, output + header_byte_count);
+          copy_changed_words({row, row_byte_count}, original, output + header_byte_count);
       store_change_header(output, header_byte_count, slot, mask);
       output += (mask != 0 ? header_byte_count : 0) + std::popcount(mask) * kWordBytes;
     } else if (is_used(original) || is_page_start(slot)) {
       store_change_header(output, header_byte_count, slot, /*word_mask=*/0);
       output += header_byte_count;
     }
-    original += row_byte_count;
   }
   const std::size_t change_byte_count = output - section - sizeof(DeltaSection);
   store_unaligned(section, DeltaSection{static_cast<std::uint16_t>(table_index_),

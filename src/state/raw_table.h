@@ -134,7 +134,7 @@ class RawTable {
   void clear_row(std::uint8_t* row) const;
   void mark_keyless_slot(std::uint32_t slot, bool is_used);
   std::uint32_t hash_row(const std::uint8_t* row) const;
-  std::uint32_t find_slot(const std::uint8_t* row, std::uint32_t hash) const;
+  std::uint8_t* open_slot(std::uint32_t slot, bool is_free);
   void schedule_row(std::uint32_t slot, Time deadline);
   void lower_bounds_to(Time deadline);
   Time find_queued_deadline(Time now, ExpiryPrefetcher prefetcher);
@@ -148,30 +148,31 @@ class RawTable {
   void queue_index_change(std::uint32_t slot, const std::uint8_t* row, bool is_insertion);
   std::uint64_t get_table_bit() const { return std::uint64_t{1} << table_index_; }
 
-  std::size_t table_index_;
-  std::size_t key_byte_count_;  // Padded to whole words.
+  // A batch finds this object outside the cache, so what opening a row needs comes first.
+  alignas(64) RowStore rows_;
+  std::uint16_t table_index_;
+  std::uint16_t key_byte_count_;  // Padded to whole words.
   bool tracks_changes_;
   bool is_durable_ = false;
-  PhaseSummary& summary_;
   bool is_deferred_ = false;
+  PhaseSummary& summary_;
+  // The slots handed out since the last delta, and the content of their rows at that time.
+  std::vector<std::uint32_t> opened_slots_;
+  ByteWriter original_rows_;
   DeadlineBounds* bounds_ = &summary_.exact;
   std::uint64_t hash_seed_;
-  RowStore rows_;
-  detail::SlotIndex index_;
-  detail::GroupFunction get_group_;
-  GroupIndex group_index_;  // Empty without get_group_.
-  SlotAllocator slots_;
+  std::size_t insertion_count_ = 0;  // Since prefetch_free_rows.
   std::size_t keyless_row_count_ = 0;
-  TimerQueue timers_;
+  SlotAllocator slots_;
   std::vector<IndexChange> index_changes_;  // Applied together, so that their misses overlap.
+  detail::GroupFunction get_group_;
   // The timers of `due_deadline_` that expire_rows has taken from `timers_` and not yet run, in
   // descending key order. They stay here, so that each step of a large wave sorts nothing.
   std::vector<std::uint32_t> due_slots_;
   Time due_deadline_;
-  // The content of the rows handed out since the last delta, at that time, and their slots.
-  ByteWriter original_rows_;
-  std::vector<std::uint32_t> opened_slots_;
-  std::size_t insertion_count_ = 0;  // Since prefetch_free_rows.
+  TimerQueue timers_;
+  GroupIndex group_index_;  // Empty without get_group_.
+  detail::SlotIndex index_;
   detail::PrefetchList prefetch_list_{summary_.prefetched_table_mask, get_table_bit()};
 };
 

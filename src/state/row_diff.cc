@@ -4,7 +4,6 @@
 #include <immintrin.h>
 #endif
 
-#include <algorithm>
 #include <array>
 #include <bit>
 
@@ -12,24 +11,6 @@
 
 namespace chainkeeper {
 namespace {
-
-std::uint32_t copy_changed_scalars(ByteView row, const std::uint8_t* original,
-                                   std::uint8_t* output) {
-  std::uint32_t mask = 0;
-  for (std::size_t offset = 0; offset < row.size(); offset += detail::kWordBytes) {
-    const auto word = load_unaligned<std::uint64_t>(&row[offset]);
-    const bool has_changed = word != load_unaligned<std::uint64_t>(original + offset);
-    store_unaligned(output, word);
-    output += has_changed ? detail::kWordBytes : 0;
-    mask |= static_cast<std::uint32_t>(has_changed) << (offset / detail::kWordBytes);
-  }
-  return mask;
-}
-
-void store_changed_scalars(std::uint8_t* row, std::uint32_t mask, const std::uint8_t* words) {
-  for (; mask != 0; mask &= mask - 1, words += detail::kWordBytes)
-    std::memcpy(row + std::countr_zero(mask) * detail::kWordBytes, words, detail::kWordBytes);
-}
 
 #ifdef __x86_64__
 // By a mask of four words: the permutation of their halves that moves those words to the front.
@@ -43,10 +24,9 @@ alignas(__m256i) constexpr auto kWordPermutations = [] {
   return permutations;
 }();
 
-// The last vector overlaps its predecessor.
-[[gnu::target("avx2,bmi2,tune=haswell")]] std::uint32_t copy_changed_with_avx2(
+// Requires at least one vector. The last one overlaps its predecessor.
+[[gnu::target("avx2,bmi2,tune=haswell")]] std::uint32_t copy_changed_vectors(
     ByteView row, const std::uint8_t* original, std::uint8_t* output) {
-  if (row.size() < sizeof(__m256i)) return copy_changed_scalars(row, original, output);
   const std::size_t last_offset = row.size() - sizeof(__m256i);
   std::uint32_t mask = 0;
   for (std::size_t offset = 0;; offset = std::min(offset + sizeof(__m256i), last_offset)) {
@@ -64,37 +44,26 @@ alignas(__m256i) constexpr auto kWordPermutations = [] {
     if (offset == last_offset) return mask;
   }
 }
-
-// Each store is within one cache line, and only the lines from the first to the last change count.
-[[gnu::target("avx512f,bmi,bmi2")]] void store_changed_with_avx512(std::uint8_t* row,
-                                                                   std::uint32_t mask,
-                                                                   const std::uint8_t* words) {
-  const unsigned first_index = std::countr_zero(mask);
-  const std::uintptr_t first =
-      reinterpret_cast<std::uintptr_t>(row) / detail::kWordBytes + first_index;
-  std::uint64_t line_mask = std::uint64_t{mask} >> first_index << (first % 8);
-  for (std::uintptr_t line = first / 8 * sizeof(__m512i); line_mask != 0;
-       line += sizeof(__m512i), line_mask >>= 8U) {
-    // NOLINTNEXTLINE(performance-no-int-to-ptr)
-    _mm512_mask_store_epi64(reinterpret_cast<void*>(line), line_mask,
-                            _mm512_maskz_expandloadu_epi64(line_mask, words));
-    words += std::popcount(line_mask & 0xffU) * detail::kWordBytes;
-  }
-}
 #endif
 
 }  // namespace
 
-std::vector<RowDiffFunctions> list_row_diff_functions() {
-  std::vector<RowDiffFunctions> functions{{copy_changed_scalars, store_changed_scalars}};
+std::uint32_t copy_changed_words(ByteView row, const std::uint8_t* original, std::uint8_t* output) {
 #ifdef __x86_64__
-  __builtin_cpu_init();  // This runs before main.
-  if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2"))
-    functions.push_back({copy_changed_with_avx2, store_changed_scalars});
-  if (__builtin_cpu_supports("avx512f") && !getenv("NO512"))
-    functions.push_back({copy_changed_with_avx2, store_changed_with_avx512});
+  if (row.size() >= sizeof(__m256i) && __builtin_cpu_supports("avx2") &&
+      __builtin_cpu_supports("bmi2")) {
+    return copy_changed_vectors(row, original, output);
+  }
 #endif
-  return functions;
+  std::uint32_t mask = 0;
+  for (std::size_t offset = 0; offset < row.size(); offset += detail::kWordBytes) {
+    const auto word = load_unaligned<std::uint64_t>(&row[offset]);
+    const bool has_changed = word != load_unaligned<std::uint64_t>(original + offset);
+    store_unaligned(output, word);
+    output += has_changed ? detail::kWordBytes : 0;
+    mask |= static_cast<std::uint32_t>(has_changed) << (offset / detail::kWordBytes);
+  }
+  return mask;
 }
 
 }  // namespace chainkeeper

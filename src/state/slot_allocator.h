@@ -13,19 +13,15 @@ namespace chainkeeper {
 class SlotAllocator {
  public:
   std::uint32_t find_free_slot() {
-    while (first_open_group_ < full_words_.size() && ~full_words_[first_open_group_] == 0) {
-      ++first_open_group_;
-    }
-    std::size_t word = first_open_group_ * 64;
-    if (first_open_group_ < full_words_.size())
-      word += std::countr_one(full_words_[first_open_group_]);
-    return word * 64 + (word < used_.size() ? std::countr_one(used_[word]) : 0);
+    if (first_open_word_ >= used_.size() || ~used_[first_open_word_] == 0) skip_full_words();
+    return first_open_word_ * 64 +
+           (first_open_word_ < used_.size() ? std::countr_one(used_[first_open_word_]) : 0);
   }
 
   // Calls `visit(slot)` for the `count` lowest free slots, but for none beyond the highest word.
   template <typename Visitor>
   void visit_free_slots(std::size_t count, Visitor visit) const {
-    for (std::size_t group = first_open_group_; group < full_words_.size(); ++group) {
+    for (std::size_t group = first_open_word_ / 64; group < full_words_.size(); ++group) {
       for (std::uint64_t open = ~full_words_[group]; open != 0; open &= open - 1) {
         const std::size_t word = group * 64 + std::countr_zero(open);
         if (word >= used_.size()) return;
@@ -69,15 +65,22 @@ class SlotAllocator {
     const std::size_t word = slot / 64;
     used_[word] &= ~get_bit(slot);
     full_words_[word / 64] &= ~get_bit(word);
-    first_open_group_ = std::min(first_open_group_, word / 64);
+    first_open_word_ = std::min(first_open_word_, word);
   }
 
  private:
   static std::uint64_t get_bit(std::size_t index) { return std::uint64_t{1} << (index % 64); }
 
+  [[gnu::noinline]] void skip_full_words() {
+    std::size_t group = first_open_word_ / 64;
+    while (group < full_words_.size() && ~full_words_[group] == 0) ++group;
+    first_open_word_ =
+        group * 64 + (group < full_words_.size() ? std::countr_one(full_words_[group]) : 0);
+  }
+
   std::vector<std::uint64_t> used_;        // One bit per slot.
   std::vector<std::uint64_t> full_words_;  // One bit per word of used_.
-  std::size_t first_open_group_ = 0;       // Every earlier word of full_words_ is all ones.
+  std::size_t first_open_word_ = 0;        // Every earlier word of used_ is all ones.
 };
 
 }  // namespace chainkeeper

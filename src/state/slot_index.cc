@@ -80,20 +80,8 @@ void SlotIndex::insert(std::uint32_t hash, std::uint32_t slot) {
 }
 
 void SlotIndex::erase(std::uint32_t hash, std::uint32_t slot) {
-  Segment& segment = get_segment(hash);
-  --segment.size;
-  --size_;
-  for (std::uint32_t position = segment.get_home(hash);;
-       position = segment.get_successor(position)) {
-    Bucket& bucket = segment.buckets[position];
-    for (unsigned matches = bucket.match_tag(hash); matches != 0; matches &= matches - 1) {
-      if ((bucket.entries[std::countr_zero(matches)] & kSlotMask) != slot) continue;
-      bucket.used_mask &= ~(1U << std::countr_zero(matches));
-      return;
-    }
-    CHECK_INVARIANT(bucket.overflow_count != 0, "slot {} is not in the index", slot);
-    --bucket.overflow_count;
-  }
+  const std::uint32_t erased = erase_if(hash, [&](std::uint32_t found) { return found == slot; });
+  CHECK_INVARIANT(erased == slot, "slot {} is not in the index", slot);
 }
 
 }  // namespace chainkeeper::detail

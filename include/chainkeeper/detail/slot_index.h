@@ -60,6 +60,26 @@ class SlotIndex {
   // Requires that `slot` was inserted with `hash`.
   void erase(std::uint32_t hash, std::uint32_t slot);
 
+  // Erases the slot that find() would return, and returns it. After kNoSlot the index is corrupt.
+  template <typename Predicate>
+  std::uint32_t erase_if(std::uint32_t hash, Predicate is_match) {
+    Segment& segment = get_segment(hash);
+    --segment.size;
+    --size_;
+    for (std::uint32_t position = segment.get_home(hash);;
+         position = segment.get_successor(position)) {
+      Bucket& bucket = segment.buckets[position];
+      for (unsigned matches = bucket.match_tag(hash); matches != 0; matches &= matches - 1) {
+        const std::uint32_t slot = bucket.entries[std::countr_zero(matches)] & kSlotMask;
+        if (!is_match(slot)) continue;
+        bucket.used_mask &= ~(1U << std::countr_zero(matches));
+        return slot;
+      }
+      if (bucket.overflow_count == 0) return kNoSlot;
+      --bucket.overflow_count;
+    }
+  }
+
  private:
   static constexpr unsigned kSegmentBitCount = 6;
   static constexpr unsigned kTagBitCount = 16;

@@ -71,6 +71,9 @@ std::int64_t PageStore::erase_pages(std::uint64_t array_id, Range range) {
     const auto extent = extents_.find({array_id, extent_index});
     if (!extent) return;
     visit_aligned_parts<kPageBytes>(extent_range, [&](Position index, Range, Position) {
+      if ((*extent)[index] != 0) pages_.prefetch_row((*extent)[index] - 1);
+    });
+    visit_aligned_parts<kPageBytes>(extent_range, [&](Position index, Range, Position) {
       if ((*extent)[index] == 0) return;
       pages_.erase_row(std::exchange((*extent)[index], 0) - 1);
       ++page_count;
