@@ -1,5 +1,7 @@
 # Authenticating commands whole
 
+The datagram tags and the TLS records below were [replaced by AES-GCM](link-encryption.md).
+
 ## Problem
 
 The cluster key covered the opening of a connection and the first 256 bytes of a datagram. Someone on the

@@ -1,6 +1,8 @@
 #include "net/socket_transport.h"
 
+#include <linux/sockios.h>
 #include <sched.h>
+#include <sys/ioctl.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 
@@ -41,6 +43,13 @@ const SocketAddress& check_exposure(const SocketAddress& address, bool has_key) 
         to_string(address)));
   }
   return address;
+}
+
+// Returns whether the peer's kernel has all output, so that no later message can overtake it.
+bool is_output_delivered(const Connection& connection) {
+  int byte_count = 0;
+  return connection.get_queued_byte_count() == 0 &&
+         ioctl(connection.get_descriptor(), SIOCOUTQ, &byte_count) == 0 && byte_count == 0;
 }
 
 }  // namespace
@@ -404,6 +413,16 @@ void SocketTransport::handle_link_message(Link& link, MutableByteView frame, Nod
                                           MonotonicTime now) {
   if (!link.handshake.is_complete()) return continue_handshake(link, frame);
   const ByteView message = link.cipher ? link.cipher->decrypt_message(frame) : frame;
+  // After a simultaneous open, the node with the higher ID moves to its peer's connection. With one
+  // for each direction, TCP would acknowledge in packets of its own (journal/link-encryption.md).
+  if (const auto sending = links_by_peer_.find(link.peer);
+      sending != links_by_peer_.end() && sending->second != &link && link.peer < id_ &&
+      std::chrono::abs(link.creation_time - sending->second->creation_time) <=
+          kSimultaneousOpenInterval &&
+      sending->second->handshake.is_complete() &&
+      is_output_delivered(sending->second->connection)) {
+    sending->second = &link;
+  }
   const bool is_injection = dispatch(message, [&](const InjectIsolation& isolation) {
     if (!allows_fault_injection_) return;
     isolation_ = isolation;

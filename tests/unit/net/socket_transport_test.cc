@@ -215,6 +215,39 @@ TEST_F(SocketTransportTest, NeverConnectsToItselfAtThePortOfADeadPeer) {
   }
 }
 
+TEST_F(SocketTransportTest, MovesToTheConnectionOfALowerPeerAfterASimultaneousOpen) {
+  const FileDescriptor listener = open_stream_listener(kLoopback);
+  const NodeId peer{1, get_local_address(listener)};
+  const NodeId id = sender.transport->get_id();
+  const MonotonicTime start_time = get_monotonic_time();
+  sender.transport->send_message(peer, make_payload("first"));
+  Connection connection(start_connection(id.address), /*lends_pages=*/false);
+  connection.queue_message(Handshake(peer, id, nullptr).start());
+  MessageBuffer request;
+  request.write(Payload::kType);
+  encode(request, make_payload("request"));
+  const auto send_request = [&] {
+    const std::size_t count = sender.messages.size();
+    connection.queue_message(request);
+    return run_until([&] { return connection.flush() && sender.messages.size() > count; });
+  };
+  ASSERT_TRUE(send_request());
+  if (get_monotonic_time() - start_time > 500ms) GTEST_SKIP() << "the open was not simultaneous";
+
+  bool has_reply = false;
+  for (int attempt = 0; attempt < 100 && !has_reply; ++attempt) {
+    ASSERT_TRUE(send_request());
+    sender.transport->send_message(peer, make_payload("reply"));
+    const MonotonicTime end_time = get_monotonic_time() + 300ms;  // Beyond a delayed ACK.
+    ASSERT_TRUE(run_until([&] {
+      connection.receive([&](ByteView, const SharedBytes*) { has_reply = true; });
+      return has_reply || get_monotonic_time() > end_time;
+    }));
+  }
+  EXPECT_TRUE(has_reply);
+  EXPECT_TRUE(sender.disconnected.empty());
+}
+
 TEST_F(SocketTransportTest, RepliesOnANewConnectionWhileAnAbandonedOneStaysOpen) {
   const NodeId receiver_id = receiver.transport->get_id();
   Connection abandoned(start_connection(receiver_id.address), /*lends_pages=*/false);
