@@ -23,7 +23,10 @@ std::vector<WriteResult> ThreadedDisk::take_results() {
   if (!has_results_.load(std::memory_order_acquire)) return {};
   const std::scoped_lock lock(mutex_);
   has_results_ = false;
-  return std::exchange(results_, {});
+  finished_requests_.clear();
+  std::vector<WriteResult> results = results_;
+  results_.clear();
+  return results;
 }
 
 void ThreadedDisk::run_writer(const std::stop_token& stop) {
@@ -35,8 +38,8 @@ void ThreadedDisk::run_writer(const std::stop_token& stop) {
     const std::vector<WriteResult> results = writer.execute_requests(requests);
     const bool is_awaited = std::ranges::any_of(
         requests, [](const WriteRequest& request) { return request.kind != WriteKind::kAppend; });
-    requests.clear();
     lock.lock();
+    finished_requests_.push_back(std::move(requests));
     results_.insert(results_.end(), results.begin(), results.end());
     has_results_ = true;
     lock.unlock();

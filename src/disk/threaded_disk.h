@@ -30,6 +30,9 @@ class ThreadedDisk final : public Disk {
   std::condition_variable_any has_requests_;
   std::vector<WriteRequest> requests_;
   std::vector<WriteResult> results_;
+  // Each thread frees what it has allocated, because a node reports its heap from the event loop's
+  // counts of allocated and freed bytes.
+  std::vector<std::vector<WriteRequest>> finished_requests_;
   std::atomic<bool> has_results_ = false;
   std::jthread thread_;
 };
