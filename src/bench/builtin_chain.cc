@@ -12,6 +12,7 @@
 #include "bench/mobile_planner.h"
 #include "bench/population.h"
 #include "config/text_file.h"
+#include "control/balance.h"
 
 namespace chainkeeper::bench {
 namespace {
@@ -164,7 +165,7 @@ ChainOptions get_default_chain_options(Workload workload, std::uint32_t core_cou
     // two partitions per node, a failure adds half a node's load to each of two others. More
     // partitions would have smaller batches.
     const std::uint32_t leader_count = (core_count - 2) / 6 * 3;
-    options.partition_count = 2 * leader_count;
+    options.partition_count = kMinPartitionsPerNode * leader_count;
     options.store_node_count = leader_count + 3;
     for (auto& [function, count] : options.instance_counts) count = leader_count;
     return options;

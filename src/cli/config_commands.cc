@@ -90,6 +90,20 @@ void check_restored_state_kept(const ClusterStatus& status) {
   }
 }
 
+// Only a restore changes the partition count, so `init` cannot take it from the nodes that happen
+// to have started.
+std::vector<std::string> list_partition_count_warnings(const ClusterStatus& status) {
+  std::size_t node_count = std::ranges::count(status.nodes, NodeRole::kStore, &NodeStatus::role);
+  for (const SegmentStatus& segment : status.segments) {
+    node_count = std::max(node_count, segment.placement.instances.size());
+  }
+  if (status.layout->partition_count >= kMinPartitionsPerNode * node_count) return {};
+  return {fmt::format(
+      "cluster.partitions is {}, so a failure can double a node's load; with {} nodes of one role, "
+      "at least {} spread it",
+      status.layout->partition_count, node_count, kMinPartitionsPerNode * node_count)};
+}
+
 int run_init(const ConfigOptions& options, const FunctionRegistry& registry) {
   if (options.accepts_outdated_state && options.state_directory.empty()) {
     throw InputError("--accept-outdated-state needs --state-dir");
@@ -137,6 +151,7 @@ int run_init(const ConfigOptions& options, const FunctionRegistry& registry) {
   };
   const ClusterStatus status = client.wait_for_status(is_ready, "the new cluster was ready");
   print_warnings(list_problems(status));
+  print_warnings(list_partition_count_warnings(status));
   const std::string id = fmt::format("{:016x}", request.layout.cluster_id);
   return print_result(
       options, {{"cluster_id", id}, {"notices", chain.notices}},

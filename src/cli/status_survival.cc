@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <array>
-#include <functional>
+#include <cmath>
 #include <map>
 #include <optional>
 #include <utility>
@@ -11,11 +11,10 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include "cli/status_failure_load.h"
+
 namespace chainkeeper {
 namespace {
-
-// Returns the host or the failure domain of a node.
-using SiteGetter = std::function<std::string(const NodeStatus&)>;
 
 std::vector<const NodeStatus*> list_live_voters(const ClusterStatus& status,
                                                 const GroupStatus& group) {
@@ -70,9 +69,12 @@ std::optional<std::string> find_segment_obstacle(const ClusterStatus& status,
 }
 
 std::optional<std::string> find_site_obstacle(const ClusterStatus& status,
-                                              const SiteGetter& get_site) {
-  const std::optional<std::string> obstacle = find_group_obstacle(status, get_site);
-  return obstacle ? obstacle : find_segment_obstacle(status, get_site);
+                                              const SiteGetter& get_site, const FailureLoad& load) {
+  if (auto obstacle = find_group_obstacle(status, get_site)) return obstacle;
+  if (auto obstacle = find_segment_obstacle(status, get_site)) return obstacle;
+  if (load.percent < 100) return std::nullopt;
+  return fmt::format("without {}, {} would need {:.0f}% of a CPU", load.lost_site, load.node_name,
+                     load.percent);
 }
 
 std::optional<std::string> find_power_cut_obstacle(const ClusterStatus& status) {
@@ -98,10 +100,15 @@ std::string describe_node_domain(const NodeStatus& node) { return "domain " + no
 }  // namespace
 
 Json make_survival_json(const ClusterStatus& status) {
-  Json survival{{"obstacles", Json::object()}};
+  const FailureLoad host_load = predict_failure_load(status, describe_node_host);
+  const FailureLoad domain_load = predict_failure_load(status, describe_node_domain);
+  Json survival{{"obstacles", Json::object()},
+                {"load_percent",
+                 {{"any_host", std::lround(host_load.percent)},
+                  {"any_domain", std::lround(domain_load.percent)}}}};
   for (const auto& [failure, obstacle] :
-       {std::pair("any_host", find_site_obstacle(status, describe_node_host)),
-        std::pair("any_domain", find_site_obstacle(status, describe_node_domain)),
+       {std::pair("any_host", find_site_obstacle(status, describe_node_host, host_load)),
+        std::pair("any_domain", find_site_obstacle(status, describe_node_domain, domain_load)),
         std::pair("power_cut", find_power_cut_obstacle(status))}) {
     survival[failure] = !obstacle;
     if (obstacle) survival["obstacles"][failure] = *obstacle;

@@ -1,6 +1,8 @@
 #include "control/autoscaler.h"
 
-#include <cmath>
+#include <algorithm>
+#include <set>
+#include <string_view>
 
 #include <spdlog/spdlog.h>
 
@@ -9,6 +11,8 @@ namespace {
 
 // Longer than two load samples, so that neither a burst nor the loading of a snapshot counts.
 constexpr Duration kScaleOutDelay = 3s;
+// Of the instances that remain after the loss of a site. The rest drains the failover's backlog.
+constexpr double kMaxLoadAfterFailure = 0.9;
 
 double sum_loads(const ClusterView& view, const SegmentPlacement& segment) {
   double total_load = 0;
@@ -35,9 +39,37 @@ std::uint32_t count_usable_instances(const ClusterView& view, const Placement& p
                                  view.spec.layout.partition_count);
 }
 
+// Returns the number of failure domains of the instances, or with only one that of their hosts.
+std::size_t count_sites(const ClusterView& view) {
+  std::set<std::string_view> domains;
+  std::set<HostIp> hosts;
+  for (const KnownNode* instance : view.instances) {
+    domains.insert(instance->report.failure_domain);
+    hosts.insert(instance->id.get_host());
+  }
+  return domains.size() > 1 ? domains.size() : hosts.size();
+}
+
+// Returns the total load above which `instance_count` instances scale out.
+double compute_load_limit(const ScalingPolicy& policy, std::size_t site_count,
+                          std::size_t instance_count) {
+  const double limit = policy.scale_out_percent / 100.0 * instance_count;
+  if (site_count < 2 || instance_count < 2) return limit;  // No count would survive the loss.
+  return std::min(limit, kMaxLoadAfterFailure *
+                             (instance_count - divide_rounding_up(instance_count, site_count)));
+}
+
 // Aims at the middle of the band, so that the new load is far from both thresholds.
-std::uint32_t compute_balanced_count(const ScalingPolicy& policy, double total_load) {
-  return std::ceil(200 * total_load / (policy.scale_out_percent + policy.scale_in_percent));
+std::uint32_t compute_balanced_count(const ScalingPolicy& policy, std::size_t site_count,
+                                     double total_load) {
+  const double required_limit = total_load * 2 * policy.scale_out_percent /
+                                (policy.scale_out_percent + policy.scale_in_percent);
+  std::uint32_t count = 1;
+  while (count < policy.max_instance_count &&
+         compute_load_limit(policy, site_count, count) < required_limit) {
+    ++count;
+  }
+  return count;
 }
 
 }  // namespace
@@ -54,13 +86,17 @@ std::map<std::uint8_t, std::uint32_t> Autoscaler::choose_instance_counts(
     const std::uint32_t old_count = view.spec.segments[segment].instance_count;
     const double total_load = sum_loads(view, current);
     std::uint32_t count = old_count;
-    const auto excursion = observe_load(segment, policy, current.instances, total_load, now);
+    const std::size_t site_count = count_sites(view);
+    const double load_limit = compute_load_limit(policy, site_count, current.instances.size());
+    const auto excursion =
+        observe_load(segment, policy, current.instances, total_load, load_limit, now);
     if (excursion && excursion->is_high) {
       // An overloaded segment fails over often, so it must not wait for convergence.
-      count = std::max(count, std::min(compute_balanced_count(policy, excursion->total_load),
-                                       count_usable_instances(view, placement, segment)));
+      count = std::max(count,
+                       std::min(compute_balanced_count(policy, site_count, excursion->total_load),
+                                count_usable_instances(view, placement, segment)));
     } else if (excursion && is_converged[segment]) {
-      count = std::min(count, compute_balanced_count(policy, excursion->total_load));
+      count = std::min(count, compute_balanced_count(policy, site_count, excursion->total_load));
     }
     count = std::clamp(count, policy.min_instance_count, policy.max_instance_count);
     // The next decision needs a whole new delay. A pause hides the load, so it counts for none.
@@ -76,10 +112,9 @@ std::map<std::uint8_t, std::uint32_t> Autoscaler::choose_instance_counts(
 
 std::optional<Autoscaler::Excursion> Autoscaler::observe_load(
     std::uint8_t segment, const ScalingPolicy& policy, const std::vector<Candidate>& instances,
-    double total_load, MonotonicTime now) {
-  const double total_percent = 100 * total_load;
-  const bool is_high = total_percent > policy.scale_out_percent * instances.size();
-  if (!is_high && total_percent >= policy.scale_in_percent * instances.size()) {
+    double total_load, double load_limit, MonotonicTime now) {
+  const bool is_high = total_load > load_limit;
+  if (!is_high && total_load >= load_limit * policy.scale_in_percent / policy.scale_out_percent) {
     excursions_.erase(segment);
     return std::nullopt;
   }

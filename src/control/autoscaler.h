@@ -29,7 +29,7 @@ class Autoscaler {
   // Returns the segment's excursion once it has lasted for its threshold's delay.
   std::optional<Excursion> observe_load(std::uint8_t segment, const ScalingPolicy& policy,
                                         const std::vector<Candidate>& instances, double total_load,
-                                        MonotonicTime now);
+                                        double load_limit, MonotonicTime now);
 
   std::map<std::uint8_t, Excursion> excursions_;  // By segment.
 };

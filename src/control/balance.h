@@ -22,6 +22,9 @@ struct Candidate {
 
 inline constexpr std::uint32_t kUnplaced = std::numeric_limits<std::uint32_t>::max();
 
+// With fewer, one node takes all the work of a failed one.
+inline constexpr std::uint32_t kMinPartitionsPerNode = 2;
+
 // The relative number of items that each node should hold. A node without an entry has the mean
 // weight, so an empty map means equal numbers.
 using NodeWeights = std::map<NodeId, std::uint32_t>;

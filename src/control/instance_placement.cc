@@ -218,7 +218,10 @@ class PartitionPlacer {
     };
     const std::vector<int>& links = get_link_counts(partition);
     const std::uint32_t best = find_cheapest(instances_.size(), [&](std::uint32_t index) {
-      return std::tuple(get_rank(index), get_cost(index), links[index] == 0,
+      // One that has just taken over a partition has no time to load a snapshot.
+      const bool is_loaded = active_counts_[index] > median_active_count_;
+      const auto cost = get_cost(index);
+      return std::tuple(get_rank(index), std::get<1>(cost), is_loaded, cost, links[index] == 0,
                         standby_counts_[index]);
     });
     const bool moves = old == kUnplaced || get_cost(best) < get_cost(old);
@@ -227,6 +230,9 @@ class PartitionPlacer {
   }
 
   void place_standbys() {
+    std::vector<std::uint32_t> sorted_counts = active_counts_;
+    std::ranges::sort(sorted_counts);
+    median_active_count_ = sorted_counts[sorted_counts.size() / 2];
     for (const std::uint32_t partition : order_) {
       // Both of the old instances are warm.
       for (const NodeId& old : {get_old(partition).active, get_old(partition).standby}) {
@@ -257,6 +263,7 @@ class PartitionPlacer {
   std::vector<std::uint32_t> active_counts_;
   std::vector<std::uint32_t> active_quotas_;
   std::vector<std::uint32_t> standby_counts_;
+  std::uint32_t median_active_count_ = 0;
   bool has_several_domains_;
   bool has_several_hosts_ = false;
   absl::flat_hash_map<NodeId, std::uint32_t> indexes_;

@@ -154,6 +154,16 @@ void add_cluster_metrics(const Json& status, MetricSet& metrics) {
                      status.at("affected").size());
   metrics.add_sample("cluster_converged", "1 if the controller has nothing left to do.",
                      status.at("converged").get<bool>());
+  const Json& survival = status.at("survives");
+  for (const std::string failure : {"any_host", "any_domain"}) {
+    metrics.add_sample("cluster_survives_failure",
+                       "1 if the placement and the present load would survive this loss.",
+                       survival.at(failure).get<bool>(), {{"failure", failure}});
+    metrics.add_sample("cluster_failure_load_ratio",
+                       "The highest load of a node that would take over work after this loss.",
+                       survival.at("load_percent").at(failure).get<double>() / 100,
+                       {{"failure", failure}});
+  }
   std::map<std::pair<std::string, std::string>, std::uint64_t> node_counts;
   for (const Json& node : status.at("nodes")) ++node_counts[{node.at("role"), node.at("state")}];
   for (const auto& [key, count] : node_counts) {

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/status_problems.h"
+#include "cli/status_survival.h"
 #include "runtime/action.h"
 
 #include "control/status_builder.h"
@@ -63,6 +64,48 @@ TEST(StatusJsonTest, SilentGatewayIsAnOutageOnlyOfThePartitionsThatHaveNoOther) 
   status.groups[1].partition->lacks_gateway = true;
   EXPECT_EQ(list_stopped_partitions(status), std::vector<std::uint32_t>{1});
   EXPECT_EQ(make_status_json(status, {})["health"], "unavailable");
+}
+
+TEST(StatusJsonTest, SurvivesALossOnlyIfNoStandbyNeedsMoreThanItsCpu) {
+  // Three hosts in three domains. Instance 0 has two partitions, and is 60% busy like the others.
+  const auto get_survival = [](std::uint32_t second_standby_host) {
+    const auto make_id = [](std::uint32_t host, NodeRole role) {
+      return NodeId{1 + 2 * host + (role == NodeRole::kStore ? 0U : 1U), {host + 1, 1}};
+    };
+    ClusterStatus status{.layout = ClusterLayout{.partition_count = 2, .segments = {{"nat"}}},
+                         .segments = {{}}};
+    std::vector<NodeId> voters;
+    for (std::uint32_t host = 0; host < 3; ++host) {
+      const std::string domain = std::to_string(host);
+      status.nodes.push_back(
+          {.id = voters.emplace_back(make_id(host, NodeRole::kStore)), .failure_domain = domain});
+      status.nodes.push_back({.id = make_id(host, NodeRole::kInstance),
+                              .name = "nat:" + domain,
+                              .failure_domain = domain,
+                              .role = NodeRole::kInstance,
+                              .segment_index = 0,
+                              .primary_count = 2,
+                              .load_percent = 60});
+    }
+    const NodeId active = make_id(0, NodeRole::kInstance);
+    for (const std::uint32_t host : {1U, second_standby_host}) {
+      status.groups.push_back(
+          {.leader = voters[0],
+           .voters = voters,
+           .partition = PartitionReport{
+               .segments = {{active, {active, make_id(host, NodeRole::kInstance)}}}}});
+    }
+    return make_survival_json(status);
+  };
+  const Json spread = get_survival(2);
+  EXPECT_EQ(spread["any_host"], true);
+  EXPECT_EQ(spread["any_domain"], true);
+  EXPECT_EQ(spread["load_percent"]["any_host"], 90);
+
+  const Json concentrated = get_survival(1);
+  EXPECT_EQ(concentrated["any_host"], false);
+  EXPECT_EQ(concentrated["obstacles"]["any_domain"],
+            "without domain 0, nat:1 would need 120% of a CPU");
 }
 
 }  // namespace

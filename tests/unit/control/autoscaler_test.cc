@@ -46,9 +46,22 @@ class AutoscalerTest : public testing::Test {
 
 TEST_F(AutoscalerTest, FollowsARampFromFourToTwelveInstancesAndBack) {
   start_cluster(20);
-  for (const double total_load : {1.0, 3.3, 6.3, 11.0, 2.9, 0.4}) apply_load(total_load, 14s);
-  EXPECT_THAT(counts, ElementsAre(4, 7, 12, 6, 4));
+  for (const double total_load : {1.0, 3.3, 6.3, 11.0, 2.9, 0.4, 0.4}) apply_load(total_load, 14s);
+  EXPECT_THAT(counts, ElementsAre(4, 9, 12, 8, 5, 4));
   EXPECT_EQ(cluster.wait_until_converged().segments[0].placement.instances.size(), 4);
+}
+
+TEST_F(AutoscalerTest, KeepsSlackForTheLossOfADomainBelowScaleOutPercent) {
+  constexpr double kTotalLoad = 2.4;  // 60% of four instances, of which one domain has two.
+  start_cluster(20);
+  apply_load(kTotalLoad, 30s);
+
+  const std::vector<Candidate> selected = cluster.fetch_status().segments[0].placement.instances;
+  EXPECT_EQ(counts.size(), 2);
+  for (const Candidate& lost : selected) {
+    EXPECT_LT(kTotalLoad,
+              selected.size() - std::ranges::count(selected, lost.domain, &Candidate::domain));
+  }
 }
 
 // While etcd stores the change of `first`, the reload's last step and the scale-in of `second` both

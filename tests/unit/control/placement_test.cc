@@ -405,6 +405,21 @@ TEST_F(InstancePlacementTest, FailureAddsTheLeastPossibleLoadToEachInstanceAlsoA
   }
 }
 
+TEST_F(InstancePlacementTest, InstancesThatTakeOverLoadNoSnapshotForAStandby) {
+  std::vector<Candidate> instances = make_candidates(15, 3);
+  create_partitions(30, 15);
+  place_on(instances);
+  const SegmentPlacement before = placement;
+  instances.erase(instances.begin());
+  place_on(instances);
+
+  const NodeWeights active_counts = placement.count_active_partitions();
+  for (std::size_t index = 0; index < placement.partitions.size(); ++index) {
+    const NodeId& standby = placement.partitions[index].standby;
+    if (standby != before.partitions[index].standby) EXPECT_EQ(active_counts.at(standby), 2);
+  }
+}
+
 TEST_F(InstancePlacementTest, PinMovesOnePartitionAndKeepsTheOldInstanceAsStandby) {
   create_partitions(16, 3);
   place_on(make_candidates(4, 4));
