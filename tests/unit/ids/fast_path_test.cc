@@ -1,6 +1,7 @@
 // Compares the fast path with the general one, which a header rule for all ports enforces.
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <array>
 #include <chrono>
 #include <cstdint>
@@ -22,6 +23,9 @@ alert http any any -> any any (http.stat_code; content:"200"; sid:4;)
 pass ip any any -> any any (content:"trusted"; sid:5;)
 drop ip any any -> any any (content:"forbidden"; sid:6;)
 drop ip any any -> any any (content:"repeated"; detection_filter:track by_src, count 2, seconds 99; sid:7;)
+pass quic any any -> any 444 (quic.version; content:"|00 00 00 01|"; sid:8;)
+drop quic any any -> any 445 (quic.version; content:"|00 00 00 01|"; sid:9;)
+drop quic any any -> any 446 (quic.version; content:"|00 00 00 01|"; detection_filter:track by_src, count 1, seconds 99; sid:10;)
 )";
 
 // Mostly valid connections behind a NAT, with every kind of packet that can disturb them.
@@ -61,9 +65,11 @@ class AcknowledgedTraffic {
     } else if (choice < 16) {
       append_segment(direction, draw_below(offset + 300), draw_payload(direction));
     } else if (choice < 50) {
-      const std::string initial = make_quic_initial(kQuicKeys[0], 0, std::string(100, '\0'));
-      batch.push_back(make_datagram(choice == 16 ? initial : draw_payload(direction), direction,
-                                    kClientV6, {kServerV6.address, connection.local.port}));
+      const std::array payloads{make_quic_initial(kQuicKeys[0], 0, std::string(100, '\0')),
+                                draw_verdict_payload(), draw_payload(direction)};
+      if (draw_below(60) == 0) udp_port_ = 443 + draw_below(6);
+      batch.push_back(make_datagram(payloads[std::min(choice - 16, 2)], direction, kClientV6,
+                                    {kServerV6.address, udp_port_}));
     } else if (choice < 120) {
       append_segment(direction, offset, "");
     } else {
@@ -76,11 +82,14 @@ class AcknowledgedTraffic {
   Endpoint public_endpoint = kClient;  // Of the first connection.
 
  private:
+  std::string draw_verdict_payload() {
+    return std::array{"trusted", "forbidden", "repeated", "repeated"}[draw_below(4)];
+  }
+
   std::string draw_payload(Direction direction) {
-    const std::string padding(20 + draw_below(80), '.');
+    const std::string padding(20 + draw_below(80), 'x');
     const int choice = draw_below(1000);
-    if (choice < 4)
-      return padding + std::array{"trusted", "forbidden", "repeated", "repeated"}[choice];
+    if (choice < 4) return draw_verdict_payload();
     if (choice < 300) return padding + std::array{"start", "end", "final"}[choice % 3];
     if (choice >= 500) return padding + ".";
     if (direction == kIn) return "HTTP/1.1 200 OK\r\nContent-Length: 900\r\n\r\nstart";
@@ -88,17 +97,18 @@ class AcknowledgedTraffic {
   }
 
   std::mt19937 random_;
-  std::array<Connection, 2> connections_{
-      {{kClient, kServer}, {{kClientV6.address, 40002}, kServerV6}}};
-  std::array<bool, 2> has_opened_{};
+  std::array<Connection, 3> connections_{
+      {{kClient, kServer}, {kClientV6, kServerV6}, {{kClientV6.address, 40002}, kServerV6}}};
+  std::array<bool, 3> has_opened_{};
+  std::uint16_t udp_port_ = 443;
 };
 
 TEST(IdsFastPathTest, EqualsTheGeneralPathInVerdictsEventsAndState) {
   const std::array<std::string, 2> rules{kFastPathRules,
-                                         kFastPathRules + make_rule("ip", "ttl:0;", 8)};
+                                         kFastPathRules + make_rule("ip", "ttl:0;", 11)};
   int omitted_count = 0;
   std::size_t event_count = 0;
-  for (int seed = 0; seed < 48; ++seed) {
+  for (int seed = 0; seed < 60; ++seed) {
     SCOPED_TRACE(seed);
     const auto make_options = [&](int depth) {
       constexpr std::array kSettings{"",

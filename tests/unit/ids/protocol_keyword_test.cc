@@ -131,6 +131,24 @@ TEST(IdsProtocolKeywordTest, ASignatureThatEndsBeforeTheDetectionMatchesOnce) {
                        {R"(app-layer-protocol:tls; content:"OPT";)", 0}});
 }
 
+// The server's port does not tell SMTP from FTP.
+TEST(IdsProtocolKeywordTest, ASignatureInAGreetingMatchesOnceTheClientHasIdentifiedTheProtocol) {
+  const std::string greeting = "220-first line\r\n220 evil server\r\n";
+  for (const auto& [command, protocol] : {std::pair("EHLO a\r\n", "smtp"), {"USER a\r\n", "ftp"}}) {
+    for (const std::string rule_protocol : {"smtp", "ftp", "tcp"}) {
+      const int count = rule_protocol == protocol || rule_protocol == "tcp" ? 1 : 0;
+      expect_alert_counts(rule_protocol,
+                          {"", greeting, command, "250 ok\r\n", command, "250 ok\r\n"},
+                          {{R"(content:"evil server";)", count},
+                           {R"(content:"220-"; depth:4;)", count},
+                           {R"(content:"first"; content:"evil"; distance:0;)", count},
+                           {R"(content:"evil"; content:"250"; distance:0;)", count}});
+    }
+  }
+  expect_alert_counts("ssh", {"", "220 text\r\nSSH-2.0-evil\r\n"},
+                      {{R"(ssh.software; content:"evil";)", 1}});
+}
+
 TEST(IdsProtocolKeywordTest, AnUnidentifiedUdpFlowHasFailedDetection) {
   Detector detector(make_numbered_rules(
       "udp", {"app-layer-protocol:failed;", "app-layer-protocol:!quic;", "app-layer-protocol:quic;",

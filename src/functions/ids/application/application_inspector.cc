@@ -22,6 +22,8 @@ namespace {
 
 // ParserState::phase of Parser::kDetection, for StreamStart::is_midway.
 constexpr std::uint8_t kMidwayDetection = 1;
+// Likewise: the saved bytes are a greeting, and only the client's command can tell its protocol.
+constexpr std::uint8_t kGreetingDetection = 2;
 
 constexpr Position kMaxGreetingBytes = 64 << 10;
 
@@ -29,6 +31,13 @@ StreamStart make_stream_start(const Packet& packet, bool is_to_server, std::stri
                               bool is_midway) {
   return {bytes, is_to_server,
           is_to_server ? packet.get_destination_port() : packet.get_source_port(), is_midway};
+}
+
+// RFC 5321 section 4.2 and RFC 959 section 5.4. Any text may also precede an SSH banner.
+bool may_be_smtp_or_ftp_greeting(std::string_view bytes) {
+  constexpr std::size_t kMaxSavedBytes = 4 << 10;
+  return bytes.starts_with("220") && bytes.size() <= kMaxSavedBytes &&
+         bytes.find("\nSSH-") == std::string_view::npos;
 }
 
 // After STARTTLS any plaintext protocol may turn into TLS. No other protocol replaces a known one.
@@ -222,7 +231,26 @@ void ApplicationInspector::detect_protocol(std::string_view& bytes) {
           .get_next_position() > kOrigin;
   Application detected = detect_application(start);
   Application& application = inspection.flow.application;
+  const auto match_saved_bytes = [&](Application previous) {
+    const Position begin = stream.get_position(bytes);
+    const Position size = inspection.get_stream().get_next_position() - begin;
+    if (size <= 0) return;
+    parsers_->matcher.match_undetected_bytes(
+        {.bytes = bytes.substr(0, size), .begin = begin, .origin = kOrigin, .is_open = true},
+        previous);
+  };
+  const bool has_saved_greeting = stream.state.phase == kGreetingDetection;
   if (detected == Application::kFailed && !is_midway && !stream.is_to_server()) {
+    if (application == Application::kUnknown && may_be_smtp_or_ftp_greeting(bytes)) {
+      inspection.get_stream().has_new_protocol = true;
+      stream.state.phase = kGreetingDetection;
+      stream.charge_copied_bytes(std::ssize(bytes));
+      stream.saved_bytes = take_bytes(bytes, bytes.size());
+      return;
+    }
+    if (has_saved_greeting &&
+        (application == Application::kSmtp || application == Application::kFtp))
+      match_saved_bytes(Application::kUnknown);
     // HttpParser skips the bytes before a status line.
     if (application == Application::kHttp && !stream.requests.empty()) detected = application;
     if (application == Application::kTls && starts_with_ssl2_record(bytes)) detected = application;
@@ -243,21 +271,13 @@ void ApplicationInspector::detect_protocol(std::string_view& bytes) {
     // The peer's next bytes are its handshake, which inspect_stream must not take for ciphertext.
     inspection.flow.get_stream(reverse_direction(inspection.packet.direction)).is_unparsed = false;
   }
-  if (!is_midway || (is_accepted && application != detected)) {
+  if ((!is_midway && !has_saved_greeting) || (is_accepted && application != detected)) {
     inspection.get_stream().has_new_protocol = true;
   }
   // A server's greeting seldom identifies its protocol, so only the client's stream can fail.
   if (is_accepted || (application == Application::kUnknown && stream.is_to_server())) {
     const Application previous = std::exchange(application, detected);
-    const Position begin = stream.get_position(bytes);
-    const Position earlier_size = inspection.get_stream().get_next_position() - begin;
-    if (previous != detected && earlier_size > 0) {
-      parsers_->matcher.match_undetected_bytes({.bytes = bytes.substr(0, earlier_size),
-                                                .begin = begin,
-                                                .origin = kOrigin,
-                                                .is_open = true},
-                                               previous);
-    }
+    if (previous != detected) match_saved_bytes(previous);
   }
   // The response to CONNECT starts another protocol, which may have rules.
   const bool has_rules =
