@@ -1,0 +1,145 @@
+"""The endpoints of gateway-tcp.
+
+Usage: tcp_load.py serve
+       tcp_load.py download SERVER SUBSCRIBER_COUNT CONNECTION_COUNT SECONDS
+       tcp_load.py echo
+       tcp_load.py probe SERVER SECONDS
+
+`download` repeats HTTP downloads of zeros from `serve`, and prints their Gbit/s. `probe` sends the
+UDP requests of light subscribers to `echo`, and prints their loss and round trips as JSON.
+"""
+
+import json
+import resource
+import select
+import selectors
+import socket
+import struct
+import sys
+import time
+from typing import cast
+
+HTTP_PORT, ECHO_PORT = 80, 7000
+BODY_BYTES = 250_000  # Within the IDS's stream depth, so that it inspects all of them.
+REQUEST = b"GET /zeros HTTP/1.1\r\nHost: example.com\r\n\r\n"
+RESPONSE = memoryview(
+    b"HTTP/1.1 200 OK\r\nContent-Type: application/octet-stream\r\n"
+    b"Content-Length: %d\r\n\r\n" % BODY_BYTES + bytes(BODY_BYTES))
+LIGHT_SUBSCRIBER_COUNT, PROBES_PER_SECOND = 50, 1000
+PROBE_TIMEOUT_SECONDS = 20
+PROBE = struct.Struct("d92x")
+
+
+def serve_downloads() -> None:
+    listener = socket.create_server(("", HTTP_PORT), backlog=65535)
+    selector = selectors.DefaultSelector()
+    selector.register(listener, selectors.EVENT_READ)
+    while True:
+        for key, _ in selector.select():
+            connection = cast(socket.socket, key.fileobj)
+            if connection is listener:
+                selector.register(listener.accept()[0], selectors.EVENT_READ)
+                continue
+            try:
+                if key.data is None:
+                    connection.recv(len(REQUEST))
+                offset = key.data or 0
+                offset += connection.send(RESPONSE[offset:], socket.MSG_DONTWAIT)
+            except OSError:
+                offset = len(RESPONSE)
+            if offset < len(RESPONSE):
+                selector.modify(connection, selectors.EVENT_WRITE, offset)
+            else:
+                selector.unregister(connection)
+                connection.close()
+
+
+def run_downloads(server: str, subscriber_count: int, connection_count: int,
+                  seconds: float) -> float:
+    """Keeps `connection_count` downloads per subscriber in progress. Returns their Gbit/s."""
+    selector = selectors.DefaultSelector()
+
+    def open_connection(address: str) -> None:
+        connection = socket.socket()
+        connection.setblocking(False)
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        connection.bind((address, 0))
+        connection.connect_ex((server, HTTP_PORT))
+        selector.register(connection, selectors.EVENT_WRITE, address)
+
+    end_time = time.monotonic() + seconds
+    for _ in range(connection_count):
+        for index in range(subscriber_count):
+            open_connection(f"100.64.1.{index + 1}")
+    buffer, byte_count = bytearray(len(RESPONSE)), 0
+    while time.monotonic() < end_time:
+        for key, events in selector.select(0.1):
+            connection = cast(socket.socket, key.fileobj)
+            try:
+                if events & selectors.EVENT_WRITE:
+                    connection.send(REQUEST)
+                    selector.modify(connection, selectors.EVENT_READ, key.data)
+                    continue
+                received_count = connection.recv_into(buffer, 0, socket.MSG_TRUNC)
+            except OSError:
+                received_count = 0
+            byte_count += received_count
+            if received_count == 0:
+                selector.unregister(connection)
+                connection.close()
+                open_connection(key.data)
+    return byte_count * 8 / seconds / 1e9
+
+
+def echo_datagrams() -> None:
+    with socket.socket(type=socket.SOCK_DGRAM) as server:
+        server.bind(("", ECHO_PORT))
+        while True:
+            server.sendto(*server.recvfrom(PROBE.size))
+
+
+def send_probes(server: str, seconds: float) -> dict[str, float]:
+    clients = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(LIGHT_SUBSCRIBER_COUNT)]
+    for index, client in enumerate(clients):
+        client.bind((f"100.64.2.{index + 1}", 5000))
+    probe_count, sent_count = int(seconds * PROBES_PER_SECOND), 0
+    round_trips: list[float] = []
+    start_time = time.monotonic()
+    while len(round_trips) < probe_count:
+        due_time = start_time + (sent_count / PROBES_PER_SECOND if sent_count < probe_count
+                                 else seconds + PROBE_TIMEOUT_SECONDS)
+        for client in select.select(clients, [], [], max(due_time - time.monotonic(), 0))[0]:
+            round_trips.append(time.monotonic() - PROBE.unpack(client.recv(PROBE.size))[0])
+        if time.monotonic() < due_time:
+            continue
+        if sent_count == probe_count:
+            break
+        clients[sent_count % len(clients)].sendto(PROBE.pack(time.monotonic()), (server, ECHO_PORT))
+        sent_count += 1
+    if not round_trips:
+        sys.exit(f"none of {probe_count} probes to {server} was answered")
+    round_trips.sort()
+    return {"lost_percent": round(100 * (1 - len(round_trips) / probe_count), 3)} | {
+        name: round(1000 * round_trips[int(share * (len(round_trips) - 1))], 1)
+        for name, share in (("p50_ms", 0.5), ("p99_ms", 0.99), ("max_ms", 1))}
+
+
+def main() -> None:
+    descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    match sys.argv[1:]:
+        case ["serve"]:
+            serve_downloads()
+        case ["download", server, subscriber_count, connection_count, seconds]:
+            print(run_downloads(server, int(subscriber_count), int(connection_count),
+                                float(seconds)))
+        case ["echo"]:
+            echo_datagrams()
+        case ["probe", server, seconds]:
+            print(json.dumps(send_probes(server, float(seconds))))
+        case _:
+            sys.exit(__doc__)
+
+
+if __name__ == "__main__":
+    main()
