@@ -26,7 +26,10 @@ constexpr Duration kMaxUnnoticedInputDelay = 2s;
 constexpr Duration kSendRetryInterval = 100us;
 constexpr std::size_t kHandoffPrefetchBytes = 1536;  // The records are in another CPU's cache.
 constexpr int kPollsPerFlushInterval = 4;
-constexpr Duration kMaxPollInterval = 250us;  // One poll reads at most kMaxReceiveBatchPackets.
+constexpr Duration kMaxPollInterval = 250us;
+// A saturated thread must read faster than it forwards. Its backlog then forms in the fair queues,
+// and not in the kernel's, where every subscriber waits alike.
+constexpr int kMaxBatchesPerPoll = 4;
 // A thread polls after a period in which its packets had at most this mean spacing.
 constexpr Duration kLoadPeriod = 2ms;
 constexpr Duration kMaxPolledPacketSpacing = 100us;
@@ -113,7 +116,11 @@ void GatewayWorker::run_once(Duration max_wait) {
   input_deadline_ = now_ + std::max(max_wait, Duration::zero());
   session_->transport.run_once(session_->client, max_wait);
   if (is_polling_) {
-    for (const int descriptor : descriptors_) receive_packets(descriptor);
+    for (const int descriptor : descriptors_) {
+      for (int count = 0; count < kMaxBatchesPerPoll; ++count) {
+        if (receive_packets(descriptor) < kMaxReceiveBatchPackets) break;
+      }
+    }
     if (handoffs_.size() > 1) receive_handoffs();
   }
   advance_time();
@@ -272,9 +279,11 @@ void GatewayWorker::handle_outcome(std::uint32_t partition, const Outcome& outco
                                 });
 }
 
-void GatewayWorker::receive_packets(int descriptor) {
-  if (!is_receiving_) return;
+// Returns the number of packets.
+std::size_t GatewayWorker::receive_packets(int descriptor) {
+  if (!is_receiving_) return 0;
   advance_time();
+  const std::int64_t earlier_count = load_packet_count_;
   interfaces_->receive_packets(descriptor, [this](Side side, ByteView packet) {
     ++load_packet_count_;
     receive_time_ = now_;
@@ -283,6 +292,7 @@ void GatewayWorker::receive_packets(int descriptor) {
     forwarder_.handle_received_packet(side, packet);
   });
   flush_handoffs();
+  return load_packet_count_ - earlier_count;
 }
 
 void GatewayWorker::receive_handoffs() {

@@ -109,7 +109,7 @@ class GatewayWorker {
   void advance_time();
   void report_progress();
   void set_polling(bool is_polling);
-  void receive_packets(int descriptor);
+  std::size_t receive_packets(int descriptor);
   void receive_handoffs();
   bool submit_record(std::uint32_t partition, const Record& record);
   void count_refusal(std::uint32_t partition);
