@@ -232,18 +232,11 @@ StreamOutput& EdgeClient::prepare_output(Stream& stream) {
       output_.header,
       IngressHeader{cluster_id_, incarnation, stream.partition, stream.generation, stream.term,
                     static_cast<std::uint16_t>(stream.link.get_max_payload_bytes()), stream.stamped,
-                    stream.received, options_.sends_commands, get_wait_milliseconds(stream), now_});
+                    stream.received, options_.sends_commands, now_});
   set_datagram_header(output_.continuation_header,
                       IngressContinuation{incarnation, stream.partition});
   stream.feedback_deadline.reset();
   return output_;
-}
-
-std::uint32_t EdgeClient::get_wait_milliseconds(const Stream& stream) const {
-  if (stream.stamped_frame_count == stream.frames.size()) return 0;
-  const Frame& frame = stream.frames[stream.stamped_frame_count];
-  return to_wire_milliseconds(now_ -
-                              std::min(frame.earliest_arrival_time, frame.time.value_or(now_)));
 }
 
 // With a live clock the edge does not know the next stamp time, so waivers expire by its own clock.

@@ -234,7 +234,6 @@ class EdgeClient {
   void send_frames(Stream& stream);
   void send_frame(Stream& stream, Frame& frame);
   StreamOutput& prepare_output(Stream& stream);
-  std::uint32_t get_wait_milliseconds(const Stream& stream) const;
   std::optional<Time> get_live_time(Duration offset = {}) const;
 
   // In edge_admission.cc.

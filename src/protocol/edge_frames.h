@@ -31,7 +31,6 @@ struct IngressHeader {
   EdgeSequence stamped = 0;                   // The edge sends no record before this one again.
   EdgeSequence received = 0;                  // It has the outcomes before this one.
   bool sends_commands = false;                // Only then may its frames hold commands.
-  std::uint32_t wait_milliseconds = 0;        // Of the oldest frame that is not stamped.
   MonotonicTime send_time;                    // On the edge's clock.
 };
 
@@ -89,9 +88,6 @@ struct EgressHeader {
   EdgeSequence stamped = 0;   // The records before this one are on a majority.
   EdgeSequence accepted = 0;  // The leader has taken those before this one for stamping.
   bool is_window_full = false;
-  // An edge's records have waited for a fault. Their backlog, and the replies to it, are no
-  // overload.
-  bool is_catching_up = false;
   std::uint64_t reload_end_sequence = 0;  // A reload has withdrawn the waivers of earlier stamps.
   // The edge timeout after the latest IngressHeader::send_time. Until then the leader accounts for
   // the edge's packets, and a gateway sends none later.
@@ -107,19 +103,15 @@ struct EgressFrameHeader {
 };
 
 // What precedes the segment in a datagram.
-inline constexpr std::size_t kIngressHeaderBytes = 92;
+inline constexpr std::size_t kIngressHeaderBytes = 88;
 inline constexpr std::size_t kIngressContinuationBytes = 24;
-inline constexpr std::size_t kEgressHeaderBytes = 95;
+inline constexpr std::size_t kEgressHeaderBytes = 94;
 
 // With the FrameSize.
 inline constexpr std::size_t kIngressFrameHeaderBytes = 29;
 inline constexpr std::size_t kEgressFrameHeaderBytes = 68;
 inline constexpr std::size_t kMaxEgressActionBytes =
     kMaxDatagramBytes - kDatagramTrailerBytes - kEgressHeaderBytes - kEgressFrameHeaderBytes;
-
-inline std::uint32_t to_wire_milliseconds(Duration duration) {
-  return std::clamp<std::int64_t>(duration / 1ms, 0, UINT32_MAX);
-}
 
 // Replaces the content of `writer`.
 template <typename Header>

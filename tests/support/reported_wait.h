@@ -5,6 +5,7 @@
 
 #include <array>
 #include <optional>
+#include <vector>
 
 #include "edge/edge_client.h"
 #include "net/sockets.h"
@@ -33,22 +34,35 @@ inline ByteWriter build_outcome_datagram(const NodeId& edge, std::uint16_t recor
   return datagram;
 }
 
-// Returns the next IngressHeader, or nothing after a timeout.
-inline std::optional<IngressHeader> receive_ingress_header(const FileDescriptor& leader) {
+// Returns the next datagram with an IngressHeader after its type, or nothing after a timeout.
+inline std::optional<std::vector<std::uint8_t>> receive_ingress(const FileDescriptor& leader) {
   std::array<std::uint8_t, 2048> datagram{};
   pollfd request{leader.get(), POLLIN};
   while (datagram[0] != static_cast<std::uint8_t>(IngressHeader::kType)) {
     if (poll(&request, 1, /*timeout=*/10'000) != 1) return std::nullopt;
     recv(leader.get(), datagram.data(), datagram.size(), 0);
   }
-  ByteReader reader(ByteView(datagram).subspan(1));
+  return std::vector(datagram.begin() + 1, datagram.end());
+}
+
+inline std::optional<IngressHeader> receive_ingress_header(const FileDescriptor& leader) {
+  const auto datagram = receive_ingress(leader);
+  if (!datagram) return std::nullopt;
+  ByteReader reader(*datagram);
   return decode<IngressHeader>(reader);
 }
 
-// Returns the wait in the next IngressHeader, or Duration::min() after a timeout.
+// Returns the wait that the leader derives for the frame in the next datagram, or Duration::min()
+// after a timeout.
 inline Duration receive_reported_wait(const FileDescriptor& leader) {
-  const std::optional<IngressHeader> header = receive_ingress_header(leader);
-  return header ? std::chrono::milliseconds(header->wait_milliseconds) : Duration::min();
+  const auto datagram = receive_ingress(leader);
+  if (!datagram) return Duration::min();
+  ByteReader reader(*datagram);
+  const auto header = decode<IngressHeader>(reader);
+  decode<StreamHeader>(reader);
+  reader.read<FrameSize>();
+  return std::chrono::floor<std::chrono::milliseconds>(
+      header.send_time - decode<IngressFrameHeader>(reader).earliest_arrival_time);
 }
 
 }  // namespace chainkeeper

@@ -4,7 +4,6 @@
 
 #include "protocol/probe_queue.h"
 #include "runtime/payload_waiver.h"
-#include "store/partition/second_pass.h"
 
 namespace chainkeeper {
 namespace {
@@ -17,13 +16,6 @@ constexpr Duration kAcknowledgeDelay = 5ms;
 // A new leader announces itself to the edges that were active within this time.
 constexpr Duration kRecentSessionAge = 10s;
 constexpr std::size_t kMaxEdgeCount = 4096;
-// An edge whose records wait probes the leader more often than this, unless a fault prevents it.
-constexpr Duration kMinFaultSilence = 150ms;
-// At 80% of the capacity, a backlog takes this many times as long to drain as it took to form.
-constexpr int kCatchUpFactor = 4;
-constexpr Duration kMinCatchUpDuration = 1s;
-// A second pass that has waited for this long has met a fault in its first partition.
-constexpr Duration kMinFirstPassFaultDuration = 250ms;
 
 // One frame must hold the actions of the parser and of all functions for one record.
 static_assert(kEgressFrameHeaderBytes + (kMaxFunctionCount + 1) * kMaxRecordActionBytes <=
@@ -54,14 +46,9 @@ void EdgeServer::handle_datagram(const SocketAddress& from, const IngressHeader&
   Edge& edge = get_or_add_edge(header.edge_incarnation, from);
   edge.address = from;
   edge.sends_commands = header.sends_commands;
-  const Duration silence =
-      edge.max_datagram_byte_count == 0 ? Duration::max() : now - edge.contact_time;
   edge.contact_time = now;
   edge.send_time = std::clamp(header.send_time, edge.send_time, MonotonicTime{Duration::max() / 2});
   edge.clock.record_datagram(header.send_time, context_.store.host_now, now);
-  const Duration fault_duration =
-      std::min<Duration>(std::chrono::milliseconds{header.wait_milliseconds}, silence);
-  if (fault_duration >= kMinFaultSilence && !header.sends_commands) extend_catch_up(fault_duration);
   if (header.generation != context_.generation || header.term != context_.term) {
     edge.feedback_deadline = now;
     return;
@@ -128,11 +115,6 @@ EdgeServer::Edge& EdgeServer::get_or_add_edge(EdgeId id, const SocketAddress& ad
   return edge;
 }
 
-void EdgeServer::extend_catch_up(Duration fault_duration) {
-  catch_up_end_ = std::max(
-      catch_up_end_, context_.store.now + kMinCatchUpDuration + kCatchUpFactor * fault_duration);
-}
-
 // Returns false if the edge must send `frame` again later.
 bool EdgeServer::accept_frame(Edge& edge, ByteView frame) {
   ByteReader reader(frame);
@@ -159,7 +141,6 @@ bool EdgeServer::accept_frame(Edge& edge, ByteView frame) {
     // An upper bound needs no clock offset, but the datagram may have waited in the socket.
     const Duration wait =
         edge.send_time - std::clamp(header.earliest_arrival_time, MonotonicTime{}, edge.send_time);
-    if (wait >= kMinFirstPassFaultDuration && contains_second_pass(records)) extend_catch_up(0s);
     delay_reporter_.record_edge_wait(wait + context_.store.input_delays.get_max_delay(), records);
   }
   edge.accepted += stamper_.add_records(run, records, header.has_more, edge.sends_commands);
@@ -249,7 +230,7 @@ StreamOutput& EdgeServer::prepare_output(Edge& edge) {
       output_.header,
       EgressHeader{edge.id, context_.partition, context_.generation, context_.term,
                    session.acknowledged, session.stamped, edge.accepted, edge.is_window_full,
-                   context_.store.now < catch_up_end_, stamper_.get_reload_end_sequence(),
+                   stamper_.get_reload_end_sequence(),
                    edge.send_time + context_.store.options.node.timeouts.edge_timeout});
   edge.stream.set_max_payload_bytes(std::min(
       edge.max_datagram_byte_count, output_.transport.get_max_payload_bytes(edge.address)));

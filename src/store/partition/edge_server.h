@@ -55,7 +55,6 @@ class EdgeServer {
 
   const EdgeSession& get_session(EdgeId id) const;
   Edge& get_or_add_edge(EdgeId id, const SocketAddress& address);
-  void extend_catch_up(Duration fault_duration);
   bool accept_frame(Edge& edge, ByteView frame);
   MonotonicTime poll_edge(Edge& edge);
   void release_frames(Edge& edge, const EdgeSession& session);
@@ -74,7 +73,6 @@ class EdgeServer {
   StreamOutput output_;
   // Above every offset of an expired edge's stream, which that edge may still remember.
   std::uint64_t first_stream_offset_ = 0;
-  MonotonicTime catch_up_end_;
   MonotonicTime delivery_time_;  // When an edge last acknowledged the outcome of a packet.
 };
 
