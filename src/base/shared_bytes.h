@@ -46,7 +46,7 @@ class SharedBytes {
 
   // Refers to `bytes`, and calls `release(bytes)` when the last reference has ended.
   static SharedBytes adopt(MutableByteView bytes, void (*release)(MutableByteView)) {
-    SharedBytes result = allocate(sizeof(bytes));
+    SharedBytes result = allocate(sizeof(MutableByteView));
     result.block_->release = release;
     result.bytes_ = *new (result.block_ + 1) MutableByteView(bytes);
     return result;
