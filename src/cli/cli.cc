@@ -14,10 +14,11 @@
 #include "cli/program_version.h"
 
 // Read by jemalloc. Huge pages shorten lookups in large tables, and freed buffers stay mapped for
-// the next burst.
+// the next burst. By default, the buffers of every batch would trim the cache of the thread.
 extern "C" const char* const malloc_conf;
 const char* const malloc_conf =
-    "thp:always,metadata_thp:auto,dirty_decay_ms:10000,tcache_max:524288";
+    "thp:always,metadata_thp:auto,dirty_decay_ms:10000,tcache_max:524288,tcache_gc_incr_bytes:"
+    "1048576";
 
 namespace chainkeeper {
 namespace {
