@@ -29,6 +29,7 @@ constexpr Duration kMaxTargetDelay = 1s;
 Sender::Sender(const ClusterAccess& access, const SenderOptions& options,
                std::vector<PartitionTraffic*> partitions)
     : flush_interval_(options.flush_interval),
+      staggers_flushes_(options.staggers_flushes),
       latency_limit_(options.latency_limit),
       transport_(options.address),
       client_(transport_, access,
@@ -69,7 +70,11 @@ TrialResult Sender::run_closed_loop(TrialControl& control) {
   const std::uint64_t max_pending_count = std::min(
       kClosedLoopPendingCount, kClosedLoopClusterPendingCount / partitions_by_index_.size());
   while (!has_sent_all() && !control.is_aborted) {
-    const bool has_more = send_packets(control.end, max_pending_count);
+    bool has_more = false;
+    for (PartitionTraffic* traffic : partitions_) {
+      has_more |= send_packets(*traffic, control.end, max_pending_count);
+    }
+    client_.get_edge().flush();
     receive_outcomes(has_more ? 0ms : 1ms);
   }
   return finish_trial();
@@ -79,17 +84,18 @@ TrialResult Sender::run_open_loop(TrialControl& control) {
   begin_trial(control);
   const MonotonicTime deadline = control.wall_start + (control.end - control.start) + kGracePeriod;
   MonotonicTime flush_time = control.wall_start;
+  flush_times_.clear();
+  for (std::ptrdiff_t index = 0; index < std::ssize(partitions_); ++index) {
+    flush_times_.push_back(
+        flush_time + (staggers_flushes_ ? flush_interval_ * index / std::ssize(partitions_) : 0s));
+  }
   const MonotonicTime busy_start = get_monotonic_time() - transport_.get_wait_time();
   for (MonotonicTime now = get_monotonic_time(); now < deadline; now = get_monotonic_time()) {
     if (now >= flush_time) {
       control.late_count += std::exchange(unreported_late_count_, 0);
       if (has_sent_all() || control.is_aborted || control.late_count > control.max_late_count)
         break;
-      const Time due_time = std::min(control.start + (now - control.wall_start), control.end);
-      const bool has_more_overload = control.overload && send_overload(now - control.wall_start);
-      if (!send_packets(due_time, kOpenLoopPendingCount) && !has_more_overload) {
-        flush_time += ((now - flush_time) / flush_interval_ + 1) * flush_interval_;
-      }
+      flush_time = send_due_packets(now);
       now = get_monotonic_time();
     }
     receive_outcomes(flush_time - now);
@@ -162,30 +168,41 @@ void Sender::begin_trial(TrialControl& control) {
   outcome_time_ = get_monotonic_time();
 }
 
-// Returns whether more packets could be sent at once.
-bool Sender::send_packets(Time end, std::uint64_t max_pending_count) {
-  EdgeClient& edge = client_.get_edge();
-  bool has_more = false;
-  for (PartitionTraffic* traffic : partitions_) {
-    const std::uint32_t partition = traffic->get_partition();
-    if (edge.get_pending_count(partition) >= max_pending_count) continue;
-    Time due_time;
-    const auto allocate = [&](RecordKind kind, Time time, std::size_t byte_count) {
-      return edge.append_record(partition, kind, due_time = time, byte_count);
-    };
-    std::uint32_t packet_count = 0;
-    for (; packet_count < kMaxBurstPacketCount && edge.has_capacity(partition); ++packet_count) {
-      if (max_pending_count != kOpenLoopPendingCount || edge.is_bypassed(partition)) [[likely]] {
-        if (!traffic->get_stream().write_next(end, allocate)) break;
-        traffic->record_sent_packet(traffic->take_stream_packet(due_time));
-      } else if (!offer_packet(*traffic, end)) {
-        break;
-      }
+// Returns the next time at which a partition sends.
+MonotonicTime Sender::send_due_packets(MonotonicTime now) {
+  const Duration offset = now - control_->wall_start;
+  const Time due_time = std::min(control_->start + offset, control_->end);
+  const bool has_more_overload = control_->overload && send_overload(offset);
+  for (std::size_t index = 0; index < partitions_.size(); ++index) {
+    MonotonicTime& flush_time = flush_times_[index];
+    if (now >= flush_time && !send_packets(*partitions_[index], due_time, kOpenLoopPendingCount) &&
+        !has_more_overload) {
+      flush_time += ((now - flush_time) / flush_interval_ + 1) * flush_interval_;
     }
-    has_more |= packet_count == kMaxBurstPacketCount;
   }
-  edge.flush();
-  return has_more;
+  client_.get_edge().flush();
+  return std::ranges::min(flush_times_);
+}
+
+// Returns whether more packets could be sent at once.
+bool Sender::send_packets(PartitionTraffic& traffic, Time end, std::uint64_t max_pending_count) {
+  EdgeClient& edge = client_.get_edge();
+  const std::uint32_t partition = traffic.get_partition();
+  if (edge.get_pending_count(partition) >= max_pending_count) return false;
+  Time due_time;
+  const auto allocate = [&](RecordKind kind, Time time, std::size_t byte_count) {
+    return edge.append_record(partition, kind, due_time = time, byte_count);
+  };
+  std::uint32_t packet_count = 0;
+  for (; packet_count < kMaxBurstPacketCount && edge.has_capacity(partition); ++packet_count) {
+    if (max_pending_count != kOpenLoopPendingCount || edge.is_bypassed(partition)) [[likely]] {
+      if (!traffic.get_stream().write_next(end, allocate)) break;
+      traffic.record_sent_packet(traffic.take_stream_packet(due_time));
+    } else if (!offer_packet(traffic, end)) {
+      break;
+    }
+  }
+  return packet_count == kMaxBurstPacketCount;
 }
 
 // Offers the next packet of the workload. Returns false if none is due before `end`, or it must

@@ -27,6 +27,9 @@ struct SenderOptions {
   Duration busy_poll_duration{};
   // Each partition sends the packets that have become due once per interval.
   Duration flush_interval = std::chrono::microseconds{500};
+  // The partitions take turns within the interval, so that their batches do not wait for each other
+  // in the nodes that they share. That costs a thread one wake-up per partition.
+  bool staggers_flushes = false;
   std::size_t max_datagram_byte_count = kMaxDatagramBytes;
   SocketAddress address = kLoopbackAddress;
   Duration latency_limit = kLatencyLimit;
@@ -78,7 +81,8 @@ class Sender final : private Node {
   void handle_outcome(std::uint32_t partition, const Outcome& outcome);
   StreamCounters sum_counters() const;
   void begin_trial(TrialControl& control);
-  bool send_packets(Time end, std::uint64_t max_pending_count);
+  MonotonicTime send_due_packets(MonotonicTime now);
+  bool send_packets(PartitionTraffic& traffic, Time end, std::uint64_t max_pending_count);
   bool offer_packet(PartitionTraffic& traffic, Time end);
   Admission offer_record(PartitionTraffic& traffic, const Record& record, const PacketSpec& spec,
                          bool is_added);
@@ -90,6 +94,7 @@ class Sender final : private Node {
   TrialResult finish_trial(std::uint64_t unsent_count = 0);
 
   Duration flush_interval_;
+  bool staggers_flushes_;
   Duration latency_limit_;
   SocketTransport transport_;
   ClusterClient client_;
@@ -101,6 +106,7 @@ class Sender final : private Node {
   StreamCounters initial_counters_;
   EdgeCounters initial_edge_counters_;
   std::uint64_t unreported_late_count_ = 0;
+  std::vector<MonotonicTime> flush_times_;         // The next one of each of partitions_.
   std::vector<std::uint64_t> overload_positions_;  // The past send times of each of partitions_.
   std::array<std::uint8_t, kFullPacketBytes> offered_packet_{};
   std::uint64_t shed_byte_count_ = 0;

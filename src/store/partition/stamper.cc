@@ -34,6 +34,13 @@ std::size_t get_header_byte_count() {
   return byte_count;
 }
 
+// The timers of a progress record cost as much as a batch, so the partitions of one instance must
+// not run theirs at the same time. Multiples of the golden ratio differ for any stride of
+// partitions.
+Duration get_progress_phase(std::uint16_t partition) {
+  return kProgressInterval * (partition * 618 % 1000) / 1000;
+}
+
 // Throws DecodeError for a command unless `allows_commands`, since someone on the path may have
 // written it over the packets.
 std::size_t count_edge_records(ByteView records, ClockMode clock_mode, bool allows_commands) {
@@ -187,7 +194,8 @@ void Stamper::add_due_progress() {
   if (!is_interval_over && !has_backlog) return;
   Progress next = progress_;
   if (is_interval_over) {
-    next_progress_time_ = get_next_multiple(now, kProgressInterval);
+    const Duration phase = get_progress_phase(context_.partition);
+    next_progress_time_ = get_next_multiple(now + phase, kProgressInterval) - phase;
     next = progress_tracker_.compute_progress(progress_);
   }
   if (is_paused(pause_revision_) || state.get_event_log().is_full() || is_reload_due_ ||
