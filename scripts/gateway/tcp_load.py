@@ -10,6 +10,7 @@ UDP requests of light subscribers to `echo`, and prints their loss and round tri
 """
 
 import json
+import multiprocessing
 import resource
 import select
 import selectors
@@ -27,11 +28,12 @@ RESPONSE = memoryview(
     b"Content-Length: %d\r\n\r\n" % BODY_BYTES + bytes(BODY_BYTES))
 LIGHT_SUBSCRIBER_COUNT, PROBES_PER_SECOND = 50, 1000
 PROBE_TIMEOUT_SECONDS = 20
+PROCESS_COUNT = 2  # At each end of the downloads. One may have too few descriptors.
 PROBE = struct.Struct("d92x")
 
 
 def serve_downloads() -> None:
-    listener = socket.create_server(("", HTTP_PORT), backlog=65535)
+    listener = socket.create_server(("", HTTP_PORT), backlog=65535, reuse_port=True)
     selector = selectors.DefaultSelector()
     selector.register(listener, selectors.EVENT_READ)
     while True:
@@ -129,10 +131,12 @@ def main() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     match sys.argv[1:]:
         case ["serve"]:
-            serve_downloads()
+            for _ in range(PROCESS_COUNT):
+                multiprocessing.Process(target=serve_downloads).start()
         case ["download", server, subscriber_count, connection_count, seconds]:
-            print(run_downloads(server, int(subscriber_count), int(connection_count),
-                                float(seconds)))
+            share = server, int(subscriber_count), int(connection_count) // PROCESS_COUNT
+            with multiprocessing.Pool(PROCESS_COUNT) as pool:
+                print(sum(pool.starmap(run_downloads, [(*share, float(seconds))] * PROCESS_COUNT)))
         case ["echo"]:
             echo_datagrams()
         case ["probe", server, seconds]:
