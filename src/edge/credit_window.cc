@@ -8,7 +8,7 @@ namespace chainkeeper {
 namespace {
 
 constexpr Duration kLoadUpdateInterval = 1ms;
-constexpr double kRateWeight = 8;
+constexpr double kRateWeight = 4;
 
 Duration scale_duration(Duration duration, double factor) {
   return std::chrono::duration_cast<Duration>(duration * factor);
@@ -21,10 +21,15 @@ void CreditWindow::start_enforcement() {
   free_limit_ = Duration::min();
 }
 
-void CreditWindow::retire_frame(const Mark& mark, MonotonicTime send_time, Time stamp_time,
-                                MonotonicTime now) {
+void CreditWindow::retire_frame(const Mark& mark, MonotonicTime send_time, Time stamp_time) {
   sent_.delivered_cost += mark.base_cost - retired_.base_cost;
   retired_ = mark;
+  retired_send_time_ = send_time;
+  retired_stamp_time_ = stamp_time;
+}
+
+void CreditWindow::measure_delivery(MonotonicTime now) {
+  const MonotonicTime send_time = *std::exchange(retired_send_time_, std::nullopt);
   const Duration delay = now - send_time;
   if (delay <= 0s) return;
   if (unloaded_delay_ == 0s || delay < unloaded_delay_) unloaded_delay_ = delay;
@@ -34,7 +39,8 @@ void CreditWindow::retire_frame(const Mark& mark, MonotonicTime send_time, Time 
     rate_period_start_ = now;
     delivery_rates_ = {0, delivery_rates_[0]};
   }
-  const double sample = to_seconds(sent_.delivered_cost - mark.delivered_cost) / to_seconds(delay);
+  const double sample =
+      to_seconds(sent_.delivered_cost - retired_.delivered_cost) / to_seconds(delay);
   delivery_rate_ += (sample - delivery_rate_) / kRateWeight;
   delivery_rates_[0] = std::max(delivery_rates_[0], delivery_rate_);
   const double rate = std::ranges::max(delivery_rates_);
@@ -43,7 +49,7 @@ void CreditWindow::retire_frame(const Mark& mark, MonotonicTime send_time, Time 
   if (drain_.round_count > 0) return;
   const auto interval = static_cast<std::int64_t>(std::bit_ceil<std::uint64_t>(
       std::max(kMinDrainInterval, kMinHorizonsPerDrain * get_horizon()) / 1s));
-  const std::int64_t second = stamp_time.time_since_epoch() / 1s;
+  const std::int64_t second = retired_stamp_time_.time_since_epoch() / 1s;
   const bool is_due = std::exchange(drain_.second, second) / interval != second / interval;
   if (!is_enforced() || now - credit_time_ < kBurstDuration) return;
   // No other edge's queue causes an overdue frame, so its drain need not wait for theirs.
@@ -68,6 +74,7 @@ void CreditWindow::continue_drain(MonotonicTime send_time, MonotonicTime now) {
 void CreditWindow::poll(MonotonicTime oldest_send_time, bool has_waiting_packets,
                         MonotonicTime now) {
   const Duration elapsed = now - std::exchange(now_, now);
+  if (retired_send_time_) measure_delivery(now);
   if (now - load_time_ >= kLoadUpdateInterval) update_loads();
   const Duration horizon = get_horizon();
   is_overdue_ = now - oldest_send_time > kOverdueFactor * horizon;

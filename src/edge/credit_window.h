@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 
 #include "edge/load_average.h"
 
@@ -53,8 +54,8 @@ class CreditWindow {
     ++outcome_count_;
   }
   // The frame with `mark`, which left at `send_time`, has all its outcomes. `stamp_time` is that of
-  // the last one.
-  void retire_frame(const Mark& mark, MonotonicTime send_time, Time stamp_time, MonotonicTime now);
+  // the last one. Its delay lasts until the next poll, so it includes the edge's own work.
+  void retire_frame(const Mark& mark, MonotonicTime send_time, Time stamp_time);
 
   // `oldest_send_time` is that of the first frame that is not retired, or `now`.
   void poll(MonotonicTime oldest_send_time, bool has_waiting_packets, MonotonicTime now);
@@ -93,6 +94,7 @@ class CreditWindow {
   Duration get_horizon() const { return 2 * unloaded_delay_ + target_delay_; }
   Duration get_size() const { return is_overdue_ || drain_.round_count > 0 ? kMinSize : size_; }
   bool is_full() const { return sent_.charged_cost - retired_.charged_cost >= get_size(); }
+  void measure_delivery(MonotonicTime now);
   void continue_drain(MonotonicTime send_time, MonotonicTime now);
   void update_loads();
 
@@ -101,6 +103,8 @@ class CreditWindow {
   Duration mean_reported_cost_{};
   std::int64_t outcome_count_ = 0;  // Since `load_time_`.
   Mark retired_;
+  std::optional<MonotonicTime> retired_send_time_;  // Until the next poll.
+  Time retired_stamp_time_;
   Duration target_delay_;
   Duration size_ = kMinSize;
   Duration paced_limit_ = Duration::max();

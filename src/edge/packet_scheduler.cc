@@ -35,7 +35,7 @@ bool PacketScheduler::offer_packet(const QueuedPacket& packet, std::optional<Ord
 
 void PacketScheduler::retire_frame(const CreditWindow::Mark& mark, MonotonicTime send_time,
                                    Time stamp_time, MonotonicTime now) {
-  window_.retire_frame(mark, send_time, stamp_time, now);
+  window_.retire_frame(mark, send_time, stamp_time);
   const Duration elapsed = std::min(now - std::exchange(delivery_time_, now), kMaxDeliveryGap);
   service_time_ += elapsed;
   if (queue_.get_packet_count() == 0) weights_.advance_time(elapsed);
