@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# The test network of gateway-demo and gateway-bench.
+# The test network of gateway-demo, gateway-bench and gateway-tcp.
 #
 #   handsets ---- access ==ck-inside== gateways ==ck-outside== border ---- server
 #   100.64.0.2+   100.64.0.1           and cluster             192.0.2.1   192.0.2.10
@@ -117,6 +117,34 @@ create_network() {
   ip -n access -6 route add default via fe80::1 dev ck-inside
   ip -n border route add $public_prefix via 169.254.0.1 dev ck-outside onlink
   ip -n border route add $subscriber_prefix_v6 via fe80::1 dev ck-outside
+}
+
+# select_cpus CPU...: for this shell and the programs that it starts from now on.
+select_cpus() { taskset --cpu-list --pid "$(tr ' ' , <<<"$*")" $$ >/dev/null; }
+
+# steer_received_packets NAMESPACE DEVICE CPU...
+steer_received_packets() {
+  local mask
+  mask=$(python3 -c 'import sys; mask = sum(1 << int(cpu) for cpu in sys.argv[1:])
+print(mask.to_bytes(mask.bit_length() // 32 * 4 + 4).hex(",", 4).removeprefix("00000000,"))' \
+    "${@:3}")
+  run_in "$1" sh -c "echo $mask | tee /sys/class/net/$2/queues/rx-*/rps_cpus" >/dev/null
+}
+
+# steer_router_work MODE CPU...: moves the kernel work of the routers and hosts off the gateways'
+# CPUs. The gateways must be running.
+steer_router_work() {
+  local router
+  if [[ $1 == tun ]]; then
+    steer_received_packets access ck-inside "${@:2}"
+    steer_received_packets border ck-outside "${@:2}"
+    return
+  fi
+  for router in access border; do
+    steer_received_packets $router to-chain "${@:2}"
+    # As the driver of a real interface does.
+    ethtool --offload "to-$router" gro on
+  done
 }
 
 # start_gateway FLAGS...: its counters go to $work_directory/gateway-INDEX.jsonl.
