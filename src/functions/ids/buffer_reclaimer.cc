@@ -21,10 +21,12 @@ constexpr Duration kHandTimeout = std::chrono::minutes(10);
 
 }  // namespace
 
-void BufferReclaimer::reclaim_buffers(const Inspection& inspection, Resource resource) {
+void BufferReclaimer::reclaim_buffers(const Inspection& inspection, Resource resource,
+                                      bool skips_subscriber) {
   const Direction pool = inspection.flow.allocation.get_pool();
   if (!quotas_.has_account_above(inspection.packet.flow, pool, resource, kHighUsageEighths)) return;
   for (const auto& account : QuotaTable::make_keys(inspection.packet.flow, pool, resource)) {
+    if (skips_subscriber && account.scope == QuotaTable::Scope::kSubscriber) continue;
     if (!quotas_.exceeds_eighths(account, resource, kHighUsageEighths)) continue;
     const Hand* hand = hands_.peek(account);
     if (hand == nullptr || hand->is_moving)

@@ -21,7 +21,8 @@ class BufferReclaimer {
       : quotas_(quotas), flows_(flows), hands_(setup, "reclaimed_quotas") {}
 
   // Makes room in the accounts that the inspected flow is charged to.
-  void reclaim_buffers(const Inspection& inspection, Resource resource);
+  void reclaim_buffers(const Inspection& inspection, Resource resource,
+                       bool skips_subscriber = false);
 
  private:
   struct Candidate {

@@ -159,10 +159,12 @@ bool Normalizer::copy_payload(Inspection& inspection) {
     leave_invariant(inspection, "stream.bad_checksum");
     return true;
   }
+  // A flow that loses its copies leaves the invariant, so a subscriber's search waits until its
+  // quota is full. A clock hand must start sooner, since it may need several packets.
+  reclaimer_.reclaim_buffers(inspection, Resource::kUnacknowledgedBytes, /*skips_subscriber=*/true);
   if (copies_.add_segment(inspection, range)) [[likely]] {
     return true;
   }
-  // A flow that loses its copies leaves the invariant, so none does before the quota is full.
   reclaimer_.reclaim_buffers(inspection, Resource::kUnacknowledgedBytes);
   if (copies_.add_segment(inspection, range)) return true;
   ++inspection.counters.buffer_limit_hits;

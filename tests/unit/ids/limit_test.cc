@@ -402,6 +402,24 @@ TEST(IdsBufferQuotaTest, TheClockHandReachesIdleFlowsAnywhereInTheTable) {
   EXPECT_EQ(detector.count_expiring_rows() + detector.count_rows("ids", "reclaimed_quotas"), 0);
 }
 
+// One search seldom finds a flow with copies, so the hand must start before the pool is full.
+TEST(IdsBufferQuotaTest, CopiesOfAFewDeadConnectionsCostNoLiveOneItsNormalization) {
+  Detector detector(make_evil_rule(), {.settings = "normalize = true\nmax_buffer_bytes = '128KiB'",
+                                       .partition_count = 1});
+  for (std::uint32_t index = 0; index < 50; ++index) {
+    std::vector<HarnessInput> batch;
+    const IpAddress subscriber = IpAddress::from_ipv4(0x64400001 + index);
+    for (std::uint16_t port = 1; port <= 600; ++port)
+      batch.push_back(Connection{{subscriber, port}}.make_segment(kOut, -1, "", kTcpSyn));
+    detector.send_batch(batch);
+    open_connection(detector, {subscriber, 4000}, make_forged_source(index))
+        .write(detector, kIn, std::string(5600, '.'));
+    detector.advance_time(std::chrono::seconds(2));
+  }
+  EXPECT_GT(detector.sum_counter("buffer_limit_hits"), 25);
+  EXPECT_EQ(detector.take_events_of("anomaly").size(), 0);
+}
+
 // Streams with equal states share a row. The others have more values than there are indexes.
 TEST(IdsLimitTest, FlowsShareEqualPartialMatchesAndFlowbits) {
   const std::string rules =
