@@ -5,6 +5,7 @@
 
 #include "edge/credit_window.h"
 #include "edge/fair_queue.h"
+#include "edge/ranked_admission.h"
 #include "runtime/outcome.h"
 
 namespace chainkeeper {
@@ -27,7 +28,8 @@ class PacketScheduler {
   const AccountWeights& get_weights() const { return weights_; }
 
   // While this is true, the caller may send a packet that is no fragment without offer_packet.
-  bool is_bypassed() const { return window_.admits_without_credit(); }
+  bool is_bypassed() const { return !admission_.is_shedding(); }
+  void set_admission_fraction(float fraction) { admission_.set_fraction(fraction); }
 
   // Sends `packet` or queues it, unless it returns false. `order_key` replaces that of its flow.
   // Without `can_send`, it waits whatever the credit.
@@ -79,6 +81,7 @@ class PacketScheduler {
   std::uint64_t random_state_;
   AccountWeights weights_;
   FairQueue queue_{weights_};
+  RankedAdmission admission_{weights_};
   Duration service_time_{};
   MonotonicTime delivery_time_;
 };
