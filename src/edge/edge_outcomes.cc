@@ -34,8 +34,6 @@ void EdgeClient::handle_datagram(const SocketAddress& from, ByteView datagram, M
   record_stamped_frames(stream, header.stamped);
   report_lost_records(stream, header.base);
   stream.is_window_full = header.is_window_full;
-  if (stream.scheduler)
-    stream.scheduler->set_admission_fraction(header.admission_fraction / 65535.0F);
   if (header.reload_end_sequence > stream.reload_end_sequence) withdraw_waivers(stream, header);
   // The leader sends refused outcomes again, or reports them as lost.
   const bool is_refused = options_.role != EdgeRole::kClient && now >= header.lease_end;

@@ -7,21 +7,30 @@
 
 namespace chainkeeper {
 
-bool PacketScheduler::offer_packet(const QueuedPacket& packet, std::optional<OrderKey> /*key*/,
-                                   bool can_send, std::size_t /*max_byte_count*/,
+bool PacketScheduler::offer_packet(const QueuedPacket& packet, std::optional<OrderKey> order_key,
+                                   bool can_send, std::size_t max_byte_count,
                                    FairQueue::PacketSender send_packet,
-                                   FairQueue::DropHandler /*drop_packet*/) {
-  if (admission_.is_shedding()) {
-    weights_.discard_recent_samples();
-    Packet parsed;
-    const bool is_valid =
-        parse_packet(packet.bytes, get_direction(packet.kind), parsed) == ParseError::kNone;
-    if (!admission_.admit_packet(is_valid ? classifier_.find_account(parsed) : 0,
-                                 packet.bytes.size()))
-      return false;
+                                   FairQueue::DropHandler drop_packet) {
+  Packet parsed;
+  // Malformed packets share one account and one flow.
+  const bool is_valid =
+      parse_packet(packet.bytes, get_direction(packet.kind), parsed) == ParseError::kNone;
+  if (!order_key) order_key = is_valid ? classifier_.assign_order_key(parsed) : 0;
+  if (can_send && is_bypassed()) {
+    send_packet(packet, window_.get_mean_reported_cost());
+    return true;
   }
-  if (can_send) send_packet(packet, 0s);
-  return can_send;
+  const AccountKey account = is_valid ? classifier_.find_account(parsed) : 0;
+  if (can_send && queue_.get_packet_count() == 0 && window_.has_credit()) {
+    send_packet(packet, is_enforced_ ? queue_.charge_packet(account, packet.bytes.size())
+                                     : window_.get_mean_reported_cost());
+    return true;
+  }
+  window_.start_enforcement();
+  weights_.discard_recent_samples();
+  if (!std::exchange(is_enforced_, true)) queue_.set_initial_cost(window_.get_mean_reported_cost());
+  return queue_.push_packet(packet, account, *order_key, service_time_ + kQueueTimeout,
+                            max_byte_count, drop_packet);
 }
 
 void PacketScheduler::retire_frame(const CreditWindow::Mark& mark, MonotonicTime send_time,
@@ -29,13 +38,15 @@ void PacketScheduler::retire_frame(const CreditWindow::Mark& mark, MonotonicTime
   window_.retire_frame(mark, send_time, stamp_time);
   const Duration elapsed = std::min(now - std::exchange(delivery_time_, now), kMaxDeliveryGap);
   service_time_ += elapsed;
-  if (!is_enforced_) weights_.advance_time(elapsed);
+  if (queue_.get_packet_count() == 0) weights_.advance_time(elapsed);
 }
 
 void PacketScheduler::poll(MonotonicTime oldest_send_time, MonotonicTime now) {
   window_.poll(oldest_send_time, queue_.get_packet_count() > 0, now);
-  admission_.poll(now);
-  is_enforced_ = admission_.is_shedding();
+  if (is_enforced_ && !window_.is_enforced()) {
+    is_enforced_ = false;
+    queue_.reset_accounts();
+  }
 }
 
 void PacketScheduler::parse_record(const Record& record) {
@@ -51,13 +62,13 @@ void PacketScheduler::charge_outcome(const Outcome& outcome) {
   is_parsed_ = false;
   const AccountKey charged_account = is_enforced_ ? classifier_.find_account(received_) : 0;
   const AccountKey account = classifier_.record_outcome(received_, outcome.packet);
-  if (is_sample_ && !is_enforced_)
+  if (is_sample_ && queue_.get_packet_count() == 0)
     weights_.add_sample(account, get_base_cost(received_.bytes.size()) + outcome.reported_cost);
   if (!is_enforced_) return;
   // The flow's queued packets stay in the former account until its next one arrives.
   if (charged_account != account)
-    admission_.record_reported_cost(charged_account, outcome.reported_cost);
-  admission_.record_reported_cost(account, outcome.reported_cost);
+    queue_.record_reported_cost(charged_account, outcome.reported_cost);
+  queue_.record_reported_cost(account, outcome.reported_cost);
 }
 
 }  // namespace chainkeeper

@@ -5,7 +5,6 @@
 
 #include "edge/credit_window.h"
 #include "edge/fair_queue.h"
-#include "edge/ranked_admission.h"
 #include "runtime/outcome.h"
 
 namespace chainkeeper {
@@ -28,8 +27,7 @@ class PacketScheduler {
   const AccountWeights& get_weights() const { return weights_; }
 
   // While this is true, the caller may send a packet that is no fragment without offer_packet.
-  bool is_bypassed() const { return !admission_.is_shedding(); }
-  void set_admission_fraction(float fraction) { admission_.set_fraction(fraction); }
+  bool is_bypassed() const { return window_.admits_without_credit(); }
 
   // Sends `packet` or queues it, unless it returns false. `order_key` replaces that of its flow.
   // Without `can_send`, it waits whatever the credit.
@@ -81,7 +79,6 @@ class PacketScheduler {
   std::uint64_t random_state_;
   AccountWeights weights_;
   FairQueue queue_{weights_};
-  RankedAdmission admission_{weights_};
   Duration service_time_{};
   MonotonicTime delivery_time_;
 };

@@ -92,7 +92,6 @@ struct EgressHeader {
   // The edge timeout after the latest IngressHeader::send_time. Until then the leader accounts for
   // the edge's packets, and a gateway sends none later.
   MonotonicTime lease_end = MonotonicTime::max();
-  std::uint16_t admission_fraction = UINT16_MAX;  // See AdmissionController.
 };
 
 // Follows the FrameSize, and is followed by the merged actions of committed records of one run.
@@ -106,7 +105,7 @@ struct EgressFrameHeader {
 // What precedes the segment in a datagram.
 inline constexpr std::size_t kIngressHeaderBytes = 88;
 inline constexpr std::size_t kIngressContinuationBytes = 24;
-inline constexpr std::size_t kEgressHeaderBytes = 96;
+inline constexpr std::size_t kEgressHeaderBytes = 94;
 
 // With the FrameSize.
 inline constexpr std::size_t kIngressFrameHeaderBytes = 29;

@@ -79,16 +79,6 @@ void EdgeServer::handle_continuation(const IngressContinuation& header, ByteRead
 
 MonotonicTime EdgeServer::poll() {
   report_delay();
-  const PartitionState& state = context_.state;
-  Duration age{};
-  if (const BatchIndex batch = state.get_checkpoint().batch + 1;
-      batch <= state.get_stamped().batch) {
-    const auto& runs = state.get_pending_batch(batch).stamp.runs;
-    if (!runs.empty())
-      age = context_.clock.get_time(context_.store.host_now) - runs.front().end_time;
-  }
-  admission_.poll(state.get_stamped().next_sequence, state.get_checkpoint().next_sequence, age,
-                  context_.store.now);
   MonotonicTime deadline = stamper_.poll();
   for (auto entry = edges_.begin(); entry != edges_.end();) {
     Edge& edge = entry->second;
@@ -241,8 +231,7 @@ StreamOutput& EdgeServer::prepare_output(Edge& edge) {
       EgressHeader{edge.id, context_.partition, context_.generation, context_.term,
                    session.acknowledged, session.stamped, edge.accepted, edge.is_window_full,
                    stamper_.get_reload_end_sequence(),
-                   edge.send_time + context_.store.options.node.timeouts.edge_timeout,
-                   static_cast<std::uint16_t>(admission_.get_fraction() * UINT16_MAX)});
+                   edge.send_time + context_.store.options.node.timeouts.edge_timeout});
   edge.stream.set_max_payload_bytes(std::min(
       edge.max_datagram_byte_count, output_.transport.get_max_payload_bytes(edge.address)));
   edge.reported_stamped = session.stamped;

@@ -3,7 +3,6 @@
 #include <map>
 #include <optional>
 
-#include "protocol/admission_controller.h"
 #include "protocol/datagram_stream.h"
 #include "protocol/edge_frames.h"
 #include "store/edge_clock.h"
@@ -69,7 +68,6 @@ class EdgeServer {
 
   LeaderContext& context_;
   Stamper stamper_;
-  AdmissionController admission_;
   DelayReporter delay_reporter_{context_};
   std::map<EdgeId, Edge> edges_;
   StreamOutput output_;

@@ -12,7 +12,6 @@
 #include "chainkeeper/packet_builder.h"
 #include "edge/edge_client.h"
 #include "packet/headers.h"
-#include "protocol/admission_controller.h"
 
 namespace chainkeeper::overload_model {
 
@@ -84,12 +83,6 @@ class Model {
     for (const MonotonicTime end = now_ + duration; now_ < end; now_ += kTick) {
       for (Group& group : groups_) offer_packets(group);
       run_partition();
-      Duration age{};
-      for (const Edge& edge : edges_) {
-        if (!edge.frames.empty()) age = std::max(age, now_ - edge.frames.front().time - path_delay);
-      }
-      admission_.poll(stamped_count_, committed_count_, age, now_);
-      for (Edge& edge : edges_) edge.scheduler.set_admission_fraction(admission_.get_fraction());
       for (Edge& edge : edges_) poll_edge(edge);
     }
   }
@@ -194,7 +187,6 @@ class Model {
       if (sent.tag < std::exchange(end_tag, sent.tag + 1)) ADD_FAILURE() << "a flow is reordered";
     }
     edge.open_frame.push_back(packet);
-    ++stamped_count_;
     edge.scheduler.get_window().record_sent_packet(sent.bytes.size());
     edge.scheduler.get_window().set_expected_cost(expected_cost);
   }
@@ -233,7 +225,6 @@ class Model {
       for (Frame* frame : std::exchange(batch_, {})) {
         frame->outcome_time = now_ + path_delay;
         latency_ = now_ - frame->time;
-        committed_count_ += frame->packets.size();
       }
       if (batches_.empty()) return;
       batch_ = std::move(batches_.front());
@@ -271,9 +262,6 @@ class Model {
   std::vector<Frame*> batch_;  // It is being processed.
   MonotonicTime next_batch_time_;
   Duration latency_{};
-  AdmissionController admission_;
-  std::uint64_t stamped_count_ = 0;
-  std::uint64_t committed_count_ = 0;
   Duration busy_time_{};
   Duration cpu_time_{};  // What the current tick has left.
 };
