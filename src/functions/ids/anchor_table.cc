@@ -12,39 +12,43 @@
 namespace chainkeeper::ids {
 namespace {
 
-constexpr int kFrameStride = 4;
+constexpr int kFrameStride = 2;
 constexpr int kFrameBytes = 8;
 constexpr int kHashOffset = 2;
 constexpr int kHashedBytes = 3;
 constexpr std::size_t kMinFilterCount = 1U << 7U;
 constexpr std::size_t kMaxFilterCount = 1U << 15U;
 
-// A literal of 4 or 5 bytes lacks the first or last hashed byte in some frame. Only a nibble of
-// those is hashed, so such an anchor is in 16 buckets.
-constexpr std::uint32_t kHashedBits = 0x0fdf0f;
-constexpr std::uint32_t kHashFactor = 0x9e3779b1;
+// A literal of 2 or 3 bytes lacks the first or last hashed byte in some frame. Only a nibble of
+// those is hashed, so such an anchor is in 16 buckets. These are for the two pairs of bytes.
+constexpr std::array<std::uint16_t, 2> kHashedBits{0xdf0f, 0x000f};
+constexpr std::array<std::uint16_t, 2> kHashFactors{0x9e37, 0x6a09};
 
 // A byte's class is the sum of its low bits and this value for its high nibble. So it tests bits
 // that the hash omits, and both cases of a letter have the same class.
 constexpr std::array<std::uint8_t, 16> kClassOffsets{0, 1, 2, 3, 4, 5, 4, 5,
                                                      6, 6, 6, 6, 7, 7, 7, 7};
 
-constexpr std::size_t kAnchorGroupSize = 8;  // Their filters are tested at once.
+constexpr std::size_t kAnchorGroupSize = 4;  // Their filters are tested at once.
 
 using Frame = std::array<std::uint8_t, kFrameBytes>;
 
-std::uint32_t hash_frame(const Frame& frame) {
-  return (load_unaligned<std::uint32_t>(&frame[kHashOffset]) & kHashedBits) * kHashFactor;
+std::uint16_t hash_frame(const Frame& frame) {
+  const auto hash_pair = [&](std::size_t index) -> unsigned {
+    const unsigned pair = load_unaligned<std::uint16_t>(&frame[kHashOffset + 2 * index]);
+    return (pair & kHashedBits[index]) * kHashFactors[index];
+  };
+  return hash_pair(0) + hash_pair(1);
 }
 
 std::uint8_t get_class_bit(std::uint8_t byte) {
   return 1U << ((byte + kClassOffsets[byte / 16]) % 8U);
 }
 
-// Returns whether the frame at `offset` and the bytes before it are one repeated byte, as in
+// Returns whether the frame at `offset` and the byte before it are one repeated byte, as in
 // padding. Such a frame is skipped: only a run has an anchor there, and that has occurred before.
-bool continues_run(std::string_view bytes, std::size_t offset) {
-  if (offset == 0 || offset + kFrameBytes > bytes.size()) return false;
+bool continues_run(std::string_view bytes, std::ptrdiff_t offset) {
+  if (offset <= 0 || offset + kFrameBytes > std::ssize(bytes)) return false;
   const std::uint8_t* frame = get_text_bytes(bytes).data() + offset;
   return load_unaligned<std::uint64_t>(frame - 1) == load_unaligned<std::uint64_t>(frame);
 }
@@ -80,12 +84,12 @@ class AnchorTable::Builder {
         if (!is_run(get_framed_bytes(literal, offset)))
           best = std::min(best, {estimate_cost(literal, offset), offset});
       }
-      const Anchor anchor{index, static_cast<std::int16_t>(best.second),
+      const Anchor anchor{make_filter(literal, best.second), index,
+                          static_cast<std::int16_t>(best.second),
                           static_cast<std::uint16_t>(literal.size())};
-      const std::uint64_t filter = make_filter(literal, best.second);
       visit_buckets(literal, best.second, [&](std::uint32_t bucket) {
-        table_.filters_[bucket] &= filter;
-        items_.push_back({bucket, anchor, filter});
+        table_.filters_[bucket] &= anchor.filter;
+        anchors_.emplace_back(bucket, anchor);
       });
     }
   }
@@ -93,24 +97,13 @@ class AnchorTable::Builder {
   void store_anchors() const {
     std::vector<std::uint32_t>& offsets = table_.anchor_offsets_;
     offsets.resize(table_.filters_.size() + 1);
-    for (const Item& item : items_) ++offsets[item.bucket];
+    for (const auto& [bucket, anchor] : anchors_) ++offsets[bucket];
     std::partial_sum(offsets.begin(), offsets.end(), offsets.begin());
-    table_.anchors_.resize(items_.size());
-    table_.anchor_filters_.resize(items_.size() + kAnchorGroupSize);
-    for (const Item& item : items_) {
-      const std::uint32_t offset = --offsets[item.bucket];
-      table_.anchors_[offset] = item.anchor;
-      table_.anchor_filters_[offset] = item.filter;
-    }
+    table_.anchors_.resize(anchors_.size() + kAnchorGroupSize);
+    for (const auto& [bucket, anchor] : anchors_) table_.anchors_[--offsets[bucket]] = anchor;
   }
 
  private:
-  struct Item {
-    std::uint32_t bucket = 0;
-    Anchor anchor;
-    std::uint64_t filter = 0;
-  };
-
   static constexpr unsigned kTrigramHashBits = 16;
 
   static bool has_byte(std::string_view literal, int offset) {
@@ -150,7 +143,7 @@ class AnchorTable::Builder {
     std::uint32_t trigram = 0;
     for (int index = 0; index < kHashedBytes; ++index)
       trigram = trigram << 8U | (bytes[index] & 0xdfU);
-    return trigram_counts_[trigram * kHashFactor >> (32 - kTrigramHashBits)];
+    return trigram_counts_[trigram * 0x9e3779b1U >> (32 - kTrigramHashBits)];
   }
 
   // Prefers bytes that are rare in the other literals, and therefore probably in text, and a bucket
@@ -176,7 +169,7 @@ class AnchorTable::Builder {
   AnchorTable& table_;
   std::vector<std::uint32_t> trigram_counts_ = std::vector<std::uint32_t>(1U << kTrigramHashBits);
   std::vector<std::uint32_t> bucket_counts_ = std::vector<std::uint32_t>(table_.filters_.size());
-  std::vector<Item> items_;
+  std::vector<std::pair<std::uint32_t, Anchor>> anchors_;  // With their buckets.
 };
 
 AnchorTable::AnchorTable(const std::vector<Literal>& literals, VectorLevel level) : level_(level) {
@@ -193,7 +186,7 @@ AnchorTable::AnchorTable(const std::vector<Literal>& literals, VectorLevel level
   filters_.assign(
       std::clamp(std::bit_ceil(kFrameStride * indexes.size()), kMinFilterCount, kMaxFilterCount),
       UINT64_MAX);
-  hash_shift_ = 32 - std::countr_zero(filters_.size());
+  hash_shift_ = 16 - std::countr_zero(filters_.size());
   // The shortest literals have the fewest choices, so they choose first.
   std::ranges::stable_sort(indexes, {},
                            [&](std::uint32_t index) { return literals[index].bytes.size(); });
@@ -211,30 +204,32 @@ class AnchorTable::BlockScan {
   BlockScan(const AnchorTable& table, std::string_view bytes, LiteralHits& hits)
       : table_(table), bytes_(bytes), hits_(hits) {
     bytes.copy(tail_.data(), kReadBytes, tail_offset_);
+    std::fill_n(classes_.begin(), kHashOffset, 0);
   }
 
   [[gnu::target("avx2,tune=haswell")]] void scan_chunks() {
     for (std::size_t begin = 0; begin + kMinLiteralBytes <= bytes_.size(); begin += kChunkBytes) {
-      const std::size_t frame_count = std::min(kChunkBytes, bytes_.size() - begin) / kFrameStride;
-      const std::size_t block_count = (frame_count + kBlockFrameCount - 1) / kBlockFrameCount;
+      const std::size_t size = std::min(kChunkBytes, bytes_.size() - begin - 1);
+      const std::size_t block_count = (size + kBlockBytes - 1) / kBlockBytes;
       classify_blocks(begin, block_count + 1);
-      const auto candidates = list_candidates(block_count, frame_count);
-      for (const std::size_t frame : candidates) prefetch_anchors(frame);
-      for (const std::size_t frame : candidates) test_anchors(frame, begin + frame * kFrameStride);
+      const auto candidates = list_candidates(block_count, size);
+      for (const std::size_t offset : candidates)
+        __builtin_prefetch(&table_.anchors_[*find_anchor_offsets(offset)]);
+      for (const std::size_t offset : candidates)
+        test_anchors(offset, static_cast<std::ptrdiff_t>(begin + offset) - kHashOffset);
     }
     compare_literals();
   }
 
  private:
   static constexpr std::size_t kBlockBytes = sizeof(__m256i);
-  static constexpr std::size_t kBlockFrameCount = kBlockBytes / kFrameStride;
-  static constexpr std::size_t kReadBytes = kBlockBytes + kHashOffset;
+  static constexpr std::size_t kReadBytes = kBlockBytes + 2;
   static constexpr std::size_t kMaxBlockCount = 48;
   static constexpr std::size_t kChunkBytes = kMaxBlockCount * kBlockBytes;
 
   // The anchors from `first_index` on with a bit in `mask` have passed in the frame at `offset`.
   struct AnchorGroup {
-    std::size_t offset;
+    std::ptrdiff_t offset;
     std::uint32_t first_index;
     std::uint32_t mask;
   };
@@ -278,68 +273,77 @@ class AnchorTable::BlockScan {
     const __m256i high_nibbles = _mm256_srli_epi16(load_vector(input), 4) & nibble_mask;
     const __m256i sums =
         _mm256_add_epi8(load_vector(input), _mm256_shuffle_epi8(class_offsets, high_nibbles));
-    const __m256i hashes =
-        _mm256_mullo_epi32(load_vector(input + kHashOffset) & _mm256_set1_epi32(kHashedBits),
-                           _mm256_set1_epi32(static_cast<std::int32_t>(kHashFactor)));
-    _mm256_store_si256(reinterpret_cast<__m256i*>(&classes_[block * kBlockBytes]),
-                       _mm256_shuffle_epi8(class_bits, sums & nibble_mask));
-    _mm256_store_si256(reinterpret_cast<__m256i*>(&buckets_[block * kBlockFrameCount]),
-                       _mm256_srl_epi32(hashes, shift));
+    const __m256i hashes = _mm256_add_epi16(hash_pairs(input, 0), hash_pairs(input, 1));
+    _mm256_storeu_si256(reinterpret_cast<__m256i*>(&classes_[kHashOffset + block * kBlockBytes]),
+                        _mm256_shuffle_epi8(class_bits, sums & nibble_mask));
+    _mm256_store_si256(reinterpret_cast<__m256i*>(&buckets_[block * kBlockBytes / kFrameStride]),
+                       _mm256_srl_epi16(hashes, shift));
   }
 
-  // Tests `frame` and the second, fourth and sixth after it. Separate loads are as fast as a gather
-  // on most CPUs, and much faster on some.
+  [[gnu::target("avx2,tune=haswell"), gnu::always_inline]] static __m256i hash_pairs(
+      const char* input, std::size_t index) {
+    return _mm256_mullo_epi16(load_vector(input + 2 * index) &
+                                  _mm256_set1_epi16(static_cast<std::int16_t>(kHashedBits[index])),
+                              _mm256_set1_epi16(static_cast<std::int16_t>(kHashFactors[index])));
+  }
+
+  // Tests four adjacent frames. From here on, an offset is that of a frame's hashed bytes in the
+  // chunk. Separate loads are as fast as a gather on most CPUs, and much faster on some.
   [[gnu::target("avx2,tune=haswell"), gnu::always_inline]] __m256i test_frames(
-      const std::uint64_t* filters, std::size_t frame) const {
+      const std::uint64_t* filters, std::size_t offset) const {
     const auto load_filter = [&](std::size_t lane) {
-      return static_cast<std::int64_t>(filters[buckets_[frame + 2 * lane]]);
+      return static_cast<std::int64_t>(
+          filters[buckets_[offset / kFrameStride + lane * kFrameBytes / kFrameStride]]);
     };
     return test_filters(
         _mm256_setr_epi64x(load_filter(0), load_filter(1), load_filter(2), load_filter(3)),
-        load_filters(&classes_[frame * kFrameStride]));
+        load_filters(&classes_[offset]));
   }
 
-  // Returns the frames that pass the filter of their bucket.
+  // Returns the offsets below `size` whose frames pass the filter of their bucket.
   [[gnu::target("avx2,tune=haswell"), gnu::always_inline]] std::span<const std::uint16_t>
-  list_candidates(std::size_t block_count, std::size_t frame_count) {
+  list_candidates(std::size_t block_count, std::size_t size) {
     const std::uint64_t* filters = table_.filters_.data();
-    std::array<std::uint8_t, kMaxBlockCount> masks{};
+    std::array<std::uint32_t, kMaxBlockCount> masks;
     for (std::size_t block = 0; block < block_count; ++block) {
-      const std::size_t frame = block * kBlockFrameCount;
-      masks[block] = _mm256_movemask_ps(_mm256_castsi256_ps(_mm256_blend_epi32(
-          test_frames(filters, frame), test_frames(filters, frame + 1), 0b10101010)));
+      const std::size_t offset = block * kBlockBytes;
+      const __m256i low = _mm256_blend_epi16(test_frames(filters, offset),
+                                             test_frames(filters, offset + 2), 0b10101010);
+      const __m256i high = _mm256_blend_epi16(test_frames(filters, offset + 4),
+                                              test_frames(filters, offset + 6), 0b10101010);
+      masks[block] = _mm256_movemask_epi8(_mm256_blend_epi32(low, high, 0b10101010)) & 0x55555555U;
     }
-    masks[block_count - 1] &= 0xffU >> (block_count * kBlockFrameCount - frame_count);
+    masks[block_count - 1] &= UINT32_MAX >> (block_count * kBlockBytes - size);
+    if (block_count % 2 != 0) masks[block_count] = 0;
     std::size_t count = 0;
-    for (std::size_t block = 0; block < block_count; block += sizeof(std::uint64_t)) {
-      for (auto mask = load_unaligned<std::uint64_t>(&masks[block]); mask != 0; mask &= mask - 1) {
-        const std::size_t frame = block * kBlockFrameCount + std::countr_zero(mask);
-        __builtin_prefetch(&table_.anchor_offsets_[buckets_[frame]]);
-        candidates_[count++] = frame;
+    for (std::size_t block = 0; block < block_count; block += 2) {
+      for (std::uint64_t mask = masks[block] | std::uint64_t{masks[block + 1]} << 32U; mask != 0;
+           mask &= mask - 1) {
+        candidates_[count] = block * kBlockBytes + std::countr_zero(mask);
+        __builtin_prefetch(find_anchor_offsets(candidates_[count++]));
       }
     }
     return {candidates_.data(), count};
   }
 
-  void prefetch_anchors(std::size_t frame) const {
-    const std::uint32_t index = table_.anchor_offsets_[buckets_[frame]];
-    __builtin_prefetch(&table_.anchor_filters_[index]);
-    __builtin_prefetch(&table_.anchor_filters_[index + kAnchorGroupSize - 1]);
+  const std::uint32_t* find_anchor_offsets(std::size_t offset) const {
+    return &table_.anchor_offsets_[buckets_[offset / kFrameStride]];
   }
 
-  [[gnu::target("avx2,tune=haswell"), gnu::always_inline]] void test_anchors(std::size_t frame,
-                                                                             std::size_t offset) {
-    if (continues_run(bytes_, offset)) return;
-    const __m256i classes =
-        _mm256_set1_epi64x(load_unaligned<std::int64_t>(&classes_[frame * kFrameStride]));
-    const std::uint32_t* indexes = &table_.anchor_offsets_[buckets_[frame]];
+  // `frame_offset` is that of the same frame in the input.
+  [[gnu::target("avx2,tune=haswell"), gnu::always_inline]] void test_anchors(
+      std::size_t offset, std::ptrdiff_t frame_offset) {
+    if (continues_run(bytes_, frame_offset)) return;
+    const __m256i classes = _mm256_set1_epi64x(load_unaligned<std::int64_t>(&classes_[offset]));
+    const std::uint32_t* indexes = find_anchor_offsets(offset);
     for (std::uint32_t index = indexes[0]; index < indexes[1]; index += kAnchorGroupSize) {
-      const std::uint64_t* filters = &table_.anchor_filters_[index];
-      const unsigned low = _mm256_movemask_pd(test_filters(load_filters(filters), classes));
-      const unsigned high = _mm256_movemask_pd(test_filters(load_filters(filters + 4), classes));
+      const Anchor* anchors = &table_.anchors_[index];
+      const __m256i filters = _mm256_permute4x64_epi64(
+          _mm256_unpacklo_epi64(load_filters(anchors), load_filters(anchors + 2)), 0b11011000);
       const std::size_t count = std::min<std::size_t>(indexes[1] - index, kAnchorGroupSize);
-      const std::uint32_t mask = (low | high << 4U) & ((1U << count) - 1);
-      groups_[group_count_] = {offset, index, mask};
+      const std::uint32_t mask =
+          _mm256_movemask_pd(test_filters(filters, classes)) & ((1U << count) - 1);
+      groups_[group_count_] = {frame_offset, index, mask};
       group_count_ += mask != 0 ? 1 : 0;
       if (group_count_ == groups_.size()) compare_literals();
     }
@@ -371,10 +375,11 @@ class AnchorTable::BlockScan {
   LiteralHits& hits_;
   std::size_t tail_offset_ = bytes_.size() - std::min(bytes_.size(), kReadBytes);
   std::array<char, 3 * kReadBytes> tail_{};
-  // The last frame of a chunk reads the classes of one more block.
-  alignas(kBlockBytes) std::array<std::uint8_t, kChunkBytes + kBlockBytes> classes_;
-  alignas(kBlockBytes) std::array<std::uint32_t, (kMaxBlockCount + 1) * kBlockFrameCount> buckets_;
-  std::array<std::uint16_t, kMaxBlockCount * kBlockFrameCount> candidates_;
+  // The last frame of a chunk reads the classes of one more block. Those before a chunk are 0.
+  std::array<std::uint8_t, kHashOffset + kChunkBytes + kBlockBytes> classes_;
+  alignas(
+      kBlockBytes) std::array<std::uint16_t, (kChunkBytes + kBlockBytes) / kFrameStride> buckets_;
+  std::array<std::uint16_t, kChunkBytes / kFrameStride> candidates_;
   std::array<AnchorGroup, 32> groups_;
   std::size_t group_count_ = 0;
 };
@@ -390,12 +395,13 @@ void AnchorTable::scan(std::string_view bytes, LiteralHits& hits) const {
 
 void AnchorTable::scan_frames(std::string_view bytes, LiteralHits& hits) const {
   for (std::size_t offset = 0; offset + kMinLiteralBytes <= bytes.size(); offset += kFrameStride) {
-    if (continues_run(bytes, offset)) continue;
+    const auto frame_offset = static_cast<std::ptrdiff_t>(offset) - kHashOffset;
+    if (continues_run(bytes, frame_offset)) continue;
     Frame frame{};
-    std::ranges::copy(bytes.substr(offset, kFrameBytes), frame.begin());
+    std::ranges::copy(bytes.substr(offset, kHashedBytes), &frame[kHashOffset]);
     const std::uint32_t* indexes = &anchor_offsets_[hash_frame(frame) >> hash_shift_];
     for (const Anchor& anchor : std::span(anchors_).subspan(indexes[0], indexes[1] - indexes[0])) {
-      const std::size_t begin = offset - anchor.frame_offset;
+      const std::size_t begin = frame_offset - anchor.frame_offset;
       if (begin > bytes.size() || begin + anchor.literal_size > bytes.size()) continue;
       const Pattern& pattern = patterns_[anchor.index];
       std::size_t size = 0;

@@ -4,12 +4,11 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string_view>
 #include <vector>
 
-#include "anchor_table.h"
-#include "interval_set.h"
-#include "nibble_matcher.h"
+#include "payload_scanner.h"
 
 namespace chainkeeper::ids {
 
@@ -27,25 +26,10 @@ class LiteralScanner {
 
  private:
   std::size_t literal_count_;
-  AnchorTable table_;
-  NibbleMatcher matcher_;  // For the literals that table_ omits.
+  std::optional<NibbleMatcher> few_literals_;  // Either this, or the next two.
+  std::optional<PayloadScanner> scanner_;
+  std::optional<PayloadScanner::Matchers> matchers_;
 };
-
-// Returns a long range of `bytes` that repeats 8 bytes, as zero padding does, and has at least
-// kMaxLiteralBytes + 8 of such bytes before and after it. Every literal that overlaps it then also
-// occurs outside it. Without one, returns an empty range at the end.
-Range find_redundant_range(std::string_view bytes);
-
-// Calls `scan(part)` for the parts of `bytes` between such ranges, in which a search would have a
-// candidate at every offset.
-template <typename Scan>
-void scan_distinct_parts(std::string_view bytes, Scan scan) {
-  while (!bytes.empty()) {
-    const Range redundant = find_redundant_range(bytes);
-    scan(bytes.substr(0, redundant.begin));
-    bytes.remove_prefix(redundant.end);
-  }
-}
 
 // Sorts `indexes`, and removes repeats.
 inline void sort_unique(std::vector<std::uint32_t>& indexes) {

@@ -39,6 +39,8 @@ struct Stage {
   // Bytes before the start of a match that a stream retains: `lookbehind`, or more if a later stage
   // or the next occurrence reads them.
   Position retained_lookbehind = 0;
+  // A stream that awaits this stage may omit its search in a window without a trigger.
+  bool may_be_idle = false;
   // The checks run once from the start of the buffer, instead of from each match of the first.
   bool is_at_start = false;
   // If is_at_start: the stage fails if it is still undecided after this many bytes of a stream.

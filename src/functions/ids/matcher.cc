@@ -1,6 +1,7 @@
 #include "matcher.h"
 
 #include <algorithm>
+#include <bitset>
 #include <utility>
 
 #include "literal_search.h"
@@ -127,12 +128,12 @@ bool Matcher::select_rules(const Window& window) {
   group_->scan(window.bytes, ports_, literal_hits_);
   // Whether the scan reports the literals of other ports depends on the CPU.
   for (const LiteralHits::Hit& hit : literal_hits_.get_hits()) {
-    const RuleGroup::Selection& found = group_->get_selection(hit);
-    for (const StageTrigger& stage : found.stages) {
+    for (const StageTrigger& stage : group_->get_stages(hit)) {
       if (applies_to_flow(stage.rule_index) && stage.passes_guard(window.bytes, hit))
         selection_.stages.push_back(stage);
     }
-    for (const std::uint32_t index : found.packet_rules) selection_.packet_rules.push_back(index);
+    for (const std::uint32_t index : group_->get_packet_rules(hit))
+      selection_.packet_rules.push_back(index);
   }
   stream_rules_.clear();
   ports_.select_rules(&PortRules::stream_probes, window, stream_rules_);
@@ -151,7 +152,11 @@ inline bool Matcher::applies_to_flow(std::uint32_t rule_index) {
 // Adds the rules that `partial_matches` polls, and those with a chain that awaits a triggered
 // stage. Leaves only such stages in the selection, sorted by rule.
 void Matcher::select_stream_rules(const std::vector<PartialMatch>& partial_matches) {
+  std::bitset<256> key_filter;
+  for (const PartialMatch& item : partial_matches)
+    key_filter[item.rule_key % key_filter.size()] = true;
   std::erase_if(selection_.stages, [&](const StageTrigger& stage) {
+    if (!key_filter[stage.rule_key % key_filter.size()]) return stage.stage_index != 0;
     std::size_t awaited_index = 0;
     for (const PartialMatch& item : find_partial_matches(partial_matches, stage.rule_key)) {
       if (item.chain_index == stage.chain_index) awaited_index = item.stage_index;
@@ -204,8 +209,9 @@ bool Matcher::prune_partial_matches(std::vector<PartialMatch>& partial_matches,
 }
 
 void Matcher::remove_obsolete_matches(std::vector<PartialMatch>& partial_matches) const {
-  std::erase_if(partial_matches,
-                [&](const PartialMatch& item) { return !rules_.find_stream_rule(item.rule_key); });
+  std::erase_if(partial_matches, [&](const PartialMatch& item) {
+    return !rules_.may_have_stream_rule(item.rule_key);
+  });
 }
 
 void Matcher::match_isolated(const Window& window, bool defers_ordered_rules) {
@@ -357,16 +363,12 @@ void Matcher::remove_other_rules(RuleIndexes& rule_indexes) {
   sort_unique(rule_indexes);
 }
 
-// Only a positive chain that can match anywhere may be idle: the search of another can also show
-// that it never matches.
 void Matcher::mark_idle_chains(const Rule& rule, std::uint32_t rule_index) {
   for (std::size_t index = 0; index < cursors_.size(); ++index) {
     const Chain& chain = rule.payload_plan.chains[index];
     const std::size_t stage_index = cursors_[index].stage_index;
-    cursors_[index].is_idle = !chain.is_negated && stage_index < chain.stages.size() &&
-                              !chain.stages[stage_index].triggers.empty() &&
-                              (stage_index > 0 || (chain.get_start_limit() == kUnbounded &&
-                                                   !needs_stream_probe(rule, chain)));
+    cursors_[index].is_idle =
+        stage_index < chain.stages.size() && chain.stages[stage_index].may_be_idle;
   }
   for (const StageTrigger& stage :
        std::ranges::equal_range(selection_.stages, rule_index, {}, &StageTrigger::rule_index)) {

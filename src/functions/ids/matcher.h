@@ -94,7 +94,7 @@ class Matcher {
     return index && rules_.get_rule(*index).payload_plan.has_negated_chain();
   }
 
-  // Removes the partial matches of the rules that a reload has removed.
+  // Removes nearly all partial matches of the rules that a reload has removed.
   void remove_obsolete_matches(std::vector<PartialMatch>& partial_matches) const;
 
   // Matches a part of a stream without the state of the bytes around it. An open window leaves out

@@ -140,8 +140,7 @@ NibbleMatcher::NibbleMatcher(const std::vector<Literal>& literals,
     entries_.push_back({literals[index], index});
     min_literal_size_ = std::min(min_literal_size_, size);
   }
-  // A candidate costs about as much as an AnchorTable does for 100 bytes.
-  is_selective_ = level != VectorLevel::kNone && buckets.estimate_random_rate() < 1.0 / 100;
+  candidate_rate_ = buckets.estimate_random_rate();
 }
 
 #ifdef __x86_64__
@@ -260,11 +259,11 @@ void NibbleMatcher::scan(std::string_view bytes, LiteralHits& hits) const {
 }
 
 bool NibbleMatcher::try_scan([[maybe_unused]] std::string_view bytes,
+                             [[maybe_unused]] bool accepts_cut_literals,
                              [[maybe_unused]] LiteralHits& hits) const {
 #ifdef __x86_64__
-  constexpr std::size_t kMaxCandidateCount = 24;
-  return is_selective_ &&
-         visit_candidates({*this, bytes, hits, kMaxCandidateCount, /*accepts_cut_literals=*/true});
+  const std::size_t max_candidate_count = 12 + bytes.size() / 128;
+  return visit_candidates({*this, bytes, hits, max_candidate_count, accepts_cut_literals});
 #else
   return false;
 #endif

@@ -18,21 +18,22 @@ namespace chainkeeper::ids {
 // there. With AVX-512 VBMI they look up 7 bits of 64 offsets instead.
 class NibbleMatcher {
  public:
+  static constexpr std::size_t kBucketCount = 8;
+
   // Finds `literals[index]` for each of `indexes`.
   NibbleMatcher(const std::vector<Literal>& literals, std::vector<std::uint32_t> indexes,
                 VectorLevel level);
 
   void scan(std::string_view bytes, LiteralHits& hits) const;
 
-  // Whether try_scan is worth its time on random bytes.
-  bool is_selective() const { return is_selective_; }
+  // Estimates the probability that an offset of random bytes is a candidate.
+  double get_candidate_rate() const { return candidate_rate_; }
 
-  // Also finds the literals that the end of `bytes` cuts. Gives up, and returns false, at so many
-  // candidates that another algorithm is faster.
-  bool try_scan(std::string_view bytes, LiteralHits& hits) const;
+  // Gives up, and returns false, at so many candidates that another algorithm is faster. Requires a
+  // vector level.
+  bool try_scan(std::string_view bytes, bool accepts_cut_literals, LiteralHits& hits) const;
 
  private:
-  static constexpr std::size_t kBucketCount = 8;
   static constexpr std::size_t kPrefixBytes = 4;
 
   using NibbleTable = std::array<std::uint8_t, 16>;                     // One bit for each bucket.
@@ -67,7 +68,7 @@ class NibbleMatcher {
   alignas(64) std::array<std::array<std::uint8_t, 128>, kPrefixBytes> wide_tables_{};
   Tables tables_{};
   VectorLevel level_;
-  bool is_selective_ = false;
+  double candidate_rate_ = 0;
   std::size_t min_literal_size_ = kPrefixBytes;
   std::vector<PrefixGroup> prefix_groups_;  // Those of entries_.
   std::vector<Entry> entries_;              // The shortest first.

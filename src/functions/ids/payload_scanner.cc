@@ -1,8 +1,11 @@
 #include "payload_scanner.h"
 
 #include <algorithm>
+#include <bit>
+#include <cstring>
 #include <utility>
 
+#include "chainkeeper/bytes.h"
 #include "literal_search.h"
 #include "match_plan.h"
 
@@ -19,52 +22,126 @@ KeyIndex index_prefixes(const std::vector<Literal>& literals) {
   return KeyIndex(std::move(entries));
 }
 
+// Returns the index of a bit. `word_count` is a power of two.
+std::size_t hash_cut_end(const char* bytes, std::size_t word_count) {
+  return (make_prefix_key(bytes) * 0x9e3779b97f4a7c15U) >> (64 - std::countr_zero(64 * word_count));
+}
+
+std::vector<std::bitset<64>> list_cut_ends(const std::vector<Literal>& literals) {
+  std::vector<std::bitset<64>> ends(std::bit_ceil(2 * literals.size() + 1));
+  for (const Literal& literal : literals) {
+    for (std::size_t offset = 0; offset + kMinCutLiteralBytes < literal.bytes.size(); ++offset) {
+      const std::size_t bit = hash_cut_end(&literal.bytes[offset], ends.size());
+      ends[bit / 64].set(bit % 64);
+    }
+  }
+  return ends;
+}
+
 }  // namespace
+
+Range find_redundant_range(std::string_view bytes) {
+  constexpr Position kPeriod = 8;
+  constexpr Position kMargin = AnchorTable::kMaxLiteralBytes + kPeriod;
+  constexpr Position kBlockBytes = 128;
+  const std::uint8_t* const data = get_text_bytes(bytes).data();
+  const Position size = std::ssize(bytes);
+  const auto is_periodic = [&](Position offset) {
+    return offset + kPeriod + kBlockBytes <= size &&
+           load_unaligned<std::uint64_t>(data + offset) ==
+               load_unaligned<std::uint64_t>(data + offset + kPeriod) &&
+           std::memcmp(data + offset, data + offset + kPeriod, kBlockBytes) == 0;
+  };
+  for (Position begin = 0; begin < size; begin += kBlockBytes) {
+    Position end = begin;
+    while (is_periodic(end)) end += kBlockBytes;
+    if (end > begin) return {begin + kMargin, end + kPeriod - kMargin};
+  }
+  return {size, size};
+}
 
 PayloadScanner::PayloadScanner(std::vector<Literal> literals, VectorLevel level)
     : literals_(std::move(literals)),
       level_(level),
       prefixes_(index_prefixes(literals_)),
+      cut_ends_(list_cut_ends(literals_)),
       text_filter_(literals_, level),
       table_(literals_, level) {}
 
 PayloadScanner::Matchers PayloadScanner::make_matchers(
     const std::vector<std::uint32_t>& indexes) const {
-  std::vector<std::uint32_t> short_indexes = indexes;
-  std::erase_if(short_indexes, [&](std::uint32_t index) {
-    return AnchorTable::accepts_literal(literals_[index]);
+  // At this rate the candidates cost about as much as the filters save.
+  constexpr double kMaxCandidateRate = 1.0 / 150;
+  constexpr std::size_t kMaxFilterLiteralCount = 160;
+  const auto list_sizes = [&](std::size_t min_size, std::size_t max_size) {
+    std::vector<std::uint32_t> listed = indexes;
+    std::erase_if(listed, [&](std::uint32_t index) {
+      return literals_[index].bytes.size() < min_size || literals_[index].bytes.size() > max_size;
+    });
+    return listed;
+  };
+  const NibbleMatcher single_bytes(literals_, list_sizes(1, AnchorTable::kMinLiteralBytes - 1),
+                                   level_);
+  if (level_ == VectorLevel::kNone) return {single_bytes, {}};
+  const std::vector<std::uint32_t> long_indexes = list_sizes(kMinSelectiveBytes, SIZE_MAX);
+  // One filter has all literals, or the short ones have their own.
+  const std::size_t max_part_count = level_ == VectorLevel::kAvx512Vbmi ? 3 : 0;
+  for (std::size_t part_count = indexes.size() / kMaxFilterLiteralCount;
+       part_count <= max_part_count; ++part_count) {
+    std::vector<NibbleMatcher> filters{NibbleMatcher(
+        literals_, part_count == 0 ? indexes : list_sizes(1, kMinSelectiveBytes - 1), level_)};
+    double rate = filters.front().get_candidate_rate();
+    for (std::size_t part = 0; part < part_count; ++part) {
+      const auto get_bound = [&](std::size_t index) {
+        return long_indexes.begin() +
+               static_cast<std::ptrdiff_t>(index * long_indexes.size() / part_count);
+      };
+      rate +=
+          filters.emplace_back(literals_, std::vector(get_bound(part), get_bound(part + 1)), level_)
+              .get_candidate_rate();
+    }
+    if (rate < kMaxCandidateRate) return {single_bytes, std::move(filters)};
+  }
+  return {single_bytes, {}};
+}
+
+bool PayloadScanner::try_filters(std::string_view bytes, std::span<const Matchers* const> matchers,
+                                 bool accepts_cut_literals, LiteralHits& hits) const {
+  const auto has_filters = [](const Matchers* item) { return !item->filters.empty(); };
+  if (!std::ranges::all_of(matchers, has_filters) ||
+      text_filter_.may_have_literal(bytes, prefixes_))
+    return false;
+  for (const Matchers* item : matchers) {
+    for (const NibbleMatcher& filter : item->filters) {
+      if (!filter.try_scan(bytes, accepts_cut_literals, hits)) return false;
+    }
+  }
+  return true;
+}
+
+void PayloadScanner::scan_table(std::string_view bytes, std::span<const Matchers* const> matchers,
+                                LiteralHits& hits) const {
+  scan_distinct_parts(bytes, [&](std::string_view part) {
+    table_.scan(part, hits);
+    for (const Matchers* item : matchers) item->single_bytes.scan(part, hits);
   });
-  return {{literals_, indexes, level_}, {literals_, std::move(short_indexes), level_}};
 }
 
 void PayloadScanner::scan(std::string_view bytes, std::span<const Matchers* const> matchers,
                           LiteralHits& hits) const {
   hits.reset(literals_.size());
-  const auto scan_other_literals = [&](const Matchers* item) {
-    return item->other_literals.try_scan(bytes, hits);
-  };
-  const auto is_selective = [](const Matchers* item) {
-    return item->other_literals.is_selective();
-  };
-  if (std::ranges::all_of(matchers, is_selective) &&
-      !text_filter_.may_have_literal(bytes, prefixes_) &&
-      std::ranges::all_of(matchers, scan_other_literals)) {
-    return;
-  }
-  scan_distinct_parts(bytes, [&](std::string_view part) {
-    table_.scan(part, hits);
-    for (const Matchers* item : matchers) item->short_literals.scan(part, hits);
-  });
-  add_cut_literals(bytes, hits);
+  if (try_filters(bytes, matchers, /*accepts_cut_literals=*/true, hits)) return;
+  if (bytes.size() < kMinCutLiteralBytes) return scan_table(bytes, matchers, hits);
+  const std::size_t bit =
+      hash_cut_end(&bytes[bytes.size() - kMinCutLiteralBytes], cut_ends_.size());
+  __builtin_prefetch(&cut_ends_[bit / 64]);
+  scan_table(bytes, matchers, hits);
+  if (cut_ends_[bit / 64][bit % 64]) add_cut_literals(bytes, hits);
 }
 
 void PayloadScanner::add_cut_literals(std::string_view bytes, LiteralHits& hits) const {
-  if (bytes.size() < kMinCutLiteralBytes) return;
   bytes.remove_prefix(bytes.size() - std::min(bytes.size(), kMaxTriggerBytes - 1));
-  const std::size_t padding_size = bytes.size() - (bytes.find_last_not_of(bytes.back()) + 1);
   for (auto size = bytes.size(); size >= kMinCutLiteralBytes; --size) {
-    // Within padding, the shortest suffix finds all that the longer ones do.
-    if (size <= padding_size) size = kMinCutLiteralBytes;
     const std::string_view suffix(bytes.end() - size, size);
     for (const auto& entry : prefixes_.find_entries(make_prefix_key(suffix.data()))) {
       if (starts_with_cut_literal(suffix, literals_[entry.value]))

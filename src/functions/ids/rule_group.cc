@@ -43,29 +43,7 @@ bool has_trigger_below(const Stage& stage, std::size_t byte_count) {
       stage.triggers, [&](const Literal& trigger) { return trigger.bytes.size() < byte_count; });
 }
 
-}  // namespace
-
-bool StageTrigger::passes_guard(std::string_view bytes, const LiteralHits::Hit& hit) const {
-  if (guard == nullptr || guard->offsets.end > bytes.data() + bytes.size() - hit.last) return true;
-  return find_literal({hit.first + guard->offsets.begin, hit.last + guard->offsets.end},
-                      guard->literal) != std::string_view::npos;
-}
-
-// A trigger that is too short for the TextFilter slows the scan of ciphertext, and few flows reach
-// a stage after a selective one. In web pages, however, long first stages such as "<script" are
-// common.
-void remove_short_triggers(Rule& rule) {
-  const bool sees_most_flows = !has_narrow_ports(rule) && (rule.applications & ~kHttpVersions) != 0;
-  for (Chain& chain : rule.payload_plan.chains) {
-    const bool is_rarely_reached =
-        sees_most_flows && !has_trigger_below(chain.stages.front(), kMinSelectiveBytes);
-    for (Stage& stage : std::span(chain.stages).subspan(1)) {
-      if (has_trigger_below(stage, is_rarely_reached ? kMinCutLiteralBytes : kMinSelectiveBytes))
-        stage.triggers.clear();
-    }
-  }
-}
-
+// Whether a probe selects the first stage of `chain`, rather than its triggers.
 // A short literal slows the scan of every packet, so a probe replaces it where the position or the
 // ports make the probe rare.
 bool needs_stream_probe(const Rule& rule, const Chain& chain) {
@@ -77,6 +55,33 @@ bool needs_stream_probe(const Rule& rule, const Chain& chain) {
   if (start_limit == 1) return true;
   if (start_limit != kUnbounded) return !is_selective(*shortest);
   return shortest->bytes.size() == 1 && has_narrow_ports(rule);
+}
+
+}  // namespace
+
+bool StageTrigger::passes_guard(std::string_view bytes, const LiteralHits::Hit& hit) const {
+  if (guard == nullptr || guard->offsets.end > bytes.data() + bytes.size() - hit.last) return true;
+  return find_literal({hit.first + guard->offsets.begin, hit.last + guard->offsets.end},
+                      guard->literal) != std::string_view::npos;
+}
+
+// A trigger that is too short for the TextFilter slows the scan of ciphertext, and few flows reach
+// a stage after a selective one. In web pages, however, long first stages such as "<script" are
+// common.
+void prepare_triggers(Rule& rule) {
+  const bool sees_most_flows = !has_narrow_ports(rule) && (rule.applications & ~kHttpVersions) != 0;
+  for (Chain& chain : rule.payload_plan.chains) {
+    const bool is_rarely_reached =
+        sees_most_flows && !has_trigger_below(chain.stages.front(), kMinSelectiveBytes);
+    for (Stage& stage : std::span(chain.stages).subspan(1)) {
+      if (has_trigger_below(stage, is_rarely_reached ? kMinCutLiteralBytes : kMinSelectiveBytes))
+        stage.triggers.clear();
+      stage.may_be_idle = !chain.is_negated && !stage.triggers.empty();
+    }
+    // The search of a negated or anchored chain can also show that the chain never matches.
+    chain.stages.front().may_be_idle = !chain.is_negated && chain.get_start_limit() == kUnbounded &&
+                                       !needs_stream_probe(rule, chain);
+  }
 }
 
 std::vector<PortRules*> RuleGroup::get_port_rules(const Rule& rule) {
@@ -162,12 +167,18 @@ void RuleGroup::compile(std::shared_ptr<const PayloadScanner> scanner) {
   if (pending_literals_.empty()) return;
   scanner_ = std::move(scanner);
   const std::vector<Literal>& literals = scanner_->get_literals();
-  selections_.resize(literals.size());
   std::map<PortRules*, std::vector<std::uint32_t>> literal_indexes{{&most_ports_, {}}};
-  for (auto& [literal, pending] : pending_literals_) {
-    const std::uint32_t index = std::ranges::lower_bound(literals, literal) - literals.begin();
-    for (PortRules* user : pending.users) literal_indexes[user].push_back(index);
-    selections_[index] = std::move(pending.selection);
+  offsets_.emplace_back();
+  auto next = pending_literals_.begin();
+  for (std::uint32_t index = 0; index < literals.size(); ++index) {
+    if (next != pending_literals_.end() && next->first == literals[index]) {
+      const auto& [selection, users] = (next++)->second;
+      for (PortRules* user : users) literal_indexes[user].push_back(index);
+      std::ranges::copy(selection.stages, std::back_inserter(stages_));
+      std::ranges::copy(selection.packet_rules, std::back_inserter(packet_rules_));
+    }
+    offsets_.push_back({static_cast<std::uint32_t>(stages_.size()),
+                        static_cast<std::uint32_t>(packet_rules_.size())});
   }
   pending_literals_.clear();
   assign_matchers(literal_indexes);

@@ -32,11 +32,9 @@ struct StageTrigger {
   bool passes_guard(std::string_view bytes, const LiteralHits::Hit& hit) const;
 };
 
-// Leaves some later stages without triggers, so that a stream which has reached them polls them.
-void remove_short_triggers(Rule& rule);
-
-// Whether a probe selects the first stage of `chain`, rather than its triggers.
-bool needs_stream_probe(const Rule& rule, const Chain& chain);
+// Leaves some later stages without triggers, so that a stream which has reached them polls them,
+// and sets Stage::may_be_idle.
+void prepare_triggers(Rule& rule);
 
 // The rules of a group that are for one port, or for most ports.
 struct PortRules {
@@ -108,11 +106,23 @@ class RuleGroup {
   // Replaces `hits` with at least the literals of the rules for `ports` that occur in `bytes`.
   void scan(std::string_view bytes, const PortSelection& ports, LiteralHits& hits) const;
 
-  const Selection& get_selection(const LiteralHits::Hit& hit) const {
-    return selections_[hit.index];
+  std::span<const StageTrigger> get_stages(const LiteralHits::Hit& hit) const {
+    return {stages_.begin() + offsets_[hit.index].stage,
+            stages_.begin() + offsets_[hit.index + 1].stage};
+  }
+
+  std::span<const std::uint32_t> get_packet_rules(const LiteralHits::Hit& hit) const {
+    return {packet_rules_.begin() + offsets_[hit.index].packet_rule,
+            packet_rules_.begin() + offsets_[hit.index + 1].packet_rule};
   }
 
  private:
+  // Where the selection of one literal starts in stages_ and packet_rules_.
+  struct Offsets {
+    std::uint32_t stage = 0;
+    std::uint32_t packet_rule = 0;
+  };
+
   struct PendingLiteral {
     Selection selection;
     std::set<PortRules*> users;
@@ -131,8 +141,10 @@ class RuleGroup {
   PortMap<PortRules> by_source_port_;
   PortMap<PortRules> by_destination_port_;
   std::map<std::vector<std::uint32_t>, PayloadScanner::Matchers>
-      matchers_;                                        // By their literal indexes.
-  std::vector<Selection> selections_;                   // By literal index.
+      matchers_;  // By their literal indexes.
+  std::vector<StageTrigger> stages_;
+  RuleIndexes packet_rules_;
+  std::vector<Offsets> offsets_;  // By literal index, and one more for the end.
   std::map<Literal, PendingLiteral> pending_literals_;  // Empty after compile().
 };
 

@@ -43,7 +43,7 @@ RuleSet::RuleSet(std::vector<Rule> rules, const std::vector<Prefix>& subscriber_
     : rules_(std::move(rules)), subscribers_(make_address_set(subscriber_prefixes)) {
   for (std::uint32_t index = 0; index < rules_.size(); ++index) {
     Rule& rule = rules_[index];
-    remove_short_triggers(rule);
+    prepare_triggers(rule);
     summaries_.push_back(summarize_rule(rule));
     signature_indexes_.emplace(rule.signature.get_key(), index);
     if (!rule.sections.empty()) buffer_index_.add_rule(rule, index);

@@ -56,6 +56,9 @@ class RuleSet {
   const Rule& get_rule(std::uint32_t index) const { return rules_[index]; }
 
   std::optional<std::uint32_t> find_stream_rule(std::uint64_t rule_key) const;
+  bool may_have_stream_rule(std::uint64_t rule_key) const {
+    return stream_rule_indexes_.may_contain(rule_key);
+  }
 
   // Returns the rule, if a stream that has reached this stage must try it on each segment: the
   // stage has no trigger, or is the end of a chain and a negated one may remain to be decided.

@@ -3,9 +3,9 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
-#include <map>
 #include <random>
 
+#include "direct_literal_search.h"
 #include "functions/ids/literal_search.h"
 #include "functions/ids/payload_scanner.h"
 
@@ -21,46 +21,6 @@ std::string draw_bytes(std::mt19937& random, std::size_t size, bool is_binary) {
 std::string change_case(std::string text, char (*change)(char)) {
   std::ranges::transform(text, text.begin(), change);
   return text;
-}
-
-// By literal index: the offsets of the first and the last occurrence. The last is 0 for a run.
-using Occurrences = std::map<std::uint32_t, std::pair<std::size_t, std::size_t>>;
-
-Occurrences list_hits(const LiteralHits& hits, const std::vector<Literal>& literals,
-                      std::string_view bytes) {
-  Occurrences occurrences;
-  for (const auto& [index, first, last] : hits.get_hits()) {
-    occurrences[index] = {first - bytes.data(),
-                          is_run(literals[index].bytes) ? 0 : last - bytes.data()};
-  }
-  EXPECT_EQ(occurrences.size(), hits.get_hits().size());
-  return occurrences;
-}
-
-Occurrences scan_bytes(const LiteralScanner& scanner, const std::vector<Literal>& literals,
-                       std::string_view bytes) {
-  LiteralHits hits;
-  scanner.scan(bytes, hits);
-  return list_hits(hits, literals, bytes);
-}
-
-Occurrences search_directly(const std::vector<Literal>& literals, const std::string& bytes,
-                            bool accepts_cuts) {
-  const std::string folded = change_case(bytes, to_lower);
-  Occurrences occurrences;
-  for (std::uint32_t index = 0; index < literals.size(); ++index) {
-    const std::string_view text = literals[index].ignores_case ? folded : bytes;
-    const std::string_view literal = literals[index].bytes;
-    std::size_t first = text.find(literal);
-    std::size_t last = text.rfind(literal);
-    for (auto size = literal.size() - 1; accepts_cuts && size >= kMinCutLiteralBytes; --size) {
-      if (!text.ends_with(literal.substr(0, size))) continue;
-      last = text.size() - size;
-      first = std::min(first, last);
-    }
-    if (first != std::string::npos) occurrences[index] = {first, is_run(literal) ? 0 : last};
-  }
-  return occurrences;
 }
 
 VectorLevel choose_level(std::uint32_t number) {
@@ -109,6 +69,22 @@ TEST(LiteralScannerTest, FindsTheSameLiteralsAsADirectSearchInRuns) {
       const std::string bytes = draw_runs(size + random() % 8);
       ASSERT_EQ(scan_bytes(scanner, literals, bytes), search_directly(literals, bytes, false))
           << "round " << round << ", size " << bytes.size();
+    }
+  }
+}
+
+// So many binary literals need several filters.
+TEST(LiteralScannerTest, FindsEachOfHundredsOfBinaryLiteralsInRandomBytes) {
+  std::mt19937 random(1);
+  for (const std::size_t literal_count : {100, 200, 300, 600}) {
+    std::vector<Literal> literals{{"\xfe\1"}, {"\xfd\2\3"}};
+    while (literals.size() < literal_count)
+      literals.push_back({draw_bytes(random, 4 + random() % 9, true)});
+    const LiteralScanner scanner(literals);
+    for (const Literal& literal : literals) {
+      std::string bytes = draw_bytes(random, 1400, true);
+      bytes.insert(random() % (bytes.size() + 1), literal.bytes);
+      ASSERT_EQ(scan_bytes(scanner, literals, bytes), search_directly(literals, bytes, false));
     }
   }
 }

@@ -48,11 +48,14 @@ std::optional<BufferLiteral> choose_buffer_literal(const Rule& rule) {
 }
 
 void add_message_rule(const std::optional<BufferLiteral>& choice, std::uint32_t rule_index,
-                      bool is_http, MessageRules& rules) {
+                      Progress progress, bool is_http, MessageRules& rules) {
   if (!choice) return rules.unfiltered_rules.push_back(rule_index);
   const bool is_in_body = is_http && get_progress(choice->buffer) == Progress::kBody;
-  if (!is_in_body)
-    rules.prefilters[choice->buffer].add_rule(choice->literal, rule_index, choice->bounds);
+  if (!is_in_body) {
+    auto& [prefilter, has_progress] = rules.by_buffer[choice->buffer];
+    prefilter.add_rule(choice->literal, rule_index, choice->bounds);
+    has_progress[static_cast<std::size_t>(progress)] = true;
+  }
   if (is_in_body || (is_http && choice->buffer == Buffer::kPayload)) {
     rules.body_prefilter.add_rule(choice->literal, rule_index);
   }
@@ -120,7 +123,7 @@ void BufferIndex::add_rule(const Rule& rule, std::uint32_t rule_index) {
       rules.has_raw_body_rules |= matches_raw_body(rule);
       rules.has_file_name_rules |=
           std::ranges::count(rule.sections, Buffer::kFileName, &BufferSection::buffer) != 0;
-      add_message_rule(choice, rule_index, is_http, rules);
+      add_message_rule(choice, rule_index, rule.progress, is_http, rules);
     }
   }
 }
@@ -128,7 +131,7 @@ void BufferIndex::add_rule(const Rule& rule, std::uint32_t rule_index) {
 void BufferIndex::compile() {
   for (auto& by_direction : rules_) {
     for (MessageRules& rules : by_direction) {
-      for (auto& [buffer, prefilter] : rules.prefilters) prefilter.compile();
+      for (auto& [buffer, buffer_rules] : rules.by_buffer) buffer_rules.prefilter.compile();
       rules.body_prefilter.compile();
     }
   }

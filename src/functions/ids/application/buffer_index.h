@@ -45,7 +45,12 @@ bool matches_raw_body(const Rule& rule);
 
 // The rules for the messages of one protocol in one direction.
 struct MessageRules {
-  std::map<Buffer, BufferPrefilter> prefilters;
+  struct BufferRules {
+    BufferPrefilter prefilter;
+    std::array<bool, 4> has_progress{};  // By Rule::progress.
+  };
+
+  std::map<Buffer, BufferRules> by_buffer;
   BufferPrefilter body_prefilter;  // For all buffers that are parts of an HTTP body.
   std::vector<std::uint32_t> unfiltered_rules;
   std::optional<Progress> last_progress;  // The latest that a rule needs. Nothing without rules.

@@ -1,6 +1,7 @@
 #include "transaction_matcher.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "../rule_conditions.h"
 
@@ -8,7 +9,7 @@ namespace chainkeeper::ids {
 
 void TransactionMatcher::match_transaction(Transaction& transaction, Range range, Progress first,
                                            Progress last) {
-  select_rules(transaction, last);
+  select_candidates(transaction, first, last, /*omits_magic=*/false);
   for (const std::uint32_t rule_index : candidates_) {
     const Rule& rule = rules_.get_rule(rule_index);
     if (rule.progress >= first && rule.progress <= last &&
@@ -20,12 +21,21 @@ void TransactionMatcher::match_transaction(Transaction& transaction, Range range
   }
 }
 
-void TransactionMatcher::select_rules(Transaction& transaction, Progress last, bool omits_magic) {
+// Omits the buffers that select only rules of other parts of the message.
+void TransactionMatcher::select_candidates(Transaction& transaction, Progress first, Progress last,
+                                           bool omits_magic) {
   const MessageRules& rules = get_rules(transaction.get_application());
   candidates_ = rules.unfiltered_rules;
-  for (const auto& [buffer, prefilter] : rules.prefilters) {
+  const Progress last_selected =
+      has_application(kHttpVersions, transaction.get_application()) ? Progress::kEnd : last;
+  for (const auto& [buffer, buffer_rules] : rules.by_buffer) {
     if (get_progress(buffer) > last) break;
-    if (omits_magic && buffer == Buffer::kFileMagic) continue;
+    const auto& [prefilter, has_progress] = buffer_rules;
+    if ((omits_magic && buffer == Buffer::kFileMagic) ||
+        std::none_of(&has_progress[static_cast<std::size_t>(first)],
+                     &has_progress[static_cast<std::size_t>(last_selected)] + 1, std::identity())) {
+      continue;
+    }
     for (const std::string_view value : load_values(transaction, buffer)) {
       prefilter.select_rules(value, literal_hits_, candidates_);
     }

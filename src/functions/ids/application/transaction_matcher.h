@@ -28,12 +28,14 @@ class TransactionMatcher {
   void match_transaction(Transaction& transaction, Range range, Progress first = Progress::kStart,
                          Progress last = Progress::kEnd);
 
-  // The rules that the prefilters have selected in match_transaction, including those that need
-  // more of the message. Sorted.
+  // The rules that the prefilters have selected in match_transaction, in HTTP including those that
+  // need more of the message. Sorted.
   const std::vector<std::uint32_t>& get_candidates() const { return candidates_; }
 
   // Replaces the candidates with those of the buffers up to `last`, apart from an HTTP body.
-  void select_rules(Transaction& transaction, Progress last, bool omits_magic = false);
+  void select_rules(Transaction& transaction, Progress last, bool omits_magic = false) {
+    select_candidates(transaction, Progress::kStart, last, omits_magic);
+  }
 
   void clear_candidates() { candidates_.clear(); }
 
@@ -46,6 +48,7 @@ class TransactionMatcher {
   void add_match(std::uint32_t rule_index, Transaction& transaction, Range range);
 
  private:
+  void select_candidates(Transaction& transaction, Progress first, Progress last, bool omits_magic);
   std::span<const std::string_view> load_values(Transaction& transaction, Buffer buffer);
 
   const RuleSet& rules_;
