@@ -130,17 +130,55 @@ bool is_valid_nat64_prefix(const Prefix& prefix);
 IpAddress embed_ipv4_address(const Prefix& prefix, std::uint32_t ipv4_address);
 IpAddress extract_ipv4_address(const IpAddress& address, std::uint8_t prefix_length);
 
+inline constexpr std::uint8_t kMinSubscriberPrefixLength = 48;
+
+// IPv6 addresses whose subscribers each have a prefix of this length, from 48 to 64.
+struct SubscriberRange {
+  Prefix prefix;
+  std::uint8_t subscriber_prefix_length = 64;
+};
+
+// Returns the prefix of `length` bits that contains `address`.
+Prefix make_prefix(const IpAddress& address, std::uint8_t length);
+
 // The addresses of a chain, and the partition that owns each.
 struct AddressPlan {
   std::uint32_t partition_count = 1;
   PrefixSet subscriber_prefixes;
-  // Disjoint IPv4 prefixes. Pool address i, counted in list order, belongs to partition
-  // i % partition_count, so appending a prefix moves no address.
+  // Disjoint IPv4 prefixes. The addresses of each go round the partitions.
   std::vector<Prefix> public_prefixes;
   // Disjoint IPv6 prefixes under which subscribers address IPv4 hosts. They contain no subscriber.
   std::vector<Prefix> nat64_prefixes;
   // A gateway fragments a larger NAT64 packet that had no DF flag (RFC 7915 section 4.1).
   std::uint32_t min_ipv6_mtu = 1280;
+  // The partition of each public prefix's first address, modulo partition_count. A prefix without
+  // an entry continues the round of its predecessor.
+  std::vector<std::uint32_t> first_partitions;
+  // Disjoint. Any other IPv6 subscriber is a /64.
+  std::vector<SubscriberRange> subscriber_ranges;
+
+  // Returns the addresses of the subscriber or host that has `address`.
+  Prefix get_subscriber_prefix(const IpAddress& address) const;
+  // Returns the first of them, which identifies it.
+  IpAddress get_subscriber_key(const IpAddress& address) const {
+    if (subscriber_ranges.empty()) [[likely]]
+      return get_host_key(address);
+    return get_subscriber_prefix(address).address;
+  }
+  // Returns "100.64.0.7" or "2001:db8:0:100::/56".
+  std::string format_subscriber(const IpAddress& address) const;
+
+  // Calls `void(const IpAddress& host_key)` for the IPv4 address, or for each /64, of a subscriber.
+  template <typename Visitor>
+  void visit_host_keys(const IpAddress& subscriber, Visitor visit) const {
+    const Prefix prefix = get_subscriber_prefix(subscriber);
+    if (prefix.length >= 64) return visit(prefix.address);
+    IpAddress key = prefix.address;
+    for (std::uint32_t index = 0; index < 1U << (64U - prefix.length); ++index) {
+      store_big_endian16(&key.bytes[6], load_big_endian16(&prefix.address.bytes[6]) + index);
+      visit(key);
+    }
+  }
 
   bool is_subscriber(const IpAddress& address) const {
     return subscriber_prefixes.contains(address) && find_nat64_prefix(address) == nullptr;
@@ -157,7 +195,8 @@ struct AddressPlan {
   // it leaves on the outside.
   std::optional<std::uint32_t> find_receiver_partition(IpAddress destination) const;
 
-  // Returns the index of `address` in the public pool, or nothing if it is not a pool address.
+  // Returns nothing unless `address` is a pool address. The index modulo partition_count is its
+  // partition.
   std::optional<std::uint32_t> find_public_index(const IpAddress& address) const;
 
   // Returns the partition of a packet whose local address, as it arrives, is `local_address`.

@@ -77,7 +77,7 @@ class Function {
   // durable tables must work without the other tables.
   virtual void process_recovery(RecoveryScope /*scope*/, Context& /*context*/) {}
 
-  // Process phase. Runs when `subscriber`, an IPv4 address or an IPv6 /64, changes hands. The
+  // Process phase. Runs when `subscriber`, an AddressPlan::get_subscriber_key, changes hands. The
   // function ends its state of that address, so that the next holder inherits nothing.
   // Table::visit_group and FlowKeyTable::visit_subscriber_rows find the rows.
   virtual void process_release(const IpAddress& /*subscriber*/, Context& /*context*/) {}
@@ -133,6 +133,9 @@ struct FunctionType {
   // The function handles a flow with an IPv6 local and an IPv4 remote address; see
   // Packet::is_nat64. A chain with `nat64_prefixes` requires that of each function.
   bool accepts_nat64_flows = false;
+  // Its process_release ends the state of every /64 of a larger subscriber; see
+  // AddressPlan::visit_host_keys. A chain with a [[network.range]] requires that of each function.
+  bool accepts_subscriber_ranges = false;
 
   // Validates the configuration and does the expensive preparation. Throws InputError.
   std::function<FunctionFactory(ConfigReader& config, const AddressPlan& plan)> load;

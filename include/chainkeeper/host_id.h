@@ -34,6 +34,17 @@ inline IpAddress get_host_key(HostId host) {
 
 inline std::string to_string(HostId host) { return format_host_key(get_host_key(host)); }
 
+// Like get_host_id, but equal for all /64s of one subscriber. Other hosts keep their HostId.
+inline HostId get_subscriber_id(const AddressPlan& plan, const IpAddress& address) {
+  if (plan.subscriber_ranges.empty()) [[likely]]
+    return get_host_id(address);
+  return get_host_id(plan.get_subscriber_key(address));
+}
+
+inline std::string format_subscriber(const AddressPlan& plan, HostId subscriber) {
+  return plan.format_subscriber(get_host_key(subscriber));
+}
+
 // An inclusive range of hosts.
 struct HostRange {
   HostId first{};

@@ -49,10 +49,15 @@ std::optional<Prefix> parse_prefix(std::string_view text) {
     if (text.find(':') == std::string_view::npos) length += kIpv4MappedBits;
     if (length > 128) return std::nullopt;
   }
-  Prefix prefix{*address, static_cast<std::uint8_t>(length)};
-  for (unsigned bit = length; bit < 128; ++bit) {
-    prefix.address.bytes[bit / 8] &= static_cast<std::uint8_t>(~(0x80U >> (bit % 8)));
-  }
+  return make_prefix(*address, length);
+}
+
+Prefix make_prefix(const IpAddress& address, std::uint8_t length) {
+  const __uint128_t value =
+      length >= 128 ? address.to_integer() : address.to_integer() & ~(~__uint128_t{0} >> length);
+  Prefix prefix{{}, length};
+  store_unaligned(prefix.address.bytes.data(), __builtin_bswap64(value >> 64U));
+  store_unaligned(&prefix.address.bytes[8], __builtin_bswap64(value));
   return prefix;
 }
 
@@ -118,10 +123,24 @@ bool PrefixSet::contains(const IpAddress& address) const {
                            : has_value(ipv6_ranges_, address.to_integer());
 }
 
+Prefix AddressPlan::get_subscriber_prefix(const IpAddress& address) const {
+  if (address.is_ipv4()) return {address, 128};
+  for (const SubscriberRange& range : subscriber_ranges) {
+    if (range.prefix.contains(address)) return make_prefix(address, range.subscriber_prefix_length);
+  }
+  return {get_host_key(address), 64};
+}
+
+std::string AddressPlan::format_subscriber(const IpAddress& address) const {
+  return address.is_ipv4() ? to_string(address) : to_string(get_subscriber_prefix(address));
+}
+
 std::optional<std::uint32_t> AddressPlan::find_public_index(const IpAddress& address) const {
   if (!address.is_ipv4()) return std::nullopt;
   std::uint64_t first_index = 0;
-  for (const Prefix& prefix : public_prefixes) {
+  for (std::size_t index = 0; index < public_prefixes.size(); ++index) {
+    const Prefix& prefix = public_prefixes[index];
+    if (index < first_partitions.size()) first_index = first_partitions[index];
     const std::uint32_t offset = address.to_ipv4() - prefix.address.to_ipv4();
     if (offset < count_addresses(prefix)) return static_cast<std::uint32_t>(first_index + offset);
     first_index += count_addresses(prefix);
@@ -132,7 +151,7 @@ std::optional<std::uint32_t> AddressPlan::find_public_index(const IpAddress& add
 std::uint32_t AddressPlan::get_partition(const IpAddress& local_address) const {
   if (const auto index = find_public_index(local_address)) return *index % partition_count;
   return static_cast<std::uint32_t>(
-      ((hash_value(get_host_key(local_address)) >> 32U) * partition_count) >> 32U);
+      ((hash_value(get_subscriber_key(local_address)) >> 32U) * partition_count) >> 32U);
 }
 
 std::optional<std::uint32_t> AddressPlan::find_receiver_partition(IpAddress destination) const {
@@ -145,12 +164,12 @@ std::optional<std::uint32_t> AddressPlan::find_receiver_partition(IpAddress dest
 
 std::vector<std::uint32_t> AddressPlan::get_public_addresses(std::uint32_t partition) const {
   std::vector<std::uint32_t> addresses;
-  std::uint64_t offset = partition;
   for (const Prefix& prefix : public_prefixes) {
+    std::uint64_t offset =
+        (partition + partition_count - get_partition(prefix.address)) % partition_count;
     for (; offset < count_addresses(prefix); offset += partition_count) {
       addresses.push_back(prefix.address.to_ipv4() + static_cast<std::uint32_t>(offset));
     }
-    offset -= count_addresses(prefix);
   }
   return addresses;
 }

@@ -48,6 +48,7 @@ std::string format_function(const std::string& type, const ChainOptions& options
 }
 
 std::string format_nat(const TrafficOptions& traffic, const ChainOptions& options) {
+  constexpr std::string_view kNat64Line = "nat64_prefixes = [\"64:ff9b::/96\"]\n";
   const std::uint64_t address_count =
       std::clamp<std::uint64_t>(get_subscriber_count(traffic) / 24, 4096, 131'072);
   return fmt::format(R"({}
@@ -58,8 +59,9 @@ max_flows_per_subscriber = {row_limit}
 max_flows_per_partition = {row_limit}
 max_subscribers_per_partition = {row_limit}
 tcp_transitory_timeout = "{timeout}s"
-)",
+{nat64})",
                      format_function("nat", options), 32 - std::bit_width(address_count - 1),
+                     fmt::arg("nat64", traffic.nat64_percent == 0 ? "" : kNat64Line),
                      fmt::arg("timeout", options.tcp_transitory_timeout.count()),
                      fmt::arg("row_limit", get_partition_row_limit(traffic, options)));
 }

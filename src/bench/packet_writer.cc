@@ -23,11 +23,13 @@ class WordWriter {
     return word;
   }
 
-  std::uint64_t write_ipv6_address(std::uint64_t network) {
+  std::uint64_t write_ipv6_address(std::uint64_t address, bool is_embedded) {
+    constexpr std::uint64_t kNat64Network = 0x0064'ff9b'0000'0000;
+    const std::uint64_t network = is_embedded ? kNat64Network : address;
     std::uint64_t sum = write_word(network >> 32U);
     sum += write_word(network);
     write_word(0);
-    return sum + write_word(1);
+    return sum + write_word(is_embedded ? address : 1);
   }
 
   std::uint8_t* get_position() const { return position_; }
@@ -41,8 +43,11 @@ std::uint64_t write_ip_header(const PacketSpec& spec, std::uint32_t protocol, Wo
   if (spec.is_ipv6) {
     writer.write_word(0x6000'0000);
     writer.write_word((spec.ip_byte_count - ipv6::kHeaderBytes) << 16U | protocol << 8U | kTtl);
-    const std::uint64_t source_sum = writer.write_ipv6_address(spec.source.address);
-    return source_sum + writer.write_ipv6_address(spec.destination.address);
+    const bool is_outbound = spec.direction == Direction::kOutbound;
+    const std::uint64_t source_sum =
+        writer.write_ipv6_address(spec.source.address, spec.is_nat64 && !is_outbound);
+    return source_sum +
+           writer.write_ipv6_address(spec.destination.address, spec.is_nat64 && is_outbound);
   }
   std::uint8_t* header = writer.get_position();
   std::uint64_t sum = writer.write_word(0x4500'0000U | spec.ip_byte_count);

@@ -26,6 +26,7 @@ struct PacketSpec {
   bool is_tcp = false;
   bool is_ipv6 = false;
   Direction direction = Direction::kOutbound;
+  bool is_nat64 = false;  // With is_ipv6: the remote address is IPv4, in kWellKnownNat64Prefix.
 };
 
 // Returns the size of the IP and transport headers without options.

@@ -128,6 +128,11 @@ Population::Population(const TrafficOptions& options, const AddressPlan& plan)
   }
   if (ipv4_prefix_) ipv4_base_ = ipv4_prefix_->address.to_ipv4();
   if (ipv6_prefix_) ipv6_base_ = get_network(ipv6_prefix_->address);
+  if (options.nat64_percent != 0 &&
+      (!ipv6_prefix_ || std::ranges::count(plan.nat64_prefixes, kWellKnownNat64Prefix) == 0)) {
+    throw InputError(
+        "--nat64-percent needs an IPv6 subscriber prefix, and 64:ff9b::/96 in nat64_prefixes");
+  }
   add_subscribers();
   if (has_data_trains(options.workload)) {
     add_throttled_subscribers();
@@ -185,6 +190,7 @@ void Population::add_subscribers() {
       has_both_versions && options_.workload != Workload::kShared ? kIpv6FlowShare : 0);
   ShareSelector aggregate_selector(
       has_data_trains(options_.workload) ? kAggregatePacketShare / (1 - kOverLimitPacketShare) : 0);
+  ShareSelector nat64_selector(options_.nat64_percent / 100.0);
   const double flows_per_weight = static_cast<double>(options_.flow_count) / sum_weights(options_);
   double weight_sum = 0;
   std::uint64_t assigned_count = 0;
@@ -193,10 +199,13 @@ void Population::add_subscribers() {
     const std::uint32_t flow_count = std::llround(weight_sum * flows_per_weight) - assigned_count;
     if (flow_count == 0) continue;
     assigned_count += flow_count;
-    Subscriber subscriber = take_subscriber(
-        ranges[aggregate_selector.select_item(flow_count)][ipv6_selector.select_item(flow_count)]);
-    subscriber.flow_count = flow_count;
+    const bool is_ipv6 = ipv6_selector.select_item(flow_count);
+    const bool is_nat64 = !is_ipv6 && nat64_selector.select_item(flow_count);
+    Subscriber subscriber =
+        take_subscriber(ranges[aggregate_selector.select_item(flow_count)][is_ipv6 || is_nat64]);
     PartitionHosts& owner = get_owner(subscriber);
+    if (is_nat64) subscriber = {.index = subscriber.index | kNat64IndexFlag};
+    subscriber.flow_count = flow_count;
     owner.subscribers.push_back(subscriber);
     owner.flow_count += flow_count;
   }

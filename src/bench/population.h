@@ -23,6 +23,9 @@ enum class SubscriberClass : std::uint8_t {
 // Returns the part of `prefix` that holds `subscriber_class`.
 Prefix get_class_prefix(const Prefix& prefix, SubscriberClass subscriber_class);
 
+// Is set in the index of an IPv6 subscriber whose flows go to IPv4 hosts, and so are not `is_ipv6`.
+inline constexpr std::uint32_t kNat64IndexFlag = 1U << 31U;
+
 struct Subscriber {
   std::uint32_t index = 0;  // Of its IPv4 address or IPv6 /64 in the subscriber prefix.
   std::uint32_t flow_count = 0;
@@ -61,7 +64,9 @@ class Population {
   const PartitionHosts& get_hosts(std::uint32_t partition) const { return partitions_[partition]; }
 
   std::uint32_t get_subscriber_ipv4(std::uint32_t index) const { return ipv4_base_ + index; }
-  std::uint64_t get_subscriber_network(std::uint32_t index) const { return ipv6_base_ + index; }
+  std::uint64_t get_subscriber_network(std::uint32_t index) const {
+    return ipv6_base_ + (index & ~kNat64IndexFlag);
+  }
   std::uint32_t get_remote_ipv4(std::uint32_t index) const { return remote_ipv4_base_ + index; }
   // In the documentation prefix of RFC 9637.
   static std::uint64_t get_remote_network(std::uint32_t index) {

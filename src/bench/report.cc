@@ -258,6 +258,7 @@ Json make_report_summary(const LoadedChain& chain, const TrafficOptions& traffic
                               report.verification.value_or(VerificationResult{}));
   summary["workload"] = get_name(traffic.workload);
   summary["seed"] = traffic.seed;
+  if (traffic.nat64_percent != 0) summary["nat64_percent"] = traffic.nat64_percent;
   summary["subscribers"] = get_subscriber_count(traffic);
   summary["concurrent_flows"] = report.flow_count;
   summary["cluster"] = describe_cluster(chain.config);

@@ -108,9 +108,15 @@ inline void Train::add_packet(Flow& flow, Direction direction, std::uint8_t tcp_
         is_outbound ? flow.local_port : flow.public_port};
     remote = {population.get_remote_ipv4(flow.remote_index), flow.remote_port};
   }
+  // Without a learned translation, an inbound packet is as a tap on the inside shows it.
+  packet.is_nat64 =
+      (flow.subscriber_index & kNat64IndexFlag) != 0 &&
+      (is_outbound || flow.public_address == population.get_subscriber_ipv4(flow.subscriber_index));
+  if (packet.is_nat64) local.address = population.get_subscriber_network(flow.subscriber_index);
+  packet.is_ipv6 = flow.is_ipv6 || packet.is_nat64;
   const auto sender = static_cast<std::size_t>(direction);
   const std::uint16_t unpadded_byte_count =
-      get_header_byte_count(flow.is_ipv6, flow.is_tcp) + payload_byte_count;
+      get_header_byte_count(packet.is_ipv6, flow.is_tcp) + payload_byte_count;
   packet.tcp_sequence = flow.next_sequences[sender];
   packet.tcp_acknowledgement = (tcp_flags & kTcpAck) != 0 ? flow.next_sequences[1 - sender] : 0;
   packet.payload_offset = payload_offset;
@@ -118,7 +124,6 @@ inline void Train::add_packet(Flow& flow, Direction direction, std::uint8_t tcp_
   packet.ip_byte_count = is_small_ ? kSmallPacketBytes : unpadded_byte_count;
   packet.tcp_flags = tcp_flags;
   packet.is_tcp = flow.is_tcp;
-  packet.is_ipv6 = flow.is_ipv6;
   packet.direction = direction;
   flow.next_sequences[sender] += payload_byte_count + ((tcp_flags & (kTcpSyn | kTcpFin)) != 0);
 }

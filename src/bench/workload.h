@@ -63,6 +63,8 @@ struct TrafficOptions {
   bool keeps_translated_flows = false;
   OverloadKind overload = OverloadKind::kNone;
   std::uint16_t overloading_subscriber_count = 0;
+  // Of the flows to IPv4 hosts. Their subscribers have only IPv6, and use kWellKnownNat64Prefix.
+  std::uint8_t nat64_percent = 0;
 };
 
 }  // namespace chainkeeper::bench

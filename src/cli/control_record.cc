@@ -119,10 +119,11 @@ ControlResult execute_function_command(ClusterSession& session, const IpAddress&
 
 IpAddress parse_host_address(const std::string& text) {
   const std::optional<Prefix> prefix = parse_prefix(text);
-  if (prefix && (prefix->length == 128 || (prefix->length == 64 && !prefix->address.is_ipv4()))) {
+  if (prefix && (prefix->length == 128 ||
+                 (prefix->length >= kMinSubscriberPrefixLength && prefix->length <= 64))) {
     return prefix->address;
   }
-  throw InputError(fmt::format("\"{}\" is not one IP address or one IPv6 /64", text));
+  throw InputError(fmt::format("\"{}\" is not one IP address or one IPv6 /64 to /48", text));
 }
 
 FunctionId select_function(const Chain& chain, std::string_view type, std::string_view name) {

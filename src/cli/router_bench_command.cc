@@ -81,6 +81,9 @@ int run_router_bench(const RouterFlags& flags, const FunctionRegistry& registry)
   const bench::Workload workload = bench::parse_workload(flags.workload.name);
   const bench::TrafficOptions traffic_options =
       make_traffic_options(flags.workload, bench::get_default_flow_count(workload));
+  if (flags.workload.nat64_percent != 0) {
+    throw InputError("--nat64-percent: the routers can check only NAT44; use `bench`");
+  }
   if (flags.config_path.empty() == flags.config_output_path.empty()) {
     throw InputError("expected either --config or --write-config");
   }

@@ -17,35 +17,47 @@ struct AddressOptions : OperatorOptions {
   std::string argument;  // The plan or the JSON text.
 };
 
-void require_subscriber(const ClusterSession& session, const IpAddress& address) {
-  if (session.cluster.plan.is_subscriber(address)) return;
-  throw InputError(fmt::format("{} is not in subscriber_prefixes", to_string(address)));
+// `text` is valid for parse_host_address.
+void require_subscriber(const ClusterSession& session, const std::string& text) {
+  const AddressPlan& plan = session.cluster.plan;
+  const Prefix prefix = parse_prefix(text).value();
+  if (!plan.is_subscriber(prefix.address)) {
+    throw InputError(fmt::format("{} is not in subscriber_prefixes", to_string(prefix.address)));
+  }
+  if (prefix.length >= plan.get_subscriber_prefix(prefix.address).length) return;
+  throw InputError(fmt::format("{} has several subscribers, such as {}", text,
+                               plan.format_subscriber(prefix.address)));
 }
 
 int run_release(const AddressOptions& options) {
   const IpAddress address = parse_host_address(options.address);
-  const IpAddress subscriber = get_host_key(address);
   ClusterSession session(get_etcd_endpoints(options.cluster));
-  require_subscriber(session, address);
+  require_subscriber(session, options.address);
+  const IpAddress subscriber = session.cluster.plan.get_subscriber_key(address);
+  const std::string name = session.cluster.plan.format_subscriber(address);
   Json result =
       execute_control_record(session, subscriber, {RecordKind::kRelease, {}, get_bytes(subscriber)},
                              options.get_timeout())
           .stamp;
-  result.update({{"action", "release"}, {"address", format_host_key(subscriber)}});
-  return print_result(options, result, fmt::format("{} is released.", format_host_key(subscriber)));
+  result.update({{"action", "release"}, {"address", name}});
+  return print_result(options, result, fmt::format("{} is released.", name));
 }
 
 int run_set_plan(const AddressOptions& options) {
   const IpAddress address = parse_host_address(options.address);
-  const std::string subscriber = format_host_key(get_host_key(address));
   ClusterSession session(get_etcd_endpoints(options.cluster));
-  require_subscriber(session, address);
+  require_subscriber(session, options.address);
+  const std::string subscriber = session.cluster.plan.format_subscriber(address);
   const std::size_t limiter =
       select_function(session.cluster.chain, "rate_limiter", options.function);
   const Json command = {
       {"action", "set_plan"}, {"address", subscriber}, {"plan", options.argument}};
   Json result =
       execute_function_command(session, address, limiter, command, options.get_timeout()).stamp;
+  // The NAT's pools can depend on the plan too.
+  if (const FunctionConfig& first = session.cluster.chain.functions.front(); first.type == "nat") {
+    execute_function_command(session, address, first.id, command, options.get_timeout());
+  }
   result.update(command);
   return print_result(options, result,
                       fmt::format("{} has the plan {}.", subscriber, options.argument));
@@ -85,7 +97,8 @@ int run_function_command(const AddressOptions& options) {
 }
 
 void add_address_option(Command& command, AddressOptions& options) {
-  command.add_required_option("ADDRESS", options.address, "An IPv4 address, or an IPv6 /64");
+  command.add_required_option("ADDRESS", options.address,
+                              "An IPv4 address, or an IPv6 subscriber's prefix");
 }
 
 }  // namespace

@@ -50,6 +50,8 @@ void add_workload_options(Command& command, WorkloadFlags& flags, std::string_vi
   command.add_option("--rules FILE", flags.rules_path,
                      "IDS rules; default: 5000 generated rules, or for `mobile` the public rules "
                      "in $CHAINKEEPER_CAPTURES");
+  command.add_option("--nat64-percent N", flags.nat64_percent,
+                     "The share of the IPv4 flows that pass NAT64; default 0");
 }
 
 std::filesystem::path choose_rules_path(const WorkloadFlags& flags) {
@@ -68,7 +70,14 @@ bench::TrafficOptions make_traffic_options(const WorkloadFlags& flags,
                                            std::uint64_t default_flow_count) {
   const std::uint64_t flow_count = flags.flow_count.value_or(default_flow_count);
   check_range("--flows", flow_count, 1, bench::kMaxFlowCount);
-  return {bench::parse_workload(flags.name), flow_count, flags.seed};
+  bench::TrafficOptions options{bench::parse_workload(flags.name), flow_count, flags.seed};
+  options.nat64_percent =
+      static_cast<std::uint8_t>(check_range("--nat64-percent", flags.nat64_percent, 0, 100));
+  if (options.nat64_percent != 0 && (options.workload == bench::Workload::kSmall ||
+                                     options.workload == bench::Workload::kShared)) {
+    throw InputError(fmt::format("--nat64-percent does not apply to the workload {}", flags.name));
+  }
+  return options;
 }
 
 void write_chain_files(const ConfigBundle& bundle, const std::filesystem::path& path) {

@@ -19,9 +19,10 @@ struct WorkloadFlags {
   std::optional<std::uint64_t> flow_count;
   std::uint64_t seed = 1;
   std::filesystem::path rules_path;
+  std::uint32_t nat64_percent = 0;
 };
 
-// Adds --workload, --flows, --seed and --rules.
+// Adds --workload, --flows, --seed, --rules and --nat64-percent.
 void add_workload_options(Command& command, WorkloadFlags& flags, std::string_view default_flows);
 
 // Throws InputError.

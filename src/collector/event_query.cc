@@ -148,14 +148,26 @@ Time parse_time_field(const Json& object, const char* key) {
   return parse_time(object.at(key).get<std::string>());
 }
 
-AddressMatcher::AddressMatcher(const IpAddress& address)
-    : address_text_(to_string(address)),
-      host_text_(address.is_ipv4() ? "" : format_host_key(get_host_key(address))) {}
+std::vector<std::string> list_subscriber_names(const IpAddress& address) {
+  if (address.is_ipv4()) return {to_string(address)};
+  std::vector<std::string> names;
+  for (std::uint8_t length = 64; length >= kMinSubscriberPrefixLength; --length) {
+    names.push_back(to_string(make_prefix(address, length)));
+  }
+  return names;
+}
+
+AddressMatcher::AddressMatcher(const IpAddress& address) : address_text_(to_string(address)) {
+  if (!address.is_ipv4()) subscriber_texts_ = list_subscriber_names(address);
+}
 
 bool AddressMatcher::is_mentioned(std::string_view text) const {
-  const bool is_ipv4 = host_text_.empty();
+  const bool is_ipv4 = subscriber_texts_.empty();
   return contains_token(text, address_text_, is_ipv4) ||
-         (!is_ipv4 && contains_token(text, host_text_, is_ipv4));
+         (!is_ipv4 && contains_text(text, "::/") &&
+          std::ranges::any_of(subscriber_texts_, [&](const std::string& name) {
+            return contains_token(text, name, is_ipv4);
+          }));
 }
 
 void visit_events(const std::vector<std::filesystem::path>& roots, const EventFilter& filter,

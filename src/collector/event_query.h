@@ -18,16 +18,21 @@ namespace chainkeeper {
 Time parse_time(std::string_view text);
 Time parse_time_field(const Json& object, const char* key);
 
+// Returns each name that the subscriber with `address` can have in an event, the longest prefix
+// first.
+std::vector<std::string> list_subscriber_names(const IpAddress& address);
+
 class AddressMatcher {
  public:
   explicit AddressMatcher(const IpAddress& address);
 
-  // Returns whether `text` has the address, or the /64 of an IPv6 one, and not as part of another.
+  // Returns whether `text` has the address, or an IPv6 subscriber that contains it, and not as part
+  // of another.
   bool is_mentioned(std::string_view text) const;
 
  private:
   std::string address_text_;
-  std::string host_text_;  // Empty for IPv4.
+  std::vector<std::string> subscriber_texts_;  // Empty for IPv4.
 };
 
 // An absent field matches every event.

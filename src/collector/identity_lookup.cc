@@ -208,6 +208,24 @@ std::map<std::string, TimeInterval> find_imsi_addresses(const ArchiveCatalog& ca
   return addresses;
 }
 
+// Returns the host's own name, and each larger prefix of it that the files have as a subscriber.
+std::set<std::string> find_subscriber_names(const ArchiveCatalog& catalog,
+                                            const IpAddress& address) {
+  const std::vector<std::string> candidates = list_subscriber_names(address);
+  std::set<std::string> names{candidates.front()};
+  std::vector<EventKey> keys;
+  for (const std::string& name : std::span(candidates).subspan(1)) {
+    keys.push_back({KeyField::kSubscriberIp, name});
+  }
+  if (keys.empty()) return names;
+  visit_keyed_events(catalog, keys, TimeInterval{},
+                     [&](std::string_view line, const Json& /*header*/) {
+                       const std::string name = Json::parse(line).value("subscriber_ip", "");
+                       if (std::ranges::count(candidates, name) != 0) names.insert(name);
+                     });
+  return names;
+}
+
 // Returns the times whose changes a restore or a `recover` has undone.
 std::vector<TimeInterval> list_rollbacks(const ArchiveCatalog& catalog) {
   std::vector<TimeInterval> rollbacks;
@@ -294,9 +312,14 @@ LookupAnswer look_up_subscriber(const Directories& directories, const IpAddress&
                                 const TimeInterval& range) {
   const ArchiveCatalog catalog(directories);
   return report_damage([&] {
-    const AccountingEvidence evidence = read_accounting_evidence(
-        catalog, format_host_key(get_host_key(address)), range, /*cluster_ids=*/nullptr);
-    LookupAnswer answer{list_sessions(catalog, evidence, range)};
+    LookupAnswer answer;
+    for (const std::string& subscriber : find_subscriber_names(catalog, address)) {
+      const AccountingEvidence evidence =
+          read_accounting_evidence(catalog, subscriber, range, /*cluster_ids=*/nullptr);
+      std::ranges::move(list_sessions(catalog, evidence, range),
+                        std::back_inserter(answer.holdings));
+    }
+    std::ranges::stable_sort(answer.holdings, {}, &TimeInterval::start);
     Time time = range.start;
     const auto add_gap = [&](Time end) {
       if (time < end)
@@ -304,7 +327,7 @@ LookupAnswer look_up_subscriber(const Directories& directories, const IpAddress&
     };
     for (const Holding& session : answer.holdings) {
       add_gap(session.start);
-      time = session.end;
+      time = std::max(time, session.end);
     }
     add_gap(range.end);
     return answer;

@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include "config/address_plan_config.h"
 #include "config/file_pattern.h"
 #include "config/text_file.h"
 #include "config/toml_reader.h"
@@ -16,7 +17,6 @@ namespace {
 // The bound on all files of one configuration, which every node receives.
 constexpr std::size_t kMaxBundleFileBytes = std::size_t{128} << 20U;
 constexpr std::int64_t kMaxStoreNodeCount = 4096;  // Also bounds `hosts`.
-constexpr std::uint64_t kMaxPublicAddressCount = 1U << 24U;
 
 ClusterConfig read_cluster(ConfigReader& reader) {
   constexpr std::uint64_t kMinWindowBytes = 1U << 20U;
@@ -47,73 +47,6 @@ ClusterConfig read_cluster(ConfigReader& reader) {
   return cluster;
 }
 
-std::vector<Prefix> read_required_prefixes(ConfigReader& reader, std::string_view key) {
-  std::vector<Prefix> prefixes = reader.get_prefixes(key);
-  if (prefixes.empty()) reader.reject(key, "is required, with at least one prefix");
-  return prefixes;
-}
-
-void read_public_prefixes(ConfigReader& reader, AddressPlan& plan) {
-  constexpr std::string_view kKey = "public_prefixes";
-  std::uint64_t address_count = 0;
-  for (const Prefix& prefix : read_required_prefixes(reader, kKey)) {
-    if (!prefix.address.is_ipv4()) {
-      reader.reject(kKey, fmt::format("{} is not an IPv4 prefix", to_string(prefix)));
-    }
-    const auto check_disjoint = [&](const std::vector<Prefix>& others, std::string_view kind) {
-      for (const Prefix& other : others) {
-        if (!prefix.contains(other.address) && !other.contains(prefix.address)) continue;
-        reader.reject(kKey, fmt::format("{} overlaps the {} prefix {}", to_string(prefix), kind,
-                                        to_string(other)));
-      }
-    };
-    check_disjoint(plan.subscriber_prefixes, "subscriber");
-    check_disjoint(plan.public_prefixes, "public");
-    plan.public_prefixes.push_back(prefix);
-    address_count += std::uint64_t{1} << (128U - prefix.length);
-  }
-  if (address_count < plan.partition_count) {
-    reader.reject(kKey, fmt::format("has {} addresses, expected at least one for each of the {} "
-                                    "partitions (cluster.partitions)",
-                                    address_count, plan.partition_count));
-  }
-  if (address_count > kMaxPublicAddressCount) {
-    reader.reject(kKey, fmt::format("has {} addresses, expected at most {}", address_count,
-                                    kMaxPublicAddressCount));
-  }
-}
-
-void read_nat64_settings(ConfigReader& reader, AddressPlan& plan) {
-  constexpr std::string_view kKey = "nat64_prefixes";
-  constexpr std::size_t kMaxPrefixCount = 8;
-  constexpr std::size_t kReservedByteIndex = 8;
-  for (const Prefix& prefix : reader.get_prefixes(kKey)) {
-    const auto reject = [&](std::string_view cause) {
-      reader.reject(kKey, fmt::format("{} {}", to_string(prefix), cause));
-    };
-    if (!is_valid_nat64_prefix(prefix)) {
-      reject("is not an IPv6 prefix of length 32, 40, 48, 56, 64 or 96");
-    }
-    if (prefix.address.bytes[kReservedByteIndex] != 0) {
-      reject("must have zeros in bits 64 to 71 (RFC 6052 section 2.2)");
-    }
-    for (const Prefix& other : plan.nat64_prefixes) {
-      if (prefix.contains(other.address) || other.contains(prefix.address))
-        reject("overlaps " + to_string(other));
-    }
-    for (const Prefix& other : plan.subscriber_prefixes) {
-      if (prefix.length <= other.length && prefix.contains(other.address))
-        reject("contains the subscriber prefix " + to_string(other));
-    }
-    plan.nat64_prefixes.push_back(prefix);
-  }
-  if (plan.nat64_prefixes.size() > kMaxPrefixCount) {
-    reader.reject(kKey, fmt::format("has {} prefixes, expected at most {}",
-                                    plan.nat64_prefixes.size(), kMaxPrefixCount));
-  }
-  plan.min_ipv6_mtu = reader.get_integer("min_ipv6_mtu", plan.min_ipv6_mtu, 1280, 65535);
-}
-
 const FunctionType& read_function_type(ConfigReader& reader, const FunctionRegistry& registry) {
   if (!reader.has_key("type")) reader.reject("type", "is required");
   const std::string name = reader.get_string("type", "");
@@ -141,13 +74,19 @@ void read_function(ConfigReader& reader, const FunctionRegistry& registry, Chain
     if (!config.functions.empty()) {
       reader.reject("type", fmt::format("\"{}\" must be the first function", type.name));
     }
-    read_public_prefixes(reader, config.plan);
-    read_nat64_settings(reader, config.plan);
+    read_translator_keys(reader, config.plan);
+    config.drained_prefixes = reader.get_prefixes("drained_prefixes");
   }
   if (!config.plan.nat64_prefixes.empty() && !type.accepts_nat64_flows) {
     reader.reject("type", fmt::format("\"{}\" does not set FunctionType::accepts_nat64_flows, so "
                                       "the chain cannot have nat64_prefixes",
                                       type.name));
+  }
+  if (!config.plan.subscriber_ranges.empty() && !type.accepts_subscriber_ranges) {
+    reader.reject("type",
+                  fmt::format("\"{}\" does not set FunctionType::accepts_subscriber_ranges, so "
+                              "the chain cannot have a [[network.range]]",
+                              type.name));
   }
   FunctionConfig function{read_function_name(reader, type, config.functions), type.name};
   if (type.create_shared_state)
@@ -162,8 +101,7 @@ ChainConfig read_chain_config(ConfigReader& root, const FunctionRegistry& regist
   config.cluster = read_cluster(root.get_table("cluster"));
   config.plan.partition_count = config.cluster.partition_count;
   if (!root.has_key("network")) root.reject("network", "is required, with subscriber_prefixes");
-  config.plan.subscriber_prefixes =
-      read_required_prefixes(root.get_table("network"), "subscriber_prefixes");
+  read_network(root.get_table("network"), config.plan);
   const std::vector<ConfigReader*> readers = root.get_tables("function");
   if (readers.empty() || readers.size() > kMaxFunctionCount) {
     root.reject("function", fmt::format("has {} [[function]] tables, expected 1 to {}",
@@ -272,13 +210,7 @@ void check_reload(const ChainConfig& current, const ChainConfig& next) {
                   next.cluster.partition_count);
   check_unchanged("cluster.replicas", current.cluster.replica_count, next.cluster.replica_count);
   check_chain_change(current.get_chain(), next.get_chain());
-  const std::vector<Prefix>& prefixes = current.plan.public_prefixes;
-  const auto changed_prefix = std::ranges::mismatch(prefixes, next.plan.public_prefixes).in1;
-  if (changed_prefix != prefixes.end()) {
-    throw InputError(fmt::format(
-        "public_prefixes can only be appended to in a running chain: {} must stay at index {}",
-        to_string(*changed_prefix), changed_prefix - prefixes.begin()));
-  }
+  check_plan_change(current.plan, current.drained_prefixes, next.plan);
 }
 
 void check_item_counts(const ConfigBundle& current, const LoadedChain& next,

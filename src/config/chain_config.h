@@ -40,6 +40,7 @@ struct ChainConfig {
   AddressPlan plan;
   std::vector<FunctionConfig> functions;
   std::vector<SegmentConfig> segments;
+  std::vector<Prefix> drained_prefixes;  // The public addresses that a reload may remove.
 
   Chain get_chain() const { return {functions, segments}; }
 };
@@ -71,7 +72,7 @@ FunctionFactory load_function(const ConfigBundle& bundle, const FunctionRegistry
                               std::size_t function_index);
 
 // Checks that a running chain can change from `current` to `next`: the same partitions and
-// replicas, public prefixes only appended, and as in check_chain_change.
+// replicas, and as in check_plan_change and check_chain_change.
 void check_reload(const ChainConfig& current, const ChainConfig& next);
 
 // Checks that `next` keeps at least half of the items, such as rules, of each key of `current`.

@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "config/address_plan_config.h"
 #include "protocol/disk_report.h"
 #include "protocol/packed_bundle.h"
 #include "protocol/types.h"
@@ -90,6 +91,8 @@ struct ClusterSpec {
   TableLayouts table_layouts;  // With every table that a build in this cluster has had.
 
   FunctionId next_function_id = 0;
+  // Those that reloads have removed. Their addresses can return only to the same partitions.
+  std::vector<PublicRange> removed_public_ranges;
 
   Generation get_generation(const GroupId& group) const;
 };

@@ -94,6 +94,7 @@ class SpecEditor {
     next_.pending_config.reset();
     if (version == next_.config.version) return;
     check_config_revision(request.config);
+    record_removed_ranges(request.config.plan);
     next_.pending_config = request.config;
     extend_layout(view_, placement_, request.table_layouts, next_);
     next_.bundles[version] = request.bundle;
@@ -140,6 +141,17 @@ class SpecEditor {
   }
 
  private:
+  void record_removed_ranges(const AddressPlan& plan) {
+    std::vector<PublicRange>& removed = next_.removed_public_ranges;
+    check_public_owners(removed, plan);
+    const std::vector<PublicRange> kept = list_public_ranges(plan);
+    for (const PublicRange& range : list_public_ranges(next_.config.plan)) {
+      if (std::ranges::count(kept, range) + std::ranges::count(removed, range) == 0) {
+        removed.push_back(range);
+      }
+    }
+  }
+
   // A pending version can be in use if a reload returns to it.
   bool is_in_use(ConfigVersion version) const {
     return std::ranges::any_of(view_.groups, [&](const GroupView& group) {

@@ -23,7 +23,7 @@ constexpr std::size_t kAuthenticatorOffset = 4;
 constexpr std::size_t kAuthenticatorBytes = 16;
 constexpr std::size_t kHeaderBytes = 20;
 
-// RFC 2865, 2866, 2869, 3162 and 6911.
+// RFC 2865, 2866, 2869, 3162, 4818 and 6911.
 constexpr std::uint8_t kUserName = 1;
 constexpr std::uint8_t kNasIpAddress = 4;
 constexpr std::uint8_t kFramedIpAddress = 8;
@@ -38,6 +38,7 @@ constexpr std::uint8_t kAcctSessionTime = 46;
 constexpr std::uint8_t kEventTimestamp = 55;
 constexpr std::uint8_t kNasIpv6Address = 95;
 constexpr std::uint8_t kFramedIpv6Prefix = 97;
+constexpr std::uint8_t kDelegatedIpv6Prefix = 123;
 constexpr std::uint8_t kFramedIpv6Address = 168;
 constexpr std::uint32_t kAccountingOn = 7;
 constexpr std::uint32_t kAccountingOff = 8;
@@ -100,8 +101,9 @@ bool is_unspecified(std::string_view address) {
   return address.find_first_not_of('\0') == std::string_view::npos;
 }
 
-// Returns nothing for other attributes, for a placeholder, and for a prefix that has several /64s.
-std::optional<IpAddress> find_framed_address(const Attribute& attribute) {
+// Returns nothing for other attributes, for a placeholder, and for a prefix of several subscribers.
+std::optional<IpAddress> find_framed_address(const Attribute& attribute, const AddressPlan& plan) {
+  unsigned length = 128;
   ByteView bytes = attribute.value;
   if (attribute.type == kFramedIpAddress) {
     AttributeList::check_value_size(attribute, 4, 4);
@@ -109,9 +111,9 @@ std::optional<IpAddress> find_framed_address(const Attribute& attribute) {
     if (address == 0 || address >= kNasSelectedAddress) return std::nullopt;
     return IpAddress::from_ipv4(address);
   }
-  if (attribute.type == kFramedIpv6Prefix) {
+  if (attribute.type == kFramedIpv6Prefix || attribute.type == kDelegatedIpv6Prefix) {
     AttributeList::check_value_size(attribute, 2, 18);  // A reserved byte, the length, the prefix.
-    if (bytes[1] < 64) return std::nullopt;
+    length = bytes[1];
     bytes = bytes.subspan(2);  // Clients omit trailing zero bytes, even within the length.
   } else if (attribute.type == kFramedIpv6Address) {
     AttributeList::check_value_size(attribute, 16, 16);
@@ -120,7 +122,9 @@ std::optional<IpAddress> find_framed_address(const Attribute& attribute) {
   }
   IpAddress network;
   std::ranges::copy(bytes.first(std::min<std::size_t>(bytes.size(), 8)), network.bytes.begin());
-  return network == IpAddress{} ? std::nullopt : std::optional(network);
+  const Prefix subscriber = plan.get_subscriber_prefix(network);
+  if (network == IpAddress{} || length < subscriber.length) return std::nullopt;
+  return subscriber.address;
 }
 
 bool is_utf8(std::string_view text) {
@@ -162,7 +166,8 @@ std::string format_client(const AttributeList& attributes) {
 }
 
 std::vector<SessionReport> make_reports(const AttributeList& attributes,
-                                        PlanAttribute plan_attribute, Time arrival_time) {
+                                        PlanAttribute plan_attribute, Time arrival_time,
+                                        const AddressPlan& plan) {
   constexpr std::array kStatuses{SessionStatus::kStart, SessionStatus::kStop,
                                  SessionStatus::kInterim};
   const std::optional<std::uint32_t> status_type = attributes.find_integer(kAcctStatusType);
@@ -193,7 +198,7 @@ std::vector<SessionReport> make_reports(const AttributeList& attributes,
 
   std::vector<IpAddress> addresses;
   for (const Attribute& attribute : attributes) {
-    const std::optional<IpAddress> address = find_framed_address(attribute);
+    const std::optional<IpAddress> address = find_framed_address(attribute, plan);
     if (address && std::ranges::count(addresses, *address) == 0) addresses.push_back(*address);
     if (attribute.type == static_cast<std::uint8_t>(plan_attribute)) {
       (report.plan.empty() ? report.plan : report.other_plans.emplace_back()) =
@@ -231,7 +236,8 @@ bool is_authentic(ByteView request, std::string_view secret) {
 
 std::optional<AccountingRequest> parse_accounting_request(ByteView datagram,
                                                           const RadiusOptions& options,
-                                                          Time arrival_time) {
+                                                          Time arrival_time,
+                                                          const AddressPlan& plan) {
   const ByteView header = ByteReader(datagram).read_bytes(kHeaderBytes);
   if (header[0] != kRequestCode) {
     throw DecodeError(fmt::format("Code is {}, expected {}", header[0], kRequestCode));
@@ -244,7 +250,7 @@ std::optional<AccountingRequest> parse_accounting_request(ByteView datagram,
   const ByteView packet = datagram.first(length);
   if (!is_authentic(packet, options.secret)) return std::nullopt;
   const AttributeList attributes(packet.subspan(kHeaderBytes));
-  return AccountingRequest{make_reports(attributes, options.plan_attribute, arrival_time),
+  return AccountingRequest{make_reports(attributes, options.plan_attribute, arrival_time, plan),
                            make_response(header, attributes, options.secret)};
 }
 

@@ -21,7 +21,7 @@ struct RadiusOptions {
 };
 
 struct AccountingRequest {
-  // One for each framed address or /64, or else one without an address. None for a status type
+  // One for each subscriber that it names, or else one without an address. None for a status type
   // that concerns no session.
   std::vector<SessionReport> reports;
   std::vector<std::uint8_t> response;
@@ -31,7 +31,8 @@ struct AccountingRequest {
 // the wall clock. Throws DecodeError for a malformed request.
 std::optional<AccountingRequest> parse_accounting_request(ByteView datagram,
                                                           const RadiusOptions& options,
-                                                          Time arrival_time);
+                                                          Time arrival_time,
+                                                          const AddressPlan& plan = {});
 
 // Replaces the Authenticator field of `packet` by the MD5 of `packet` and `secret`. Before the call
 // it has zeros in a request, and the request's value in a response (RFC 2866 section 3).

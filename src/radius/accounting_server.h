@@ -43,8 +43,8 @@ class AccountingServer {
   AccountingServer(const AccountingServer&) = delete;
   AccountingServer& operator=(const AccountingServer&) = delete;
 
-  // The NAT decides which addresses are subscribers', so an outdated plan affects only the
-  // counters.
+  // The NAT decides which addresses are subscribers', and refuses one that an outdated plan has
+  // not assigned to its range.
   void set_address_plan(AddressPlan plan) { plan_ = std::move(plan); }
 
   // The caller flushes the edge after a group of calls. `arrival_time` is the wall clock.

@@ -341,7 +341,7 @@ void Harness::send_command(std::string_view function_name, const Json& command,
 }
 
 void Harness::release_subscriber(const IpAddress& address) {
-  const IpAddress subscriber = get_host_key(address);
+  const IpAddress subscriber = implementation_->chain.config.plan.get_subscriber_key(address);
   implementation_->run_control_record(implementation_->chain.config.plan.get_partition(subscriber),
                                       RecordKind::kRelease, get_bytes(subscriber));
 }

@@ -50,6 +50,17 @@ TEST_F(BenchTest, VerifiesMobileTrafficWithTheLiveClockThroughAFailover) {
       << "latency counts from the due time, not the stamp";
 }
 
+TEST_F(BenchTest, VerifiesMobileTrafficThroughNat64AndAFailover) {
+  const std::string faults =
+      write_file("faults.toml", R"(fault = [{at = 0.5, action = "kill", target = "nat:0"}])");
+
+  const Json summary = run_bench({"--workload", "mobile", "--nat64-percent", "50", "--rate", "5000",
+                                  "--duration", "2s", "--faults", faults});
+
+  EXPECT_EQ(summary["nat64_percent"], 50);
+  EXPECT_EQ(summary["faults_injected"], 1);
+}
+
 TEST_F(BenchTest, VerifiesMobileTrafficThroughAnOverloadAndAReload) {
   const Json summary =
       run_bench({"--workload", "mobile", "--rate", "5000", "--duration", "1s", "--reloads", "1",

@@ -32,8 +32,10 @@ Duration get_waiver_lifetime(const Settings& settings) {
 
 class IntrusionDetector : public Function {
  public:
-  IntrusionDetector(TableSetup& setup, Settings settings, const RuleSet& rules)
+  IntrusionDetector(TableSetup& setup, Settings settings, const AddressPlan& plan,
+                    const RuleSet& rules)
       : settings_(std::move(settings)),
+        plan_(plan),
         rule_count_(rules.get_rule_count()),
         counters_(setup),
         quotas_(setup, settings_),
@@ -71,11 +73,13 @@ class IntrusionDetector : public Function {
   }
 
   void process_release(const IpAddress& subscriber, Context& context) override {
-    flows_.release_subscriber(subscriber, context);
-    inspector_.release_subscriber(subscriber);
-    defragmenter_.release_subscriber(subscriber);
-    matcher_.release_subscriber(subscriber);
-    reporter_.process_release(get_host_id(subscriber), context);
+    plan_.visit_host_keys(subscriber, [&](const IpAddress& host) {
+      flows_.release_subscriber(host, context);
+      inspector_.release_subscriber(host);
+      defragmenter_.release_subscriber(host);
+      matcher_.release_subscriber(host);
+      reporter_.process_release(get_host_id(host), context);
+    });
   }
 
   std::vector<ResourceUsage> get_usage() const override { return {{"rules", rule_count_}}; }
@@ -99,7 +103,9 @@ class IntrusionDetector : public Function {
   void complete_release(const IpAddress& subscriber, std::span<const OperationResult> results,
                         Context& context) override {
     reporter_.apply_results(results, nullptr, context);
-    reporter_.complete_release(get_host_id(subscriber), context);
+    plan_.visit_host_keys(subscriber, [&](const IpAddress& host) {
+      reporter_.complete_release(get_host_id(host), context);
+    });
   }
 
  private:
@@ -223,6 +229,7 @@ class IntrusionDetector : public Function {
   }
 
   const Settings settings_;
+  const AddressPlan& plan_;
   std::size_t rule_count_;
   CounterTable counters_;
   QuotaTable quotas_;
@@ -259,8 +266,8 @@ FunctionFactory load_detector(ConfigReader& config, const AddressPlan& plan) {
   const auto rules =
       std::make_shared<const RuleSet>(std::move(rule_list), plan.subscriber_prefixes);
   check_file_quota(config, settings, *rules);
-  return [settings, rules](TableSetup& setup, std::uint32_t /*partition*/) {
-    return std::make_unique<IntrusionDetector>(setup, settings, *rules);
+  return [settings, plan, rules](TableSetup& setup, std::uint32_t /*partition*/) {
+    return std::make_unique<IntrusionDetector>(setup, settings, plan, *rules);
   };
 }
 
@@ -273,6 +280,7 @@ FunctionType make_ids_type() {
                            "invalid_segment", "stream_overlap", "one_directional", "midstream"},
           .needs_payload = true,
           .accepts_nat64_flows = true,
+          .accepts_subscriber_ranges = true,
           .load = ids::load_detector,
           .create_shared_state = ids::create_threshold_state,
           .state_version = ids::kStateVersion,

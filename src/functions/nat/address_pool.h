@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "chainkeeper/context.h"
@@ -27,11 +28,11 @@ class AddressPool {
  public:
   AddressPool(TableSetup& setup, const NatConfig& config, std::uint32_t partition);
 
-  std::uint32_t get_first_address() const { return usable_addresses_.front(); }
+  std::uint32_t get_first_address() const { return usable_addresses_.front().front(); }
 
   // Returns a lightly loaded address with a free block for a new subscriber, or nothing if all are
   // full. Spreading subscribers leaves room for their further blocks (RFC 7857 section 4).
-  std::optional<std::uint32_t> choose_address();
+  std::optional<std::uint32_t> choose_address(const PoolConfig& pool);
 
   // Returns no block if `address` is full. Requires that `address` is not drained.
   PortBlock allocate_block(std::uint32_t address, Context& context);
@@ -44,7 +45,20 @@ class AddressPool {
 
   void release_block(const PortBlock& block, Context& context);
 
-  // Both count only usable addresses.
+  bool has_blocks(std::uint32_t address) const { return addresses_.peek(address) != nullptr; }
+
+  // Calls `void(std::uint32_t address)` for each address that has a block.
+  template <typename Visitor>
+  void visit_used_addresses(Visitor visit) {
+    addresses_.visit_rows_if([](const AddressUsage&) { return true; },
+                             [&](const auto& row) { visit(row.get_key()); });
+  }
+
+  void emit_pool_events(std::span<const OperationResult> results, Context& context) const {
+    alarm_.emit_pool_events(results, context);
+  }
+
+  // Both count only usable addresses, of all pools.
   std::uint64_t get_used_block_count() const;
   std::uint64_t get_total_block_count() const;
 
@@ -68,17 +82,19 @@ class AddressPool {
     std::uint32_t next_address_index = 0;
   };
 
-  bool is_full(const AddressUsage& usage) const;
+  static bool is_full(const PoolConfig& pool, const AddressUsage& usage);
+  std::uint64_t get_total_block_count(const PoolConfig& pool) const;
+  void recount_usage(const PoolConfig& pool, Context& context);
   void change_block_count(std::uint32_t address, AddressUsage& usage, int change, Context& context);
-  void update_alarm(const Totals& totals, Context& context);
+  void update_alarm(const PoolConfig& pool, const Totals& totals, Context& context);
 
   const NatConfig& config_;
-  std::vector<std::uint32_t> usable_addresses_;
+  std::vector<std::vector<std::uint32_t>> usable_addresses_;  // By pool index.
   Table<std::uint32_t, AddressUsage> addresses_;
-  Table<std::uint8_t, Totals> totals_;  // One row, with key 0.
+  Table<std::uint8_t, Totals> totals_;  // By pool index.
   IndexAllocator block_indexes_;
   PoolAlarm alarm_;
-  // The blocks of the usable addresses, each at its own block size. One row, with key 0, from the
+  // The blocks of the usable addresses, each at its own block size. By pool index, from the
   // first reload on.
   Table<std::uint8_t, std::uint64_t> capacity_;
 };

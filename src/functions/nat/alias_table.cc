@@ -22,7 +22,7 @@ AliasTable::AliasTable(TableSetup& setup, const NatConfig& config, ReleaseHandle
 }
 
 Translation AliasTable::insert_host(const Host& host, Context& context) {
-  const HostId subscriber = get_host_id(host.address);
+  const HostId subscriber = chainkeeper::get_subscriber_id(config_.plan, host.address);
   const std::optional<std::uint32_t> known_alias = find_subscriber_address(subscriber);
   if (host_aliases_.is_full() ||
       (!known_alias &&

@@ -53,6 +53,9 @@ class AliasTable {
       change_reference_count(address, change, now);
   }
   HostId get_subscriber_id(std::uint32_t address) const;
+  std::string format_subscriber(std::uint32_t address) const {
+    return chainkeeper::format_subscriber(config_.plan, get_subscriber_id(address));
+  }
 
   // Returns "100.64.0.7" or "[2001:db8::7]", which a port can follow, if `has_brackets`.
   std::string format_host(std::uint32_t address, bool has_brackets = false) const;

@@ -290,6 +290,13 @@ void FlowTable::release_subscriber(std::uint32_t subscriber_address, Context& co
                          [&](const FlowRow& flow) { end_flow(flow.get_key(), context); });
 }
 
+void FlowTable::end_address_flows(std::uint32_t public_address, Context& context) {
+  for (std::uint32_t port = kFirstPublicPort; port <= UINT16_MAX; port += kGroupPortCount) {
+    flows_.visit_group(get_port_group(public_address, port),
+                       [&](const FlowRow& flow) { end_flow(flow.get_key(), context); });
+  }
+}
+
 void FlowTable::end_flow(const PublicFlowKey& key, Context& context) {
   const FlowRow flow = flows_.find(key);
   expire_flow(flow, context);

@@ -57,6 +57,9 @@ class FlowTable {
   // Ends all flows of the subscriber.
   void release_subscriber(std::uint32_t subscriber_address, Context& context);
 
+  // Ends all flows of a public address.
+  void end_address_flows(std::uint32_t public_address, Context& context);
+
   bool prefetch_rows(const Packet& packet, int round);
 
   std::size_t get_flow_count() const { return flows_.get_row_count(); }

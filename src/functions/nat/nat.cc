@@ -18,6 +18,7 @@ FunctionType make_nat_type() {
   type.drop_reasons.assign(nat::kDropReasonNames.begin(), nat::kDropReasonNames.end());
   type.owns_public_prefixes = true;
   type.accepts_nat64_flows = true;
+  type.accepts_subscriber_ranges = true;
   type.load = [](ConfigReader& reader, const AddressPlan& plan) -> FunctionFactory {
     return [config = std::make_shared<const nat::NatConfig>(nat::load_config(reader, plan))](
                TableSetup& setup, std::uint32_t partition) {
@@ -48,6 +49,7 @@ FunctionType make_nat_type() {
   };
   type.repartition_state = [](const SavedFunctionState& saved, const SavedFunctionState& next) {
     move_subscriber_rows(saved, next, nat::SessionTable::kOwnerTableName);
+    move_subscriber_rows(saved, next, nat::PoolSelector::kPlanTableName);
     nat::LeaseTable::repartition_leases(saved, next);
     if (nat::RestoreQuarantine::has_quarantine(saved))
       nat::RestoreQuarantine::schedule_quarantine(next);

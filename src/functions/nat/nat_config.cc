@@ -2,10 +2,11 @@
 
 #include <algorithm>
 #include <chrono>
+#include <span>
 
 #include <fmt/format.h>
 
-#include "pool_capacity.h"
+#include "pool_config.h"
 
 namespace chainkeeper::nat {
 namespace {
@@ -60,17 +61,10 @@ void read_limits(ConfigReader& reader, NatConfig& config) {
                               std::uint32_t minimum = 1, std::uint32_t maximum = kMaxCount) {
     return static_cast<std::uint32_t>(reader.get_integer(key, fallback, minimum, maximum));
   };
-  config.port_block_size = read_count("port_block_size", 512, 1, kPublicPortCount);
-  config.reserved_blocks_per_address =
-      read_count("reserved_blocks_per_address", 0, 0, config.get_blocks_per_address() - 1);
-  config.pool_alarm_percent = read_count("pool_alarm_percent", 80, 10, 100);
   config.min_path_mtu = read_count("min_path_mtu", 576, 68, 65535);
   // RFC 9293 section 3.7.1: every host accepts 536 bytes.
   if (reader.has_key("tcp_mss")) config.tcp_mss = read_count("tcp_mss", 0, 536, 65495);
-  config.max_blocks_per_subscriber = read_count("max_blocks_per_subscriber", 4, 1, 1024);
-  config.max_flows_per_subscriber = read_count("max_flows_per_subscriber", 8192);
   config.max_flows_per_mapping = read_count("max_flows_per_mapping", 65535, 1, 65535);
-  config.max_mappings_per_second = read_count("max_mappings_per_second", 0, 0, 1'000'000);
   config.max_fragmented_datagrams_per_subscriber =
       read_count("max_fragmented_datagrams_per_subscriber", 512);
   config.sparse_table_datagram_quota = read_count("max_fragmented_datagrams_per_subscriber", 4096);
@@ -104,24 +98,25 @@ void read_drained_prefixes(ConfigReader& reader, NatConfig& config) {
     }
   }
   config.drained_addresses = prefixes;
-  for (std::uint32_t partition = 0; partition < config.plan.partition_count; ++partition) {
-    const std::size_t address_count = config.get_usable_addresses(partition).size();
-    if (address_count == 0) {
-      reader.reject(prefixes.empty() ? "public_prefixes" : kKey,
-                    fmt::format("partition {} has no usable address; append a prefix to "
-                                "public_prefixes",
-                                partition));
-    }
-    config.usable_address_count += address_count;
-  }
+  if (reader.has_key("drain_timeout"))
+    config.drain_timeout = reader.get_duration("drain_timeout", {});
 }
 
 }  // namespace
 
-std::vector<std::uint32_t> NatConfig::get_usable_addresses(std::uint32_t partition) const {
+const PoolConfig& NatConfig::get_address_pool(std::uint32_t address) const {
+  for (const PoolConfig& pool : std::span(pools).subspan(1)) {
+    if (pool.addresses.contains(address)) return pool;
+  }
+  return pools.front();
+}
+
+std::vector<std::uint32_t> NatConfig::get_usable_addresses(const PoolConfig& pool,
+                                                           std::uint32_t partition) const {
   std::vector<std::uint32_t> addresses = plan.get_public_addresses(partition);
-  std::erase_if(addresses,
-                [this](std::uint32_t address) { return drained_addresses.contains(address); });
+  std::erase_if(addresses, [&](std::uint32_t address) {
+    return drained_addresses.contains(address) || !pool.addresses.contains(address);
+  });
   return addresses;
 }
 
@@ -143,7 +138,7 @@ NatConfig load_config(ConfigReader& reader, const AddressPlan& plan) {
       std::ranges::all_of(plan.subscriber_prefixes, &IpAddress::is_ipv4, &Prefix::address)) {
     reader.warn("nat64_prefixes", "network.subscriber_prefixes has no IPv6 prefix to use them");
   }
-  report_pool_capacity(reader, config);
+  read_pools(reader, config);
   return config;
 }
 

@@ -16,7 +16,7 @@ constexpr std::uint64_t kHysteresisPercent = 5;
 // for the shared shard, and the pool-wide sum is accurate to 0.4%.
 constexpr std::uint64_t kReportStepDivisor = 256;
 
-constexpr std::uint32_t kMaxPartitionCount = 65536;
+constexpr std::uint32_t kMaxReportKeyCount = 65536;
 
 struct AlarmChange {
   std::uint64_t used_block_count = 0;
@@ -33,9 +33,10 @@ struct ReportUsage {
   BlockCapacity capacity;
   std::uint64_t pool_address_count = 0;
   std::uint64_t blocks_per_empty_address = 0;
-  std::uint32_t partition = 0;
+  std::uint32_t key = 0;  // The pool's index above the partition's 16 bits.
   std::uint32_t alarm_percent = 0;
 
+  std::uint8_t get_pool_index() const { return key >> 16U; }
   static std::uint64_t get_shard_key() { return 0; }
 };
 
@@ -43,17 +44,21 @@ std::optional<AlarmChange> update_alarm(std::uint64_t& is_raised, std::uint64_t 
                                         std::uint64_t total_block_count,
                                         std::uint64_t alarm_percent) {
   const std::uint64_t percent = is_raised != 0 ? alarm_percent - kHysteresisPercent : alarm_percent;
-  const std::uint64_t is_above = used_block_count * 100 >= total_block_count * percent ? 1 : 0;
+  const std::uint64_t is_above =
+      total_block_count != 0 && used_block_count * 100 >= total_block_count * percent ? 1 : 0;
   if (is_above == is_raised) return std::nullopt;
   is_raised = is_above;
   return AlarmChange{used_block_count, total_block_count, is_raised};
 }
 
-void emit_alarm_event(std::string_view scope, const AlarmChange& change, Context& context) {
-  context.emit_event("nat_pool", {{"action", change.is_raised != 0 ? "raise" : "clear"},
-                                  {"scope", scope},
-                                  {"used_blocks", change.used_block_count},
-                                  {"total_blocks", change.total_block_count}});
+void emit_alarm_event(std::string_view scope, const PoolConfig& pool, const AlarmChange& change,
+                      Context& context) {
+  Json fields = {{"action", change.is_raised != 0 ? "raise" : "clear"},
+                 {"scope", scope},
+                 {"used_blocks", change.used_block_count},
+                 {"total_blocks", change.total_block_count}};
+  if (pool.index != 0) fields["pool"] = pool.name;
+  context.emit_event("nat_pool", fields);
 }
 
 }  // namespace
@@ -61,13 +66,13 @@ void emit_alarm_event(std::string_view scope, const AlarmChange& change, Context
 PoolAlarm::PoolAlarm(TableSetup& setup, const NatConfig& config, std::uint32_t partition)
     : config_(config), partition_(partition), state_(setup, "pool_alarm") {}
 
-void PoolAlarm::update_usage(std::uint64_t used_block_count, const BlockCapacity& capacity,
-                             Context& context) {
+void PoolAlarm::update_usage(const PoolConfig& pool, std::uint64_t used_block_count,
+                             const BlockCapacity& capacity, Context& context) {
   const std::uint64_t total_block_count = capacity.block_count;
-  State& state = *state_.find_or_insert(0);
+  State& state = *state_.find_or_insert(pool.index);
   if (const auto change = update_alarm(state.is_raised, used_block_count, total_block_count,
-                                       config_.pool_alarm_percent)) {
-    emit_alarm_event("partition", *change, context);
+                                       pool.pool_alarm_percent)) {
+    emit_alarm_event("partition", pool, *change, context);
   }
   const auto [lower_count, higher_count] =
       std::minmax(used_block_count, state.reported_used_block_count);
@@ -77,33 +82,35 @@ void PoolAlarm::update_usage(std::uint64_t used_block_count, const BlockCapacity
   }
   state.reported_used_block_count = used_block_count;
   state.reported_total_block_count = total_block_count;
-  context.call(ReportUsage{used_block_count, capacity, config_.usable_address_count,
-                           config_.get_blocks_per_address(), partition_,
-                           config_.pool_alarm_percent});
+  context.call(ReportUsage{used_block_count, capacity, pool.usable_address_count,
+                           pool.get_blocks_per_address(),
+                           std::uint32_t{pool.index} << 16U | partition_, pool.pool_alarm_percent});
 }
 
-void PoolAlarm::emit_pool_events(std::span<const OperationResult> results, Context& context) {
+void PoolAlarm::emit_pool_events(std::span<const OperationResult> results, Context& context) const {
   for (const OperationResult& result : results) {
     if (const auto change = result.get_result<ReportUsage>()) {
-      emit_alarm_event("pool", *change, context);
+      emit_alarm_event("pool",
+                       config_.pools.at(result.get_operation<ReportUsage>().get_pool_index()),
+                       *change, context);
     }
   }
 }
 
 SharedPoolUsage::SharedPoolUsage(SharedSetup& setup)
-    : partition_block_counts_(setup, "partition_usage", {.max_row_count = kMaxPartitionCount}),
+    : partition_block_counts_(setup, "partition_usage", {.max_row_count = kMaxReportKeyCount}),
       total_(setup, "pool_usage"),
       partition_capacities_(setup, "partition_capacity"),
       capacity_sum_(setup, "pool_capacity") {
   setup.add_operation<ReportUsage>(
       [this](const ReportUsage& report, Time) -> std::optional<AlarmChange> {
-        const auto partition_count = partition_block_counts_.find_or_insert(report.partition);
+        const auto partition_count = partition_block_counts_.find_or_insert(report.key);
         if (!partition_count) return std::nullopt;
-        Total& total = *total_.find_or_insert(0);
+        Total& total = *total_.find_or_insert(report.get_pool_index());
         total.used_block_count += report.used_block_count - *partition_count;
         *partition_count = report.used_block_count;
-        BlockCapacity& capacity = *partition_capacities_.find_or_insert(report.partition);
-        BlockCapacity& sum = *capacity_sum_.find_or_insert(0);
+        BlockCapacity& capacity = *partition_capacities_.find_or_insert(report.key);
+        BlockCapacity& sum = *capacity_sum_.find_or_insert(report.get_pool_index());
         sum.block_count += report.capacity.block_count - capacity.block_count;
         sum.address_count += report.capacity.address_count - capacity.address_count;
         capacity = report.capacity;

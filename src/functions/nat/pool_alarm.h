@@ -21,14 +21,16 @@ class PoolAlarm {
   PoolAlarm(TableSetup& setup, const NatConfig& config, std::uint32_t partition);
 
   // Takes the partition's current block counts. Process phase.
-  void update_usage(std::uint64_t used_block_count, const BlockCapacity& capacity,
-                    Context& context);
+  void update_usage(const PoolConfig& pool, std::uint64_t used_block_count,
+                    const BlockCapacity& capacity, Context& context);
 
   // Makes the next update_usage report to the shard, which needs a changed threshold too.
-  void force_report() { state_.find_or_insert(0)->reported_total_block_count = UINT64_MAX; }
+  void force_report(const PoolConfig& pool) {
+    state_.find_or_insert(pool.index)->reported_total_block_count = UINT64_MAX;
+  }
 
   // Emits the pool-wide events among the results of update_usage's operations. Complete phase.
-  static void emit_pool_events(std::span<const OperationResult> results, Context& context);
+  void emit_pool_events(std::span<const OperationResult> results, Context& context) const;
 
  private:
   struct State {
@@ -39,7 +41,7 @@ class PoolAlarm {
 
   const NatConfig& config_;
   std::uint32_t partition_;
-  Table<std::uint8_t, State> state_;  // One row, with key 0.
+  Table<std::uint8_t, State> state_;  // By pool index.
 };
 
 // Sums the usage of all partitions, and decides when the pool-wide alarm changes.
@@ -53,10 +55,11 @@ class SharedPoolUsage final : public SharedState {
     std::uint64_t is_raised = 0;
   };
 
+  // The keys are ReportUsage::key, and pool indexes.
   Table<std::uint32_t, std::uint64_t> partition_block_counts_;
-  Table<std::uint8_t, Total> total_;  // One row, with key 0.
+  Table<std::uint8_t, Total> total_;
   Table<std::uint32_t, BlockCapacity> partition_capacities_;
-  Table<std::uint8_t, BlockCapacity> capacity_sum_;  // One row, with key 0.
+  Table<std::uint8_t, BlockCapacity> capacity_sum_;
 };
 
 }  // namespace chainkeeper::nat

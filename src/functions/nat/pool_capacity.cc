@@ -45,15 +45,15 @@ std::uint64_t estimate_subscriber_count(const CapacityCounts& capacities,
 
 }  // namespace
 
-void report_pool_capacity(ConfigReader& reader, const NatConfig& config) {
+void report_pool_capacity(ConfigReader& reader, const NatConfig& config, const PoolConfig& pool) {
   const std::uint32_t partition_count = config.plan.partition_count;
   const std::uint32_t subscribers_per_address =
-      config.get_blocks_per_address() - config.reserved_blocks_per_address;
+      pool.get_blocks_per_address() - pool.reserved_blocks_per_address;
   CapacityCounts capacities;
   for (std::uint32_t partition = 0; partition < partition_count; ++partition) {
-    ++capacities[config.get_usable_addresses(partition).size() * subscribers_per_address];
+    ++capacities[config.get_usable_addresses(pool, partition).size() * subscribers_per_address];
   }
-  const std::uint64_t block_count = config.usable_address_count * config.get_blocks_per_address();
+  const std::uint64_t block_count = pool.usable_address_count * pool.get_blocks_per_address();
   const std::uint64_t median_count = estimate_subscriber_count(capacities, partition_count, 0.5);
   const std::uint64_t safe_count = estimate_subscriber_count(capacities, partition_count, 0.99);
   reader.inform(
@@ -63,7 +63,7 @@ void report_pool_capacity(ConfigReader& reader, const NatConfig& config) {
                   100 * median_count / block_count, median_count, block_count, safe_count));
 
   const std::uint64_t min_address_count = capacities.begin()->first / subscribers_per_address;
-  if (10 * min_address_count * partition_count >= 9 * config.usable_address_count) return;
+  if (10 * min_address_count * partition_count >= 9 * pool.usable_address_count) return;
   reader.warn("public_prefixes",
               fmt::format("partitions have {} to {} usable addresses but equal shares of the "
                           "subscribers; use a multiple of {} addresses (cluster.partitions)",

@@ -7,6 +7,6 @@ namespace chainkeeper::nat {
 
 // A subscriber can use only the addresses of the partition that it hashes to, so one partition
 // fills before the pool does.
-void report_pool_capacity(ConfigReader& reader, const NatConfig& config);
+void report_pool_capacity(ConfigReader& reader, const NatConfig& config, const PoolConfig& pool);
 
 }  // namespace chainkeeper::nat

@@ -23,7 +23,8 @@ constexpr std::uint32_t kFirstMulticastAddress = 0xe0000000;
 
 RefusalReporter::RefusalReporter(TableSetup& setup, const NatConfig& config,
                                  const AliasTable& aliases, std::uint32_t icmp_source_address)
-    : icmp_source_address_(icmp_source_address),
+    : plan_(config.plan),
+      icmp_source_address_(icmp_source_address),
       subscriber_episodes_(setup, "refusals",
                            {.max_row_count = config.max_subscribers_per_partition}),
       partition_episodes_(setup, "partition_refusals") {
@@ -35,7 +36,7 @@ RefusalReporter::RefusalReporter(TableSetup& setup, const NatConfig& config,
   subscriber_episodes_.set_describer(
       [&aliases](std::uint32_t address, const Episode& episode, Time, Json& key, Json& value) {
         if (episode.reasons == 0 || address == kFirstAlias) return;
-        key = to_string(aliases.get_subscriber_id(address));
+        key = aliases.format_subscriber(address);
         Json& reasons = value["reasons"];
         for (std::size_t index = 0; index < kDropReasonNames.size(); ++index) {
           if (((episode.reasons >> index) & 1U) != 0) reasons.push_back(kDropReasonNames[index]);
@@ -50,8 +51,8 @@ RefusalReporter::EpisodeTable::Row RefusalReporter::continue_episode(EpisodeTabl
   return episode;
 }
 
-void RefusalReporter::report_refusal(const Packet& packet, HostId subscriber, DropReason reason,
-                                     Context& context) {
+void RefusalReporter::report_refusal(const Packet& packet, const IpAddress& sender,
+                                     DropReason reason, Context& context) {
   const auto reason_index = static_cast<std::uint32_t>(reason);
   const auto add_reason = [reason_index](Episode& episode) {
     const std::uint64_t bit = std::uint64_t{1} << reason_index;
@@ -71,7 +72,7 @@ void RefusalReporter::report_refusal(const Packet& packet, HostId subscriber, Dr
   if (is_first_refusal) {
     context.emit_event("nat_quota", {{"reason", kDropReasonNames[reason_index]},
                                      {"scope", is_partition_limit ? "partition" : "subscriber"},
-                                     {"subscriber_ip", to_string(subscriber)}});
+                                     {"subscriber_ip", plan_.format_subscriber(sender)}});
   }
   send_unreachable(packet, kIcmpHostUnreachable, episode, context);
 }

@@ -17,7 +17,8 @@ class RefusalReporter {
 
   // Emits a `nat_quota` event unless `reason` has occurred recently, and answers the outbound
   // `packet` with a rate-limited ICMP host unreachable.
-  void report_refusal(const Packet& packet, HostId subscriber, DropReason reason, Context& context);
+  void report_refusal(const Packet& packet, const IpAddress& sender, DropReason reason,
+                      Context& context);
 
   // Answers an outbound `packet` of a protocol without ports with a rate-limited ICMP error.
   void report_unsupported_protocol(const Packet& packet, Context& context);
@@ -39,6 +40,7 @@ class RefusalReporter {
   void send_unreachable(const Packet& packet, std::uint8_t code, const EpisodeTable::Row& episode,
                         Context& context) const;
 
+  const AddressPlan& plan_;
   std::uint32_t icmp_source_address_;
   EpisodeTable subscriber_episodes_;
   EpisodeTable partition_episodes_;  // Keyed by reason.

@@ -14,12 +14,12 @@ namespace {
 constexpr Duration kVacancyRetention = std::chrono::minutes(10);
 constexpr std::string_view kAccountingRecord = "accounting";
 
-void emit_session_record(std::string_view action, HostId subscriber, const Json& identity,
-                         Context& context) {
+void emit_session_record(std::string_view action, const std::string& subscriber,
+                         const Json& identity, Context& context) {
   if (identity.is_null()) return;
-  context.emit_record("session", {{"action", action},
-                                  {"subscriber_ip", to_string(subscriber)},
-                                  {"reported_identity", identity}});
+  context.emit_record(
+      "session",
+      {{"action", action}, {"subscriber_ip", subscriber}, {"reported_identity", identity}});
 }
 
 }  // namespace
@@ -29,13 +29,18 @@ SessionTable::SessionTable(TableSetup& setup, const NatConfig& config)
       owners_(setup, kOwnerTableName, {.is_durable = true}),
       vacancies_(setup, "ended_sessions", {.expiry = Expiry::kDeferred}) {
   owners_.set_describer(
-      [](HostId subscriber, const SessionOwner& row, Time, Json& key, Json& value) {
-        key = to_string(subscriber);
+      [this](HostId subscriber, const SessionOwner& row, Time, Json& key, Json& value) {
+        key = format_subscriber(config_.plan, subscriber);
         value = {{"identity", row.get_identity()}};
       });
 }
 
 SessionEffect SessionTable::admit_report(const SessionReport& report, Context& context) {
+  // The request then gets no response, and its client repeats it.
+  if (report.subscriber != config_.plan.get_subscriber_key(report.subscriber)) {
+    throw InputError(fmt::format("the listener does not yet know the range of {}",
+                                 to_string(report.subscriber)));
+  }
   archive_request(report, context);
   const HostId subscriber = get_host_id(report.subscriber);
   const SessionOwner* stored = peek_row(subscriber);
@@ -68,8 +73,9 @@ void SessionTable::commit_report(const SessionReport& report, Context& context) 
 
 void SessionTable::release_address(HostId subscriber, Context& context) {
   if (admitted_row_) return;
-  context.emit_record(kAccountingRecord,
-                      {{"status", "release"}, {"subscriber_ip", to_string(subscriber)}});
+  context.emit_record(
+      kAccountingRecord,
+      {{"status", "release"}, {"subscriber_ip", format_subscriber(config_.plan, subscriber)}});
   if (const SessionOwner* stored = owners_.peek(subscriber)) {
     SessionOwner row = *stored;
     row.stop_sessions(context.get_time());
@@ -92,8 +98,9 @@ void SessionTable::write_row(HostId subscriber, const SessionOwner& row, Context
   const Json previous_identity = previous != nullptr ? previous->get_identity() : Json();
   const Json identity = row.has_owner() ? row.get_identity() : Json();
   if (identity != previous_identity) {
-    emit_session_record("stop", subscriber, previous_identity, context);
-    emit_session_record("start", subscriber, identity, context);
+    const std::string name = format_subscriber(config_.plan, subscriber);
+    emit_session_record("stop", name, previous_identity, context);
+    emit_session_record("start", name, identity, context);
   }
   if (const auto other = (row.has_owner() ? vacancies_ : owners_).find(subscriber)) other.erase();
   const auto stored = (row.has_owner() ? owners_ : vacancies_).find_or_insert(subscriber);
@@ -109,7 +116,8 @@ void SessionTable::archive_request(const SessionReport& report, Context& context
   Json fields;
   fields["status"] =
       is_reset ? "client_reset" : kStatusNames.at(static_cast<std::size_t>(report.status));
-  if (report.has_address()) fields["subscriber_ip"] = format_host_key(report.subscriber);
+  if (report.has_address())
+    fields["subscriber_ip"] = config_.plan.format_subscriber(report.subscriber);
   fields["session_id"] = report.session_name;
   fields["client"] = Json::parse(report.client);
   fields["request_identity"] = Json::parse(report.identity);

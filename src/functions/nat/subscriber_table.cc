@@ -20,11 +20,14 @@ constexpr TableOptions kConfirmationOptions{.expiry = Expiry::kDeferred};
 
 }  // namespace
 
-SubscriberTable::SubscriberTable(TableSetup& setup, const NatConfig& config, AddressPool& pool,
-                                 AliasTable& aliases, const SessionTable& sessions,
-                                 const RestoreQuarantine& quarantine)
+SubscriberTable::SubscriberTable(TableSetup& setup, const NatConfig& config,
+                                 std::uint32_t partition, AddressPool& pool,
+                                 const PoolSelector& selector, AliasTable& aliases,
+                                 const SessionTable& sessions, const RestoreQuarantine& quarantine)
     : config_(config),
+      partition_(partition),
       pool_(pool),
+      selector_(selector),
       aliases_(aliases),
       sessions_(sessions),
       quarantine_(quarantine),
@@ -39,7 +42,7 @@ SubscriberTable::SubscriberTable(TableSetup& setup, const NatConfig& config, Add
   subscribers_.set_describer(
       [this](std::uint32_t address, const Subscriber& subscriber, Time, Json& key, Json& value) {
         if (subscriber.flow_count == 0) return;
-        key = to_string(aliases_.get_subscriber_id(address));
+        key = aliases_.format_subscriber(address);
         value = {{"public_ip", format_ipv4(subscriber.public_address)},
                  {"flows", subscriber.flow_count}};
       });
@@ -48,7 +51,7 @@ SubscriberTable::SubscriberTable(TableSetup& setup, const NatConfig& config, Add
         if (owner.mapping_count == 0) return;
         key = fmt::format("{}:{}-{}", format_ipv4(block.address), block.first_port,
                           block.get_last_port());
-        value = {{"subscriber_ip", to_string(aliases_.get_subscriber_id(owner.subscriber_address))},
+        value = {{"subscriber_ip", aliases_.format_subscriber(owner.subscriber_address)},
                  {"mappings", owner.mapping_count}};
       });
 }
@@ -57,35 +60,42 @@ Translation SubscriberTable::allocate_port(const TransportAddress& inside, Time 
                                            Context& context) {
   const std::uint32_t subscriber_address = get_subscriber_address(inside.address);
   auto subscriber = subscribers_.find(subscriber_address);
+  // An edge with an outdated plan must not give a subscriber a second lease in another partition.
+  if (!subscriber && config_.plan.get_partition(get_host_key(
+                         aliases_.get_subscriber_id(subscriber_address))) != partition_) {
+    return Translation::from_drop(DropReason::kWrongPartition);
+  }
   if (!subscriber && subscribers_.is_full()) return Translation::from_drop(DropReason::kTableFull);
   if (!subscriber && quarantine_.refuses_new_leases())
     return Translation::from_drop(DropReason::kRestoreQuarantine);
 
+  const PoolConfig& pool = selector_.select_pool(subscriber_address);
   Time mapping_rate_time;
-  if (config_.max_mappings_per_second != 0) {
+  if (pool.max_mappings_per_second != 0) {
     mapping_rate_time =
         std::max(arrival_time, subscriber ? subscriber->mapping_rate_time : Time{}) +
-        kMappingBurstInterval / config_.max_mappings_per_second;
+        kMappingBurstInterval / pool.max_mappings_per_second;
     if (mapping_rate_time > arrival_time + kMappingBurstInterval) {
       return Translation::from_drop(DropReason::kMappingRate);
     }
   }
 
-  // RFC 6888 REQ-2: all mappings use one address. Only a drain changes it.
-  if (!subscriber || config_.drained_addresses.contains(subscriber->public_address)) {
-    const std::optional<std::uint32_t> address = pool_.choose_address();
+  // RFC 6888 REQ-2: all mappings use one address. Only a drain or another pool changes it.
+  if (!subscriber || config_.drained_addresses.contains(subscriber->public_address) ||
+      !pool.addresses.contains(subscriber->public_address)) {
+    const std::optional<std::uint32_t> address = pool_.choose_address(pool);
     if (!address) return Translation::from_drop(DropReason::kPoolExhausted);
     if (!subscriber) subscriber = subscribers_.insert(subscriber_address);
     subscriber->public_address = *address;
   }
 
-  const Translation translation = allocate_from_blocks(*subscriber, inside, context);
+  const Translation translation = allocate_from_blocks(*subscriber, pool, inside, context);
   if (!translation.is_dropped()) subscriber->mapping_rate_time = mapping_rate_time;
   return translation;
 }
 
 // Tries the active blocks, then a released block of this subscriber, then a new block.
-Translation SubscriberTable::allocate_from_blocks(Subscriber& subscriber,
+Translation SubscriberTable::allocate_from_blocks(Subscriber& subscriber, const PoolConfig& pool,
                                                   const TransportAddress& inside,
                                                   Context& context) {
   BlockRow row_to_activate;
@@ -103,7 +113,7 @@ Translation SubscriberTable::allocate_from_blocks(Subscriber& subscriber,
     if (!translation.is_dropped()) return translation;
     ++active_block_count;
   }
-  if (active_block_count >= config_.max_blocks_per_subscriber) {
+  if (active_block_count >= pool.max_blocks_per_subscriber) {
     return Translation::from_drop(DropReason::kPortQuota);
   }
   if (quarantine_.refuses_new_leases())
@@ -177,7 +187,7 @@ void SubscriberTable::recover_block(const PortBlock& block, HostId holder, Lease
       subscriber = subscribers_.find_or_insert(row->subscriber_address);
     }
     if (subscriber) {
-      if (!subscriber->first_block || !config_.drained_addresses.contains(block.address))
+      if (!subscriber->first_block || !config_.is_retired(block.address))
         subscriber->public_address = block.address;
       row->next_block = std::exchange(subscriber->first_block, block);
     }
@@ -227,7 +237,7 @@ Json SubscriberTable::format_lease(const PortBlock& block, std::uint32_t subscri
   // An initializer list would allocate a temporary array for each field.
   Json fields;
   const HostId subscriber = aliases_.get_subscriber_id(subscriber_address);
-  fields["subscriber_ip"] = to_string(subscriber);
+  fields["subscriber_ip"] = format_subscriber(config_.plan, subscriber);
   fields["public_ip"] = format_ipv4(block.address);
   fields["first_port"] = block.first_port;
   fields["last_port"] = block.get_last_port();
@@ -257,7 +267,7 @@ void SubscriberTable::release_subscriber(std::uint32_t subscriber_address) {
 
 std::uint32_t SubscriberTable::get_unused_flow_quota(std::uint32_t inside_address) const {
   const Subscriber* subscriber = subscribers_.peek(get_subscriber_address(inside_address));
-  const std::uint32_t quota = config_.max_flows_per_subscriber;
+  const std::uint32_t quota = selector_.select_pool(inside_address).max_flows_per_subscriber;
   return subscriber == nullptr ? quota : quota - std::min(quota, subscriber->flow_count);
 }
 

@@ -11,6 +11,7 @@
 #include "index_allocator.h"
 #include "lease_table.h"
 #include "nat_config.h"
+#include "pool_selector.h"
 #include "restore_quarantine.h"
 #include "session_table.h"
 #include "translation.h"
@@ -26,9 +27,9 @@ class SubscriberTable {
  public:
   static constexpr std::string_view kBlockTableName = "blocks";
 
-  SubscriberTable(TableSetup& setup, const NatConfig& config, AddressPool& pool,
-                  AliasTable& aliases, const SessionTable& sessions,
-                  const RestoreQuarantine& quarantine);
+  SubscriberTable(TableSetup& setup, const NatConfig& config, std::uint32_t partition,
+                  AddressPool& pool, const PoolSelector& selector, AliasTable& aliases,
+                  const SessionTable& sessions, const RestoreQuarantine& quarantine);
 
   // Returns a public address and port for `inside`, or the limit that refuses it.
   Translation allocate_port(const TransportAddress& inside, Time arrival_time, Context& context);
@@ -68,7 +69,7 @@ class SubscriberTable {
  private:
   struct Subscriber {
     PortBlock first_block;  // The newest.
-    // Differs from the address of a block in the list only if that address was drained.
+    // Differs from the address of a block in the list only after a drain or a change of the pool.
     std::uint32_t public_address = 0;
     std::uint32_t flow_count = 0;
     Time mapping_rate_time;  // The theoretical arrival time of the generic cell rate algorithm.
@@ -83,8 +84,8 @@ class SubscriberTable {
   using BlockRow = Table<PortBlock, BlockOwner>::Row;
   using ConfirmationTable = Table<PortBlock, std::uint8_t>;
 
-  Translation allocate_from_blocks(Subscriber& subscriber, const TransportAddress& inside,
-                                   Context& context);
+  Translation allocate_from_blocks(Subscriber& subscriber, const PoolConfig& pool,
+                                   const TransportAddress& inside, Context& context);
   Translation allocate_from_block(const BlockRow& row, std::uint8_t protocol, Context& context);
   void activate_block(const BlockRow& row, Context& context);
   void confirm_block(const ConfirmationTable::Row& row, Context& context) const;
@@ -96,7 +97,9 @@ class SubscriberTable {
                         std::uint32_t subscriber_address, Context& context) const;
 
   const NatConfig& config_;
+  std::uint32_t partition_;
   AddressPool& pool_;
+  const PoolSelector& selector_;
   AliasTable& aliases_;
   const SessionTable& sessions_;
   const RestoreQuarantine& quarantine_;

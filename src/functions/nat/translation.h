@@ -31,6 +31,7 @@ enum class DropReason : std::uint8_t {
   kRestoreQuarantine,
   kAddressQuota,
   kPrefixConflict,
+  kWrongPartition,  // No limit.
   kNone,
 };
 
@@ -40,7 +41,7 @@ inline constexpr std::array<std::string_view, static_cast<std::size_t>(DropReaso
         "unsupported_protocol", "bad_icmp_checksum", "unknown_fragment",   "fragment_quota",
         "port_quota",           "flow_quota",        "mapping_rate",       "address_full",
         "pool_exhausted",       "table_full",        "restore_quarantine", "address_quota",
-        "prefix_conflict"};
+        "prefix_conflict",      "wrong_partition"};
 
 // Aliases take 224.0.0.0/4, which is multicast and so the address of no subscriber.
 inline constexpr std::uint32_t kFirstAlias = 0xe0000000;
@@ -79,7 +80,9 @@ struct Translation {
   static Translation from_drop(DropReason reason) { return {.drop_reason = reason}; }
 
   bool is_dropped() const { return drop_reason != DropReason::kNone; }
-  bool is_refused_at_limit() const { return is_dropped() && drop_reason >= DropReason::kPortQuota; }
+  bool is_refused_at_limit() const {
+    return drop_reason >= DropReason::kPortQuota && drop_reason <= DropReason::kPrefixConflict;
+  }
 };
 
 inline std::string format_ipv4(std::uint32_t address) {

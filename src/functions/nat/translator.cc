@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <functional>
 
-#include "pool_alarm.h"
-
 namespace chainkeeper::nat {
 namespace {
 
@@ -41,11 +39,13 @@ bool is_reachable_by_nat64(const NatConfig& config, const Prefix& prefix, std::u
 
 Translator::Translator(TableSetup& setup, const NatConfig& config, std::uint32_t partition)
     : config_(config),
+      partition_(partition),
       pool_(setup, config, partition),
       aliases_(setup, config, std::bind_front(&Translator::try_release_alias, this)),
+      selector_(setup, config, aliases_),
       sessions_(setup, config),
       quarantine_(setup, config),
-      subscribers_(setup, config, pool_, aliases_, sessions_, quarantine_),
+      subscribers_(setup, config, partition, pool_, selector_, aliases_, sessions_, quarantine_),
       deliveries_(setup),
       timeouts_(setup, config.timeouts),
       flows_(setup, config, subscribers_, aliases_, deliveries_, timeouts_),
@@ -54,7 +54,8 @@ Translator::Translator(TableSetup& setup, const NatConfig& config, std::uint32_t
       fragments_(setup, config, datagram_queues_, ip_ids_),
       refusal_reporter_(setup, config, aliases_, pool_.get_first_address()),
       reclaimer_(setup, config, flows_, deliveries_, timeouts_),
-      restored_blocks_(setup, subscribers_) {}
+      restored_blocks_(setup, subscribers_),
+      drain_timers_(setup, config, pool_, flows_) {}
 
 void Translator::process_packet(const Packet& packet, Context& context) {
   if (has_spoofed_source(packet)) return context.drop(DropReason::kSpoofedSource);
@@ -92,7 +93,8 @@ void Translator::drop_packet(const Packet& packet, DropReason reason, Context& c
   context.drop(reason, is_unreachable ? DropState::kUnreachable : DropState::kRefused);
   if (Translation::from_drop(reason).is_refused_at_limit()) {
     refusal_reporter_.report_refusal(
-        packet, aliases_.get_subscriber_id(packet.flow.local_address.to_ipv4()), reason, context);
+        packet, get_host_key(aliases_.get_subscriber_id(packet.flow.local_address.to_ipv4())),
+        reason, context);
   } else if (reason == DropReason::kUnsupportedProtocol && packet.is_outbound() &&
              packet.protocol != kIcmp) {
     refusal_reporter_.report_unsupported_protocol(packet, context);
@@ -129,7 +131,7 @@ void Translator::translate_from_ipv6(const Packet& packet, const Prefix& prefix,
   }
   if (!alias.is_dropped()) return translate_packet(view, context);
   context.drop(alias.drop_reason);
-  refusal_reporter_.report_refusal(view, get_host_id(host.address), alias.drop_reason, context);
+  refusal_reporter_.report_refusal(view, host.address, alias.drop_reason, context);
 }
 
 // Later functions see no prefix, so they would take the two connections for one.
@@ -221,14 +223,19 @@ Translation Translator::translate_flow(const Packet& packet, Context& context) {
 
 void Translator::complete_packet(const Packet& /*packet*/, std::span<const OperationResult> results,
                                  Context& context) {
-  PoolAlarm::emit_pool_events(results, context);
+  pool_.emit_pool_events(results, context);
 }
 
 void Translator::complete_timer(std::span<const OperationResult> results, Context& context) {
-  PoolAlarm::emit_pool_events(results, context);
+  pool_.emit_pool_events(results, context);
+}
+
+void Translator::process_command(const Json& command, Context& /*context*/) {
+  selector_.execute_command(command, partition_);
 }
 
 void Translator::process_reload(Context& context) {
+  drain_timers_.process_reload(context.get_time());
   timeouts_.record_timeouts();
   quarantine_.process_reload(context);
   pool_.recount_usage(context);
@@ -246,6 +253,7 @@ void Translator::process_release(const IpAddress& subscriber, Context& context) 
   if (const auto address = aliases_.find_subscriber_address(get_host_id(subscriber))) {
     release_translations(*address, context);
   }
+  selector_.assign_plan(get_host_id(subscriber), "");
   sessions_.release_address(get_host_id(subscriber), context);
 }
 
@@ -270,6 +278,7 @@ SessionEffect Translator::admit_session(const SessionReport& report, Context& co
 
 void Translator::process_session(const SessionReport& report, Context& context) {
   sessions_.commit_report(report, context);
+  selector_.apply_report(report);
 }
 
 std::vector<ResourceUsage> Translator::get_usage() const {

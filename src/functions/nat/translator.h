@@ -7,11 +7,13 @@
 #include "address_pool.h"
 #include "alias_table.h"
 #include "chainkeeper/function.h"
+#include "drain_timers.h"
 #include "flow_reclaimer.h"
 #include "flow_table.h"
 #include "fragment_table.h"
 #include "ip_id_table.h"
 #include "nat_config.h"
+#include "pool_selector.h"
 #include "refusal_reporter.h"
 #include "restore_quarantine.h"
 #include "restored_block_log.h"
@@ -28,6 +30,7 @@ class Translator final : public Function {
   void complete_packet(const Packet& packet, std::span<const OperationResult> results,
                        Context& context) override;
   void complete_timer(std::span<const OperationResult> results, Context& context) override;
+  void process_command(const Json& command, Context& context) override;
   void process_reload(Context& context) override;
   void process_recovery(RecoveryScope scope, Context& context) override;
   void process_release(const IpAddress& subscriber, Context& context) override;
@@ -53,8 +56,10 @@ class Translator final : public Function {
   void release_translations(std::uint32_t address, Context& context);
 
   const NatConfig& config_;
+  std::uint32_t partition_;
   AddressPool pool_;
   AliasTable aliases_;
+  PoolSelector selector_;
   SessionTable sessions_;
   RestoreQuarantine quarantine_;
   SubscriberTable subscribers_;
@@ -67,6 +72,7 @@ class Translator final : public Function {
   RefusalReporter refusal_reporter_;
   FlowReclaimer reclaimer_;
   RestoredBlockLog restored_blocks_;
+  DrainTimers drain_timers_;
 };
 
 }  // namespace chainkeeper::nat

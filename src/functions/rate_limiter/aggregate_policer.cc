@@ -33,18 +33,18 @@ void AggregatePolicer::publish_limit(const Plan& plan, Direction direction,
   context.post(SetAggregateLimit{make_operation(plan, direction, context.get_time(), context)});
 }
 
-bool AggregatePolicer::request_tokens(const Packet& packet, const Plan& plan, const Demand& demand,
-                                      Context& context) {
+bool AggregatePolicer::request_tokens(const Packet& packet, HostId subscriber, const Plan& plan,
+                                      const Demand& demand, Context& context) {
   if (packet.ip_byte_count <= plan.aggregate->max_packet_byte_count &&
       add_to_window(packet, plan, demand.is_excess, context)) {
     return true;
   }
   // The shard can follow a subscriber's bucket only if it sees all its packets.
   const bool has_shadow = demand.shadow && plan.aggregate->window_byte_count == 0;
-  context.call(RequestPacketTokens{
-      make_operation(plan, packet.direction, packet.arrival_time, context),
-      get_host_id(packet.flow.local_address), demand.shadow.value_or(TokenBucket{}),
-      packet.ip_byte_count, demand.is_excess, demand.starts_shadow, has_shadow});
+  context.call(
+      RequestPacketTokens{make_operation(plan, packet.direction, packet.arrival_time, context),
+                          subscriber, demand.shadow.value_or(TokenBucket{}), packet.ip_byte_count,
+                          demand.is_excess, demand.starts_shadow, has_shadow});
   return false;
 }
 

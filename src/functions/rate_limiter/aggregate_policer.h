@@ -17,8 +17,8 @@ class AggregatePolicer {
 
   // Process phase. `plan` has an aggregate. Returns true if `packet` belongs to the current window.
   // Otherwise its verdict is the result of a RequestPacketTokens.
-  bool request_tokens(const Packet& packet, const Plan& plan, const Demand& demand,
-                      Context& context);
+  bool request_tokens(const Packet& packet, HostId subscriber, const Plan& plan,
+                      const Demand& demand, Context& context);
 
   // Process phase. Makes an idle aggregate refill at the rate of `plan`.
   void publish_limit(const Plan& plan, Direction direction, Context& context) const;

@@ -22,10 +22,10 @@ Json describe_counters(const Plan& plan, const Counters& counters) {
 
 }  // namespace
 
-void describe_subscriber(const SubscriberKey& subscriber, const Counters& counters,
-                         const Plan& plan, Json& key, Json& value) {
+void describe_subscriber(const AddressPlan& address_plan, const SubscriberKey& subscriber,
+                         const Counters& counters, const Plan& plan, Json& key, Json& value) {
   if (counters.is_zero()) return;
-  key = fmt::format("{} {}", to_string(subscriber.get_id()),
+  key = fmt::format("{} {}", format_subscriber(address_plan, subscriber.get_id()),
                     get_direction_name(subscriber.get_direction()));
   value = describe_counters(plan, counters);
 }

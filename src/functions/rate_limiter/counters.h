@@ -41,8 +41,8 @@ struct Counters {
 };
 
 // Presents a subscriber's counters in a state listing, unless they are zero.
-void describe_subscriber(const SubscriberKey& subscriber, const Counters& counters,
-                         const Plan& plan, Json& key, Json& value);
+void describe_subscriber(const AddressPlan& address_plan, const SubscriberKey& subscriber,
+                         const Counters& counters, const Plan& plan, Json& key, Json& value);
 
 // One partition's share of each plan's totals.
 class PlanTable {

@@ -4,13 +4,14 @@ namespace chainkeeper::rate_limiter {
 
 DeferredBuckets::DeferredBuckets(TableSetup& setup, const Settings& settings,
                                  const PlanAssignments& assignments)
-    : buckets_(setup, kTableName, {.phase = Phase::kComplete}),
+    : settings_(settings),
+      buckets_(setup, kTableName, {.phase = Phase::kComplete}),
       history_(setup, "aggregate_token_history", Phase::kComplete, settings.max_bucket_count) {
   buckets_.set_describer([&settings, &assignments](const SubscriberKey& row_key, const Value& row,
                                                    Time, Json& key, Json& value) {
     const HostId host = row_key.get_id();
-    describe_subscriber(row_key, row.counters, settings.get_plan(host, assignments.get_plan(host)),
-                        key, value);
+    describe_subscriber(settings.address_plan, row_key, row.counters,
+                        settings.get_plan(host, assignments.get_plan(host)), key, value);
   });
 }
 
@@ -33,7 +34,7 @@ void DeferredBuckets::erase_bucket(const SubscriberKey& key) {
 
 std::optional<bool> DeferredBuckets::police_packet(const Packet& packet, bool has_aggregate_tokens,
                                                    const Context& context) {
-  const SubscriberKey key = get_subscriber_key(packet);
+  const SubscriberKey key = get_subscriber_key(settings_, packet);
   const auto row = buckets_.find(key);
   if (!row) return std::nullopt;
   const bool has_tokens = has_aggregate_tokens

@@ -58,6 +58,7 @@ class DeferredBuckets {
   void prefetch(const SubscriberKey& key) const { buckets_.prefetch(key); }
 
  private:
+  const Settings& settings_;
   Table<SubscriberKey, Value> buckets_;  // The process phase's rows bound it.
   TokenHistory history_;
 };

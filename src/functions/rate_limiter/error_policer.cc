@@ -14,9 +14,11 @@ ErrorPolicer::ErrorPolicer(TableSetup& setup, const Settings& settings)
 
 bool ErrorPolicer::police_error(const Packet& packet, const Plan& plan, const Context& context) {
   const RateLimit share{
-      std::max<std::uint64_t>(plan.limit.bits_per_second / settings_.partition_count, 1),
-      std::max(plan.limit.burst_byte_count / settings_.partition_count, kMtuByteCount)};
-  const HostId sender = get_host_id(packet.icmp_error_source);
+      std::max<std::uint64_t>(plan.limit.bits_per_second / settings_.address_plan.partition_count,
+                              1),
+      std::max(plan.limit.burst_byte_count / settings_.address_plan.partition_count,
+               kMtuByteCount)};
+  const HostId sender = settings_.get_subscriber(packet.icmp_error_source);
   auto bucket = buckets_.find(sender);
   if (!bucket) {
     bucket = buckets_.insert(sender);

@@ -21,9 +21,10 @@ class ErrorPolicer {
 
   ErrorPolicer(TableSetup& setup, const Settings& settings);
 
-  static bool applies_to(const Packet& packet) {
+  bool applies_to(const Packet& packet) const {
     return packet.is_icmp_error && packet.is_outbound() &&
-           get_host_id(packet.icmp_error_source) != get_host_id(packet.flow.local_address);
+           settings_.get_subscriber(packet.icmp_error_source) !=
+               settings_.get_subscriber(packet.flow.local_address);
   }
 
   // `plan` is that of the sender. Returns whether `packet` passes.

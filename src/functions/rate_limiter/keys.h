@@ -28,8 +28,8 @@ class DirectedKey {
 using SubscriberKey = DirectedKey<HostId>;
 using PlanKey = DirectedKey<PlanId>;
 
-inline SubscriberKey get_subscriber_key(const Packet& packet) {
-  return {get_host_id(packet.flow.local_address), packet.direction};
+inline SubscriberKey get_subscriber_key(const Settings& settings, const Packet& packet) {
+  return {settings.get_subscriber(packet.flow.local_address), packet.direction};
 }
 
 }  // namespace chainkeeper::rate_limiter

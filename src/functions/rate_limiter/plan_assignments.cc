@@ -17,7 +17,7 @@ PlanAssignments::PlanAssignments(TableSetup& setup, const Settings& settings,
       partition_(partition),
       plans_(setup, kTableName, {.max_row_count = settings.max_bucket_count, .is_durable = true}) {
   plans_.set_describer([this](HostId subscriber, PlanTag plan, Time, Json& key, Json& value) {
-    key = to_string(subscriber);
+    key = format_subscriber(settings_.address_plan, subscriber);
     value = {{"plan", settings_.get_plan(subscriber, plan).name}};
   });
 }
@@ -31,10 +31,10 @@ HostId PlanAssignments::execute_command(const Json& command, Context& context) {
   if (get_field("action") != "set_plan" || !address) {
     throw InputError(R"(expected {"action": "set_plan", "address": ADDRESS, "plan": NAME})");
   }
-  if (AddressPlan{settings_.partition_count}.get_partition(address->address) != partition_) {
+  if (settings_.address_plan.get_partition(address->address) != partition_) {
     throw InputError(fmt::format("{} is not in partition {}", get_field("address"), partition_));
   }
-  const HostId subscriber = get_host_id(address->address);
+  const HostId subscriber = settings_.get_subscriber(address->address);
   assign_plan(subscriber, get_field("plan"), context);
   return subscriber;
 }

@@ -69,26 +69,26 @@ class RateLimiter final : public Function {
         [this](SubscriberRow row, Context& context) { expire_subscriber(row, context); });
     subscribers_.set_describer(
         [this](const SubscriberKey& row_key, const Subscriber& row, Time, Json& key, Json& value) {
-          describe_subscriber(row_key, row.counters,
+          describe_subscriber(settings_.address_plan, row_key, row.counters,
                               settings_.get_plan(row_key.get_id(), row.assigned_plan), key, value);
         });
   }
 
   bool prefetch_rows(const Packet& packet, int /*round*/) override {
-    subscribers_.prefetch(get_subscriber_key(packet));
+    subscribers_.prefetch(get_subscriber_key(settings_, packet));
     return false;
   }
 
   void prefetch_completion_rows(const Packet& packet) override {
-    deferred_buckets_.prefetch(get_subscriber_key(packet));
+    deferred_buckets_.prefetch(get_subscriber_key(settings_, packet));
   }
 
   void process_packet(const Packet& packet, Context& context) override {
-    if (ErrorPolicer::applies_to(packet)) [[unlikely]] {
-      return context.call(FindAssignment{get_host_id(packet.icmp_error_source)});
+    if (error_policer_.applies_to(packet)) [[unlikely]] {
+      return context.call(FindAssignment{settings_.get_subscriber(packet.icmp_error_source)});
     }
     const Time now = context.get_time();
-    const SubscriberKey key = get_subscriber_key(packet);
+    const SubscriberKey key = get_subscriber_key(settings_, packet);
     const SubscriberRow row = find_or_add_row(key, packet, context);
     if (!row) [[unlikely]] {
       return process_untracked_packet(packet, context);
@@ -153,7 +153,7 @@ class RateLimiter final : public Function {
 
   void process_session(const SessionReport& report, Context& context) override {
     if (report.status == SessionStatus::kStop) return;
-    const HostId host = get_host_id(report.subscriber);
+    const HostId host = settings_.get_subscriber(report.subscriber);
     const std::string& plan_name = assignments_.select_plan_name(report);
     // A new owner inherits no plan, even if its own is unknown and therefore refused.
     if (report.has_new_owner && std::ranges::count(settings_.plans, plan_name, &Plan::name) == 0) {
@@ -172,16 +172,17 @@ class RateLimiter final : public Function {
 
   void process_release(const IpAddress& subscriber, Context& context) override {
     for (const Direction direction : kDirections) {
-      if (const SubscriberRow row = subscribers_.find({get_host_id(subscriber), direction}))
+      if (const SubscriberRow row =
+              subscribers_.find({settings_.get_subscriber(subscriber), direction}))
         row.erase();
     }
-    assignments_.erase_assignment(get_host_id(subscriber), context);
+    assignments_.erase_assignment(settings_.get_subscriber(subscriber), context);
   }
 
   void complete_release(const IpAddress& subscriber, std::span<const OperationResult> /*results*/,
                         Context& /*context*/) override {
     for (const Direction direction : kDirections)
-      deferred_buckets_.erase_bucket({get_host_id(subscriber), direction});
+      deferred_buckets_.erase_bucket({settings_.get_subscriber(subscriber), direction});
   }
 
  private:
@@ -209,7 +210,7 @@ class RateLimiter final : public Function {
 
   // The table is full: only an aggregate limits the packet.
   [[gnu::noinline]] void process_untracked_packet(const Packet& packet, Context& context) {
-    const HostId host = get_subscriber_key(packet).get_id();
+    const HostId host = get_subscriber_key(settings_, packet).get_id();
     const Plan& plan = settings_.get_plan(host, assignments_.get_plan(host));
     if (plan.aggregate) return defer_packet(packet, plan, Demand{}, context);
     PlanTable::Value& plan_row = plans_.get_value({plan.id, packet.direction}, context.get_time());
@@ -219,7 +220,7 @@ class RateLimiter final : public Function {
 
   [[gnu::noinline]] void process_deferred_packet(const Packet& packet, Subscriber& subscriber,
                                                  const Plan& plan, Context& context) {
-    const SubscriberKey key = get_subscriber_key(packet);
+    const SubscriberKey key = get_subscriber_key(settings_, packet);
     Demand demand{.starts_shadow = plan.aggregate && subscriber.aggregate_plan != plan.id};
     if (demand.starts_shadow) [[unlikely]] {
       enter_aggregate(key, subscriber, packet.arrival_time, context);
@@ -250,9 +251,11 @@ class RateLimiter final : public Function {
                     Context& context) {
     PolicePacket operation{.plan = plan.id, .is_excess = demand.is_excess ? 1U : 0U};
     if (plan.aggregate) {
-      operation.source = aggregates_.request_tokens(packet, plan, demand, context)
-                             ? PolicePacket::Source::kWindow
-                             : PolicePacket::Source::kRequest;
+      operation.source =
+          aggregates_.request_tokens(packet, get_subscriber_key(settings_, packet).get_id(), plan,
+                                     demand, context)
+              ? PolicePacket::Source::kWindow
+              : PolicePacket::Source::kRequest;
     }
     context.defer_operation(operation);
   }
@@ -277,7 +280,8 @@ class RateLimiter final : public Function {
   [[gnu::noinline]] void police_foreign_error(const Packet& packet, PlanTag assigned_plan,
                                               Context& context) {
     const Time now = context.get_time();
-    const Plan& plan = settings_.get_plan(get_host_id(packet.icmp_error_source), assigned_plan);
+    const Plan& plan =
+        settings_.get_plan(settings_.get_subscriber(packet.icmp_error_source), assigned_plan);
     const bool has_passed = error_policer_.police_error(packet, plan, context);
     deferred_plans_.get_value({plan.id, packet.direction}, now)
         .counters.add_packet(packet, has_passed);
@@ -398,6 +402,7 @@ FunctionType make_rate_limiter_type() {
       .name = "rate_limiter",
       .drop_reasons = {"over_subscriber_rate", "over_aggregate_rate"},
       .accepts_nat64_flows = true,
+      .accepts_subscriber_ranges = true,
       .load = rate_limiter::load_limiter,
       .create_shared_state =
           [](SharedSetup& setup) { return std::make_unique<rate_limiter::LimiterShard>(setup); },

@@ -100,9 +100,10 @@ void read_plan(ConfigReader& config, const ConfigReader& parent, const AddressPl
   }
   const std::size_t plan_index = settings.plans.size();
   for (const Prefix& prefix : prefixes) {
-    if (!prefix.address.is_ipv4() && prefix.length > 64) {
-      config.reject("prefixes", fmt::format("{} is longer than the /64 of an IPv6 subscriber",
-                                            to_string(prefix)));
+    if (const int length = address_plan.get_subscriber_prefix(prefix.address).length;
+        prefix.length > length) {
+      config.reject("prefixes", fmt::format("{} is longer than the /{} of an IPv6 subscriber",
+                                            to_string(prefix), length));
     }
     warn_if_without_subscribers(config, prefix, address_plan.subscriber_prefixes);
     const auto entry = plan_prefixes.try_emplace({prefix.length, prefix.address},
@@ -122,7 +123,7 @@ void read_plan(ConfigReader& config, const ConfigReader& parent, const AddressPl
                                       plan.name, settings.plans[entry->second].name));
   }
   plan.limit = read_subscriber_limit(config, &parent, settings.plans.front().limit);
-  plan.aggregate = read_aggregate(config, plan.limit, settings.partition_count);
+  plan.aggregate = read_aggregate(config, plan.limit, address_plan.partition_count);
   settings.plans.push_back(std::move(plan));
 }
 
@@ -157,7 +158,7 @@ Settings read_settings(ConfigReader& config, const AddressPlan& address_plan) {
   Settings settings{.plans = {{"default", get_plan_id("default"),
                                read_subscriber_limit(config, nullptr, kDefaultLimit)}},
                     .idle_timeout = config.get_duration("idle_timeout", 300s),
-                    .partition_count = address_plan.partition_count,
+                    .address_plan = address_plan,
                     .max_bucket_count = static_cast<std::uint32_t>(
                         config.get_integer("max_buckets", 500'000, 4, 1'000'000'000))};
   if (settings.idle_timeout < 1s || settings.idle_timeout > kMaxIdleTimeout) {

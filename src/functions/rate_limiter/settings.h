@@ -45,7 +45,7 @@ struct Settings {
   std::vector<PlanSegment> segments;  // Sorted. The first starts at host 0.
   std::unordered_map<PlanTag, std::size_t> plan_indexes;
   Duration idle_timeout{};
-  std::uint32_t partition_count = 1;
+  AddressPlan address_plan;
   std::uint32_t max_bucket_count = 0;  // Per partition.
 
   // Returns `assigned_plan` if that exists, and otherwise the plan with the longest prefix that
@@ -57,6 +57,10 @@ struct Settings {
     }
     const auto next = std::ranges::upper_bound(segments, subscriber, {}, &PlanSegment::first_host);
     return plans[std::prev(next)->plan_index];
+  }
+
+  HostId get_subscriber(const IpAddress& address) const {
+    return get_subscriber_id(address_plan, address);
   }
 
   // Returns null if no plan has `id`.

@@ -131,7 +131,7 @@ void AttemptReporter::discard_attempt(const PendingAttempt& attempt, Context& co
 }
 
 HostId AttemptReporter::get_source(const FlowKey& flow) const {
-  return has_subscriber_sources() ? get_host_id(flow.local_address)
+  return has_subscriber_sources() ? settings_.get_subscriber(flow)
                                   : settings_.get_remote_source(flow.remote_address);
 }
 

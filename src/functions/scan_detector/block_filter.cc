@@ -60,8 +60,10 @@ bool BlockFilter::filter_affected_packet(const Packet& packet, Time now) {
 }
 
 void BlockFilter::forget_subscriber(HostId subscriber) {
-  refused_flows_.visit_group(subscriber, [](FlowRow flow) {
-    if (flow->direction == Direction::kOutbound) flow.erase();
+  settings_.plan.visit_host_keys(get_host_key(subscriber), [&](const IpAddress& host) {
+    refused_flows_.visit_group(get_host_id(host), [](FlowRow flow) {
+      if (flow->direction == Direction::kOutbound) flow.erase();
+    });
   });
 }
 

@@ -10,7 +10,7 @@ CompletionHandler::CompletionHandler(TableSetup& setup, const Settings& settings
                                      BlockFilter& block_filter)
     : settings_(settings),
       block_filter_(block_filter),
-      subscribers_(setup),
+      subscribers_(setup, settings.plan),
       network_outages_(setup, "known_outages", {.phase = Phase::kComplete}) {}
 
 template <typename Operation>
@@ -31,7 +31,8 @@ std::optional<typename Operation::Result> CompletionHandler::resolve_result(
 template <typename Operation>
 void CompletionHandler::emit_detection(const OperationResult& result, Context& context) {
   if (const auto detection = resolve_result<Operation>(result, context.get_time())) {
-    emit_detection_event(result.get_operation<Operation>().source, *detection, context);
+    emit_detection_event(settings_.plan, result.get_operation<Operation>().source, *detection,
+                         context);
   }
 }
 
@@ -41,7 +42,8 @@ bool CompletionHandler::complete_packet(const Packet& packet, const OperationRes
   if (result.is<BeginAttempt>()) {
     const std::optional<Refusal> refusal = resolve_result<BeginAttempt>(result, now);
     if (!refusal) return block_filter_.filter_attempt(packet, Duration::zero(), now);
-    emit_detection_event(result.get_operation<BeginAttempt>().source, refusal->detection, context);
+    emit_detection_event(settings_.plan, result.get_operation<BeginAttempt>().source,
+                         refusal->detection, context);
     return block_filter_.filter_attempt(packet, refusal->remaining_block_time, now);
   }
   if (result.is<QueryBlock>()) {
@@ -67,7 +69,7 @@ void CompletionHandler::complete_operation(const OperationResult& result, Contex
   } else if (result.is<ReviewBlock>()) {
     emit_detection<ReviewBlock>(result, context);
   } else if (result.is<SetBlock>()) {
-    emit_command_result(result.get_operation<SetBlock>(),
+    emit_command_result(settings_.plan, result.get_operation<SetBlock>(),
                         resolve_result<SetBlock>(result, now).value_or(false), context);
   } else if (result.is<ExportBlocks>()) {
     export_blocks(context);

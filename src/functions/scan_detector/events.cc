@@ -31,9 +31,11 @@ const char* find_command_error(std::string_view action, const std::optional<Pref
                                const Settings& settings, std::uint32_t partition) {
   if (action != "block" && action != "unblock") return R"(action must be "block" or "unblock")";
   if (!prefix) return "address is not an IP address";
-  const HostRange hosts = get_host_range(*prefix);
-  if (hosts.first != hosts.last) return "address must be one IPv4 address or one IPv6 /64";
-  if (find_subscriber_partition(settings.plan, hosts.first).value_or(partition) != partition) {
+  const Prefix host = settings.plan.get_subscriber_prefix(prefix->address);
+  if (prefix->length < host.length)
+    return "address must be one IPv4 address or one IPv6 /64, or one subscriber of a range";
+  const HostId source = get_host_id(host.address);
+  if (find_subscriber_partition(settings.plan, source).value_or(partition) != partition) {
     return "address is a subscriber of another partition";
   }
   if (action == "unblock") return nullptr;
@@ -41,7 +43,7 @@ const char* find_command_error(std::string_view action, const std::optional<Pref
     return "address is the prefix of a translator; name one of its hosts";
   }
   if (settings.plan.find_public_index(prefix->address)) return "address is in the public pool";
-  return settings.is_allowlisted(hosts.first) ? "address is on the allowlist" : nullptr;
+  return settings.is_allowlisted(source) ? "address is on the allowlist" : nullptr;
 }
 
 const char* get_reason_name(Withdrawal reason) {
@@ -49,7 +51,7 @@ const char* get_reason_name(Withdrawal reason) {
   return reason == Withdrawal::kLoss ? "packet_loss" : "late_answers";
 }
 
-void emit_scan_event(HostId source, const Detection& detection, Context& context) {
+void emit_scan_event(const std::string& source, const Detection& detection, Context& context) {
   Json samples = Json::array();
   for (const Target& target : detection.samples) {
     if (target == Target{}) continue;
@@ -71,8 +73,7 @@ void emit_scan_event(HostId source, const Detection& detection, Context& context
       {"sample_targets", samples}};
   if (detection.window_unknown_count > 0)
     scan["unknown_in_window"] = detection.window_unknown_count;
-  context.emit_event(is_proven ? "scan" : "scan_suspected",
-                     {{"src_ip", to_string(source)}, {"scan", scan}});
+  context.emit_event(is_proven ? "scan" : "scan_suspected", {{"src_ip", source}, {"scan", scan}});
 }
 
 }  // namespace
@@ -89,7 +90,7 @@ void execute_command(const Json& command, const Settings& settings, std::uint32_
     return;
   }
   // An operator's block does not depend on free capacity, which a flood can exhaust.
-  const SetBlock operation{{get_host_id(prefix->address)},
+  const SetBlock operation{{get_subscriber_id(settings.plan, prefix->address)},
                            {settings.window, std::numeric_limits<std::uint32_t>::max()},
                            action == "block" ? settings.block_duration : Milliseconds::zero()};
   reloads.fetch_block(operation.source, context);
@@ -97,19 +98,22 @@ void execute_command(const Json& command, const Settings& settings, std::uint32_
                                                              : context.call(operation);
 }
 
-void emit_command_result(const SetBlock& operation, bool has_succeeded, Context& context) {
+void emit_command_result(const AddressPlan& plan, const SetBlock& operation, bool has_succeeded,
+                         Context& context) {
   const bool is_unblock = operation.duration == Milliseconds::zero();
   const char* error = is_unblock ? "address is not blocked" : "source table is full";
-  emit_command_event(is_unblock ? "unblock" : "block", to_string(operation.source),
+  emit_command_event(is_unblock ? "unblock" : "block", format_subscriber(plan, operation.source),
                      has_succeeded ? nullptr : error, context);
 }
 
-void emit_detection_event(HostId source, const Detection& detection, Context& context) {
+void emit_detection_event(const AddressPlan& plan, HostId source, const Detection& detection,
+                          Context& context) {
   if (detection.withdrawal != Withdrawal::kNone) {
-    context.emit_event("scan_withdrawn", {{"src_ip", to_string(source)},
+    context.emit_event("scan_withdrawn", {{"src_ip", format_subscriber(plan, source)},
                                           {"reason", get_reason_name(detection.withdrawal)}});
   }
-  if (detection.event_kind != EventKind::kNone) emit_scan_event(source, detection, context);
+  if (detection.event_kind != EventKind::kNone)
+    emit_scan_event(format_subscriber(plan, source), detection, context);
 }
 
 }  // namespace chainkeeper::scan_detector

@@ -13,9 +13,11 @@ namespace chainkeeper::scan_detector {
 // `scan_command` event, which has an `error` if the command changed nothing.
 void execute_command(const Json& command, const Settings& settings, std::uint32_t partition,
                      ReloadTracker& reloads, Context& context);
-void emit_command_result(const SetBlock& operation, bool has_succeeded, Context& context);
+void emit_command_result(const AddressPlan& plan, const SetBlock& operation, bool has_succeeded,
+                         Context& context);
 
 // Emits the event, if any, that `detection` calls for.
-void emit_detection_event(HostId source, const Detection& detection, Context& context);
+void emit_detection_event(const AddressPlan& plan, HostId source, const Detection& detection,
+                          Context& context);
 
 }  // namespace chainkeeper::scan_detector

@@ -54,7 +54,7 @@ OutageMonitor::OutageMonitor(TableSetup& setup, const Settings& settings)
 void OutageMonitor::record_answer(const Packet& packet, Time now) {
   services_.record_answer(packet.flow, now);
   const ReputationRow subscriber =
-      reputations_.find_or_insert(get_host_id(packet.flow.local_address), now + kReputationTimeout);
+      reputations_.find_or_insert(settings_.get_subscriber(packet.flow), now + kReputationTimeout);
   if (!subscriber) return;
   if (subscriber->first_answer_time == Time{}) subscriber->first_answer_time = now;
   subscriber->last_answer_time = now;
@@ -79,13 +79,13 @@ void OutageMonitor::record_late_answer(HostId subscriber_id, Time now) {
 void OutageMonitor::record_reply(const Packet& packet, Time now) {
   if (!is_from_upstream(packet)) return;
   open_report(now);
-  get_silence_sample(get_host_id(packet.flow.local_address)) +=
+  get_silence_sample(settings_.get_subscriber(packet.flow)) +=
       {.first_reply_time = now, .last_reply_time = now};
 }
 
 void OutageMonitor::record_failure(const FlowKey& flow, Time attempt_time, Time now) {
   using FailureClass = ServiceHistory::FailureClass;
-  const HostId subscriber_id = get_host_id(flow.local_address);
+  const HostId subscriber_id = settings_.get_subscriber(flow);
   const FailureClass failure_class = services_.record_failure(flow, attempt_time, now);
   if (failure_class != FailureClass::kUnusualService) {
     get_silence_sample(subscriber_id) += {.first_failed_attempt_time = attempt_time,

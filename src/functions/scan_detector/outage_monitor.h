@@ -18,7 +18,7 @@ class OutageMonitor {
 
   // Prefetches the rows of record_answer.
   void prefetch_rows(const Packet& packet) {
-    reputations_.prefetch(get_host_id(packet.flow.local_address));
+    reputations_.prefetch(settings_.get_subscriber(packet.flow));
     services_.prefetch_service(packet.flow);
     if (packet.is_translated) address_estimators_.prefetch(packet.public_address);
   }

@@ -51,7 +51,7 @@ class ScanDetector final : public Function {
   }
 
   void prefetch_completion_rows(const Packet& packet) override {
-    completion_handler_.prefetch_subscriber(get_host_id(packet.flow.local_address),
+    completion_handler_.prefetch_subscriber(settings_.get_subscriber(packet.flow),
                                             !packet.is_outbound());
   }
 
@@ -64,7 +64,7 @@ class ScanDetector final : public Function {
     }
     const PacketKind kind = classify_packet(packet);
     if (kind == PacketKind::kOpen && packet.is_outbound()) {
-      reloads_.fetch_block(get_host_id(packet.flow.local_address), context);
+      reloads_.fetch_block(settings_.get_subscriber(packet.flow), context);
     }
     if (kind == PacketKind::kOther || subscriber_attempts_.update_flow(packet, kind, context) ||
         remote_attempts_.update_flow(packet, kind, context) || kind != PacketKind::kOpen) {
@@ -116,7 +116,9 @@ class ScanDetector final : public Function {
 
   void process_release(const IpAddress& subscriber, Context& context) override {
     reloads_.fetch_block(get_host_id(subscriber), context);
-    subscriber_attempts_.release_subscriber(subscriber, context);
+    settings_.plan.visit_host_keys(subscriber, [&](const IpAddress& host) {
+      subscriber_attempts_.release_subscriber(host, context);
+    });
     outage_monitor_.forget_subscriber(get_host_id(subscriber));
   }
 
@@ -158,6 +160,7 @@ FunctionType make_scan_detector_type() {
       .drop_reasons = {"source_blocked"},
       .sees_dropped_packets = true,
       .accepts_nat64_flows = true,
+      .accepts_subscriber_ranges = true,
       .load = scan_detector::load_detector,
       .create_shared_state =
           [](SharedSetup& setup) { return std::make_unique<scan_detector::SharedTables>(setup); },

@@ -84,8 +84,8 @@ std::uint16_t ServiceHistory::get_missing_answer_count(HostId subscriber) const 
   return answers == nullptr ? 0 : answers->count;
 }
 
-ServiceHistory::ServiceKey ServiceHistory::get_key(const FlowKey& flow) {
-  return {get_host_id(flow.local_address), std::min(flow.remote_port, kFirstUserPort)};
+ServiceHistory::ServiceKey ServiceHistory::get_key(const FlowKey& flow) const {
+  return {settings_.get_subscriber(flow), std::min(flow.remote_port, kFirstUserPort)};
 }
 
 // Only a period in which the service works lowers the usual count.

@@ -60,7 +60,7 @@ class ServiceHistory {
     std::uint16_t count = 0;
   };
 
-  static ServiceKey get_key(const FlowKey& flow);
+  ServiceKey get_key(const FlowKey& flow) const;
   void advance_period(Service& service, Time now) const;
   std::uint32_t estimate_answer_count(const Service& service, Time attempt_time) const;
   void record_missing_answers(const ServiceKey& key, std::uint32_t count, Time now);

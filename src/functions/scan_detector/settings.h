@@ -31,6 +31,9 @@ struct Settings {
   std::uint32_t max_source_count = 0;           // Per partition, and per shard.
   std::uint32_t max_target_count = 0;           // Per partition, and per shard.
 
+  HostId get_subscriber(const FlowKey& flow) const {
+    return get_subscriber_id(plan, flow.local_address);
+  }
   // Returns the source that a remote `address` belongs to.
   HostId get_remote_source(const IpAddress& address) const;
   bool is_allowlisted(HostId source) const;

@@ -34,7 +34,7 @@ Duration get_removal_delay(HostId host, Duration window) {
 
 }  // namespace
 
-SourceTracker::SourceTracker(TableSetup& setup)
+SourceTracker::SourceTracker(TableSetup& setup, const AddressPlan& plan)
     : sources_(setup, "sources", {.phase = Phase::kComplete, .expiry = Expiry::kDeferred}),
       evidence_(setup),
       samples_(setup, "samples", kSourceTableOptions),
@@ -46,13 +46,14 @@ SourceTracker::SourceTracker(TableSetup& setup)
   sources_.set_expiry_handler([](SourceRow source, Context&) {
     if (source->count_pending_attempts() > 0) source.set_deadline(kNever);
   });
-  set_describers();
+  set_describers(plan);
 }
 
-void SourceTracker::set_describers() {
-  sources_.set_describer([](HostId host, const Source& source, Time now, Json& key, Json& value) {
+void SourceTracker::set_describers(const AddressPlan& plan) {
+  sources_.set_describer([plan](HostId host, const Source& source, Time now, Json& key,
+                                Json& value) {
     if (source.is_forgotten(now)) return;
-    key = to_string(host);
+    key = format_subscriber(plan, host);
     value = {{"attempts", source.attempt_count},
              {"answered", source.answered_count},
              {"failed", source.failed_count},
@@ -60,9 +61,9 @@ void SourceTracker::set_describers() {
              {"blocked",
               source.get_remaining_block_time(Enforcement::kAllBlocks, now) > Duration::zero()}};
   });
-  blocks_.set_describer([](HostId host, const Block& block, Time now, Json& key, Json& value) {
+  blocks_.set_describer([plan](HostId host, const Block& block, Time now, Json& key, Json& value) {
     if (now >= block.end) return;
-    key = to_string(host);
+    key = format_subscriber(plan, host);
     value = {{"kind", get_kind_name(block.kind)},
              {"start", format_time(block.start)},
              {"end", format_time(block.end)}};

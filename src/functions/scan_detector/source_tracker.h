@@ -18,7 +18,8 @@ namespace chainkeeper::scan_detector {
 // constant number of rows.
 class SourceTracker {
  public:
-  explicit SourceTracker(TableSetup& setup);
+  // `plan` names the sources in listings.
+  explicit SourceTracker(TableSetup& setup, const AddressPlan& plan = {});
 
   std::optional<Refusal> execute(const BeginAttempt& operation, Time now);
   std::optional<Detection> execute(const RecordAnswer& operation, Time now);
@@ -60,7 +61,7 @@ class SourceTracker {
   using SourceRow = Table<HostId, Source>::Row;
   using Samples = std::array<Target, kSampleTargetCount>;
 
-  void set_describers();
+  void set_describers(const AddressPlan& plan);
 
   SourceRow find_or_add_source(HostId host, const SourceParameters& parameters, Time now);
   // Returns no row if the outcome of `attempt` does not count.

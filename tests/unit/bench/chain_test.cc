@@ -59,6 +59,26 @@ INSTANTIATE_TEST_SUITE_P(, BuiltinChainTest,
                                          Workload::kMobile),
                          [](const auto& test) { return std::string(get_name(test.param)); });
 
+TEST(MobileTrafficTest, HalfOfTheIpv4FlowsCanPassNat64) {
+  const TrafficOptions traffic{
+      .workload = Workload::kMobile, .flow_count = 30'000, .seed = 3, .nat64_percent = 50};
+  const LoadedChain chain = load_builtin_chain(traffic);
+  const TrafficModel model(traffic, chain.config.plan);
+  double nat64_flow_count = 0;
+  for (std::uint32_t partition = 0; partition < chain.config.plan.partition_count; ++partition) {
+    for (const Subscriber& subscriber : model.population.get_hosts(partition).subscribers) {
+      if ((subscriber.index & kNat64IndexFlag) != 0) nat64_flow_count += subscriber.flow_count;
+    }
+  }
+  EXPECT_NEAR(nat64_flow_count, 30'000 * (1 - kIpv6FlowShare) / 2, 100);
+
+  Report report = run_in_process(chain, model, {150'000, 1ns}, /*thread_count=*/2);
+  const Json summary = make_report_summary(chain, traffic, report);
+
+  EXPECT_EQ(summary["whole_run"]["unintended_drops"], 0);
+  EXPECT_EQ(summary["whole_run"]["events"]["alert"], summary["whole_run"]["signatures_planted"]);
+}
+
 TEST(MobileTrafficTest, TheDetectorParsesEveryProtocolAndNormalizesNothing) {
   const TrafficOptions traffic{Workload::kMobile, 1000, /*seed=*/5};
   const std::string config =

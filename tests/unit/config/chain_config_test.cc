@@ -275,16 +275,17 @@ TEST_F(ChainConfigTest, NamesTheCauseOfAnUnreadableFile) {
   }
 }
 
-TEST_F(ChainConfigTest, AllowsReloadToAppendPublicPrefixesOnly) {
+TEST_F(ChainConfigTest, AllowsReloadToChangePublicPrefixesIfNoAddressMoves) {
   const auto check_change = [&](const std::string& text) {
     check_reload(load_text(make_pool_config("\"198.18.0.0/24\"")).config,
                  parse_chain_config({"next.toml", text}, registry_));
   };
   EXPECT_NO_THROW(check_change(make_pool_config(R"("198.18.0.0/24", "198.19.0.0/24")")));
-  EXPECT_THAT([&] { check_change(make_pool_config(R"("198.19.0.0/24", "198.18.0.0/24")")); },
-              ThrowsMessage<InputError>(HasSubstr("198.18.0.0/24 must stay at index 0")));
+  EXPECT_NO_THROW(check_change(make_pool_config(R"("198.19.0.0/24", "198.18.0.0/24")")));
+  EXPECT_THAT([&] { check_change(make_pool_config(R"("198.19.0.0/31", "198.18.0.0/24")")); },
+              ThrowsMessage<InputError>(HasSubstr(R"(`first_partitions."198.18.0.0/24" = 0`)")));
   EXPECT_THAT([&] { check_change(kFilter); },
-              ThrowsMessage<InputError>(HasSubstr("public_prefixes can only be appended")));
+              ThrowsMessage<InputError>(HasSubstr("198.18.0.0 of 198.18.0.0/24 is in use")));
   EXPECT_THAT([&] { check_change(kFilter + "[cluster]\npartitions = 8"); },
               ThrowsMessage<InputError>(HasSubstr("cluster.partitions cannot change")));
 }

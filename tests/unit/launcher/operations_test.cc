@@ -35,7 +35,8 @@ TEST_F(OperationsTest, ScalesMovesDrainsReloadsAndStops) {
   expect_refusal({"drain", "host:0"}, "store nodes would remain");
 
   const Json version = wait_for_available_status()["config_version"];
-  expect_refusal({"reload", "--config", write_config(R"("198.19.0.0/29")")}, "only be appended");
+  expect_refusal({"reload", "--config", write_config(R"("198.19.0.0/29")")},
+                 "list it in drained_prefixes");
   expect_refusal({"status", "--address=198.19.0.1"}, "neither");
   EXPECT_EQ(wait_for_available_status()["config_version"], version);
   EXPECT_EQ(run_json({"reload", "--config",

@@ -59,7 +59,7 @@ TEST_F(SavedStateTest, RestoresStateAndAppliesACompatibleConfiguration) {
   start_with_block();
   EXPECT_EQ(run_json({"down"})["saved"], true);
   write_config(R"("198.19.0.0/29")");
-  expect_refusal(up, "only be appended");
+  expect_refusal(up, "list it in drained_prefixes");
 
   write_config(R"("198.18.0.0/29", "198.19.0.0/29")");
   EXPECT_EQ(run_json(up)["restored"], true);
@@ -378,7 +378,7 @@ TEST_F(SavedStateTest, RestoresASetWhoseChainFileNoLongerLoads) {
   }
 
   write_config(R"("198.19.0.0/29")");
-  expect_refusal(up, "only be appended");
+  expect_refusal(up, "list it in drained_prefixes");
   write_config();
   EXPECT_EQ(run_json(up)["restored"], true);
   EXPECT_TRUE(is_blocked("100.64.0.7"));
