@@ -77,7 +77,8 @@ else()
   target_link_libraries(chainkeeper_launcher PUBLIC PkgConfig::jemalloc)
 endif()
 
-chainkeeper_add_module(bench bench chainkeeper_gateway chainkeeper_traffic chainkeeper_launcher)
+chainkeeper_add_module(bench bench chainkeeper_collector chainkeeper_gateway chainkeeper_traffic
+  chainkeeper_launcher)
 
 chainkeeper_add_module(cli cli chainkeeper_store chainkeeper_instance chainkeeper_gateway
   chainkeeper_launcher chainkeeper_collector chainkeeper_monitoring chainkeeper_radius

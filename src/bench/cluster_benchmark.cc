@@ -20,6 +20,9 @@ constexpr double kSmallStepFactor = 1.06;
 // One stall of a machine can fail a trial far below the highest rate.
 constexpr int kMaxConsecutiveFailureCount = 2;
 constexpr Duration kStatusTimeout = 60s;
+// The flows are opened in a burst, so their first timers come due in a burst too.
+constexpr Duration kClusterSettlingDuration = 5s;
+constexpr Duration kDurationAfterPowerCut = 5s;
 
 bool is_ready(const ClusterStatus& status) {
   return status.layout && status.is_redundant() &&
@@ -60,9 +63,10 @@ class CoordinatedSession {
     coordinator_.wait_for_generators(options_.generator_count, options_.start_timeout);
     spdlog::info("opening {} flows", model_.options.flow_count);
     coordinator_.open_flows({access_, pack_bundle(chain_.bundle), model_.options, /*partitions=*/{},
-                             options_.flush_interval});
+                             options_.flush_interval, options_.expects_power_cut()});
     measure();
     verify();
+    coordinator_.disconnect_generators();
     return std::move(result_);
   }
 
@@ -99,15 +103,38 @@ class CoordinatedSession {
     Report& report = result_.report;
     std::vector<Scenario> scenarios = options_.scenarios;
     scenarios.insert(scenarios.begin(), options_.rates.size() - scenarios.size(), Scenario::kNone);
+    coordinator_.run_trial({options_.rates.empty() ? options_.search_start_rate : options_.rates[0],
+                            std::min(kClusterSettlingDuration, options_.duration)},
+                           options_.latency_limit);
     for (std::size_t index = 0; index < options_.rates.size(); ++index) {
       const double rate = options_.rates[index];
       coordinator_.run_trial({rate, kWarmUpDuration}, options_.latency_limit);
       report.measurement =
           measure_trial({rate, options_.duration}, options_.latency_limit, scenarios[index]);
+      if (scenarios[index] == Scenario::kPowerCut) check_restart(rate);
     }
     if (options_.search_start_rate > 0) search_highest_rate();
     report.totals = coordinator_.get_totals();
     report.flow_count = coordinator_.get_established_flow_count();
+  }
+
+  // Every group must have restarted from its disks, and must then carry the load without a loss.
+  void check_restart(double rate) {
+    const ClusterStatus status = ControllerClient(options_.etcd, options_.start_timeout)
+                                     .wait_for_status(is_ready, "the cluster had restarted");
+    const auto kept_count = std::ranges::count(status.groups, 0, &GroupStatus::generation);
+    if (kept_count > 0) {
+      result_.scenario_errors.push_back(fmt::format(
+          "{} of {} groups did not restart from their disks", kept_count, status.groups.size()));
+    }
+    const TrialPlan plan{rate, std::min(kDurationAfterPowerCut, options_.duration)};
+    const TrafficTotals traffic =
+        measure_trial(plan, options_.latency_limit, Scenario::kNone).result.traffic;
+    if (traffic.stamped_count != traffic.offered_count) {
+      result_.scenario_errors.push_back(fmt::format("{} of {} packets were lost after the restart",
+                                                    traffic.offered_count - traffic.stamped_count,
+                                                    traffic.offered_count));
+    }
   }
 
   void search_highest_rate() {
@@ -130,12 +157,19 @@ class CoordinatedSession {
     const std::uint64_t scenario_packet_count =
         options_.scenario_packet_count.value_or(get_default_packet_count(scenario));
     std::future<void> scenario_task;
-    if (scenario != Scenario::kNone) {
+    if (withholds_commits(scenario)) {
       scenario_task = std::async(std::launch::async, run_scenario, scenario, scenario_packet_count,
-                                 options_.etcd, plan.duration);
+                                 options_.etcd, plan.duration,
+                                 std::bind_front(&Coordinator::withhold_commits, &coordinator_));
     }
-    Measurement measurement{plan, coordinator_.run_trial(plan, latency_limit)};
-    if (scenario_task.valid()) scenario_task.get();
+    Measurement measurement{
+        plan, coordinator_.run_trial(plan, latency_limit,
+                                     /*bypasses_queues=*/withholds_commits(scenario))};
+    try {
+      if (scenario_task.valid()) scenario_task.get();
+    } catch (const std::runtime_error& error) {
+      result_.scenario_errors.emplace_back(error.what());
+    }
     const TrialResult& result = measurement.result;
     print_trial(plan, result);
 
@@ -151,8 +185,9 @@ class CoordinatedSession {
          list_group_increases(before, after, &GroupStatus::suppressed_operation_count)) {
       measurement.suppressed_operation_count += count;
     }
-    result_.scenario_error += check_scenario(scenario, scenario_packet_count, counters,
+    const std::string error = check_scenario(scenario, scenario_packet_count, counters,
                                              measurement.suppressed_operation_count);
+    if (!error.empty()) result_.scenario_errors.push_back(error);
 
     Json trial = make_traffic_summary(chain_, result.traffic);
     trial.update({{"start_time", format_time(start_time)},
@@ -176,9 +211,18 @@ class CoordinatedSession {
   void verify() {
     Report& report = result_.report;
     spdlog::info("reading the final state");
-    const StoreHistory& history = coordinator_.read_history();
+    coordinator_.read_partitions();
+    // A power cut loses the tables and most events, so nothing can be re-executed across it.
+    if (!options_.expects_power_cut()) coordinator_.read_shards();
+    FindingsReply findings = coordinator_.collect_findings();
+    report.observations = std::move(findings.observations);
     for (const GroupStatus& group : fetch_status().groups) {
       report.state_byte_count += group.state_byte_count;
+    }
+    if (options_.expects_power_cut()) {
+      report.verification = VerificationResult{.violation = findings.lease_violation};
+      result_.checked_block_count = findings.checked_block_count;
+      return;
     }
     const std::uint64_t packet_count = report.totals.sent.packet_count;
     spdlog::info("verifying {} packets; the nodes are no longer needed", packet_count);
@@ -186,7 +230,6 @@ class CoordinatedSession {
     report.verification = coordinator_.verify_history(
         access_.layout, chain_,
         [&](std::uint64_t count) { progress.report_count("verified", count, packet_count); });
-    report.observations.add_history(chain_, history);
   }
 
   const LoadedChain& chain_;

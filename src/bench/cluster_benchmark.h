@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <vector>
 
@@ -28,12 +29,16 @@ struct ClusterBenchmarkOptions {
   Duration flush_interval{};
   Duration start_timeout{};                             // For the nodes and for the generators.
   std::function<void(const Json& trial)> handle_trial;  // Called as soon as a trial has ended.
+
+  bool expects_power_cut() const { return std::ranges::count(scenarios, Scenario::kPowerCut) > 0; }
 };
 
 struct ClusterReport {
   Report report;
-  Duration start_duration{};   // From the last node's first report until the cluster was ready.
-  std::string scenario_error;  // Empty if its condition arose.
+  Duration start_duration{};  // From the last node's first report until the cluster was ready.
+  // After a power cut, instead of a re-execution: the port blocks that LeaseChecker has checked.
+  std::uint64_t checked_block_count = 0;
+  std::vector<std::string> scenario_errors;
 };
 
 // Raises the rate in large steps until a trial fails, and then from the last that held in small

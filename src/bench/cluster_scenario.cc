@@ -10,8 +10,7 @@
 namespace chainkeeper::bench {
 namespace {
 
-// Covers the TCP and key handshakes on a slow network.
-constexpr Duration kDeliveryTime = 500ms;
+constexpr Duration kDeliveryTime = 200ms;
 constexpr Duration kIsolationDuration = std::chrono::hours{24};
 
 // Returns the uncommitted packets that `instances` have received, or all if it is empty.
@@ -39,9 +38,7 @@ class ScenarioRunner {
   ScenarioRunner(const EtcdEndpoints& etcd, Duration timeout)
       : client_(etcd, timeout),
         transport_(find_source_address(etcd.front().address)),
-        status_(client_.fetch_status()) {
-    withhold_commits(timeout);
-  }
+        status_(client_.fetch_status()) {}
 
   void scale_out(std::uint64_t packet_count) {
     const std::uint8_t segment = get_segment_index(*status_.layout, "ids");
@@ -79,21 +76,13 @@ class ScenarioRunner {
     for (const NodeId& instance : instances) {
       transport_.send_message(instance, InjectIsolation{kIsolationDuration});
     }
-    deliver_messages();
     client_.wait_for_status(
         [&](const ClusterStatus& status) {
+          deliver_messages();
           return count_pending_packets(status, segment, instances) == 0 &&
                  count_replayed_packets(status) >= count_replayed_packets(status_) + packet_count;
         },
         "the standbys had replayed the packets");
-  }
-
-  void withhold_commits(Duration duration) {
-    for (const NodeStatus& node : status_.nodes) {
-      if (node.role == NodeRole::kStore)
-        transport_.send_message(node.id, WithholdCommits{duration});
-    }
-    deliver_messages();
   }
 
  private:
@@ -129,15 +118,18 @@ Scenario parse_scenario(std::string_view name) {
   if (name.empty()) return Scenario::kNone;
   if (name == "scale-out") return Scenario::kScaleOut;
   if (name == "long-replay") return Scenario::kLongReplay;
-  throw InputError(fmt::format("--scenario: expected scale-out or long-replay, got \"{}\"", name));
+  if (name == "power-cut") return Scenario::kPowerCut;
+  throw InputError(
+      fmt::format("--scenario: expected scale-out, long-replay or power-cut, got \"{}\"", name));
 }
 
 void run_scenario(Scenario scenario, std::uint64_t packet_count, const EtcdEndpoints& etcd,
-                  Duration timeout) {
+                  Duration timeout, const std::function<void(Duration)>& withhold_commits) {
   ScenarioRunner runner(etcd, timeout);
+  withhold_commits(timeout);
   if (scenario == Scenario::kScaleOut) runner.scale_out(packet_count);
   if (scenario == Scenario::kLongReplay) runner.isolate_instances(packet_count);
-  runner.withhold_commits(0s);
+  withhold_commits(0s);
 }
 
 std::string check_scenario(Scenario scenario, std::uint64_t packet_count,

@@ -14,20 +14,32 @@ namespace {
 
 // A generator gives up by itself on a cluster that is silent, so this only covers its own machine.
 constexpr Duration kReplyTimeout = 600s;
-constexpr std::size_t kHistoryPartBytes = std::size_t{16} << 20U;
 
-void append_history_parts(const StoreHistory& history, std::uint32_t partition,
-                          std::vector<HistoryPart>& parts) {
-  parts.push_back({partition, history.partitions[partition]});
-  std::size_t byte_count = 0;
-  for (const SnapshotPiece& piece : history.final_snapshots.at(GroupId::for_partition(partition))) {
-    if (byte_count >= kHistoryPartBytes) {
-      parts.push_back({partition});
-      byte_count = 0;
+// Returns the partitions, with those of one replica set and of one leader next to each other.
+std::vector<std::uint32_t> order_by_replica_set(const ClusterAccess& access) {
+  std::vector<NodeId> first_members(access.layout.partition_count);
+  for (const GroupRoute& route : access.routes) {
+    if (route.group.is_partition() && !route.members.empty()) {
+      first_members[route.group.index] = std::ranges::min(route.members);
     }
-    parts.back().snapshot_pieces.push_back(piece);
-    byte_count += piece.bytes.size();
   }
+  std::vector<std::uint32_t> partitions = order_by_leader(access);
+  std::ranges::stable_sort(partitions, {},
+                           [&](std::uint32_t index) { return first_members[index]; });
+  return partitions;
+}
+
+// An edge sends its status, and its queries during an outage, to every store node of its access.
+ClusterAccess restrict_access(const ClusterAccess& access, const std::vector<GroupId>& groups) {
+  ClusterAccess restricted{access.layout};
+  std::set<SocketAddress> addresses;
+  for (const GroupRoute& route : access.routes) {
+    if (std::ranges::count(groups, route.group) == 0) continue;
+    restricted.routes.push_back(route);
+    for (const NodeId& member : route.members) addresses.insert(member.address);
+  }
+  restricted.store_addresses.assign(addresses.begin(), addresses.end());
+  return restricted;
 }
 
 }  // namespace
@@ -51,63 +63,81 @@ void Coordinator::wait_for_generators(std::size_t generator_count, Duration time
 }
 
 void Coordinator::open_flows(GeneratorAssignment assignment) {
-  client_.emplace(transport_, assignment.access);
-  collector_.emplace(*client_, assignment.access.layout);
-  const std::vector<std::uint32_t> order = order_by_leader(assignment.access);
-  positions_.resize(order.size());
+  const ClusterAccess access = assignment.access;
+  std::vector<GroupId> shards = access.layout.list_groups();
+  std::erase_if(shards, std::mem_fn(&GroupId::is_partition));
+  client_.emplace(transport_, restrict_access(access, shards));
+  collector_.emplace(*client_, access.layout);
+  collector_->select_groups(std::move(shards));
+  const std::vector<std::uint32_t> order = order_by_replica_set(access);
   std::size_t index = 0;
   for (const NodeId& generator : generators_) {
     assignment.partitions.assign(order.begin() + index * order.size() / generator_count_,
                                  order.begin() + (index + 1) * order.size() / generator_count_);
+    assignment.access = restrict_access(access, list_partition_groups(assignment.partitions));
     transport_.send_message(generator, assignment);
-    partitions_[generator] = assignment.partitions;
     ++index;
   }
   run_step({StepKind::kClosedLoop, time_, kOpeningEndTime});
   time_ = std::max(time_, kOpeningEndTime);
 }
 
-TrialResult Coordinator::run_trial(const TrialPlan& plan, Duration latency_limit) {
-  TrialResult result =
-      run_step({StepKind::kOpenLoop, time_, time_ + plan.duration,
-                static_cast<std::uint64_t>(std::ceil(plan.packets_per_second)), latency_limit});
+TrialResult Coordinator::run_trial(const TrialPlan& plan, Duration latency_limit,
+                                   bool bypasses_queues) {
+  TrialResult result = run_step({StepKind::kOpenLoop, time_, time_ + plan.duration,
+                                 static_cast<std::uint64_t>(std::ceil(plan.packets_per_second)),
+                                 latency_limit, bypasses_queues});
   result.traffic.duration = std::max(result.traffic.duration, plan.duration);
   return result;
 }
 
-const StoreHistory& Coordinator::read_history() {
+void Coordinator::withhold_commits(Duration duration) {
+  withheld_milliseconds_ = static_cast<std::uint32_t>(duration / 1ms);
+}
+
+void Coordinator::read_partitions() {
   run_step({StepKind::kTicks, time_, time_});
-  read_final_history(*collector_, positions_, std::bind_front(&Coordinator::wait_until, this));
-  return collector_->get_history();
+  request_histories();
+}
+
+void Coordinator::read_shards() {
+  read_final_history(*collector_, /*positions=*/{}, [this](const std::function<bool()>& is_done) {
+    wait_until([&] { return is_done() || collector_->awaits_last_events(); });
+    while (!is_done()) request_histories();
+  });
+}
+
+void Coordinator::request_histories() {
+  for (const NodeId& generator : generators_) send_request(generator, HistoryRequest{});
+  wait_for_replies(kReplyTimeout);
+  collector_->set_coverages(std::exchange(coverages_, {}));
+}
+
+FindingsReply Coordinator::collect_findings() {
+  for (const NodeId& generator : generators_) send_request(generator, FindingsRequest{});
+  wait_for_replies(kReplyTimeout);
+  return std::exchange(findings_, {});
+}
+
+void Coordinator::add_findings(FindingsReply reply) {
+  for (auto& [partition, streams] : reply.order_streams) {
+    collector_->get_history().partitions.at(partition).order_streams = std::move(streams);
+  }
+  findings_.observations.merge(reply.observations);
+  if (!findings_.lease_violation) findings_.lease_violation = std::move(reply.lease_violation);
+  findings_.checked_block_count += reply.checked_block_count;
 }
 
 VerificationResult Coordinator::verify_history(
     const ClusterLayout& layout, const LoadedChain& chain,
     const std::function<void(std::uint64_t)>& report_progress) {
-  send_history();
-  VerificationResult result = coordinate_verification(
-      layout, std::array{&chain}, collector_->get_history(), generators_.size(),
-      std::bind_front(&Coordinator::run_round, this), report_progress);
-  for (const NodeId& generator : std::exchange(generators_, {})) transport_.disconnect(generator);
-  return result;
+  return coordinate_verification(layout, std::array{&chain}, collector_->get_history(),
+                                 generators_.size(), std::bind_front(&Coordinator::run_round, this),
+                                 report_progress);
 }
 
-// One part per generator is in flight, which bounds the queue of each connection.
-void Coordinator::send_history() {
-  std::map<NodeId, std::vector<HistoryPart>> parts;
-  std::size_t max_part_count = 0;
-  for (const auto& [generator, partitions] : partitions_) {
-    for (const std::uint32_t partition : partitions) {
-      append_history_parts(collector_->get_history(), partition, parts[generator]);
-    }
-    max_part_count = std::max(max_part_count, parts[generator].size());
-  }
-  for (std::size_t index = 0; index < max_part_count; ++index) {
-    for (const auto& [generator, own_parts] : parts) {
-      if (index < own_parts.size()) send_request(generator, own_parts[index]);
-    }
-    wait_for_replies(kReplyTimeout);
-  }
+void Coordinator::disconnect_generators() {
+  for (const NodeId& generator : std::exchange(generators_, {})) transport_.disconnect(generator);
 }
 
 std::vector<RoundOutput> Coordinator::run_round(std::vector<RoundInput> inputs) {
@@ -130,7 +160,10 @@ void Coordinator::handle_message(const NodeId& from, ByteView message, Monotonic
   }
   const bool is_reply = dispatch(
       message, [&](StepReply reply) { step_replies_.push_back(std::move(reply)); },
-      [](HistoryReceipt) {},
+      [&](const HistoryReply& reply) {
+        for (const auto& [shard, coverage] : reply.coverages) coverages_[shard].merge(coverage);
+      },
+      [&](FindingsReply reply) { add_findings(std::move(reply)); },
       [&](RoundReply reply) { round_outputs_[from] = std::move(reply.output); });
   if (is_reply) awaited_generators_.erase(from);
 }
@@ -155,7 +188,11 @@ MonotonicTime Coordinator::poll(MonotonicTime now) {
 void Coordinator::wait_until(const std::function<bool()>& is_done) {
   while (!is_done()) {
     transport_.run_once(*this, 10ms);
-    if (collector_) collector_->poll();
+    if (const auto milliseconds = withheld_milliseconds_.exchange(std::nullopt)) {
+      for (const NodeId& generator : generators_) {
+        transport_.send_message(generator, CommitWithholding{*milliseconds * 1ms});
+      }
+    }
   }
 }
 
@@ -176,9 +213,6 @@ TrialResult Coordinator::run_step(const StepRequest& request) {
   established_flow_count_ = 0;
   for (const StepReply& reply : std::exchange(step_replies_, {})) {
     result.merge(decode_trial_result(reply.result));
-    for (const auto& [partition, position] : reply.positions) {
-      positions_.at(partition) = position;
-    }
     time_ = std::max(time_, reply.last_due_time);
     established_flow_count_ += reply.established_flow_count;
   }

@@ -15,6 +15,14 @@ void visit_aggregate_fields(auto& result, const auto& visit) {
 
 }  // namespace
 
+std::vector<GroupId> list_partition_groups(const std::vector<std::uint32_t>& partitions) {
+  std::vector<GroupId> groups;
+  groups.reserve(partitions.size());
+  for (const std::uint32_t partition : partitions)
+    groups.push_back(GroupId::for_partition(partition));
+  return groups;
+}
+
 SharedBytes encode_trial_result(const TrialResult& result) {
   ByteWriter writer;
   visit_aggregate_fields(result, [&](const auto& field) { encode(writer, field); });

@@ -3,11 +3,16 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
 #include <vector>
 
+#include "bench/observations.h"
 #include "bench/sender.h"
 #include "protocol/packed_bundle.h"
 #include "verify/distributed_verifier.h"
+#include "verify/history_collector.h"
 
 namespace chainkeeper::bench {
 
@@ -17,8 +22,11 @@ enum class GeneratorMessageType : std::uint8_t {
   kAssignment,
   kStepRequest,
   kStepReply,
-  kHistoryPart,
-  kHistoryReceipt,
+  kCommitWithholding,
+  kHistoryRequest,
+  kHistoryReply,
+  kFindingsRequest,
+  kFindingsReply,
   kRoundRequest,
   kRoundReply,
 };
@@ -32,11 +40,12 @@ struct GeneratorAnnouncement {
 // The first message to a generator. It has no reply.
 struct GeneratorAssignment {
   static constexpr auto kType = GeneratorMessageType::kAssignment;
-  ClusterAccess access;
+  ClusterAccess access;  // With the store nodes of `partitions` only.
   PackedBundle bundle;
   TrafficOptions traffic;
   std::vector<std::uint32_t> partitions;
   Duration flush_interval{};
+  bool expects_power_cut = false;
 };
 
 enum class StepKind : std::uint8_t { kClosedLoop, kOpenLoop, kTicks };
@@ -49,27 +58,46 @@ struct StepRequest {
   Time end;
   std::uint64_t packets_per_second = 0;  // Of all generators together; only for kOpenLoop.
   Duration latency_limit = Duration::max();
+  bool bypasses_queues = false;  // As in TrialControl.
 };
 
 struct StepReply {
   static constexpr auto kType = GeneratorMessageType::kStepReply;
-  SharedBytes result;                                // From encode_trial_result.
-  std::map<std::uint32_t, StampPosition> positions;  // By partition.
+  SharedBytes result;  // From encode_trial_result.
   std::uint64_t established_flow_count = 0;
   Time last_due_time;
 };
 
-// What the store holds for one of the generator's partitions. A snapshot can exceed the size of a
-// message, so a partition has one or more parts. The first ends the traffic.
-struct HistoryPart {
-  static constexpr auto kType = GeneratorMessageType::kHistoryPart;
-  std::uint32_t partition = 0;
-  std::optional<PartitionEvents> events;  // In the first part of a partition.
-  Snapshot snapshot_pieces;
+// The generator passes it on to the store nodes of its partitions, also during a step. It has no
+// reply.
+struct CommitWithholding {
+  static constexpr auto kType = GeneratorMessageType::kCommitWithholding;
+  Duration duration{};  // As in WithholdCommits.
 };
 
-struct HistoryReceipt {
-  static constexpr auto kType = GeneratorMessageType::kHistoryReceipt;
+// The first ends the traffic: the generator reads its partitions' final state, and their events up
+// to it. Each further one makes it read later events.
+struct HistoryRequest {
+  static constexpr auto kType = GeneratorMessageType::kHistoryRequest;
+};
+
+struct HistoryReply {
+  static constexpr auto kType = GeneratorMessageType::kHistoryReply;
+  OrderCoverages coverages;
+};
+
+// Follows the last HistoryRequest.
+struct FindingsRequest {
+  static constexpr auto kType = GeneratorMessageType::kFindingsRequest;
+};
+
+struct FindingsReply {
+  static constexpr auto kType = GeneratorMessageType::kFindingsReply;
+  std::map<std::uint32_t, std::vector<OrderStream>> order_streams;  // By partition.
+  Observations observations;
+  // Of LeaseChecker, with `expects_power_cut`.
+  std::optional<std::string> lease_violation;
+  std::uint64_t checked_block_count = 0;
 };
 
 // One round of the verification.
@@ -82,6 +110,8 @@ struct RoundReply {
   static constexpr auto kType = GeneratorMessageType::kRoundReply;
   RoundOutput output;
 };
+
+std::vector<GroupId> list_partition_groups(const std::vector<std::uint32_t>& partitions);
 
 SharedBytes encode_trial_result(const TrialResult& result);
 // Throws DecodeError.

@@ -38,17 +38,25 @@ void Observations::add_counters(const FunctionType& type, const FunctionExecutor
 // visit_state_rows would describe every flow of the NAT too, which takes longer than the run.
 void Observations::add_history(const LoadedChain& chain, const StoreHistory& history) {
   const std::array chains{&chain};
-  for (std::uint32_t partition = 0; partition < history.partitions.size(); ++partition) {
+  for (const auto& [group, snapshot] : history.final_snapshots) {
+    if (!group.is_partition()) continue;
+    const std::uint32_t partition = group.index;
     for (const FunctionEvent& event : history.partitions[partition].events) add_event(event);
     for (std::uint32_t function = 0; function < chain.types.size(); ++function) {
       if (!is_ids(chain.types[function])) continue;
       const auto executor =
           make_function_executor(chains, chain.version, partition, function, /*random_seed=*/0);
-      load_pages(history.final_snapshots.at(GroupId::for_partition(partition)), function,
-                 executor->get_tables());
+      load_pages(snapshot, function, executor->get_tables());
       add_counters(chain.types[function], *executor);
     }
   }
+}
+
+void Observations::merge(const Observations& other) {
+  for (const auto& [type, count] : other.event_counts) event_counts[type] += count;
+  planted_alert_count += other.planted_alert_count;
+  ids_payload_byte_count += other.ids_payload_byte_count;
+  ids_inspected_byte_count += other.ids_inspected_byte_count;
 }
 
 }  // namespace chainkeeper::bench

@@ -22,7 +22,10 @@ struct Observations {
   // Adds the counters of one partition, if `executor` is that of an IDS.
   void add_counters(const FunctionType& type, const FunctionExecutor& executor);
 
+  // Adds the partitions whose final snapshots `history` has.
   void add_history(const LoadedChain& chain, const StoreHistory& history);
+
+  void merge(const Observations& other);
 };
 
 }  // namespace chainkeeper::bench

@@ -139,6 +139,7 @@ void Sender::handle_outcome(std::uint32_t partition, const Outcome& outcome) {
   const bool is_added = traffic.awaits_added_packet();
   const Time due_time = traffic.handle_outcome(outcome);
   const Duration latency = (datagram_time_ - control_->wall_start) - (due_time - control_->start);
+  if (observers_.handle_outcome) observers_.handle_outcome(partition, outcome, latency);
   if (control_->overload) [[unlikely]] {
     TrafficTotals& totals = is_added ? result_.overload.get_added() : get_phase_totals(due_time);
     ++totals.offered_count;
@@ -193,9 +194,11 @@ bool Sender::send_packets(PartitionTraffic& traffic, Time end, std::uint64_t max
   const auto allocate = [&](RecordKind kind, Time time, std::size_t byte_count) {
     return edge.append_record(partition, kind, due_time = time, byte_count);
   };
+  const bool bypasses_queues =
+      max_pending_count != kOpenLoopPendingCount || control_->bypasses_queues;
   std::uint32_t packet_count = 0;
   for (; packet_count < kMaxBurstPacketCount && edge.has_capacity(partition); ++packet_count) {
-    if (max_pending_count != kOpenLoopPendingCount || edge.is_bypassed(partition)) [[likely]] {
+    if (bypasses_queues || edge.is_bypassed(partition)) [[likely]] {
       if (!traffic.get_stream().write_next(end, allocate)) break;
       traffic.record_sent_packet(traffic.take_stream_packet(due_time));
     } else if (!offer_packet(traffic, end)) {
@@ -297,6 +300,7 @@ void Sender::receive_outcomes(Duration max_wait) {
   const std::uint64_t pending_count = client_.get_edge().get_pending_count();
   transport_.run_once(*this, max_wait);
   const MonotonicTime now = get_monotonic_time();
+  if (observers_.poll) observers_.poll(now);
   if (pending_count == 0) idle_time_ = now;
   if (now - std::max(outcome_time_, idle_time_) > kOutcomeTimeout) {
     throw std::runtime_error(fmt::format("{} packets have had no outcome for {} s", pending_count,

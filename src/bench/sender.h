@@ -3,6 +3,7 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <functional>
 #include <vector>
 
 #include "bench/partition_traffic.h"
@@ -45,6 +46,15 @@ struct TrialControl {
   std::atomic<std::uint64_t> late_count = 0;
   std::atomic<bool> is_aborted = false;  // After an error in any thread.
   std::optional<OverloadPlan> overload;
+  // A backlog then grows inside the cluster, up to its window, instead of in the edge's queues.
+  bool bypasses_queues = false;
+};
+
+// Either may be empty.
+struct SenderObservers {
+  std::function<void(std::uint32_t partition, const Outcome& outcome, Duration latency)>
+      handle_outcome;
+  std::function<void(MonotonicTime now)> poll;  // After each iteration of the event loop.
 };
 
 // Sends the traffic of some partitions, and receives their outcomes. One thread at a time runs it.
@@ -54,6 +64,10 @@ class Sender final : private Node {
  public:
   Sender(const ClusterAccess& access, const SenderOptions& options,
          std::vector<PartitionTraffic*> partitions);
+
+  ClusterClient& get_client() { return client_; }
+  Transport& get_transport() { return transport_; }
+  void set_observers(SenderObservers observers) { observers_ = std::move(observers); }
 
   void set_flush_interval(Duration interval) { flush_interval_ = interval; }
   // A higher limit than the default raises EdgeOptions::target_delay in proportion.
@@ -68,6 +82,10 @@ class Sender final : private Node {
 
   // Advances every partition to `control.end`.
   TrialResult send_ticks(TrialControl& control);
+
+  // Runs one iteration of the event loop. Between trials, that serves the other users of the
+  // client.
+  void receive_outcomes(Duration max_wait);
 
   // Returns the time of the last open-loop trial in which this sender was not waiting.
   Duration get_busy_time() const { return busy_time_; }
@@ -90,7 +108,6 @@ class Sender final : private Node {
   bool send_overload(Duration offset);
   TrafficTotals& get_phase_totals(Time due_time);
   bool has_sent_all() const;
-  void receive_outcomes(Duration max_wait);
   TrialResult finish_trial(std::uint64_t unsent_count = 0);
 
   Duration flush_interval_;
@@ -101,6 +118,7 @@ class Sender final : private Node {
   std::vector<PartitionTraffic*> partitions_;
   std::vector<PartitionTraffic*> partitions_by_index_;  // Null for those of other senders.
 
+  SenderObservers observers_;
   TrialControl* control_ = nullptr;
   TrialResult result_;
   StreamCounters initial_counters_;

@@ -1,5 +1,6 @@
 // `bench-cluster` and `bench-generator`: the benchmark on separate machines.
-#include <cstdio>
+#include <algorithm>
+#include <functional>
 
 #include <fmt/format.h>
 
@@ -91,23 +92,33 @@ LoadedChain load_builtin_chain(const CoordinatorFlags& flags, const bench::Traff
   return load_chain(bench::make_builtin_chain(traffic, options), registry);
 }
 
+// The line must outlast a run that fails later.
+void print_result_line(const char* key, const Json& value) {
+  print_json({{key, value}});
+  flush_standard_output();
+}
+
 int run_coordinator(CoordinatorFlags& flags, const FunctionRegistry& registry) {
   check_flags(flags);
   apply_defaults(flags);
   bench::TrafficOptions traffic = make_traffic_options(
       flags.workload, bench::get_default_flow_count(bench::parse_workload(flags.workload.name)));
-  traffic.keeps_translated_flows = !flags.scenarios.empty();
+  traffic.keeps_translated_flows =
+      std::ranges::any_of(flags.benchmark.scenarios, bench::withholds_commits);
+  const bool expects_power_cut = flags.benchmark.expects_power_cut();
+  if (expects_power_cut && !bench::runs_as_deployed(traffic.workload)) {
+    throw InputError("--scenario power-cut needs --workload mobile");
+  }
   const LoadedChain chain = load_builtin_chain(flags, traffic, registry);
   flags.benchmark.etcd = get_etcd_endpoints(flags.cluster);
-  flags.benchmark.handle_trial = [](const Json& trial) {
-    print_json({{"trial", trial}});
-    std::fflush(stdout);
-  };
+  flags.benchmark.handle_trial = std::bind_front(print_result_line, "trial");
   const bench::TrafficModel model(traffic, chain.config.plan);
   const bench::ClusterReport result = bench::run_cluster_benchmark(chain, model, flags.benchmark);
 
-  std::vector<std::string> errors = bench::check_expected_counts(chain, result.report);
-  if (!result.scenario_error.empty()) errors.push_back(result.scenario_error);
+  std::vector<std::string> errors;
+  // A power cut loses the alerts that no generator has read.
+  if (!expects_power_cut) errors = bench::check_expected_counts(chain, result.report);
+  errors.insert(errors.end(), result.scenario_errors.begin(), result.scenario_errors.end());
   if (const auto violation = result.report.verification.value_or(VerificationResult{}).violation) {
     errors.insert(errors.begin(), *violation);
   }
@@ -118,6 +129,8 @@ int run_coordinator(CoordinatorFlags& flags, const FunctionRegistry& registry) {
     summary.erase(key);
   }
   summary["ready_seconds"] = std::chrono::duration<double>(result.start_duration).count();
+  summary["verification_method"] = expects_power_cut ? "leases" : "re-execution";
+  if (expects_power_cut) summary["checked_port_blocks"] = result.checked_block_count;
   if (!errors.empty()) summary.update({{"verified", false}, {"error", errors.front()}});
   print_json(summary);
   return errors.empty() ? kExitSuccess : kExitFailure;
@@ -147,10 +160,11 @@ void add_coordinator_command(Command& program, const FunctionRegistry& registry)
   command.add_option("--rate PPS", options.rates,
                      "Packets per second of one trial; may be repeated");
   command.add_option("--duration TIME", options.duration, "Length of such a trial; default 20s");
-  command.add_option("--scenario NAME", flags.scenarios,
-                     "Run `scale-out` or `long-replay` in the last --rate trial, or if repeated in "
-                     "the last trials; the nodes need "
-                     "--allow-fault-injection");
+  command.add_option(
+      "--scenario NAME", flags.scenarios,
+      "Run `scale-out` or `long-replay` in the last --rate trial, or if repeated in "
+      "the last trials; the nodes need --allow-fault-injection. With `power-cut`, you cut the "
+      "power of all store nodes during that trial, and start them again");
   command.add_option("--scenario-packets N", options.scenario_packet_count,
                      "Packets that must be in flight; default 50000, or 1000000 for `long-replay`");
   command.add_option("--search-from PPS", options.search_start_rate,
@@ -183,9 +197,12 @@ void add_cluster_bench_commands(Command& program, const FunctionRegistry& regist
   auto& coordinator = command.create_options<SocketAddress>();
   command.add_required_option("--coordinator HOST:PORT", coordinator,
                               "The --listen address of `bench-cluster`");
-  command.set_footer("Uses one thread, and exits when it has verified its traffic.");
+  command.set_footer(
+      "Uses one thread, prints one line of JSON for each second of traffic, and exits when it has "
+      "verified that traffic.");
   command.set_action([&coordinator, &registry] {
-    bench::run_remote_generator(find_source_address(coordinator), coordinator, registry);
+    bench::run_remote_generator(find_source_address(coordinator), coordinator, registry,
+                                std::bind_front(print_result_line, "second"));
     return kExitSuccess;
   });
 }

@@ -21,6 +21,11 @@ void EventReader::start(EventHandler handler, const std::vector<Cursor>& cursors
   }
 }
 
+void EventReader::select_partitions(const std::vector<std::uint32_t>& partitions) {
+  for (Log& log : logs_) log.is_selected = false;
+  for (const std::uint32_t partition : partitions) logs_.at(partition).is_selected = true;
+}
+
 void EventReader::set_collector(CollectorInfo collector, EventRangeHandler handler) {
   collector_ = std::move(collector);
   handle_range_ = std::move(handler);
@@ -129,6 +134,7 @@ void EventReader::assign_partitions(Duration interval, MonotonicTime now) {
   for (auto& [id, peer] : peers_) peer.partitions.clear();
   for (std::size_t partition = 0; partition < logs_.size(); ++partition) {
     Log& log = logs_[partition];
+    if (!log.is_selected) continue;
     if (log.awaits_reply) log.silence += interval;
     log.is_active &= log.silence < kLeaderTimeout;
     const GroupId group = GroupId::for_partition(partition);

@@ -37,6 +37,9 @@ class EventReader {
   // Starts reading. `cursors` is empty, or has one for each partition.
   void start(EventHandler handler, const std::vector<Cursor>& cursors = {});
 
+  // Reads only `partitions`. Their leaders get requests at the same rate as before.
+  void select_partitions(const std::vector<std::uint32_t>& partitions);
+
   // Makes this reader a collector, for whose acknowledgements the partitions wait.
   void set_collector(CollectorInfo collector, EventRangeHandler handler);
   void set_collector_problem(std::string problem) { collector_.problem = std::move(problem); }
@@ -71,6 +74,7 @@ class EventReader {
     EventPosition acknowledged;
     std::optional<EventPosition> checkpoint;  // The latest that the cursor has reached.
     ImagePosition flushed_position;
+    bool is_selected = true;
     bool is_active = false;
     bool awaits_reply = false;
     Duration silence{};  // Counted in polls, so a stall of this process adds nothing.

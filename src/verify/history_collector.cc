@@ -1,5 +1,7 @@
 #include "verify/history_collector.h"
 
+#include <utility>
+
 namespace chainkeeper {
 
 HistoryCollector::HistoryCollector(ClusterClient& client, const ClusterLayout& layout,
@@ -15,14 +17,29 @@ HistoryCollector::HistoryCollector(ClusterClient& client, const ClusterLayout& l
   });
 }
 
+void HistoryCollector::select_groups(std::vector<GroupId> groups) {
+  groups_ = std::move(groups);
+  std::vector<std::uint32_t> partitions;
+  for (const GroupId& group : groups_) {
+    if (group.is_partition()) partitions.push_back(group.index);
+  }
+  client_.get_event_reader().select_partitions(partitions);
+}
+
+void HistoryCollector::set_coverages(const OrderCoverages& coverages) {
+  for (const auto& [shard, coverage] : coverages) {
+    if (std::exchange(coverages_[shard], coverage) != coverage) ++progress_count_;
+  }
+}
+
 void HistoryCollector::read_final_state(const std::vector<StampPosition>& positions) {
   step_ = Step::kPartitionSnapshots;
-  for (std::size_t partition = 0; partition < layout_.partition_count; ++partition) {
-    read_snapshot(GroupId::for_partition(partition),
-                  [position = positions.at(partition)](const Snapshot& snapshot) {
-                    const auto summary = read_summary<PartitionSummary>(snapshot);
-                    return StampPosition{summary.next_sequence, summary.time} >= position;
-                  });
+  for (const GroupId& group : groups_) {
+    if (!group.is_partition()) continue;
+    read_snapshot(group, [position = positions.at(group.index)](const Snapshot& snapshot) {
+      const auto summary = read_summary<PartitionSummary>(snapshot);
+      return StampPosition{summary.next_sequence, summary.time} >= position;
+    });
   }
 }
 
@@ -37,8 +54,10 @@ bool HistoryCollector::poll() {
   if (step_ == Step::kEventsUpToPartitions && !find_missing_events()) read_shard_snapshots();
   if (step_ == Step::kShardSnapshots && !find_missing_snapshot()) step_ = Step::kEventsUpToShards;
   if (step_ != Step::kEventsUpToShards || find_missing_events()) return false;
-  for (std::size_t partition = 0; partition < layout_.partition_count; ++partition) {
-    history_.partitions[partition].end_time = *client_.get_event_reader().get_end_time(partition);
+  for (const GroupId& group : groups_) {
+    if (!group.is_partition()) continue;
+    history_.partitions[group.index].end_time =
+        *client_.get_event_reader().get_end_time(group.index);
   }
   step_ = Step::kComplete;
   return true;
@@ -56,10 +75,8 @@ void HistoryCollector::handle_event(std::uint32_t partition, LoggedEvent&& event
   if (step_ == Step::kComplete || std::holds_alternative<StoreEvent>(event)) return;
   if (!std::holds_alternative<ProgressStamp>(event)) ++progress_count_;
   if (const auto* order = std::get_if<SharedOrder>(&event)) {
-    OrderCoverage& coverage = coverages_[GroupId::for_shard(order->function_id, order->shard)];
-    coverage.operation_count += order->operation_count;
-    coverage.end_position =
-        std::max(coverage.end_position, order->first_position + order->operation_count);
+    coverages_[GroupId::for_shard(order->function_id, order->shard)].merge(
+        {order->operation_count, order->first_position + order->operation_count});
   }
   history_.partitions[partition].add_event(std::move(event));
 }

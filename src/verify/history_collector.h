@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -8,6 +10,21 @@
 #include "verify/history.h"
 
 namespace chainkeeper {
+
+// The operations of one shard that the events received so far account for.
+struct OrderCoverage {
+  std::uint64_t operation_count = 0;
+  std::uint64_t end_position = 0;
+
+  void merge(const OrderCoverage& other) {
+    operation_count += other.operation_count;
+    end_position = std::max(end_position, other.end_position);
+  }
+
+  friend bool operator==(const OrderCoverage&, const OrderCoverage&) = default;
+};
+
+using OrderCoverages = std::map<GroupId, OrderCoverage>;  // By shard.
 
 // Reads the events and the final snapshots of a cluster. It performs no I/O: the caller drives
 // `client`, and calls poll after each step.
@@ -23,6 +40,16 @@ class HistoryCollector {
     layout_ = layout;
     groups_ = layout.list_groups();
   }
+
+  // Reads only `groups`, so that several collectors can divide a cluster. The one that has the
+  // shards needs set_coverages with the sum of the others' coverages.
+  void select_groups(std::vector<GroupId> groups);
+  const OrderCoverages& get_coverages() const { return coverages_; }
+  void set_coverages(const OrderCoverages& coverages);
+  // Returns whether all snapshots have arrived, and only later events can complete the history.
+  bool awaits_last_events() const { return step_ == Step::kEventsUpToShards; }
+  // Lets a complete history grow again, until the next poll that returns true.
+  void resume_reading() { step_ = Step::kEventsUpToShards; }
 
   // Starts reading snapshots that are at or after `positions`, which is by partition. Call it once,
   // after the last outcome.
@@ -49,12 +76,6 @@ class HistoryCollector {
     kComplete,
   };
 
-  // The operations of one shard that the events received so far account for.
-  struct OrderCoverage {
-    std::uint64_t operation_count = 0;
-    std::uint64_t end_position = 0;
-  };
-
   void handle_event(std::uint32_t partition, LoggedEvent&& event);
   void read_snapshot(const GroupId& group, std::function<bool(const Snapshot&)> is_recent);
   void read_shard_snapshots();
@@ -67,7 +88,7 @@ class HistoryCollector {
   bool acknowledges_events_;
   Step step_ = Step::kTraffic;
   StoreHistory history_;
-  std::map<GroupId, OrderCoverage> coverages_;
+  OrderCoverages coverages_;
   std::uint64_t progress_count_ = 0;
 };
 

@@ -63,7 +63,15 @@ TEST_F(ClusterBenchTest, VerifiesTheTrialsOfSeveralGenerators) {
   EXPECT_GE(summary["concurrent_flows"], 5000);
   EXPECT_NEAR(lines[0]["trial"]["packets"]["offered"], 2000, 10);
   EXPECT_NEAR(lines[1]["trial"]["packets"]["offered"], 8000, 10);
-  for (RunningProgram& generator : generators) EXPECT_EQ(generator.wait_for_exit().exit_status, 0);
+  for (RunningProgram& generator : generators) {
+    const ProgramResult generator_result = generator.wait_for_exit();
+    EXPECT_EQ(generator_result.exit_status, 0);
+    std::uint64_t outcome_count = 0;
+    for (const Json& line : parse_lines(generator_result)) {
+      outcome_count += line.at("second").at("outcomes").get<std::uint64_t>();
+    }
+    EXPECT_GT(outcome_count, 0);
+  }
 }
 
 TEST_F(ClusterBenchTest, VerifiesMobileTraffic) {
@@ -97,6 +105,14 @@ TEST_F(ClusterBenchTest, FailsIfTheScenarioLacksItsPackets) {
 
   EXPECT_EQ(result.exit_status, 1);
   EXPECT_NE(result.standard_error.find("1000000 packets were in flight"), std::string::npos);
+}
+
+TEST_F(ClusterBenchTest, FailsIfNoPowerCutHappens) {
+  const ProgramResult result =
+      run_benchmark({"--workload=mobile", "--rate=1000", "--duration=1s", "--scenario=power-cut"});
+
+  EXPECT_EQ(result.exit_status, 1);
+  EXPECT_NE(result.standard_error.find("did not restart from their disks"), std::string::npos);
 }
 
 TEST(ClusterBenchFlagsTest, RefusesMoreGeneratorsThanPartitions) {
