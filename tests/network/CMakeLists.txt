@@ -9,7 +9,25 @@ function(chainkeeper_add_fault_cases duration_seconds)
   endforeach()
 endfunction()
 
+# With the generated rules. A busy machine may shed packets.
+function(chainkeeper_add_rehearsal faults)
+  add_test(NAME ScaleRehearsal.${faults} COMMAND env -u CHAINKEEPER_CAPTURES
+    ${PROJECT_SOURCE_DIR}/scripts/scale-rehearsal --program $<TARGET_FILE:chainkeeper>
+    --emulator $<TARGET_FILE:link_emulator> --faults ${faults} --flows 2000 --rate 1000
+    --allow-loss ${ARGN})
+  set_tests_properties(ScaleRehearsal.${faults} PROPERTIES SKIP_RETURN_CODE 77 PROCESSORS 4
+    TIMEOUT 900 LABELS cluster)
+endfunction()
+
 if(NOT CHAINKEEPER_SANITIZE)
+  add_executable(link_emulator link_emulator.cc)
+  target_link_libraries(link_emulator PRIVATE chainkeeper_base)
+  chainkeeper_add_rehearsal(none --hosts 12 --partitions 12 --generators 4 --duration 1)
+  foreach(faults schedule power-cut)
+    chainkeeper_add_rehearsal(${faults} --hosts 6 --partitions 6 --generators 2 --duration 8
+      --steady-trials 0)
+  endforeach()
+
   chainkeeper_add_fault_cases(7 all-all-fragments gateway-stores-large gateway-leader-full
     gateway-stores-full leader-function-tcp shard_leader-function-full rack_a-rack_b-full)
   # TCP's retransmissions from 200 ms on would come after 13 and 26 s.
