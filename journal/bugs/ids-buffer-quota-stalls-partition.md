@@ -10,5 +10,6 @@
   Indexing all flows of an older save at once could exceed the size of a result, so the scan stays until none of those lacks an entry.
 - **Remaining:** A subscriber's own limit still searches that subscriber's flows, at most `max_flows_per_host` in each pool.
 - **Test:** `IdsBufferQuotaTest`, and `IdsFileRangeTest.AFullSharedAccountEvictsOnlyAsManyFilesAsItAdds`.
+- **Later:** For flows, a [clock hand](../ids-flow-state.md) has replaced the queues.
 - **Cost:** Outside the quota, a flow with buffers has a row of 32 bytes (56 for IPv6). Once idle it has 176 more per resource, and a
   partial file has 128. Each queue that is not empty has a sentinel row.
