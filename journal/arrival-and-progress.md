@@ -52,4 +52,4 @@ applied no result samples all tables for one step. It cannot bound equal deadlin
   limiter must drop the second, so both arrive when they are read. VXLAN has the socket's timestamps, and the XDP program writes one into the frame.
 - **A delay of over `--edge-timeout`.** Rows cannot wait forever in finite memory. Older packets count as lost.
 
-**Independent model-run review:** checked; the first and third proofs hold. The second is **no inherent limit:** the kernel knows the times, and a packet socket or a tc program could report them (`TunInterfacesKnownIssueTest`). Nor are large batches of exact timers one (`TimerBatchKnownIssueTest`).
+**Independent model-run review:** checked; the first and third proofs hold. The second is **no inherent limit:** the kernel knows the times, and a packet socket or a tc program could report them ([fixed later](gateway-arrival-order.md)). Nor are large batches of exact timers one (`TimerBatchKnownIssueTest`).

@@ -29,7 +29,7 @@ which is the most that is possible, at one core's rate; `--threads 1` selects th
 
 **Safe side:** nothing is lost, the order within an outer port is kept, and P3 starts at the stamp.
 **Test:** `VxlanInterfacesTest.OneThreadReadsTheFramesOfAnOuterSourcePortInOrder`.
-**Independent model-run review:** checked; **no inherent limit.** The proof is about the sender's order, and the bug is the loss of the arrival order, which one reader keeps. It stays open as `VxlanInterfacesKnownIssueTest`.
+**Independent model-run review:** checked; **no inherent limit.** The proof is about the sender's order, and the bug is the loss of the arrival order, which one reader keeps. It was [fixed later](gateway-arrival-order.md).
 
 ## A second gateway on the same TUN devices
 

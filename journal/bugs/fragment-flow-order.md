@@ -19,7 +19,7 @@ address would get nothing, so a paused or stopping one would lose all of a route
 of its receive queue, and two queues keep no common order, so only the adapter's hash can fix it.
 
 **Test:** `TunInterfacesTest.OneThreadReadsTheWholePacketsAndTheFragmentsOfAFlow`, which needs root.
-The rest is `VxlanInterfacesKnownIssueTest`; [why it is no inherent limit](../recovery-limits.md).
+VXLAN and AF_XDP were fixed later, by [merging the queues by arrival time](../gateway-arrival-order.md).
 
 **Rerun:** The reproducer passes.
 

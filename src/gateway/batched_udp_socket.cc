@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <array>
-#include <chrono>
 
 #include "net/ancillary_data.h"
 #include "net/node.h"
@@ -64,16 +63,12 @@ std::size_t BatchedUdpSocket::receive_datagrams(std::size_t max_count,
     }
     const int count = recvmmsg(socket_.get(), messages.data(), messages.size(), 0, nullptr);
     if (count <= 0) break;
-    const Time wall_time = std::chrono::system_clock::now();
-    const MonotonicTime read_time = get_monotonic_time();
+    converter_.read_clocks();
     for (int index = 0; index < count; ++index) {
       msghdr& header = messages[index].msg_hdr;
-      // Timestamps are on the wall clock. The bounds limit the effect of a step.
       arrival_time_.reset();
       if (const auto stamp = find_ancillary_value<timespec>(header, SOL_SOCKET, SCM_TIMESTAMPNS)) {
-        const Time time{std::chrono::seconds{stamp->tv_sec} + Duration{stamp->tv_nsec}};
-        arrival_time_ = min_arrival_time_ =
-            std::clamp(read_time - (wall_time - time), min_arrival_time_, read_time);
+        arrival_time_ = converter_.convert_timestamp(*stamp);
       }
       // The kernel joins only datagrams with equal ECN fields.
       const std::size_t segment_byte_count =

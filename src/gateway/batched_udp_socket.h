@@ -14,6 +14,7 @@
 #include "base/node_id.h"
 #include "chainkeeper/bytes.h"
 #include "gateway/ecn.h"
+#include "gateway/kernel_time.h"
 #include "net/file_descriptor.h"
 
 namespace chainkeeper {
@@ -75,7 +76,7 @@ class BatchedUdpSocket {
   std::vector<std::uint8_t> receive_buffer_;
   std::vector<SendQueue> send_queues_;
   std::optional<MonotonicTime> arrival_time_;
-  MonotonicTime min_arrival_time_;  // That of the previous datagram.
+  KernelTimeConverter converter_;
   std::uint32_t receive_drop_total_ = 0;
   std::uint64_t send_failure_count_ = 0;
 };

@@ -46,7 +46,7 @@ void HandoffQueue::set_polled(bool is_polled) {
   if (!is_polled && !queued_buffers_.empty()) wake_consumer();
 }
 
-void HandoffQueue::consume_buffers(absl::FunctionRef<void(ByteView)> consume) {
+void HandoffQueue::consume_buffers(absl::FunctionRef<void(ByteWriter&)> consume) {
   eventfd_t wake_count = 0;
   eventfd_read(event_.get(), &wake_count);
   {
@@ -55,7 +55,7 @@ void HandoffQueue::consume_buffers(absl::FunctionRef<void(ByteView)> consume) {
     queued_byte_count_ = 0;
     consumed_arrival_time_ = std::exchange(queued_arrival_time_, MonotonicTime::max());
   }
-  for (const ByteWriter& buffer : consumed_buffers_) consume(buffer.get_view());
+  for (ByteWriter& buffer : consumed_buffers_) consume(buffer);
   {
     const std::lock_guard lock(mutex_);
     for (ByteWriter& buffer : consumed_buffers_) {

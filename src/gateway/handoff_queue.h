@@ -29,8 +29,8 @@ class HandoffQueue {
   // While `is_polled`, push_buffer does not wake the consumer.
   void set_polled(bool is_polled);
 
-  // Only for the consumer's thread.
-  void consume_buffers(absl::FunctionRef<void(ByteView)> consume);
+  // Only for the consumer's thread. `consume` may exchange a buffer for another.
+  void consume_buffers(absl::FunctionRef<void(ByteWriter&)> consume);
   // Returns the earliest `arrival_time` of the buffers that consume_buffers is passing on.
   MonotonicTime get_consumed_arrival_time() const { return consumed_arrival_time_; }
 

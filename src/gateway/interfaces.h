@@ -49,6 +49,14 @@ class Interfaces {
   // For the PacketHandler: returns when the kernel received the packet, if it tells.
   virtual std::optional<MonotonicTime> get_arrival_time() const { return std::nullopt; }
 
+  // Returns whether the packets of one flow can arrive on several descriptors, of any threads. Each
+  // descriptor then yields its packets in the order of their arrival times.
+  virtual bool splits_flows() const { return false; }
+
+  // With splits_flows: returns whether the last receive_packets ended at its limit. The unread
+  // packets have then arrived after get_arrival_time().
+  virtual bool has_unread_packets() const { return false; }
+
   // Returns how often a receive queue may have overflowed, if the kernel does not count that.
   virtual std::uint64_t count_possible_overflows() const { return 0; }
 

@@ -6,7 +6,7 @@
 namespace chainkeeper {
 
 ProgressBoard::ProgressBoard(std::size_t thread_count, MonotonicTime now)
-    : has_reported_(thread_count) {
+    : input_watermarks_(thread_count), has_reported_(thread_count) {
   result_.common.own.add_pending_packet(now);
 }
 

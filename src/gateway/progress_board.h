@@ -3,6 +3,7 @@
 #include <mutex>
 #include <vector>
 
+#include "gateway/input_watermarks.h"
 #include "protocol/edge_status.h"
 
 namespace chainkeeper {
@@ -21,7 +22,10 @@ class ProgressBoard {
   void add_report(std::size_t thread_index, const EdgeProgress& progress);
   EdgeProgress get_progress() const;
 
+  InputWatermarks& get_input_watermarks() { return input_watermarks_; }
+
  private:
+  InputWatermarks input_watermarks_;
   mutable std::mutex mutex_;
   std::vector<bool> has_reported_;  // In the current round, by thread.
   EdgeProgress current_round_;

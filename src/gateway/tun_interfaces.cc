@@ -14,6 +14,7 @@
 #include <spdlog/spdlog.h>
 
 #include "chainkeeper/config.h"
+#include "gateway/arrival_log.h"
 #include "gateway/host_network.h"
 #include "gateway/offload.h"
 #include "net/file_descriptor.h"
@@ -44,6 +45,8 @@ struct TunDevice {
   // Without a steering program it is detached, because a write to an attached queue then moves the
   // flow's replies there, which can reorder them. Otherwise it is a duplicate of `queue`.
   FileDescriptor send_queue;
+  std::shared_ptr<ArrivalLog> arrival_log;  // Of the whole device.
+  ArrivalLog::Cursor cursor = 0;
   std::size_t mtu = 0;
   bool has_udp_offload = false;
 };
@@ -135,7 +138,11 @@ std::vector<TunDevice> open_device(const TunOptions& options, std::size_t thread
   request.ifr_mtu = static_cast<int>(options.mtu);
   if (options.mtu != 0) control_device(SIOCSIFMTU, request, "set the MTU");
   set_device_up(options.device, true);
+  // It also has the packets of other gateways, and those that a full queue drops.
+  const auto arrival_log = std::make_shared<ArrivalLog>(
+      options.device, std::max<std::size_t>(2 * thread_count, 8) * kDeviceQueueLength);
   for (TunDevice& device : devices) {
+    device.arrival_log = arrival_log;
     device.mtu = get_device_mtu(options.device);
     device.has_udp_offload = has_udp_offload;
   }
@@ -179,10 +186,13 @@ class TunInterfaces final : public Interfaces {
       ++packet_count;
       handle_packet(side, packet);
     };
+    TunDevice& device = devices_[side];
+    const ArrivalLog::Cursor log_end = device.arrival_log->get_end();
     while (packet_count < kMaxReceiveBatchPackets) {
       const ssize_t byte_count = read(descriptor, buffer_.data(), buffer_.size());
       if (byte_count < 0 && errno == EAGAIN) {
         consecutive_read_counts_[side] = 0;
+        device.cursor = std::max(device.cursor, log_end);
         return;
       }
       // Only a queue that yields its whole length without being empty can have been full.
@@ -190,16 +200,20 @@ class TunInterfaces final : public Interfaces {
       check_system_call(byte_count, side == Side::kInside ? "cannot read the inside TUN device"
                                                           : "cannot read the outside TUN device");
       // The kernel returns the full size of a packet that does not fit.
+      const MutableByteView packet = MutableByteView(buffer_)
+                                         .first(std::min(byte_count, std::ssize(buffer_)))
+                                         .subspan(sizeof(OffloadHeader));
+      arrival_time_ = device.arrival_log->find_arrival_time(packet, device.cursor);
       if (byte_count > std::ssize(buffer_) ||
-          !finish_offloads(
-              load_unaligned<OffloadHeader>(buffer_.data()),
-              MutableByteView(buffer_).first(byte_count).subspan(sizeof(OffloadHeader)),
-              handle_finished_packet)) {
+          !finish_offloads(load_unaligned<OffloadHeader>(buffer_.data()), packet,
+                           handle_finished_packet)) {
         ++packet_count;
         counters_.add_drops(GatewayDrop::kMalformed);
       }
     }
   }
+
+  std::optional<MonotonicTime> get_arrival_time() const override { return arrival_time_; }
 
   std::uint64_t count_possible_overflows() const override { return possible_overflow_count_; }
 
@@ -229,6 +243,7 @@ class TunInterfaces final : public Interfaces {
   std::vector<int> descriptors_;
   BySide<std::int64_t> consecutive_read_counts_{};
   std::uint64_t possible_overflow_count_ = 0;
+  std::optional<MonotonicTime> arrival_time_;
   std::array<std::uint8_t, sizeof(OffloadHeader) + kMaxIpPacketBytes + 1> buffer_{};
 };
 

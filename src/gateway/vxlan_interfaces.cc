@@ -16,8 +16,11 @@ constexpr std::size_t kMaxDiscardedDatagramCount = 1'000'000;
 class VxlanInterfaces final : public VxlanFraming {
  public:
   VxlanInterfaces(const SocketAddress& address, const BySide<VxlanOptions>& options,
-                  GatewayCounters& counters, absl::FunctionRef<BatchedUdpSocket()> open_listener)
-      : VxlanFraming(address, options, counters), counters_(counters) {
+                  const ThreadShare& share, GatewayCounters& counters,
+                  absl::FunctionRef<BatchedUdpSocket()> open_listener)
+      : VxlanFraming(address, options, counters),
+        counters_(counters),
+        thread_count_(share.thread_count) {
     sockets_.push_back(open_listener());
     sockets_.front().enable_timestamps();
     if (options.inside.has_fixed_source_port && options.outside.has_fixed_source_port) return;
@@ -34,6 +37,7 @@ class VxlanInterfaces final : public VxlanFraming {
         kMaxReceiveBatchPackets, [&](const SocketAddress& from, Ecn ecn, MutableByteView datagram) {
           handle_datagram(from.ip, ecn, datagram, handle_packet);
         });
+    has_unread_packets_ = count >= kMaxReceiveBatchPackets;
     // A buffer that has overflowed yields a large batch, so a small one needs no system call.
     if (count < kMinOverflowBatchSize) return;
     counters_.add_drops(GatewayDrop::kReceiveBufferFull, socket.take_receive_drop_count());
@@ -42,6 +46,10 @@ class VxlanInterfaces final : public VxlanFraming {
   std::optional<MonotonicTime> get_arrival_time() const override {
     return sockets_.front().get_arrival_time();
   }
+
+  // The kernel selects the socket by the outer source port, which differs for a flow's fragments.
+  bool splits_flows() const override { return thread_count_ > 1; }
+  bool has_unread_packets() const override { return has_unread_packets_; }
 
   void flush() override {
     for (BatchedUdpSocket& socket : sockets_) {
@@ -61,7 +69,9 @@ class VxlanInterfaces final : public VxlanFraming {
   }
 
   GatewayCounters& counters_;
+  std::size_t thread_count_;
   std::vector<BatchedUdpSocket> sockets_;  // The first one listens.
+  bool has_unread_packets_ = false;
   bool holds_fragments_ = false;
 };
 
@@ -84,7 +94,7 @@ class VxlanInterfaceSet final : public InterfaceSet {
 
   std::unique_ptr<Interfaces> open_queues(const ThreadShare& share,
                                           GatewayCounters& counters) override {
-    return std::make_unique<VxlanInterfaces>(address_, options_, counters, [&] {
+    return std::make_unique<VxlanInterfaces>(address_, options_, share, counters, [&] {
       if (listeners_.empty()) listeners_ = open_listeners(address_, share.thread_count);
       BatchedUdpSocket listener = std::move(listeners_.back());
       listeners_.pop_back();

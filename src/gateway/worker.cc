@@ -6,7 +6,6 @@
 #include <stdexcept>
 #include <thread>
 
-#include "base/prefetch.h"
 #include "gateway/batched_udp_socket.h"
 #include "gateway/flow_hash.h"
 #include "packet/parser.h"
@@ -23,8 +22,7 @@ constexpr Duration kFragmentHoldTimeout = 1s;
 constexpr Duration kBoardReportInterval = kEdgeStatusInterval / 2;
 // Bounds the effect of a kernel timestamp on another clock, as in a time namespace.
 constexpr Duration kMaxUnnoticedInputDelay = 2s;
-constexpr Duration kSendRetryInterval = 100us;
-constexpr std::size_t kHandoffPrefetchBytes = 1536;  // The records are in another CPU's cache.
+constexpr Duration kRetryInterval = 100us;  // For a busy device, and for another thread's input.
 constexpr int kPollsPerFlushInterval = 4;
 constexpr Duration kMaxPollInterval = 250us;
 // A saturated thread must read faster than it forwards. Its backlog then forms in the fair queues,
@@ -56,7 +54,8 @@ GatewayWorker::GatewayWorker(std::size_t index, std::deque<HandoffQueue>& queues
                   .max_total_byte_count = FragmentLimits().max_total_byte_count / queues.size()}),
       functions_(access.layout.functions),
       handoffs_(queues.size()) {
-  if (queues.size() > 1) {
+  board_.get_input_watermarks().set_descriptors(index, descriptors_);
+  if (queues.size() > 1 || merges_input_) {
     forwarder_.set_handoff([this](Side side, ByteView packet) {
       const Direction direction = get_ingress_direction(side);
       return try_hand_off(steer_packet(forwarder_.get_plan(), packet, direction),
@@ -101,6 +100,7 @@ void GatewayWorker::stop_receiving() {
   is_receiving_ = false;
   forwarder_.set_plan(forwarder_.get_plan(), MonotonicTime::max());  // Counts the held packets.
   flush_handoffs();
+  board_.get_input_watermarks().set_watermark(index_, MonotonicTime::max());
 }
 
 void GatewayWorker::run_once(Duration max_wait) {
@@ -112,17 +112,12 @@ void GatewayWorker::run_once(Duration max_wait) {
   }
   max_wait = std::min(max_wait, std::min(session_->flushes.get_deadline(), next_report_time_) -
                                     get_monotonic_time());
-  if (interfaces_->has_unsent_packets()) max_wait = std::min(max_wait, kSendRetryInterval);
+  if (interfaces_->has_unsent_packets() || merger_.has_records())
+    max_wait = std::min(max_wait, kRetryInterval);
   input_deadline_ = now_ + std::max(max_wait, Duration::zero());
   session_->transport.run_once(session_->client, max_wait);
-  if (is_polling_) {
-    for (const int descriptor : descriptors_) {
-      for (int count = 0; count < kMaxBatchesPerPoll; ++count) {
-        if (receive_packets(descriptor) < kMaxReceiveBatchPackets) break;
-      }
-    }
-    if (handoffs_.size() > 1) receive_handoffs();
-  }
+  if (is_polling_) read_descriptors(descriptors_);
+  if ((is_polling_ && handoffs_.size() > 1) || merger_.has_records()) receive_handoffs();
   advance_time();
   if (!is_receiving_) forwarder_.release_all_fragments();
   flush_handoffs();
@@ -156,7 +151,8 @@ void GatewayWorker::report_progress() {
   if (handoffs_.size() > 1) receive_handoffs();
   EdgeProgress progress = get_edge().collect_progress();
   progress.merge_progress(std::exchange(handed_off_, {}));
-  progress.common.own.add_pending_packet(std::min(read_until, forwarder_.get_first_held_time()));
+  progress.common.own.add_pending_packet(
+      std::min({read_until, forwarder_.get_first_held_time(), merger_.get_first_time()}));
   board_.add_report(index_, progress);
 }
 
@@ -179,12 +175,14 @@ void GatewayWorker::choose_input_mode() {
 void GatewayWorker::set_polling(bool is_polling) {
   is_polling_ = is_polling;
   queues_[index_].set_polled(is_polling);
+  board_.get_input_watermarks().set_waiting(index_, !is_polling);
   for (const int descriptor : descriptors_) {
     if (is_polling) {
       session_->transport.unwatch_descriptor(descriptor);
     } else {
-      session_->transport.watch_descriptor(descriptor,
-                                           [this, descriptor] { receive_packets(descriptor); });
+      session_->transport.watch_descriptor(descriptor, [this, descriptor] {
+        read_descriptors(merges_input_ ? descriptors_ : std::span<const int>(&descriptor, 1));
+      });
     }
   }
 }
@@ -279,9 +277,25 @@ void GatewayWorker::handle_outcome(std::uint32_t partition, const Outcome& outco
                                 });
 }
 
+// With merges_input_, `descriptors` are all of the thread.
+void GatewayWorker::read_descriptors(std::span<const int> descriptors) {
+  if (!is_receiving_) return;
+  InputWatermarks& watermarks = board_.get_input_watermarks();
+  watermarks.set_waiting(index_, false);
+  MonotonicTime watermark = get_monotonic_time();
+  for (const int descriptor : descriptors) {
+    for (int count = 0; count < kMaxBatchesPerPoll; ++count) {
+      if (receive_packets(descriptor) < kMaxReceiveBatchPackets || !is_polling_) break;
+    }
+    if (interfaces_->has_unread_packets())
+      watermark = std::min(watermark, interfaces_->get_arrival_time().value_or(watermark));
+  }
+  watermarks.set_watermark(index_, watermark);
+  watermarks.set_waiting(index_, !is_polling_);
+}
+
 // Returns the number of packets.
 std::size_t GatewayWorker::receive_packets(int descriptor) {
-  if (!is_receiving_) return 0;
   advance_time();
   const std::int64_t earlier_count = load_packet_count_;
   interfaces_->receive_packets(descriptor, [this](Side side, ByteView packet) {
@@ -297,23 +311,31 @@ std::size_t GatewayWorker::receive_packets(int descriptor) {
 
 void GatewayWorker::receive_handoffs() {
   advance_time();
-  queues_[index_].consume_buffers([this](ByteView records) {
-    forwarder_.set_input_start(std::min(input_start_, queues_[index_].get_consumed_arrival_time()));
-    for (ByteReader reader(records); !reader.is_at_end(); --handoff_balance_) {
-      const Record record = read_record(reader);
-      ++load_packet_count_;
-      if (const ByteView rest = reader.get_remaining();
-          rest.size() >= kHandoffPrefetchBytes + record.body.size()) {
-        prefetch_range(rest.subspan(kHandoffPrefetchBytes, record.body.size()));
-      }
-      forwarder_.set_arrival_time(MonotonicTime{record.time.time_since_epoch()});
-      if (record.kind == RecordKind::kHairpinPacket) {
-        forwarder_.submit_second_pass(record.wait, record.body);
-      } else {
-        forwarder_.accept_packet(get_ingress_side(get_direction(record.kind)), record.body);
-      }
-    }
+  HandoffQueue& queue = queues_[index_];
+  if (!merges_input_) {
+    return queue.consume_buffers([&](const ByteWriter& records) {
+      forwarder_.set_input_start(std::min(input_start_, queue.get_consumed_arrival_time()));
+      visit_handed_off_records(records.get_view(),
+                               [this](const Record& record) { accept_handoff(record); });
+    });
+  }
+  const MonotonicTime watermark = board_.get_input_watermarks().find_watermark();
+  queue.consume_buffers([&](ByteWriter& records) {
+    merger_.add_records(records, queue.get_consumed_arrival_time());
   });
+  forwarder_.set_input_start(std::min(input_start_, merger_.get_input_start()));
+  merger_.release_records(watermark, [this](const Record& record) { accept_handoff(record); });
+}
+
+void GatewayWorker::accept_handoff(const Record& record) {
+  --handoff_balance_;
+  ++load_packet_count_;
+  forwarder_.set_arrival_time(MonotonicTime{record.time.time_since_epoch()});
+  if (record.kind == RecordKind::kHairpinPacket) {
+    forwarder_.submit_second_pass(record.wait, record.body);
+  } else {
+    forwarder_.accept_packet(get_ingress_side(get_direction(record.kind)), record.body);
+  }
 }
 
 bool GatewayWorker::submit_record(std::uint32_t partition, const Record& record) {
@@ -347,7 +369,8 @@ std::optional<std::uint16_t> GatewayWorker::find_other_partition(std::uint32_t p
 bool GatewayWorker::try_hand_off(std::uint32_t partition, const Record& record) {
   const std::size_t index = choose_sending_thread(
       record.body, partition, forwarder_.get_plan().partition_count, handoffs_.size());
-  if (index == index_ || record.body.size() > kMaxPacketBytes) return false;
+  const bool is_merged = merges_input_ && record.kind != RecordKind::kHairpinPacket;
+  if ((index == index_ && !is_merged) || record.body.size() > kMaxPacketBytes) return false;
   // Between threads, the time of a record is its arrival time, and its wait its partition.
   const MonotonicTime arrival_time = forwarder_.get_arrival_time();
   write_record(handoffs_[index].records, {.kind = record.kind,
@@ -369,7 +392,10 @@ void GatewayWorker::flush_handoffs() {
   for (std::size_t index = 0; index < handoffs_.size(); ++index) {
     const std::uint32_t record_count = std::exchange(handoffs_[index].record_count, 0);
     if (record_count == 0) continue;
-    if (queues_[index].push_buffer(handoffs_[index].records, input_start_)) {
+    if (index == index_) {
+      merger_.add_records(handoffs_[index].records, input_start_);
+      handoff_balance_ += record_count;
+    } else if (queues_[index].push_buffer(handoffs_[index].records, input_start_)) {
       handoff_balance_ += record_count;
     } else {
       counters_.add_drops(GatewayDrop::kQueueFull, record_count);

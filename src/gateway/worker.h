@@ -2,10 +2,12 @@
 
 #include <deque>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "edge/cluster_client.h"
 #include "edge/flow_order_buffer.h"
+#include "gateway/arrival_merger.h"
 #include "gateway/flush_schedule.h"
 #include "gateway/forwarder.h"
 #include "gateway/handoff_queue.h"
@@ -27,7 +29,7 @@ struct WorkerOptions {
 
 // The event loop of one thread of a gateway. It reads its own queues of the interfaces, hands each
 // packet to the thread that choose_sending_thread names, and carries those that it gets itself
-// through the cluster and out.
+// through the cluster and out. If several queues have packets of one flow, that thread merges them.
 //
 // Under load it polls on a timer instead of waiting for input, as a network driver does. No sender
 // then pays for waking it, and the kernel has no wait queue to notify for each packet.
@@ -94,7 +96,7 @@ class GatewayWorker {
     FlushSchedule flushes;
   };
 
-  // The records for one other thread.
+  // The records for one thread.
   struct HandoffBatch {
     ByteWriter records;
     std::uint32_t record_count = 0;
@@ -109,8 +111,10 @@ class GatewayWorker {
   void advance_time();
   void report_progress();
   void set_polling(bool is_polling);
+  void read_descriptors(std::span<const int> descriptors);
   std::size_t receive_packets(int descriptor);
   void receive_handoffs();
+  void accept_handoff(const Record& record);
   bool submit_record(std::uint32_t partition, const Record& record);
   void count_refusal(std::uint32_t partition);
   std::optional<std::uint16_t> find_other_partition(std::uint32_t partition,
@@ -125,6 +129,8 @@ class GatewayWorker {
   GatewayCounters counters_;
   std::unique_ptr<Interfaces> interfaces_;
   std::vector<int> descriptors_ = interfaces_->get_descriptors();
+  bool merges_input_ = interfaces_->splits_flows();  // Every packet then passes `merger_`.
+  ArrivalMerger merger_;
   Forwarder forwarder_;
   std::unique_ptr<Session> session_;
   std::vector<FunctionConfig> functions_;

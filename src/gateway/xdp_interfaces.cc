@@ -44,6 +44,9 @@ class XdpVxlanInterfaces final : public VxlanFraming {
     return queues_.get_arrival_time();
   }
 
+  bool splits_flows() const override { return queues_.splits_flows(); }
+  bool has_unread_packets() const override { return queues_.has_unread_frames(); }
+
   void flush() override { queues_.flush(); }
   bool has_unsent_packets() const override { return queues_.has_unsent_frames(); }
 
@@ -118,6 +121,9 @@ class XdpEthernetInterfaces final : public Interfaces {
   std::optional<MonotonicTime> get_arrival_time() const override {
     return queues_.get_arrival_time();
   }
+
+  bool splits_flows() const override { return queues_.splits_flows(); }
+  bool has_unread_packets() const override { return queues_.has_unread_frames(); }
 
   void flush() override { queues_.flush(); }
   bool has_unsent_packets() const override { return queues_.has_unsent_frames(); }

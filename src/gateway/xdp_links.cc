@@ -135,8 +135,9 @@ void XdpQueues::receive_payloads(int descriptor,
           arrival_time_ = load_unaligned<MonotonicTime>(frame.data());  // From the filter.
           handle_payload(queue.side, frame.subspan(sizeof(EthernetHeader)));
         });
+    has_unread_frames_ = count == kMaxReceiveBatchPackets;
     // A ring that has overflowed yields a full batch, so any other needs no system call.
-    if (count < kMaxReceiveBatchPackets) return;
+    if (!has_unread_frames_) return;
     counters_.add_drops(GatewayDrop::kReceiveBufferFull, queue.socket.take_receive_drop_count());
   }
 }
@@ -156,6 +157,11 @@ MutableByteView XdpQueues::append_payload(Side side, std::uint16_t ether_type,
   store_big_endian16(header.type.data(), ether_type);
   store_unaligned(frame.data(), header);
   return frame.subspan(sizeof(header));
+}
+
+bool XdpQueues::splits_flows() const {
+  return std::ranges::any_of(links_.devices_,
+                             [](const XdpLinks::Device& device) { return device.queue_count > 1; });
 }
 
 bool XdpQueues::has_unsent_frames() const {

@@ -74,6 +74,10 @@ class XdpQueues {
   // Of the frame being handled.
   MonotonicTime get_arrival_time() const { return arrival_time_; }
 
+  // As in Interfaces. An adapter hashes a flow's fragments without their ports.
+  bool splits_flows() const;
+  bool has_unread_frames() const { return has_unread_frames_; }
+
   // Queues a frame to the next hop of `side`, and returns its payload, which the caller fills at
   // once. Returns an empty view, and counts a drop, if the frame cannot be sent.
   MutableByteView append_payload(Side side, std::uint16_t ether_type, std::size_t byte_count);
@@ -93,6 +97,7 @@ class XdpQueues {
   GatewayCounters& counters_;
   std::deque<Queue> queues_;
   MonotonicTime arrival_time_;
+  bool has_unread_frames_ = false;
   std::vector<XdpSocket*> send_sockets_;  // By device.
 };
 

@@ -76,7 +76,7 @@ TEST(HandoffQueueTest, DiscardsBuffersBeyondItsBound) {
   EXPECT_TRUE(push_kilobyte());
   EXPECT_FALSE(push_kilobyte());
   int count = 0;
-  queue.consume_buffers([&](ByteView) { ++count; });
+  queue.consume_buffers([&](const ByteWriter&) { ++count; });
   EXPECT_EQ(count, 2);
   EXPECT_TRUE(push_kilobyte());
 }
@@ -89,8 +89,9 @@ TEST(HandoffQueueTest, ConcatenatesSparseBuffersOfABacklog) {
     ASSERT_TRUE(queue.push_buffer(buffer));
   }
   int count = 0;
-  queue.consume_buffers([&](ByteView bytes) {
-    for (ByteReader reader(bytes); !reader.is_at_end();) EXPECT_EQ(reader.read<int>(), count++);
+  queue.consume_buffers([&](const ByteWriter& buffer) {
+    for (ByteReader reader(buffer.get_view()); !reader.is_at_end();)
+      EXPECT_EQ(reader.read<int>(), count++);
   });
   EXPECT_EQ(count, 500);
 }
@@ -126,8 +127,8 @@ TEST(HandoffQueueTest, WakesTheConsumerForEveryBufferAndKeepsEachProducersOrder)
   while (counts != std::vector(kProducerCount, kBufferCount)) {
     pollfd request{queue.get_descriptor(), POLLIN};
     ASSERT_EQ(poll(&request, 1, /*timeout=*/60'000), 1);
-    queue.consume_buffers([&](ByteView bytes) {
-      ByteReader reader(bytes);
+    queue.consume_buffers([&](const ByteWriter& buffer) {
+      ByteReader reader(buffer.get_view());
       const int producer = reader.read<int>();
       EXPECT_EQ(reader.read<int>(), counts.at(producer)++);
     });

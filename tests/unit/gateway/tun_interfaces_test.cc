@@ -7,11 +7,12 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <chrono>
+#include <deque>
 #include <future>
 #include <map>
 #include <set>
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "net/file_descriptor.h"
@@ -97,28 +98,50 @@ TEST(TunInterfacesTest, ReportsAnOverflowOfItsQueue) {
     GTEST_SKIP() << "it needs CAP_SYS_ADMIN and /dev/net/tun";
 }
 
-// Returns whether a packet has the kernel's arrival time, or nothing without the privileges.
-std::optional<bool> check_arrival_time() {
-  if (!enter_new_network_namespace()) return std::nullopt;
+// Returns false without the privileges.
+bool check_arrival_times() {
+  if (!enter_new_network_namespace()) return false;
   GatewayCounters counters;
   const std::unique_ptr<InterfaceSet> set = open_tun_interface_set({{"inside"}, {"outside"}});
   std::vector<std::unique_ptr<Interfaces>> threads;
-  threads.push_back(set->open_queues({0, 1}, counters));
+  while (threads.size() < kTunThreadCount) {
+    threads.push_back(set->open_queues({threads.size(), kTunThreadCount}, counters));
+  }
   const FileDescriptor sender(socket(AF_PACKET, SOCK_DGRAM, 0));
-  send_to_inside_device(sender, build_packet({kSubscriber, kServer}));
-  std::vector<bool> flags;
-  receive_ipv4_packets(threads, [&](std::size_t, ByteView) {
-    flags.push_back(threads[0]->get_arrival_time().has_value());
-  });
-  EXPECT_EQ(flags.size(), 1U);
-  return flags == std::vector{true};
+  constexpr Duration kClockError = 50us;
+  // The packets of a flow are equal. In the second pause, the queue of the only flow overflows.
+  for (const auto& [flow_count, packet_count] : {std::pair(16, 2000), {1, 9000}, {16, 2000}}) {
+    std::map<PacketBytes, std::deque<std::pair<MonotonicTime, MonotonicTime>>> send_intervals;
+    for (int index = 0; index < packet_count; ++index) {
+      const PacketBytes bytes =
+          build_packet({{IpAddress::from_ipv4(0x6440'0001 + index % flow_count), 1000}, kServer});
+      const MonotonicTime start_time = std::chrono::steady_clock::now();
+      send_to_inside_device(sender, bytes);
+      send_intervals[bytes].emplace_back(start_time, std::chrono::steady_clock::now());
+    }
+    int timely_count = 0;
+    int received_count = 0;
+    for (int round = 0; round < 20; ++round) {
+      receive_ipv4_packets(threads, [&](std::size_t index, ByteView packet) {
+        auto& intervals = send_intervals.at({packet.begin(), packet.end()});
+        const std::optional<MonotonicTime> time = threads[index]->get_arrival_time();
+        if (time >= intervals.at(0).first - kClockError &&
+            time <= intervals.at(0).second + kClockError)
+          ++timely_count;
+        ++received_count;
+        intervals.pop_front();
+      });
+    }
+    EXPECT_GE(received_count, 2000);
+    EXPECT_EQ(timely_count, received_count) << flow_count << " flows";
+  }
+  return true;
 }
 
-// Without it, the rate limiter polices the backlog of a paused gateway as one burst.
-TEST(TunInterfacesKnownIssueTest, PacketHasTheArrivalTimeOfTheKernel) {
-  const auto has_arrival_time = std::async(std::launch::async, check_arrival_time).get();
-  if (!has_arrival_time) GTEST_SKIP() << "it needs CAP_SYS_ADMIN and /dev/net/tun";
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(*has_arrival_time), "has_arrival_time");
+// Otherwise the rate limiter polices the backlog of a paused gateway as one burst.
+TEST(TunInterfacesTest, PacketHasTheArrivalTimeOfTheKernel) {
+  if (!std::async(std::launch::async, check_arrival_times).get())
+    GTEST_SKIP() << "it needs CAP_SYS_ADMIN and /dev/net/tun";
 }
 
 TEST(TunInterfacesTest, OneThreadReadsTheWholePacketsAndTheFragmentsOfAFlow) {

@@ -4,20 +4,24 @@
 #include <sched.h>
 #include <sys/ioctl.h>
 
+#include <deque>
+#include <iterator>
 #include <map>
 #include <set>
 #include <thread>
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "chainkeeper/config.h"
 #include "gateway/batched_udp_socket.h"
 #include "gateway/forwarder.h"
 #include "gateway/host_network.h"
+#include "gateway/worker.h"
 #include "net/sockets.h"
 #include "packet/checksum.h"
 #include "support/loopback_address.h"
+#include "support/reported_wait.h"
 #include "unit/packet/test_packets.h"
 
 namespace chainkeeper {
@@ -107,8 +111,6 @@ class VxlanInterfacesTest : public testing::Test {
   std::vector<std::uint16_t> source_ports_;  // Likewise.
 };
 
-// A router may give a flow's fragments another outer source port than its whole packets. The
-// network keeps no order between two ports, so the gateway promises it only within one.
 TEST_F(VxlanInterfacesTest, OneThreadReadsTheFramesOfAnOuterSourcePortInOrder) {
   const auto second_thread = open_vxlan_interfaces(address_, options_, counters_);
   const PacketBytes whole = build_packet({kSubscriber, kServer, kUdp, "0123456789"});
@@ -138,32 +140,67 @@ TEST_F(VxlanInterfacesTest, OneThreadReadsTheFramesOfAnOuterSourcePortInOrder) {
   }
 }
 
-using VxlanInterfacesKnownIssueTest = VxlanInterfacesTest;
-
 // A router gives a flow's fragments another outer source port than its whole packets.
-TEST_F(VxlanInterfacesKnownIssueTest, OneThreadReadsAFlowWhateverItsOuterSourcePorts) {
-  const auto second_thread = open_vxlan_interfaces(address_, options_, counters_);
-  const PacketBytes frame = build_frame(1, kGatewayMacAddress, kPeerMac, kIpv4EtherType,
-                                        build_packet({kSubscriber, kServer}));
-  constexpr int kPortCount = 64;
-  for (int index = 0; index < kPortCount; ++index) {
-    BatchedUdpSocket router(find_free_address());
-    std::ranges::copy(frame, router.append_datagram(address_, frame.size(), Ecn::kNotEct).begin());
+TEST_F(VxlanInterfacesTest, FlowKeepsItsOrderWhateverItsOuterSourcePorts) {
+  const auto deadline = get_monotonic_time() + 60s;
+  const auto send_packet = [](BatchedUdpSocket& router, const SocketAddress& to,
+                              const PacketBytes& packet) {
+    const PacketBytes frame = build_frame(1, kGatewayMacAddress, kPeerMac, kIpv4EtherType, packet);
+    std::ranges::copy(frame, router.append_datagram(to, frame.size()).begin());
     router.flush();
+  };
+  // The kernel enables its timestamps asynchronously.
+  for (MonotonicTime read_time; interfaces_->get_arrival_time().value_or(read_time) >= read_time;) {
+    ASSERT_LT(get_monotonic_time(), deadline);
+    send_packet(peer_, address_, build_packet({kSubscriber, kServer}));
+    read_time = get_monotonic_time() + 500us;
+    std::this_thread::sleep_for(1ms);
+    interfaces_->receive_packets(interfaces_->get_descriptors().at(0), [](Side, ByteView) {});
   }
+  constexpr std::size_t kThreadCount = 3;
+  const SocketAddress address = find_free_address();
+  const std::unique_ptr<InterfaceSet> set = open_vxlan_interface_set(address, options_);
+  const FileDescriptor leader = open_shared_datagram_socket(find_free_address());
+  const ClusterAccess access{{.cluster_id = 1, .partition_count = 1}, {get_local_address(leader)}};
+  const AddressPlan plan{1, {*parse_prefix("100.64.0.0/10")}, {*parse_prefix("198.18.0.0/24")}};
+  std::deque<HandoffQueue> queues;
+  while (queues.size() < kThreadCount) queues.emplace_back(1U << 20U);
+  ProgressBoard board(kThreadCount, get_monotonic_time());
+  std::deque<GatewayWorker> workers;
+  while (workers.size() < kThreadCount)
+    workers.emplace_back(workers.size(), queues, board, *set, access, plan, WorkerOptions{});
 
-  std::set<const Interfaces*> readers;
-  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(10);
-  for (int received_count = 0; received_count < kPortCount;) {
-    ASSERT_LT(std::chrono::steady_clock::now(), deadline);
-    for (Interfaces* thread : {interfaces_.get(), second_thread.get()}) {
-      thread->receive_packets(thread->get_descriptors().at(0), [&](Side, ByteView) {
-        readers.insert(thread);
-        ++received_count;
-      });
+  std::vector<PacketBytes> packets;
+  for (std::uint16_t id = 0; id < 20; ++id) {
+    const PacketBytes whole = build_packet({kSubscriber, kServer, kUdp, fmt::format("{:10}", id)});
+    packets.push_back(whole);
+    std::ranges::copy(fragment_packet(whole, 16, id), std::back_inserter(packets));
+  }
+  for (const PacketBytes& packet : packets) {
+    BatchedUdpSocket router(find_free_address());
+    send_packet(router, address, packet);
+  }
+  GatewayWorker& sender = workers[choose_sending_thread(packets[0], 0, 1, kThreadCount)];
+  EdgeClient& edge = sender.get_client().get_edge();
+  while (edge.get_pending_count(0) < packets.size()) {
+    ASSERT_LT(get_monotonic_time(), deadline);
+    for (GatewayWorker& worker : workers) {
+      worker.run_once(0s);
+      sender.run_once(0s);
     }
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(readers.size(), 1), "readers");
+
+  EXPECT_LT(sender.get_counters().received.inside.packet_count, packets.size());
+  std::vector<PacketBytes> submitted_packets;
+  edge.set_outcome_handler([&](std::uint32_t, const Outcome& outcome) {
+    submitted_packets.emplace_back(outcome.packet.begin(), outcome.packet.end());
+  });
+  edge.flush();
+  announce_leader(edge, leader, get_monotonic_time());
+  sender.run_once(0s);
+  edge.handle_datagram({}, build_outcome_datagram(sender.get_id(), packets.size()).get_view(),
+                       get_monotonic_time());
+  EXPECT_EQ(submitted_packets, packets);
 }
 
 TEST_F(VxlanInterfacesTest, FlowKeepsItsThreadWhileTheOtherThreadsStart) {

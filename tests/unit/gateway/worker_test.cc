@@ -197,7 +197,8 @@ TEST_F(GatewayPauseTest, BacklogThatOutlastsASecondPauseHasWaitedForBoth) {
   EXPECT_GE(get_reported_wait(), 3 * kPause);
 }
 
-// As with TUN. An earlier time would let a burst at the end of the pause exceed a rate limit.
+// As when an ArrivalLog is full. An earlier time would let a burst at the end of the pause exceed a
+// rate limit.
 TEST_F(GatewayPauseTest, BacklogWithoutTimestampsArrivesWhenItIsRead) {
   std::this_thread::sleep_for(kPause);
   const MonotonicTime resume_time = get_monotonic_time();
