@@ -49,6 +49,8 @@ void check_gateway_options(const GatewayOptions& options) {
   check_range("--threads", options.thread_count.value_or(1), 1, kMaxGatewayThreadCount);
   if (options.worker.flush_interval > 100ms)
     throw InputError("--flush-interval: expected 0s to 100ms");
+  if (options.worker.latency_target > 100ms)
+    throw InputError("--latency-target: expected 0s to 100ms");
   if (options.name.size() > kMaxGatewayNameBytes)
     throw InputError(fmt::format("--name: expected at most {} bytes", kMaxGatewayNameBytes));
   if (options.withdraw_duration && !options.announces) {
@@ -169,7 +171,9 @@ void add_gateway_command(Command& program, const FunctionRegistry& registry) {
   command.add_option("--threads N", options.thread_count,
                      "Forwarding threads (default: at most 8, and one for every 4 CPUs)");
   command.add_option("--flush-interval TIME", options.worker.flush_interval,
-                     "Under load, how long a packet may wait for a larger batch (default 500us)");
+                     "The least time between two batches of a partition (default 500us)");
+  command.add_option("--latency-target TIME", options.worker.latency_target,
+                     "Under load, batches grow until packets take this long (default 4.5ms)");
   command.add_flag("--no-payload-bypass", options.worker.ignores_payload_waivers,
                    "Also send the payload that no function will read");
   command.add_option("--target-delay TIME", options.worker.target_delay,

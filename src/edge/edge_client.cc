@@ -11,6 +11,7 @@ namespace {
 constexpr std::size_t kInitialPayloadBytes = 1472;  // Until the route to the leader is known.
 constexpr std::size_t kBlockBytes = std::size_t{255} << 10U;
 constexpr Duration kMaxContactAge = 2s;
+constexpr std::size_t kMaxHeldFrameBytes = std::size_t{384} << 10U;  // The next one may follow.
 // Of all partitions together: at most 140 MB, for 500,000 flows or more.
 constexpr std::size_t kMaxWaiverEntryCount = 2'000'000;
 // `flush` reads no clock, so it assumes this delay since the last poll.
@@ -110,8 +111,10 @@ void EdgeClient::flush() {
 
 void EdgeClient::flush_partition(std::uint32_t partition) {
   Stream& stream = streams_[partition];
-  if (stream.closed == stream.appended) return;
+  if (stream.flushed == stream.appended) return;
   close_frame(stream);
+  stream.flushed = stream.closed;
+  stream.held_byte_count = 0;
   send_frames(stream);
 }
 
@@ -130,18 +133,23 @@ MonotonicTime EdgeClient::poll(MonotonicTime now) {
     // A probe would replace this reply, and does not show the leader that its datagrams arrive.
     if (stream.link.is_report_due())
       stream.link.send_report(/*is_probe=*/false, prepare_output(stream));
-    if (stream.closed > stream.received) {
+    if (stream.flushed > stream.received) {
       for (auto frame = stream.frames.rbegin(); frame != stream.frames.rend() && !frame->time;
            ++frame) {
-        frame->time = now;
+        if (frame->end <= stream.flushed) frame->time = now;
       }
       send_frames(stream);
       deadline = std::min(deadline, probe_waiting_stream(stream));
     }
-    if (stream.feedback_deadline && now >= *stream.feedback_deadline) {
-      stream.link.send_report(/*is_probe=*/false, prepare_output(stream));
+    const bool awaits_flush = options_.holds_full_frames && stream.flushed < stream.appended &&
+                              stream.flushed == stream.received;
+    if (stream.feedback_deadline && !awaits_flush) {
+      if (now >= *stream.feedback_deadline) {
+        stream.link.send_report(/*is_probe=*/false, prepare_output(stream));
+      } else {
+        deadline = std::min(deadline, *stream.feedback_deadline);
+      }
     }
-    if (stream.feedback_deadline) deadline = std::min(deadline, *stream.feedback_deadline);
     // `flush` reads no clock, and must know that this time has passed.
     if (const MonotonicTime end = stream.contact_time + kMaxContactAge; now < end)
       deadline = std::min(deadline, end);
@@ -177,6 +185,10 @@ void EdgeClient::close_frame(Stream& stream) const {
   if (stream.scheduler) frame.mark = stream.scheduler->get_window().get_mark();
   stream.open_frame_offset = stream.block_offset;
   stream.closed = stream.appended;
+  stream.held_byte_count += bytes.size();
+  if (options_.holds_full_frames && stream.held_byte_count < kMaxHeldFrameBytes) return;
+  stream.flushed = stream.closed;
+  stream.held_byte_count = 0;
 }
 
 void EdgeClient::send_frames(Stream& stream) {
@@ -185,7 +197,7 @@ void EdgeClient::send_frames(Stream& stream) {
     counters_.resent_record_count += stream.link.resend_lost_segments(prepare_output(stream));
   }
   const EdgeSequence next = std::max(stream.sent, stream.stamped);
-  if (next >= stream.closed || !stream.link.can_send_frame()) return;
+  if (next >= stream.flushed || !stream.link.can_send_frame()) return;
   // Records that are sent to a generation which `recover` has ended are lost, so an idle stream
   // asks first.
   if (stream.transmitted == stream.received && now_ - stream.contact_time >= kMaxContactAge) {
@@ -193,7 +205,9 @@ void EdgeClient::send_frames(Stream& stream) {
   }
   auto frame = std::prev(stream.frames.end());
   if (frame->first > next) frame = std::ranges::upper_bound(stream.frames, next, {}, &Frame::end);
-  for (; frame != stream.frames.end() && stream.link.can_send_frame(); ++frame)
+  for (;
+       frame != stream.frames.end() && frame->end <= stream.flushed && stream.link.can_send_frame();
+       ++frame)
     send_frame(stream, *frame);
 }
 

@@ -34,6 +34,9 @@ struct EdgeOptions {
   // For a sender that calls resubmit_packet: the packets behind a refused one are refused too, so
   // that the function sees their flow in order.
   bool orders_refusals = true;
+  // Full frames wait for the next flush, up to one batch of the leader, and so does feedback. The
+  // records between two flushes then form one batch, whatever payload is omitted.
+  bool holds_full_frames = false;
   // Required for any record that is_command.
   bool sends_commands = false;
   // For a sender that cannot wait, and so calls offer_packet. It has no effect in capture time.
@@ -149,6 +152,10 @@ class EdgeClient {
     return stream.appended - stream.received + stream.get_queued_count();
   }
   std::uint64_t get_pending_count() const;
+  // Of the records that have been flushed, and have no outcome.
+  std::uint64_t get_in_flight_count(std::uint32_t partition) const {
+    return streams_[partition].flushed - streams_[partition].received;
+  }
   // Returns the number of those that wait in the fair queue.
   std::size_t get_queued_count(std::uint32_t partition) const {
     return streams_[partition].get_queued_count();
@@ -172,7 +179,7 @@ class EdgeClient {
     EdgeSequence first = 0;
     EdgeSequence end = 0;
     SharedBytes bytes;                  // Starts with room for the header.
-    std::optional<MonotonicTime> time;  // Of the first poll after it was closed.
+    std::optional<MonotonicTime> time;  // Of the first poll after it was flushed.
     SharedBytes sent_bytes;  // The same without the waived payloads, from the first transmission.
     MonotonicTime earliest_arrival_time;              // As in IngressFrameHeader.
     std::uint64_t min_waiver_sequence = kNoOmission;  // Of `sent_bytes`; see IngressFrameHeader.
@@ -206,6 +213,8 @@ class EdgeClient {
     std::size_t queued_byte_count = 0;  // Not yet stamped.
     EdgeSequence appended = 0;
     EdgeSequence closed = 0;
+    EdgeSequence flushed = 0;  // The closed frames from here on are held.
+    std::size_t held_byte_count = 0;
     EdgeSequence transmitted = 0;  // The highest that was ever sent.
     EdgeSequence stamped = 0;
     EdgeSequence sent = 0;  // To the current leader.

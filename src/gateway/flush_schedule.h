@@ -5,19 +5,24 @@
 #include <vector>
 
 #include "base/monotonic_time.h"
+#include "base/smoothed_delay.h"
 
 namespace chainkeeper {
 
-// Decides when the partly filled frame of each partition leaves: at most once per interval, and at
-// once after a pause. A frame costs its leader two system calls whatever its size, so a small one
-// also waits for the outcomes of the previous one, as in Nagle's algorithm (RFC 896).
+// Decides when the records of each partition leave. A batch costs the cluster as much as a hundred
+// packets, so under a steady load the flushes are as far apart as the latency target allows: by
+// that target less twice the partition's round trip. After a pause, a few need not wait for that.
+//
+// Two flushes are always at least one interval apart. A small frame also waits for the outcomes of
+// the previous one, as in Nagle's algorithm (RFC 896). See journal/gateway-light-load.md.
 class FlushSchedule {
  public:
   static constexpr std::uint32_t kMinLargeFrameRecordCount = 32;
   static constexpr int kMaxSmallFrameIntervalCount = 4;
+  static constexpr int kMaxUnpacedFlushCount = 8;
 
-  FlushSchedule(std::uint32_t partition_count, Duration interval)
-      : interval_(interval), frames_(partition_count) {}
+  FlushSchedule(std::uint32_t partition_count, Duration interval, Duration latency_target)
+      : interval_(interval), latency_target_(latency_target), frames_(partition_count) {}
 
   void add_record(std::uint32_t partition) {
     if (frames_[partition].record_count++ > 0) return;
@@ -25,26 +30,48 @@ class FlushSchedule {
     deadline_ = {};
   }
 
+  // Call it for each outcome, and then end_sample if it returns true.
+  bool add_outcome(std::uint32_t partition) {
+    std::uint64_t& count = frames_[partition].sample_outcome_count;
+    return count != 0 && --count == 0;
+  }
+
+  void end_sample(std::uint32_t partition, MonotonicTime now) {
+    OpenFrame& frame = frames_[partition];
+    frame.round_trip_time = smooth_delay(
+        frame.round_trip_time, std::min(now - frame.sample_time, latency_target_), /*weight=*/8);
+  }
+
   // Returns the time of the next call of flush_due_partitions, unless a record or an outcome comes.
   MonotonicTime get_deadline() const { return deadline_; }
 
-  // `Edge` has the get_pending_count and flush_partition of EdgeClient.
+  // `Edge` has the get_in_flight_count and flush_partition of EdgeClient.
   template <typename Edge>
   void flush_due_partitions(MonotonicTime now, Edge& edge) {
     deadline_ = MonotonicTime::max();
     std::erase_if(open_partitions_, [&](std::uint32_t partition) {
       OpenFrame& frame = frames_[partition];
-      const bool awaits_outcomes = frame.record_count < kMinLargeFrameRecordCount &&
-                                   edge.get_pending_count(partition) > frame.record_count;
-      const MonotonicTime due_time =
-          frame.previous_flush_time +
-          interval_ * (awaits_outcomes ? kMaxSmallFrameIntervalCount : 1);
+      const std::uint64_t earlier_count = edge.get_in_flight_count(partition);
+      const bool awaits_outcomes =
+          frame.record_count < kMinLargeFrameRecordCount && earlier_count > 0;
+      const MonotonicTime due_time = std::max(
+          frame.paced_time, frame.previous_flush_time +
+                                interval_ * (awaits_outcomes ? kMaxSmallFrameIntervalCount : 1));
       if (now < due_time) {
         deadline_ = std::min(deadline_, due_time);
         return false;
       }
       edge.flush_partition(partition);
-      frame = {now};
+      if (earlier_count == 0 || frame.sample_outcome_count == 0) {
+        frame.sample_outcome_count = earlier_count + 1;
+        frame.sample_time = now;
+      }
+      const Duration spacing =
+          std::max(latency_target_ - 2 * frame.round_trip_time, Duration::zero());
+      frame.paced_time =
+          std::max(frame.paced_time, now - (kMaxUnpacedFlushCount - 1) * spacing) + spacing;
+      frame.previous_flush_time = now;
+      frame.record_count = 0;
       return true;
     });
   }
@@ -52,10 +79,16 @@ class FlushSchedule {
  private:
   struct OpenFrame {
     MonotonicTime previous_flush_time;
+    MonotonicTime paced_time;
     std::uint32_t record_count = 0;
+    // A sample lasts from a flush to the next outcome that is not of an earlier flush.
+    std::uint64_t sample_outcome_count = 0;  // Until then; 0 without a sample.
+    MonotonicTime sample_time;
+    Duration round_trip_time{};  // Smoothed.
   };
 
   Duration interval_;
+  Duration latency_target_;
   std::vector<OpenFrame> frames_;               // By partition.
   std::vector<std::uint32_t> open_partitions_;  // Those whose frame has a record.
   MonotonicTime deadline_ = MonotonicTime::max();

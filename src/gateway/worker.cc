@@ -24,7 +24,9 @@ constexpr Duration kBoardReportInterval = kEdgeStatusInterval / 2;
 constexpr Duration kMaxUnnoticedInputDelay = 2s;
 constexpr Duration kRetryInterval = 100us;  // For a busy device, and for another thread's input.
 constexpr int kPollsPerFlushInterval = 4;
-constexpr Duration kMaxPollInterval = 250us;
+constexpr Duration kMaxSleepDuration = 250us;
+constexpr Duration kMaxPollInterval = 1250us;  // A receive queue must hold a sudden burst.
+constexpr std::int64_t kPacketsPerPoll = 256;
 // A saturated thread must read faster than it forwards. Its backlog then forms in the fair queues,
 // and not in the kernel's, where every subscriber waits alike.
 constexpr int kMaxBatchesPerPoll = 4;
@@ -104,19 +106,17 @@ void GatewayWorker::stop_receiving() {
 }
 
 void GatewayWorker::run_once(Duration max_wait) {
-  if (is_polling_) {
-    std::this_thread::sleep_until(next_poll_time_);
-    next_poll_time_ = get_monotonic_time() +
-                      std::min(options_.flush_interval / kPollsPerFlushInterval, kMaxPollInterval);
-    max_wait = 0s;
-  }
+  if (is_polling_) max_wait = std::min(max_wait, wait_for_poll());
   max_wait = std::min(max_wait, std::min(session_->flushes.get_deadline(), next_report_time_) -
                                     get_monotonic_time());
-  if (interfaces_->has_unsent_packets() || merger_.has_records())
+  if (interfaces_->has_unsent_packets() || (merger_.has_records() && !is_polling_))
     max_wait = std::min(max_wait, kRetryInterval);
   input_deadline_ = now_ + std::max(max_wait, Duration::zero());
   session_->transport.run_once(session_->client, max_wait);
-  if (is_polling_) read_descriptors(descriptors_);
+  if (is_polling_) {
+    poll_time_ = get_monotonic_time();
+    read_descriptors(descriptors_);
+  }
   if ((is_polling_ && handoffs_.size() > 1) || merger_.has_records()) receive_handoffs();
   advance_time();
   if (!is_receiving_) forwarder_.release_all_fragments();
@@ -128,6 +128,21 @@ void GatewayWorker::run_once(Duration max_wait) {
   choose_input_mode();
   report_losses();
   if (now_ >= next_report_time_) report_progress();
+}
+
+// Returns how much longer the thread may wait for the cluster. Between frequent polls it sleeps
+// instead, so that no leader pays for waking it.
+Duration GatewayWorker::wait_for_poll() {
+  const Duration min_interval =
+      std::min(options_.flush_interval / kPollsPerFlushInterval, kMaxSleepDuration);
+  // A handed-off packet waits for the polls of two threads.
+  const Duration max_interval = options_.latency_target / (handoffs_.size() > 1 ? 20 : 4);
+  const Duration interval =
+      std::clamp(read_interval_, min_interval,
+                 std::max(min_interval, std::min(max_interval, kMaxPollInterval)));
+  if (interval > kMaxSleepDuration) return poll_time_ + interval - get_monotonic_time();
+  std::this_thread::sleep_until(poll_time_ + interval);
+  return 0s;
 }
 
 // While the thread is paused or descheduled, packets wait in the kernel.
@@ -168,7 +183,9 @@ void GatewayWorker::choose_input_mode() {
   const Duration period = now_ - load_period_start_;
   if (period < kLoadPeriod) return;
   load_period_start_ = now_;
-  const bool is_loaded = std::exchange(load_packet_count_, 0) * kMaxPolledPacketSpacing >= period;
+  const Duration spacing = period / std::max<std::int64_t>(std::exchange(load_packet_count_, 0), 1);
+  read_interval_ = kPacketsPerPoll * spacing;
+  const bool is_loaded = spacing <= kMaxPolledPacketSpacing;
   if (is_loaded != is_polling_) set_polling(is_loaded);
 }
 
@@ -225,6 +242,7 @@ void GatewayWorker::open_session(const ClusterAccess& access) {
   EdgeOptions options{.ignores_payload_waivers = options_.ignores_payload_waivers,
                       .sheds_load = !options_.queues_overload,
                       .role = options_.role};
+  options.holds_full_frames = true;
   options.target_delay = options_.target_delay;
   options.identity = options_.identity;
   options.sends_status = index_ == 0;
@@ -237,8 +255,7 @@ void GatewayWorker::open_session(const ClusterAccess& access) {
   options.max_queued_byte_count =
       std::clamp(kTotalQueueBytes / access.layout.partition_count, kMinPartitionQueueBytes,
                  options.max_queued_byte_count);
-  auto session =
-      std::make_unique<Session>(access, route.source_ip, options, options_.flush_interval);
+  auto session = std::make_unique<Session>(access, route.source_ip, options, options_);
   if (session_) {
     counters_.add_drops(
         GatewayDrop::kLostInCluster,
@@ -263,6 +280,8 @@ void GatewayWorker::open_session(const ClusterAccess& access) {
 void GatewayWorker::handle_outcome(std::uint32_t partition, const Outcome& outcome) {
   PartitionQueue& progress = session_->partitions[partition];
   progress.outcome_time = now_;
+  if (session_->flushes.add_outcome(partition))
+    session_->flushes.end_sample(partition, get_monotonic_time());
   if (std::exchange(progress.awaits_probe, false)) return;
   if (outcome.refused != nullptr) [[unlikely]] {
     get_edge().resubmit_packet(partition, outcome);

@@ -19,6 +19,7 @@ namespace chainkeeper {
 
 struct WorkerOptions {
   Duration flush_interval = 500us;              // As in FlushSchedule.
+  Duration latency_target = 4500us;             // Likewise.
   bool ignores_payload_waivers = false;         // As in EdgeOptions.
   bool queues_overload = false;                 // Instead of shedding it.
   Duration target_delay = kDefaultTargetDelay;  // As in EdgeOptions.
@@ -82,12 +83,13 @@ class GatewayWorker {
 
   struct Session {
     Session(const ClusterAccess& access, std::uint32_t source_ip, const EdgeOptions& options,
-            Duration flush_interval)
+            const WorkerOptions& worker_options)
         : cluster_id(access.layout.cluster_id),
           transport({source_ip, 0}),
           client(transport, access, options),
           partitions(access.layout.partition_count),
-          flushes(access.layout.partition_count, flush_interval) {}
+          flushes(access.layout.partition_count, worker_options.flush_interval,
+                  worker_options.latency_target) {}
 
     std::uint64_t cluster_id;
     SocketTransport transport;
@@ -106,6 +108,7 @@ class GatewayWorker {
   void forget_removed_functions(const std::vector<FunctionConfig>& functions);
   EdgeClient& get_edge() { return session_->client.get_edge(); }
   void handle_outcome(std::uint32_t partition, const Outcome& outcome);
+  Duration wait_for_poll();
   void choose_input_mode();
   void report_losses();
   void advance_time();
@@ -137,7 +140,8 @@ class GatewayWorker {
   std::vector<HandoffBatch> handoffs_;  // By thread.
   std::int64_t handoff_balance_ = 0;    // The records pushed, less those consumed.
   MonotonicTime now_ = get_monotonic_time();
-  MonotonicTime next_poll_time_;
+  MonotonicTime poll_time_;              // Of the last poll.
+  Duration read_interval_{};             // In which the thread gets a batch of packets.
   MonotonicTime input_deadline_ = now_;  // By which an undisturbed thread reads its input.
   MonotonicTime receive_time_ = MonotonicTime::min();  // Of the last packet of the interfaces.
   InputBacklog backlog_;

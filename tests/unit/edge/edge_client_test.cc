@@ -87,5 +87,30 @@ TEST_F(EdgeClientTest, GatewayTakesNoOutcomeAfterItsLease) {
   EXPECT_EQ(edge.get_pending_count(0), 0);
 }
 
+TEST_F(EdgeClientTest, FullFramesWaitForTheFlushUpToOneBatch) {
+  ClusterClient holding_client(
+      transport, {{.cluster_id = 1, .partition_count = 1}, {get_local_address(leader)}},
+      {.holds_full_frames = true});
+  EdgeClient& holding = holding_client.get_edge();
+  announce_leader(holding, leader, start);
+  const auto submit_kilobytes = [&](int count) {
+    const std::array<std::uint8_t, 1000> packet{};
+    for (int index = 0; index < count; ++index)
+      ASSERT_TRUE(holding.submit_record(0, {RecordKind::kOutboundPacket, {}, packet}, {start}));
+    holding.poll(start);
+  };
+  submit_kilobytes(300);
+  EXPECT_EQ(holding.get_in_flight_count(0), 0);
+  const ByteWriter outcomes = build_outcome_datagram(transport.get_id(), 1);
+  EXPECT_THROW(holding.handle_datagram(get_local_address(leader), outcomes.get_view(), start),
+               DecodeError);
+  holding.flush();
+  EXPECT_EQ(holding.get_in_flight_count(0), 300);
+  holding.handle_datagram(get_local_address(leader), outcomes.get_view(), start);
+  EXPECT_EQ(holding.get_in_flight_count(0), 299);
+  submit_kilobytes(500);
+  EXPECT_GT(holding.get_in_flight_count(0), 299 + 350);
+}
+
 }  // namespace
 }  // namespace chainkeeper

@@ -1,6 +1,7 @@
 #include "gateway/flush_schedule.h"
 
 #include <array>
+#include <deque>
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -8,15 +9,21 @@
 namespace chainkeeper {
 namespace {
 
+using testing::AllOf;
 using testing::ElementsAre;
+using testing::Ge;
 using testing::IsEmpty;
+using testing::Le;
 
 class FlushScheduleTest : public testing::Test {
  public:
-  std::uint64_t get_pending_count(std::uint32_t partition) const {
-    return pending_counts_[partition];
+  std::uint64_t get_in_flight_count(std::uint32_t partition) const {
+    return in_flight_counts_[partition];
   }
-  void flush_partition(std::uint32_t partition) { flushed_partitions_.push_back(partition); }
+  void flush_partition(std::uint32_t partition) {
+    in_flight_counts_[partition] += std::exchange(open_counts_[partition], 0);
+    flushed_partitions_.push_back(partition);
+  }
 
  protected:
   void SetUp() override {
@@ -25,11 +32,31 @@ class FlushScheduleTest : public testing::Test {
   }
 
   void add_records(std::uint32_t partition, std::uint32_t count) {
-    pending_counts_[partition] += count;
+    open_counts_[partition] += count;
     while (count-- > 0) schedule_.add_record(partition);
   }
 
-  void receive_outcome(std::uint32_t partition) { --pending_counts_[partition]; }
+  void receive_outcome(std::uint32_t partition, Duration offset = {}) {
+    --in_flight_counts_[partition];
+    if (schedule_.add_outcome(partition)) schedule_.end_sample(partition, kStart + offset);
+  }
+
+  // Partition 1 gets a record every 10 us for 1 s. Returns the last spacing of its flushes.
+  Duration run_steady_load(Duration round_trip_time) {
+    std::deque<Duration> outcome_times;
+    std::vector<Duration> flush_times;
+    for (const Duration end = offset_ + 1s; offset_ < end || !outcome_times.empty();
+         offset_ += 10us) {
+      for (; !outcome_times.empty() && outcome_times.front() <= offset_; outcome_times.pop_front())
+        receive_outcome(1, offset_);
+      if (offset_ >= end) continue;
+      add_records(1, 1);
+      if (flush_at(offset_).empty()) continue;
+      outcome_times.resize(in_flight_counts_[1], offset_ + round_trip_time);
+      flush_times.push_back(offset_);
+    }
+    return flush_times.back() - flush_times[flush_times.size() - 2];
+  }
 
   std::vector<std::uint32_t> flush_at(Duration offset) {
     schedule_.flush_due_partitions(kStart + offset, *this);
@@ -41,8 +68,10 @@ class FlushScheduleTest : public testing::Test {
  private:
   static constexpr MonotonicTime kStart{1s};
 
-  FlushSchedule schedule_{/*partition_count=*/2, /*interval=*/500us};
-  std::array<std::uint64_t, 2> pending_counts_{};
+  FlushSchedule schedule_{/*partition_count=*/2, /*interval=*/500us, /*latency_target=*/5ms};
+  std::array<std::uint64_t, 2> open_counts_{};
+  std::array<std::uint64_t, 2> in_flight_counts_{};
+  Duration offset_{};
   std::vector<std::uint32_t> flushed_partitions_;
 };
 
@@ -68,6 +97,25 @@ TEST_F(FlushScheduleTest, SmallFrameWaitsAtMostFourIntervals) {
   EXPECT_THAT(flush_at(700us), IsEmpty());
   EXPECT_EQ(get_deadline_offset(), 2ms);
   EXPECT_THAT(flush_at(2ms), ElementsAre(0));
+}
+
+TEST_F(FlushScheduleTest, SteadyLoadUsesWhatTheRoundTripLeavesOfTheLatencyTarget) {
+  const auto is_near = [](Duration expected) {
+    return AllOf(Ge(expected - 20us), Le(expected + 20us));
+  };
+  EXPECT_THAT(run_steady_load(/*round_trip_time=*/500us), is_near(4ms));
+  EXPECT_THAT(run_steady_load(/*round_trip_time=*/2ms), is_near(1ms));
+  EXPECT_THAT(run_steady_load(/*round_trip_time=*/20ms), is_near(500us));
+  EXPECT_THAT(run_steady_load(/*round_trip_time=*/1ms), is_near(3ms));
+}
+
+TEST_F(FlushScheduleTest, ExchangeAfterAPauseIsNotPaced) {
+  run_steady_load(/*round_trip_time=*/500us);
+  for (int index = 0; index < FlushSchedule::kMaxUnpacedFlushCount; ++index) {
+    add_records(1, 1);
+    EXPECT_THAT(flush_at(2s + index * 500us), ElementsAre(1));
+    while (get_in_flight_count(1) > 0) receive_outcome(1, 2s + (index + 1) * 500us);
+  }
 }
 
 TEST_F(FlushScheduleTest, LargeFrameWaitsForNoOutcome) {
