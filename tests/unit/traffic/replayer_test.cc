@@ -24,7 +24,9 @@ constexpr std::string_view kScanDetector = R"({type = "scan_detector"},)";
 struct SentRecord {
   RecordKind kind = RecordKind::kTick;
   Time time;
-  PacketBytes body;
+  PacketBytes bytes;  // The header, of which the replayer sets only the flags, and the body.
+
+  MutableByteView get_body() { return std::span(bytes).subspan(kRecordHeaderBytes); }
 
   friend bool operator==(const SentRecord&, const SentRecord&) = default;
 };
@@ -63,8 +65,8 @@ class ReplayFixture final : private RecordSink {
         chain_, capture_, options, static_cast<RecordSink&>(*this),
         [this](std::uint32_t partition, const SentPacket& packet, const Outcome& /*outcome*/) {
           SentRecord sent{packet.kind, replayer_->get_capture().packets[packet.packet_index].time,
-                          PacketBytes(packet.byte_count)};
-          replayer_->write_body(packet, sent.body);
+                          PacketBytes(kRecordHeaderBytes + packet.byte_count)};
+          replayer_->write_body(packet, sent.get_body());
           EXPECT_EQ(sent, partitions_[partition].pending.front());
           observed[partition].push_back(sent);
         },
@@ -86,8 +88,10 @@ class ReplayFixture final : private RecordSink {
     partition.harness->advance_time(record.time - partition.harness->get_time());
     HarnessResult result{.is_forwarded = true};
     if (is_packet(record.kind)) {
-      result = partition.harness->send_batch({{get_direction(record.kind), record.body,
-                                               record.kind == RecordKind::kHairpinPacket}})[0];
+      result = partition.harness->send_batch(
+          {{get_direction(record.kind),
+            PacketBytes(record.bytes.begin() + kRecordHeaderBytes, record.bytes.end()),
+            record.kind == RecordKind::kHairpinPacket}})[0];
     }
     replayer_->handle_outcome(index,
                               {.kind = record.kind,
@@ -143,8 +147,9 @@ class ReplayFixture final : private RecordSink {
                                 std::size_t body_byte_count) override {
     ++partitions_[partition].appended_count;
     return partitions_[partition]
-        .pending.emplace_back(SentRecord{kind, time, PacketBytes(body_byte_count)})
-        .body;
+        .pending
+        .emplace_back(SentRecord{kind, time, PacketBytes(kRecordHeaderBytes + body_byte_count)})
+        .get_body();
   }
   std::uint64_t get_stamped_count(std::uint32_t partition) const override {
     return partitions_[partition].appended_count;
