@@ -15,6 +15,7 @@ namespace {
 // The load of the subscriber at rank r is proportional to 1 / (r + kZipfOffset). Without the offset
 // the first of 400,000 subscribers would carry 7% of all traffic, which no plan allows.
 constexpr double kZipfOffset = 400;
+constexpr std::uint64_t kMaxSubscriberCount = 1'000'000;
 constexpr std::uint32_t kSubscribersPerThrottledSubscriber = 2000;
 constexpr std::uint32_t kFlowsPerScannerPartition = 500'000;
 constexpr std::uint32_t kScannersPerPartition = 16;
@@ -104,7 +105,8 @@ Prefix get_class_prefix(const Prefix& prefix, SubscriberClass subscriber_class) 
 
 std::uint64_t get_subscriber_count(const TrafficOptions& options) {
   const std::uint64_t flows_per_subscriber = options.workload == Workload::kConnections ? 50 : 10;
-  return std::max<std::uint64_t>(options.flow_count / flows_per_subscriber, 1);
+  return std::clamp<std::uint64_t>(options.flow_count / flows_per_subscriber, 1,
+                                   kMaxSubscriberCount);
 }
 
 double get_top_subscriber_share(const TrafficOptions& options) {

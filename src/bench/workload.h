@@ -29,7 +29,7 @@ constexpr bool has_data_trains(Workload workload) {
 // for a 1,500 B MTU.
 constexpr bool runs_as_deployed(Workload workload) { return workload == Workload::kMobile; }
 
-inline constexpr std::uint64_t kMaxFlowCount = 16'000'000;
+inline constexpr std::uint64_t kMaxFlowCount = 32'000'000;
 
 inline constexpr double kIpv6FlowShare = 0.35;
 inline constexpr double kTcpFlowShare = 0.70;
