@@ -49,18 +49,18 @@ The normalizer now adds 9 to 12% to the instance and its standby, instead of 17%
 
 ## Changes
 
-The gain of each is the sum of the symbols that it removed.
+The gain of each is that of its own symbols. Insertions and erasures in the tables fell by another 70 ns.
 
-- **A clock hand** (210 ns, and about 170 row changes per 1,000 packets). The index moved every flow with a blob into four linked
+- **A clock hand** (130 ns, and 370 row changes per 1,000 packets). The index moved every flow with a blob into four linked
   lists after one idle second, and out again with its next packet. Now nothing happens below seven eighths of a limit. Above it, a packet
   reads 256 slots, and evicts at most eight flows, the longest idle first. Slots are equal on all instances, so that is deterministic.
 - **Interned blobs** (116 B per flow). We expected many different partial matches, and planned a table of short blobs. In fact every TLS server's
   stream has the same four, from rules like `content:"|16|"; depth:1; content:"PortSwigger CA";`. That follows from the rules and the protocol,
   and not from the generator. A flow's row has three one-byte indexes into 255 shared values. A value whose index is taken is an ordinary blob.
 - **Stale public endpoints** (30 B per flow). A handshake in several segments stored one, and nothing erased it.
-- **Pages without keys** (about 100 ns). One keyed extent has the slots of 16 pages. The page size stayed, so the migration needs no owners.
-- **One quota row per host** (110 ns), in a table for each scope, so that a train finds all three without hashing.
-- **The fast path** (about 60 ns, and 400 instructions) takes 68% of the packets. `IdsFastPathTest` disables it with a header rule, and
+- **Pages without keys** (45 ns). One keyed extent has the slots of 16 pages. The page size stayed, so the migration needs no owners.
+- **One quota row per host** (80 ns), in a table for each scope, so that a train finds all three without hashing.
+- **The fast path** (55 ns, and 330 instructions) takes 68% of the packets. `IdsFastPathTest` disables it with a header rule, and
   compares verdicts, events and table digests. Of 23 conditions that were removed in turn, the test noticed 18. The others are `is_established`, `is_unparsed`,
   `has_sent_valid_checksum`, `has_lost_buffers` and the public endpoint, each of which only sends more packets to the general path.
 
