@@ -276,8 +276,8 @@ class AnchorTable::BlockScan {
     const __m256i hashes = _mm256_add_epi16(hash_pairs(input, 0), hash_pairs(input, 1));
     _mm256_storeu_si256(reinterpret_cast<__m256i*>(&classes_[kHashOffset + block * kBlockBytes]),
                         _mm256_shuffle_epi8(class_bits, sums & nibble_mask));
-    _mm256_store_si256(reinterpret_cast<__m256i*>(&buckets_[block * kBlockBytes / kFrameStride]),
-                       _mm256_srl_epi16(hashes, shift));
+    _mm256_storeu_si256(reinterpret_cast<__m256i*>(&buckets_[block * kBlockBytes / kFrameStride]),
+                        _mm256_srl_epi16(hashes, shift));
   }
 
   [[gnu::target("avx2,tune=haswell"), gnu::always_inline]] static __m256i hash_pairs(
@@ -287,8 +287,8 @@ class AnchorTable::BlockScan {
                               _mm256_set1_epi16(static_cast<std::int16_t>(kHashFactors[index])));
   }
 
-  // Tests four adjacent frames. From here on, an offset is that of a frame's hashed bytes in the
-  // chunk. Separate loads are as fast as a gather on most CPUs, and much faster on some.
+  // Tests four frames, 8 bytes apart. From here on, an offset is that of a frame's hashed bytes in
+  // the chunk. Separate loads are as fast as a gather on most CPUs, and much faster on some.
   [[gnu::target("avx2,tune=haswell"), gnu::always_inline]] __m256i test_frames(
       const std::uint64_t* filters, std::size_t offset) const {
     const auto load_filter = [&](std::size_t lane) {
@@ -337,6 +337,7 @@ class AnchorTable::BlockScan {
     const __m256i classes = _mm256_set1_epi64x(load_unaligned<std::int64_t>(&classes_[offset]));
     const std::uint32_t* indexes = find_anchor_offsets(offset);
     for (std::uint32_t index = indexes[0]; index < indexes[1]; index += kAnchorGroupSize) {
+      static_assert(sizeof(Anchor) == 2 * sizeof(Anchor::filter));
       const Anchor* anchors = &table_.anchors_[index];
       const __m256i filters = _mm256_permute4x64_epi64(
           _mm256_unpacklo_epi64(load_filters(anchors), load_filters(anchors + 2)), 0b11011000);
@@ -377,8 +378,7 @@ class AnchorTable::BlockScan {
   std::array<char, 3 * kReadBytes> tail_{};
   // The last frame of a chunk reads the classes of one more block. Those before a chunk are 0.
   std::array<std::uint8_t, kHashOffset + kChunkBytes + kBlockBytes> classes_;
-  alignas(
-      kBlockBytes) std::array<std::uint16_t, (kChunkBytes + kBlockBytes) / kFrameStride> buckets_;
+  std::array<std::uint16_t, (kChunkBytes + kBlockBytes) / kFrameStride> buckets_;
   std::array<std::uint16_t, kChunkBytes / kFrameStride> candidates_;
   std::array<AnchorGroup, 32> groups_;
   std::size_t group_count_ = 0;

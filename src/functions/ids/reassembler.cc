@@ -166,8 +166,8 @@ bool Reassembler::inspect_unordered(Inspection& inspection, const Window& segmen
   } else if (segment.get_end() > stream.get_next_position()) {
     deliver_run(inspection, segment);
   }
-  // inspect_held has selected the rules of a window that contains the segment.
-  if (!is_held) matcher_.select_rules(segment);
+  // inspect_held has selected the rules of a window that has these bytes, unless they conflict.
+  if (!is_held || inspection.has_overlap_conflict) matcher_.select_rules(segment);
   matcher_.match_payload(segment, new_range);
   remove_reported_matches(inspection, first_match_index, !is_held);
   inspection.counters.inspected_bytes += new_bytes_.count_values();

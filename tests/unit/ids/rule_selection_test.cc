@@ -163,6 +163,14 @@ TEST_F(IdsRuleSelectionTest, SelectsARuleWithALengthFieldUpToItsLongestMessage) 
   EXPECT_GT(match_count_, 0);
 }
 
+TEST_F(IdsRuleSelectionTest, SelectsAPacketRuleByBytesThatContradictHeldOnes) {
+  Detector detector(make_rule("tcp-pkt", R"(content:"evil signature";)"));
+  const Connection connection = open_connection(detector);
+  detector.send(connection.make_segment(kOut, 10, "good"));
+  detector.send(connection.make_segment(kOut, 10, "evil signature"));
+  EXPECT_EQ(detector.take_alerts(), (AlertCounts{{1, 1}}));
+}
+
 TEST_F(IdsRuleSelectionTest, SelectsAHeaderRuleByEitherPort) {
   Detector detector(
       "alert udp any 9000 -> any any (dsize:1; sid:1;)\n"
