@@ -17,7 +17,7 @@ StreamCounters generate_capture(const TrafficModel& model, double packets_per_se
     queue.emplace(streams.back().get_next_time(), partition);
   }
 
-  std::array<std::uint8_t, kFullPacketBytes> buffer{};
+  std::array<std::uint8_t, kMaxStreamPacketBytes> buffer{};
   MutableByteView packet;
   const auto allocate = [&](RecordKind, Time, std::size_t byte_count) {
     return packet = std::span(buffer).first(byte_count);

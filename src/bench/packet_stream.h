@@ -25,6 +25,10 @@ inline constexpr Time kStartTime{std::chrono::seconds{1'767'225'600}};
 // A new stream opens its flows in the interval up to this time, and sends nothing else.
 inline constexpr Time kOpeningEndTime = kStartTime + std::chrono::milliseconds{1500};
 
+// The subscriber of a NAT64 flow sees its IPv4 packets with a longer header.
+inline constexpr std::size_t kMaxStreamPacketBytes =
+    kFullPacketBytes + get_header_byte_count(true, true) - get_header_byte_count(false, true);
+
 // The public end of a flow. Port 0 means that the flow's first packet was dropped.
 struct Translation {
   std::uint32_t address = 0;

@@ -119,7 +119,7 @@ void PartitionTraffic::read_records(ByteWriter& records, std::size_t max_record_
     packet = {kind, std::vector<std::uint8_t>(byte_count)};
     return MutableByteView(packet.bytes);
   };
-  std::array<std::uint8_t, kFullPacketBytes> buffer;
+  std::array<std::uint8_t, kMaxStreamPacketBytes> buffer;
   for (const std::uint64_t first = read_count_; read_count_ - first < max_record_count;) {
     const bool is_last_rate = next_change_index_ == rate_changes_.size();
     const Time end = is_last_rate ? end_time_ : rate_changes_[next_change_index_].previous_end;

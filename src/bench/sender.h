@@ -126,7 +126,7 @@ class Sender final : private Node {
   std::uint64_t unreported_late_count_ = 0;
   std::vector<MonotonicTime> flush_times_;         // The next one of each of partitions_.
   std::vector<std::uint64_t> overload_positions_;  // The past send times of each of partitions_.
-  std::array<std::uint8_t, kFullPacketBytes> offered_packet_{};
+  std::array<std::uint8_t, kMaxStreamPacketBytes> offered_packet_{};
   std::uint64_t shed_byte_count_ = 0;
   Duration busy_time_{};
   MonotonicTime datagram_time_;

@@ -71,6 +71,11 @@ TEST(MobileTrafficTest, HalfOfTheIpv4FlowsCanPassNat64) {
     }
   }
   EXPECT_NEAR(nat64_flow_count, 30'000 * (1 - kIpv6FlowShare) / 2, 100);
+  std::size_t max_byte_count = 0;
+  generate_capture(model, 1e6, 500'000, [&](Time /*time*/, ByteView packet) {
+    max_byte_count = std::max(max_byte_count, packet.size());
+  });
+  EXPECT_EQ(max_byte_count, kMaxStreamPacketBytes);
 
   Report report = run_in_process(chain, model, {150'000, 1ns}, /*thread_count=*/2);
   const Json summary = make_report_summary(chain, traffic, report);
