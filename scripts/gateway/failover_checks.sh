@@ -176,3 +176,33 @@ check_moved_partition() {
   ((lossy_flow_count == 0)) || fail "with a host that is cut off from a partition, $(describe_loss)"
   report move "the controller moved a partition that one host did not reach, and no flow lost a packet"
 }
+
+# has_pool_next_hops PREFIX "HOST...": whether the border router has that route through the hosts.
+has_pool_next_hops() {
+  [[ $(ip -n border route show "$1" protocol bird | grep -oP 'via \S+\.\K\d+' | sort | xargs) == "$2" ]]
+}
+
+# reload_pool "PREFIX..." DRAINED_PREFIX. An address keeps its partition, because each prefix has four.
+reload_pool() {
+  local config=$work_directory/pool.toml
+  sed "s|^public_prefixes.*|public_prefixes = [\"${1// /\", \"}\"]\ndrained_prefixes = [\"$2\"]|" \
+    "$work_directory/chain.toml" >"$config"
+  "$chainkeeper" reload --config "$config" >/dev/null
+}
+
+# No router has a static route for the added prefix.
+check_announced_pool() {
+  local added_prefix=198.19.0.0/30
+  reload_pool "$public_prefix $added_prefix" "$public_prefix"
+  wait_until "both hosts announce $added_prefix" has_pool_next_hops $added_prefix "10 11"
+  [[ $(fetch "$subscriber" /) == 198.19.0.* ]] || fail "a new connection did not use $added_prefix"
+  stop_gateway "${host_gateway_indexes[0]}"
+  has_pool_next_hops $added_prefix 11 || fail "host 0 announces $added_prefix without its gateway"
+  start_host_gateway 0
+  wait_until "host 0 announces $added_prefix again" has_pool_next_hops $added_prefix "10 11"
+  reload_pool "$public_prefix $added_prefix" $added_prefix
+  "$chainkeeper" reload --config "$work_directory/chain.toml" >/dev/null
+  wait_until "$added_prefix is withdrawn" has_pool_next_hops $added_prefix ""
+  wait_for_next_hops "10 11"
+  report pool "the hosts announced an added prefix, and withdrew it at its removal"
+}

@@ -112,6 +112,7 @@ define OUTSIDE_ROUTER = 10.2.0.1;
 define OUTSIDE_NEXT_HOP4 = 10.2.$subnet.$number;
 define OUTSIDE_NEXT_HOP6 = fd00:2:$subnet::$number;
 include "$PWD/packaging/bird/gateway.conf";
+include "$PWD/packaging/bird/pool.conf";
 EOF
 }
 

@@ -100,7 +100,7 @@ int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry)
                   {thread_count, worker_options, prepare_thread});
   ReadinessJudge readiness_judge;
   std::optional<ReadinessDevices> readiness;
-  if (options.announces) readiness.emplace();
+  if (options.announces) readiness.emplace().set_public_prefixes(cluster.plan.public_prefixes);
   // A local cluster that replaces another has an etcd of its own.
   std::optional<GatewayReporter> reporter;
   const auto start_reporter = [&](const ClusterAccess& access) {
@@ -136,6 +136,7 @@ int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry)
       require_live_clock(update->access);
       const bool is_replaced = update->access.layout.cluster_id != gateway.get_layout().cluster_id;
       gateway.update_cluster(update->access, update->plan, update->plan_expiry);
+      if (readiness) readiness->set_public_prefixes(update->plan.public_prefixes);
       if (is_replaced) start_reporter(update->access);
     }
     const MonotonicTime now = get_monotonic_time();

@@ -65,6 +65,24 @@ int read_route_attribute(const nlattr* attribute, void* result) {
   return MNL_CB_OK;
 }
 
+void change_device_route(std::uint16_t type, std::uint16_t flags, const DeviceRoute& route) {
+  RoutingRequest request(type, flags | NLM_F_ACK,
+                         rtmsg{.rtm_family = AF_INET,
+                               .rtm_dst_len = static_cast<std::uint8_t>(route.prefix.length - 96),
+                               .rtm_protocol = RTPROT_STATIC,
+                               .rtm_scope = RT_SCOPE_LINK,
+                               .rtm_type = RTN_UNICAST});
+  mnl_attr_put_u32(request.get_header(), RTA_TABLE, route.table);
+  mnl_attr_put_u32(request.get_header(), RTA_DST, htonl(route.prefix.address.to_ipv4()));
+  mnl_attr_put_u32(request.get_header(), RTA_OIF, if_nametoindex(route.device.c_str()));
+  mnl_attr_put_u32(request.get_header(), RTA_PRIORITY, route.metric);
+  const std::string description = fmt::format("cannot change the route to {} in table {}",
+                                              to_string(route.prefix), route.table);
+  const int result = request.execute();
+  if (result < 0 && (errno == ENETDOWN || errno == ESRCH)) return;
+  check_system_call(result, description);
+}
+
 }  // namespace
 
 ifreq make_device_request(const std::string& device) {
@@ -187,5 +205,11 @@ void forbid_forwarding(const std::string& device) {
     check_system_call(result, "cannot add a routing rule, which needs CAP_NET_ADMIN");
   }
 }
+
+void add_device_route(const DeviceRoute& route) {
+  change_device_route(RTM_NEWROUTE, NLM_F_CREATE | NLM_F_REPLACE, route);
+}
+
+void delete_device_route(const DeviceRoute& route) { change_device_route(RTM_DELROUTE, 0, route); }
 
 }  // namespace chainkeeper

@@ -46,4 +46,15 @@ std::optional<MacAddress> resolve_neighbor(const NextHop& next_hop);
 // Makes the kernel discard the packets from `device` that are not for this host, until it restarts.
 void forbid_forwarding(const std::string& device);
 
+struct DeviceRoute {
+  std::uint32_t table = 0;
+  Prefix prefix;  // IPv4.
+  std::string device;
+  std::uint32_t metric = 0;
+};
+
+// Both do nothing if the device is down. The kernel deletes a route when its device goes down.
+void add_device_route(const DeviceRoute& route);
+void delete_device_route(const DeviceRoute& route);
+
 }  // namespace chainkeeper

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/ioctl.h>
 
+#include <algorithm>
 #include <csignal>
 
 #include <fmt/core.h>
@@ -17,6 +18,12 @@ namespace {
 constexpr const char* kPartialDevice = "ck-partial";
 constexpr const char* kFullDevice = "ck-full";
 constexpr int kWatchdogSeconds = 3;
+constexpr std::uint32_t kPoolRoutingTable = 25451;  // packaging/bird/pool.conf reads it.
+
+void change_pool_routes(void (*change_route)(const DeviceRoute&), const Prefix& prefix) {
+  change_route({kPoolRoutingTable, prefix, kFullDevice, /*metric=*/1});
+  change_route({kPoolRoutingTable, prefix, kPartialDevice, /*metric=*/2});
+}
 
 FileDescriptor create_readiness_device(const std::string& name) {
   FileDescriptor device(
@@ -47,12 +54,21 @@ void ReadinessDevices::set_readiness(Readiness readiness) {
   if (std::exchange(readiness_, readiness) == readiness) return;
   set_device_up(kPartialDevice, readiness >= Readiness::kPartial);
   set_device_up(kFullDevice, readiness == Readiness::kFull);
+  for (const Prefix& prefix : public_prefixes_) change_pool_routes(add_device_route, prefix);
   if (readiness == Readiness::kFull) {
     spdlog::info("the gateway announces its routes");
   } else if (readiness == Readiness::kPartial) {
     spdlog::warn("the gateway lowers the preference of its routes: a partition does not answer");
   } else {
     spdlog::warn("the gateway withdraws its routes");
+  }
+}
+
+void ReadinessDevices::set_public_prefixes(const std::vector<Prefix>& prefixes) {
+  if (prefixes == public_prefixes_) return;
+  for (const Prefix& prefix : prefixes) change_pool_routes(add_device_route, prefix);
+  for (const Prefix& prefix : std::exchange(public_prefixes_, prefixes)) {
+    if (std::ranges::count(prefixes, prefix) == 0) change_pool_routes(delete_device_route, prefix);
   }
 }
 

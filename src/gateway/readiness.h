@@ -4,8 +4,10 @@
 #include <cstdint>
 #include <ctime>
 #include <string>
+#include <vector>
 
 #include "base/monotonic_time.h"
+#include "chainkeeper/address.h"
 #include "net/file_descriptor.h"
 
 namespace chainkeeper {
@@ -38,15 +40,18 @@ class ReadinessJudge {
 // set_readiness for some seconds, because a paused gateway would keep attracting traffic.
 class ReadinessDevices {
  public:
-  // Throws std::system_error, as does set_readiness.
+  // Throws std::system_error, as do the setters.
   ReadinessDevices();
   ReadinessDevices(const ReadinessDevices&) = delete;
   ReadinessDevices& operator=(const ReadinessDevices&) = delete;
   ~ReadinessDevices();
 
   void set_readiness(Readiness readiness);
+  // Routes `prefixes` through each device that is up, in a table that no packet uses.
+  void set_public_prefixes(const std::vector<Prefix>& prefixes);
 
  private:
+  std::vector<Prefix> public_prefixes_;
   FileDescriptor partial_device_;
   FileDescriptor full_device_;
   timer_t watchdog_{};
