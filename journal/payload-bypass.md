@@ -72,9 +72,18 @@ are waived, in random order; the time includes the checksum and the copy of the 
 Removing expired entries takes 0.9 ms for a partition with 125,000, so it now happens when a table has
 doubled or is full, and not every second.
 
-## Not built
+## A chain without a payload function
 
-A chain without any payload function could send only headers from the first packet, with no table.
+Its edges send only headers, with no table and no checksum test. The first outcome whose frame names no payload stage starts that, and
+a reload ends it like any waiver, so the protocol did not change. A flag in each egress header would have saved the first round trip, but
+the leader learns of a reload before it knows the new chain.
+
+`operator` through NAT and rate limiter, encrypted, with a 1,500 B MTU, on a busy machine. Busy ns per packet in three alternating runs, all verified:
+
+| | Store nodes | Instances | Generator |
+| --- | --- | --- | --- |
+| Off | 4,196, 3,656, 2,734 | 1,173, 1,202, 1,052 | 1,742, 1,539, 1,285 |
+| On | 2,404, 2,340, 2,311 | 1,256, 1,264, 1,233 | 1,195, 1,191, 1,172 |
 
 ## Measured again on an idle machine
 

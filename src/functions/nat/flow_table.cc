@@ -236,7 +236,8 @@ void FlowTable::insert_flow(const PublicFlowKey& key, ReverseMapping& reverse_ma
   flow.state.add_packet(packet);
   const Duration timeout = flow.state.get_timeout(packet.protocol, config_.timeouts);
   flow.timeout_generation = timeouts_.find_or_start_generation();
-  if (packet.protocol == kTcp) deliveries_.add_segment(key, packet);
+  // A first SYN would only look for a row that cannot exist, at the cost of a cache miss.
+  if (has_tcp_flag(packet, kTcpAck)) deliveries_.add_segment(key, packet);
   count_flow_in_peer(key, flow);
   ++reverse_mapping.flow_count;
   // A superseded flow passes its share of the subscriber's quota to its successor.
