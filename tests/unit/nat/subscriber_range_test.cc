@@ -65,7 +65,7 @@ class SubscriberRangeTest : public NatTest {
   }
 
   const Harness::Files files_{
-      {"test.rules", R"(alert udp any any -> any 443 (content:"a"; sid:1;))"}};
+      {"test.rules", R"(alert udp any any -> any 443 (content:"absent"; sid:1;))"}};
   const Endpoint remote_ = make_endpoint("2001:db9::1", 443);
   const IpAddress subscriber_ = *parse_address("2001:db8:100:700::");
 };
