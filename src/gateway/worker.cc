@@ -30,9 +30,11 @@ constexpr std::int64_t kPacketsPerPoll = 256;
 // A saturated thread must read faster than it forwards. Its backlog then forms in the fair queues,
 // and not in the kernel's, where every subscriber waits alike.
 constexpr int kMaxBatchesPerPoll = 4;
-// A thread polls after a period in which its packets had at most this mean spacing.
+// A thread polls after a period in which that would have saved wake-ups. It continues through a gap
+// in its input, because the burst after a gap would wake it for each packet.
 constexpr Duration kLoadPeriod = 2ms;
-constexpr Duration kMaxPolledPacketSpacing = 100us;
+constexpr int kMinPacketsPerPoll = 3;
+constexpr Duration kMinPollingDuration = 20ms;
 
 bool is_readable(int descriptor) {
   pollfd request{descriptor, POLLIN};
@@ -130,18 +132,21 @@ void GatewayWorker::run_once(Duration max_wait) {
   if (now_ >= next_report_time_) report_progress();
 }
 
+Duration GatewayWorker::get_min_poll_interval() const {
+  return std::min(options_.flush_interval / kPollsPerFlushInterval, kMaxSleepDuration);
+}
+
+Duration GatewayWorker::get_max_poll_interval() const {
+  // A handed-off packet waits for the polls of two threads.
+  const Duration interval = options_.latency_target / (handoffs_.size() > 1 ? 20 : 4);
+  return std::clamp(interval, get_min_poll_interval(), kMaxPollInterval);
+}
+
 // Returns how much longer the thread may wait for the cluster. Between frequent polls it sleeps
 // instead, so that no leader pays for waking it.
-Duration GatewayWorker::wait_for_poll() {
-  const Duration min_interval =
-      std::min(options_.flush_interval / kPollsPerFlushInterval, kMaxSleepDuration);
-  // A handed-off packet waits for the polls of two threads.
-  const Duration max_interval = options_.latency_target / (handoffs_.size() > 1 ? 20 : 4);
-  const Duration interval =
-      std::clamp(read_interval_, min_interval,
-                 std::max(min_interval, std::min(max_interval, kMaxPollInterval)));
-  if (interval > kMaxSleepDuration) return poll_time_ + interval - get_monotonic_time();
-  std::this_thread::sleep_until(poll_time_ + interval);
+Duration GatewayWorker::wait_for_poll() const {
+  if (poll_interval_ > kMaxSleepDuration) return poll_time_ + poll_interval_ - get_monotonic_time();
+  std::this_thread::sleep_until(poll_time_ + poll_interval_);
   return 0s;
 }
 
@@ -184,9 +189,11 @@ void GatewayWorker::choose_input_mode() {
   if (period < kLoadPeriod) return;
   load_period_start_ = now_;
   const Duration spacing = period / std::max<std::int64_t>(std::exchange(load_packet_count_, 0), 1);
-  read_interval_ = kPacketsPerPoll * spacing;
-  const bool is_loaded = spacing <= kMaxPolledPacketSpacing;
-  if (is_loaded != is_polling_) set_polling(is_loaded);
+  poll_interval_ =
+      std::clamp(kPacketsPerPoll * spacing, get_min_poll_interval(), get_max_poll_interval());
+  if (spacing * kMinPacketsPerPoll <= std::max(poll_interval_, kMaxSleepDuration))
+    polling_end_ = now_ + kMinPollingDuration;
+  if (const bool is_loaded = now_ < polling_end_; is_loaded != is_polling_) set_polling(is_loaded);
 }
 
 void GatewayWorker::set_polling(bool is_polling) {

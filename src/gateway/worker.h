@@ -108,7 +108,9 @@ class GatewayWorker {
   void forget_removed_functions(const std::vector<FunctionConfig>& functions);
   EdgeClient& get_edge() { return session_->client.get_edge(); }
   void handle_outcome(std::uint32_t partition, const Outcome& outcome);
-  Duration wait_for_poll();
+  Duration get_min_poll_interval() const;
+  Duration get_max_poll_interval() const;
+  Duration wait_for_poll() const;
   void choose_input_mode();
   void report_losses();
   void advance_time();
@@ -140,8 +142,9 @@ class GatewayWorker {
   std::vector<HandoffBatch> handoffs_;  // By thread.
   std::int64_t handoff_balance_ = 0;    // The records pushed, less those consumed.
   MonotonicTime now_ = get_monotonic_time();
-  MonotonicTime poll_time_;              // Of the last poll.
-  Duration read_interval_{};             // In which the thread gets a batch of packets.
+  MonotonicTime poll_time_;  // Of the last poll.
+  Duration poll_interval_{};
+  MonotonicTime polling_end_;            // Unless the load continues.
   MonotonicTime input_deadline_ = now_;  // By which an undisturbed thread reads its input.
   MonotonicTime receive_time_ = MonotonicTime::min();  // Of the last packet of the interfaces.
   InputBacklog backlog_;
