@@ -1,5 +1,7 @@
 # Replacing Hyperscan
 
+[ids-inspection-cost.md](ids-inspection-cost.md) continues this with a stride of two.
+
 ## Problem
 
 The intrusion detector took 74% of an instance's time on `mobile`, and Hyperscan a fifth. Under callgrind, with a
