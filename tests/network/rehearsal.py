@@ -68,7 +68,8 @@ class Rehearsal:
             self.start_process(host, "etcd", "--data-dir=/run/etcd", *(
                 f"--{kind}-client-urls=http://{address}:2379" for kind in ("listen", "advertise")))
         elif host == "controller":
-            self.start_process(host, self.options.program, host, "--listen", f"{address}:7000")
+            self.start_process(host, self.options.program, host, "--listen", f"{address}:7000",
+                               *self.options.controller_flag)
         else:
             self.start_process(
                 host, self.options.program, "host", "--listen", f"{address}:7100", "--name", host,
@@ -101,10 +102,11 @@ class Rehearsal:
         self.wait_until(lambda: time.monotonic() >= end_time, "a fault's end")
 
     def wait_for_log(self, text: str, count: int = 1) -> None:
-        """Also returns if `bench-cluster` has ended."""
         log = self.directory / "coordinator.log"
-        self.wait_until(lambda: log.read_text().count(text) >= count
-                        or self.processes["coordinator"].poll() is not None, repr(text))
+        self.wait_until(lambda: self.processes["coordinator"].poll() is not None
+                        or log.read_text().count(text) >= count, repr(text))
+        if log.read_text().count(text) < count:
+            raise RuntimeError(log.read_text().splitlines()[-1])
 
     def wait_for_health(self) -> None:
         self.wait_until(lambda: json.loads(self.run_command("status", "--json") or "{}")
@@ -263,6 +265,7 @@ def parse_options() -> argparse.Namespace:
                         choices=["schedule", "none", "power-cut", "scale-out", "long-replay"],
                         help="default schedule: power losses, a 20%% move and a domain's cut")
     parser.add_argument("--node-flag", action="append", default=[], help="for every node")
+    parser.add_argument("--controller-flag", action="append", default=[])
     parser.add_argument("--allow-loss", action="store_true", help="for a machine that is too busy")
     parser.add_argument("--idle-edges", action="store_true",
                         help="finally count the packets of an idle gateway and of a collector")
@@ -281,6 +284,8 @@ def main() -> int:
         os.execvpe(SANDBOX_COMMAND[0], [*SANDBOX_COMMAND, sys.executable, "-m",
                                         "tests.network.rehearsal", *sys.argv[1:]],
                    {**os.environ, "REHEARSAL_SANDBOX": "1"})
+    # The first process of a PID namespace ignores each signal for which it has no handler.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     keeps_logs = options.output_directory is not None
     if keeps_logs:
@@ -291,8 +296,8 @@ def main() -> int:
     try:
         rehearsal.run_phases()
         errors = rehearsal.list_errors()
-    except RuntimeError as error:
-        errors = [str(error)]
+    except (RuntimeError, KeyboardInterrupt) as error:
+        errors = [str(error) or "interrupted"]
     rehearsal.print_traffic()
     for message in errors:
         print(f"error: {message}; the logs are in {options.output_directory}", file=sys.stderr)
