@@ -46,6 +46,9 @@ constexpr std::uint32_t kFirstAddress = 0x0a010001;
 constexpr std::size_t kHostsPerThread = 32;
 constexpr std::size_t kIpHeaderBytes = 20;
 constexpr std::size_t kTcpHeaderBytes = 20;
+// A wake-up for each packet would cost more CPU time than the packet. On average a packet waits
+// half a tick before it is read, and half a tick after it is due.
+constexpr Clock::duration kTickInterval = 200us;
 constexpr int kBurstPacketCount = 32;
 constexpr Clock::duration kMaxQueueDelay = 200ms;
 
@@ -145,9 +148,9 @@ class LinkEmulator {
         // A device that is down drops the packet.
         std::ignore = write(packet.descriptor, packet.bytes.data(), packet.bytes.size());
       }
-      const Clock::duration wait = queue.empty() ? 1s : queue.begin()->first - Clock::now();
-      const timespec timeout{0, std::clamp<Clock::duration>(wait, 0s, kMaxQueueDelay).count()};
-      const int event_count = epoll_pwait2(poller, events.data(), events.size(), &timeout, nullptr);
+      const int event_count =
+          epoll_wait(poller, events.data(), events.size(), queue.empty() ? -1 : 0);
+      if (event_count == 0) std::this_thread::sleep_for(kTickInterval);
       for (int index = 0; index < event_count; ++index) {
         const std::size_t sender = events[index].data.u64;
         const ssize_t byte_count = read(hosts_[sender].descriptor, buffer.data(), buffer.size());
@@ -184,7 +187,8 @@ class LinkEmulator {
   Clock::duration get_delay(std::size_t sender, std::size_t receiver) const {
     constexpr int kStepCount = 16;
     const int step = static_cast<int>((sender + receiver) * 7 % (kStepCount + 1));
-    return (min_round_trip_ + (max_round_trip_ - min_round_trip_) * step / kStepCount) / 2;
+    return (min_round_trip_ + (max_round_trip_ - min_round_trip_) * step / kStepCount) / 2 -
+           kTickInterval;
   }
 
   nlohmann::json take_counts() {
