@@ -32,6 +32,7 @@ constexpr Duration kLinkCheckInterval = 250ms;
 constexpr Duration kMaxBackoffDuration = 750ms;
 constexpr Duration kMaxOutputDelay = 1ms;
 constexpr Duration kMaxYieldDuration = 1ms;  // After that, a loop that yielded is descheduled.
+constexpr Duration kMaxPollingTurn = 200us;
 constexpr Duration kAcceptRetryDelay = 500ms;
 constexpr unsigned long kTimerSlackNanoseconds = 1000;
 
@@ -137,7 +138,7 @@ void SocketTransport::run_once(Node& node, Duration max_wait) {
   flush();
   destroy_closed_links();
   const MonotonicTime wait_start = get_monotonic_time();
-  if (has_unaccounted_input_) busy_time_ += wait_start - last_input_time_;
+  if (work_start_) busy_time_ += wait_start - *work_start_;
 
   std::array<epoll_event, 128> events;
   const int event_count = wait_for_events(events, deadline);
@@ -146,7 +147,9 @@ void SocketTransport::run_once(Node& node, Duration max_wait) {
   const MonotonicTime yield_end = wait_start + (busy_poll_duration_ > 0s ? kMaxYieldDuration : 0s);
   descheduling_meter_.record_iteration(std::min(std::max(deadline, yield_end), now) - wait_start,
                                        now, get_slowdown_tracker());
-  has_unaccounted_input_ = event_count > 0;
+  // A deadline that has passed already continues the work, as a follower's backlog does.
+  work_start_ = event_count > 0 || (work_start_ && deadline <= wait_start) ? std::optional(now)
+                                                                           : std::nullopt;
   if (event_count > 0) last_input_time_ = now;
   interruption_time_ = now;
   for (const epoll_event& event : std::span(events).first(event_count)) {
@@ -366,11 +369,16 @@ void SocketTransport::close_links_after_pause(MonotonicTime now) {
   }
 }
 
+// Several polling loops may share a CPU. One yields whenever it has no work, and with a backlog
+// after each kMaxPollingTurn, since a switch costs as much as a message.
 int SocketTransport::wait_for_events(std::span<epoll_event> events, MonotonicTime deadline) {
-  while (true) {
-    // Several polling loops may share a CPU, and one with a backlog must not keep it.
-    if (busy_poll_duration_ > 0s) sched_yield();
-    const MonotonicTime now = get_monotonic_time();
+  for (bool is_idle = false;; is_idle = true) {
+    MonotonicTime now = get_monotonic_time();
+    if (busy_poll_duration_ > 0s && (is_idle || now >= turn_end_)) {
+      sched_yield();
+      now = get_monotonic_time();
+      turn_end_ = now + kMaxPollingTurn;
+    }
     const bool is_polling = now < std::min(deadline, last_input_time_ + busy_poll_duration_);
     const Duration wait =
         is_polling ? Duration::zero() : std::max(deadline - now, Duration::zero());

@@ -166,7 +166,8 @@ class SocketTransport final : public Transport {
   Duration busy_time_{};
   Duration wait_time_{};
   DeschedulingMeter descheduling_meter_;
-  bool has_unaccounted_input_ = false;  // The time since last_input_time_ is not in busy_time_.
+  std::optional<MonotonicTime> work_start_;  // The time since then is not yet in busy_time_.
+  MonotonicTime turn_end_;                   // When a polling loop must yield its CPU.
   MonotonicTime isolation_end_;
   MonotonicTime link_check_time_;
   MonotonicTime peer_check_time_;

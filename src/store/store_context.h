@@ -21,7 +21,7 @@
 
 namespace chainkeeper {
 
-inline constexpr Duration kMinDeferralInterval = 4ms;
+inline constexpr Duration kMinDeferralInterval = 8ms;
 inline constexpr Duration kMinFailureInterval = 500ms;
 
 struct StoreOptions {
