@@ -21,6 +21,7 @@
 #include "launcher/host_nodes.h"
 #include "launcher/interrupt.h"
 #include "launcher/local_etcd.h"
+#include "launcher/memory_holder.h"
 #include "launcher/packet_thread.h"
 #include "monitoring/background_writer.h"
 #include "monitoring/process_metrics.h"
@@ -192,6 +193,7 @@ void save_batch(const std::filesystem::path& directory, std::uint32_t partition,
 
 int run_store(const ProcessOptions& options, const FunctionRegistry& registry) {
   const EtcdEndpoints etcd = get_etcd_endpoints(options.cluster);
+  start_memory_holder();
   SocketTransport transport(check_listen_address(options.address), options.allows_fault_injection);
   transport.enable_zero_copy();
   StoreOptions store{complete_node_options(options.node, "store", transport.get_id()),
@@ -234,6 +236,7 @@ int run_library_check(const EtcdEndpoints& etcd, const FunctionRegistry& registr
 int run_instance(const ProcessOptions& options, const FunctionRegistry& registry) {
   const EtcdEndpoints etcd = get_etcd_endpoints(options.cluster);
   if (options.checks_libraries) return run_library_check(etcd, registry, options.prints_json);
+  start_memory_holder();
   SocketTransport transport(check_listen_address(options.address), options.allows_fault_injection);
   transport.enable_hang_notices();
   const std::string role = options.function.empty() ? "instance" : options.function;
