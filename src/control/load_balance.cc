@@ -12,6 +12,10 @@ constexpr double kMinSheddingUtilization = 0.4;
 // A smaller relative difference of utilizations is noise.
 constexpr double kMinGain = 0.1;
 constexpr double kMinSwapGain = 0.15;
+// One of only two items takes much of the target's slack for a failure or a rise of the load, and
+// the source may be slow only briefly.
+constexpr double kMinCoarseGain = 0.2;
+constexpr std::size_t kMaxCoarseItemCount = 2;
 constexpr std::size_t kBinsPerExchange = 4;
 
 class ExchangeFinder {
@@ -103,9 +107,11 @@ class ExchangeFinder {
                                         const std::vector<std::uint32_t>& targets) const {
     std::optional<Exchange> best;
     std::pair<int, double> best_cost;
+    const double min_move_gain =
+        items_[source].size() <= kMaxCoarseItemCount ? kMinCoarseGain : kMinGain;
     const auto consider = [&](const Exchange& exchange) {
       const double gain = compute_gain(exchange);
-      if (gain < (exchange.returned_item ? kMinSwapGain : kMinGain)) return;
+      if (gain < (exchange.returned_item ? kMinSwapGain : min_move_gain)) return;
       std::pair cost(0, -gain);
       bool is_allowed = true;
       exchange.apply([&](std::uint32_t item, std::uint32_t bin) {

@@ -102,6 +102,14 @@ TEST(ChooseExchangesTest, DoublesTheRateOfABinOnlyToRelieveOneThatIsSeveralTimes
   EXPECT_EQ(rebalance(0.25), (Bins{1, 1, 2}));
 }
 
+TEST(ChooseExchangesTest, GivesABinAThirdItemOnlyForALargeGain) {
+  Machines machines{{0, 0, 1, 1, 2, 2}, Values(6, 6)};
+  machines.costs[0] *= 1.72;  // 83% against 48%, and 72% after a move.
+  EXPECT_EQ(machines.rebalance(), machines.bins);
+  machines.costs[0] *= 1.15;
+  EXPECT_NE(machines.rebalance(), machines.bins);
+}
+
 TEST(ChooseExchangesTest, KeepsASmallImbalanceAndOneThatNoExchangeReduces) {
   const Bins bins{0, 0, 1, 1};
   for (const Values& rates : {Values{10.5, 10.5, 9, 9}, Values{24, 0, 2, 3}, Values{0, 0, 0, 0}}) {
@@ -116,7 +124,7 @@ TEST(ChooseExchangesTest, IgnoresABurstInOneWindow) {
 }
 
 TEST(ChooseExchangesTest, PrefersBinsThatHaveTheStateAndAvoidsThoseThatAcceptNoLoad) {
-  const std::array windows{Machines{{0, 0, 1, 1, 2, 2}, {9, 8, 1, 2, 3, 4}}.measure_window()};
+  const std::array windows{Machines{{0, 0, 1, 1, 2, 2}, {9, 8, 1, 2, 2, 3}}.measure_window()};
   const auto get_target = [&](std::optional<MoveCost> last_bin_cost) {
     const auto get_move_cost = [&](std::uint32_t, std::uint32_t bin) {
       return bin == 2 ? last_bin_cost : MoveCost::kLoadsCache;
