@@ -16,10 +16,14 @@ using namespace std::chrono_literals;
 
 constexpr Duration kHealthCheckInterval = 500ms;
 
-// Each batch costs a dozen messages, which only a light load can afford every 200 us.
-Duration choose_flush_interval(double partition_packets_per_second) {
-  return std::chrono::duration_cast<Duration>(
-      800us * std::clamp(partition_packets_per_second / 200'000, 0.25, 1.0));
+// Each batch costs a dozen messages, which only a light load can afford every 200 us. Staggered
+// partitions have smaller batches, which pass the cluster sooner, so their interval can be longer.
+Duration choose_flush_interval(double packets_per_second, std::size_t partition_count,
+                               std::size_t staggered_count) {
+  const Duration max_interval = staggered_count > 1 ? 2000us : 1200us;
+  const double load = packets_per_second * staggered_count / partition_count / 200'000;
+  return std::max<Duration>(
+      200us, std::chrono::duration_cast<Duration>(max_interval * std::min(load, 1.0)));
 }
 
 }  // namespace
@@ -70,7 +74,9 @@ TrialResult LoadGenerator::run_trial(const TrialPlan& plan,
                                      const ProgressHandler& report_progress) {
   for (const auto& traffic : partitions_) traffic->set_rate(time_, plan.packets_per_second);
   if (options_.scales_flush_interval) {
-    const Duration interval = choose_flush_interval(plan.packets_per_second / partitions_.size());
+    const Duration interval = choose_flush_interval(
+        plan.packets_per_second, partitions_.size(),
+        options_.sender.staggers_flushes ? partitions_.size() / senders_.size() : 1);
     for (const auto& sender : senders_) sender->set_flush_interval(interval);
   }
   TrialControl control{.start = time_, .end = time_ + plan.duration, .overload = plan.overload};

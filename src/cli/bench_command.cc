@@ -304,7 +304,7 @@ void add_tuning_options(Command& command, BenchFlags& flags) {
                      "Generator threads; default from the core count");
   command.add_option("--flush-interval TIME", flags.flush_interval,
                      "How often the generator sends the packets that are due; default 200us to "
-                     "800us, by the rate, if there are enough CPUs to pin it, else 500us");
+                     "2ms, by the rate, if there are enough CPUs to pin it, else 500us");
   command.add_option("--max-datagram BYTES", flags.max_datagram_byte_count,
                      "Largest UDP payload between generator and cluster; 1 sends each packet "
                      "alone; default 65507, or 1472 for `mobile`");
