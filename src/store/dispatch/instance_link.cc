@@ -60,16 +60,18 @@ void InstanceLink::handle_position(const InstancePosition& position, BatchIndex 
   if (!cache_.check_position(position, is_urgent_)) return health_.record_answer(std::nullopt);
 
   comparison_ = position.comparison;
-  // Results precede the position on the connection, so a missing one is lost.
-  const bool has_lost_result =
-      std::min(position.finished_batch, window_.get_dispatched_batch()) > accepted_batch;
-  if (!is_warm() || position.has_gap || has_lost_result) {
+  if (!is_warm() || position.has_gap || has_lost_result(position.finished_batch, accepted_batch)) {
     cache_.rewind(position.finished_batch);
     if (is_active_) window_.rewind(position.finished_batch, accepted_batch);
   }
   handle_result(position.finished_batch);
   window_.record_processed(position.processed_batch);
   health_.record_answer(cache_.get_finished_batch(), position.is_cut_from_shard);
+}
+
+// Results are sent in order, and before a position, so a missing one is lost.
+bool InstanceLink::has_lost_result(BatchIndex finished_batch, BatchIndex accepted_batch) const {
+  return std::min(finished_batch, window_.get_dispatched_batch()) > accepted_batch;
 }
 
 void InstanceLink::handle_result(BatchIndex batch) {
@@ -142,10 +144,12 @@ MonotonicTime InstanceLink::get_next_probe_time(BatchIndex accepted_batch) const
     return context_.store.now;
   }
   if (is_active_ && was_comparing_) return *probe_time + InstanceHealth::kProbeInterval;
-  // An active instance that returns results needs no other probes.
-  const MonotonicTime last_time = is_active_ && !health_.is_cut_from_shard()
-                                      ? std::max(*probe_time, get_wait_start())
-                                      : *probe_time;
+  // An active instance that returns every result needs no other probes.
+  const MonotonicTime last_time =
+      is_active_ && !health_.is_cut_from_shard() &&
+              !has_lost_result(cache_.get_finished_batch(), accepted_batch)
+          ? std::max(*probe_time, get_wait_start())
+          : *probe_time;
   const BatchIndex dispatched_batch = window_.get_dispatched_batch();
   const bool is_idle = is_warm() && !health_.awaits_answer() &&
                        (is_active_ || health_.is_caught_up()) &&

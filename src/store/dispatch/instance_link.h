@@ -57,6 +57,7 @@ class InstanceLink {
   MonotonicTime get_wait_start() const {
     return std::max(work_start_time_, cache_.get_progress_time());
   }
+  bool has_lost_result(BatchIndex finished_batch, BatchIndex accepted_batch) const;
   MonotonicTime detect_pause();
   MonotonicTime get_next_probe_time(BatchIndex accepted_batch) const;
   void send_probe();

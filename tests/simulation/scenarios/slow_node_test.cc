@@ -185,6 +185,23 @@ TEST_F(DelayTest, MessagesAvoidTcpWhileLinksLosePackets) {
   cluster.finish();
 }
 
+// The start of a tunnel can reorder results, and the leader accepts them only in order.
+TEST_F(DelayTest, LostResultIsRepeatedAlthoughLaterResultsKeepArriving) {
+  settings.partition_count = 1;
+  settings.mean_burst_interval = 200us;
+  Cluster& cluster = start_cluster();
+  cluster.run_for(100ms);
+  bool has_dropped = false;
+  cluster.get_network().set_filter([&](const Envelope& envelope) {
+    return envelope.kind != InputKind::kMessage ||
+           envelope.bytes.data()[0] != static_cast<std::uint8_t>(BatchResult::kType) ||
+           std::exchange(has_dropped, true);
+  });
+  EXPECT_LE(measure_longest_delay(cluster, 500ms), 50ms);
+  EXPECT_TRUE(has_dropped);
+  cluster.finish();
+}
+
 // With more busy processes than CPUs, whichever node has the work is descheduled.
 int count_moves_under_contention(Cluster& cluster, const std::function<Process*()>& get_worker) {
   const Process* previous = get_worker();
