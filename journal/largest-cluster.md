@@ -1,0 +1,103 @@
+# The largest cluster, and the runs that are to test it
+
+## Problem
+
+No run with faults on 1,000 machines was ever verified, and each attempt cost most of a budget. Every cause so far had been a process
+whose peers or packets grow with the cluster, on a machine that carries 5,000 packets/s. One machine can show those, if it has that limit.
+
+All figures here are single runs of `scripts/scale-rehearsal` on 16 CPUs of a busy machine (load 30 to 170 on 32 CPUs). Its counts of packets are
+reliable, and its delays are not.
+
+## The emulator
+
+The kernel has no netem, and tbf gives a limit but no delay. The delay matters: heartbeats, deferral and shard requests all adapt to the round trip. So each
+host has a TUN device, and one program forwards among them, which is also how the virtual machines' tunnels work. It lacks their CPU cost per host, and their
+delay of seconds for a peer that was silent for half a minute.
+
+## What talked to everyone
+
+| Cause | Before, at 831 hosts and 164 generators (arithmetic) | Now |
+| --- | --- | --- |
+| The coordinator read all events and snapshots, and sent them on | 831 peers; all state twice through one machine | Generators read their own. It gets only the shards' order, at about 4 B per entry |
+| A scenario sent `WithholdCommits` to every store node, and waited 500 ms | 834 new connections | Through the generators, on their connections |
+| Each generator sent its status to every store node | 2,500 packets/s per generator, and 490 per host | Only to its replica sets: 10 peers with 57 hosts |
+| `mobile` used datagrams of 1,472 B whatever the MTU | Measured at that MTU: 1,570 datagrams/s per partition at 7,500 packets/s | The route's MTU: 100 |
+| The controller repeated a bundle after 250 ms plus its time at 2 MB/s | See below | Not while the previous copy is in transit |
+
+**The bundles.** The public rules take 2 MB per node, and up to 256 MB are sent at once. On a link that needs longer than the interval for that, each
+repeat delayed the first copies, which caused more repeats. With 27 nodes and 5,000 packets/s of 1,500 B the cluster was not ready after 90 s, with the
+controller's link full throughout. Now it is ready in 18 s. The earlier large runs had the small generated rules, so they did not show this. 1,665 nodes still
+need 3.3 GB from the controller, or 40 s at a tunnel's 0.7 Gbit/s. Passing bundles on among peers was not built.
+
+**One cut across the generators.** With a live clock, timers issue shared operations after the traffic has ended, and the verifier needs an order without a gap.
+Generators report only a count and an end position for each shard, and read on in rounds of 1 s until the sums agree. That needs a second without such an operation.
+
+**Scenarios.** With `mobile`, both timed out: the edge's credit window kept the backlog in its own queues, so too few packets were ever in flight.
+Those trials now bypass the queues. A real gateway therefore builds up no such backlog in the cluster.
+
+**The power cut.** The first plan was to re-execute both sides of the cut. The earlier side has no final state, lacks its last events, and has gaps in the shards' order,
+all by design. The verdict therefore checks what R1 and R3 promise of the leases, from the packets that left. It does not check the outcomes after the restart.
+With 12 hosts, and etcd and the controller cut too, packets flowed again after 10 s: 1 s without power, 5 s until a controller was elected, 1.5 s for the
+disks, and 2.3 s until the partitions had seen all recovered shards.
+
+## Packets and hops of a batch
+
+A batch crosses the network six times in sequence: to the leader, the stamp to a follower and back, the commit to a follower and back, and to the edge.
+The instance is local. That is three round trips, 9 ms, plus half a flush interval and the pacer's wait. 6% of the batches also wait two round trips for a shard.
+
+Messages per second that one host sends, at 7,500 packets/s and a flush every 10 ms:
+
+| Message | Per second |
+| --- | --- |
+| Raft appends; their responses | 260; 263 |
+| Outcomes | 98 |
+| Heartbeats and answers; stream probes and clock queries | 198; 54 |
+| Standby deltas, which share a write every 48 ms; their probes and positions | 108; 19 |
+| Event replies (under 2 with 816 partitions) | 40 |
+| Leader queries; shard requests | 21; 6 |
+| Empty TCP segments | 131 |
+
+| Flush interval | Packets/s sent by a host | Median | p99 |
+| --- | --- | --- | --- |
+| 5 ms | 1,690 | 14.6 ms | 24 ms |
+| 10 ms | 1,120 | 17.8 ms | 30 ms |
+| 20 ms | 870 | 23.6 ms | 39 ms |
+
+These runs had six hosts, and all meet the target of 30 and 100 ms. A batch costs a host five packets each way. Two further cuts were rejected on paper:
+
+- **The commit waits for the next stamp.** That leaves three packets, and adds about half an interval. Flushing less often gives the same trade without code.
+- **Dispatch before the stamp commits.** It saves one round trip of the three, but an instance could then send shared operations for a batch that a new leader discards.
+
+## Model
+
+N hosts have one partition each, and G gateways carry R packets/s together. A gateway flushes every T. The limit L is a machine's packets/s in each direction.
+
+| Process | Packets/s | Largest N for L = 5,000 per core |
+| --- | --- | --- |
+| Host, with one edge per partition | 600 + 5 / T | Any |
+| Controller | 1 per node, from 1,000 nodes on; a host has 2 nodes | 2,500 on one core |
+| etcd | 1.4 per node: the keepalive probes of its watch | 1,800 on one core |
+| Collector | At most 2,500, because it reads less often: every 0.8 ms × N | Any; events wait 0.8 s at N = 1,000 |
+| Shard leader | 10 per host at 7,500 packets/s, divided by `shards` | 2,000 per shard at the 20,000 packets/s that 8 cores carried |
+| Gateway | min(R / G, N / T) + 3 N for its status | See below |
+| Host, with real gateways | Also min(R / N, G / T) + 3 G | |
+
+**The first limit is the mesh between gateways and leaders.** Routers hash flows to gateways without regard to partitions, so there are G × N streams, and a frame holds
+R × T / (G × N) packets. With N = 831, G = 164, 6.25 Mpps and T = 10 ms that is 0.46: nearly every packet is its own datagram, a host gets 6,000 per second and a gateway sends
+31,000. On these machines, one-core gateways serve at most 50 partitions at that interval. The generators avoid this only because each has its own partitions, so the runs on 1,000
+machines say nothing about gateways at that size. Routing that sends a subscriber range and its public addresses to few gateways would remove the limit, and is not built.
+
+On servers the same formula is mild: 12 servers with 48 gateway threads, 170 partitions, 31 Mpps and T = 0.5 ms have 2 packets in a frame, and 500 µs is a choice.
+With such steering, the next limits are etcd and the controller, which need several cores, and then the bound of 4,096 partitions.
+
+## The questions of the planned runs
+
+| Machines | Run | Question that one machine cannot answer |
+| --- | --- | --- |
+| 60 | A search for the highest rate of `mobile` at a p99 of 100 ms, and af29a0e on the same machines | What do encryption, the disk log and the tunnel cost one core together? Is the rate twice af29a0e's? |
+| 60 | The fault schedule | Does it verify when each host has its own saturated core, and unflushed writes are really lost? It is the gate for 1,000 |
+| 60 | A power cut of all | Does every confirmed lease survive disks that drop unflushed writes, and how long is the outage? |
+| 1,000 | A short run with faults | Do 1,665 nodes get the public rules, and does the final state arrive? Does a failover meet the tunnels' delay for silent peers? |
+| 1,000 | 40 Gbit/s, without and with faults | Is the median 30 ms now that grants have taken the shard off the path? Does the slowest machine set the p99? Is the longest delay under 1 s? |
+| 1,000 | The three cases | Do they hold with 831 clients of each shard? |
+| 1,000 | The peak | Which saturates first: the generators' tunnels, the hosts' or the shards'? |
