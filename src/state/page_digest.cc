@@ -1,6 +1,10 @@
 #include "state/page_digest.h"
 
 #include <xxhash.h>
+#ifdef __x86_64__
+// Redirects XXH3_64bits_withSeed to the widest vector instructions of this CPU, for the same hash.
+#include <xxh_x86dispatch.h>
+#endif
 
 #include <algorithm>
 #include <utility>
