@@ -12,3 +12,8 @@
 - **Repeated** with the same command at bb5a4237, on a busy machine: 72 million packets were verified through 597 faults, with no loss and a longest delay of
   240 ms. The tables (49.9 to 50.1 MB) and the stores' resident size (805 to 830 MB) were within the limit. Their heap was not: it grew from 340 to 512 MB.
   That cause is untraced. The disk log wrote 10.9 B per packet, against 0.016 in a short run at a high rate without faults.
+- **Cause:** The measure, and no leak. In a repeat of 20 minutes the reported heaps grew from 313 to 411 MB, while jemalloc's profiler showed 73, 69 and 70 MB
+  in one of those nodes. A node reports the bytes that its event loop has allocated minus those that it has freed, and the disk's thread freed every frame.
+  The event loop now frees them.
+- **After the fix,** the same command was verified through 594 faults without loss, and every series was flat: the stores' heaps went from 187 to 184 MB.
+  The tables had shrunk meanwhile. The longest delay was 1.3 s, at a load average of up to 240 on 32 cores.
