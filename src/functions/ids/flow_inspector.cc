@@ -206,7 +206,9 @@ void FlowInspector::inspect_alone(const Inspection& inspection, Flow temporary_f
   }
   if (flow.has_lost_buffers) [[unlikely]] {
     flow.has_lost_buffers = false;
-    inspection.is_over_limit |= stream.get_next_position() - kOrigin < settings_.stream_depth;
+    inspection.is_over_limit = true;
+    // The flow is blocked now, also if its segment has no room for a copy.
+    if (settings_.drops_at_limit) return true;
   }
   reclaimer_.reclaim_buffers(inspection, Resource::kBufferBytes);
   return normalizer_.copy_payload(inspection);

@@ -78,7 +78,8 @@ std::optional<DropReason> Normalizer::check_segment(const Inspection& inspection
   if (!has_tcp_flags(packet, kTcpAck)) return DropReason::kInvalidSegment;
   if (flow.is_opening && report_one_direction(inspection) && is_invalid)
     return DropReason::kOneDirectional;
-  if (flow.is_normalized && flow.has_lost_buffers) report_limit(inspection);
+  if (flow.is_normalized && flow.has_lost_buffers && !settings_.drops_at_limit)
+    report_limit(inspection);
   if (flow.is_normalized) [[likely]] {
     if (is_invalid || (membership == Membership::kMember && !fits_streams(inspection)))
       return DropReason::kInvalidSegment;

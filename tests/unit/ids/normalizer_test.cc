@@ -328,6 +328,30 @@ TEST_F(IdsNormalizerTest, WithLimitActionDropAFullQuotaKeepsTheInvariant) {
   EXPECT_EQ(take_anomalies(limited), Names{});
 }
 
+TEST_F(IdsNormalizerTest, WithLimitActionDropAnEvictedFlowIsBlockedEvenIfItsSegmentHasNoRoom) {
+  Detector limited(make_evil_rule(), {kNormalizing.settings +
+                                      "limit_action = 'drop'\nmax_buffer_bytes_per_host = 20000"});
+  connection.open(limited);
+  connection.write(limited, kOut, "evil");
+  limited.send(connection.make_next_segment(kIn, ""));
+  limited.send(connection.make_segment(kOut, 10'000, std::string(1400, '.')));
+  limited.advance_time(2s);
+
+  // Data behind a gap evicts the idle flow, and fills the quota of unacknowledged data.
+  Connection other = open_connection(limited, {kClient.address, 1});
+  other.sent_byte_counts = {1, 0};
+  other.write(limited, kOut, std::string(17'000, '.'));
+  limited.send(other.make_segment(kOut, 0, "."));
+  ASSERT_GT(limited.sum_counter("buffer_limit_hits"), 0);
+  limited.send(connection.make_next_segment(kIn, ""));
+  const HarnessInput rest = connection.make_segment(kOut, 4, " signature" + std::string(9000, '.'));
+  EXPECT_EQ(limited.send(rest).drop_reason, "inspection_limit");
+
+  limited.send(other.make_next_segment(kIn, ""));
+  EXPECT_FALSE(limited.send(rest).is_forwarded);
+  EXPECT_EQ(take_anomalies(limited), Names{});
+}
+
 TEST_F(IdsNormalizerTest, OneDirectionalTrafficIsReportedUnlessItIsPassed) {
   const std::vector segments{connection.make_segment(kOut, -1, "", kTcpSyn),
                              connection.make_segment(kOut, 0, ""),
