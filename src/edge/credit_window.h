@@ -59,6 +59,10 @@ class CreditWindow {
 
   // `oldest_send_time` is that of the first frame that is not retired, or `now`.
   void poll(MonotonicTime oldest_send_time, bool has_waiting_packets, MonotonicTime now);
+  // Without a frame in flight or a waiting packet, no other poll is needed.
+  bool is_poll_due(MonotonicTime now) const {
+    return retired_send_time_ || now - now_ >= kMaxIdlePollInterval;
+  }
   // Returns when a waiting packet may have credit without a further outcome.
   MonotonicTime get_pacing_deadline() const {
     return is_full() ? MonotonicTime::max() : now_ + get_horizon() / kPacingStepCount;
@@ -67,6 +71,7 @@ class CreditWindow {
  private:
   // The window's size without any delivery.
   static constexpr Duration kMinSize = 250us;
+  static constexpr Duration kMaxIdlePollInterval = 10ms;
   static constexpr Duration kBurstDuration = 1s;
   // The load surges if its mean over kRecentPeriod exceeds that over kUsualPeriod by
   // kSurgeFactor.

@@ -52,6 +52,9 @@ MonotonicTime EdgeClient::poll_schedulers() {
   backlog_count_ = 0;
   for (Stream& stream : streams_) {
     PacketScheduler& scheduler = *stream.scheduler;
+    if (stream.frames.empty() && stream.get_queued_count() == 0 &&
+        !scheduler.get_window().is_poll_due(now_))
+      continue;
     scheduler.poll(stream.frames.empty() ? now_ : stream.frames.front().close_time, now_);
     const EdgeSequence appended = stream.appended;
     while (has_capacity(stream.partition) &&

@@ -289,12 +289,24 @@ ParseError read_icmp(ByteView message, Packet& packet) {
   return read_ipv6_header(packet.bytes, packet);
 }
 
-// Returns the offset of the IP addresses if a TCP header follows them directly, or 0.
+// Returns the offset of the IP addresses if the rest of the packet follows them directly, and is a
+// TCP segment or a whole UDP datagram with a checksum. Otherwise it returns 0.
 std::size_t find_adjacent_addresses(const Packet& packet) {
-  if (packet.protocol != kTcp || packet.bytes.empty()) return 0;
-  if (packet.has_ipv4_header())
-    return (packet.bytes[0] & 0xfU) * 4 == ipv4::kMinHeaderBytes ? ipv4::kSourceOffset : 0;
-  return packet.bytes[ipv6::kNextHeaderOffset] == kTcp ? ipv6::kSourceOffset : 0;
+  if ((packet.protocol != kTcp && packet.protocol != kUdp) || packet.bytes.empty()) return 0;
+  const bool is_ipv4 = packet.has_ipv4_header();
+  if (is_ipv4 ? (packet.bytes[0] & 0xfU) * 4 != ipv4::kMinHeaderBytes
+              : packet.bytes[ipv6::kNextHeaderOffset] != packet.protocol) {
+    return 0;
+  }
+  const ByteView message =
+      packet.bytes.subspan(is_ipv4 ? ipv4::kMinHeaderBytes : ipv6::kHeaderBytes);
+  if (packet.protocol == kUdp &&
+      (message.size() < udp::kHeaderBytes ||
+       load_big_endian16(&message[udp::kLengthOffset]) != message.size() ||
+       load_unaligned<std::uint16_t>(&message[udp::kChecksumOffset]) == 0)) {
+    return 0;
+  }
+  return is_ipv4 ? ipv4::kSourceOffset : ipv6::kSourceOffset;
 }
 
 }  // namespace
@@ -410,8 +422,9 @@ bool has_valid_checksum(const Packet& packet) {
     const std::size_t header_byte_count =
         packet.has_ipv4_header() ? ipv4::kMinHeaderBytes : ipv6::kHeaderBytes;
     const std::uint32_t segment_byte_count = packet.bytes.size() - header_byte_count;
-    return finish_checksum(sum_words(packet.bytes.subspan(offset)) +
-                           __builtin_bswap32(kTcp << 16U | segment_byte_count)) == 0;
+    return finish_checksum(
+               sum_words(packet.bytes.subspan(offset)) +
+               __builtin_bswap32(std::uint32_t{packet.protocol} << 16U | segment_byte_count)) == 0;
   }
   Packet arrived;
   if (parse_packet(packet.bytes, packet.direction, arrived) != ParseError::kNone) return false;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "packet/datagram_hash.h"
 #include "packet/parser.h"
 
 namespace chainkeeper {
@@ -107,15 +108,6 @@ std::uint64_t WaiverTable::hash_address_pair(const IpAddress& local,
   return hash_value(std::array{local, remote}, hash_seed_);
 }
 
-// RFC 8200 section 4.5: the protocol identifies no IPv6 datagram.
-std::uint64_t WaiverTable::hash_datagram(const Packet& fragment) const {
-  const std::array<std::uint32_t, 3> key{fragment.ip_id,
-                                         fragment.is_ipv4() ? fragment.protocol : 0U,
-                                         static_cast<std::uint32_t>(fragment.direction)};
-  return hash_value(key,
-                    hash_address_pair(fragment.flow.local_address, fragment.flow.remote_address));
-}
-
 // No function can refuse these packets, or see their checksums.
 void WaiverTable::omit_every_payload(ByteReader& reader) {
   Packet packet;
@@ -160,7 +152,7 @@ void WaiverTable::examine_packet(const Candidate& candidate) {
 
 std::uint64_t WaiverTable::hash_flow_or_datagram(const Packet& packet) const {
   return packet.fragment_offset == 0 ? hash_flow(packet.flow, packet.direction)
-                                     : hash_datagram(packet);
+                                     : hash_datagram(packet, hash_seed_);
 }
 
 // A SYN or RST would be refused even if no earlier packet was.
@@ -177,7 +169,7 @@ void WaiverTable::order_whole_packet(const Candidate& candidate) {
   if (!tracker_.can_overtake(hash, next_record_number_ - 1)) return;
   add_omission(candidate.record, hash, byte_count);
   if (packet.has_more_fragments && packet.fragment_offset == 0)
-    tracker_.add_first_fragment(hash_datagram(packet), hash, next_record_number_ - 1);
+    tracker_.add_first_fragment(hash_datagram(packet, hash_seed_), hash, next_record_number_ - 1);
 }
 
 void WaiverTable::add_omission(const Record& record, std::uint64_t flow_hash,
@@ -194,7 +186,8 @@ void WaiverTable::add_resubmission(ByteView bytes, Direction direction,
   if (!orders_refusals_ || parse_packet(bytes, direction, packet) != ParseError::kNone) return;
   if (packet.fragment_offset == 0)
     tracker_.add_resubmission(hash_flow(packet.flow, direction), record_number);
-  if (packet.is_fragment()) tracker_.add_resubmission(hash_datagram(packet), record_number);
+  if (packet.is_fragment())
+    tracker_.add_resubmission(hash_datagram(packet, hash_seed_), record_number);
 }
 
 bool WaiverTable::is_waived(std::uint64_t flow_hash, std::uint32_t tcp_sequence) const {

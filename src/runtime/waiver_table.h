@@ -100,7 +100,6 @@ class WaiverTable {
 
   std::uint64_t hash_flow(const FlowKey& flow, Direction direction) const;
   std::uint64_t hash_address_pair(const IpAddress& local, const IpAddress& remote) const;
-  std::uint64_t hash_datagram(const Packet& fragment) const;
   std::uint64_t hash_flow_or_datagram(const Packet& packet) const;
   void omit_every_payload(ByteReader& reader);
   void read_candidate(ByteReader& reader, Candidate& candidate) const;

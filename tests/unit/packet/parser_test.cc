@@ -72,6 +72,26 @@ TEST(ParserTest, SkipsIpv6ExtensionHeadersAndAtomicFragmentHeader) {
   EXPECT_TRUE(has_valid_checksum(packet));
 }
 
+// Only a packet without an extension header takes the short path.
+TEST(ParserTest, ExtensionHeaderDoesNotChangeTheValidityOfAUdpChecksum) {
+  const PacketBytes valid = build_packet({kSubscriberV6, kServerV6, kUdp, "some data"});
+  std::size_t valid_count = 0;
+  for (std::size_t offset = 8; offset < valid.size(); ++offset) {
+    for (int value = 0; value < 256; ++value) {
+      PacketBytes bytes = valid;
+      bytes[offset] = value;
+      Packet packet;
+      if (parse_packet(bytes, kOutbound, packet) != ParseError::kNone) continue;
+      valid_count += has_valid_checksum(packet) ? 1 : 0;
+      ASSERT_EQ(
+          has_valid_checksum(packet),
+          has_valid_checksum(parse_valid(add_ipv6_extension(bytes, 0, PacketBytes(8)), kOutbound)))
+          << "byte " << offset << " is " << value;
+    }
+  }
+  EXPECT_EQ(valid_count, valid.size() - 8);
+}
+
 TEST(ParserTest, ChecksumCoversTheFinalDestinationOfARoutingHeader) {
   const IpAddress router = make_endpoint("2001:db8:ffff::2").address;
   const auto add_route = [&](const PacketBytes& bytes, std::uint8_t type,
