@@ -27,6 +27,7 @@ enum class Pattern : std::uint8_t {
   kNewFlows,     // Each packet has another remote port.
   kSweep,        // Inbound to all ports of the subscriber's public address; the NAT drops them.
   kForgedSweep,  // The same from random sources.
+  kServerSweep,  // The same from the address of the other groups' server.
 };
 
 // Subscribers that behave alike.
@@ -165,7 +166,8 @@ class Model {
       if (group.pattern >= Pattern::kSweep) {
         packet.is_outbound = packet.is_mapped = false;
         packet.port = random_();
-        packet.remote_address = group.pattern == Pattern::kSweep ? kServer + 1 : random_();
+        if (group.pattern == Pattern::kSweep) packet.remote_address = kServer + 1;
+        if (group.pattern == Pattern::kForgedSweep) packet.remote_address = random_();
       }
       ++group.counters.offered_count;
       Edge& edge = edges_[group.edge.value_or(packet.hash_flow() % edges_.size())];

@@ -1,5 +1,6 @@
 #include "edge/packet_scheduler.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "overload_model.h"
@@ -57,6 +58,13 @@ class PacketSchedulerTest : public testing::Test, public Model {
     browsers.packets_per_second = 3000;
     downloaders.packets_per_second = 0;
     run_for(6s);
+    reset_counters();
+  }
+
+  void run_receivers() {
+    receivers.packets_per_second = 500;
+    run_for(1s);
+    receivers.packets_per_second = 0;
     reset_counters();
   }
 
@@ -143,7 +151,7 @@ TEST_F(PacketSchedulerTest, SuddenCostlyFloodDelaysOthersByOneWindowOfItsPackets
   start_idle_period();
   causers = {causers.first_subscriber, 4, 20'000, /*outbound_share=*/1, /*extra_cost=*/1ms};
   run_for(1s);
-  EXPECT_LT(browsers.counters.max_delay, 500ms);
+  EXPECT_LT(browsers.counters.max_delay, 250ms);
   reset_counters();
   run_for(2s);
 
@@ -207,7 +215,7 @@ TEST_F(PacketSchedulerTest, SparseFlowsPassTheFloodOfTheirOwnSubscriber) {
   expect_protected(receivers);
 }
 
-TEST_F(PacketSchedulerTest, NewAndIdleFlowsOfASweptAddressAreKept) {
+TEST_F(PacketSchedulerTest, NewFlowsOfASweptAddressAreKept) {
   run_sweep(Pattern::kSweep);
 
   expect_protected(receivers);
@@ -228,14 +236,14 @@ TEST_F(PacketSchedulerTest, ForgedSweepCompetesOnlyWithUnknownFlowsOfItsAddress)
 }
 
 TEST_F(PacketSchedulerTest, FailoversLoseNothing) {
-  for (const Duration stall : {15ms, 70ms, 300ms, 300ms, 2000ms}) {
+  for (const Duration stall : {15ms, 70ms, 300ms, 300ms, 4000ms}) {
     run_stall(stall);
     run_for(100ms);
   }
-  run_for(7s);
+  run_for(11s);
 
   expect_no_loss();
-  EXPECT_GT(browsers.counters.max_delay, 2s);
+  EXPECT_GT(browsers.counters.max_delay, 4s);
 }
 
 TEST_F(PacketSchedulerTest, ShortFailoverDrainsInTheOrderOfArrival) {
@@ -323,6 +331,116 @@ TEST_F(PacketSchedulerTest, LastingLossOfCapacitySparesLightSubscribers) {
 
   expect_protected(browsers);
   EXPECT_NEAR(downloaders.get_served_share(), 0.5, 0.1);
+}
+
+TEST_F(PacketSchedulerTest, FailoverNearTheCapacityLosesNothing) {
+  browsers.packets_per_second = 0.75 * kCapacity;
+  run_for(3s);
+  run_stall(700ms);
+  run_for(18s);
+
+  expect_no_loss();
+}
+
+TEST_F(PacketSchedulerTest, BurstWhileARepairSlowsThePartitionLosesNothing) {
+  speed = 0.5;
+  run_for(300ms);
+  causers.packets_per_second = 0.7 * kCapacity;
+  run_for(40ms);
+  causers.packets_per_second = 0;
+  run_for(300ms);
+  speed = 1;
+  run_for(1s);
+
+  expect_no_loss();
+}
+
+TEST_F(PacketSchedulerTest, RepliesToTheBacklogOfAnotherEdgeAreKept) {
+  browsers.packets_per_second = downloaders.packets_per_second = 0;
+  run_for(3s);
+  browsers.packets_per_second = 2 * kCapacity;
+  run_for(1s);
+  browsers.packets_per_second = 0.7 * kCapacity;
+  run_for(4s);
+
+  expect_no_loss();
+}
+
+TEST_F(PacketSchedulerTest, NewTrafficWhileAnIdlePartitionIsBrieflySlowIsKept) {
+  browsers.packets_per_second = downloaders.packets_per_second = 100;
+  run_for(10s);
+  causers.packets_per_second = 0.7 * kCapacity;
+  speed = 0.2;
+  run_for(200ms);
+  speed = 1;
+  run_for(1s);
+
+  expect_no_loss();
+}
+
+TEST_F(PacketSchedulerTest, LoadThatRisesWithinTheCapacityDuringAFailoverIsKept) {
+  causers.packets_per_second = 0.7 * kCapacity;
+  run_stall(300ms);
+  speed = 2;
+  run_for(1s);
+
+  expect_no_loss();
+}
+
+TEST_F(PacketSchedulerTest, SparseFlowsPassTheCostlyPacketsOfTheirOwnSubscriber) {
+  causers = {causers.first_subscriber, 1, 280, /*outbound_share=*/0, /*extra_cost=*/5ms};
+  receivers = {causers.first_subscriber, 1, 120, /*outbound_share=*/0};
+  receivers.pattern = Pattern::kNewFlows;
+  run_for(2s);
+
+  EXPECT_GT(receivers.counters.served_count, 200);
+  EXPECT_EQ(receivers.counters.dropped_count, 0);
+}
+
+TEST_F(PacketSchedulerTest, CostlyPacketsOfSparseFlowsSpareBystanders) {
+  causers = {causers.first_subscriber, 4, 1300, /*outbound_share=*/1, /*extra_cost=*/500us};
+  causers.flow_count = 510;
+  run_for(2s);
+  reset_counters();
+  run_for(1s);
+
+  EXPECT_LT(causers.get_served_share(), 0.5);
+  expect_protected_bystanders();
+}
+
+TEST_F(PacketSchedulerTest, IdleFlowsPassTheSweepOfOneSource) {
+  run_receivers();
+  run_for(20s);
+  reset_counters();
+  run_sweep(Pattern::kSweep);
+
+  expect_protected(receivers);
+}
+
+using PacketSchedulerKnownIssueTest = PacketSchedulerTest;
+
+// The backlog fits the queue, but needs longer than kQueueTimeout to drain.
+TEST_F(PacketSchedulerKnownIssueTest, LongFailoverLosesNothing) {
+  run_stall(8s);
+  run_for(22s);
+
+  ASSERT_EQ(get_queued_count(), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(downloaders.counters.dropped_count, 0), "dropped_count");
+}
+
+// Only a sample of the outcomes before a backlog shows the owners of flows.
+TEST_F(PacketSchedulerKnownIssueTest, ForgedSweepSparesTheRecentFlowsOfItsAddress) {
+  run_receivers();
+  run_sweep(Pattern::kForgedSweep);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(receivers.counters.dropped_count, 0), "dropped_count");
+}
+
+// Each flow of the server whose owner is unknown joins the sweep's queue, at any public address.
+TEST_F(PacketSchedulerKnownIssueTest, SweepWithTheAddressOfAServerSparesItsClients) {
+  run_sweep(Pattern::kServerSweep);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(browsers.counters.dropped_count, 0), "dropped_count");
 }
 
 class SeveralSchedulersTest : public PacketSchedulerTest {

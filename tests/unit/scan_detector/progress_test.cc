@@ -203,6 +203,15 @@ TEST_P(ScanProgressTest, EachUnknownAttemptCountsAsOneAnswer) {
   EXPECT_TRUE(is_blocked_after_rejections(1));
 }
 
+TEST_P(ScanProgressTest, ScannerWithLateAnswersToUnknownAttemptsIsSuspected) {
+  const int first_index = send_attempts(120);
+  report_loss();
+  chain.advance_time(5s);
+  send_answers(first_index, 60);  // After a retransmission.
+  EXPECT_FALSE(is_blocked_after_rejections(481));
+  EXPECT_THAT(chain.take_event_types(), ElementsAre("scan_suspected"));
+}
+
 TEST_P(ScanProgressTest, UnknownAttemptsCountForOneWindow) {
   send_attempts(40);
   report_loss();
