@@ -170,6 +170,25 @@ TEST_P(RandomDelayTest, RecordsAndArrivalTimesMatchTheEdges) {
   cluster->finish();
 }
 
+// An earlier time could use the tokens of a rate limiter's row that has expired.
+TEST_F(ClusterProgressTest, WaitBeyondTheEdgeTimeoutIsALossAndDelaysTheArrival) {
+  start_idle_cluster();
+  request_records();
+  const Duration edge_timeout = Timeouts{}.edge_timeout;
+  cluster->get_network().isolate(*cluster->get_edges()[0], edge_timeout + 5s);
+  for (int index = 0; index < 2; ++index) {
+    send_tracked_packet(0);
+    cluster->run_for(2s);
+  }
+  cluster->run_for(edge_timeout + 5s);
+
+  for (const TrackedPacket& packet : log.packets) {
+    EXPECT_GT(packet.complete_until, packet.arrival_time + 1s);
+    EXPECT_GE(packet.seen_arrival_time.value(), packet.complete_until);
+    EXPECT_GT(get_progress().last_loss_time, packet.arrival_time);
+  }
+}
+
 TEST_F(ClusterProgressTest, OutcomeNamesASecondPassOnlyForALocalDestination) {
   start_idle_cluster();
   std::vector<bool> has_second_pass;
