@@ -209,6 +209,12 @@ TEST_F(ScanBacklogTest, ScanInABacklogIsReportedAfterLaterFailuresOfAnotherParti
   EXPECT_EQ(suspicion_count, 1);
 }
 
+// The shard no longer knows the answers of that window, so a block could be wrong.
+TEST_F(ScanBacklogTest, ScanThatStraddlesTheStartOfATwoDayBacklogIsNotBlocked) {
+  for (int index = 0; index < 75; ++index) ASSERT_FALSE(record_failure(0s, 0s));
+  for (int index = 0; index < 25; ++index) EXPECT_FALSE(record_failure(55s, 48h));
+}
+
 TEST_F(ScanBacklogTest, FewFailuresAroundTheStartOfABacklogAreNoAlert) {
   for (int index = 0; index < 49; ++index) ASSERT_FALSE(record_failure(0s, 0s));
   for (int index = 0; index < 49; ++index) ASSERT_FALSE(record_failure(55s, 600s));
