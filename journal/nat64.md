@@ -39,6 +39,21 @@ would.
 Fragments are translated one by one, since reassembly would need payload in the chain. The checksum of ICMPv6 covers the
 datagram's length, which no single fragment has, so fragmented ICMP is dropped.
 
+## Cost
+
+These figures are from a busy machine, and compare builds that differ only in NAT64 and [pool management](pool-management.md).
+
+| Measure | Before | After |
+| --- | --- | --- |
+| Instructions per packet of `operator` in one process, without NAT64 (callgrind, 20,000 flows) | 6,712 | 6,827 |
+| Of those, in the NAT's `process_packet` | 762 | 784 |
+| Store bytes per flow of `mobile`, without NAT64 | 492 | 492 |
+
+The rest is spread over the generator, the rate limiter's subscriber key and the actions. The difference in time was below the noise.
+
+With `--nat64-percent 50`, `mobile` took 7% more CPU time in one process, relative to the IDS's unchanged work: about 75 ns more per packet in the NAT, and 80 ns in parsing
+and rewriting. With 200,000 flows, the stores held 446 instead of 421 bytes per flow. The highest rate of a cluster was not measured.
+
 ## Checks
 
 Of 140,000 seeded packets, 98,157 equal TAYGA's output, 32,012 are dropped by both, and 9,831 fall into nine deliberate
