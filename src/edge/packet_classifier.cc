@@ -12,8 +12,7 @@ AccountKey PacketClassifier::find_account(const Packet& packet) const {
   const FlowKey& flow = packet.flow;
   if (packet.is_outbound()) return hash_account(AccountKind::kHost, flow.local_address);
   if (const std::optional<AccountKey> owner = find_owner(packet)) return *owner;
-  for (const AccountKey account : {hash_account(AccountKind::kSender, flow.remote_address),
-                                   hash_account(AccountKind::kAddress, flow.local_address)}) {
+  for (const AccountKey account : hash_unwanted_accounts(flow)) {
     if (drop_scores_[account % kDropScoreCount] >= kUnwantedScore) return account;
   }
   if (!packet.is_ipv4()) return hash_account(AccountKind::kHost, flow.local_address);
@@ -42,14 +41,15 @@ AccountKey PacketClassifier::record_outcome(const Packet& received, ByteView for
   Packet translated;
   const bool is_forwarded =
       parse_packet(forwarded, received.direction, translated) == ParseError::kNone;
-  if (!received.is_outbound() && !find_owner(received)) update_drop_scores(received, !is_forwarded);
   if (is_forwarded && received.has_ports) {
     const auto& [inside, outside] = received.is_outbound()
                                         ? std::pair(&received, &std::as_const(translated))
                                         : std::pair(&std::as_const(translated), &received);
     const std::uint64_t hash = hash_value(outside->flow, hash_seed_);
     const AccountKey account = hash_account(AccountKind::kHost, inside->flow.local_address);
-    flow_owners_[hash % kFlowOwnerCount] = {static_cast<std::uint32_t>(hash >> 32U), account};
+    OwnerSet& owners = flow_owners_[hash % kOwnerSetCount];
+    if (owners[0].flow_tag != hash >> 32U) owners[1] = owners[0];
+    owners[0] = {static_cast<std::uint32_t>(hash >> 32U), account};
     return account;
   }
   return find_account(received);
@@ -63,14 +63,21 @@ AccountKey PacketClassifier::hash_account(AccountKind kind, const IpAddress& add
 
 std::optional<AccountKey> PacketClassifier::find_owner(const Packet& inbound) const {
   const std::uint64_t hash = hash_value(inbound.flow, hash_seed_);
-  const FlowOwner& owner = flow_owners_[hash % kFlowOwnerCount];
-  return owner.flow_tag == hash >> 32U ? std::optional(owner.account) : std::nullopt;
+  for (const FlowOwner& owner : flow_owners_[hash % kOwnerSetCount]) {
+    if (owner.flow_tag == hash >> 32U) return owner.account;
+  }
+  return std::nullopt;
 }
 
-void PacketClassifier::update_drop_scores(const Packet& inbound, bool is_dropped) {
-  for (const AccountKey account :
-       {hash_account(AccountKind::kSender, inbound.flow.remote_address),
-        hash_account(AccountKind::kAddress, inbound.flow.local_address)}) {
+std::array<AccountKey, 2> PacketClassifier::hash_unwanted_accounts(const FlowKey& flow) const {
+  const AccountKey address_account = hash_account(AccountKind::kAddress, flow.local_address);
+  return {static_cast<AccountKey>(hash_value(get_host_key(flow.remote_address), address_account)),
+          address_account};
+}
+
+void PacketClassifier::update_drop_scores(const Packet& received, bool is_dropped) {
+  if (received.is_outbound() || find_owner(received)) return;
+  for (const AccountKey account : hash_unwanted_accounts(received.flow)) {
     std::uint8_t& score = drop_scores_[account % kDropScoreCount];
     score = std::clamp(score + (is_dropped ? 1 : -1), 0, 2 * kUnwantedScore);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -18,8 +19,9 @@ using OrderKey = std::uint64_t;
 // Names the account and the flow of each packet, in tables of fixed size.
 //
 // Behind a NAT an inbound packet does not name its subscriber, so outcomes teach the owners of
-// forwarded flows. Any other inbound packet is charged to its sender if the chain drops most such
-// packets of that sender, else to its address if the same holds there, and else to its port range.
+// forwarded flows. Any other inbound packet is charged to its pair of addresses if the chain drops
+// most such packets of that pair, else to its address if the same holds there, and else to its port
+// range.
 class PacketClassifier {
  public:
   explicit PacketClassifier(std::uint64_t hash_seed) : hash_seed_(hash_seed) {}
@@ -32,6 +34,8 @@ class PacketClassifier {
   // `received` is a packet as it arrived, and `forwarded` has its bytes after the chain, or none.
   // Returns its account, by what was learned.
   AccountKey record_outcome(const Packet& received, ByteView forwarded);
+  // Call it before that while an account matters.
+  void update_drop_scores(const Packet& received, bool is_dropped);
 
  private:
   struct FlowOwner {
@@ -39,21 +43,23 @@ class PacketClassifier {
     AccountKey account = 0;
   };
 
-  enum class AccountKind : std::uint8_t { kHost, kPortRange, kSender, kAddress };
+  enum class AccountKind : std::uint8_t { kHost, kPortRange, kAddress };
 
-  static constexpr std::size_t kFlowOwnerCount = 1U << 18U;
+  using OwnerSet = std::array<FlowOwner, 2>;  // The newer one is first.
+
+  static constexpr std::size_t kOwnerSetCount = 1U << 17U;
   static constexpr std::size_t kDropScoreCount = 1U << 16U;
   static constexpr std::size_t kMaxDatagramCount = 1U << 16U;
   static constexpr std::uint16_t kPortRangeSize = 64;
   static constexpr std::uint8_t kUnwantedScore = 16;
 
   AccountKey hash_account(AccountKind kind, const IpAddress& address, std::uint16_t port = 0) const;
+  std::array<AccountKey, 2> hash_unwanted_accounts(const FlowKey& flow) const;
   std::optional<AccountKey> find_owner(const Packet& inbound) const;
-  void update_drop_scores(const Packet& inbound, bool is_dropped);
 
   std::uint64_t hash_seed_;
-  // Direct-mapped, by the flow as the outside sees it.
-  std::vector<FlowOwner> flow_owners_ = std::vector<FlowOwner>(kFlowOwnerCount);
+  // By the flow as the outside sees it.
+  std::vector<OwnerSet> flow_owners_ = std::vector<OwnerSet>(kOwnerSetCount);
   // By AccountKey: the dropped packets of flows without an owner, less the forwarded ones.
   std::vector<std::uint8_t> drop_scores_ = std::vector<std::uint8_t>(kDropScoreCount);
   // The flows of the latest fragmented datagrams, in two generations.

@@ -36,9 +36,18 @@ bool PacketScheduler::offer_packet(const QueuedPacket& packet, std::optional<Ord
 void PacketScheduler::retire_frame(const CreditWindow::Mark& mark, MonotonicTime send_time,
                                    Time stamp_time, MonotonicTime now) {
   window_.retire_frame(mark, send_time, stamp_time);
-  const Duration elapsed = std::min(now - std::exchange(delivery_time_, now), kMaxDeliveryGap);
-  service_time_ += elapsed;
-  if (queue_.get_packet_count() == 0) weights_.advance_time(elapsed);
+  const Duration gap = now - std::exchange(delivery_time_, now);
+  const Duration elapsed = std::min(gap, kMaxDeliveryGap);
+  learning_budget_ = std::min(learning_budget_ + elapsed / kLearningInterval, kMaxLearningBudget);
+  if (queue_.get_packet_count() == 0) {
+    catch_up_duration_ = {};
+    return weights_.advance_time(elapsed);
+  }
+  if (const Duration stall = std::min(gap, now - send_time); stall > kMaxDeliveryGap)
+    catch_up_duration_ += kCatchUpFactor * stall;
+  const Duration excused = std::min(elapsed, catch_up_duration_);
+  catch_up_duration_ -= excused;
+  service_time_ += elapsed - excused;
 }
 
 void PacketScheduler::poll(MonotonicTime oldest_send_time, MonotonicTime now) {
@@ -51,6 +60,7 @@ void PacketScheduler::poll(MonotonicTime oldest_send_time, MonotonicTime now) {
 
 void PacketScheduler::parse_record(const Record& record) {
   is_sample_ = sample_countdown_ == 0;
+  learning_budget_ = std::max<std::int64_t>(learning_budget_ - 1, 0);
   // A fixed interval could resonate with periodic traffic.
   if (is_sample_)
     sample_countdown_ = 1 + mix_hash(0, ++random_state_) % (2 * kMeanSampleInterval - 1);
@@ -61,6 +71,7 @@ void PacketScheduler::parse_record(const Record& record) {
 void PacketScheduler::charge_outcome(const Outcome& outcome) {
   is_parsed_ = false;
   const AccountKey charged_account = is_enforced_ ? classifier_.find_account(received_) : 0;
+  if (is_enforced_) classifier_.update_drop_scores(received_, outcome.packet.empty());
   const AccountKey account = classifier_.record_outcome(received_, outcome.packet);
   if (is_sample_ && queue_.get_packet_count() == 0)
     weights_.add_sample(account, get_base_cost(received_.bytes.size()) + outcome.reported_cost);

@@ -11,11 +11,12 @@ namespace chainkeeper {
 
 // The one rule for overload, for one edge and one partition: the packets beyond the CreditWindow
 // wait in a FairQueue, and are dropped only if that is full or after kQueueTimeout. While the
-// window is not enforced, a packet costs two additions, and one outcome in kMeanSampleInterval is
+// window is not enforced, a packet costs two additions, and only a bounded number of outcomes is
 // parsed.
 class PacketScheduler {
  public:
-  // Counts only the time in which the partition delivers, so neither a stall nor a pause.
+  // Counts only the time in which the partition delivers, so neither a stall nor a pause, nor
+  // the time to drain their backlog.
   static constexpr Duration kQueueTimeout = 10s;
 
   // `classifier` must outlive the scheduler.
@@ -46,8 +47,7 @@ class PacketScheduler {
   // Call both for each outcome: the first before the actions rewrite `record`, and the second
   // afterwards.
   void begin_outcome(const Record& record) {
-    if (--sample_countdown_ == 0 || is_enforced_) [[unlikely]]
-      parse_record(record);
+    if (--sample_countdown_ == 0 || is_enforced_ || learning_budget_ > 0) parse_record(record);
   }
   void end_outcome(const Outcome& outcome) {
     window_.add_reported_cost(outcome.reported_cost);
@@ -65,6 +65,11 @@ class PacketScheduler {
  private:
   static constexpr std::uint32_t kMeanSampleInterval = 64;
   static constexpr Duration kMaxDeliveryGap = 500ms;
+  // At 95% of the capacity, a stall's backlog takes this many times as long to drain as to form.
+  static constexpr int kCatchUpFactor = 20;
+  // Beside the sample, the classifier learns from one outcome per interval, at most.
+  static constexpr Duration kLearningInterval = 20us;
+  static constexpr std::int64_t kMaxLearningBudget = 1024;
 
   void parse_record(const Record& record);
   void charge_outcome(const Outcome& outcome);
@@ -72,6 +77,7 @@ class PacketScheduler {
   PacketClassifier& classifier_;
   CreditWindow window_;
   std::uint32_t sample_countdown_ = 1;
+  std::int64_t learning_budget_ = 0;
   bool is_enforced_ = false;
   bool is_parsed_ = false;
   bool is_sample_ = false;
@@ -80,6 +86,7 @@ class PacketScheduler {
   AccountWeights weights_;
   FairQueue queue_{weights_};
   Duration service_time_{};
+  Duration catch_up_duration_{};  // What is left of the time for the backlog of stalls.
   MonotonicTime delivery_time_;
 };
 

@@ -1,6 +1,5 @@
 #include "edge/packet_scheduler.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "overload_model.h"
@@ -417,30 +416,25 @@ TEST_F(PacketSchedulerTest, IdleFlowsPassTheSweepOfOneSource) {
   expect_protected(receivers);
 }
 
-using PacketSchedulerKnownIssueTest = PacketSchedulerTest;
-
-// The backlog fits the queue, but needs longer than kQueueTimeout to drain.
-TEST_F(PacketSchedulerKnownIssueTest, LongFailoverLosesNothing) {
+TEST_F(PacketSchedulerTest, LongFailoverLosesNothing) {
   run_stall(8s);
   run_for(22s);
 
   ASSERT_EQ(get_queued_count(), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(downloaders.counters.dropped_count, 0), "dropped_count");
+  EXPECT_EQ(downloaders.counters.dropped_count, 0);
 }
 
-// Only a sample of the outcomes before a backlog shows the owners of flows.
-TEST_F(PacketSchedulerKnownIssueTest, ForgedSweepSparesTheRecentFlowsOfItsAddress) {
+TEST_F(PacketSchedulerTest, ForgedSweepSparesTheRecentFlowsOfItsAddress) {
   run_receivers();
   run_sweep(Pattern::kForgedSweep);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(receivers.counters.dropped_count, 0), "dropped_count");
+  EXPECT_EQ(receivers.counters.dropped_count, 0);
 }
 
-// Each flow of the server whose owner is unknown joins the sweep's queue, at any public address.
-TEST_F(PacketSchedulerKnownIssueTest, SweepWithTheAddressOfAServerSparesItsClients) {
+TEST_F(PacketSchedulerTest, SweepWithTheAddressOfAServerSparesItsClients) {
   run_sweep(Pattern::kServerSweep);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(browsers.counters.dropped_count, 0), "dropped_count");
+  EXPECT_EQ(browsers.counters.dropped_count, 0);
 }
 
 class SeveralSchedulersTest : public PacketSchedulerTest {
