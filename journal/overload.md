@@ -1,85 +1,92 @@
-# Shedding under overload
+# One rule for overload
 
 ## Problem
 
-Queues were FIFO and bounded only in bytes. At commit 8ec9552, 24 subscribers who downloaded zero-filled files made all
-others wait 30 s and lose 18%. [Heartbeats during long batches](busy-instances.md) had since addressed the false
-failovers, but not the queues.
+Each gateway thread [guessed from delay](overload-detection.md) whether it saw a fault or load, with 31 constants and 1,300 lines. A wrong guess
+in one direction lost a failover's packets, and in the other let a flood delay everyone. Through a real gateway, light users lost 9% and waited up
+to 16 s. The reason for cost as the unit, and against equal shares, is in that entry and still holds.
 
-Three questions decide the design: what a packet costs, whose packets to shed, and when.
+## The two designs
 
-## What a packet costs
+**A, kept: a fair queue behind a credit window** (`src/edge/packet_scheduler.h`). The edge holds what exceeds a window of estimated work. It decides
+only where packets wait; memory and a timeout decide what is dropped.
 
-| Option | Verdict |
-| --- | --- |
-| Packets and bytes, as the edge sees them | Cannot find one subscriber with a few packets of 5 ms each |
-| The instance times each packet | Not built. A preemption would be charged to an innocent packet, and results would differ between instances |
-| **Functions report counted work** | Chosen. The IDS already counts steps of about 10 ns. From 2 µs on they travel as an action, so no message changed |
+**B, commit 1bc382df: an admission fraction from the leader.** The leader steers one fraction by its commit rate and the age of its oldest batch,
+and keeps it constant in a stall. Edges drop by rank, with A's classifier and weights. It does not use the instance's busy share, and it had one
+round of tuning where A had six, so these figures overstate its faults.
 
-The edge adds 1 µs per packet and 1 ns per byte. Only ratios matter: the controller measures the capacity in the same unit.
+Both ran the queue model of `tests/unit/edge/overload_model.h`: 70% load, and floods of 130%. The cells are the bystanders' lost packets.
 
-## Whose packets
-
-**Max-min fairness fails,** by calculation. In `mobile` the heaviest download has about 2% of its partition's capacity,
-and each of the 1% of subscribers who double the load has 0.4%. A fair share is 0.13%, so the bystanders would lose
-about a quarter of their packets. The rank is therefore the *increase*: load up to twice a subscriber's baseline counts
-1/32. If nobody has increased, the heaviest still go first.
-
-- Shed packets count towards the rank. Otherwise every causer would settle at its admitted rate, which is below that of
-  an ordinary HTTP transfer.
-- The probability of admission falls by a factor of 4 for each quarter of an octave above the threshold. A hard threshold
-  would starve the top subscriber; a proportional one would sit among the bystanders.
-- At first the baseline counted admitted packets. A heavy subscriber that was being shed then lost its baseline, its rank
-  jumped 32 times, and the delay swung between 220 and 400 ms in the queue model. During shedding, traffic now sustains a
-  baseline but cannot raise it.
-- Behind a NAT, an inbound packet does not name its subscriber. The edge learns the owner of each public port from outcomes.
-  An unknown port counts against its address, so a flood of unmapped ports costs each idle flow there one or two packets:
-  0.13% of all bystanders' packets in the model, with 4% of the addresses flooded and 2 s of earlier traffic, and under 0.1% with 7 s.
-- Shedding 80% of a subscriber's replies would put it at the scan detector's `failure_ratio`. Each forwarded SYN or UDP datagram
-  therefore exempts one inbound packet to its port.
-
-Without congestion the edge parses one outcome in 64, and does nothing at ingress. The tables take 6 MB per edge.
-
-## When
-
-A delay alone proves nothing. A failover, a slow node and a slow path all have one, and must lose no packet.
-
-| Rule tried | Counterexample | Remedy |
+| Case | A | B |
 | --- | --- | --- |
-| The delay has stayed above 100 ms for 3 s | A path of 150 ms was starved | It must also have grown |
-| It has not fallen below its value at the start of those 3 s | Shed while the backlog of a replaced slow node drained | Compare with the maximum |
-| The load rose by 25%, and the delay set three records | A sender with a fixed window on a machine that gets slower | The backlog must grow by 2.5 ms of CPU time |
-| The same, above 5 ms + 1.5 times the normal delay | 60 one-core hosts have 8 ms when idle and 20 to 110 ms under load. Steps to 0.8, 1.1 and 1.4 Mpps lost 0.2 to 0.8% | From a normal delay of 4 ms on, the target rises 40 times as fast, to 250 ms |
-| The rise is relative to the mean of the last 0.5 s | An edge that was descheduled lowers that mean, and then catches up | Compare with the mean's recent peak, and credit a gap of up to 0.4 s. A surge right after a gap is shed that much later |
-| Each step without a record cancels one record | Packets of 5 ms made the delay so uneven that it reached 228 ms first | Only a fall of 5 ms cancels them |
+| A flood of 100 subscribers | 0 | 0 |
+| A flood through one of four edges | 0 | 82,809, including 97% of the downloads' packets |
+| A stall of 300 ms during a flood | 0 | 37,858 |
+| Five failovers, without a flood | 0 | 325 |
+| A node at a tenth of its speed for 2 s | 0 | 105,226 |
+| One subscriber with packets of 5 ms | 0 | 134,339 |
+| A path with delays of 20 to 110 ms | 0 | 199,184 |
 
-During shedding, the admitted load is the processed load times 1 + (1 - delay / target) / 3. It never falls below
-1.1 times the load before the surge, so a failover during an overload does not reach the bystanders. If the delay still
-grows, that minimum becomes 0.85 of the measured capacity.
+One fraction cannot say which edge has the flood, and any controller that drops must still tell a slow node from load.
 
-## Results
+Then both ran on a 32-vCPU machine, alternately, with three benchmarks and `scripts/gateway-tcp tun overload` at once, on eight CPUs each:
+`bench --workload mobile --flows 250000 --partitions 1 --instances 2 --store-nodes 3 --threads 1 --rate 160000 --duration 6s`. All were verified.
+The host withheld 39, 6 and 84 s of CPU time in A's runs, and 0, 40 and 114 s in B's. A is commit d01bd321.
 
-Each row is one verified run at commit 117ecc0, before the later remedies above, on 8 CPUs: `bench --workload mobile --flows 330000
---partitions 1 --instances 2 --store-nodes 3 --threads 1 --rate 200000 --duration 8s`, with 330 further subscribers for 6 s.
-Before the overload, p99 was 0.6 ms. No run had a failover or a further scan event.
-
-| `--overload`, rate | Shed of it | Others' loss | Their p99; longest delay | p99 in the next second |
+| Overload | A: others' loss, % | A: p99, ms | B: loss, % | B: p99, ms |
 | --- | --- | --- | --- | --- |
-| `packets`, 3 Mpps | 56% | 0.008% | 12.1; 18.5 ms | 1.0 ms |
-| `text`, 0.12 Mpps | 44% | 0.005% | 11.6; 25.0 ms | 1.2 ms |
-| `zeros`, 0.39 Mpps | 43% | 0.056% | 13.1; 28.2 ms | 1.2 ms |
+| `text`, 120,000/s | 0.10, 0, 0 | 430, 23, 122 | 0.72, 0.34, 5.2 | 80, 96, 64 |
+| `zeros`, 300,000/s | 1.1, 0, 0.03 | 1,745, 54, 186 | 5.8, 0.72, 11 | 127, 37, 91 |
+| `packets`, 1.2 million/s | 0, 0, 0 | 466, 15, 17 | 0.03, 0.05, 14 | 32, 48, 244 |
+| TCP through a gateway, 24 x 100 connections | 0, 0, 0 | 309, 273, 365 | 31, 27, 30 | 1,434, 692, 1,018 |
+| The same, 200 x 100 | 21, 6, 12 | 882, 319, 557 | 58, 70, 66 | 546, 846, 1,001 |
 
-At commit 768f200, beside 300,000 packets/s and on a machine that ran other work, `packets` (73% shed) cost the others 0.006% with a
-p99 of 21.6 ms, and `text` (76% shed) 0.053% with 48 ms. Whether the noise or the later remedies raised the delay is not known.
+A loses far less, and is kept. It meets the targets (0.01%, 25 ms) only for `text` and `packets`, in its least disturbed run. Its costs:
 
-The later changes and their measurements are in `bugs/`: [restarts](bugs/store-restart-sheds.md),
-[bystanders](bugs/overload-sheds-bystanders.md), [costly floods](bugs/costly-flood-delays-bystanders.md),
-[replies](bugs/shed-replies-block-innocents.md) and [cuts](bugs/shed-after-cut.md).
+- Subscribers above their share wait for seconds instead of losing packets. That includes bystanders with a large transfer, or any heavy one while
+  the host withholds CPU time, and is probably A's tail above.
+- A queued packet costs several hundred nanoseconds. The generator offered only 0.6 to 0.7 million of the 1.2 million `packets`; with B it offered all.
+- **In both TCP cases the gateway's single thread was saturated,** and the TUN devices dropped 70,000 to 120,000 packets. A profile on a busy
+  machine shows that thread running the senders' TCP code too. No queue behind the device can help there.
 
-## Limits
+## What A needed
 
-- An overload without a surge, such as a lost instance at peak load, queues for 3 s first. With 15% too little capacity
-  the model's delay peaks at 0.6 s. That is the price of losing nothing to a slow node.
-- Each edge thread needs 2.5 ms of backlog of its own. If many share an instance, the first peak grows with their number.
-- Cost that a function does not report looks like a loss of capacity, and the heaviest subscribers pay for it.
-- A gateway thread whose own CPU is the bottleneck loses packets in its receive ring, of all subscribers alike.
+Each row was found in the model, by itself, unless it names a gateway.
+
+| First attempt | Result | Now |
+| --- | --- | --- |
+| Always enforce the window | By calculation, fair queueing raises a stall's longest delay from T to T / (1 - u) | Enforce it after a surge, or once it has been full for 1 s. A stall of 200 ms delays by 200 ms |
+| Count reported costs as load when they arrive | The catch-up after a stall looked like a surge: 282 ms | They only scale the sent load |
+| Release the whole window at once | One batch, and 91% of the capacity. The model's batching changed in the same step | Pacing: 100% |
+| Window = highest rate sample x horizon | The edge with the flood took the share of three others, which waited 1.1 s | A smoothed rate, plus each edge's earlier load |
+| Take the delay of every drain as the unloaded delay | Edges measured each other's queues, 7 ms instead of 0.75, and one starved the rest | Drains at the same second of the partition's clock, and only a delay near the horizon counts |
+| Learn weights up to the backlog's start | A flood earned a weight of about 3 in its first 20 ms | Samples count after 200 ms without a backlog |
+| Twice the weights | After a loss of capacity light users waited 2.5 s | Weights as they were, and a head start of 50 us |
+| Date outcomes at the thread's wake-up | A saturated gateway estimated up to three CPUs of delivery | They count at the next poll |
+| A timeout of 10 s of service | An 8 s stall lost 43,542 packets while it drained | The time to drain a stall does not count |
+| Learn flows' owners from one outcome in 64, and blame a sweep's sender | A sweep with a server's address cost that server's clients 13% | Up to 50,000 outcomes/s, and blame the pair of addresses |
+
+A wrong guess: that the head start made heavy bystanders wait 139 ms when a flood moves to other subscribers. Halving it gave 129 ms. The newcomers
+first catch up with the service that the others have had since the backlog began.
+
+## Inherent limits
+
+- **A sudden costly flood.** Take two histories with the same packets, where only the rules differ, so that the packets cost 1 us or 20 ms. The edge
+  has the same input until the first outcome. If it sent few of them meanwhile, it would limit every cheap burst to those few per round trip. So the
+  bound is a window of packets times their cost: 153 ms in the model for new flows of 10 ms each. Only a function's own limit per packet lowers it.
+- **A download that starts during a flood** and a flooder that starts late send the same packets. Both get one share.
+- **A forged sweep and a new inbound flow** to the same address are both a first packet from an unknown sender, until the NAT has seen it. This
+  holds for an edge without the NAT's table. That an edge forgets idle flows is no inherent limit, but a bound on its memory and time.
+
+## Real TCP
+
+`scripts/gateway-tcp tun speed` ran only on a busy machine, with five CPUs. One download reached 3.3 Gbit/s with shared CPUs, and 0.7 to 2.0 in busier
+runs. Twenty raised the light users' median round trip from 1.1 to 37 ms, against a target of 5 ms more. A trace showed the window rarely full, and 15
+to 30 ms per iteration of the gateway's loop: the queue is in the kernel, and the thread is the bottleneck. It now reads up to four batches per
+poll, to move the queue behind the classifier. The machine's noise hid the effect; later runs had 39 to 69 ms.
+
+## The cost without an overload
+
+The shedder parsed every outcome for a Bloom filter. Now a packet costs two additions, and at most 50,000 outcomes per second and partition are parsed,
+beside the sample. UDP checksums, which the edge verifies before it omits a payload, no longer parse the packet twice more. Neither gain was
+measured by itself. In a profile on a busy machine the largest remaining costs were the first read of each record at its outcome, copies, and checksums.
