@@ -26,7 +26,7 @@ same remedy.
 
 With a live clock, deadlines are as spread as the packets were. `bench --overload flows` opened 250,000 flows in one
 second in one partition, beside 100,000 packets/s, with UDP timeouts of 6 s. The workload's longest delay was 10.3 ms,
-and under 5 ms during the expiry. Beside 300,000 packets/s the burst was [shed](overload.md) in part: 20.7 ms, and
+and under 5 ms during the expiry. Beside 300,000 packets/s the burst was [shed](overload-detection.md) in part: 20.7 ms, and
 1,345 of the workload's packets lost. One run each.
 
 A million flows in 15 partitions, beside 4.2 Mpps, reached 656 ms in one run, which the host disturbed and which was

@@ -1,6 +1,6 @@
 # A sweep of unmapped ports cost all subscribers of the partition packets
 
-**Found by:** the queue model of [shedding](../overload.md).
+**Found by:** the queue model of [shedding](../overload-detection.md).
 
 **Symptom:** A sweep of one address at 1.3 times the capacity cost the bystanders 3,368 packets in its first 0.3 s. A trace showed that
 99% of them were on other addresses. A sweep of many addresses takes long to return to a port, and was hardly shed at all.

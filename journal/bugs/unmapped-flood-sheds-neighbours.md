@@ -1,6 +1,6 @@
 # A flood of an unmapped port cost the flows of that address packets
 
-**Found by:** the queue model of [shedding](../overload.md).
+**Found by:** the queue model of [shedding](../overload-detection.md).
 
 **Symptom:** Subscribers that shared the flooded public address lost inbound packets as `overload`.
 
