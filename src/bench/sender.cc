@@ -174,12 +174,15 @@ MonotonicTime Sender::send_due_packets(MonotonicTime now) {
   const Duration offset = now - control_->wall_start;
   const Time due_time = std::min(control_->start + offset, control_->end);
   const bool has_more_overload = control_->overload && send_overload(offset);
-  for (std::size_t index = 0; index < partitions_.size(); ++index) {
+  for (std::size_t count = 0; count < partitions_.size(); ++count) {
+    const std::size_t index = next_partition_index_++ % partitions_.size();
     MonotonicTime& flush_time = flush_times_[index];
-    if (now >= flush_time && !send_packets(*partitions_[index], due_time, kOpenLoopPendingCount) &&
-        !has_more_overload) {
+    if (now < flush_time) continue;
+    if (!send_packets(*partitions_[index], due_time, kOpenLoopPendingCount) && !has_more_overload) {
       flush_time += ((now - flush_time) / flush_interval_ + 1) * flush_interval_;
     }
+    // A leader on this CPU counts as descheduled while a long turn lasts, and gives up its groups.
+    if (staggers_flushes_) break;
   }
   client_.get_edge().flush();
   return std::ranges::min(flush_times_);

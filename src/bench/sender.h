@@ -125,6 +125,7 @@ class Sender final : private Node {
   EdgeCounters initial_edge_counters_;
   std::uint64_t unreported_late_count_ = 0;
   std::vector<MonotonicTime> flush_times_;         // The next one of each of partitions_.
+  std::size_t next_partition_index_ = 0;           // Modulo their count.
   std::vector<std::uint64_t> overload_positions_;  // The past send times of each of partitions_.
   std::array<std::uint8_t, kMaxStreamPacketBytes> offered_packet_{};
   std::uint64_t shed_byte_count_ = 0;
