@@ -78,6 +78,8 @@ first catch up with the service that the others have had since the backlog began
 - **A forged sweep and a new inbound flow** to the same address are both a first packet from an unknown sender, until the NAT has seen it. This
   holds for an edge without the NAT's table. That an edge forgets idle flows is no inherent limit, but a bound on its memory and time.
 
+**Independent model-run [review](review-of-the-speed-work.md):** checked; the first two proofs hold. The third is **no inherent limit** for unmapped ports, because the NAT could tell the edge its mappings (`PacketSchedulerKnownIssueTest`).
+
 ## Real TCP
 
 `scripts/gateway-tcp tun speed` ran only on a busy machine, with five CPUs. One download reached 3.3 Gbit/s with shared CPUs, and 0.7 to 2.0 in busier

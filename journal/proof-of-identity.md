@@ -62,7 +62,7 @@ a look-up of that address at that time, which gives the next person.
 
 **Independent model-run review:** checked; all four proofs hold, and each withholds `identity`. The second also ends flows, which is safe for the next holder and not for the present one.
 
-A fifth, which nobody else has checked: a session without Interim-Updates that outlasts `--retention`. The remaining files have only its Stop, whether it had
+A fifth, which a later model-run [review](review-of-the-speed-work.md) has checked: a session without Interim-Updates that outlasts `--retention`. The remaining files have only its Stop, whether it had
 the address all along or moved there. Recording its Start again each day would not prove it: the requests that could contradict that Start are removed too,
 and only the live row, which can be wrong, has seen them. The look-up gives no `identity`.
 

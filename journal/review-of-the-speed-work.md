@@ -49,7 +49,7 @@ The window also adds delay that a FIFO queue did not have: 1.3 s when the path's
 | TUN's ring of arrival times; the merger's 64 MiB; an adapter's reordering | Hold. The first two are finite and tested, and the third is the same input |
 | The first window of a sudden costly flood | Holds: only execution shows a packet's cost. A test bounds the delay |
 | A download that starts in an overload shares with a flood | Holds: they can be the same packets. A test asserts the equal share |
-| A forged sweep competes with new inbound flows | Holds for mapped ports. **Not inherent** for unmapped ones: the NAT knows its mappings, and only the gateway does not |
+| A forged sweep competes with new inbound flows | Holds for mapped ports. **Not inherent** for unmapped ones: the NAT knows its mappings, and only the gateway does not (`PacketSchedulerKnownIssueTest`) |
 
 ## Promises that became weaker
 

@@ -1,5 +1,6 @@
 #include "edge/packet_scheduler.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "overload_model.h"
@@ -435,6 +436,15 @@ TEST_F(PacketSchedulerTest, SweepWithTheAddressOfAServerSparesItsClients) {
   run_sweep(Pattern::kServerSweep);
 
   EXPECT_EQ(browsers.counters.dropped_count, 0);
+}
+
+using PacketSchedulerKnownIssueTest = PacketSchedulerTest;
+
+// The NAT knows that the swept ports have no mapping, but the edge does not.
+TEST_F(PacketSchedulerKnownIssueTest, ForgedSweepSparesTheNewFlowsOfItsAddress) {
+  run_sweep(Pattern::kForgedSweep);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(receivers.counters.dropped_count, 0), "dropped_count");
 }
 
 class SeveralSchedulersTest : public PacketSchedulerTest {
