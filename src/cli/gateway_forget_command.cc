@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/operator_options.h"
+#include "control/controller_client.h"
 #include "net/socket_transport.h"
 #include "protocol/edge_status.h"
 
@@ -48,6 +49,7 @@ int run_gateway_forget(const ForgetOptions& options) {
         options.name));
   }
   SocketTransport transport(find_source_address(first_status.nodes.at(0).id.address));
+  MessageReceiver receiver([](const NodeId& /*from*/, ByteView /*message*/) {});
   // A leader that has not reported the gateway yet must have time to get the request too.
   const MonotonicTime min_end_time = get_monotonic_time() + kEdgeSilenceTimeout;
   session.client.wait_for_status(
@@ -64,6 +66,8 @@ int run_gateway_forget(const ForgetOptions& options) {
                                     ForgetGateway{status.layout->cluster_id, incarnation});
           }
         }
+        // An encrypted datagram leaves only once the receiver's challenge has been read.
+        transport.run_once(receiver, 10ms);
         transport.flush();
         return has_all_reports && remaining.empty() && get_monotonic_time() >= min_end_time;
       },

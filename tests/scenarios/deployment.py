@@ -21,6 +21,9 @@ class DeploymentTest(ClusterTest):
     def setUp(self) -> None:
         super().setUp()
         self.pids = {}
+        # Every deployment on several hosts has a key.
+        self.run_command("keygen", self.directory / "cluster.key")
+        self.environment["CHAINKEEPER_KEY_FILE"] = str(self.directory / "cluster.key")
 
     def reserve_etcd_urls(self, member_count: int = 1) -> list[str]:
         urls = [f"http://127.0.0.1:{self.reserve_port()}" for _ in range(member_count)]
