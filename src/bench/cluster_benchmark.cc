@@ -213,7 +213,10 @@ class CoordinatedSession {
     spdlog::info("reading the final state");
     coordinator_.read_partitions();
     // A power cut loses the tables and most events, so nothing can be re-executed across it.
-    if (!options_.expects_power_cut()) coordinator_.read_shards();
+    if (!options_.expects_power_cut()) {
+      spdlog::info("reading the shards, once timers have paused their operations");
+      coordinator_.read_shards();
+    }
     FindingsReply findings = coordinator_.collect_findings();
     report.observations = std::move(findings.observations);
     for (const GroupStatus& group : fetch_status().groups) {

@@ -2,6 +2,7 @@
 
 import ipaddress
 import json
+import os
 import subprocess
 import time
 from collections.abc import Iterable
@@ -38,10 +39,16 @@ class EmulatedNetwork:
         self.addresses = {host: str(FIRST_ADDRESS + index) for index, host in enumerate(self.hosts)}
         self.cut_hosts: set[str] = set()
         self.silent_hosts: set[str] = set()
+        # The emulator also runs every host's receive path. If it had to compete with the hosts for
+        # CPUs, their load would turn into packet loss, and that into more load.
+        cpus = sorted(os.sched_getaffinity(0))
+        reserved_count = len(cpus) // 3
+        os.sched_setaffinity(0, cpus[:reserved_count] or cpus)
         self.emulator = subprocess.Popen(
             [emulator, *(str(round(value * 1000)) for value in round_trips_ms),
              *map(str, packet_limits.values())],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, start_new_session=True)
+        os.sched_setaffinity(0, cpus[reserved_count:])
         self.sample_time = time.monotonic()
         self.take_sample()
         subprocess.run(["mount", "-t", "tmpfs", "sandbox", "/run"], check=True)

@@ -193,6 +193,7 @@ class Rehearsal:
         self.start_phase("verification")
         self.wait_until(lambda: self.processes["coordinator"].poll() is not None, "the verdict")
         self.start_phase("edge start")
+        (self.directory / "status.json").write_text(self.run_command("status", "--json"))
         if self.options.idle_edges:
             self.measure_idle_edges()
 
@@ -203,6 +204,13 @@ class Rehearsal:
             for role, figures in roles.items():
                 print(f"{phase:13}{role:12}",
                       *(f"{key} {value:<6}" for key, value in figures.items()))
+
+    def write_peers(self) -> None:
+        with (self.directory / "peers.jsonl").open("w") as file:
+            for phase, samples in self.samples.items():
+                for sample in samples:
+                    peers = {host: sorted(traffic.peers) for host, traffic in sample.hosts.items()}
+                    print(json.dumps({"phase": phase, "peers": peers}), file=file)
 
     def list_errors(self) -> list[str]:
         lines = [json.loads(line)
@@ -299,6 +307,7 @@ def main() -> int:
     except (RuntimeError, KeyboardInterrupt) as error:
         errors = [str(error) or "interrupted"]
     rehearsal.print_traffic()
+    rehearsal.write_peers()
     for message in errors:
         print(f"error: {message}; the logs are in {options.output_directory}", file=sys.stderr)
     if not errors and not keeps_logs:
