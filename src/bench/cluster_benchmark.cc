@@ -208,15 +208,23 @@ class CoordinatedSession {
     return measurement;
   }
 
+  // With a live clock, timers issue operations for minutes after the traffic. The generators read
+  // their partitions at different moments, so the shards' order would have a gap until then.
+  void read_paused_shards() {
+    spdlog::info("reading the shards");
+    const PauseRevision revision = fetch_status().pause_revision;
+    ControllerClient(options_.etcd, kStatusTimeout).send_request(PauseRequest{{}, revision});
+    coordinator_.read_shards();
+    ControllerClient(options_.etcd, kStatusTimeout)
+        .send_request(ResumeRequest{revision + 1, {StateLocation{}}});
+  }
+
   void verify() {
     Report& report = result_.report;
     spdlog::info("reading the final state");
     coordinator_.read_partitions();
     // A power cut loses the tables and most events, so nothing can be re-executed across it.
-    if (!options_.expects_power_cut()) {
-      spdlog::info("reading the shards, once timers have paused their operations");
-      coordinator_.read_shards();
-    }
+    if (!options_.expects_power_cut()) read_paused_shards();
     FindingsReply findings = coordinator_.collect_findings();
     report.observations = std::move(findings.observations);
     for (const GroupStatus& group : fetch_status().groups) {
