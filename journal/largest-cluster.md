@@ -5,7 +5,7 @@
 No run with faults on 1,000 machines was ever verified, and each attempt cost most of a budget. Every cause so far had been a process
 whose peers or packets grow with the cluster, on a machine that carries 5,000 packets/s. One machine can show those, if it has that limit.
 
-All figures here are single runs of `scripts/scale-rehearsal` on 16 CPUs of a busy machine (load 30 to 170 on 32 CPUs). Its counts of packets are
+All figures here are single runs of `scripts/scale-rehearsal` on 16 CPUs of a busy machine (load 25 to 340 on 32 CPUs). Its counts of packets are
 reliable, and its delays are not.
 
 ## The emulator
@@ -31,6 +31,7 @@ need 3.3 GB from the controller, or 40 s at a tunnel's 0.7 Gbit/s. Passing bundl
 
 **One cut across the generators.** With a live clock, timers issue shared operations after the traffic has ended, and the verifier needs an order without a gap.
 Generators report only a count and an end position for each shard, and read on in rounds of 1 s until the sums agree. That needs a second without such an operation.
+With 1,024 partitions the final state took 26 s, and arrived just when the opened flows were 120 s old. The coordinator now pauses the cluster as `save` does, and the same run took 6 s.
 
 **Scenarios.** With `mobile`, both timed out: the edge's credit window kept the backlog in its own queues, so too few packets were ever in flight.
 Those trials now bypass the queues. A real gateway therefore builds up no such backlog in the cluster.
@@ -39,6 +40,40 @@ Those trials now bypass the queues. A real gateway therefore builds up no such b
 all by design. The verdict therefore checks what R1 and R3 promise of the leases, from the packets that left. It does not check the outcomes after the restart.
 With 12 hosts, and etcd and the controller cut too, packets flowed again after 10 s: 1 s without power, 5 s until a controller was elected, 1.5 s for the
 disks, and 2.3 s until the partitions had seen all recovered shards.
+
+## Rehearsals of the fault schedule
+
+Each has `mobile`, encrypted links, the disk log, ten power losses, a 20% move and a domain's cut. These are all the runs above 12 hosts.
+
+| Nodes; partitions | Packets/s | Failure timeout | Result |
+| --- | --- | --- | --- |
+| 117; 57, public rules | 100,000 | Default | Verified, no loss. Median 26 ms and p99 83 ms without faults; longest 480 ms with them |
+| 303; 1,024, public rules | | Default | **Never ready,** in 300 s |
+| 303; 1,024 | | 1 s | **Stalled** while it opened the flows |
+| 303; 1,024, with CPUs reserved for the emulator, and 10 generators instead of 32 | 5,000 | 1 s | Verified, no loss; longest 2.5 s |
+| 123; 400 | 2,000 | 500 ms | Verified, no loss; longest 1.3 s |
+| 303; 1,024 | 5,000 | 400 ms | Verified, no loss; longest 1.0 s |
+| The same, while compilers filled all CPUs (load 340) | 5,000 | 400 ms | Verified, no loss; **longest 10.5 s,** during the move. The cut came after the trial |
+
+The first failure never recovered: the emulator used 3.7 CPUs, and nodes logged 156,000 lossy links and 7,000 failovers. The emulator runs every host's receive path, but got the CPU share of
+one process. So load became packet loss, which causes probes and failovers, and so more load. The shards retransmitted a third of their segments in the second. The public rules and the default timeouts were not
+tried again at that size. Whether a network that is lossy everywhere sustains such a collapse without shared CPUs is open.
+
+The highest figures of one machine in the fourth run:
+
+| Role | Peers, without and with faults | Packets/s in the busier direction, without faults | Busiest second with faults |
+| --- | --- | --- | --- |
+| Host, with 7 partitions | 9; 78 | 1,040 | 2,850 |
+| Generator, with 102 partitions | 19; 19 | 1,210 | 4,080 |
+| Shard host | 154 | 660 | 1,750 |
+| Controller; etcd | 155 | 890; 450 | 2,090; 950 |
+| Coordinator | 12 | 3 | |
+| Idle gateway | 155 | 1,070 | |
+
+A collector sent 2,520 packets/s with 57 partitions.
+
+**A domain's return scatters the standbys.** Its instances have no active partition then, which makes them the best standby of any partition. With 400 partitions one had 24 standbys instead of 7, and briefly
+61 peers. With one partition per host the most was 15 peers, so this seems to grow with a host's partitions and not with the cluster. It costs snapshots, and was not changed.
 
 ## Packets and hops of a batch
 
