@@ -15,6 +15,8 @@ and ran the former workloads on the new code where a replacement differed. Figur
 | `BackupRestoreKnownIssueTest` | Deleted | As strict: `BackupTest` asserts the rest with the default settings |
 | `power_cut_test.py`, `RecoveryDelayTest`, the reported alert flood, the recorded datagram | A late collector; disks too; the reported file; both source addresses | Stricter |
 | The tests of partial tags | Deleted | Every byte of every datagram is now authenticated, and `DatagramSessionTest` alters each bit |
+| `DeploymentTest` | Every such cluster has a key | Stricter: the same assertions, on encrypted links |
+| `ScaleRehearsal.*` | New; its emulator later got its own CPUs | Same faults and assertions. It allows loss, so it checks only the answers |
 | `reported_wait.h` | Derives the wait from the frame | As strict |
 | `PeersOfALeaderDoNotGrowWithTheCluster`, the autoscaler's ramp, `ChooseExchangesTest` | 6 and 8 peers instead of 4 and 6; other counts and rates | They follow from the required spreading and slack |
 | `APacketDoesNotEvictItsOwnFlow`, `HandoffQueueTest`, the IDS's row counts | No assertion on a deleted index; other types and tables | No fault is involved |
