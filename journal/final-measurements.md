@@ -1,4 +1,4 @@
-# The runs behind docs/performance.md
+# The runs behind the first published figures
 
 ## Commit e4c2f76
 

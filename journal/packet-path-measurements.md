@@ -1,6 +1,6 @@
 # Measurements of the new packet path
 
-These are all trials behind docs/performance.md. Each section is from another fresh virtual machine with 32 vCPUs
+These are all trials behind performance-of-af29a0e.md. Each section is from another fresh virtual machine with 32 vCPUs
 ("AMD EPYC" without AVX-512, so Zen 3) that ran nothing else. Every command that finished was verified. Unless stated, it
 had no unintended drop, and its last trial had no loss and no failover.
 

@@ -81,3 +81,27 @@ allocator 110 and the comparison of replicas 80. No other function exceeded 30. 
 Those iterations were missing from `busy_seconds`, and now count. The store nodes' figures of the second table are therefore not comparable with those of the first.
 
 What remains is per message. Deferred entries could wait for the other partition's entry on the same connection, which would save an eighth of the messages.
+
+## A collapse beyond saturation
+
+At fcda2053, on a slower host, 3.3 Mpps had a p99 of 177 ms, and the next trials up to 1.4 s, even the last one at 3.0. That run logged 14 handovers by leaders that counted as descheduled.
+My guess was that a generator with a backlog sent two partitions' bursts in one turn, which exceeded the 1 ms that a yield may take. It now sends one, and the limit is 2 ms. The two
+undisturbed searches below overloaded the cluster repeatedly, and logged no such handover. The two changes were not measured separately.
+
+In the same session, 18 leaders with 12 instances and 36 partitions had a p99 of 13 ms at 3.3 Mpps, and saturated the instances at 3.7.
+
+## The published runs
+
+These are the trials of up to 20 s in the searches of docs/performance.md, in order: Mpps, and p99 in ms. A failed one ends early.
+
+| Run | Trials | Lines that the balancer logged |
+| --- | --- | --- |
+| af29a0e, first | No probe held 0.8, with 13 to 48% of the CPU time withheld. At 0.56 the kills' trial had a longest delay of 255 ms | 0 |
+| c90d8221, first | No probe held 0.8, with 6 to 20% withheld. Once the host was quiet, 3.73 held for 2 s, and the kills at 0.56 cost 9 ms | 0 |
+| af29a0e, second | 2.47: 27; **2.37: 4.0** | 0 |
+| c90d8221, second | 4.73: 23; 4.54: 296; 4.27: 19; 3.86: 7.1; 3.29: 3.5; 3.56: 3.6; **3.71: 3.9** | 4 |
+| af29a0e, third | 3.00: 7.0; 2.88: 6.7; 2.71: 143; 2.45: 117; 2.09: 3.6; **2.26: 4.1**; 2.35: 5.3 | 8 |
+| c90d8221, third | **4.62: 5.0**; 4.81: 5.8 | 0 |
+
+The second search of c90d8221 held 4.69 for 2 s after it had ended at 3.71. It was the only one of that commit with balancing moves, so those are the first suspect, also
+with the gain of 20%. They may equally be the result of a slow vCPU. The next step is to alternate searches with `--no-load-balancing`.
