@@ -531,3 +531,44 @@ Found on 8ec9552, and not checked again:
 - A soak on a busy host fell 42 s behind. Three defects that fit it are fixed, but its
   [cause](soak.md) is not established.
 - The balancer can take a costly partition for a slow machine, and swap it between two leaders.
+
+## Tenth check: NAT64, the fair queue, encrypted links and the new IDS state
+
+This is a model-run check: a language model that wrote none of the product ran it on 88fdd7b9, and again on b526d4a8.
+[Promise checks](../docs/promise-checks.md) has each verdict. The recorder is that of [the last check](check-of-the-redesigns.md), and is not in this repository.
+
+### Method
+
+A third of the subscribers are IPv4, a third NAT64 with a /64, and a third NAT64 with a delegated /56. One oracle judges all three, so a difference
+between them fails it. It computes checksums and IPv6 addresses itself. Every link is encrypted. Linux sockets send signatures that are split across
+up to 4 s, with 2% loss. Seven clusters shared four CPUs of a busy machine, so the runs judge results, and no time limit.
+
+The run on b526d4a8 had 65 faults and operations with 211,000 recorded packets, 1,991 completed connections and 13,800 answered RADIUS requests,
+and 8 more under 1.8 million generated packets. Two restores of a backup and a flood followed separately. It drew only a part of the faults: the power cuts with an empty or old disk and during a
+prefix's drain, and a backup with a lost majority, ran on 88fdd7b9 alone.
+
+### Findings
+
+| Finding | Evidence | State |
+| --- | --- | --- |
+| With `limit_action = "drop"`, split signatures passed under buffer pressure | With 64 KiB of buffers and no fault, the server read 17 `drop` signatures, and 22 connections lacked their alert. An evicted flow's next segment was refused a copy before the flow was blocked, so its retransmission passed | Fixed in 236cecce. None in two runs since |
+| `gateway forget` failed on every cluster with a key | It timed out in two of two runs. Its transport only sent, and so never read the challenge of an encrypted session | Fixed in b610514b, and checked |
+| The limiter's promise had no bound on the delay | Subscribers within their plan lost packets after stalls of 35 and 75 s, and none after 25 s. Through two gateways, the late packets also take the tokens of younger ones | Listed as a limit in 66369a1b |
+| A bucket passed 189 B above burst + rate × T | That is 15 ms of its rate. The interval began about 1.6 s after a store node had resumed from a 75 s pause, and the excess then stayed constant | **Open.** Seen once, on b526d4a8; the cause is unknown |
+
+### Other observations
+
+- A sudden flood of costly packets first delayed bystanders by 1.5 to 3.5 s. Their median then was 10 to 50 ms, and 100 to 430 ms in a run with a killed store node. With
+  a fault on saturated CPUs the longest delay was 9.5 s. Only the flood's packets were shed, and the rest kept their order.
+- A VXLAN gateway that was paused under 30,000 and 40,000 packets/s lost packets before their stamps, and counted them as `receive_buffer_full`.
+- After a power cut, port look-ups were undetermined for about 5 s, until the gateways were back, instead of 30 s. Replies of lost flows can then reach another port of the same subscriber.
+- Of up to 5,600 packets per run that followed an answered Start with the plan of a named pool, up to 24 used the default pool, in three runs. The manual allows that where
+  requests do not show their order. These cases were not traced.
+
+### Where the recorder was wrong
+
+- After a long stall, and in a flood, it answered 6 to 10 s late, beyond `attempt_timeout` and its own 4 s `udp_timeout`. Those clients were blocked, as the
+  manual says. The oracle now exempts them; with a timely recorder, a 75 s stall blocked none of 98.
+- A listen backlog of 128 reset 70 connections whose SYNs a stall had released together. With 4,096 none was reset.
+- It required four standbys per instance, where the manual says up to four. It now requires two.
+- Connections that TCP's backoff had not finished when a run ended prove nothing. The oracle exempts those of long pauses, and reported two after a stop of 48 s.
