@@ -26,5 +26,6 @@ per minute, and a general overload costs at most one election per group.
 The second refused every pre-vote, because its leader was alive. The test's queue holds only 20 ms, so the link drops packets, replication changes to UDP, and a connection is late only if it
 loses a segment. The simulator's limited link had a long queue, and delayed all connections alike.
 
-Both followers had marked the link as lossy within 0.4 s. So a follower now joins another's campaign if the leader's link is lossy and the quorum's links are not.
-Loss alone starts no campaign: a saturated leader's full socket buffer loses heartbeats too. **Test:** `PartlyCongestedLinkTest`.
+Both followers had marked the link as lossy within 0.4 s. My first fix let such a follower join another's campaign. The test then failed again, on an idle machine, with 1.6 s:
+neither connection was late, so nobody campaigned. Now loss is a verdict by itself, if the quorum's links lose nothing. A busy leader does not qualify, because heartbeats have their own
+socket. **Test:** `PartlyCongestedLinkTest`.

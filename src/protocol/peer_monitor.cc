@@ -81,6 +81,14 @@ bool PeerMonitor::is_usable(const PeerLink& link) {
   return link.peer == transport_.get_id() || use_peer(link).is_usable(link.channel);
 }
 
+bool PeerMonitor::is_lossless(const NodeId& peer) {
+  return use_peer({peer}).lost_share < kLosslessShare;
+}
+
+bool PeerMonitor::has_recent_loss(const Peer& peer) const {
+  return peer.is_lossy && heartbeat_count_ < peer.last_lost_heartbeat + kRecentLossCount;
+}
+
 bool PeerMonitor::verify(const PeerLink& link) {
   if (link.peer == transport_.get_id()) return true;
   Peer& peer = use_peer(link);
@@ -135,9 +143,7 @@ bool PeerMonitor::handle_datagram(const SocketAddress& from, ByteView datagram, 
              [&](const StreamReport& report) {
                Peer* peer = find_peer(report.sender_incarnation);
                if (peer != nullptr && peer->stream)
-                 peer->stream->handle_report(
-                     report, peer->is_lossy &&
-                                 heartbeat_count_ < peer->last_lost_heartbeat + kRecentLossCount);
+                 peer->stream->handle_report(report, has_recent_loss(*peer));
              });
 }
 

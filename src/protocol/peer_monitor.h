@@ -29,7 +29,9 @@ class PeerMonitor {
   bool is_backlogged(const NodeId& peer) { return use_peer({peer}).stream->is_backlogged(now_); }
   // As in StreamMonitor.
   bool is_congested(const NodeId& peer) { return use_peer({peer}).stream->is_congested(); }
-  bool is_lossy(const NodeId& peer) { return use_peer({peer}).is_lossy; }
+  // A link can be neither: it has lost a few heartbeats, or has stopped losing them.
+  bool is_losing_heartbeats(const NodeId& peer) { return has_recent_loss(use_peer({peer})); }
+  bool is_lossless(const NodeId& peer);
   bool verify_prompt_stream(const NodeId& peer) {
     return verify({peer}) && use_peer({peer}).stream->is_prompt(now_);
   }
@@ -111,6 +113,7 @@ class PeerMonitor {
   void handle_stream_pong(Peer& peer, const StreamPong& pong, MonotonicTime now);
   void record_answer(Peer& peer, std::uint64_t heartbeat, MonotonicTime now) const;
   void set_min_ping_interval(Peer& peer, Duration interval) const;
+  bool has_recent_loss(const Peer& peer) const;
   void record_gap(Duration gap, MonotonicTime now);
   Duration get_jitter_timeout() const;
   void poll_peer(Peer& peer, Duration local_stall);

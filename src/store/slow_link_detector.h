@@ -7,11 +7,8 @@ namespace chainkeeper {
 
 // Lets followers replace a leader whose link is overloaded. That leader cannot hand over, because
 // its request would wait in the same queue. So they decide by comparison: its connection delivers
-// bytes but late, while full-size probes within a quorum without it are prompt.
-//
-// An election needs that verdict from a quorum, but a link with a short queue drops packets, and
-// need not delay every connection. So a follower also accepts another follower's campaign as
-// evidence, if the leader's link loses its heartbeats and the quorum's links do not.
+// bytes but late, while full-size probes within a quorum without it are prompt. A link with a short
+// queue drops packets instead, so lost heartbeats count too, if that quorum loses none.
 //
 // If the load overloads any leader's link, an election does not help. A node therefore blames only
 // one peer until a minute has passed without that verdict.
@@ -22,9 +19,6 @@ class SlowLinkDetector {
   // Returns whether a follower with `membership` must treat `peer` as failed.
   bool should_replace(const NodeId& peer, const Membership& membership, MonotonicTime now);
 
-  // `candidate` has asked for a vote in a group whose leader, to this node, is `leader`.
-  void record_campaign(const NodeId& candidate, const NodeId& leader, MonotonicTime now);
-
   // Returns whether `peer` was replaced recently, and so gets no leadership back.
   bool has_penalty(const NodeId& peer, MonotonicTime now) const;
 
@@ -33,8 +27,6 @@ class SlowLinkDetector {
   PeerMonitor& peers_;
   NodeId blamed_peer_;
   MonotonicTime verdict_time_ = MonotonicTime::min();
-  NodeId challenged_peer_;
-  MonotonicTime challenge_end_time_ = MonotonicTime::min();
 };
 
 }  // namespace chainkeeper

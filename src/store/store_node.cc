@@ -169,9 +169,6 @@ bool StoreNode::handle_data_message(const NodeId& from, ByteView message) {
                                : find_replica(envelope.group, envelope.generation);
         if (replica == nullptr) return;
         store_.admit_revision(envelope.spec_revision);
-        if (std::holds_alternative<VoteRequest>(envelope.message)) {
-          store_.slow_links.record_campaign(from, replica->get_raft().get_leader(), store_.now);
-        }
         replica->get_raft().handle_message(from, std::move(envelope.message), store_.now);
       },
       [&](BatchResult result) {

@@ -1,6 +1,7 @@
 // A repair shares each store node's slow link with the traffic.
 #include <algorithm>
 #include <array>
+#include <optional>
 #include <random>
 #include <set>
 #include <tuple>
@@ -145,8 +146,8 @@ TEST_F(OverloadedLinkTest, LeaderIsReplacedOnceWithinOneSecond) {
 // A link with a short queue drops datagrams, and delays only the connections that lose segments.
 class PartlyCongestedLinkTest : public OverloadedLinkTest {
  protected:
-  // Returns whether the leader is replaced within 1 s, if only one follower sees its congestion.
-  bool run_until_replacement(std::size_t follower_index, bool has_datagram_loss) {
+  // Returns whether the leader is replaced within 1 s, if at most one follower sees its congestion.
+  bool run_until_replacement(std::optional<std::size_t> follower_index, bool has_datagram_loss) {
     Cluster& cluster = start_cluster();
     Network& network = cluster.get_network();
     const HostedReplica leader = wait_for_leader(kFirstPartition);
@@ -157,8 +158,10 @@ class PartlyCongestedLinkTest : public OverloadedLinkTest {
              envelope.kind != InputKind::kDatagram || random() % 4 != 0;
     });
     for (int step = 0; step < 100; ++step) {
-      network.delay_messages(*leader.process, *network.find_process(followers[follower_index]),
-                             std::min(step, 20) * 20ms);
+      if (follower_index) {
+        network.delay_messages(*leader.process, *network.find_process(followers[*follower_index]),
+                               std::min(step, 20) * 20ms);
+      }
       cluster.run_for(10ms);
     }
     const bool is_replaced = wait_for_leader(kFirstPartition).process != leader.process;
@@ -173,6 +176,10 @@ TEST_F(PartlyCongestedLinkTest, LossMakesTheSecondFollowerJoinTheFirst) {
 
 TEST_F(PartlyCongestedLinkTest, LossMakesTheFirstFollowerJoinTheSecond) {
   EXPECT_TRUE(run_until_replacement(1, /*has_datagram_loss=*/true));
+}
+
+TEST_F(PartlyCongestedLinkTest, LossReplacesTheLeaderWithoutALateConnection) {
+  EXPECT_TRUE(run_until_replacement(std::nullopt, /*has_datagram_loss=*/true));
 }
 
 TEST_F(PartlyCongestedLinkTest, OneSlowConnectionDeposesNoLeader) {
