@@ -22,7 +22,10 @@ class ClusterBenchTest : public RunFixture {
     const std::string etcd_flag = "--etcd=" + to_string(etcd_.get_address());
     nodes_.emplace_back(std::vector<std::string>{"controller", etcd_flag});
     for (int index = 0; index < 3; ++index) {
-      nodes_.emplace_back(std::vector<std::string>{"store", etcd_flag, "--allow-fault-injection"});
+      // The default directory would outlast the test, and a later one may get this etcd's port.
+      nodes_.emplace_back(std::vector<std::string>{"store", etcd_flag, "--allow-fault-injection",
+                                                   "--data-dir",
+                                                   get_path("store-" + std::to_string(index))});
     }
     for (int index = 0; index < 6; ++index) {
       nodes_.emplace_back(
