@@ -78,7 +78,7 @@ else()
 endif()
 
 chainkeeper_add_module(bench bench chainkeeper_collector chainkeeper_gateway chainkeeper_traffic
-  chainkeeper_launcher)
+  chainkeeper_launcher chainkeeper_radius)
 
 chainkeeper_add_module(cli cli chainkeeper_store chainkeeper_instance chainkeeper_gateway
   chainkeeper_launcher chainkeeper_collector chainkeeper_monitoring chainkeeper_radius

@@ -115,10 +115,13 @@ class Session {
       search.is_disturbed = result.is_disturbed;
       const double rate = report.measurement.plan.packets_per_second;
       search.saturation_rate = measure_saturation_rate(rate);
-      if (!options_.faults.empty()) measure_at_rate(kFaultLoad * rate, /*has_faults=*/true, report);
+      if (!options_.faults.empty() || options_.overload) {
+        measure_at_rate(kFaultLoad * rate, /*has_faults=*/true, report);
+      }
     }
     report.totals = generator_.get_totals();
     report.flow_count = generator_.count_established_flows();
+    report.returned_flow_count = generator_.count_returned_flows();
   }
 
   // Stops the cluster, whose memory the verifier then uses.
@@ -201,21 +204,23 @@ class Session {
 
   void measure_at_rate(double packets_per_second, bool has_faults, Report& report) {
     generator_.run_trial({packets_per_second, kWarmUpDuration});
-    MemoryMonitor monitor(*cluster_, options_.duration);
+    const std::optional<OverloadPlan> overload = has_faults ? options_.overload : std::nullopt;
+    const Duration duration =
+        overload && overload->flow_lifetime ? overload->get_reattach_duration() : options_.duration;
+    MemoryMonitor monitor(*cluster_, duration);
     FaultInjector injector(*cluster_, has_faults ? options_.faults : FaultSchedule{});
     std::optional<RandomFaultInjector> random_injector;
     if (has_faults && options_.is_soak) {
-      random_injector.emplace(*cluster_, config_, options_.cluster.random_seed, options_.duration);
+      random_injector.emplace(*cluster_, config_, options_.cluster.random_seed, duration);
     }
     std::future<void> reloads;
     if (has_faults) {
       reloads = std::async(std::launch::async, run_reloads, cluster_->get_etcd_endpoints(),
                            std::cref(reloaded_chains_));
     }
-    report.measurement = measure_trial({.packets_per_second = packets_per_second,
-                                        .duration = options_.duration,
-                                        .overload = has_faults ? options_.overload : std::nullopt},
-                                       &injector);
+    report.measurement = measure_trial(
+        {.packets_per_second = packets_per_second, .duration = duration, .overload = overload},
+        &injector);
     if (reloads.valid()) reloads.get();
     report.measurement.memory_samples = monitor.finish();
     report.measurement.cluster.injected_fault_count = injector.get_injected_count();

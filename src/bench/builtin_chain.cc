@@ -24,7 +24,10 @@ constexpr std::size_t kMaxRuleFileBytes = std::size_t{128} << 20U;
 
 // UDP flows have no close, so the tables hold ended flows too, until the idle timeout.
 std::uint64_t get_partition_row_limit(const TrafficOptions& traffic, const ChainOptions& options) {
-  return (2 * traffic.flow_count + 32'000'000) / options.partition_count + 1'000'000;
+  const std::uint64_t returning_count =
+      std::uint64_t{kFlowsPerReturningSubscriber} * traffic.returning_subscriber_count;
+  return (2 * traffic.flow_count + returning_count + 32'000'000) / options.partition_count +
+         1'000'000;
 }
 
 std::string format_cluster(const ChainOptions& options) {
@@ -42,15 +45,18 @@ subscriber_prefixes = ["{}", "{}"]
 }
 
 std::string format_function(const std::string& type, const ChainOptions& options) {
-  return fmt::format("\n[[function]]\ntype = \"{}\"\n{}instances = {}", type,
-                     options.layout == Layout::kCombined ? "segment = \"chain\"\n" : "",
-                     options.instance_counts.at(type));
+  const bool has_udp_timeout = options.udp_timeout && type != "rate_limiter";
+  return fmt::format(
+      "\n[[function]]\ntype = \"{}\"\n{}{}instances = {}", type,
+      options.layout == Layout::kCombined ? "segment = \"chain\"\n" : "",
+      has_udp_timeout ? fmt::format("udp_timeout = \"{}ms\"\n", options.udp_timeout->count()) : "",
+      options.instance_counts.at(type));
 }
 
 std::string format_nat(const TrafficOptions& traffic, const ChainOptions& options) {
   constexpr std::string_view kNat64Line = "nat64_prefixes = [\"64:ff9b::/96\"]\n";
-  const std::uint64_t address_count =
-      std::clamp<std::uint64_t>(get_subscriber_count(traffic) / 24, 4096, 131'072);
+  const std::uint64_t address_count = std::clamp<std::uint64_t>(
+      (get_subscriber_count(traffic) + traffic.returning_subscriber_count) / 24, 4096, 131'072);
   return fmt::format(R"({}
 public_prefixes = ["198.18.0.0/{}"]
 port_block_size = 512

@@ -28,6 +28,7 @@ struct ChainOptions {
   std::uint32_t scan_threshold = 100;
   // Closed connections expire within a run, so that it measures the cost of their removal too.
   std::chrono::seconds tcp_transitory_timeout{5};
+  std::optional<std::chrono::milliseconds> udp_timeout;  // Of each function that has one.
   std::optional<bool> normalize;  // The IDS's key. Unset, it follows the cluster's clock.
   std::string generated_rules_name = "generated.rules";
   // If set, its rules replace the generated ones, except those of the planted signatures.

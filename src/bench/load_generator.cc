@@ -4,6 +4,7 @@
 #include <barrier>
 #include <future>
 #include <numeric>
+#include <stdexcept>
 #include <system_error>
 
 #include "launcher/packet_thread.h"
@@ -15,6 +16,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kHealthCheckInterval = 500ms;
+constexpr Duration kStartTimeout = 60s;  // From the end of the trial.
 
 // Each batch costs a dozen messages, which only a light load can afford every 200 us. Staggered
 // partitions have smaller batches, which pass the cluster sooner, so their interval can be longer.
@@ -43,10 +45,11 @@ std::vector<std::uint32_t> order_by_leader(const ClusterAccess& access) {
 
 LoadGenerator::LoadGenerator(const TrafficModel& model, const ClusterAccess& access,
                              const GeneratorOptions& options, std::function<void()> check_health)
-    : options_(options),
+    : model_(model),
+      options_(options),
       check_health_(std::move(check_health)),
       transport_(kLoopbackAddress),
-      client_(transport_, access),
+      client_(transport_, access, {.sends_commands = true}),
       collector_(client_, access.layout) {
   use_prefaulted_heap();
   prefault_heap(options.prefault_byte_count);
@@ -130,6 +133,13 @@ std::uint64_t LoadGenerator::count_established_flows() const {
   return count;
 }
 
+std::uint64_t LoadGenerator::count_returned_flows() const {
+  std::uint64_t count = 0;
+  for (const auto& traffic : partitions_)
+    count += traffic->get_reattach_stream().get_established_count();
+  return count;
+}
+
 std::vector<Duration> LoadGenerator::list_busy_times() const {
   std::vector<Duration> busy_times;
   busy_times.reserve(senders_.size());
@@ -153,6 +163,14 @@ TrialResult LoadGenerator::run_senders(SenderMethod method, TrialControl& contro
       }));
     }
     start.arrive_and_wait();
+    std::optional<StartSender> start_sender;
+    if (control.overload && control.overload->flow_lifetime) {
+      std::vector<SessionStarts*> starts;
+      starts.reserve(partitions_.size());
+      for (const auto& traffic : partitions_) starts.push_back(&traffic->get_session_starts());
+      start_sender.emplace(client_.get_edge(), model_, std::move(starts), *control.overload,
+                           control.wall_start);
+    }
     TrialResult total;
     for (std::future<TrialResult>& result : results) {
       wait_until([&] {
@@ -160,10 +178,19 @@ TrialResult LoadGenerator::run_senders(SenderMethod method, TrialControl& contro
           const std::chrono::duration<double> elapsed = get_monotonic_time() - control.wall_start;
           report_progress(std::min(elapsed / (control.end - control.start), 1.0));
         }
+        if (start_sender) start_sender->send_due_requests();
         return result.wait_for(0s) == std::future_status::ready;
       });
       total.merge(result.get());
     }
+    if (!start_sender) return total;
+    const MonotonicTime deadline = get_monotonic_time() + kStartTimeout;
+    wait_until([&] {
+      if (get_monotonic_time() > deadline)
+        throw std::runtime_error("a RADIUS Start has no outcome");
+      return start_sender->send_due_requests();
+    });
+    total.overload.get_starts() = start_sender->get_totals();
     return total;
   } catch (...) {
     control.is_aborted = true;  // The destructors of `results` wait for the threads.

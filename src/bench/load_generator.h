@@ -50,6 +50,7 @@ class LoadGenerator {
   // The counts of all trials and of the opening of the flows.
   const TrialResult& get_totals() const { return totals_; }
   std::uint64_t count_established_flows() const;
+  std::uint64_t count_returned_flows() const;  // That `reattach` established.
   // Returns the time that each thread worked in the last trial.
   std::vector<Duration> list_busy_times() const;
 
@@ -59,6 +60,7 @@ class LoadGenerator {
   TrialResult run_senders(SenderMethod method, TrialControl& control,
                           const ProgressHandler& report_progress);
 
+  const TrafficModel& model_;
   GeneratorOptions options_;
   std::function<void()> check_health_;
   std::vector<std::unique_ptr<PartitionTraffic>> partitions_;

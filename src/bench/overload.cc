@@ -9,7 +9,7 @@
 namespace chainkeeper::bench {
 namespace {
 
-constexpr std::array kPhaseNames{"before", "during", "recovery", "after"};
+constexpr std::array kPhaseNames{"before", "during", "recovery", "after", "expiry"};
 
 Json describe_traffic(const TrafficTotals& traffic) {
   return {{"offered", traffic.offered_count},
@@ -49,20 +49,35 @@ Json describe_overload(const OverloadPlan& plan, OverloadResult result) {
       {"offered_packets_per_second",
        static_cast<double>(result.get_added().offered_count) / to_seconds(plan.end - plan.start)},
       {"added", describe_traffic(result.get_added())}};
-  for (std::size_t phase = 0; phase < kPhaseNames.size(); ++phase) {
-    overload["others"][kPhaseNames[phase]] =
-        describe_traffic(result.get_others(static_cast<OverloadPhase>(phase)));
+  TrafficTotals all_others;
+  for (std::size_t index = 0; index < kPhaseNames.size(); ++index) {
+    const auto phase = static_cast<OverloadPhase>(index);
+    if (phase == OverloadPhase::kExpiry && !plan.flow_lifetime) continue;
+    overload["others"][kPhaseNames[index]] = describe_traffic(result.get_others(phase));
+    all_others.merge(result.get_others(phase));
   }
+  overload["others"]["all"] = describe_traffic(all_others);
+  if (!plan.flow_lifetime) return overload;
+  overload.erase("offered_packets_per_second");
+  overload["radius_starts"] = describe_traffic(result.get_starts());
   return overload;
 }
 
 std::string format_overload(const Json& overload) {
-  std::string text = fmt::format("overload    {:.0f} packets/s from {:.1f} s to {:.1f} s\n",
-                                 overload.at("offered_packets_per_second").get<double>(),
+  const bool is_reattach = overload.contains("radius_starts");
+  const std::string title =
+      is_reattach
+          ? fmt::format("reattach    {} of {} flows established",
+                        overload.at("established_flows").dump(), overload.at("flows").dump())
+          : fmt::format("overload    {:.0f} packets/s",
+                        overload.at("offered_packets_per_second").get<double>());
+  std::string text = fmt::format("{} from {:.1f} s to {:.1f} s\n", title,
                                  overload.at("start_seconds").get<double>(),
                                  overload.at("end_seconds").get<double>());
+  if (is_reattach) text += format_traffic("RADIUS Starts", overload.at("radius_starts"));
   text += format_traffic("added", overload.at("added"));
   for (const char* phase : kPhaseNames) {
+    if (!overload.at("others").contains(phase)) continue;
     text += format_traffic(fmt::format("others, {}", phase), overload.at("others").at(phase));
   }
   return text;

@@ -291,11 +291,7 @@ void PacketStream::plan_handshake() {
     return mobile_planner_->plan_handshake(successor);
   }
   Flow& flow = flows_[flow_index];
-  if (flow.is_established && flow.is_tcp) {
-    train_.add_segment(flow, kOutbound, kTcpFin | kTcpAck);
-    train_.add_segment(flow, kInbound, kTcpFin | kTcpAck);
-    train_.add_segment(flow, kOutbound, kTcpAck);
-  }
+  if (flow.is_established && flow.is_tcp) train_.add_close(flow);
   flow = successor;
   flow.is_established = true;
   if (flow_index >= hosts_.flow_count) {

@@ -6,7 +6,9 @@ PartitionTraffic::PartitionTraffic(const TrafficModel& model, std::uint32_t part
     : model_(model),
       partition_(partition),
       stream_(std::in_place, model, partition, /*learns_translations=*/true),
-      overload_stream_(std::in_place, model, partition) {}
+      overload_stream_(std::in_place, model, partition),
+      reattach_stream_(std::in_place, model, partition),
+      starts_(model, partition) {}
 
 void PartitionTraffic::record_postponed_packet(const PendingPacket& packet,
                                                const PacketSpec& spec) {
@@ -44,11 +46,32 @@ PendingPacket PartitionTraffic::take_added_packet(OverloadStep step, Time due_ti
           /*is_added=*/true};
 }
 
+PendingPacket PartitionTraffic::take_returning_packet(ReattachStream::Step step, Time due_time) {
+  edits_.push_back({packet_count_, Edit::Kind::kAdd, static_cast<std::uint8_t>(step)});
+  return {due_time,
+          step == ReattachStream::Step::kOpen ? overload_translations_.add_request()
+                                              : TranslationOrder::kNoRequest,
+          /*is_added=*/true};
+}
+
+Record PartitionTraffic::write_added_packet(std::uint64_t operand, MutableByteView buffer) {
+  if (is_reattach())
+    return reattach_stream_->write_step(static_cast<ReattachStream::Step>(operand), buffer);
+  const OverloadStep step{static_cast<OverloadStep::Kind>(operand & 0xffU),
+                          static_cast<std::uint16_t>(operand >> 8U)};
+  const Record record = overload_stream_->write_step(step, buffer);
+  overload_stream_->commit_step(step);
+  return record;
+}
+
 void PartitionTraffic::add_translation(const PendingPacket& packet, const Outcome& outcome) {
   if (packet.translation_request == TranslationOrder::kNoRequest) [[likely]]
     return;
   const Translation translation = read_translation(outcome);
-  if (packet.is_added) {
+  if (packet.is_added && is_reattach()) {
+    overload_translations_.add_translation(packet.translation_request, translation,
+                                           *reattach_stream_);
+  } else if (packet.is_added) {
     overload_translations_.add_translation(packet.translation_request, translation,
                                            *overload_stream_);
   } else {
@@ -96,6 +119,7 @@ void PartitionTraffic::rewind(std::span<const ReloadStamp> reloads) {
   packet_count_ = 0;
   stream_.emplace(model_, partition_, /*learns_translations=*/true, stream_->take_translations());
   overload_stream_.emplace(model_, partition_, overload_stream_->take_translations());
+  reattach_stream_.emplace(model_, partition_, reattach_stream_->take_translations());
 }
 
 void PartitionTraffic::read_records(ByteWriter& records, std::size_t max_record_count) {
@@ -123,8 +147,12 @@ void PartitionTraffic::read_records(ByteWriter& records, std::size_t max_record_
   for (const std::uint64_t first = read_count_; read_count_ - first < max_record_count;) {
     const bool is_last_rate = next_change_index_ == rate_changes_.size();
     const Time end = is_last_rate ? end_time_ : rate_changes_[next_change_index_].previous_end;
-    if (!reloads_.empty() && !skipped_sequences_.empty() &&
-        skipped_sequences_.front() == read_count_) {
+    const bool is_skipped =
+        !skipped_sequences_.empty() && skipped_sequences_.front() == read_count_;
+    if (starts_.read_record(read_count_, records)) {
+      if (is_skipped) skipped_sequences_.pop_front();
+      ++read_count_;
+    } else if (!reloads_.empty() && is_skipped) {
       const ReloadStamp& reload = reloads_.front();
       write_record(records,
                    {RecordKind::kReload, reload.batch_end_time, get_bytes(reload.version)});
@@ -138,11 +166,8 @@ void PartitionTraffic::read_records(ByteWriter& records, std::size_t max_record_
     } else if (const auto drop = take_edit(Edit::Kind::kDrop)) {
       regenerated_packets_.erase(drop->operand);
     } else if (const auto addition = take_edit(Edit::Kind::kAdd)) {
-      const OverloadStep step{static_cast<OverloadStep::Kind>(addition->operand & 0xffU),
-                              static_cast<std::uint16_t>(addition->operand >> 8U)};
-      const Record record = overload_stream_->write_step(step, buffer);
+      const Record record = write_added_packet(addition->operand, buffer);
       std::ranges::copy(record.body, allocate_packet(record.kind, {}, record.body.size()).begin());
-      overload_stream_->commit_step(step);
     } else if (stream_->write_next(end, allocate_packet)) {
       continue;
     } else if (is_last_rate) {

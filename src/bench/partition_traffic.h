@@ -11,6 +11,8 @@
 
 #include "bench/overload_stream.h"
 #include "bench/packet_stream.h"
+#include "bench/reattach_stream.h"
+#include "bench/session_starts.h"
 #include "bench/translation_order.h"
 #include "verify/outcome_digests.h"
 
@@ -37,7 +39,7 @@ class PartitionTraffic final : public PartitionSource {
 
   std::uint32_t get_partition() const { return partition_; }
   PacketStream& get_stream() { return *stream_; }
-  const StampPosition& get_position() const { return position_; }
+  StampPosition get_position() const { return std::max(position_, starts_.get_position()); }
 
   // Use this instead of PacketStream::set_rate.
   void set_rate(Time start, double packets_per_second);
@@ -69,6 +71,11 @@ class PartitionTraffic final : public PartitionSource {
   // As take_stream_packet, for a packet of an overload. It commits `step`.
   PendingPacket take_added_packet(OverloadStep step, Time due_time);
 
+  ReattachStream& get_reattach_stream() { return *reattach_stream_; }
+  SessionStarts& get_session_starts() { return starts_; }
+  // As take_stream_packet, after ReattachStream::write_step.
+  PendingPacket take_returning_packet(ReattachStream::Step step, Time due_time);
+
   // Returns whether the next outcome is that of such a packet.
   bool awaits_added_packet() const {
     return !sent_packets_.empty() && sent_packets_.front().is_added;
@@ -95,6 +102,7 @@ class PartitionTraffic final : public PartitionSource {
 
   void read_records(ByteWriter& records, std::size_t max_record_count) override;
   void check_outcome(const Outcome& expected) override {
+    if (expected.kind == RecordKind::kSession) return starts_.check_outcome(expected);
     if (expected.kind != RecordKind::kReload) digests_.check_outcome(expected);
   }
   void check_end() override { digests_.check_end(); }
@@ -103,7 +111,7 @@ class PartitionTraffic final : public PartitionSource {
   // A difference between the stream's packets and those that were sent.
   struct Edit {
     enum class Kind : std::uint8_t {
-      kAdd,       // The packet with the index `position` is the OverloadStep in `operand`.
+      kAdd,       // The packet with the index `position` is the step in `operand`.
       kPostpone,  // That packet is not sent in its turn.
       kRelease,   // The postponed packet with the index `operand` precedes it.
       kDrop,      // That one is never sent.
@@ -132,6 +140,8 @@ class PartitionTraffic final : public PartitionSource {
 
   void add_translation(const PendingPacket& packet, const Outcome& outcome);
   std::optional<Edit> take_edit(Edit::Kind kind);
+  bool is_reattach() const { return model_.options.returning_subscriber_count != 0; }
+  Record write_added_packet(std::uint64_t operand, MutableByteView buffer);
   Time record_stamp(const Outcome& outcome);
   LiveStamp take_stamp();
 
@@ -139,6 +149,8 @@ class PartitionTraffic final : public PartitionSource {
   std::uint32_t partition_;
   std::optional<PacketStream> stream_;
   std::optional<OverloadStream> overload_stream_;
+  std::optional<ReattachStream> reattach_stream_;  // A run uses at most one of these two.
+  SessionStarts starts_;
   std::deque<Edit> edits_;
   std::uint64_t packet_count_ = 0;  // Of both streams.
   TranslationOrder stream_translations_;

@@ -211,6 +211,19 @@ void Population::add_subscribers() {
     owner.subscribers.push_back(subscriber);
     owner.flow_count += flow_count;
   }
+  add_returning_subscribers(ranges[0][0]);
+}
+
+void Population::add_returning_subscribers(AddressRange& range) {
+  const std::uint32_t count = options_.returning_subscriber_count;
+  if (count != 0 && (range.is_ipv6 || range.size - range.used_count < count)) {
+    throw InputError(fmt::format(
+        "the first IPv4 subscriber prefix is too small for --reattach-subscribers {}", count));
+  }
+  for (std::uint32_t rank = 0; rank < count; ++rank) {
+    const Subscriber subscriber = take_subscriber(range);
+    get_owner(subscriber).returning_subscribers.push_back({subscriber.index, rank});
+  }
 }
 
 // Each partition with flows gets the same number, unless the addresses run out first.

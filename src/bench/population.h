@@ -32,11 +32,17 @@ struct Subscriber {
   bool is_ipv6 = false;
 };
 
+struct ReturningSubscriber {
+  std::uint32_t index = 0;  // As in Subscriber. Each has IPv4, and so needs a port block.
+  std::uint32_t rank = 0;   // In the order of the returns of all partitions.
+};
+
 struct PartitionHosts {
   std::vector<Subscriber> subscribers;
   std::vector<Subscriber> throttled_subscribers;    // Each has one flow, beyond `flow_count`.
   std::vector<Subscriber> scanners;                 // Empty in most partitions.
   std::vector<Subscriber> overloading_subscribers;  // They have no flows of the workload.
+  std::vector<ReturningSubscriber> returning_subscribers;  // Likewise.
   std::vector<std::uint32_t> public_addresses;
   std::uint64_t flow_count = 0;
   // The probes that scanners send for each other attempt of this partition.
@@ -61,6 +67,7 @@ class Population {
   // Uses the first subscriber prefix of each IP version. Throws InputError if one is too small.
   Population(const TrafficOptions& options, const AddressPlan& plan);
 
+  const AddressPlan& get_plan() const { return plan_; }
   const PartitionHosts& get_hosts(std::uint32_t partition) const { return partitions_[partition]; }
 
   std::uint32_t get_subscriber_ipv4(std::uint32_t index) const { return ipv4_base_ + index; }
@@ -89,6 +96,7 @@ class Population {
   Subscriber take_subscriber(AddressRange& range) const;
   PartitionHosts& get_owner(const Subscriber& subscriber);
   void add_subscribers();
+  void add_returning_subscribers(AddressRange& range);
   void add_throttled_subscribers();
   void add_scanners();
   void add_overloading_subscribers();

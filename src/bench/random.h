@@ -50,5 +50,6 @@ inline constexpr std::uint64_t kFirstPartitionStream = 3;
 inline constexpr std::uint64_t kFaultStream = UINT64_MAX;
 inline constexpr std::uint64_t kMobileContentStream = UINT64_MAX - 1;
 inline constexpr std::uint64_t kOverloadStream = UINT64_MAX - 2;
+inline constexpr std::uint64_t kReattachStream = UINT64_MAX - 3;
 
 }  // namespace chainkeeper::bench

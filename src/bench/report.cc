@@ -256,7 +256,8 @@ Json make_report_summary(const LoadedChain& chain, const TrafficOptions& traffic
   const Measurement& measurement = report.measurement;
   Json summary = make_summary(chain, measurement.result.traffic, measurement.cluster, {},
                               report.verification.value_or(VerificationResult{}));
-  summary["workload"] = get_name(traffic.workload);
+  const bool is_reattach = traffic.returning_subscriber_count != 0;
+  summary["workload"] = is_reattach ? kReattachName : get_name(traffic.workload);
   summary["seed"] = traffic.seed;
   if (traffic.nat64_percent != 0) summary["nat64_percent"] = traffic.nat64_percent;
   summary["subscribers"] = get_subscriber_count(traffic);
@@ -280,7 +281,13 @@ Json make_report_summary(const LoadedChain& chain, const TrafficOptions& traffic
   summary["disturbed"] = measurement.is_disturbed();
   if (report.search) add_search(*report.search, summary);
   if (const auto& plan = measurement.plan.overload) {
-    summary["overload"] = describe_overload(*plan, measurement.result.overload);
+    summary[is_reattach ? "reattach" : "overload"] =
+        describe_overload(*plan, measurement.result.overload);
+  }
+  if (is_reattach) {
+    summary["reattach"]["flows"] =
+        kFlowsPerReturningSubscriber * traffic.returning_subscriber_count;
+    summary["reattach"]["established_flows"] = report.returned_flow_count;
   }
   return summary;
 }
@@ -311,7 +318,9 @@ std::string format_report_summary(const Json& summary) {
   text += format_memory(summary.at("memory"));
   if (summary.contains("search")) text += format_search(summary.at("search"));
   if (summary.contains("soak")) text += format_soak(summary.at("soak"));
-  if (summary.contains("overload")) text += format_overload(summary.at("overload"));
+  for (const char* key : {"overload", "reattach"}) {
+    if (summary.contains(key)) text += format_overload(summary.at(key));
+  }
   text += fmt::format("failovers   {:.0f} of instances, {:.0f} leader elections\n",
                       get_number("/instance_failovers"), get_number("/leader_failovers"));
   text += fmt::format("limit       no loss and p99 <= 5 ms at {:.0f} packets/s: {}\n",

@@ -55,9 +55,10 @@ struct Report {
   Measurement measurement;  // The timed part.
   TrialResult totals;       // Of everything that was sent.
   Observations observations;
-  std::uint64_t flow_count = 0;        // Established at the end.
-  std::uint64_t state_byte_count = 0;  // Of one replica of every group, at the end.
-  std::optional<double> highest_rate;  // Set by a search that found one.
+  std::uint64_t flow_count = 0;           // Established at the end.
+  std::uint64_t returned_flow_count = 0;  // That `reattach` established.
+  std::uint64_t state_byte_count = 0;     // Of one replica of every group, at the end.
+  std::optional<double> highest_rate;     // Set by a search that found one.
   std::optional<SearchReport> search;
   std::optional<VerificationResult> verification;  // Absent for a run in one process.
   std::optional<RandomFaultLog> random_faults;     // Of a soak test.

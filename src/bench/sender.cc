@@ -178,7 +178,9 @@ MonotonicTime Sender::send_due_packets(MonotonicTime now) {
     const std::size_t index = next_partition_index_++ % partitions_.size();
     MonotonicTime& flush_time = flush_times_[index];
     if (now < flush_time) continue;
-    if (!send_packets(*partitions_[index], due_time, kOpenLoopPendingCount) && !has_more_overload) {
+    const bool has_more_returns = send_returning_packets(*partitions_[index], offset);
+    if (!send_packets(*partitions_[index], due_time, kOpenLoopPendingCount) && !has_more_overload &&
+        !has_more_returns) {
       flush_time += ((now - flush_time) / flush_interval_ + 1) * flush_interval_;
     }
     // A leader on this CPU counts as descheduled while a long turn lasts, and gives up its groups.
@@ -226,15 +228,16 @@ bool Sender::offer_packet(PartitionTraffic& traffic, Time end) {
   if (!traffic.get_stream().write_next(end, allocate)) return false;
   const PacketSpec& spec = traffic.get_stream().get_written_packet();
   const Admission admission = offer_record(traffic, record, spec, /*is_added=*/false);
-  const PendingPacket packet = traffic.take_stream_packet(record.time);
-  if (admission == Admission::kSent) {
-    traffic.record_sent_packet(packet);
-    return true;
-  }
+  record_admission(traffic, traffic.take_stream_packet(record.time), spec, admission);
+  return true;
+}
+
+void Sender::record_admission(PartitionTraffic& traffic, const PendingPacket& packet,
+                              const PacketSpec& spec, Admission admission) {
+  if (admission == Admission::kSent) return traffic.record_sent_packet(packet);
   traffic.record_postponed_packet(packet, spec);
   if (admission == Admission::kRefused)
-    drop_packet(traffic, traffic.get_packet_count() - 1, record.body.size());
-  return true;
+    drop_packet(traffic, traffic.get_packet_count() - 1, spec.ip_byte_count);
 }
 
 // The generator's replies do not wait for their requests, so both directions share one order.
@@ -259,7 +262,7 @@ void Sender::drop_packet(PartitionTraffic& traffic, std::uint64_t index, std::si
 // whether more are due. Those that it has not offered by the overload's end are never counted.
 bool Sender::send_overload(Duration offset) {
   const OverloadPlan& plan = *control_->overload;
-  if (plan.get_phase(offset) != OverloadPhase::kDuring) return false;
+  if (plan.flow_lifetime || plan.get_phase(offset) != OverloadPhase::kDuring) return false;
   bool has_more = false;
   for (std::size_t index = 0; index < partitions_.size(); ++index) {
     PartitionTraffic& traffic = *partitions_[index];
@@ -281,12 +284,29 @@ bool Sender::send_overload(Duration offset) {
       const PendingPacket packet = traffic.take_added_packet(
           *step, control_->start + plan.start +
                      std::chrono::duration_cast<Duration>(1s * (position / rate)));
-      admission == Admission::kSent ? traffic.record_sent_packet(packet)
-                                    : traffic.record_postponed_packet(packet, spec);
+      record_admission(traffic, packet, spec, admission);
     }
     has_more |= position < due_count;
   }
   return has_more;
+}
+
+// Returns whether more packets of `reattach` could be sent at once.
+bool Sender::send_returning_packets(PartitionTraffic& traffic, Duration offset) {
+  if (!control_->overload || !control_->overload->flow_lifetime) return false;
+  ReattachStream& stream = traffic.get_reattach_stream();
+  const std::size_t started_count = traffic.get_session_starts().get_answered_count();
+  for (std::uint32_t count = 0; count < kMaxBurstPacketCount; ++count) {
+    const auto due = stream.choose_step(*control_->overload, offset, started_count);
+    if (!due) return false;
+    const Record record = stream.write_step(due->step, offered_packet_);
+    const PacketSpec& spec = stream.get_written_packet();
+    const Admission admission = offer_record(traffic, record, spec, /*is_added=*/true);
+    record_admission(traffic,
+                     traffic.take_returning_packet(due->step, control_->start + due->due_offset),
+                     spec, admission);
+  }
+  return true;
 }
 
 TrafficTotals& Sender::get_phase_totals(Time due_time) {

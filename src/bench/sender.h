@@ -104,8 +104,11 @@ class Sender final : private Node {
   bool offer_packet(PartitionTraffic& traffic, Time end);
   Admission offer_record(PartitionTraffic& traffic, const Record& record, const PacketSpec& spec,
                          bool is_added);
+  void record_admission(PartitionTraffic& traffic, const PendingPacket& packet,
+                        const PacketSpec& spec, Admission admission);
   void drop_packet(PartitionTraffic& traffic, std::uint64_t index, std::size_t byte_count);
   bool send_overload(Duration offset);
+  bool send_returning_packets(PartitionTraffic& traffic, Duration offset);
   TrafficTotals& get_phase_totals(Time due_time);
   bool has_sent_all() const;
   TrialResult finish_trial(std::uint64_t unsent_count = 0);

@@ -69,6 +69,13 @@ class Train {
     add_packet(flow, direction, tcp_flags, /*payload_byte_count=*/0, /*payload_offset=*/0);
   }
 
+  // Adds the close of a TCP connection by its subscriber.
+  void add_close(Flow& flow) {
+    add_segment(flow, Direction::kOutbound, kTcpFin | kTcpAck);
+    add_segment(flow, Direction::kInbound, kTcpFin | kTcpAck);
+    add_segment(flow, Direction::kOutbound, kTcpAck);
+  }
+
   void add_data(Flow& flow, PacketShape shape, std::uint32_t payload_offset) {
     add_packet(flow, shape.direction, kTcpAck, get_payload_byte_count(flow, shape), payload_offset);
   }

@@ -50,6 +50,9 @@ inline constexpr double kQuicByteShare = 0.35;
 inline constexpr double kHttpByteShare = 0.07;
 inline constexpr double kBulkByteShare = 0.70;  // Beyond a flow's first MiB.
 
+inline constexpr std::string_view kReattachName = "reattach";
+inline constexpr std::uint32_t kFlowsPerReturningSubscriber = 30;
+
 // The plan of the subscribers whose downloads exceed their limit. It is so low that they exceed it
 // with small packets and at a low offered rate too.
 inline constexpr RateLimit kThrottledLimit{.bits_per_second = 8'000, .burst_byte_count = 2'000};
@@ -65,6 +68,8 @@ struct TrafficOptions {
   std::uint16_t overloading_subscriber_count = 0;
   // Of the flows to IPv4 hosts. Their subscribers have only IPv6, and use kWellKnownNat64Prefix.
   std::uint8_t nat64_percent = 0;
+  // `reattach` is `mobile` with these further subscribers.
+  std::uint32_t returning_subscriber_count = 0;
 };
 
 }  // namespace chainkeeper::bench

@@ -26,6 +26,11 @@ constexpr double kInProcessRate = 6'250'000;
 
 constexpr Duration kBusyPollDuration = 2ms;
 
+// The size of `reattach`. The lifetime is the functions' default UDP timeout.
+constexpr std::uint32_t kReturningSubscriberCount = 300'000;
+constexpr Duration kReturnDuration = 60s;
+constexpr Duration kReturningFlowLifetime = 300s;
+
 struct BenchFlags {
   WorkloadFlags workload;
   std::filesystem::path config_path;
@@ -42,6 +47,9 @@ struct BenchFlags {
   std::optional<double> overload_rate;
   std::optional<Duration> overload_duration;
   std::optional<std::uint32_t> overloading_subscriber_count;
+  std::optional<std::uint32_t> returning_subscriber_count;
+  std::optional<Duration> return_duration;
+  std::optional<Duration> returning_flow_lifetime;
 
   std::optional<std::uint32_t> partition_count;
   std::optional<std::uint32_t> store_node_count;
@@ -87,6 +95,10 @@ bench::ChainOptions make_chain_options(const BenchFlags& flags, bench::Workload 
       check_range("--shards", flags.shard_count.value_or(options.shard_count), 1, 64);
   for (const std::string& text : flags.instance_counts) {
     apply_instance_count(text, options);
+  }
+  if (flags.returning_flow_lifetime) {
+    options.udp_timeout =
+        std::chrono::ceil<std::chrono::milliseconds>(*flags.returning_flow_lifetime);
   }
   options.rules_path = choose_rules_path(flags.workload);
   if (workload == bench::Workload::kMobile) options.normalize = true;  // Also in process.
@@ -181,6 +193,29 @@ void plan_overload(const BenchFlags& flags, bench::TrafficOptions& traffic,
                       start + duration};
 }
 
+// Replaces the workload `reattach` in `flags` by `mobile`, and returns the plan of the returns.
+std::optional<bench::OverloadPlan> plan_reattach(BenchFlags& flags) {
+  if (flags.workload.name != bench::kReattachName) {
+    if (flags.returning_subscriber_count || flags.return_duration || flags.returning_flow_lifetime)
+      throw InputError("the --reattach-* options need --workload reattach");
+    return std::nullopt;
+  }
+  if (flags.runs_in_process || !flags.overload_kind.empty()) {
+    throw InputError("--workload reattach excludes --in-process and --overload");
+  }
+  flags.workload.name = bench::get_name(bench::Workload::kMobile);
+  flags.returning_subscriber_count = check_range(
+      "--reattach-subscribers",
+      flags.returning_subscriber_count.value_or(kReturningSubscriberCount), 1, 1'000'000);
+  const Duration duration = flags.return_duration.value_or(kReturnDuration);
+  const Duration lifetime = flags.returning_flow_lifetime.value_or(kReturningFlowLifetime);
+  if (duration < 10ms || duration > 1h)
+    throw InputError("--reattach-duration: expected 10ms to 1h");
+  if (lifetime < 1s || lifetime > 1h) throw InputError("--reattach-lifetime: expected 1s to 1h");
+  const Duration start = duration / 12;
+  return bench::OverloadPlan{.start = start, .end = start + duration, .flow_lifetime = lifetime};
+}
+
 // Each process touches the memory for its share of the flows, and for a backlog, before the start.
 void plan_heaps(const ClusterConfig& cluster, std::uint64_t flow_count,
                 bench::BenchmarkOptions& options) {
@@ -232,14 +267,17 @@ bool choose_link_encryption(bench::Workload workload) {
   return get_packet_authentication() == PacketAuthentication::kAlways;
 }
 
-int run_bench(const BenchFlags& flags, const FunctionRegistry& registry) {
+int run_bench(BenchFlags flags, const FunctionRegistry& registry) {
+  const std::optional<bench::OverloadPlan> reattach = plan_reattach(flags);
   const bench::Workload workload = bench::parse_workload(flags.workload.name);
   const bool encrypts_links = choose_link_encryption(workload);
   bench::TrafficOptions traffic =
       make_traffic_options(flags.workload, bench::get_default_flow_count(workload));
+  traffic.returning_subscriber_count = flags.returning_subscriber_count.value_or(0);
   const std::uint32_t core_count = list_usable_cpus().size();
   const LoadedChain chain = load_bench_chain(flags, traffic, core_count, registry);
   bench::BenchmarkOptions options = make_benchmark_options(flags, chain.config, core_count);
+  options.overload = reattach;
   plan_overload(flags, traffic, options);
   assign_cpus(flags, chain, options);
   if (!options.service_cpus.empty()) plan_heaps(chain.config.cluster, traffic.flow_count, options);
@@ -285,6 +323,13 @@ void add_overload_options(Command& command, BenchFlags& flags) {
                      "From 1/8 of the timed part on; default 3/4 of it");
   command.add_option("--overload-subscribers N", flags.overloading_subscriber_count,
                      "Default: 1% of the workload's subscribers");
+  command.add_option("--reattach-subscribers N", flags.returning_subscriber_count,
+                     "With --workload reattach: the subscribers that return; default 300000");
+  command.add_option("--reattach-duration TIME", flags.return_duration,
+                     "The time within which they return; default 60s");
+  command.add_option("--reattach-lifetime TIME", flags.returning_flow_lifetime,
+                     "The idle time after which their flows end, and the built-in chain's "
+                     "udp_timeout; default 300s");
 }
 
 void add_tuning_options(Command& command, BenchFlags& flags) {

@@ -12,42 +12,12 @@
 #include "base/byte_reader.h"
 #include "base/invariant.h"
 #include "base/json_text.h"
+#include "radius/attributes.h"
 
 namespace chainkeeper {
 namespace {
 
-constexpr std::uint8_t kRequestCode = 4;
-constexpr std::uint8_t kResponseCode = 5;
-constexpr std::size_t kLengthOffset = 2;
-constexpr std::size_t kAuthenticatorOffset = 4;
-constexpr std::size_t kAuthenticatorBytes = 16;
-constexpr std::size_t kHeaderBytes = 20;
-
-// RFC 2865, 2866, 2869, 3162, 4818 and 6911.
-constexpr std::uint8_t kUserName = 1;
-constexpr std::uint8_t kNasIpAddress = 4;
-constexpr std::uint8_t kFramedIpAddress = 8;
-constexpr std::uint8_t kVendorSpecific = 26;
-constexpr std::uint8_t kCallingStationId = 31;
-constexpr std::uint8_t kNasIdentifier = 32;
-constexpr std::uint8_t kProxyState = 33;
-constexpr std::uint8_t kAcctStatusType = 40;
-constexpr std::uint8_t kAcctDelayTime = 41;
-constexpr std::uint8_t kAcctSessionId = 44;
-constexpr std::uint8_t kAcctSessionTime = 46;
-constexpr std::uint8_t kEventTimestamp = 55;
-constexpr std::uint8_t kNasIpv6Address = 95;
-constexpr std::uint8_t kFramedIpv6Prefix = 97;
-constexpr std::uint8_t kDelegatedIpv6Prefix = 123;
-constexpr std::uint8_t kFramedIpv6Address = 168;
-constexpr std::uint32_t kAccountingOn = 7;
-constexpr std::uint32_t kAccountingOff = 8;
-// RFC 2865 section 5.8. The next value leaves the choice to the user.
-constexpr std::uint32_t kNasSelectedAddress = 0xfffffffe;
-// 3GPP TS 29.061.
-constexpr std::uint32_t k3gppVendorId = 10415;
-constexpr std::uint8_t k3gppImsi = 1;
-constexpr std::uint8_t k3gppSessionStopIndicator = 11;
+using namespace radius;
 
 struct Attribute {
   std::uint8_t type = 0;

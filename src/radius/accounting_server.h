@@ -50,6 +50,9 @@ class AccountingServer {
   // The caller flushes the edge after a group of calls. `arrival_time` is the wall clock.
   void handle_request(const SocketAddress& client, ByteView datagram, Time arrival_time);
 
+  // For a caller that replaces the outcome handler of `edge`.
+  void handle_outcome(std::uint32_t partition, const Outcome& outcome);
+
   // By AccountingResult.
   const AccountingCounters& get_counters() const { return counters_; }
   // Counts the requests that lack an attribute which the look-up needs.
@@ -66,7 +69,6 @@ class AccountingServer {
 
   void submit_request(const SocketAddress& client, AccountingRequest request);
   std::uint32_t select_partition(const SessionReport& report) const;
-  void handle_outcome(std::uint32_t partition, const Outcome& outcome);
   void finish_request(const PendingRequest& request, std::string_view cause = "");
 
   EdgeClient& edge_;

@@ -71,6 +71,24 @@ TEST_F(BenchTest, VerifiesMobileTrafficThroughAnOverloadAndAReload) {
   EXPECT_NEAR(summary["overload"]["others"]["during"]["offered"], 1000, 10);
 }
 
+TEST_F(BenchTest, VerifiesReturningSubscribersThroughTheLossOfAHost) {
+  const std::string faults =
+      write_file("faults.toml", R"(fault = [{at = 0.15, action = "kill", target = "host:1"}])");
+
+  const Json summary = run_bench({"--workload", "reattach", "--rate", "2000", "--duration", "100ms",
+                                  "--reattach-subscribers", "40", "--reattach-duration", "1s",
+                                  "--reattach-lifetime", "1s", "--faults", faults});
+
+  const Json& reattach = summary["reattach"];
+  EXPECT_EQ(summary["faults_injected"], 1);
+  EXPECT_EQ(reattach["radius_starts"]["offered"], 40);
+  EXPECT_EQ(summary["whole_run"]["events"]["session"], 40);
+  EXPECT_EQ(reattach["established_flows"], 40 * 30);
+  EXPECT_GT(reattach["added"]["offered"], 40 * 30 * 5);
+  EXPECT_EQ(reattach["others"]["all"]["offered"], summary["packets"]["offered"]);
+  EXPECT_GT(reattach["others"]["expiry"]["offered"], 0);
+}
+
 TEST_F(BenchTest, SoakInjectsRandomFaultsAndSamplesTheMemory) {
   const Json summary =
       run_bench({"--soak", "--rate", "2000", "--duration", "12s", "--seed", "101"});

@@ -3,19 +3,16 @@
 
 #include <algorithm>
 #include <string>
-#include <utility>
 #include <vector>
 
-#include "radius/accounting_request.h"
+#include "radius/request_writer.h"
 
 namespace chainkeeper {
 
 using Bytes = std::vector<std::uint8_t>;
-using Attributes = std::vector<std::pair<std::uint8_t, std::string>>;
+using Attributes = RadiusAttributes;
 
-inline std::string encode_integer(std::uint32_t value) {
-  return std::string(get_text(get_bytes(__builtin_bswap32(value))));
-}
+inline std::string encode_integer(std::uint32_t value) { return encode_radius_integer(value); }
 
 inline Bytes sign_request(Bytes packet) {
   store_big_endian16(&packet[2], packet.size());
@@ -25,13 +22,7 @@ inline Bytes sign_request(Bytes packet) {
 }
 
 inline Bytes encode_request(const Attributes& attributes, std::uint8_t identifier = 4) {
-  Bytes packet(20, 4);
-  packet[1] = identifier;
-  for (const auto& [type, value] : attributes) {
-    packet.insert(packet.end(), {type, static_cast<std::uint8_t>(value.size() + 2)});
-    packet.insert(packet.end(), value.begin(), value.end());
-  }
-  return sign_request(packet);
+  return write_accounting_request(attributes, identifier, "secret");
 }
 
 }  // namespace chainkeeper
