@@ -9,13 +9,18 @@ namespace {
 
 class BenchTest : public RunFixture {
  protected:
-  static Json run_bench(std::vector<std::string> flags) {
+  static Json run_verified_bench(std::vector<std::string> flags) {
     flags.insert(flags.begin(), {"bench", "--flows", "5000", "--partitions", "4", "--store-nodes",
                                  "3", "--instances", "2", "--threads", "2", "--json"});
     const ProgramResult result = run_program(flags);
     EXPECT_EQ(result.exit_status, 0) << result.standard_error;
     Json summary = Json::parse(result.standard_output);
     EXPECT_EQ(summary["verified"], true);
+    return summary;
+  }
+
+  static Json run_bench(std::vector<std::string> flags) {
+    Json summary = run_verified_bench(std::move(flags));
     EXPECT_EQ(summary["whole_run"]["unintended_drops"], 0);
     return summary;
   }
@@ -75,9 +80,10 @@ TEST_F(BenchTest, VerifiesReturningSubscribersThroughTheLossOfAHost) {
   const std::string faults =
       write_file("faults.toml", R"(fault = [{at = 0.15, action = "kill", target = "host:1"}])");
 
-  const Json summary = run_bench({"--workload", "reattach", "--rate", "2000", "--duration", "100ms",
-                                  "--reattach-subscribers", "40", "--reattach-duration", "1s",
-                                  "--reattach-lifetime", "1s", "--faults", faults});
+  // The short lifetime also expires idle UDP flows of the other subscribers.
+  const Json summary = run_verified_bench(
+      {"--workload", "reattach", "--rate", "2000", "--duration", "100ms", "--reattach-subscribers",
+       "40", "--reattach-duration", "1s", "--reattach-lifetime", "1s", "--faults", faults});
 
   const Json& reattach = summary["reattach"];
   EXPECT_EQ(summary["faults_injected"], 1);
@@ -85,6 +91,7 @@ TEST_F(BenchTest, VerifiesReturningSubscribersThroughTheLossOfAHost) {
   EXPECT_EQ(summary["whole_run"]["events"]["session"], 40);
   EXPECT_EQ(reattach["established_flows"], 40 * 30);
   EXPECT_GT(reattach["added"]["offered"], 40 * 30 * 5);
+  EXPECT_EQ(reattach["added"]["dropped"], 0);
   EXPECT_EQ(reattach["others"]["all"]["offered"], summary["packets"]["offered"]);
   EXPECT_GT(reattach["others"]["expiry"]["offered"], 0);
 }
