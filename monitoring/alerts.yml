@@ -57,6 +57,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} lacks events, or its disk is nearly full or fails. `chainkeeper status` says which."
+      - alert: ChainkeeperExportLagging
+        expr: max by (destination) (chainkeeper_export_lag_seconds) > 60
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.destination }} is {{ $value | humanizeDuration }} behind. `chainkeeper status` names the error."
       - alert: ChainkeeperEventsUncollected
         expr: max(chainkeeper_partition_uncollected_event_bytes) > 16 * 2^20
         for: 1m

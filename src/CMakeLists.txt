@@ -29,7 +29,8 @@ target_include_directories(chainkeeper_base PUBLIC $<BUILD_INTERFACE:${CMAKE_CUR
 
 chainkeeper_add_module(packet packet chainkeeper_base)
 
-chainkeeper_add_module(config config chainkeeper_base tomlplusplus::tomlplusplus ZLIB::ZLIB)
+chainkeeper_add_module(config config chainkeeper_base absl::time tomlplusplus::tomlplusplus
+  ZLIB::ZLIB)
 
 chainkeeper_add_module(state state chainkeeper_base)
 
@@ -62,7 +63,9 @@ chainkeeper_add_module(control control chainkeeper_edge PkgConfig::httplib absl:
 
 chainkeeper_add_module(monitoring monitoring chainkeeper_protocol absl::strings)
 
-chainkeeper_add_module(collector collector chainkeeper_edge absl::time PkgConfig::zstd)
+chainkeeper_add_module(collector collector chainkeeper_edge PkgConfig::zstd)
+
+chainkeeper_add_module(export export chainkeeper_collector chainkeeper_monitoring)
 
 chainkeeper_add_module(radius radius chainkeeper_edge)
 
@@ -81,7 +84,7 @@ chainkeeper_add_module(bench bench chainkeeper_collector chainkeeper_gateway cha
   chainkeeper_launcher chainkeeper_radius)
 
 chainkeeper_add_module(cli cli chainkeeper_store chainkeeper_instance chainkeeper_gateway
-  chainkeeper_launcher chainkeeper_collector chainkeeper_monitoring chainkeeper_radius
+  chainkeeper_launcher chainkeeper_export chainkeeper_radius
   chainkeeper_bench CLI11::CLI11)
 target_compile_definitions(chainkeeper_cli PRIVATE CHAINKEEPER_VERSION="${PROJECT_VERSION}")
 

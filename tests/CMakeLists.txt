@@ -8,7 +8,7 @@ target_include_directories(chainkeeper_test_include INTERFACE ${CMAKE_CURRENT_SO
 chainkeeper_add_module(test_support support chainkeeper_test_include chainkeeper_base GTest::gmock)
 
 foreach(module api base packet config state net disk raft protocol store instance edge gateway collector
-    monitoring cli)
+    export monitoring cli)
   chainkeeper_add_test(${module} unit/${module} chainkeeper_${module})
 endforeach()
 
@@ -23,6 +23,7 @@ target_compile_definitions(ids_test PRIVATE
 target_link_libraries(monitoring_test PRIVATE PkgConfig::httplib)
 target_link_libraries(scan_detector_test PRIVATE chainkeeper_traffic)
 target_link_libraries(radius_test PRIVATE chainkeeper_collector chainkeeper_launcher)
+target_link_libraries(export_test PRIVATE chainkeeper_launcher)
 target_link_libraries(traffic_test PRIVATE chainkeeper_launcher)
 target_link_libraries(collector_test PRIVATE chainkeeper_launcher chainkeeper_store)
 

@@ -1,4 +1,6 @@
 // `collector` writes a cluster's events to disk.
+#include <future>
+
 #include <absl/strings/numbers.h>
 #include <absl/strings/strip.h>
 #include <spdlog/spdlog.h>
@@ -10,9 +12,11 @@
 #include "cli/monitoring_options.h"
 #include "collector/archive_maintainer.h"
 #include "collector/event_archive.h"
+#include "config/toml_reader.h"
 #include "config/units.h"
 #include "control/cluster_watcher.h"
 #include "control/controller_client.h"
+#include "export/exporter.h"
 #include "launcher/host_nodes.h"
 
 namespace chainkeeper {
@@ -72,6 +76,41 @@ std::optional<Duration> parse_retention(const std::optional<std::string>& text) 
 
 Time get_wall_time() { return std::chrono::system_clock::now(); }
 
+// Follows the [[export]] tables of the running configuration. etcd can block, so a thread reads it.
+class ExportConfigFollower {
+ public:
+  explicit ExportConfigFollower(const ClusterOptions& options) : options_(options) {}
+
+  // Returns the tables once for each new `version`, some calls later.
+  std::optional<std::vector<ExportConfig>> take_update(ConfigVersion version) {
+    if (!result_.valid() && version != requested_version_ && get_monotonic_time() >= retry_time_) {
+      requested_version_ = version;
+      result_ = std::async(std::launch::async, [this, version] {
+        const ConfigBundle bundle = fetch_config_bundle(get_etcd_endpoints(options_), version);
+        TomlDocument document(bundle.path, bundle.text);
+        return read_exports(document.get_root());
+      });
+    }
+    if (!result_.valid() || result_.wait_for(0s) != std::future_status::ready) return std::nullopt;
+    try {
+      return result_.get();
+    } catch (const std::exception& error) {
+      spdlog::warn("cannot read the [[export]] tables, and keeps trying: {}", error.what());
+      requested_version_ = {};
+      retry_time_ = get_monotonic_time() + kRetryDelay;
+      return std::nullopt;
+    }
+  }
+
+ private:
+  static constexpr Duration kRetryDelay = 5s;
+
+  const ClusterOptions& options_;
+  ConfigVersion requested_version_{};
+  MonotonicTime retry_time_;
+  std::future<std::vector<ExportConfig>> result_;
+};
+
 class Collector {
  public:
   Collector(const CollectorOptions& options, std::optional<Duration> retention)
@@ -86,7 +125,9 @@ class Collector {
                     options.address.value_or(
                         find_source_address(session_.cluster.access.store_addresses.at(0))),
                     retention, {archive_.get_open_file()}),
-        watcher_(session_.cluster, [&] { return get_etcd_endpoints(options.cluster); }) {
+        watcher_(session_.cluster, [&] { return get_etcd_endpoints(options.cluster); }),
+        export_follower_(options.cluster),
+        exporter_(directory_, maintainer_.get_file_server(), get_host_name()) {
     reader_.start(
         [this](std::uint32_t /*partition*/, const LoggedEvent& event) {
           if (const std::string* json = find_event_json(event)) {
@@ -104,6 +145,7 @@ class Collector {
   }
 
   const CollectorCounters& get_counters() const { return counters_; }
+  const Exporter& get_exporter() const { return exporter_; }
   std::uint32_t get_partition_count() const {
     return session_.cluster.access.layout.partition_count;
   }
@@ -118,20 +160,35 @@ class Collector {
                                reader_.list_flushed_positions(), archive_.get_collector_id()});
     counters_.missed_batch_count = reader_.get_missed_count();
     counters_.active_partition_count = reader_.count_active_partitions();
-    if (const auto update = watcher_.take_update()) session_.apply_lookup(update->access);
+    if (const auto update = watcher_.take_update()) {
+      session_.apply_lookup(update->access);
+      config_version_ = update->config_version;
+    }
   }
 
  private:
   void exchange_with_maintainer() {
     const OpenFileState open_file = archive_.get_open_file();
-    const auto [needed_file_number, problem] =
-        maintainer_.exchange_state({open_file, reader_.list_file_servers()});
-    reader_.set_collector_problem(problem);
+    const std::vector<NodeId> peers = reader_.list_file_servers();
+    update_exporter(open_file, peers);
+    const auto [needed_file_number, problem, export_reports] =
+        maintainer_.exchange_state({open_file, peers, exporter_.format_report()});
+    for (const auto& [peer, report] : export_reports) exporter_.handle_report(peer, report);
+    reader_.set_collector_problem(problem.empty() ? exporter_.find_problem() : problem);
     counters_.has_problem = !problem.empty();
     if (needed_file_number == open_file.number ||
         archive_.get_open_duration() >= max_open_duration_) {
       archive_.close_file(get_wall_time());
     }
+  }
+
+  void update_exporter(const OpenFileState& open_file, const std::vector<NodeId>& peers) {
+    if (const auto configs = export_follower_.take_update(config_version_)) {
+      exporter_.set_configs(*configs, open_file);
+    }
+    exporter_.update_state(
+        open_file, counters_.active_partition_count > 0 ? std::optional(peers) : std::nullopt,
+        get_monotonic_time());
   }
 
   std::filesystem::path directory_;
@@ -142,6 +199,9 @@ class Collector {
   EventArchive archive_;
   ArchiveMaintainer maintainer_;
   ClusterWatcher watcher_;
+  ConfigVersion config_version_ = session_.cluster.config_version;
+  ExportConfigFollower export_follower_;
+  Exporter exporter_;
   std::string lines_;  // Of the chunk that is being read.
   CollectorCounters counters_;
 };
@@ -159,7 +219,10 @@ int run_collector(const CollectorOptions& options) {
   for (std::uint64_t round = 1;; ++round) {
     collector.run_round();
     if (metrics && metrics->is_snapshot_requested()) {
-      metrics->publish_snapshot(std::bind_front(add_collector_metrics, counters));
+      MetricSet snapshot;
+      add_collector_metrics(counters, snapshot);
+      collector.get_exporter().add_metrics(snapshot);
+      metrics->publish_snapshot([snapshot](MetricSet& result) { result = snapshot; });
     }
     if (round % kCommitsPerLogLine != 0) continue;
     if (logged_partition_count != counters.active_partition_count) {

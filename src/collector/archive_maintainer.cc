@@ -40,7 +40,7 @@ ArchiveMaintainer::ArchiveMaintainer(std::filesystem::path directory, const Sock
 ArchiveMaintainer::Output ArchiveMaintainer::exchange_state(Input input) {
   const std::lock_guard lock(mutex_);
   input_ = std::move(input);
-  return output_;
+  return {output_.needed_file_number, output_.problem, std::exchange(output_.export_reports, {})};
 }
 
 void ArchiveMaintainer::run_loop(const std::stop_token& stop_token) {
@@ -48,12 +48,14 @@ void ArchiveMaintainer::run_loop(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     const Input input = [&] {
       const std::lock_guard lock(mutex_);
-      return input_;
+      return Input{input_.open_file, input_.peers, std::exchange(input_.export_report, {})};
     }();
     record_error(error, [&] { run_step(input); });
     if (!error.empty()) std::this_thread::sleep_for(kMaintenanceInterval);
-    Output output{exchange_.get_needed_file_number(), error.empty() ? find_problem() : error};
+    Output output{exchange_.get_needed_file_number(), error.empty() ? find_problem() : error,
+                  exchange_.take_export_reports()};
     const std::lock_guard lock(mutex_);
+    output.export_reports.merge(output_.export_reports);
     output_ = std::move(output);
   }
 }
@@ -74,19 +76,14 @@ void ArchiveMaintainer::run_step(const Input& input) {
   }
   const bool is_sealed = sealed_before_number_ == open_number;
   exchange_.update_state(input.open_file, is_sealed, input.peers);
+  if (!input.export_report.empty()) exchange_.send_export_report(input.export_report);
   transport_.run_once(exchange_, is_sealed || !sealing_error_.empty() ? kMaintenanceInterval : 0s);
 }
 
 // A file expires only once both this host's clock and a live cluster's say so.
 void ArchiveMaintainer::remove_expired_files(const OpenFileState& open_file) {
   Time now = std::chrono::system_clock::now();
-  if (open_file.clock_mode == ClockMode::kLive) {
-    Time cluster_time;
-    for (const EventReader::Cursor& cursor : open_file.cursors) {
-      if (cursor) cluster_time = std::max(cluster_time, cursor->time);
-    }
-    now = std::min(now, cluster_time);
-  }
+  if (open_file.clock_mode == ClockMode::kLive) now = std::min(now, open_file.get_end_time());
   files_.remove_expired_files(open_file.number, now - *retention_);
 }
 

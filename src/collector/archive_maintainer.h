@@ -22,11 +22,13 @@ class ArchiveMaintainer {
   struct Input {
     OpenFileState open_file;
     std::vector<NodeId> peers;  // The other collectors' file servers.
+    std::string export_report;  // Sent to them once, unless it is empty.
   };
 
   struct Output {
-    std::uint32_t needed_file_number = 0;  // The caller closes this file if it is open.
-    std::string problem;                   // For `status`; normally empty.
+    std::uint32_t needed_file_number = 0;          // The caller closes this file if it is open.
+    std::string problem;                           // For `status`; normally empty.
+    std::map<NodeId, std::string> export_reports;  // New ones, by peer.
   };
 
   // `directory` is that of an open EventArchive. The file server listens on `address`. Without

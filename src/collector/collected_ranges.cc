@@ -35,6 +35,12 @@ void CollectedRanges::add_ranges(const std::string& cluster_id, const PartitionR
   for (const auto& [key, range] : split_ranges(cluster_id, ranges)) join_range(range, logs[key]);
 }
 
+void CollectedRanges::add_set(const CollectedRanges& other) {
+  for (const auto& [key, ranges] : other.logs) {
+    for (const EventRange& range : ranges) join_range(range, logs[key]);
+  }
+}
+
 void CollectedRanges::add_rest_of_log(const std::string& cluster_id, std::uint32_t partition,
                                       const EventPosition& start) {
   for (const bool precedes_recovery : {false, true}) {
@@ -51,6 +57,19 @@ bool CollectedRanges::contains_ranges(const std::string& cluster_id,
              return known.start <= part.second.start && part.second.end <= known.end;
            });
   });
+}
+
+std::optional<EventPosition> CollectedRanges::find_range_end(const std::string& cluster_id,
+                                                             std::uint32_t partition,
+                                                             const EventPosition& start) const {
+  const auto found = logs.find({cluster_id, partition, /*precedes_recovery=*/false});
+  if (found == logs.end()) return std::nullopt;
+  for (const EventRange& range : found->second) {
+    if (range.start <= start && start < range.end && range.end.generation == start.generation) {
+      return range.end;
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace chainkeeper

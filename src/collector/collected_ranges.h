@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -23,9 +24,14 @@ struct CollectedRanges {
   std::map<LogKey, std::vector<EventRange>> logs;  // The ranges of one key do not touch.
 
   void add_ranges(const std::string& cluster_id, const PartitionRanges& ranges);
+  void add_set(const CollectedRanges& other);
   void add_rest_of_log(const std::string& cluster_id, std::uint32_t partition,
                        const EventPosition& start);
   bool contains_ranges(const std::string& cluster_id, const PartitionRanges& ranges) const;
+  // Returns how far the set has the log of one generation from `start` on, without a gap.
+  std::optional<EventPosition> find_range_end(const std::string& cluster_id,
+                                              std::uint32_t partition,
+                                              const EventPosition& start) const;
 };
 
 }  // namespace chainkeeper

@@ -48,6 +48,14 @@ std::string format_restore_fields(const ClusterLayout& layout) {
 
 }  // namespace
 
+Time OpenFileState::get_end_time() const {
+  Time time;
+  for (const EventReader::Cursor& cursor : cursors) {
+    if (cursor) time = std::max(time, cursor->time);
+  }
+  return time;
+}
+
 EventArchive::EventArchive(std::filesystem::path directory, const ClusterLayout& layout, Time now,
                            std::uint64_t max_file_byte_count)
     : directory_(std::move(directory)), max_file_byte_count_(max_file_byte_count) {
@@ -130,7 +138,8 @@ OpenFileState EventArchive::get_open_file() const {
           checkpoint_.file_number,
           progress_.file_ranges,
           progress_.cursors,
-          gap_count_};
+          gap_count_,
+          checkpoint_.offset + checkpoint_.lines.size()};
 }
 
 Duration EventArchive::get_open_duration() const {

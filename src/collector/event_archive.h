@@ -28,7 +28,11 @@ struct OpenFileState {
   std::uint32_t number = 0;
   PartitionRanges ranges;
   std::vector<EventReader::Cursor> cursors;
-  std::uint64_t gap_count = 0;  // Increases with each gap and each recovery.
+  std::uint64_t gap_count = 0;   // Increases with each gap and each recovery.
+  std::uint64_t byte_count = 0;  // Of the lines of `ranges`.
+
+  // Returns the latest stamp time of the archive.
+  Time get_end_time() const;
 };
 
 // Appends each event exactly once, whenever the process or the machine stops.

@@ -5,7 +5,6 @@
 #include <map>
 #include <unordered_map>
 
-#include <absl/time/time.h>
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
@@ -133,16 +132,6 @@ bool may_have_events(const std::filesystem::path& path, const EventFilter& filte
 }
 
 }  // namespace
-
-Time parse_time(std::string_view text) {
-  absl::Time time;
-  if (!absl::ParseTime(absl::RFC3339_full, std::string(text), &time, nullptr) ||
-      time < absl::UnixEpoch() || absl::ToUnixNanos(time) >= kNever.time_since_epoch().count()) {
-    throw InputError(fmt::format(
-        "\"{}\" is not a time with a zone, such as 2027-01-07T11:04:57Z or ...57.25+01:00", text));
-  }
-  return Time(Duration(absl::ToUnixNanos(time)));
-}
 
 Time parse_time_field(const Json& object, const char* key) {
   return parse_time(object.at(key).get<std::string>());

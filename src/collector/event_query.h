@@ -11,11 +11,11 @@
 #include "chainkeeper/address.h"
 #include "chainkeeper/table.h"
 #include "chainkeeper/time.h"
+#include "config/units.h"
 
 namespace chainkeeper {
 
-// Parses RFC 3339 with a zone, or an EVE timestamp. Throws InputError.
-Time parse_time(std::string_view text);
+// Throws InputError.
 Time parse_time_field(const Json& object, const char* key);
 
 // Returns each name that the subscriber with `address` can have in an event, the longest prefix

@@ -41,6 +41,12 @@ bool FileExchange::is_catching_up() const {
   return std::ranges::any_of(peers_ | std::views::values, &Peer::may_have_missing_files);
 }
 
+void FileExchange::send_export_report(const std::string& report) {
+  for (const NodeId& peer : peers_ | std::views::keys) {
+    transport_.send_message(peer, ExportReportMessage{report});
+  }
+}
+
 void FileExchange::handle_message(const NodeId& from, ByteView message, MonotonicTime now) {
   const auto is_awaited = [&](const auto& reply) {
     return transfer_ && transfer_->peer == from && reply.request_id == request_id_;
@@ -48,6 +54,7 @@ void FileExchange::handle_message(const NodeId& from, ByteView message, Monotoni
   dispatch(
       message, [&](const ListMissingFiles& request) { serve_list(from, request); },
       [&](const FetchFilePart& request) { serve_part(from, request); },
+      [&](const ExportReportMessage& received) { export_reports_[from] = received.report; },
       [&](const MissingFileList& list) {
         if (is_awaited(list)) handle_list(list, now);
       },

@@ -31,6 +31,10 @@ class FileExchange final : public Node {
   // Of the last copy that failed, until a peer has no more files.
   const std::string& get_error() const { return error_; }
 
+  void send_export_report(const std::string& report);
+  // Returns the latest one of each peer that has sent one since the last call.
+  std::map<NodeId, std::string> take_export_reports() { return std::exchange(export_reports_, {}); }
+
   void handle_message(const NodeId& from, ByteView message, MonotonicTime now) override;
   void handle_datagram(const SocketAddress&, ByteView, MonotonicTime) override {}
   void handle_disconnect(const NodeId& /*peer*/, MonotonicTime /*now*/) override {}
@@ -67,6 +71,7 @@ class FileExchange final : public Node {
   std::optional<Transfer> transfer_;
   std::uint64_t request_id_ = 0;
   std::string error_;
+  std::map<NodeId, std::string> export_reports_;
 };
 
 }  // namespace chainkeeper

@@ -36,4 +36,10 @@ struct FilePart {
   std::string bytes;  // Empty at the end, and for a file that cannot be read.
 };
 
+// Each collector sends it to the others periodically. It has no reply.
+struct ExportReportMessage {
+  static constexpr std::uint8_t kType = 5;
+  std::string report;  // See Exporter.
+};
+
 }  // namespace chainkeeper

@@ -7,6 +7,7 @@
 #include <xxhash.h>
 
 #include "config/address_plan_config.h"
+#include "config/export_config.h"
 #include "config/file_pattern.h"
 #include "config/text_file.h"
 #include "config/toml_reader.h"
@@ -124,6 +125,7 @@ void load_functions(LoadedChain& chain, const FunctionRegistry& registry, FileLo
     chain.types.push_back(read_function_type(*reader, registry));
     chain.factories.push_back(chain.types.back().load(*reader, chain.config.plan));
   }
+  read_exports(document.get_root());
   document.reject_unknown_keys();
   chain.warnings = document.get_warnings();
   chain.notices = document.get_notices();

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include <absl/time/time.h>
 #include <fmt/format.h>
 
 #include "chainkeeper/config.h"
@@ -117,6 +118,16 @@ std::uint64_t parse_byte_count(std::string_view text) {
 
 std::uint64_t parse_bits_per_second(std::string_view text) {
   return parse_quantity(text, {"rate", kRateUnits, 1000 * kTera, "1000Tbit/s", "bit/s"});
+}
+
+Time parse_time(std::string_view text) {
+  absl::Time time;
+  if (!absl::ParseTime(absl::RFC3339_full, std::string(text), &time, nullptr) ||
+      time < absl::UnixEpoch() || absl::ToUnixNanos(time) >= kNever.time_since_epoch().count()) {
+    throw InputError(fmt::format(
+        "\"{}\" is not a time with a zone, such as 2027-01-07T11:04:57Z or ...57.25+01:00", text));
+  }
+  return Time(Duration(absl::ToUnixNanos(time)));
 }
 
 }  // namespace chainkeeper

@@ -20,4 +20,7 @@ std::uint64_t parse_byte_count(std::string_view text);
 // "8kbit/s", "1.5Gbit/s". At most 1,000 Tbit/s.
 std::uint64_t parse_bits_per_second(std::string_view text);
 
+// RFC 3339 with a zone, or an EVE timestamp.
+Time parse_time(std::string_view text);
+
 }  // namespace chainkeeper

@@ -17,6 +17,7 @@ tests:
       - {series: 'chainkeeper_instance_busy_seconds_total{instance="b"}', values: 0+50x10 557+57x30}
       - {series: chainkeeper_node_descheduled_seconds_total, values: 0+12x10 138+18x30}
       - {series: chainkeeper_collector_degraded, values: 0+0x10 1+0x30}
+      - {series: chainkeeper_export_lag_seconds, values: 0.2+0x10 60+60x30}
       - {series: chainkeeper_partition_uncollected_event_bytes, values: 9000+0x10 20000000+0x30}
       - {series: chainkeeper_partition_discarded_events_total, values: 7+0x10 9+9x30}
       - {series: 'chainkeeper_store_clock_offset_seconds{instance="a"}', values: 0.04+0x10 0.06+0x30}
@@ -48,6 +49,7 @@ tests:
           - {labels: '{alertname="ChainkeeperNodeOverloaded"}', value: 2}
           - {labels: '{alertname="ChainkeeperNodeSlow"}', value: 1}
           - {labels: '{alertname="ChainkeeperCollectorDegraded"}', value: 1}
+          - {labels: '{alertname="ChainkeeperExportLagging"}', value: 1}
           - {labels: '{alertname="ChainkeeperEventsUncollected"}', value: 1}
           - {labels: '{alertname="ChainkeeperEventsDiscarded"}', value: 1}
           - {labels: '{alertname="ChainkeeperClockOffset"}', value: 2}

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from http import HTTPStatus
 from urllib.error import HTTPError
 
-from ..blackbox.chain import ALL_FUNCTIONS, Chain
+from ..blackbox.chain import ALL_FUNCTIONS, FUNCTION_SETTINGS, Chain
 from ..blackbox.fixture import ROOT_DIRECTORY, SEED, ClusterTest, wait_until
 from ..blackbox.packets import UDP, Packet, encode_packet
 from ..blackbox.record import Json
@@ -97,7 +97,10 @@ class MetricsTest(ClusterTest):
     def test_cluster_serves_the_documented_metrics_and_logs_json(self) -> None:
         self.environment["CHAINKEEPER_METRICS_DIR"] = str(self.directory / "targets")
         frames = generate_mixed_traffic(SEED, 2000, uses_timers=False)
-        self.start_cluster(Chain(ALL_FUNCTIONS, has_live_clock=True), frames)
+        export = ('[[export]]\nformat = "syslog"\n'
+                  f'destinations = ["tcp://127.0.0.1:{self.reserve_port()}"]\n')
+        self.start_cluster(Chain(ALL_FUNCTIONS, has_live_clock=True,
+                                 settings={"ids": FUNCTION_SETTINGS["ids"] + export}), frames)
         self.run_command("replay", "--input", self.input_path, "--output-dir",
                          self.output_directory)
         self.wait_for_sum("controller*", "partition_packets_total", len(frames))
@@ -112,7 +115,7 @@ class MetricsTest(ClusterTest):
 
         # `up` does not wait for the collector, and some metrics need a leader in every group.
         texts = self.wait_for_metrics(
-            lambda text: sum_samples(text, "collector_events_total") > 0
+            lambda text: sum_samples(text, "collector_events_total") > 0 and "export_sender" in text
             and sum_samples(text, "cluster_converged"),
             "the collector had written events and the cluster had converged")
         # With the gateway and the listener, and without etcd.

@@ -8,17 +8,6 @@ from .deployment import DeploymentTest
 
 
 class EtcdTlsTest(DeploymentTest):
-    def create_certificate(self, name: str, issuer: str | None = None) -> None:
-        """Creates a certificate authority, or with `issuer` a certificate for localhost.
-
-        The common name is another host, which the alternative name must override.
-        """
-        issuer_flags = ["-CA", f"{issuer}.pem", "-CAkey", f"{issuer}.key",
-                        "-addext", "subjectAltName=DNS:localhost"] if issuer else []
-        subprocess.run(["openssl", "req", "-x509", "-newkey", "rsa:2048", "-noenc", "-subj",
-                        f"/O={name}/CN=127.0.0.1", "-keyout", f"{name}.key", "-out", f"{name}.pem",
-                        *issuer_flags], cwd=self.directory, check=True, capture_output=True)
-
     def expect_refusal(self, cause: str, *flags: str) -> None:
         result = subprocess.run([PROGRAM, "block", "192.0.2.1", *flags], env=self.environment,
                                 cwd=self.directory, capture_output=True, text=True)
