@@ -5,6 +5,7 @@
 #include <absl/strings/escaping.h>
 #include <nlohmann/json.hpp>
 
+#include "base/monotonic_time.h"
 #include "config/toml_reader.h"
 #include "runtime/event.h"
 

@@ -56,12 +56,12 @@ using AllMessages = MessageList<
     ProcessBatch, BatchResult, DetachInstance, HaltPartition, ShardRecovered, ShardRequest,
     ShardReply, IngressHeader, IngressContinuation, EgressHeader, EdgeStatus, EdgeStatusReply,
     ForgetGateway, ReadEvents, EventReply, ListMissingFiles, MissingFileList, FetchFilePart,
-    FilePart, LocateGroup, GroupLocation, StreamLocateGroup, StreamGroupLocation, ClientWaiting,
-    RelayedClientWaiting, Ping, Pong, StreamPing, StreamPong, StreamQuery, StreamReport,
-    TunnelHeader, LinkQuery, LinkAnswer, FetchPieces, Pieces, RequestSnapshot, SnapshotOffer,
-    ClockQuery, ClockReply, QueryDocumentRevision, DocumentRevision, HangNotice, StateDigest,
-    DivergenceVerdict, RaftEnvelope, GatewayHeartbeat, RaftSnapshotOffer, RelayedHangNotice,
-    CollectorReport>;
+    FilePart, ExportReportMessage, LocateGroup, GroupLocation, StreamLocateGroup,
+    StreamGroupLocation, ClientWaiting, RelayedClientWaiting, Ping, Pong, StreamPing, StreamPong,
+    StreamQuery, StreamReport, TunnelHeader, LinkQuery, LinkAnswer, FetchPieces, Pieces,
+    RequestSnapshot, SnapshotOffer, ClockQuery, ClockReply, QueryDocumentRevision, DocumentRevision,
+    HangNotice, StateDigest, DivergenceVerdict, RaftEnvelope, GatewayHeartbeat, RaftSnapshotOffer,
+    RelayedHangNotice, CollectorReport>;
 
 TEST(ProtocolFormatTest, MatchesItsVersion) {
   FormatDescription format;
