@@ -15,6 +15,7 @@
 #include "bench/reloads.h"
 #include "launcher/fault_injector.h"
 #include "launcher/packet_thread.h"
+#include "net/steal_meter.h"
 #include "verify/verifier.h"
 
 namespace chainkeeper::bench {
@@ -232,13 +233,13 @@ class Session {
   Measurement measure_trial(const TrialPlan& plan, FaultInjector* injector) {
     const std::vector<NodeReport> before = cluster_->collect_reports();
     const std::map<std::string, double> cpu_seconds_before = get_cpu_seconds();
-    const StealMeter steal_meter;
+    StealMeter steal_meter;
     Measurement measurement{plan, generator_.run_trial(plan, [injector](double fraction) {
                               if (injector != nullptr) injector->report_progress(fraction);
                             })};
     std::map<std::string, double> cpu_seconds = get_cpu_seconds();
     for (const auto& [role, seconds] : cpu_seconds_before) cpu_seconds[role] -= seconds;
-    measurement.stolen_share = steal_meter.get_stolen_share();
+    measurement.stolen_share = steal_meter.take_stolen_share();
     print_trial(plan, measurement.result,
                 fmt::format(", {:.1f}% of the CPU time withheld{}", 100 * measurement.stolen_share,
                             measurement.is_disturbed() ? ": disturbed" : ""));

@@ -10,10 +10,12 @@
 #include "bench/memory_monitor.h"
 #include "bench/observations.h"
 #include "bench/random_faults.h"
-#include "bench/steal_meter.h"
 #include "bench/trial.h"
 
 namespace chainkeeper::bench {
+
+// A trial is disturbed if the host withheld a larger share of the CPU time.
+inline constexpr double kMaxStolenShare = 0.005;
 
 // The counters of nodes that a summary adds up.
 inline constexpr std::array kSummedCounters{&NodeCounters::refused_record_count,

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "net/slowdown.h"
+#include "net/steal_meter.h"
 
 namespace chainkeeper {
 
@@ -10,11 +11,20 @@ namespace chainkeeper {
 // nor waited of its own accord.
 class DeschedulingMeter {
  public:
-  // `wait_time` is for how long the iteration waited for input, before its deadline. This makes at
-  // most one system call per millisecond.
+  // With one CPU, a host's nodes and its kernel deschedule each other whenever they are busy, and
+  // the work would only move on from host to host (journal/slow-nodes.md). Such a machine counts
+  // only the time that its hypervisor withholds, which `steal_meter` measures.
+  DeschedulingMeter();
+  explicit DeschedulingMeter(std::optional<StealMeter> steal_meter);
+
+  // `wait_time` is for how long the iteration waited for input, before its deadline. This takes at
+  // most one sample per millisecond.
   void record_iteration(Duration wait_time, MonotonicTime now, SlowdownTracker& tracker);
 
  private:
+  Duration take_descheduled_time(Duration interval);
+
+  std::optional<StealMeter> steal_meter_;
   std::optional<MonotonicTime> sample_time_;
   Duration cpu_time_{};   // At `sample_time_`.
   Duration wait_time_{};  // Since then.

@@ -1,10 +1,6 @@
 #include "bench/rate_search.h"
 
-#include <sstream>
-
 #include <gtest/gtest.h>
-
-#include "bench/steal_meter.h"
 
 namespace chainkeeper::bench {
 namespace {
@@ -93,13 +89,6 @@ TEST(RateSearchTest, NeverDescendsOnDisturbedTrialsAndSaysSo) {
   EXPECT_TRUE(result.is_disturbed);
   EXPECT_FALSE(result.highest_rate);
   EXPECT_FALSE(last_plan.stops_on_failure);
-}
-
-TEST(StealMeterTest, ReadsTheEighthColumnAndIgnoresGuestTime) {
-  std::istringstream input("cpu  100 2 30 800 4 5 6 53 70 1\ncpu0 1 1 1 1 1 1 1 1 1 1\n");
-  const CpuTicks ticks = parse_cpu_ticks(input);
-  EXPECT_EQ(ticks.total, 1000);
-  EXPECT_EQ(ticks.stolen, 53);
 }
 
 }  // namespace

@@ -1,7 +1,11 @@
 #include "net/slowdown.h"
 
+#include <unistd.h>
+
+#include <fstream>
 #include <thread>
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "net/descheduling_meter.h"
@@ -45,7 +49,7 @@ TEST_F(SlowdownTest, PenaltyDoublesWhileTheSlownessReturns) {
 }
 
 TEST_F(SlowdownTest, MeterCountsASleepOnlyIfTheLoopDidNotAskForIt) {
-  DeschedulingMeter meter;
+  DeschedulingMeter meter(std::nullopt);
   const MonotonicTime start_time = get_monotonic_time();
   meter.record_iteration({}, start_time, tracker);
   std::this_thread::sleep_for(20ms);
@@ -55,6 +59,24 @@ TEST_F(SlowdownTest, MeterCountsASleepOnlyIfTheLoopDidNotAskForIt) {
   std::this_thread::sleep_for(100ms);
   meter.record_iteration({}, get_monotonic_time(), tracker);
   EXPECT_GT(tracker.get_descheduled_time(), 50ms);
+}
+
+TEST_F(SlowdownTest, MeterOfOneCpuCountsOnlyStolenTime) {
+  const std::filesystem::path path =
+      std::filesystem::path(testing::TempDir()) / fmt::format("stat-{}", getpid());
+  std::ofstream(path) << "cpu  100 2 30 800 4 5 6 53 70 1\ncpu0 1 1 1 1 1 1 1 1 1 1\n";
+  DeschedulingMeter meter{StealMeter(path)};
+  meter.record_iteration({}, now, tracker);
+  std::ofstream(path) << "cpu  160 2 70 800 4 5 6 53 70 1\n";
+  meter.record_iteration({}, now + 1s, tracker);
+  EXPECT_EQ(tracker.get_descheduled_time(), 0s);
+  EXPECT_FALSE(tracker.get_slowdown().has_penalty);
+  // The guest time in the ninth column is a part of the first.
+  std::ofstream(path) << "cpu  190 2 70 820 4 5 6 103 90 1\n";
+  meter.record_iteration({}, now + 2s, tracker);
+  std::filesystem::remove(path);
+  EXPECT_EQ(tracker.get_descheduled_time(), 500ms);
+  EXPECT_TRUE(tracker.get_slowdown().has_penalty);
 }
 
 }  // namespace
