@@ -17,6 +17,7 @@
 #include "chainkeeper/recovery.h"
 #include "chainkeeper/session.h"
 #include "chainkeeper/shared.h"
+#include "chainkeeper/subscriber_scan.h"
 #include "chainkeeper/table.h"
 
 namespace chainkeeper {
@@ -103,6 +104,25 @@ class Function {
 
   // Runs between batches, for the instance's metrics. It must be quick, and must not throw.
   virtual std::vector<ResourceUsage> get_usage() const { return {}; }
+
+  // The next three run between batches, for the API and `top`. They may read the tables of both
+  // phases, and the instance's packets wait meanwhile.
+
+  // Sets the fields of one subscriber, an AddressPlan::get_subscriber_key. The list `drop_reasons`
+  // names why its packets were dropped recently.
+  virtual void inspect_subscriber(const IpAddress& /*subscriber*/, Time /*now*/,
+                                  Json& /*fields*/) const {}
+
+  // Appends an object with a `name` for each plan that `subscriber set-plan` accepts.
+  virtual void inspect_plans(Json& /*plans*/) const {}
+
+  // Appends the counts above 0 in the slots of `scan`, and returns the result of Table::scan_slots.
+  // Returns nothing for a subject that the function does not have.
+  virtual std::optional<std::uint32_t> scan_subscribers(
+      const SubscriberScan& /*scan*/, Time /*now*/,
+      std::vector<SubscriberCount>& /*counts*/) const {
+    return std::nullopt;
+  }
 
   // The last two may call Table::prefetch and Table::peek, and affect only speed.
 

@@ -1,14 +1,12 @@
 // `block` and `unblock`: an operator's commands to the scan detector.
-#include <stdexcept>
 #include <string>
-#include <vector>
 
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
-#include "cli/control_record.h"
 #include "cli/operator_options.h"
+#include "cli/subscriber_changes.h"
 
 namespace chainkeeper {
 namespace {
@@ -19,24 +17,11 @@ struct BlockOptions : OperatorOptions {
 };
 
 int run_block_command(const BlockOptions& options, const std::string& action) {
-  const IpAddress source = get_host_key(parse_host_address(options.address));
-  ClusterSession session(get_etcd_endpoints(options.cluster));
-  const std::size_t detector =
-      select_function(session.cluster.chain, "scan_detector", options.function);
-  // The detector needs the whole address of a host behind a NAT64.
-  const Json command = {{"action", action}, {"address", options.address}};
-  auto [result, events] =
-      execute_function_command(session, source, detector, command, options.get_timeout());
-  result.update(command);
-  for (const Json& event : events.value_or(std::vector<Json>())) {
-    if (event.at("event_type") != "scan_command") continue;
-    const std::string address = event.at("src_ip");
-    result["address"] = address;
-    const std::string error = event.value("error", "");
-    if (!error.empty()) throw InputError(fmt::format("cannot {} {}: {}", action, address, error));
-    return print_result(options, result, fmt::format("{} is {}ed.", address, action));
-  }
-  throw std::runtime_error("the result of the command was lost; check it with `state`");
+  parse_host_address(options.address);  // Bad input needs no cluster.
+  SessionSender sender(get_etcd_endpoints(options.cluster), options.get_timeout());
+  const Json result = change_block(sender, action, options.address, options.function);
+  return print_result(options, result,
+                      fmt::format("{} is {}ed.", result.at("address").get<std::string>(), action));
 }
 
 void add_block_command(Command& program, const std::string& action,

@@ -2,19 +2,17 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
+#include "cli/chain_reload.h"
 #include "cli/commands.h"
 #include "cli/operator_options.h"
 #include "cli/output.h"
 #include "cli/status_problems.h"
 #include "control/state_restorer.h"
-#include "launcher/restart_lock.h"
-#include "launcher/supervisor.h"
 
 namespace chainkeeper {
 namespace {
 
 constexpr Duration kNodeStartTime = 5s;
-constexpr const char* kReplacedReloadError = "a later reload has replaced this one";
 
 struct ConfigOptions : OperatorOptions {
   std::filesystem::path config_path;
@@ -46,24 +44,6 @@ int run_check(const ConfigOptions& options, const FunctionRegistry& registry) {
                        {"warnings", chain.warnings},
                        {"notices", chain.notices}},
                       text);
-}
-
-bool is_reload_abandoned(const ClusterStatus& status, ConfigVersion version) {
-  return status.pending_version != version && status.config.version != version;
-}
-
-void check_reload_not_abandoned(const ClusterStatus& status, ConfigVersion version) {
-  if (!is_reload_abandoned(status, version)) return;
-  throw std::runtime_error(status.reload_error.empty()
-                               ? kReplacedReloadError
-                               : "the configuration is unchanged: " + status.reload_error);
-}
-
-bool is_reload_complete(const ClusterStatus& status, ConfigVersion version) {
-  if (status.pending_version == version) return false;
-  check_reload_not_abandoned(status, version);
-  return status.is_config_settled && status.is_active_in_all_partitions(version) &&
-         status.layout->functions == status.config.chain.functions;
 }
 
 // Returns whether an earlier `init` with the same set and file has created the running cluster.
@@ -159,71 +139,10 @@ int run_init(const ConfigOptions& options, const FunctionRegistry& registry) {
                                           request.layout.partition_count));
 }
 
-std::vector<std::string> list_ignored_changes(const ChainConfig& current, const ChainConfig& next) {
-  std::vector<std::string> warnings;
-  if (next.cluster.window_byte_count != current.cluster.window_byte_count) {
-    warnings.emplace_back("cluster.window keeps the value that it had at `init`");
-  }
-  for (const SegmentConfig& segment : next.segments) {
-    const auto index = find_segment(current.segments, segment.name);
-    if (!index || segment.instance_count == current.segments[*index].instance_count ||
-        segment.scaling.is_enabled())
-      continue;
-    warnings.push_back(fmt::format("`reload` does not change instances; run `scale {} {}`",
-                                   segment.name, segment.instance_count));
-  }
-  return warnings;
-}
-
-void start_new_segments(ControllerClient& client, const std::optional<LocalEndpoints>& local,
-                        const ChainConfig& current, const ChainConfig& next) {
-  for (const SegmentConfig& segment : next.segments) {
-    if (find_segment(current.segments, segment.name)) continue;
-    if (local) {
-      start_local_instances(client, local->supervisor, segment.name,
-                            std::max(segment.instance_count, segment.scaling.max_instance_count));
-    } else {
-      print_warnings(
-          {fmt::format("the reload takes effect once a spare or an `instance --function {}` runs",
-                       segment.name)});
-    }
-  }
-}
-
 int run_reload(const ConfigOptions& options, const FunctionRegistry& registry) {
   const LoadedChain chain = load_chain_and_warn(options.config_path, registry);
-  OperatorSession session(options);
-  const ConfigVersion current_version = session.status.config.version;
-  const ConfigBundle current_bundle = fetch_config_bundle(session.etcd, current_version);
-  const ChainConfig current = parse_chain_config(current_bundle, registry);
-  try {
-    check_reload(current, chain.config);
-    if (!options.accepts_item_loss) check_item_counts(current_bundle, chain, registry);
-  } catch (const InputError& error) {
-    throw InputError(fmt::format("{}: {}", options.config_path.string(), error.what()));
-  }
-  print_warnings(list_ignored_changes(current, chain.config));
-
-  const std::optional<LocalEndpoints> local = find_local_endpoints(options.cluster);
+  const bool has_changed = reload_chain(options, chain, registry, {options.accepts_item_loss});
   const std::string version = format_version(chain.version);
-  std::optional<ReloadLock> lock;
-  if (const auto directory = find_local_directory(options.cluster)) {
-    lock.emplace(*directory, version, options.get_timeout());
-    // A `restart` lists the segments once, after it has waited for any pending reload.
-    if (current.functions != chain.config.functions && !lock->wait_for_restart())
-      throw std::runtime_error(kReplacedReloadError);
-  }
-  session.client.send_request(make_reload_request(chain, current_version));
-  lock.reset();
-  start_new_segments(session.client, local, current, chain.config);
-  const auto is_done = [&](const ClusterStatus& status) {
-    return is_reload_abandoned(status, chain.version) || is_reload_complete(status, chain.version);
-  };
-  const ClusterStatus status = session.client.wait_for_status(
-      is_done, "every partition used the new configuration; the reload continues");
-  if (local) stop_removed_segments(session.client, local->supervisor);
-  check_reload_not_abandoned(status, chain.version);
-  const bool has_changed = chain.version != current_version;
   return print_result(options, {{"version", version}, {"changed", has_changed}},
                       fmt::format("Every partition {} uses configuration {}.",
                                   has_changed ? "now" : "already", version));

@@ -2,6 +2,7 @@
 
 #include <limits>
 #include <stdexcept>
+#include <thread>
 #include <utility>
 
 #include <fmt/format.h>
@@ -29,17 +30,28 @@ void start_reading_events(ClusterSession& session, std::uint32_t partition,
 }
 
 // The events of timers just before a record have its sequence too, but their own time.
-std::vector<Json> select_stamp_events(const std::vector<std::string>& events, const Json& stamp) {
-  const std::string sequence_field = R"("sequence":)" + stamp.at("sequence").dump();
+std::vector<Json> select_stamp_events(const std::vector<std::string>& events,
+                                      const Outcome& outcome) {
+  const std::string sequence_field = fmt::format(R"("sequence":{})", outcome.sequence);
   std::vector<Json> selected;
   for (const std::string& text : events) {
     if (text.find(sequence_field) == std::string::npos) continue;
     Json event = Json::parse(text);
-    if (event["sequence"] == stamp.at("sequence") && event["timestamp"] == stamp.at("timestamp")) {
+    if (event["sequence"] == outcome.sequence && event["timestamp"] == format_time(outcome.time)) {
       selected.push_back(std::move(event));
     }
   }
   return selected;
+}
+
+ControlResult execute_command_texts(RecordSender& sender, std::uint32_t partition,
+                                    FunctionId function_id, const CommandTexts& texts) {
+  const auto body = make_command_body(function_id, texts.command, texts.audit);
+  if (body.size() > kMaxPacketBytes) {
+    throw InputError(fmt::format("the command has {} bytes, and the limit is {}", body.size() - 1,
+                                 kMaxPacketBytes - 1));
+  }
+  return execute_control_record(sender, partition, {RecordKind::kCommand, {}, body});
 }
 
 std::string find_error_message(const std::vector<Json>& events) {
@@ -51,70 +63,73 @@ std::string find_error_message(const std::vector<Json>& events) {
 
 }  // namespace
 
-ControlResult execute_control_record(ClusterSession& session, const IpAddress& address,
-                                     const Record& record, Duration timeout) {
-  const std::uint32_t partition = session.cluster.plan.get_partition(address);
+RecordSender::Result SessionSender::send_record(std::uint32_t partition, const Record& record) {
   std::vector<std::string> event_texts;
-  start_reading_events(session, partition, event_texts);
-  const EventReader& reader = session.client.get_event_reader();
-  session.run_until([&] { return reader.has_read_up_to(partition, 0, {}); }, timeout,
-                    fmt::format("partition {} answered; nothing was changed", partition));
+  start_reading_events(session_, partition, event_texts);
+  const EventReader& reader = session_.client.get_event_reader();
+  session_.run_until([&] { return reader.has_read_up_to(partition, 0, {}); }, get_timeout(),
+                     fmt::format("partition {} answered; nothing was changed", partition));
   event_texts.clear();
   const std::uint64_t missed_count = reader.get_missed_count();
 
   std::optional<Outcome> outcome;
-  EdgeClient& edge = session.client.get_edge();
+  EdgeClient& edge = session_.client.get_edge();
   edge.set_outcome_handler([&](std::uint32_t, const Outcome& received) { outcome = received; });
   const auto is_done = [&] {
     return outcome && (outcome->verdict == Verdict::kLost ||
                        reader.has_read_up_to(partition, outcome->sequence + 1, outcome->time));
   };
-  const MonotonicTime deadline = get_monotonic_time() + timeout;
-  while (true) {
-    edge.submit_record(partition, record);
-    edge.flush();
-    session.run_until(is_done, timeout, "the command was confirmed; it may still take effect");
-    // The cluster's description names a new function before every partition runs it.
-    if (outcome->verdict != Verdict::kDrop || outcome->drop_stage != kParserStage) break;
-    session.run_for(kRepeatInterval);
+  edge.submit_record(partition, record);
+  edge.flush();
+  session_.run_until(is_done, get_timeout(), "the command was confirmed; it may still take effect");
+  // The partition keeps the outcome until the edge has acknowledged it.
+  session_.run_for(kAcknowledgementTime);
+  std::vector<Json> events = select_stamp_events(event_texts, *outcome);
+  if (events.empty() && reader.get_missed_count() != missed_count) return {*outcome};
+  return {*outcome, std::move(events)};
+}
+
+ControlResult execute_control_record(RecordSender& sender, std::uint32_t partition,
+                                     const Record& record) {
+  const MonotonicTime deadline = get_monotonic_time() + sender.get_timeout();
+  RecordSender::Result result = sender.send_record(partition, record);
+  const Outcome& outcome = result.outcome;
+  // The cluster's description names a new function before every partition runs it.
+  while (outcome.verdict == Verdict::kDrop && outcome.drop_stage == kParserStage) {
+    std::this_thread::sleep_for(kRepeatInterval);
     if (get_monotonic_time() >= deadline) {
       throw std::runtime_error(fmt::format(
           "partition {} does not run the function, which a reload is adding or has removed; "
           "nothing was changed",
           partition));
     }
-    outcome.reset();
+    result = sender.send_record(partition, record);
   }
-  // The partition keeps the outcome until the edge has acknowledged it.
-  session.run_for(kAcknowledgementTime);
-  if (outcome->verdict == Verdict::kLost) {
+  if (outcome.verdict == Verdict::kLost) {
     throw std::runtime_error("the result of the command was lost; check it with `state`");
   }
-
-  ControlResult result{.stamp = {{"partition", partition},
-                                 {"sequence", outcome->sequence},
-                                 {"timestamp", format_time(outcome->time)}}};
-  std::vector<Json> events = select_stamp_events(event_texts, result.stamp);
-  if (outcome->verdict == Verdict::kDrop) {
+  if (outcome.verdict == Verdict::kDrop) {
     throw InputError(fmt::format(
-        "{}: {}", get_drop_name(session.cluster.access.layout, {}, outcome->drop_stage, 0).stage,
-        find_error_message(events)));
+        "{}: {}", get_drop_name(sender.get_cluster().access.layout, {}, outcome.drop_stage, 0).stage,
+        find_error_message(result.events.value_or(std::vector<Json>()))));
   }
-  if (!events.empty() || reader.get_missed_count() == missed_count)
-    result.events = std::move(events);
-  return result;
+  return {{{"partition", partition},
+           {"sequence", outcome.sequence},
+           {"timestamp", format_time(outcome.time)}},
+          std::move(result.events)};
 }
 
-ControlResult execute_function_command(ClusterSession& session, const IpAddress& address,
+ControlResult execute_function_command(RecordSender& sender, const IpAddress& address,
                                        FunctionId function_id, const Json& command,
-                                       Duration timeout) {
-  const std::string text = format_json_line(command);
-  if (text.size() >= kMaxPacketBytes) {
-    throw InputError(fmt::format("the command has {} bytes, and the limit is {}", text.size(),
-                                 kMaxPacketBytes - 1));
-  }
-  return execute_control_record(
-      session, address, {RecordKind::kCommand, {}, make_command_body(function_id, text)}, timeout);
+                                       const Json& audit) {
+  return execute_command_texts(
+      sender, sender.get_cluster().plan.get_partition(address), function_id,
+      {format_json_line(command), audit.is_null() ? "" : format_json_line(audit)});
+}
+
+void write_audit_record(RecordSender& sender, std::uint32_t partition, const Json& fields) {
+  execute_command_texts(sender, partition, sender.get_cluster().chain.functions.front().id,
+                        {"", format_json_line(fields)});
 }
 
 IpAddress parse_host_address(const std::string& text) {
@@ -141,5 +156,20 @@ FunctionId select_function(const Chain& chain, std::string_view type, std::strin
   throw InputError(fmt::format("the chain has no {}{}", type.empty() ? "function" : type,
                                name.empty() ? "" : fmt::format(" named \"{}\"", name)));
 }
+
+Json parse_user_json(const std::string& text) {
+  // Printing a value recurses once for each level.
+  constexpr int kMaxDepth = 64;
+  try {
+    return Json::parse(text, [](int depth, Json::parse_event_t, Json&) {
+      if (depth > kMaxDepth)
+        throw InputError(fmt::format("JSON: has over {} levels", int{kMaxDepth}));
+      return true;
+    });
+  } catch (const Json::exception& error) {
+    throw InputError(fmt::format("JSON: {}", error.what()));
+  }
+}
+
 
 }  // namespace chainkeeper

@@ -16,6 +16,16 @@ namespace {
 constexpr std::array kIdentityFieldNames{"identity", "reported_identity", "unconfirmed_identity",
                                          "identity"};
 
+std::string describe_identity(const Holding& holding) {
+  if (holding.evidence == Evidence::kNone) return "";
+  std::string text = " " + escape_terminal_controls(format_json_line(holding.identity));
+  if (holding.evidence == Evidence::kProven) return text;
+  if (holding.evidence == Evidence::kReported) return text + " (reported, unconfirmed)";
+  return fmt::format("{} (unconfirmed after {})", text, format_time(holding.confirmed_until));
+}
+
+}  // namespace
+
 Json format_holding_json(const Holding& holding) {
   Json fields{{"subscriber_ip", holding.subscriber},
               {"start", format_time(holding.start)},
@@ -38,16 +48,6 @@ Json format_holding_json(const Holding& holding) {
   }
   return fields;
 }
-
-std::string describe_identity(const Holding& holding) {
-  if (holding.evidence == Evidence::kNone) return "";
-  std::string text = " " + escape_terminal_controls(format_json_line(holding.identity));
-  if (holding.evidence == Evidence::kProven) return text;
-  if (holding.evidence == Evidence::kReported) return text + " (reported, unconfirmed)";
-  return fmt::format("{} (unconfirmed after {})", text, format_time(holding.confirmed_until));
-}
-
-}  // namespace
 
 void print_holding(const Holding& holding, bool prints_json) {
   if (prints_json) return print_json(format_holding_json(holding));

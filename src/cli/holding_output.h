@@ -5,6 +5,7 @@
 
 namespace chainkeeper {
 
+Json format_holding_json(const Holding& holding);
 void print_holding(const Holding& holding, bool prints_json);
 
 }  // namespace chainkeeper

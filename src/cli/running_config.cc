@@ -2,7 +2,18 @@
 
 #include <utility>
 
+#include <nlohmann/json.hpp>
+
+#include "cli/operator_options.h"
+
 namespace chainkeeper {
+
+Json RunningConfig::to_json() const {
+  Json paths = Json::array();
+  for (const auto& [path, content] : bundle.files) paths.push_back(path);
+  return {
+      {"version", format_version(cluster.config_version)}, {"text", bundle.text}, {"files", paths}};
+}
 
 RunningConfig fetch_running_config(const EtcdEndpoints& etcd) {
   for (RunningCluster cluster = find_cluster(etcd);;) {

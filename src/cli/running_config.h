@@ -8,6 +8,9 @@ namespace chainkeeper {
 struct RunningConfig {
   RunningCluster cluster;
   ConfigBundle bundle;
+
+  // Returns the result of `config --json`.
+  Json to_json() const;
 };
 
 // Starts again if a reload deletes the bundle while it is read. Throws as find_cluster does.

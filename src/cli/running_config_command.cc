@@ -18,7 +18,8 @@ struct RunningConfigOptions {
 
 int print_running_config(const RunningConfigOptions& options) {
   const EtcdEndpoints etcd = get_etcd_endpoints(options.cluster);
-  const auto [cluster, bundle] = fetch_running_config(etcd);
+  const RunningConfig running = fetch_running_config(etcd);
+  const auto& [cluster, bundle] = running;
   if (options.file_path && !bundle.files.contains(*options.file_path)) {
     throw InputError(fmt::format("--file: the configuration has no file \"{}\"; --json lists them",
                                  *options.file_path));
@@ -33,10 +34,9 @@ int print_running_config(const RunningConfigOptions& options) {
     fmt::print("{}", text);
     return exit_status;
   }
-  Json paths = Json::array();
-  for (const auto& [path, content] : bundle.files) paths.push_back(path);
-  print_json(
-      {{"version", format_version(cluster.config_version)}, {"text", text}, {"files", paths}});
+  Json result = running.to_json();
+  result["text"] = text;
+  print_json(result);
   return exit_status;
 }
 

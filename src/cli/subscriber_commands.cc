@@ -5,8 +5,8 @@
 
 #include "base/json_text.h"
 #include "cli/commands.h"
-#include "cli/control_record.h"
 #include "cli/operator_options.h"
+#include "cli/subscriber_changes.h"
 
 namespace chainkeeper {
 namespace {
@@ -17,74 +17,34 @@ struct AddressOptions : OperatorOptions {
   std::string argument;  // The plan or the JSON text.
 };
 
-// `text` is valid for parse_host_address.
-void require_subscriber(const ClusterSession& session, const std::string& text) {
-  const AddressPlan& plan = session.cluster.plan;
-  const Prefix prefix = parse_prefix(text).value();
-  if (!plan.is_subscriber(prefix.address)) {
-    throw InputError(fmt::format("{} is not in subscriber_prefixes", to_string(prefix.address)));
-  }
-  if (prefix.length >= plan.get_subscriber_prefix(prefix.address).length) return;
-  throw InputError(fmt::format("{} has several subscribers, such as {}", text,
-                               plan.format_subscriber(prefix.address)));
+// Bad input needs no cluster.
+SessionSender connect_for_address(const AddressOptions& options) {
+  parse_host_address(options.address);
+  return {get_etcd_endpoints(options.cluster), options.get_timeout()};
 }
 
 int run_release(const AddressOptions& options) {
-  const IpAddress address = parse_host_address(options.address);
-  ClusterSession session(get_etcd_endpoints(options.cluster));
-  require_subscriber(session, options.address);
-  const IpAddress subscriber = session.cluster.plan.get_subscriber_key(address);
-  const std::string name = session.cluster.plan.format_subscriber(address);
-  Json result =
-      execute_control_record(session, subscriber, {RecordKind::kRelease, {}, get_bytes(subscriber)},
-                             options.get_timeout())
-          .stamp;
-  result.update({{"action", "release"}, {"address", name}});
-  return print_result(options, result, fmt::format("{} is released.", name));
+  SessionSender sender = connect_for_address(options);
+  const Json result = release_subscriber(sender, options.address);
+  return print_result(options, result,
+                      fmt::format("{} is released.", result.at("address").get<std::string>()));
 }
 
 int run_set_plan(const AddressOptions& options) {
-  const IpAddress address = parse_host_address(options.address);
-  ClusterSession session(get_etcd_endpoints(options.cluster));
-  require_subscriber(session, options.address);
-  const std::string subscriber = session.cluster.plan.format_subscriber(address);
-  const std::size_t limiter =
-      select_function(session.cluster.chain, "rate_limiter", options.function);
-  const Json command = {
-      {"action", "set_plan"}, {"address", subscriber}, {"plan", options.argument}};
-  Json result =
-      execute_function_command(session, address, limiter, command, options.get_timeout()).stamp;
-  // The NAT's pools can depend on the plan too.
-  if (const FunctionConfig& first = session.cluster.chain.functions.front(); first.type == "nat") {
-    execute_function_command(session, address, first.id, command, options.get_timeout());
-  }
-  result.update(command);
+  SessionSender sender = connect_for_address(options);
+  const Json result = assign_plan(sender, options.address, options.argument, options.function);
   return print_result(options, result,
-                      fmt::format("{} has the plan {}.", subscriber, options.argument));
-}
-
-Json parse_command_json(const std::string& text) {
-  // Printing a value recurses once for each level.
-  constexpr int kMaxDepth = 64;
-  try {
-    return Json::parse(text, [](int depth, Json::parse_event_t, Json&) {
-      if (depth > kMaxDepth)
-        throw InputError(fmt::format("JSON: has over {} levels", int{kMaxDepth}));
-      return true;
-    });
-  } catch (const Json::exception& error) {
-    throw InputError(fmt::format("JSON: {}", error.what()));
-  }
+                      fmt::format("{} has the plan {}.", result.at("address").get<std::string>(),
+                                  options.argument));
 }
 
 int run_function_command(const AddressOptions& options) {
   const IpAddress address = parse_host_address(options.address);
-  const Json command = parse_command_json(options.argument);
+  const Json command = parse_user_json(options.argument);
   if (options.function.empty()) throw InputError("FUNCTION is empty");
-  ClusterSession session(get_etcd_endpoints(options.cluster));
-  const std::size_t function = select_function(session.cluster.chain, "", options.function);
-  auto [result, events] =
-      execute_function_command(session, address, function, command, options.get_timeout());
+  SessionSender sender = connect_for_address(options);
+  const FunctionId function = select_function(sender.get_cluster().chain, "", options.function);
+  auto [result, events] = execute_function_command(sender, address, function, command);
   for (const Json& event : events.value_or(std::vector<Json>())) {
     if (!event.contains("error") || !event["error"].is_string()) continue;
     throw InputError(fmt::format("{}: {}", options.function, event["error"].get<std::string>()));

@@ -190,6 +190,26 @@ LoadedChain load_chain(const ConfigBundle& bundle, const FunctionRegistry& regis
   return chain;
 }
 
+LoadedChain load_chain_and_select_files(const ConfigBundle& bundle,
+                                        const FunctionRegistry& registry) {
+  if (bundle.text.size() > kMaxTomlBytes) {
+    throw InputError(fmt::format("{}: has {} bytes, and the limit is {}", bundle.path,
+                                 bundle.text.size(), kMaxTomlBytes));
+  }
+  LoadedChain chain{.bundle = {bundle.path, bundle.text}};
+  std::size_t byte_count = 0;
+  load_functions(chain, registry, [&](const std::string& pattern) {
+    std::vector<ConfigFile> files = select_files(bundle.files, pattern);
+    for (const ConfigFile& file : files) {
+      if (chain.bundle.files.emplace(file.path, file.content).second)
+        byte_count += file.content.size();
+    }
+    if (byte_count <= kMaxBundleFileBytes) return files;
+    throw InputError(fmt::format("the files have over {} bytes", kMaxBundleFileBytes));
+  });
+  return chain;
+}
+
 ChainConfig parse_chain_config(const ConfigBundle& bundle, const FunctionRegistry& registry) {
   TomlDocument document(bundle.path, bundle.text);
   return read_chain_config(document.get_root(), registry);

@@ -64,6 +64,10 @@ LoadedChain load_chain_file(const std::filesystem::path& path, const FunctionReg
 
 LoadedChain load_chain(const ConfigBundle& bundle, const FunctionRegistry& registry);
 
+// Like load_chain, but the result has only those files of `bundle` that its text names.
+LoadedChain load_chain_and_select_files(const ConfigBundle& bundle,
+                                        const FunctionRegistry& registry);
+
 // Reads only the keys of ChainConfig. Quick, because it loads no function.
 ChainConfig parse_chain_config(const ConfigBundle& bundle, const FunctionRegistry& registry);
 

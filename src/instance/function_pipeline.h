@@ -30,6 +30,7 @@ class FunctionPipeline {
   TableSet& get_tables() { return executor_.get_tables(); }
   const TableSet& get_tables() const { return executor_.get_tables(); }
   std::vector<ResourceUsage> get_usage() const { return executor_.get_usage(); }
+  const Function& get_function_object() const { return executor_.get_function_object(); }
   BatchIndex get_finished_batch() const { return finished_; }
   BatchIndex get_completed_batch() const { return completed_; }
   BatchIndex get_processed_batch() const { return finished_ + open_batches_.size(); }

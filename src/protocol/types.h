@@ -180,6 +180,8 @@ enum class MessageType : std::uint8_t {
   kShardRequest,
   kShardReply,
   kShardRecovered,
+  kFunctionQuery,
+  kFunctionAnswer,
 
   kRequestReport = 32,
   kNodeReport,

@@ -66,7 +66,18 @@ void CallbackContext::emit_event(std::string_view event_type, const Json& fields
 
 void CallbackContext::emit_record(std::string_view event_type, const Json& fields) {
   require_object(fields);
-  write_event(format_json(event_type, fields), EventKind::kRecord);
+  std::string json = format_json(event_type, fields);
+  if (returns_events_ && callback_.emitted_byte_count + json.size() <= kMaxEmittedBytes) {
+    callback_.emitted_byte_count += json.size();
+    add_generated_packet(ActionKind::kEmit, 0, output_.emitted_bytes.size(), json.size());
+    output_.emitted_bytes.write_bytes(get_text_bytes(json));
+  }
+  write_event(std::move(json), EventKind::kRecord);
+}
+
+void CallbackContext::set_control_record(const ParsedRecord* record) {
+  is_in_command_ = record != nullptr && record->kind == RecordKind::kCommand;
+  returns_events_ = is_in_command_ && !split_command_body(record->packet.bytes).audit.empty();
 }
 
 void CallbackContext::report_discarded_events() {

@@ -67,7 +67,8 @@ class CallbackContext final : public Context {
   void mark_dropped() { callback_.is_dropped = true; }
 
   // An operator waits for the events of a command, so they are records.
-  void set_in_command(bool is_in_command) { is_in_command_ = is_in_command; }
+  // `record` is that of the next callbacks, or null.
+  void set_control_record(const ParsedRecord* record);
 
   // Returns whether the function may have the current packet. Otherwise the result is full, and the
   // packet is dropped, as is each later one of `batch`.
@@ -165,6 +166,7 @@ class CallbackContext final : public Context {
   Time timer_deadline_ = kNever;
   bool is_refusing_ = false;
   bool is_in_command_ = false;
+  bool returns_events_ = false;  // See CommandTexts::audit.
 
   std::size_t record_index_ = 0;
   std::uint64_t sequence_ = 0;

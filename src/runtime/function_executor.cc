@@ -68,6 +68,27 @@ void process_session_record(const ParsedRecord& record, Function& function,
   run_for_sender(context, [&] { function.process_session(report, context); });
 }
 
+// The audit record commits together with the change.
+void process_command_record(const CommandTexts& texts, Function& function,
+                            CallbackContext& context) {
+  context.accept_command();
+  std::optional<std::string> error;
+  run_for_sender(context, [&] {
+    try {
+      if (!texts.command.empty()) function.process_command(Json::parse(texts.command), context);
+    } catch (const std::exception& exception) {
+      error = get_error_message(exception);
+      throw;
+    }
+  });
+  if (texts.audit.empty()) return;
+  run_for_sender(context, [&] {
+    Json fields = Json::parse(texts.audit);
+    if (error) fields["error"] = *error;
+    context.emit_record("audit", fields);
+  });
+}
+
 // `result_readers` has the remaining results of each shard.
 OperationResult read_call_result(const FunctionOutput& output, const FunctionOutput::Call& call,
                                  std::span<ByteReader> result_readers) {
@@ -178,9 +199,9 @@ void FunctionExecutor::process_records(const ParsedBatch& batch, std::size_t beg
       process_progress_record(record, index, context);
     } else {
       context.begin_callback(index, stamp.sequence, stamp.time, nullptr);
-      context.set_in_command(record.kind == RecordKind::kCommand);
+      context.set_control_record(&record);
       process_control_record(record, context, output);
-      context.set_in_command(false);
+      context.set_control_record(nullptr);
       context.end_callback(/*is_timer=*/false);
     }
     ++index;
@@ -358,10 +379,7 @@ void FunctionExecutor::process_control_record(const ParsedRecord& record, Callba
   } else if (record.kind == RecordKind::kSession) {
     process_session_record(record, *current_->function, context);
   } else if (record.kind == RecordKind::kCommand && body[0] == position_.function_id) {
-    context.accept_command();
-    run_for_sender(context, [&] {
-      current_->function->process_command(Json::parse(get_text(body.subspan(1))), context);
-    });
+    process_command_record(split_command_body(body), *current_->function, context);
   }
 }
 
@@ -400,7 +418,7 @@ void FunctionExecutor::run_completions(const ParsedBatch& batch, std::span<const
     context.begin_callback(
         completion->record_index, sequence, completion->time, nullptr,
         control_results.empty() ? 0 : hash_bytes(control_results.front().operation_bytes));
-    context.set_in_command(record != nullptr && record->kind == RecordKind::kCommand);
+    context.set_control_record(record);
     const auto complete = [&] {
       if (record != nullptr && record->kind == RecordKind::kRelease) {
         (*bound)->function->complete_release(load_unaligned<IpAddress>(record->packet.bytes.data()),
@@ -416,7 +434,7 @@ void FunctionExecutor::run_completions(const ParsedBatch& batch, std::span<const
     const bool has_sender =
         record != nullptr && is_command(record->kind) && record->kind != RecordKind::kReload;
     has_sender ? run_for_sender(context, complete) : run_guarded(context, complete);
-    context.set_in_command(false);
+    context.set_control_record(nullptr);
     ++completion;
   };
 

@@ -41,6 +41,7 @@ class FunctionExecutor : private TableSetup {
   TableSet& get_tables() { return tables_; }
   const TableSet& get_tables() const { return tables_; }
   std::vector<ResourceUsage> get_usage() const { return current_->function->get_usage(); }
+  const Function& get_function_object() const { return *current_->function; }
 
  private:
   using OperationCounts = Table<std::uint64_t, std::uint64_t>;  // By shard.

@@ -25,10 +25,21 @@ void check_record(RecordKind kind, ByteView body) {
   }
 }
 
-std::vector<std::uint8_t> make_command_body(FunctionId function_id, std::string_view json) {
+std::vector<std::uint8_t> make_command_body(FunctionId function_id, std::string_view json,
+                                            std::string_view audit_json) {
   std::vector<std::uint8_t> body{function_id};
   body.insert(body.end(), json.begin(), json.end());
+  if (audit_json.empty()) return body;
+  body.push_back(0);
+  body.insert(body.end(), audit_json.begin(), audit_json.end());
   return body;
+}
+
+CommandTexts split_command_body(ByteView body) {
+  const std::string_view text = get_text(body.subspan(1));
+  const std::size_t separator = text.find('\0');
+  if (separator == std::string_view::npos) return {text};
+  return {text.substr(0, separator), text.substr(separator + 1)};
 }
 
 SessionReport decode_session_report(ByteView body) {

@@ -180,7 +180,18 @@ inline std::size_t count_records(ByteView records) {
   return count;
 }
 
-std::vector<std::uint8_t> make_command_body(FunctionId function_id, std::string_view json);
+std::vector<std::uint8_t> make_command_body(FunctionId function_id, std::string_view json,
+                                            std::string_view audit_json = {});
+
+// The parts of a command's body after its FunctionId. A NUL byte separates them.
+struct CommandTexts {
+  std::string_view command;  // Empty if the function only records `audit`.
+  // The fields of an `audit` record at the command's stamp, or empty. The outcome of such a command
+  // also has its events, as generated packets, as far as they fit.
+  std::string_view audit;
+};
+
+CommandTexts split_command_body(ByteView body);
 
 // Throws DecodeError.
 SessionReport decode_session_report(ByteView body);

@@ -19,6 +19,15 @@ constexpr std::uint8_t kIcmpHostUnreachable = 1;
 constexpr std::uint8_t kIcmpAdministrativelyProhibited = 13;
 constexpr std::uint32_t kFirstMulticastAddress = 0xe0000000;
 
+// Bit i of `reasons` is the DropReason with value i.
+Json list_reason_names(std::uint64_t reasons) {
+  Json names;
+  for (std::size_t index = 0; index < kDropReasonNames.size(); ++index) {
+    if (((reasons >> index) & 1U) != 0) names.push_back(kDropReasonNames[index]);
+  }
+  return names;
+}
+
 }  // namespace
 
 RefusalReporter::RefusalReporter(TableSetup& setup, const NatConfig& config,
@@ -37,10 +46,7 @@ RefusalReporter::RefusalReporter(TableSetup& setup, const NatConfig& config,
       [&aliases](std::uint32_t address, const Episode& episode, Time, Json& key, Json& value) {
         if (episode.reasons == 0 || address == kFirstAlias) return;
         key = aliases.format_subscriber(address);
-        Json& reasons = value["reasons"];
-        for (std::size_t index = 0; index < kDropReasonNames.size(); ++index) {
-          if (((episode.reasons >> index) & 1U) != 0) reasons.push_back(kDropReasonNames[index]);
-        }
+        value["reasons"] = list_reason_names(episode.reasons);
       });
 }
 
@@ -87,6 +93,13 @@ void RefusalReporter::report_unsupported_protocol(const Packet& packet, Context&
 
 void RefusalReporter::release_subscriber(std::uint32_t subscriber_address) {
   if (const auto episode = subscriber_episodes_.find(subscriber_address)) episode.erase();
+}
+
+void RefusalReporter::inspect_subscriber(std::uint32_t subscriber_address, Json& fields) const {
+  const Episode* episode = subscriber_episodes_.peek(subscriber_address);
+  if (episode != nullptr && episode->reasons != 0) {
+    fields["drop_reasons"] = list_reason_names(episode->reasons);
+  }
 }
 
 void RefusalReporter::send_unreachable(const Packet& packet, std::uint8_t code,

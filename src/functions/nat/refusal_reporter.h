@@ -25,6 +25,9 @@ class RefusalReporter {
 
   void release_subscriber(std::uint32_t subscriber_address);
 
+  // As in Function.
+  void inspect_subscriber(std::uint32_t subscriber_address, Json& fields) const;
+
  private:
   // Exists while refusals continue, and until next_icmp_time.
   struct Episode {

@@ -7,6 +7,7 @@
 
 #include <array>
 #include <cstdint>
+#include <string_view>
 
 #include "chainkeeper/session.h"
 #include "chainkeeper/table.h"
@@ -28,6 +29,10 @@ class SessionOwner {
   bool has_owner() const;
   // It omits each attribute that does not fit the row.
   Json get_identity() const;
+  // Returns the first attribute, which is empty if the owner has none.
+  std::string_view get_imsi() const {
+    return {&identity_[1], static_cast<std::uint8_t>(identity_[0])};
+  }
 
  private:
   enum class State : std::uint16_t { kUnused, kDisplaced, kStopped, kOpen };

@@ -88,6 +88,14 @@ void SessionTable::add_identity(HostId subscriber, Json& fields) const {
     fields["reported_identity"] = row->get_identity();
 }
 
+std::uint32_t SessionTable::scan_owners(const SubscriberScan& scan,
+                                        std::vector<SubscriberCount>& counts) const {
+  return owners_.scan_slots(scan.first_slot, scan.slot_count,
+                            [&](HostId subscriber, const SessionOwner& owner, Time) {
+                              if (owner.get_imsi() == scan.imsi) counts.push_back({subscriber, 1});
+                            });
+}
+
 const SessionOwner* SessionTable::peek_row(HostId subscriber) const {
   const SessionOwner* row = owners_.peek(subscriber);
   return row != nullptr ? row : vacancies_.peek(subscriber);

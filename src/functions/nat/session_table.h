@@ -4,10 +4,12 @@
 #include <cstdint>
 #include <optional>
 #include <string_view>
+#include <vector>
 
 #include "chainkeeper/context.h"
 #include "chainkeeper/host_id.h"
 #include "chainkeeper/session.h"
+#include "chainkeeper/subscriber_scan.h"
 #include "nat_config.h"
 #include "session_owner.h"
 
@@ -34,6 +36,8 @@ class SessionTable {
 
   // Sets `fields["reported_identity"]` if `subscriber` has an owner.
   void add_identity(HostId subscriber, Json& fields) const;
+  // Function::scan_subscribers for ScanSubject::kImsi.
+  std::uint32_t scan_owners(const SubscriberScan& scan, std::vector<SubscriberCount>& counts) const;
 
  private:
   const SessionOwner* peek_row(HostId subscriber) const;

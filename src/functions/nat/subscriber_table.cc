@@ -232,6 +232,29 @@ std::vector<PortBlock> SubscriberTable::list_blocks(std::uint32_t subscriber_add
   return blocks;
 }
 
+void SubscriberTable::inspect_subscriber(std::uint32_t subscriber_address, Json& fields) const {
+  const PoolConfig& pool = selector_.select_pool(subscriber_address);
+  const Subscriber* subscriber = subscribers_.peek(subscriber_address);
+  const std::uint32_t flow_count = subscriber != nullptr ? subscriber->flow_count : 0;
+  if (flow_count != 0) fields["public_ip"] = format_ipv4(subscriber->public_address);
+  fields["pool"] = pool.name;
+  fields["flows"] = flow_count;
+  fields["max_flows"] = pool.max_flows_per_subscriber;
+  fields["port_blocks"] = std::ranges::count_if(
+      list_blocks(subscriber_address),
+      [&](const PortBlock& block) { return blocks_.peek(block)->mapping_count != 0; });
+  fields["max_port_blocks"] = pool.max_blocks_per_subscriber;
+}
+
+std::uint32_t SubscriberTable::scan_blocks(const SubscriberScan& scan,
+                                           std::vector<SubscriberCount>& counts) const {
+  return blocks_.scan_slots(
+      scan.first_slot, scan.slot_count, [&](const PortBlock&, const BlockOwner& owner, Time) {
+        if (owner.mapping_count == 0) return;
+        counts.push_back({aliases_.get_subscriber_id(owner.subscriber_address), 1});
+      });
+}
+
 // RFC 6888 REQ-12: the record has no destination.
 Json SubscriberTable::format_lease(const PortBlock& block, std::uint32_t subscriber_address) const {
   // An initializer list would allocate a temporary array for each field.

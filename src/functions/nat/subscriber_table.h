@@ -8,6 +8,7 @@
 #include "address_pool.h"
 #include "alias_table.h"
 #include "chainkeeper/context.h"
+#include "chainkeeper/subscriber_scan.h"
 #include "index_allocator.h"
 #include "lease_table.h"
 #include "nat_config.h"
@@ -37,6 +38,10 @@ class SubscriberTable {
   void release_port(const TransportAddress& public_end, Context& context);
 
   std::vector<PortBlock> list_blocks(std::uint32_t subscriber_address) const;
+
+  // As in Function. They count only the active blocks.
+  void inspect_subscriber(std::uint32_t subscriber_address, Json& fields) const;
+  std::uint32_t scan_blocks(const SubscriberScan& scan, std::vector<SubscriberCount>& counts) const;
 
   // Emits a restored_nat_block event if `block` is active.
   void emit_restored_block(const PortBlock& block, Context& context) const;

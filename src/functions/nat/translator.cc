@@ -234,6 +234,22 @@ void Translator::process_command(const Json& command, Context& /*context*/) {
   selector_.execute_command(command, partition_);
 }
 
+void Translator::inspect_subscriber(const IpAddress& subscriber, Time /*now*/, Json& fields) const {
+  const HostId id = get_host_id(subscriber);
+  sessions_.add_identity(id, fields);
+  const std::optional<std::uint32_t> address = aliases_.find_subscriber_address(id);
+  if (!address) return;
+  subscribers_.inspect_subscriber(*address, fields);
+  refusal_reporter_.inspect_subscriber(*address, fields);
+}
+
+std::optional<std::uint32_t> Translator::scan_subscribers(
+    const SubscriberScan& scan, Time /*now*/, std::vector<SubscriberCount>& counts) const {
+  if (scan.subject == ScanSubject::kPortBlocks) return subscribers_.scan_blocks(scan, counts);
+  if (scan.subject == ScanSubject::kImsi) return sessions_.scan_owners(scan, counts);
+  return std::nullopt;
+}
+
 void Translator::process_reload(Context& context) {
   drain_timers_.process_reload(context.get_time());
   timeouts_.record_timeouts();

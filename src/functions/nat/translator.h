@@ -37,6 +37,9 @@ class Translator final : public Function {
   SessionEffect admit_session(const SessionReport& report, Context& context) override;
   void process_session(const SessionReport& report, Context& context) override;
   std::vector<ResourceUsage> get_usage() const override;
+  void inspect_subscriber(const IpAddress& subscriber, Time now, Json& fields) const override;
+  std::optional<std::uint32_t> scan_subscribers(
+      const SubscriberScan& scan, Time now, std::vector<SubscriberCount>& counts) const override;
   bool prefetch_rows(const Packet& packet, int round) override;
 
  private:

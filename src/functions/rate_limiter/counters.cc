@@ -6,28 +6,25 @@
 #include "chainkeeper/context.h"
 
 namespace chainkeeper::rate_limiter {
-namespace {
 
 const char* get_direction_name(Direction direction) {
   return direction == Direction::kOutbound ? "outbound" : "inbound";
 }
 
-Json describe_counters(const Plan& plan, const Counters& counters) {
-  return {{"plan", plan.name},
-          {"passed_packets", counters.passed.get_packet_count()},
+Json describe_counters(const Counters& counters) {
+  return {{"passed_packets", counters.passed.get_packet_count()},
           {"passed_bytes", counters.passed.get_byte_count()},
           {"dropped_packets", counters.dropped.get_packet_count()},
           {"dropped_bytes", counters.dropped.get_byte_count()}};
 }
-
-}  // namespace
 
 void describe_subscriber(const AddressPlan& address_plan, const SubscriberKey& subscriber,
                          const Counters& counters, const Plan& plan, Json& key, Json& value) {
   if (counters.is_zero()) return;
   key = fmt::format("{} {}", format_subscriber(address_plan, subscriber.get_id()),
                     get_direction_name(subscriber.get_direction()));
-  value = describe_counters(plan, counters);
+  value = describe_counters(counters);
+  value["plan"] = plan.name;
 }
 
 PlanTable::PlanTable(TableSetup& setup, std::string_view name, Phase phase,
@@ -44,7 +41,8 @@ PlanTable::PlanTable(TableSetup& setup, std::string_view name, Phase phase,
     if (plan == nullptr || row.counters.is_zero()) return;
     key = fmt::format("{} {} {}", plan->name, get_direction_name(plan_key.get_direction()),
                       partition);
-    value = describe_counters(*plan, row.counters);
+    value = describe_counters(row.counters);
+    value["plan"] = plan->name;
     value["untracked_packets"] = row.untracked_packet_count;
   });
 }

@@ -40,6 +40,9 @@ struct Counters {
   bool is_zero() const { return passed.get_packet_count() == 0 && dropped.get_packet_count() == 0; }
 };
 
+const char* get_direction_name(Direction direction);
+Json describe_counters(const Counters& counters);
+
 // Presents a subscriber's counters in a state listing, unless they are zero.
 void describe_subscriber(const AddressPlan& address_plan, const SubscriberKey& subscriber,
                          const Counters& counters, const Plan& plan, Json& key, Json& value);

@@ -55,6 +55,7 @@ class DeferredBuckets {
   std::optional<bool> police_packet(const Packet& packet, bool has_aggregate_tokens,
                                     const Context& context);
 
+  const Table<SubscriberKey, Value>& get_table() const { return buckets_; }
   void prefetch(const SubscriberKey& key) const { buckets_.prefetch(key); }
 
  private:

@@ -22,6 +22,8 @@ class CompletionHandler {
     if (is_reply) subscribers_.prefetch_answer_rows(subscriber);
   }
 
+  const SourceTracker& get_subscribers() const { return subscribers_; }
+
   // Returns whether `packet`, which called the operation of `result`, must be dropped.
   bool complete_packet(const Packet& packet, const OperationResult& result, Context& context);
   void complete_operation(const OperationResult& result, Context& context);

@@ -127,6 +127,15 @@ class ScanDetector final : public Function {
     completion_handler_.complete_release(get_host_id(subscriber), results, context.get_time());
   }
 
+  void inspect_subscriber(const IpAddress& subscriber, Time now, Json& fields) const override {
+    completion_handler_.get_subscribers().describe_source(get_host_id(subscriber), now, fields);
+  }
+
+  std::optional<std::uint32_t> scan_subscribers(
+      const SubscriberScan& scan, Time now, std::vector<SubscriberCount>& counts) const override {
+    return completion_handler_.get_subscribers().scan_sources(scan, now, counts);
+  }
+
  private:
   const Settings& settings_;
   std::uint32_t partition_;

@@ -5,8 +5,6 @@
 #include <limits>
 #include <utility>
 
-#include <nlohmann/json.hpp>
-
 #include "chainkeeper/context.h"
 
 namespace chainkeeper::scan_detector {
@@ -14,11 +12,6 @@ namespace {
 
 // A shard ignores the phase.
 constexpr TableOptions kSourceTableOptions{.phase = Phase::kComplete};
-
-const char* get_kind_name(BlockKind kind) {
-  if (kind == BlockKind::kAlert) return "alert";
-  return kind == BlockKind::kAutomatic ? "automatic" : "manual";
-}
 
 // A review ends a provisional block long before this, unless a recovery has lost its timer.
 constexpr std::chrono::hours kMaxProvisionalDuration{1};
@@ -47,27 +40,6 @@ SourceTracker::SourceTracker(TableSetup& setup, const AddressPlan& plan)
     if (source->count_pending_attempts() > 0) source.set_deadline(kNever);
   });
   set_describers(plan);
-}
-
-void SourceTracker::set_describers(const AddressPlan& plan) {
-  sources_.set_describer([plan](HostId host, const Source& source, Time now, Json& key,
-                                Json& value) {
-    if (source.is_forgotten(now)) return;
-    key = format_subscriber(plan, host);
-    value = {{"attempts", source.attempt_count},
-             {"answered", source.answered_count},
-             {"failed", source.failed_count},
-             {"refused", source.refused_count},
-             {"blocked",
-              source.get_remaining_block_time(Enforcement::kAllBlocks, now) > Duration::zero()}};
-  });
-  blocks_.set_describer([plan](HostId host, const Block& block, Time now, Json& key, Json& value) {
-    if (now >= block.end) return;
-    key = format_subscriber(plan, host);
-    value = {{"kind", get_kind_name(block.kind)},
-             {"start", format_time(block.start)},
-             {"end", format_time(block.end)}};
-  });
 }
 
 // A reload can have changed the allowlist or the mode since the detection.

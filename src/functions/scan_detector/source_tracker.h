@@ -5,8 +5,10 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "attempt_set.h"
+#include "chainkeeper/subscriber_scan.h"
 #include "chainkeeper/table.h"
 #include "evidence.h"
 #include "operations.h"
@@ -45,6 +47,11 @@ class SourceTracker {
 
   // Requires tables of which only the durable one has rows.
   void restore_manual_blocks(Time now);
+
+  // As in Function. They are in source_listing.cc.
+  void describe_source(HostId host, Time now, Json& fields) const;
+  std::optional<std::uint32_t> scan_sources(const SubscriberScan& scan, Time now,
+                                            std::vector<SubscriberCount>& counts) const;
 
   void prefetch_answer_rows(HostId source) { evidence_.prefetch_answers(source); }
 

@@ -19,6 +19,7 @@
 #include "protocol/group_locator.h"
 #include "protocol/link_probes.h"
 #include "protocol/message_tunnels.h"
+#include "protocol/query_messages.h"
 #include "protocol/remote_links.h"
 #include "protocol/snapshot.h"
 #include "protocol/stream_headers.h"
@@ -54,7 +55,7 @@ using AllMessages = MessageList<
     LoadSegment, UnloadSegment, ClearLoadError, ClusterDocument, RequestDocument, StoredBundle,
     RequestBundle, WithholdCommits, ProbeInstance, InstancePosition, LoadState, FollowBatch,
     ProcessBatch, BatchResult, DetachInstance, HaltPartition, ShardRecovered, ShardRequest,
-    ShardReply, IngressHeader, IngressContinuation, EgressHeader, EdgeStatus, EdgeStatusReply,
+    ShardReply, FunctionQuery, FunctionAnswer, IngressHeader, IngressContinuation, EgressHeader, EdgeStatus, EdgeStatusReply,
     ForgetGateway, ReadEvents, EventReply, ListMissingFiles, MissingFileList, FetchFilePart,
     FilePart, ExportReportMessage, LocateGroup, GroupLocation, StreamLocateGroup,
     StreamGroupLocation, ClientWaiting, RelayedClientWaiting, Ping, Pong, StreamPing, StreamPong,

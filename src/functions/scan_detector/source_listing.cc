@@ -1,0 +1,75 @@
+// How SourceTracker presents its rows to `state`, `top` and the API.
+#include <nlohmann/json.hpp>
+
+#include "source_tracker.h"
+
+namespace chainkeeper::scan_detector {
+namespace {
+
+const char* get_kind_name(BlockKind kind) {
+  if (kind == BlockKind::kAlert) return "alert";
+  return kind == BlockKind::kAutomatic ? "automatic" : "manual";
+}
+
+bool is_source_blocked(const Source& source, Time now) {
+  return source.get_remaining_block_time(Enforcement::kAllBlocks, now) > Duration::zero();
+}
+
+Json describe_totals(const Source& source, Time now) {
+  return {{"attempts", source.attempt_count},
+          {"answered", source.answered_count},
+          {"failed", source.failed_count},
+          {"refused", source.refused_count},
+          {"blocked", is_source_blocked(source, now)}};
+}
+
+Json describe_block(const Block& block) {
+  return {{"kind", get_kind_name(block.kind)},
+          {"start", format_time(block.start)},
+          {"end", format_time(block.end)}};
+}
+
+}  // namespace
+
+void SourceTracker::set_describers(const AddressPlan& plan) {
+  sources_.set_describer(
+      [plan](HostId host, const Source& source, Time now, Json& key, Json& value) {
+        if (source.is_forgotten(now)) return;
+        key = format_subscriber(plan, host);
+        value = describe_totals(source, now);
+      });
+  blocks_.set_describer([plan](HostId host, const Block& block, Time now, Json& key, Json& value) {
+    if (now >= block.end) return;
+    key = format_subscriber(plan, host);
+    value = describe_block(block);
+  });
+}
+
+void SourceTracker::describe_source(HostId host, Time now, Json& fields) const {
+  const Source* row = sources_.peek(host);
+  const Source source = row != nullptr && !row->is_forgotten(now) ? *row : Source{};
+  fields = describe_totals(source, now);
+  if (is_source_blocked(source, now)) fields["drop_reasons"].push_back("source_blocked");
+  if (const Block* block = blocks_.peek(host); block != nullptr && now < block->end) {
+    fields["block"] = describe_block(*block);
+  }
+}
+
+std::optional<std::uint32_t> SourceTracker::scan_sources(
+    const SubscriberScan& scan, Time now, std::vector<SubscriberCount>& counts) const {
+  if (scan.subject == ScanSubject::kBlocked) {
+    return blocks_.scan_slots(scan.first_slot, scan.slot_count,
+                              [&](HostId host, const Block& block, Time) {
+                                if (now < block.end) counts.push_back({host, 1});
+                              });
+  }
+  const bool counts_flows = scan.subject == ScanSubject::kNewFlows;
+  if (!counts_flows && scan.subject != ScanSubject::kDroppedPackets) return std::nullopt;
+  return sources_.scan_slots(
+      scan.first_slot, scan.slot_count, [&](HostId host, const Source& source, Time) {
+        const std::uint64_t count = counts_flows ? source.attempt_count : source.refused_count;
+        if (count != 0 && !source.is_forgotten(now)) counts.push_back({host, count});
+      });
+}
+
+}  // namespace chainkeeper::scan_detector
