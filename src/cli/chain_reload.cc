@@ -41,7 +41,8 @@ std::vector<std::string> list_ignored_changes(const ChainConfig& current, const 
 }
 
 void start_new_segments(ControllerClient& client, const std::optional<LocalEndpoints>& local,
-                        const ChainConfig& current, const ChainConfig& next, const ReloadOptions& options) {
+                        const ChainConfig& current, const ChainConfig& next,
+                        const ReloadOptions& options) {
   for (const SegmentConfig& segment : next.segments) {
     if (find_segment(current.segments, segment.name)) continue;
     if (local) {

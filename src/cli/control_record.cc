@@ -110,7 +110,8 @@ ControlResult execute_control_record(RecordSender& sender, std::uint32_t partiti
   }
   if (outcome.verdict == Verdict::kDrop) {
     throw InputError(fmt::format(
-        "{}: {}", get_drop_name(sender.get_cluster().access.layout, {}, outcome.drop_stage, 0).stage,
+        "{}: {}",
+        get_drop_name(sender.get_cluster().access.layout, {}, outcome.drop_stage, 0).stage,
         find_error_message(result.events.value_or(std::vector<Json>()))));
   }
   return {{{"partition", partition},
@@ -170,6 +171,5 @@ Json parse_user_json(const std::string& text) {
     throw InputError(fmt::format("JSON: {}", error.what()));
   }
 }
-
 
 }  // namespace chainkeeper

@@ -22,7 +22,7 @@ struct ControlResult {
 class RecordSender {
  public:
   struct Result {
-    Outcome outcome;  // Without its views.
+    Outcome outcome;                          // Without its views.
     std::optional<std::vector<Json>> events;  // As in ControlResult.
   };
 

@@ -76,10 +76,12 @@ void add_event_commands(Command& program) {
   events.add_option("--until TIME", options.question.until, "Exclusive");
   events.add_option("--public-ip ADDRESS", options.question.public_address,
                     "Instead of listing events, name the subscriber who had this address");
-  events.add_option("--port PORT", options.question.port, "... and this port (default: every port)");
+  events.add_option("--port PORT", options.question.port,
+                    "... and this port (default: every port)");
   events.add_option("--subscriber-ip ADDRESS", options.question.subscriber_address,
                     "Instead, name the person who had this private address or IPv6 /64");
-  events.add_option("--imsi IMSI", options.question.imsi, "Instead, list this person's sessions and leases");
+  events.add_option("--imsi IMSI", options.question.imsi,
+                    "Instead, list this person's sessions and leases");
   events.add_option("--at TIME", options.question.time,
                     "The time of a look-up (default: from --since to --until)");
   events.add_flag("--json", options.prints_json, "Print a look-up as JSON lines, as events are");

@@ -27,20 +27,20 @@ std::optional<IpAddress> find_subscriber_address(const LeaseQuestion& question) 
   return is_ipv6 ? question.public_address : question.subscriber_address;
 }
 
-LookupAnswer wait_for_answer(const std::vector<std::filesystem::path>& directories, const LeaseQuestion& question) {
-  const PortQuery query{
-      question.public_address.value_or(IpAddress{}),
-      question.port,
-      question.time,
-      {question.since.value_or(Time{}), question.until.value_or(kNever)}};
+LookupAnswer wait_for_answer(const std::vector<std::filesystem::path>& directories,
+                             const LeaseQuestion& question) {
+  const PortQuery query{question.public_address.value_or(IpAddress{}),
+                        question.port,
+                        question.time,
+                        {question.since.value_or(Time{}), question.until.value_or(kNever)}};
   const std::optional<IpAddress> subscriber = find_subscriber_address(question);
   const MonotonicTime deadline = get_monotonic_time() + kMaxCollectionDelay;
   while (true) {
     const Time start_time = std::chrono::system_clock::now();
-    LookupAnswer answer = question.imsi ? look_up_imsi(directories, *question.imsi, query.get_range())
-                          : subscriber
-                              ? look_up_subscriber(directories, *subscriber, query.get_range())
-                              : look_up_port(directories, query);
+    LookupAnswer answer =
+        question.imsi ? look_up_imsi(directories, *question.imsi, query.get_range())
+        : subscriber  ? look_up_subscriber(directories, *subscriber, query.get_range())
+                      : look_up_port(directories, query);
     if (question.imsi && answer.holdings.empty())
       answer.unknown_intervals.push_back({query.get_range(), "they show no session then"});
     if (answer.unknown_intervals.empty() ||
@@ -58,7 +58,7 @@ std::string describe_question(const LeaseQuestion& question) {
     return "who had " + format_host_key(get_host_key(*subscriber));
   const std::string address = to_string(*question.public_address);
   return question.port ? fmt::format("who had {}:{}", address, *question.port)
-                      : "who had the ports of " + address;
+                       : "who had the ports of " + address;
 }
 
 LeaseAnswer judge_answer(LookupAnswer found, const LeaseQuestion& question) {
@@ -66,9 +66,9 @@ LeaseAnswer judge_answer(LookupAnswer found, const LeaseQuestion& question) {
   const std::string time_text = question.time ? " at " + format_time(*question.time) : "";
   const std::string subject = describe_question(question);
   for (const UnknownInterval& interval : found.unknown_intervals) {
-    answer.messages.push_back(fmt::format("The collected events cannot determine {}{}: {}.", subject,
-                                          question.time ? time_text : describe_interval(interval),
-                                          interval.cause));
+    answer.messages.push_back(
+        fmt::format("The collected events cannot determine {}{}: {}.", subject,
+                    question.time ? time_text : describe_interval(interval), interval.cause));
   }
   // The files never cover an unbounded range, so there any holder is a success.
   const bool is_bounded = question.time || (question.since && question.until);
@@ -91,7 +91,8 @@ void check_lease_question(const LeaseQuestion& question) {
   if (!question.is_lookup()) return;
   if (question.port && !question.public_address) throw InputError("--port needs --public-ip");
   if ((question.public_address ? 1 : 0) + (question.subscriber_address ? 1 : 0) +
-          (question.imsi ? 1 : 0) != 1) {
+          (question.imsi ? 1 : 0) !=
+      1) {
     throw InputError("a look-up needs exactly one of --public-ip, --subscriber-ip and --imsi");
   }
   if (question.imsi && question.imsi->empty()) throw InputError("--imsi is empty");

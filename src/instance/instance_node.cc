@@ -4,6 +4,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "instance/function_query.h"
+
 namespace chainkeeper {
 namespace {
 
@@ -199,6 +201,12 @@ void InstanceNode::handle_control_message(const NodeId& from, ByteView message) 
   };
   dispatch(
       message, [&](const RequestReport&) { context_.transport.send_message(from, make_report()); },
+      [&](const FunctionQuery& query) {
+        const auto found = caches_.find(query.partition);
+        context_.transport.send_message(
+            from, answer_function_query(query, found == caches_.end() ? nullptr : &found->second,
+                                        context_.now));
+      },
       [&](const StreamGroupLocation& answer) { handle_location(answer.location); },
       [&](const JoinCluster& command) {
         if (!context_.locator) join_revision_ = command.join_revision;

@@ -28,6 +28,9 @@ class SegmentPipeline {
   std::vector<ResourceUsage> get_usage(std::size_t offset) const {
     return std::next(functions_.begin(), offset)->get_usage();
   }
+  const Function& get_function_object(std::size_t offset) const {
+    return std::next(functions_.begin(), offset)->get_function_object();
+  }
   const std::vector<FunctionConfig>& get_functions() const { return configs_; }
   Generation get_generation() const { return header_.generation; }
   BatchIndex get_finished_batch() const { return finished_; }

@@ -15,6 +15,7 @@
 #include "deferred_buckets.h"
 #include "error_policer.h"
 #include "grant_server.h"
+#include "inspector.h"
 #include "plan_assignments.h"
 #include "plan_history.h"
 #include "state_migration.h"
@@ -168,6 +169,16 @@ class RateLimiter final : public Function {
   std::vector<ResourceUsage> get_usage() const override {
     return {{"buckets", subscribers_.get_row_count(), settings_.max_bucket_count},
             {"assigned_plans", assignments_.get_assignment_count(), settings_.max_bucket_count}};
+  }
+
+  void inspect_subscriber(const IpAddress& subscriber, Time /*now*/, Json& fields) const override {
+    inspector_.inspect_subscriber(get_host_id(subscriber), fields);
+  }
+  void inspect_plans(Json& plans) const override { inspector_.inspect_plans(plans); }
+  std::optional<std::uint32_t> scan_subscribers(
+      const SubscriberScan& scan, Time /*now*/,
+      std::vector<SubscriberCount>& counts) const override {
+    return inspector_.scan_subscribers(scan, counts);
   }
 
   void process_release(const IpAddress& subscriber, Context& context) override {
@@ -383,6 +394,7 @@ class RateLimiter final : public Function {
   DeferredBuckets deferred_buckets_;
   PlanTable deferred_plans_;  // Counts the verdicts of the complete phase.
   ErrorPolicer error_policer_;
+  Inspector inspector_{settings_, assignments_, subscribers_, deferred_buckets_.get_table()};
   std::pair<HostId, PlanTag> recent_plan_key_;
   const Plan* recent_plan_ = &settings_.get_plan({}, {});
 };
