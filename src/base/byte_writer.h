@@ -24,7 +24,7 @@ class ByteWriter {
   // Appends `byte_count` uninitialized bytes. The result is valid until the next append.
   std::uint8_t* extend(std::size_t byte_count) {
     if (size_ + byte_count > buffer_.size()) [[unlikely]] {
-      reserve(std::max({size_ + byte_count, 2 * buffer_.size(), kMinCapacity}));
+      grow(byte_count);
     }
     size_ += byte_count;
     return buffer_.get_mutable_data() + size_ - byte_count;
@@ -64,6 +64,11 @@ class ByteWriter {
 
  private:
   static constexpr std::size_t kMinCapacity = 240;
+
+  // Out of line, so that extend is small enough to be inlined.
+  [[gnu::noinline]] void grow(std::size_t byte_count) {
+    reserve(std::max({size_ + byte_count, 2 * buffer_.size(), kMinCapacity}));
+  }
 
   SharedBytes buffer_;
   std::size_t size_ = 0;

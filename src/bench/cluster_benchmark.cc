@@ -203,7 +203,8 @@ class CoordinatedSession {
                   {"shared_operations", measurement.shared_operation_count},
                   {"busiest_shard_operations_per_second",
                    std::ranges::max(operation_counts) / to_seconds(result.traffic.duration)},
-                  {"late_seconds", describe_late_seconds(result)}});
+                  {"late_seconds", describe_late_seconds(result)},
+                  {"phases", result.phases.describe_phases()}});
     options_.handle_trial(trial);
     return measurement;
   }

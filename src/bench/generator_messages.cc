@@ -27,6 +27,7 @@ SharedBytes encode_trial_result(const TrialResult& result) {
   ByteWriter writer;
   visit_aggregate_fields(result, [&](const auto& field) { encode(writer, field); });
   writer.write(result.traffic.latency);
+  writer.write(result.phases);
   return writer.release();
 }
 
@@ -35,6 +36,7 @@ TrialResult decode_trial_result(const SharedBytes& bytes) {
   TrialResult result;
   visit_aggregate_fields(result, [&](auto& field) { decode_into(reader, field); });
   result.traffic.latency = reader.read<LatencyHistogram>();
+  result.phases = reader.read<PhaseProfile>();
   return result;
 }
 

@@ -272,6 +272,7 @@ Json make_report_summary(const LoadedChain& chain, const TrafficOptions& traffic
   }
   summary["store_bytes_per_flow_and_replica"] = divide(report.state_byte_count, report.flow_count);
   summary["late_seconds"] = describe_late_seconds(measurement.result);
+  summary["phases"] = measurement.result.phases.describe_phases();
   add_memory(measurement.memory_samples, summary);
   if (report.random_faults) {
     add_random_faults(*report.random_faults, measurement.result.late_seconds, summary);
@@ -316,6 +317,7 @@ std::string format_report_summary(const Json& summary) {
   text += fmt::format("memory      {:.0f} B per flow and replica\n",
                       get_number("/store_bytes_per_flow_and_replica"));
   text += format_memory(summary.at("memory"));
+  text += format_phases(summary.at("phases"));
   if (summary.contains("search")) text += format_search(summary.at("search"));
   if (summary.contains("soak")) text += format_soak(summary.at("soak"));
   for (const char* key : {"overload", "reattach"}) {

@@ -46,6 +46,9 @@ Sender::Sender(const ClusterAccess& access, const SenderOptions& options,
   client_.get_edge().set_outcome_handler([this](std::uint32_t partition, const Outcome& outcome) {
     handle_outcome(partition, outcome);
   });
+  client_.get_edge().set_delay_handler([this](MonotonicTime send_time, const BatchDelays& delays) {
+    frame_delays_ = {send_time, delays};
+  });
   client_.get_edge().set_queue_handlers(
       {.handle_release =
            [this](std::uint32_t partition, const QueuedPacket& packet) {
@@ -147,6 +150,11 @@ void Sender::handle_outcome(std::uint32_t partition, const Outcome& outcome) {
   }
   if (outcome.verdict == Verdict::kLost || is_added) return;
   result_.traffic.add_outcome(outcome, /*ip_byte_count=*/0, latency);  // The streams count bytes.
+  if (frame_delays_) [[unlikely]] {
+    const auto [send_time, delays] = *std::exchange(frame_delays_, std::nullopt);
+    result_.phases.add_batch(latency, latency - (datagram_time_ - send_time), delays,
+                             /*is_late=*/latency > latency_limit_);
+  }
   if (latency > latency_limit_) {
     result_.add_late_packet(partition, due_time - control_->start, latency);
     ++unreported_late_count_;

@@ -134,6 +134,7 @@ class Sender final : private Node {
   std::uint64_t shed_byte_count_ = 0;
   Duration busy_time_{};
   MonotonicTime datagram_time_;
+  std::optional<std::pair<MonotonicTime, BatchDelays>> frame_delays_;  // Until its first outcome.
   MonotonicTime idle_time_;     // When no record was pending last.
   MonotonicTime outcome_time_;  // Of the latest outcome.
 };

@@ -36,6 +36,7 @@ void TrialResult::merge(const TrialResult& other) {
   traffic.merge(other.traffic);
   late_count += other.late_count;
   overload.merge(other.overload);
+  phases.merge(other.phases);
   for (std::size_t index = 0; index < other.late_seconds.size(); ++index) {
     for (const auto& [partition, late] : other.late_seconds[index]) {
       get_or_add_second(late_seconds, index)[partition].merge(late);

@@ -11,6 +11,7 @@
 
 #include "bench/overload.h"
 #include "bench/packet_stream.h"
+#include "bench/phase_profile.h"
 #include "traffic/summary.h"
 
 namespace chainkeeper::bench {
@@ -50,6 +51,7 @@ struct TrialResult {
   std::uint64_t late_count = 0;
   std::vector<LateSecond> late_seconds;  // Up to the last second that has a late packet.
   OverloadResult overload;
+  PhaseProfile phases;
 
   // `offset` is the time from the start of the trial at which the packet was due.
   void add_late_packet(std::uint32_t partition, Duration offset, Duration latency);

@@ -62,6 +62,9 @@ struct EdgeCounters {
 // partition. The views are valid during the call. It may append records.
 using OutcomeHandler = std::function<void(std::uint32_t partition, const Outcome& outcome)>;
 
+// Is called before the first outcome of each frame. `send_time` is that of its record.
+using DelayHandler = std::function<void(MonotonicTime send_time, const BatchDelays& delays)>;
+
 enum class Admission : std::uint8_t { kSent, kQueued, kRefused };
 
 // One of them receives each packet whose admission was kQueued. They may not queue records.
@@ -80,6 +83,7 @@ class EdgeClient {
              const EdgeOptions& options);
 
   void set_outcome_handler(OutcomeHandler handler) { handle_outcome_ = std::move(handler); }
+  void set_delay_handler(DelayHandler handler) { handle_delays_ = std::move(handler); }
 
   bool has_capacity(std::uint32_t partition) const {
     return streams_[partition].queued_byte_count < options_.max_queued_byte_count;
@@ -274,6 +278,7 @@ class EdgeClient {
   ClockMode clock_mode_;
   EdgeOptions options_;
   OutcomeHandler handle_outcome_ = [](std::uint32_t, const Outcome&) {};
+  DelayHandler handle_delays_ = [](MonotonicTime, const BatchDelays&) {};
   QueueHandlers queue_handlers_;
   std::size_t window_byte_count_;
   std::optional<PacketClassifier> classifier_;  // With `sheds_load`.

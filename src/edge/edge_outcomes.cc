@@ -149,6 +149,8 @@ void EdgeClient::receive_outcomes(Stream& stream, ByteView frame) {
     stream.waivers.waive_all();
   MergedActions merged_actions(reader.get_remaining());
   const EdgeSequence end = std::min(header.first + header.record_count, stream.stamped);
+  if (stream.received < end)
+    handle_delays_(stream.frames.front().time.value_or(now_), header.delays);
   for (EdgeSequence sequence = header.first; sequence < end; ++sequence) {
     if (sequence < stream.received) {
       ++counters_.repeated_outcome_count;

@@ -43,6 +43,8 @@ struct OpenBatch {
   ParsedBatch parsed;  // Shows the actions of each function that has completed it.
   std::vector<FunctionBatch> functions;  // By function of the segment.
   std::size_t peak_record_count = 0;     // Of any use, for which the buffers are still sized.
+  MonotonicTime start_time;              // From Transport::read_stopwatch.
+  Duration initial_shard_time{};         // SegmentPipeline's total at that time.
 };
 
 // Keeps finished batches for their buffers. Buffers never shrink, so the bound is on their total

@@ -58,6 +58,9 @@ void SegmentPipeline::process_batch(ProcessBatch& message) {
                   message.batch, get_processed_batch());
   std::unique_ptr<OpenBatch> new_batch = context_.free_batches.take_batch();
   OpenBatch& batch = *new_batch;
+  end_shard_wait();
+  batch.start_time = context_.transport.read_stopwatch();
+  batch.initial_shard_time = shard_time_;
   const auto parse = needs_payload_ ? &ParsedBatch::parse_records : &ParsedBatch::parse_descriptors;
   (batch.parsed.*parse)(message.input.get_view(), message.first_sequence, message.end_time);
   for (const ByteView actions : message.earlier_actions) batch.parsed.apply_actions({actions, {}});
@@ -146,7 +149,13 @@ bool SegmentPipeline::has_configs(const OpenBatch& batch) const {
          std::ranges::all_of(batch.parsed.get_reloaded_versions(), is_loaded);
 }
 
+void SegmentPipeline::end_shard_wait() {
+  if (shard_wait_start_) shard_time_ += context_.transport.read_stopwatch() - *shard_wait_start_;
+  shard_wait_start_.reset();
+}
+
 void SegmentPipeline::advance() {
+  end_shard_wait();
   BatchIndex input_batch = get_processed_batch();
   BatchIndex finished_batch = input_batch;
   for (FunctionPipeline& function : functions_) {
@@ -172,9 +181,13 @@ void SegmentPipeline::advance() {
       batch.parsed.write_parser_actions(actions);
       result.parser_actions = actions.release();
     }
+    result.shard_time = shard_time_ - batch.initial_shard_time;
+    result.process_time =
+        context_.transport.read_stopwatch() - batch.start_time - result.shard_time;
     retire_first_batch();
     handle_result_(std::move(result));
   }
+  if (!open_batches_.empty()) shard_wait_start_ = context_.transport.read_stopwatch();
 }
 
 void SegmentPipeline::retire_first_batch() {

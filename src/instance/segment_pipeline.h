@@ -68,6 +68,7 @@ class SegmentPipeline {
  private:
   FunctionPipeline& get_function(FunctionId function_id);
   bool has_configs(const OpenBatch& batch) const;
+  void end_shard_wait();
   void advance();
   void retire_first_batch();
 
@@ -80,6 +81,8 @@ class SegmentPipeline {
   ConfigVersion processed_version_{};
   std::list<FunctionPipeline> functions_;                // Parallel to configs_.
   std::deque<std::unique_ptr<OpenBatch>> open_batches_;  // From finished_ + 1.
+  Duration shard_time_{};  // The total in which batches were open, and none could advance.
+  std::optional<MonotonicTime> shard_wait_start_;
 };
 
 }  // namespace chainkeeper

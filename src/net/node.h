@@ -89,6 +89,10 @@ class Transport {
   // Waiting does not count, whether the loop sleeps or polls.
   virtual Duration get_busy_time() const { return {}; }
 
+  // Returns the time within a handler. It is only for measurements: in a simulation it stands
+  // still.
+  virtual MonotonicTime read_stopwatch() const { return {}; }
+
   // Both are as of the start of the current iteration; see slowdown.h.
   const Slowdown& get_slowdown() const { return slowdown_tracker_.get_slowdown(); }
   Duration get_descheduled_time() const { return slowdown_tracker_.get_descheduled_time(); }

@@ -54,6 +54,7 @@ class SocketTransport final : public Transport {
   }
   const SharedBytes* get_input_owner() const override { return input_owner_; }
   Duration get_busy_time() const override { return busy_time_; }
+  MonotonicTime read_stopwatch() const override { return std::chrono::steady_clock::now(); }
   // Returns the time that run_once has spent asleep or polling.
   Duration get_wait_time() const { return wait_time_; }
   StreamStatus get_stream_status(const NodeId& peer) const override;

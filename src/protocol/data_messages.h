@@ -139,6 +139,9 @@ struct BatchResult {
   std::vector<SharedBytes> results;  // An encoded FunctionResult for each function of the segment.
   SharedBytes parser_actions;        // Only from a segment that needs payload.
   std::uint16_t lost_build_count = 0;
+  // As BatchStep::kProcess and BatchStep::kShards. Only these differ between instances.
+  Duration process_time{};
+  Duration shard_time{};
 };
 
 struct DetachInstance {

@@ -7,8 +7,8 @@
 namespace chainkeeper {
 namespace {
 
-// It leaves room for a segment after the longest header.
-constexpr std::size_t kMinStreamPayloadBytes = 182 + kDatagramTrailerBytes;
+// It leaves room for the header of a frame after the longest header of a datagram.
+constexpr std::size_t kMinStreamPayloadBytes = 210 + kDatagramTrailerBytes;
 
 }  // namespace
 

@@ -12,6 +12,7 @@
 #include <cstdint>
 
 #include "net/node.h"
+#include "protocol/batch_delays.h"
 #include "protocol/types.h"
 #include "runtime/record.h"
 
@@ -100,6 +101,7 @@ struct EgressFrameHeader {
   std::uint16_t record_count = 0;
   BatchStamps stamps;
   std::uint32_t payload_stage_mask = 0;  // The stages that must all waive a payload.
+  BatchDelays delays;
 };
 
 // What precedes the segment in a datagram.
@@ -109,7 +111,7 @@ inline constexpr std::size_t kEgressHeaderBytes = 94;
 
 // With the FrameSize.
 inline constexpr std::size_t kIngressFrameHeaderBytes = 29;
-inline constexpr std::size_t kEgressFrameHeaderBytes = 68;
+inline constexpr std::size_t kEgressFrameHeaderBytes = 96;
 inline constexpr std::size_t kMaxEgressActionBytes =
     kMaxDatagramBytes - kDatagramTrailerBytes - kEgressHeaderBytes - kEgressFrameHeaderBytes;
 

@@ -51,6 +51,9 @@ void Dispatcher::handle_result(const NodeId& from, BatchResult& result) {
   std::ranges::move(result.results, std::back_inserter(commit.results));
   if (!needs_descriptors_) commit.parser_actions = std::move(result.parser_actions);
   router->accept_result();
+  context_.timer.end_step(result.batch, BatchStep::kDispatch);
+  context_.timer.add_instance_delay(result.batch, BatchStep::kProcess, result.process_time);
+  context_.timer.add_instance_delay(result.batch, BatchStep::kShards, result.shard_time);
 }
 
 void Dispatcher::validate_result(const SegmentConfig& segment, const BatchResult& result) const {
@@ -152,6 +155,7 @@ Dispatcher::InFlightBatch& Dispatcher::get_in_flight_batch(BatchIndex batch) {
   }
   const StampedBatch& stamped = context_.state.get_pending_batch(batch);
   CHECK_INVARIANT(!stamped.stamp.has_lost_records(), "batch {} has no records", batch);
+  context_.timer.end_step(batch, BatchStep::kStamp);
   InFlightBatch& in_flight = in_flight_batches_.emplace_back();
   in_flight.commit.batch = batch;
   in_flight.commit.results.reserve(context_.state.get_chain().functions.size());

@@ -207,9 +207,11 @@ void EdgeServer::release_frames(Edge& edge, const EdgeSession& session) {
 }
 
 void EdgeServer::release_frame(Edge& edge, const OutcomeFrame& outcomes) {
+  context_.timer.end_step(outcomes.stamps.batch, BatchStep::kRelease);
   EgressFrameHeader header{
       outcomes.first, static_cast<std::uint16_t>(outcomes.end - outcomes.first), outcomes.stamps,
-      get_payload_stage_mask(context_.state.get_chain().functions)};
+      get_payload_stage_mask(context_.state.get_chain().functions),
+      context_.timer.get_delays(outcomes.stamps.batch)};
   if (context_.store.layout.clock_mode == ClockMode::kLive) {
     header.stamps.min_time = header.stamps.max_time;
   }

@@ -7,6 +7,7 @@
 #include "raft/raft.h"
 #include "store/durable/release_gate.h"
 #include "store/partition/batch_description.h"
+#include "store/partition/batch_timer.h"
 #include "store/partition/hang_history.h"
 #include "store/partition/partition_state.h"
 #include "store/replica/group_clock.h"
@@ -37,6 +38,7 @@ struct LeaderContext {
   std::array<std::optional<MonotonicTime>, kMaxFunctionCount> build_loss_times;
   // The checkpoint at which a build last failed the comparison, by segment index and build.
   std::map<std::pair<std::size_t, BuildId>, BatchIndex> halt_checkpoints;
+  BatchTimer timer{store.transport};
 
   // While this holds, no batch is dispatched and no commit is proposed.
   bool is_changing_build() const { return build_entry_count != state.get_build_entry_count(); }

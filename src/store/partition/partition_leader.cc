@@ -63,7 +63,9 @@ void PartitionLeader::handle_shard_recovery(const ShardRecovered& report) {
 
 MonotonicTime PartitionLeader::poll() {
   const BatchIndex checkpoint = context_.state.get_checkpoint().batch;
-  if (std::exchange(observed_checkpoint_, checkpoint) != checkpoint) context_.stall_start.reset();
+  if (observed_checkpoint_ != checkpoint) context_.stall_start.reset();
+  while (observed_checkpoint_ < checkpoint)
+    context_.timer.end_step(++observed_checkpoint_, BatchStep::kCommit);
   if (!context_.stall_start && checkpoint < context_.state.get_stamped().batch) {
     context_.stall_start = context_.store.now;
   }

@@ -43,7 +43,7 @@ class PartitionLeader {
   // has the state's generations after all proposals.
   ShardGenerations proposed_shard_generations_;
   AlarmEntry proposed_alarm_;  // By this leader.
-  BatchIndex observed_checkpoint_ = 0;
+  BatchIndex observed_checkpoint_ = context_.state.get_checkpoint().batch;
 };
 
 }  // namespace chainkeeper

@@ -360,6 +360,7 @@ void Stamper::open_run(const RecordRun& run, std::size_t expected_byte_count) {
   accepted_byte_count_ += kRunOverheadBytes;
   if (!open_entry_.empty()) return;
   open_time_ = context_.store.now;
+  context_.timer.start_batch(last_batch_ + 1);
   open_entry_.reserve(SharedBytes::round_batch_capacity(
       get_header_byte_count() + expected_byte_count + 2 * sizeof(RecordRun)));
   open_entry_.extend(get_header_byte_count());
@@ -390,7 +391,7 @@ void Stamper::close_batch() {
   std::memcpy(open_entry_.data(), header.data(), records_offset);
   open_entry_.write_bytes(header.get_view().subspan(records_offset));
 
-  ++last_batch_;
+  context_.timer.end_step(++last_batch_, BatchStep::kGather);
   // The records leave this CPU's cache once a follower on the same machine has read them.
   if (context_.state.get_chain().needs_descriptors()) {
     context_.descriptions[last_batch_] = describe_batch(
