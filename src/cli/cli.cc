@@ -11,6 +11,7 @@
 #include "chainkeeper/program.h"
 #include "cli/backup_command.h"
 #include "cli/commands.h"
+#include "cli/key_rotation_commands.h"
 #include "cli/program_version.h"
 
 // Read by jemalloc. Huge pages shorten lookups in large tables, and freed buffers stay mapped for
@@ -82,6 +83,7 @@ int run_cli(int argc, const char* const* argv, const FunctionRegistry& registry)
   add_block_commands(program);
   add_subscriber_commands(program);
   add_radius_command(program);
+  add_key_rotation_commands(program);
 
   add_key_option(program);
   add_keygen_command(program);

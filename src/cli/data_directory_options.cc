@@ -6,8 +6,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "control/etcd_schema.h"
 #include "disk/data_directory.h"
+#include "net/process_keys.h"
 #include "net/socket_transport.h"
 
 namespace chainkeeper {
@@ -31,8 +31,9 @@ std::unique_ptr<disk::FileSystem> lock_default_directory(const ClusterOptions& c
                                                          std::string node_name) {
   std::set<SocketAddress> etcd;
   for (const EtcdEndpoint& endpoint : get_etcd_endpoints(cluster)) etcd.insert(endpoint.address);
-  const std::uint64_t hash =
-      hash_bytes(encode_to_bytes(std::pair(etcd, compute_key_fingerprint())).get_view());
+  const std::optional<KeyRing> keys = get_process_keys();
+  const KeyFingerprint first_key = keys ? keys->get_first_fingerprint() : KeyFingerprint{};
+  const std::uint64_t hash = hash_bytes(encode_to_bytes(std::pair(etcd, first_key)).get_view());
   std::ranges::replace(node_name, '/', '_');
   const std::filesystem::path parent = get_cluster_directory(cluster).get_path() / "data";
   for (std::uint32_t index = 0;; ++index) {

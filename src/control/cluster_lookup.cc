@@ -2,24 +2,57 @@
 
 #include "control/etcd_schema.h"
 #include "control/store_lookup.h"
-#include "net/cluster_key.h"
+#include "net/process_keys.h"
 
 namespace chainkeeper {
+namespace {
 
-std::string compute_key_fingerprint() {
-  const std::optional<ClusterKey>& key = get_process_key();
-  return key ? std::string(get_text(key->compute_tag(ClusterKey::Purpose::kDocument, {}))) : "";
+// `published` is a result of format_key_fingerprints.
+void check_published_rotation(const std::string& published, const KeyRing& keys) {
+  const std::size_t position = published.find(to_string(keys.active.get_fingerprint()));
+  const bool lacks_active_key = std::ranges::none_of(keys.list_keys(), [&](const ClusterKey& key) {
+    return published.starts_with(to_string(key.get_fingerprint()));
+  });
+  // The controller can be a step behind.
+  const bool is_ahead =
+      !keys.retired.empty() && published.starts_with(to_string(keys.retired.back()));
+  if (position == std::string::npos || is_ahead) return;
+  if (position < published.find('/') && !lacks_active_key) return;
+  throw InputError(
+      "the cluster has a different key since its last rotation; copy the key file from a host "
+      "that runs");
+}
+
+}  // namespace
+
+std::string format_key_fingerprints() {
+  const std::optional<KeyRing> keys = get_process_keys();
+  if (!keys) return "";
+  std::string text;
+  for (const ClusterKey& key : keys->list_keys()) text += to_string(key.get_fingerprint()) + " ";
+  text += "/";
+  for (const KeyFingerprint key : keys->retired) text += " " + to_string(key);
+  return text;
 }
 
 void check_key_fingerprint(EtcdClient& etcd) {
-  const std::optional<std::string> expected = etcd.read_key(kFingerprintKey).value;
-  const std::string actual = compute_key_fingerprint();
-  if (!expected || actual == *expected) return;
+  const std::optional<std::string> published = etcd.read_key(kFingerprintKey).value;
+  const std::optional<KeyRing> keys = get_process_keys();
+  if (!published || (published->empty() && !keys)) return;
+  if (keys && published->find(to_string(keys->active.get_fingerprint())) != std::string::npos) {
+    return check_published_rotation(*published, *keys);
+  }
   throw InputError(
-      actual.empty() ? "the cluster needs its key; set --key-file or $CHAINKEEPER_KEY_FILE"
-      : expected->empty()
+      !keys ? "the cluster needs its key; set --key-file or $CHAINKEEPER_KEY_FILE"
+      : published->empty()
           ? "the cluster runs without a key; remove --key-file and $CHAINKEEPER_KEY_FILE"
           : "the cluster has a different key; check --key-file and $CHAINKEEPER_KEY_FILE");
+}
+
+void check_key_is_current(EtcdClient& etcd) {
+  if (const std::optional<KeyRing> keys = get_process_keys()) {
+    check_published_rotation(etcd.read_key(kFingerprintKey).value.value_or(""), *keys);
+  }
 }
 
 // One request for all parts would exceed the request timeout, and the 4 MiB that the gateway of an

@@ -15,8 +15,8 @@ namespace chainkeeper {
 inline constexpr const char* kControllerKey = "/chainkeeper/controller";
 // The same without a lease. That controller keeps acting while it is cut off from etcd.
 inline constexpr const char* kLastControllerKey = "/chainkeeper/last_controller";
-// compute_key_fingerprint() of the controller that was elected last.
-inline constexpr const char* kFingerprintKey = "/chainkeeper/key_fingerprint";
+// format_key_fingerprints() of the controller that was elected last.
+inline constexpr const char* kFingerprintKey = "/chainkeeper/key_fingerprints";
 // The ClusterSpec, with empty bundles.
 inline constexpr const char* kSpecKey = "/chainkeeper/spec";
 inline constexpr const char* kSummaryKey = "/chainkeeper/summary";
@@ -27,12 +27,16 @@ inline std::string get_bundle_prefix(ConfigVersion version) {
   return fmt::format("{}{:016x}/", kBundlePrefix, static_cast<std::uint64_t>(version));
 }
 
-// Identifies the cluster key of this process without revealing it. Empty if there is no key.
-std::string compute_key_fingerprint();
+// Identifies the keys of this process without revealing them: "ACTIVE OTHER/ RETIRED...". Empty if
+// there is no key.
+std::string format_key_fingerprints();
 
 // Throws InputError if the cluster has another key than this process. Nodes ignore such a process,
 // so this only replaces a timeout by its cause.
 void check_key_fingerprint(EtcdClient& etcd);
+
+// Throws InputError if the cluster has rotated its key, and this process has missed that.
+void check_key_is_current(EtcdClient& etcd);
 
 // Calls `handle_progress` after each part. Throws EtcdError, also if the bundle does not exist.
 PackedBundle read_bundle(

@@ -26,6 +26,7 @@ void commit_fenced(EtcdClient& etcd, const NodeId& controller, EtcdTransaction t
 EtcdStorage::EtcdStorage(const EtcdEndpoints& endpoints, SocketTransport& transport,
                          Listener listener)
     : id_(transport.get_id()),
+      transport_(transport),
       listener_(std::move(listener)),
       tasks_(transport),
       etcd_(endpoints),
@@ -81,16 +82,21 @@ void EtcdStorage::maintain_election() {
   if (lease_ != 0 && !etcd_.renew_lease(lease_)) lease_ = 0;
   EtcdEntry holder = etcd_.read_key(kControllerKey);
   if (!holder.value) {
+    check_key_is_current(etcd_);  // Otherwise no node would hear this controller.
     if (lease_ == 0) lease_ = etcd_.grant_lease(kLeaseTimeToLive);
     // An etcd with an empty disk can give the new key the revision of the old one.
     if (election_mod_revision_ != 0) election_mod_revision_ = -1;
     etcd_.commit_transaction({.expected_mod_revisions = {{kControllerKey, 0}},
                               .puts = {{kControllerKey, encode_etcd_value(id_), lease_},
                                        {kLastControllerKey, encode_etcd_value(id_)},
-                                       {kFingerprintKey, compute_key_fingerprint()}}});
+                                       {kFingerprintKey, format_key_fingerprints()}}});
     holder = etcd_.read_key(kControllerKey);
   }
   if (holder.value != encode_etcd_value(id_)) {
+    // A rotation of the key must find the standby controllers too.
+    if (const auto elected = decode_etcd_value<NodeId>(holder)) {
+      tasks_.post_task([this, elected] { transport_.announce_address(elected->address); });
+    }
     if (std::exchange(election_mod_revision_, 0) == 0) return;
     spdlog::warn("another controller has been elected");
     tasks_.post_task(listener_.handle_deposition);
@@ -108,6 +114,10 @@ void EtcdStorage::maintain_election() {
     spdlog::info("this controller has been elected");
   }
   last_store_revision_ = holder.store_revision;
+  if (std::string fingerprints = format_key_fingerprints(); fingerprints != fingerprints_) {
+    commit_fenced(etcd_, id_, {.puts = {{kFingerprintKey, fingerprints}}});
+    fingerprints_ = std::move(fingerprints);
+  }
 }
 
 std::optional<ClusterSpec> EtcdStorage::load_spec() {

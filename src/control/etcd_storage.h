@@ -57,6 +57,7 @@ class EtcdStorage final : public ControllerStorage {
   void write_bundle(ConfigVersion version, const PackedBundle& bundle);
 
   NodeId id_;
+  SocketTransport& transport_;  // Only for the event loop.
   Listener listener_;
   TaskQueue tasks_;
   std::uint64_t announced_election_ = 0;  // Only for the event loop.
@@ -67,6 +68,7 @@ class EtcdStorage final : public ControllerStorage {
   std::uint64_t election_ = 0;              // Counts the elections that this controller has won.
   std::int64_t election_mod_revision_ = 0;  // Of the key; 0 if another controller holds it.
   std::int64_t last_store_revision_ = 0;
+  std::string fingerprints_;  // As last written after an election.
 
   std::mutex mutex_;
   std::condition_variable wakeup_;

@@ -13,7 +13,7 @@
 #include "launcher/descriptor_path.h"
 #include "launcher/self_signed_certificate.h"
 #include "net/atomic_file.h"
-#include "net/cluster_key.h"
+#include "net/process_keys.h"
 
 namespace chainkeeper {
 namespace {
@@ -42,10 +42,10 @@ EtcdEndpoint create_credentials(const std::filesystem::path& directory,
                                 const SocketAddress& etcd_address) {
   std::filesystem::create_directory(directory);
   std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
-  if (get_process_key()) {
+  if (get_process_keys()) {
     std::filesystem::remove(directory / kKeyFile);
   } else if (!std::filesystem::exists(directory / kKeyFile)) {
-    ClusterKey::generate_file(directory / kKeyFile);
+    generate_key_file(directory / kKeyFile);
   }
   const PemCertificate pem = generate_self_signed_certificate(format_host(etcd_address));
   write_file_atomically(directory / kCertificateFile, pem.certificate);
@@ -58,7 +58,7 @@ EtcdEndpoint create_credentials(const std::filesystem::path& directory,
 LocalCredentials::LocalCredentials(std::filesystem::path directory,
                                    const SocketAddress& etcd_address)
     : directory_(std::move(directory)),
-      owns_process_key_(!get_process_key()),
+      owns_process_key_(!get_process_keys()),
       etcd_endpoint_(create_credentials(directory_, etcd_address)),
       listener_(open_discovery_socket()) {
   const sockaddr_un address = make_discovery_address(etcd_address);
@@ -71,7 +71,7 @@ LocalCredentials::LocalCredentials(std::filesystem::path directory,
 
 LocalCredentials::~LocalCredentials() {
   shutdown(listener_.get(), SHUT_RDWR);
-  if (owns_process_key_) set_process_key(std::nullopt);
+  if (owns_process_key_) set_process_keys(std::nullopt);
 }
 
 // The path is no secret: the directory's permissions protect its files.
@@ -116,9 +116,6 @@ EtcdEndpoint adopt_credentials(const std::filesystem::path& directory,
     throw InputError(fmt::format("only the user who started a local cluster can use it: {}: {}",
                                  certificate_path, std::generic_category().message(errno)));
   }
-  if (!get_process_key() && std::filesystem::exists(directory / kKeyFile)) {
-    set_process_key(ClusterKey::read_file(directory / kKeyFile));
-  }
   EtcdEndpoint endpoint(etcd_address);
   endpoint.tls_host = format_host(etcd_address);
   // etcd and its clients read these files again for later connections. By then the parent can have
@@ -126,6 +123,9 @@ EtcdEndpoint adopt_credentials(const std::filesystem::path& directory,
   const std::filesystem::path path =
       open_descriptor_path(std::filesystem::absolute(directory).parent_path()) /
       directory.filename();
+  if (!get_process_keys() && std::filesystem::exists(path / kKeyFile)) {
+    load_process_keys(path / kKeyFile);
+  }
   endpoint.tls_files = {path / kCertificateFile, path / kCertificateFile, path / kPrivateKeyFile};
   return endpoint;
 }

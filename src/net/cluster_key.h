@@ -3,9 +3,10 @@
 
 #include <array>
 #include <cstdint>
-#include <filesystem>
 #include <initializer_list>
 #include <optional>
+#include <string>
+#include <string_view>
 
 #include "chainkeeper/bytes.h"
 
@@ -14,41 +15,51 @@ namespace chainkeeper {
 using AuthenticationTag = std::array<std::uint8_t, 16>;
 using TrafficSecret = std::array<std::uint8_t, 32>;
 
+// Names a key without revealing it.
+enum class KeyFingerprint : std::uint64_t {};
+
+std::string to_string(KeyFingerprint fingerprint);
+
 class ClusterKey {
  public:
   // Separates the uses of the key, so that a tag for one is useless for another.
-  enum class Purpose : std::uint8_t { kConnection, kDatagramSecret, kChallenge, kDocument, kId };
+  enum class Purpose : std::uint8_t {
+    kConnection,
+    kDatagramSecret,
+    kChallenge,
+    kFingerprint,
+    kId,
+    kLinkProof,
+    kLinkSecret
+  };
 
-  // The file holds 64 hexadecimal digits, and must not be accessible to other users. Throws
-  // InputError, whose message never has the content.
-  static ClusterKey read_file(const std::filesystem::path& path);
+  static ClusterKey generate();
 
-  // Writes a new random key to a new file that only its owner can read. Throws InputError.
-  static void generate_file(const std::filesystem::path& path);
-
-  // Copies the key to a file in memory. Returns its path, which is valid in this process and its
-  // children. Throws std::system_error.
-  std::filesystem::path create_inherited_file() const;
+  // Returns nothing unless `text` has 64 hexadecimal digits, and otherwise only white space.
+  static std::optional<ClusterKey> parse_text(std::string_view text);
+  std::string format_text() const;
 
   // Keyed BLAKE2b of `purpose` and the joined `parts`.
   AuthenticationTag compute_tag(Purpose purpose, std::initializer_list<ByteView> parts) const;
   TrafficSecret derive_secret(Purpose purpose, std::initializer_list<ByteView> parts) const;
 
   // Returns the byte by which datagrams name this key. Two keys can have the same.
-  std::uint8_t compute_id() const { return compute_tag(Purpose::kId, {})[0]; }
+  std::uint8_t get_id() const { return id_; }
+  KeyFingerprint get_fingerprint() const { return fingerprint_; }
+
+  friend bool operator==(const ClusterKey&, const ClusterKey&) = default;
 
  private:
-  ClusterKey() = default;
+  using Secret = std::array<std::uint8_t, 32>;
+
+  explicit ClusterKey(const Secret& secret);
 
   void compute_hash(Purpose purpose, std::initializer_list<ByteView> parts,
                     MutableByteView hash) const;
-  bool write_text(int descriptor) const;
 
-  std::array<std::uint8_t, 32> secret_{};
+  Secret secret_;
+  std::uint8_t id_;
+  KeyFingerprint fingerprint_;
 };
-
-// A process serves one cluster. Set its key before any thread or transport exists.
-void set_process_key(const std::optional<ClusterKey>& key);
-const std::optional<ClusterKey>& get_process_key();
 
 }  // namespace chainkeeper

@@ -15,26 +15,41 @@ std::uint64_t generate_challenge() {
 
 }  // namespace
 
-DatagramDecryptor::DatagramDecryptor(const ClusterKey& key, const SocketAddress& address)
-    : key_(key), key_id_(key.compute_id()), address_(address), challenge_(generate_challenge()) {}
+DatagramDecryptor::DatagramDecryptor(std::vector<ClusterKey> keys, const SocketAddress& address)
+    : keys_(std::move(keys)), address_(address), challenge_(generate_challenge()) {}
+
+void DatagramDecryptor::set_keys(std::vector<ClusterKey> keys) {
+  keys_ = std::move(keys);
+  forget_sessions(
+      [&](const Session& session) { return std::ranges::count(keys_, session.key) == 0; });
+}
 
 DatagramDecryptor::Result DatagramDecryptor::decrypt_in_place(const SocketAddress& from,
                                                               MutableByteView datagram,
                                                               const DatagramTrailer& trailer) {
-  if (trailer.key_id != key_id_ ||
-      static_cast<std::size_t>(trailer.channel) >= kEncryptedChannelCount) {
-    return Result::kRefused;
+  if (static_cast<std::size_t>(trailer.channel) >= kEncryptedChannelCount) return Result::kRefused;
+  const auto found = sessions_.find(std::pair(pack_address(from), trailer.session));
+  if (found == sessions_.end()) return start_session(from, datagram, trailer);
+  if (trailer.key_id != found->second.key.get_id()) return Result::kRefused;
+  return decrypt_in_session(found->second, from, datagram, trailer);
+}
+
+// Both keys can have the datagram's ID, and a failed attempt destroys its input.
+DatagramDecryptor::Result DatagramDecryptor::start_session(const SocketAddress& from,
+                                                           MutableByteView datagram,
+                                                           const DatagramTrailer& trailer) {
+  Result result = Result::kRefused;
+  for (const ClusterKey& key : keys_) {
+    if (key.get_id() != trailer.key_id) continue;
+    result = Result::kNeedsChallenge;
+    Session session{.challenge = challenge_, .key = key};
+    std::vector copy(datagram.begin(), datagram.end());
+    if (decrypt_in_session(session, from, copy, trailer) != Result::kAccepted) continue;
+    std::ranges::copy(copy, datagram.begin());
+    sessions_.emplace(std::pair(pack_address(from), trailer.session), std::move(session));
+    return Result::kAccepted;
   }
-  const std::pair session_key(pack_address(from), trailer.session);
-  if (const auto found = sessions_.find(session_key); found != sessions_.end()) {
-    return decrypt_in_session(found->second, from, datagram, trailer);
-  }
-  Session session{challenge_};
-  if (decrypt_in_session(session, from, datagram, trailer) != Result::kAccepted) {
-    return Result::kNeedsChallenge;
-  }
-  sessions_.emplace(session_key, std::move(session));
-  return Result::kAccepted;
+  return result;
 }
 
 DatagramDecryptor::Result DatagramDecryptor::decrypt_in_session(
@@ -43,7 +58,7 @@ DatagramDecryptor::Result DatagramDecryptor::decrypt_in_session(
   std::unique_ptr<Channel>& channel = session.channels[static_cast<std::size_t>(trailer.channel)];
   if (!channel) {
     const SessionParameters parameters{from, address_, trailer.session, session.challenge};
-    channel = std::make_unique<Channel>(parameters.derive_secret(key_, trailer.channel));
+    channel = std::make_unique<Channel>(parameters.derive_secret(session.key, trailer.channel));
   }
   // Only an authentic counter may move the window.
   if (!channel->decryptor.decrypt_in_place(trailer.counter, datagram.first(1), datagram.subspan(1),
@@ -55,22 +70,35 @@ DatagramDecryptor::Result DatagramDecryptor::decrypt_in_session(
   return Result::kAccepted;
 }
 
-SessionDatagram DatagramDecryptor::make_challenge(const SocketAddress& sender,
-                                                  const SessionId& session) const {
-  const SessionParameters parameters{sender, address_, session, challenge_};
-  SessionDatagram datagram{kSessionDatagramType};
-  store_unaligned(datagram.data() + 1,
-                  DatagramTrailer{1, DatagramChannel::kChallenge, key_id_, session, challenge_,
-                                  parameters.compute_challenge_tag(key_)});
-  return datagram;
+std::vector<SessionDatagram> DatagramDecryptor::make_challenges(
+    const SocketAddress& sender, const DatagramTrailer& trailer) const {
+  const SessionParameters parameters{sender, address_, trailer.session, challenge_};
+  std::vector<SessionDatagram> datagrams;
+  for (const ClusterKey& key : keys_) {
+    if (key.get_id() != trailer.key_id) continue;
+    store_unaligned(datagrams.emplace_back(SessionDatagram{kSessionDatagramType}).data() + 1,
+                    DatagramTrailer{1, DatagramChannel::kChallenge, key.get_id(), trailer.session,
+                                    challenge_, parameters.compute_challenge_tag(key)});
+  }
+  return datagrams;
+}
+
+std::set<SocketAddress> DatagramDecryptor::list_senders() const {
+  std::set<SocketAddress> senders;
+  for (const auto& [key, session] : sessions_) senders.insert(unpack_address(key.first));
+  return senders;
 }
 
 void DatagramDecryptor::expire_sessions() {
-  const std::size_t session_count = sessions_.size();
   for (auto& [key, session] : sessions_) ++session.idle_period_count;
-  absl::erase_if(sessions_, [](const auto& entry) {
-    return entry.second.idle_period_count > kMaxReceiverIdlePeriodCount;
+  forget_sessions([](const Session& session) {
+    return session.idle_period_count > kMaxReceiverIdlePeriodCount;
   });
+}
+
+void DatagramDecryptor::forget_sessions(absl::FunctionRef<bool(const Session&)> is_forgotten) {
+  const std::size_t session_count = sessions_.size();
+  absl::erase_if(sessions_, [&](const auto& entry) { return is_forgotten(entry.second); });
   if (sessions_.size() != session_count) challenge_ = generate_challenge();
 }
 

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <utility>
+#include <vector>
 
 #include <absl/container/flat_hash_map.h>
 
@@ -19,13 +21,20 @@ class DatagramDecryptor {
  public:
   enum class Result : std::uint8_t { kAccepted, kRefused, kNeedsChallenge };
 
-  DatagramDecryptor(const ClusterKey& key, const SocketAddress& address);
+  DatagramDecryptor(std::vector<ClusterKey> keys, const SocketAddress& address);
+
+  // Forgets the sessions of all other keys.
+  void set_keys(std::vector<ClusterKey> keys);
 
   // `datagram` must not be empty. It holds the plaintext only if the result is kAccepted.
   Result decrypt_in_place(const SocketAddress& from, MutableByteView datagram,
                           const DatagramTrailer& trailer);
 
-  SessionDatagram make_challenge(const SocketAddress& sender, const SessionId& session) const;
+  // Returns one for each key with the ID of `trailer`.
+  std::vector<SessionDatagram> make_challenges(const SocketAddress& sender,
+                                               const DatagramTrailer& trailer) const;
+
+  std::set<SocketAddress> list_senders() const;
 
   // Forgets the sessions that were not used during the last few calls.
   void expire_sessions();
@@ -42,13 +51,16 @@ class DatagramDecryptor {
     std::uint64_t challenge = 0;
     int idle_period_count = 0;
     std::array<std::unique_ptr<Channel>, kEncryptedChannelCount> channels;
+    ClusterKey key;
   };
 
+  Result start_session(const SocketAddress& from, MutableByteView datagram,
+                       const DatagramTrailer& trailer);
+  void forget_sessions(absl::FunctionRef<bool(const Session&)> is_forgotten);
   Result decrypt_in_session(Session& session, const SocketAddress& from, MutableByteView datagram,
                             const DatagramTrailer& trailer) const;
 
-  ClusterKey key_;
-  std::uint8_t key_id_;
+  std::vector<ClusterKey> keys_;
   SocketAddress address_;
   std::uint64_t challenge_;
   // By the sender's packed address and the ID.

@@ -24,8 +24,17 @@ DatagramEncryptor::Session::Session(const ClusterKey& key, const SessionParamete
                  Encryptor(parameters.derive_secret(key, DatagramChannel::kNotice))} {}
 
 DatagramEncryptor::DatagramEncryptor(const ClusterKey& key, const SocketAddress& address)
-    : key_(key), key_id_(key.compute_id()), address_(address) {
+    : key_(key), address_(address) {
   initialize_traffic_ciphers();
+}
+
+bool DatagramEncryptor::set_key(const ClusterKey& key) {
+  if (key == key_) return false;
+  lock_sessions();
+  key_ = key;
+  sessions_.clear();
+  is_locked_.clear();
+  return true;
 }
 
 DatagramTrailer DatagramEncryptor::encrypt_in_place(const SocketAddress& to,
@@ -60,7 +69,7 @@ bool DatagramEncryptor::handle_challenge(const SocketAddress& from,
   if (found == sessions_.end()) return false;
   const SessionParameters current = found->second->parameters;
   const SessionParameters offered{address_, from, current.id, trailer.counter};
-  if (trailer.key_id != key_id_ || trailer.session != current.id || offered.challenge == 0 ||
+  if (trailer.key_id != key_.get_id() || trailer.session != current.id || offered.challenge == 0 ||
       offered.challenge == current.challenge ||
       crypto_verify_16(trailer.tag.data(), offered.compute_challenge_tag(key_).data()) != 0) {
     return false;
@@ -99,7 +108,7 @@ DatagramEncryptor::Session& DatagramEncryptor::start_session(const SocketAddress
 DatagramTrailer DatagramEncryptor::encrypt_in_channel(Session& session, DatagramChannel channel,
                                                       MutableByteView datagram) const {
   Encryptor& encryptor = session.encryptors[static_cast<std::size_t>(channel)];
-  DatagramTrailer trailer{static_cast<std::uint16_t>(datagram.size()), channel, key_id_,
+  DatagramTrailer trailer{static_cast<std::uint16_t>(datagram.size()), channel, key_.get_id(),
                           session.parameters.id, encryptor.get_counter()};
   trailer.tag = encryptor.encrypt_in_place(datagram.first(1), datagram.subspan(1));
   return trailer;

@@ -16,6 +16,9 @@ class DatagramEncryptor {
  public:
   DatagramEncryptor(const ClusterKey& key, const SocketAddress& address);
 
+  // Returns true if the key is another one. Every session then needs a new challenge.
+  bool set_key(const ClusterKey& key);
+
   // Returns false until a probe to `to` has been answered. No datagram is accepted before that.
   bool has_challenge(const SocketAddress& to) { return get_session(to).parameters.challenge != 0; }
 
@@ -50,7 +53,6 @@ class DatagramEncryptor {
   void lock_sessions();
 
   ClusterKey key_;
-  std::uint8_t key_id_;
   SocketAddress address_;
   absl::flat_hash_map<std::uint64_t, std::unique_ptr<Session>> sessions_;  // By packed address.
   std::atomic_flag is_locked_;  // While `sessions_` changes, and during encrypt_notice.

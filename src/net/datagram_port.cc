@@ -31,13 +31,27 @@ iovec to_iovec(ByteView bytes) { return {const_cast<std::uint8_t*>(bytes.data())
 
 }  // namespace
 
-DatagramPort::DatagramPort(const NodeSockets& sockets, const ClusterKey* key)
+DatagramPort::DatagramPort(const NodeSockets& sockets, const KeyRing* keys)
     : sockets_(sockets), queued_bytes_(kMaxDatagramBytes) {
-  if (key != nullptr) {
-    encryptor_.emplace(*key, get_local_address(sockets.listener));
-    decryptor_.emplace(*key, get_local_address(sockets.listener));
+  if (keys != nullptr) {
+    encryptor_.emplace(keys->active, get_local_address(sockets.listener));
+    decryptor_.emplace(keys->list_keys(), get_local_address(sockets.listener));
   }
   check_system_call(set_option(sockets.bulk_datagrams, SOL_UDP, UDP_GRO, 1), "UDP_GRO");
+}
+
+void DatagramPort::set_keys(const KeyRing& keys) {
+  decryptor_->set_keys(keys.list_keys());
+  if (!encryptor_->set_key(keys.active)) return;
+  unprobed_peers_.insert(notice_recipients_.begin(), notice_recipients_.end());
+}
+
+std::set<SocketAddress> DatagramPort::list_senders() const {
+  return decryptor_ ? decryptor_->list_senders() : std::set<SocketAddress>();
+}
+
+void DatagramPort::probe_peer(const SocketAddress& peer) {
+  if (encryptor_) unprobed_peers_.insert(peer);
 }
 
 std::size_t DatagramPort::get_max_payload_bytes(const SocketAddress& to) {
@@ -211,7 +225,9 @@ void DatagramPort::receive_segment(const SocketAddress& from, MutableByteView se
     if (datagram[0] != kSessionDatagramType) handle(from, datagram);
   } else if (result == DatagramDecryptor::Result::kNeedsChallenge &&
              std::exchange(challenged_session_, fields.session) != fields.session) {
-    send_alone(from, decryptor_->make_challenge(from, fields.session));
+    for (const SessionDatagram& challenge : decryptor_->make_challenges(from, fields)) {
+      send_alone(from, challenge);
+    }
   }
 }
 

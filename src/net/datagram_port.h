@@ -13,6 +13,7 @@
 #include "net/datagram_backlog.h"
 #include "net/datagram_decryptor.h"
 #include "net/datagram_encryptor.h"
+#include "net/key_ring.h"
 #include "net/node.h"
 #include "net/sockets.h"
 
@@ -27,8 +28,15 @@ class DatagramPort {
 
   using Handler = std::function<void(const SocketAddress& from, ByteView datagram)>;
 
-  // `sockets` must outlive the object. `key` may be null.
-  DatagramPort(const NodeSockets& sockets, const ClusterKey* key);
+  // `sockets` must outlive the object. `keys` may be null.
+  DatagramPort(const NodeSockets& sockets, const KeyRing* keys);
+
+  // Requires a port with keys.
+  void set_keys(const KeyRing& keys);
+
+  // With keys, these list the peers that have a session here, and open this port's one at `peer`.
+  std::set<SocketAddress> list_senders() const;
+  void probe_peer(const SocketAddress& peer);
 
   // Returns the largest UDP payload that the route to `to` allows.
   std::size_t get_max_payload_bytes(const SocketAddress& to);

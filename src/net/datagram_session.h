@@ -55,4 +55,8 @@ inline std::uint64_t pack_address(const SocketAddress& address) {
   return std::uint64_t{address.ip} << 16U | address.port;
 }
 
+inline SocketAddress unpack_address(std::uint64_t packed) {
+  return {static_cast<std::uint32_t>(packed >> 16U), static_cast<std::uint16_t>(packed)};
+}
+
 }  // namespace chainkeeper

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/node_id.h"
-#include "net/cluster_key.h"
+#include "net/link_keys.h"
 #include "net/message_buffer.h"
 #include "net/packet_authentication.h"
 #include "net/tls_session.h"
@@ -15,10 +15,10 @@ namespace chainkeeper {
 // handshake follows, whose pre-shared key is derived from the cluster key and those names.
 class Handshake {
  public:
-  // `peer` is empty for an accepted connection. `key` may be null, and must outlive the object.
+  // `peer` is empty for an accepted connection. `keys` may be null, and must outlive the object.
   // Only nodes have a `setting`. If neither end's protects the link, its messages are
   // plaintext.
-  Handshake(const NodeId& self, const NodeId& peer, const ClusterKey* key,
+  Handshake(const NodeId& self, const NodeId& peer, const KeyRing* keys,
             std::optional<PacketAuthentication> setting = std::nullopt);
 
   // Returns the initiator's first message.
@@ -39,6 +39,8 @@ class Handshake {
 
   // Returns the cipher for all later messages, or null for plaintext. Requires is_complete().
   std::unique_ptr<StreamCipher> take_cipher() { return std::move(cipher_); }
+  // Is empty without a cluster key. Requires is_complete().
+  std::optional<LinkKeys>& get_link_keys() { return link_keys_; }
 
  private:
   enum class State : std::uint8_t { kAwaitsHello, kAwaitsTls, kComplete, kMisdirected };
@@ -48,7 +50,7 @@ class Handshake {
     NodeId sender;
     std::uint64_t receiver_incarnation = 0;
     std::optional<PacketAuthentication> setting;
-    bool has_key = false;  // If so, the TLS ClientHello follows in the same message.
+    std::optional<KeyFingerprint> key;  // With it, the TLS ClientHello follows in the same message.
   };
 
   void handle_hello(const Hello& hello);
@@ -56,11 +58,13 @@ class Handshake {
 
   NodeId self_;
   NodeId peer_;
-  const ClusterKey* key_;
+  const KeyRing* keys_;
   std::optional<PacketAuthentication> setting_;
   State state_ = State::kAwaitsHello;
   std::unique_ptr<TlsSession> tls_;
+  KeyFingerprint key_{};  // That `tls_` uses.
   std::unique_ptr<StreamCipher> cipher_;
+  std::optional<LinkKeys> link_keys_;
 };
 
 }  // namespace chainkeeper

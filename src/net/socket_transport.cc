@@ -13,6 +13,7 @@
 #include <spdlog/spdlog.h>
 
 #include "chainkeeper/config.h"
+#include "net/process_keys.h"
 
 namespace chainkeeper {
 namespace {
@@ -55,11 +56,17 @@ bool is_output_delivered(const Connection& connection) {
 
 }  // namespace
 
+SocketTransport::SocketTransport(const SocketAddress& address, bool allows_fault_injection)
+    : SocketTransport(address, allows_fault_injection, get_process_keys()) {
+  if (keys_) key_revision_ = 0;
+  start_key_watcher();
+}
+
 SocketTransport::SocketTransport(const SocketAddress& address, bool allows_fault_injection,
-                                 const std::optional<ClusterKey>& key)
-    : key_(key),
-      sockets_(open_node_sockets(check_exposure(address, key.has_value()))),
-      datagrams_(sockets_, key_ ? &*key_ : nullptr),
+                                 std::optional<KeyRing> keys)
+    : keys_(std::move(keys)),
+      sockets_(open_node_sockets(check_exposure(address, keys_.has_value()))),
+      datagrams_(sockets_, keys_ ? &*keys_ : nullptr),
       id_{generate_random_id(), get_local_address(sockets_.listener)},
       allows_fault_injection_(allows_fault_injection),
       epoll_(check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
@@ -117,9 +124,50 @@ void SocketTransport::set_hang_notices(const std::vector<TaggedDatagram>& notice
   hang_notifier_->set_notices(notices);
 }
 
+void SocketTransport::set_keys(const KeyRing& keys) {
+  keys_.value() = keys;
+  datagrams_.set_keys(keys);
+  for (const auto& [descriptor, link] : links_) update_link_keys(*link);
+}
+
+void SocketTransport::follow_process_keys() {
+  if (!key_revision_ || key_revision_ == process_key_revision) return;
+  key_revision_ = process_key_revision;
+  if (const std::optional<KeyRing> keys = get_process_keys()) set_keys(*keys);
+}
+
+template <typename Message>
+void SocketTransport::queue_transport_message(Link& link, const Message& message) {
+  MessageBuffer buffer;
+  buffer.write(Message::kType);
+  encode(buffer, message);
+  queue_message(link, buffer);
+}
+
+void SocketTransport::update_link_keys(Link& link) {
+  std::optional<LinkKeys>& link_keys = link.handshake.get_link_keys();
+  if (!link_keys || link.is_closed) return;
+  if (keys_->find_key(link_keys->get_input_key()) == nullptr) return abort_link(link);
+  const std::optional<ChangeLinkKey> change = link_keys->change_output_key(keys_->active);
+  if (!change) return;
+  queue_transport_message(link, *change);
+  if (link.cipher) link.cipher->set_output_secret(link_keys->get_secrets().output);
+}
+
+std::set<SocketAddress> SocketTransport::list_peers(MonotonicTime now) const {
+  std::set<SocketAddress> peers = datagrams_.list_senders();
+  for (const auto& [descriptor, link] : links_) {
+    if (link->handshake.is_complete() && now < link->input_time + kPeerListDuration) {
+      peers.insert(link->peer.address);
+    }
+  }
+  return peers;
+}
+
 void SocketTransport::run_once(Node& node, Duration max_wait) {
   if (hang_notifier_) hang_notifier_->record_progress();
   MonotonicTime now = get_monotonic_time();
+  follow_process_keys();
   close_links_after_pause(now);
   if (now >= link_check_time_) abort_stalled_links(now);
   if (now >= peer_check_time_) {
@@ -152,6 +200,7 @@ void SocketTransport::run_once(Node& node, Duration max_wait) {
                                                                            : std::nullopt;
   if (event_count > 0) last_input_time_ = now;
   interruption_time_ = now;
+  follow_process_keys();
   for (const epoll_event& event : std::span(events).first(event_count)) {
     // A backlog must neither keep the next node idle, nor make this one look dead.
     now = get_monotonic_time();
@@ -226,7 +275,7 @@ SocketTransport::Link& SocketTransport::add_link(FileDescriptor socket, const No
   set_interest(EPOLL_CTL_ADD, descriptor, EPOLLIN);
   Link& link = *(links_[descriptor] = std::make_unique<Link>(
                      Connection(std::move(socket), lends_pages_),
-                     Handshake(id_, peer, key_ ? &*key_ : nullptr, packet_authentication_), peer,
+                     Handshake(id_, peer, keys_ ? &*keys_ : nullptr, packet_authentication_), peer,
                      get_monotonic_time()));
   return link;
 }
@@ -301,6 +350,8 @@ void SocketTransport::continue_handshake(Link& link, ByteView message) {
   // A forged receipt would release lent pages early, and expose their next content.
   if (link.cipher) link.connection.disable_lending();
   link.connection.allow_large_messages();
+  update_link_keys(link);
+  if (link.is_closed) return;
   // The peer has abandoned the older connection, whose close a cut may hide for many seconds.
   if (const auto old = links_by_peer_.find(link.peer);
       old != links_by_peer_.end() &&
@@ -419,6 +470,7 @@ void SocketTransport::receive_messages(Link& link, Node& node, MonotonicTime now
 
 void SocketTransport::handle_link_message(Link& link, MutableByteView frame, Node& node,
                                           MonotonicTime now) {
+  link.input_time = now;
   if (!link.handshake.is_complete()) return continue_handshake(link, frame);
   const ByteView message = link.cipher ? link.cipher->decrypt_message(frame) : frame;
   // After a simultaneous open, the node with the higher ID moves to its peer's connection. With one
@@ -431,12 +483,24 @@ void SocketTransport::handle_link_message(Link& link, MutableByteView frame, Nod
       is_output_delivered(sending->second->connection)) {
     sending->second = &link;
   }
-  const bool is_injection = dispatch(message, [&](const InjectIsolation& isolation) {
-    if (!allows_fault_injection_) return;
-    isolation_ = isolation;
-    isolation_end_ = now + std::clamp<Duration>(isolation.duration, 0s, 86'400s);
-  });
-  if (!is_injection && !isolation_.blocks_input) node.handle_message(link.peer, message, now);
+  const bool is_for_transport = dispatch(
+      message,
+      [&](const InjectIsolation& isolation) {
+        if (!allows_fault_injection_) return;
+        isolation_ = isolation;
+        isolation_end_ = now + std::clamp<Duration>(isolation.duration, 0s, 86'400s);
+      },
+      [&](const ChangeLinkKey& change) {
+        std::optional<LinkKeys>& link_keys = link.handshake.get_link_keys();
+        if (!link_keys) throw DecodeError("the peer changes a key, and the connection has none");
+        link_keys->change_input_key(change, *keys_);
+        if (link.cipher) link.cipher->set_input_secret(link_keys->get_secrets().input);
+      },
+      [&](const RequestProcessReport& /*request*/) {
+        queue_transport_message(link,
+                                make_process_report(keys_ ? &*keys_ : nullptr, list_peers(now)));
+      });
+  if (!is_for_transport && !isolation_.blocks_input) node.handle_message(link.peer, message, now);
 }
 
 void SocketTransport::receive_datagrams(

@@ -18,6 +18,7 @@
 #include "net/hang_notifier.h"
 #include "net/node.h"
 #include "net/nonce_history.h"
+#include "net/process_report.h"
 #include "net/sockets.h"
 
 namespace chainkeeper {
@@ -38,10 +39,13 @@ class SocketTransport final : public Transport {
   static constexpr std::size_t kMaxUnidentifiedLinkCount = 256;
 
   // Listens on `address`, which peers must be able to reach; port 0 selects a free port. The node
-  // gets a new incarnation. With `key` it talks only to peers that have the same key. Throws
-  // InputError if `address` is not on loopback and there is no key, and std::system_error.
-  explicit SocketTransport(const SocketAddress& address, bool allows_fault_injection = false,
-                           const std::optional<ClusterKey>& key = get_process_key());
+  // gets a new incarnation. It follows the keys of the process, if that has any, and talks only to
+  // peers that use one of them. Throws InputError if `address` is not on loopback and there is no
+  // key, and std::system_error.
+  explicit SocketTransport(const SocketAddress& address, bool allows_fault_injection = false);
+  // The same with keys that only set_keys changes.
+  SocketTransport(const SocketAddress& address, bool allows_fault_injection,
+                  std::optional<KeyRing> keys);
   SocketTransport(const SocketTransport&) = delete;
   SocketTransport& operator=(const SocketTransport&) = delete;
 
@@ -65,6 +69,13 @@ class SocketTransport final : public Transport {
   void set_hang_tag(std::uint32_t tag, std::uint64_t suffix) override {
     if (hang_notifier_) hang_notifier_->set_tag(tag, suffix);
   }
+
+  // Output then uses the active key. The peers that have proved none of `keys` lose their
+  // connections and sessions. Requires a transport with keys.
+  void set_keys(const KeyRing& keys);
+
+  // Makes `peer` list this transport in its ProcessReport.
+  void announce_address(const SocketAddress& peer) { datagrams_.probe_peer(peer); }
 
   // Without this, set_hang_notices has no effect. The caller must be the event loop's thread.
   void enable_hang_notices() { hang_notifier_.emplace(datagrams_); }
@@ -112,6 +123,7 @@ class SocketTransport final : public Transport {
     std::optional<MonotonicTime> backoff_time;  // The peer has acknowledged nothing since then.
     std::uint64_t acknowledged_byte_count = 0;  // At the last check.
     std::unique_ptr<StreamCipher> cipher;       // Null during the handshake, and for plaintext.
+    MonotonicTime input_time;
     bool has_new_greeting = false;  // The peer's first message has the key, and is no replay.
     bool awaits_writability = false;
     bool is_closed = false;
@@ -129,6 +141,11 @@ class SocketTransport final : public Transport {
   std::vector<Link*> list_unidentified_links() const;
   void queue_message(Link& link, const MessageBuffer& message);
   void continue_handshake(Link& link, ByteView message);
+  void follow_process_keys();
+  void update_link_keys(Link& link);
+  template <typename Message>
+  void queue_transport_message(Link& link, const Message& message);
+  std::set<SocketAddress> list_peers(MonotonicTime now) const;
   void destroy_closed_links();
   void quarantine_pages(Connection& connection, MonotonicTime now);
   void close_links_after_pause(MonotonicTime now);
@@ -143,12 +160,14 @@ class SocketTransport final : public Transport {
   void receive_datagrams(int descriptor,
                          absl::FunctionRef<void(const SocketAddress&, ByteView)> handle);
 
-  std::optional<ClusterKey> key_;
+  std::optional<KeyRing> keys_;
+  std::optional<std::uint64_t> key_revision_;  // Only if `keys_` follow those of the process.
   NodeSockets sockets_;
   DatagramPort datagrams_;
   DatagramBundler bundler_{std::bind_front(&DatagramPort::send, &datagrams_)};
   std::optional<HangNotifier> hang_notifier_;
   NodeId id_;
+  ReportedAddress reported_address_{id_.address};
   bool allows_fault_injection_;
   FileDescriptor epoll_;
   absl::flat_hash_map<int, std::unique_ptr<Link>> links_;  // By descriptor.

@@ -113,14 +113,14 @@ bool TlsSession::has_negotiated_plaintext() const {
 }
 
 // RFC 8446 section 7.5.
-std::unique_ptr<StreamCipher> TlsSession::create_cipher() const {
+StreamSecrets TlsSession::export_secrets() const {
   std::array<TrafficSecret, 2> secrets{};  // The client's output, and then the server's.
   CHECK_INVARIANT(SSL_export_keying_material(ssl_.get(), reinterpret_cast<std::uint8_t*>(&secrets),
                                              sizeof(secrets), kExporterLabel.data(),
                                              kExporterLabel.size(), nullptr, 0, 0) == 1,
                   "SSL_export_keying_material failed");
   if (!options_.is_client) std::swap(secrets[0], secrets[1]);
-  return std::make_unique<StreamCipher>(secrets[0], secrets[1]);
+  return {secrets[0], secrets[1]};
 }
 
 }  // namespace chainkeeper

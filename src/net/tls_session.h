@@ -38,8 +38,7 @@ class TlsSession {
   // Returns true if both ends have `allows_plaintext`.
   bool has_negotiated_plaintext() const;
 
-  // Call it only once, because each result starts its counters at 0.
-  std::unique_ptr<StreamCipher> create_cipher() const;
+  StreamSecrets export_secrets() const;
 
  private:
   Options options_;  // OpenSSL's callbacks hold its address.

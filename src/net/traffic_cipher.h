@@ -76,16 +76,28 @@ class Decryptor {
   EpochKey key_;  // Of the latest authentic input.
 };
 
+struct StreamSecrets {
+  TrafficSecret output{};
+  TrafficSecret input{};
+};
+
 // Both directions of a connection. The counters are implicit, so a message is authentic only in
 // its own position.
 class StreamCipher {
  public:
   StreamCipher(const TrafficSecret& output_secret, const TrafficSecret& input_secret)
-      : encryptor_(output_secret), decryptor_(input_secret) {}
+      : encryptor_(std::in_place, output_secret), decryptor_(input_secret) {}
+
+  // Each restarts the counter of its direction, so `secret` must be new.
+  void set_output_secret(const TrafficSecret& secret) { encryptor_.emplace(secret); }
+  void set_input_secret(const TrafficSecret& secret) {
+    decryptor_ = Decryptor(secret);
+    input_counter_ = 0;
+  }
 
   // Appends the ciphertext and the tag to `output`.
   void encrypt_message(const MessageBuffer& message, MessageBuffer& output) {
-    encryptor_.encrypt_message(message, output.extend(message.size() + sizeof(AuthenticationTag)));
+    encryptor_->encrypt_message(message, output.extend(message.size() + sizeof(AuthenticationTag)));
   }
 
   // Returns the plaintext, which replaces the start of `frame`. Throws DecodeError unless `frame`
@@ -93,7 +105,7 @@ class StreamCipher {
   ByteView decrypt_message(MutableByteView frame);
 
  private:
-  Encryptor encryptor_;
+  std::optional<Encryptor> encryptor_;  // Never empty.
   Decryptor decryptor_;
   std::uint64_t input_counter_ = 0;
 };

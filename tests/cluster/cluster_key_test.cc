@@ -1,5 +1,5 @@
 // A cluster with a key, and clients that lack it.
-#include "net/cluster_key.h"
+#include "net/process_keys.h"
 
 #include <csignal>
 
@@ -51,15 +51,15 @@ Json get_functions_without_load(Json status) {
 class KeyedClusterTest : public RunFixture {
  protected:
   void SetUp() override {
-    ClusterKey::generate_file(get_path("key"));
-    ClusterKey::generate_file(get_path("other-key"));
+    generate_key_file(get_path("key"));
+    generate_key_file(get_path("other-key"));
     const ProgramResult result = run_command({"up", "--config", write_config("chain.toml", 100)});
     ASSERT_EQ(result.exit_status, 0) << result.standard_error;
     etcd = {ClusterDirectory(get_path("cluster")).find_endpoints()->etcd};
   }
 
   void TearDown() override {
-    set_process_key(std::nullopt);
+    set_process_keys(std::nullopt);
     run_command({"down"});
   }
 
@@ -124,7 +124,7 @@ class KeyedClusterTest : public RunFixture {
   }
 
   ClusterAccess get_access() const {
-    set_process_key(ClusterKey::read_file(get_path("key")));
+    set_process_keys(read_key_file(get_path("key")));
     return find_cluster(etcd).access;
   }
 

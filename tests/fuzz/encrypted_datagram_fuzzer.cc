@@ -16,13 +16,13 @@ namespace {
 using Bytes = std::vector<std::uint8_t>;
 
 void fuzz_datagram_port(FuzzedDataProvider& input) {
-  static const ClusterKey key = create_random_key();
+  static const KeyRing keys{ClusterKey::generate()};
   static const NodeSockets sockets = open_node_sockets({get_process_loopback_ip(), 0});
   static const FileDescriptor socket = open_datagram_socket({get_process_loopback_ip(), 0});
   const SocketAddress from = get_local_address(socket);
   const SocketAddress to = get_local_address(sockets.listener);
-  DatagramPort port(sockets, &key);
-  DatagramEncryptor sender(key, from);
+  DatagramPort port(sockets, &keys);
+  DatagramEncryptor sender(keys.active, from);
   std::multiset<Bytes> undelivered;
   std::size_t delivered_count = 0;
   const auto receive_segment = [&](Bytes segment) {

@@ -34,6 +34,13 @@ if(NOT CHAINKEEPER_SANITIZE)
   chainkeeper_add_fault_cases(15 controller-all-full collector-all-full leader-controller-large
     leader-slow_uplink)
 
+  foreach(case rotate_key rotate_key_with_crashes cut_off_old_key)
+    add_test(NAME Maintenance.${case} WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
+      COMMAND python3 -m tests.network.maintenance ${case})
+    set_tests_properties(Maintenance.${case} PROPERTIES SKIP_RETURN_CODE 77 PROCESSORS 4 COST 100
+      TIMEOUT 900 LABELS cluster ENVIRONMENT CHAINKEEPER=$<TARGET_FILE:chainkeeper>)
+  endforeach()
+
   add_test(NAME ModelCheck.RandomFaultsUnderLoss WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
     COMMAND python3 -m tests.network.model_check)
   set_tests_properties(ModelCheck.RandomFaultsUnderLoss PROPERTIES SKIP_RETURN_CODE 77 PROCESSORS 8

@@ -49,20 +49,21 @@ struct MessageList {
 
 using AllMessages = MessageList<
     ControlRequest, ControlReply, StartInstances, SupervisorReply, RestartProcess, StopProcesses,
-    SetExecutable, CheckLibraries, StartControlPlane, ListEndedNodes, InjectIsolation, NodeReport,
-    RequestReport, LimitReports, JoinCluster, AnnounceRevision, UpdateRoutes, BootstrapGroup,
-    SetPauseRevision, SetVoters, TransferLeadership, RemoveReplica, RecoverGroup, AssignInstances,
-    LoadSegment, UnloadSegment, ClearLoadError, ClusterDocument, RequestDocument, StoredBundle,
-    RequestBundle, WithholdCommits, ProbeInstance, InstancePosition, LoadState, FollowBatch,
-    ProcessBatch, BatchResult, DetachInstance, HaltPartition, ShardRecovered, ShardRequest,
-    ShardReply, FunctionQuery, FunctionAnswer, IngressHeader, IngressContinuation, EgressHeader,
-    EdgeStatus, EdgeStatusReply, ForgetGateway, ReadEvents, EventReply, ListMissingFiles,
-    MissingFileList, FetchFilePart, FilePart, ExportReportMessage, LocateGroup, GroupLocation,
-    StreamLocateGroup, StreamGroupLocation, ClientWaiting, RelayedClientWaiting, Ping, Pong,
-    StreamPing, StreamPong, StreamQuery, StreamReport, TunnelHeader, LinkQuery, LinkAnswer,
-    FetchPieces, Pieces, RequestSnapshot, SnapshotOffer, ClockQuery, ClockReply,
-    QueryDocumentRevision, DocumentRevision, HangNotice, StateDigest, DivergenceVerdict,
-    RaftEnvelope, GatewayHeartbeat, RaftSnapshotOffer, RelayedHangNotice, CollectorReport>;
+    SetExecutable, CheckLibraries, StartControlPlane, ListEndedNodes, InjectIsolation,
+    ChangeLinkKey, RequestProcessReport, ProcessReport, NodeReport, RequestReport, LimitReports,
+    JoinCluster, AnnounceRevision, UpdateRoutes, BootstrapGroup, SetPauseRevision, SetVoters,
+    TransferLeadership, RemoveReplica, RecoverGroup, AssignInstances, LoadSegment, UnloadSegment,
+    ClearLoadError, ClusterDocument, RequestDocument, StoredBundle, RequestBundle, WithholdCommits,
+    ProbeInstance, InstancePosition, LoadState, FollowBatch, ProcessBatch, BatchResult,
+    DetachInstance, HaltPartition, ShardRecovered, ShardRequest, ShardReply, FunctionQuery,
+    FunctionAnswer, IngressHeader, IngressContinuation, EgressHeader, EdgeStatus, EdgeStatusReply,
+    ForgetGateway, ReadEvents, EventReply, ListMissingFiles, MissingFileList, FetchFilePart,
+    FilePart, ExportReportMessage, LocateGroup, GroupLocation, StreamLocateGroup,
+    StreamGroupLocation, ClientWaiting, RelayedClientWaiting, Ping, Pong, StreamPing, StreamPong,
+    StreamQuery, StreamReport, TunnelHeader, LinkQuery, LinkAnswer, FetchPieces, Pieces,
+    RequestSnapshot, SnapshotOffer, ClockQuery, ClockReply, QueryDocumentRevision, DocumentRevision,
+    HangNotice, StateDigest, DivergenceVerdict, RaftEnvelope, GatewayHeartbeat, RaftSnapshotOffer,
+    RelayedHangNotice, CollectorReport>;
 
 TEST(ProtocolFormatTest, MatchesItsVersion) {
   FormatDescription format;

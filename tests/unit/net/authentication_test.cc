@@ -24,8 +24,8 @@ class AuthenticationTest : public testing::Test {
 
   void connect_nodes(const SocketAddress& from, const SocketAddress& to,
                      PacketAuthentication client_setting, PacketAuthentication server_setting) {
-    Handshake initiator({1, from}, {2, to}, &key, client_setting);
-    Handshake acceptor({2, to}, {}, &key, server_setting);
+    Handshake initiator({1, from}, {2, to}, &keys, client_setting);
+    Handshake acceptor({2, to}, {}, &keys, server_setting);
     Bytes message = flatten_message(initiator.start());
     for (Handshake* receiver : {&acceptor, &initiator, &acceptor}) {
       message = flatten_message(receiver->handle_message(message).value_or(MessageBuffer{}));
@@ -47,7 +47,7 @@ class AuthenticationTest : public testing::Test {
     return std::string(get_text(server->decrypt_message(frame)));
   }
 
-  ClusterKey key = create_random_key();
+  KeyRing keys{ClusterKey::generate()};
   std::unique_ptr<StreamCipher> client;
   std::unique_ptr<StreamCipher> server;
 };
@@ -75,9 +75,9 @@ TEST_F(AuthenticationTest, NodesEncryptBetweenHostsUnlessBothOptOut) {
 }
 
 TEST_F(AuthenticationTest, RefusesAHelloWithAnAlteredSender) {
-  Bytes hello = flatten_message(Handshake({0x4141'4141'4141'4141}, {2}, &key).start());
+  Bytes hello = flatten_message(Handshake({0x4141'4141'4141'4141}, {2}, &keys).start());
   ++*std::search_n(hello.begin(), hello.end(), 8, 0x41);
-  EXPECT_THROW(Handshake({2}, {}, &key).handle_message(hello), DecodeError);
+  EXPECT_THROW(Handshake({2}, {}, &keys).handle_message(hello), DecodeError);
 }
 
 TEST_F(AuthenticationTest, RefusesAMessageWithAnyAlteredByte) {

@@ -8,7 +8,6 @@
 #include "net/datagram_backlog.h"
 #include "net/datagram_decryptor.h"
 #include "net/datagram_encryptor.h"
-#include "support/link_encryption.h"
 
 namespace chainkeeper {
 namespace {
@@ -31,7 +30,7 @@ class DatagramSessionTest : public testing::Test {
   DatagramTrailer request_challenge() {
     const auto probe = load_unaligned<DatagramTrailer>(&sender->make_probe(kReceiverAddress)[1]);
     return load_unaligned<DatagramTrailer>(
-        &receiver->make_challenge(kSenderAddress, probe.session)[1]);
+        &receiver->make_challenges(kSenderAddress, probe).at(0)[1]);
   }
 
   WireDatagram encrypt_datagram(std::uint8_t type = kFirstBulkDatagramType) {
@@ -47,9 +46,9 @@ class DatagramSessionTest : public testing::Test {
     return result;
   }
 
-  ClusterKey key = create_random_key();
+  ClusterKey key = ClusterKey::generate();
   std::optional<DatagramEncryptor> sender{std::in_place, key, kSenderAddress};
-  std::optional<DatagramDecryptor> receiver{std::in_place, key, kReceiverAddress};
+  std::optional<DatagramDecryptor> receiver{std::in_place, std::vector{key}, kReceiverAddress};
   DatagramTrailer challenge = request_challenge();
 };
 
@@ -95,9 +94,9 @@ TEST_F(DatagramSessionTest, RefusesADatagramThatIsReflectedOrHasAnotherAddress) 
   const WireDatagram datagram = encrypt_datagram();
   EXPECT_NE(receive_datagram(datagram, {kSenderAddress.ip, 7001}), kAccepted);
   EXPECT_NE(receive_datagram(datagram, kReceiverAddress), kAccepted);
-  receiver.emplace(key, kSenderAddress);
+  receiver.emplace(std::vector{key}, kSenderAddress);
   EXPECT_NE(receive_datagram(datagram, kReceiverAddress), kAccepted);
-  receiver.emplace(key, SocketAddress{0xc000'0203, 7000});
+  receiver.emplace(std::vector{key}, SocketAddress{0xc000'0203, 7000});
   EXPECT_NE(receive_datagram(datagram), kAccepted);
 }
 
@@ -105,7 +104,7 @@ TEST_F(DatagramSessionTest, ARestartedOrForgetfulReceiverRefusesARecording) {
   for (const bool is_restart : {true, false}) {
     const WireDatagram recorded = encrypt_datagram();
     ASSERT_EQ(receive_datagram(recorded), kAccepted);
-    if (is_restart) receiver.emplace(key, kReceiverAddress);
+    if (is_restart) receiver.emplace(std::vector{key}, kReceiverAddress);
     for (int count = 0; count < 7; ++count) receiver->expire_sessions();
     EXPECT_EQ(receive_datagram(recorded), kNeedsChallenge);
     ASSERT_TRUE(sender->handle_challenge(kReceiverAddress, request_challenge()));
@@ -137,7 +136,7 @@ TEST_F(DatagramSessionTest, ASenderForgetsAnIdleSessionBeforeItsReceiverDoes) {
 
 TEST_F(DatagramSessionTest, RefusesAnAlteredOrRecordedChallenge) {
   EXPECT_FALSE(sender->handle_challenge(kReceiverAddress, challenge));
-  receiver.emplace(key, kReceiverAddress);
+  receiver.emplace(std::vector{key}, kReceiverAddress);
   DatagramTrailer next = request_challenge();
   for (std::uint8_t& byte : MutableByteView(reinterpret_cast<std::uint8_t*>(&next) + 3, 37)) {
     byte ^= 1U;
@@ -169,7 +168,7 @@ TEST_F(DatagramSessionTest, NoKeystreamRepeatsAmongRestartsRecordedChallengesAnd
       }
     });
     for (int step = 0; step < 1000; ++step) {
-      if (random() % 20 == 0) receiver.emplace(key, kReceiverAddress);
+      if (random() % 20 == 0) receiver.emplace(std::vector{key}, kReceiverAddress);
       if (random() % 10 == 0) challenges.push_back(request_challenge());
       if (random() % 50 == 0) {
         for (int count = 0; count < 4; ++count) sender->expire_sessions();

@@ -24,7 +24,7 @@ class HangNotifierTest : public testing::Test {
     if (child != 0) return child;
     const rlimit no_core_dump{};
     setrlimit(RLIMIT_CORE, &no_core_dump);
-    DatagramPort port(sockets_, /*key=*/nullptr);
+    DatagramPort port(sockets_, /*keys=*/nullptr);
     HangNotifier notifier(port);
     notifier.set_notices(
         {{get_local_address(sockets_.listener), encode_to_bytes(std::uint8_t{1})}});

@@ -3,7 +3,6 @@
 #include <openssl/core_names.h>
 #include <openssl/evp.h>
 
-#include <fstream>
 #include <numeric>
 #include <random>
 
@@ -115,19 +114,17 @@ TEST_F(LinkFormatTest, DecryptsInAnyOrderAroundAKeyUpdate) {
 }
 
 TEST_F(LinkFormatTest, ChallengesAndDatagramsEqualTheReference) {
-  const std::string path = testing::TempDir() + "key-" + std::to_string(generate_random_id());
-  ClusterKey::generate_file(path);
-  std::ofstream(path) << "000102030405060708090a0b0c0d0e0f101112131415161718191a1b1c1d1e1f";
-  const ClusterKey key = ClusterKey::read_file(path);
-  std::filesystem::remove(path);
+  const ClusterKey key =
+      *ClusterKey::parse_text("000102030405060708090a0b0c0d0e0f101112131415161718191a1b1c1d1e1f");
   const SocketAddress from{0xc000'0201, 7000};
   const SocketAddress to{0xc000'0202, 7001};
   const Bytes addresses{1, 2, 0, 0xc0, 0x58, 0x1b, 2, 2, 0, 0xc0, 0x59, 0x1b};
   const std::uint8_t key_id = compute_reference_hash(secret, Bytes{4}, 16)[0];
 
   DatagramEncryptor sender(key, from);
-  const SessionId id = load_unaligned<DatagramTrailer>(&sender.make_probe(to)[1]).session;
-  const SessionDatagram challenge = DatagramDecryptor(key, to).make_challenge(from, id);
+  const auto probe = load_unaligned<DatagramTrailer>(&sender.make_probe(to)[1]);
+  const SessionId id = probe.session;
+  const SessionDatagram challenge = DatagramDecryptor({key}, to).make_challenges(from, probe).at(0);
   const ByteView challenge_value = ByteView(challenge).subspan(17, 8);
   const Bytes parameters = join_bytes({addresses, id, challenge_value});
   EXPECT_EQ(join_bytes({challenge}),

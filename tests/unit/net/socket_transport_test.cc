@@ -405,10 +405,10 @@ class ClusterKeyTest : public SocketTransportTest {
   }
   ~ClusterKeyTest() override { std::filesystem::remove(path); }
 
-  ClusterKey generate_key() const {
+  KeyRing generate_key() const {
     std::filesystem::remove(path);
-    ClusterKey::generate_file(path);
-    return ClusterKey::read_file(path);
+    generate_key_file(path);
+    return read_key_file(path);
   }
 
   // Expects that the receiver has got nothing before a message and a datagram that are valid.
@@ -424,11 +424,11 @@ class ClusterKeyTest : public SocketTransportTest {
   }
 
   std::filesystem::path path = testing::TempDir() + "key-" + std::to_string(generate_random_id());
-  ClusterKey key = generate_key();
+  KeyRing key = generate_key();
 };
 
 TEST_F(ClusterKeyTest, RefusesAPeerWithNoKeyOrAnotherKey) {
-  for (const auto& other_key : {std::optional<ClusterKey>(), std::optional(generate_key())}) {
+  for (const auto& other_key : {std::optional<KeyRing>(), std::optional(generate_key())}) {
     sender.transport.emplace(kLoopback, false, other_key);
     sender.disconnected.clear();
     sender.transport->send_encoded_datagram(receiver.transport->get_id().address,
@@ -437,6 +437,115 @@ TEST_F(ClusterKeyTest, RefusesAPeerWithNoKeyOrAnotherKey) {
     ASSERT_TRUE(run_until([&] { return !sender.disconnected.empty(); }));
   }
   expect_nothing_received();
+}
+
+class KeyRotationTest : public ClusterKeyTest {
+ protected:
+  // Returns the rings after each of the three steps.
+  std::array<KeyRing, 3> plan_rotation(bool has_equal_ids) const {
+    std::array steps{key, key, key};
+    do {
+      steps[0].next = ClusterKey::generate();
+    } while ((steps[0].next->get_id() == key.active.get_id()) != has_equal_ids);
+    (steps[1] = steps[0]).activate_next_key();
+    (steps[2] = steps[1]).retire_previous_key();
+    return steps;
+  }
+
+  static void send_both_kinds(RecordingNode& from, const RecordingNode& to) {
+    from.transport->send_message(to.transport->get_id(), make_payload("message"));
+    from.transport->send_encoded_datagram(to.transport->get_id().address,
+                                          std::vector<std::uint8_t>(99, 2));
+  }
+
+  void exchange_both_kinds() {
+    const std::size_t expected_count = sender.messages.size() + 1;
+    for (const auto& [from, to] : {std::pair(&sender, &receiver), std::pair(&receiver, &sender)}) {
+      send_both_kinds(*from, *to);
+      ASSERT_TRUE(run_until([&, node = to] {
+        return node->messages.size() == expected_count &&
+               node->datagram_sizes.size() == expected_count;
+      }));
+    }
+  }
+};
+
+TEST_F(KeyRotationTest, LosesNothingAndKeepsTheConnectionInAnyOrder) {
+  exchange_both_kinds();
+  for (int round = 0; round < 16; ++round) {
+    const std::array steps = plan_rotation(/*has_equal_ids=*/round >= 8);
+    for (int step = 0; step < 3; ++step) {
+      const int first_index = round >> step & 1;
+      for (const int index : {first_index, 1 - first_index}) {
+        (index == 0 ? sender : receiver).transport->set_keys(steps[step]);
+        exchange_both_kinds();
+      }
+    }
+    key = steps[2];
+  }
+  EXPECT_TRUE(sender.disconnected.empty() && receiver.disconnected.empty());
+}
+
+TEST_F(KeyRotationTest, RetirementEndsTheOpenConnectionAndSessionOfTheOldKey) {
+  for (const bool has_equal_ids : {false, true}) {
+    exchange_both_kinds();
+    const KeyRing retired = plan_rotation(has_equal_ids)[2];
+    send_both_kinds(sender, receiver);  // They wait in the receiver's sockets.
+    sender.transport->flush();
+    receiver.transport->set_keys(retired);
+    receiver.messages.clear();
+    receiver.datagram_types.clear();
+    for (const std::size_t disconnect_count : {1, 2}) {  // The open connection, and a new one.
+      send_both_kinds(sender, receiver);
+      ASSERT_TRUE(run_until([&] { return sender.disconnected.size() >= disconnect_count; }));
+    }
+    key = retired;
+    expect_nothing_received();
+    for (RecordingNode* node : {&sender, &receiver}) {
+      node->messages.clear();
+      node->datagram_sizes.clear();
+      node->disconnected.clear();
+    }
+  }
+}
+
+TEST_F(KeyRotationTest, AProofHoldsOnlyOnceAndOnItsOwnConnection) {
+  const KeyRing ring = plan_rotation(/*has_equal_ids=*/false)[1];
+  const KeyFingerprint old_key = key.active.get_fingerprint();
+  const ChangeLinkKey change = *LinkKeys(old_key, {{1}, {2}}).change_output_key(ring.active);
+  EXPECT_THROW(LinkKeys(old_key, {{2}, {3}}).change_input_key(change, ring), DecodeError);
+  EXPECT_THROW(LinkKeys(old_key, {{1}, {2}}).change_input_key(change, ring), DecodeError);
+  LinkKeys peer(old_key, {{2}, {1}});
+  EXPECT_THROW(peer.change_input_key(change, key), DecodeError);
+  EXPECT_EQ(peer.get_input_key(), old_key);
+  peer.change_input_key(change, ring);
+  EXPECT_EQ(peer.get_input_key(), ring.active.get_fingerprint());
+  EXPECT_THROW(peer.change_input_key(change, ring), DecodeError);
+}
+
+TEST_F(KeyRotationTest, TheFileKeepsEachRingItsModeAndTheFirstFingerprint) {
+  const KeyRing first = key;
+  std::filesystem::permissions(path, std::filesystem::perms{0640});
+  for (int round = 0; round < 40; ++round) {
+    for (const KeyRing& ring : plan_rotation(/*has_equal_ids=*/false)) {
+      replace_key_file(path, ring);
+      ASSERT_EQ(read_key_file(path), ring);
+      EXPECT_TRUE(ring.follows_ring(key) && ring.follows_ring(first));
+      EXPECT_EQ(first.follows_ring(ring), ring.retired.empty());
+      EXPECT_EQ(ring.get_first_fingerprint(), first.active.get_fingerprint());
+      key = ring;
+    }
+  }
+  EXPECT_EQ(std::filesystem::status(path).permissions(), std::filesystem::perms{0640});
+  EXPECT_FALSE(KeyRing{ClusterKey::generate()}.follows_ring(key));
+  const std::string other = ClusterKey::generate().format_text();
+  std::ofstream(path) << "\xef\xbb\xbf" << other << "\r\n\r\nnext " << first.active.format_text()
+                      << " \r\n";
+  EXPECT_EQ(read_key_file(path).next, first.active);
+  for (const char* rest : {"next", "next 12", "retired x", "retired 1 other 2"}) {
+    std::ofstream(path) << other << "\n" << rest;
+    EXPECT_THROW(read_key_file(path), InputError) << rest;
+  }
 }
 
 TEST_F(ClusterKeyTest, DeliversTheDatagramsThatWaitedForTheChallengeInOrder) {
@@ -567,13 +676,13 @@ TEST_F(ClusterKeyTest, RefusesAnExposedAddressWithoutAKey) {
 }
 
 TEST_F(ClusterKeyTest, RefusesAKeyFileThatIsShortOrReadableByOthersOrExists) {
-  EXPECT_THROW(ClusterKey::generate_file(path), InputError);
+  EXPECT_THROW(generate_key_file(path), InputError);
   std::filesystem::permissions(path, std::filesystem::perms::others_read,
                                std::filesystem::perm_options::add);
-  EXPECT_THROW(ClusterKey::read_file(path), InputError);
+  EXPECT_THROW(read_key_file(path), InputError);
   generate_key();
   std::ofstream(path) << "0123\n";
-  EXPECT_THROW(ClusterKey::read_file(path), InputError);
+  EXPECT_THROW(read_key_file(path), InputError);
 }
 
 }  // namespace

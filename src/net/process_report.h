@@ -1,0 +1,59 @@
+// Every SocketTransport describes its process on request, and names its peers. A client can thus
+// find all processes of a cluster, also those that the controller does not know.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "base/monotonic_time.h"
+#include "base/node_id.h"
+#include "net/key_ring.h"
+
+namespace chainkeeper {
+
+// A connection to this incarnation reaches whichever process has the address.
+inline constexpr std::uint64_t kAnyIncarnation = ~std::uint64_t{0};
+
+// A peer is listed for at least this long after its last input.
+inline constexpr Duration kPeerListDuration = 60s;
+
+struct RequestProcessReport {
+  static constexpr std::uint8_t kType = 254;
+};
+
+struct ProcessReport {
+  static constexpr std::uint8_t kType = 255;
+
+  SocketAddress get_address() const {
+    return addresses.empty() ? SocketAddress{} : *addresses.begin();
+  }
+
+  std::uint64_t process_id = 0;  // Random, and equal for all its transports.
+  std::string command;           // Such as "collector".
+  std::uint32_t pid = 0;
+  std::uint64_t key_file_id = 0;  // See KeyFileLocation.
+  std::optional<KeyFingerprint> active_key;
+  std::set<KeyFingerprint> accepted_keys;
+  bool has_previous_key = false;
+  std::set<SocketAddress> addresses;  // Of all its transports. Some may have no running loop.
+  std::set<SocketAddress> peers;      // Of the one that answers.
+};
+
+// Lists `address` in this process's reports while the object exists.
+class ReportedAddress {
+ public:
+  explicit ReportedAddress(const SocketAddress& address);
+  ReportedAddress(const ReportedAddress&) = delete;
+  ReportedAddress& operator=(const ReportedAddress&) = delete;
+  ~ReportedAddress();
+
+ private:
+  SocketAddress address_;
+};
+
+// `keys` may be null.
+ProcessReport make_process_report(const KeyRing* keys, std::set<SocketAddress> peers);
+
+}  // namespace chainkeeper

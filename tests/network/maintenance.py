@@ -1,0 +1,50 @@
+"""Changes the key or the version of a cluster on five hosts, under traffic and RADIUS.
+
+Exit status: 0, 1 for a violation, or 77 without the permission to create namespaces.
+"""
+
+import argparse
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from ..blackbox.chain import ONE_SEGMENT, Chain
+from ..blackbox.fixture import PROGRAM
+from .hosts import Hosts
+from .key_rotation import cut_off_old_key, rotate_key, rotate_key_with_crashes
+from .maintenance_client import MaintenanceClient
+from .topology import EXIT_SKIPPED, SANDBOX_COMMAND, can_create_sandbox
+
+CASES = {case.__name__: case for case in (rotate_key, rotate_key_with_crashes, cut_off_old_key)}
+
+
+def run_case(name: str) -> None:
+    directory = Path(tempfile.mkdtemp(prefix="chainkeeper-maintenance-"))
+    print(f"After a failure, the logs are in {directory}", flush=True)
+    hosts = Hosts(Path(PROGRAM), directory, Chain(segments=ONE_SEGMENT))
+    hosts.start_cluster()
+    client = MaintenanceClient(hosts)
+    with client.run_traffic():
+        CASES[name](hosts, client)
+    client.check_record()
+    shutil.rmtree(directory)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("case", choices=CASES)
+    name = parser.parse_args().case
+    if os.getpid() == 1:
+        run_case(name)
+        return 0
+    if not can_create_sandbox():
+        return EXIT_SKIPPED
+    return subprocess.call([*SANDBOX_COMMAND, sys.executable, "-m", "tests.network.maintenance",
+                            name])
+
+
+if __name__ == "__main__":
+    sys.exit(main())
