@@ -1,6 +1,7 @@
 // What a function can do while it handles a packet, a timer or a command.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <stdexcept>
 #include <string_view>
@@ -14,6 +15,11 @@
 #include "chainkeeper/time.h"
 
 namespace chainkeeper {
+
+// Port `p` of a range that starts at a multiple of kPortBitmapBits is bit `p % 64` of word
+// `p % kPortBitmapBits / 64`.
+inline constexpr std::size_t kPortBitmapBits = 512;
+using PortBitmap = std::array<std::uint64_t, kPortBitmapBits / 64>;
 
 // Nothing that a function does is visible outside the cluster until its state changes are on a
 // majority of replicas. A method that is called where it is not allowed throws std::logic_error.
@@ -129,6 +135,12 @@ class Context {
   // overload, the subscribers with the highest cost are shed first. Compute it from counts of work,
   // never from a clock. Calls add up, to at most 1 s. It has no effect in capture time.
   virtual void report_cost(Duration /*cost*/) {}
+
+  // For the chain's first function, and an inbound IPv4 packet: declares that it now drops each
+  // packet with this protocol and local address whose local port is in the same range, and not in
+  // `open_ports`. Under overload the edge then discards such packets itself. Only the first call
+  // counts. It has no effect in capture time.
+  virtual void report_open_ports(const PortBitmap& /*open_ports*/) {}
 
  protected:
   enum class Delivery : std::uint8_t { kCall, kPost, kDefer };

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -25,7 +26,8 @@ struct HarnessResult {
   std::string drop_reason;
   std::vector<std::uint8_t> bytes;  // The rewritten packet if is_forwarded.
   std::vector<GeneratedPacket> generated_packets;
-  bool was_payload_omitted = false;  // After Context::waive_payload in an earlier batch.
+  bool was_payload_omitted = false;      // After Context::waive_payload in an earlier batch.
+  std::optional<PortBitmap> open_ports;  // From Context::report_open_ports.
 };
 
 struct HarnessInput {

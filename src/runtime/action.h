@@ -25,14 +25,15 @@ enum class ActionKind : std::uint8_t {
   kTranslateToIpv4,  // code: the prefix length. address, port: the public ones, or 0 without any.
   kAddressPart,      // These two are as in Ipv6ActionCodec.
   kTranslateToIpv6,
-  kReportCost,     // address: nanoseconds.
-  kLimitSession,   // code: the SessionEffect.
-  kAcceptCommand,  // The function is the receiver of the command.
-  kResume,         // Of the parser stage: the record has a Resumption.
-  kReenter,        // Of the chain's first function. address: the partition of the second pass.
-  kIcmpError,      // code: the ICMP type. port: the ICMP code. address: the source.
-  kEmit,           // code: the Direction. address, port: offset and size in the emitted bytes.
-  kWaivePayload,   // address: the lifetime in milliseconds.
+  kReportCost,       // address: nanoseconds.
+  kReportOpenPorts,  // address, port: offset and size of a PortBitmap in the emitted bytes.
+  kLimitSession,     // code: the SessionEffect.
+  kAcceptCommand,    // The function is the receiver of the command.
+  kResume,           // Of the parser stage: the record has a Resumption.
+  kReenter,          // Of the chain's first function. address: the partition of the second pass.
+  kIcmpError,        // code: the ICMP type. port: the ICMP code. address: the source.
+  kEmit,             // code: the Direction. address, port: offset and size in the emitted bytes.
+  kWaivePayload,     // address: the lifetime in milliseconds.
   // The function needed the payload that the edge omitted. address: the mask of the earlier
   // functions, which merge_actions sets.
   kRefuseOmission,
@@ -40,6 +41,10 @@ enum class ActionKind : std::uint8_t {
 
 constexpr bool is_family_action(ActionKind kind) {
   return kind >= ActionKind::kTranslateToIpv4 && kind <= ActionKind::kTranslateToIpv6;
+}
+
+constexpr bool has_emitted_bytes(ActionKind kind) {
+  return kind == ActionKind::kEmit || kind == ActionKind::kReportOpenPorts;
 }
 
 struct Action {
@@ -82,10 +87,10 @@ inline constexpr std::size_t kMaxEmittedBytes = 1500;
 // The bound on the emitted packets and ICMP errors of one callback.
 inline constexpr std::size_t kMaxGeneratedPacketCount = 128;
 // A callback has at most four kAddressPart actions, and one of each other kind.
-inline constexpr std::size_t kMaxCallbackActionCount = kMaxGeneratedPacketCount + 19;
+inline constexpr std::size_t kMaxCallbackActionCount = kMaxGeneratedPacketCount + 20;
 // The bound on the actions and emitted packets of one function for one record, in both phases.
 inline constexpr std::size_t kMaxRecordActionBytes =
-    2 * (kMaxCallbackActionCount * sizeof(Action) + kMaxEmittedBytes);
+    2 * (kMaxCallbackActionCount * sizeof(Action) + kMaxEmittedBytes + sizeof(PortBitmap));
 
 std::string_view get_stage_name(const ChainConfig& config, std::size_t stage);
 

@@ -214,6 +214,13 @@ void CallbackContext::report_cost(Duration cost) {
   set_action(ActionKind::kReportCost, cost.count(), 0);
 }
 
+void CallbackContext::report_open_ports(const PortBitmap& open_ports) {
+  require_first_translation("report_open_ports", Direction::kInbound);
+  if (!position_.has_live_clock || find_action(ActionKind::kReportOpenPorts) != nullptr) return;
+  set_action(ActionKind::kReportOpenPorts, output_.emitted_bytes.size(), sizeof(open_ports));
+  output_.emitted_bytes.write_bytes(get_bytes(open_ports));
+}
+
 void CallbackContext::refuse_omission() {
   drop_packet(kPayloadOmittedReason, DropState::kRefused);
   add_action(ActionKind::kRefuseOmission, 0, 0, 0);

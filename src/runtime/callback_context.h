@@ -116,6 +116,7 @@ class CallbackContext final : public Context {
   void emit_packet(Direction direction, ByteView ip_packet) override;
   void waive_payload(Duration lifetime) override;
   void report_cost(Duration cost) override;
+  void report_open_ports(const PortBitmap& open_ports) override;
 
  private:
   // What the current callback has done. It is small, since each callback clears it.

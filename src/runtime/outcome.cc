@@ -33,10 +33,10 @@ void validate_actions(ActionList actions, std::size_t record_count) {
   for (std::size_t index = 0; index < actions.size(); ++index) {
     const Action action = actions[index];
     if (action.record_index != previous_index) record_byte_count = 0;
-    record_byte_count += sizeof(Action) + (action.kind == ActionKind::kEmit ? action.port : 0);
+    record_byte_count += sizeof(Action) + (has_emitted_bytes(action.kind) ? action.port : 0);
     if (action.record_index < previous_index || action.record_index >= record_count ||
         record_byte_count > kMaxRecordActionBytes ||
-        (action.kind == ActionKind::kEmit &&
+        (has_emitted_bytes(action.kind) &&
          std::size_t{action.address} + action.port > actions.emitted_bytes.size())) [[unlikely]] {
       throw DecodeError(fmt::format("action {} for record {} of {} is invalid", index,
                                     action.record_index, record_count));
@@ -80,7 +80,7 @@ std::size_t merge_actions(std::span<const ActionList> stages, std::size_t first_
           action.address = get_function_mask(stages.first(cursor.stage));
         }
         writer.write(action);
-        if (action.kind == ActionKind::kEmit) [[unlikely]] {
+        if (has_emitted_bytes(action.kind)) [[unlikely]] {
           writer.write_bytes(actions.emitted_bytes.subspan(action.address, action.port));
         }
         cursor = make_cursor(cursor.stage, cursor.action_index + 1);
@@ -105,7 +105,7 @@ ByteView MergedActions::visit_actions(Visitor visit) const {
     if (action.record_index != record_index_) break;
     rest = rest.subspan(sizeof(Action));
     const std::size_t byte_count =
-        action.kind == ActionKind::kEmit ? std::min<std::size_t>(action.port, rest.size()) : 0;
+        has_emitted_bytes(action.kind) ? std::min<std::size_t>(action.port, rest.size()) : 0;
     visit(action, rest.first(byte_count));
     rest = rest.subspan(byte_count);
   }
@@ -156,6 +156,8 @@ void MergedActions::apply_next(MutableByteView body, Outcome& outcome, ByteWrite
       write_generated_packet(action, emitted_packet, outcome, body, generated);
     } else if (action.kind == ActionKind::kReportCost) [[unlikely]] {
       outcome.reported_cost += Duration{action.address};
+    } else if (action.kind == ActionKind::kReportOpenPorts) [[unlikely]] {
+      if (emitted_packet.size() == sizeof(PortBitmap)) outcome.open_ports = emitted_packet.data();
     } else if (action.kind == ActionKind::kLimitSession) [[unlikely]] {
       outcome.session_effect = static_cast<SessionEffect>(action.code);
     } else if (action.kind == ActionKind::kResume) [[unlikely]] {

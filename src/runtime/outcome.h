@@ -50,6 +50,8 @@ struct Outcome {
   std::uint32_t reentry_partition = UINT32_MAX;
   WaitCode wait = 0;         // Of the stamped record.
   Duration reported_cost{};  // The sum for all functions; see Context::report_cost.
+  // An unaligned PortBitmap, valid like the views; see Context::report_open_ports.
+  const std::uint8_t* open_ports = nullptr;
 };
 
 // The fixed-size fields of an Outcome, without padding.

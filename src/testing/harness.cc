@@ -220,6 +220,8 @@ class Harness::Implementation {
   HarnessResult make_result(const Outcome& outcome) const {
     HarnessResult result{.is_forwarded = outcome.verdict == Verdict::kForward,
                          .bytes = {outcome.packet.begin(), outcome.packet.end()}};
+    if (outcome.open_ports != nullptr)
+      result.open_ports = load_unaligned<PortBitmap>(outcome.open_ports);
     if (!result.is_forwarded) {
       result.drop_function = get_stage_name(chain.config, outcome.drop_stage);
       result.drop_reason = get_drop_reason_name(

@@ -1,11 +1,11 @@
 // Allocates 16-bit indexes, such as ports, from sparse replicated bitmaps.
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <optional>
 #include <string_view>
 
+#include "chainkeeper/context.h"
 #include "chainkeeper/table.h"
 
 namespace chainkeeper::nat {
@@ -29,20 +29,26 @@ class IndexAllocator {
   // Requires that `index` is allocated.
   void release_index(IndexSpace space, std::uint16_t index);
 
+  // Returns the allocated indexes in the range of `index`.
+  PortBitmap get_bitmap(IndexSpace space, std::uint16_t index) const {
+    const Bitmap* bitmap = bitmaps_.peek(make_key(space, index));
+    return bitmap != nullptr ? *bitmap : Bitmap{};
+  }
+
   void prefetch_index(IndexSpace space, std::uint16_t index) {
     bitmaps_.prefetch(make_key(space, index));
   }
 
  private:
   static constexpr std::uint32_t kWordBits = 64;
-  static constexpr std::uint32_t kBitmapBits = 512;
+  static constexpr std::uint32_t kBitmapBits = kPortBitmapBits;
 
   struct BitmapKey {
     std::uint32_t address = 0;
     std::uint16_t protocol = 0;
     std::uint16_t bitmap_index = 0;
   };
-  using Bitmap = std::array<std::uint64_t, kBitmapBits / kWordBits>;
+  using Bitmap = PortBitmap;
 
   static BitmapKey make_key(IndexSpace space, std::uint32_t index) {
     return {space.address, space.protocol, static_cast<std::uint16_t>(index / kBitmapBits)};

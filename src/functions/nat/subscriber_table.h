@@ -37,6 +37,11 @@ class SubscriberTable {
 
   void release_port(const TransportAddress& public_end, Context& context);
 
+  // Returns the ports with a mapping in the range of the local port of the inbound `flow`.
+  PortBitmap get_mapped_ports(const FlowKey& flow) const {
+    return ports_.get_bitmap({flow.local_address.to_ipv4(), flow.protocol}, flow.local_port);
+  }
+
   std::vector<PortBlock> list_blocks(std::uint32_t subscriber_address) const;
 
   // As in Function. They count only the active blocks.

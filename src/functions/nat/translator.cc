@@ -91,6 +91,8 @@ void Translator::drop_packet(const Packet& packet, DropReason reason, Context& c
   if (reason == DropReason::kPrivateDestination && has_listed_local_end(packet)) return;
   const bool is_unreachable = reason == DropReason::kNoMapping && !packet.is_outbound();
   context.drop(reason, is_unreachable ? DropState::kUnreachable : DropState::kRefused);
+  if (is_unreachable && packet.has_ports)
+    context.report_open_ports(subscribers_.get_mapped_ports(packet.flow));
   if (Translation::from_drop(reason).is_refused_at_limit()) {
     refusal_reporter_.report_refusal(
         packet, get_host_key(aliases_.get_subscriber_id(packet.flow.local_address.to_ipv4())),

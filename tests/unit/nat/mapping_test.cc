@@ -262,5 +262,26 @@ TEST_F(NatTest, ListsMappingsFlowsAndBlocksInTheState) {
                    {{"used_blocks", 1}, {"total_blocks", 1}, {"drained", false}})));
 }
 
+// An overloaded edge discards packets by these reports.
+TEST_F(NatTest, DropForAnUnmappedPortReportsExactlyTheMappedPortsOfItsRange) {
+  harness_->use_live_clock();
+  std::vector<Endpoint> public_ends;
+  for (std::uint16_t port = 5000; port < 5100; ++port)
+    public_ends.push_back(open_flow(kUdp, replace_port(kClient, port)));
+  PortBitmap expected{};
+  for (const Endpoint& end : public_ends)
+    expected[end.port % kPortBitmapBits / 64] |= std::uint64_t{1} << end.port % 64U;
+  const std::size_t first_port = public_ends[0].port / kPortBitmapBits * kPortBitmapBits;
+
+  for (std::size_t port = first_port; port < first_port + kPortBitmapBits; ++port) {
+    const Endpoint end = replace_port(public_ends[0], port);
+    const HarnessResult result =
+        send_inbound(build_message(Direction::kInbound, kUdp, end, kOtherServer));
+    EXPECT_EQ(result.open_ports, result.is_forwarded ? std::nullopt : std::optional(expected));
+    EXPECT_EQ(send_inbound(build_message(Direction::kInbound, kTcp, end, kOtherServer)).open_ports,
+              PortBitmap{});
+  }
+}
+
 }  // namespace
 }  // namespace chainkeeper::nat_test
