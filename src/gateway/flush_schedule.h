@@ -12,6 +12,8 @@ namespace chainkeeper {
 // Decides when the records of each partition leave. A batch costs the cluster as much as a hundred
 // packets, so under a steady load the flushes are as far apart as the latency target allows: by
 // that target less twice the partition's round trip. After a pause, a few need not wait for that.
+// A small frame delays the next by only its part of that spacing, so packets wait only at a rate at
+// which the wait collects a large frame.
 //
 // Two flushes are always at least one interval apart. A small frame also waits for the outcomes of
 // the previous one, as in Nagle's algorithm (RFC 896). See journal/gateway-light-load.md.
@@ -68,8 +70,9 @@ class FlushSchedule {
       }
       const Duration spacing =
           std::max(latency_target_ - 2 * frame.round_trip_time, Duration::zero());
-      frame.paced_time =
-          std::max(frame.paced_time, now - (kMaxUnpacedFlushCount - 1) * spacing) + spacing;
+      frame.paced_time = std::max(frame.paced_time, now - (kMaxUnpacedFlushCount - 1) * spacing) +
+                         spacing * std::min(frame.record_count, kMinLargeFrameRecordCount) /
+                             kMinLargeFrameRecordCount;
       frame.previous_flush_time = now;
       frame.record_count = 0;
       return true;

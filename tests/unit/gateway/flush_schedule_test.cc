@@ -41,8 +41,8 @@ class FlushScheduleTest : public testing::Test {
     if (schedule_.add_outcome(partition)) schedule_.end_sample(partition, kStart + offset);
   }
 
-  // Partition 1 gets a record every 10 us for 1 s. Returns the last spacing of its flushes.
-  Duration run_steady_load(Duration round_trip_time) {
+  // Partition 1 gets a record every `interval` for 1 s. Returns the last spacing of its flushes.
+  Duration run_steady_load(Duration round_trip_time, Duration interval = 10us) {
     std::deque<Duration> outcome_times;
     std::vector<Duration> flush_times;
     for (const Duration end = offset_ + 1s; offset_ < end || !outcome_times.empty();
@@ -50,7 +50,7 @@ class FlushScheduleTest : public testing::Test {
       for (; !outcome_times.empty() && outcome_times.front() <= offset_; outcome_times.pop_front())
         receive_outcome(1, offset_);
       if (offset_ >= end) continue;
-      add_records(1, 1);
+      if (offset_ % interval == 0s) add_records(1, 1);
       if (flush_at(offset_).empty()) continue;
       outcome_times.resize(in_flight_counts_[1], offset_ + round_trip_time);
       flush_times.push_back(offset_);
@@ -107,6 +107,12 @@ TEST_F(FlushScheduleTest, SteadyLoadUsesWhatTheRoundTripLeavesOfTheLatencyTarget
   EXPECT_THAT(run_steady_load(/*round_trip_time=*/2ms), is_near(1ms));
   EXPECT_THAT(run_steady_load(/*round_trip_time=*/20ms), is_near(500us));
   EXPECT_THAT(run_steady_load(/*round_trip_time=*/1ms), is_near(3ms));
+}
+
+TEST_F(FlushScheduleTest, PacketsWaitOnlyAtARateThatFillsALargeFrame) {
+  EXPECT_EQ(run_steady_load(/*round_trip_time=*/300us, /*interval=*/1ms), 1ms);
+  EXPECT_LE(run_steady_load(/*round_trip_time=*/300us, /*interval=*/200us), 600us);
+  EXPECT_GE(run_steady_load(/*round_trip_time=*/300us, /*interval=*/100us), 4ms);
 }
 
 TEST_F(FlushScheduleTest, ExchangeAfterAPauseIsNotPaced) {
