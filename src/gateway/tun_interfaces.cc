@@ -43,7 +43,8 @@ constexpr unsigned kUdpOffloads = 0x20 | 0x40;
 struct TunDevice {
   FileDescriptor queue;  // Closed if the thread does not read the device.
   // Without a steering program it is detached, because a write to an attached queue then moves the
-  // flow's replies there, which can reorder them. Otherwise it is a duplicate of `queue`.
+  // flow's replies there, which can reorder them. The kernel applies no receive packet steering
+  // (RPS) to a detached queue. With that program it is a duplicate of `queue`.
   FileDescriptor send_queue;
   std::shared_ptr<ArrivalLog> arrival_log;  // Of the whole device.
   ArrivalLog::Cursor cursor = 0;
@@ -99,7 +100,7 @@ std::vector<TunDevice> attach_queues(const std::string& name, std::size_t thread
   const bool has_other_process = is_link_detected(name);
   std::vector<TunDevice> devices(thread_count);
   devices.front().queue = attach_queue(name);
-  if (thread_count == 1 || !steer_by_addresses(devices.front().queue)) {
+  if (!steer_by_addresses(devices.front().queue)) {
     if (thread_count > 1) spdlog::warn("one thread reads {}, because more need CAP_BPF", name);
     for (TunDevice& device : devices) {
       device.send_queue = attach_queue(name);
