@@ -33,14 +33,14 @@ void CreditWindow::measure_delivery(MonotonicTime now) {
   const Duration delay = now - send_time;
   if (delay <= 0s) return;
   if (unloaded_delay_ == 0s || delay < unloaded_delay_) unloaded_delay_ = delay;
+  const double sample =
+      to_seconds(sent_.delivered_cost - retired_.delivered_cost) / to_seconds(delay);
   if (drain_.round_count > 0) {
-    continue_drain(send_time, now);
+    continue_drain(send_time, sample, now);
   } else if (send_time >= rate_period_start_ + kRecentPeriod) {
     rate_period_start_ = now;
     delivery_rates_ = {0, delivery_rates_[0]};
   }
-  const double sample =
-      to_seconds(sent_.delivered_cost - retired_.delivered_cost) / to_seconds(delay);
   delivery_rate_ += (sample - delivery_rate_) / kRateWeight;
   delivery_rates_[0] = std::max(delivery_rates_[0], delivery_rate_);
   const double rate = std::ranges::max(delivery_rates_);
@@ -55,10 +55,11 @@ void CreditWindow::measure_delivery(MonotonicTime now) {
   // No other edge's queue causes an overdue frame, so its drain need not wait for theirs.
   if (is_due ||
       (delay > kOverdueFactor * get_horizon() && now - drain_.round_start >= kBurstDuration))
-    drain_ = {second, /*round_count=*/1, now, delay};
+    drain_ = {second, /*round_count=*/1, now, delay, sample};
 }
 
-void CreditWindow::continue_drain(MonotonicTime send_time, MonotonicTime now) {
+void CreditWindow::continue_drain(MonotonicTime send_time, double rate, MonotonicTime now) {
+  drain_.max_rate = std::max(drain_.max_rate, rate);
   drain_.min_delay = std::min(drain_.min_delay, now - send_time);
   if (send_time < drain_.round_start) return;
   drain_.round_start = now;
@@ -66,13 +67,16 @@ void CreditWindow::continue_drain(MonotonicTime send_time, MonotonicTime now) {
   if (drain_.min_delay > get_horizon() * 3 / 4) {
     if (++drain_.round_count <= kMaxDrainRoundCount) return;
     unloaded_delay_ = drain_.min_delay;
+    // The cause may be a slow partition, which the earlier rates would flood for the new horizon.
+    delivery_rate_ = std::min(delivery_rate_, drain_.max_rate);
+    delivery_rates_ = {drain_.max_rate};
   }
   drain_.round_count = 0;
   rate_period_start_ = now;
 }
 
 void CreditWindow::poll(MonotonicTime oldest_send_time, bool has_waiting_packets,
-                        MonotonicTime now) {
+                        bool is_overloaded, MonotonicTime now) {
   const Duration elapsed = now - std::exchange(now_, now);
   if (retired_send_time_) measure_delivery(now);
   if (now - load_time_ >= kLoadUpdateInterval) update_loads();
@@ -93,7 +97,7 @@ void CreditWindow::poll(MonotonicTime oldest_send_time, bool has_waiting_packets
     paced_limit_ = Duration::max();
   }
   if (is_enforced()) return;
-  free_limit_ = now - credit_time_ >= kBurstDuration
+  free_limit_ = now - credit_time_ >= (is_overloaded ? kOverloadDuration : kBurstDuration)
                     ? Duration::min()
                     : std::max(retired_.charged_cost + 2 * get_size(), surge_limit_);
 }

@@ -16,8 +16,8 @@ constexpr Duration get_base_cost(std::size_t byte_count) { return 1us + Duration
 // nor overtaken, so any further backlog must wait at the edge.
 //
 // A stall at the usual load is best drained in the order of arrival. So the window is *enforced*
-// only once it is full while the load surges, or has been full for kBurstDuration. That decides
-// where packets wait, and never whether they are dropped.
+// only once it is full while the load surges, or has been full for kBurstDuration; in an overload,
+// for kOverloadDuration. That decides where packets wait, and never whether they are dropped.
 class CreditWindow {
  public:
   // The totals when a frame was closed.
@@ -48,6 +48,7 @@ class CreditWindow {
   Duration get_mean_reported_cost() const { return mean_reported_cost_; }
 
   Mark get_mark() const { return sent_; }
+  Duration get_in_flight_base_cost() const { return sent_.base_cost - retired_.base_cost; }
   // Call it for each outcome.
   void add_reported_cost(Duration cost) {
     sent_.delivered_cost += cost;
@@ -58,7 +59,8 @@ class CreditWindow {
   void retire_frame(const Mark& mark, MonotonicTime send_time, Time stamp_time);
 
   // `oldest_send_time` is that of the first frame that is not retired, or `now`.
-  void poll(MonotonicTime oldest_send_time, bool has_waiting_packets, MonotonicTime now);
+  void poll(MonotonicTime oldest_send_time, bool has_waiting_packets, bool is_overloaded,
+            MonotonicTime now);
   // Without a frame in flight or a waiting packet, no other poll is needed.
   bool is_poll_due(MonotonicTime now) const {
     return retired_send_time_ || now - now_ >= kMaxIdlePollInterval;
@@ -73,6 +75,7 @@ class CreditWindow {
   static constexpr Duration kMinSize = 250us;
   static constexpr Duration kMaxIdlePollInterval = 10ms;
   static constexpr Duration kBurstDuration = 1s;
+  static constexpr Duration kOverloadDuration = 250ms;
   // The load surges if its mean over kRecentPeriod exceeds that over kUsualPeriod by
   // kSurgeFactor.
   static constexpr Duration kRecentPeriod = 100ms;
@@ -94,13 +97,14 @@ class CreditWindow {
     int round_count = 0;      // 0 unless one is in progress.
     MonotonicTime round_start;
     Duration min_delay{};
+    double max_rate = 0;
   };
 
   Duration get_horizon() const { return 2 * unloaded_delay_ + target_delay_; }
   Duration get_size() const { return is_overdue_ || drain_.round_count > 0 ? kMinSize : size_; }
   bool is_full() const { return sent_.charged_cost - retired_.charged_cost >= get_size(); }
   void measure_delivery(MonotonicTime now);
-  void continue_drain(MonotonicTime send_time, MonotonicTime now);
+  void continue_drain(MonotonicTime send_time, double rate, MonotonicTime now);
   void update_loads();
 
   Mark sent_;

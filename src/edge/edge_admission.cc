@@ -22,7 +22,13 @@ void EdgeClient::set_target_delay(Duration delay) {
 Admission EdgeClient::offer_packet(std::uint32_t partition, const QueuedPacket& packet,
                                    std::optional<OrderKey> order_key) {
   Stream& stream = streams_[partition];
-  if (!stream.scheduler || (is_bypassed(partition) && !may_be_fragment(packet.bytes))) [[likely]] {
+  const bool is_from_pause =
+      stream.scheduler && turn_budget_.is_from_pause(packet.origin.arrival_time, now_);
+  if (is_from_pause) stream.scheduler->excuse_packet(packet.bytes.size());
+  const bool can_send = has_capacity(partition) && stream.get_queued_count() == 0 &&
+                        (is_from_pause || turn_budget_.try_charge(packet.bytes.size()));
+  if (!stream.scheduler ||
+      (can_send && stream.scheduler->is_bypassed() && !may_be_fragment(packet.bytes))) [[likely]] {
     return submit_record(partition, {packet.kind, Time(), packet.bytes}, packet.origin)
                ? Admission::kSent
                : Admission::kRefused;
@@ -35,7 +41,7 @@ Admission EdgeClient::offer_packet(std::uint32_t partition, const QueuedPacket& 
                kMaxBacklogBytes / std::max<std::size_t>(backlog_count_, 1));
   const EdgeSequence appended = stream.appended;
   if (stream.scheduler->offer_packet(
-          offered, order_key, has_capacity(partition), max_byte_count,
+          offered, order_key, can_send, max_byte_count,
           [&](const QueuedPacket& sent, Duration expected_cost) {
             append_packet(stream, sent, expected_cost);
           },
@@ -49,7 +55,8 @@ Admission EdgeClient::offer_packet(std::uint32_t partition, const QueuedPacket& 
 // Returns the next deadline.
 MonotonicTime EdgeClient::poll_schedulers() {
   MonotonicTime deadline = MonotonicTime::max();
-  backlog_count_ = 0;
+  backlog_count_ = std::ranges::count_if(streams_, &Stream::get_queued_count);
+  const Duration share = turn_budget_.get_share(std::max<std::size_t>(backlog_count_, 1));
   for (Stream& stream : streams_) {
     PacketScheduler& scheduler = *stream.scheduler;
     if (stream.frames.empty() && stream.get_queued_count() == 0 &&
@@ -57,18 +64,21 @@ MonotonicTime EdgeClient::poll_schedulers() {
       continue;
     scheduler.poll(stream.frames.empty() ? now_ : stream.frames.front().close_time, now_);
     const EdgeSequence appended = stream.appended;
-    while (has_capacity(stream.partition) &&
+    Duration cost{};
+    while (cost < share && has_capacity(stream.partition) &&
            scheduler.release_packet(
                [&](const QueuedPacket& sent, Duration expected_cost) {
                  append_packet(stream, sent, expected_cost);
+                 cost += get_base_cost(sent.bytes.size());
                  queue_handlers_.handle_release(stream.partition, sent);
                },
                [&](const QueuedPacket& dropped) { drop_queued_packet(stream, dropped); })) {
     }
     if (stream.appended != appended) flush_partition(stream.partition);
+    turn_budget_.charge(cost);
     if (stream.get_queued_count() == 0) continue;
-    ++backlog_count_;
-    deadline = std::min(deadline, scheduler.get_window().get_pacing_deadline());
+    deadline =
+        std::min(deadline, cost >= share ? now_ : scheduler.get_window().get_pacing_deadline());
   }
   return deadline;
 }

@@ -11,6 +11,7 @@
 #include "edge/delay_summary.h"
 #include "edge/packet_scheduler.h"
 #include "edge/status_sender.h"
+#include "edge/turn_budget.h"
 #include "protocol/datagram_stream.h"
 #include "protocol/edge_frames.h"
 #include "protocol/group_locator.h"
@@ -89,7 +90,8 @@ class EdgeClient {
     return streams_[partition].queued_byte_count < options_.max_queued_byte_count;
   }
 
-  void set_target_delay(Duration delay);  // As in EdgeOptions.
+  void set_target_delay(Duration delay);                  // As in EdgeOptions.
+  TurnBudget& get_turn_budget() { return turn_budget_; }  // It applies with `sheds_load`.
   void set_queue_handlers(QueueHandlers handlers) { queue_handlers_ = std::move(handlers); }
 
   // Appends `packet`, or queues or refuses it as PacketScheduler does. `order_key` replaces that of
@@ -284,6 +286,7 @@ class EdgeClient {
   std::optional<PacketClassifier> classifier_;  // With `sheds_load`.
   std::vector<Stream> streams_;                 // By partition.
   std::size_t backlog_count_ = 0;               // The streams with queued packets at the last poll.
+  TurnBudget turn_budget_;
   ProbeQueue probes_{{.turn_interval = 1ms}};
   StreamOutput output_;
   ByteWriter frame_header_;

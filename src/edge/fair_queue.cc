@@ -30,41 +30,37 @@ void set_length_class(Index& index, Node& node, std::size_t length) {
 }  // namespace
 
 FairQueue::~FairQueue() {
-  for (auto& [key, flow] : flows_)
-    flow.entries.clear_and_dispose([](Entry* entry) { operator delete(entry); });
+  for (EntryQueue* entries : {&urgent_entries_, &other_entries_})
+    entries->clear_and_dispose([](Entry* entry) { operator delete(entry); });
 }
 
-bool FairQueue::push_packet(const QueuedPacket& packet, AccountKey account_key, OrderKey order_key,
-                            Duration deadline, std::size_t max_byte_count,
-                            DropHandler drop_packet) {
-  const std::size_t byte_count = get_byte_count(packet);
-  if (byte_count_ + byte_count > max_byte_count - max_byte_count / kHeadroomDivisor) {
-    const auto flow = flows_.find(order_key);
-    const auto account = accounts_.find(account_key);
-    // A new flow is among the longest if all flows of its account have one packet.
-    if (flow != flows_.end()
-            ? is_longest(flow->second)
-            : account != accounts_.end() && !account->second.flows.empty() &&
-                  account->second.length_class == accounts_by_length_.rbegin()->length_class &&
-                  account->second.flows_by_length.rbegin()->entries.size() == 1) {
-      return false;
-    }
-    while (byte_count_ + byte_count > max_byte_count && packet_count_ > 0) {
-      Flow& longest = *accounts_by_length_.rbegin()->flows_by_length.rbegin();
-      drop_packet(longest.entries.back().packet);
-      erase_entry(longest, longest.entries.back());
-    }
+bool FairQueue::is_nearly_full(const QueuedPacket& packet, std::size_t max_byte_count) const {
+  return byte_count_ + get_byte_count(packet) > max_byte_count - max_byte_count / kHeadroomDivisor;
+}
+
+bool FairQueue::push_packet(const QueuedPacket& packet, const Position& position, Duration time,
+                            std::size_t max_byte_count, DropHandler drop_packet) {
+  const std::size_t byte_count = position.is_urgent ? 0 : get_byte_count(packet);
+  if (!position.is_urgent && is_nearly_full(packet, max_byte_count) &&
+      !make_room(byte_count, position, max_byte_count, drop_packet)) {
+    dropped_base_cost_ += get_base_cost(packet.bytes.size());
+    return false;
   }
   auto* const memory =
       static_cast<std::uint8_t*>(operator new(sizeof(Entry) + packet.bytes.size()));
   std::copy_n(packet.bytes.data(), packet.bytes.size(), memory + sizeof(Entry));
-  Account& account = get_account(account_key);
-  Flow& flow = flows_[order_key];
-  flow.key = order_key;
-  flow.entries.push_back(*new (memory) Entry{
+  Account& account = get_account(position.account_key);
+  Flow& flow = flows_[position.order_key];
+  flow.key = position.order_key;
+  Entry& entry = *new (memory) Entry{
+      {},
       {},
       {packet.kind, {memory + sizeof(Entry), packet.bytes.size()}, packet.origin, packet.tag},
-      deadline});
+      time,
+      &flow,
+      byte_count};
+  flow.entries.push_back(entry);
+  (position.is_urgent ? urgent_entries_ : other_entries_).push_back(entry);
   if (flow.account != &account) {
     // Outcomes have shown whose flow it is. It moves as a whole, and so keeps its order.
     if (flow.account != nullptr) detach_flow(flow);
@@ -72,21 +68,55 @@ bool FairQueue::push_packet(const QueuedPacket& packet, AccountKey account_key, 
   }
   add_length(flow, static_cast<std::ptrdiff_t>(byte_count));
   ++origin_counts_[get_origin_key(packet.origin)];
+  base_cost_sum_ += get_base_cost(packet.bytes.size());
   ++packet_count_;
   return true;
 }
 
-void FairQueue::pop_packet(Duration time, PacketSender send_packet, DropHandler drop_packet) {
-  Account& account = *schedule_.begin();
-  Flow& flow = account.flows.front();
+// Returns false if the new packet is the one to drop.
+bool FairQueue::make_room(std::size_t byte_count, const Position& position,
+                          std::size_t max_byte_count, DropHandler drop_packet) {
+  if (const auto flow = flows_.find(position.order_key); flow != flows_.end()) {
+    if (is_longest(flow->second)) {
+      flow->second.has_overflowed |= is_overloaded_;
+      return false;
+    }
+  } else if (const auto account = accounts_.find(position.account_key);
+             account != accounts_.end() && !account->second.flows.empty() &&
+             account->second.length_class == accounts_by_length_.rbegin()->length_class &&
+             account->second.flows_by_length.rbegin()->entries.size() == 1) {
+    return false;  // A new flow is among the longest if all flows of its account have one packet.
+  }
+  while (byte_count_ + byte_count > max_byte_count && packet_count_ > 0) {
+    Flow& longest = *accounts_by_length_.rbegin()->flows_by_length.rbegin();
+    longest.has_overflowed |= is_overloaded_;
+    dropped_base_cost_ += get_base_cost(longest.entries.back().packet.bytes.size());
+    drop_packet(longest.entries.back().packet);
+    erase_entry(longest, longest.entries.back());
+  }
+  return true;
+}
+
+// The first entry of either queue is also the first of its flow.
+FairQueue::Flow& FairQueue::choose_flow() {
+  if (!urgent_entries_.empty()) return *urgent_entries_.front().flow;
+  return is_overloaded_ ? schedule_.begin()->flows.front() : *other_entries_.front().flow;
+}
+
+void FairQueue::pop_packet(Duration time, PacketPredicate is_futile, PacketSender send_packet,
+                           DropHandler drop_packet) {
+  Flow& flow = choose_flow();
+  Account& account = *flow.account;
   Entry& entry = flow.entries.front();
-  if (time > entry.deadline) {
+  if (time - entry.time > (flow.has_overflowed ? kOverflowTimeout : kTimeout) ||
+      (is_overloaded_ && account.flows.size() >= kMinSweepFlowCount && is_futile(entry.packet))) {
+    dropped_base_cost_ += get_base_cost(entry.packet.bytes.size());
     drop_packet(entry.packet);
   } else {
     send_packet(entry.packet, get_expected_cost(account));
-    advance_account(account, entry.packet.bytes.size());
-    account.flows.pop_front();
-    account.flows.push_back(flow);
+    if (is_overloaded_ && urgent_entries_.empty())
+      advance_account(account, entry.packet.bytes.size());
+    account.flows.splice(account.flows.end(), account.flows, account.flows.iterator_to(flow));
   }
   erase_entry(flow, entry);
   if (account.flows.empty()) return;
@@ -96,7 +126,7 @@ void FairQueue::pop_packet(Duration time, PacketSender send_packet, DropHandler 
 
 Duration FairQueue::charge_packet(AccountKey account_key, std::size_t byte_count) {
   Account& account = get_account(account_key);
-  account.start_time = std::max(account.start_time, get_min_start_time(account));
+  account.start_time = std::max(account.start_time, get_min_start_time());
   advance_account(account, byte_count);
   return get_expected_cost(account);
 }
@@ -105,10 +135,12 @@ void FairQueue::record_reported_cost(AccountKey account_key, Duration cost) {
   Account& account = get_account(account_key);
   if (account.outcome_count == 0) initial_cost_ += (cost - initial_cost_) / kInitialCostWeight;
   account.outcome_count = std::min(account.outcome_count + 1, kAccountCostWeight);
-  const Duration error = cost - account.extra_cost;
-  if (error == 0s) return;
-  account.start_time += to_seconds(error) / account.weight;
-  account.extra_cost += error / account.outcome_count;
+  const Duration prepaid_cost =
+      account.prepaid_count > 0 ? account.prepaid_cost / account.prepaid_count-- : 0s;
+  account.prepaid_cost -= prepaid_cost;
+  if (cost == prepaid_cost && cost == account.extra_cost) return;
+  account.start_time += to_seconds(cost - prepaid_cost) / account.weight;
+  account.extra_cost += (cost - account.extra_cost) / account.outcome_count;
   if (account.flows.empty()) return;
   schedule_.erase(schedule_.iterator_to(account));
   schedule_account(account);
@@ -137,20 +169,31 @@ FairQueue::Account& FairQueue::get_account(AccountKey key) {
   if (is_new) {
     found->second.extra_cost = usual_cost_;
     found->second.weight = weights_.get_weight(key);
-    found->second.start_time = get_min_start_time(found->second);
+    found->second.start_time = get_min_start_time();
   }
   return found->second;
 }
 
+// The train credit is the same cost for every weight.
+double FairQueue::get_finish_time(const Account& account, std::size_t byte_count) const {
+  const double cost = to_seconds(get_base_cost(byte_count) + account.extra_cost);
+  const double credit = std::clamp(min_start_time_ - account.start_time, 0.0, cost);
+  return account.start_time + credit + (cost - credit) / account.weight;
+}
+
 void FairQueue::advance_account(Account& account, std::size_t byte_count) {
-  min_start_time_ = std::max(min_start_time_, account.start_time - to_seconds(kBurstCredit));
-  account.start_time += to_seconds(get_base_cost(byte_count) + account.extra_cost) / account.weight;
+  // While the burst credit builds up, this time must advance too. New accounts would otherwise get
+  // all the service that those within their shares have had since the backlog began.
+  min_start_time_ = std::max(
+      {min_start_time_, account.start_time - to_seconds(kBurstCredit), account.start_time / 2});
+  account.start_time = get_finish_time(account, byte_count);
+  account.prepaid_cost += account.extra_cost;
+  ++account.prepaid_count;
 }
 
 void FairQueue::schedule_account(Account& account) {
   const std::size_t byte_count = account.flows.front().entries.front().packet.bytes.size();
-  account.finish_time = account.start_time +
-                        to_seconds(get_base_cost(byte_count) + account.extra_cost) / account.weight;
+  account.finish_time = get_finish_time(account, byte_count);
   schedule_.insert(account);
 }
 
@@ -160,7 +203,7 @@ void FairQueue::attach_flow(Flow& flow, Account& account) {
   account.flows_by_length.insert(flow);
   account.byte_count += flow.byte_count;
   if (account.flows.size() > 1) return;
-  account.start_time = std::max(account.start_time, get_min_start_time(account));
+  account.start_time = std::max(account.start_time, get_min_start_time());
   schedule_account(account);
   accounts_by_length_.insert(account);
 }
@@ -198,8 +241,10 @@ void FairQueue::erase_entry(Flow& flow, Entry& entry) {
   const auto origin = origin_counts_.find(get_origin_key(entry.packet.origin));
   if (--origin->second == 0) origin_counts_.erase(origin);
   --packet_count_;
-  const std::size_t byte_count = get_byte_count(entry.packet);
+  const std::size_t byte_count = entry.byte_count;
+  base_cost_sum_ -= get_base_cost(entry.packet.bytes.size());
   flow.entries.erase(flow.entries.iterator_to(entry));
+  entry.QueueHook::unlink();
   operator delete(&entry);
   if (!flow.entries.empty()) return add_length(flow, -static_cast<std::ptrdiff_t>(byte_count));
   byte_count_ -= byte_count;

@@ -26,17 +26,25 @@ struct QueuedPacket {
 // Weighted fair queueing of cost among accounts, and round robin among the flows of each.
 //
 // Each packet has a virtual start and finish time, which differ by its cost over its account's
-// weight. The earliest finish goes first. An idle account may start kBurstCredit before the others,
-// so a short transfer passes those who have been sending all along.
+// weight. The earliest finish goes first. An idle account may start up to kBurstCredit earlier,
+// so a short transfer passes those who have been sending all along. All that applies only in an
+// overload. Otherwise the packets leave in the order of arrival.
 class FairQueue {
  public:
   static constexpr Duration kBurstCredit = 5ms;
   // A cost. It lets a short train of a light account pass the heavy ones when a backlog is new.
   static constexpr Duration kTrainCredit = 50us;
+  static constexpr Duration kTimeout = 10s;
+  // For a flow that has lost a packet in an overload, until it has no packet. More of its
+  // packets would be lost anyway, and a longer queue would only outlast the overload.
+  static constexpr Duration kOverflowTimeout = 500ms;
+  // With this many flows, an account may be a sweep.
+  static constexpr std::size_t kMinSweepFlowCount = 512;
 
   // `expected_cost` is the estimate of the packet's reported cost.
   using PacketSender = absl::FunctionRef<void(const QueuedPacket&, Duration expected_cost)>;
   using DropHandler = absl::FunctionRef<void(const QueuedPacket&)>;
+  using PacketPredicate = absl::FunctionRef<bool(const QueuedPacket&)>;
 
   // `weights` must outlive the queue.
   explicit FairQueue(const AccountWeights& weights) : weights_(weights) {}
@@ -46,20 +54,40 @@ class FairQueue {
 
   std::size_t get_packet_count() const { return packet_count_; }
 
+  Duration get_base_cost_sum() const { return base_cost_sum_; }
+  // Returns the total for all packets that did not fit or have timed out.
+  Duration get_dropped_base_cost() const { return dropped_base_cost_; }
+  bool has_flow(OrderKey key) const { return flows_.contains(key); }
+
+  bool is_nearly_full(const QueuedPacket& packet, std::size_t max_byte_count) const;
+
+  bool is_overloaded() const { return is_overloaded_; }
+  void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
+
+  struct Position {
+    AccountKey account_key = 0;
+    OrderKey order_key = 0;
+    bool is_urgent = false;  // It leaves before all others. Requires that its flow has no packet.
+  };
+
   // Copies `packet`. If the queue nears `max_byte_count`, the longest flows of the accounts that
   // are longest for their weight lose their last packets. Returns false if that is `packet`, and
-  // passes any others to `drop_packet`. `deadline` is on the clock of pop_packet.
-  bool push_packet(const QueuedPacket& packet, AccountKey account_key, OrderKey order_key,
-                   Duration deadline, std::size_t max_byte_count, DropHandler drop_packet);
+  // passes any others to `drop_packet`. `time` is on the clock of the timeouts.
+  bool push_packet(const QueuedPacket& packet, const Position& position, Duration time,
+                   std::size_t max_byte_count, DropHandler drop_packet);
 
-  // Removes the next packet, and drops it if `time` is past its deadline. Requires a packet.
-  void pop_packet(Duration time, PacketSender send_packet, DropHandler drop_packet);
+  // Removes the next packet. Drops it after its timeout, or if its account may be a sweep and it
+  // `is_futile`. Requires a packet.
+  void pop_packet(Duration time, PacketPredicate is_futile, PacketSender send_packet,
+                  DropHandler drop_packet);
 
   // Charges a packet that is sent while the queue is empty. Returns its expected cost.
   Duration charge_packet(AccountKey account_key, std::size_t byte_count);
 
   // Sets the reported cost that is expected of accounts without an outcome.
   void set_initial_cost(Duration cost) { usual_cost_ = initial_cost_ = cost; }
+
+  Duration get_mean_cost(AccountKey account_key) { return get_account(account_key).extra_cost; }
 
   // Corrects the charge of a packet that was sent, and the estimate for the next ones.
   void record_reported_cost(AccountKey account_key, Duration cost);
@@ -96,13 +124,23 @@ class FairQueue {
     }
   };
 
-  // The packet's bytes follow it.
-  struct Entry : ListHook {
-    QueuedPacket packet;
-    Duration deadline{};
-  };
+  using QueueHook =
+      boost::intrusive::list_base_hook<boost::intrusive::tag<FairQueue>,
+                                       boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
   struct Account;
+  struct Flow;
+
+  // The packet's bytes follow it.
+  struct Entry : ListHook, QueueHook {
+    QueuedPacket packet;
+    Duration time{};
+    Flow* flow = nullptr;
+    std::size_t byte_count = 0;  // 0 if it is urgent, so that it is never the longest.
+  };
+
+  using EntryQueue = boost::intrusive::list<Entry, boost::intrusive::base_hook<QueueHook>,
+                                            boost::intrusive::constant_time_size<false>>;
 
   struct Flow : ListHook, SetHook<ByLength> {
     OrderKey key = 0;
@@ -110,6 +148,7 @@ class FairQueue {
     boost::intrusive::list<Entry> entries;  // Never empty.
     std::size_t byte_count = 0;
     int length_class = 0;
+    bool has_overflowed = false;
   };
 
   // It is in both indexes exactly while it has a flow.
@@ -119,6 +158,9 @@ class FairQueue {
     double finish_time = 0;  // Likewise.
     Duration extra_cost{};   // The mean reported cost of its last few packets.
     int outcome_count = 0;   // Up to the number of those.
+    // The estimates that it has paid for packets without an outcome. No refund exceeds them.
+    Duration prepaid_cost{};
+    std::int64_t prepaid_count = 0;
     boost::intrusive::list<Flow> flows;
     Index<Flow, ByLength> flows_by_length;
     std::size_t byte_count = 0;
@@ -133,9 +175,8 @@ class FairQueue {
   Duration get_expected_cost(const Account& account) const {
     return account.outcome_count > 0 ? account.extra_cost : initial_cost_;
   }
-  double get_min_start_time(const Account& account) const {
-    return min_start_time_ - to_seconds(kTrainCredit) / account.weight;
-  }
+  double get_min_start_time() const { return min_start_time_ - to_seconds(kTrainCredit); }
+  double get_finish_time(const Account& account, std::size_t byte_count) const;
   void advance_account(Account& account, std::size_t byte_count);
   void schedule_account(Account& account);
   void attach_flow(Flow& flow, Account& account);
@@ -143,6 +184,9 @@ class FairQueue {
   void add_length(Flow& flow, std::ptrdiff_t byte_count);
   void update_length_class(Account& account);
   bool is_longest(const Flow& flow) const;
+  bool make_room(std::size_t byte_count, const Position& position, std::size_t max_byte_count,
+                 DropHandler drop_packet);
+  Flow& choose_flow();
   void erase_entry(Flow& flow, Entry& entry);
 
   const AccountWeights& weights_;
@@ -150,10 +194,15 @@ class FairQueue {
   absl::node_hash_map<OrderKey, Flow> flows_;
   Index<Account, ByFinishTime> schedule_;
   Index<Account, ByLength> accounts_by_length_;
+  EntryQueue urgent_entries_;  // Each entry is in one of these two, in the order of arrival.
+  EntryQueue other_entries_;
   absl::btree_map<OriginKey, std::uint32_t> origin_counts_;
-  double min_start_time_ = 0;  // The latest start of a sent packet, less kBurstCredit.
+  double min_start_time_ = 0;  // The latest start of a sent packet, less the burst credit.
   Duration initial_cost_{};    // The mean reported cost of the last few first outcomes of accounts.
   Duration usual_cost_{};      // What such an account pays meanwhile. Others cannot raise it.
+  Duration base_cost_sum_{};
+  Duration dropped_base_cost_{};
+  bool is_overloaded_ = false;
   std::size_t packet_count_ = 0;
   std::size_t byte_count_ = 0;
 };

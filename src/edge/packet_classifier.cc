@@ -8,16 +8,21 @@
 
 namespace chainkeeper {
 
-AccountKey PacketClassifier::find_account(const Packet& packet) const {
+PacketClassifier::Classification PacketClassifier::classify_packet(const Packet& packet) const {
   const FlowKey& flow = packet.flow;
-  if (packet.is_outbound()) return hash_account(AccountKind::kHost, flow.local_address);
-  if (const std::optional<AccountKey> owner = find_owner(packet)) return *owner;
-  for (const AccountKey account : hash_unwanted_accounts(flow)) {
-    if (drop_scores_[account % kDropScoreCount] >= kUnwantedScore) return account;
-  }
-  if (!packet.is_ipv4()) return hash_account(AccountKind::kHost, flow.local_address);
-  return hash_account(AccountKind::kPortRange, flow.local_address,
-                      flow.local_port / kPortRangeSize);
+  if (packet.is_outbound()) return {hash_account(AccountKind::kHost, flow.local_address)};
+  if (const FlowOwner* owner = find_owner(packet))
+    return {owner->account, owner->awaits_reply != 0};
+  const auto is_unwanted = [this](AccountKey account) {
+    return drop_scores_[account % kDropScoreCount] >= kUnwantedScore;
+  };
+  const auto [pair_account, address_account] = hash_unwanted_accounts(flow);
+  if (is_unwanted(pair_account)) return {pair_account};
+  if (is_unwanted(address_account) && !port_reports_.was_open(packet)) return {address_account};
+  return {packet.is_ipv4() ? hash_account(AccountKind::kPortRange, flow.local_address,
+                                          flow.local_port / kPortRangeSize)
+                           : hash_account(AccountKind::kHost, flow.local_address),
+          /*may_be_reply=*/true};
 }
 
 OrderKey PacketClassifier::assign_order_key(const Packet& packet) {
@@ -48,11 +53,14 @@ AccountKey PacketClassifier::record_outcome(const Packet& received, ByteView for
     const std::uint64_t hash = hash_value(outside->flow, hash_seed_);
     const AccountKey account = hash_account(AccountKind::kHost, inside->flow.local_address);
     OwnerSet& owners = flow_owners_[hash % kOwnerSetCount];
-    if (owners[0].flow_tag != hash >> 32U) owners[1] = owners[0];
-    owners[0] = {static_cast<std::uint32_t>(hash >> 32U), account};
+    const auto flow_tag = static_cast<std::uint32_t>(hash >> kFlowTagShift);
+    if (owners[0].flow_tag != flow_tag) std::swap(owners[0], owners[1]);
+    const bool is_new = owners[0].flow_tag != flow_tag;
+    owners[0] = {flow_tag, received.is_outbound() && (is_new || owners[0].awaits_reply != 0),
+                 account};
     return account;
   }
-  return find_account(received);
+  return classify_packet(received).account;
 }
 
 AccountKey PacketClassifier::hash_account(AccountKind kind, const IpAddress& address,
@@ -61,12 +69,12 @@ AccountKey PacketClassifier::hash_account(AccountKind kind, const IpAddress& add
                     mix_hash(hash_seed_, static_cast<std::uint64_t>(kind) << 16U | port));
 }
 
-std::optional<AccountKey> PacketClassifier::find_owner(const Packet& inbound) const {
+const PacketClassifier::FlowOwner* PacketClassifier::find_owner(const Packet& inbound) const {
   const std::uint64_t hash = hash_value(inbound.flow, hash_seed_);
   for (const FlowOwner& owner : flow_owners_[hash % kOwnerSetCount]) {
-    if (owner.flow_tag == hash >> 32U) return owner.account;
+    if (owner.flow_tag == hash >> kFlowTagShift) return &owner;
   }
-  return std::nullopt;
+  return nullptr;
 }
 
 std::array<AccountKey, 2> PacketClassifier::hash_unwanted_accounts(const FlowKey& flow) const {
@@ -76,7 +84,7 @@ std::array<AccountKey, 2> PacketClassifier::hash_unwanted_accounts(const FlowKey
 }
 
 void PacketClassifier::update_drop_scores(const Packet& received, bool is_dropped) {
-  if (received.is_outbound() || find_owner(received)) return;
+  if (received.is_outbound() || find_owner(received) != nullptr) return;
   for (const AccountKey account : hash_unwanted_accounts(received.flow)) {
     std::uint8_t& score = drop_scores_[account % kDropScoreCount];
     score = std::clamp(score + (is_dropped ? 1 : -1), 0, 2 * kUnwantedScore);

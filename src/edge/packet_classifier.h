@@ -2,12 +2,12 @@
 
 #include <array>
 #include <cstdint>
-#include <optional>
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
 
 #include "chainkeeper/packet.h"
+#include "edge/port_reports.h"
 
 namespace chainkeeper {
 
@@ -20,13 +20,19 @@ using OrderKey = std::uint64_t;
 //
 // Behind a NAT an inbound packet does not name its subscriber, so outcomes teach the owners of
 // forwarded flows. Any other inbound packet is charged to its pair of addresses if the chain drops
-// most such packets of that pair, else to its address if the same holds there, and else to its port
-// range.
+// most such packets of that pair, else to its address if the same holds there and its port is not
+// known to be open, and else to its port range.
 class PacketClassifier {
  public:
   explicit PacketClassifier(std::uint64_t hash_seed) : hash_seed_(hash_seed) {}
 
-  AccountKey find_account(const Packet& packet) const;
+  struct Classification {
+    AccountKey account = 0;
+    // It is the first inbound packet of its flow, as far as this edge knows, and not unwanted.
+    bool may_be_reply = false;
+  };
+
+  Classification classify_packet(const Packet& packet) const;
 
   // It must see each first fragment, so that the later ones follow it in its flow.
   OrderKey assign_order_key(const Packet& packet);
@@ -37,9 +43,12 @@ class PacketClassifier {
   // Call it before that while an account matters.
   void update_drop_scores(const Packet& received, bool is_dropped);
 
+  PortReports& get_port_reports() { return port_reports_; }
+
  private:
   struct FlowOwner {
-    std::uint32_t flow_tag = 0;
+    std::uint32_t flow_tag : 31 = 0;
+    std::uint32_t awaits_reply : 1 = 0;
     AccountKey account = 0;
   };
 
@@ -48,6 +57,7 @@ class PacketClassifier {
   using OwnerSet = std::array<FlowOwner, 2>;  // The newer one is first.
 
   static constexpr std::size_t kOwnerSetCount = 1U << 17U;
+  static constexpr unsigned kFlowTagShift = 33;
   static constexpr std::size_t kDropScoreCount = 1U << 16U;
   static constexpr std::size_t kMaxDatagramCount = 1U << 16U;
   static constexpr std::uint16_t kPortRangeSize = 64;
@@ -55,13 +65,14 @@ class PacketClassifier {
 
   AccountKey hash_account(AccountKind kind, const IpAddress& address, std::uint16_t port = 0) const;
   std::array<AccountKey, 2> hash_unwanted_accounts(const FlowKey& flow) const;
-  std::optional<AccountKey> find_owner(const Packet& inbound) const;
+  const FlowOwner* find_owner(const Packet& inbound) const;
 
   std::uint64_t hash_seed_;
   // By the flow as the outside sees it.
   std::vector<OwnerSet> flow_owners_ = std::vector<OwnerSet>(kOwnerSetCount);
   // By AccountKey: the dropped packets of flows without an owner, less the forwarded ones.
   std::vector<std::uint8_t> drop_scores_ = std::vector<std::uint8_t>(kDropScoreCount);
+  PortReports port_reports_;
   // The flows of the latest fragmented datagrams, in two generations.
   absl::flat_hash_map<std::uint64_t, OrderKey> datagram_flows_;
   absl::flat_hash_map<std::uint64_t, OrderKey> older_datagram_flows_;

@@ -20,7 +20,8 @@ bool PacketScheduler::offer_packet(const QueuedPacket& packet, std::optional<Ord
     send_packet(packet, window_.get_mean_reported_cost());
     return true;
   }
-  const AccountKey account = is_valid ? classifier_.find_account(parsed) : 0;
+  const auto [account, may_be_reply] =
+      is_valid ? classifier_.classify_packet(parsed) : PacketClassifier::Classification{};
   if (can_send && queue_.get_packet_count() == 0 && window_.has_credit()) {
     send_packet(packet, is_enforced_ ? queue_.charge_packet(account, packet.bytes.size())
                                      : window_.get_mean_reported_cost());
@@ -29,8 +30,26 @@ bool PacketScheduler::offer_packet(const QueuedPacket& packet, std::optional<Ord
   window_.start_enforcement();
   weights_.discard_recent_samples();
   if (!std::exchange(is_enforced_, true)) queue_.set_initial_cost(window_.get_mean_reported_cost());
-  return queue_.push_packet(packet, account, *order_key, service_time_ + kQueueTimeout,
-                            max_byte_count, drop_packet);
+  const bool is_urgent =
+      may_be_reply && packet.bytes.size() <= kMaxReplyBytes && reply_credit_ > 0s &&
+      (queue_.is_overloaded() || queue_.is_nearly_full(packet, max_byte_count)) &&
+      !queue_.has_flow(*order_key);
+  if (is_urgent)
+    reply_credit_ -= get_base_cost(packet.bytes.size()) + window_.get_mean_reported_cost();
+  return queue_.push_packet(packet, {account, *order_key, is_urgent}, service_time_, max_byte_count,
+                            drop_packet);
+}
+
+bool PacketScheduler::release_packet(FairQueue::PacketSender send_packet,
+                                     FairQueue::DropHandler drop_packet) {
+  if (queue_.get_packet_count() == 0 || !window_.has_credit()) return false;
+  const auto is_futile = [this](const QueuedPacket& queued) {
+    Packet packet;
+    return parse_packet(queued.bytes, get_direction(queued.kind), packet) == ParseError::kNone &&
+           classifier_.get_port_reports().was_closed_after(packet, queued.origin.arrival_time);
+  };
+  queue_.pop_packet(service_time_, is_futile, send_packet, drop_packet);
+  return true;
 }
 
 void PacketScheduler::retire_frame(const CreditWindow::Mark& mark, MonotonicTime send_time,
@@ -38,20 +57,34 @@ void PacketScheduler::retire_frame(const CreditWindow::Mark& mark, MonotonicTime
   window_.retire_frame(mark, send_time, stamp_time);
   const Duration gap = now - std::exchange(delivery_time_, now);
   const Duration elapsed = std::min(gap, kMaxDeliveryGap);
+  retired_send_time_ = send_time;
+  const Duration stall = std::min(gap, now - send_time);
+  gap_ = std::max(gap_.value_or(0s), stall);
   learning_budget_ = std::min(learning_budget_ + elapsed / kLearningInterval, kMaxLearningBudget);
   if (queue_.get_packet_count() == 0) {
     catch_up_duration_ = {};
     return weights_.advance_time(elapsed);
   }
-  if (const Duration stall = std::min(gap, now - send_time); stall > kMaxDeliveryGap)
-    catch_up_duration_ += kCatchUpFactor * stall;
+  if (stall > kMaxDeliveryGap) catch_up_duration_ += kCatchUpFactor * stall;
   const Duration excused = std::min(elapsed, catch_up_duration_);
   catch_up_duration_ -= excused;
   service_time_ += elapsed - excused;
 }
 
 void PacketScheduler::poll(MonotonicTime oldest_send_time, MonotonicTime now) {
-  window_.poll(oldest_send_time, queue_.get_packet_count() > 0, now);
+  if (gap_) {
+    const Duration total_cost = window_.get_mark().delivered_cost;
+    const Duration cost = total_cost - std::exchange(delivered_cost_, total_cost);
+    const Duration elapsed = now - std::exchange(reply_credit_time_, now);
+    reply_credit_ =
+        std::min(reply_credit_ + std::min(cost / kReplyCostDivisor, elapsed / kReplyTimeDivisor),
+                 kMaxReplyCredit);
+    detector_.add_delivery(*std::exchange(gap_, {}), cost,
+                           window_.get_in_flight_base_cost() + queue_.get_base_cost_sum(),
+                           queue_.get_dropped_base_cost(), queue_.get_packet_count() > 0);
+  }
+  queue_.set_overloaded(detector_.is_overloaded(now - std::max(oldest_send_time, delivery_time_)));
+  window_.poll(oldest_send_time, queue_.get_packet_count() > 0, queue_.is_overloaded(), now);
   if (is_enforced_ && !window_.is_enforced()) {
     is_enforced_ = false;
     queue_.reset_accounts();
@@ -70,16 +103,24 @@ void PacketScheduler::parse_record(const Record& record) {
 
 void PacketScheduler::charge_outcome(const Outcome& outcome) {
   is_parsed_ = false;
-  const AccountKey charged_account = is_enforced_ ? classifier_.find_account(received_) : 0;
+  const auto [charged_account, may_be_reply] =
+      is_enforced_ ? classifier_.classify_packet(received_) : PacketClassifier::Classification{};
   if (is_enforced_) classifier_.update_drop_scores(received_, outcome.packet.empty());
   const AccountKey account = classifier_.record_outcome(received_, outcome.packet);
   if (is_sample_ && queue_.get_packet_count() == 0)
     weights_.add_sample(account, get_base_cost(received_.bytes.size()) + outcome.reported_cost);
   if (!is_enforced_) return;
-  // The flow's queued packets stay in the former account until its next one arrives.
-  if (charged_account != account)
-    queue_.record_reported_cost(charged_account, outcome.reported_cost);
-  queue_.record_reported_cost(account, outcome.reported_cost);
+  if (may_be_reply && reply_credit_ > -kMaxReplyCredit)
+    reply_credit_ -= std::max(outcome.reported_cost - window_.get_mean_reported_cost(), {});
+  if (outcome.open_ports != nullptr) {
+    classifier_.get_port_reports().add_report(
+        received_.flow, load_unaligned<PortBitmap>(outcome.open_ports), retired_send_time_);
+  }
+  queue_.record_reported_cost(charged_account, outcome.reported_cost);
+  // The flow's next packets are its owner's. Cheap new flows must not hide that owner's costly
+  // ones.
+  if (account != charged_account && outcome.reported_cost > queue_.get_mean_cost(account))
+    queue_.record_reported_cost(account, outcome.reported_cost);
 }
 
 }  // namespace chainkeeper

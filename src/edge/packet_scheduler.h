@@ -5,20 +5,17 @@
 
 #include "edge/credit_window.h"
 #include "edge/fair_queue.h"
+#include "edge/overload_detector.h"
 #include "runtime/outcome.h"
 
 namespace chainkeeper {
 
 // The one rule for overload, for one edge and one partition: the packets beyond the CreditWindow
-// wait in a FairQueue, and are dropped only if that is full or after kQueueTimeout. While the
-// window is not enforced, a packet costs two additions, and only a bounded number of outcomes is
-// parsed.
+// wait in a FairQueue. The queue's timeouts count only the time in which it delivers, so neither a
+// stall nor a pause, nor the time to drain their backlog. While the window is not enforced, a
+// packet costs two additions, and only a bounded number of outcomes is parsed.
 class PacketScheduler {
  public:
-  // Counts only the time in which the partition delivers, so neither a stall nor a pause, nor
-  // the time to drain their backlog.
-  static constexpr Duration kQueueTimeout = 10s;
-
   // `classifier` must outlive the scheduler.
   PacketScheduler(PacketClassifier& classifier, Duration target_delay, std::uint64_t seed)
       : classifier_(classifier), window_(target_delay), random_state_(seed) {}
@@ -38,10 +35,11 @@ class PacketScheduler {
 
   // Returns false if no packet is queued, or the window is full. `send_packet` must call
   // CreditWindow::record_sent_packet and set_expected_cost, here and above.
-  bool release_packet(FairQueue::PacketSender send_packet, FairQueue::DropHandler drop_packet) {
-    if (queue_.get_packet_count() == 0 || !window_.has_credit()) return false;
-    queue_.pop_packet(service_time_, send_packet, drop_packet);
-    return true;
+  bool release_packet(FairQueue::PacketSender send_packet, FairQueue::DropHandler drop_packet);
+
+  // Call it before offering a packet that has waited for a pause of the edge.
+  void excuse_packet(std::size_t byte_count) {
+    if (!queue_.is_overloaded()) detector_.excuse_cost(get_base_cost(byte_count));
   }
 
   // Call both for each outcome: the first before the actions rewrite `record`, and the second
@@ -64,7 +62,13 @@ class PacketScheduler {
 
  private:
   static constexpr std::uint32_t kMeanSampleInterval = 64;
-  static constexpr Duration kMaxDeliveryGap = 500ms;
+  static constexpr Duration kMaxDeliveryGap = OverloadDetector::kMaxDeliveryGap;
+  // The partition has already worked for an attempt, so in an overload a small reply goes first.
+  // Replies may take these parts of the delivered cost and of the time.
+  static constexpr int kReplyCostDivisor = 4;
+  static constexpr int kReplyTimeDivisor = 100;
+  static constexpr Duration kMaxReplyCredit = 1ms;
+  static constexpr std::size_t kMaxReplyBytes = 512;
   // At 95% of the capacity, a stall's backlog takes this many times as long to drain as to form.
   static constexpr int kCatchUpFactor = 20;
   // Beside the sample, the classifier learns from one outcome per interval, at most.
@@ -88,6 +92,12 @@ class PacketScheduler {
   Duration service_time_{};
   Duration catch_up_duration_{};  // What is left of the time for the backlog of stalls.
   MonotonicTime delivery_time_;
+  std::optional<Duration> gap_;  // Before the deliveries since the last poll.
+  OverloadDetector detector_;
+  MonotonicTime reply_credit_time_;
+  Duration reply_credit_{};
+  Duration delivered_cost_{};  // At the last poll.
+  MonotonicTime retired_send_time_ = MonotonicTime::min();
 };
 
 }  // namespace chainkeeper

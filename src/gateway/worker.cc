@@ -27,9 +27,8 @@ constexpr int kPollsPerFlushInterval = 4;
 constexpr Duration kMaxSleepDuration = 250us;
 constexpr Duration kMaxPollInterval = 1250us;  // A receive queue must hold a sudden burst.
 constexpr std::int64_t kPacketsPerPoll = 256;
-// A saturated thread must read faster than it forwards. Its backlog then forms in the fair queues,
-// and not in the kernel's, where every subscriber waits alike.
-constexpr int kMaxBatchesPerPoll = 4;
+// A poll should empty the kernel's queues; see TurnBudget. This bound leaves some time to forward.
+constexpr int kMaxBatchesPerPoll = 8;
 // A thread polls after a period in which that would have saved wake-ups. It continues through a gap
 // in its input, because the burst after a gap would wake it for each packet.
 constexpr Duration kLoadPeriod = 2ms;
@@ -108,14 +107,20 @@ void GatewayWorker::stop_receiving() {
 }
 
 void GatewayWorker::run_once(Duration max_wait) {
+  const MonotonicTime start_time = get_monotonic_time();
   if (is_polling_) max_wait = std::min(max_wait, wait_for_poll());
-  max_wait = std::min(max_wait, std::min(session_->flushes.get_deadline(), next_report_time_) -
-                                    get_monotonic_time());
+  const MonotonicTime wake_time = get_monotonic_time();
+  const Duration wait_time = session_->transport.get_wait_time();
+  get_edge().get_turn_budget().start_turn(wake_time - start_time + wait_time -
+                                          std::exchange(session_->wait_time, wait_time));
+  max_wait =
+      std::min(max_wait, std::min(session_->flushes.get_deadline(), next_report_time_) - wake_time);
   if (interfaces_->has_unsent_packets() || (merger_.has_records() && !is_polling_))
     max_wait = std::min(max_wait, kRetryInterval);
   input_deadline_ = now_ + std::max(max_wait, Duration::zero());
   session_->transport.run_once(session_->client, max_wait);
   if (is_polling_) {
+    interfaces_->flush();
     poll_time_ = get_monotonic_time();
     read_descriptors(descriptors_);
   }

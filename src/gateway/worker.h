@@ -96,6 +96,7 @@ class GatewayWorker {
     ClusterClient client;
     std::vector<PartitionQueue> partitions;
     FlushSchedule flushes;
+    Duration wait_time{};  // That of `transport` at the start of the current turn.
   };
 
   // The records for one thread.

@@ -45,7 +45,8 @@ struct Group {
     std::uint64_t offered_count = 0;
     std::uint64_t dropped_count = 0;
     std::uint64_t served_count = 0;
-    std::uint64_t timely_count = 0;  // Within 25 ms.
+    std::uint64_t timely_count = 0;     // Within 25 ms.
+    std::uint64_t overtaken_count = 0;  // By a later packet of any group.
     Duration max_delay{};
   } counters;
 
@@ -77,7 +78,8 @@ class Model {
   double get_weight(const Group& group) const {
     Packet packet;
     packet.flow.local_address = IpAddress::from_ipv4(kFirstSubscriber + group.first_subscriber);
-    return edges_[0].scheduler.get_weights().get_weight(edges_[0].classifier.find_account(packet));
+    return edges_[0].scheduler.get_weights().get_weight(
+        edges_[0].classifier.classify_packet(packet).account);
   }
 
   void run_for(Duration duration) {
@@ -98,6 +100,7 @@ class Model {
  private:
   static constexpr std::uint32_t kFirstSubscriber = 0x6440'0000;
   static constexpr std::uint32_t kFirstPublicAddress = 0xc612'0000;
+  static constexpr std::uint16_t kFirstPublicPort = 1024;
   static constexpr std::uint32_t kServer = 0xcb00'7101;
 
   using Bytes = std::array<std::uint8_t, ipv4::kMinHeaderBytes + udp::kHeaderBytes>;
@@ -115,6 +118,9 @@ class Model {
     RecordKind get_kind() const {
       return is_outbound ? RecordKind::kOutboundPacket : RecordKind::kInboundPacket;
     }
+    std::uint16_t get_public_port() const {
+      return kFirstPublicPort + subscriber / kPublicAddressCount * kPortBitmapBits + port;
+    }
     std::uint64_t hash_flow() const {
       return hash_value(
           std::array<std::uint32_t, 4>{subscriber, remote_address, port, remote_port});
@@ -131,7 +137,7 @@ class Model {
                                    : kFirstSubscriber + subscriber);
       store_big_endian32(&bytes[ipv4::kSourceOffset + 4 * (1 - local)], remote_address);
       store_big_endian16(&bytes[ipv4::kMinHeaderBytes + 2 * local],
-                         is_public ? 1024 + subscriber / kPublicAddressCount * 512 + port : port);
+                         is_public ? get_public_port() : port);
       store_big_endian16(&bytes[ipv4::kMinHeaderBytes + 2 * (1 - local)], remote_port);
       return bytes;
     }
@@ -152,6 +158,7 @@ class Model {
     PacketScheduler scheduler;
     std::vector<ModelPacket> open_frame;
     std::deque<Frame> frames;
+    std::uint64_t last_sent_tag = 0;
   };
 
   void offer_packets(Group& group) {
@@ -162,7 +169,8 @@ class Model {
       packet.subscriber = group.first_subscriber + random_() % group.subscriber_count;
       packet.port = random_() % group.flow_count;
       packet.is_outbound = std::bernoulli_distribution(group.outbound_share)(random_);
-      if (group.pattern == Pattern::kNewFlows) packet.remote_port = 1024 + next_tag_ % 60'000;
+      if (group.pattern == Pattern::kNewFlows)
+        packet.remote_port = 1024 + new_flow_count_++ % 60'000;
       if (group.pattern >= Pattern::kSweep) {
         packet.is_outbound = packet.is_mapped = false;
         packet.port = random_();
@@ -188,6 +196,8 @@ class Model {
       std::uint64_t& end_tag = end_tags_[packet.hash_flow() + (packet.is_outbound ? 1 : 0)];
       if (sent.tag < std::exchange(end_tag, sent.tag + 1)) ADD_FAILURE() << "a flow is reordered";
     }
+    if (sent.tag < edge.last_sent_tag) ++packet.group->counters.overtaken_count;
+    edge.last_sent_tag = std::max(edge.last_sent_tag, sent.tag);
     edge.open_frame.push_back(packet);
     edge.scheduler.get_window().record_sent_packet(sent.bytes.size());
     edge.scheduler.get_window().set_expected_cost(expected_cost);
@@ -238,13 +248,31 @@ class Model {
     }
   }
 
+  // Each range of ports is the block of one subscriber.
+  PortBitmap list_mapped_ports(const ModelPacket& packet) const {
+    const std::uint32_t subscriber =
+        static_cast<std::uint16_t>(packet.get_public_port() - kFirstPublicPort) / kPortBitmapBits *
+            kPublicAddressCount +
+        packet.subscriber % kPublicAddressCount;
+    PortBitmap ports{};
+    for (const Group& group : groups_) {
+      if (subscriber - group.first_subscriber >= group.subscriber_count) continue;
+      for (std::size_t port = 0; port < group.flow_count; ++port)
+        ports[port / 64] |= std::uint64_t{1} << port % 64;
+    }
+    return ports;
+  }
+
   void finish_packet(Edge& edge, const ModelPacket& packet) {
     const Bytes received = packet.build_bytes(/*is_public=*/!packet.is_outbound);
     const Bytes forwarded = packet.build_bytes(/*is_public=*/packet.is_outbound);
     edge.scheduler.begin_outcome({packet.get_kind(), {}, received});
-    edge.scheduler.end_outcome({.kind = packet.get_kind(),
-                                .packet = packet.is_mapped ? ByteView(forwarded) : ByteView(),
-                                .reported_cost = kUsualReportedCost + packet.group->extra_cost});
+    const PortBitmap open_ports = packet.is_mapped ? PortBitmap{} : list_mapped_ports(packet);
+    edge.scheduler.end_outcome(
+        {.kind = packet.get_kind(),
+         .packet = packet.is_mapped ? ByteView(forwarded) : ByteView(),
+         .reported_cost = kUsualReportedCost + packet.group->extra_cost,
+         .open_ports = packet.is_mapped ? nullptr : get_bytes(open_ports).data()});
     busy_time_ += kPacketCost + packet.group->extra_cost;
     Group::Counters& counters = packet.group->counters;
     ++counters.served_count;
@@ -259,6 +287,7 @@ class Model {
   absl::flat_hash_map<std::uint64_t, ModelPacket> waiting_packets_;  // By tag.
   absl::flat_hash_map<std::uint64_t, std::uint64_t> end_tags_;       // By flow and direction.
   std::uint64_t next_tag_ = 0;
+  std::uint64_t new_flow_count_ = 0;
   std::vector<Frame*> open_batch_;
   std::deque<std::vector<Frame*>> batches_;
   std::vector<Frame*> batch_;  // It is being processed.

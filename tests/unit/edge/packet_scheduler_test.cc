@@ -1,6 +1,5 @@
 #include "edge/packet_scheduler.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "overload_model.h"
@@ -95,7 +94,7 @@ TEST_F(PacketSchedulerTest, FloodGetsTheSpareCapacityAndThenEnds) {
   EXPECT_NEAR(causers.get_served_share(), 0.3 / 1.3, 0.01);
 
   causers.packets_per_second = 0.01 * kCapacity;
-  run_for(2s);
+  run_for(1s);
   reset_counters();
   run_for(500ms);
 
@@ -112,8 +111,7 @@ TEST_F(PacketSchedulerTest, FloodThatMovesToOtherSubscribersSparesBystanders) {
   run_for(3s);
 
   expect_protected(browsers, /*max_delay=*/100ms);
-  // The newcomers first catch up with the service that these have had since the backlog began.
-  expect_protected(downloaders, /*max_delay=*/200ms, /*max_late_share=*/0.05);
+  expect_protected(downloaders, /*max_delay=*/200ms);
 }
 
 TEST_F(PacketSchedulerTest, FloodThatFillsASmallQueueLosesOnlyItsOwnPackets) {
@@ -143,7 +141,7 @@ TEST_F(PacketSchedulerTest, FewCostlyPacketsOfOneSubscriberWaitAndTimeOut) {
     EXPECT_LT(group->counters.max_delay, 100ms);
   }
   EXPECT_GT(causers.counters.dropped_count, 0);
-  EXPECT_LT(causers.counters.max_delay, PacketScheduler::kQueueTimeout + 100ms);
+  EXPECT_LT(causers.counters.max_delay, FairQueue::kTimeout + 100ms);
 }
 
 // Only its outcome shows a packet's cost, so the first window is charged too little.
@@ -326,6 +324,7 @@ TEST_F(PacketSchedulerTest, LastingLossOfCapacitySparesLightSubscribers) {
   speed = 0.6;
   run_for(5s);
   EXPECT_EQ(browsers.counters.dropped_count, 0);
+  EXPECT_LT(browsers.counters.max_delay, 700ms);
   reset_counters();
   run_for(2s);
 
@@ -394,6 +393,7 @@ TEST_F(PacketSchedulerTest, SparseFlowsPassTheCostlyPacketsOfTheirOwnSubscriber)
   run_for(2s);
 
   EXPECT_GT(receivers.counters.served_count, 200);
+  EXPECT_LT(browsers.counters.max_delay, 150ms);
   EXPECT_EQ(receivers.counters.dropped_count, 0);
 }
 
@@ -438,13 +438,61 @@ TEST_F(PacketSchedulerTest, SweepWithTheAddressOfAServerSparesItsClients) {
   EXPECT_EQ(browsers.counters.dropped_count, 0);
 }
 
-using PacketSchedulerKnownIssueTest = PacketSchedulerTest;
-
-// The NAT knows that the swept ports have no mapping, but the edge does not.
-TEST_F(PacketSchedulerKnownIssueTest, ForgedSweepSparesTheNewFlowsOfItsAddress) {
+TEST_F(PacketSchedulerTest, ForgedSweepSparesTheNewFlowsOfItsAddress) {
   run_sweep(Pattern::kForgedSweep);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(receivers.counters.dropped_count, 0), "dropped_count");
+  expect_protected(receivers);
+  expect_protected_bystanders();
+}
+
+// Another gateway has passed the packet that opens the port.
+TEST_F(PacketSchedulerTest, ForgedSweepSparesAPortThatOpensAfterItsLastReport) {
+  receivers.subscriber_count = 0;
+  causers = {causers.first_subscriber, 1, 1.3 * kCapacity};
+  causers.pattern = Pattern::kForgedSweep;
+  max_byte_count = 1U << 20U;
+  run_for(1s);
+  receivers.subscriber_count = 1;
+  receivers.pattern = Pattern::kNewFlows;
+  receivers.packets_per_second = 2000;
+  run_for(1s);
+
+  EXPECT_GT(causers.counters.dropped_count, 0);
+  EXPECT_EQ(receivers.counters.dropped_count, 0);
+}
+
+TEST_F(PacketSchedulerTest, RepliesPassWhileThePartitionIsStarvedOfCpuTime) {
+  causers = {causers.first_subscriber, 1, 1.3 * kCapacity, /*outbound_share=*/0};
+  receivers = {causers.first_subscriber, 1, 0.0013 * kCapacity, /*outbound_share=*/0};
+  receivers.pattern = Pattern::kNewFlows;
+  speed = 0.01;
+  run_for(15s);
+
+  EXPECT_GT(receivers.get_served_share(), 0.97);
+  EXPECT_EQ(receivers.counters.dropped_count, 0);
+}
+
+// A rate limiter then drops the same packets as without the stall.
+TEST_F(PacketSchedulerTest, StallOfAnyDurationDrainsInTheOrderOfArrival) {
+  downloaders.flow_count = 4;
+  for (const Duration stall : {100ms, 450ms, 3000ms}) {
+    run_stall(stall);
+    run_for(3 * stall + 1s);
+    expect_no_loss();
+  }
+
+  EXPECT_EQ(browsers.counters.overtaken_count + downloaders.counters.overtaken_count, 0);
+  EXPECT_LT(downloaders.counters.max_delay, 3100ms);
+}
+
+TEST_F(PacketSchedulerTest, FloodThatStartsWhileAStallDrainsIsAnOverload) {
+  run_stall(1s);
+  causers.packets_per_second = 1.3 * kCapacity;
+  run_for(5s);
+  reset_counters();
+  run_for(1s);
+
+  expect_protected_bystanders();
 }
 
 class SeveralSchedulersTest : public PacketSchedulerTest {

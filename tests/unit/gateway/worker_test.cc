@@ -323,6 +323,13 @@ TEST_F(GatewayPauseTest, UnreadAndRecentPacketsCountAsInput) {
   EXPECT_FALSE(workers[0].has_input_since(get_monotonic_time() + 1s));
 }
 
+TEST_F(GatewayPauseTest, EachTurnHasABudget) {
+  const PacketBytes packet = build_packet({kServer, {IpAddress::from_ipv4(0xc612'0000), 2000}});
+  EdgeClient& edge = workers[0].get_client().get_edge();
+  read_packet(packet);
+  EXPECT_LE(edge.get_turn_budget().get_share(/*queue_count=*/1), TurnBudget::kMaxCredit);
+}
+
 TEST_F(GatewayPauseTest, PacketOfAnotherThreadKeepsItsWait) {
   empty_kernel_queue(0);
   const MonotonicTime end_time = get_monotonic_time() + kPause;
