@@ -67,6 +67,8 @@ chainkeeper_add_module(collector collector chainkeeper_edge PkgConfig::zstd)
 
 chainkeeper_add_module(export export chainkeeper_collector chainkeeper_monitoring)
 
+chainkeeper_add_module(management management chainkeeper_control)
+
 chainkeeper_add_module(radius radius chainkeeper_edge)
 
 chainkeeper_add_module(verify verify chainkeeper_edge)
@@ -84,7 +86,7 @@ chainkeeper_add_module(bench bench chainkeeper_collector chainkeeper_gateway cha
   chainkeeper_launcher chainkeeper_radius)
 
 chainkeeper_add_module(cli cli chainkeeper_store chainkeeper_instance chainkeeper_gateway
-  chainkeeper_launcher chainkeeper_export chainkeeper_radius
+  chainkeeper_launcher chainkeeper_export chainkeeper_management chainkeeper_radius
   chainkeeper_bench CLI11::CLI11)
 target_compile_definitions(chainkeeper_cli PRIVATE CHAINKEEPER_VERSION="${PROJECT_VERSION}")
 

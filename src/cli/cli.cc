@@ -12,6 +12,7 @@
 #include "cli/backup_command.h"
 #include "cli/commands.h"
 #include "cli/key_rotation_commands.h"
+#include "cli/management_commands.h"
 #include "cli/program_version.h"
 
 // Read by jemalloc. Huge pages shorten lookups in large tables, and freed buffers stay mapped for
@@ -83,6 +84,9 @@ int run_cli(int argc, const char* const* argv, const FunctionRegistry& registry)
   add_block_commands(program);
   add_subscriber_commands(program);
   add_radius_command(program);
+  add_top_command(program);
+  add_api_command(program, registry);
+  add_token_commands(program);
   add_key_rotation_commands(program);
 
   add_key_option(program);

@@ -158,7 +158,7 @@ FunctionId select_function(const Chain& chain, std::string_view type, std::strin
                                name.empty() ? "" : fmt::format(" named \"{}\"", name)));
 }
 
-Json parse_user_json(const std::string& text) {
+Json parse_user_json(std::string_view text) {
   // Printing a value recurses once for each level.
   constexpr int kMaxDepth = 64;
   try {

@@ -70,7 +70,7 @@ void write_audit_record(RecordSender& sender, std::uint32_t partition, const Jso
 IpAddress parse_host_address(const std::string& text);
 
 // Throws InputError.
-Json parse_user_json(const std::string& text);
+Json parse_user_json(std::string_view text);
 
 // Returns the ID of the only function that has `type` and `name`. An empty one matches all.
 // Throws InputError.

@@ -86,6 +86,17 @@ class ProductTest(unittest.TestCase):
         port = self.reserve_port()
         return f"127.254.{port >> 8}.{port & 0xff}", port
 
+    def create_certificate(self, name: str, issuer: str | None = None) -> None:
+        """Creates a certificate authority, or with `issuer` a certificate for localhost.
+
+        The common name is another host, which the alternative name must override.
+        """
+        issuer_flags = ["-CA", f"{issuer}.pem", "-CAkey", f"{issuer}.key",
+                        "-addext", "subjectAltName=DNS:localhost"] if issuer else []
+        subprocess.run(["openssl", "req", "-x509", "-newkey", "rsa:2048", "-noenc", "-subj",
+                        f"/O={name}/CN=127.0.0.1", "-keyout", f"{name}.key", "-out", f"{name}.pem",
+                        *issuer_flags], cwd=self.directory, check=True, capture_output=True)
+
     def write_input(self, chain: Chain, frames: Iterable[Frame]) -> None:
         self.chain = chain
         self.config_path = chain.write_config(self.directory)

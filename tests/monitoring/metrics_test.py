@@ -38,7 +38,7 @@ class MetricsTest(ClusterTest):
         texts: list[str] = []
 
         def is_done() -> object:
-            roles = ("controller", "store", "gateway", "radius", *self.chain.functions)
+            roles = ("controller", "store", "gateway", "radius", "api", *self.chain.functions)
             texts[:] = [text for role in roles for text in self.scrape_targets(f"{role}*")]
             try:
                 texts.extend(self.scrape_targets("collector*"))
@@ -109,6 +109,11 @@ class MetricsTest(ClusterTest):
                            self.directory / "secret")
         wait_until(lambda: "listening" in (self.directory / "radius.log").read_text(),
                    "the RADIUS listener started")
+        self.create_certificate("api")
+        self.start_command("api", "api", "--listen=127.0.0.1:0", "--cert-file",
+                           self.directory / "api.pem", "--tls-key-file", self.directory / "api.key")
+        wait_until(lambda: "listening" in (self.directory / "api.log").read_text(),
+                   "the API started")
         self.start_gateway()(UNMAPPED_DATAGRAM)
         self.wait_for_sum("gateway*", 'gateway_chain_dropped_packets_total{function="nat"', 1)
         self.wait_for_sum("controller*", "partition_packets_total", len(frames) + 1)
@@ -118,8 +123,8 @@ class MetricsTest(ClusterTest):
             lambda text: sum_samples(text, "collector_events_total") > 0 and "export_sender" in text
             and sum_samples(text, "cluster_converged"),
             "the collector had written events and the cluster had converged")
-        # With the gateway and the listener, and without etcd.
-        self.assertEqual(len(texts), len(self.pids) + 1)
+        # With the gateway, the listener and the API, and without etcd.
+        self.assertEqual(len(texts), len(self.pids) + 2)
         for text in texts:
             self.run_promtool("check", "metrics", text=text)
         output = "".join(texts)

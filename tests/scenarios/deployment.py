@@ -1,7 +1,6 @@
 """A cluster whose processes the test starts one by one, as an operator does."""
 
 import socket
-import subprocess
 from pathlib import Path
 
 from ..blackbox.fixture import TIMEOUT_SECONDS, Argument, ClusterTest, wait_until
@@ -25,17 +24,6 @@ class DeploymentTest(ClusterTest):
         # Every deployment on several hosts has a key.
         self.run_command("keygen", self.directory / "cluster.key")
         self.environment["CHAINKEEPER_KEY_FILE"] = str(self.directory / "cluster.key")
-
-    def create_certificate(self, name: str, issuer: str | None = None) -> None:
-        """Creates a certificate authority, or with `issuer` a certificate for localhost.
-
-        The common name is another host, which the alternative name must override.
-        """
-        issuer_flags = ["-CA", f"{issuer}.pem", "-CAkey", f"{issuer}.key",
-                        "-addext", "subjectAltName=DNS:localhost"] if issuer else []
-        subprocess.run(["openssl", "req", "-x509", "-newkey", "rsa:2048", "-noenc", "-subj",
-                        f"/O={name}/CN=127.0.0.1", "-keyout", f"{name}.key", "-out", f"{name}.pem",
-                        *issuer_flags], cwd=self.directory, check=True, capture_output=True)
 
     def reserve_etcd_urls(self, member_count: int = 1) -> list[str]:
         urls = [f"http://127.0.0.1:{self.reserve_port()}" for _ in range(member_count)]

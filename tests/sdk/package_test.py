@@ -40,7 +40,7 @@ class PackageTest(InstallationTest):
 
         unit_directory = root / "usr/lib/systemd/system"
         units = [path.name.replace("@", "@0") for path in unit_directory.glob("*.service")]
-        self.assertEqual(len(units), 7)
+        self.assertEqual(len(units), 8)
         shutil.copy("/lib/systemd/system/sysinit.target", unit_directory)
         # An unknown key causes only a warning, so the output must be empty too.
         result = subprocess.run(["systemd-analyze", "verify", f"--root={root}", *units],

@@ -1,0 +1,81 @@
+#include "cli/shared_edge.h"
+
+#include <sys/eventfd.h>
+
+#include <fmt/core.h>
+
+namespace chainkeeper {
+namespace {
+
+// A partition that has stalled for longer takes no more records, so that it cannot occupy every
+// thread, and few changes apply long after their timeouts.
+constexpr Duration kMaxSubmissionStall = 3s;
+
+}  // namespace
+
+SharedEdge::Sender::Sender(SharedEdge& edge, Duration timeout)
+    : RecordSender(timeout), edge_(edge) {
+  const std::lock_guard lock(edge.mutex_);
+  cluster_ = edge.cluster_;
+}
+
+RecordSender::Result SharedEdge::Sender::send_record(std::uint32_t partition,
+                                                     const Record& record) {
+  Submission submission{partition, record.kind, SharedBytes::copy_from(record.body),
+                        get_monotonic_time()};
+  std::future<Result> result = submission.result.get_future();
+  {
+    const std::lock_guard lock(edge_.mutex_);
+    edge_.new_submissions_.push_back(std::move(submission));
+  }
+  eventfd_write(edge_.wakeup_.get(), 1);
+  if (result.wait_for(get_timeout()) == std::future_status::ready) return result.get();
+  throw std::runtime_error(fmt::format(
+      "timed out before partition {} confirmed the request; it may still take effect", partition));
+}
+
+SharedEdge::SharedEdge(ClusterSession& session)
+    : edge_(session.client.get_edge()),
+      wakeup_(check_system_call(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")),
+      pending_(session.cluster.plan.partition_count) {
+  set_cluster(session.cluster);
+  edge_.set_outcome_handler(std::bind_front(&SharedEdge::handle_outcome, this));
+  session.transport.watch_descriptor(wakeup_.get(), [this] { submit_records(); });
+}
+
+void SharedEdge::set_cluster(RunningCluster cluster) {
+  const std::lock_guard lock(mutex_);
+  cluster_ = std::make_shared<const RunningCluster>(std::move(cluster));
+}
+
+void SharedEdge::submit_records() {
+  eventfd_t ignored = 0;
+  eventfd_read(wakeup_.get(), &ignored);
+  std::unique_lock lock(mutex_);
+  std::vector<Submission> submissions = std::exchange(new_submissions_, {});
+  lock.unlock();
+  for (Submission& submission : submissions) {
+    auto& queue = pending_.at(submission.partition);
+    if ((queue.empty() || submission.time - queue.front().time < kMaxSubmissionStall) &&
+        edge_.submit_record(submission.partition,
+                            {submission.kind, {}, submission.body.get_view()})) {
+      queue.push_back(std::move(submission));
+      continue;
+    }
+    submission.result.set_exception(std::make_exception_ptr(std::runtime_error(
+        fmt::format("partition {} does not answer; see `status`", submission.partition))));
+  }
+  edge_.flush();
+}
+
+void SharedEdge::handle_outcome(std::uint32_t partition, const Outcome& outcome) {
+  auto& queue = pending_.at(partition);
+  CHECK_INVARIANT(!queue.empty(), "partition {} has an outcome without a record", partition);
+  std::vector<Json> events;
+  visit_generated_packets(
+      outcome, [&](Direction, ByteView event) { events.push_back(Json::parse(get_text(event))); });
+  queue.front().result.set_value({outcome, std::move(events)});
+  queue.pop_front();
+}
+
+}  // namespace chainkeeper

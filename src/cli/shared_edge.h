@@ -1,0 +1,54 @@
+// Lets many threads send records through the one edge of a long-running process.
+#pragma once
+
+#include <deque>
+#include <future>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "cli/control_record.h"
+
+namespace chainkeeper {
+
+class SharedEdge {
+ public:
+  // For one request. The events of a record are those of its outcome; see CommandTexts::audit.
+  class Sender final : public RecordSender {
+   public:
+    Sender(SharedEdge& edge, Duration timeout);
+
+    const RunningCluster& get_cluster() const override { return *cluster_; }
+    Result send_record(std::uint32_t partition, const Record& record) override;
+
+   private:
+    SharedEdge& edge_;
+    std::shared_ptr<const RunningCluster> cluster_;
+  };
+
+  // The thread that runs `session` calls these two.
+  explicit SharedEdge(ClusterSession& session);
+  void set_cluster(RunningCluster cluster);
+
+ private:
+  struct Submission {
+    std::uint32_t partition = 0;
+    RecordKind kind = RecordKind::kCommand;
+    SharedBytes body;
+    MonotonicTime time;
+    std::promise<RecordSender::Result> result;
+  };
+
+  void submit_records();
+  void handle_outcome(std::uint32_t partition, const Outcome& outcome);
+
+  EdgeClient& edge_;
+  FileDescriptor wakeup_;
+  std::vector<std::deque<Submission>> pending_;  // By partition, in the order of the outcomes.
+
+  std::mutex mutex_;  // For the rest.
+  std::shared_ptr<const RunningCluster> cluster_;
+  std::vector<Submission> new_submissions_;
+};
+
+}  // namespace chainkeeper

@@ -1,0 +1,152 @@
+#include "management/function_querier.h"
+
+#include <fmt/core.h>
+
+#include "control/controller_client.h"
+
+namespace chainkeeper {
+namespace {
+
+constexpr Duration kMaxStatusAge = 1s;
+constexpr Duration kStatusRefreshTimeout = 200ms;
+constexpr Duration kStatusRetryDelay = 10s;
+constexpr Duration kAnswerTimeout = 1s;
+constexpr Duration kReroutingDelay = 100ms;
+// About 0.2 ms of an instance's time.
+constexpr std::uint32_t kSlotsPerQuery = 8192;
+
+// Returns the empty ID if there is none. Sets the time of `query`.
+NodeId find_active_instance(const ClusterStatus& status, FunctionQuery& query) {
+  const ClusterLayout& layout = *status.layout;
+  const FunctionConfig* function = layout.find_function(query.function_id);
+  if (function == nullptr) return {};
+  const std::optional<PartitionReport>& report = status.groups.at(query.partition).partition;
+  const std::size_t segment_index = get_segment_index(layout, function->name);
+  if (!report || segment_index >= report->segments.size()) return {};
+  query.time =
+      layout.clock_mode == ClockMode::kLive ? Time(std::chrono::system_clock::now()) : report->time;
+  return report->segments[segment_index].active_instance;
+}
+
+}  // namespace
+
+// Other threads use the old status during a refresh.
+std::shared_ptr<const ClusterStatus> StatusCache::get_status() {
+  std::unique_lock lock(mutex_);
+  if (status_ && get_monotonic_time() < refresh_time_) return status_;
+  const std::shared_ptr<const ClusterStatus> previous = status_;
+  refresh_time_ = get_monotonic_time() + kStatusRetryDelay;
+  lock.unlock();
+  try {
+    auto status = std::make_shared<const ClusterStatus>(
+        ControllerClient(etcd_, previous ? kStatusRefreshTimeout : timeout_)
+            .fetch_status_of_acting_controller());
+    if (!status->layout) throw std::runtime_error("there is no cluster; run `init` first");
+    lock.lock();
+    refresh_time_ = get_monotonic_time() + kMaxStatusAge;
+    return status_ = std::move(status);
+  } catch (const std::runtime_error&) {
+    if (!previous) throw;
+    return previous;
+  }
+}
+
+void StatusCache::expire_status() {
+  const std::lock_guard lock(mutex_);
+  refresh_time_ = {};
+}
+
+FunctionQuerier::FunctionQuerier(StatusCache& statuses, Duration timeout)
+    : statuses_(statuses),
+      timeout_(timeout),
+      transport_(find_source_address(statuses.get_status()->nodes.at(0).id.address)) {}
+
+void FunctionQuerier::run_queries(std::vector<FunctionQuery> queries,
+                                  const AnswerHandler& handle_answer) {
+  unrouted_queries_ = std::move(queries);
+  routing_time_ = {};
+  queues_.clear();
+  failure_ = "the instances answer too slowly";
+  const MonotonicTime deadline = get_monotonic_time() + timeout_;
+  while (!unrouted_queries_.empty() || !queues_.empty()) {
+    if (get_monotonic_time() >= deadline) throw std::runtime_error(failure_ + "; see `status`");
+    if (!unrouted_queries_.empty() && get_monotonic_time() >= routing_time_) route_queries();
+    // The transport would catch an exception of `handle_answer`.
+    std::vector<std::pair<NodeId, FunctionAnswer>> answers;
+    MessageReceiver receiver([&](const NodeId& from, ByteView message) {
+      dispatch(message,
+               [&](FunctionAnswer answer) { answers.emplace_back(from, std::move(answer)); });
+    });
+    transport_.run_once(receiver, 10ms);
+    for (auto& [from, answer] : answers) receive_answer(from, std::move(answer), handle_answer);
+    for (auto entry = queues_.begin(); entry != queues_.end();) {
+      const auto& [instance, queue] = *entry++;
+      if (receiver.is_disconnected(instance) || get_monotonic_time() >= queue.deadline) {
+        abandon_instance(instance, "its instance does not answer");
+      }
+    }
+  }
+}
+
+void FunctionQuerier::run_idle(Duration duration) {
+  MessageReceiver receiver([](const NodeId&, ByteView) {});
+  const MonotonicTime end_time = get_monotonic_time() + duration;
+  do {
+    transport_.run_once(receiver, std::max<Duration>(end_time - get_monotonic_time(), 0s));
+  } while (get_monotonic_time() < end_time);
+}
+
+void FunctionQuerier::route_queries() {
+  const std::shared_ptr<const ClusterStatus> status = statuses_.get_status();
+  for (FunctionQuery& query : std::exchange(unrouted_queries_, {})) {
+    const NodeId instance = find_active_instance(*status, query);
+    if (instance.is_empty()) {
+      record_failure(query, "it has no leader or no active instance");
+      continue;
+    }
+    InstanceQueue& queue = queues_[instance];
+    queue.queries.push_back(std::move(query));
+    if (queue.queries.size() == 1) send_first_query(instance, queue);
+  }
+}
+
+void FunctionQuerier::send_first_query(const NodeId& instance, InstanceQueue& queue) {
+  FunctionQuery& query = queue.queries.front();
+  query.request_id = ++last_request_id_;
+  if (auto* scan = std::get_if<SubscriberScan>(&query.question)) scan->slot_count = kSlotsPerQuery;
+  queue.deadline = get_monotonic_time() + kAnswerTimeout;
+  transport_.send_message(instance, query);
+}
+
+// A row has the same slot on every instance, so a scan continues after a failover.
+void FunctionQuerier::receive_answer(const NodeId& from, FunctionAnswer answer,
+                                     const AnswerHandler& handle_answer) {
+  const auto found = queues_.find(from);
+  if (found == queues_.end()) return;
+  auto& queries = found->second.queries;
+  if (queries.front().request_id != answer.request_id) return;
+  if (!answer.error.empty()) return abandon_instance(from, answer.error);
+  const std::uint32_t next_slot = answer.next_slot.value_or(UINT32_MAX);
+  handle_answer(queries.front(), std::move(answer));
+  if (next_slot == UINT32_MAX) {
+    queries.pop_front();
+  } else {
+    std::get<SubscriberScan>(queries.front().question).first_slot = next_slot;
+  }
+  if (!queries.empty()) return send_first_query(from, found->second);
+  queues_.erase(found);
+}
+
+void FunctionQuerier::abandon_instance(const NodeId& instance, std::string_view cause) {
+  const auto entry = queues_.extract(instance);
+  for (const FunctionQuery& query : entry.mapped().queries) record_failure(query, cause);
+}
+
+void FunctionQuerier::record_failure(const FunctionQuery& query, std::string_view cause) {
+  failure_ = fmt::format("cannot read partition {}: {}", query.partition, cause);
+  unrouted_queries_.push_back(query);
+  routing_time_ = get_monotonic_time() + kReroutingDelay;
+  statuses_.expire_status();
+}
+
+}  // namespace chainkeeper

@@ -1,0 +1,336 @@
+"""The HTTPS API and `top`, with curl as the client."""
+
+import json
+import socket
+import ssl
+import subprocess
+import threading
+import time
+from contextlib import suppress
+from datetime import UTC, datetime
+from ipaddress import IPv4Address
+from operator import itemgetter
+from signal import SIGCONT, SIGKILL
+from typing import NamedTuple
+from urllib.parse import urlencode
+
+from ..blackbox.chain import FUNCTION_SETTINGS, Chain
+from ..blackbox.fixture import ROOT_DIRECTORY, TIMEOUT_SECONDS, wait_until
+from ..blackbox.packets import UDP, Packet
+from ..blackbox.record import Json, parse_json_lines
+from .access_network import SECRET, START, encode_attributes
+from .deployment import DeploymentTest
+
+ROLES = {"viewer", "provisioning", "legal", "admin"}
+IMSI = "001010000000007"
+SERVER = ("192.0.2.1", 4000)
+CHAIN = Chain(
+    partition_count=2, instance_count=2, has_live_clock=True, has_ipv6=True,
+    segments=dict.fromkeys(("scan_detector", "rate_limiter", "ids"), "rest"),
+    settings={"nat": FUNCTION_SETTINGS["nat"] + "max_flows_per_subscriber = 100\n",
+              "rate_limiter": 'rate = "1Gbit/s"\n[[function.plan]]\nname = "slow"\n'
+                              'rate = "8bit/s"\nburst = 1500\n'})
+
+
+class Response(NamedTuple):
+    status: int
+    body: Json
+    etag: str
+
+
+class Operation(NamedTuple):
+    method: str
+    path: str  # As in openapi.json.
+    roles: set[str]
+    audit_action: str | None = None
+    query: str = ""
+    body: str | None = None
+
+
+CHANGERS = {"provisioning", "admin"}
+OPERATIONS = [
+    *(Operation("GET", f"/v1/{name}", ROLES)
+      for name in ("status", "plans", "blocks", "config", "subscribers/{address}")),
+    Operation("GET", "/v1/top", ROLES, query="?by=blocks"),
+    Operation("GET", "/v1/subscribers", ROLES, query=f"?imsi={IMSI}"),
+    Operation("PUT", "/v1/subscribers/{address}/plan", CHANGERS, "set_plan",
+              body='{"plan": "slow"}'),
+    Operation("PUT", "/v1/blocks/{address}", CHANGERS, "block"),
+    Operation("DELETE", "/v1/blocks/{address}", CHANGERS, "unblock"),
+    Operation("POST", "/v1/subscribers/{address}/release", CHANGERS, "release"),
+    Operation("GET", "/v1/leases", {"legal", "admin"}, "look_up_lease",
+              "?public_ip=198.18.0.1&at=2020-01-01T00:00:00+01:00"),
+    Operation("PUT", "/v1/config", {"admin"}, "reload", body="@chain.toml")]
+
+
+class ApiTest(DeploymentTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.config_path = CHAIN.write_config(self.directory)
+        self.start_etcd(self.reserve_etcd_urls())
+        self.initialize_cluster(self.config_path, 4)
+        self.events_flag = f"--events-dir={self.directory / 'events'}"
+        self.start_command("collector", "collector", self.events_flag)
+        self.wait_for_log("collector", "collecting 2 of 2")
+        self.create_certificate("ca")
+        self.create_certificate("server", "ca")
+        self.port = self.start_api("api")
+        self.token = self.create_token("admin", "admin")
+
+    def start_api(self, name: str) -> int:
+        port = self.reserve_port()
+        self.pids[name] = self.start_command(
+            name, "api", f"--listen=127.0.0.1:{port}", "--cert-file", self.directory / "server.pem",
+            "--tls-key-file", self.directory / "server.key", self.events_flag).pid
+        self.wait_for_log(name, "listening")
+        return port
+
+    def create_token(self, name: str, role: str, *flags: str) -> str:
+        (token,) = self.run_command("token", "create", name, "--role", role, *flags).splitlines()
+        return token
+
+    def request(self, method: str, path: str, *flags: str, token: str | None = None) -> Response:
+        token = self.token if token is None else token
+        output = subprocess.check_output(
+            ["curl", "--silent", "--show-error", "--globoff", "--noproxy", "*", "--cacert",
+             "ca.pem", "--request", method, "--write-out", "%{http_code} %header{etag}", *flags,
+             *(["--header", f"Authorization: Bearer {token}"] if token else []),
+             f"https://localhost:{self.port}{path}"], cwd=self.directory, text=True)
+        body, summary = output.split("\n")
+        return Response(int(summary[:3]), json.loads(body), summary[4:])
+
+    def expect_status(self, status: int, method: str, path: str, *flags: str) -> Json:
+        response = self.request(method, path, *flags)
+        self.assertEqual(response.status, status, (method, path, response.body))
+        return response.body
+
+    def get_json(self, path: str) -> Json:
+        return self.expect_status(200, "GET", path)
+
+    def list_audit_records(self) -> list[Json]:
+        self.wait_for_events()
+        return parse_json_lines(self.run_command("events", "--type=audit", self.events_flag))
+
+    def start_radius(self) -> None:
+        (self.directory / "secret").touch(mode=0o600)
+        (self.directory / "secret").write_bytes(SECRET)
+        self.radius_address = self.reserve_udp_address()
+        self.start_command("radius", "radius", "--listen={}:{}".format(*self.radius_address),
+                           "--secret-file", self.directory / "secret")
+        self.wait_for_log("radius", "listening")
+
+    def start_session(self, address: str, imsi: str) -> None:
+        vendor_value = (10415).to_bytes(4) + bytes((1, len(imsi) + 2)) + imsi.encode()
+        with socket.socket(type=socket.SOCK_DGRAM) as client:
+            client.settimeout(TIMEOUT_SECONDS)
+            client.sendto(encode_attributes(
+                [(40, START.to_bytes(4)), (44, address.encode()), (26, vendor_value),
+                 (8, IPv4Address(address).packed), (55, int(time.time()).to_bytes(4))], 1),
+                self.radius_address)
+            client.recv(4096)
+
+    def test_each_endpoint_admits_only_its_roles_and_audits_changes_and_lookups(self) -> None:
+        specification = json.loads((ROOT_DIRECTORY / "docs/openapi.json").read_text())
+        self.assertEqual(
+            {(method.upper(), path): ROLES if fields["x-role"] == "viewer"
+             else {fields["x-role"], "admin"}
+             for path, methods in specification["paths"].items()
+             for method, fields in methods.items()},
+            {(operation.method, operation.path): operation.roles for operation in OPERATIONS})
+        tokens = {role: self.create_token(f"my-{role}", role) for role in ROLES}
+        tokens["expired"] = self.create_token("expired", "admin", "--expires-in=1ms")
+        tokens["revoked"] = self.create_token("revoked", "admin")
+        self.assertEqual(self.request("GET", "/v1/plans", token=tokens["revoked"]).status, 200)
+        self.run_command("token", "revoke", "revoked")
+        tokens |= {"none": "", "truncated": self.token[:-1]}
+        self.run_command("token", "create", "my-legal", "--role=admin", expected_status=2)
+        self.assertNotIn(self.token[3:15], self.run_command("token", "list", "--json"))
+
+        expected = []
+        for name, token in tokens.items():
+            for method, path, roles, audit_action, query, body in OPERATIONS:
+                target = path.replace("{address}", "100.64.0.7") + query
+                response = self.request(method, target, "--header", "If-Match: *",
+                                        *(["--data-binary", body] if body else []), token=token)
+                self.assertEqual(response.status, 200 if name in roles else 403 if name in ROLES
+                                 else 401, (name, method, target, response.body))
+                responses = specification["paths"][path][method.lower()]["responses"]
+                schema = responses["200"]["content"]["application/json"]["schema"]
+                if "$ref" in schema:
+                    schema = specification["components"]["schemas"][schema["$ref"].split("/")[-1]]
+                self.assertLessEqual(set(schema["required"] if name in roles else ["error"]),
+                                     response.body.keys())
+                if name in roles and audit_action:
+                    expected.append((f"my-{name}", name, audit_action, f"{method} {target}"))
+        self.send_signal(SIGKILL, "api")
+        self.assertCountEqual(map(itemgetter("token", "role", "action", "request"),
+                                  self.list_audit_records()), expected)
+
+    def test_lookup_equals_that_of_the_command_and_needs_its_audit_record(self) -> None:
+        self.start_radius()
+        self.start_gateway()
+        self.start_session("100.64.0.7", IMSI)
+        address, port = self.forward_packet(Packet(UDP, ("100.64.0.7", 5000), SERVER)).source
+        time.sleep(2.5)  # docs/subscribers.md: nobody is named in a session's first 2 s.
+        now = datetime.now(UTC).isoformat()
+        endpoint = {"public_ip": address, "port": str(port)}
+        bodies = []
+        for parameters in ({**endpoint, "at": now}, {**endpoint, "port": "1", "at": now},
+                           {**endpoint, "at": "2020-01-01T00:00:00Z"}, {"imsi": IMSI, "at": now},
+                           {"subscriber_ip": "100.64.0.7", "at": now}):
+            body = self.get_json(f"/v1/leases?{urlencode(parameters)}")
+            process = subprocess.run(
+                [self.program, "events", "--json", self.events_flag,
+                 *(f"--{key.replace('_', '-')}={value}" for key, value in parameters.items())],
+                capture_output=True, text=True, check=False)
+            holdings = parse_json_lines(process.stdout)
+            for holding in *holdings, *body["holdings"]:
+                del holding["covered_until"]  # The archive grows between the two look-ups.
+            self.assertEqual(body, {
+                "result": {0: "found", 1: "none", 3: "undetermined"}[process.returncode],
+                "holdings": holdings, "messages": process.stderr.splitlines()})
+            bodies.append(body)
+        self.assertEqual([body["result"] for body in bodies],
+                         ["found", "none", "undetermined", "found", "found"])
+        (holding,) = bodies[0]["holdings"]
+        self.assertEqual((holding.get("identity"), holding["unconfirmed_identity"]),
+                         (None, {"imsi": IMSI}))
+        body = self.expect_status(400, "GET", f"/v1/leases?imsi={IMSI}&at={now}&since={now}")
+        self.assertEqual(body["error"], "at cannot be combined with since or until")
+
+        self.pause_processes("store:0", "store:1")
+        self.addCleanup(self.send_signal, SIGCONT, "store:0", "store:1")
+        body = self.expect_status(503, "GET", f"/v1/leases?{urlencode({**endpoint, 'at': now})}")
+        self.assertIn("cannot write the audit record", body["error"])
+
+    def test_subscriber_has_its_drop_reasons_and_top_ranks_current_rates(self) -> None:
+        self.start_radius()
+        self.start_gateway()
+        for address, imsi in ("100.64.0.7", IMSI), ("100.64.0.8", IMSI), ("100.64.0.9", IMSI[:-1]):
+            self.start_session(address, imsi)
+        self.expect_status(200, "PUT", "/v1/subscribers/100.64.0.7/plan", '-d{"plan": "slow"}')
+        self.assertIn('no plan is named "x"', self.expect_status(
+            400, "PUT", "/v1/subscribers/100.64.0.7/plan", '-d{"plan": "x"}')["error"])
+        for address in "100.64.0.8", "fd00:1::/64", "203.0.113.9":
+            self.expect_status(200, "PUT", f"/v1/blocks/{address}")
+        self.assertCountEqual([block["address"] for block in self.get_json("/v1/blocks")["blocks"]],
+                              ["100.64.0.8", "fd00:1::/64", "203.0.113.9"])
+        self.assertEqual([plan["name"] for plan in self.get_json("/v1/plans")["plans"]],
+                         ["default", "slow"])
+        # This subscriber has the highest total, and no current rate.
+        for port in range(5000, 5101):
+            self.send_packet(Packet(UDP, ("100.64.0.9", port), SERVER, payload=bytes(1400)))
+        stop_event = threading.Event()
+
+        def send_traffic() -> None:
+            while not stop_event.wait(0.02):
+                for address, size in ("100.64.0.7", 900), ("100.64.1.1", 9), ("100.64.1.2", 900):
+                    self.send_packet(Packet(UDP, (address, 5000), SERVER, payload=bytes(size)))
+
+        sender = threading.Thread(target=send_traffic)
+        sender.start()
+        self.addCleanup(sender.join)
+        self.addCleanup(stop_event.set)
+        wait_until(lambda: self.get_json("/v1/subscribers/100.64.0.7")["drop_reasons"]
+                   and self.get_json("/v1/subscribers/100.64.0.9")["drop_reasons"], "both dropped")
+        self.assertEqual(
+            {subscriber["address"]: subscriber["drop_reasons"]
+             for subscriber in self.get_json(f"/v1/subscribers?imsi={IMSI}")["subscribers"]},
+            {"100.64.0.7": {"rate_limiter": ["over_subscriber_rate"]},
+             "100.64.0.8": {"scan_detector": ["source_blocked"]}})
+        self.assertTrue(self.get_json("/v1/subscribers/fd00:1::%2F64")["drop_reasons"])
+        self.expect_status(400, "GET", "/v1/subscribers/192.0.2.1")
+
+        def rank_subscribers(order: str) -> list[Json]:
+            return list(json.loads(self.run_command("top", "--json", "--by", order))["subscribers"])
+
+        first, second = rank_subscribers("bytes")
+        self.assertEqual((first["address"], second["address"]), ("100.64.1.2", "100.64.1.1"))
+        self.assertEqual([entry["address"] for entry in rank_subscribers("drops")], ["100.64.0.7"])
+        self.assertEqual(rank_subscribers("flows"), [])
+        self.assertEqual([entry["port_blocks"] for entry in rank_subscribers("blocks")], [1] * 4)
+
+        # The answer follows a failover, and then needs no controller.
+        expected = self.get_json("/v1/subscribers/100.64.0.9")
+        self.assertEqual((expected["drop_reasons"], expected["functions"]["nat"]["flows"]),
+                         ({"nat": ["flow_quota"]}, 100))
+        partition = self.wait_for_partition_leaders()["partitions"][expected["partition"]]
+        self.send_signal(SIGKILL, partition["instances"]["nat"]["active"])
+        self.assertEqual(self.get_json("/v1/subscribers/100.64.0.9"), expected)
+        self.send_signal(SIGKILL, "controller:0")
+        time.sleep(1)
+        self.assertEqual(self.get_json("/v1/subscribers/100.64.0.9"), expected)
+
+    def test_configuration_changes_only_with_its_current_etag(self) -> None:
+        first = self.request("GET", "/v1/config")
+        self.assertEqual(first.body, json.loads(self.run_command("config", "--json")))
+        self.config_path.write_text(first.body["text"].replace('"slow"', '"iot"'))
+        toml_flags = "--data-binary", "@chain.toml"
+        self.expect_status(428, "PUT", "/v1/config", *toml_flags)
+        second = self.request("PUT", "/v1/config", *toml_flags, f"-HIf-Match: {first.etag}")
+        self.assertEqual(second.body["version"], json.loads(
+            self.run_command("check", "--json", "--config", self.config_path))["version"])
+
+        self.port = self.start_api("other-api")
+        self.expect_status(412, "PUT", "/v1/config", *toml_flags, f"-HIf-Match: {first.etag}")
+        self.expect_status(200, "PUT", "/v1/subscribers/100.64.0.7/plan", '-d{"plan": "iot"}')
+        text = first.body["text"].replace("chain.rules", str(self.directory / "chain.rules"))
+        self.expect_status(400, "PUT", "/v1/config", "-HIf-Match: *", "--data-binary", text)
+        # Above 1 MiB, curl awaits "100 Continue".
+        rules = (self.directory / "chain.rules").read_text() + "# A comment.\n" * 100_000
+        (self.directory / "body.json").write_text(
+            json.dumps({"text": first.body["text"], "files": {"chain.rules": rules, "unused": ""}}))
+        self.expect_status(200, "PUT", "/v1/config", "--data-binary", "@body.json",
+                           f"-HIf-Match: {second.etag}")
+        self.assertEqual(self.run_command("config", "--file=chain.rules"), rules)
+        self.assertEqual(self.get_json("/v1/config")["files"], ["chain.rules"])
+        self.assertCountEqual([record["action"] for record in self.list_audit_records()],
+                              ["reload", "set_plan", "reload"])
+
+    def test_tokens_and_the_api_outlast_a_rotation_of_the_cluster_key(self) -> None:
+        self.run_command("keygen", self.directory / "new.key")
+        for step in ("add", str(self.directory / "new.key")), ("activate",), ("retire",):
+            self.get_json("/v1/subscribers/100.64.0.7")
+            self.assertTrue(json.loads(self.run_command("key", *step, "--json"))["complete"])
+        self.expect_status(200, "PUT", "/v1/blocks/100.64.0.7")
+        self.assertTrue(self.get_json("/v1/subscribers/100.64.0.7")["drop_reasons"])
+
+    def connect(self) -> ssl.SSLSocket:
+        context = ssl.create_default_context(cafile=self.directory / "ca.pem")
+        return self.enterContext(context.wrap_socket(
+            socket.create_connection(("127.0.0.1", self.port), TIMEOUT_SECONDS),
+            server_hostname="localhost"))
+
+    def test_oversized_slow_and_malformed_requests_are_refused(self) -> None:
+        plan_path = "/v1/subscribers/100.64.0.7/plan"
+        header = f"PUT {plan_path} HTTP/1.1\r\nAuthorization: Bearer {self.token}\r\n".encode()
+        (self.directory / "large").write_bytes(bytes(3_000_000))
+        for flags in (), ("-HExpect:",), ("-HTransfer-Encoding: chunked",):
+            self.expect_status(413, "PUT", plan_path, "--data-binary", "@large", *flags)
+        self.expect_status(431, "GET", "/v1/status", "-HX: " + "x" * 20_000)
+        # The refusal does not wait for the body.
+        connection = self.connect()
+        connection.sendall(header + b"Content-Length: 1000000000000\r\n\r\n")
+        self.assertIn(b" 413 ", connection.recv(100))
+        for path in "status?a=1", "top?by=x", "top?by=x&by=x", "subscribers?imsi=%0", "leases":
+            self.expect_status(400, "GET", f"/v1/{path}")
+        for body in "{", "[" * 4000, '{"plan": 1}':
+            self.expect_status(400, "PUT", plan_path, "--data-binary", body)
+        self.expect_status(404, "GET", "/v1/other")
+        self.expect_status(405, "GET", plan_path)
+
+        # Each byte arrives within any timeout for one read, and the request would take over 30 s.
+        slow_connections = [self.connect() for _ in range(2)]
+        slow_connections[0].sendall(header + b"X: ")
+        slow_connections[1].sendall(header + b"Content-Length: 4000\r\n\r\n")
+        for connection in slow_connections:
+            with self.assertRaises(OSError):
+                for _ in range(600):
+                    connection.sendall(b" ")
+                    time.sleep(0.05)
+        # More silent connections than the server keeps do not lock a client out.
+        for _ in range(600):
+            with suppress(ConnectionError):
+                self.enterContext(socket.create_connection(("127.0.0.1", self.port)))
+        self.get_json("/v1/status")
+        self.assertEqual(self.list_audit_records(), [])
