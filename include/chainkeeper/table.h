@@ -146,17 +146,18 @@ class Table {
   }
 
   [[gnu::always_inline]] Row find(const Key& key) {
-    auto [row, slot] = locate_row(pad_key(key));
-    if (row != nullptr && (load_unaligned<std::uint64_t>(row) & detail::kOpenedFlag) == 0) {
-      row = detail::open_row(table_, slot);
-    }
+    const PaddedKey padded = pad_key(key);
+    std::uint8_t* row = lookup_.pages.get_recent_row(padded.back()).data;
+    if (!has_key(row, padded, detail::kUsedFlag | detail::kOpenedFlag)) row = open_row(padded);
     return Row({&table_, row});
   }
 
   // Returns the value for reading, or null. Cheaper than find(). The pointer is valid until the
   // next call of find() or insert().
   [[gnu::always_inline]] const Value* peek(const Key& key) const {
-    const std::uint8_t* row = locate_row(pad_key(key)).first;
+    const PaddedKey padded = pad_key(key);
+    const std::uint8_t* row = lookup_.pages.get_recent_row(padded.back()).data;
+    if (!has_key(row, padded, detail::kUsedFlag)) row = search_index(padded);
     return row == nullptr ? nullptr : reinterpret_cast<const Value*>(row + kValueOffset);
   }
 
@@ -286,25 +287,35 @@ class Table {
     return detail::hash_key(get_bytes(key), lookup_.hash_seed);
   }
 
-  // Returns the row, or null, and its slot. The row must be opened before it is written.
-  [[gnu::always_inline]] std::pair<std::uint8_t*, std::uint32_t> locate_row(
-      const PaddedKey& key) const {
+  // Returns whether `row` has `key`, and all `flags` in its header.
+  [[gnu::always_inline]] static bool has_key(const std::uint8_t* row, const PaddedKey& key,
+                                             std::uint64_t flags) {
+    std::uint64_t difference = ~load_unaligned<std::uint64_t>(row) & flags;
+    for (std::size_t index = 0; index < key.size(); ++index) {
+      difference |=
+          key[index] ^ load_unaligned<std::uint64_t>(row + (index + 1) * detail::kWordBytes);
+    }
+    return difference == 0;
+  }
+
+  // Returns the row of `key`, which becomes the recent one, or null.
+  [[gnu::noinline]] const std::uint8_t* search_index(PaddedKey key) const {
     std::uint8_t* row = nullptr;
-    const auto has_key = [&](std::uint32_t slot) {
-      row = lookup_.pages.locate_row(slot, kRowBytes);
-      std::uint64_t difference = ~load_unaligned<std::uint64_t>(row) & detail::kUsedFlag;
-      for (std::size_t index = 0; index < key.size(); ++index) {
-        difference |=
-            key[index] ^ load_unaligned<std::uint64_t>(row + (index + 1) * detail::kWordBytes);
-      }
-      return difference == 0;
-    };
-    std::uint32_t& recent_slot = recent_slots_[key.back() % recent_slots_.size()];
-    if (recent_slot != kNoSlot && has_key(recent_slot)) return {row, recent_slot};
-    const std::uint32_t slot = lookup_.index.find(hash_key(key), has_key);
-    if (slot == kNoSlot) return {};
-    recent_slot = slot;
-    return {row, slot};
+    const std::uint32_t slot = lookup_.index.find(hash_key(key), [&](std::uint32_t found) {
+      row = lookup_.pages.locate_row(found, kRowBytes);
+      return has_key(row, key, detail::kUsedFlag);
+    });
+    if (slot == kNoSlot) return nullptr;
+    lookup_.pages.get_recent_row(key.back()) = {row, slot};
+    return row;
+  }
+
+  // Returns the row of `key` for writing, or null.
+  [[gnu::always_inline]] std::uint8_t* open_row(const PaddedKey& key) {
+    const auto& recent = lookup_.pages.get_recent_row(key.back());
+    if (!has_key(recent.data, key, detail::kUsedFlag) && search_index(key) == nullptr)
+      return nullptr;
+    return lookup_.open_row(table_, recent.slot);
   }
 
   [[gnu::noinline]] Row insert_absent(Key key, Time deadline) {
@@ -320,9 +331,6 @@ class Table {
   RawTable& table_;
   detail::TableLookup lookup_;
   std::uint32_t max_row_count_;
-  // The packets of a train use the same rows, which are found here without the index. There are two
-  // for keys that end with a direction.
-  mutable std::array<std::uint32_t, 2> recent_slots_{kNoSlot, kNoSlot};
 };
 
 }  // namespace chainkeeper

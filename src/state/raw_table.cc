@@ -19,9 +19,6 @@ using detail::kUsedFlag;
 using detail::kWordBytes;
 using detail::RawRow;
 
-// In opened_slots_: the slot had no row, and so has no entry in original_rows_.
-constexpr std::uint32_t kFreeSlotFlag = 1U << 31U;
-
 std::uint64_t get_hash_seed() {
   static const std::uint64_t seed = generate_random_id();
   return seed;
@@ -33,28 +30,26 @@ std::uint64_t load_word(const std::uint8_t* row, std::size_t offset = 0) {
 
 bool is_used(const std::uint8_t* row) { return (load_word(row) & kUsedFlag) != 0; }
 
-bool is_page_start(std::uint32_t slot) { return slot != 0 && slot % RowStore::kPageRowCount == 0; }
+[[gnu::always_inline]] inline void clear_row(std::uint8_t* row, std::size_t row_byte_count) {
+  store_unaligned(row, load_word(row) & kOpenedFlag);
+  std::memset(row + kWordBytes, 0, row_byte_count - kWordBytes);
+}
 
 Time get_timer_deadline(const std::uint8_t* row) {
   return is_used(row) ? detail::get_row_deadline(row) : kNever;
 }
 
+[[noreturn, gnu::noinline]] void throw_full_table() {
+  throw std::length_error(fmt::format("a table holds at most {} rows", RowStore::kMaxSlotCount));
+}
+
 }  // namespace
 
-RawTable::RawTable(std::size_t table_index, std::size_t key_byte_count,
-                   std::size_t value_byte_count, bool tracks_changes, PhaseSummary& summary)
-    : rows_(kWordBytes + detail::round_up_to_words(key_byte_count) +
-            detail::round_up_to_words(value_byte_count)),
-      table_index_(table_index),
-      key_byte_count_(detail::round_up_to_words(key_byte_count)),
-      tracks_changes_(tracks_changes),
-      summary_(summary),
-      hash_seed_(get_hash_seed()) {}
-
-inline std::uint8_t* RawTable::open_slot(std::uint32_t slot, bool is_free) {
-  std::uint8_t* row = rows_.get_mutable_row(slot);
-  if (tracks_changes_ && (load_word(row) & kOpenedFlag) == 0) {
-    const std::size_t row_byte_count = get_row_byte_count();
+[[gnu::always_inline]] inline std::uint8_t* RawTable::open_slot(std::uint32_t slot,
+                                                                std::size_t row_byte_count,
+                                                                bool is_free) {
+  std::uint8_t* row = rows_.get_mutable_row(slot, row_byte_count);
+  if ((load_word(row) & kOpenedFlag) == 0 && tracks_changes_) {
     opened_slots_.push_back(slot | (is_free ? kFreeSlotFlag : 0));
     summary_.opened_byte_count += kWordBytes + row_byte_count;
     summary_.opened_table_mask |= get_table_bit();
@@ -64,25 +59,56 @@ inline std::uint8_t* RawTable::open_slot(std::uint32_t slot, bool is_free) {
   return row;
 }
 
-RawRow RawTable::open_row(std::uint32_t slot) { return {this, open_slot(slot, /*is_free=*/false)}; }
-
-[[gnu::always_inline]] inline std::uint32_t RawTable::find_free_slot() {
-  const std::uint32_t slot = slots_.find_free_slot();
-  if (slot >= RowStore::kMaxSlotCount) {
-    throw std::length_error(fmt::format("a table holds at most {} rows", RowStore::kMaxSlotCount));
+template <std::size_t kRowBytes>
+struct RawTable::SizedOpener {
+  static std::uint8_t* run(RawTable& table, std::uint32_t slot) {
+    return table.open_slot(slot, kRowBytes, /*is_free=*/false);
   }
+};
+
+template <std::size_t kRowBytes>
+struct RawTable::SizedKeylessEraser {
+  static void run(RawTable& table, std::span<const std::uint32_t> slots) {
+    for (const std::uint32_t slot : slots) {
+      if (!table.slots_.is_used(slot))
+        throw std::logic_error("SlotTable::erase_rows received a free slot");
+      clear_row(table.open_slot(slot, kRowBytes, /*is_free=*/false), kRowBytes);
+      table.slots_.mark_free(slot);
+      --table.keyless_row_count_;
+    }
+  }
+};
+
+RawTable::RawTable(std::size_t table_index, std::size_t key_byte_count,
+                   std::size_t value_byte_count, bool tracks_changes, PhaseSummary& summary)
+    : rows_(kWordBytes + detail::round_up_to_words(key_byte_count) +
+            detail::round_up_to_words(value_byte_count)),
+      table_index_(table_index),
+      key_byte_count_(detail::round_up_to_words(key_byte_count)),
+      tracks_changes_(tracks_changes),
+      summary_(summary),
+      open_row_(select_by_row_size<SizedOpener>(get_row_byte_count())),
+      hash_seed_(get_hash_seed()) {}
+
+RawRow RawTable::open_row(std::uint32_t slot) { return {this, open_row_(*this, slot)}; }
+
+[[gnu::always_inline]] inline std::uint32_t RawTable::take_free_slot() {
+  const std::uint32_t slot = slots_.find_free_slot();
+  if (slot >= RowStore::kMaxSlotCount) [[unlikely]]
+    throw_full_table();
+  slots_.mark_used(slot);
   return slot;
 }
 
 RawRow RawTable::insert_row(const std::uint8_t* key, std::uint32_t hash, Time deadline) {
-  const std::uint32_t slot = find_free_slot();
-  const RawRow row{this, open_slot(slot, /*is_free=*/true)};
+  const std::uint32_t slot = take_free_slot();
+  const RawRow row{this, open_slot(slot, get_row_byte_count(), /*is_free=*/true)};
+  rows_.get_recent_row(load_word(key, key_byte_count_ - kWordBytes)) = {row.data, slot};
   store_unaligned(row.data, load_word(row.data) | kUsedFlag |
                                 static_cast<std::uint64_t>(deadline.time_since_epoch().count()));
   std::memcpy(row.data + kWordBytes, key, key_byte_count_);
   index_.insert(hash, slot);
   add_to_group(slot, row.data);
-  slots_.mark_used(slot);
   schedule_row(slot, deadline);
   ++insertion_count_;
   summary_.inserted_table_mask |= get_table_bit();
@@ -104,13 +130,7 @@ void RawTable::erase_row(RawRow row) {
   CHECK_INVARIANT(slot != detail::SlotIndex::kNoSlot, "a row was used after its callback returned");
   group_index_.erase(slot);
   slots_.mark_free(slot);
-  clear_row(row.data);
-}
-
-inline void RawTable::clear_row(std::uint8_t* row) const {
-  const std::uint64_t opened_flag = load_word(row) & kOpenedFlag;
-  std::memset(row, 0, get_row_byte_count());
-  store_unaligned(row, opened_flag);
+  clear_row(row.data, get_row_byte_count());
 }
 
 [[gnu::always_inline]] inline void RawTable::mark_keyless_slot(std::uint32_t slot, bool is_used) {
@@ -118,27 +138,23 @@ inline void RawTable::clear_row(std::uint8_t* row) const {
   is_used ? ++keyless_row_count_ : --keyless_row_count_;
 }
 
-std::pair<std::uint32_t, std::uint8_t*> RawTable::insert_keyless_row() {
-  const std::uint32_t slot = find_free_slot();
-  std::uint8_t* row = rows_.get_mutable_row(slot);
-  // A slot that this batch has used before needed no prefetch.
-  if ((load_word(row) & kOpenedFlag) == 0) {
-    open_slot(slot, /*is_free=*/true);
-    ++insertion_count_;
-    summary_.inserted_table_mask |= get_table_bit();
+void RawTable::insert_keyless_rows(std::span<std::uint32_t> slots) {
+  const std::size_t row_byte_count = get_row_byte_count();
+  const std::size_t opened_count = opened_slots_.size();
+  for (std::uint32_t& slot : slots) {
+    slot = take_free_slot();
+    std::uint8_t* row = open_slot(slot, row_byte_count, /*is_free=*/true);
+    store_unaligned(row, load_word(row) | kUsedFlag |
+                             static_cast<std::uint64_t>(kNever.time_since_epoch().count()));
+    ++keyless_row_count_;
   }
-  store_unaligned(row, load_word(row) | kUsedFlag |
-                           static_cast<std::uint64_t>(kNever.time_since_epoch().count()));
-  mark_keyless_slot(slot, /*is_used=*/true);
-  return {slot, row};
+  // A slot that this batch has used before needed no prefetch.
+  insertion_count_ += opened_slots_.size() - opened_count;
+  summary_.inserted_table_mask |= get_table_bit();
 }
 
-void RawTable::erase_keyless_row(std::uint32_t slot) {
-  if (!slots_.is_used(slot)) throw std::logic_error("SlotTable::erase_row received a free slot");
-  std::uint8_t* row = rows_.get_mutable_row(slot);
-  if ((load_word(row) & kOpenedFlag) == 0) open_row(slot);
-  clear_row(row);
-  mark_keyless_slot(slot, /*is_used=*/false);
+void RawTable::erase_keyless_rows(std::span<const std::uint32_t> slots) {
+  select_by_row_size<SizedKeylessEraser>(get_row_byte_count())(*this, slots);
 }
 
 inline void RawTable::schedule_row(std::uint32_t slot, Time deadline) {
@@ -265,34 +281,12 @@ std::size_t RawTable::expire_rows(Time deadline, std::size_t max_row_count,
 
 void RawTable::write_delta(ByteWriter& writer) {
   const std::size_t row_byte_count = get_row_byte_count();
-  const std::size_t header_byte_count = count_change_header_bytes(row_byte_count);
   const std::size_t section_offset = writer.size();
   std::uint8_t* const section =
       writer.extend(sizeof(DeltaSection) + opened_slots_.size() * (kWordBytes + row_byte_count) +
                     kDiffOverrunBytes);
-  // A pass of its own, since a store just before the comparison would stall its wider load.
-  for (const std::uint32_t slot : opened_slots_) {
-    std::uint8_t* row = rows_.get_mutable_row(slot & ~kFreeSlotFlag);
-    store_unaligned(row, load_word(row) & ~kOpenedFlag);
-  }
-  std::uint8_t* output = section + sizeof(DeltaSection);
-  static constexpr std::array<std::uint8_t, detail::kMaxRowBytes> kFreeRow{};
-  const std::uint8_t* next_original = original_rows_.data();
-  for (const std::uint32_t entry : opened_slots_) {
-    const std::uint32_t slot = entry & ~kFreeSlotFlag;
-    const std::uint8_t* original = entry == slot ? next_original : kFreeRow.data();
-    next_original += entry == slot ? row_byte_count : 0;
-    const std::uint8_t* row = rows_.locate_row(slot, row_byte_count);
-    if (is_used(row)) {
-      const std::uint32_t mask =
-          copy_changed_words({row, row_byte_count}, original, output + header_byte_count);
-      store_change_header(output, header_byte_count, slot, mask);
-      output += (mask != 0 ? header_byte_count : 0) + std::popcount(mask) * kWordBytes;
-    } else if (is_used(original) || is_page_start(slot)) {
-      store_change_header(output, header_byte_count, slot, /*word_mask=*/0);
-      output += header_byte_count;
-    }
-  }
+  const std::uint8_t* output = write_row_changes(rows_, opened_slots_, original_rows_.data(),
+                                                 section + sizeof(DeltaSection));
   const std::size_t change_byte_count = output - section - sizeof(DeltaSection);
   store_unaligned(section, DeltaSection{static_cast<std::uint16_t>(table_index_),
                                         static_cast<std::uint16_t>(row_byte_count),
@@ -444,19 +438,19 @@ void load_prefetched_rows(RawTable& table) {
 
 void mark_durable(RawTable& table) { table.mark_durable(); }
 
-std::uint8_t* open_row(RawTable& table, std::uint32_t slot) { return table.open_row(slot).data; }
-
 RawRow insert_row(RawTable& table, const std::uint8_t* key, std::uint32_t hash, Time deadline) {
   return table.insert_row(key, hash, deadline);
 }
 
 void erase_row(RawRow row) { row.table->erase_row(row); }
 
-std::pair<std::uint32_t, std::uint8_t*> insert_keyless_row(RawTable& table) {
-  return table.insert_keyless_row();
+void insert_keyless_rows(RawTable& table, std::span<std::uint32_t> slots) {
+  table.insert_keyless_rows(slots);
 }
 
-void erase_keyless_row(RawTable& table, std::uint32_t slot) { table.erase_keyless_row(slot); }
+void erase_keyless_rows(RawTable& table, std::span<const std::uint32_t> slots) {
+  table.erase_keyless_rows(slots);
+}
 
 std::uint32_t find_used_slot(const RawTable& table, std::uint32_t first_slot) {
   return table.get_slots().find_used_slot(first_slot).value_or(SlotIndex::kNoSlot);

@@ -49,14 +49,16 @@ class RawTable {
   RawTable(std::size_t table_index, std::size_t key_byte_count, std::size_t value_byte_count,
            bool tracks_changes, PhaseSummary& summary);
 
-  detail::TableLookup get_lookup() { return {index_, rows_, prefetch_list_, hash_seed_}; }
+  detail::TableLookup get_lookup() {
+    return {index_, rows_, open_row_, prefetch_list_, hash_seed_};
+  }
   detail::RawRow open_row(std::uint32_t slot);
   detail::RawRow insert_row(const std::uint8_t* key, std::uint32_t hash, Time deadline);
   void erase_row(detail::RawRow row);
   void reschedule_row(const std::uint8_t* row, Time deadline);
 
-  std::pair<std::uint32_t, std::uint8_t*> insert_keyless_row();
-  void erase_keyless_row(std::uint32_t slot);
+  void insert_keyless_rows(std::span<std::uint32_t> slots);
+  void erase_keyless_rows(std::span<const std::uint32_t> slots);
   const SlotAllocator& get_slots() const { return slots_; }
 
   // A lookup misses the cache twice. The first call loads the index buckets of the keys passed to
@@ -130,11 +132,15 @@ class RawTable {
     bool is_insertion = false;
   };
 
-  std::uint32_t find_free_slot();
-  void clear_row(std::uint8_t* row) const;
+  template <std::size_t kRowBytes>
+  struct SizedOpener;
+  template <std::size_t kRowBytes>
+  struct SizedKeylessEraser;
+
+  std::uint32_t take_free_slot();
   void mark_keyless_slot(std::uint32_t slot, bool is_used);
   std::uint32_t hash_row(const std::uint8_t* row) const;
-  std::uint8_t* open_slot(std::uint32_t slot, bool is_free);
+  std::uint8_t* open_slot(std::uint32_t slot, std::size_t row_byte_count, bool is_free);
   void schedule_row(std::uint32_t slot, Time deadline);
   void lower_bounds_to(Time deadline);
   Time find_queued_deadline(Time now, ExpiryPrefetcher prefetcher);
@@ -159,6 +165,7 @@ class RawTable {
   // The slots handed out since the last delta, and the content of their rows at that time.
   std::vector<std::uint32_t> opened_slots_;
   ByteWriter original_rows_;
+  detail::RowOpener open_row_;
   DeadlineBounds* bounds_ = &summary_.exact;
   std::uint64_t hash_seed_;
   std::size_t insertion_count_ = 0;  // Since prefetch_free_rows.

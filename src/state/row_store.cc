@@ -38,6 +38,7 @@ void RowStore::make_page_writable(std::uint32_t page) {
   if (!pages_[page].is_unique()) {
     pages_[page] = copy_page(pages_[page]);
     copied_byte_count_ += pages_[page].size();
+    recent_rows_ = {};
   }
   addresses_[page] = reinterpret_cast<std::uintptr_t>(pages_[page].data());
 }

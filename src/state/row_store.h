@@ -42,11 +42,16 @@ class RowStore : public detail::PageDirectory {
 
   // Grows the array if necessary. The result is valid until share_pages().
   std::uint8_t* get_mutable_row(std::uint32_t slot) {
+    return get_mutable_row(slot, row_byte_count_);
+  }
+
+  // The same for a caller that has get_row_byte_count() as a constant.
+  std::uint8_t* get_mutable_row(std::uint32_t slot, std::size_t row_byte_count) {
     const std::uint32_t page = slot / kPageRowCount;
     if (page >= addresses_.size() || (addresses_[page] & kSharedFlag) != 0) [[unlikely]] {
       make_page_writable(page);
     }
-    return locate_row(slot, row_byte_count_);
+    return locate_row(slot, row_byte_count);
   }
 
   // Returns the pages as they are now. Later writes go to copies while the caller holds them.

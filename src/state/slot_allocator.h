@@ -53,10 +53,8 @@ class SlotAllocator {
 
   void mark_used(std::uint32_t slot) {
     const std::size_t word = slot / 64;
-    if (word >= used_.size()) {
-      used_.resize(word + 1);
-      full_words_.resize(word / 64 + 1);
-    }
+    if (word >= used_.size()) [[unlikely]]
+      grow_to_word(word);
     used_[word] |= get_bit(slot);
     if (~used_[word] == 0) full_words_[word / 64] |= get_bit(word);
   }
@@ -70,6 +68,11 @@ class SlotAllocator {
 
  private:
   static std::uint64_t get_bit(std::size_t index) { return std::uint64_t{1} << (index % 64); }
+
+  [[gnu::noinline]] void grow_to_word(std::size_t word) {
+    used_.resize(word + 1);
+    full_words_.resize(word / 64 + 1);
+  }
 
   [[gnu::noinline]] void skip_full_words() {
     std::size_t group = first_open_word_ / 64;

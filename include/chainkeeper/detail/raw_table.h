@@ -54,11 +54,25 @@ class PageDirectory {
            (slot % kPageRowCount) * row_byte_count;
   }
 
+  // The packets of a train use the same rows, which Table finds here without the index. There are
+  // two for keys that end with a direction. The row may have been erased or replaced since.
+  struct RecentRow {
+    std::uint8_t* data = free_row.data();
+    std::uint32_t slot = 0;
+  };
+  RecentRow& get_recent_row(std::uint64_t last_key_word) const {
+    return recent_rows_[last_key_word % recent_rows_.size()];
+  }
+
  protected:
   // Set in the address of a page that a snapshot may refer to. This keeps the reference count,
   // which is in another cache line, off the write path.
   static constexpr std::uintptr_t kSharedFlag = 1;
 
+  // It is never written.
+  alignas(kWordBytes) static inline std::array<std::uint8_t, kMaxRowBytes> free_row{};
+
+  mutable std::array<RecentRow, 2> recent_rows_;  // Reset them when a page moves.
   std::vector<std::uintptr_t> addresses_;
 };
 
@@ -90,10 +104,14 @@ class PrefetchList {
   std::array<std::uint32_t, 260> hashes_{};
 };
 
+// Returns the row in `slot` for writing.
+using RowOpener = std::uint8_t* (*)(RawTable& table, std::uint32_t slot);
+
 // The parts of a RawTable that lookups use.
 struct TableLookup {
   const SlotIndex& index;
   const PageDirectory& pages;
+  RowOpener open_row;
   PrefetchList& prefetch_list;
   std::uint64_t hash_seed;
 };
@@ -119,17 +137,14 @@ TableLookup get_table_lookup(RawTable& table);
 void load_prefetched_rows(RawTable& table);
 void mark_durable(RawTable& table);
 
-// Returns the row in `slot` for writing.
-std::uint8_t* open_row(RawTable& table, std::uint32_t slot);
-
 // `key` is absent and padded to whole words, and `hash` is its hash_key.
 RawRow insert_row(RawTable& table, const std::uint8_t* key, std::uint32_t hash, Time deadline);
 void erase_row(RawRow row);
 void reschedule_row(RawRow row, Time earlier_deadline);
 
 // For a table whose keys have no bytes, and which therefore has no index.
-std::pair<std::uint32_t, std::uint8_t*> insert_keyless_row(RawTable& table);
-void erase_keyless_row(RawTable& table, std::uint32_t slot);
+void insert_keyless_rows(RawTable& table, std::span<std::uint32_t> slots);
+void erase_keyless_rows(RawTable& table, std::span<const std::uint32_t> slots);
 
 // Returns the first slot from `first_slot` on that has a row, or SlotIndex::kNoSlot.
 std::uint32_t find_used_slot(const RawTable& table, std::uint32_t first_slot);

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
-#include <tuple>
+#include <functional>
 #include <utility>
 
 namespace chainkeeper::ids {
@@ -34,19 +34,34 @@ std::int64_t PageStore::count_pages(const RangeSet& ranges) {
   return page_count;
 }
 
+inline std::span<std::uint32_t> PageStore::get_slots(Extent& extent, Range range) {
+  return {&extent[static_cast<std::size_t>(range.begin) / kPageBytes],
+          &extent[static_cast<std::size_t>(range.end - 1) / kPageBytes] + 1};
+}
+
 void PageStore::write_bytes(std::uint64_t array_id, Position begin, std::string_view bytes) {
   const auto write_extent = [&](Position extent_index, Range range, Position range_offset) {
     Extent& extent = *extents_.find_or_insert({array_id, extent_index});
-    visit_aligned_parts<kPageBytes>(range, [&](Position index, Range part, Position offset) {
-      Page* page = nullptr;
-      if (std::uint32_t& slot = extent[index]; slot == 0) {
-        std::tie(slot, page) = pages_.insert_row();
-        ++slot;
+    const char* source = &bytes[range_offset];
+    auto offset = static_cast<std::size_t>(range.begin) % kPageBytes;
+    auto byte_count = static_cast<std::size_t>(range.get_size());
+    const auto write_page = [&](Page& page) {
+      const std::size_t size = std::min(byte_count, kPageBytes - offset);
+      std::memcpy(&page[std::exchange(offset, 0)], source, size);
+      source += size;
+      byte_count -= size;
+    };
+    for (auto slots = get_slots(extent, range); !slots.empty();) {
+      // Nearly all writes append, so only the first page exists.
+      const std::size_t new_count = std::ranges::find_if(slots, std::identity()) - slots.begin();
+      if (new_count == 0) {
+        write_page(pages_.open_row(slots.front() - 1));
       } else {
-        page = &pages_.open_row(slot - 1);
+        pages_.insert_rows(slots.first(new_count), write_page);
+        for (std::uint32_t& slot : slots.first(new_count)) ++slot;
       }
-      std::memcpy(page->data() + part.begin, &bytes[range_offset + offset], part.get_size());
-    });
+      slots = slots.subspan(std::max<std::size_t>(new_count, 1));
+    }
   };
   visit_aligned_parts<kExtentBytes>({begin, begin + std::ssize(bytes)}, write_extent);
 }
@@ -70,14 +85,16 @@ std::int64_t PageStore::erase_pages(std::uint64_t array_id, Range range) {
   const auto erase_in_extent = [&](Position extent_index, Range extent_range, Position) {
     const auto extent = extents_.find({array_id, extent_index});
     if (!extent) return;
-    visit_aligned_parts<kPageBytes>(extent_range, [&](Position index, Range, Position) {
-      if ((*extent)[index] != 0) pages_.prefetch_row((*extent)[index] - 1);
-    });
-    visit_aligned_parts<kPageBytes>(extent_range, [&](Position index, Range, Position) {
-      if ((*extent)[index] == 0) return;
-      pages_.erase_row(std::exchange((*extent)[index], 0) - 1);
-      ++page_count;
-    });
+    Extent erased_slots;
+    std::size_t count = 0;
+    for (std::uint32_t& slot : get_slots(*extent, extent_range)) {
+      erased_slots[count] = slot - 1;
+      count += std::exchange(slot, 0) != 0 ? 1 : 0;
+    }
+    const auto slots = std::span(erased_slots).first(count);
+    for (const std::uint32_t slot : slots) pages_.prefetch_row(slot);
+    pages_.erase_rows(slots);
+    page_count += std::ssize(slots);
     if (*extent == Extent{}) extent.erase();
   };
   visit_aligned_parts<kExtentBytes>(range, erase_in_extent);

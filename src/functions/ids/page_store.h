@@ -7,6 +7,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <string_view>
 
 #include "chainkeeper/slot_table.h"
@@ -53,6 +54,9 @@ class PageStore {
   // Each element is the slot of a page plus 1, or 0. An extent without pages is erased.
   using Extent = std::array<std::uint32_t, kExtentPageCount>;
   using Page = std::array<char, kPageBytes>;
+
+  // Returns the elements of the pages that `range`, which is not empty, touches.
+  static std::span<std::uint32_t> get_slots(Extent& extent, Range range);
 
   Table<ExtentKey, Extent> extents_;
   SlotTable<Page> pages_;

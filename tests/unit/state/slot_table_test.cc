@@ -35,11 +35,16 @@ struct SlotTables : TableSetup {
 void change_random_slot(std::mt19937_64& random, bool is_growing, SlotTable<SlotValue>& table,
                         std::map<std::uint32_t, SlotValue>& model) {
   if (model.empty() || random() % 8 < (is_growing ? 5 : 2)) {
-    std::uint32_t lowest_free_slot = 0;
-    while (model.contains(lowest_free_slot)) ++lowest_free_slot;
-    const auto [slot, value] = table.insert_row();
-    ASSERT_EQ(slot, lowest_free_slot);
-    ASSERT_EQ(*value, model[slot]);
+    std::vector<std::uint32_t> slots(random() % 3);
+    std::size_t value_count = 0;
+    table.insert_rows(slots, [&](SlotValue& value) {
+      std::uint32_t lowest_free_slot = 0;
+      while (model.contains(lowest_free_slot)) ++lowest_free_slot;
+      EXPECT_EQ(slots[value_count], lowest_free_slot);
+      EXPECT_EQ(value, model[lowest_free_slot]);
+      value[0] = model[lowest_free_slot][0] = value_count++;
+    });
+    ASSERT_EQ(value_count, slots.size());
     return;
   }
   const auto row = std::next(model.begin(), static_cast<int>(random() % model.size()));
@@ -47,7 +52,7 @@ void change_random_slot(std::mt19937_64& random, bool is_growing, SlotTable<Slot
   if (const std::size_t index = random() % 10; index < row->second.size()) {
     table.open_row(row->first)[index] = row->second[index] = random() % 3;
   } else {
-    table.erase_row(row->first);
+    table.erase_rows({&row->first, 1});
     model.erase(row);
   }
 }
@@ -80,9 +85,10 @@ TEST(SlotTableTest, MatchesAModelThroughTakeoversAndSnapshots) {
 
 TEST(SlotTableTest, ErasingAFreeSlotThrows) {
   SlotTables tables;
-  const std::uint32_t slot = tables.keyless.insert_row().first;
-  tables.keyless.erase_row(slot);
-  EXPECT_THROW(tables.keyless.erase_row(slot), std::logic_error);
+  std::array<std::uint32_t, 2> slots{};
+  tables.keyless.insert_rows(slots, [](SlotValue&) {});
+  tables.keyless.erase_rows(slots);
+  EXPECT_THROW(tables.keyless.erase_rows(slots), std::logic_error);
 }
 
 TEST(SlotScanTest, StepsVisitEachRowOnceAndSkipFreeSlots) {
