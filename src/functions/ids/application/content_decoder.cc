@@ -1,7 +1,6 @@
 #include "content_decoder.h"
 
 #include <algorithm>
-#include <array>
 #include <memory>
 #include <new>
 #include <optional>
@@ -12,6 +11,7 @@
 #include <zlib.h>
 
 #include "chainkeeper/bytes.h"
+#include "deflate_decoder.h"
 #include "protocol_text.h"
 #include "zstandard_decoder.h"
 
@@ -21,8 +21,6 @@ namespace {
 constexpr std::size_t kCachedDecoderCount = 128;
 constexpr std::size_t kMaxBrotliWindowBytes = 16 << 20;
 constexpr char kGzipFirstByte = 0x1f;
-
-using DecoderBlock = std::array<char, 16 << 10>;
 
 class Decompressor {
  public:
@@ -37,13 +35,13 @@ class Decompressor {
   Decompressor& operator=(const Decompressor&) = delete;
   virtual ~Decompressor() = default;
 
-  // Consumes some of `input`. The output may be in `block`.
-  virtual Step decompress_block(std::string_view& input, DecoderBlock& block) = 0;
+  // Consumes some of `input`. The output is valid until the next call.
+  virtual Step decompress_block(std::string_view& input) = 0;
 };
 
 // Some senders declare gzip and do not compress.
 class CopyingDecompressor : public Decompressor {
-  Step decompress_block(std::string_view& input, DecoderBlock& /*block*/) override {
+  Step decompress_block(std::string_view& input) override {
     return {take_bytes(input, input.size())};
   }
 };
@@ -53,34 +51,17 @@ bool has_zlib_header(char first_byte) {
   return first_byte == kGzipFirstByte || (static_cast<unsigned>(first_byte) & 0xfU) == Z_DEFLATED;
 }
 
-class ZlibDecompressor : public Decompressor {
+class DeflateDecompressor : public Decompressor {
  public:
   // Senders use the name "deflate" both with and without the zlib header.
-  explicit ZlibDecompressor(char first_byte) {
-    constexpr int kDetectHeader = 32;
-    const bool has_header = has_zlib_header(first_byte);
-    if (inflateInit2(&stream_, has_header ? MAX_WBITS + kDetectHeader : -MAX_WBITS) != Z_OK) {
-      throw std::bad_alloc();
-    }
-  }
-  ~ZlibDecompressor() override { inflateEnd(&stream_); }
+  explicit DeflateDecompressor(char first_byte) : decoder_(has_zlib_header(first_byte)) {}
 
  private:
-  Step decompress_block(std::string_view& input, DecoderBlock& block) override {
-    stream_.next_in = const_cast<Bytef*>(get_text_bytes(input).data());
-    stream_.avail_in = input.size();
-    stream_.next_out = reinterpret_cast<Bytef*>(block.data());
-    stream_.avail_out = block.size();
-    const int status = inflate(&stream_, Z_SYNC_FLUSH);
-    if (status == Z_MEM_ERROR) throw std::bad_alloc();
-    input.remove_prefix(input.size() - stream_.avail_in);
-    // RFC 1952 section 2.2: another member may follow.
-    if (status == Z_STREAM_END) inflateReset(&stream_);
-    return {{block.data(), block.size() - stream_.avail_out},
-            status == Z_DATA_ERROR || status == Z_NEED_DICT};
+  Step decompress_block(std::string_view& input) override {
+    return {decoder_.decode_bytes(take_bytes(input, input.size())), decoder_.is_malformed()};
   }
 
-  z_stream stream_{};
+  DeflateDecoder decoder_;
 };
 
 class BrotliDecompressor : public Decompressor {
@@ -92,7 +73,7 @@ class BrotliDecompressor : public Decompressor {
 
  private:
   // The library decodes into its window, and all of that work is returned as output.
-  Step decompress_block(std::string_view& input, DecoderBlock& /*block*/) override {
+  Step decompress_block(std::string_view& input) override {
     std::size_t input_size = input.size();
     const std::uint8_t* next_input = get_text_bytes(input).data();
     std::size_t output_size = 0;
@@ -119,7 +100,7 @@ class ZstandardDecompressor : public Decompressor {
   explicit ZstandardDecompressor(std::size_t max_size) : decoder_(max_size) {}
 
  private:
-  Step decompress_block(std::string_view& input, DecoderBlock& /*block*/) override {
+  Step decompress_block(std::string_view& input) override {
     const std::optional<std::string_view> output = decoder_.decode_bytes(input);
     return {output.value_or(""), !output};
   }
@@ -132,7 +113,7 @@ std::unique_ptr<Decompressor> make_decompressor(ContentCoding coding, char first
   if (coding == ContentCoding::kBrotli) return std::make_unique<BrotliDecompressor>();
   if (coding == ContentCoding::kZstandard) return std::make_unique<ZstandardDecompressor>(max_size);
   if (coding == ContentCoding::kDeflate || has_zlib_header(first_byte)) {
-    return std::make_unique<ZlibDecompressor>(first_byte);
+    return std::make_unique<DeflateDecompressor>(first_byte);
   }
   return std::make_unique<CopyingDecompressor>();
 }
@@ -167,10 +148,9 @@ class CachedDecoder {
     if (bytes.empty()) return;
     if (!decompressor_) decompressor_ = make_decompressor(coding_, bytes.front(), max_size_);
     input_ += bytes;
-    DecoderBlock block;
     while (!has_ended()) {
       const std::size_t input_size = bytes.size();
-      const Decompressor::Step step = decompressor_->decompress_block(bytes, block);
+      const Decompressor::Step step = decompressor_->decompress_block(bytes);
       output_ += step.output.substr(0, max_size_ - output_.size());
       produced_size_ += step.output.size() + step.discarded_size;
       is_malformed_ = step.is_malformed;
