@@ -3,6 +3,8 @@
 #include <functional>
 #include <limits>
 #include <map>
+#include <string>
+#include <unordered_map>
 #include <utility>
 
 #include <fmt/format.h>
@@ -107,15 +109,28 @@ void parse_protocol(std::string_view text, Rule& rule) {
   rule.sees_only_stream = text == "tcp-stream";
 }
 
+// Returns null if the keyword is not supported. A rule set repeats a few dozen keywords, each of
+// which would else be searched in seven lists.
+const Keyword* find_keyword(const std::string& name) {
+  thread_local std::unordered_map<std::string, Keyword> known_keywords;
+  if (const auto known = known_keywords.find(name); known != known_keywords.end())
+    return &known->second;
+  Keyword keyword;
+  if (SectionOptions::has_keyword(name)) {
+    keyword.parse = [name](auto value, Draft& draft) { draft.sections.add_option(name, value); };
+  } else if (const ConditionParser parse = find_condition_parser(name)) {
+    keyword = make_condition_keyword(parse);
+  } else if (get_keywords().contains(name)) {
+    keyword = get_keywords().at(name);
+  } else {
+    return nullptr;
+  }
+  return &known_keywords.emplace(name, std::move(keyword)).first->second;
+}
+
 void parse_option(const RuleOption& option, Draft& draft) {
   try {
-    if (SectionOptions::has_keyword(option.keyword)) {
-      return draft.sections.add_option(option.keyword, option.value);
-    }
-    if (const ConditionParser parse = find_condition_parser(option.keyword)) {
-      return parse(option.value, draft.rule);
-    }
-    const Keyword& keyword = get_keywords().at(option.keyword);
+    const Keyword& keyword = *find_keyword(option.keyword);
     if (!keyword.allows_value && !option.value.empty()) throw_unexpected("no value", option.value);
     keyword.parse(option.value, draft);
   } catch (const RuleSyntaxError& error) {
@@ -166,9 +181,7 @@ Rule parse_rule(std::string_view text, EndpointParser& endpoints) {
   draft.rule.action = parse_action(to_lowercase(header[0]), draft.rule);
   // An unsupported keyword may change the meaning of the others, so they are not parsed.
   for (const RuleOption& option : options) {
-    if (!get_keywords().contains(option.keyword) &&
-        find_condition_parser(option.keyword) == nullptr &&
-        !SectionOptions::has_keyword(option.keyword)) {
+    if (find_keyword(option.keyword) == nullptr) {
       throw UnsupportedRule(option.keyword, "the keyword is not supported");
     }
   }

@@ -83,6 +83,7 @@ std::vector<RuleLine> split_rule_lines(std::string_view content) {
 }
 
 std::string_view remove_trailing_comment(std::string_view line) {
+  if (line.find('#') == std::string_view::npos && line.ends_with(')')) return line;
   // Inside a quoted value or a pattern, which extend to the next semicolon, ") #" is data.
   bool is_in_value = false;
   for (std::size_t index = line.find('('); index < line.size(); ++index) {
@@ -99,15 +100,13 @@ std::string_view remove_trailing_comment(std::string_view line) {
 
 std::vector<RuleOption> split_options(std::string_view text) {
   std::vector<RuleOption> options;
-  std::size_t start = 0;
-  for (std::size_t index = 0; index <= text.size(); ++index) {
-    if (index + 1 < text.size() && text[index] == '\\') {
-      ++index;
-    } else if (index == text.size() || text[index] == ';') {
-      const std::string_view item = trim_spaces(text.substr(start, index - start));
-      if (!item.empty()) options.push_back(parse_option(item));
-      start = index + 1;
-    }
+  for (std::size_t start = 0, index = 0; index <= text.size(); ++index) {
+    index = std::min(text.find(';', index), text.size());
+    const std::string_view item = text.substr(start, index - start);
+    const std::size_t backslash_count = item.size() - (item.find_last_not_of('\\') + 1);
+    if (index < text.size() && backslash_count % 2 != 0) continue;
+    if (!trim_spaces(item).empty()) options.push_back(parse_option(trim_spaces(item)));
+    start = index + 1;
   }
   return options;
 }
