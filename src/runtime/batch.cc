@@ -167,7 +167,7 @@ inline void ParsedBatch::stamp_record(ParsedRecord& record, RecordKind kind, Tim
 // It has no branch, which would be unpredictable. It is a pass of its own, since it loads whole
 // words, which would stall just after the parser's narrower stores.
 void ParsedBatch::find_trains() {
-  static constexpr Packet kNoPacket;
+  static constexpr Packet kNoPacket{.flow = {.reserved = {1}}};
   std::array previous_packets{&kNoPacket, &kNoPacket};  // By direction.
   train_indexes_.resize(records_.size());
   std::size_t count = 0;

@@ -10,6 +10,14 @@ void add_reentry_actions(const ParsedBatch& batch, ConfigVersion version,
   const auto earlier_count = std::ssize(actions);
   const AddressPlan* plan = &get_plan(version);
   const std::span<const ParsedRecord> records = batch.get_records();
+  // The packets of a train have one destination.
+  if (batch.get_reloaded_versions().empty() &&
+      std::ranges::none_of(batch.get_train_indexes(), [&](std::size_t index) {
+        const Packet& packet = records[index].packet;
+        return packet.is_outbound() && plan->find_receiver_partition(packet.flow.remote_address);
+      })) {
+    return;
+  }
   for (std::size_t index = 0; index < records.size(); ++index) {
     const ParsedRecord& record = records[index];
     if (record.kind == RecordKind::kReload)

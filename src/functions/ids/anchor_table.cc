@@ -82,7 +82,7 @@ class AnchorTable::Builder {
       for (int offset = first; offset < end_offset; offset += kFrameStride) {
         // See continues_run. Only a literal that is a run has no other choice than `first`.
         if (!is_run(get_framed_bytes(literal, offset)))
-          best = std::min(best, {estimate_cost(literal, offset), offset});
+          best = std::min(best, {estimate_cost(literal, offset, best.first), offset});
       }
       const Anchor anchor{make_filter(literal, best.second), index,
                           static_cast<std::int16_t>(best.second),
@@ -147,8 +147,8 @@ class AnchorTable::Builder {
   }
 
   // Prefers bytes that are rare in the other literals, and therefore probably in text, and a bucket
-  // whose filter stays selective.
-  double estimate_cost(std::string_view literal, int frame_offset) {
+  // whose filter stays selective. A result above `limit` is only a lower bound.
+  double estimate_cost(std::string_view literal, int frame_offset, double limit) {
     constexpr double kCommonTrigramCount = 16;
     double cost = 1;
     for (std::string_view rest = get_framed_bytes(literal, frame_offset);
@@ -157,6 +157,7 @@ class AnchorTable::Builder {
       // Runs and alternations are common in padding and in UTF-16.
       if (rest[0] != rest[2]) cost *= count / (count + kCommonTrigramCount);
     }
+    if (cost > limit) return cost;
     const std::uint64_t own_filter = make_filter(literal, frame_offset);
     visit_buckets(literal, frame_offset, [&](std::uint32_t bucket) {
       const std::uint64_t filter = table_.filters_[bucket];
@@ -213,8 +214,11 @@ class AnchorTable::BlockScan {
       const std::size_t block_count = (size + kBlockBytes - 1) / kBlockBytes;
       classify_blocks(begin, block_count + 1);
       const auto candidates = list_candidates(block_count, size);
-      for (const std::size_t offset : candidates)
-        __builtin_prefetch(&table_.anchors_[*find_anchor_offsets(offset)]);
+      for (const std::size_t offset : candidates) {
+        const Anchor* anchors = &table_.anchors_[*find_anchor_offsets(offset)];
+        __builtin_prefetch(anchors);
+        __builtin_prefetch(anchors + kAnchorGroupSize - 1);
+      }
       for (const std::size_t offset : candidates)
         test_anchors(offset, static_cast<std::ptrdiff_t>(begin + offset) - kHashOffset);
     }
@@ -225,6 +229,7 @@ class AnchorTable::BlockScan {
   static constexpr std::size_t kBlockBytes = sizeof(__m256i);
   static constexpr std::size_t kReadBytes = kBlockBytes + 2;
   static constexpr std::size_t kMaxBlockCount = 48;
+  static constexpr std::size_t kCandidateGroupSize = 4;
   static constexpr std::size_t kChunkBytes = kMaxBlockCount * kBlockBytes;
 
   // The anchors from `first_index` on with a bit in `mask` have passed in the frame at `offset`.
@@ -289,41 +294,46 @@ class AnchorTable::BlockScan {
 
   // Tests four frames, 8 bytes apart. From here on, an offset is that of a frame's hashed bytes in
   // the chunk. Separate loads are as fast as a gather on most CPUs, and much faster on some.
-  [[gnu::target("avx2,tune=haswell"), gnu::always_inline]] __m256i test_frames(
-      const std::uint64_t* filters, std::size_t offset) const {
-    const auto load_filter = [&](std::size_t lane) {
-      return static_cast<std::int64_t>(
-          filters[buckets_[offset / kFrameStride + lane * kFrameBytes / kFrameStride]]);
+  [[gnu::target("avx2,tune=haswell"), gnu::always_inline]] static __m256i test_frames(
+      const std::uint64_t* filters, const std::uint16_t* buckets, const std::uint8_t* classes) {
+    const auto load_pair = [&](std::size_t lane) {
+      const auto load_filter = [&](std::size_t index) {
+        return std::bit_cast<double>(filters[buckets[index * kFrameBytes / kFrameStride]]);
+      };
+      return _mm_castpd_si128(_mm_setr_pd(load_filter(lane), load_filter(lane + 1)));
     };
-    return test_filters(
-        _mm256_setr_epi64x(load_filter(0), load_filter(1), load_filter(2), load_filter(3)),
-        load_filters(&classes_[offset]));
+    return test_filters(_mm256_setr_m128i(load_pair(0), load_pair(2)), load_filters(classes));
   }
 
   // Returns the offsets below `size` whose frames pass the filter of their bucket.
-  [[gnu::target("avx2,tune=haswell"), gnu::always_inline]] std::span<const std::uint16_t>
+  [[gnu::target("avx2,bmi,tune=haswell"), gnu::noinline]] std::span<const std::uint16_t>
   list_candidates(std::size_t block_count, std::size_t size) {
     const std::uint64_t* filters = table_.filters_.data();
+    const std::uint16_t* buckets = buckets_.data();
+    const std::uint8_t* classes = classes_.data();
     std::array<std::uint32_t, kMaxBlockCount> masks;
-    for (std::size_t block = 0; block < block_count; ++block) {
-      const std::size_t offset = block * kBlockBytes;
-      const __m256i low = _mm256_blend_epi16(test_frames(filters, offset),
-                                             test_frames(filters, offset + 2), 0b10101010);
-      const __m256i high = _mm256_blend_epi16(test_frames(filters, offset + 4),
-                                              test_frames(filters, offset + 6), 0b10101010);
-      masks[block] = _mm256_movemask_epi8(_mm256_blend_epi32(low, high, 0b10101010)) & 0x55555555U;
+    for (std::uint32_t& mask : std::span(masks).first(block_count)) {
+      const __m256i low = _mm256_blend_epi16(test_frames(filters, buckets, classes),
+                                             test_frames(filters, buckets + 1, classes + 2), 0xaa);
+      const __m256i high = _mm256_blend_epi16(test_frames(filters, buckets + 2, classes + 4),
+                                              test_frames(filters, buckets + 3, classes + 6), 0xaa);
+      mask = _mm256_movemask_epi8(_mm256_blend_epi32(low, high, 0xaa)) & 0x55555555U;
+      buckets += kBlockBytes / kFrameStride;
+      classes += kBlockBytes;
     }
     masks[block_count - 1] &= UINT32_MAX >> (block_count * kBlockBytes - size);
     if (block_count % 2 != 0) masks[block_count] = 0;
-    std::size_t count = 0;
+    std::uint16_t* end = candidates_.data();
     for (std::size_t block = 0; block < block_count; block += 2) {
-      for (std::uint64_t mask = masks[block] | std::uint64_t{masks[block + 1]} << 32U; mask != 0;
-           mask &= mask - 1) {
-        candidates_[count] = block * kBlockBytes + std::countr_zero(mask);
-        __builtin_prefetch(find_anchor_offsets(candidates_[count++]));
-      }
+      std::uint64_t mask = masks[block] | std::uint64_t{masks[block + 1]} << 32U;
+      std::uint16_t* next = std::exchange(end, end + std::popcount(mask));
+      // A loop for each bit would end unpredictably, so this one writes some entries too many.
+      do {
+        for (std::size_t count = 0; count < kCandidateGroupSize; ++count, mask &= mask - 1)
+          *next++ = block * kBlockBytes + std::countr_zero(mask);
+      } while (mask != 0);
     }
-    return {candidates_.data(), count};
+    return {candidates_.data(), end};
   }
 
   const std::uint32_t* find_anchor_offsets(std::size_t offset) const {
@@ -379,7 +389,7 @@ class AnchorTable::BlockScan {
   // The last frame of a chunk reads the classes of one more block. Those before a chunk are 0.
   std::array<std::uint8_t, kHashOffset + kChunkBytes + kBlockBytes> classes_;
   std::array<std::uint16_t, (kChunkBytes + kBlockBytes) / kFrameStride> buckets_;
-  std::array<std::uint16_t, kChunkBytes / kFrameStride> candidates_;
+  std::array<std::uint16_t, kChunkBytes / kFrameStride + kCandidateGroupSize> candidates_;
   std::array<AnchorGroup, 32> groups_;
   std::size_t group_count_ = 0;
 };

@@ -24,6 +24,8 @@ void BufferStore::prefetch_stream(const BufferOwner& owner) {
     if (owner.has_blob(kind) && owner.get_interned_index(kind) == InternedBlobs::kNoIndex)
       blobs_.prefetch(make_key(owner, kind));
   }
+  const BufferOwner inbound{owner.key, owner.allocation, Direction::kInbound};
+  if (inbound.has_blob(kPublicEndpoint)) blobs_.prefetch(make_key(inbound, kPublicEndpoint));
 }
 
 bool BufferStore::charge(const BufferOwner& owner, std::int64_t byte_count) {

@@ -30,7 +30,8 @@ class LiteralHits {
       hits_[hit_index].last = std::max(hits_[hit_index].last, start);
     } else {
       hit_index = hits_.size();
-      hits_.push_back({index, start, start});
+      // push_back would copy it from the stack with a wider load, which stalls.
+      hits_.emplace_back() = {index, start, start};
     }
   }
 

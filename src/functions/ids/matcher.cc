@@ -126,6 +126,8 @@ bool Matcher::select_rules(const Window& window) {
   selection_.stages.clear();
   selection_.packet_rules.clear();
   group_->scan(window.bytes, ports_, literal_hits_);
+  for (const LiteralHits::Hit& hit : literal_hits_.get_hits())
+    __builtin_prefetch(group_->get_stages(hit).data());
   // Whether the scan reports the literals of other ports depends on the CPU.
   for (const LiteralHits::Hit& hit : literal_hits_.get_hits()) {
     for (const StageTrigger& stage : group_->get_stages(hit)) {

@@ -1,6 +1,7 @@
 #include "digest.h"
 
 #include <array>
+#include <memory>
 #include <new>
 
 #include <openssl/evp.h>
@@ -12,8 +13,12 @@ void append_digest_text(const EVP_MD* algorithm, std::string_view bytes, bool ha
                         std::string& text) {
   std::array<unsigned char, EVP_MAX_MD_SIZE> digest{};
   unsigned size = 0;
-  require_openssl_success(
-      EVP_Digest(bytes.data(), bytes.size(), digest.data(), &size, algorithm, nullptr) == 1);
+  // EVP_Digest would create one for each call.
+  thread_local const std::unique_ptr<EVP_MD_CTX, void (*)(EVP_MD_CTX*)> context(EVP_MD_CTX_new(),
+                                                                                EVP_MD_CTX_free);
+  require_openssl_success(context && EVP_DigestInit_ex2(context.get(), algorithm, nullptr) == 1 &&
+                          EVP_DigestUpdate(context.get(), bytes.data(), bytes.size()) == 1 &&
+                          EVP_DigestFinal_ex(context.get(), digest.data(), &size) == 1);
   // fmt takes half as long as the hash itself.
   constexpr std::string_view kDigits = "0123456789abcdef";
   std::array<char, 3 * digest.size()> digits;

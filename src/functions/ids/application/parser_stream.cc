@@ -31,7 +31,7 @@ template <typename List>
 void decode_state_list(FieldReader& reader, List& list) {
   const std::string_view bytes = reader.read_vector(kListLengthBytes);
   list.resize(bytes.size() / sizeof(list[0]));
-  std::ranges::copy(bytes, reinterpret_cast<char*>(list.data()));
+  bytes.copy(reinterpret_cast<char*>(list.data()), list.size() * sizeof(list[0]));
 }
 
 }  // namespace
