@@ -34,7 +34,7 @@ frames, and can go to all store nodes at once. It also bounds a packet's departu
 
 Exact timers precede every later stamp, so packets must wait for them. Deleting their pacer was wrong: one batch of millions of timers can
 exceed the limit of a result, and halt the partition. It now samples only the exact tables, which each result names. A replica that has
-applied no result samples all tables for one step. It cannot bound equal deadlines or periodic timers (`TimerBatchKnownIssueTest`).
+applied no result samples all tables for one step. It counts each due row as a timer with a period of 500 ms, also while its batch is uncommitted, and reads small tables whole. So a step no longer grows with the stop; only a shorter period enlarges it, in proportion. Ignoring the rows of the uncommitted step was the first bug: the stamp time then jumped to the clock.
 
 ## What failed
 
@@ -52,4 +52,14 @@ applied no result samples all tables for one step. It cannot bound equal deadlin
   limiter must drop the second, so both arrive when they are read. VXLAN has the socket's timestamps, and the XDP program writes one into the frame.
 - **A delay of over `--edge-timeout`.** Rows cannot wait forever in finite memory. Older packets count as lost.
 
-**Independent model-run review:** checked; the first and third proofs hold. The second is **no inherent limit:** the kernel knows the times, and a packet socket or a tc program could report them ([fixed later](gateway-arrival-order.md)). Nor are large batches of exact timers one (`TimerBatchKnownIssueTest`).
+**Independent model-run review:** checked; the first and third proofs hold. The second is **no inherent limit:** the kernel knows the times, and a packet socket or a tc program could report them ([fixed later](gateway-arrival-order.md)). Nor were large batches of exact timers one; the next section has what is left of them.
+
+## Exact timers with one deadline
+
+They share a batch, and so does everything that one packet's callback does. That is a limit of a stated resource, the 240 MiB of a batch's result, and not an effect of a stop:
+
+- An exact timer precedes every stamp at or after its deadline and follows every earlier one. So no record, checkpoint or saved state lies between two timers of one deadline, and packets wait for all of them however they are divided.
+- A handler can only set a later deadline, so the batch runs each row at most once. Its size is bounded by the table, and is the same without a stop (`StopJoinsNoLargeDeadlinesInOneBatch`).
+- Beyond the limit the partition halts, and gives no wrong answer. `Expiry::kDeferred` has no such bound to meet.
+
+Two ways to divide them were weighed and not built. Ticks that stop after a count leave a checkpoint that the verifier cannot reproduce from its time. An offset of some nanoseconds per slot changes the documented order, and expires a row early or late.

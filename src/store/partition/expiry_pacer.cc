@@ -3,22 +3,45 @@
 #include <algorithm>
 
 namespace chainkeeper {
+namespace {
+
+// A sample would miss the few periodic timers of a small table.
+constexpr std::uint32_t kMaxUnsampledSlotCount = 4096;
+
+}  // namespace
 
 void ExpiryPacer::sample_rows(const RowStore& rows) {
-  for (std::uint32_t slot = 0; slot < rows.get_slot_count(); slot += RowStore::kPageRowCount) {
+  const std::uint32_t stride =
+      rows.get_slot_count() <= kMaxUnsampledSlotCount ? 1 : RowStore::kPageRowCount;
+  for (std::uint32_t slot = 0; slot < rows.get_slot_count(); slot += stride) {
     // A fixed offset would miss the timers in every other slot. A free row has the deadline 0.
     const std::uint64_t hash = mix_hash(mix_hash(slot, 0), stamp_time_.time_since_epoch().count());
-    const Time deadline =
-        detail::get_row_deadline(rows.get_row(slot + hash % RowStore::kPageRowCount));
-    if (deadline > stamp_time_) deadlines_.push_back(deadline);
+    const Time deadline = detail::get_row_deadline(rows.get_row(slot + hash % stride));
+    // A row that is due in an uncommitted batch can get a new deadline there.
+    if (deadline != Time{} && deadline < kNever)
+      samples_.push_back({std::max(deadline, stamp_time_ + Duration{1}), stride});
   }
 }
 
 Time ExpiryPacer::find_step_end() {
-  constexpr std::size_t kSamplesPerStep = kRowsPerStep / RowStore::kPageRowCount;
-  if (deadlines_.size() <= kSamplesPerStep) return kNever;
-  std::ranges::nth_element(deadlines_, deadlines_.begin() + kSamplesPerStep);
-  return deadlines_[kSamplesPerStep];
+  std::ranges::make_heap(samples_, std::greater(), &Sample::deadline);
+  Time time;
+  std::uint64_t row_count = 0;  // Those that are due by `time`.
+  double timer_count = 0;       // With their repetitions.
+  for (; !samples_.empty(); samples_.pop_back()) {
+    std::ranges::pop_heap(samples_, std::greater(), &Sample::deadline);
+    const Sample& sample = samples_.back();
+    const double repeat_count = static_cast<double>(row_count) *
+                                to_seconds(sample.deadline - time) / to_seconds(kMinPeriod);
+    if (timer_count + repeat_count >= kTimersPerStep) break;
+    time = sample.deadline;
+    row_count += sample.row_count;
+    timer_count += repeat_count + sample.row_count;
+    if (timer_count >= kTimersPerStep) return time;
+  }
+  if (row_count == 0) return kNever;
+  const double period_count = (kTimersPerStep - timer_count) / static_cast<double>(row_count);
+  return time + std::chrono::duration_cast<Duration>(period_count * kMinPeriod);
 }
 
 }  // namespace chainkeeper

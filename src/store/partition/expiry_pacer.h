@@ -1,11 +1,10 @@
 #pragma once
 
-#include <cstddef>
+#include <cstdint>
 #include <vector>
 
+#include "base/monotonic_time.h"
 #include "state/row_store.h"
-
-#include "chainkeeper/time.h"
 
 namespace chainkeeper {
 
@@ -14,19 +13,26 @@ namespace chainkeeper {
 // one batch may advance the time.
 class ExpiryPacer {
  public:
-  static constexpr std::size_t kRowsPerStep = 32'768;
+  static constexpr int kTimersPerStep = 32'768;
+  // Any handler may set its timer again, so each due row counts as a timer with this period.
+  static constexpr Duration kMinPeriod = 500ms;
 
-  // The timers up to `stamp_time` belong to earlier batches.
   explicit ExpiryPacer(Time stamp_time) : stamp_time_(stamp_time) {}
 
   void sample_rows(const RowStore& rows);
 
-  // Returns the time at which about kRowsPerStep rows are due, or kNever if there are fewer.
+  // Returns the time by which about kTimersPerStep timers can have run, or kNever without a timer.
+  // No stamp time separates the timers of one deadline. Call it once.
   Time find_step_end();
 
  private:
+  struct Sample {
+    Time deadline;
+    std::uint32_t row_count = 0;  // That it stands for.
+  };
+
   Time stamp_time_;
-  std::vector<Time> deadlines_;  // At most one of each page.
+  std::vector<Sample> samples_;
 };
 
 }  // namespace chainkeeper

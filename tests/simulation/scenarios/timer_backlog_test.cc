@@ -3,8 +3,6 @@
 #include <set>
 #include <utility>
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/planned_stop.h"
 #include "simulation/scenarios/scenario.h"
 #include "store/partition/expiry_pacer.h"
@@ -23,6 +21,7 @@ struct TimerLog {
   int total_count = 0;
   int row_count = kTimerCount;
   Expiry expiry = Expiry::kDeferred;
+  int tie_count = 1;  // The rows that share each deadline.
   std::optional<int> count_at_reload;
   std::uint64_t repeat_count = 0;  // Each handler sets its timer again this often, 1 s later.
 
@@ -48,7 +47,7 @@ class DenseTimerFunction final : public Function {
   void process_packet(const Packet& packet, Context& /*context*/) override {
     if (packet.flow.remote_port != kTimerPort || rows_.get_row_count() > 0) return;
     for (std::int64_t key = 0; key < log_.row_count; ++key) {
-      rows_.insert(key, packet.time + 8s + key * interval_);
+      rows_.insert(key, packet.time + 8s + key / log_.tie_count * interval_);
     }
   }
 
@@ -255,7 +254,7 @@ TEST_F(TimerBacklogTest, SharedTimersOfAStopUseBoundedSteps) {
 
 class ExactTimerBacklogTest : public TimerBacklogTest {
  protected:
-  static constexpr int kMaxStepCount = ExpiryPacer::kRowsPerStep * 3 / 2;
+  static constexpr int kMaxStepCount = ExpiryPacer::kTimersPerStep * 3 / 2;
 
   ExactTimerBacklogTest() { log.expiry = TableOptions{}.expiry; }
 
@@ -294,24 +293,30 @@ TEST_F(ExactTimerBacklogTest, NewLeaderUsesBoundedBatches) {
   cluster.finish();
 }
 
-using TimerBatchKnownIssueTest = ExactTimerBacklogTest;
-
-// No stamp time separates them.
-TEST_F(TimerBatchKnownIssueTest, ExactTimersWithOneDeadlineUseBoundedBatches) {
-  Cluster& cluster = start_with_timers(/*interval=*/0s);
+// No stamp time separates the timers of one deadline, with or without a stop.
+TEST_F(ExactTimerBacklogTest, StopJoinsNoLargeDeadlinesInOneBatch) {
+  log.tie_count = kTimerCount / 2;
+  Cluster& cluster = start_with_timers(/*interval=*/Duration{1});
   pause_stores(cluster, 8s);
-  const int step_count = measure_largest_step(cluster);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(step_count, kMaxStepCount), "step_count");
+  EXPECT_EQ(measure_largest_step(cluster), log.tie_count);
+  cluster.finish();
 }
 
-// The pacer counts each row once.
-TEST_F(TimerBatchKnownIssueTest, PeriodicExactTimersUseBoundedBatches) {
+TEST_F(ExactTimerBacklogTest, PeriodicTimersUseBoundedBatches) {
   log.row_count = 10'000;
   log.repeat_count = 9;
   Cluster& cluster = start_with_timers();
   pause_stores(cluster, 20s);
-  const int step_count = measure_largest_step(cluster, 100'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(step_count, kMaxStepCount), "step_count");
+  EXPECT_LE(measure_largest_step(cluster, 100'000), kMaxStepCount);
+  cluster.finish();
+}
+
+TEST_F(ExactTimerBacklogTest, FewPeriodicTimersUseBoundedBatchesAfterALongStop) {
+  log.row_count = 1000;
+  log.repeat_count = 99;
+  Cluster& cluster = start_with_timers();
+  pause_stores(cluster, 110s);
+  EXPECT_LE(measure_largest_step(cluster, 100'000), kMaxStepCount);
 }
 
 }  // namespace

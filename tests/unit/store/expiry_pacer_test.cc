@@ -2,17 +2,15 @@
 
 #include <gtest/gtest.h>
 
-#include "base/monotonic_time.h"
-
 namespace chainkeeper {
 namespace {
 
-// Row n is in the slot n * `slot_interval`, and expires at second n.
+// Row n is in the slot n * `slot_interval`, and expires at microsecond n.
 RowStore make_expiring_rows(std::uint32_t row_count, std::uint32_t slot_interval) {
   RowStore rows(detail::kWordBytes);
   for (std::uint32_t index = 1; index <= row_count; ++index) {
     store_unaligned(rows.get_mutable_row(index * slot_interval),
-                    detail::kUsedFlag | Duration(index * 1s).count());
+                    detail::kUsedFlag | Duration(index * 1us).count());
   }
   return rows;
 }
@@ -23,21 +21,30 @@ Time find_step_end(const RowStore& rows, Time stamp_time) {
   return pacer.find_step_end();
 }
 
-TEST(ExpiryPacerTest, FewTimersInALargeTableNeedNoStep) {
-  EXPECT_EQ(find_step_end(make_expiring_rows(20'000, 50), {}), kNever);
+TEST(ExpiryPacerTest, FewTimersInALargeTableShareOneStep) {
+  EXPECT_GT(find_step_end(make_expiring_rows(10'000, 50), {}), Time{ExpiryPacer::kMinPeriod});
+  EXPECT_EQ(find_step_end(make_expiring_rows(0, 50), {}), kNever);
+}
+
+TEST(ExpiryPacerTest, OneTimerBoundsAStepBecauseItCanRepeat) {
+  EXPECT_NEAR((find_step_end(make_expiring_rows(1, 3), {}) - Time{}) / ExpiryPacer::kMinPeriod,
+              ExpiryPacer::kTimersPerStep, 1);
 }
 
 TEST(ExpiryPacerTest, StepsHaveSimilarNumbersOfTimers) {
   constexpr std::uint32_t kRowCount = 500'000;
-  constexpr double kExpectedCount = ExpiryPacer::kRowsPerStep;
+  constexpr double kExpectedCount = ExpiryPacer::kTimersPerStep;
   for (const std::uint32_t slot_interval : {1, 2, 7}) {
-    const RowStore rows = make_expiring_rows(kRowCount, slot_interval);
+    RowStore rows = make_expiring_rows(kRowCount, slot_interval);
     Time time;
-    for (Time end = find_step_end(rows, time); end != kNever; end = find_step_end(rows, time)) {
-      ASSERT_NEAR(to_seconds(end - time), kExpectedCount, kExpectedCount / 2);
+    for (Time end = find_step_end(rows, time); end < Time{kRowCount * 1us};
+         end = find_step_end(rows, time)) {
+      ASSERT_NEAR((end - time) / 1us, kExpectedCount, kExpectedCount / 2);
+      for (auto index = (time - Time{}) / 1us; index <= (end - Time{}) / 1us; ++index)
+        store_unaligned(rows.get_mutable_row(index * slot_interval), std::uint64_t{0});
       time = end;
     }
-    EXPECT_LT(to_seconds(Time(kRowCount * 1s) - time), 1.5 * kExpectedCount);
+    EXPECT_LT((Time(kRowCount * 1us) - time) / 1us, 1.5 * kExpectedCount);
   }
 }
 
