@@ -34,7 +34,22 @@ Unrecorded tokens, and those of a slot, count as the newest that they can be. Th
 within 7/8 of the burst lose nothing. The last eighth is a limit of finite memory: two sequences with the same sums per slot can need
 opposite verdicts for a late packet. The limiter then drops, which keeps the bound.
 
-**Independent model-run review:** checked; **no inherent limit.** The two sequences are equal only in the chosen summary, and the table above has an exact option. The last eighth stays open as `LimiterArrivalKnownIssueTest`.
+**Independent model-run review:** checked; **no inherent limit.** The two sequences are equal only in the chosen summary, and the table above has an exact option. The next section closes the last eighth.
+
+## An exact history
+
+A stalled gateway can hold a burst of any time, so an exact verdict needs the exact tokens that were used since then. They are one range for each time that the bucket was full.
+
+| Option | Verdict, on paper |
+| --- | --- |
+| Slots of 1 ms | Exact, but a light subscriber needs a page for each packet |
+| One log per partition, linked by bucket | The cheapest to write. A late packet needs an index, so it is two structures |
+| Sorted chunks per bucket | A late packet splits a gap, and flows that take turns shift thousands of rows |
+| **Three ranges in the row, and pages that overflow into finer cells** | Chosen. Nothing moves, a search reads at most six pages per range, and a late packet joins the ranges that it has passed |
+
+A range that ends before the progress record is overwritten, so a subscriber with up to three trains per 0.3 s needs no page. The row grew from 120 to 144 bytes, and a train changes one more word.
+Above 3/4 of the table, small ranges join the next one, which is the former summary with its 7/8. That is a finite resource, and errs towards a drop (`NearlyFullTableCostsSevenEighthsOfTheBurstNothing`).
+Arrivals that use the whole burst now lose nothing, through four stalling gateways or in a random order over 20 s.
 
 ## Grants for aggregates
 

@@ -89,6 +89,22 @@ A partition or shard keeps the latest loss that any operation has told it. Timer
 so a block is checked by the source's next attempt, or by a review that it has anyway. A scanner with one answer now gets only an alert until a loss has left its window.
 A source whose answers were all lost, or whose first attempts were, can still be blocked (`ScanLostAnswerKnownIssueTest`): that needs a decision between the subset promise and the two above.
 
+### The safe side for every source
+
+**Proof of the limit.** A scanner gets 110 rejections just after a loss. A client first makes 40 attempts that would be answered, all of which the loss takes, and then gets the same
+rejections. The log is the same, and a gateway that has crashed cannot say more. The first should be blocked and the second must not be, so neither is: both get an alert
+(`NewSourceIsOnlySuspectedUntilALossHasLeftTheWindow`, `LossOfTheFirstAttemptsOfASourceStartsNoBlock`). The second option of the table is therefore the rule, and the exemption of sources without answers is deleted.
+
+Its cost is that no scan is blocked while a static gateway is gone or a partition sheds, nor for a window afterwards. Any partition's loss counts for remote sources. Three things bound it:
+
+- A progress record says when its loss can have begun. So a stop or a crash after a block by rejections leaves it, which the latest loss time alone could not show.
+- Only a block that its timeouts' late answers could disprove is exposed for a window after its event. A rejection is the target's own word; a retry of it that a later loss takes is not covered.
+- A gateway that starts before the partition's first packet is no loss.
+
+Each partition posts its losses to every shard, which keeps 14 intervals. A block is compared with them whenever it is read, so a loss visits no rows.
+The property test now loses attempts of sources without any answer too. With losses in its 20 seeds, 29 of 118 scanners are blocked and 89 only suspected; the former rule blocked about three quarters.
+Gateways could narrow that by reporting which subscribers an overload has cost packets; that is not built.
+
 ## Targets that fail again
 
 A window needs only to know whether a target failed in it. So a target still counts at its last failure, and `RepeatCounts` adds it to the earlier
@@ -100,6 +116,9 @@ The oracle no longer tolerates such targets.
 A shard cannot tell an idle partition from one with a backlog, so it cannot know how long to keep its targets. But a backlog divides a scan in two parts,
 and one has half of the threshold. So a source that reaches half gets a row of 40 B for a day, and a failure whose window has forgotten targets raises an alert
 if its source has such a row for that time, or half a threshold of such failures. Keeping a summary of every source instead would fill `max_sources` in any busy shard.
+
+A row that expires, or finds the table full, now leaves its time in one of 4,096 permanent rows by hash. So no length of a backlog and no number of sources hides a scan.
+The price is an alert for another source of that hash whose failure is over 60 s late.
 
 ## Memory of the UDP servers
 

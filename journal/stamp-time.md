@@ -51,3 +51,33 @@ T, every interval must shrink by an hour divided by T, and the rate limiter pass
 At chrony's 8.3% an hour would take 12 hours instead of 100, with that loss of bandwidth; this was not built. A complete
 fix needs two times in each stamp: one for durations that never follows a step, and a wall time for events.
 `ClockKnownIssueTest.StampTimeReturnsAfterAllClocksWereAhead` shows the offset.
+
+## A steady clock for rates
+
+A client's record once showed a bucket 189 B, or 15 ms of its rate, above its bound, on a busy machine after a store node's pause of 75 s. The data was lost.
+
+**What the bound needs.** Let H be one clock that never runs faster than real time. If each packet is dated between H at its arrival and H at its departure, then the
+packets that arrive and leave within T have dates within T. So a late date is harmless, and only an early date or a fast clock can break the bound. Reading the code gave three of those:
+
+| Cause | Evidence without the fix | Fix |
+| --- | --- | --- |
+| A handler's `now` was read before `recvmsg`. A node that was descheduled between the two measured a gateway's clock too early, kept that minimum for 10 to 20 s, and then jumped | `policing_record_test` with reads delayed by 30 ms: buckets of 5,000 B passed 5,693 and 6,749, against at most 4,989 with the fix (one run each, busy machine) | The transport reads the clock after each read |
+| Stamp time follows a lasting step of the wall clocks | `LimiterClockStepTest`: the step refills the bucket | Steps are logged, and the limiter subtracts them |
+| A new leader's median differs from the old one's | The same kind, by the error of the measurement | The same |
+
+The first fits the report, which needs no step of any wall clock; the guess at the time was the second. Twelve SIGSTOPs of 100 ms did not hit the gap, because an idle node stops inside `epoll_wait`.
+
+| Option | Verdict |
+| --- | --- |
+| Subtract the steps from `arrival_time` itself | It could no longer be compared with deadlines and progress records |
+| Keep each gateway's offset in the log, and never raise it | Exact for one gateway. But congestion raises an offset for good, and two gateways then differ by it |
+| A new leader continues from the last applied entry | Built. An idle follower applies an entry only with the next heartbeat, so one failover lost 31 ms of tokens |
+| **It continues from the steady time in the last append requests** | Chosen. It loses one trip, and 500 ppm of any time without a leader |
+
+A record carries the step and not the sum, so a function's steady clock is in its own state and survives a restore. A shard's step travels with its next
+reply to the verifier, because no rule on the requests' times can tell a step from a stall. A leader ignores changes below 1 ms, which would cost a record each.
+
+`SteadyArrivalTimesNeverAdvanceFasterThanRealTime` compares every pair of 900 packets with the simulator's own time, under steps of -200 ms to 40 days, restarts and pauses.
+
+**What remains.** Dates have a resolution of 1 ms: the records of a run share a stamp, and a run per frame would multiply the egress datagrams. A new leader's first
+measurement of a gateway can be late by its wait in the socket, which costs a subscriber at the very end of its burst that many tokens. Across a restore no process has measured the time, so it is the wall clocks'.

@@ -72,6 +72,9 @@ class Context {
   // Returns the latest progress record, or zeros before the first. In capture time nothing waits
   // and nothing is lost, so `complete_until` is get_time().
   Progress get_progress() const { return has_live_clock_ ? progress_ : Progress{time_}; }
+  SteadyClock get_steady_clock() const {
+    return has_live_clock_ ? steady_clock_ : SteadyClock{.complete_until = time_};
+  }
 
   // The remaining methods apply to the current packet. A packet is forwarded unless it is dropped.
 
@@ -149,7 +152,14 @@ class Context {
   ~Context() = default;
 
   void set_time(Time time) { time_ = time; }
-  void set_progress(const Progress& progress) { progress_ = progress; }
+  void set_progress(const Progress& progress, const SteadyClock& clock) {
+    progress_ = progress;
+    steady_clock_ = clock;
+  }
+  void apply_progress(const Progress& progress) {
+    progress_ = progress;
+    steady_clock_.apply_progress(progress);
+  }
   virtual void issue_operation(std::uint8_t code, std::uint64_t shard_key, ByteView operation,
                                Delivery delivery) = 0;
   virtual void drop_packet(std::uint8_t reason, DropState state) = 0;
@@ -157,6 +167,7 @@ class Context {
  private:
   Time time_;
   Progress progress_;
+  SteadyClock steady_clock_;
   bool has_live_clock_;
 };
 

@@ -57,11 +57,11 @@ struct Packet {
   // NAT64 the remote address is IPv4 in both directions.
   FlowKey flow;
   Time time;  // Of the stamp. It never decreases.
-  // When the packet reached its gateway, on the clock of `time`, and at most `time`. It is never
-  // early. It is late by up to 1 ms and the shortest trip to the store, and by any wait in a kernel
+  // When the packet reached its gateway, on the clock of `time`, and at most `time`. Its
+  // resolution is 1 ms. It is late by the shortest trip to the store, and by any wait in a kernel
   // queue that has no timestamps. The second pass of a packet between two subscribers keeps that of
   // the first. It can decrease from one packet to the next, but not below Progress::complete_until.
-  // In capture time it equals `time`.
+  // In capture time it equals `time`. For a rate, convert it with Context::get_steady_clock.
   Time arrival_time;
   std::uint64_t sequence = 0;  // With the partition, the stamp.
 

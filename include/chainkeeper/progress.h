@@ -1,6 +1,7 @@
 // What a partition's leader knows about the packets that a function has not seen.
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <cstddef>
 
@@ -11,7 +12,7 @@ namespace chainkeeper {
 // With a live clock, the leader logs a progress record about every kProgressInterval until
 // `complete_until` has passed the partition's last packet. It also logs one for a new loss, and
 // when `complete_until` can reach the deadline of a row with Expiry::kDeferred. An idle partition
-// gets no other, so a function that awaits a time sets such a deadline. No field ever decreases.
+// gets no other, so a function that awaits a time sets such a deadline. No time ever decreases.
 struct Progress {
   // Each packet of the partition that reached a gateway before this time precedes the record and
   // has left its gateway again, or was dropped by a function, or is lost. So:
@@ -30,7 +31,30 @@ struct Progress {
   // Likewise for a packet between two subscribers, if the other subscriber's partition lost it.
   Time last_hairpin_loss_time;
 
+  // The lost packets that this record is the first to report arrived at or after this time.
+  Time loss_start_time;
+
+  // How far the stamp clock has jumped since the previous record, to follow the wall clocks or a
+  // new leader. The records of a jump precede every later packet. A jump of 1 s or more is also a
+  // loss.
+  Duration clock_step{};
+
   friend bool operator==(const Progress&, const Progress&) = default;
+};
+
+// The stamp clock without its jumps, so it never advances faster than real time. Use it for rates.
+// Its epoch differs between functions and partitions, and is part of the function's state.
+struct SteadyClock {
+  // The result is never before `complete_until`.
+  Time convert_time(Time time) const { return std::max(time - step_sum, complete_until); }
+
+  void apply_progress(const Progress& progress) {
+    step_sum += progress.clock_step;
+    complete_until = convert_time(progress.complete_until);
+  }
+
+  Duration step_sum{};
+  Time complete_until;  // Progress::complete_until on this clock.
 };
 
 inline constexpr Duration kProgressInterval = std::chrono::milliseconds(100);

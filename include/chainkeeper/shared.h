@@ -107,6 +107,10 @@ class SharedState {
   // Runs after a power cut, before any operation or timer. Only the durable tables have rows, and
   // `time` is the shard's time when they were written.
   virtual void process_recovery(Time /*time*/) {}
+
+  // Runs before an operation if the shard's time has jumped since the previous one, as in
+  // Progress::clock_step.
+  virtual void process_clock_step(Duration /*step*/) {}
 };
 
 }  // namespace chainkeeper

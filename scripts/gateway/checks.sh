@@ -218,8 +218,7 @@ check_signature_request() {
 }
 
 check_scan_block() {
-  # A source that has had an answer gets only an alert for a window in which the cluster lost packets.
-  "$chainkeeper" subscriber release "$scanner" >/dev/null
+  # It must precede any loss: for a window after one, a scanner gets only an alert.
   run_in handsets nmap -n -Pn -sT -S "$scanner" -e to-access -p 1001-1300 --max-retries 0 \
     --max-rtt-timeout 500ms --min-rate 200 "$server_address" >"$work_directory/nmap.log" 2>&1
   wait_until "the scan is in the event log" has_event scan

@@ -280,7 +280,8 @@ SharedBytes FunctionPipeline::encode_result(OpenBatch& batch) const {
            LoggedEvent{SharedOrder{function_.id, request.phase, request.shard,
                                    output.operations[to_index(request.phase)][request.shard].count,
                                    request.reply->first_position, request.reply->time,
-                                   batch.parsed.get_next_sequence(), batch.parsed.get_end_time()}});
+                                   batch.parsed.get_next_sequence(), batch.parsed.get_end_time(),
+                                   request.reply->clock_step}});
     if (request.reply->errors.count == 0) continue;
     encode(output.events,
            LoggedEvent{StoreEvent{format_shard_errors(

@@ -199,6 +199,7 @@ void DatagramPort::receive(int descriptor, MutableByteView scratch, const Handle
     msghdr header{&address, sizeof(address), &vector, 1, &control, sizeof(control)};
     const ssize_t result = recvmsg(descriptor, &header, 0);
     if (result < 0) return;
+    receive_time_ = std::chrono::steady_clock::now();
     const MutableByteView buffer = scratch.first(result);
     const std::size_t step =
         find_ancillary_value<int>(header, SOL_UDP, UDP_GRO).value_or(kReceiveBufferBytes);

@@ -58,6 +58,8 @@ class DatagramPort {
 
   // Reads a bounded amount from one of the two sockets, so that it cannot delay other input.
   void receive(int descriptor, MutableByteView scratch, const Handler& handle);
+  // Returns a time that was read after the latest datagram.
+  MonotonicTime get_receive_time() const { return receive_time_; }
   // Handles one UDP payload, and decrypts it in place.
   void receive_segment(const SocketAddress& from, MutableByteView segment, const Handler& handle);
 
@@ -77,6 +79,7 @@ class DatagramPort {
   std::set<SocketAddress> unprobed_peers_;  // Each gets a probe at the next flush.
   std::set<SocketAddress> notice_recipients_;
   std::optional<SessionId> challenged_session_;  // The last one, during a call of receive.
+  MonotonicTime receive_time_;
   ByteWriter single_datagram_;
   std::map<std::uint32_t, std::size_t> max_payload_byte_counts_;  // By IP address.
 

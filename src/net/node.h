@@ -162,6 +162,7 @@ class Node {
  public:
   virtual ~Node() = default;
 
+  // `now` was read after the input, so it never precedes the time at which that was sent.
   virtual void handle_message(const NodeId& from, ByteView message, MonotonicTime now) = 0;
   virtual void handle_datagram(const SocketAddress& from, ByteView datagram, MonotonicTime now) = 0;
 

@@ -203,9 +203,8 @@ void SocketTransport::run_once(Node& node, Duration max_wait) {
   follow_process_keys();
   for (const epoll_event& event : std::span(events).first(event_count)) {
     // A backlog must neither keep the next node idle, nor make this one look dead.
-    now = get_monotonic_time();
     interrupt_long_handler([&](const SocketAddress& from, ByteView datagram) {
-      node.handle_datagram(from, datagram, now);
+      node.handle_datagram(from, datagram, datagrams_.get_receive_time());
     });
     handle_event(event, node, now);
   }
@@ -225,7 +224,7 @@ void SocketTransport::handle_event(const epoll_event& event, Node& node, Monoton
   const int descriptor = event.data.fd;
   if (const auto found = links_.find(descriptor); found != links_.end()) {
     if ((event.events & EPOLLOUT) != 0) unflushed_descriptors_.push_back(descriptor);
-    if ((event.events & ~EPOLLOUT) != 0) receive_messages(*found->second, node, now);
+    if ((event.events & ~EPOLLOUT) != 0) receive_messages(*found->second, node);
   } else if (const auto draining = draining_links_.find(descriptor);
              draining != draining_links_.end()) {
     if (draining->second->connection.discard_input()) return;
@@ -237,7 +236,7 @@ void SocketTransport::handle_event(const epoll_event& event, Node& node, Monoton
     watcher->second();
   } else {
     receive_datagrams(descriptor, [&](const SocketAddress& from, ByteView datagram) {
-      node.handle_datagram(from, datagram, now);
+      node.handle_datagram(from, datagram, datagrams_.get_receive_time());
     });
   }
 }
@@ -445,10 +444,12 @@ void SocketTransport::set_interest(int operation, int descriptor, std::uint32_t 
   check_system_call(epoll_ctl(epoll_.get(), operation, descriptor, &event), "epoll_ctl");
 }
 
-void SocketTransport::receive_messages(Link& link, Node& node, MonotonicTime now) {
+void SocketTransport::receive_messages(Link& link, Node& node) {
   const bool is_open =
       link.connection.receive([&](MutableByteView message, const SharedBytes* owner) {
-        close_links_after_pause(get_monotonic_time());  // After the read, which may have been late.
+        const MonotonicTime now =
+            get_monotonic_time();  // After the read, which may have been late.
+        close_links_after_pause(now);
         if (link.is_closed) return;
         input_owner_ = owner;
         try {

@@ -155,7 +155,7 @@ class SocketTransport final : public Transport {
   int wait_for_events(std::span<epoll_event> events, MonotonicTime deadline);
   void handle_event(const epoll_event& event, Node& node, MonotonicTime now);
   void set_interest(int operation, int descriptor, std::uint32_t events);
-  void receive_messages(Link& link, Node& node, MonotonicTime now);
+  void receive_messages(Link& link, Node& node);
   void handle_link_message(Link& link, MutableByteView frame, Node& node, MonotonicTime now);
   void receive_datagrams(int descriptor,
                          absl::FunctionRef<void(const SocketAddress&, ByteView)> handle);

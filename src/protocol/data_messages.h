@@ -231,6 +231,7 @@ struct ShardReply {
   Generation shard_generation = 0;
   ShardErrors errors;                  // Since the previous request that the shard executed.
   BatchIndex last_executed_batch = 0;  // With kQueried: of that partition and phase, or 0.
+  Duration clock_step{};               // As in SharedOrder.
 };
 
 }  // namespace chainkeeper

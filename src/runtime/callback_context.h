@@ -58,6 +58,7 @@ class CallbackContext final : public Context {
                   callback_.call_count, get_time(), is_timer, callback_.is_dropped);
   }
 
+  using Context::apply_progress;
   using Context::set_progress;
 
   // The next callbacks are deferred timers with this deadline, until it is kNever.

@@ -96,6 +96,7 @@ struct SharedOrder {
   // those of the next batch's process phase, so a re-execution must end a batch there too.
   std::uint64_t batch_next_sequence = 0;
   Time batch_end_time;
+  Duration clock_step{};  // Of the shard, before the first operation.
 };
 
 // Written by the store or for a shard, so it is no result of a partition's functions.

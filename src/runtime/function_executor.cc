@@ -212,9 +212,9 @@ void FunctionExecutor::process_batch(const ParsedBatch& batch, FunctionOutput& o
   reset_output(output);
   CallbackContext context(position_, Phase::kProcess, get_limiter(Phase::kProcess), output);
   const std::span<const ParsedRecord> records = batch.get_records();
-  const Progress* progress = progress_->peek({});
-  output.start_progress = progress != nullptr ? *progress : Progress{};
-  context.set_progress(output.start_progress);
+  const FunctionOutput::ProgressRow* row = progress_->peek({});
+  output.start_progress = row != nullptr ? *row : FunctionOutput::ProgressRow{};
+  context.set_progress(output.start_progress.progress, output.start_progress.steady_clock);
   std::span<const std::uint16_t> trains = batch.get_train_indexes();
   for (std::size_t index = 0; index < records.size();) {
     const std::size_t train_count = std::min(kPrefetchGroupSize, trains.size());
@@ -349,9 +349,8 @@ inline void FunctionExecutor::run_expiry_handler(Phase phase, const BoundFunctio
 void FunctionExecutor::process_progress_record(const ParsedRecord& record, std::size_t index,
                                                CallbackContext& context) {
   const Packet& stamp = record.packet;
-  const auto progress = load_unaligned<Progress>(stamp.bytes.data());
-  *progress_->find_or_insert({}) = progress;
-  context.set_progress(progress);
+  context.apply_progress(load_unaligned<Progress>(stamp.bytes.data()));
+  *progress_->find_or_insert({}) = {context.get_progress(), context.get_steady_clock()};
   context.begin_callback(index + 1, stamp.sequence, stamp.time, nullptr);
   run_guarded(context, [&] { current_->function->process_progress(context); });
   context.end_callback(/*is_timer=*/true);
@@ -389,7 +388,7 @@ void FunctionExecutor::run_completions(const ParsedBatch& batch, std::span<const
   result_readers_.clear();
   for (const ByteView shard_results : results) result_readers_.emplace_back(shard_results);
   CallbackContext context(position_, Phase::kComplete, get_limiter(Phase::kComplete), output);
-  context.set_progress(output.start_progress);
+  context.set_progress(output.start_progress.progress, output.start_progress.steady_clock);
   auto bound = output.functions.begin();
   auto call = output.calls.begin();
   auto completion = output.completions.begin();
@@ -474,7 +473,7 @@ void FunctionExecutor::run_completions(const ParsedBatch& batch, std::span<const
     if (is_end) return context.report_discarded_events();
     if (records[index].kind == RecordKind::kReload) ++bound;
     if (records[index].kind == RecordKind::kProgress) {
-      context.set_progress(load_unaligned<Progress>(records[index].packet.bytes.data()));
+      context.apply_progress(load_unaligned<Progress>(records[index].packet.bytes.data()));
       context.begin_callback(index + 1, sequence, time, nullptr);
       run_deferred_timers(Phase::kComplete, **bound, index + 1, sequence, context);
     }

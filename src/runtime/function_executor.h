@@ -87,7 +87,8 @@ class FunctionExecutor : private TableSetup {
   ConfigVersion version_{};
   std::uint64_t deferred_table_mask_ = 0;          // Of current_.
   std::vector<OperationCounts> operation_counts_;  // By phase; declared with current_.
-  std::optional<Table<bool, Progress>> progress_;  // The last record; declared with current_.
+  // As of the last record; declared with current_.
+  std::optional<Table<bool, FunctionOutput::ProgressRow>> progress_;
   std::vector<ByteReader> result_readers_;
   std::vector<OperationResult> callback_results_;
 };

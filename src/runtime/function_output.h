@@ -64,7 +64,12 @@ struct FunctionOutput {
     bool is_dropped = false;
   };
 
-  Progress start_progress;
+  struct ProgressRow {
+    Progress progress;
+    SteadyClock steady_clock;
+  };
+
+  ProgressRow start_progress;
   ByteWriter deferred_operations;
   std::vector<Call> calls;
   std::vector<Completion> completions;

@@ -95,6 +95,10 @@ void ShardExecutor::process_recovery() {
   run_handler([&] { state_->process_recovery(time_); });
 }
 
+void ShardExecutor::process_clock_step(Duration step) {
+  if (step != Duration::zero()) run_handler([&] { state_->process_clock_step(step); });
+}
+
 void ShardExecutor::describe_rows(const RowVisitor& visit, std::string_view table_name) const {
   tables_.describe_rows(declarations_, time_, visit, table_name);
 }

@@ -32,6 +32,7 @@ class ShardExecutor : private SharedSetup {
 
   // Call it after loading only the durable tables.
   void process_recovery();
+  void process_clock_step(Duration step);
 
   // The exceptions since the caller last reset them.
   ShardErrors& get_errors() { return errors_; }

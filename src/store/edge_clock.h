@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/monotonic_time.h"
+#include "store/host_clocks.h"
 
 namespace chainkeeper {
 
@@ -14,7 +14,7 @@ class EdgeClock {
   // `now` excludes this node's pauses, so that the backlog of one cannot fill a period.
   void record_datagram(MonotonicTime send_time, MonotonicTime host_now, MonotonicTime now) {
     const Duration sample = host_now - std::clamp(send_time, MonotonicTime{}, kMaxTime);
-    const Duration drift = (host_now - std::exchange(sample_time_, host_now)) / kDriftDivisor;
+    const Duration drift = (host_now - std::exchange(sample_time_, host_now)) / kMaxDriftDivisor;
     offset_ = std::min(offset_ + drift, sample);
     period_offset_ = std::min(period_offset_ + drift, sample);
     if (now < period_end_) return;
@@ -30,7 +30,6 @@ class EdgeClock {
 
  private:
   static constexpr MonotonicTime kMaxTime{Duration::max() / 4};
-  static constexpr int kDriftDivisor = 2000;  // NTP slews a clock by at most 500 ppm.
   // Older samples are forgotten, because the clock of a suspended host stops.
   static constexpr Duration kPeriod = 10s;
 

@@ -10,6 +10,8 @@
 
 namespace chainkeeper {
 
+inline constexpr int kMaxDriftDivisor = 2000;  // NTP slews a clock by at most 500 ppm.
+
 // The clock of one host. Each offset is a time since 1970 minus this process's monotonic time.
 struct HostClock {
   Duration filtered_offset{};  // Without a step that is younger than HostClocks::kStepDelay.

@@ -169,7 +169,7 @@ bool StoreNode::handle_data_message(const NodeId& from, ByteView message) {
                                : find_replica(envelope.group, envelope.generation);
         if (replica == nullptr) return;
         store_.admit_revision(envelope.spec_revision);
-        replica->get_raft().handle_message(from, std::move(envelope.message), store_.now);
+        replica->handle_raft_message(from, std::move(envelope));
       },
       [&](BatchResult result) {
         if (Dispatcher* dispatcher = find_dispatcher(result.partition, result.generation)) {

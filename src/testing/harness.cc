@@ -141,6 +141,7 @@ class Harness::Implementation {
   }
 
   void log_progress() {
+    progress.loss_start_time = progress.complete_until;
     progress.complete_until = std::max(progress.complete_until, std::min(time, progress_limit));
     const auto has_due_timer = [&](const FunctionState& function) {
       return function.output.deferred_deadline <= progress.complete_until;

@@ -43,7 +43,10 @@ std::uint64_t get_cursor_position(const ShardOrder::Cursor& cursor) {
 void OrderStream::append_entry(const SharedOrder& entry) {
   if (chunks.empty() || chunks.back().size() >= kOrderChunkBytes) chunks.emplace_back();
   std::string& output = chunks.back();
-  append_varint(std::uint64_t{entry.operation_count} * 2 + (entry.time ? 1 : 0), output);
+  const bool has_step = entry.clock_step != Duration::zero();
+  append_varint(
+      std::uint64_t{entry.operation_count} * 4 + (has_step ? 2 : 0) + (entry.time ? 1 : 0), output);
+  if (has_step) append_varint(entry.clock_step.count(), output);
   append_varint(entry.first_position - last_entry.first_position, output);
   append_varint(entry.batch_next_sequence - last_entry.batch_next_sequence, output);
   if (entry.time) append_time(*entry.time, last_entry.time.value_or(Time()), output);
@@ -58,11 +61,12 @@ bool OrderReader::read_next() {
     if (chunks_.empty()) return false;
     reader_ = ByteReader(get_text_bytes(chunks_.front()));
   }
-  const std::uint64_t count_and_flag = read_varint(reader_);
-  entry_.operation_count = count_and_flag / 2;
+  const std::uint64_t count_and_flags = read_varint(reader_);
+  entry_.operation_count = count_and_flags / 4;
+  entry_.clock_step = Duration((count_and_flags & 2U) != 0 ? read_varint(reader_) : 0);
   entry_.first_position += read_varint(reader_);
   entry_.batch_next_sequence += read_varint(reader_);
-  entry_.time = count_and_flag % 2 == 0
+  entry_.time = (count_and_flags & 1U) == 0
                     ? std::nullopt
                     : std::optional(read_time(reader_, entry_.time.value_or(Time())));
   if (entry_.phase == Phase::kComplete) {

@@ -118,6 +118,8 @@ void ShardReexecutor::execute_part(const ShardOrder::Cursor& entry, OperationReq
   }
   const std::uint32_t operation_count = std::min<std::uint64_t>(
       request.operation_count, get_end_position(entry.get_entry()) - position_);
+  if (position_ == entry.get_entry().first_position)
+    executor_.process_clock_step(entry.get_entry().clock_step);
   executor_.execute_operations(take_operations(request, operation_count), entry.get_entry().time,
                                request.results != nullptr ? *request.results : unused_results_);
   unused_results_.clear();

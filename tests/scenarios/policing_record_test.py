@@ -7,6 +7,7 @@ import random
 import select
 import socket
 import struct
+import subprocess
 import time
 from bisect import bisect_left
 from concurrent.futures import ThreadPoolExecutor
@@ -26,6 +27,16 @@ SERVER = ("192.0.2.1", 4000)
 SO_TIMESTAMPNS = 35
 TIMESPEC = struct.Struct("qq")
 TRAILER = struct.Struct("!HI")  # The indexes of the sender and of its packet.
+# While DELAY_PATH exists, a process is descheduled just before some reads of its sockets.
+READ_DELAY_SOURCE = b"""
+#include <sys/syscall.h>
+#include <unistd.h>
+long recvmsg(int descriptor, void* header, int flags) {
+  static unsigned count;
+  if (++count % 8 == 0 && access(DELAY_PATH, F_OK) == 0) usleep(30000);
+  return syscall(SYS_recvmsg, descriptor, header, flags);
+}
+"""
 
 
 @dataclass
@@ -38,6 +49,8 @@ class Sender:
     load: float
     gateway_indexes: tuple[int, ...]
     is_aggregate: bool = False
+    # If not 0, it lets its bucket fill this often, so that more intervals can exceed the bound.
+    cycle_seconds: float = 0
     due_time: float = 0
     send_times: list[float] = field(default_factory=list)
     receive_times: dict[int, float] = field(default_factory=dict)
@@ -66,10 +79,12 @@ class Sender:
 def make_senders() -> list[Sender]:
     limits = {"subscriber": (25_000, 10_000), "small aggregate": (50_000, 30_000),
               "large aggregate": (200_000, 340_000)}
+    cyclic = [Sender(f"subscriber with a cycle of {seconds} s", 25_000, 5000, 2, (0,),
+                     cycle_seconds=seconds) for seconds in (2.3, 3.1, 3.7, 4.3)]
     return [Sender(f"{name} at {load:.0%} through gateways {gateways}", rate, burst, load, gateways,
                    is_aggregate=name != "subscriber")
             for name, (rate, burst) in limits.items() for load in (0.85, 2)
-            for gateways in (((0,), (0, 1)) if name == "subscriber" else ((0, 1),))]
+            for gateways in (((0,), (0, 1)) if name == "subscriber" else ((0, 1),))] + cyclic
 
 
 class PolicingRecordTest(DeploymentTest):
@@ -82,6 +97,10 @@ class PolicingRecordTest(DeploymentTest):
             '[[function]]\ntype = "rate_limiter"\ninstances = 3\n'
             + "".join(sender.format_plan(index) for index, sender in enumerate(self.senders)))
         self.start_etcd(self.reserve_etcd_urls())
+        self.delay_path, library_path = self.directory / "delay", self.directory / "delay.so"
+        subprocess.run(["clang-16", "-shared", "-fPIC", f'-DDELAY_PATH="{self.delay_path}"', "-xc",
+                        "-", "-o", library_path], input=READ_DELAY_SOURCE, check=True)
+        self.environment["LD_PRELOAD"] = str(library_path)
         self.initialize_cluster(config_path, 3)
         self.routes = []
         for index in range(2):
@@ -121,6 +140,8 @@ class PolicingRecordTest(DeploymentTest):
         rate = sender.load * sender.bytes_per_second
         earliest_time = self.get_time() - (sender.burst / 5 - PACKET_BYTES) / rate
         sender.due_time = max(sender.due_time, earliest_time) + PACKET_BYTES / rate
+        if sender.cycle_seconds and sender.due_time % sender.cycle_seconds < 0.1:
+            sender.due_time += 2 * sender.burst / sender.bytes_per_second
 
     def receive_packet(self, router: socket.socket) -> None:
         frame, ancillary_data, _, _ = router.recvmsg(65536, socket.CMSG_SPACE(TIMESPEC.size))
@@ -132,10 +153,14 @@ class PolicingRecordTest(DeploymentTest):
 
     def inject_faults(self) -> None:
         choices = random.Random(SEED)
+        stores = [f"store:{index}" for index in range(3)]
         for _ in range(ROUND_COUNT):
+            time.sleep(RECOVERY_SECONDS)
+            self.delay_path.touch()
+            time.sleep(RECOVERY_SECONDS / 2)
+            self.delay_path.unlink()
             targets = [["gateway:0"], ["gateway:1"], [f"store:{choices.randrange(3)}"],
-                       [f"store:{index}" for index in range(3)],
-                       [f"instance:{index}" for index in range(3)]]
+                       stores, [f"instance:{index}" for index in range(3)]]
             choices.shuffle(targets)
             for names in targets:
                 time.sleep(RECOVERY_SECONDS)

@@ -23,6 +23,9 @@ LIVE_CONFIG = """cluster.partitions = 1
 network.subscriber_prefixes = ["100.64.0.0/10"]
 function = [{type = "scan_detector", instances = 1, threshold = 20, attempt_timeout = "1s"}]
 """
+# For one window after a loss, a scanner gets only an alert.
+WINDOW_SECONDS = 4
+SHORT_WINDOW_CONFIG = LIVE_CONFIG.replace("}]", f', window = "{WINDOW_SECONDS}s"}}]')
 
 
 def generate_outage(scanner: str) -> Packets:
@@ -82,7 +85,7 @@ class ScanDetectorTest(ClusterTest):
 
     def test_answers_that_a_planned_stop_loses_block_nobody(self) -> None:
         innocent, scanner = "100.64.0.7", "100.64.0.8"
-        (self.directory / "chain.toml").write_text(LIVE_CONFIG)
+        (self.directory / "chain.toml").write_text(SHORT_WINDOW_CONFIG)
         self.start_chain()
         traffic = Traffic(SEED)
 
@@ -95,10 +98,10 @@ class ScanDetectorTest(ClusterTest):
             return [traffic.make_connection(source, ("192.0.2.1", port)).make_segment(0, SYN)
                     for port in range(1000, 1100)]
 
-        def is_blocked_after_other_traffic(source: str) -> object:
+        def is_blocked_after_other_traffic(source: str) -> bool:
             connection = traffic.make_connection("100.64.0.9")
-            replay_packets([connection.make_segment(0, ACK) for _ in range(80)], 20)
-            return self.get_counters(source)["blocked"]
+            replay_packets([connection.make_segment(0, ACK)] * 20 * WINDOW_SECONDS, 20)
+            return source in self.run_command("state", "--json", "--table=blocks")
 
         replay_packets(make_attempts(innocent), 1_000_000)
         self.run_command("down")
@@ -169,7 +172,7 @@ class ScanDetectorTest(ClusterTest):
 
 class ScanGatewayTest(DeploymentTest):
     def test_gateway_that_is_gone_turns_blocks_into_alerts_until_it_is_forgotten(self) -> None:
-        (self.directory / "chain.toml").write_text(LIVE_CONFIG)
+        (self.directory / "chain.toml").write_text(SHORT_WINDOW_CONFIG)
         self.start_etcd(self.reserve_etcd_urls())
         self.initialize_cluster(self.directory / "chain.toml", 2, "--edge-timeout=3s")
         self.start_command("collector", "collector")
@@ -196,6 +199,7 @@ class ScanGatewayTest(DeploymentTest):
         self.run_command("gateway", "forget", "lost")
         self.wait_for_status(lambda status: "gateway forget" not in str(status["problems"]),
                              "the gateway was forgotten")
+        time.sleep(WINDOW_SECONDS)
         self.assertEqual(scan_silent_ports("100.64.0.8"), ["scan"])
         blocks = parse_json_lines(self.run_command("state", "--json", "--table=blocks"))
         self.assertEqual([row["key"] for row in blocks], ["100.64.0.8"])

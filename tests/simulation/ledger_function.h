@@ -7,7 +7,7 @@
 namespace chainkeeper::simulation {
 
 inline constexpr std::string_view kLedgerTable = "entries";  // Its key is the command's `id`.
-inline constexpr std::size_t kLedgerRowBytes = 72;  // No other table of the function has this size.
+inline constexpr std::size_t kLedgerRowBytes = 88;  // No other table of the function has this size.
 inline constexpr std::string_view kLedgerRecord = "ledger_entry";
 
 // A command is {"id": NUMBER, "is_present": BOOLEAN}.

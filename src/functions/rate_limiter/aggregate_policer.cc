@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <chrono>
 
+#include "arrival_bucket.h"
+
 namespace chainkeeper::rate_limiter {
 namespace {
 
@@ -22,7 +24,8 @@ AggregateOperation AggregatePolicer::make_operation(const Plan& plan, Direction 
   return {.key = {plan.id, direction},
           .shard_limit = plan.aggregate->shard_limit,
           .arrival_time = arrival_time,
-          .stamp_time = context.get_time(),
+          .stamp_time = get_steady_time(context),
+          .clock_step_sum = context.get_steady_clock().step_sum,
           .subscriber_refill_duration = get_refill_duration(plan.limit),
           .partition = partition_,
           .has_live_clock = context.has_live_clock() ? 1U : 0U};
@@ -30,7 +33,8 @@ AggregateOperation AggregatePolicer::make_operation(const Plan& plan, Direction 
 
 void AggregatePolicer::publish_limit(const Plan& plan, Direction direction,
                                      Context& context) const {
-  context.post(SetAggregateLimit{make_operation(plan, direction, context.get_time(), context)});
+  context.post(
+      SetAggregateLimit{make_operation(plan, direction, get_steady_time(context), context)});
 }
 
 bool AggregatePolicer::request_tokens(const Packet& packet, HostId subscriber, const Plan& plan,
@@ -41,10 +45,10 @@ bool AggregatePolicer::request_tokens(const Packet& packet, HostId subscriber, c
   }
   // The shard can follow a subscriber's bucket only if it sees all its packets.
   const bool has_shadow = demand.shadow && plan.aggregate->window_byte_count == 0;
-  context.call(
-      RequestPacketTokens{make_operation(plan, packet.direction, packet.arrival_time, context),
-                          subscriber, demand.shadow.value_or(TokenBucket{}), packet.ip_byte_count,
-                          demand.is_excess, demand.starts_shadow, has_shadow});
+  context.call(RequestPacketTokens{
+      make_operation(plan, packet.direction, get_steady_arrival(packet, context), context),
+      subscriber, demand.shadow.value_or(TokenBucket{}), packet.ip_byte_count, demand.is_excess,
+      demand.starts_shadow, has_shadow});
   return false;
 }
 
@@ -54,8 +58,9 @@ bool AggregatePolicer::add_to_window(const Packet& packet, const Plan& plan, boo
                                      Context& context) {
   const Aggregate& aggregate = *plan.aggregate;
   const auto window = requested_windows_.find_or_insert({plan.id, packet.direction});
-  if (packet.arrival_time < window->latest_arrival - aggregate.max_lateness) return false;
-  const Time time = std::max(window->latest_arrival, packet.arrival_time);
+  const Time arrival_time = get_steady_arrival(packet, context);
+  if (arrival_time < window->latest_arrival - aggregate.max_lateness) return false;
+  const Time time = std::max(window->latest_arrival, arrival_time);
   window->latest_arrival = time;
 
   const bool has_grant = window->byte_count == aggregate.window_byte_count;

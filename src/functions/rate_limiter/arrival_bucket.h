@@ -1,4 +1,5 @@
-// A token bucket that polices packets by their arrival times, in any order.
+// A token bucket that polices packets by their arrival times, in any order. All times are on the
+// function's SteadyClock.
 //
 // The rule: a packet takes the oldest unused tokens that a bucket would still have held at its
 // arrival, from those generated up to the latest arrival. No token is used twice, so the packets
@@ -8,17 +9,28 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
 #include <chrono>
 #include <cstdint>
-#include <string_view>
 
 #include "chainkeeper/context.h"
-#include "chainkeeper/table.h"
 #include "chainkeeper/token_bucket.h"
-#include "keys.h"
+#include "range_list.h"
 
 namespace chainkeeper::rate_limiter {
+
+inline Time get_steady_arrival(const Packet& packet, const Context& context) {
+  return context.get_steady_clock().convert_time(packet.arrival_time);
+}
+
+inline Time get_steady_time(const Context& context) {
+  return context.get_steady_clock().convert_time(context.get_time());
+}
+
+// Returns the deadline for a row that packets need if they arrive before `steady_time`. A step of
+// the stamp clock can make it early, so the row's expiry handler must compare again.
+inline Time to_deadline(Time steady_time, const Context& context) {
+  return steady_time + context.get_steady_clock().step_sum;
+}
 
 // The part that a subscriber's row holds. TokenHistory takes its tokens.
 //
@@ -60,99 +72,21 @@ class ArrivalBucket {
 
   // Makes the tokens that have been discarded so far unavailable.
   void discard_history() {
-    first_slot_ = get_full_position() / get_slot_token_count() + 1;
-    unrecorded_count_ = 0;
+    history_start_ = bucket_.get_credit_time(bucket_.get_full_credit());
+    open_count_ = 0;
+    recent_ranges_ = {};
   }
 
  private:
   friend class TokenHistory;
 
-  using Position = __uint128_t;
-
-  static Position round_up_to_bytes(TokenBucket::Units credit) {
-    return (credit + TokenBucket::kUnitsPerByte - 1) / TokenBucket::kUnitsPerByte;
-  }
-
-  Position get_full_position() const { return round_up_to_bytes(bucket_.get_full_credit()); }
-
-  // A sixteenth of the burst, but at least 1/256 s of the rate, which bounds the history's rows.
-  std::uint32_t get_slot_token_count() const {
-    const RateLimit& limit = get_limit();
-    return std::clamp<std::uint64_t>(
-        std::max(limit.burst_byte_count / 16, limit.bits_per_second / 8 / 256), 1, 1U << 30U);
-  }
-
   TokenBucket bucket_;
   // These share a word, because a packet changes both.
   std::uint64_t latest_arrival_ms_ : 43 = 0;
-  // Used tokens that the history lacks. They count as the last ones before the full credit.
-  std::uint64_t unrecorded_count_ : 21 = 0;
-  std::uint64_t first_slot_ = 0;  // The history of earlier slots is unknown.
-};
-
-// Which tokens each bucket has used, back to the progress record. It stores a count for each slot
-// of consecutive positions, and treats those tokens as the slot's last. A token that counts as
-// newer than it is can only cause a drop, and only within two slots of an empty bucket.
-class TokenHistory {
- public:
-  TokenHistory(TableSetup& setup, std::string_view table_name, Phase phase,
-               std::uint32_t max_row_count)
-      : pages_(setup, table_name,
-               {.max_row_count = max_row_count, .phase = phase, .expiry = Expiry::kDeferred}) {}
-
-  // Takes the tokens of `packet` from `bucket`, which belongs to `key`, or takes none.
-  [[gnu::always_inline]] bool try_take(const SubscriberKey& key, ArrivalBucket& bucket,
-                                       const Packet& packet, const Context& context) {
-    // In capture time no packet is late.
-    if (!context.has_live_clock())
-      return bucket.bucket_.try_take(packet.ip_byte_count, packet.arrival_time);
-    if (packet.arrival_time < bucket.get_latest_arrival()) [[unlikely]]
-      return take_for_late_packet(key, bucket, packet);
-    return take_new_tokens(key, bucket, packet.ip_byte_count, packet.arrival_time);
-  }
-
-  // Returns what try_take would.
-  bool has_tokens(const SubscriberKey& key, const ArrivalBucket& bucket,
-                  const Packet& packet) const;
-
- private:
-  using Position = ArrivalBucket::Position;
-
-  static constexpr std::uint64_t kPageSlotCount = 32;
-  static constexpr std::uint32_t kMaxUnrecordedCount = 1U << 20U;
-
-  struct PageKey {
-    SubscriberKey bucket;
-    std::uint64_t index = 0;
-  };
-
-  // The used tokens of consecutive slots. An absent page has none.
-  using Page = std::array<std::uint32_t, kPageSlotCount>;
-
-  [[gnu::always_inline]] bool take_new_tokens(const SubscriberKey& key, ArrivalBucket& bucket,
-                                              std::uint32_t count, Time time) {
-    if (!bucket.bucket_.try_take(count, time)) return false;
-    bucket.record_arrival(time);
-    bucket.unrecorded_count_ += count;
-    if (bucket.unrecorded_count_ >= std::min(bucket.get_slot_token_count(), kMaxUnrecordedCount))
-        [[unlikely]] {
-      record_new_tokens(key, bucket);
-    }
-    return true;
-  }
-
-  // Calls `void(slot, count)` for the oldest discarded tokens that `packet` can use, and returns
-  // how many more it needs.
-  template <typename Visitor>
-  std::uint32_t visit_discarded_tokens(const SubscriberKey& key, const ArrivalBucket& bucket,
-                                       const Packet& packet, Visitor visit) const;
-  bool take_for_late_packet(const SubscriberKey& key, ArrivalBucket& bucket, const Packet& packet);
-  void record_new_tokens(const SubscriberKey& key, ArrivalBucket& bucket);
-  // Returns false if the table is full.
-  bool record_tokens(const SubscriberKey& key, const ArrivalBucket& bucket, std::uint64_t slot,
-                     std::uint32_t count);
-
-  Table<PageKey, Page> pages_;  // A row expires when no later arrival can use its tokens.
+  std::uint64_t open_count_ : 21 = 0;  // The *open range*: used tokens up to the full credit.
+  Time history_start_;                 // Tokens that were discarded earlier are unavailable.
+  // Earlier used tokens, in the open range's largest cell. Most buckets need no other history.
+  RangeList<3> recent_ranges_;
 };
 
 }  // namespace chainkeeper::rate_limiter

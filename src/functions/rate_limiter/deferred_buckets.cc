@@ -39,7 +39,7 @@ std::optional<bool> DeferredBuckets::police_packet(const Packet& packet, bool ha
   if (!row) return std::nullopt;
   const bool has_tokens = has_aggregate_tokens
                               ? history_.try_take(key, row->bucket, packet, context)
-                              : history_.has_tokens(key, row->bucket, packet);
+                              : history_.has_tokens(key, row->bucket, packet, context);
   row->counters.add_packet(packet, has_tokens && has_aggregate_tokens);
   return has_tokens;
 }

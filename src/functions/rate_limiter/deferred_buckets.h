@@ -7,10 +7,10 @@
 #include <optional>
 #include <string_view>
 
-#include "arrival_bucket.h"
 #include "chainkeeper/context.h"
 #include "counters.h"
 #include "plan_assignments.h"
+#include "token_history.h"
 
 namespace chainkeeper::rate_limiter {
 

@@ -3,11 +3,11 @@
 
 #include <string_view>
 
-#include "arrival_bucket.h"
 #include "chainkeeper/context.h"
 #include "chainkeeper/packet.h"
 #include "chainkeeper/table.h"
 #include "settings.h"
+#include "token_history.h"
 
 namespace chainkeeper::rate_limiter {
 

@@ -17,6 +17,9 @@ constexpr std::chrono::hours kWindowRetention{1};
 // An estimated clock offset rises by at most this fraction of the elapsed time.
 constexpr std::int64_t kClockDriftDivisor = 1024;
 
+// No sum with a difference of two such values overflows.
+constexpr Duration kMaxStepSum = Duration::max() / 5;
+
 Time clamp_to_valid_time(Time time) { return std::clamp(time, Time{}, kNever); }
 
 }  // namespace
@@ -27,7 +30,8 @@ GrantServer::GrantServer(SharedSetup& setup)
                {.max_row_count = kMaxGrantRowCount, .expiry = Expiry::kDeferred}),
       followed_buckets_(setup, "followed_buckets",
                         {.max_row_count = kMaxGrantRowCount, .expiry = Expiry::kDeferred}),
-      clock_offsets_(setup, "clock_offsets", {.max_row_count = kMaxGrantRowCount}) {
+      clock_offsets_(setup, "clock_offsets", {.max_row_count = kMaxGrantRowCount}),
+      step_sum_(setup, "clock_step_sum") {
   setup.add_operation<RequestGrant>(
       [this](const RequestGrant& request, Time now) { return grant_window(request, now); });
   setup.add_operation<RequestPacketTokens>(
@@ -37,16 +41,21 @@ GrantServer::GrantServer(SharedSetup& setup)
   });
 }
 
-// A partition's clock differs from the shard's by at most the shortest lag of its requests.
+// A partition's steady clock differs from the shard's by at most the shortest lag of its requests.
+// It can fall behind by as much as its stamp clock steps.
 Time GrantServer::convert_arrival_time(const AggregateOperation& request, Time now) {
   const Time arrival_time = clamp_to_valid_time(request.arrival_time);
   if (request.has_live_clock == 0) return arrival_time;
+  if (const Duration* step_sum = step_sum_.peek({})) now = clamp_to_valid_time(now - *step_sum);
+  const Duration partition_step_sum = std::clamp(request.clock_step_sum, -kMaxStepSum, kMaxStepSum);
   Duration offset = now - clamp_to_valid_time(request.stamp_time);
   if (const ClockOffset* previous = clock_offsets_.peek(request.partition)) {
     offset =
-        std::min(offset, previous->offset + (now - previous->update_time) / kClockDriftDivisor);
+        std::min(offset, previous->offset + (now - previous->update_time) / kClockDriftDivisor +
+                             abs(partition_step_sum - previous->partition_step_sum));
   }
-  if (const auto row = clock_offsets_.find_or_insert(request.partition)) *row = {offset, now};
+  if (const auto row = clock_offsets_.find_or_insert(request.partition))
+    *row = {offset, now, partition_step_sum};
   return std::clamp(arrival_time + offset, Time{}, now);
 }
 

@@ -13,6 +13,8 @@ class GrantServer {
  public:
   explicit GrantServer(SharedSetup& setup);
 
+  void apply_clock_step(Duration step) { *step_sum_.find_or_insert({}) += step; }
+
  private:
   using BucketTable = Table<SubscriberKey, TokenBucket>;
 
@@ -30,6 +32,7 @@ class GrantServer {
   struct ClockOffset {
     Duration offset{};
     Time update_time;
+    Duration partition_step_sum{};
   };
 
   // The tokens that a request can take, and the time for which they count.
@@ -52,6 +55,7 @@ class GrantServer {
   // shadow differ. It only selects the packets that get tokens.
   BucketTable followed_buckets_;
   Table<std::uint32_t, ClockOffset> clock_offsets_;  // By partition.
+  Table<bool, Duration> step_sum_;  // The ledger's time is the shard's time less this.
 };
 
 }  // namespace chainkeeper::rate_limiter

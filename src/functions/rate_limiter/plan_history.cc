@@ -16,13 +16,15 @@ PlanHistory::PlanHistory(TableSetup& setup)
       segments_(setup, "segments", {.expiry = Expiry::kDeferred}),
       plan_limits_(setup, "plan_limits", {.expiry = Expiry::kDeferred}) {}
 
-std::uint32_t PlanHistory::record_reload(const Settings& settings, Time now) {
+std::uint32_t PlanHistory::record_reload(const Settings& settings, const Context& context) {
+  const Time now = context.get_time();
   const std::uint32_t generation = ++*generation_.find_or_insert(0);
   const bool has_capacity =
       segments_.get_row_count() + settings.segments.size() <= kMaxSegmentCount &&
       plan_limits_.get_row_count() + settings.plans.size() <= kMaxSegmentCount;
   const std::size_t segment_count = has_capacity ? settings.segments.size() : 0;
-  *reloads_.insert(generation, now + kRetention) = {now, segment_count};
+  *reloads_.insert(generation, now + kRetention) = {context.get_steady_clock().convert_time(now),
+                                                    segment_count};
   for (std::uint32_t index = 0; index < segment_count; ++index) {
     const PlanSegment& segment = settings.segments[index];
     *segments_.insert({generation, index}, now + kRetention) = {

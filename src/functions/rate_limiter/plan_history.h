@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "chainkeeper/context.h"
 #include "chainkeeper/table.h"
 #include "settings.h"
 
@@ -11,7 +12,7 @@ namespace chainkeeper::rate_limiter {
 
 struct LimitChange {
   RateLimit limit;
-  Time time;
+  Time time;  // On the function's SteadyClock.
 };
 
 // A reload takes effect at one stamp, but cannot visit every bucket. Reload number n starts
@@ -21,7 +22,7 @@ class PlanHistory {
   explicit PlanHistory(TableSetup& setup);
 
   // Returns the new generation.
-  std::uint32_t record_reload(const Settings& settings, Time now);
+  std::uint32_t record_reload(const Settings& settings, const Context& context);
 
   // Returns the limit that `generation` gave `subscriber`, or `fallback` if the history was full.
   // Returns nothing if that reload has expired.

@@ -20,6 +20,7 @@
 #include "plan_history.h"
 #include "state_migration.h"
 #include "subscriber.h"
+#include "token_history.h"
 
 namespace chainkeeper {
 namespace rate_limiter {
@@ -46,6 +47,8 @@ struct PolicePacket {
 class LimiterShard final : public SharedState {
  public:
   explicit LimiterShard(SharedSetup& setup) : grants_(setup), assignments_(setup) {}
+
+  void process_clock_step(Duration step) override { grants_.apply_clock_step(step); }
 
  private:
   GrantServer grants_;
@@ -96,7 +99,8 @@ class RateLimiter final : public Function {
     }
     const Plan& plan = get_recent_plan(key.get_id(), row->assigned_plan);
     PlanTable::Value& plan_row = plans_.get_value({plan.id, key.get_direction()}, now);
-    apply_reloads(key, *row, plan, plan_row.generation, packet.arrival_time, context);
+    apply_reloads(key, *row, plan, plan_row.generation, get_steady_arrival(packet, context),
+                  context);
     if (plan.aggregate || row->is_deferred())
       return process_deferred_packet(packet, *row, plan, context);
     const bool has_passed = token_history_.try_take(key, row->bucket, packet, context);
@@ -139,7 +143,7 @@ class RateLimiter final : public Function {
 
   void process_reload(Context& context) override {
     const Time now = context.get_time();
-    const std::uint32_t generation = history_.record_reload(settings_, now);
+    const std::uint32_t generation = history_.record_reload(settings_, context);
     for (const Plan& plan : settings_.plans) {
       for (const Direction direction : kDirections) {
         plans_.get_value({plan.id, direction}, now).generation = generation;
@@ -204,9 +208,9 @@ class RateLimiter final : public Function {
       const SubscriberRow row = subscribers_.find({host, direction});
       if (!row) continue;
       // The earlier reloads apply under the previous plan, and the new limit from now on.
-      update_limit(row, context.get_time(), context);
+      update_limit(row, get_steady_time(context), context);
       row->assigned_plan = assignments_.get_plan(host);
-      update_limit(row, context.get_time(), context);
+      update_limit(row, get_steady_time(context), context);
     }
   }
 
@@ -232,15 +236,16 @@ class RateLimiter final : public Function {
   [[gnu::noinline]] void process_deferred_packet(const Packet& packet, Subscriber& subscriber,
                                                  const Plan& plan, Context& context) {
     const SubscriberKey key = get_subscriber_key(settings_, packet);
+    const Time arrival_time = get_steady_arrival(packet, context);
     Demand demand{.starts_shadow = plan.aggregate && subscriber.aggregate_plan != plan.id};
     if (demand.starts_shadow) [[unlikely]] {
-      enter_aggregate(key, subscriber, packet.arrival_time, context);
+      enter_aggregate(key, subscriber, arrival_time, context);
       subscriber.aggregate_plan = plan.id;
     }
-    if (packet.arrival_time >= subscriber.bucket.get_latest_arrival())
+    if (arrival_time >= subscriber.bucket.get_latest_arrival())
       demand.shadow = subscriber.bucket.get_plain_bucket();
     demand.is_excess = !token_history_.try_take(key, subscriber.bucket, packet, context);
-    subscriber.bucket.record_arrival(packet.arrival_time);
+    subscriber.bucket.record_arrival(arrival_time);
     defer_packet(packet, plan, demand, context);
   }
 
@@ -305,7 +310,7 @@ class RateLimiter final : public Function {
     const Time now = context.get_time();
     const SubscriberRow row = subscribers_.find(key);
     if (!row) [[unlikely]] {
-      return add_row(key, packet.arrival_time, now);
+      return add_row(key, get_steady_arrival(packet, context), now);
     }
     if (row.get_deadline() < now + settings_.idle_timeout) row.set_deadline(get_idle_deadline(now));
     return row;
@@ -374,11 +379,12 @@ class RateLimiter final : public Function {
   // packet that can still come.
   void expire_subscriber(SubscriberRow row, Context& context) {
     const Time now = context.get_time();
-    const Time complete_until = context.get_progress().complete_until;
+    const Time complete_until = context.get_steady_clock().complete_until;
     update_limit(row, complete_until, context);
     const Time full_time = row->get_full_time(complete_until);
     if (full_time > complete_until) {
-      row.set_deadline(std::clamp<Time>(full_time, now + Duration{1}, now + kMaxIdleTimeout));
+      row.set_deadline(std::clamp<Time>(to_deadline(full_time, context), now + Duration{1},
+                                        now + kMaxIdleTimeout));
     } else if (row->is_deferred()) {
       context.defer_operation(EraseBucket{row.get_key()});
     }

@@ -20,8 +20,9 @@ inline constexpr std::chrono::seconds kMaxWindowDuration{1};
 struct AggregateOperation {
   PlanKey key;
   RateLimit shard_limit;
-  Time arrival_time;  // The time for which the tokens count.
+  Time arrival_time;  // For which the tokens count. Both times are on the partition's SteadyClock.
   Time stamp_time;
+  Duration clock_step_sum{};
   // How long a subscriber's bucket takes to refill, and so can show the effect of a drop.
   Duration subscriber_refill_duration{};
   std::uint32_t partition = 0;

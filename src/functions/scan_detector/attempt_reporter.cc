@@ -8,8 +8,6 @@
 namespace chainkeeper::scan_detector {
 namespace {
 
-// Progress::complete_until is older only during a fault.
-constexpr std::chrono::seconds kMaxNormalProgressLag{1};
 constexpr std::chrono::milliseconds kArrivalTimeResolution{1};
 
 // A reply's own arrival is later by any delay of its attempt, so it would make the window depend
@@ -38,7 +36,6 @@ AttemptReporter::AttemptReporter(TableSetup& setup, const Settings& settings,
 void AttemptReporter::report_attempt(const Packet& packet, bool is_tracked,
                                      Context& context) const {
   const HostId source = get_source(packet.flow);
-  const Progress progress = context.get_progress();
   call_source(direction_,
               BeginAttempt{{source},
                            settings_.get_source_parameters(),
@@ -46,8 +43,7 @@ void AttemptReporter::report_attempt(const Packet& packet, bool is_tracked,
                            partition_,
                            settings_.get_enforcement(source),
                            is_tracked,
-                           progress.complete_until,
-                           progress.last_loss_time},
+                           context.get_progress().complete_until},
               context);
 }
 
@@ -145,11 +141,13 @@ bool AttemptReporter::is_affected_by_loss(const PendingAttempt& attempt,
   const auto follows_arrival = [&](Time loss_time) {
     return loss_time != Time{} && loss_time >= attempt.span.arrival_time;
   };
-  const IpAddress& destination = attempt.flow.remote_address;
   return follows_arrival(progress.last_loss_time) ||
-         (follows_arrival(progress.last_hairpin_loss_time) &&
-          (settings_.plan.is_subscriber(destination) ||
-           settings_.plan.find_public_index(destination)));
+         (follows_arrival(progress.last_hairpin_loss_time) && is_hairpin(attempt.flow));
+}
+
+bool AttemptReporter::is_hairpin(const FlowKey& flow) const {
+  return settings_.plan.is_subscriber(flow.remote_address) ||
+         settings_.plan.find_public_index(flow.remote_address);
 }
 
 RecordFailure AttemptReporter::make_failure(const FlowKey& flow, Time time, Time end_time,
@@ -183,6 +181,7 @@ void AttemptReporter::report_target_failure(RecordFailure failure, Context& cont
 void AttemptReporter::report_path_failure(RecordFailure failure, const PendingAttempt& attempt,
                                           bool is_timeout, Context& context) {
   failure.span = attempt.span;
+  failure.is_hairpin = is_hairpin(attempt.flow);
   if (has_subscriber_sources()) {
     outage_monitor_.record_failure(attempt.flow, attempt.span.departure_time, context.get_time());
     failure.missing_answer_count = outage_monitor_.get_missing_answer_count(failure.source);
@@ -213,9 +212,7 @@ void AttemptReporter::review_source(ReviewTable::Row review, Context& context) c
   call_source(direction_,
               ReviewBlock{{source},
                           progress.complete_until,
-                          progress.last_loss_time,
                           {outage_monitor_.find_address_outage(source)},
-                          partition_,
                           settings_.get_enforcement(source)},
               context);
   const Time grace_end = *review + settings_.get_grace_period();

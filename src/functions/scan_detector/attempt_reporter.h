@@ -48,6 +48,7 @@ class AttemptReporter {
   bool has_subscriber_sources() const { return direction_ == Direction::kOutbound; }
   HostId get_source(const FlowKey& flow) const;
   Target get_target(const FlowKey& flow) const;
+  bool is_hairpin(const FlowKey& flow) const;
   // Returns whether the cluster may have lost the first packet of `attempt`, or its reply.
   bool is_affected_by_loss(const PendingAttempt& attempt, const Progress& progress) const;
   // `end_time` is when the failure would have been known without the cluster's delays, or later.

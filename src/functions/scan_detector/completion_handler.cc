@@ -68,6 +68,8 @@ void CompletionHandler::complete_operation(const OperationResult& result, Contex
     emit_detection<WithdrawTarget>(result, context);
   } else if (result.is<ReviewBlock>()) {
     emit_detection<ReviewBlock>(result, context);
+  } else if (result.is<RecordLoss>()) {
+    resolve_result<RecordLoss>(result, now);
   } else if (result.is<SetBlock>()) {
     emit_command_result(settings_.plan, result.get_operation<SetBlock>(),
                         resolve_result<SetBlock>(result, now).value_or(false), context);

@@ -27,6 +27,10 @@ std::uint16_t get_source_bucket(HostId source) {
   return (hash_value(source) >> 32U) % kBucketCount;  // The low bits select the shard.
 }
 
+std::uint16_t get_partial_scan_key(HostId source) {
+  return kAllTargetsKey + 1 + get_source_bucket(source);
+}
+
 // The last quarter of the target table is reserved for sources that are at least halfway to the
 // threshold, so that a flood of other sources cannot stop their detection.
 std::size_t get_target_row_limit(const RecordFailure& failure, std::uint32_t target_count) {
@@ -55,7 +59,7 @@ Evidence::Evidence(TableSetup& setup)
       repeated_failures_(setup, "repeated_failures", SliceCounts::kSlicesPerWindow),
       // With one more slice, the count includes every target of an exact window.
       repeated_suspicions_(setup, "repeated_suspicions", SliceCounts::kSlicesPerWindow + 1),
-      loss_time_(setup, "loss_time", kExactOptions) {
+      losses_(setup) {
   targets_.set_group_function([](const TargetKey& key) { return key.source; });
   targets_.set_expiry_handler([this](TargetRow target, Context&) { expire_target(target); });
   const auto forget_answers = [this](SliceTable::Row slices, Context&) {
@@ -64,6 +68,9 @@ Evidence::Evidence(TableSetup& setup)
   };
   answers_.set_expiry_handler(forget_answers);
   unknown_attempts_.set_expiry_handler(forget_answers);
+  partial_scans_.set_expiry_handler([this](const auto& partial_scan, Context&) {
+    forget_partial_scan(partial_scan.get_key(), partial_scan->end_time);
+  });
 }
 
 bool Evidence::add_target(const RecordFailure& failure, Time now) {
@@ -131,15 +138,6 @@ void Evidence::remove_target_summaries(HostId source) {
   repeated_suspicions_.remove_source(source);
 }
 
-void Evidence::record_loss(Time time) {
-  if (time != Time{} && !has_loss_since(time)) *loss_time_.find_or_insert({}) = time;
-}
-
-bool Evidence::has_loss_since(Time time) const {
-  const Time* loss_time = loss_time_.peek({});
-  return loss_time != nullptr && *loss_time >= time;
-}
-
 void Evidence::forget_source(HostId source) {
   remove_target_summaries(source);
   targets_.visit_group(source, [](TargetRow target) { target.erase(); });
@@ -163,14 +161,25 @@ bool Evidence::record_partial_scan(const ScanQuery& query, std::uint32_t target_
   if (!has_half && !is_late) return false;
   const Time deadline = std::chrono::ceil<std::chrono::hours>(now + kPartialScanRetention);
   const auto partial_scan = partial_scans_.find_or_insert(query.source, deadline);
-  if (!partial_scan) return false;
-  partial_scan.set_deadline(deadline);
-  if (has_half) {
-    partial_scan->time =
-        std::max<Time>(partial_scan->time, std::chrono::ceil<std::chrono::seconds>(query.time));
+  const Time end_time = std::chrono::ceil<std::chrono::seconds>(query.time) + query.window;
+  if (!partial_scan) {
+    if (has_half) forget_partial_scan(query.source, end_time);
+    return is_late;
   }
-  return is_late && (partial_scan->time + query.window > query.time ||
-                     2 * ++partial_scan->late_failure_count >= query.rule.threshold);
+  partial_scan.set_deadline(deadline);
+  if (has_half) partial_scan->end_time = std::max(partial_scan->end_time, end_time);
+  if (!is_late) return false;
+  const Time* forgotten_time = forgotten_times_.peek(get_partial_scan_key(query.source));
+  return partial_scan->end_time > query.time ||
+         (forgotten_time != nullptr && *forgotten_time > query.time) ||
+         2 * ++partial_scan->late_failure_count >= query.rule.threshold;
+}
+
+// The sources of one hash share the row, so they can get an alert too many, and none too few.
+void Evidence::forget_partial_scan(HostId source, Time end_time) {
+  if (end_time == Time{}) return;
+  Time& time = *forgotten_times_.find_or_insert(get_partial_scan_key(source));
+  time = std::max(time, end_time);
 }
 
 bool Evidence::has_all_targets(const ScanQuery& query) const {
@@ -200,7 +209,7 @@ std::optional<ScanWindow> Evidence::search_slices(const ScanQuery& query, const 
     const Time start = slices.get_start(index) - query.window;
     const Time end = slices.get_start(index + 1) + (query.end_time - query.time);
     const ScanWindow window = count_window(query.source, target_count, start, end);
-    if (is_scan(window, start)) return window;
+    if (is_scan(window)) return window;
   }
   return std::nullopt;
 }
@@ -208,17 +217,17 @@ std::optional<ScanWindow> Evidence::search_slices(const ScanQuery& query, const 
 std::optional<ScanWindow> Evidence::find_proven_scan(const ScanQuery& query, Time now) const {
   const Failures* failures = failures_.peek(query.source);
   if (failures == nullptr) return std::nullopt;
-  const auto is_scan = [&](const ScanWindow& window, Time start) {
+  const auto is_scan = [&](const ScanWindow& window) {
     return exceeds_ratio(query, window.target_count,
                          std::uint64_t{window.answer_count} + window.unknown_count) &&
-           has_all_answers(query, start);
+           has_all_answers(query, window);
   };
   // The window that ends now is exact. An earlier one has the resolution of a slice.
   if (failures->window_target_count >= query.rule.threshold) {
     const Time start = query.time - query.window;
     ScanWindow window = count_window(query.source, failures->window_target_count, start, kNever);
     window.end_time = std::max(query.end_time, now);
-    if (is_scan(window, start)) return window;
+    if (is_scan(window)) return window;
   }
   if (query.time >= now) return std::nullopt;
   return search_slices(query, failures->slices, repeated_failures_, is_scan);
@@ -228,9 +237,9 @@ std::optional<ScanWindow> Evidence::find_possible_scan(const ScanQuery& query) c
   const Failures* failures = failures_.peek(query.source);
   const SliceCounts* suspicions = suspicions_.peek(query.source);
   if (failures == nullptr) return std::nullopt;
-  const auto is_scan = [&](const ScanWindow& window, Time start) {
+  const auto is_scan = [&](const ScanWindow& window) {
     return exceeds_ratio(query, window.target_count, window.answer_count) &&
-           (suspicions != nullptr || !has_all_answers(query, start));
+           (suspicions != nullptr || !has_all_answers(query, window));
   };
   return search_slices(query, suspicions == nullptr ? failures->slices : *suspicions,
                        repeated_suspicions_, is_scan);
@@ -313,8 +322,9 @@ void Evidence::remove_target(TargetRow target, FailuresRow failures) {
     suspicions->remove_event(target->suspicion_time);
 }
 
-bool Evidence::has_all_answers(const ScanQuery& query, Time start) const {
-  if (has_loss_since(std::max(start, query.exposure_start))) return false;
+bool Evidence::has_all_answers(const ScanQuery& query, const ScanWindow& window) const {
+  const Time start = window.start_time;
+  if (losses_.has_loss(start, window.end_time)) return false;
   const Time* forgotten_time = forgotten_times_.peek(get_source_bucket(query.source));
   if (forgotten_time != nullptr && *forgotten_time > start + query.window) return false;
   return std::ranges::all_of(std::array{&answers_, &unknown_attempts_},
@@ -330,7 +340,7 @@ ScanWindow Evidence::count_window(HostId source, std::uint32_t target_count, Tim
     const SliceCounts* slices = table.peek(source);
     return slices == nullptr ? 0 : slices->count_events(start, end - Duration{1});
   };
-  return {end,
+  return {start, end,
           static_cast<std::uint16_t>(std::min<std::uint32_t>(target_count, kMaxTargetsPerSource)),
           count_events(answers_), count_events(unknown_attempts_)};
 }

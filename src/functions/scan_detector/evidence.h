@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "chainkeeper/table.h"
+#include "loss_history.h"
 #include "operations.h"
 #include "repeat_counts.h"
 #include "slice_counts.h"
@@ -23,10 +24,10 @@ struct ScanQuery {
   DetectionRule rule;
   Milliseconds window{};
   std::uint32_t missing_answer_count = 0;  // As in RecordFailure.
-  Time exposure_start = kNever;            // As Source::get_exposure_start.
 };
 
 struct ScanWindow {
+  Time start_time;
   Time end_time;  // The attempts that arrived before this time can still disprove the scan.
   std::uint16_t target_count = 0;
   std::uint32_t answer_count = 0;
@@ -54,10 +55,8 @@ class Evidence {
   void discard_targets(HostId source);
   void forget_source(HostId source);
 
-  // Takes a partition's Progress::last_loss_time.
-  void record_loss(Time time);
-  // Returns whether any partition may have lost a packet that arrived at or after `time`.
-  bool has_loss_since(Time time) const;
+  void record_loss(const RecordLoss& loss) { losses_.record_loss(loss); }
+  const LossHistory& get_losses() const { return losses_; }
 
   // Returns an upper bound on the failed and unknown targets in any window.
   std::uint32_t count_targets(HostId source) const;
@@ -110,7 +109,7 @@ class Evidence {
 
   // A backlog divides a scan into the targets before it and those in it, and one part has half.
   struct PartialScan {
-    Time time;  // Of the latest failure with which the source had half of the threshold.
+    Time end_time;  // Of the last window in which the source had half of the threshold.
     std::uint64_t late_failure_count = 0;  // Those whose windows had forgotten targets.
   };
 
@@ -122,17 +121,16 @@ class Evidence {
                          Milliseconds window, Time now);
   FailuresRow open_failures(HostId source, Milliseconds window, Time now);
   void record_suspicion(TargetRow target, FailuresRow failures, Time time, bool is_unknown);
+  void forget_partial_scan(HostId source, Time end_time);
   bool has_all_targets(const ScanQuery& query) const;
   void remove_target_summaries(HostId source);
   void expire_target(TargetRow target);
   void remove_target(TargetRow target, FailuresRow failures);
 
-  // Returns whether every answer and unknown attempt of the source since `start` is stored. A loss
-  // can take any number of attempts that would have been answered, and leaves no trace of them.
-  bool has_all_answers(const ScanQuery& query, Time start) const;
+  // Returns whether every answer and unknown attempt of the source in `window` is stored.
+  bool has_all_answers(const ScanQuery& query, const ScanWindow& window) const;
   ScanWindow count_window(HostId source, std::uint32_t target_count, Time start, Time end) const;
-  // Returns the first window for which `bool(const ScanWindow&, Time
-  // start)` is true.
+  // Returns the first window for which `bool(const ScanWindow&)` is true.
   template <typename Predicate>
   std::optional<ScanWindow> search_slices(const ScanQuery& query, const SliceCounts& slices,
                                           const RepeatCounts& repeats, Predicate is_scan) const;
@@ -144,12 +142,13 @@ class Evidence {
   Table<HostId, Failures> failures_;
   SliceTable suspicions_;  // The targets by suspicion_time, if a recent one is unknown.
   // By a hash of the source: until when an expired row of the first two tables would count. The
-  // row kAllTargetsKey has the same for the retained rows of `targets_`.
+  // row kAllTargetsKey has the same for the retained rows of `targets_`, and the later rows for
+  // `partial_scans_`.
   Table<std::uint16_t, Time> forgotten_times_;
   Table<HostId, PartialScan> partial_scans_;
   RepeatCounts repeated_failures_;
   RepeatCounts repeated_suspicions_;
-  Table<std::uint8_t, Time> loss_time_;  // At most one row, with key 0.
+  LossHistory losses_;
 };
 
 }  // namespace chainkeeper::scan_detector

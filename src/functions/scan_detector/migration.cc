@@ -76,7 +76,7 @@ void convert_sources(SavedTables& tables, Time now) {
 }
 
 // The stop is a loss, so with a live clock its review cancels a detection that still waits.
-void convert_detections(SavedTables& tables, std::uint32_t partition) {
+void convert_detections(SavedTables& tables) {
   Table<HostId, RecentDetection> detections(tables, "recent_detections");
   visit_table<HostId, OldDetection>(tables, "recent_detections", [&](const auto& old) {
     const bool is_reported = old->detection.event_kind == EventKind::kNone;
@@ -84,9 +84,9 @@ void convert_detections(SavedTables& tables, std::uint32_t partition) {
         .detection = old->detection,
         .span = {old->attempt_time, old->attempt_time},
         .report_time = is_reported ? old.get_deadline() - old->detection.window : old->report_time,
+        .window_start_time = is_reported ? kNever : old->attempt_time,
         .target_count = old->target_count,
-        .late_answer_count = old->answer_count - old->detection.window_answer_count,
-        .partition = partition};
+        .late_answer_count = old->answer_count - old->detection.window_answer_count};
   });
 }
 
@@ -148,14 +148,14 @@ void migrate_state(const SavedFunctionState& state) {
     if (state.state_version < 2)
       ReloadTracker::StartTable(tables, ReloadTracker::kStartTableName).find_or_insert({});
     convert_sources(tables, state.save_time);
-    convert_detections(tables, partition);
+    convert_detections(tables);
     for (const char* name : {"subscriber_flows", "remote_flows"})
       convert_flows(tables, name, state.save_time);
     convert_servers(tables, state.save_time);
   }
   for (SavedTables* shard : state.shards) {
     convert_sources(*shard, state.save_time);
-    convert_detections(*shard, kAnyPartition);
+    convert_detections(*shard);
   }
 }
 

@@ -28,6 +28,9 @@ inline constexpr std::size_t kSampleTargetCount = 5;
 // delayed. An attempt and its answer can each wait for the edge timeout, by default 30 s.
 inline constexpr std::chrono::seconds kMaxOutcomeDelay{60};
 
+// Progress::complete_until is older only during a fault.
+inline constexpr std::chrono::seconds kMaxNormalProgressLag{1};
+
 // In order of precedence: a block replaces only a block of a lower kind.
 enum class BlockKind : std::uint8_t {
   kNone,
@@ -136,8 +139,7 @@ struct BeginAttempt : SourceOperation {
   Enforcement enforcement = Enforcement::kNone;
   // If 0, no outcome follows, and the attempt is counted only if it is refused.
   std::uint8_t is_tracked = 0;
-  Time complete_until;  // These two are the partition's Progress.
-  Time last_loss_time;
+  Time complete_until;  // Of the partition.
 };
 
 struct RecordAnswer : SourceOperation {
@@ -172,7 +174,7 @@ struct RecordFailure : SourceOperation {
   // If not 0, this is a rejection while other replies may be waiting in the cluster. A block is
   // then provisional only if answers to the source's pending attempts would disprove it.
   std::uint8_t is_stalled = 0;
-  std::uint8_t reserved = 0;
+  std::uint8_t is_hairpin = 0;  // If not 0, the target is another subscriber.
   // As ServiceHistory::get_missing_answer_count. It replaces a lower count of answers.
   std::uint16_t missing_answer_count = 0;
 };
@@ -222,12 +224,10 @@ struct ReviewBlock : SourceOperation {
   static constexpr std::uint8_t kCode = 8;
   using Result = Detection;
 
-  Time complete_until;  // These two are the partition's Progress.
-  Time last_loss_time;
+  Time complete_until;              // Of the partition.
   std::array<Outage, 2> outages{};  // Of the source's public address, and of its IP version.
-  std::uint16_t partition = 0;
   Enforcement enforcement = Enforcement::kNone;
-  std::array<std::uint8_t, 5> reserved{};
+  std::array<std::uint8_t, 7> reserved{};
 };
 
 // Ends an attempt that was pending when its subscriber was released.
@@ -236,6 +236,20 @@ struct DiscardAttempt : SourceOperation {
   using Result = bool;  // Never returned.
 
   AttemptId attempt;
+};
+
+// Reports packets that a partition may have lost.
+struct RecordLoss {
+  static constexpr std::uint8_t kCode = 15;
+  using Result = bool;  // Never returned.
+
+  Time start;
+  Time end;
+  Duration retention{};  // How long the loss can matter for a block.
+  std::uint32_t shard = 0;
+  std::uint32_t is_hairpin = 0;  // See Progress::last_hairpin_loss_time.
+
+  std::uint64_t get_shard_key() const { return shard; }
 };
 
 // The next three move blocks after a change of the subscriber prefixes.

@@ -7,6 +7,7 @@
 #include "completion_handler.h"
 #include "events.h"
 #include "fragment_filter.h"
+#include "loss_reporter.h"
 #include "migration.h"
 #include "shared_tables.h"
 
@@ -22,6 +23,7 @@ class ScanDetector final : public Function {
       : settings_(settings),
         partition_(partition),
         reloads_(setup, settings),
+        losses_(setup, settings),
         outage_monitor_(setup, settings),
         subscriber_reporter_(setup, settings, partition, Direction::kOutbound, outage_monitor_,
                              reloads_),
@@ -104,6 +106,7 @@ class ScanDetector final : public Function {
     execute_command(command, settings_, partition_, reloads_, context);
   }
 
+  void process_progress(Context& context) override { losses_.report_losses(context); }
   void process_partition_start(Context& /*context*/) override { reloads_.record_partition_start(); }
   void process_reload(Context& context) override { reloads_.record_reload(context); }
 
@@ -140,6 +143,7 @@ class ScanDetector final : public Function {
   const Settings& settings_;
   std::uint32_t partition_;
   ReloadTracker reloads_;
+  LossReporter losses_;
   OutageMonitor outage_monitor_;
   AttemptReporter subscriber_reporter_;
   AttemptReporter remote_reporter_;

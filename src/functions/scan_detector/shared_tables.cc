@@ -30,6 +30,8 @@ SharedTables::SharedTables(SharedSetup& setup)
       silence_detectors_(setup, "network_silences") {
   add_source_operations<BeginAttempt, RecordAnswer, RecordFailure, RecordRefusal, QueryBlock,
                         SetBlock, WithdrawTarget, ReviewBlock, ImportBlock, TakeBlock>(setup);
+  setup.add_operation<RecordLoss>(
+      [this](const RecordLoss& loss, Time now) { return remote_sources_.execute(loss, now); });
   setup.add_operation<ReportOutcomes>(
       [this](const ReportOutcomes& report, Time) { return add_outcomes(report); });
 }

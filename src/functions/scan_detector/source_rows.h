@@ -15,7 +15,7 @@ struct Source {
   std::uint64_t answered_count = 0;
   std::uint64_t failed_count = 0;  // Includes the unknown attempts.
   std::uint64_t refused_count = 0;
-  Time first_time;  // Of its first operation.
+  std::uint64_t timeout_count = 0;  // The failures that no target has confirmed.
   Time idle_deadline;
   Time block_end;
   Time suspicion_end;  // No further suspicion is reported before this time.
@@ -23,14 +23,9 @@ struct Source {
   // If not 0, the block awaits late answers: it drops nothing, and has no event or listing.
   std::uint8_t is_provisional = 0;
   BlockKind block_kind = BlockKind::kNone;
-  std::uint8_t has_late_answer = 0;
+  std::uint8_t has_hairpin_timeout = 0;
   std::uint8_t reserved = 0;
 
-  // Returns the time from which a loss is presumed to have taken some of its answers, or kNever.
-  // That needs a source that was active, and that gets answers at all.
-  Time get_exposure_start() const {
-    return answered_count > 0 || has_late_answer != 0 ? first_time : kNever;
-  }
   std::uint64_t count_pending_attempts() const {
     return attempt_count - answered_count - failed_count - refused_count;
   }
@@ -57,22 +52,18 @@ struct Block {
   Milliseconds window{};  // The source's.
 };
 
-// As RecentDetection::partition, if that is not known.
-inline constexpr std::uint32_t kAnyPartition = ~std::uint32_t{0};
-
 // A detection that further outcomes or an outage can still withdraw.
 struct RecentDetection {
   Detection detection;  // Its event_kind is kScan until that event is emitted, and then kNone.
   Time time;            // These four are those of the RecordFailure that completed the scan.
   Time end_time;
   AttemptSpan span;
-  Time report_time;      // Once the event is emitted, its time.
-  Time window_end_time;  // As ScanWindow::end_time.
-  // The start of the window, or kNever once no loss can affect the detection any more.
-  Time window_start_time = kNever;
-  std::uint32_t target_count = 0;  // With the failures and withdrawals since then.
+  Time report_time;                 // Once the event is emitted, its time.
+  Time window_end_time;             // As ScanWindow::end_time.
+  Time window_start_time = kNever;  // Likewise, or kNever if it is not known.
+  std::uint32_t target_count = 0;   // With the failures and withdrawals since then.
   std::uint32_t late_answer_count = 0;
-  std::uint32_t partition = 0;
+  std::uint32_t reserved = 0;
   std::uint32_t missing_answer_count = 0;
 
   bool is_reported() const { return detection.event_kind == EventKind::kNone; }

@@ -46,24 +46,19 @@ SourceTracker::SourceTracker(TableSetup& setup, const AddressPlan& plan)
 template <typename Operation>
 std::optional<Detection> SourceTracker::confirm_detection(DetectionRow recent,
                                                           const Operation& operation, Time now) {
-  if (recent->is_reported()) return review_losses(recent, operation.complete_until, now);
-  if (operation.enforcement == Enforcement::kNone) {
+  if (!recent->is_reported() && operation.enforcement == Enforcement::kNone) {
     return withdraw_detection(recent, Withdrawal::kOutage, now);
   }
-  if (may_lack_answers(recent) ||
-      ((recent->partition == operation.partition || recent->partition == kAnyPartition) &&
-       operation.last_loss_time != Time{} &&
-       operation.last_loss_time >= recent->span.arrival_time)) {
+  const Source* source = sources_.peek(operation.source);
+  if (source != nullptr && may_lack_answers(operation.source, *source))
     return cancel_detection(recent, now);
-  }
-  if (operation.complete_until < recent->report_time) return std::nullopt;
+  if (recent->is_reported() || operation.complete_until < recent->report_time) return std::nullopt;
   recent->detection.rule.block_kind =
       operation.enforcement == Enforcement::kAllBlocks ? BlockKind::kAutomatic : BlockKind::kAlert;
   return report_detection(recent, now);
 }
 
 std::optional<Refusal> SourceTracker::execute(const BeginAttempt& operation, Time now) {
-  evidence_.record_loss(operation.last_loss_time);
   const bool is_tracked = operation.is_tracked != 0;
   const SourceRow source = is_tracked
                                ? find_or_add_source(operation.source, operation.parameters, now)
@@ -101,19 +96,23 @@ std::optional<Detection> SourceTracker::execute(const RecordFailure& operation, 
   if (is_new_attempt) ++source->attempt_count;
   ++source->failed_count;
   const bool is_evidence = operation.rule.block_kind != BlockKind::kNone;
-  const bool is_blocked = source->get_block_kind(now) >= operation.rule.block_kind;
+  const bool has_block = source->get_block_kind(now) >= operation.rule.block_kind;
   if (operation.is_unknown != 0) {
     const Time time = std::clamp(operation.span.arrival_time, Time{}, now);
     evidence_.add_unknown_attempts(operation.source, time, 1, source->window, now);
     if (is_evidence) evidence_.add_target(operation, now);
-    if (is_blocked) return revise_detection(source, time, /*is_unknown=*/true, now);
+    if (has_block) return revise_detection(source, time, /*is_unknown=*/true, now);
     return detect_scan(source, operation, now);
   }
   if (!is_evidence) return std::nullopt;
-  if (!is_blocked) {
+  if (operation.span.departure_time != Time{}) ++source->timeout_count;
+  source->has_hairpin_timeout |= operation.is_hairpin;
+  if (!has_block) {
     evidence_.add_target(operation, now);
     return detect_scan(source, operation, now);
   }
+  if (may_lack_answers(operation.source, *source))
+    return cancel_detection(recent_detections_.find(operation.source), now);
   // A failure never extends a block. It matters only if the block can be withdrawn, or if its
   // target outlasts the block.
   const DetectionRow recent =
@@ -134,7 +133,7 @@ std::optional<bool> SourceTracker::execute(const RecordRefusal& operation, Time 
 std::optional<Duration> SourceTracker::execute(const QueryBlock& operation, Time now) {
   const Source* source = sources_.peek(operation.source);
   if (source == nullptr) return std::nullopt;
-  return source->get_remaining_block_time(operation.enforcement, now);
+  return get_block_time(operation.source, *source, operation.enforcement, now);
 }
 
 std::optional<bool> SourceTracker::execute(const SetBlock& operation, Time now) {
@@ -146,7 +145,6 @@ std::optional<bool> SourceTracker::execute(const SetBlock& operation, Time now) 
 
 // Once the event is out, only the ratio ends the block: a scan's few slow targets must not.
 std::optional<Detection> SourceTracker::execute(const WithdrawTarget& operation, Time now) {
-  if (const SourceRow source = sources_.find(operation.source)) source->has_late_answer = 1;
   if (!evidence_.withdraw_target(operation.source, operation.target, operation.arrival_time))
     return std::nullopt;
   const DetectionRow recent = recent_detections_.find(operation.source);
@@ -168,7 +166,6 @@ std::optional<Detection> SourceTracker::execute(const WithdrawTarget& operation,
 }
 
 std::optional<Detection> SourceTracker::execute(const ReviewBlock& operation, Time now) {
-  evidence_.record_loss(operation.last_loss_time);
   const DetectionRow recent = recent_detections_.find(operation.source);
   if (!recent) return std::nullopt;
   if (std::ranges::any_of(operation.outages,
@@ -176,6 +173,11 @@ std::optional<Detection> SourceTracker::execute(const ReviewBlock& operation, Ti
     return withdraw_detection(recent, Withdrawal::kOutage, now);
   }
   return confirm_detection(recent, operation, now);
+}
+
+std::optional<bool> SourceTracker::execute(const RecordLoss& operation, Time /*now*/) {
+  evidence_.record_loss(operation);
+  return std::nullopt;
 }
 
 std::optional<bool> SourceTracker::execute(const ImportBlock& operation, Time now) {
@@ -194,8 +196,9 @@ std::optional<ImportBlock> SourceTracker::execute(const TakeBlock& operation, Ti
   if (!source || block == nullptr) return std::nullopt;
   const ImportBlock result{
       {operation.source}, block->start, block->end, source->window, block->kind};
+  const bool is_proven = !may_lack_answers(operation.source, *source);
   lift_block(operation.source, now);
-  return result;
+  return is_proven ? std::optional(result) : std::nullopt;
 }
 
 void SourceTracker::forget_source(HostId host, Time now) {
@@ -226,9 +229,8 @@ SourceTracker::SourceRow SourceTracker::find_or_add_source(HostId host,
   if (!source) {
     if (sources_.get_row_count() >= parameters.max_row_count) return {};
     source = sources_.insert(host, now + parameters.window);
-    source->first_time = now;
   } else if (source->is_forgotten(now)) {
-    *source = {.first_time = now};
+    *source = {};
   }
   source->window = parameters.window;
   refresh_source(source, now);
@@ -284,8 +286,7 @@ std::optional<Detection> SourceTracker::detect_scan(SourceRow source,
       .end_time = std::clamp(operation.end_time, time, time + kMaxProvisionalDuration),
       .rule = operation.rule,
       .window = operation.parameters.window,
-      .missing_answer_count = operation.missing_answer_count,
-      .exposure_start = source->get_exposure_start()};
+      .missing_answer_count = operation.missing_answer_count};
   const std::uint32_t target_count = evidence_.count_targets(operation.source);
   const bool may_lack_targets = evidence_.record_partial_scan(query, target_count, now);
   if (target_count + kSampleTargetCount <= operation.rule.threshold && !may_lack_targets)
@@ -307,9 +308,8 @@ std::optional<Detection> SourceTracker::detect_scan(SourceRow source,
              .span = operation.span,
              .report_time = operation.report_time,
              .window_end_time = window->end_time,
-             .window_start_time = query.time - query.window,
+             .window_start_time = window->start_time,
              .target_count = window->target_count,
-             .partition = operation.attempt.partition,
              .missing_answer_count = operation.missing_answer_count};
   const bool is_certain =
       operation.is_stalled != 0
@@ -347,22 +347,32 @@ std::optional<Detection> SourceTracker::cancel_detection(DetectionRow recent, Ti
   return detection;
 }
 
-bool SourceTracker::may_lack_answers(DetectionRow recent) const {
-  const Source* source = sources_.peek(recent.get_key());
-  return source != nullptr && evidence_.has_loss_since(std::max(recent->window_start_time,
-                                                                source->get_exposure_start()));
+bool SourceTracker::may_lack_answers(HostId host, const Source& source) const {
+  const RecentDetection* recent = recent_detections_.peek(host);
+  if (recent == nullptr || source.block_kind == BlockKind::kManual) return false;
+  // Late answers can end a block for one window after its event, if it rests on timeouts.
+  const std::uint64_t late_count =
+      std::min<std::uint64_t>(source.timeout_count, recent->target_count);
+  const bool needs_timeouts = !recent->detection.rule.exceeds_ratio(
+      recent->target_count - late_count,
+      recent->count_possible_answers() +
+          std::max<std::uint64_t>(late_count, recent->late_answer_count));
+  const Time end_time =
+      recent->is_reported()
+          ? std::max<Time>(
+                recent->window_end_time,
+                recent->report_time + (needs_timeouts ? recent->detection.window : Milliseconds{}))
+          : kNever;
+  const LossHistory& losses = evidence_.get_losses();
+  return losses.has_loss(recent->window_start_time, end_time) ||
+         (source.has_hairpin_timeout != 0 &&
+          losses.has_loss(recent->window_start_time, end_time, /*is_hairpin=*/true));
 }
 
-// Late answers can end a block for one window after its event.
-std::optional<Detection> SourceTracker::review_losses(DetectionRow recent, Time complete_until,
-                                                      Time now) {
-  if (may_lack_answers(recent)) return cancel_detection(recent, now);
-  if (recent->window_start_time != kNever &&
-      complete_until >= recent->report_time + recent->detection.window) {
-    recent->window_start_time = kNever;
-    recent.set_deadline(now + kMaxOutcomeDelay);
-  }
-  return std::nullopt;
+Duration SourceTracker::get_block_time(HostId host, const Source& source, Enforcement enforcement,
+                                       Time now) const {
+  const Duration time = source.get_remaining_block_time(enforcement, now);
+  return time > Duration::zero() && may_lack_answers(host, source) ? Duration::zero() : time;
 }
 
 // Starts the block of a detection that has no event yet.
@@ -374,7 +384,7 @@ std::optional<Detection> SourceTracker::report_detection(DetectionRow recent, Ti
   }
   recent->detection.event_kind = EventKind::kNone;
   recent->report_time = now;
-  // Only the source's next attempt or review can tell of a loss.
+  // The block counts only while this row shows that no loss affects it.
   recent.set_deadline(
       now + std::max<Duration>(detection.window + kMaxOutcomeDelay, detection.rule.block_duration));
   return detection;
@@ -390,15 +400,11 @@ std::optional<Detection> SourceTracker::revise_detection(SourceRow source, Time 
   ++(is_unknown ? detection.window_unknown_count : detection.window_answer_count);
   if (detection.rule.exceeds_ratio(detection.window_target_count, recent->count_possible_answers()))
     return std::nullopt;
-  const ScanQuery query{source.get_key(),
-                        recent->time,
-                        recent->end_time,
-                        detection.rule,
-                        detection.window,
-                        recent->missing_answer_count,
-                        source->get_exposure_start()};
+  const ScanQuery query{source.get_key(), recent->time,     recent->end_time,
+                        detection.rule,   detection.window, recent->missing_answer_count};
   if (const std::optional<ScanWindow> window = evidence_.find_proven_scan(query, now)) {
     detection = describe_window(source, query, *window, detection.event_kind);
+    recent->window_start_time = window->start_time;
     recent->window_end_time = window->end_time;
     return std::nullopt;
   }

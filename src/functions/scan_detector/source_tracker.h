@@ -31,6 +31,7 @@ class SourceTracker {
   std::optional<bool> execute(const SetBlock& operation, Time now);
   std::optional<Detection> execute(const WithdrawTarget& operation, Time now);
   std::optional<Detection> execute(const ReviewBlock& operation, Time now);
+  std::optional<bool> execute(const RecordLoss& operation, Time now);
   std::optional<bool> execute(const ImportBlock& operation, Time now);
   std::optional<ImportBlock> execute(const TakeBlock& operation, Time now);
 
@@ -69,6 +70,8 @@ class SourceTracker {
   using Samples = std::array<Target, kSampleTargetCount>;
 
   void set_describers(const AddressPlan& plan);
+  bool is_blocked(HostId host, const Source& source, Time now) const;
+  bool is_listed(HostId host, const Block& block, Time now) const;
 
   SourceRow find_or_add_source(HostId host, const SourceParameters& parameters, Time now);
   // Returns no row if the outcome of `attempt` does not count.
@@ -88,10 +91,11 @@ class SourceTracker {
   std::optional<Detection> confirm_detection(DetectionRow recent, const Operation& operation,
                                              Time now);
   std::optional<Detection> cancel_detection(DetectionRow recent, Time now);
-  // Returns whether a loss may have taken attempts or late answers that disprove the detection.
-  bool may_lack_answers(DetectionRow recent) const;
-  // Takes a reported detection, and a partition's Progress::complete_until.
-  std::optional<Detection> review_losses(DetectionRow recent, Time complete_until, Time now);
+  // Returns whether a loss may have taken attempts or late answers that disprove the source's
+  // detection. Its block then has no effect, and the next attempt or failure withdraws it.
+  bool may_lack_answers(HostId host, const Source& source) const;
+  Duration get_block_time(HostId host, const Source& source, Enforcement enforcement,
+                          Time now) const;
   std::optional<Detection> report_detection(DetectionRow recent, Time now);
   // Counts an answered or unknown attempt that arrived at `time` against the source's detection.
   std::optional<Detection> revise_detection(SourceRow source, Time time, bool is_unknown, Time now);

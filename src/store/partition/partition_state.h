@@ -34,6 +34,7 @@ class PartitionState final : public StateMachine {
     return core_.pending_batches.empty() ? kMaxLogIndex : core_.pending_batches.front().log_index;
   }
   Time get_time() const override { return get_stamped().time; }
+  Duration get_clock_step_sum() const override { return core_.progress.clock_step_sum; }
   PauseRevision get_pause_revision() const override { return core_.pause_revision; }
   bool is_flushed() const override;
   // These three and share_segment_pages are in partition_snapshot.cc.

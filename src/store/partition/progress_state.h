@@ -11,9 +11,11 @@ namespace chainkeeper {
 struct ProgressState {
   std::map<EdgeId, GatewayRegistration> gateways;
   Time gateway_loss_time;  // See GatewayEntry::loss_time.
-  Progress stamped;        // The last record.
-  Time committed_until;    // `complete_until` as of the checkpoint.
-  Time packet_time;        // Of the last stamped packet.
+  Progress stamped;        // What later records continue of the last one.
+  Duration clock_step_sum{};
+  Time committed_until;             // `complete_until` as of the checkpoint.
+  Time packet_time;                 // Of the last stamped packet.
+  Time first_packet_time = kNever;  // Since a restore or a restart from disk, which are losses.
   // The earliest FunctionResult::deferred_deadline of the checkpoint's batch.
   Time deferred_deadline = kNever;
   bool has_recovery_loss = false;  // No record has followed the last recovery.
@@ -37,10 +39,14 @@ struct ProgressState {
 
   void record_stamp(const StampEntry& entry) {
     for (const RecordRun& run : entry.runs) {
-      if (run.has_packets) packet_time = run.end_time;
+      if (!run.has_packets) continue;
+      first_packet_time = std::min(first_packet_time, run.end_time);
+      packet_time = run.end_time;
     }
     if (entry.progress.empty()) return;
-    stamped = entry.progress.back().progress;
+    for (const ProgressStamp& stamp : entry.progress) clock_step_sum += stamp.progress.clock_step;
+    const Progress& last = entry.progress.back().progress;
+    stamped = {last.complete_until, last.last_loss_time, last.last_hairpin_loss_time};
     if (has_recovery_loss) recovery_time = entry.progress.front().time;
     has_recovery_loss = false;
   }

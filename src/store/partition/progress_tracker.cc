@@ -72,8 +72,14 @@ Time ProgressTracker::to_group_time(const ReportedEdge& edge, MonotonicTime time
 void ProgressTracker::record_losses(EdgeId id, const ReportedEdge& edge) {
   const PartitionProgress reported = edge.status.progress.get_progress(context_.partition);
   PartitionProgress& converted = converted_losses_[id];
-  if (reported.own.loss_time > converted.own.loss_time)
-    loss_time_ = std::max(loss_time_, to_group_time(edge, reported.own.loss_time));
+  if (reported.own.loss_time > converted.own.loss_time) {
+    const Time time = to_group_time(edge, reported.own.loss_time);
+    // A gateway reports its start as a loss. Before the first packet, that interrupts no traffic.
+    if (reported.own.loss_time != edge.status.start_time ||
+        time > context_.state.get_progress().first_packet_time + kEdgeStatusInterval) {
+      loss_time_ = std::max(loss_time_, time);
+    }
+  }
   if (reported.hairpin.loss_time > converted.hairpin.loss_time) {
     hairpin_loss_time_ =
         std::max(hairpin_loss_time_, to_group_time(edge, reported.hairpin.loss_time));

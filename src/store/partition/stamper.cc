@@ -25,6 +25,8 @@ constexpr std::uint64_t kMaxConsecutiveTimerStepCount = 8;
 constexpr Duration kMinSampledInterval = 500ms;
 // The records of a run share a time, and a packet must not seem to have arrived much earlier.
 constexpr Duration kMaxRunDuration = 1ms;
+// After such a step a timeout can expire before its reply has had the time to arrive.
+constexpr Duration kMinLossyClockStep = 1s;
 
 // The encoded size of a StampEntry before its records, which is the same for all.
 std::size_t get_header_byte_count() {
@@ -69,7 +71,7 @@ Stamper::Stamper(LeaderContext& context)
       pause_revision_(context.state.get_pause_revision()) {
   // Saved state has no record, and nobody can report what the stop has lost.
   if (context.store.layout.restored_cluster_id != 0 && progress_ == Progress{}) {
-    progress_.complete_until = time_;
+    loss_start_time_ = progress_.complete_until = time_;
     has_unreported_loss_ = true;
   }
 }
@@ -127,6 +129,7 @@ std::size_t Stamper::add_records(const RecordRun& run, ByteView records, bool ha
   const std::size_t record_count =
       count_edge_records(records, context_.store.layout.clock_mode, allows_commands);
   add_due_reload();
+  if (run.edge != 0) add_clock_step(/*has_records=*/true);
   std::vector<RecordRun>& runs = open_header_.runs;
   if (open_entry_.size() + std::span(runs).size_bytes() + records.size() > kMaxBatchBytes ||
       open_header_.record_count + record_count > kMaxBatchRecordCount) {
@@ -197,6 +200,11 @@ void Stamper::add_due_progress() {
     const Duration phase = get_progress_phase(context_.partition);
     next_progress_time_ = get_next_multiple(now + phase, kProgressInterval) - phase;
     next = progress_tracker_.compute_progress(progress_);
+    // An idle partition logs no record, but knows this much.
+    if (!has_unreported_loss_ && next.last_loss_time == progress_.last_loss_time &&
+        next.last_hairpin_loss_time == progress_.last_hairpin_loss_time) {
+      loss_start_time_ = std::max(loss_start_time_, next.complete_until);
+    }
   }
   if (is_paused(pause_revision_) || state.get_event_log().is_full() || is_reload_due_ ||
       state.is_recovering() || has_exact_backlog())
@@ -223,6 +231,18 @@ void Stamper::add_due_progress() {
   for (; count > 0; --count) add_progress(next);
 }
 
+// A later leader takes a step that is not in the log for elapsed time. If the step is backward,
+// that only makes the steady time late, so an idle partition does not log it.
+void Stamper::add_clock_step(bool has_records) {
+  const PartitionState& state = context_.state;
+  if (!is_live()) return;
+  const Duration step = context_.clock.get_step_sum() - clock_step_sum_;
+  if ((has_records ? step != 0s : step > 0s) && !is_paused(pause_revision_) &&
+      !state.get_event_log().is_full() && !is_reload_due_ && !state.is_recovering()) {
+    add_progress(progress_);
+  }
+}
+
 void Stamper::add_progress(const Progress& progress) {
   constexpr std::size_t kByteCount = kRecordHeaderBytes + sizeof(Progress);
   if (open_entry_.size() + kByteCount > kMaxBatchBytes ||
@@ -234,9 +254,16 @@ void Stamper::add_progress(const Progress& progress) {
   open_header_.runs.back().end_time = time_;
   progress_ = {progress.complete_until, std::max(progress_.last_loss_time, progress.last_loss_time),
                progress.last_hairpin_loss_time};
-  if (std::exchange(has_unreported_loss_, false)) progress_.last_loss_time = time_;
-  write_record(open_entry_, {RecordKind::kProgress, time_, get_bytes(progress_)});
-  open_header_.progress.push_back({next_sequence_, time_, progress_});
+  const Duration step_sum = context_.clock.get_step_sum();
+  const Duration step = step_sum - std::exchange(clock_step_sum_, step_sum);
+  if (std::exchange(has_unreported_loss_, false) || step >= kMinLossyClockStep)
+    progress_.last_loss_time = time_;
+  Progress record = progress_;
+  record.loss_start_time =
+      std::exchange(loss_start_time_, std::max(loss_start_time_, progress.complete_until));
+  record.clock_step = step;
+  write_record(open_entry_, {RecordKind::kProgress, time_, get_bytes(record)});
+  open_header_.progress.push_back({next_sequence_, time_, record});
   ++open_header_.record_count;
   accepted_byte_count_ += kByteCount;
   progress_batch_ = last_batch_ + 1;
@@ -299,6 +326,7 @@ MonotonicTime Stamper::poll() {
   const MonotonicTime now = context_.store.now;
   pacer_.record_checkpoint(context_.state.get_checkpoint().next_sequence, now);
   if (is_reload_due_ && has_capacity()) add_due_reload();
+  add_clock_step(/*has_records=*/false);
   add_due_progress();
   if (!open_entry_.empty()) {
     const MonotonicTime close_time = std::max(pacer_.get_next_batch_time(), open_time_) +

@@ -53,6 +53,7 @@ class Stamper {
   bool has_exact_backlog() const;
   bool needs_new_run(const RecordRun& run) const;
   void add_due_progress();
+  void add_clock_step(bool has_records);
   void add_progress(const Progress& progress);
   MonotonicTime get_tick_time() const;
   std::uint64_t get_window_byte_count(EdgeId edge) const;
@@ -66,9 +67,11 @@ class Stamper {
   LeaderContext& context_;
   BatchPacer pacer_;
   ProgressTracker progress_tracker_{context_};
-  Progress progress_ = context_.state.get_progress().stamped;  // The last that is proposed.
-  BatchIndex progress_batch_ = 0;                              // Of that record.
-  std::uint64_t progress_sequence_ = 0;                        // Of the record after it.
+  Progress progress_ = context_.state.get_progress().stamped;      // The last that is proposed.
+  BatchIndex progress_batch_ = 0;                                  // Of that record.
+  std::uint64_t progress_sequence_ = 0;                            // Of the record after it.
+  Duration clock_step_sum_ = context_.state.get_clock_step_sum();  // Up to that record.
+  Time loss_start_time_ = progress_.complete_until;                // Of the next record.
   MonotonicTime next_progress_time_;
   bool has_unreported_loss_ = context_.state.get_progress().has_recovery_loss;
   bool may_have_exact_backlog_ = true;  // This leader's stamps have not reached its clock.

@@ -10,6 +10,8 @@ namespace {
 
 constexpr int kSlewDivisor = 100;
 constexpr Duration kMaxSlewInterval = 1s;
+// Each step costs a record, so a leader ignores the noise of its measurements.
+constexpr Duration kMinLeaderStep = 1ms;
 // A leader waits this long for the clocks of a majority, and then takes the log's time for them.
 constexpr Duration kMeasurementTimeout = 500ms;
 // Of two clocks that differ by more than this, one is wrong.
@@ -25,12 +27,44 @@ HostClock find_lower_median(std::vector<HostClock> clocks) {
 
 }  // namespace
 
+void GroupClock::record_leader_time(std::uint64_t term, Time steady_time, MonotonicTime now) {
+  const Duration sample =
+      std::clamp(steady_time, Time{}, kNever).time_since_epoch() - now.time_since_epoch();
+  // A bound from an earlier term could be ahead of this leader's steady time.
+  const bool is_same_leader = std::exchange(leader_term_, term) == term;
+  steady_offset_ = is_same_leader ? std::max(*bound_steady_offset(now), sample) : sample;
+  steady_update_time_ = now;
+}
+
+std::optional<Time> GroupClock::find_steady_time(MonotonicTime now) const {
+  const std::optional<Duration> offset = bound_steady_offset(now);
+  return offset ? std::optional(Time{now.time_since_epoch() + *offset}) : std::nullopt;
+}
+
+std::optional<Duration> GroupClock::bound_steady_offset(MonotonicTime now) const {
+  if (!steady_offset_) return std::nullopt;
+  return *steady_offset_ - (now - steady_update_time_) / kMaxDriftDivisor;
+}
+
 void GroupClock::update(HostClocks& clocks, const std::vector<NodeId>& voters,
-                        const NodeId& controller, Time logged_time, bool is_leader,
+                        const NodeId& controller, const LoggedTime& logged, bool is_leader,
                         MonotonicTime now) {
   if (is_leader) {
+    steady_offset_ = offset_ - step_sum_;
+    steady_update_time_ = now;
+  }
+  update_median(clocks, voters, controller, logged.time, is_leader, now);
+  if (!median_ || (is_leader && abs(get_target_offset() - offset_) < kMinLeaderStep)) return;
+  offset_ = get_target_offset();
+  step_sum_ = offset_ - bound_steady_offset(now).value_or(offset_ - logged.step_sum);
+}
+
+void GroupClock::update_median(HostClocks& clocks, const std::vector<NodeId>& voters,
+                               const NodeId& controller, Time logged_time, bool is_leader,
+                               MonotonicTime now) {
+  if (is_leader) {
     // Its own entries return with a delay, and would undo the slew.
-    logged_offset_ = get_offset();
+    logged_offset_ = get_target_offset();
   } else if (logged_time != Time{}) {
     logged_offset_ = std::max(logged_offset_.value_or(Duration::min()),
                               logged_time.time_since_epoch() - now.time_since_epoch());
@@ -124,7 +158,7 @@ void GroupClock::count_first_votes(const Votes& votes, HostClocks& clocks, const
   }
 }
 
-Duration GroupClock::get_offset() const {
+Duration GroupClock::get_target_offset() const {
   return std::max(median_.value().filtered_offset, logged_offset_.value_or(Duration::min()));
 }
 

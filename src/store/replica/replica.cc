@@ -284,8 +284,20 @@ ReplicaReport Replica::make_report() const {
 }
 
 void Replica::send_raft_message(const NodeId& to, RaftMessage&& message) {
+  const std::optional<Time> steady_time = std::holds_alternative<AppendRequest>(message)
+                                              ? clock_.find_steady_time(store_.host_now)
+                                              : std::nullopt;
   store_.transport.send_message(
-      to, RaftEnvelope{group_, generation_, std::move(message), store_.spec_revision});
+      to, RaftEnvelope{group_, generation_, std::move(message), store_.spec_revision, steady_time});
+}
+
+void Replica::handle_raft_message(const NodeId& from, RaftEnvelope&& envelope) {
+  const auto* request = std::get_if<AppendRequest>(&envelope.message);
+  if (request != nullptr && envelope.steady_time &&
+      request->term >= std::max<Term>(raft_.get_term(), 1)) {
+    clock_.record_leader_time(request->term, *envelope.steady_time, store_.host_now);
+  }
+  raft_.handle_message(from, std::move(envelope.message), store_.now);
 }
 
 std::optional<EntryReplacement> Replica::apply_entry(LogIndex index, const SharedBytes& data) {
@@ -366,7 +378,8 @@ void Replica::update_role() {
   if (!raft_.is_leader() && !raft_.get_leader().is_empty()) previous_leader_ = raft_.get_leader();
   if (store_.layout.clock_mode == ClockMode::kLive && state_) {
     clock_.update(store_.clocks, raft_.get_membership().voters, store_.reports.get_controller(),
-                  state_->get_time(), is_leading(), store_.host_now);
+                  {state_->get_time(), state_->get_clock_step_sum()}, is_leading(),
+                  store_.host_now);
     if (!clock_.is_ready()) return;
   }
   if (is_leading() || !raft_.is_ready_leader() || !log_recovery()) return;
@@ -426,7 +439,10 @@ void Replica::propose_shard_entry(const NodeId& requester,
                                   PauseRevision pause_revision) {
   ShardEntry entry{std::nullopt, requester, request, pause_revision,
                    store_.layout.restored_cluster_id != 0};
-  if (store_.layout.clock_mode == ClockMode::kLive) entry.time = clock_.get_time(store_.host_now);
+  if (store_.layout.clock_mode == ClockMode::kLive) {
+    entry.time = clock_.get_time(store_.host_now);
+    entry.clock_step_sum = clock_.get_step_sum();
+  }
   raft_.propose(encode_to_bytes(entry, 128 + (request ? request->operations.size() : 0)));
   last_shard_entry_time_ = store_.now;
 }

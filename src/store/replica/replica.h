@@ -22,6 +22,7 @@ struct RaftEnvelope {
   Generation generation = 0;
   RaftMessage message;
   std::uint64_t spec_revision = 0;  // StoreContext::spec_revision of the sender.
+  std::optional<Time> steady_time;  // GroupClock::find_steady_time, with an AppendRequest.
 };
 
 struct RaftSnapshotOffer {
@@ -43,6 +44,7 @@ class Replica final : private RaftHost {
   bool is_downloading() const { return download_.has_value(); }
   Generation get_generation() const { return generation_; }
   Raft& get_raft() { return raft_; }
+  void handle_raft_message(const NodeId& from, RaftEnvelope&& envelope);
   LeaderSelector& get_leader_selector() { return leader_selector_; }
   StateMachine* get_state() { return state_.get(); }
   DivergenceDetector& get_divergence_detector() { return divergence_detector_; }

@@ -22,6 +22,8 @@ class StateMachine {
 
   // Returns the latest time in the log, or zero.
   virtual Time get_time() const = 0;
+  // Returns the GroupClock::get_step_sum of that time.
+  virtual Duration get_clock_step_sum() const = 0;
 
   virtual PauseRevision get_pause_revision() const = 0;
 

@@ -13,6 +13,7 @@ std::optional<EntryReplacement> ShardState::apply_entry(LogIndex /*index*/,
   if (entry.time) {
     executor_.get_tables().enable_deferred_expiry();
     executor_.advance_time(*entry.time);
+    clock_steps_.logged_sum = entry.clock_step_sum;
   }
   pause_revision_ = std::max(pause_revision_, entry.pause_revision);
   if (entry.request) send_reply_(entry.requester, answer_request(entry));
@@ -80,7 +81,8 @@ ShardReply ShardState::answer_request(const ShardEntry& entry) {
           .first_position = executed->first_position,
           .time = executed->time,
           .results = executed->results,
-          .errors = executed->errors};
+          .errors = executed->errors,
+          .clock_step = executed->clock_step};
 }
 
 ShardState::ExecutedRequest ShardState::execute_request(const ShardEntry& entry, Origin& origin,
@@ -94,6 +96,9 @@ ShardState::ExecutedRequest ShardState::execute_request(const ShardEntry& entry,
     return std::move(superseded.mapped());
   }
   const std::optional<Time> time = entry.time ? std::optional(executor_.get_time()) : std::nullopt;
+  const Duration clock_step =
+      clock_steps_.logged_sum - std::exchange(clock_steps_.executed_sum, clock_steps_.logged_sum);
+  executor_.process_clock_step(clock_step);
   results_.clear();
   executor_.execute_operations(request.operations, time, results_);
   const std::uint64_t first_position = summary_.operation_count;
@@ -104,7 +109,8 @@ ShardState::ExecutedRequest ShardState::execute_request(const ShardEntry& entry,
           first_position,
           time,
           SharedBytes::copy_from(results_.get_view()),
-          std::exchange(executor_.get_errors(), {})};
+          std::exchange(executor_.get_errors(), {}),
+          clock_step};
 }
 
 Snapshot ShardState::take_snapshot(bool is_for_replica) {
@@ -112,8 +118,8 @@ Snapshot ShardState::take_snapshot(bool is_for_replica) {
   Snapshot snapshot{{.kind = PieceKind::kSummary, .bytes = encode_to_bytes(summary_)}};
   if (is_for_replica)
     snapshot.push_back({.kind = PieceKind::kInternal,
-                        .bytes = encode_to_bytes(
-                            InternalState{pause_revision_, origins_, executor_.get_errors()})});
+                        .bytes = encode_to_bytes(InternalState{
+                            pause_revision_, origins_, executor_.get_errors(), clock_steps_})});
   const std::vector<TableSet::Entry>& tables = executor_.get_tables().get_entries();
   for (std::size_t table = 0; table < tables.size(); ++table) {
     append_pages(snapshot, function_id_, table, tables[table].table->share_pages());
@@ -129,6 +135,7 @@ void ShardState::load_piece(SnapshotPiece&& piece) {
     auto state = decode_from_bytes<InternalState>(piece.bytes);
     pause_revision_ = state.pause_revision;
     origins_ = std::move(state.origins);
+    clock_steps_ = state.clock_steps;
     executor_.get_errors() = std::move(state.unreported_errors);
   } else {
     executor_.get_tables().append_page(piece.table_index, std::move(piece.bytes));

@@ -19,6 +19,7 @@ struct ShardEntry {
   std::optional<ShardRequest> request;  // Absent in an entry that only advances the time.
   PauseRevision pause_revision = 0;
   bool is_cluster_restored = false;
+  Duration clock_step_sum{};  // Of `time`.
 };
 
 // The replicated state of a shard: its tables, and what makes each request execute exactly once.
@@ -33,6 +34,7 @@ class ShardState final : public StateMachine {
 
   std::optional<EntryReplacement> apply_entry(LogIndex index, const SharedBytes& bytes) override;
   Time get_time() const override { return executor_.get_time(); }
+  Duration get_clock_step_sum() const override { return clock_steps_.logged_sum; }
   PauseRevision get_pause_revision() const override { return pause_revision_; }
   bool is_flushed() const override { return true; }
   Snapshot take_snapshot(bool is_for_replica) override;
@@ -52,6 +54,12 @@ class ShardState final : public StateMachine {
     std::optional<Time> time;
     SharedBytes results;
     ShardErrors errors;
+    Duration clock_step{};
+  };
+
+  struct ClockSteps {
+    Duration logged_sum{};
+    Duration executed_sum{};  // As of the last executed request.
   };
 
   // The requests of one partition and phase.
@@ -77,6 +85,7 @@ class ShardState final : public StateMachine {
     PauseRevision pause_revision = 0;
     Origins origins;
     ShardErrors unreported_errors;
+    ClockSteps clock_steps;
   };
 
  private:
@@ -95,6 +104,7 @@ class ShardState final : public StateMachine {
   ShardSummary summary_;  // Its time is set only in snapshots.
   Origins origins_;
   PauseRevision pause_revision_ = 0;
+  ClockSteps clock_steps_;
   ByteWriter results_;
   DurableTables durable_tables_;
   ByteWriter durable_delta_;

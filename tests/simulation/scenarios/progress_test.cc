@@ -7,6 +7,7 @@
 #include "packet/parser.h"
 #include "simulation/durability_oracle.h"
 #include "simulation/scenarios/scenario.h"
+#include "store/host_clocks.h"
 
 namespace chainkeeper::simulation {
 namespace {
@@ -20,6 +21,7 @@ struct TrackedPacket {
   Time departure_time = kNever;
   std::optional<Time> seen_arrival_time;  // By the function.
   Time complete_until;                    // When the function saw it.
+  Time steady_arrival_time;
 };
 
 struct ProgressLog {
@@ -41,6 +43,7 @@ class ProgressObserver final : public Function {
     if (packet.flow.remote_port != kTrackedPort) return;
     TrackedPacket& tracked = log_.packets.at(packet.flow.local_port);
     tracked.seen_arrival_time = packet.arrival_time;
+    tracked.steady_arrival_time = context.get_steady_clock().convert_time(packet.arrival_time);
     tracked.complete_until = context.get_progress().complete_until;
   }
 
@@ -167,6 +170,49 @@ TEST_P(RandomDelayTest, RecordsAndArrivalTimesMatchTheEdges) {
                 packet.departure_time <= first->first + kArrivalTolerance);
   }
   EXPECT_EQ(exact_count, log.packets.size());
+  cluster->finish();
+}
+
+// The simulator's time is real time. It differs from the first wall clock by a constant.
+TEST_P(RandomDelayTest, SteadyArrivalTimesNeverAdvanceFasterThanRealTime) {
+  settings.seed = GetParam();
+  settings.partition_count = 1;
+  Random random(GetParam());
+  start_idle_cluster();
+  const auto step_clocks = [&](std::size_t count, Duration step) {
+    for (std::size_t index = 0; index < count; ++index) cluster->step_host_clock(index, step);
+  };
+  // A store node follows a step of its clock 60 s later, or at its restart.
+  const std::array<Duration, 6> steps{5ms, 20ms, 3s, std::chrono::days{40}, -8ms, -200ms};
+  for (int step = 0; step < 900; ++step) {
+    send_tracked_packet(random.draw_between(0, 1));
+    if (step % 75 == 0) {
+      if (step % 225 == 0) step_clocks(random.draw_between(2, 3), steps[random.draw_below(6)]);
+      const std::size_t index = random.draw_below(3);
+      if (random.draw_below(2) == 0) {
+        cluster->start_store(index);
+      } else {
+        cluster->get_stores()[index]->pause(random.draw_between(10ms, 8s));
+      }
+    }
+    cluster->run_for(random.draw_between(1ms, 300ms));
+  }
+  cluster->run_for(6s);
+
+  ASSERT_GT(
+      std::ranges::count_if(log.records,
+                            [](const auto& record) { return abs(record.second.clock_step) > 1ms; }),
+      0);
+  for (const TrackedPacket& first : log.packets) {
+    for (const TrackedPacket& last : log.packets) {
+      if (last.arrival_time < first.arrival_time) continue;
+      const Duration elapsed = last.steady_arrival_time - first.steady_arrival_time;
+      ASSERT_LE(elapsed, last.departure_time - first.arrival_time + 1ms);
+      // Each new leader starts from a lower bound, which allows for the drift of its clock.
+      const Duration interval = last.arrival_time - first.arrival_time;
+      ASSERT_GE(elapsed, interval - interval / kMaxDriftDivisor - 10ms);
+    }
+  }
   cluster->finish();
 }
 

@@ -1,5 +1,4 @@
 // A subscriber's tokens across plan changes and pauses of the store nodes.
-#include <gtest/gtest-spi.h>
 #include <nlohmann/json.hpp>
 
 #include "chainkeeper/packet_builder.h"
@@ -92,6 +91,28 @@ TEST_F(LimiterScenarioTest, ReturnOfStampTimeDropsNoPacketBelowTheRate) {
   cluster.run_for(HostClocks::kStepDelay + 1s);
   send_packets(cluster, 400, 42ms);  // 95% of the rate.
   EXPECT_EQ(count_drops("over_subscriber_rate"), 0U);
+  cluster.finish();
+}
+
+// The buckets hold 100 s of their rate, and the step is in the middle of a flood.
+class LimiterClockStepTest : public LimiterScenarioTest,
+                             public testing::WithParamInterface<const char*> {};
+
+INSTANTIATE_TEST_SUITE_P(
+    Buckets, LimiterClockStepTest,
+    testing::Values("rate = '8kbit/s'\nburst = '100kB'\n",
+                    "plan = [{prefixes = ['100.64.1.0/24'], aggregate_rate = '8kbit/s', "
+                    "aggregate_burst = '100kB'}]\n"));
+
+TEST_P(LimiterClockStepTest, ForwardStepOfStampTimeRefillsNoBucket) {
+  Cluster& cluster = start_idle_cluster(GetParam());
+  cluster.step_wall_clock(std::chrono::days{40});
+  cluster.run_for(HostClocks::kStepDelay - 5s);
+  send_packets(cluster, 400, 25ms);
+  const std::uint64_t passed_count =
+      400 - count_drops("over_subscriber_rate") - count_drops("over_aggregate_rate");
+  EXPECT_LE(passed_count, 100U + 10U);
+  EXPECT_GE(passed_count, 100U + 9U);
   cluster.finish();
 }
 

@@ -14,6 +14,7 @@ class ScanFaultTest : public Scenario {
   enum class Report : std::uint8_t { kNone, kAlert, kBlock };
 
   static constexpr Duration kEdgeTimeout = 8s;
+  static constexpr Duration kWindow = 60s;
 
   // Both edges have sent packets, and are idle.
   void start_idle_cluster(EdgeRole edge_role = EdgeRole::kGateway) {
@@ -60,6 +61,14 @@ class ScanFaultTest : public Scenario {
   void expect_block_of_new_scanner() {
     send_attempts();
     EXPECT_EQ(get_report_after(5s), Report::kBlock);
+  }
+
+  // The loss may have taken a new source's first attempts.
+  void expect_blocks_to_resume_after_a_window() {
+    send_attempts();
+    EXPECT_EQ(get_report_after(5s), Report::kAlert);
+    cluster->run_for(kWindow - 5s);
+    expect_block_of_new_scanner();
   }
 
   void kill_edge(std::size_t index) { cluster->get_network().kill(*cluster->get_edges()[index]); }
@@ -123,10 +132,10 @@ TEST_F(ScanFaultTest, AnswersThatAreRoutedToACrashedGatewayBlockNobodyUntilItIsF
         store->get_id().address, ForgetGateway{cluster->get_layout().cluster_id, incarnation});
   }
   cluster->run_for(1s);
-  expect_block_of_new_scanner();
+  expect_blocks_to_resume_after_a_window();
 }
 
-TEST_F(ScanFaultTest, RestartOfEitherGatewayAffectsOnlyEarlierAttempts) {
+TEST_F(ScanFaultTest, RestartOfEitherGatewayAffectsOnlyOneWindow) {
   start_idle_cluster();
   for (const std::size_t index : {0, 1}) {
     for (const Duration downtime : {0s, 6s, 11s}) {
@@ -135,7 +144,7 @@ TEST_F(ScanFaultTest, RestartOfEitherGatewayAffectsOnlyEarlierAttempts) {
       cluster->run_for(downtime);
       start_edge(index);
       EXPECT_EQ(get_report_after(5s), Report::kAlert) << index << " " << downtime.count();
-      expect_block_of_new_scanner();
+      expect_blocks_to_resume_after_a_window();
     }
   }
 }
@@ -159,7 +168,7 @@ TEST_F(ScanFaultTest, FailoverAroundARestartKeepsTheLossAndTheSuccessor) {
   start_edge(0);
   kill_leader();
   EXPECT_EQ(get_report_after(5s), Report::kAlert);
-  expect_block_of_new_scanner();
+  expect_blocks_to_resume_after_a_window();
 }
 
 TEST_F(ScanFaultTest, CrashOfAGatewayBeforeItsFirstPacketBlocksNobody) {
@@ -179,13 +188,13 @@ TEST_F(ScanFaultTest, CrashWithAShortAttemptTimeoutBlocksNobody) {
   EXPECT_EQ(get_final_report(), Report::kAlert);
 }
 
-TEST_F(ScanFaultTest, CrashOfAnAnnouncingGatewayExcusesNoScanAfterTheEdgeTimeout) {
+TEST_F(ScanFaultTest, CrashOfAnAnnouncingGatewayIsALossOnlyUntilTheEdgeTimeout) {
   start_idle_cluster(EdgeRole::kAnnouncingGateway);
   kill_edge(1);
   send_attempts();
   EXPECT_EQ(get_report_after(kEdgeTimeout + 5s), Report::kAlert);
   kill_leader();
-  expect_block_of_new_scanner();
+  expect_blocks_to_resume_after_a_window();
 }
 
 TEST_F(ScanFaultTest, StopOfAnAnnouncingGatewayExcusesNoScan) {

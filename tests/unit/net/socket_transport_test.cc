@@ -40,7 +40,8 @@ class RecordingNode : public Node {
       messages.emplace_back(get_text(payload.bytes.get_view()));
     });
   }
-  void handle_datagram(const SocketAddress&, ByteView datagram, MonotonicTime) override {
+  void handle_datagram(const SocketAddress&, ByteView datagram, MonotonicTime now) override {
+    if (on_datagram) on_datagram(now);
     datagram_types.push_back(datagram[0]);
     datagram_sizes.push_back(datagram.size());
   }
@@ -52,6 +53,7 @@ class RecordingNode : public Node {
   std::optional<SocketTransport> transport{std::in_place, kLoopback,
                                            /*allows_fault_injection=*/true};
   std::function<void()> on_message;
+  std::function<void(MonotonicTime)> on_datagram;
   NodeId last_sender;
   std::vector<std::string> messages;
   std::vector<std::uint8_t> datagram_types;
@@ -84,6 +86,22 @@ class SocketTransportTest : public testing::Test {
   RecordingNode sender;
   RecordingNode receiver;
 };
+
+// An earlier time would make a store node's estimate of the sender's clock too early.
+TEST_F(SocketTransportTest, TimeOfADatagramFollowsItsSending) {
+  MonotonicTime send_time;
+  const auto send_datagram = [&] {
+    send_time = get_monotonic_time();
+    sender.transport->send_datagram(receiver.transport->get_id().address, make_payload("datagram"));
+    sender.transport->flush();
+  };
+  receiver.on_datagram = [&](MonotonicTime now) {
+    EXPECT_GE(now, send_time);
+    send_datagram();
+  };
+  send_datagram();
+  ASSERT_TRUE(run_until([&] { return receiver.datagram_types.size() >= 3; }));
+}
 
 TEST_F(SocketTransportTest, StreamStatusCountsBytesThatTheProcessHasNotRead) {
   const NodeId sender_id = sender.transport->get_id();

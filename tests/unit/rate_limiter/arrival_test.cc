@@ -2,7 +2,6 @@
 #include <algorithm>
 #include <tuple>
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "delivery_model.h"
@@ -62,7 +61,7 @@ TEST_P(LimiterArrivalTest, R2StallsOfSeveralGatewaysKeepTheBound) {
 }
 
 TEST_P(LimiterArrivalTest, StallsOfSeveralGatewaysCostConformingArrivalsNothing) {
-  packets = select_conforming(packets, {limit.bytes_per_ms, limit.burst * 7 / 8});
+  packets = select_conforming(packets, limit);
   delay_packets(random, packets, static_cast<int>(random.draw_between(2, 4)), kMaxStallMs);
   LimiterChain chain = make_chain();
   deliver_packets(chain, packets, /*has_live_clock=*/true);
@@ -73,8 +72,50 @@ TEST_P(LimiterArrivalTest, StallsOfSeveralGatewaysCostConformingArrivalsNothing)
     EXPECT_EQ(chain.count_rows("rate_limiter", table), 0U) << table;
 }
 
-// The history of the tokens has a resolution of a sixteenth of the burst.
-TEST(LimiterArrivalKnownIssueTest, StallsOfSeveralGatewaysCostNothingOfTheWholeBurst) {
+// The flows of a fair queue take turns, and so reorder a subscriber's packets at will.
+TEST_P(LimiterArrivalTest, AnyOrderKeepsTheBoundAndCostsConformingArrivalsNothing) {
+  for (ModelPacket& packet : packets) packet.departure_ms += random.draw_between(0, kMaxStallMs);
+  std::vector<ModelPacket> conforming = select_conforming(packets, limit);
+  for (std::vector<ModelPacket>* delivered : {&packets, &conforming}) {
+    std::ranges::stable_sort(*delivered, {}, &ModelPacket::departure_ms);
+    LimiterChain chain = make_chain();
+    deliver_packets(chain, *delivered, /*has_live_clock=*/true);
+  }
+  EXPECT_LE(measure_passed_burst(packets, limit.bytes_per_ms), limit.burst);
+  EXPECT_EQ(count_drops(conforming), 0U);
+}
+
+// The history of 2 GB of tokens spans several of its largest cells.
+TEST(LimiterHistoryTest, HighRateKeepsTheTokensOfEachLateBurst) {
+  constexpr std::int64_t kBurst = 30'000;
+  std::vector<ModelPacket> packets;
+  for (std::int64_t time_ms = 0; time_ms < 20'000; time_ms += 100) {
+    packets.push_back({time_ms, 1000});
+    for (std::int64_t sum = 1000; sum < kBurst; sum += 1000)
+      packets.push_back({.arrival_ms = time_ms, .byte_count = 1000, .departure_ms = 20'000});
+  }
+  std::ranges::stable_sort(packets, {}, &ModelPacket::departure_ms);
+  LimiterChain chain(ModelLimit{100'000, kBurst}.format_keys());
+  deliver_packets(chain, packets, /*has_live_clock=*/true);
+  EXPECT_EQ(count_drops(packets), 0U);
+}
+
+// Without rows for small ranges, their tokens count as newer than they are.
+TEST(LimiterHistoryTest, NearlyFullTableCostsSevenEighthsOfTheBurstNothing) {
+  const ModelLimit limit{.bytes_per_ms = 100, .burst = 96'000};
+  for (std::uint32_t seed = 1; seed <= 12; ++seed) {
+    ModelRandom random(seed);
+    std::vector<ModelPacket> packets = select_conforming(draw_arrivals(random, limit, 3000, 1),
+                                                         {limit.bytes_per_ms, limit.burst * 7 / 8});
+    delay_packets(random, packets, /*gateway_count=*/2, /*max_stall_ms=*/20'000);
+    LimiterChain chain(limit.format_keys() + "max_buckets = 64\n");
+    deliver_packets(chain, packets, /*has_live_clock=*/true);
+    EXPECT_EQ(count_drops(packets), 0U) << seed;
+    EXPECT_LE(measure_passed_burst(packets, limit.bytes_per_ms), limit.burst) << seed;
+  }
+}
+
+TEST(LimiterHistoryTest, StallsOfSeveralGatewaysCostNothingOfTheWholeBurst) {
   const ModelLimit limit{.bytes_per_ms = 100, .burst = 96'000};
   std::size_t drop_count = 0;
   for (std::uint32_t seed = 1; seed <= 12; ++seed) {
@@ -86,7 +127,7 @@ TEST(LimiterArrivalKnownIssueTest, StallsOfSeveralGatewaysCostNothingOfTheWholeB
     deliver_packets(chain, packets, /*has_live_clock=*/true);
     drop_count += count_drops(packets);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 0U), "drop_count");
+  EXPECT_EQ(drop_count, 0U);
 }
 
 TEST(LimiterReloadInStallTest, PacketsThatWaitDuringAReloadKeepTheirSpacing) {

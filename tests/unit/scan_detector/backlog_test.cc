@@ -1,5 +1,4 @@
 // A shard executes the operations of a partition's backlog long after their stamps.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "functions/scan_detector/operations.h"
@@ -14,19 +13,19 @@ class ScanBacklogTest : public testing::Test {
  protected:
   void record_answer(Duration stamp_time) {
     begin_attempt(stamp_time);
-    execute_operation(RecordAnswer{{source_}, {}, kStart + stamp_time}, stamp_time);
+    execute_operation(RecordAnswer{{source}, {}, kStart + stamp_time}, stamp_time);
   }
 
   // Returns whether the failure of a new target is a scan.
   bool record_failure(Duration stamp_time, Duration shard_time, bool is_timeout = false) {
     begin_attempt(shard_time);
     RecordFailure failure;
-    failure.source = source_;
+    failure.source = source;
     failure.time = failure.end_time = kStart + stamp_time;
     if (is_timeout) failure.span = {failure.time - 5s, failure.time - 5s};
     failure.parameters = kParameters;
-    failure.rule = {300s, 4000, 100, BlockKind::kAutomatic};
-    failure.max_target_row_count = 10'000;
+    failure.rule = {300s, 4000, threshold, BlockKind::kAutomatic};
+    failure.max_target_row_count = 200'000;
     failure.target = {kSubscriber.address, ++target_port_};
     return execute_operation(failure, shard_time);
   }
@@ -34,20 +33,21 @@ class ScanBacklogTest : public testing::Test {
   // Returns whether the answer ends a block.
   bool record_late_answer(std::uint16_t port, Duration stamp_time, Duration shard_time) {
     return execute_operation(
-        WithdrawTarget{{source_}, {kSubscriber.address, port}, {}, kStart + stamp_time},
-        shard_time);
+        WithdrawTarget{{source}, {kSubscriber.address, port}, {}, kStart + stamp_time}, shard_time);
   }
 
   void repeat_targets() { target_port_ = 0; }
 
   int suspicion_count = 0;
+  std::uint16_t threshold = 100;
+  HostId source = get_host_id(kServer.address);
 
  private:
   static constexpr Time kStart{1000h};
-  static constexpr SourceParameters kParameters{60s, 1000};
+  static constexpr SourceParameters kParameters{60s, 100'000};
 
   void begin_attempt(Duration shard_time) {
-    execute_operation(BeginAttempt{{source_}, kParameters, 0, 0, Enforcement::kAllBlocks, 1},
+    execute_operation(BeginAttempt{{source}, kParameters, 0, 0, Enforcement::kAllBlocks, 1},
                       shard_time);
   }
 
@@ -64,7 +64,6 @@ class ScanBacklogTest : public testing::Test {
     return detection.event_kind == EventKind::kScan || detection.withdrawal != Withdrawal::kNone;
   }
 
-  HostId source_ = get_host_id(kServer.address);
   std::uint16_t target_port_ = 0;
   ShardExecutor shard_{make_scan_detector_type()};
 };
@@ -216,12 +215,20 @@ TEST_F(ScanBacklogTest, ScanThatStraddlesTheStartOfATwoDayBacklogIsNotBlocked) {
   for (int index = 0; index < 25; ++index) EXPECT_FALSE(record_failure(55s, 48h));
 }
 
-using ScanBacklogKnownIssueTest = ScanBacklogTest;
-
-TEST_F(ScanBacklogKnownIssueTest, ScanThatStraddlesTheStartOfATwoDayBacklogIsReported) {
+TEST_F(ScanBacklogTest, ScanThatStraddlesTheStartOfATwoDayBacklogIsReported) {
   for (int index = 0; index < 75; ++index) record_failure(0s, 0s);
   for (int index = 0; index < 25; ++index) record_failure(55s, 48h);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(suspicion_count, 1), "suspicion_count");
+  EXPECT_EQ(suspicion_count, 1);
+}
+
+TEST_F(ScanBacklogTest, ScanThatStraddlesABacklogIsReportedAlthoughOthersFillTheTable) {
+  threshold = 2;
+  for (std::uint32_t index = 0; index < 70'000; ++index) {
+    source = get_host_id(IpAddress::from_ipv4(0x30000000 + index));
+    record_failure(0s, 0s);
+  }
+  EXPECT_FALSE(record_failure(55s, 600s));
+  EXPECT_EQ(suspicion_count, 1);
 }
 
 TEST_F(ScanBacklogTest, FewFailuresAroundTheStartOfABacklogAreNoAlert) {

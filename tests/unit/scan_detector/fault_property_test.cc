@@ -47,8 +47,10 @@ class FaultyRun {
         faults_(std::move(faults)),
         loses_attempts_(loses_attempts) {
     chain_.use_live_clock();
-    for (const Attempt& attempt : attempts)
+    for (const Attempt& attempt : attempts) {
       add_packet({&attempt, /*is_reply=*/false, attempt.arrival_time});
+      (last_attempts_[attempt.source.address] = attempt).source.port = 1;
+    }
   }
 
   scan_oracle::Verdicts run_traffic() {
@@ -59,6 +61,9 @@ class FaultyRun {
       report_progress(now, kStepDuration);
       chain_.advance_time(kStepDuration);
     }
+    // A source's next attempt emits the event of a block that a loss has ended.
+    for (const auto& [address, attempt] : last_attempts_)
+      chain_.send_batch({make_input(attempt.build_request())});
     scan_oracle::Verdicts verdicts;
     for (const Json& event : chain_.take_events()) verdicts.add_event(event);
     for (const std::string& source : verdicts.blocked)
@@ -129,6 +134,7 @@ class FaultyRun {
 
   ScanChain chain_;
   std::vector<GatewayFault> faults_;
+  std::map<IpAddress, Attempt> last_attempts_;
   bool loses_attempts_;                             // Also before their stamps.
   std::multimap<Duration, WaitingPacket> packets_;  // By the time of their stamps.
 };
@@ -182,23 +188,12 @@ TEST(ScanFaultPropertyTest, FaultsAddNoBlockAndHideNoScanner) {
   EXPECT_GT(counts["scanners only suspected"], 0U);
 }
 
-// Each source gets an answer first, and then keeps trying. A scanner whose attempts were lost is
-// none, so this checks only the blocks.
-TEST(ScanFaultPropertyTest, LostAttemptsAddNoBlockOfASourceWithAnswers) {
+// A scanner whose attempts were lost is none, so this checks only the blocks.
+TEST(ScanFaultPropertyTest, LostAttemptsAddNoBlock) {
   const scan_oracle::Parameters parameters;
   for (std::uint32_t seed = 1; seed <= get_seed_count(); ++seed) {
     std::mt19937 random(seed);
-    std::vector<Attempt> attempts = generate_attempts(parameters, random);
-    std::map<IpAddress, Attempt> answered_attempts;
-    for (const Attempt& attempt : attempts) answered_attempts[attempt.source.address] = attempt;
-    for (auto [address, attempt] : answered_attempts) {
-      attempt.reply = scan_oracle::Reply::kAnswer;
-      attempt.round_trip = {};
-      for (attempt.source.port = 100; attempt.source.port < 107; ++attempt.source.port) {
-        attempt.arrival_time = (attempt.source.port - 100) * parameters.window / 2;
-        attempts.push_back(attempt);
-      }
-    }
+    const std::vector<Attempt> attempts = generate_attempts(parameters, random);
     const scan_oracle::Verdicts verdicts =
         FaultyRun(parameters, attempts, generate_faults(random, true), /*loses_attempts=*/true)
             .run_traffic();

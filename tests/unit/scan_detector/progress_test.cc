@@ -1,6 +1,5 @@
 // With a live clock, an attempt times out by the progress records, and a loss makes it unknown.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "scan_chain.h"
 
@@ -165,11 +164,10 @@ TEST_P(ScanProgressTest, BlockThatPendingAttemptsCouldDisproveWaitsForTheEndOfAS
   }
 }
 
-TEST_P(ScanProgressTest, RejectionsBlockAtOnceInAStallAndALoss) {
+TEST_P(ScanProgressTest, RejectionsBlockAtOnceInAStall) {
   start_stall();
   send_attempts(24);
   chain.advance_time(2s);
-  report_loss();
   EXPECT_TRUE(is_blocked_after_rejections(100));
 }
 
@@ -195,12 +193,17 @@ TEST_P(ScanProgressTest, UnknownAttemptsToOneTargetAreNoAlert) {
   EXPECT_THAT(chain.take_event_types(), IsEmpty());
 }
 
+// The loss follows the window, and so affects only the attempts that are pending.
 TEST_P(ScanProgressTest, EachUnknownAttemptCountsAsOneAnswer) {
-  send_attempts(120);
-  report_loss();
-  chain.advance_time(5s);
-  EXPECT_FALSE(is_blocked_after_rejections(480));
-  EXPECT_TRUE(is_blocked_after_rejections(1));
+  for (const int unknown_count : {24, 25}) {
+    send_attempts(unknown_count);
+    ASSERT_TRUE(is_blocked_after_rejections(100));
+    chain.advance_time(2s);
+    report_loss();
+    chain.advance_time(5s);
+    EXPECT_EQ(is_blocked(), 4 * unknown_count < 100);
+    chain.advance_time(400s);
+  }
 }
 
 TEST_P(ScanProgressTest, ScannerWithLateAnswersToUnknownAttemptsIsSuspected) {
@@ -219,8 +222,9 @@ TEST_P(ScanProgressTest, UnknownAttemptsCountForOneWindow) {
   EXPECT_TRUE(is_blocked_after_rejections(100));
 }
 
-TEST_P(ScanProgressTest, LossAffectsNoLaterAttempt) {
+TEST_P(ScanProgressTest, LossAffectsNoLaterWindow) {
   report_loss();
+  chain.advance_time(57s);
   send_attempts(100);
   chain.advance_time(kLiveReportDelay);
   EXPECT_THAT(chain.take_event_types(), ElementsAre("scan"));
@@ -262,7 +266,10 @@ TEST_P(ScanProgressTest, ScanThatLostAnswersCouldExplainIsOnlySuspected) {
 
 TEST_P(ScanProgressTest, MomentaryLossDoesNotHideALongScan) {
   send_scan(1300, /*loss_index=*/250);
-  EXPECT_THAT(chain.take_event_types(), ElementsAre("scan_suspected", "scan"));
+  EXPECT_THAT(chain.take_event_types(), ElementsAre("scan_suspected"));
+  chain.advance_time(35s);
+  send_scan(1300, /*loss_index=*/-1);
+  EXPECT_THAT(chain.take_event_types(), ElementsAre("scan"));
 }
 
 TEST_P(ScanProgressTest, LossAffectsAnAttemptThatIsPendingWhenItsTimeoutIsShortened) {
@@ -297,10 +304,41 @@ TEST_P(ScanProgressTest, SourceWithAnAnswerIsOnlySuspectedUntilALossHasLeftTheWi
   EXPECT_TRUE(is_blocked_after_rejections(1));
 }
 
-TEST_P(ScanProgressTest, LossBeforeTheFirstAttemptOfASourceWithAnAnswerPreventsNoBlock) {
+// A client whose first 40 attempts were lost sends the same packets.
+TEST_P(ScanProgressTest, NewSourceIsOnlySuspectedUntilALossHasLeftTheWindow) {
   report_loss();
-  send_answers(send_attempts(1), 1);
+  chain.advance_time(kProgressInterval);
+  EXPECT_FALSE(is_blocked_after_rejections(100));
+  EXPECT_THAT(chain.take_event_types(), ElementsAre("scan_suspected"));
+  chain.advance_time(61s);
   EXPECT_TRUE(is_blocked_after_rejections(100));
+}
+
+TEST_P(ScanProgressTest, CrashThatIsReportedAfterABlockEndsIt) {
+  start_stall();
+  chain.advance_time(500ms);
+  ASSERT_TRUE(is_blocked_after_rejections(100));
+  chain.advance_time(20s);
+  report_loss();
+  end_stall();
+  chain.advance_time(1s);
+  EXPECT_FALSE(is_blocked());
+  EXPECT_THAT(chain.get_rows("blocks"), IsEmpty());
+  send_attempts(1);
+  EXPECT_THAT(chain.take_event_types(), ElementsAre("scan", "scan_withdrawn", "scan_suspected"));
+}
+
+TEST_P(ScanProgressTest, LaterLossesEndNoBlockByRejections) {
+  report_loss();
+  chain.advance_time(61s);
+  ASSERT_TRUE(is_blocked_after_rejections(100));
+  for (int count = 0; count < 40; ++count) {
+    chain.advance_time(1s);
+    report_loss();
+  }
+  send_attempts(1);
+  EXPECT_TRUE(is_blocked());
+  EXPECT_THAT(chain.take_event_types(), ElementsAre("scan"));
 }
 
 TEST_P(ScanProgressTest, NextAttemptEndsABlockWhoseLateAnswersMayBeLost) {
@@ -345,13 +383,7 @@ TEST(ScanOverdueRowTest, RefusedFlowPassesWhenItsBlockEndsInAStall) {
   EXPECT_TRUE(is_forwarded(kTcpAck));
 }
 
-using ScanLostAnswerKnownIssueTest = ScanProgressTest;
-
-INSTANTIATE_TEST_SUITE_P(Sources, ScanLostAnswerKnownIssueTest, testing::Bool());
-
-// Without the loss, the late answers end the block. A loss is no excuse for a source that has had
-// no answer at all, here and in RejectionsBlockAtOnceInAStallAndALoss.
-TEST_P(ScanLostAnswerKnownIssueTest, LossOfLateAnswersLeavesNoLastingBlock) {
+TEST_P(ScanProgressTest, LossOfLateAnswersLeavesNoLastingBlock) {
   const auto is_blocked_after_late_answers = [&](bool are_lost) {
     const int first_index = send_attempts(120);
     chain.advance_time(kLiveReportDelay);
@@ -367,10 +399,10 @@ TEST_P(ScanLostAnswerKnownIssueTest, LossOfLateAnswersLeavesNoLastingBlock) {
   ASSERT_FALSE(is_blocked_after_late_answers(/*are_lost=*/false));
   chain.advance_time(25h);  // The source then has no usual answers.
   const bool has_block = is_blocked_after_late_answers(/*are_lost=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_block), "has_block");
+  EXPECT_FALSE(has_block);
 }
 
-TEST_P(ScanLostAnswerKnownIssueTest, LossOfTheFirstAttemptsOfASourceStartsNoBlock) {
+TEST_P(ScanProgressTest, LossOfTheFirstAttemptsOfASourceStartsNoBlock) {
   const auto is_blocked_after_first_attempts = [&](bool are_lost) {
     if (are_lost) {
       report_loss();
@@ -382,7 +414,7 @@ TEST_P(ScanLostAnswerKnownIssueTest, LossOfTheFirstAttemptsOfASourceStartsNoBloc
   ASSERT_FALSE(is_blocked_after_first_attempts(/*are_lost=*/false));
   chain.advance_time(25h);
   const bool has_block = is_blocked_after_first_attempts(/*are_lost=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_block), "has_block");
+  EXPECT_FALSE(has_block);
 }
 
 TEST(ScanHairpinLossTest, OnlyAttemptsToSubscribersBecomeUnknown) {
@@ -397,6 +429,19 @@ TEST(ScanHairpinLossTest, OnlyAttemptsToSubscribersBecomeUnknown) {
     chain.report_loss(/*is_hairpin=*/true);
     chain.advance_time(5s);
     EXPECT_THAT(chain.take_event_types(), ElementsAre(expected_event));
+  }
+}
+
+TEST(ScanHairpinLossTest, LossOfLateAnswersEndsOnlyABlockByAttemptsToSubscribers) {
+  for (const Endpoint& target : {kServer, make_endpoint("100.64.9.1", 443)}) {
+    ScanChain chain;
+    chain.use_live_clock();
+    chain.send_syns(kSubscriber, target, 100);
+    chain.advance_time(5s);
+    ASSERT_TRUE(chain.get_counters(kSubscriber).blocked);
+    chain.report_loss(/*is_hairpin=*/true);
+    chain.advance_time(1s);
+    EXPECT_EQ(chain.get_counters(kSubscriber).blocked, target == kServer);
   }
 }
 

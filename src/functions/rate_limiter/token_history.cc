@@ -1,0 +1,200 @@
+#include "token_history.h"
+
+#include <chrono>
+#include <utility>
+
+#include "refill.h"
+
+namespace chainkeeper::rate_limiter {
+namespace {
+
+// The sizes of cells, as powers of two. The smallest holds at most a page of packets.
+constexpr unsigned kMaxCellShift = 28;
+constexpr unsigned kMinCellShift = 8;
+constexpr unsigned kPartShift = 4;
+
+// A page lasts up to this much longer than needed, so that few insertions change its deadline.
+constexpr std::chrono::milliseconds kPageSlack{500};
+
+__uint128_t round_up_to_bytes(TokenBucket::Units credit) {
+  return (credit + TokenBucket::kUnitsPerByte - 1) / TokenBucket::kUnitsPerByte;
+}
+
+// No packet can use an earlier token any more.
+__uint128_t get_obsolete_end(const TokenBucket& bucket, const Context& context) {
+  return round_up_to_bytes(bucket.get_credit(context.get_steady_clock().complete_until));
+}
+
+// A sixteenth of the burst, but at least 1/256 s of the rate.
+std::uint64_t get_large_range_size(const RateLimit& limit) {
+  return std::max(limit.burst_byte_count / 16, limit.bits_per_second / 8 / 256);
+}
+
+}  // namespace
+
+struct TokenHistory::Cell {
+  explicit Cell(Position position, unsigned size_shift = kMaxCellShift)
+      : begin(position >> size_shift << size_shift), shift(size_shift) {}
+
+  std::uint32_t get_size() const { return 1U << shift; }
+  Position get_end() const { return begin + get_size(); }
+  std::uint64_t get_key() const { return static_cast<std::uint64_t>(begin >> 3U) | shift; }
+  std::uint32_t clamp_to_offset(Position position) const {
+    return static_cast<std::uint32_t>(std::clamp(position, begin, get_end()) - begin);
+  }
+
+  // Returns the first of `bound` and the ranges that end after `position`, or the cell's end.
+  template <typename List>
+  Range find_next(const List& list, Position position, const Range& bound) const {
+    const OffsetRange next = list.find_next(clamp_to_offset(position), {get_size(), get_size()});
+    return begin + next.begin < bound.begin ? Range{begin + next.begin, begin + next.end} : bound;
+  }
+
+  Position begin;
+  unsigned shift;
+};
+
+TokenHistory::TokenHistory(TableSetup& setup, std::string_view table_name, Phase phase,
+                           std::uint32_t max_row_count)
+    : pages_(setup, table_name,
+             {.max_row_count = max_row_count, .phase = phase, .expiry = Expiry::kDeferred}),
+      exact_row_count_(max_row_count / 4 * 3) {
+  pages_.set_expiry_handler([](const Table<PageKey, Page>::Row& page, const Context& context) {
+    if (page->end_time > context.get_steady_clock().complete_until)
+      page.set_deadline(to_deadline(page->end_time, context));
+  });
+}
+
+bool TokenHistory::has_tokens(const SubscriberKey& key, const ArrivalBucket& bucket,
+                              const Packet& packet, const Context& context) const {
+  const Time time = get_steady_arrival(packet, context);
+  const Time latest_arrival = bucket.get_latest_arrival();
+  const std::uint32_t missing_count =
+      time < latest_arrival
+          ? find_discarded_tokens(key, bucket, packet.ip_byte_count, time).missing_count
+          : packet.ip_byte_count;
+  return bucket.bucket_.get_token_count(std::max(time, latest_arrival)) >= missing_count;
+}
+
+bool TokenHistory::take_for_late_packet(const Update& update, std::uint32_t count, Time time) {
+  ArrivalBucket& bucket = update.bucket;
+  const Time latest_arrival = bucket.get_latest_arrival();
+  const auto [range, missing_count] = find_discarded_tokens(update.key, bucket, count, time);
+  if (bucket.bucket_.get_token_count(latest_arrival) < missing_count) return false;
+  if (range.begin < range.end) {
+    const Position obsolete_end = get_obsolete_end(bucket.bucket_, update.context);
+    if (!insert_recent_range(bucket, Cell(get_open_begin(bucket)), range, obsolete_end))
+      store_range(update, range, obsolete_end);
+  }
+  return missing_count == 0 || take_new_tokens(update, missing_count, latest_arrival);
+}
+
+TokenHistory::Position TokenHistory::get_open_begin(const ArrivalBucket& bucket) {
+  return round_up_to_bytes(bucket.bucket_.get_full_credit()) - bucket.open_count_;
+}
+
+TokenHistory::Search TokenHistory::find_discarded_tokens(const SubscriberKey& key,
+                                                         const ArrivalBucket& bucket,
+                                                         std::uint32_t count, Time time) const {
+  const Position open_begin = get_open_begin(bucket);
+  const Position begin =
+      round_up_to_bytes(bucket.bucket_.get_credit(std::max(time, bucket.history_start_)));
+  Position position = begin;
+  while (position < open_begin && count > 0) {
+    const Range used = find_used_range(key, bucket, Cell(open_begin), position);
+    const auto unused_count = static_cast<std::uint32_t>(
+        std::min<Position>(count, std::clamp(used.begin, position, open_begin) - position));
+    count -= unused_count;
+    position = count == 0 ? position + unused_count : std::min(used.end, open_begin);
+  }
+  return {{begin, position}, count};
+}
+
+// Returns a used range that ends after `position`, with no used token between the two. It can be
+// empty.
+TokenHistory::Range TokenHistory::find_used_range(const SubscriberKey& key,
+                                                  const ArrivalBucket& bucket,
+                                                  const Cell& open_cell, Position position) const {
+  Range used{~Position{}, ~Position{}};
+  if (position >= open_cell.begin)
+    used = open_cell.find_next(bucket.recent_ranges_, position, used);
+  for (unsigned shift = kMaxCellShift; used.begin > position; shift -= kPartShift) {
+    const Cell cell(position, shift);
+    const Page* page = pages_.peek({key, cell.get_key()});
+    if (page == nullptr) return cell.find_next(RangeList<0>{}, position, used);
+    used = cell.find_next(page->ranges, position, used);
+    if (page->has_parts == 0) break;
+  }
+  return used;
+}
+
+void TokenHistory::close_open_range(const Update& update, Units end_credit, Units next_credit) {
+  ArrivalBucket& bucket = update.bucket;
+  const Position end = round_up_to_bytes(end_credit);
+  const Range range{end - bucket.open_count_, end};
+  const Cell open_cell(range.begin);
+  const Position obsolete_end = get_obsolete_end(bucket.bucket_, update.context);
+  if (end <= obsolete_end || bucket.open_count_ == 0 ||
+      insert_recent_range(bucket, open_cell, range, obsolete_end)) {
+    bucket.open_count_ = 0;
+  } else if (pages_.get_row_count() < exact_row_count_ || bucket.open_count_ >= kMaxOpenCount ||
+             bucket.open_count_ >= get_large_range_size(bucket.get_limit())) {
+    store_range(update, range, obsolete_end);
+    bucket.open_count_ = 0;
+  }
+  // Otherwise the tokens join the next range. One that counts as newer than it is can only cause a
+  // drop, and only near an empty bucket.
+
+  if (next_credit <= (open_cell.get_end() - 1) * TokenBucket::kUnitsPerByte ||
+      round_up_to_bytes(next_credit) - bucket.open_count_ < open_cell.get_end()) {
+    return;
+  }
+  for (const OffsetRange& recent : std::exchange(bucket.recent_ranges_, {}).entries) {
+    if (recent.end != 0 && open_cell.begin + recent.end > obsolete_end) {
+      store_range(update, {open_cell.begin + recent.begin, open_cell.begin + recent.end},
+                  obsolete_end);
+    }
+  }
+}
+
+bool TokenHistory::insert_recent_range(ArrivalBucket& bucket, const Cell& open_cell,
+                                       const Range& range, Position obsolete_end) {
+  return range.begin >= open_cell.begin && range.end <= open_cell.get_end() &&
+         bucket.recent_ranges_.try_insert(
+             {open_cell.clamp_to_offset(range.begin), open_cell.clamp_to_offset(range.end)},
+             open_cell.clamp_to_offset(obsolete_end));
+}
+
+// Without a row for `range`, no token up to its end can be used any more.
+void TokenHistory::store_range(const Update& update, const Range& range, Position obsolete_end) {
+  ArrivalBucket& bucket = update.bucket;
+  const Time end_time = bucket.bucket_.get_credit_time(range.end * TokenBucket::kUnitsPerByte);
+  if (!insert_in_pages(update, range, kMaxCellShift, obsolete_end, end_time))
+    bucket.history_start_ = std::max(bucket.history_start_, end_time);
+}
+
+// A page may remain from another limit or an earlier holder of the address. Its ranges then only
+// hide tokens.
+bool TokenHistory::insert_in_pages(  // NOLINT(misc-no-recursion): one call per size of cell.
+    const Update& update, const Range& range, unsigned shift, Position obsolete_end,
+    Time end_time) {
+  for (Cell cell(range.begin, shift); cell.begin < range.end; cell.begin = cell.get_end()) {
+    const auto page = pages_.find_or_insert({update.key, cell.get_key()});
+    if (!page) return false;
+    if (page->end_time < end_time) {
+      page->end_time = add_saturating(end_time, kPageSlack);
+      page.set_deadline(to_deadline(page->end_time, update.context));
+    }
+    const OffsetRange part{cell.clamp_to_offset(range.begin), cell.clamp_to_offset(range.end)};
+    if (page->ranges.try_insert(part, cell.clamp_to_offset(obsolete_end))) continue;
+    if (shift == kMinCellShift) return false;
+    page->has_parts = 1;
+    if (!insert_in_pages(update, {cell.begin + part.begin, cell.begin + part.end},
+                         shift - kPartShift, obsolete_end, end_time)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace chainkeeper::rate_limiter
