@@ -22,6 +22,7 @@ void CreditWindow::start_enforcement() {
 }
 
 void CreditWindow::retire_frame(const Mark& mark, MonotonicTime send_time, Time stamp_time) {
+  if (mark.base_cost <= retired_.base_cost) return;  // It was retired before its outcomes.
   sent_.delivered_cost += mark.base_cost - retired_.base_cost;
   retired_ = mark;
   retired_send_time_ = send_time;

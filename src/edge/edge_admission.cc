@@ -62,7 +62,7 @@ MonotonicTime EdgeClient::poll_schedulers() {
     if (stream.frames.empty() && stream.get_queued_count() == 0 &&
         !scheduler.get_window().is_poll_due(now_))
       continue;
-    scheduler.poll(stream.frames.empty() ? now_ : stream.frames.front().close_time, now_);
+    scheduler.poll(stream.get_oldest_send_time(now_), now_);
     const EdgeSequence appended = stream.appended;
     Duration cost{};
     while (cost < share && has_capacity(stream.partition) &&

@@ -203,6 +203,11 @@ class EdgeClient {
       return scheduler ? scheduler->get_queue().get_packet_count() : 0;
     }
 
+    // Returns when the oldest frame was sent that the chain has not finished, or else `now`.
+    MonotonicTime get_oldest_send_time(MonotonicTime now) const {
+      return credited_frame_count < frames.size() ? frames[credited_frame_count].close_time : now;
+    }
+
     std::uint16_t partition = 0;
     Generation generation = 0;
     std::uint64_t term = 0;
@@ -216,7 +221,8 @@ class EdgeClient {
     MonotonicTime earliest_arrival_time = MonotonicTime::max();  // Of the open frame.
     std::deque<Frame> frames;  // Closed, until all their records have outcomes.
     std::size_t stamped_frame_count = 0;
-    std::size_t queued_byte_count = 0;  // Not yet stamped.
+    std::size_t credited_frame_count = 0;  // Their outcomes only wait for disks.
+    std::size_t queued_byte_count = 0;     // Not yet stamped.
     EdgeSequence appended = 0;
     EdgeSequence closed = 0;
     EdgeSequence flushed = 0;  // The closed frames from here on are held.
@@ -261,6 +267,7 @@ class EdgeClient {
                     const SocketAddress& leader);
   static void withdraw_waivers(Stream& stream, const EgressHeader& header);
   static void record_stamped_frames(Stream& stream, EdgeSequence stamped);
+  static void credit_withheld_frames(Stream& stream, EdgeSequence end);
   void receive_outcomes(Stream& stream, ByteView frame);
   template <typename Visitor>
   void retire_record(Stream& stream, Visitor visit);

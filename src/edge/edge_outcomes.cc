@@ -28,7 +28,8 @@ void EdgeClient::handle_datagram(const SocketAddress& from, ByteView datagram, M
   }
   Stream& stream = streams_[header.partition];
   if (!adopt_leader(stream, header.generation, header.term, from)) return;
-  if (std::max({header.stamped, header.accepted, header.base}) > stream.transmitted) {
+  if (std::max({header.stamped, header.accepted, header.base, header.withheld_end}) >
+      stream.transmitted) {
     throw DecodeError("an egress header acknowledges records that were not sent");
   }
   record_stamped_frames(stream, header.stamped);
@@ -42,6 +43,7 @@ void EdgeClient::handle_datagram(const SocketAddress& from, ByteView datagram, M
                                 if (!is_refused) receive_outcomes(stream, frame);
                                 return !is_refused;
                               });
+  if (stream.scheduler) credit_withheld_frames(stream, header.withheld_end);
   // The leader has discarded a frame that was corrupted, or has forgotten what it accepted.
   if (stream_header.feedback.received == stream.link.get_end_offset() &&
       header.accepted < stream.sent) {
@@ -105,6 +107,17 @@ void EdgeClient::record_stamped_frames(Stream& stream, EdgeSequence stamped) {
   }
 }
 
+// A wait for disks is no queue in the chain. If it counted against the window, each round trip
+// would measure a lower rate, and shrink the window further.
+void EdgeClient::credit_withheld_frames(Stream& stream, EdgeSequence end) {
+  for (; stream.credited_frame_count < stream.frames.size(); ++stream.credited_frame_count) {
+    const Frame& frame = stream.frames[stream.credited_frame_count];
+    if (frame.end > end) break;
+    stream.scheduler->get_window().retire_frame(frame.mark, frame.close_time,
+                                                stream.stamps.min_time);
+  }
+}
+
 // Calls `visit(Record, MutableByteView body)` for the first record without an outcome, and then
 // forgets it.
 template <typename Visitor>
@@ -134,6 +147,7 @@ void EdgeClient::retire_record(Stream& stream, Visitor visit) {
     stream.scheduler->retire_frame(retired.mark, retired.close_time, stream.stamps.min_time, now_);
   stream.frames.pop_front();
   --stream.stamped_frame_count;
+  if (stream.credited_frame_count > 0) --stream.credited_frame_count;
   stream.received_offset = kIngressFrameHeaderBytes;
   if (stream.received == stream.appended) stream.block = {};  // An idle stream holds no memory.
 }

@@ -93,6 +93,8 @@ struct EgressHeader {
   // The edge timeout after the latest IngressHeader::send_time. Until then the leader accounts for
   // the edge's packets, and a gateway sends none later.
   MonotonicTime lease_end = MonotonicTime::max();
+  // If not 0, the records before this one are committed, and some of their outcomes wait for disks.
+  EdgeSequence withheld_end = 0;
 };
 
 // Follows the FrameSize, and is followed by the merged actions of committed records of one run.
@@ -107,7 +109,7 @@ struct EgressFrameHeader {
 // What precedes the segment in a datagram.
 inline constexpr std::size_t kIngressHeaderBytes = 88;
 inline constexpr std::size_t kIngressContinuationBytes = 24;
-inline constexpr std::size_t kEgressHeaderBytes = 94;
+inline constexpr std::size_t kEgressHeaderBytes = 102;
 
 // With the FrameSize.
 inline constexpr std::size_t kIngressFrameHeaderBytes = 29;

@@ -159,6 +159,8 @@ MonotonicTime EdgeServer::poll_edge(Edge& edge) {
   if (edge.reported_stamped < session.stamped && !edge.feedback_deadline) {
     edge.feedback_deadline = now + std::max(kFeedbackDelay, 2 * stamper_.get_latency());
   }
+  if (!edge.sends_commands && get_withheld_end(session) > edge.reported_withheld_end)
+    edge.feedback_deadline = now;
   if (edge.is_window_full && stamper_.has_capacity(edge.id)) {
     edge.is_window_full = false;
     edge.feedback_deadline = now;
@@ -224,16 +226,24 @@ void EdgeServer::release_frame(Edge& edge, const OutcomeFrame& outcomes) {
   edge.released = outcomes.end;
 }
 
+EdgeSequence EdgeServer::get_withheld_end(const EdgeSession& session) const {
+  if (session.frames.empty() || context_.gate.admits_batch(session.frames.back().stamps.batch))
+    return 0;
+  return session.frames.back().end;
+}
+
 // The caller sends at least one datagram.
 StreamOutput& EdgeServer::prepare_output(Edge& edge) {
   const EdgeSession& session = get_session(edge.id);
   output_.peer = edge.address;
+  edge.reported_withheld_end = get_withheld_end(session);
   set_datagram_header(
       output_.header,
       EgressHeader{edge.id, context_.partition, context_.generation, context_.term,
                    session.acknowledged, session.stamped, edge.accepted, edge.is_window_full,
                    stamper_.get_reload_end_sequence(),
-                   edge.send_time + context_.store.options.node.timeouts.edge_timeout});
+                   edge.send_time + context_.store.options.node.timeouts.edge_timeout,
+                   edge.reported_withheld_end});
   edge.stream.set_max_payload_bytes(std::min(
       edge.max_datagram_byte_count, output_.transport.get_max_payload_bytes(edge.address)));
   edge.reported_stamped = session.stamped;

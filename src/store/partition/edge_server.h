@@ -43,6 +43,7 @@ class EdgeServer {
     EdgeSequence accepted = 0;
     std::uint64_t last_stamp_byte_count = 0;  // The stamper's total after its last records.
     EdgeSequence reported_stamped = 0;
+    EdgeSequence reported_withheld_end = 0;
     bool is_window_full = false;
     std::optional<MonotonicTime> feedback_deadline;
 
@@ -59,6 +60,7 @@ class EdgeServer {
   MonotonicTime poll_edge(Edge& edge);
   void release_frames(Edge& edge, const EdgeSession& session);
   void release_frame(Edge& edge, const OutcomeFrame& outcomes);
+  EdgeSequence get_withheld_end(const EdgeSession& session) const;
   StreamOutput& prepare_output(Edge& edge);
   void send_report(Edge& edge, bool is_probe);
   void report_delay();

@@ -271,6 +271,25 @@ TEST_F(PowerCutTest, ConfirmsWhileAnyOneDiskStalls) {
   oracle->finish();
 }
 
+TEST_F(PowerCutTest, ReportsTheCommitsWhoseOutcomesWaitForDisks) {
+  settings.store_count = 6;  // The shard has other disks, so the batches still commit.
+  start();
+  for (const std::size_t index : list_voter_indexes()) get_disk(index).stall(1s);
+  cluster->run_for(100ms);
+  const std::size_t confirmed_count = oracle->get_confirmed_count();
+  std::set<EdgeSequence> withheld_ends;
+  drop_if<EgressHeader>([&](const Envelope&, const EgressHeader& header) {
+    withheld_ends.insert(header.withheld_end);
+    return false;
+  });
+
+  cluster->run_for(500ms);
+
+  EXPECT_GT(withheld_ends.size(), 10);
+  EXPECT_EQ(oracle->get_confirmed_count(), confirmed_count);
+  oracle->finish();
+}
+
 TEST_F(PowerCutTest, ConfirmsNothingWhileTwoDisksAreFull) {
   start();
   get_files(0).is_full = get_files(1).is_full = true;
