@@ -8,6 +8,9 @@ constexpr std::size_t kMaxExcessBytes = std::size_t{128} << 10U;
 constexpr std::size_t kBudgetPerDeltaByte = 32;
 // A byte of a delta takes about as long to apply as this many take to copy.
 constexpr std::size_t kCostPerDeltaByte = 8;
+// Smaller tables are cheap to copy, and a further snapshot would wait for the suspension.
+constexpr std::size_t kMinSuspendedBytes = std::size_t{8} << 20U;
+constexpr std::size_t kSuspensionSizeDivisor = 4;
 
 }  // namespace
 
@@ -43,15 +46,43 @@ void ReplicatedTables::prefetch_delta(ByteView delta) const {
 
 void ReplicatedTables::apply_delta(ByteView delta) {
   if (delta.empty()) return;
-  spend_budget(kBudgetPerDeltaByte * delta.size());
-  if (excess_byte_count_ < kMaxExcessBytes) return write_rows(delta);
+  if (is_suspended()) {
+    suspension_byte_count_ -= std::ssize(delta);
+  } else {
+    spend_budget(kBudgetPerDeltaByte * delta.size());
+    if (excess_byte_count_ < kMaxExcessBytes) return write_rows(delta);
+  }
   validate_delta(delta);  // Later deltas may rely on the slots that it adds.
   deferred_deltas_.push_back(SharedBytes::copy_from(delta));
 }
 
-void ReplicatedTables::apply_deferred_deltas() { spend_budget(kMaxExcessBytes); }
+void ReplicatedTables::apply_deferred_deltas() {
+  if (!is_suspended()) spend_budget(kMaxExcessBytes);
+}
+
+bool ReplicatedTables::is_suspended() {
+  if (snapshot_page_.empty()) [[likely]]
+    return false;
+  if (snapshot_page_.is_unique() || suspension_byte_count_ <= 0) end_suspension();
+  return !snapshot_page_.empty();
+}
+
+void ReplicatedTables::share_pages(
+    absl::FunctionRef<void(std::size_t, const std::vector<SharedBytes>&)> visit) {
+  std::vector<RowStore>& tables = get_tables();
+  const std::size_t byte_count = count_bytes();
+  suspension_byte_count_ = static_cast<std::int64_t>(byte_count / kSuspensionSizeDivisor);
+  for (std::size_t index = 0; index < tables.size(); ++index) {
+    const std::vector<SharedBytes>& pages = tables[index].share_pages();
+    visit(index, pages);
+    if (byte_count < kMinSuspendedBytes || pages.empty() || !snapshot_page_.empty()) continue;
+    snapshot_page_ = pages.front();
+    tables[index].get_mutable_row(0);  // The table takes a copy of that page.
+  }
+}
 
 std::vector<RowStore>& ReplicatedTables::get_tables() {
+  end_suspension();
   while (has_deferred_deltas()) apply_deferred_deltas();
   return tables_;
 }

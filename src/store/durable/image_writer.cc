@@ -45,7 +45,8 @@ LogIndex ImageWriter::get_durable_index() const {
 
 void ImageWriter::poll(StateMachine& state) {
   if (!store_.disk.is_present()) return;
-  needs_new_image_ |= append_budget_ < 0 || !store_.disk.can_append(group_);
+  needs_new_image_ |=
+      (append_budget_ < 0 && !state.has_deferred_deltas()) || !store_.disk.can_append(group_);
   if (needs_new_image_) {
     update_ = {};
     needs_new_image_ = !try_replace_image(state);

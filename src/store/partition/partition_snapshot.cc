@@ -51,11 +51,10 @@ void PartitionState::share_segment_pages(const SegmentConfig& segment, Snapshot&
 }
 
 void PartitionState::share_function_pages(std::size_t function_index, Snapshot& snapshot) {
-  std::vector<RowStore>& tables = tables_[function_index].get_tables();
-  for (std::size_t table = 0; table < tables.size(); ++table) {
-    append_pages(snapshot, get_chain().functions[function_index].id, table,
-                 tables[table].share_pages());
-  }
+  tables_[function_index].share_pages(
+      [&](std::size_t table, const std::vector<SharedBytes>& pages) {
+        append_pages(snapshot, get_chain().functions[function_index].id, table, pages);
+      });
 }
 
 void PartitionState::load_piece(SnapshotPiece&& piece) {
@@ -92,8 +91,8 @@ bool PartitionState::add_to_digest(PageDigest& digest) {
   for (const auto& [edge, session] : core_.sessions.by_edge) {
     digest.add_bytes(get_bytes(std::array{edge, session.stamped, session.acknowledged}));
   }
-  for (ReplicatedTables& tables : tables_) {
-    for (const RowStore& rows : tables.get_tables()) digest.add_table(rows);
+  for (const ReplicatedTables& tables : tables_) {
+    for (const RowStore& rows : tables.peek_tables()) digest.add_table(rows);
   }
   const std::deque<LoggedBatch>& batches = core_.event_log.batches;
   digest.add_buffers(batches.size(),

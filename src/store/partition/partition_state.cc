@@ -230,8 +230,11 @@ bool PartitionState::has_deferred_deltas(const SegmentConfig& segment) const {
                              &ReplicatedTables::has_deferred_deltas);
 }
 
-void PartitionState::apply_deferred_deltas() {
-  for (ReplicatedTables& tables : tables_) tables.apply_deferred_deltas();
+void PartitionState::apply_deferred_deltas(bool ends_suspension) {
+  for (ReplicatedTables& tables : tables_) {
+    if (ends_suspension) tables.end_suspension();
+    tables.apply_deferred_deltas();
+  }
 }
 
 double PartitionState::get_retained_growth() const {

@@ -132,9 +132,9 @@ class PartitionState final : public StateMachine {
   ReplicatedTables& get_tables(std::size_t function_index) { return tables_[function_index]; }
 
   // As in ReplicatedTables. A snapshot applies all deferred deltas at once, so it should wait.
-  bool has_deferred_deltas() const;
+  bool has_deferred_deltas() const override;
   bool has_deferred_deltas(const SegmentConfig& segment) const;
-  void apply_deferred_deltas();
+  void apply_deferred_deltas(bool ends_suspension = false);
 
   // The window size of all batches that were ever stamped, and of those that are gone again.
   std::uint64_t get_stamped_byte_count() const { return core_.sessions.stamped_byte_count; }

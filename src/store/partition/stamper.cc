@@ -338,7 +338,7 @@ MonotonicTime Stamper::poll() {
                        context_.state.get_stamped().batch == context_.state.get_checkpoint().batch;
   const bool is_step_due = is_idle && has_capacity() && has_exact_backlog();
   if (is_step_due && context_.state.has_deferred_deltas()) {
-    context_.state.apply_deferred_deltas();
+    context_.state.apply_deferred_deltas(/*ends_suspension=*/true);
     step_start_.reset();
     return now;
   }

@@ -47,6 +47,8 @@ class StateMachine {
   // apply_entry adds to them, and the caller clears them.
   DurableChanges& get_durable_changes() { return durable_changes_; }
   // Adds the functions to `header`, and all durable rows and records to `update`.
+  // If so, fill_image would stall the node.
+  virtual bool has_deferred_deltas() const { return false; }
   virtual void fill_image(disk::ImageHeader& header, disk::Update& update) = 0;
   // Sets the fields after those of Raft.
   virtual void fill_mark(disk::Mark& mark) const = 0;

@@ -204,6 +204,66 @@ TEST(ReplicatedTablesTest, DefersDeltasAfterASnapshotWithoutChangingAnySnapshot)
   }
 }
 
+class SuspensionTest : public testing::Test {
+ protected:
+  static constexpr std::uint32_t kRowCount = 300'000;
+
+  SuspensionTest() {
+    for (std::uint32_t index = 0; index < kRowCount; ++index) write_row(index);
+    replica.apply_delta(active.take_delta().get_view());
+    replica.share_pages(
+        [&](std::size_t, const std::vector<SharedBytes>& pages) { snapshot = pages; });
+    snapshot_digest = active.set.compute_digest();
+  }
+
+  void write_row(std::uint32_t index) {
+    (*active.table.find_or_insert({static_cast<std::uint8_t>(index),
+                                   static_cast<std::uint8_t>(index >> 8U),
+                                   static_cast<std::uint8_t>(index >> 16U)}))[0] = random();
+  }
+
+  void commit_batches(int batch_count) {
+    for (; batch_count > 0; --batch_count) {
+      for (int count = 0; count < 200; ++count) write_row(random() % kRowCount);
+      replica.apply_delta(active.take_delta().get_view());
+      replica.apply_deferred_deltas();
+    }
+  }
+
+  std::size_t count_copied_pages() const {
+    return std::ranges::count_if(snapshot, &SharedBytes::is_unique);
+  }
+
+  void expect_both_states() {
+    EXPECT_EQ(load_tables(snapshot)->set.compute_digest(), snapshot_digest);
+    snapshot.clear();
+    commit_batches(200);
+    EXPECT_FALSE(replica.has_deferred_deltas());
+    EXPECT_EQ(load_tables(replica.get_tables()[0].share_pages())->set.compute_digest(),
+              active.set.compute_digest());
+  }
+
+  std::mt19937_64 random{1};
+  Tables active;
+  ReplicatedTables replica;
+  std::vector<SharedBytes> snapshot;
+  std::uint64_t snapshot_digest = 0;
+};
+
+TEST_F(SuspensionTest, CopiesNoPageWhileTheDeltasAreSmall) {
+  commit_batches(300);
+
+  EXPECT_EQ(count_copied_pages(), 0);
+  expect_both_states();
+}
+
+TEST_F(SuspensionTest, CopiesPagesOnceTheDeltasAreLarge) {
+  commit_batches(2000);
+
+  EXPECT_GT(count_copied_pages(), snapshot.size() / 2);
+  expect_both_states();
+}
+
 TEST(ReplicatedTablesTest, RejectsAWordBeyondTheRow) {
   ByteWriter delta;
   delta.write(DeltaSection{.row_byte_count = 16, .byte_count = 12});
