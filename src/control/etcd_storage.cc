@@ -81,12 +81,17 @@ void EtcdStorage::run_worker() {
 void EtcdStorage::maintain_election() {
   if (lease_ != 0 && !etcd_.renew_lease(lease_)) lease_ = 0;
   EtcdEntry holder = etcd_.read_key(kControllerKey);
-  if (!holder.value) {
+  // Two processes never hold one address. A restarted etcd would keep the ended one's lease for
+  // over 3 s.
+  const auto holder_id = decode_etcd_value<NodeId>(holder);
+  const bool is_held_by_predecessor =
+      election_ == 0 && holder_id && *holder_id != id_ && holder_id->address == id_.address;
+  if (!holder.value || is_held_by_predecessor) {
     check_key_is_current(etcd_);  // Otherwise no node would hear this controller.
     if (lease_ == 0) lease_ = etcd_.grant_lease(kLeaseTimeToLive);
     // An etcd with an empty disk can give the new key the revision of the old one.
     if (election_mod_revision_ != 0) election_mod_revision_ = -1;
-    etcd_.commit_transaction({.expected_mod_revisions = {{kControllerKey, 0}},
+    etcd_.commit_transaction({.expected_mod_revisions = {{kControllerKey, holder.mod_revision}},
                               .puts = {{kControllerKey, encode_etcd_value(id_), lease_},
                                        {kLastControllerKey, encode_etcd_value(id_)},
                                        {kFingerprintKey, format_key_fingerprints()}}});

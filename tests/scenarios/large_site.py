@@ -3,6 +3,7 @@
 import json
 import os
 import select
+import shutil
 import socket
 import time
 from collections import Counter
@@ -89,7 +90,14 @@ class Site(DeploymentTest):
         self.environment["CHAINKEEPER_AUTHENTICATE_PACKETS"] = "1"
         self.config_path = self.directory / "chain.toml"
         self.etcd_urls = self.reserve_etcd_urls()
+        self.controller_address = self.reserve_udp_address()
         self.addCleanup(lambda: self.kill_processes(*self.pids))
+        if log_directory := os.environ.get("LOG_DIRECTORY"):
+            self.addCleanup(self.copy_logs, log_directory)
+
+    def copy_logs(self, log_directory: str) -> None:
+        for path in self.directory.glob("*.log"):
+            shutil.copy(path, log_directory)
 
     def start_host(self, name: str) -> None:
         self.pids[name] = self.start_command(
@@ -99,7 +107,7 @@ class Site(DeploymentTest):
 
     def start_site(self) -> None:
         self.start_etcd(self.etcd_urls)
-        self.start_node("controller:0")
+        self.start_node("controller:0", "--listen={}:{}".format(*self.controller_address))
         for name in HOSTS:
             self.start_host(name)
 

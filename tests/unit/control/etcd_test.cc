@@ -180,6 +180,21 @@ TEST_F(EtcdTest, ContenderWithABlockedEventLoopLosesTheElection) {
   EXPECT_TRUE(blocked.wait_for_count(blocked.deposition_count, 1));
 }
 
+TEST_F(EtcdTest, ContenderReplacesOnlyTheHolderWhoseAddressItHas) {
+  const SocketTransport other{kAnyLoopbackPort};
+  const auto set_holder = [&](const SocketAddress& address) {
+    const NodeId holder{.incarnation = 1, .address = address};
+    ASSERT_TRUE(client.commit_transaction({.puts = {{kControllerKey, encode_etcd_value(holder)}}}));
+  };
+  set_holder(other.get_id().address);
+  Contender contender(endpoints);
+  EXPECT_FALSE(contender.wait_for_count(contender.election_count, 1, 600ms));
+
+  set_holder(contender.transport.get_id().address);  // Without a lease, the key never expires.
+
+  EXPECT_TRUE(contender.wait_for_count(contender.election_count, 1));
+}
+
 TEST_F(EtcdTest, ControllerClientAsksEveryEndpointBeforeItGivesUp) {
   const LocalEtcd dead;
   ControllerClient controller({dead.get_address(), etcd.get_address()}, /*timeout=*/0s);
