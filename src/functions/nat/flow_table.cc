@@ -110,7 +110,7 @@ Translation FlowTable::translate_outbound(const Packet& packet, Context& context
   const Mapping* existing_mapping = mappings_.peek(get_local_end(packet));
   if (existing_mapping == nullptr) return create_mapping(packet, context);
   const Mapping mapping = *existing_mapping;
-  if (must_leave_address(mapping.public_address, packet.flow.protocol)) {
+  if (must_leave_address(get_local_end(packet), mapping.public_address)) {
     moved_mappings_.find_or_insert(
         {get_local_end(packet), make_outbound_key(packet, mapping).public_end});
     const Translation translation = create_mapping(packet, context);
@@ -141,10 +141,11 @@ bool FlowTable::has_flow(const Packet& packet) const {
   return mapping != nullptr && flows_.peek(make_outbound_key(packet, *mapping)) != nullptr;
 }
 
-// Keepalives would hold a UDP mapping on a drained address forever, and UDP applications survive a
-// new mapping. A TCP connection does not, so it stays until it ends.
-bool FlowTable::must_leave_address(std::uint32_t public_address, std::uint8_t protocol) const {
-  return config_.drained_addresses.contains(public_address) && protocol != kTcp;
+// Keepalives would hold a UDP mapping on a drained address, or in another pool, forever, and UDP
+// applications survive a new mapping. A TCP connection does not, so it stays until it ends.
+bool FlowTable::must_leave_address(const TransportAddress& inside,
+                                   std::uint32_t public_address) const {
+  return inside.protocol != kTcp && !subscribers_.may_use_address(inside.address, public_address);
 }
 
 // Returns the flow of a moved mapping that a new flow for the outbound `packet` would supersede.

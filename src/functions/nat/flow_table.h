@@ -88,7 +88,7 @@ class FlowTable {
   static PublicFlowKey make_inbound_key(const Packet& packet);
   static PublicFlowKey make_outbound_key(const Packet& packet, const Mapping& mapping);
 
-  bool must_leave_address(std::uint32_t public_address, std::uint8_t protocol) const;
+  bool must_leave_address(const TransportAddress& inside, std::uint32_t public_address) const;
   FlowRow find_predecessor(const Packet& packet);
   DropReason check_flow_limits(std::uint32_t inside_address, const Packet& packet,
                                std::uint32_t mapping_flow_count = 0);

@@ -35,6 +35,13 @@ class SubscriberTable {
   // Returns a public address and port for `inside`, or the limit that refuses it.
   Translation allocate_port(const TransportAddress& inside, Time arrival_time, Context& context);
 
+  // Returns false if `public_address` is drained, or is not in the subscriber's pool.
+  bool may_use_address(std::uint32_t inside_address, std::uint32_t public_address) const {
+    return !config_.drained_addresses.contains(public_address) &&
+           (config_.pools.size() == 1 ||
+            selector_.select_pool(inside_address).addresses.contains(public_address));
+  }
+
   void release_port(const TransportAddress& public_end, Context& context);
 
   // Returns the ports with a mapping in the range of the local port of the inbound `flow`.

@@ -1,6 +1,8 @@
 // Named pools, and the removal of public prefixes.
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "chainkeeper/packet_builder.h"
 #include "functions/nat/nat.h"
 #include "nat_fixture.h"
@@ -178,13 +180,13 @@ TEST_F(NamedPoolTest, EachPoolHasItsOwnLimitsAndAlarms) {
   }
 }
 
-TEST_F(NamedPoolTest, PlanSelectsThePoolOfNewMappingsUntilTheRelease) {
+TEST_F(NamedPoolTest, PlanSelectsThePoolUntilTheRelease) {
   const IpAddress subscriber = *parse_address("100.65.0.1");
-  const Endpoint old_end = open_flow(kUdp, {subscriber, 1});
+  open_flow(kUdp, {subscriber, 1});
   harness_->send_command("nat",
                          {{"action", "set_plan"}, {"address", "100.65.0.1"}, {"plan", "gold"}});
   EXPECT_EQ(map_address("100.65.0.1"), "198.19.1.0");
-  EXPECT_EQ(open_flow(kUdp, {subscriber, 1}), old_end);
+  EXPECT_EQ(to_string(open_flow(kUdp, {subscriber, 1}).address), "198.19.1.0");
   harness_->release_subscriber(subscriber);
   EXPECT_EQ(map_address("100.65.0.1"), "198.19.0.0");
 
@@ -198,6 +200,45 @@ TEST_F(NamedPoolTest, PlanSelectsThePoolOfNewMappingsUntilTheRelease) {
   harness_->send_command("nat", {{"action", "set_plan"}, {"address", "100.65.0.1"}, {"plan", "x"}});
   EXPECT_EQ(map_address("100.65.0.1"), "198.19.0.0");
   EXPECT_EQ(count_rows("subscriber_plans"), 0U);
+}
+
+// A Start of the same IMSI, and any Interim-Update, keeps the flows of the address.
+TEST_F(NamedPoolTest, DatagramsLeaveFromThePoolOfTheLastRequest) {
+  for (const std::string_view address : {"100.64.0.1", "2001:db8:2::"}) {
+    const IpAddress subscriber = *parse_address(address);
+    const Endpoint server =
+        subscriber.is_ipv4() ? kServer : make_endpoint("64:ff9b::203.0.113.1", 443);
+    std::mt19937 random(1);
+    for (std::uint64_t number = 1; number <= 300; ++number) {
+      const bool is_gold = random() % 2 == 0;
+      harness_->report_session(
+          {.subscriber = subscriber,
+           .status = random() % 2 == 0 ? SessionStatus::kStart : SessionStatus::kInterim,
+           .session_id = number,
+           .plan = is_gold ? "gold" : "unlisted",
+           .identity = random() % 8 == 0 ? R"({"imsi":"2"})" : R"({"imsi":"1"})",
+           .session_name = std::to_string(number),
+           .arrival_time = harness_->get_time()});
+      for (int count = 0; count < 3; ++count) {
+        const Endpoint socket{subscriber, static_cast<std::uint16_t>(1000 + random() % 5)};
+        const Endpoint public_end =
+            open_flow(kUdp, socket, replace_port(server, 443 + random() % 2));
+        ASSERT_EQ(to_string(public_end.address), is_gold ? "198.19.1.0" : "198.18.0.0")
+            << "after request " << number;
+      }
+      advance_time(130s);
+    }
+    harness_->release_subscriber(subscriber);
+    advance_time(3h);
+    expect_empty_tables();
+  }
+}
+
+TEST_F(NamedPoolTest, ConnectionStaysInItsPoolAfterAChangeOfThePlan) {
+  const Endpoint public_end = open_connection();
+  harness_->send_command("nat",
+                         {{"action", "set_plan"}, {"address", "100.64.0.1"}, {"plan", "gold"}});
+  EXPECT_EQ(open_flow(kTcp), public_end);
 }
 
 TEST_F(NamedPoolTest, PoolWithoutSelectorsCanBeDrainedAndRemoved) {
