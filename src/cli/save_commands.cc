@@ -8,6 +8,7 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include "base/parallel.h"
 #include "cli/cluster_session.h"
 #include "cli/commands.h"
 #include "cli/operator_options.h"
@@ -54,6 +55,29 @@ void wait_for_collector(ControllerClient& client) {
       "a collector had started and every event was collected; start one, or see its log");
 }
 
+// Traffic is paused meanwhile, and one thread copies only about 350 MB/s.
+void write_snapshots(const EtcdEndpoints& etcd, const ClusterStatus& status,
+                     const Manifest& manifest, const StateDirectory& directory,
+                     MonotonicTime deadline) {
+  const std::size_t group_count = status.groups.size();
+  std::atomic<std::size_t> next_index = 0;
+  run_in_parallel(std::min(group_count, kMaxConcurrentSnapshotFileCount), [&](std::size_t) {
+    if (next_index >= group_count) return;
+    try {
+      ClusterSession session(etcd);
+      for (std::size_t index = next_index++; index < group_count; index = next_index++) {
+        const GroupId& group = status.groups[index].group;
+        directory.write_snapshot(
+            manifest, group,
+            fetch_snapshot(session, group, status.pause_revision, deadline, throw_if_interrupted));
+      }
+    } catch (...) {
+      next_index = group_count;
+      throw;
+    }
+  });
+}
+
 SavedSetId write_set(const EtcdEndpoints& etcd, ControllerClient& client,
                      const StateDirectory& directory, MonotonicTime deadline) {
   const ClusterStatus status = client.wait_for_status(
@@ -67,12 +91,7 @@ SavedSetId write_set(const EtcdEndpoints& etcd, ControllerClient& client,
   const Manifest manifest = make_manifest(etcd, status, get_set_id(status));
   // The files of a damaged set of this pause get replaced, and must not pass as a mix of two saves.
   if (directory.find_set_id() == manifest.id) directory.remove_manifest();
-  ClusterSession session(etcd);
-  for (const GroupStatus& group : status.groups) {
-    directory.write_snapshot(manifest, group.group,
-                             fetch_snapshot(session, group.group, status.pause_revision, deadline,
-                                            throw_if_interrupted));
-  }
+  write_snapshots(etcd, status, manifest, directory, deadline);
   const ClusterStatus after = client.fetch_status();
   if (after.pause_revision != status.pause_revision || !have_same_generations(after, status)) {
     throw std::runtime_error("a `resume` or a `recover` ran at the same time");

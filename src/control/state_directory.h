@@ -12,6 +12,9 @@
 
 namespace chainkeeper {
 
+// Threads may read or write this many at once. Each holds a second copy of its group meanwhile.
+inline constexpr std::size_t kMaxConcurrentSnapshotFileCount = 8;
+
 // Also covers the layout of pages, the hash of subscribers to partitions, and that of shard keys.
 inline constexpr std::uint32_t kSavedStateFormatVersion = 3;
 inline constexpr std::uint32_t kMinSavedStateFormatVersion = 2;

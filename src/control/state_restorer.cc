@@ -1,7 +1,9 @@
 #include "control/state_restorer.h"
 
 #include <algorithm>
+#include <future>
 #include <optional>
+#include <span>
 #include <thread>
 
 #include <fmt/core.h>
@@ -119,8 +121,19 @@ LoadedChain StateRestorer::load_saved_chain(const LoadedChain& chain,
 }
 
 void StateRestorer::read_snapshots() {
-  for (const GroupId& group : manifest_.layout.list_groups()) {
-    snapshots_[group] = directory_.read_snapshot(manifest_, group);
+  const std::vector<GroupId> groups = manifest_.layout.list_groups();
+  for (std::span rest(groups); !rest.empty();) {
+    std::vector<std::future<Snapshot>> reads;
+    for (const GroupId& group :
+         rest.first(std::min(rest.size(), kMaxConcurrentSnapshotFileCount))) {
+      reads.push_back(std::async(std::launch::async,
+                                 [&] { return directory_.read_snapshot(manifest_, group); }));
+    }
+    for (std::size_t index = 0; index < reads.size(); ++index)
+      snapshots_[rest[index]] = reads[index].get();
+    rest = rest.subspan(reads.size());
+  }
+  for (const GroupId& group : groups) {
     if (!group.is_partition()) continue;
     try {
       restore_point_.partitions.push_back(
