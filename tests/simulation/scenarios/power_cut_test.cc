@@ -272,11 +272,11 @@ TEST_F(PowerCutTest, ConfirmsWhileAnyOneDiskStalls) {
 }
 
 TEST_F(PowerCutTest, ReportsTheCommitsWhoseOutcomesWaitForDisks) {
-  settings.store_count = 6;  // The shard has other disks, so the batches still commit.
   start();
-  for (const std::size_t index : list_voter_indexes()) get_disk(index).stall(1s);
+  oracle->set_sending(false);  // The batch of a command would wait for the shard's disks.
   cluster->run_for(100ms);
-  const std::size_t confirmed_count = oracle->get_confirmed_count();
+  for (std::size_t index = 0; index < 3; ++index) get_disk(index).stall(2s);
+  oracle->register_collector();  // A durable change.
   std::set<EdgeSequence> withheld_ends;
   drop_if<EgressHeader>([&](const Envelope&, const EgressHeader& header) {
     withheld_ends.insert(header.withheld_end);
@@ -286,7 +286,8 @@ TEST_F(PowerCutTest, ReportsTheCommitsWhoseOutcomesWaitForDisks) {
   cluster->run_for(500ms);
 
   EXPECT_GT(withheld_ends.size(), 10);
-  EXPECT_EQ(oracle->get_confirmed_count(), confirmed_count);
+  EXPECT_GE(cluster->get_edge(0).get_longest_wait(), 500ms);
+  oracle->set_sending(true);
   oracle->finish();
 }
 
