@@ -280,7 +280,12 @@ int run_bench(BenchFlags flags, const FunctionRegistry& registry) {
   options.overload = reattach;
   plan_overload(flags, traffic, options);
   assign_cpus(flags, chain, options);
-  if (!options.service_cpus.empty()) plan_heaps(chain.config.cluster, traffic.flow_count, options);
+  if (!options.service_cpus.empty()) {
+    plan_heaps(chain.config.cluster,
+               traffic.flow_count + std::uint64_t{bench::kFlowsPerReturningSubscriber} *
+                                        traffic.returning_subscriber_count,
+               options);
+  }
   if (!flags.faults_path.empty()) {
     if (flags.runs_in_process) throw InputError("--faults needs a cluster; omit --in-process");
     options.faults = load_fault_schedule(flags.faults_path, chain.config);
