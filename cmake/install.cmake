@@ -60,6 +60,6 @@ string(JOIN ", " CPACK_DEBIAN_SDK_PACKAGE_DEPENDS "chainkeeper (= ${PROJECT_VERS
   libabsl-dev libboost1.81-dev libcli11-dev libcpp-httplib-dev libfmt-dev libjemalloc-dev
   libpcap-dev libpcre2-dev libsodium-dev libspdlog-dev libtomlplusplus-dev
   libarchive-dev libbrotli-dev libmagic-dev libnghttp2-dev libssl-dev libzstd-dev
-  libbpf-dev libipsec-mb-dev libmnl-dev libxdp-dev
+  libbpf-dev libgcrypt20-dev libmnl-dev libxdp-dev
   libxxhash-dev nlohmann-json3-dev zlib1g-dev)
 include(CPack)

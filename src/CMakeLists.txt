@@ -39,7 +39,7 @@ chainkeeper_add_module(runtime runtime chainkeeper_state chainkeeper_packet chai
 
 chainkeeper_add_module(testing testing chainkeeper_runtime)
 
-chainkeeper_add_module(net net chainkeeper_base PkgConfig::sodium OpenSSL::SSL IPSec_MB)
+chainkeeper_add_module(net net chainkeeper_base PkgConfig::sodium OpenSSL::SSL PkgConfig::gcrypt)
 
 chainkeeper_add_module(disk disk chainkeeper_net chainkeeper_state)
 

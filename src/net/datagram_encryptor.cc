@@ -24,9 +24,7 @@ DatagramEncryptor::Session::Session(const ClusterKey& key, const SessionParamete
                  Encryptor(parameters.derive_secret(key, DatagramChannel::kNotice))} {}
 
 DatagramEncryptor::DatagramEncryptor(const ClusterKey& key, const SocketAddress& address)
-    : key_(key), address_(address) {
-  initialize_traffic_ciphers();
-}
+    : key_(key), address_(address) {}
 
 bool DatagramEncryptor::set_key(const ClusterKey& key) {
   if (key == key_) return false;

@@ -1,110 +1,128 @@
 #include "net/traffic_cipher.h"
 
-#include <intel-ipsec-mb.h>
+#include <gcrypt.h>
 #include <sodium.h>
 
 #include <algorithm>
 
 #include "base/byte_reader.h"
 #include "base/invariant.h"
-#include "chainkeeper/config.h"
 
 namespace chainkeeper {
 namespace {
 
 constexpr std::size_t kAesKeyBytes = 16;
+constexpr std::size_t kAesBlockBytes = 16;
+// A shorter part of a message is copied, and encrypted together with its neighbors.
+constexpr std::size_t kMinUncopiedPartBytes = 1024;
 
-static_assert(sizeof(gcm_key_data) <= sizeof(EpochKey::schedule));
-
-IMB_MGR* create_cipher_manager() {
-  IMB_MGR* manager = alloc_mb_mgr(0);
-  CHECK_INVARIANT(manager != nullptr, "alloc_mb_mgr failed");
-  IMB_ARCH architecture = IMB_ARCH_NONE;
-  init_mb_mgr_auto(manager, &architecture);
-  if (architecture != IMB_ARCH_NONE) return manager;
-  free_mb_mgr(manager);
-  throw InputError("the cluster key needs a CPU with AES-NI and PCLMULQDQ, which this one lacks");
+void check_cipher_call(gcry_error_t error) {
+  CHECK_INVARIANT(error == 0, "libgcrypt failed: {}", gcry_strerror(error));
 }
 
-// The direct functions only read the manager, so all threads share it.
-const IMB_MGR* get_cipher_manager() {
-  static const IMB_MGR* const manager = create_cipher_manager();
-  return manager;
+gcry_cipher_hd_t open_cipher() {
+  gcry_cipher_hd_t cipher = nullptr;
+  check_cipher_call(gcry_cipher_open(&cipher, GCRY_CIPHER_AES128, GCRY_CIPHER_MODE_OCB, 0));
+  return cipher;
 }
 
-const gcm_key_data* get_schedule(const EpochKey& key) {
-  return reinterpret_cast<const gcm_key_data*>(key.schedule.data());
+// The first key runs a self-test, which must precede other threads and signal handlers.
+bool initialize_libgcrypt() {
+  CHECK_INVARIANT(gcry_check_version(GCRYPT_VERSION) != nullptr, "libgcrypt is older than {}",
+                  GCRYPT_VERSION);
+  gcry_control(GCRYCTL_DISABLE_SECMEM, 0);
+  gcry_control(GCRYCTL_INITIALIZATION_FINISHED, 0);
+  gcry_cipher_hd_t cipher = open_cipher();
+  constexpr std::array<std::uint8_t, kAesKeyBytes> kKey{};
+  check_cipher_call(gcry_cipher_setkey(cipher, kKey.data(), kKey.size()));
+  gcry_cipher_close(cipher);
+  return true;
 }
 
-bool decrypt_with_key(const EpochKey& key, std::uint64_t counter, ByteView associated_data,
-                      MutableByteView bytes, const AuthenticationTag& tag) {
-  gcm_context_data context;
-  AuthenticationTag expected_tag{};
-  IMB_AES128_GCM_DEC(get_cipher_manager(), get_schedule(key), &context, bytes.data(), bytes.data(),
-                     bytes.size(), key.make_nonce(counter).data(), associated_data.data(),
-                     associated_data.size(), expected_tag.data(), expected_tag.size());
-  return crypto_verify_16(tag.data(), expected_tag.data()) == 0;
+// Encrypts the rest of a message in place.
+AuthenticationTag finish_encryption(gcry_cipher_hd_t cipher, MutableByteView bytes) {
+  AuthenticationTag tag{};
+  check_cipher_call(gcry_cipher_final(cipher));
+  check_cipher_call(gcry_cipher_encrypt(cipher, bytes.data(), bytes.size(), nullptr, 0));
+  check_cipher_call(gcry_cipher_gettag(cipher, tag.data(), tag.size()));
+  return tag;
 }
 
 }  // namespace
 
-void initialize_traffic_ciphers() { get_cipher_manager(); }
-
-EpochKey::EpochKey(const TrafficSecret& secret, std::uint64_t counter)
-    : epoch(counter >> kKeyCounterBitCount) {
-  std::array<std::uint8_t, kAesKeyBytes + sizeof(nonce_mask)> material{};
-  crypto_generichash(material.data(), material.size(), get_bytes(epoch).data(), sizeof(epoch),
-                     secret.data(), secret.size());
-  IMB_AES128_GCM_PRE(get_cipher_manager(), material.data(),
-                     reinterpret_cast<gcm_key_data*>(schedule.data()));
-  std::copy(material.begin() + kAesKeyBytes, material.end(), nonce_mask.begin());
+EpochKey::EpochKey() : cipher_(nullptr, gcry_cipher_close) {
+  [[maybe_unused]] static const bool is_initialized = initialize_libgcrypt();
+  cipher_.reset(open_cipher());
 }
 
-std::array<std::uint8_t, 12> EpochKey::make_nonce(std::uint64_t counter) const {
-  std::array<std::uint8_t, 12> nonce = nonce_mask;
+gcry_cipher_handle* EpochKey::start_message(const TrafficSecret& secret, std::uint64_t counter,
+                                            ByteView associated_data) {
+  if (!covers_counter(counter)) {
+    epoch_ = counter >> kKeyCounterBitCount;
+    std::array<std::uint8_t, kAesKeyBytes + sizeof(nonce_mask_)> material{};
+    crypto_generichash(material.data(), material.size(), get_bytes(*epoch_).data(), sizeof(*epoch_),
+                       secret.data(), secret.size());
+    check_cipher_call(gcry_cipher_setkey(cipher_.get(), material.data(), kAesKeyBytes));
+    std::copy(material.begin() + kAesKeyBytes, material.end(), nonce_mask_.begin());
+  }
+  std::array<std::uint8_t, 12> nonce = nonce_mask_;
   store_unaligned(nonce.data(), load_unaligned<std::uint64_t>(nonce.data()) ^ counter);
-  return nonce;
+  check_cipher_call(gcry_cipher_setiv(cipher_.get(), nonce.data(), nonce.size()));
+  if (!associated_data.empty()) {
+    check_cipher_call(
+        gcry_cipher_authenticate(cipher_.get(), associated_data.data(), associated_data.size()));
+  }
+  return cipher_.get();
 }
 
-std::array<std::uint8_t, 12> Encryptor::take_nonce(std::size_t byte_count) {
+gcry_cipher_handle* Encryptor::start_message(ByteView associated_data, std::size_t byte_count) {
   const std::uint64_t counter = counter_;
   counter_ += get_counter_increment(byte_count);
   CHECK_INVARIANT(counter_ > counter, "the counter {} of an encryptor has wrapped", counter);
-  if (!key_ || !key_->covers_counter(counter)) key_.emplace(secret_, counter);
-  return key_->make_nonce(counter);
+  return key_.start_message(secret_, counter, associated_data);
 }
 
 AuthenticationTag Encryptor::encrypt_in_place(ByteView associated_data, MutableByteView bytes) {
-  const auto nonce = take_nonce(bytes.size());
-  gcm_context_data context;
-  AuthenticationTag tag{};
-  IMB_AES128_GCM_ENC(get_cipher_manager(), get_schedule(*key_), &context, bytes.data(),
-                     bytes.data(), bytes.size(), nonce.data(), associated_data.data(),
-                     associated_data.size(), tag.data(), tag.size());
-  return tag;
+  return finish_encryption(start_message(associated_data, bytes.size()), bytes);
 }
 
+// Only the last call of the library may have a partial block.
 void Encryptor::encrypt_message(const MessageBuffer& message, std::uint8_t* output) {
-  const auto nonce = take_nonce(message.size());
-  const IMB_MGR* manager = get_cipher_manager();
-  const gcm_key_data* schedule = get_schedule(*key_);
-  gcm_context_data context;
-  IMB_AES128_GCM_INIT(manager, schedule, &context, nonce.data(), nullptr, 0);
+  gcry_cipher_hd_t cipher = start_message({}, message.size());
+  std::size_t copied_byte_count = 0;  // The plaintext at `output`.
+  const auto copy_bytes = [&](ByteView bytes) {
+    std::copy_n(bytes.data(), bytes.size(), output + copied_byte_count);
+    copied_byte_count += bytes.size();
+  };
+  const auto encrypt_blocks = [&](const std::uint8_t* input, std::size_t byte_count) {
+    check_cipher_call(gcry_cipher_encrypt(cipher, output, byte_count, input, byte_count));
+    output += byte_count;
+  };
   message.visit_parts([&](ByteView part) {
-    IMB_AES128_GCM_ENC_UPDATE(manager, schedule, &context, output, part.data(), part.size());
-    output += part.size();
+    if (part.size() < kMinUncopiedPartBytes) return copy_bytes(part);
+    const ByteView rest = part.subspan(-copied_byte_count % kAesBlockBytes);
+    copy_bytes(part.first(part.size() - rest.size()));
+    encrypt_blocks(output, std::exchange(copied_byte_count, 0));
+    encrypt_blocks(rest.data(), rest.size() - rest.size() % kAesBlockBytes);
+    copy_bytes(rest.last(rest.size() % kAesBlockBytes));
   });
-  IMB_AES128_GCM_ENC_FINALIZE(manager, schedule, &context, output, sizeof(AuthenticationTag));
+  store_unaligned(output + copied_byte_count,
+                  finish_encryption(cipher, {output, copied_byte_count}));
 }
 
+// Only an authentic input replaces the key.
 bool Decryptor::decrypt_in_place(std::uint64_t counter, ByteView associated_data,
                                  MutableByteView bytes, const AuthenticationTag& tag) {
-  if (key_.covers_counter(counter)) {
-    return decrypt_with_key(key_, counter, associated_data, bytes, tag);
-  }
-  const EpochKey key(secret_, counter);
-  if (!decrypt_with_key(key, counter, associated_data, bytes, tag)) return false;
-  key_ = key;
+  const auto decrypt_with_key = [&](EpochKey& key) {
+    gcry_cipher_hd_t cipher = key.start_message(secret_, counter, associated_data);
+    check_cipher_call(gcry_cipher_final(cipher));
+    check_cipher_call(gcry_cipher_decrypt(cipher, bytes.data(), bytes.size(), nullptr, 0));
+    return gcry_cipher_checktag(cipher, tag.data(), tag.size()) == 0;
+  };
+  if (key_.covers_counter(counter)) return decrypt_with_key(key_);
+  EpochKey key;
+  if (!decrypt_with_key(key)) return false;
+  key_ = std::move(key);
   return true;
 }
 

@@ -1,12 +1,16 @@
-// AES-128-GCM for one direction of a link. docs/wire-format.md specifies the construction.
+// AES-128-OCB (RFC 7253) for one direction of a link. docs/wire-format.md specifies the
+// construction.
 #pragma once
 
 #include <array>
 #include <cstdint>
+#include <memory>
 #include <optional>
 
 #include "net/cluster_key.h"
 #include "net/message_buffer.h"
+
+struct gcry_cipher_handle;
 
 namespace chainkeeper {
 
@@ -15,26 +19,27 @@ inline std::uint64_t get_counter_increment(std::size_t byte_count) {
   return 1 + (byte_count >> 16U);
 }
 
-// The counter's bits above these select the key. A key thus encrypts about 2^34 blocks, which is
-// below the limit of RFC 8446 section 5.5.
+// The counter's bits above these select the key. A key thus encrypts about 2^34 blocks, far below
+// the 2^48 of RFC 7253 section 5.
 inline constexpr unsigned kKeyCounterBitCount = 22;
 
-// Selects the CPU's fastest implementation. Call it before a signal handler may encrypt. Throws
-// InputError if the CPU lacks AES-NI.
-void initialize_traffic_ciphers();
-
 // The expanded key of one epoch, which is a range of counters.
-struct EpochKey {
-  EpochKey(const TrafficSecret& secret, std::uint64_t counter);
+class EpochKey {
+ public:
+  EpochKey();
 
   bool covers_counter(std::uint64_t counter) const {
-    return counter >> kKeyCounterBitCount == epoch;
+    return counter >> kKeyCounterBitCount == epoch_;
   }
-  std::array<std::uint8_t, 12> make_nonce(std::uint64_t counter) const;
 
-  alignas(64) std::array<std::uint8_t, 1024> schedule;
-  std::array<std::uint8_t, 12> nonce_mask;
-  std::uint64_t epoch;
+  // Returns the cipher, with the key and the nonce of `counter`. It neither allocates nor locks.
+  gcry_cipher_handle* start_message(const TrafficSecret& secret, std::uint64_t counter,
+                                    ByteView associated_data);
+
+ private:
+  std::unique_ptr<gcry_cipher_handle, void (*)(gcry_cipher_handle*)> cipher_;
+  std::array<std::uint8_t, 12> nonce_mask_{};
+  std::optional<std::uint64_t> epoch_;
 };
 
 // Invariant: a secret is given to at most one Encryptor, which cannot be copied and whose counter
@@ -56,16 +61,16 @@ class Encryptor {
   void encrypt_message(const MessageBuffer& message, std::uint8_t* output);
 
  private:
-  std::array<std::uint8_t, 12> take_nonce(std::size_t byte_count);
+  gcry_cipher_handle* start_message(ByteView associated_data, std::size_t byte_count);
 
   TrafficSecret secret_;
   std::uint64_t counter_;
-  std::optional<EpochKey> key_;
+  EpochKey key_;
 };
 
 class Decryptor {
  public:
-  explicit Decryptor(const TrafficSecret& secret) : secret_(secret), key_(secret, 0) {}
+  explicit Decryptor(const TrafficSecret& secret) : secret_(secret) {}
 
   // Returns false if the input is not authentic. `bytes` must then be discarded.
   [[nodiscard]] bool decrypt_in_place(std::uint64_t counter, ByteView associated_data,

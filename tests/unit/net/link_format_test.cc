@@ -41,11 +41,11 @@ Bytes encrypt_with_reference(ByteView secret, std::uint64_t counter, ByteView as
                                                                            EVP_CIPHER_CTX_free);
   Bytes output(plaintext.size() + 16);
   int size = 0;
-  EVP_EncryptInit_ex(context.get(), EVP_aes_128_gcm(), nullptr, material.data(), &material[16]);
+  EVP_EncryptInit_ex(context.get(), EVP_aes_128_ocb(), nullptr, material.data(), &material[16]);
   EVP_EncryptUpdate(context.get(), nullptr, &size, associated_data.data(), associated_data.size());
   EVP_EncryptUpdate(context.get(), output.data(), &size, plaintext.data(), plaintext.size());
-  EVP_EncryptFinal_ex(context.get(), output.data(), &size);
-  EVP_CIPHER_CTX_ctrl(context.get(), EVP_CTRL_GCM_GET_TAG, 16, &output[plaintext.size()]);
+  EVP_EncryptFinal_ex(context.get(), output.data() + size, &size);
+  EVP_CIPHER_CTX_ctrl(context.get(), EVP_CTRL_AEAD_GET_TAG, 16, &output[plaintext.size()]);
   return output;
 }
 
