@@ -49,6 +49,8 @@ inline std::uint64_t load_change_header(const std::uint8_t* header, std::size_t 
 }
 
 struct RowChange {
+  static constexpr int kMinRunCopyWordCount = 12;
+
   std::uint32_t slot = 0;
   std::uint32_t word_mask = 0;
   const std::uint8_t* words = nullptr;
@@ -56,7 +58,16 @@ struct RowChange {
   void apply_to(std::uint8_t* row, std::size_t row_byte_count) const {
     if (word_mask == 0) std::memset(row, 0, row_byte_count);
     const std::uint8_t* word = words;
-    for (std::uint32_t mask = word_mask; mask != 0; mask &= mask - 1) {
+    std::uint32_t mask = word_mask;
+    // A row of stream bytes changes in long runs of words.
+    while (std::popcount(mask) >= kMinRunCopyWordCount) {
+      const int first_index = std::countr_zero(mask);
+      const std::size_t byte_count = std::countr_one(mask >> first_index) * detail::kWordBytes;
+      std::memcpy(row + first_index * detail::kWordBytes, word, byte_count);
+      word += byte_count;
+      mask &= mask + (1U << first_index);
+    }
+    for (; mask != 0; mask &= mask - 1) {
       std::memcpy(row + std::countr_zero(mask) * detail::kWordBytes, word, detail::kWordBytes);
       word += detail::kWordBytes;
     }
