@@ -62,6 +62,7 @@ class SourceTracker {
     if constexpr (requires { operation.target; })
       evidence_.prefetch_target(operation.source, operation.target);
     if constexpr (requires { operation.attempt; }) refused_attempts_.prefetch(operation.attempt);
+    if constexpr (std::is_same_v<Operation, RecordAnswer>) prefetch_answer_rows(operation.source);
   }
 
  private:
