@@ -1,4 +1,4 @@
-# Encrypting the links with AES-GCM
+# Encrypting the links
 
 ## Problem
 
@@ -76,3 +76,24 @@ So the transport's remaining cost was not halved. It follows the number of messa
 carry the acknowledgement, and there were 0.5 to 0.85 pure ACKs per message, against 0.1 on the links to instances.
 Sending ACKs took 3% of all CPU time at 50,000 packets/s. The node with the higher ID now moves to its peer's connection. Between two leaders that left 0.2 pure ACKs per
 message. The gain in CPU time is below this machine's noise.
+
+## From GCM to OCB
+
+The figures above are from CPUs with AVX-512. On Zen 3, which has VAES for 256 bits only, libipsec-mb 1.3 uses its 128-bit code, and the cipher was the
+largest item of `mobile`: 830 of 5,900 ns per packet. GHASH is two thirds of that. OCB needs no multiplication, and libgcrypt 1.10 has it with 256-bit VAES.
+The keys, nonces, tags and limits are unchanged; `net_test` compares every size with OpenSSL's OCB.
+
+| Cached buffers, best of 40, ns | Zen 3: GCM | OCB | Busy Xeon with AVX-512: GCM | OCB |
+| --- | --- | --- | --- | --- |
+| A datagram of 1,431 B, with its type as associated data | 369 | 231 | 156 | 349 |
+| A message of 8 kB | 1,904 | 569 | 783 | 945 |
+| A message of 100 kB | 23,554 | 6,779 | 7,310 | 10,258 |
+
+So this is a trade. By those rates a packet of `mobile` saves about 500 ns on Zen 3, and loses about 130 on the Xeon. I chose the better worst case, and one
+implementation: to negotiate the cipher per link would need two libraries, and the two ends may prefer different ones.
+In the cluster on Zen 3, encrypted `operator` at 3 Mpps went from 2,741 to 2,093 ns per packet in the store nodes, and from 1,112 to 936 in the generator. Its p99 fell from 5.5 to 3.4 ms (one run each).
+
+| Not built | Why |
+| --- | --- |
+| AEGIS | Debian 12's libsodium lacks it |
+| Encrypting a batch once for its follower and its instance | It saves one of six passes, about 25 ns with OCB, and needs a second kind of key |
