@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "config/partition_count.h"
 #include "launcher/restart_lock.h"
 #include "launcher/supervisor.h"
 
@@ -69,13 +70,14 @@ bool is_reload_complete(const ClusterStatus& status, ConfigVersion version) {
          status.layout->functions == status.config.chain.functions;
 }
 
-bool reload_chain(const OperatorOptions& operator_options, const LoadedChain& chain,
+bool reload_chain(const OperatorOptions& operator_options, LoadedChain& chain,
                   const FunctionRegistry& registry, const ReloadOptions& options) {
   OperatorSession session(operator_options);
   const ConfigVersion current_version = session.status.config.version;
   check_expected_version(current_version, options);
   const ConfigBundle current_bundle = fetch_config_bundle(session.etcd, current_version);
   const ChainConfig current = parse_chain_config(current_bundle, registry);
+  set_omitted_partition_count(chain, current.cluster.partition_count, registry);
   try {
     check_reload(current, chain.config);
     if (!options.accepts_item_loss) check_item_counts(current_bundle, chain, registry);

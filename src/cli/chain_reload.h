@@ -27,7 +27,8 @@ struct ReloadOptions {
 
 // Returns whether the configuration has changed, once every partition uses `chain`. Throws
 // InputError if that is refused, and std::runtime_error at the timeout.
-bool reload_chain(const OperatorOptions& operator_options, const LoadedChain& chain,
+// If `chain` omits cluster.partitions, it gets the running count, and so another version.
+bool reload_chain(const OperatorOptions& operator_options, LoadedChain& chain,
                   const FunctionRegistry& registry, const ReloadOptions& options);
 
 bool is_reload_abandoned(const ClusterStatus& status, ConfigVersion version);

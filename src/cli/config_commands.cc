@@ -7,12 +7,15 @@
 #include "cli/operator_options.h"
 #include "cli/output.h"
 #include "cli/status_problems.h"
+#include "config/partition_count.h"
 #include "control/state_restorer.h"
 
 namespace chainkeeper {
 namespace {
 
 constexpr Duration kNodeStartTime = 5s;
+// The partition count is taken from the store nodes once none has joined for this long.
+constexpr Duration kNodeSettlingTime = 500ms;
 
 struct ConfigOptions : OperatorOptions {
   std::filesystem::path config_path;
@@ -70,10 +73,26 @@ void check_restored_state_kept(const ClusterStatus& status) {
   }
 }
 
-// Only a restore changes the partition count, so `init` cannot take it from the nodes that happen
-// to have started.
+std::size_t count_store_nodes(const ClusterStatus& status) {
+  return std::ranges::count(status.nodes, NodeRole::kStore, &NodeStatus::role);
+}
+
+// A script may start the nodes and `init` together.
+ClusterStatus wait_for_store_nodes(ControllerClient& client, const ConfigOptions& options,
+                                   std::size_t min_count, Duration settling_time) {
+  MonotonicTime change_time = get_monotonic_time();
+  const MonotonicTime deadline = change_time + std::min(options.get_timeout() / 2, kNodeStartTime);
+  std::size_t count = 0;
+  const auto has_stores = [&](const ClusterStatus& status) {
+    const MonotonicTime now = get_monotonic_time();
+    if (std::exchange(count, count_store_nodes(status)) != count) change_time = now;
+    return (count >= min_count && now >= change_time + settling_time) || now >= deadline;
+  };
+  return client.wait_for_status(has_stores, "the store nodes reported to the controller");
+}
+
 std::vector<std::string> list_partition_count_warnings(const ClusterStatus& status) {
-  std::size_t node_count = std::ranges::count(status.nodes, NodeRole::kStore, &NodeStatus::role);
+  std::size_t node_count = count_store_nodes(status);
   for (const SegmentStatus& segment : status.segments) {
     node_count = std::max(node_count, segment.placement.instances.size());
   }
@@ -88,25 +107,29 @@ int run_init(const ConfigOptions& options, const FunctionRegistry& registry) {
   if (options.accepts_outdated_state && options.state_directory.empty()) {
     throw InputError("--accept-outdated-state needs --state-dir");
   }
-  const LoadedChain chain = load_chain_and_warn(options.config_path, registry);
+  LoadedChain chain = load_chain_and_warn(options.config_path, registry);
   std::optional<StateRestorer> restorer;
   if (!options.state_directory.empty()) {
-    restorer.emplace(StateDirectory(options.state_directory), chain, registry);
+    const StateDirectory directory(options.state_directory);
+    if (omits_partition_count(chain.bundle))
+      set_omitted_partition_count(chain, directory.read_manifest().layout.partition_count,
+                                  registry);
+    restorer.emplace(directory, chain, registry);
+  }
+  const bool chooses_count = !restorer && omits_partition_count(chain.bundle);
+  ControllerClient client(get_etcd_endpoints(options.cluster), options.get_timeout());
+  const ClusterStatus before = wait_for_store_nodes(
+      client, options, chain.config.cluster.replica_count, chooses_count ? kNodeSettlingTime : 0s);
+  if (chooses_count) {
+    const std::uint32_t count =
+        fit_partition_count(chain.config, kMinPartitionsPerNode * count_store_nodes(before));
+    set_omitted_partition_count(chain, before.layout ? before.layout->partition_count : count,
+                                registry);
   }
   InitRequest request =
       make_init_request(chain, options.uses_capture_time ? ClockMode::kCapture : ClockMode::kLive,
                         generate_random_id(), generate_random_id());
   request.uses_all_instances = options.uses_all_instances;
-  ControllerClient client(get_etcd_endpoints(options.cluster), options.get_timeout());
-  // A script may start the nodes and `init` together.
-  const MonotonicTime deadline =
-      get_monotonic_time() + std::min(options.get_timeout() / 2, kNodeStartTime);
-  const auto has_stores = [&](const ClusterStatus& status) {
-    const std::size_t count = std::ranges::count(status.nodes, NodeRole::kStore, &NodeStatus::role);
-    return count >= request.replica_count || get_monotonic_time() >= deadline;
-  };
-  const ClusterStatus before =
-      client.wait_for_status(has_stores, "the store nodes reported to the controller");
   if (restorer) {
     if (is_repeated_restore(before, *restorer, chain)) {
       check_restored_state_kept(before);
@@ -140,7 +163,7 @@ int run_init(const ConfigOptions& options, const FunctionRegistry& registry) {
 }
 
 int run_reload(const ConfigOptions& options, const FunctionRegistry& registry) {
-  const LoadedChain chain = load_chain_and_warn(options.config_path, registry);
+  LoadedChain chain = load_chain_and_warn(options.config_path, registry);
   const bool has_changed = reload_chain(options, chain, registry, {options.accepts_item_loss});
   const std::string version = format_version(chain.version);
   return print_result(options, {{"version", version}, {"changed", has_changed}},

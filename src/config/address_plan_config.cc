@@ -20,10 +20,6 @@ std::optional<Prefix> find_overlap(const Prefix& prefix, const std::vector<Prefi
   return found != others.end() ? std::optional(*found) : std::nullopt;
 }
 
-std::uint64_t count_ipv4_addresses(const Prefix& prefix) {
-  return std::uint64_t{1} << (128U - prefix.length);
-}
-
 std::vector<Prefix> read_required_prefixes(ConfigReader& reader, std::string_view key) {
   std::vector<Prefix> prefixes = reader.get_prefixes(key);
   if (prefixes.empty()) reader.reject(key, "is required, with at least one prefix");
@@ -138,6 +134,10 @@ void check_range_changes(const AddressPlan& plan, const AddressPlan& other) {
 }
 
 }  // namespace
+
+std::uint64_t count_ipv4_addresses(const Prefix& prefix) {
+  return std::uint64_t{1} << (128U - prefix.length);
+}
 
 void read_network(ConfigReader& network, AddressPlan& plan) {
   plan.subscriber_prefixes = read_required_prefixes(network, "subscriber_prefixes");

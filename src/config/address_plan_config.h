@@ -9,7 +9,9 @@
 
 namespace chainkeeper {
 
-// All functions throw InputError.
+std::uint64_t count_ipv4_addresses(const Prefix& prefix);
+
+// The other functions throw InputError.
 
 // Reads the [network] table. `plan.partition_count` must be set.
 void read_network(ConfigReader& network, AddressPlan& plan);

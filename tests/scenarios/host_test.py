@@ -55,6 +55,25 @@ class HostTest(DeploymentTest):
         wait_until(lambda: not any(Path(f"/proc/{pid}").exists() for pid in children),
                    "the nodes ended with their host command")
 
+    def test_init_gives_each_node_two_partitions_unless_the_file_has_a_count(self) -> None:
+        self.start_etcd(self.reserve_etcd_urls())
+        self.start_node("controller:0")
+        for index, name in enumerate("abc"):
+            self.start_command(name, "host", "--name", name, "--listen", f"127.0.1.{index + 1}:0",
+                               "--stores=3", "--instances=1")
+        self.wait_for_status(lambda status: len(status["nodes"]) == 12, "all nodes registered")
+        config_path = self.directory / "chain.toml"
+        config = CONFIG.replace("cluster.partitions = 6", "")
+        config_path.write_text(config)
+        self.assertIn("with 18 partitions",
+                      self.run_command("init", "--config", config_path, "--all-instances"))
+        self.assertIn("already uses", self.run_command("reload", "--config", config_path))
+        config_path.write_text(config + "[cluster]\nreplicas = 3\n")
+        self.assertIn("now uses", self.run_command("reload", "--config", config_path))
+        self.assertEqual(len(self.get_status()["partitions"]), 18)
+        config_path.write_text(config + "[cluster]\npartitions = 16\n")
+        self.run_command("reload", "--config", config_path, expected_status=2)
+
     def test_host_starts_nodes_that_print_json(self) -> None:
         self.start_etcd(self.reserve_etcd_urls())
         self.start_node("controller:0")

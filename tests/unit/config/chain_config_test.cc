@@ -9,6 +9,7 @@
 #include <gmock/gmock.h>
 
 #include "base/monotonic_time.h"
+#include "config/partition_count.h"
 
 namespace chainkeeper {
 namespace {
@@ -305,6 +306,28 @@ TEST_F(ChainConfigTest, AllowsReloadToAddAndRemoveFunctionsButNotToChangeThem) {
               ThrowsMessage<InputError>(HasSubstr("a precedes b")));
   EXPECT_THAT([&] { check_change("{type = 'filter', name = 'b', shards = 2}"); },
               ThrowsMessage<InputError>(HasSubstr("the shard count of function b cannot change")));
+}
+
+TEST_F(ChainConfigTest, OmittedPartitionCountJoinsEachFormOfTheClusterTable) {
+  for (const std::string cluster :
+       {"", "# [cluster]\n", "cluster.replicas = 3\n", "cluster = {}\n",
+        "\ncluster = { replicas = 3 }\n", " [ \"cluster\" ] # {\r\nreplicas = 3\r\n"}) {
+    LoadedChain chain = load_text(cluster + kFilter);
+    set_omitted_partition_count(chain, 84, registry_);
+    EXPECT_EQ(load_text(chain.bundle.text).config.plan.partition_count, 84) << cluster;
+  }
+  LoadedChain chain = load_text(kFilter + "[cluster]");
+  set_omitted_partition_count(chain, 84, registry_);
+  set_omitted_partition_count(chain, 20, registry_);
+  EXPECT_EQ(chain.config.cluster.partition_count, 84);
+}
+
+TEST_F(ChainConfigTest, ChosenPartitionCountGivesEachPartitionAPublicAddress) {
+  const ChainConfig config = load_text(make_pool_config("\"198.51.100.0/26\"")).config;
+  EXPECT_EQ(fit_partition_count(config, 6), 16);
+  EXPECT_EQ(fit_partition_count(config, 40), 40);
+  EXPECT_EQ(fit_partition_count(config, 84), 64);
+  EXPECT_EQ(fit_partition_count(load_text(kFilter).config, 10'000), kMaxPartitionCount);
 }
 
 }  // namespace
