@@ -243,6 +243,7 @@ class EdgeClient {
     std::uint64_t reload_end_sequence = 0;
     std::optional<MonotonicTime> feedback_deadline;
     MonotonicTime progress_time;
+    MonotonicTime wait_check_time;  // Rounded down, so that all streams share their deadlines.
     MonotonicTime probe_time;
     MonotonicTime contact_time;  // When the leader last confirmed `generation`.
     Duration latency{};          // Smoothed, from the closing of a frame to its last outcome.

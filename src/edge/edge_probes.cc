@@ -9,18 +9,26 @@ namespace chainkeeper {
 namespace {
 
 constexpr Duration kProbeInterval = 8ms;
+constexpr Duration kLongWaitCheckInterval = 32ms;
 
 }  // namespace
 
 // For a stream with closed frames that lack outcomes. Returns the next deadline.
 MonotonicTime EdgeClient::probe_waiting_stream(Stream& stream) {
   stream.progress_time = std::max(stream.progress_time, *stream.frames.front().time);
+  const Duration wait = now_ - stream.progress_time;
   const Duration interval = std::max(kProbeInterval, 2 * stream.latency);
-  if (!stream.leader || now_ - stream.progress_time >= interval) {
+  // Hundreds of waiting streams would else take the CPU time that their backlog needs.
+  const Duration check_interval = wait < 8 * kLongWaitCheckInterval ? 0s : kLongWaitCheckInterval;
+  if (now_ < stream.wait_check_time + check_interval)
+    return stream.wait_check_time + check_interval;
+  if (!stream.leader || wait >= interval) {
+    stream.wait_check_time =
+        get_next_multiple(now_, kLongWaitCheckInterval) - kLongWaitCheckInterval;
     const GroupId group = GroupId::for_partition(stream.partition);
-    locator_.refresh(group, now_);
     locator_.record_wait(group, Channel::kDatagrams, stream.progress_time, now_);
-    request_probe(stream, interval);
+    locator_.refresh(group, now_);
+    request_probe(stream, get_probe_interval(interval, wait));
   }
   return now_ + kProbeInterval / 4;
 }

@@ -139,8 +139,8 @@ void EventReader::assign_partitions(Duration interval, MonotonicTime now) {
     log.is_active &= log.silence < kLeaderTimeout;
     const GroupId group = GroupId::for_partition(partition);
     const NodeId leader = locator_.get_location(group).leader;
-    if (log.awaits_reply || leader.is_empty()) locator_.refresh(group, now);
     if (log.awaits_reply) locator_.record_wait(group, Channel::kStream, now - log.silence, now);
+    if (log.awaits_reply || leader.is_empty()) locator_.refresh(group, now);
     if (leader.is_empty()) continue;
     peers_[leader].partitions.push_back(partition);
     log.awaits_reply = true;

@@ -203,8 +203,8 @@ OpenBatch* FunctionPipeline::find_waiting_batch() const {
 
 void FunctionPipeline::record_wait(std::uint16_t shard) {
   const GroupId group = GroupId::for_shard(function_.id, shard);
-  context_.locator->refresh(group, context_.now);
   context_.locator->record_wait(group, Channel::kStream, progress_time_, context_.now);
+  context_.locator->refresh(group, context_.now);
 }
 
 void FunctionPipeline::add_requests(OpenBatch& batch, Phase phase) {

@@ -8,6 +8,7 @@ namespace {
 
 // A leader probes even an idle instance far more often than this.
 constexpr Duration kAbandonTimeout = 20s;
+constexpr Duration kShardReplyLifetime = 2s;
 
 }  // namespace
 
@@ -184,6 +185,8 @@ void PartitionCache::send_position(bool has_gap) {
     position.has_gap = has_gap;
     position.comparison = pipeline_->get_comparison();
     position.is_cut_from_shard = context_.shard_links->is_cut_off(context_.now);
+    position.gets_shard_replies =
+        context_.now - context_.shard_requests.get_reply_time() < kShardReplyLifetime;
   }
   context_.transport.send_message(leader_, position);
 }

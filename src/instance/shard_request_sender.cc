@@ -36,6 +36,7 @@ void ShardRequestSender::send_request(const NodeId& leader_id, const ShardReques
 }
 
 void ShardRequestSender::handle_reply(const NodeId& from, MonotonicTime now) {
+  reply_time_ = now;
   const auto found = leaders_.find(from);
   if (found == leaders_.end()) return;
   Leader& leader = found->second;

@@ -23,6 +23,7 @@ class ShardRequestSender {
   void send_request(const NodeId& leader, const ShardRequest& request, MonotonicTime now);
 
   void handle_reply(const NodeId& from, MonotonicTime now);
+  MonotonicTime get_reply_time() const { return reply_time_; }  // Of any leader.
   // Returns the time since the last reply of each leader.
   std::map<NodeId, Duration> list_silences(MonotonicTime now) const;
 
@@ -44,6 +45,7 @@ class ShardRequestSender {
   Transport& transport_;
   std::uint32_t client_count_ = 1;
   std::map<NodeId, Leader> leaders_;
+  MonotonicTime reply_time_;
 };
 
 }  // namespace chainkeeper

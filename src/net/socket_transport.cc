@@ -1,6 +1,7 @@
 #include "net/socket_transport.h"
 
 #include <linux/sockios.h>
+#include <poll.h>
 #include <sched.h>
 #include <sys/ioctl.h>
 #include <sys/prctl.h>
@@ -107,6 +108,13 @@ StreamStatus SocketTransport::get_stream_status(const NodeId& peer) const {
   for (const auto& [descriptor, link] : links_) {
     if (link->peer == peer && !link->is_closed) add_socket_status(descriptor, status);
   }
+  if (status.received_byte_count > 0) return status;
+  // Its connection may be one that this node has had no time to accept or to identify.
+  StreamStatus unidentified;
+  for (const Link* link : list_unidentified_links())
+    add_socket_status(link->connection.get_descriptor(), unidentified);
+  pollfd listener{.fd = sockets_.listener.get(), .events = POLLIN};
+  status.has_unread_input = unidentified.has_unread_input || ::poll(&listener, 1, 0) > 0;
   return status;
 }
 

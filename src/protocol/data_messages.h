@@ -69,6 +69,7 @@ struct InstancePosition {
   BatchIndex processed_batch = 0;  // The process phase is done up to here.
   bool has_gap = false;            // A message of this attempt is missing.
   bool is_cut_from_shard = false;
+  bool gets_shard_replies = false;  // Recently, for any partition.
   BuildId build{};
   OperationComparison comparison;  // Only with LeaderHeader::is_comparing.
 };

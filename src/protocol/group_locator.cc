@@ -66,6 +66,11 @@ void GroupLocator::add_routes(const std::vector<GroupRoute>& routes) {
 void GroupLocator::refresh(const GroupId& group_id, MonotonicTime now) {
   Group& group = groups_[group_id];
   if (now < group.next_query_time || group.queued_query_count > 0) return;
+  if (now < group.stall_end &&
+      now - group.query_time < get_probe_interval(0s, now - group.stall_start)) {
+    return;
+  }
+  group.query_time = now;
   if (now - group.next_query_time > kMaxQueryInterval) group.first_query_time = now;
   group.confirmed_interval -=
       std::min(group.confirmed_interval, (now - group.next_query_time) / kConfirmationDivisor);

@@ -110,6 +110,7 @@ class GroupLocator {
     GroupLocation location;
     std::vector<NodeId> hinted_members;
     MonotonicTime first_query_time;  // Of the current series.
+    MonotonicTime query_time;
     MonotonicTime next_query_time;
     Duration confirmed_interval{};  // Grows while the answers confirm the known leader.
     bool is_confirmed = false;      // Since the last query.

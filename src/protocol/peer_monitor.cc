@@ -27,6 +27,7 @@ constexpr int kMaxTimeoutFactor = 16;
 constexpr int kStreamTimeoutFactor = 8;
 // Datagrams are blocked if this many heartbeats in a row are answered only on the stream.
 constexpr std::uint64_t kMaxLostHeartbeatCount = 5;
+constexpr std::size_t kMaxCountedPingCount = 64;
 // A gap between pongs that nearly reached the timeout predicts one that exceeds it. Every timeout
 // is therefore at least this multiple of the longest recent gap below Timeouts::failure_timeout.
 constexpr int kJitterFactor = 2;
@@ -79,6 +80,12 @@ void PeerMonitor::Peer::record_lost_heartbeats(std::uint64_t count) {
 
 bool PeerMonitor::is_usable(const PeerLink& link) {
   return link.peer == transport_.get_id() || use_peer(link).is_usable(link.channel);
+}
+
+bool PeerMonitor::is_congested(const NodeId& peer_id) {
+  const Peer& peer = use_peer({peer_id});
+  return peer.stream->is_congested() && !peer.slowdown.has_penalty &&
+         !transport_.get_slowdown().has_penalty;
 }
 
 bool PeerMonitor::is_lossless(const NodeId& peer) {
@@ -170,10 +177,12 @@ void PeerMonitor::handle_pong(const Pong& pong, MonotonicTime now) {
       now - heartbeat_time_ + later_heartbeat_count * timeouts_.heartbeat_interval;
   round_trip_time_ = smooth_delay(round_trip_time_, round_trip, /*weight=*/32);
   peer->shortest_round_trip = std::min(peer->shortest_round_trip, round_trip);
+  peer->queueing.record_answer(heartbeat, peer->shortest_round_trip, now);
   peer->slowdown = pong.slowdown;
   peer->record_lost_heartbeats(peer->count_pings(heartbeat - 1));
   set_min_ping_interval(*peer, pong.min_ping_interval);
   peer->datagram_heartbeat = heartbeat;
+  std::erase_if(peer->unanswered_heartbeats, [&](std::uint64_t sent) { return sent <= heartbeat; });
   peer->are_datagrams_blocked = false;
   record_answer(*peer, heartbeat, now);
 }
@@ -217,7 +226,8 @@ MonotonicTime PeerMonitor::poll(MonotonicTime now) {
                                             kUnusedPingsPerHeartbeat);
   for (auto& entry : peers_) {
     Peer& peer = entry.second;
-    peer.stride = std::max(peer.min_stride, is_unused(entry) ? unused_stride : 1);
+    const int load_stride = 1 + static_cast<int>(peer.queueing.get_delay(now) / get_period());
+    peer.stride = std::max({peer.min_stride, load_stride, is_unused(entry) ? unused_stride : 1});
     poll_peer(peer, local_stall);
   }
   return next_heartbeat_time_;
@@ -229,7 +239,7 @@ PeerMonitor::Peer& PeerMonitor::use_peer(const PeerLink& link) {
   if (is_new) {
     peer.id = link.peer;
     peer.timeout = timeouts_.failure_timeout;
-    peer.datagram_heartbeat = heartbeat_count_;
+    peer.pinged_heartbeat = peer.datagram_heartbeat = heartbeat_count_;
     // The first heartbeat is sent up to one interval from now.
     peer.last_answer = peer.last_pong = now_ + timeouts_.heartbeat_interval;
     peer.healthy_time = now_;
@@ -266,10 +276,14 @@ void PeerMonitor::record_answer(Peer& peer, std::uint64_t heartbeat, MonotonicTi
 }
 
 void PeerMonitor::set_min_ping_interval(Peer& peer, Duration interval) const {
-  const Duration period =
-      std::max(timeouts_.heartbeat_interval, next_heartbeat_time_ - heartbeat_time_);
-  peer.stride = peer.min_stride =
-      1 + static_cast<int>((std::clamp<Duration>(interval, 1us, kMaxPingInterval) - 1us) / period);
+  peer.min_stride =
+      1 + static_cast<int>((std::clamp<Duration>(interval, 1us, kMaxPingInterval) - 1us) /
+                           get_period());
+  peer.stride = std::max(peer.stride, peer.min_stride);
+}
+
+Duration PeerMonitor::get_period() const {
+  return std::max(timeouts_.heartbeat_interval, next_heartbeat_time_ - heartbeat_time_);
 }
 
 void PeerMonitor::record_gap(Duration gap, MonotonicTime now) {
@@ -298,8 +312,12 @@ void PeerMonitor::poll_peer(Peer& peer, Duration local_stall) {
     peer.is_silent = peer.has_timed_out = true;
   }
   if (!peer.get_fault()) peer.healthy_time = now_;
-  if ((heartbeat_count_ - peer.datagram_heartbeat) % peer.stride != 0) return;
+  if (heartbeat_count_ < peer.pinged_heartbeat + peer.stride) return;
+  peer.pinged_heartbeat = heartbeat_count_;
+  if (peer.unanswered_heartbeats.size() < kMaxCountedPingCount)
+    peer.unanswered_heartbeats.push_back(heartbeat_count_);
   send_ping(peer);
+  peer.queueing.record_heartbeat(heartbeat_count_, now_);
   if (peer.stream) poll_stream(peer);
 }
 

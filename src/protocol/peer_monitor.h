@@ -1,11 +1,14 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <deque>
 #include <map>
 #include <optional>
 #include <vector>
 
 #include "protocol/link_health.h"
+#include "protocol/queueing_delay.h"
 #include "protocol/stream_monitor.h"
 
 namespace chainkeeper {
@@ -27,8 +30,8 @@ class PeerMonitor {
   bool is_alive(const NodeId& peer) { return is_usable({peer, Channel::kStream}); }
   // Returns whether the connection to `peer` works, but is busy with earlier messages.
   bool is_backlogged(const NodeId& peer) { return use_peer({peer}).stream->is_backlogged(now_); }
-  // As in StreamMonitor.
-  bool is_congested(const NodeId& peer) { return use_peer({peer}).stream->is_congested(); }
+  // As in StreamMonitor, unless either end waits for a CPU, which explains late answers too.
+  bool is_congested(const NodeId& peer);
   // A link can be neither: it has lost a few heartbeats, or has stopped losing them.
   bool is_losing_heartbeats(const NodeId& peer) { return has_recent_loss(use_peer({peer})); }
   bool is_lossless(const NodeId& peer);
@@ -43,6 +46,9 @@ class PeerMonitor {
 
   // Returns what the last answer of `peer` said.
   Slowdown get_slowdown(const NodeId& peer) { return use_peer({peer}).slowdown; }
+
+  // Returns the factor of all timeouts for `peer`. It grows with the link's QueueingDelay.
+  int get_stride(const NodeId& peer) { return use_peer({peer}).stride; }
 
   std::uint64_t get_heartbeat_count() const { return heartbeat_count_; }
   // Returns whether the process of `peer` runs: it is not silent, and has answered a heartbeat
@@ -85,6 +91,7 @@ class PeerMonitor {
     std::uint64_t last_lost_heartbeat = 0;
     double lost_share = 0;  // Of heartbeats; smoothed.
     Slowdown slowdown;
+    QueueingDelay queueing;
     Duration timeout{};
     Duration shortest_round_trip = Duration::max();
     std::uint64_t answer_count = 0;        // Repeated ones too.
@@ -97,13 +104,16 @@ class PeerMonitor {
     MonotonicTime last_reset;    // Of the connection.
     MonotonicTime healthy_time;  // When it last had no fault.
     std::optional<StreamMonitor> stream;
+    std::uint64_t pinged_heartbeat = 0;
+    std::deque<std::uint64_t> unanswered_heartbeats;  // The oldest of those that it was sent.
 
     std::optional<LinkFault> get_fault() const;
     bool is_usable(Channel channel) const;
     void count_answer();
     // Returns the number of pings after `datagram_heartbeat`, up to `heartbeat`.
     std::uint64_t count_pings(std::uint64_t heartbeat) const {
-      return (heartbeat - std::min(heartbeat, datagram_heartbeat)) / stride;
+      return std::ranges::upper_bound(unanswered_heartbeats, heartbeat) -
+             unanswered_heartbeats.begin();
     }
     void record_lost_heartbeats(std::uint64_t count);
   };
@@ -116,6 +126,7 @@ class PeerMonitor {
   bool has_recent_loss(const Peer& peer) const;
   void record_gap(Duration gap, MonotonicTime now);
   Duration get_jitter_timeout() const;
+  Duration get_period() const;
   void poll_peer(Peer& peer, Duration local_stall);
   void send_ping(const Peer& peer);
   void poll_stream(Peer& peer);

@@ -21,6 +21,14 @@ constexpr Duration get_edge_probe_interval(std::size_t sender_count) {
   return std::max<Duration>(8ms, static_cast<int>(sender_count) * 1ms);
 }
 
+// Returns the interval of the probes that a wait causes once it has lasted for `wait`. Their number
+// grows with the logarithm of the wait, so an overload gets fewer probes the longer its queues are.
+// A wait that needs a probe to end becomes at most an eighth longer.
+constexpr Duration get_probe_interval(Duration min_interval, Duration wait) {
+  constexpr Duration kMaxInterval = 500ms;
+  return std::max(min_interval, std::min(wait / 8, kMaxInterval));
+}
+
 struct ProbeBudget {
   Duration turn_interval{};
   int burst_turn_count = 128;

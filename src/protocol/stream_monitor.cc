@@ -72,6 +72,8 @@ void StreamMonitor::handle_pong(const StreamPong& pong, MonotonicTime now) {
 void StreamMonitor::handle_report(const StreamReport& report, bool has_packet_loss) {
   // One report counts per query, so the burst from a peer that was paused counts once.
   if (!std::exchange(awaits_report_, false)) return;
+  // A peer that has yet to read the handshake cannot write.
+  if (report.status.received_byte_count == 0 && report.status.has_unread_input) return;
   outbound_.record_status(report.status);
   inbound_.record_status(transport_.get_stream_status(peer_));
   if (std::max(outbound_.idle_count, inbound_.idle_count) >=

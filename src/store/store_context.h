@@ -13,6 +13,7 @@
 #include "protocol/snapshot.h"
 #include "runtime/batch.h"
 #include "store/bundle_store.h"
+#include "store/dispatch/replay_budget.h"
 #include "store/durable/node_disk.h"
 #include "store/edge_status_table.h"
 #include "store/host_clocks.h"
@@ -65,6 +66,7 @@ struct StoreContext {
   StoreOptions options;
   PeerMonitor peers;
   SlowLinkDetector slow_links{transport.get_id(), peers};
+  ReplayBudget replays;
   MessageTunnels tunnels{transport};
   RemoteLinks remote_links{transport};
   HostClocks clocks;

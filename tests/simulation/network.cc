@@ -174,8 +174,33 @@ void Process::wake_at(Duration time) {
   if (time >= wake_time_) return;
   wake_time_ = time;
   network_.scheduler_.schedule_at(time, [this, time] {
-    if (time == wake_time_) run_iteration();
+    if (time == wake_time_) request_iteration();
   });
+}
+
+void Process::request_iteration() {
+  if (!network_.cpus_) return run_iteration();
+  if (std::exchange(awaits_cpu_, true)) return;
+  network_.cpus_->request_cpu([this, request_time = network_.scheduler_.get_time()] {
+    const Duration time = network_.scheduler_.get_time();
+    awaits_cpu_ = false;
+    cpu_wait_ += time - request_time;
+    prioritize_control_datagrams();
+    run_iteration();
+    return iteration_time_ == time ? busy_end_time_ - time + input_cost_ : 0s;
+  });
+}
+
+// They get at most half of an iteration.
+void Process::prioritize_control_datagrams() {
+  auto next = inputs_.begin();
+  Duration cost{};
+  for (auto input = next; input != inputs_.end() && cost < kMaxIterationCost / 2; ++input) {
+    if (input->kind != InputKind::kDatagram || input->bytes.data()[0] >= kFirstBulkDatagramType)
+      continue;
+    std::rotate(next++, input, std::next(input));
+    cost += input_cost_;
+  }
 }
 
 void Process::run_iteration() {
@@ -215,7 +240,8 @@ void Process::run_iteration() {
 void Process::record_descheduled_time() {
   const Duration time = network_.scheduler_.get_time();
   const Duration descheduled_time =
-      resume_time_ > iteration_time_ ? resume_time_ - pause_time_ : 0s;
+      std::max(std::exchange(cpu_wait_, {}),
+               resume_time_ > iteration_time_ ? resume_time_ - pause_time_ : 0s);
   get_slowdown_tracker().record_interval(time - std::exchange(iteration_time_, time),
                                          descheduled_time, get_time());
 }

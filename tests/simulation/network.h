@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <new>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -13,6 +14,7 @@
 #include "net/node.h"
 #include "protocol/message_tunnels.h"
 #include "protocol/types.h"
+#include "simulation/cpu_pool.h"
 #include "simulation/random.h"
 #include "simulation/scheduler.h"
 
@@ -132,6 +134,8 @@ class Process final : public Transport {
   void queue_input(const Envelope& envelope);
   bool offer_to_route(const NodeId& to, const MessageBuffer& message) override;
   void wake_at(Duration time);
+  void request_iteration();
+  void prioritize_control_datagrams();
   void run_iteration();
   void schedule_hang_notice();
   void record_descheduled_time();
@@ -164,6 +168,8 @@ class Process final : public Transport {
   Duration link_free_time_{};
   Duration input_cost_{};
   Duration busy_end_time_{};
+  Duration cpu_wait_{};  // Since the last iteration.
+  bool awaits_cpu_ = false;
   bool is_hung_ = false;
   bool refuses_connections_ = false;
   bool is_output_discarded_ = false;
@@ -204,6 +210,10 @@ class Network {
 
   // Discards the messages in flight between the two, and notifies both.
   void reset_connection(Process& first, Process& second);
+
+  // Makes all processes share `cpu_count` CPUs for the costs of their input. An iteration then
+  // costs one more input, and reads control datagrams first, as SocketTransport does.
+  void share_cpus(int cpu_count) { cpus_.emplace(scheduler_, cpu_count); }
 
   // Ends all cuts, pauses, delays, rate limits and losses. Discards the datagrams in flight from
   // dead processes, so that no record of a dead edge is stamped after the final state is read.
@@ -262,6 +272,7 @@ class Network {
 
   Scheduler& scheduler_;
   Random random_;
+  std::optional<CpuPool> cpus_;
   NetworkConditions conditions_;
   std::map<std::uint64_t, Process*> process_by_incarnation_;
   std::vector<std::unique_ptr<Process>> processes_;

@@ -9,6 +9,9 @@ constexpr std::size_t kMaxUnfinishedBytes = std::size_t{4} << 20U;
 constexpr std::size_t kMaxUnfinishedBatchCount = 512;
 // A batch that waits for a shard is stalled only after this multiple of the stall timeout.
 constexpr int kShardWaitFactor = 8;
+// A shard that answers the instance's other requests is only busy, and a standby's requests would
+// wait in the same queue.
+constexpr int kBusyShardWaitFactor = 128;
 
 }  // namespace
 
@@ -18,14 +21,17 @@ bool DispatchWindow::has_capacity_for(BatchIndex batch) const {
          (byte_count_ < kMaxUnfinishedBytes && batches_.size() < kMaxUnfinishedBatchCount);
 }
 
-bool DispatchWindow::is_stalled(MonotonicTime now, Duration stall_timeout) const {
+bool DispatchWindow::is_stalled(MonotonicTime now, Duration stall_timeout,
+                                bool gets_shard_replies) const {
   if (is_empty()) return false;
   const Duration age = now - batches_.front().time;
   if (age < stall_timeout) return false;
-  if (age >= kShardWaitFactor * stall_timeout) return true;
+  if (age >= (gets_shard_replies ? kBusyShardWaitFactor : kShardWaitFactor) * stall_timeout)
+    return true;
+  // Only an instance that returns no results is probed, so one with a backlog is not stalled.
   const auto unprocessed =
       std::ranges::upper_bound(batches_, processed_, {}, &DispatchedBatch::batch);
-  return unprocessed != batches_.end() && now - unprocessed->time >= stall_timeout;
+  return unprocessed != batches_.end() && now - stall_timeout >= unprocessed->probe_time;
 }
 
 void DispatchWindow::add_batch(BatchIndex batch, std::size_t byte_count, BatchIndex finished_batch,
@@ -34,6 +40,11 @@ void DispatchWindow::add_batch(BatchIndex batch, std::size_t byte_count, BatchIn
   if (batch <= (is_empty() ? finished_batch : batches_.back().batch)) return;
   batches_.push_back({batch, byte_count, now});
   byte_count_ += byte_count;
+}
+
+void DispatchWindow::record_probe(MonotonicTime now) {
+  for (auto batch = batches_.rbegin(); batch != batches_.rend() && batch->probe_time > now; ++batch)
+    batch->probe_time = now;
 }
 
 void DispatchWindow::record_processed(BatchIndex batch) {

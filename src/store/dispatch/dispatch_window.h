@@ -13,11 +13,12 @@ class DispatchWindow {
   BatchIndex get_dispatched_batch() const { return dispatched_; }
   bool is_empty() const { return batches_.empty(); }
   bool has_capacity_for(BatchIndex batch) const;
-  bool is_stalled(MonotonicTime now, Duration stall_timeout) const;
+  bool is_stalled(MonotonicTime now, Duration stall_timeout, bool gets_shard_replies) const;
 
   // `finished_batch` is the last batch that the instance is known to have finished.
   void add_batch(BatchIndex batch, std::size_t byte_count, BatchIndex finished_batch,
                  MonotonicTime now);
+  void record_probe(MonotonicTime now);
   // The instance has run the process phase up to `batch`, and may now wait for a shard.
   void record_processed(BatchIndex batch);
   void record_finished(BatchIndex batch);
@@ -29,7 +30,8 @@ class DispatchWindow {
   struct DispatchedBatch {
     BatchIndex batch = 0;
     std::size_t byte_count = 0;
-    MonotonicTime time;  // Of the first dispatch.
+    MonotonicTime time;                               // Of the first dispatch.
+    MonotonicTime probe_time = MonotonicTime::max();  // Of the first probe after that.
   };
 
   BatchIndex dispatched_ = 0;

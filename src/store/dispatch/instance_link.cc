@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/probe_queue.h"
+
 namespace chainkeeper {
 namespace {
 
@@ -60,6 +62,7 @@ void InstanceLink::handle_position(const InstancePosition& position, BatchIndex 
   if (!cache_.check_position(position, is_urgent_)) return health_.record_answer(std::nullopt);
 
   comparison_ = position.comparison;
+  gets_shard_replies_ = position.gets_shard_replies;
   if (!is_warm() || position.has_gap || has_lost_result(position.finished_batch, accepted_batch)) {
     cache_.rewind(position.finished_batch);
     if (is_active_) window_.rewind(position.finished_batch, accepted_batch);
@@ -120,8 +123,11 @@ void InstanceLink::dispatch(ProcessBatch& message) {
 }
 
 bool InstanceLink::is_stalled() const {
-  if (health_.is_cut_from_shard()) return !window_.is_empty();
-  return window_.is_stalled(context_.store.now, context_.store.options.node.timeouts.stall_timeout);
+  if (window_.is_empty()) return false;
+  if (health_.is_cut_from_shard()) return true;
+  const Duration timeout = context_.store.options.node.timeouts.stall_timeout;
+  return window_.is_stalled(context_.store.now, context_.store.peers.get_stride(id_) * timeout,
+                            gets_shard_replies_);
 }
 
 MonotonicTime InstanceLink::detect_pause() {
@@ -156,7 +162,10 @@ MonotonicTime InstanceLink::get_next_probe_time(BatchIndex accepted_batch) const
                        cache_.get_finished_batch() >= context_.state.get_checkpoint().batch &&
                        std::min(cache_.get_finished_batch(), accepted_batch) >= dispatched_batch;
   if (is_idle) return last_time + kIdleProbeInterval;
-  if (!is_warm() || is_active_) return last_time + InstanceHealth::kProbeInterval;
+  if (!is_warm() || is_active_) {
+    const Duration wait = is_warm() ? last_time - get_wait_start() : 0s;
+    return last_time + get_probe_interval(InstanceHealth::kProbeInterval, wait);
+  }
   if (health_.awaits_answer()) return last_time + kStandbyProbeTimeout;
   // A probe shares a write with the deltas, if there are any.
   const Duration turn_delay =
@@ -173,6 +182,7 @@ void InstanceLink::send_probe() {
   const Membership& membership = context_.raft.get_membership();
   probed_membership_index_ = membership.index;
   was_comparing_ = context_.state.is_comparing();
+  window_.record_probe(context_.store.now);
   health_.record_probe(checkpoint.batch, context_.store.now);
   context_.store.transport.send_message(
       id_,

@@ -68,6 +68,7 @@ class InstanceLink {
   BuildId build_{};
   bool is_active_ = false;
   bool is_urgent_ = false;
+  bool gets_shard_replies_ = false;  // As in its last position.
   LogIndex probed_membership_index_ = 0;
   bool was_comparing_ = false;  // At the last probe.
   OperationComparison comparison_;

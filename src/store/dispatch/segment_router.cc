@@ -82,8 +82,9 @@ std::optional<BatchIndex> SegmentRouter::get_next_batch() const {
 }
 
 void SegmentRouter::dispatch(ProcessBatch& message, std::size_t record_count) {
-  if (message.batch <= dispatched_batch_)
-    context_.store.counters.replayed_record_count += record_count;
+  const bool is_replay = message.batch <= dispatched_batch_;
+  if (is_replay) context_.store.counters.replayed_record_count += record_count;
+  context_.store.replays.record_dispatch(record_count, is_replay, context_.store.now);
   dispatched_batch_ = std::max(dispatched_batch_, message.batch);
   get_target()->dispatch(message);
 }
@@ -166,6 +167,10 @@ void SegmentRouter::switch_to_better_link() {
     if (!is_stalled && !is_slower && !(is_preferred && (may_move || !is_assigned))) continue;
     awaits_build_change_ = !builds_.can_activate(*link, dispatched_batch_);
     if (awaits_build_change_) continue;
+    const bool is_return = is_assigned && link->has_lost_work();
+    const bool needs_budget =
+        is_stalled || is_slower || (is_return && count_uncommitted_records() > 0);
+    if (needs_budget && !context_.store.replays.try_start_switch(now)) return;
     if (is_stalled) {
       penalize_link(*active_);
       record_failover(*link, "stalled");
@@ -211,7 +216,8 @@ void SegmentRouter::update_hedge() {
     return link.get() != active_ && link->is_ready_to_hedge() &&
            link->get_build() == active_->get_build();
   });
-  if (standby == links_.end()) return;
+  if (standby == links_.end() || !context_.store.replays.try_start_switch(context_.store.now))
+    return;
   ++context_.store.counters.hedge_count;
   hedge_ = standby->get();
   hedge_->activate(accepted_batch_);

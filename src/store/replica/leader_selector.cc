@@ -73,6 +73,7 @@ void LeaderSelector::poll(PartitionLeader* leader) {
     eligible_instances_ = leader->get_dispatcher().list_eligible_instances();
   }
   missing_links_ = list_missing_links();
+  prepare_handover(partition);
   if (transfer_request_ && now >= transfer_request_->deadline) transfer_request_.reset();
 
   const std::optional<NodeId> successor = find_better_leader(partition);
@@ -144,11 +145,13 @@ std::set<PeerLink> LeaderSelector::list_clients(const PartitionState* partition)
 }
 
 // A standby's link would otherwise carry its first full-size segment only after a failover. On a
-// slow network a client always waits, so a further failed link has the same effect as a new wait.
+// slow network a client always waits, so a further link whose probe is late has the same effect as
+// a new wait. Waiting for its verdict would double the time until all have one.
 void LeaderSelector::verify_instance_links(const InstanceAssignment& assignment) {
   int failed_count = 0;
   for (const NodeId& instance : std::views::join(assignment)) {
-    failed_count += store_.peers.is_alive(instance) ? 0 : 1;
+    failed_count +=
+        store_.peers.is_alive(instance) && !store_.peers.is_backlogged(instance) ? 0 : 1;
   }
   const bool has_new_failure = failed_count > std::exchange(failed_instance_count_, failed_count);
   if (!std::exchange(has_new_wait_, false) && !has_new_failure) return;
@@ -167,6 +170,26 @@ std::vector<PeerLink> LeaderSelector::list_missing_links() {
     if (store_.now < client.wait_end && !store_.peers.is_usable(link)) links.push_back(link);
   }
   return links;
+}
+
+// A connection that delivers nothing is seldom the only one. The followers therefore verify their
+// links while the verdicts on the other connections are still pending.
+void LeaderSelector::prepare_handover(const PartitionState* partition) {
+  constexpr Duration kPreparationDuration = 500ms;
+  bool has_new_fault = false;
+  for (const FailedLink& failed : store_.peers.list_failed_links()) {
+    if (failed.fault != LinkFault::kStreamBlocked || failed.duration > kPreparationDuration)
+      continue;
+    has_new_fault |= clients_.contains({failed.peer}) ||
+                     std::ranges::count(std::views::join(eligible_instances_), failed.peer) > 0;
+  }
+  if (!has_new_fault) return;
+  for (const NodeId& voter : raft_.get_caught_up_voters()) {
+    if (voter == store_.transport.get_id()) continue;
+    compute_coverage(partition, [&](const PeerLink& link) {
+      return store_.remote_links.verify(voter, link, store_.now);
+    });
+  }
 }
 
 // It asks about every link, so that all are verified at the same time.

@@ -62,6 +62,7 @@ class LeaderSelector {
   std::set<PeerLink> list_clients(const PartitionState* partition) const;
   void verify_instance_links(const InstanceAssignment& assignment);
   std::vector<PeerLink> list_missing_links();
+  void prepare_handover(const PartitionState* partition);
   Coverage compute_coverage(const PartitionState* partition, const LinkPredicate& has_link) const;
   std::optional<NodeId> find_better_leader(const PartitionState* partition);
   std::optional<NodeId> find_faster_leader() const;

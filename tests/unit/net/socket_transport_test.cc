@@ -103,6 +103,17 @@ TEST_F(SocketTransportTest, TimeOfADatagramFollowsItsSending) {
   ASSERT_TRUE(run_until([&] { return receiver.datagram_types.size() >= 3; }));
 }
 
+TEST_F(SocketTransportTest, ConnectionThatTheProcessHasNotAcceptedIsUnreadInput) {
+  const NodeId sender_id = sender.transport->get_id();
+  EXPECT_FALSE(receiver.transport->get_stream_status(sender_id).has_unread_input);
+  sender.transport->send_message(receiver.transport->get_id(), make_payload("first"));
+  for (const MonotonicTime end = get_monotonic_time() + 60s;
+       !receiver.transport->get_stream_status(sender_id).has_unread_input;) {
+    ASSERT_LT(get_monotonic_time(), end);
+    std::this_thread::sleep_for(1ms);
+  }
+}
+
 TEST_F(SocketTransportTest, StreamStatusCountsBytesThatTheProcessHasNotRead) {
   const NodeId sender_id = sender.transport->get_id();
   const NodeId receiver_id = receiver.transport->get_id();

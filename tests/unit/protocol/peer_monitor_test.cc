@@ -161,5 +161,26 @@ TEST_F(PeerMonitorTest, SendsFewerHeartbeatsWhileJitterRaisesTheTimeout) {
   EXPECT_EQ(count_heartbeats_per_second(), 100);
 }
 
+// The peer reads its input once per `period`.
+TEST_F(PeerMonitorTest, OverloadedPeerGetsFewerHeartbeatsAndIsNoLongerSuspected) {
+  int ping_count = 0;
+  const auto run_overloaded = [&](Duration period) {
+    bool was_alive = true;
+    ping_count = 0;
+    for (Duration elapsed{}; elapsed < 6s; elapsed += 1ms) {
+      const std::uint64_t previous_nonce = transport.last_nonce;
+      was_alive &= run(1ms, elapsed % period == 0s);
+      ping_count += transport.last_nonce != previous_nonce ? 1 : 0;
+    }
+    return was_alive;
+  };
+  run(1s, true);
+  run_overloaded(200ms);
+  EXPECT_TRUE(run_overloaded(200ms));
+  EXPECT_LE(ping_count, 100);
+  run(6s, true);
+  EXPECT_FALSE(run(61ms, false));
+}
+
 }  // namespace
 }  // namespace chainkeeper

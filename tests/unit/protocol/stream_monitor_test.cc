@@ -54,6 +54,12 @@ TEST_F(StreamMonitorTest, ReplacesAConnectionThatDeliversNothingFor300Millisecon
   EXPECT_EQ(transport.disconnect_count, 1);
 }
 
+TEST_F(StreamMonitorTest, KeepsAConnectionWhoseHandshakeThePeerHasNotRead) {
+  peer_status.has_unread_input = true;
+  run_for(2s);
+  EXPECT_EQ(transport.disconnect_count, 0);
+}
+
 TEST_F(StreamMonitorTest, InputDoesNotHideBlockedOutput) {
   run_for(400ms, [&] { ++transport.status.received_byte_count; });
   EXPECT_TRUE(monitor.is_blocked());

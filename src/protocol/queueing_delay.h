@@ -1,0 +1,49 @@
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+#include <cstdint>
+#include <optional>
+#include <utility>
+
+#include "base/monotonic_time.h"
+
+namespace chainkeeper {
+
+// Estimates how long the heartbeats of one link wait in queues or for CPUs, at either end. One late
+// answer does not count, since a pause or a cut causes that too. Two in a row raise the estimate at
+// once, and it then halves each second.
+class QueueingDelay {
+ public:
+  // One heartbeat at a time is measured.
+  void record_heartbeat(std::uint64_t heartbeat, MonotonicTime now) {
+    if (!sample_) sample_ = {heartbeat, now};
+  }
+
+  void record_answer(std::uint64_t heartbeat, Duration shortest_round_trip, MonotonicTime now) {
+    if (!sample_ || heartbeat < sample_->heartbeat) return;
+    const Duration delay = now - std::exchange(sample_, std::nullopt)->time - shortest_round_trip;
+    peak_ = std::max(get_delay(now), std::min({delay, previous_delay_, kMaxDelay}));
+    peak_time_ = now;
+    previous_delay_ = delay;
+  }
+
+  Duration get_delay(MonotonicTime now) const {
+    return std::chrono::duration_cast<Duration>(peak_ * std::exp2((peak_time_ - now) / 1.0s));
+  }
+
+ private:
+  static constexpr Duration kMaxDelay = 500ms;
+
+  struct Sample {
+    std::uint64_t heartbeat = 0;
+    MonotonicTime time;
+  };
+
+  std::optional<Sample> sample_;
+  Duration previous_delay_{};
+  Duration peak_{};
+  MonotonicTime peak_time_;
+};
+
+}  // namespace chainkeeper
