@@ -197,7 +197,12 @@ void PeerMonitor::handle_disconnect(const NodeId& peer_id) {
 
 MonotonicTime PeerMonitor::poll(MonotonicTime now) {
   now_ = now;
-  if (now < next_heartbeat_time_) return next_heartbeat_time_;
+  if (now < deadline_) return deadline_;
+  if (now < next_heartbeat_time_) {
+    deadline_ = next_heartbeat_time_;
+    for (auto& entry : peers_) check_silence(entry.second);
+    return deadline_;
+  }
   // Time in which this node sent no heartbeat says nothing about its peers.
   const Duration local_stall = now - next_heartbeat_time_;
   has_distant_peer_ = std::ranges::any_of(peers_, [](const auto& entry) {
@@ -211,6 +216,7 @@ MonotonicTime PeerMonitor::poll(MonotonicTime now) {
                         : std::max(1.0, 1.0 * get_jitter_timeout() / timeouts_.failure_timeout);
   next_heartbeat_time_ =
       now + std::chrono::duration_cast<Duration>(stretch * timeouts_.heartbeat_interval);
+  deadline_ = next_heartbeat_time_;
   heartbeat_time_ = now;
   ++heartbeat_count_;
   std::erase_if(peers_, [&](const auto& entry) {
@@ -230,7 +236,7 @@ MonotonicTime PeerMonitor::poll(MonotonicTime now) {
     peer.stride = std::max({peer.min_stride, load_stride, is_unused(entry) ? unused_stride : 1});
     poll_peer(peer, local_stall);
   }
-  return next_heartbeat_time_;
+  return deadline_;
 }
 
 PeerMonitor::Peer& PeerMonitor::use_peer(const PeerLink& link) {
@@ -308,9 +314,8 @@ void PeerMonitor::poll_peer(Peer& peer, Duration local_stall) {
   const Duration timeout = std::max(
       {peer.timeout, get_jitter_timeout(),
        (peer.are_datagrams_blocked ? kStreamTimeoutFactor : 1) * timeouts_.failure_timeout});
-  if (!peer.is_silent && now_ - peer.last_answer >= peer.stride * timeout) {
-    peer.is_silent = peer.has_timed_out = true;
-  }
+  peer.max_silence = peer.stride * timeout;
+  check_silence(peer);
   if (!peer.get_fault()) peer.healthy_time = now_;
   if (heartbeat_count_ < peer.pinged_heartbeat + peer.stride) return;
   peer.pinged_heartbeat = heartbeat_count_;
@@ -319,6 +324,18 @@ void PeerMonitor::poll_peer(Peer& peer, Duration local_stall) {
   send_ping(peer);
   peer.queueing.record_heartbeat(heartbeat_count_, now_);
   if (peer.stream) poll_stream(peer);
+}
+
+// An answer arrives just after a heartbeat, so its timeout ends just after a later one. A timeout
+// that has been raised is an estimate, and waits for the next heartbeat.
+void PeerMonitor::check_silence(Peer& peer) {
+  if (peer.is_silent) return;
+  const MonotonicTime end_time = peer.last_answer + peer.max_silence;
+  if (now_ < end_time) {
+    if (peer.max_silence == timeouts_.failure_timeout) deadline_ = std::min(deadline_, end_time);
+  } else {
+    peer.is_silent = peer.has_timed_out = true;
+  }
 }
 
 // The datagrams of an edge never shrink below the base size, so a link that drops it has failed.

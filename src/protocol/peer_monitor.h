@@ -75,7 +75,7 @@ class PeerMonitor {
   void handle_pong(const Pong& pong, MonotonicTime now);
   void handle_disconnect(const NodeId& peer);
 
-  // Returns the time of the next heartbeat.
+  // Returns the time of the next heartbeat or timeout.
   MonotonicTime poll(MonotonicTime now);
 
  private:
@@ -93,6 +93,7 @@ class PeerMonitor {
     Slowdown slowdown;
     QueueingDelay queueing;
     Duration timeout{};
+    Duration max_silence = 1s;  // `timeout` with all factors, as of the last heartbeat.
     Duration shortest_round_trip = Duration::max();
     std::uint64_t answer_count = 0;        // Repeated ones too.
     std::uint64_t answered_heartbeat = 0;  // On either channel.
@@ -128,6 +129,7 @@ class PeerMonitor {
   Duration get_jitter_timeout() const;
   Duration get_period() const;
   void poll_peer(Peer& peer, Duration local_stall);
+  void check_silence(Peer& peer);
   void send_ping(const Peer& peer);
   void poll_stream(Peer& peer);
 
@@ -142,6 +144,7 @@ class PeerMonitor {
   MonotonicTime now_;
   MonotonicTime heartbeat_time_;
   MonotonicTime next_heartbeat_time_;
+  MonotonicTime deadline_;  // That time, or an earlier timeout.
 };
 
 }  // namespace chainkeeper

@@ -76,6 +76,13 @@ TEST_F(PeerMonitorTest, SuspectsASilentPeerAfterTheFailureTimeout) {
   EXPECT_TRUE(run(1ms, true));
 }
 
+TEST_F(PeerMonitorTest, TimeoutEndsBetweenTwoHeartbeats) {
+  round_trip_time = 1ms;
+  run(102ms, true);
+  EXPECT_TRUE(run(49ms, false));
+  EXPECT_FALSE(run(1ms, false));
+}
+
 TEST_F(PeerMonitorTest, DoesNotBlameAPeerForALocalPause) {
   run(100ms, true);
   now += 10s;
