@@ -34,7 +34,7 @@ NodeId find_active_instance(const ClusterStatus& status, FunctionQuery& query) {
 std::shared_ptr<const ClusterStatus> StatusCache::get_status() {
   std::unique_lock lock(mutex_);
   if (status_ && get_monotonic_time() < refresh_time_) return status_;
-  const std::shared_ptr<const ClusterStatus> previous = status_;
+  std::shared_ptr<const ClusterStatus> previous = status_;
   refresh_time_ = get_monotonic_time() + kStatusRetryDelay;
   lock.unlock();
   try {

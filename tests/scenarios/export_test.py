@@ -256,6 +256,7 @@ class ExportTest(DeploymentTest):
         events = self.wait_for_archive("second")
         for input_name in "tcp", "tls":
             self.wait_for_syslog(input_name, events)
+        self.assertEqual({event["reported_identity"]["user_name"] for event in events}, {USER_NAME})
         self.check_nfcapd(events)
         self.check_ipfix_stream(events)
         wait_until(lambda: self.sum_metric("second", "export_lag_seconds") < 2, "the lag had ended")

@@ -7,6 +7,7 @@
 
 #include "application/alert_details.h"
 #include "application/protocol_text.h"
+#include "community_id.h"
 
 namespace chainkeeper::ids {
 namespace {
@@ -75,6 +76,7 @@ void emit_alert(Context& context, const EventSubject& subject, const Signature& 
                 bool is_blocked, std::string_view details) {
   Json fields = describe_subject(subject);
   fields["flow_id"] = subject.flow_id;
+  if (const auto id = compute_community_id(subject)) fields["community_id"] = *id;
   fields["alert"] = {{"action", is_blocked ? "blocked" : "allowed"},
                      {"gid", signature.generator_id},
                      {"signature_id", signature.id},

@@ -45,8 +45,9 @@ class IntrusionDetector : public Function {
         defragmenter_(setup, settings_, quotas_, buffers_, counters_,
                       std::bind_front(&Reporter::report_anomaly, &reporter_)),
         matcher_(setup, rules),
-        reporter_(setup, settings_, rules),
-        inspector_(setup, settings_, rules, quotas_, buffers_, flows_, matcher_, reporter_) {}
+        reporter_(setup, settings_, rules, owners_),
+        inspector_(setup, settings_, rules, quotas_, buffers_, flows_, matcher_, reporter_),
+        owners_(setup, plan) {}
 
   bool prefetch_rows(const Packet& packet, int round) override {
     return flows_.prefetch_rows(packet, round);
@@ -80,6 +81,11 @@ class IntrusionDetector : public Function {
       matcher_.release_subscriber(host);
       reporter_.process_release(get_host_id(host), context);
     });
+    owners_.release_subscriber(subscriber);  // The last alerts of its flows still name the owner.
+  }
+
+  void process_session(const SessionReport& report, Context& /*context*/) override {
+    owners_.apply_report(report);
   }
 
   std::vector<ResourceUsage> get_usage() const override { return {{"rules", rule_count_}}; }
@@ -239,6 +245,7 @@ class IntrusionDetector : public Function {
   Matcher matcher_;
   Reporter reporter_;
   FlowInspector inspector_;
+  OwnerTable owners_;
 };
 
 // Other rules' payload keywords may set the variables that the rule tests.
@@ -285,6 +292,7 @@ FunctionType make_ids_type() {
           .create_shared_state = ids::create_threshold_state,
           .state_version = ids::kStateVersion,
           .migrate_state = ids::migrate_state,
+          .discard_outdated_state = ids::OwnerTable::erase_saved_owners,
           .retired_tables = ids::list_retired_tables(),
           .describe_libraries = ids::describe_library_versions};
 }

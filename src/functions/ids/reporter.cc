@@ -5,6 +5,7 @@
 #include <string>
 #include <utility>
 
+#include "application/packet_details.h"
 #include "thresholds.h"
 
 namespace chainkeeper::ids {
@@ -50,9 +51,11 @@ std::uint64_t hash_hairpin_match(const Rule& rule, const Packet& packet) {
 
 }  // namespace
 
-Reporter::Reporter(TableSetup& setup, const Settings& settings, const RuleSet& rules)
+Reporter::Reporter(TableSetup& setup, const Settings& settings, const RuleSet& rules,
+                   const OwnerTable& owners)
     : settings_(settings),
       rules_(rules),
+      owners_(owners),
       alert_budget_(setup, "alert_budgets", Phase::kProcess, settings.alert_limit),
       operation_budget_(setup, "operation_budgets", Phase::kProcess, kOperationLimit),
       counted_alert_budget_(setup, "counted_alert_budgets", Phase::kComplete,
@@ -111,17 +114,23 @@ bool Reporter::report_matches(const Inspection& inspection, const RuleMatches& m
         alert_budget_.take_units(report.budget_key, packet.time, matches.count);
     inspection.counters.suppressed_matches += matches.count - report.max_alert_count;
   }
-  if (report.max_alert_count != 0) defer_details(matches.details, inspection.context);
+  if (report.max_alert_count != 0) defer_details(inspection, matches);
   if (report.max_alert_count != 0 || is_drop_rule) inspection.context.defer_operation(report);
   return is_drop_rule && matches.acts_on_flow;
 }
 
-void Reporter::defer_details(std::string_view details, Context& context) {
-  while (!details.empty()) {
+void Reporter::defer_details(const Inspection& inspection, const RuleMatches& matches) const {
+  std::string all_details;
+  owners_.add_identity(get_subscriber(inspection.packet), all_details);
+  all_details += matches.details;
+  if (matches.details.empty() && matches.rule.inspects_payload() && inspection.has_packet) {
+    add_packet_details(inspection, all_details);
+  }
+  for (std::string_view details = all_details; !details.empty();) {
     ReportDetails part;
     part.size = details.copy(part.bytes.data(), part.bytes.size());
     details.remove_prefix(part.size);
-    context.defer_operation(part);
+    inspection.context.defer_operation(part);
   }
 }
 

@@ -11,6 +11,7 @@
 #include "alert_budget.h"
 #include "events.h"
 #include "flow.h"
+#include "owner_table.h"
 #include "rejection.h"
 #include "rule_set.h"
 #include "settings.h"
@@ -29,7 +30,8 @@ struct RuleMatches {
 
 class Reporter {
  public:
-  Reporter(TableSetup& setup, const Settings& settings, const RuleSet& rules);
+  Reporter(TableSetup& setup, const Settings& settings, const RuleSet& rules,
+           const OwnerTable& owners);
 
   // Process phase.
 
@@ -91,7 +93,7 @@ class Reporter {
     std::uint64_t get_shard_key() const { return 0; }
   };
 
-  static void defer_details(std::string_view details, Context& context);
+  void defer_details(const Inspection& inspection, const RuleMatches& matches) const;
   bool call_shared_state(const Inspection& inspection, const RuleMatches& matches,
                          const Threshold& threshold, const Report& report);
   void emit_alerts(const Report& report, std::string_view details, std::uint32_t alert_count,
@@ -100,6 +102,7 @@ class Reporter {
 
   const Settings& settings_;
   const RuleSet& rules_;
+  const OwnerTable& owners_;
   AlertBudget alert_budget_;
   AlertBudget operation_budget_;
   AlertBudget counted_alert_budget_;  // For the alerts that the shared state has decided.

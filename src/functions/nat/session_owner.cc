@@ -10,10 +10,6 @@
 namespace chainkeeper::nat {
 namespace {
 
-// The first three have Session::identity_hashes.
-constexpr std::array kIdentityKeys{"imsi",     "calling_station_id",     "user_name",
-                                   "imsi_hex", "calling_station_id_hex", "user_name_hex"};
-
 // A larger difference shows a wrong clock, which must not make an address ignore its requests.
 constexpr std::int64_t kMaxTimeErrorSeconds = 300;
 
@@ -40,7 +36,7 @@ SessionOwner SessionOwner::import_session(std::uint64_t session_id, const Json& 
   }
   SessionOwner owner;
   owner.store_session({make_session(session_id, exact_identity)}, State::kOpen);
-  owner.store_identity(identity);
+  owner.identity_ = StoredIdentity(identity);
   return owner;
 }
 
@@ -76,7 +72,7 @@ SessionEffect SessionOwner::apply_report(const SessionReport& report, Duration m
   }
   if (effect != SessionEffect::kUpdate) owner_identity = Json::object();
   if (has_owner()) owner_identity.update(identity);
-  store_identity(owner_identity);
+  identity_ = StoredIdentity(owner_identity);
   return effect;
 }
 
@@ -161,7 +157,7 @@ bool SessionOwner::has_owner() const {
 SessionOwner::Session SessionOwner::make_session(std::uint64_t session_id, const Json& identity) {
   Session session{.id = static_cast<std::uint32_t>(session_id)};
   for (std::size_t index = 0; index < session.identity_hashes.size(); ++index) {
-    const std::string value = identity.value(kIdentityKeys[index], "");
+    const std::string value = identity.value(StoredIdentity::kKeys[index], "");
     if (!value.empty()) session.identity_hashes[index] = hash_bytes(get_text_bytes(value)) | 1U;
   }
   return session;
@@ -182,28 +178,6 @@ SessionOwner::Session* SessionOwner::find_session(const Session& key) {
   return found;
 }
 
-void SessionOwner::store_identity(const Json& identity) {
-  identity_ = {};
-  std::size_t free_byte_count = identity_.size() - kIdentityKeys.size();
-  auto* position = identity_.begin();
-  for (const char* key : kIdentityKeys) {
-    std::string value = identity.value(key, "");
-    if (value.size() > free_byte_count) value.clear();
-    free_byte_count -= value.size();
-    *position++ = static_cast<char>(value.size());
-    position = std::ranges::copy(value, position).out;
-  }
-}
-
-Json SessionOwner::get_identity() const {
-  Json identity = Json::object();
-  const auto* position = identity_.begin();
-  for (const char* key : kIdentityKeys) {
-    const std::size_t byte_count = static_cast<std::uint8_t>(*position++);
-    if (byte_count != 0) identity[key] = std::string_view(position, byte_count);
-    position += byte_count;
-  }
-  return identity;
-}
+Json SessionOwner::get_identity() const { return identity_.to_json(); }
 
 }  // namespace chainkeeper::nat

@@ -10,7 +10,7 @@
 #include <string_view>
 
 #include "chainkeeper/session.h"
-#include "chainkeeper/table.h"
+#include "chainkeeper/stored_identity.h"
 
 namespace chainkeeper::nat {
 
@@ -29,17 +29,15 @@ class SessionOwner {
   bool has_owner() const;
   // It omits each attribute that does not fit the row.
   Json get_identity() const;
-  // Returns the first attribute, which is empty if the owner has none.
-  std::string_view get_imsi() const {
-    return {&identity_[1], static_cast<std::uint8_t>(identity_[0])};
-  }
+  std::string_view get_imsi() const { return identity_.get_imsi(); }
 
  private:
   enum class State : std::uint16_t { kUnused, kDisplaced, kStopped, kOpen };
 
   struct Session {
     std::uint32_t id = 0;
-    // Clients reuse IDs, so the identity is part of the key. An absent attribute has 0.
+    // Clients reuse IDs, so the identity is part of the key. They are of the first three of
+    // StoredIdentity::kKeys, and an absent attribute has 0.
     std::array<std::uint16_t, 3> identity_hashes{};
     State state = State::kUnused;
     std::uint32_t start_time = 0;
@@ -65,13 +63,12 @@ class SessionOwner {
   bool open_session(const Request& request);
   void store_session(const Request& request, State state);
   void end_sessions(State state, std::uint32_t time);
-  void store_identity(const Json& identity);
 
   // The order key of the last applied request: its time, and its session's start.
   std::uint32_t request_time_ = 0;
   std::uint32_t request_start_time_ = 0;
   std::array<Session, 5> sessions_{};
-  std::array<char, 132> identity_{};  // For each attribute, a length byte and the value.
+  StoredIdentity identity_;
 };
 
 }  // namespace chainkeeper::nat

@@ -386,7 +386,7 @@ TEST(IdsConditionTest, I11AlertsAreEveRecordsWithBothSidesOfTheTranslation) {
   Json& reply = alerts[1];
   EXPECT_EQ(reply["flow_id"], alerts[0]["flow_id"]);
   EXPECT_NE(reply["flow_id"], alerts[2]["flow_id"]);
-  for (const char* key : {"flow_id", "partition", "sequence"}) reply.erase(key);
+  for (const char* key : {"flow_id", "community_id", "partition", "sequence"}) reply.erase(key);
   const Json expected{{"event_type", "alert"},
                       {"timestamp", format_time(detector.get_time())},
                       {"src_ip", "203.0.113.9"},

@@ -8,6 +8,7 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include "chainkeeper/stored_identity.h"
 #include "field_reader.h"
 
 namespace chainkeeper::ids {
@@ -95,6 +96,11 @@ void describe_details(std::string_view details, Json& event) {
     const std::string_view value = read_detail_value(reader);
     if (value.empty()) return;
     if (static_cast<Detail>(index) == Detail::kHttpUrlHash) continue;
+    if (static_cast<Detail>(index) == Detail::kIdentity) {
+      event["reported_identity"] =
+          load_unaligned<StoredIdentity>(get_text_bytes(value).data()).to_json();
+      continue;
+    }
     Json& field = event[Json::json_pointer(kDetailPaths.at(index))];
     if (static_cast<Detail>(index) == Detail::kHttpStatus) {
       int status = 0;

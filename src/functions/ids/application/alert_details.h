@@ -37,6 +37,7 @@ enum class Detail : std::uint8_t {
   kFileName,
   kHttpUrlHash,  // Replaces the host and the URL in a long RequestList. It has no EVE field.
   kHttpPath,  // The uncut target without its query. It is first in its list, and has no EVE field.
+  kIdentity,  // The bytes of a StoredIdentity. No row has it, so it is never cut.
 };
 
 // Appends the first 1,024 bytes of `value`, unless it is empty.

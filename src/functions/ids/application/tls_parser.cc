@@ -24,17 +24,6 @@ std::optional<std::string_view> take_handshake_fragment(std::string_view& record
   return type == kTlsHandshakeRecord ? fragment : std::string_view();
 }
 
-// Returns whether more handshake bytes may follow.
-bool join_handshake_fragments(std::string_view records, std::string& handshake) {
-  handshake.clear();
-  while (!records.empty()) {
-    const auto fragment = take_handshake_fragment(records);
-    if (!fragment) return false;
-    handshake += *fragment;
-  }
-  return true;
-}
-
 // Returns the records up to the end of their first `handshake_size` handshake bytes.
 std::string_view cut_handshake_records(std::string_view records, std::size_t handshake_size) {
   if (starts_with_ssl2_record(records)) return records.substr(0, handshake_size);
@@ -47,6 +36,16 @@ std::string_view cut_handshake_records(std::string_view records, std::size_t han
 }
 
 }  // namespace
+
+bool join_handshake_fragments(std::string_view records, std::string& handshake) {
+  handshake.clear();
+  while (!records.empty()) {
+    const auto fragment = take_handshake_fragment(records);
+    if (!fragment) return false;
+    handshake += *fragment;
+  }
+  return true;
+}
 
 void TlsParser::parse_bytes(std::string_view& bytes) {
   ParserState& state = stream_.state;

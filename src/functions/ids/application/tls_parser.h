@@ -12,6 +12,9 @@ namespace chainkeeper::ids {
 
 // ParserState::input holds all records so far, and `number` is the size at which they are parsed
 // again. `phase` counts the parts that were matched: the server name, the hello, the certificate.
+// Sets `handshake` to the handshake bytes of `records`. Returns whether more may follow.
+bool join_handshake_fragments(std::string_view records, std::string& handshake);
+
 class TlsParser : public StreamParser {
  public:
   TlsParser(ParserStream& stream, TransactionMatcher& transactions)
