@@ -1,0 +1,44 @@
+# The API: where its answers and its audit records come from
+
+## Problems
+
+`state --address` copies a whole partition, and the totals of all subscribers took a dump of 81 MB. A command made a new client and read the partition's events
+to learn its result, which took over 100 ms. The goals are 100 ms for a subscriber among a million, 2 s for `top`, and 2,000 plans per second.
+
+## Reading state
+
+| Option | Judgment |
+| --- | --- |
+| A snapshot from the store | A partition of 62,000 subscribers and 2 million flows is hundreds of MB |
+| A scan in the store | It has no index and no schema, and its thread carries the packets of many partitions |
+| A command in the log, with a reply | Routing and failover come free. But a read would take a sequence number, break the verification of a replay, and wait in a paused cluster |
+| **A message to the active instance** | Chosen. It has the index. The answer can be a few batches ahead of the commit, which suits a help desk and never reaches a look-up |
+
+A scan returns the raw counters of 8,192 slots, and an instance has one query at a time. A row has the same slot on every instance, so a scan survives a failover.
+
+For `top`, a sketch of heavy hitters would cost every packet, and a copy of the first scan in the instance would be state that a failover loses. So the client gets both scans,
+16 bytes a row, and subtracts them. The IMSI has no index either: a replicated one would cost every RADIUS Start, and a scan compares 15 bytes of each row.
+
+Idle clients first kept their connections without running their event loops. A key rotation would have waited for them, so the main loop polls them.
+
+## The audit record
+
+| Option | Judgment |
+| --- | --- |
+| A file of the API process | That is state, on one disk |
+| A record first, and then the change | Two waits for the disks, and a record of a change that may never be sent |
+| **The record inside the command** | Chosen. Both commit at one stamp, and the outcome leaves only after the disks have them. A look-up sends an empty command |
+
+Such a command's events return in its outcome, so the API reads no event log. That has room for 1,500 bytes, so `command` still reads the log.
+
+## Tokens
+
+A signed token needs a list of revoked ones anyway, and a key that must be rotated. etcd has the hashes of random tokens instead. A cache would let a revoked token work
+for its lifetime, so every request waits for a read that started after its arrival, and concurrent requests share one. Without etcd the API refuses.
+
+## The identity in an alert
+
+The NAT has the owner, and the IDS can run on another instance. A collector could add the name, but two collectors with different gaps would write different lines, and `run` has none.
+So the IDS follows the session records in a table of its own, 152 bytes a subscriber, which only an alert reads. The table is not durable, so after a power cut the name is absent, never wrong.
+
+A payload rule has no transaction, and keeping one for every flow would cost packets without alerts. So the alert parses its own packet, and only if that has one message.
