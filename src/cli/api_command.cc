@@ -45,7 +45,7 @@ Result convert_errors(const std::function<Result()>& run) {
 class ApiRouter {
  public:
   explicit ApiRouter(ApiContext& context) : context_(context), tokens_(context.etcd) {
-    for (const Endpoint& endpoint : list_endpoints()) {
+    for (const ApiEndpoint& endpoint : list_endpoints()) {
       if (endpoint.is_costly) costly_slots_.try_emplace(&endpoint, kMaxCostlyRequestCount);
     }
   }
@@ -58,7 +58,7 @@ class ApiRouter {
     request.parameters = std::move(target.parameters);
     std::string_view pattern;
     std::vector<std::string_view> methods;
-    for (const Endpoint& endpoint : list_endpoints()) {
+    for (const ApiEndpoint& endpoint : list_endpoints()) {
       const std::optional<std::string> address = match_path(endpoint.path, target.path);
       if (!address || (!methods.empty() && endpoint.path != pattern)) continue;
       request.address = *address;
@@ -87,7 +87,7 @@ class ApiRouter {
     return *token;
   }
 
-  HttpsAdmission admit_to_endpoint(const Endpoint& endpoint, const ApiRequest& request) {
+  HttpsAdmission admit_to_endpoint(const ApiEndpoint& endpoint, const ApiRequest& request) {
     const Role role = request.token.role;
     if (role != endpoint.role && role != Role::kAdmin && endpoint.role != Role::kViewer) {
       spdlog::warn("refused {} {} to the token {} of {}", endpoint.method, endpoint.path,
@@ -106,7 +106,7 @@ class ApiRouter {
         }};
   }
 
-  HttpsResponse respond(const Endpoint& endpoint, ApiRequest request, std::string_view body) {
+  HttpsResponse respond(const ApiEndpoint& endpoint, ApiRequest request, std::string_view body) {
     request.body = body;
     if (!endpoint.is_costly) return endpoint.respond(context_, request);
     std::counting_semaphore<>& slots = costly_slots_.at(&endpoint);
@@ -120,7 +120,7 @@ class ApiRouter {
 
   ApiContext& context_;
   TokenChecker tokens_;
-  std::map<const Endpoint*, std::counting_semaphore<>> costly_slots_;
+  std::map<const ApiEndpoint*, std::counting_semaphore<>> costly_slots_;
 };
 
 // By the first digit of the status.

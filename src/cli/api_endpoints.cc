@@ -315,18 +315,16 @@ HttpsResponse put_config(ApiContext& context, const ApiRequest& request) {
     throw HttpError(412, "the running configuration is " + format_version(replaced_version));
   }
   apply_config_body(request.body, running.bundle);
-  LoadedChain chain = load_chain_and_select_files(running.bundle, context.registry);
+  const LoadedChain chain = load_chain_and_select_files(running.bundle, context.registry);
   std::vector<std::string> warnings = chain.warnings;
   Json audit = make_audit_fields(request, "reload");
-  audit["replaced_version"] = format_version(replaced_version);
+  audit.update({{"version", format_version(chain.version)},
+                {"replaced_version", format_version(replaced_version)}});
   const ReloadOptions options{force == "true", replaced_version,
                               [&](const std::vector<std::string>& added) {
                                 warnings.insert(warnings.end(), added.begin(), added.end());
                               },
-                              [&] {
-                                audit["version"] = format_version(chain.version);
-                                write_audit_anywhere(context, audit);
-                              }};
+                              [&] { write_audit_anywhere(context, audit); }};
   try {
     const bool has_changed =
         reload_chain({context.cluster, kApiReloadTimeout}, chain, context.registry, options);
@@ -341,9 +339,9 @@ HttpsResponse put_config(ApiContext& context, const ApiRequest& request) {
 
 }  // namespace
 
-std::span<const Endpoint> list_endpoints() {
+std::span<const ApiEndpoint> list_endpoints() {
   constexpr bool kCostly = true;
-  static const std::vector<Endpoint> endpoints{
+  static const std::vector<ApiEndpoint> endpoints{
       {"GET", "/v1/status", Role::kViewer, get_status},
       {"GET", "/v1/top", Role::kViewer, get_top, {"by", "count"}, kCostly},
       {"GET", "/v1/subscribers", Role::kViewer, get_subscribers_by_imsi, {"imsi"}},

@@ -50,12 +50,12 @@ struct ApiContext {
 struct ApiRequest {
   HttpsRequest header;
   Token token;
-  std::map<std::string, std::string> parameters;  // Only those of Endpoint::parameter_names.
+  std::map<std::string, std::string> parameters;  // Only those of ApiEndpoint::parameter_names.
   std::string address;                            // From the path.
   std::string_view body;
 };
 
-struct Endpoint {
+struct ApiEndpoint {
   std::string_view method;
   std::string_view path;
   Role role;  // `admin` has every role, and every role includes `viewer`.
@@ -66,6 +66,6 @@ struct Endpoint {
 };
 
 // Of two patterns that match a path, the first counts.
-std::span<const Endpoint> list_endpoints();
+std::span<const ApiEndpoint> list_endpoints();
 
 }  // namespace chainkeeper
