@@ -315,16 +315,18 @@ HttpsResponse put_config(ApiContext& context, const ApiRequest& request) {
     throw HttpError(412, "the running configuration is " + format_version(replaced_version));
   }
   apply_config_body(request.body, running.bundle);
-  const LoadedChain chain = load_chain_and_select_files(running.bundle, context.registry);
+  LoadedChain chain = load_chain_and_select_files(running.bundle, context.registry);
   std::vector<std::string> warnings = chain.warnings;
   Json audit = make_audit_fields(request, "reload");
-  audit.update({{"version", format_version(chain.version)},
-                {"replaced_version", format_version(replaced_version)}});
+  audit["replaced_version"] = format_version(replaced_version);
   const ReloadOptions options{force == "true", replaced_version,
                               [&](const std::vector<std::string>& added) {
                                 warnings.insert(warnings.end(), added.begin(), added.end());
                               },
-                              [&] { write_audit_anywhere(context, audit); }};
+                              [&] {
+                                audit["version"] = format_version(chain.version);
+                                write_audit_anywhere(context, audit);
+                              }};
   try {
     const bool has_changed =
         reload_chain({context.cluster, kApiReloadTimeout}, chain, context.registry, options);
