@@ -213,14 +213,7 @@ class AnchorTable::BlockScan {
       const std::size_t size = std::min(kChunkBytes, bytes_.size() - begin - 1);
       const std::size_t block_count = (size + kBlockBytes - 1) / kBlockBytes;
       classify_blocks(begin, block_count + 1);
-      const auto candidates = list_candidates(block_count, size);
-      for (const std::size_t offset : candidates) {
-        const Anchor* anchors = &table_.anchors_[*find_anchor_offsets(offset)];
-        __builtin_prefetch(anchors);
-        __builtin_prefetch(anchors + kAnchorGroupSize - 1);
-      }
-      for (const std::size_t offset : candidates)
-        test_anchors(offset, static_cast<std::ptrdiff_t>(begin + offset) - kHashOffset);
+      test_anchors(begin, list_candidates(block_count, size));
     }
     compare_literals();
   }
@@ -230,7 +223,20 @@ class AnchorTable::BlockScan {
   static constexpr std::size_t kReadBytes = kBlockBytes + 2;
   static constexpr std::size_t kMaxBlockCount = 48;
   static constexpr std::size_t kCandidateGroupSize = 4;
+  static constexpr std::size_t kMaxGroupCount = 64;
   static constexpr std::size_t kChunkBytes = kMaxBlockCount * kBlockBytes;
+
+  struct Occurrence {
+    std::uint32_t literal_index;
+    const char* start;
+  };
+
+  // The anchors from `begin_index` to before `end_index` remain to be tested at a chunk's `offset`.
+  struct AnchorRange {
+    std::uint32_t begin_index;
+    std::uint32_t end_index;
+    std::uint32_t offset;
+  };
 
   // The anchors from `first_index` on with a bit in `mask` have passed in the frame at `offset`.
   struct AnchorGroup {
@@ -336,48 +342,72 @@ class AnchorTable::BlockScan {
     return {candidates_.data(), end};
   }
 
-  const std::uint32_t* find_anchor_offsets(std::size_t offset) const {
-    return &table_.anchor_offsets_[buckets_[offset / kFrameStride]];
-  }
+  // The sizes of buckets and the results of tests are unpredictable. So each of the next two
+  // methods takes one step for every item of a list, keeps the unfinished ones without a branch,
+  // and repeats.
 
-  // `frame_offset` is that of the same frame in the input.
   [[gnu::target("avx2,tune=haswell"), gnu::always_inline]] void test_anchors(
-      std::size_t offset, std::ptrdiff_t frame_offset) {
-    if (continues_run(bytes_, frame_offset)) return;
-    const __m256i classes = _mm256_set1_epi64x(load_unaligned<std::int64_t>(&classes_[offset]));
-    const std::uint32_t* indexes = find_anchor_offsets(offset);
-    for (std::uint32_t index = indexes[0]; index < indexes[1]; index += kAnchorGroupSize) {
-      static_assert(sizeof(Anchor) == 2 * sizeof(Anchor::filter));
-      const Anchor* anchors = &table_.anchors_[index];
-      const __m256i filters = _mm256_permute4x64_epi64(
-          _mm256_unpacklo_epi64(load_filters(anchors), load_filters(anchors + 2)), 0b11011000);
-      const std::size_t count = std::min<std::size_t>(indexes[1] - index, kAnchorGroupSize);
-      const std::uint32_t mask =
-          _mm256_movemask_pd(test_filters(filters, classes)) & ((1U << count) - 1);
-      groups_[group_count_] = {frame_offset, index, mask};
-      group_count_ += mask != 0 ? 1 : 0;
-      if (group_count_ == groups_.size()) compare_literals();
+      std::size_t chunk_offset, std::span<const std::uint16_t> candidates) {
+    const auto first_frame_offset = static_cast<std::ptrdiff_t>(chunk_offset) - kHashOffset;
+    const Anchor* const all_anchors = table_.anchors_.data();
+    const auto prefetch_group = [&](std::uint32_t index) {
+      __builtin_prefetch(&all_anchors[index]);
+      __builtin_prefetch(&all_anchors[index + kAnchorGroupSize - 1]);
+    };
+    std::array<AnchorRange, kChunkBytes / kFrameStride> ranges;
+    std::size_t range_count = 0;
+    for (const std::uint16_t offset : candidates) {
+      const std::uint32_t* indexes = &table_.anchor_offsets_[buckets_[offset / kFrameStride]];
+      ranges[range_count] = {indexes[0], indexes[1], offset};
+      prefetch_group(indexes[0]);
+      range_count += continues_run(bytes_, first_frame_offset + offset) ? 0 : 1;
+    }
+    while (range_count != 0) {
+      for (const auto [index, end_index, offset] :
+           std::span(ranges).first(std::exchange(range_count, 0))) {
+        static_assert(sizeof(Anchor) == 2 * sizeof(Anchor::filter));
+        const Anchor* anchors = &all_anchors[index];
+        const __m256i classes = _mm256_set1_epi64x(load_unaligned<std::int64_t>(&classes_[offset]));
+        const __m256i filters = _mm256_permute4x64_epi64(
+            _mm256_unpacklo_epi64(load_filters(anchors), load_filters(anchors + 2)), 0b11011000);
+        const std::uint32_t count = std::min<std::uint32_t>(end_index - index, kAnchorGroupSize);
+        const std::uint32_t mask =
+            _mm256_movemask_pd(test_filters(filters, classes)) & ((1U << count) - 1);
+        groups_[group_count_] = {first_frame_offset + offset, index, mask};
+        group_count_ += mask != 0 ? 1 : 0;
+        if (group_count_ == groups_.size()) compare_literals();
+        ranges[range_count] = {index + count, end_index, offset};
+        prefetch_group(index + count);
+        range_count += index + count != end_index ? 1 : 0;
+      }
     }
   }
 
   [[gnu::target("avx2,tune=haswell")]] void compare_literals() {
-    const auto groups = std::span(groups_).first(std::exchange(group_count_, 0));
-    for (const AnchorGroup& group : groups) {
-      const Anchor& anchor = table_.anchors_[group.first_index + std::countr_zero(group.mask)];
-      __builtin_prefetch(&table_.patterns_[anchor.index]);
-    }
-    for (const AnchorGroup& group : groups) {
-      for (std::uint32_t mask = group.mask; mask != 0; mask &= mask - 1) {
-        const Anchor& anchor = table_.anchors_[group.first_index + std::countr_zero(mask)];
+    const auto get_anchor = [&](const AnchorGroup& group) -> const Anchor& {
+      return table_.anchors_[group.first_index + __builtin_ctz(group.mask)];
+    };
+    while (group_count_ != 0) {
+      const auto groups = std::span(groups_).first(std::exchange(group_count_, 0));
+      for (const AnchorGroup& group : groups)
+        __builtin_prefetch(&table_.patterns_[get_anchor(group).index]);
+      std::array<Occurrence, kMaxGroupCount> occurrences;
+      std::size_t occurrence_count = 0;
+      for (const AnchorGroup group : groups) {
+        const Anchor& anchor = get_anchor(group);
+        groups_[group_count_] = {group.offset, group.first_index, group.mask & (group.mask - 1)};
+        group_count_ += std::has_single_bit(group.mask) ? 0 : 1;
         const std::size_t begin = group.offset - anchor.frame_offset;
         if (begin > bytes_.size() || begin + anchor.literal_size > bytes_.size()) continue;
         const Pattern& pattern = table_.patterns_[anchor.index];
         const std::uint32_t equal_bytes = _mm256_movemask_epi8(_mm256_cmpeq_epi8(
             load_vector(get_padded_bytes(begin)) | load_vector(pattern.case_bits.data()),
             load_vector(pattern.bytes.data())));
-        if (std::countr_one(equal_bytes) >= anchor.literal_size)
-          hits_.add_occurrence(anchor.index, &bytes_[begin]);
+        occurrences[occurrence_count] = {anchor.index, &bytes_[begin]};
+        occurrence_count += std::countr_one(equal_bytes) >= anchor.literal_size ? 1 : 0;
       }
+      for (const auto& [index, start] : std::span(occurrences).first(occurrence_count))
+        hits_.add_occurrence(index, start);
     }
   }
 
@@ -390,7 +420,7 @@ class AnchorTable::BlockScan {
   std::array<std::uint8_t, kHashOffset + kChunkBytes + kBlockBytes> classes_;
   std::array<std::uint16_t, (kChunkBytes + kBlockBytes) / kFrameStride> buckets_;
   std::array<std::uint16_t, kChunkBytes / kFrameStride + kCandidateGroupSize> candidates_;
-  std::array<AnchorGroup, 32> groups_;
+  std::array<AnchorGroup, kMaxGroupCount> groups_;
   std::size_t group_count_ = 0;
 };
 #endif

@@ -59,6 +59,13 @@ struct IntervalSet {
 
   void add(Interval<T> interval) {
     if (interval.is_empty()) return;
+    // Streams mostly append.
+    if (intervals.empty() || interval.begin > intervals.back().end)
+      return intervals.push_back(interval);
+    if (interval.begin >= intervals.back().begin) {
+      intervals.back().end = std::max(intervals.back().end, interval.end);
+      return;
+    }
     const auto first = std::partition_point(intervals.begin(), intervals.end(),
                                             [&](auto item) { return item.end < interval.begin; });
     auto last = first;
