@@ -6,14 +6,24 @@
 #include <xxhash.h>
 #ifdef __x86_64__
 // Redirects XXH3_64bits to the widest vector instructions of this CPU. The hash is the same.
+#include <immintrin.h>
 #include <xxh_x86dispatch.h>
 #endif
 
 namespace chainkeeper::ids {
 namespace {
 
+#ifdef __x86_64__
+[[gnu::target("avx")]] void clear_upper_vector_halves() { _mm256_zeroupper(); }
+#endif
+
 std::uint16_t hash_segment(std::string_view bytes) {
-  return XXH3_64bits(bytes.data(), bytes.size());
+  const std::uint16_t hash = XXH3_64bits(bytes.data(), bytes.size());
+#ifdef __x86_64__
+  // xxHash 0.8.1 omits this. On Intel's CPUs, the next SSE and AVX instructions would each stall.
+  if (__builtin_cpu_supports("avx")) clear_upper_vector_halves();
+#endif
+  return hash;
 }
 
 }  // namespace
