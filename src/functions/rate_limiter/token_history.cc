@@ -84,7 +84,7 @@ bool TokenHistory::take_for_late_packet(const Update& update, std::uint32_t coun
   if (range.begin < range.end) {
     const Position obsolete_end = get_obsolete_end(bucket.bucket_, update.context);
     if (!insert_recent_range(bucket, Cell(get_open_begin(bucket)), range, obsolete_end))
-      store_range(update, range, obsolete_end);
+      store_ranges(update, {&range, 1}, obsolete_end);
   }
   return missing_count == 0 || take_new_tokens(update, missing_count, latest_arrival);
 }
@@ -137,9 +137,15 @@ void TokenHistory::close_open_range(const Update& update, Units end_credit, Unit
   if (end <= obsolete_end || bucket.open_count_ == 0 ||
       insert_recent_range(bucket, open_cell, range, obsolete_end)) {
     bucket.open_count_ = 0;
-  } else if (pages_.get_row_count() < exact_row_count_ || bucket.open_count_ >= kMaxOpenCount ||
+  } else if (pages_.get_row_count() < exact_row_count_) {
+    // A busy subscriber's next ranges then fit the bucket again, and so share one search of pages.
+    store_recent_ranges(update, open_cell, obsolete_end);
+    if (!insert_recent_range(bucket, open_cell, range, obsolete_end))
+      store_ranges(update, {&range, 1}, obsolete_end);
+    bucket.open_count_ = 0;
+  } else if (bucket.open_count_ >= kMaxOpenCount ||
              bucket.open_count_ >= get_large_range_size(bucket.get_limit())) {
-    store_range(update, range, obsolete_end);
+    store_ranges(update, {&range, 1}, obsolete_end);
     bucket.open_count_ = 0;
   }
   // Otherwise the tokens join the next range. One that counts as newer than it is can only cause a
@@ -149,12 +155,19 @@ void TokenHistory::close_open_range(const Update& update, Units end_credit, Unit
       round_up_to_bytes(next_credit) - bucket.open_count_ < open_cell.get_end()) {
     return;
   }
-  for (const OffsetRange& recent : std::exchange(bucket.recent_ranges_, {}).entries) {
-    if (recent.end != 0 && open_cell.begin + recent.end > obsolete_end) {
-      store_range(update, {open_cell.begin + recent.begin, open_cell.begin + recent.end},
-                  obsolete_end);
-    }
+  store_recent_ranges(update, open_cell, obsolete_end);
+}
+
+void TokenHistory::store_recent_ranges(const Update& update, const Cell& open_cell,
+                                       Position obsolete_end) {
+  const auto entries = std::exchange(update.bucket.recent_ranges_, {}).entries;
+  std::array<Range, entries.size()> ranges;
+  std::size_t count = 0;
+  for (const OffsetRange& recent : entries) {
+    if (recent.end != 0 && open_cell.begin + recent.end > obsolete_end)
+      ranges[count++] = {open_cell.begin + recent.begin, open_cell.begin + recent.end};
   }
+  if (count != 0) store_ranges(update, std::span(ranges).first(count), obsolete_end);
 }
 
 bool TokenHistory::insert_recent_range(ArrivalBucket& bucket, const Cell& open_cell,
@@ -165,32 +178,47 @@ bool TokenHistory::insert_recent_range(ArrivalBucket& bucket, const Cell& open_c
              open_cell.clamp_to_offset(obsolete_end));
 }
 
-// Without a row for `range`, no token up to its end can be used any more.
-void TokenHistory::store_range(const Update& update, const Range& range, Position obsolete_end) {
+// Without a row for a range, no token up to its end can be used any more.
+void TokenHistory::store_ranges(const Update& update, std::span<const Range> ranges,
+                                Position obsolete_end) {
   ArrivalBucket& bucket = update.bucket;
-  const Time end_time = bucket.bucket_.get_credit_time(range.end * TokenBucket::kUnitsPerByte);
-  if (!insert_in_pages(update, range, kMaxCellShift, obsolete_end, end_time))
-    bucket.history_start_ = std::max(bucket.history_start_, end_time);
+  const auto get_end_time = [&](const Range& range) {
+    return bucket.bucket_.get_credit_time(range.end * TokenBucket::kUnitsPerByte);
+  };
+  Insertion insertion{update, obsolete_end,
+                      get_end_time(std::ranges::max(ranges, {}, &Range::end))};
+  static_assert(std::tuple_size_v<decltype(insertion.pages)> ==
+                (kMaxCellShift - kMinCellShift) / kPartShift + 1);
+  for (const Range& range : ranges) {
+    if (!insert_in_pages(insertion, range, kMaxCellShift))
+      bucket.history_start_ = std::max(bucket.history_start_, get_end_time(range));
+  }
 }
 
 // A page may remain from another limit or an earlier holder of the address. Its ranges then only
 // hide tokens.
 bool TokenHistory::insert_in_pages(  // NOLINT(misc-no-recursion): one call per size of cell.
-    const Update& update, const Range& range, unsigned shift, Position obsolete_end,
-    Time end_time) {
+    Insertion& insertion, const Range& range, unsigned shift) {
+  auto& [page, visited_cell, is_full] = insertion.pages[(kMaxCellShift - shift) / kPartShift];
   for (Cell cell(range.begin, shift); cell.begin < range.end; cell.begin = cell.get_end()) {
-    const auto page = pages_.find_or_insert({update.key, cell.get_key()});
-    if (!page) return false;
-    if (page->end_time < end_time) {
-      page->end_time = add_saturating(end_time, kPageSlack);
-      page.set_deadline(to_deadline(page->end_time, update.context));
+    if (!page || visited_cell != cell.get_key()) {
+      visited_cell = cell.get_key();
+      is_full = false;
+      page = pages_.find_or_insert({insertion.update.key, visited_cell});
+      if (!page) return false;
+      if (page->end_time < insertion.end_time) {
+        page->end_time = add_saturating(insertion.end_time, kPageSlack);
+        page.set_deadline(to_deadline(page->end_time, insertion.update.context));
+      }
     }
     const OffsetRange part{cell.clamp_to_offset(range.begin), cell.clamp_to_offset(range.end)};
-    if (page->ranges.try_insert(part, cell.clamp_to_offset(obsolete_end))) continue;
+    if (!is_full && page->ranges.try_insert(part, cell.clamp_to_offset(insertion.obsolete_end)))
+      continue;
     if (shift == kMinCellShift) return false;
+    is_full = true;
     page->has_parts = 1;
-    if (!insert_in_pages(update, {cell.begin + part.begin, cell.begin + part.end},
-                         shift - kPartShift, obsolete_end, end_time)) {
+    if (!insert_in_pages(insertion, {cell.begin + part.begin, cell.begin + part.end},
+                         shift - kPartShift)) {
       return false;
     }
   }

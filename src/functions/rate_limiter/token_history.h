@@ -1,7 +1,9 @@
 // Exactly which tokens each ArrivalBucket has used, back to the progress record.
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <span>
 #include <string_view>
 
 #include "arrival_bucket.h"
@@ -61,9 +63,23 @@ class TokenHistory {
   };
 
   struct Page {
-    RangeList<12> ranges;
+    RangeList<24> ranges;
     Time end_time;  // No later arrival can use a token of this page or its parts.
     std::uint64_t has_parts = 0;
+  };
+
+  // The latest page of one size of cells, for ranges that are stored together.
+  struct VisitedPage {
+    Table<PageKey, Page>::Row row;
+    std::uint64_t cell = 0;
+    bool is_full = false;
+  };
+
+  struct Insertion {
+    const Update& update;
+    Position obsolete_end = 0;
+    Time end_time;                       // No later arrival can use any of the ranges.
+    std::array<VisitedPage, 6> pages{};  // From the largest size on.
   };
 
   // The oldest discarded tokens that a packet can use are the unused ones of `range`.
@@ -95,9 +111,9 @@ class TokenHistory {
   void close_open_range(const Update& update, Units end_credit, Units next_credit);
   static bool insert_recent_range(ArrivalBucket& bucket, const Cell& open_cell, const Range& range,
                                   Position obsolete_end);
-  void store_range(const Update& update, const Range& range, Position obsolete_end);
-  bool insert_in_pages(const Update& update, const Range& range, unsigned shift,
-                       Position obsolete_end, Time end_time);
+  void store_recent_ranges(const Update& update, const Cell& open_cell, Position obsolete_end);
+  void store_ranges(const Update& update, std::span<const Range> ranges, Position obsolete_end);
+  bool insert_in_pages(Insertion& insertion, const Range& range, unsigned shift);
 
   Table<PageKey, Page> pages_;
   std::uint32_t exact_row_count_;  // The remaining rows are for ranges that are large.
