@@ -22,7 +22,7 @@ from ..blackbox.record import Json
 from ..monitoring.scrape import read_url, sum_samples
 from .access_network import SECRET, START, encode_attributes
 from .deployment import DeploymentTest
-from .large_site import RETRANSMIT_SECONDS, WINDOW, list_children, print_figure
+from .large_site import RETRANSMIT_SECONDS, WINDOW, list_children, print_duration, print_figure
 
 CPUS = sorted(os.sched_getaffinity(0))
 CLUSTER_CPUS, OTHER_CPUS = CPUS[:len(CPUS) * 5 // 6], CPUS[len(CPUS) * 5 // 6:]
@@ -30,7 +30,7 @@ PACKETS_PER_SECOND = int(os.environ.get("RATE", 1_000_000))
 PLANS_PER_SECOND = int(os.environ.get("PLANS", 2000))
 TRIAL_SECONDS = int(os.environ.get("DURATION_SECONDS", 10))
 FIRST_SESSION_ADDRESS = IPv4Address("10.0.0.0")
-CONNECTION_COUNT = 64
+CONNECTION_COUNT = 100
 
 Requester = Callable[[str, str, str], Awaitable[Json]]
 
@@ -154,6 +154,7 @@ class ApiLoad(BenchmarkLoad):
                            self.directory / "secret")
         self.wait_for_log("radius", "listening")
         client = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 22)
         numbers = iter(range(self.subscriber_count))
         pending: dict[int, bytes] = {}
         while True:
@@ -253,7 +254,8 @@ class ApiLoad(BenchmarkLoad):
         self.start_command("api", "api", f"--listen=127.0.0.1:{self.port}", "--cert-file",
                            self.directory / "server.pem", "--tls-key-file",
                            self.directory / "server.key")
-        self.start_sessions()
+        with print_duration("Starts"):
+            self.start_sessions()
         self.changed_numbers: list[int] = []
         self.wait_for_trial_end()
         self.wait_for_trial_end()
