@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <thread>
 
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
@@ -20,6 +21,8 @@ namespace {
 constexpr const char* kTokensKey = "/chainkeeper-api/tokens";
 constexpr std::size_t kMaxTokenCount = 1000;
 constexpr std::size_t kMaxTokenNameBytes = 64;
+// A read costs etcd about 1 ms of CPU time, and any client can cause one.
+constexpr Duration kMinTokenReadInterval = 10ms;
 constexpr auto kRoleNames =
     std::to_array<std::string_view>({"viewer", "provisioning", "legal", "admin"});
 
@@ -135,7 +138,7 @@ std::optional<Token> TokenChecker::find_token(std::string_view secret) {
   std::unique_lock lock(mutex_);
   for (const std::uint64_t needed_count = started_read_count_ + 1;
        finished_read_count_ < needed_count;) {
-    started_read_count_ == finished_read_count_ ? read_tokens(lock) : read_end_.wait(lock);
+    is_reading_ ? read_end_.wait(lock) : read_tokens(lock);
   }
   if (!error_.empty()) throw EtcdError("cannot check the token: " + error_);
   const auto found = std::ranges::find(tokens_, hash, &Token::hash);
@@ -143,6 +146,11 @@ std::optional<Token> TokenChecker::find_token(std::string_view secret) {
 }
 
 void TokenChecker::read_tokens(std::unique_lock<std::mutex>& lock) {
+  is_reading_ = true;
+  lock.unlock();
+  std::this_thread::sleep_until(next_read_time_);
+  next_read_time_ = std::chrono::steady_clock::now() + kMinTokenReadInterval;
+  lock.lock();
   ++started_read_count_;
   lock.unlock();
   try {
@@ -155,7 +163,8 @@ void TokenChecker::read_tokens(std::unique_lock<std::mutex>& lock) {
     if (!lock) lock.lock();
     error_ = error.what();
   }
-  ++finished_read_count_;
+  is_reading_ = false;
+  finished_read_count_ = started_read_count_;
   read_end_.notify_all();
 }
 

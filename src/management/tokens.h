@@ -50,8 +50,12 @@ class TokenChecker {
  private:
   void read_tokens(std::unique_lock<std::mutex>& lock);
 
-  EtcdClient etcd_;  // For the thread that has started the last read.
+  // These two are for the thread that has set `is_reading_`.
+  EtcdClient etcd_;
+  MonotonicTime next_read_time_;
+
   std::mutex mutex_;
+  bool is_reading_ = false;
   std::condition_variable read_end_;
   std::uint64_t started_read_count_ = 0;
   std::uint64_t finished_read_count_ = 0;
