@@ -77,7 +77,8 @@ The first fits the report, which needs no step of any wall clock; the guess at t
 A record carries the step and not the sum, so a function's steady clock is in its own state and survives a restore. A shard's step travels with its next
 reply to the verifier, because no rule on the requests' times can tell a step from a stall. A leader ignores changes below 1 ms, which would cost a record each.
 
+A late date keeps the bound, but followed by exact ones it joins packets to a burst. A new leader's first datagram from a gateway may have waited, so it starts from the clock that the gateway's statuses have given it.
+
 `SteadyArrivalTimesNeverAdvanceFasterThanRealTime` compares every pair of 900 packets with the simulator's own time, under steps of -200 ms to 40 days, restarts and pauses.
 
-**What remains.** Dates have a resolution of 1 ms: the records of a run share a stamp, and a run per frame would multiply the egress datagrams. A new leader's first
-measurement of a gateway can be late by its wait in the socket, which costs a subscriber at the very end of its burst that many tokens. Across a restore no process has measured the time, so it is the wall clocks'.
+**What remains.** Dates have a resolution of 1 ms: the records of a run share a stamp, and a run per frame would multiply the egress datagrams. Across a restore no process has measured the time, so it is the wall clocks'.

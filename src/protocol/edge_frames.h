@@ -33,6 +33,7 @@ struct IngressHeader {
   EdgeSequence received = 0;                  // It has the outcomes before this one.
   bool sends_commands = false;                // Only then may its frames hold commands.
   MonotonicTime send_time;                    // On the edge's clock.
+  std::uint64_t interface_hash = 0;           // Of its GatewayIdentity.
 };
 
 // Followed by a SegmentHeader.
@@ -107,7 +108,7 @@ struct EgressFrameHeader {
 };
 
 // What precedes the segment in a datagram.
-inline constexpr std::size_t kIngressHeaderBytes = 88;
+inline constexpr std::size_t kIngressHeaderBytes = 96;
 inline constexpr std::size_t kIngressContinuationBytes = 24;
 inline constexpr std::size_t kEgressHeaderBytes = 102;
 

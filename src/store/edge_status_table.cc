@@ -28,6 +28,20 @@ void EdgeStatusTable::handle_status(const SocketAddress& from, EdgeStatus status
   edge.status = std::move(status);
 }
 
+EdgeClock EdgeStatusTable::get_clock(std::uint64_t incarnation, std::uint32_t ip,
+                                     std::uint64_t interface_hash, MonotonicTime now) const {
+  if (const auto found = edges_.find(incarnation); found != edges_.end())
+    return found->second.clock;
+  if (interface_hash == 0) return {};
+  for (const auto& [id, edge] : edges_) {
+    if (edge.address.ip == ip && edge.status.identity.interface_hash == interface_hash &&
+        !edge.is_silent(now)) {
+      return edge.clock;
+    }
+  }
+  return {};
+}
+
 void EdgeStatusTable::request_status(std::uint64_t incarnation, const SocketAddress& address,
                                      MonotonicTime now) {
   if (request_times_.try_emplace(incarnation, now).second)

@@ -32,6 +32,9 @@ class EdgeStatusTable {
 
   // By incarnation. An edge that has long been silent may be absent.
   const std::map<std::uint64_t, ReportedEdge>& get_edges() const { return edges_; }
+  // Returns what is known of an edge's clock. One thread of a gateway sends the status for all.
+  EdgeClock get_clock(std::uint64_t incarnation, std::uint32_t ip, std::uint64_t interface_hash,
+                      MonotonicTime now) const;
   bool has_forget_request(std::uint64_t incarnation) const {
     return forget_times_.contains(incarnation);
   }

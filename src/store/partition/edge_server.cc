@@ -47,6 +47,10 @@ void EdgeServer::handle_datagram(const SocketAddress& from, const IngressHeader&
   edge.address = from;
   edge.sends_commands = header.sends_commands;
   edge.contact_time = now;
+  // The first datagram may have waited, and would make arrival times late until the next one.
+  if (edge.send_time == MonotonicTime{}) {
+    edge.clock = context_.store.edges.get_clock(edge.id, from.ip, header.interface_hash, now);
+  }
   edge.send_time = std::clamp(header.send_time, edge.send_time, MonotonicTime{Duration::max() / 2});
   edge.clock.record_datagram(header.send_time, context_.store.host_now, now);
   if (header.generation != context_.generation || header.term != context_.term) {

@@ -216,6 +216,20 @@ TEST_P(RandomDelayTest, SteadyArrivalTimesNeverAdvanceFasterThanRealTime) {
   cluster->finish();
 }
 
+// A late time, and then exact ones, would join a subscriber's packets to a burst.
+TEST_F(ClusterProgressTest, SlowStartOfANewLeaderDelaysNoArrivalTime) {
+  start_idle_cluster();
+  kill_leader();
+  for (Process* store : cluster->get_stores()) store->set_max_input_delay(30ms);
+  for (int index = 0; index < 20; ++index) {
+    send_tracked_packet(index % 2);
+    cluster->run_for(20ms);
+  }
+  cluster->run_for(3s);
+  for (const TrackedPacket& packet : log.packets)
+    EXPECT_LE(packet.seen_arrival_time.value(), packet.arrival_time + kArrivalTolerance);
+}
+
 // An earlier time could use the tokens of a rate limiter's row that has expired.
 TEST_F(ClusterProgressTest, WaitBeyondTheEdgeTimeoutIsALossAndDelaysTheArrival) {
   start_idle_cluster();
