@@ -17,6 +17,8 @@ constexpr Duration kSpacingThreshold = 4ms;
 constexpr int kSpacingFactor = 6;
 constexpr Duration kLeaderWriteInterval = 1ms;
 constexpr Duration kMaxSpacing = 160ms;
+// The spacing bounds the mean rate, so sparse requests that happen to be close do not wait.
+constexpr double kMaxWriteBurst = 4;
 constexpr Duration kFormerLeaderRetention = 2s;
 
 }  // namespace
@@ -26,7 +28,7 @@ void ShardRequestSender::send_request(const NodeId& leader_id, const ShardReques
   Leader& leader = leaders_[leader_id];
   if (leader.held_requests.empty() && now < leader.unanswered_time.value_or(now) + kHoldThreshold &&
       now >= get_next_write_time(leader)) {
-    leader.write_time = now;
+    record_write(leader, now);
     leader.unanswered_time = leader.unanswered_time.value_or(now);
     return transport_.send_message(leader_id, request);
   }
@@ -63,10 +65,23 @@ MonotonicTime ShardRequestSender::poll(MonotonicTime now) {
   return deadline;
 }
 
+Duration ShardRequestSender::get_spacing(const Leader& leader) const {
+  return std::clamp(kSpacingFactor * (leader.round_trip_time - kSpacingThreshold), Duration::zero(),
+                    std::min(client_count_ * kLeaderWriteInterval, kMaxSpacing));
+}
+
 MonotonicTime ShardRequestSender::get_next_write_time(const Leader& leader) const {
   return leader.write_time +
-         std::clamp(kSpacingFactor * (leader.round_trip_time - kSpacingThreshold), Duration::zero(),
-                    std::min(client_count_ * kLeaderWriteInterval, kMaxSpacing));
+         std::chrono::round<Duration>(get_spacing(leader) *
+                                      (leader.recent_write_count + 1 - kMaxWriteBurst));
+}
+
+void ShardRequestSender::record_write(Leader& leader, MonotonicTime now) const {
+  const std::chrono::duration<double> spacing = get_spacing(leader);
+  const Duration interval = now - std::exchange(leader.write_time, now);
+  leader.recent_write_count = 1 + (interval >= spacing * leader.recent_write_count
+                                       ? 0
+                                       : leader.recent_write_count - interval / spacing);
 }
 
 MonotonicTime ShardRequestSender::poll_leader(const NodeId& id, Leader& leader, MonotonicTime now) {
@@ -79,7 +94,8 @@ MonotonicTime ShardRequestSender::poll_leader(const NodeId& id, Leader& leader, 
     transport_.route_message(id, message);
   }
   leader.held_requests.clear();
-  leader.unanswered_time = leader.write_time = now;
+  leader.unanswered_time = now;
+  record_write(leader, now);
   return MonotonicTime::max();
 }
 

@@ -35,11 +35,14 @@ class ShardRequestSender {
     std::optional<MonotonicTime> unanswered_time;  // Of the first write since the last reply.
     MonotonicTime reply_time;
     MonotonicTime write_time;
-    Duration round_trip_time{};  // Smoothed.
+    double recent_write_count = 0;  // At `write_time`. It falls by one per spacing.
+    Duration round_trip_time{};     // Smoothed.
     std::vector<MessageBuffer> held_requests;
   };
 
+  Duration get_spacing(const Leader& leader) const;
   MonotonicTime get_next_write_time(const Leader& leader) const;
+  void record_write(Leader& leader, MonotonicTime now) const;
   MonotonicTime poll_leader(const NodeId& id, Leader& leader, MonotonicTime now);
 
   Transport& transport_;

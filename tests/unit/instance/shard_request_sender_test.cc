@@ -82,5 +82,14 @@ TEST_F(ShardRequestSenderTest, SpacesTheWritesOfManyClientsOnlyWhileTheLeaderIsS
   EXPECT_EQ(measure_hold_time(500us), 0s);
 }
 
+TEST_F(ShardRequestSenderTest, DelaysNoRequestToASlowLeaderWhileTheirMeanRateIsLow) {
+  sender.set_client_count(1000);
+  for (BatchIndex batch = 1; batch <= 100; ++batch) {
+    send_after(batch % 3 == 1 ? 500ms : 0ms, batch);
+    EXPECT_EQ(transport.batches.size(), batch);
+    sender.handle_reply(leader, now += 40ms);
+  }
+}
+
 }  // namespace
 }  // namespace chainkeeper
