@@ -10,6 +10,7 @@
 #include "bench/sender.h"
 #include "control/cluster_lookup.h"
 #include "control/controller_client.h"
+#include "control/convergence_tracker.h"
 #include "traffic/progress_printer.h"
 
 namespace chainkeeper::bench {
@@ -24,9 +25,9 @@ constexpr Duration kStatusTimeout = 60s;
 constexpr Duration kClusterSettlingDuration = 5s;
 constexpr Duration kDurationAfterPowerCut = 5s;
 
-bool is_ready(const ClusterStatus& status) {
-  return status.layout && status.is_redundant() &&
-         std::ranges::all_of(status.segments, &SegmentStatus::is_converged);
+bool is_ready(ConvergenceTracker& tracker, const ClusterStatus& status) {
+  return std::ranges::none_of(status.segments, &SegmentStatus::lacks_instances) &&
+         tracker.record_status(status);
 }
 
 // The increase of a node's counter. A node that has died since `before` may be missing.
@@ -82,8 +83,10 @@ class CoordinatedSession {
     ControllerClient client(options_.etcd, options_.start_timeout);
     client.send_request(make_init_request(chain_, get_clock_mode(model_.options.workload),
                                           generate_random_id(), model_.options.seed));
+    ConvergenceTracker tracker;
     const auto is_usable = [&](const ClusterStatus& status) {
-      return is_ready(status) && can_find_cluster(options_.etcd, status.layout->cluster_id);
+      return is_ready(tracker, status) &&
+             can_find_cluster(options_.etcd, status.layout->cluster_id);
     };
     const ClusterStatus status = client.wait_for_status(is_usable, "the new cluster was ready");
     result_.start_duration = get_monotonic_time() - start_time;
@@ -120,8 +123,10 @@ class CoordinatedSession {
 
   // Every group must have restarted from its disks, and must then carry the load without a loss.
   void check_restart(double rate) {
+    ConvergenceTracker tracker;
     const ClusterStatus status = ControllerClient(options_.etcd, options_.start_timeout)
-                                     .wait_for_status(is_ready, "the cluster had restarted");
+                                     .wait_for_status(std::bind_front(is_ready, std::ref(tracker)),
+                                                      "the cluster had restarted");
     const auto kept_count = std::ranges::count(status.groups, 0, &GroupStatus::generation);
     if (kept_count > 0) {
       result_.scenario_errors.push_back(fmt::format(

@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 
 #include "control/controller_client.h"
+#include "control/convergence_tracker.h"
 
 namespace chainkeeper::bench {
 namespace {
@@ -55,10 +56,12 @@ class ScenarioRunner {
     spdlog::info("scaling the IDS from {} to {} instances", old_count, old_count + added_count);
     client_.send_request(
         ScaleRequest{status_.layout->segments[segment].name, old_count + added_count});
+    SegmentConvergenceTracker tracker;
     client_.wait_for_status(
         [&](const ClusterStatus& status) {
           const SegmentStatus& ids = status.segments[segment];
-          return ids.is_converged && ids.placement.instances.size() == old_count + added_count;
+          return ids.placement.instances.size() == old_count + added_count &&
+                 tracker.record_status(ids);
         },
         fmt::format("{} spare instances had taken their partitions", added_count));
   }

@@ -8,6 +8,7 @@
 #include "cli/output.h"
 #include "cli/status_problems.h"
 #include "config/partition_count.h"
+#include "control/convergence_tracker.h"
 #include "control/state_restorer.h"
 
 namespace chainkeeper {
@@ -145,9 +146,9 @@ int run_init(const ConfigOptions& options, const FunctionRegistry& registry) {
   } else {
     client.send_request(request);
   }
+  ConvergenceTracker tracker;
   const auto is_ready = [&](const ClusterStatus& status) {
-    return status.layout && status.is_redundant() &&
-           std::ranges::all_of(status.segments, &SegmentStatus::is_settled) &&
+    return tracker.record_status(status) &&
            (!restorer || std::ranges::any_of(status.segments, &SegmentStatus::lacks_instances) ||
             is_reload_complete(status, chain.version)) &&
            can_find_cluster(get_etcd_endpoints(options.cluster), status.layout->cluster_id);

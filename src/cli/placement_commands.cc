@@ -4,6 +4,7 @@
 
 #include "cli/commands.h"
 #include "cli/operator_options.h"
+#include "control/convergence_tracker.h"
 #include "control/spec_changes.h"
 #include "launcher/restart_lock.h"
 #include "launcher/supervisor.h"
@@ -22,10 +23,11 @@ struct PlacementOptions : OperatorOptions {
   bool is_cancelled = false;
 };
 
-// Returns the segment's placement once every partition runs as planned.
+// Returns the segment's placement once every partition has run as planned.
 SegmentPlacement wait_for_segment(ControllerClient& client, const std::string& segment) {
+  SegmentConvergenceTracker tracker;
   const auto is_done = [&](const ClusterStatus& status) {
-    return status.get_segment(segment).is_settled();
+    return tracker.record_status(status.get_segment(segment));
   };
   return client
       .wait_for_status(is_done, "every partition ran on its instance; the change continues")

@@ -75,7 +75,7 @@ std::uint32_t compute_balanced_count(const ScalingPolicy& policy, std::size_t si
 }  // namespace
 
 std::map<std::uint8_t, std::uint32_t> Autoscaler::choose_instance_counts(
-    const ClusterView& view, const Placement& placement, const std::vector<bool>& is_converged,
+    const ClusterView& view, const Placement& placement, const Convergence& convergence,
     MonotonicTime now) {
   std::map<std::uint8_t, std::uint32_t> counts;
   for (const SegmentConfig& config : view.spec.config.chain.segments) {
@@ -95,7 +95,7 @@ std::map<std::uint8_t, std::uint32_t> Autoscaler::choose_instance_counts(
       count = std::max(count,
                        std::min(compute_balanced_count(policy, site_count, excursion->total_load),
                                 count_usable_instances(view, placement, segment)));
-    } else if (excursion && is_converged[segment]) {
+    } else if (excursion && convergence.is_segment_converged(segment)) {
       count = std::min(count, compute_balanced_count(policy, site_count, excursion->total_load));
     }
     count = std::clamp(count, policy.min_instance_count, policy.max_instance_count);

@@ -12,10 +12,11 @@ namespace chainkeeper {
 
 class Autoscaler {
  public:
-  // Returns the new instance count of each segment that needs one. `is_converged` is by segment.
-  std::map<std::uint8_t, std::uint32_t> choose_instance_counts(
-      const ClusterView& view, const Placement& placement, const std::vector<bool>& is_converged,
-      MonotonicTime now);
+  // Returns the new instance count of each segment that needs one.
+  std::map<std::uint8_t, std::uint32_t> choose_instance_counts(const ClusterView& view,
+                                                               const Placement& placement,
+                                                               const Convergence& convergence,
+                                                               MonotonicTime now);
 
  private:
   // A time during which one set of instances stayed beyond one threshold.

@@ -86,6 +86,8 @@ struct SegmentStatus {
   std::uint32_t instance_count = 0;  // As requested.
   SegmentPlacement placement;
   bool is_converged = false;  // Every partition runs on its planned, warm instances.
+  // Those that do not. It is missing while the controller has yet to plan a change.
+  std::optional<std::set<std::uint16_t>> unconverged_partitions;
 
   bool lacks_instances() const { return placement.instances.empty(); }
   bool is_settled() const { return is_converged || lacks_instances(); }

@@ -479,8 +479,8 @@ void Controller::advance_spec(const ClusterView& view, MonotonicTime now) {
   if (started_groups.empty()) origin_deadline_ = now + kMaxOriginDelay;
   // The autoscaler names segments by their index in the view, which a reload's step can change.
   if (!next) {
-    for (const auto& [segment, count] : autoscaler_.choose_instance_counts(
-             view, planner_->get_placement(), convergence_.is_segment_converged, now)) {
+    for (const auto& [segment, count] :
+         autoscaler_.choose_instance_counts(view, planner_->get_placement(), convergence_, now)) {
       if (!next) next = view.spec;
       next->segments[segment] = {.instance_count = count};
     }
@@ -610,11 +610,14 @@ ClusterStatus Controller::describe_cluster(const ClusterView* view) const {
   status.is_spec_published = is_spec_published_;
   status.is_config_settled =
       is_spec_published_ && config_reconciler_->is_settled(status.config.version);
-  status.is_converged = convergence_.is_store_converged && is_spec_published_ && !unsaved_spec_ &&
-                        std::ranges::all_of(convergence_.is_segment_converged, std::identity{});
+  status.is_converged =
+      convergence_.is_store_converged && is_spec_published_ && !unsaved_spec_ &&
+      std::ranges::all_of(convergence_.unconverged_partitions, std::ranges::empty);
   for (std::size_t index = 0; index < status.segments.size(); ++index) {
-    status.segments[index].is_converged =
-        convergence_.is_segment_converged[index] && planner_->is_current() && is_spec_published_;
+    SegmentStatus& segment = status.segments[index];
+    if (!planner_->is_current() || !is_spec_published_) continue;
+    segment.is_converged = convergence_.is_segment_converged(index);
+    segment.unconverged_partitions = convergence_.unconverged_partitions[index];
   }
   return status;
 }

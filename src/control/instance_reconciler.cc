@@ -123,14 +123,15 @@ std::vector<NodeId> get_next_assignment(const InstancePair& plan,
   return assignment;
 }
 
-std::vector<bool> reconcile_assignments(const ClusterView& view, const Placement& placement,
-                                        CommandSender& sender) {
+std::vector<std::set<std::uint16_t>> reconcile_assignments(const ClusterView& view,
+                                                           const Placement& placement,
+                                                           CommandSender& sender) {
   const std::vector<SegmentPlacement>& segments = placement.segments;
-  std::vector<bool> is_converged(segments.size(), true);
+  std::vector<std::set<std::uint16_t>> unconverged_partitions(segments.size());
   for (std::uint16_t partition = 0; partition < view.spec.layout.partition_count; ++partition) {
     const PartitionReport* report = view.groups[partition].find_partition_report();
     if (report == nullptr || report->segments.size() != segments.size()) {
-      is_converged.assign(segments.size(), false);
+      for (auto& partitions : unconverged_partitions) partitions.insert(partition);
       continue;
     }
     InstanceAssignment current = report->assignment;
@@ -157,7 +158,7 @@ std::vector<bool> reconcile_assignments(const ClusterView& view, const Placement
       if (report->is_halted) add_instance_of_each_build(view, is_usable, next.back());
       if (next.back().empty() && segment_report.is_in_chain) next.back() = current[segment];
       if (next.back() != current[segment] || !is_plan_running(plan, segment_report)) {
-        is_converged[segment] = false;
+        unconverged_partitions[segment].insert(partition);
       }
     }
     if (next == current) continue;
@@ -169,7 +170,7 @@ std::vector<bool> reconcile_assignments(const ClusterView& view, const Placement
     }
     sender.send_command(view.groups[partition].leader.node, command);
   }
-  return is_converged;
+  return unconverged_partitions;
 }
 
 }  // namespace chainkeeper

@@ -16,8 +16,9 @@ std::vector<NodeId> get_next_assignment(const InstancePair& plan,
                                         const std::function<bool(const NodeId&)>& is_usable);
 
 // Issues the commands that bring the partitions' assignments to `placement`. Returns, for each
-// segment, whether every partition runs as planned.
-std::vector<bool> reconcile_assignments(const ClusterView& view, const Placement& placement,
-                                        CommandSender& sender);
+// segment, the partitions that do not run as planned.
+std::vector<std::set<std::uint16_t>> reconcile_assignments(const ClusterView& view,
+                                                           const Placement& placement,
+                                                           CommandSender& sender);
 
 }  // namespace chainkeeper

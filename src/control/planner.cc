@@ -148,7 +148,7 @@ void Planner::balance_load(const ClusterView& view, const Convergence& convergen
     if (get_valid_pins(view.spec.segments[index].pins, segment).empty() &&
         instance_balancers_[index].balance_instances(
             view, placement_.topology, segment,
-            is_converged && convergence.is_segment_converged[index], now)) {
+            is_converged && convergence.is_segment_converged(index), now)) {
       place_partitions(segment, placement_.topology, /*pins=*/{});
     }
   }

@@ -19,7 +19,11 @@ struct Placement {
 // Which parts of the cluster have reached the spec and the placement.
 struct Convergence {
   bool is_store_converged = false;  // Everything but the assignment of instances.
-  std::vector<bool> is_segment_converged;
+  std::vector<std::set<std::uint16_t>> unconverged_partitions;  // By segment.
+
+  bool is_segment_converged(std::size_t segment) const {
+    return unconverged_partitions[segment].empty();
+  }
 };
 
 struct PlannerOptions {
