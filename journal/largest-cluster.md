@@ -1,11 +1,11 @@
-# The largest cluster, and the runs that are to test it
+# The largest cluster
 
 ## Problem
 
 No run with faults on 1,000 machines was ever verified, and each attempt cost most of a budget. Every cause so far had been a process
 whose peers or packets grow with the cluster, on a machine that carries 5,000 packets/s. One machine can show those, if it has that limit.
 
-All figures here are single runs of `scripts/scale-rehearsal` on 16 CPUs of a busy machine (load 25 to 340 on 32 CPUs). Its counts of packets are
+Up to the last section, all figures are single runs of `scripts/scale-rehearsal` on 16 CPUs of a busy machine (load 25 to 340 on 32 CPUs). Its counts of packets are
 reliable, and its delays are not.
 
 ## The emulator
@@ -125,7 +125,7 @@ machines say nothing about gateways at that size. Routing that sends a subscribe
 On servers the same formula is mild: 12 servers with 48 gateway threads, 170 partitions, 31 Mpps and T = 0.5 ms have 2 packets in a frame, and 500 µs is a choice.
 With such steering, the next limits are etcd and the controller, which need several cores, and then the bound of 4,096 partitions.
 
-## The questions of the planned runs
+## The questions of the runs
 
 | Machines | Run | Question that one machine cannot answer |
 | --- | --- | --- |
@@ -136,3 +136,27 @@ With such steering, the next limits are etcd and the controller, which need seve
 | 1,000 | 40 Gbit/s, without and with faults | Is the median 30 ms now that grants have taken the shard off the path? Does the slowest machine set the p99? Is the longest delay under 1 s? |
 | 1,000 | The three cases | Do they hold with 831 clients of each shard? |
 | 1,000 | The peak | Which saturates first: the generators' tunnels, the hosts' or the shards'? |
+
+## The answers
+
+A request for 1,000 machines was refused, and 500 was the limit. [The time breakdown](time-breakdown-many-machines.md) has that layout, and what was changed. The 60 machines were 42 hosts,
+14 generators, three shard hosts and the control plane. These are all the runs, apart from those in [slow-nodes.md](slow-nodes.md#one-cpu-and-stolen-time) and one that a script's error ended at its start.
+The first four precede the rule for stolen time.
+
+| Machines | Run | Result |
+| --- | --- | --- |
+| 60 | b1cef68a at 0.3, 0.7, 1.0, 1.4 and 1.8 Mpps | Verified, no loss. Median 13 to 20 ms; p99 59, 66, 91, 384 and 501 |
+| 60 | af29a0e at the first four | Median 19 to 46 ms; p99 142, 169, 105 and 317. **Not verified:** its coordinator ran out of 4 GB |
+| 60 | The fault schedule at 0.5 Mpps | Verified, no loss. Longest 803 ms with faults, and 1,231 before the first |
+| 60 | A power loss of all hosts, with etcd and the controller killed | Verified: 255,133 port blocks. The hosts were back after 4 s, a controller 3 s later, and the groups 3 s after that. The longest delay was 17.9 s, and 152,149 packets were lost before the stamp |
+| 60 | The fault schedule at 0.3 Mpps | Verified, no loss. p99 38 ms, longest 252 |
+| 60 | 1.6, 2.0, 2.5 and 3.0 Mpps | Verified. Median 19, 23, 25 and 81 ms. From 2.0 on, single replica sets fell 4 s behind, and 1% was lost |
+| 60 | Both scenarios with 42 partitions, twice | The scale-out passed. The replay **failed** its condition: the windows of five partitions hold fewer than a million packets |
+| 60 | The replay with 168 partitions; `shared` | Both verified. 2 million attempts/s had a p99 of 71 ms |
+| 500 | The first start | **Never ready** |
+| 500 | The fault schedule at 6.25 Mpps for 100 s | **Verified, no loss:** 694 million packets. Median 17 ms, p99 319. Longest 1.2 s before the cut, and 9.4 s with it |
+| 500 | 3.1, three times 6.25, 9.4 and 12.5 Mpps | Verified, no loss. The last two had medians of 33 and 21 ms, and a p99 of 401 and 612 |
+| 500 | A scale-out from 324 to 405 instances; a cut of 41 instances | Verified, no loss. 6.7 million packets were in flight in the moves, and 2.7 million were replayed |
+| 500 | `shared` with 20 detectors and 162 partitions | Verified: 1.99 million operations/s from 2 million attempts, with a p99 of 127 ms |
+
+At 12.5 Mpps the median host was still 39% idle, and so was the median generator. The slowest of each were saturated, with over 60% of their time withheld. So the slowest machines bound the peak, and no shared resource does.

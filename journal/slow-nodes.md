@@ -109,3 +109,20 @@ The oracle then allowed longer while the backlog shrank. [That was undone](bugs/
 A competitor ran on a random node's CPU for 100 of every 300 ms (`operator`, 0.4 Mpps, two runs each). A slice of
 200 µs from `sched_setattr` lowered p99 from 10.2 and 10.1 to 5.6 and 5.2 ms for sleeping nodes, and hardly changed
 polling ones (5.9 and 6.3 to 5.3 and 5.7). It was not measured for nodes that share a CPU.
+
+## One CPU and stolen time
+
+On 60 one-core machines the median host was 66% idle at 315,000 packets/s, and the p99 was still 59 ms. One partition had 87% of the late packets; the hypervisor
+withheld 60% of its leader's time. Such machines measured no slowdown, because their own load deschedules their nodes. Stolen time has no such cause, so they now count that alone.
+
+The builds alternated on the same machines, with a million flows and trials of 12 s. All runs were verified. The table has the p99 in ms.
+
+| Packets/s | Before | With stolen time | The same, with a flush every 20 ms instead of 10 |
+| --- | --- | --- | --- |
+| 315,000 | 63, 48 | 28, 26 | 53, 35 |
+| 1,000,000 | 91, 68 | 29, 39 | 102, 93 |
+| 1,400,000 | 80, 86 | 43, 142 | 89, 146 |
+
+In the trial with 142 ms, two generators lost 47 and 60% of their time. I had guessed that fewer flushes would mean fewer wake-ups and less stolen time; they only added delay.
+
+The cost is movement: a node's penalty ends after 1 to 16 s, and its work returns. Among 414 hosts, 1,405 leaderships were handed over in about four minutes.

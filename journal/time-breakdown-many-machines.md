@@ -1,0 +1,76 @@
+# Where the time of the main job goes, on many machines
+
+The full size is 1,000 machines. **At most 500 were available,** so these runs have 414 hosts with 405 partitions, 81 generators, and three shard hosts
+with 8 cores. Hosts and generators have one core. At 40 Gbit/s a host therefore has twice the load that it would have among 1,000.
+
+The job is `mobile` with 4 million flows, encrypted links, the disk log and a flush every 10 ms. The build is 11b15dbd with the readiness rule
+[below](#what-the-runs-found). The job is a stream, so "how long it took" is a packet's delay. The three trials at 6.25 Mpps lasted 20 s each, and were verified.
+
+## Time and limit
+
+| Delay, ms | Median | p99 | Longest |
+| --- | --- | --- | --- |
+| The three trials | 17.0, 15.2, 19.0 | 117, 73, 180 | 1,724, 591, 1,176 |
+| At half the rate, which is a host's load among 1,000 | 13.8 | 45 | 327 |
+| The limit | 6 | 6 | 6 |
+
+The limit is three round trips in sequence, each of the network's lowest 2 ms: edge and leader, stamp, commit. It counts no batching and no work. Half of the flush
+interval adds 5 ms; a shorter one costs [more packets](largest-cluster.md#packets-and-hops-of-a-batch) than a tunnel carries.
+
+## Phases
+
+These are for the oldest packet of each batch in the second trial, in ms. The last column has the mean among the batches above 100 ms, in each of the three.
+
+| Phase | Median | p90 | p99 | Longest | In late batches |
+| --- | --- | --- | --- | --- | --- |
+| At the edge | 11.5 | 12.6 | 26.2 | 583 | **65, 104,** 15 |
+| The edge's link, both ways | 1.8 | 4.7 | 18.9 | 370 | 31, 38, 8 |
+| Gather | 0.3 | 1.8 | 4.1 | 150 | 2, 2, 1 |
+| Stamp | 2.1 | 4.1 | 11.0 | 133 | 9, 6, 6 |
+| Dispatch | 0.3 | 1.5 | 7.6 | 157 | 11, 9, 5 |
+| Process | 0.5 | 1.0 | 3.1 | 83 | 7, 4, 10 |
+| Shards | 0 | 0 | 12.6 | 102 | 22, 4, **91** |
+| Commit | 1.8 | 3.8 | 10.0 | 103 | 8, 5, 8 |
+| Release, with the disk | 0 | 0 | 0 | 13 | 0 |
+| Whole | 18.9 | 28.3 | 62.9 | 591 | 156, 172, 143 |
+
+By machine, half of the generators had all their outcomes within 155, 109 and 254 ms, 90% within 286, 217 and 387, and the last within the longest delay above.
+So the long tail is 0.4 to 1.4 s.
+
+## Shares of the machines' time
+
+Each machine sampled `/proc` once a second. These are the means of the second trial, in percent of its core.
+
+| Machine | Computing | Its sockets | Tunnel and interrupts | Disk | Withheld by the hypervisor | Idle, waiting for |
+| --- | --- | --- | --- | --- | --- | --- |
+| Host | 12: store node 5, instance 7 | 5 | 15 | 0 | 8; 23 at the 90th percentile, at most 63 | 53: the next flush, or a follower |
+| Generator | 12 | 5 | 13 | 0 | 8; 21 at the 90th percentile, at most 66 | 56: the next flush |
+
+The other 6% went to other processes, the sampler included.
+
+## Why the last ones were last
+
+They were on slower machines. No process failed, and partitions differ little in load. Each packet above 100 ms is assigned to the first machine of this
+list that lost at least 25% of its time to the hypervisor in that second. That is a correlation: 11 to 18% of all machines met the condition in any second.
+
+| Trial | Late packets | Its generator | Its leader | Another replica | A shard host | None |
+| --- | --- | --- | --- | --- | --- | --- |
+| First | 1.4% | 72% | 4% | 20% | 2% | 2% |
+| Second | 0.5% | 86% | 6% | 5% | 0% | 3% |
+| Third | 6.1% | 25% | 6% | 37% | 31% | 1% |
+
+- **A slow leader** [gives its work away](slow-nodes.md#one-cpu-and-stolen-time), so leaders explain little.
+- **A slow generator** stands for a slow gateway. Nothing in the cluster can repeat its work.
+- **A slow shard host** delays everyone. In the third trial it lost 30% of its time, and the spacing of requests turned its round trip into waits of 90 ms.
+
+So the machines mostly waited, and the tail is the slow ones'. The step that is left is to take the shard off the path of every batch.
+
+## What the runs found
+
+| Finding | Cause | Change |
+| --- | --- | --- |
+| The first cluster was never "ready" in 300 s, although all groups ran | The check needed one status with all 409 groups redundant and on their planned instances. Some leader was always changing. `init`, `scale` and `move` waited likewise | Each group must have been so at some time (`ConvergenceTracker`). The next four starts took 2 to 9 s |
+| The spacing delayed requests far below its rate | It applied to each pair of writes, although it must bound only their mean | Up to four writes pass at once |
+| A domain's cut delayed packets by 2 to 5 s, and one partition by 9.4 s | The cut took 10 s to reach all machines. Meanwhile instances reached their old shard leader, but not the new one. With 414 clients their checks are 1 s apart, so the stall timeout of 2 s found it. The backlog then drained slowly on hosts that had two partitions and 50% of their time | Open |
+
+`drain`, `restart`, the balancer and scaling in still wait for one instant at which the whole cluster has converged.
