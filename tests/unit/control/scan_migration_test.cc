@@ -172,9 +172,10 @@ TEST_F(ScanMigrationTest, DetectionThatWaitsIsReportedUnlessTheStopWasALoss) {
               10};
         },
         [&, time = loss_time, kind = expected_kind](SavedTables&, SavedTables& shard) {
-          const auto detection = SourceTracker(shard).execute(
-              ReviewBlock{{remote}, kSaveTime + 1s, time, {}, 0, Enforcement::kAllBlocks},
-              kSaveTime + 1s);
+          SourceTracker tracker(shard);
+          tracker.execute(RecordLoss{time, time}, kSaveTime);
+          const auto detection = tracker.execute(
+              ReviewBlock{{remote}, kSaveTime + 1s, {}, Enforcement::kAllBlocks}, kSaveTime + 1s);
           EXPECT_EQ(detection.value_or(Detection{}).event_kind, kind);
         });
   }
