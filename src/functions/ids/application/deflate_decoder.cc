@@ -104,7 +104,7 @@ template <unsigned kTableBitCount>
 bool DeflateDecoder::BlockCodes::assign_codes(std::span<const std::uint8_t> literal_lengths,
                                               std::span<const std::uint8_t> distance_lengths) {
   // Each `group_size` symbols after the first two groups have one more extra bit.
-  constexpr auto assign_ranges = [](std::span<Symbol> symbols, unsigned value, int group_size) {
+  const auto assign_ranges = [](std::span<Symbol> symbols, unsigned value, int group_size) {
     for (int index = 0; Symbol & symbol : symbols) {
       symbol.kind = std::max(index++ / group_size - 1, 0);
       symbol.value = value;
