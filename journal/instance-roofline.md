@@ -15,7 +15,7 @@ and each ran once. No change altered the hash of the actions and events. The ale
 
 Trains of random flows make every row a cache miss, so I expected the tables to be the limit. But **tables for 60,000 flows, 67 times smaller, were only 10% faster**
 (1,375 to 1,234 ns): the prefetches already hide the misses. Under callgrind a packet has 7,759 instructions, 99 misses of the instruction cache, about
-60 mispredicted branches and 37 misses of a 1 MB L2. No symbol has over 5% of the time.
+60 mispredicted branches and 37 misses of a 1 MB L2. No symbol has over 5% of the time, and no instruction over 0.7%.
 
 | Cause | ns per packet | Its limit, as far as known |
 | --- | --- | --- |

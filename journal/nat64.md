@@ -52,7 +52,11 @@ These figures are from a busy machine, and compare builds that differ only in NA
 The rest is spread over the generator, the rate limiter's subscriber key and the actions. The difference in time was below the noise.
 
 With `--nat64-percent 50`, `mobile` took 7% more CPU time in one process, relative to the IDS's unchanged work: about 75 ns more per packet in the NAT, and 80 ns in parsing
-and rewriting. With 200,000 flows, the stores held 446 instead of 421 bytes per flow. The highest rate of a cluster was not measured.
+and rewriting. With 200,000 flows, the stores held 446 instead of 421 bytes per flow.
+
+In a cluster the gap is small. On 32 Zen 3 vCPUs at 3.2 Mpps, instances, store nodes and the generator were busy for 3,067, 2,365 and 1,353 ns per packet without NAT64, and
+3,070, 2,387 and 1,238 with it (one verified trial each, without PGO; the host withheld 1.4 to 1.8% of the time). On the busy machine, two small clusters
+at once differed by 2 to 5% in their instances. No search for the highest rate was run.
 
 ## Checks
 
