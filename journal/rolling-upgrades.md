@@ -1,5 +1,7 @@
 # Two builds in one cluster
 
+[Changing versions under traffic](versions-under-traffic.md) has since replaced the planned stop between versions, and the comparison.
+
 ## Problem
 
 Failover assumes that any instance's result is as good as any other's. Two builds of a function break that: an

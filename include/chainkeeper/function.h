@@ -188,6 +188,12 @@ struct FunctionType {
   // If set, returns the versions of this host's libraries and databases on which results depend. A
   // node whose text differs from the running cluster's is refused. Saved state may have any.
   std::function<std::string()> describe_libraries;
+
+  // Allows an upgrade under traffic from `state_version - 1`. The function declares the tables of
+  // both versions. While TableSetup::has_previous_state_version, it leaves the new tables empty and
+  // issues no new shared operation. `upgrade --finalize` ends that like a reload; the function then
+  // moves rows as it uses them. No table or operation may change its meaning.
+  bool runs_previous_state_version = false;
 };
 
 // The function types that a program offers.

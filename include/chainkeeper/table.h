@@ -83,6 +83,13 @@ class TableSetup {
 
   // Called by the runtime before the declarations, with a cluster's tables in their order there.
   virtual void reserve_tables(std::span<const TableShape> /*shapes*/) {}
+
+  // For a Function; see FunctionType::runs_previous_state_version. The runtime sets it.
+  bool has_previous_state_version() const { return has_previous_state_version_; }
+  void set_previous_state_version(bool is_previous) { has_previous_state_version_ = is_previous; }
+
+ private:
+  bool has_previous_state_version_ = false;
 };
 
 // Refers to a row until it is erased or the current callback returns. False if there is no row.

@@ -2,9 +2,10 @@
 //
 // Scalars are little-endian. An aggregate is its fields in order. A byte range, string, sequence or
 // map is a 32-bit count and its elements. An optional is a flag and its value; a variant is an
-// 8-bit index and its alternative.
+// 8-bit index and its alternative. added_field.h says how a later version extends a struct.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <chrono>
@@ -16,6 +17,7 @@
 
 #include <boost/pfr/core.hpp>
 
+#include "base/added_field.h"
 #include "base/byte_reader.h"
 #include "base/byte_writer.h"
 
@@ -44,12 +46,69 @@ concept Array = requires(T& array) { array.fill(array[0]); };
 template <typename T>
 concept Derived = requires { typename T::Source; };
 
+template <typename T>
+concept Added = requires { T::kAddedVersion; };
+
+// Returns the highest version of the added fields in `T`, at any depth, or 0.
+template <typename T>
+consteval ProtocolVersion find_added_version();
+
+template <template <typename...> typename Template, typename... Parts>
+consteval ProtocolVersion find_added_version_of_parts(const Template<Parts...>* /*type*/) {
+  return std::max({ProtocolVersion{}, find_added_version<std::remove_cvref_t<Parts>>()...});
+}
+
+template <typename T>
+consteval ProtocolVersion find_added_version() {
+  if constexpr (Added<T>) {
+    return std::max(T::kAddedVersion, find_added_version<typename T::Value>());
+  } else if constexpr (!std::is_class_v<T> || Scalar<T> || Derived<T> ||
+                       std::is_same_v<T, ByteView> || std::is_same_v<T, SharedBytes>) {
+    return 0;
+  } else if constexpr (kIsInstanceOf<T, std::variant> || kIsInstanceOf<T, std::pair>) {
+    return find_added_version_of_parts(static_cast<T*>(nullptr));
+  } else if constexpr (kIsInstanceOf<T, std::optional> || Container<T> || Array<T>) {
+    return find_added_version<typename T::value_type>();
+  } else {
+    using Fields = decltype(boost::pfr::structure_tie(std::declval<T&>()));
+    return find_added_version_of_parts(static_cast<Fields*>(nullptr));
+  }
+}
+
+template <typename T>
+inline constexpr ProtocolVersion kAddedVersion = find_added_version<std::remove_const_t<T>>();
+
+// Calls `visit` for each field that `version` has added, in the order of the encoding.
+template <typename T, typename Visitor>
+void visit_added_fields(T& value, ProtocolVersion version, const Visitor& visit) {
+  using Type = std::remove_const_t<T>;
+  const auto visit_part = [&](auto& part) { visit_added_fields(part, version, visit); };
+  if constexpr (kAddedVersion<T> == 0) {
+    return;
+  } else if constexpr (Added<Type>) {
+    Type::kAddedVersion == version ? visit(value) : visit_part(value.value);
+  } else if constexpr (kIsInstanceOf<Type, std::optional>) {
+    if (value) visit_part(*value);
+  } else if constexpr (kIsInstanceOf<Type, std::variant>) {
+    std::visit(visit_part, value);
+  } else if constexpr (kIsInstanceOf<Type, std::pair>) {
+    visit_part(value.first);
+    visit_part(value.second);
+  } else if constexpr (Container<Type> || Array<Type>) {
+    for (auto& element : value) visit_part(element);
+  } else {
+    boost::pfr::for_each_field(value, visit_part);
+  }
+}
+
 }  // namespace detail
 
 // `Writer` is ByteWriter, or a type that also has write_shared_bytes and keeps references.
 template <typename Writer, typename T>
 void encode(Writer& writer, const T& value) {
-  if constexpr (std::is_same_v<T, bool>) {
+  if constexpr (detail::Added<T>) {
+    return;
+  } else if constexpr (std::is_same_v<T, bool>) {
     writer.write(static_cast<std::uint8_t>(value));
   } else if constexpr (detail::Scalar<T>) {
     writer.write(value);
@@ -87,7 +146,9 @@ void encode(Writer& writer, const T& value) {
 // Throws DecodeError. A ByteView field points into the reader's input.
 template <typename T>
 void decode_into(ByteReader& reader, T& value) {
-  if constexpr (std::is_same_v<T, bool>) {
+  if constexpr (detail::Added<T>) {
+    return;
+  } else if constexpr (std::is_same_v<T, bool>) {
     value = reader.read<std::uint8_t>() != 0;
   } else if constexpr (detail::Scalar<T>) {
     value = reader.read<T>();
@@ -137,8 +198,49 @@ void decode_into(ByteReader& reader, T& value) {
 
 template <typename T>
 T decode(ByteReader& reader) {
+  static_assert(detail::kAddedVersion<T> == 0, "added fields need decode_whole, or a new type");
   T value{};
   decode_into(reader, value);
+  return value;
+}
+
+// Returns the highest version for which `value` has an added field without its default, or else
+// kBaseProtocolVersion.
+template <typename T>
+ProtocolVersion get_needed_version(const T& value) {
+  ProtocolVersion needed = kBaseProtocolVersion;
+  for (ProtocolVersion version = needed + 1; version <= detail::kAddedVersion<T>; ++version) {
+    detail::visit_added_fields(value, version, [&](const auto& field) {
+      if (!field.has_default()) needed = version;
+    });
+  }
+  return needed;
+}
+
+// These two are for a value that ends its buffer. The added fields follow it by version.
+template <typename Writer, typename T>
+void encode_whole(Writer& writer, const T& value) {
+  encode(writer, value);
+  if constexpr (detail::kAddedVersion<T> != 0) {
+    const ProtocolVersion needed = get_needed_version(value);
+    for (ProtocolVersion version = kBaseProtocolVersion + 1; version <= needed; ++version) {
+      detail::visit_added_fields(value, version,
+                                 [&](const auto& field) { encode(writer, field.value); });
+    }
+  }
+}
+
+template <typename T>
+T decode_whole(ByteReader& reader) {
+  T value{};
+  decode_into(reader, value);
+  if constexpr (detail::kAddedVersion<T> != 0) {
+    for (ProtocolVersion version = kBaseProtocolVersion + 1;
+         version <= detail::kAddedVersion<T> && !reader.is_at_end(); ++version) {
+      detail::visit_added_fields(value, version,
+                                 [&](auto& field) { decode_into(reader, field.value); });
+    }
+  }
   return value;
 }
 
@@ -146,14 +248,14 @@ T decode(ByteReader& reader) {
 template <typename T>
 T decode_from_bytes(const SharedBytes& bytes) {
   ByteReader reader(bytes);
-  return decode<T>(reader);
+  return decode_whole<T>(reader);
 }
 
 template <typename T>
 SharedBytes encode_to_bytes(const T& value, std::size_t expected_byte_count = 0) {
   ByteWriter writer;
   writer.reserve(expected_byte_count);
-  encode(writer, value);
+  encode_whole(writer, value);
   return writer.release();
 }
 

@@ -76,6 +76,13 @@ bool reload_chain(const OperatorOptions& operator_options, LoadedChain& chain,
   const ConfigVersion current_version = session.status.config.version;
   check_expected_version(current_version, options);
   const ConfigBundle current_bundle = fetch_config_bundle(session.etcd, current_version);
+  // Otherwise an instance could still have the same version, loaded with the earlier state
+  // versions.
+  if (const auto file = current_bundle.files.find(kStateVersionsPath);
+      file != current_bundle.files.end()) {
+    chain.bundle.files.insert(*file);
+    chain.version = compute_config_version(chain.bundle);
+  }
   const ChainConfig current = parse_chain_config(current_bundle, registry);
   set_omitted_partition_count(chain, current.cluster.partition_count, registry);
   try {

@@ -26,8 +26,8 @@ struct ReloadOptions {
 };
 
 // Returns whether the configuration has changed, once every partition uses `chain`. Throws
-// InputError if that is refused, and std::runtime_error at the timeout.
-// If `chain` omits cluster.partitions, it gets the running count, and so another version.
+// InputError if that is refused, and std::runtime_error at the timeout. `chain` gets the running
+// kStateVersionsPath, and the running cluster.partitions if it omits that, and so another version.
 bool reload_chain(const OperatorOptions& operator_options, LoadedChain& chain,
                   const FunctionRegistry& registry, const ReloadOptions& options);
 

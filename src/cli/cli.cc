@@ -14,6 +14,7 @@
 #include "cli/key_rotation_commands.h"
 #include "cli/management_commands.h"
 #include "cli/program_version.h"
+#include "cli/upgrade_command.h"
 
 // Read by jemalloc. Huge pages shorten lookups in large tables, and freed buffers stay mapped for
 // the next burst. By default, the buffers of every batch would trim the cache of the thread.
@@ -51,9 +52,9 @@ int run_cli(int argc, const char* const* argv, const FunctionRegistry& registry)
   spdlog::set_default_logger(spdlog::stderr_logger_mt("chainkeeper"));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %v", spdlog::pattern_time_type::utc);
 
-  Command program(
-      "chainkeeper", "Runs chains of stateful network functions with replicated state",
-      fmt::format("{}, protocol {}", to_string(get_program_version()), kProtocolVersion));
+  Command program("chainkeeper", "Runs chains of stateful network functions with replicated state",
+                  fmt::format("{}, protocol {}", to_string(get_program_version()),
+                              to_string(get_program_protocols())));
   // Traffic.
   add_generate_command(program, registry);
   add_bench_command(program, registry);
@@ -78,6 +79,7 @@ int run_cli(int argc, const char* const* argv, const FunctionRegistry& registry)
   add_save_commands(program);
   add_backup_command(program);
   add_restart_command(program, registry);
+  add_upgrade_command(program, registry);
   add_state_command(program, registry);
   add_event_commands(program);
   add_collector_command(program);

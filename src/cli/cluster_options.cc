@@ -118,6 +118,34 @@ ClusterDirectory get_cluster_directory(const ClusterOptions& options) {
   throw InputError("$HOME is not set, so --cluster-dir is required");
 }
 
+std::vector<std::string> list_cluster_flags(const ClusterOptions& options) {
+  std::vector<std::string> flags;
+  const auto add_flag = [&](std::string_view flag, const std::string& value) {
+    if (!value.empty()) flags.push_back(fmt::format("{}={}", flag, value));
+  };
+  for (const std::string& list : options.etcd_lists) add_flag("--etcd", list);
+  add_flag("--etcd-ca-file", options.etcd_tls.ca_path);
+  add_flag("--etcd-cert-file", options.etcd_tls.certificate_path);
+  add_flag("--etcd-key-file", options.etcd_tls.key_path);
+  add_flag("--cluster-dir", options.directory);
+  return flags;
+}
+
+void add_program_directory_option(Command& command, std::filesystem::path& path) {
+  command.add_option("--program-dir DIR", path,
+                     "The copies of this host's programs, which an upgrade needs (default: "
+                     "programs/ in --cluster-dir)");
+}
+
+std::filesystem::path get_program_directory(const std::filesystem::path& path,
+                                            const ClusterOptions& options) {
+  try {
+    return path.empty() ? get_cluster_directory(options).get_program_directory() : path;
+  } catch (const InputError&) {
+    return {};
+  }
+}
+
 std::optional<LocalEndpoints> find_local_endpoints(const ClusterOptions& options) {
   if (!get_etcd_lists(options).empty()) return std::nullopt;
   const ClusterDirectory directory = get_cluster_directory(options);

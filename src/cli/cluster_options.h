@@ -39,4 +39,13 @@ std::optional<ClusterDirectory> find_local_directory(const ClusterOptions& optio
 // The key of a local cluster becomes the process's key, so call this before creating a transport.
 EtcdEndpoints get_etcd_endpoints(const ClusterOptions& options);
 
+// Returns the flags that give a child process the same options.
+std::vector<std::string> list_cluster_flags(const ClusterOptions& options);
+
+// --program-dir, for the executables that a host keeps.
+void add_program_directory_option(Command& command, std::filesystem::path& path);
+// Returns `path`, or else the default. That is empty without a cluster directory.
+std::filesystem::path get_program_directory(const std::filesystem::path& path,
+                                            const ClusterOptions& options);
+
 }  // namespace chainkeeper

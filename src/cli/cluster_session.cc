@@ -52,6 +52,8 @@ RunningCluster wait_for_cluster(const EtcdEndpoints& etcd) {
       throw std::runtime_error("no store node of the cluster in etcd answers");
     } catch (const InputError&) {
       throw;
+    } catch (const ProtocolVersionError&) {
+      throw;
     } catch (const std::runtime_error& error) {
       if (std::exchange(logged_cause, error.what()) != error.what()) {
         spdlog::warn("cannot find the cluster, and keeps trying: {}", logged_cause);

@@ -8,7 +8,9 @@
 #include "cli/data_directory_options.h"
 #include "cli/monitoring_options.h"
 #include "cli/output.h"
+#include "cli/program_version.h"
 #include "launcher/host_nodes.h"
+#include "launcher/kept_programs.h"
 #include "monitoring/background_log.h"
 #include "monitoring/json_log.h"
 
@@ -21,6 +23,7 @@ struct HostCommandOptions {
   MonitoringOptions monitoring;
   std::string failure_domain;
   std::string crash_directory;
+  std::filesystem::path program_directory;
   DataDirectoryOptions data;
   bool prints_json = false;
 };
@@ -39,12 +42,7 @@ int run_host(const HostCommandOptions& options) {
     host.metrics_address = parse_metrics_address(*text);
   }
   std::vector<std::string>& arguments = host.node_arguments;
-  for (const std::string& list : options.cluster.etcd_lists)
-    forward_flag("--etcd", list, arguments);
-  forward_flag("--etcd-ca-file", options.cluster.etcd_tls.ca_path, arguments);
-  forward_flag("--etcd-cert-file", options.cluster.etcd_tls.certificate_path, arguments);
-  forward_flag("--etcd-key-file", options.cluster.etcd_tls.key_path, arguments);
-  forward_flag("--cluster-dir", options.cluster.directory, arguments);
+  std::ranges::copy(list_cluster_flags(options.cluster), std::back_inserter(arguments));
   forward_flag("--metrics-dir", options.monitoring.target_directory, arguments);
   forward_flag("--failure-domain",
                options.failure_domain.empty() ? host.name : options.failure_domain, arguments);
@@ -54,7 +52,18 @@ int run_host(const HostCommandOptions& options) {
   if (options.data.is_memory_only) host.store_arguments.emplace_back("--memory-only");
   start_background_log();
   spdlog::set_formatter(make_json_log_formatter(host.name));
-  run_host_nodes(plan_host_nodes(host), [&](const std::string& name, const NodeId& id) {
+  const auto programs = get_program_directory(options.program_directory, options.cluster);
+  forward_flag("--program-dir", programs, host.instance_arguments);
+  const std::vector<ProcessSpec> nodes = plan_host_nodes(host);
+  const std::jthread keeper([&] {
+    try {
+      keep_running_program(programs, get_program_version().build);
+    } catch (const std::system_error& error) {
+      spdlog::warn("set --program-dir, or an upgrade cannot fall back on this build: {}",
+                   error.what());
+    }
+  });
+  run_host_nodes(nodes, [&](const std::string& name, const NodeId& id) {
     options.prints_json ? print_json({{"name", name}, {"id", to_string(id)}})
                         : fmt::print("{} {}\n", name, to_string(id));
   });
@@ -87,6 +96,7 @@ void add_host_command(Command& program) {
                              "Store node N keeps what must survive a power cut in DIR/store-N "
                              "(default: as for `store`)");
   command.add_option("--crash-dir DIR", options.crash_directory, "As for `store`");
+  add_program_directory_option(command, options.program_directory);
   command.add_flag("--json", options.prints_json, "Print each name and ID as a line of JSON");
   add_cluster_options(command, options.cluster);
   add_monitoring_options(command, options.monitoring);

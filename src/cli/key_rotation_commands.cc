@@ -170,6 +170,7 @@ int run_key_status(const KeyOptions& options) {
   TextTable rows{{"PROCESS", "ADDRESS", "SENDS WITH", "ACCEPTS"}};
   for (const ProcessReport& process : survey.processes) {
     std::vector<std::string> accepted;
+    accepted.reserve(process.accepted_keys.size());
     for (const KeyFingerprint key : process.accepted_keys) accepted.push_back(to_string(key));
     const std::vector<std::string>& row = rows.emplace_back(std::vector{
         survey.get_process_name(process), to_string(process.get_address()),

@@ -12,6 +12,7 @@
 #include "cli/monitoring_options.h"
 #include "cli/output.h"
 #include "cli/program_version.h"
+#include "cli/stand_in_processes.h"
 #include "cli/status_json.h"
 #include "control/controller_client.h"
 #include "control/controller_watcher.h"
@@ -49,6 +50,8 @@ struct ProcessOptions {
   std::optional<std::uint32_t> cpu;
   std::uint32_t prefault_mebibytes = 0;
   std::string function;
+  std::filesystem::path program_directory;
+  std::string stand_in_parent;
   std::filesystem::path crash_directory;
   DataDirectoryOptions data;
   bool checks_libraries = false;
@@ -234,6 +237,20 @@ int run_library_check(const EtcdEndpoints& etcd, const FunctionRegistry& registr
   return kExitSuccess;
 }
 
+std::shared_ptr<StandInRunner> make_stand_in_runner(const ProcessOptions& options,
+                                                    const NodeOptions& node, const NodeId& id) {
+  const auto directory = get_program_directory(options.program_directory, options.cluster);
+  if (directory.empty() || !options.stand_in_parent.empty()) return nullptr;
+  std::vector<std::string> arguments = list_cluster_flags(options.cluster);
+  arguments.insert(
+      arguments.end(),
+      {"--stand-in-of=" + to_string(id), "--listen=" + to_string(SocketAddress{id.address.ip, 0}),
+       "--failure-domain=" + node.failure_domain,
+       fmt::format("--heartbeat-interval={}us", node.timeouts.heartbeat_interval / 1us),
+       fmt::format("--failure-timeout={}us", node.timeouts.failure_timeout / 1us)});
+  return std::make_shared<StandInProcesses>(directory, node.name, std::move(arguments));
+}
+
 int run_instance(const ProcessOptions& options, const FunctionRegistry& registry) {
   const EtcdEndpoints etcd = get_etcd_endpoints(options.cluster);
   if (options.checks_libraries) return run_library_check(etcd, registry, options.prints_json);
@@ -241,10 +258,14 @@ int run_instance(const ProcessOptions& options, const FunctionRegistry& registry
   SocketTransport transport(check_listen_address(options.address), options.allows_fault_injection);
   transport.enable_hang_notices();
   const std::string role = options.function.empty() ? "instance" : options.function;
-  InstanceNode node(transport, registry,
-                    {.node = complete_node_options(options.node, role, transport.get_id()),
-                     .requested_segment = options.function,
-                     .demote_thread = std::bind_front(demote_thread, list_usable_cpus())});
+  const NodeOptions node_options = complete_node_options(options.node, role, transport.get_id());
+  InstanceNode node(
+      transport, registry,
+      {.node = node_options,
+       .requested_segment = options.function,
+       .demote_thread = std::bind_front(demote_thread, list_usable_cpus()),
+       .stand_in_runner = make_stand_in_runner(options, node_options, transport.get_id()),
+       .stand_in_parent = parse_node_id(options.stand_in_parent).value_or(NodeId{})});
   serve_node(transport, node, etcd, options);
 }
 
@@ -299,6 +320,9 @@ void add_node_commands(Command& program, const FunctionRegistry& registry) {
   instance.add_flag(
       "--check-libraries", instance_options.checks_libraries,
       "Only compare this host's libraries with the cluster's; exit with 2 if they differ");
+  add_program_directory_option(instance, instance_options.program_directory);
+  instance.add_option("--stand-in-of ID", instance_options.stand_in_parent,
+                      "Set by an instance that starts another build during an upgrade");
   instance.set_action([&] { return run_instance(instance_options, registry); });
 
   Command& controller = program.add_subcommand("controller", "Run one controller");

@@ -24,6 +24,12 @@ std::string resolve_instance_name(const ClusterLayout& layout, const std::string
   return index ? layout.segments[*index].name + name.substr(prefix.size()) : name;
 }
 
+// `host` is an IP address, or the --name of a `host` command.
+bool is_on_host(const NodeStatus& node, const std::string& host) {
+  return to_string(node.id.address).starts_with(host + ":") ||
+         node.name.starts_with(host + ":store:") || node.name.starts_with(host + ":instance:");
+}
+
 }  // namespace
 
 void add_operator_options(Command& command, OperatorOptions& options,
@@ -57,7 +63,8 @@ std::vector<NodeId> list_named_nodes(const ClusterStatus& status, const std::str
   std::vector<NodeId> nodes;
   for (const NodeStatus& node : status.nodes) {
     const bool is_named = node.name == name || node.name == node_name ||
-                          node.failure_domain == name || to_string(node.id.address) == name;
+                          node.failure_domain == name || to_string(node.id.address) == name ||
+                          is_on_host(node, name);
     if (is_named && node.role != NodeRole::kGateway && node.state != NodeState::kForeign) {
       nodes.push_back(node.id);
     }
@@ -71,7 +78,8 @@ std::vector<NodeId> find_nodes(const ClusterStatus& status, const std::string& n
                 [&](const NodeId& id) { return status.find_node(id)->state == NodeState::kDead; });
   if (!nodes.empty()) return nodes;
   throw InputError(fmt::format(
-      "no live node has the name, address or failure domain \"{}\"; `status` lists them", name));
+      "no live node has the name, address, host or failure domain \"{}\"; `status` lists them",
+      name));
 }
 
 std::string get_node_name(const ClusterStatus& status, const NodeId& id) {
@@ -108,7 +116,7 @@ std::vector<NodeStatus> list_segment_instances(const ClusterStatus& status,
   const std::uint8_t index = get_segment_index(*status.layout, segment);
   std::vector<NodeStatus> nodes = status.nodes;
   std::erase_if(nodes, [&](const NodeStatus& node) {
-    return node.segment_index != index || node.state == NodeState::kDead;
+    return node.segment_index != index || node.state == NodeState::kDead || node.is_stand_in;
   });
   return nodes;
 }

@@ -35,7 +35,8 @@ struct OperatorSession {
 // Prints `json` with --json, and otherwise `text` and a newline. Returns kExitSuccess.
 int print_result(const OperatorOptions& options, const Json& json, const std::string& text);
 
-// Returns the nodes that have `name` as their name, address or failure domain, also silent ones.
+// Returns the nodes that have `name` as their name, address, host or failure domain, also silent
+// ones.
 std::vector<NodeId> list_named_nodes(const ClusterStatus& status, const std::string& name);
 
 // Returns the live ones of those. Throws InputError if there is none.

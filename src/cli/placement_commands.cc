@@ -201,7 +201,8 @@ void add_placement_commands(Command& program) {
 
   Command& drain =
       program.add_subcommand("drain", "Move all work off nodes, so that they can stop");
-  drain.add_required_option("NODE", options.node_names, "Names, addresses or failure domains");
+  drain.add_required_option("NODE", options.node_names,
+                            "Names, addresses, hosts or failure domains");
   drain.add_flag("--cancel", options.is_cancelled, "Put the nodes back in service");
   add_operator_options(drain, options, 300s,
                        "Waits until every group has all its replicas on other nodes. A restarted "

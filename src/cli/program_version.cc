@@ -24,7 +24,7 @@ int hash_notes(dl_phdr_info* object, std::size_t /*info_byte_count*/, void* resu
 ProgramVersion get_program_version() {
   std::uint64_t hash = 0;
   dl_iterate_phdr(hash_notes, &hash);
-  return {CHAINKEEPER_VERSION, BuildId{hash}};
+  return {CHAINKEEPER_VERSION, BuildId{hash}, get_program_protocols()};
 }
 
 std::string to_string(const ProgramVersion& version) {

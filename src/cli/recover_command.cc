@@ -13,7 +13,9 @@ struct RecoverOptions : OperatorOptions {
   bool accepts_outdated_state = false;
 };
 
-bool is_halted(const GroupStatus& group) { return group.partition && group.partition->is_halted; }
+bool is_halted(const GroupStatus& group) {
+  return group.partition && (group.partition->is_halted || group.partition->awaits_build());
+}
 
 std::string describe_empty_restart(const GroupStatus& group) {
   return group.group.is_partition()

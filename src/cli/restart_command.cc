@@ -9,6 +9,7 @@
 #include "cli/running_config.h"
 #include "cli/status_problems.h"
 #include "control/cluster_lookup.h"
+#include "launcher/kept_programs.h"
 #include "launcher/restart_lock.h"
 #include "launcher/supervisor.h"
 
@@ -105,7 +106,8 @@ void restart_when_healthy(const RestartOptions& options, const LocalEndpoints& l
 void select_this_program(const LocalEndpoints& local, const ClusterStatus& status,
                          const FunctionRegistry& registry) {
   const LoadedChain chain = load_chain(fetch_running_config({local.etcd}).bundle, registry);
-  check_running_table_layouts(status.table_layouts, describe_table_layouts(chain));
+  check_running_table_layouts(status.table_layouts,
+                              describe_table_layouts(chain, status.table_layouts));
   request_executable(local.supervisor, std::filesystem::read_symlink("/proc/self/exe"));
 }
 
@@ -158,6 +160,7 @@ int run_restart(const RestartOptions& options, const FunctionRegistry& registry)
   std::erase(names, "etcd");
   if (options.upgrades) {
     select_this_program(*local, initial, registry);
+    keep_running_program(directory.get_program_directory(), get_program_version().build);
     for (const NodeStatus& node : initial.nodes) {
       if (node.role == NodeRole::kInstance) std::erase(names, node.name);
     }

@@ -10,7 +10,9 @@ namespace chainkeeper {
 
 Json RunningConfig::to_json() const {
   Json paths = Json::array();
-  for (const auto& [path, content] : bundle.files) paths.push_back(path);
+  for (const auto& [path, content] : bundle.files) {
+    if (path != kStateVersionsPath) paths.push_back(path);
+  }
   return {
       {"version", format_version(cluster.config_version)}, {"text", bundle.text}, {"files", paths}};
 }

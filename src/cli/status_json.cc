@@ -187,7 +187,8 @@ Json make_status_json(const ClusterStatus& status, const FunctionRegistry& regis
   if (!status.layout) return json;
   json.update({{"cluster_id", fmt::format("{:016x}", status.layout->cluster_id)},
                {"config_version", format_version(status.config.version)},
-               {"protocol_version", kProtocolVersion},
+               {"protocol_version", status.layout ? status.layout->protocol_version
+                                                  : status.controller_version.protocols.newest},
                {"controller", make_version_json(status.controller_version)},
                {"replicas", status.replica_count},
                {"redundant", status.is_redundant()},

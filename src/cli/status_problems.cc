@@ -79,6 +79,7 @@ class ProblemList {
         "events are accumulating: alerts will be discarded, and NAT records will stop traffic. "
         "Check that a collector is running");
     add_collector_problems();
+    add_unused_builds();
     for (const NodeStatus& node : status_.nodes) {
       for (const std::string& error : {node.error, node.disk.alarm}) {
         if (error.empty() || node.state == NodeState::kDead) continue;
@@ -90,6 +91,19 @@ class ProblemList {
 
  private:
   static constexpr std::uint64_t kMaxEventLag = std::uint64_t{4} << 20U;
+
+  void add_unused_builds() {
+    std::set<BuildId> builds;
+    for (const NodeStatus& node : status_.nodes) {
+      if (node.lacks_second_domain) builds.insert(node.version.build);
+    }
+    for (const BuildId build : builds) {
+      problems_.push_back(fmt::format(
+          "the instances of build {} stay idle until a second failure domain has that program; "
+          "install it there, and run `upgrade --prepare`",
+          to_string(build)));
+    }
+  }
 
   void add_collector_problems() {
     std::set<std::string> texts;
@@ -218,6 +232,10 @@ class ProblemList {
   }
 
   void add_alarms() {
+    add_group_problem(
+        [](const GroupStatus& group) { return group.partition && group.partition->awaits_build(); },
+        "uncommitted packets wait for an instance of the build that first ran them. If no host "
+        "has kept that program, start one, or run `recover`");
     for (const GroupStatus& group : status_.groups) {
       if (!group.partition || group.partition->alarm.empty()) continue;
       problems_.push_back(

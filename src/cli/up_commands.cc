@@ -17,6 +17,7 @@
 #include "cli/commands.h"
 #include "cli/operator_options.h"
 #include "cli/output.h"
+#include "cli/program_version.h"
 #include "cli/save_commands.h"
 #include "control/etcd_schema.h"
 #include "launcher/supervisor.h"
@@ -148,6 +149,7 @@ int run_up(const UpOptions& options, const FunctionRegistry& registry) {
                  : load_saved_state(options, StateDirectory(directory.get_state_directory()), chain,
                                     registry);
   const LocalClusterOptions cluster{
+      .build = get_program_version().build,
       .restarts_from_disks = is_restart,
       .clock_mode = options.uses_capture_time ? ClockMode::kCapture : ClockMode::kLive,
       .random_seed = generate_random_id(),
@@ -198,12 +200,12 @@ std::string make_save_advice(const StateDirectory& state, pid_t supervisor) {
 std::optional<FileDescriptor> try_save_local_state(const ClusterDirectory& directory,
                                                    pid_t supervisor, Duration timeout) {
   const std::optional<LocalEndpoints> endpoints = directory.find_endpoints();
-  if (endpoints && endpoints->protocol_version != kProtocolVersion) {
+  if (endpoints && !get_program_protocols().contains(endpoints->protocol_version)) {
     throw InputError(fmt::format(
         "the cluster uses another version of the Chainkeeper protocol than this program's {}, and "
         "is still up; run `down` of the program that started it, or `kill -TERM {}`, which does "
         "the same",
-        kProtocolVersion, supervisor));
+        to_string(get_program_protocols()), supervisor));
   }
   if (endpoints) check_local_key(endpoints->etcd);
   const StateDirectory state(directory.get_state_directory());

@@ -94,6 +94,7 @@ RunningCluster read_cluster(const EtcdEndpoints& etcd, EtcdClient& client) {
     throw std::runtime_error(fmt::format("etcd at {} holds no cluster; run `init` first",
                                          to_string(etcd.front().address)));
   }
+  check_active_version(summary->layout.protocol_version, get_program_protocols());
   return {{summary->layout, summary->store_addresses},
           summary->config.version,
           summary->config.plan,

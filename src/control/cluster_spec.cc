@@ -67,15 +67,23 @@ void check_spec_size(const ClusterSpec& spec) {
 
 std::string encode_spec(const ClusterSpec& spec) {
   ByteWriter writer;
-  writer.write(kProtocolMagic);
-  encode(writer, spec);
+  writer.write(get_protocol_magic());
+  encode_whole(writer, spec);
   return std::string(get_text(writer.get_view()));
 }
 
 ClusterSpec decode_spec(ByteView bytes) {
   ByteReader reader(bytes);
   check_protocol_magic(reader.read<std::uint64_t>(), "the cluster document");
-  return decode<ClusterSpec>(reader);
+  auto spec = decode_whole<ClusterSpec>(reader);
+  check_active_version(spec.layout.protocol_version, get_program_protocols());
+  return spec;
+}
+
+TableLayouts ClusterSpec::get_table_layouts(ConfigVersion version) const {
+  const auto found = bundle_layouts.find(version);
+  return found == bundle_layouts.end() ? table_layouts
+                                       : finalize_table_layouts(table_layouts, found->second);
 }
 
 Generation ClusterSpec::get_generation(const GroupId& group) const {

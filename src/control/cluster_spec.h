@@ -94,6 +94,12 @@ struct ClusterSpec {
   // Those that reloads have removed. Their addresses can return only to the same partitions.
   std::vector<PublicRange> removed_public_ranges;
 
+  // For each of `bundles` that has other state versions than `table_layouts`, layouts with those.
+  // A pending one comes from `upgrade --finalize`; the others precede that.
+  std::map<ConfigVersion, TableLayouts> bundle_layouts;
+
+  // Returns the layouts with which instances load `version`.
+  TableLayouts get_table_layouts(ConfigVersion version) const;
   Generation get_generation(const GroupId& group) const;
 };
 
@@ -107,7 +113,8 @@ void check_spec(const ClusterSpec& spec);
 void check_spec_size(const ClusterSpec& spec);
 
 std::string encode_spec(const ClusterSpec& spec);
-// Throws DecodeError. Does not call check_spec, because etcd keeps the bundles under other keys.
+// Throws DecodeError and ProtocolVersionError. Does not call check_spec, because etcd keeps the
+// bundles under other keys.
 ClusterSpec decode_spec(ByteView bytes);
 
 // What edges and commands need in order to reach a cluster while no controller runs.

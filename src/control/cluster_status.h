@@ -43,6 +43,8 @@ struct NodeStatus {
       false;  // It is dead, but its connection did not close as that of a process does.
   ProgramVersion version;
   DiskCondition disk;
+  bool is_stand_in = false;
+  bool lacks_second_domain = false;  // See list_placeable_instances.
 };
 
 enum class GroupHealth : std::uint8_t {
@@ -78,8 +80,9 @@ struct GroupStatus {
   Time survivor_time;                 // Of the latest change that it has.
   Duration survivor_lag{};            // Zero unless the group is known to have run without it.
   std::set<NodeId> missing_peers;     // Traffic waits for them, and the leader cannot reach them.
-  bool is_survivor_on_disk = false;   // It has only the durable tables.
-  std::string restart_obstacle;       // Why a lost group does not restart by itself.
+  ProtocolVersion protocol_version = 0;  // The last one that it has logged.
+  bool is_survivor_on_disk = false;      // It has only the durable tables.
+  std::string restart_obstacle;          // Why a lost group does not restart by itself.
 };
 
 struct SegmentStatus {

@@ -88,6 +88,8 @@ struct ClusterView {
   std::vector<const KnownNode*> stores;                    // Live members, ordered by name.
   std::vector<const KnownNode*> instances;                 // Live members, ordered by name.
   std::vector<NodeId> drained_nodes = spec.drained_nodes;  // With those of spec.drained_domains.
+  // Set by the controller; see select_reserve_instances. Each has the index of its segment.
+  std::vector<std::pair<std::size_t, const KnownNode*>> reserve_instances;
   std::vector<GroupView> groups;  // In the order of ClusterLayout::list_groups.
 };
 

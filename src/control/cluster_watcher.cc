@@ -26,6 +26,7 @@ ClusterWatcher::ClusterWatcher(RunningCluster cluster, std::function<EtcdEndpoin
 
 std::optional<RunningCluster> ClusterWatcher::take_update() {
   const std::scoped_lock lock(mutex_);
+  if (version_error_) std::rethrow_exception(version_error_);
   return std::exchange(has_update_, false) ? std::optional(current_) : std::nullopt;
 }
 
@@ -48,6 +49,9 @@ void ClusterWatcher::watch_cluster(const std::stop_token& token) {
       current_ = std::move(found);
       lookup_time_ = get_monotonic_time();
       has_update_ = true;
+    } catch (const ProtocolVersionError&) {
+      const std::scoped_lock lock(mutex_);
+      version_error_ = std::current_exception();
     } catch (const std::exception& error) {
       etcd_.reset();  // The certificate files may have changed.
       if (std::exchange(has_failed, true)) continue;

@@ -18,6 +18,7 @@ class ClusterWatcher {
   // `get_endpoints` runs in the thread of etcd, and may throw.
   ClusterWatcher(RunningCluster cluster, std::function<EtcdEndpoints()> get_endpoints);
 
+  // Throws ProtocolVersionError once an upgrade has become final without this program.
   std::optional<RunningCluster> take_update();
 
  private:
@@ -35,6 +36,7 @@ class ClusterWatcher {
   RunningCluster current_;
   MonotonicTime lookup_time_ = get_monotonic_time();  // When etcd last named the store nodes.
   bool has_update_ = false;
+  std::exception_ptr version_error_;
   std::jthread etcd_thread_;
   std::jthread store_thread_;
 };

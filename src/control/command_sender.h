@@ -54,7 +54,7 @@ class CommandSender {
   static SharedBytes encode_message(const Message& message) {
     ByteWriter writer;
     writer.write(Message::kType);
-    encode(writer, message);
+    encode_whole(writer, message);
     return writer.release();
   }
 

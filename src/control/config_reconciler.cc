@@ -34,23 +34,6 @@ std::set<NodeId> list_needed_instances(const ClusterView& view, const Placement&
   return ids;
 }
 
-std::set<BuildId> list_lost_builds(const ClusterView& view, std::size_t segment) {
-  std::set<BuildId> builds;
-  for (const GroupView& group : view.groups) {
-    const PartitionReport* report = group.find_partition_report();
-    if (report == nullptr || !report->is_halted || segment >= report->segments.size()) continue;
-    builds.insert(report->segments[segment].lost_build);
-  }
-  builds.erase(BuildId{});
-  return builds;
-}
-
-bool is_placed(const Placement& placement, const NodeId& id) {
-  return std::ranges::any_of(placement.segments, [&](const SegmentPlacement& segment) {
-    return std::ranges::count(segment.instances, id, &Candidate::id) > 0;
-  });
-}
-
 void unload_removed_segments(const ClusterView& view, CommandSender& sender) {
   for (const KnownNode* instance : view.instances) {
     const std::string& segment = instance->report.segment;
@@ -101,6 +84,7 @@ std::optional<ClusterSpec> ConfigReconciler::advance_reload(const ClusterView& v
     ClusterSpec next = spec;
     std::erase_if(next.bundles,
                   [&](const auto& item) { return item.first != spec.config.version; });
+    next.bundle_layouts.clear();
     reduce_layout(next);
     return next;
   }
@@ -126,7 +110,14 @@ std::optional<ClusterSpec> ConfigReconciler::advance_reload(const ClusterView& v
   next.reload_error = error;
   if (error.empty()) {
     next.config = *spec.pending_config;
+    if (next.bundle_layouts.erase(version) > 0) {
+      next.table_layouts = spec.get_table_layouts(version);
+      for (const auto& [earlier, bundle] : spec.bundles) {
+        if (earlier != version) next.bundle_layouts.try_emplace(earlier, spec.table_layouts);
+      }
+    }
   } else {
+    next.bundle_layouts.erase(version);
     next.bundles.erase(version);
     if (has_pending_chain_change(spec)) reduce_layout(next);
   }
@@ -164,14 +155,10 @@ bool ConfigReconciler::load_segments(const ClusterView& view, const Placement& p
 
   bool is_loaded = true;
   std::size_t byte_count = 0;
-  std::erase_if(reserved_spares_, [&](const auto& entry) {
-    return entry.second >= placement.segments.size() ||
-           list_lost_builds(view, entry.second).empty();
-  });
   for (std::size_t segment = 0; segment < placement.segments.size(); ++segment) {
     std::set<NodeId> ids = list_needed_instances(view, placement, segment);
-    for (const BuildId build : list_lost_builds(view, segment)) {
-      if (const auto id = reserve_instance(view, placement, segment, build)) ids.insert(*id);
+    for (const auto& [index, reserve] : view.reserve_instances) {
+      if (index == segment) ids.insert(reserve->id);
     }
     for (const NodeId& id : ids) {
       const KnownNode* node = view.registry.find_live_node(id);
@@ -193,23 +180,6 @@ bool ConfigReconciler::load_segments(const ClusterView& view, const Placement& p
   return is_loaded;
 }
 
-std::optional<NodeId> ConfigReconciler::reserve_instance(const ClusterView& view,
-                                                         const Placement& placement,
-                                                         std::size_t segment, BuildId build) {
-  std::optional<NodeId> spare;
-  for (const KnownNode* instance : view.instances) {
-    const NodeReport& report = instance->report;
-    if (report.version.build != build || view.has_failed_to_load(report)) continue;
-    std::optional<std::size_t> index = view.get_segment_index(report);
-    const auto reserved = reserved_spares_.find(instance->id);
-    if (!index && reserved != reserved_spares_.end()) index = reserved->second;
-    if (index == segment) return instance->id;
-    if (!index && !is_placed(placement, instance->id)) spare = instance->id;
-  }
-  if (spare) reserved_spares_[*spare] = segment;
-  return spare;
-}
-
 const SharedBytes& ConfigReconciler::get_load_message(const ClusterSpec& spec,
                                                       ConfigVersion version,
                                                       const PackedBundle& bundle,
@@ -218,8 +188,9 @@ const SharedBytes& ConfigReconciler::get_load_message(const ClusterSpec& spec,
   if (message.empty()) {
     const ClusterLayout& layout = spec.layout;
     const SegmentConfig& segment = layout.segments[segment_index];
-    LoadSegment command{layout.cluster_id,  segment.name,    {}, version, bundle,
-                        spec.table_layouts, needed_versions_};
+    LoadSegment command{layout.cluster_id, segment.name, {},
+                        version,           bundle,       spec.get_table_layouts(version),
+                        needed_versions_};
     for (const FunctionConfig& function : segment.select_functions(layout.functions)) {
       command.function_names.push_back(function.name);
     }

@@ -44,10 +44,6 @@ class ConfigReconciler {
  private:
   void observe_spec(const ClusterView& view, MonotonicTime now);
   bool load_segments(const ClusterView& view, const Placement& placement, CommandSender& sender);
-  // Returns an instance of `build` that can run `segment`, for a partition that has lost that
-  // build.
-  std::optional<NodeId> reserve_instance(const ClusterView& view, const Placement& placement,
-                                         std::size_t segment, BuildId build);
   const SharedBytes& get_load_message(const ClusterSpec& spec, ConfigVersion version,
                                       const PackedBundle& bundle, std::uint8_t segment_index);
   bool activate_config(const ClusterView& view, bool is_spec_published, MonotonicTime now);
@@ -58,8 +54,6 @@ class ConfigReconciler {
   std::vector<ConfigVersion> needed_versions_;  // As in those messages.
   std::optional<std::uint64_t> plan_hash_;
   MonotonicTime activation_time_;
-  // The segment of each spare that reserve_instance has chosen, which reports it only later.
-  std::map<NodeId, std::size_t> reserved_spares_;
   bool is_loaded_ = false;
   bool is_active_ = false;
   std::optional<ConfigVersion> settled_version_;

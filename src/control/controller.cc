@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "control/build_reserves.h"
 #include "control/disk_restart.h"
+#include "control/finalization.h"
 #include "control/instance_reconciler.h"
 #include "control/replica_reconciler.h"
 #include "control/spec_changes.h"
@@ -390,7 +392,7 @@ bool Controller::confirm_spec(const ClusterView& view, MonotonicTime now) {
   return true;
 }
 
-void Controller::reconcile(const ClusterView& view, MonotonicTime now) {
+void Controller::reconcile(ClusterView& view, MonotonicTime now) {
   const bool is_joined = join_new_nodes(view, sender_);
   if (!planner_) {
     planner_.emplace(view, PlannerOptions{options_.restart_timeout, options_.balances_load}, now);
@@ -402,6 +404,7 @@ void Controller::reconcile(const ClusterView& view, MonotonicTime now) {
   const Placement& placement = planner_->get_placement();
 
   bool is_converged = is_joined && planner_->is_current();
+  is_converged &= select_reserve_instances(view, placement, sender_);
   is_converged &= reconcile_replicas(view, placement.replicas, sender_);
   const bool is_published = publish_spec(view);
   is_spec_published_ = announce_revision(view, sender_) && is_spec_durable(view);
@@ -500,10 +503,13 @@ void Controller::advance_spec(const ClusterView& view, MonotonicTime now) {
   for (const auto& [id, node] : registry_.get_nodes()) {
     if (!node.is_alive) continue;
     const TableLayouts& running = (next ? *next : view.spec).table_layouts;
-    for (auto& [owner, lines] : find_extended_layouts(running, node.report.extended_layouts)) {
-      if (!next) next = view.spec;
-      next->table_layouts[owner] = std::move(lines);
-    }
+    const TableLayouts extended = find_extended_layouts(running, node.report.extended_layouts);
+    if (extended.empty()) continue;
+    if (!next) next = view.spec;
+    extend_table_layouts(next->table_layouts, extended);
+  }
+  if (TableLayouts operations = find_common_operations(view); !next && !operations.empty()) {
+    next.emplace(view.spec).table_layouts.merge(operations);
   }
   if (!next) return;
   ++next->revision;
@@ -590,7 +596,8 @@ std::optional<ControlReply> Controller::answer_request(const OperatorRequest& re
     return make_unavailable_reply("the controller is waiting for a quorum of each group to report");
   }
 
-  ClusterSpec next = view == nullptr ? make_initial_spec(*init, registry_) : *spec_;
+  ClusterSpec next =
+      view == nullptr ? make_initial_spec(*init, registry_, options_.version.protocols) : *spec_;
   if (view != nullptr) {
     apply_request(request, *view, planner_->get_placement(), next);
     if (encode_spec(next) == encode_spec(*spec_)) return ControlReply{};

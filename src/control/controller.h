@@ -88,7 +88,7 @@ class Controller final : public Node {
   void poll_unreported_nodes(const ClusterView& view);
   bool review_spec(MonotonicTime now);
   bool confirm_spec(const ClusterView& view, MonotonicTime now);
-  void reconcile(const ClusterView& view, MonotonicTime now);
+  void reconcile(ClusterView& view, MonotonicTime now);
   bool publish_spec(const ClusterView& view);
   void restart_groups(const ClusterView& view);
   void advance_spec(const ClusterView& view, MonotonicTime now);

@@ -82,6 +82,9 @@ ControlReply ControllerClient::call_controller(const OperatorRequest& request) {
   for (bool has_warned = false;;) {
     check_progress_();
     ControlReply reply = attempt_call(message);
+    if (reply.status && reply.status->layout) {
+      check_active_version(reply.status->layout->protocol_version, get_program_protocols());
+    }
     if (reply.code == ReplyCode::kAccepted) return reply;
     if (reply.code == ReplyCode::kRejected) throw InputError(reply.reason);
     controller_ = {};

@@ -5,6 +5,8 @@
 #include <absl/container/flat_hash_map.h>
 #include <fmt/core.h>
 
+#include <fmt/format.h>
+
 namespace chainkeeper {
 
 ConfigRevision make_config_revision(const LoadedChain& chain) {
@@ -14,6 +16,18 @@ ConfigRevision make_config_revision(const LoadedChain& chain) {
 ReloadRequest make_reload_request(const LoadedChain& chain, ConfigVersion replaced_version) {
   return {replaced_version, make_config_revision(chain), pack_bundle(chain.bundle),
           describe_table_layouts(chain)};
+}
+
+FinalizeRequest make_finalize_request(LoadedChain chain, const TableLayouts& running,
+                                      const ProgramVersion& program) {
+  check_running_table_layouts(running, describe_table_layouts(chain, running));
+  const ConfigVersion replaced_version = chain.version;
+  const std::vector<std::string> versions = list_state_versions(describe_table_layouts(chain));
+  if (versions != list_state_versions(running)) {
+    chain.bundle.files[kStateVersionsPath] = fmt::format("{}", fmt::join(versions, "\n"));
+    chain.version = compute_config_version(chain.bundle);
+  }
+  return {program, make_reload_request(chain, replaced_version)};
 }
 
 InitRequest make_init_request(const LoadedChain& chain, ClockMode clock_mode,

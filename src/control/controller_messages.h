@@ -73,9 +73,20 @@ struct ResumeRequest {
   std::set<StateLocation> marked_directories;  // Their set is marked as consumed.
 };
 
+// Ends an upgrade, and with it the possibility of a rollback.
+struct FinalizeRequest {
+  ProgramVersion program;  // Of the sender.
+  // Its `table_layouts` are those of that program. If they have new state versions, it takes effect
+  // as a reload, and the bundle differs from the running one only in kStateVersionsPath.
+  ReloadRequest reload;
+};
+
+// A file of a bundle that only gives it a new version, which instances have to load anew.
+inline constexpr const char* kStateVersionsPath = "//state versions";
+
 using OperatorRequest =
     std::variant<StatusRequest, InitRequest, ScaleRequest, MoveRequest, DrainRequest, ReloadRequest,
-                 RecoverRequest, PauseRequest, ResumeRequest>;
+                 RecoverRequest, PauseRequest, ResumeRequest, FinalizeRequest>;
 
 struct ControlRequest {
   static constexpr MessageType kType = MessageType::kFirstControllerMessage;
@@ -101,6 +112,10 @@ struct ControlReply {
 ConfigRevision make_config_revision(const LoadedChain& chain);
 
 ReloadRequest make_reload_request(const LoadedChain& chain, ConfigVersion replaced_version);
+
+// `chain` is the running one, as `program` has loaded it.
+FinalizeRequest make_finalize_request(LoadedChain chain, const TableLayouts& running,
+                                      const ProgramVersion& program);
 
 InitRequest make_init_request(const LoadedChain& chain, ClockMode clock_mode,
                               std::uint64_t cluster_id, std::uint64_t random_seed);

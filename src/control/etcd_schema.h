@@ -44,7 +44,7 @@ PackedBundle read_bundle(
 
 template <typename T>
 std::string encode_etcd_value(const T& value) {
-  return std::string(get_text(encode_to_bytes(std::pair(kProtocolMagic, value)).get_view()));
+  return std::string(get_text(encode_to_bytes(std::pair(get_protocol_magic(), value)).get_view()));
 }
 
 // Throws DecodeError.
@@ -53,7 +53,7 @@ std::optional<T> decode_etcd_value(const EtcdEntry& entry) {
   if (!entry.value) return std::nullopt;
   ByteReader reader(get_text_bytes(*entry.value));
   check_protocol_magic(reader.read<std::uint64_t>(), "the cluster in etcd");
-  return decode<T>(reader);
+  return decode_whole<T>(reader);
 }
 
 }  // namespace chainkeeper

@@ -67,6 +67,8 @@ void EtcdStorage::run_worker() {
       perform_write(spec_write_, &EtcdStorage::write_spec);
       perform_write(summary_write_, &EtcdStorage::write_summary);
       if (std::exchange(failure_count, 0) >= kFailureCountBeforeWarning) spdlog::info("etcd is up");
+    } catch (const ProtocolVersionError& error) {
+      return tasks_.post_task([error] { throw error; });
     } catch (const std::exception& error) {
       if (++failure_count == kFailureCountBeforeWarning) spdlog::warn("{}", error.what());
     }

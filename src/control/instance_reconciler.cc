@@ -69,38 +69,49 @@ void keep_instances_of_build(const ClusterView& view, BuildId logged_build,
   }
 }
 
-// Only an instance of the same build can replay the batches of the preferred one.
-void add_standby_of_same_build(const ClusterView& view, const std::vector<Candidate>& instances,
-                               std::size_t partition,
+// Only an instance of the same build can replay a batch. Appends one of `logged_build` if there is
+// none, and one of the preferred instance's build in another failure domain if there is none.
+// Returns the latter, or the empty ID.
+NodeId add_instances_of_builds(const ClusterView& view, const SegmentPlacement& placement,
+                               std::size_t segment, std::size_t partition, BuildId logged_build,
                                const std::function<bool(const NodeId&)>& is_usable,
                                std::vector<NodeId>& assignment) {
-  const auto count_instances = [&](BuildId build) {
-    return std::ranges::count(assignment, build,
-                              [&](const NodeId& id) { return get_build(view, id); });
+  if (assignment.empty()) return {};
+  const NodeId first = assignment.front();
+  const BuildId build = get_build(view, first);
+  const auto has_first_build = [&](const NodeId& id) { return get_build(view, id) == build; };
+  if (build == BuildId{} ||
+      (view.reserve_instances.empty() && (logged_build == build || logged_build == BuildId{}) &&
+       std::ranges::all_of(assignment, has_first_build))) {
+    return {};
+  }
+  std::vector<NodeId> candidates = assignment;
+  for (std::size_t step = 0; step < placement.instances.size(); ++step) {
+    candidates.push_back(placement.instances[(partition + step) % placement.instances.size()].id);
+  }
+  for (const auto& [index, reserve] : view.reserve_instances) {
+    if (index == segment) candidates.push_back(reserve->id);
+  }
+  const auto add_first_candidate = [&](const std::function<bool(const KnownNode&)>& is_eligible) {
+    for (const NodeId& id : candidates) {
+      const KnownNode* node = view.registry.find_live_node(id);
+      if (node == nullptr || !is_eligible(*node) || !is_usable(id)) continue;
+      if (!contains_node(assignment, id)) assignment.push_back(id);
+      return id;
+    }
+    return NodeId{};
   };
-  if (assignment.size() < 2 || count_instances(BuildId{}) > 0) return;
-  const BuildId build = get_build(view, assignment.front());
-  if (count_instances(build) > 1) return;
-  for (std::size_t step = 0; step < instances.size(); ++step) {
-    const NodeId& id = instances[(partition + step) % instances.size()].id;
-    if (id != assignment.front() && get_build(view, id) == build && is_usable(id)) {
-      return assignment.push_back(id);
-    }
+  add_first_candidate(
+      [&](const KnownNode& node) { return node.report.version.build == logged_build; });
+  const std::string& domain = view.registry.find_live_node(first)->report.failure_domain;
+  for (const bool allows_domain : {false, true}) {
+    const NodeId standby = add_first_candidate([&](const KnownNode& node) {
+      return node.id != first && node.report.version.build == build &&
+             (allows_domain || node.report.failure_domain != domain);
+    });
+    if (!standby.is_empty()) return standby;
   }
-}
-
-// The leader of a halted partition tries each build, since one may repeat the executed operations.
-void add_instance_of_each_build(const ClusterView& view,
-                                const std::function<bool(const NodeId&)>& is_usable,
-                                std::vector<NodeId>& assignment) {
-  for (const KnownNode* instance : view.instances) {
-    const auto has_same_build = [&](const NodeId& id) {
-      return get_build(view, id) == get_build(view, instance->id);
-    };
-    if (is_usable(instance->id) && std::ranges::none_of(assignment, has_same_build)) {
-      assignment.push_back(instance->id);
-    }
-  }
+  return {};
 }
 
 }  // namespace
@@ -149,13 +160,15 @@ std::vector<std::set<std::uint16_t>> reconcile_assignments(const ClusterView& vi
       const InstancePair plan = adapt_to_leader(view, placement, segment, partition);
       next.push_back(get_next_assignment(plan, segment_report, is_usable));
       keep_instances_of_build(view, segment_report.build, current[segment], next.back());
-      add_standby_of_same_build(view, segments[segment].instances, partition, is_usable,
-                                next.back());
+      const NodeId standby = add_instances_of_builds(view, segments[segment], segment, partition,
+                                                     segment_report.build, is_usable, next.back());
+      if (!standby.is_empty() && !contains_node(segment_report.warm_instances, standby)) {
+        unconverged_partitions[segment].insert(partition);
+      }
       const auto is_cut_off = [&](const NodeId& node) {
         return view.is_cut_off(node, segment, partition);
       };
       add_fallback_instances(view, partition, is_usable, is_cut_off, next.back());
-      if (report->is_halted) add_instance_of_each_build(view, is_usable, next.back());
       if (next.back().empty() && segment_report.is_in_chain) next.back() = current[segment];
       if (next.back() != current[segment] || !is_plan_running(plan, segment_report)) {
         unconverged_partitions[segment].insert(partition);

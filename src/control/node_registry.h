@@ -46,6 +46,8 @@ struct KnownNode {
   // A gateway is only a client, and follows whichever cluster runs.
   bool is_live_server() const { return is_alive && report.role != NodeRole::kGateway; }
 
+  bool is_stand_in() const { return !report.stand_in_parent.is_empty(); }
+
   Candidate make_candidate() const {
     return {id, hash_bytes(get_text_bytes(report.failure_domain)), report.holds_only_shards};
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "control/build_reserves.h"
 #include "control/replica_reconciler.h"
 
 namespace chainkeeper {
@@ -192,10 +193,9 @@ Planner::Inputs Planner::collect_inputs(const ClusterView& view) const {
   for (const KnownNode* store : view.stores) {
     if (view.is_candidate(store->id)) inputs.replicas.stores.push_back(store->make_candidate());
   }
-  for (const KnownNode* instance : view.instances) {
-    const NodeReport& report = instance->report;
-    if (view.has_failed_to_load(report) || view.is_drained(instance->id)) continue;
-    inputs.instances.push_back({instance->make_candidate(), view.get_segment_index(report)});
+  for (const KnownNode* instance : list_placeable_instances(view)) {
+    inputs.instances.push_back(
+        {instance->make_candidate(), view.get_segment_index(instance->report)});
   }
   for (std::size_t index = 0; index < view.spec.segments.size(); ++index) {
     inputs.instance_counts.push_back(count_needed_instances(view, placement_, index));

@@ -4,6 +4,7 @@
 
 #include "control/chain_change.h"
 #include "control/disk_restart.h"
+#include "control/finalization.h"
 #include "control/replica_reconciler.h"
 #include "control/status_builder.h"
 #include "control/survivors.h"
@@ -92,6 +93,8 @@ class SpecEditor {
     }
     if (has_pending_chain_change(next_)) reduce_layout(next_);
     next_.pending_config.reset();
+    std::erase_if(next_.bundle_layouts,
+                  [&](const auto& entry) { return !next_.bundles.contains(entry.first); });
     if (version == next_.config.version) return;
     check_config_revision(request.config);
     record_removed_ranges(request.config.plan);
@@ -106,13 +109,29 @@ class SpecEditor {
     }
   }
 
+  void operator()(const FinalizeRequest& request) {
+    const ReloadRequest& reload = request.reload;
+    const ConfigVersion version = reload.config.version;
+    const bool changes_state = version != reload.replaced_version;
+    if (changes_state && next_.bundles.contains(version)) return;  // The request is repeated.
+    check_finalization(view_, request);
+    ProtocolVersion& protocol = next_.layout.protocol_version;
+    protocol = std::max(protocol, request.program.protocols.newest);
+    if (changes_state) {
+      (*this)(reload);
+      next_.bundle_layouts[version] = reload.table_layouts;
+    } else {
+      next_.table_layouts = finalize_table_layouts(next_.table_layouts, reload.table_layouts);
+    }
+  }
+
   void operator()(const RecoverRequest& request) {
     for (std::size_t position = 0; position < view_.groups.size(); ++position) {
       const GroupView& group = view_.groups[position];
       const auto lost = request.lost_generations.find(group.group);
       if (lost == request.lost_generations.end() || lost->second != group.generation) continue;
       const PartitionReport* report = group.find_partition_report();
-      const bool is_halted = report != nullptr && report->is_halted;
+      const bool is_halted = report != nullptr && (report->is_halted || report->awaits_build());
       if (!is_halted && get_group_health(view_, group) != GroupHealth::kLost) {
         throw InputError(fmt::format("{} has a quorum again, so nothing was recovered",
                                      next_.layout.format_group(group.group)));
@@ -179,7 +198,7 @@ class SpecEditor {
     std::vector<std::size_t> instance_counts(placement_.segments.size());
     std::ptrdiff_t spare_count = 0;
     for (const KnownNode* node : view_.instances) {
-      if (!remains(node) || view_.has_failed_to_load(node->report)) continue;
+      if (!remains(node) || view_.has_failed_to_load(node->report) || node->is_stand_in()) continue;
       std::optional<std::size_t> index = view_.get_segment_index(node->report);
       for (std::size_t segment = 0; !index && segment < instance_counts.size(); ++segment) {
         if (contains_node(placement_.segments[segment].list_instance_nodes(), node->id)) {
@@ -268,7 +287,8 @@ void check_nodes_are_new(const NodeRegistry& registry) {
 
 }  // namespace
 
-ClusterSpec make_initial_spec(const InitRequest& request, const NodeRegistry& registry) {
+ClusterSpec make_initial_spec(const InitRequest& request, const NodeRegistry& registry,
+                              const ProtocolRange& protocols) {
   check_nodes_are_new(registry);
   const ConfigVersion version = request.config.version;
   ClusterSpec spec{.layout = request.layout,
@@ -279,6 +299,13 @@ ClusterSpec make_initial_spec(const InitRequest& request, const NodeRegistry& re
                    .next_function_id = static_cast<FunctionId>(request.layout.functions.size())};
   for (const SegmentConfig& segment : request.layout.segments) {
     spec.segments.push_back({segment.instance_count});
+  }
+  // A new cluster starts with the newest version that all its nodes have.
+  spec.layout.protocol_version = protocols.newest;
+  for (const auto& [id, node] : registry.get_nodes()) {
+    if (!node.is_live_server()) continue;
+    spec.layout.protocol_version = std::clamp(node.report.version.protocols.newest,
+                                              protocols.oldest, spec.layout.protocol_version);
   }
   spec.pending_config = request.pending_config;
   if (spec.pending_config) spec.bundles[spec.pending_config->version] = request.pending_bundle;

@@ -8,7 +8,8 @@
 
 namespace chainkeeper {
 
-ClusterSpec make_initial_spec(const InitRequest& request, const NodeRegistry& registry);
+ClusterSpec make_initial_spec(const InitRequest& request, const NodeRegistry& registry,
+                              const ProtocolRange& protocols = {});
 
 // Throws InputError if the count is outside 1 to kMaxInstanceCount or the scaling policy's range.
 void check_scale_request(const ScaleRequest& request, const ClusterLayout& layout,

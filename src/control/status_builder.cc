@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "control/build_reserves.h"
 #include "control/disk_restart.h"
 #include "control/survivors.h"
 #include "raft/membership.h"
@@ -100,6 +101,7 @@ GroupStatus describe_group(const ClusterView& view, const GroupView& group) {
     status.suppressed_operation_count = report->suppressed_operation_count;
     status.partition = report->partition;
     status.pause_revision = report->pause_revision;
+    status.protocol_version = report->protocol_version;
     status.is_flushed = group.is_flushed_at(view.spec.pause_revision);
   }
   return status;
@@ -187,10 +189,14 @@ void describe_node_usage(const ClusterView& view, const Placement& placement,
   for (const GroupView& group : view.groups) usage.add_group(group);
   usage.add_placement(placement);
   const bool is_redundant = status.is_redundant();
+  const std::vector<const KnownNode*> placeable = list_placeable_instances(view);
   for (NodeStatus& node : status.nodes) {
     const KnownNode& known = view.registry.get_nodes().at(node.id);
     node.state = usage.get_state(view, known, is_redundant);
     if (node.state != NodeState::kForeign) node.error = find_node_error(view, known);
+    node.lacks_second_domain = node.role == NodeRole::kInstance &&
+                               node.state == NodeState::kSpare && node.error.empty() &&
+                               !node.is_stand_in && std::ranges::count(placeable, &known) == 0;
     node.segment_index = view.get_segment_index(known.report);
     if (node.segment_index.value_or(0) >= view.spec.segments.size()) {
       node.segment_index.reset();
@@ -280,7 +286,8 @@ ClusterStatus build_status(const NodeRegistry& registry) {
          .gateway = report.gateway,
          .is_silent = !node.is_alive && !node.has_exited,
          .version = report.version,
-         .disk = report.disk.condition});
+         .disk = report.disk.condition,
+         .is_stand_in = node.is_stand_in()});
   }
   std::ranges::stable_sort(status.nodes, [](const NodeStatus& left, const NodeStatus& right) {
     return left.role != right.role ? left.role < right.role : is_name_less(left.name, right.name);

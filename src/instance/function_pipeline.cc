@@ -16,7 +16,6 @@ constexpr Duration kMaxLocateDelay = 400ms;
 // A new leader or a closed connection causes a resend at once; this covers the remaining losses.
 constexpr Duration kResendTimeout = 200ms;
 constexpr Duration kMaxResendInterval = 1600ms;
-constexpr Duration kQueryInterval = 100ms;
 
 }  // namespace
 
@@ -26,7 +25,6 @@ FunctionPipeline::FunctionPipeline(InstanceContext& context, const LeaderHeader&
       partition_(start.partition),
       generation_(start.generation),
       recovery_epoch_(start.recovery_epoch),
-      lost_build_count_(start.lost_build_count),
       function_(std::move(function)),
       executor_(
           get_function_type(context.registry, function_.type),
@@ -40,12 +38,7 @@ FunctionPipeline::FunctionPipeline(InstanceContext& context, const LeaderHeader&
           /*tracks_changes=*/true),
       finished_(start.checkpoint),
       completed_(finished_),
-      shard_results_(function_.shard_count) {
-  if (!start.is_comparing) return;
-  comparator_.emplace(function_.shard_count);
-  progress_time_ = context_.now;
-  resend_requests();
-}
+      shard_results_(function_.shard_count) {}
 
 void FunctionPipeline::process_batch(OpenBatch& batch) {
   CHECK_INVARIANT(batch.index == get_processed_batch() + 1, "batch {} does not follow batch {}",
@@ -82,7 +75,6 @@ void FunctionPipeline::follow_batch(BatchIndex batch, const PhaseDeltas& deltas,
 void FunctionPipeline::handle_reply(ShardReply& reply) {
   const ShardRequestId id = reply.id;
   const ShardStatus status = reply.status;
-  if (status == ShardStatus::kQueried && comparator_) return comparator_->record_answer(reply);
   if (id.batch > finished_ && id.batch <= get_processed_batch()) {
     if (status == ShardStatus::kExecuted) accept_reply(reply);
     if (status == ShardStatus::kStale) stale_batch_ = std::max(stale_batch_, id.batch);
@@ -110,7 +102,6 @@ void FunctionPipeline::accept_reply(ShardReply& reply) {
 void FunctionPipeline::resend_requests() {
   ++attempt_;
   resend_time_ = context_.now;
-  if (awaits_query()) return send_queries();
   std::set<std::pair<Phase, std::uint16_t>> started_streams;
   for (OpenBatch* batch : open_batches_) {
     for (FunctionBatch::Request& request : get_part(*batch).requests) {
@@ -118,27 +109,6 @@ void FunctionPipeline::resend_requests() {
       send_request(*batch, request, started_streams.emplace(request.phase, request.shard).second);
     }
   }
-}
-
-void FunctionPipeline::send_queries() {
-  for (const Phase phase : {Phase::kProcess, Phase::kComplete}) {
-    for (std::uint32_t shard = 0; shard < function_.shard_count; ++shard) {
-      if (comparator_->get_executed_batch(phase, shard)) continue;
-      record_wait(shard);
-      send_to_shard(phase, shard, /*batch=*/0, {});
-    }
-  }
-}
-
-OperationComparison FunctionPipeline::get_comparison() const {
-  return comparator_->get_comparison(get_processed_batch(), completed_,
-                                     find_waiting_batch() != nullptr);
-}
-
-void FunctionPipeline::end_comparison() {
-  comparator_.reset();
-  progress_time_ = context_.now;
-  resend_requests();
 }
 
 // A shard that is only slow must not get its whole backlog again, so a timeout repeats just the
@@ -149,7 +119,7 @@ void FunctionPipeline::send_probes() {
   std::set<std::uint16_t> probed_shards;
   for (OpenBatch* batch : open_batches_) {
     for (FunctionBatch::Request& request : get_part(*batch).requests) {
-      if (!awaits_reply(*batch, request) || !probed_shards.insert(request.shard).second) continue;
+      if (request.reply || !probed_shards.insert(request.shard).second) continue;
       send_request(*batch, request, /*is_oldest=*/true, /*is_probe=*/true);
     }
   }
@@ -167,10 +137,6 @@ bool FunctionPipeline::has_lost_request(std::uint16_t shard) const {
 }
 
 MonotonicTime FunctionPipeline::poll() {
-  if (awaits_query()) {
-    if (context_.now >= resend_time_ + kQueryInterval) resend_requests();
-    return resend_time_ + kQueryInterval;
-  }
   if (unanswered_count_ == 0) return MonotonicTime::max();
   // A stale batch is committed, so it waits for the deltas of the partition's leader, not a shard.
   if (finished_ < stale_batch_) {
@@ -183,7 +149,7 @@ MonotonicTime FunctionPipeline::poll() {
   OpenBatch* batch = find_waiting_batch();
   if (batch == nullptr) return MonotonicTime::max();
   for (const FunctionBatch::Request& request : get_part(*batch).requests) {
-    if (awaits_reply(*batch, request)) record_wait(request.shard);
+    if (!request.reply) record_wait(request.shard);
   }
   // The interval doubles without progress.
   const Duration interval = std::clamp(resend_time_ - progress_time_,
@@ -195,7 +161,7 @@ MonotonicTime FunctionPipeline::poll() {
 OpenBatch* FunctionPipeline::find_waiting_batch() const {
   for (OpenBatch* batch : open_batches_) {
     for (const FunctionBatch::Request& request : get_part(*batch).requests) {
-      if (awaits_reply(*batch, request)) return batch;
+      if (!request.reply) return batch;
     }
   }
   return nullptr;
@@ -210,7 +176,6 @@ void FunctionPipeline::record_wait(std::uint16_t shard) {
 void FunctionPipeline::add_requests(OpenBatch& batch, Phase phase) {
   const std::vector<ShardOperations>& shards = get_part(batch).output.operations[to_index(phase)];
   for (std::size_t shard = 0; shard < shards.size(); ++shard) {
-    if (comparator_) comparator_->record_phase(phase, shard, batch.index, shards[shard].count > 0);
     if (shards[shard].count == 0) continue;
     if (unanswered_count_ == 0) progress_time_ = context_.now;
     get_part(batch).requests.push_back({phase, static_cast<std::uint16_t>(shard)});
@@ -223,26 +188,19 @@ void FunctionPipeline::add_requests(OpenBatch& batch, Phase phase) {
 void FunctionPipeline::send_request(OpenBatch& batch, FunctionBatch::Request& request,
                                     bool is_oldest, bool is_probe) {
   request.attempt = attempt_;
-  if (is_withheld(batch, request)) return;
-  const ShardOperations& operations =
-      get_part(batch).output.operations[to_index(request.phase)][request.shard];
-  send_to_shard(request.phase, request.shard, batch.index,
-                {.id = {.is_probe = is_probe},
-                 .first_index = operations.first_index,
-                 .is_oldest = is_oldest,
-                 .operations = operations.bytes.get_view()});
-}
-
-// Fills in the rest of the ID of `request`, and its checkpoint.
-void FunctionPipeline::send_to_shard(Phase phase, std::uint16_t shard, BatchIndex batch,
-                                     ShardRequest request) {
-  const GroupId group = GroupId::for_shard(function_.id, shard);
+  const GroupId group = GroupId::for_shard(function_.id, request.shard);
   const NodeId& leader = context_.locator->get_location(group).leader;
   if (leader.is_empty()) return context_.locator->refresh(group, context_.now);
-  request.id = {group, partition_, generation_,         recovery_epoch_,  phase,
-                batch, attempt_,   request.id.is_probe, lost_build_count_};
-  request.checkpoint = checkpoint_;
-  context_.shard_requests.send_request(leader, request, context_.now);
+  const ShardOperations& operations =
+      get_part(batch).output.operations[to_index(request.phase)][request.shard];
+  context_.shard_requests.send_request(leader,
+                                       {.id = {group, partition_, generation_, recovery_epoch_,
+                                               request.phase, batch.index, attempt_, is_probe},
+                                        .first_index = operations.first_index,
+                                        .checkpoint = checkpoint_,
+                                        .is_oldest = is_oldest,
+                                        .operations = operations.bytes.get_view()},
+                                       context_.now);
 }
 
 void FunctionPipeline::advance() {

@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "instance/instance_context.h"
-#include "instance/operation_comparator.h"
 #include "runtime/function_executor.h"
 #include "state/durable_tables.h"
 
@@ -51,21 +50,8 @@ class FunctionPipeline {
   void resend_requests();
   MonotonicTime poll();
 
-  // These are for LeaderHeader::is_comparing. No batch may run while a query is unanswered.
-  bool awaits_query() const { return comparator_ && !comparator_->has_all_answers(); }
-  // These two require a comparison, and no unanswered query.
-  OperationComparison get_comparison() const;
-  BatchIndex get_first_blocked_batch() const { return comparator_->get_first_blocked_batch(); }
-  void end_comparison();
-
  private:
   FunctionBatch& get_part(OpenBatch& batch) const { return batch.functions[part_index_]; }
-  bool is_withheld(const OpenBatch& batch, const FunctionBatch::Request& request) const {
-    return comparator_ && comparator_->is_withheld(request.phase, request.shard, batch.index);
-  }
-  bool awaits_reply(const OpenBatch& batch, const FunctionBatch::Request& request) const {
-    return !request.reply && !is_withheld(batch, request);
-  }
   // Returns the first batch that awaits a reply, or null.
   OpenBatch* find_waiting_batch() const;
   // Looks for a new leader of `shard`, and tells its members once the wait is long.
@@ -73,8 +59,6 @@ class FunctionPipeline {
   void add_requests(OpenBatch& batch, Phase phase);
   void send_request(OpenBatch& batch, FunctionBatch::Request& request, bool is_oldest,
                     bool is_probe = false);
-  void send_to_shard(Phase phase, std::uint16_t shard, BatchIndex batch, ShardRequest request);
-  void send_queries();
   void send_probes();
   bool has_lost_request(std::uint16_t shard) const;
   void accept_reply(ShardReply& reply);
@@ -86,7 +70,6 @@ class FunctionPipeline {
   std::uint16_t partition_;
   Generation generation_;
   RecoveryEpoch recovery_epoch_;
-  std::uint16_t lost_build_count_;
   FunctionConfig function_;
   std::size_t part_index_ = 0;
   FunctionExecutor executor_;
@@ -103,7 +86,6 @@ class FunctionPipeline {
   std::uint32_t attempt_ = 0;
   MonotonicTime progress_time_;
   MonotonicTime resend_time_;
-  std::optional<OperationComparator> comparator_;
 };
 
 }  // namespace chainkeeper

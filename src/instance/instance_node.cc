@@ -62,6 +62,9 @@ NodeReport InstanceNode::make_report() const {
   report.join_revision = join_revision_;
   report.version = options_.node.version;
   report.function_types = list_type_names(registry_);
+  if (options_.stand_in_runner) report.kept_builds = options_.stand_in_runner->list_builds();
+  report.stand_ins = stand_ins_;
+  report.stand_in_parent = options_.stand_in_parent;
   context_.loader.fill_report(report);
   report.cached_partition_count =
       std::ranges::count_if(caches_, [](const auto& cache) { return cache.second.is_loaded(); });
@@ -153,6 +156,9 @@ template <typename Handler>
 void InstanceNode::handle_leader_message(const NodeId& from, const LeaderHeader& header,
                                          Handler handle) {
   if (header.partition >= context_.layout.partition_count) return;
+  if (header.protocol_version > options_.node.version.protocols.newest) [[unlikely]] {
+    throw ProtocolVersionError(header.protocol_version, options_.node.version.protocols);
+  }
   PartitionCache& cache =
       caches_.try_emplace(header.partition, context_, header.partition).first->second;
   has_leader_input_ = true;
@@ -226,6 +232,11 @@ void InstanceNode::handle_control_message(const NodeId& from, ByteView message) 
         if (!is_own_cluster(command.cluster_id) || std::ranges::any_of(caches_, is_in_use)) return;
         context_.loader.unload_segment(command.segment);
       },
+      [&](const RunStandIns& command) {
+        if (!is_own_cluster(command.cluster_id) || !options_.stand_in_runner) return;
+        options_.stand_in_runner->run_stand_ins(stand_ins_ = command.stand_ins);
+        reports_.record_change();
+      },
       [&](const ClearLoadError& command) {
         if (!is_own_cluster(command.cluster_id)) return;
         context_.loader.clear_error(command.version);
@@ -249,6 +260,7 @@ void InstanceNode::update_routes(const UpdateRoutes& command) {
 
 void InstanceNode::join_cluster(const ClusterLayout& layout) {
   if (context_.locator || layout.cluster_id == 0) return;
+  check_active_version(layout.protocol_version, options_.node.version.protocols);
   try {
     find_function_types(layout, registry_);
     context_.layout = layout;

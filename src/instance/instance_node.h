@@ -4,6 +4,7 @@
 #include <string>
 
 #include "instance/partition_cache.h"
+#include "instance/stand_in_runner.h"
 #include "protocol/pause_filter.h"
 #include "protocol/report_schedule.h"
 
@@ -15,6 +16,8 @@ struct InstanceOptions {
   bool loads_in_background = true;
   // If set, it runs first in each thread whose work must not delay the event loop.
   std::function<void()> demote_thread;
+  std::shared_ptr<StandInRunner> stand_in_runner;  // May be null.
+  NodeId stand_in_parent;                          // As in NodeReport.
 };
 
 // A process that runs one segment for any number of partitions.
@@ -58,6 +61,7 @@ class InstanceNode final : public Node {
   std::uint64_t routes_revision_ = 0;
   std::uint64_t join_revision_ = 0;
   std::string join_error_;
+  std::set<StandIn> stand_ins_;
   bool has_leader_input_ = false;  // Since the last poll.
 };
 

@@ -13,16 +13,14 @@ constexpr Duration kShardReplyLifetime = 2s;
 }  // namespace
 
 bool PartitionCache::accept_header(const NodeId& from, const LeaderHeader& header) {
-  const auto order = std::tie(header.generation, header.recovery_epoch, header.lost_build_count,
-                              header.term, header.attempt) <=>
-                     std::tie(header_.generation, header_.recovery_epoch, header_.lost_build_count,
-                              header_.term, header_.attempt);
+  const auto order =
+      std::tie(header.generation, header.recovery_epoch, header.term, header.attempt) <=>
+      std::tie(header_.generation, header_.recovery_epoch, header_.term, header_.attempt);
   if (std::is_lt(order)) return false;
   if (std::is_gt(order)) {
     has_reported_gap_ = false;
     if (header.generation != header_.generation ||
-        header.recovery_epoch != header_.recovery_epoch ||
-        header.lost_build_count != header_.lost_build_count || (fetcher_ && from != leader_)) {
+        header.recovery_epoch != header_.recovery_epoch || (fetcher_ && from != leader_)) {
       discard();
     }
   }
@@ -31,7 +29,6 @@ bool PartitionCache::accept_header(const NodeId& from, const LeaderHeader& heade
   contact_time_ = context_.now;
   while (!results_.empty() && results_.front().batch <= header.checkpoint) results_.pop_front();
   if (pipeline_) pipeline_->set_checkpoint(header.checkpoint);
-  if (pipeline_ && !header.is_comparing) pipeline_->end_comparison();
   return true;
 }
 
@@ -77,6 +74,11 @@ void PartitionCache::handle_follow(const FollowBatch& message) {
 }
 
 void PartitionCache::handle_process(ProcessBatch& message) {
+#ifdef CHAINKEEPER_NEXT_RELEASE
+  CHECK_INVARIANT(message.input_byte_count.has_default() ||
+                      message.input_byte_count.value == message.input.size(),
+                  "batch {} has another size than its added field", message.batch);
+#endif
   if (!is_loaded()) return report_gap();
   if (message.batch == pipeline_->get_processed_batch() + 1) {
     pipeline_->process_batch(message);
@@ -110,14 +112,12 @@ void PartitionCache::handle_pieces(const NodeId& from, Pieces& pieces) {
                           [&](SnapshotPiece&& piece) { pipeline_->load_piece(std::move(piece)); });
   if (!fetcher_->is_complete()) return;
   fetcher_.reset();
-  if (header_.is_comparing) resend_requests();  // Answers during the load were ignored.
   send_position(/*has_gap=*/false);
 }
 
 void PartitionCache::handle_reply(ShardReply& reply) {
   if (!is_loaded() || reply.id.partition_generation != header_.generation ||
-      reply.id.recovery_epoch != header_.recovery_epoch ||
-      reply.id.lost_build_count != header_.lost_build_count) {
+      reply.id.recovery_epoch != header_.recovery_epoch) {
     return;
   }
   const std::vector<FunctionConfig>& functions = pipeline_->get_functions();
@@ -163,8 +163,8 @@ void PartitionCache::halt_partition(BatchIndex batch, const FunctionConfig& func
 }
 
 void PartitionCache::send_halt() {
-  context_.transport.send_message(leader_, HaltPartition{partition_, header_.generation,
-                                                         halt_reason_, header_.lost_build_count});
+  context_.transport.send_message(leader_,
+                                  HaltPartition{partition_, header_.generation, halt_reason_});
 }
 
 InstancePosition PartitionCache::make_position(CacheState state) const {
@@ -183,7 +183,6 @@ void PartitionCache::send_position(bool has_gap) {
     position.finished_batch = pipeline_->get_finished_batch();
     position.processed_batch = pipeline_->get_processed_batch();
     position.has_gap = has_gap;
-    position.comparison = pipeline_->get_comparison();
     position.is_cut_from_shard = context_.shard_links->is_cut_off(context_.now);
     position.gets_shard_replies =
         context_.now - context_.shard_requests.get_reply_time() < kShardReplyLifetime;

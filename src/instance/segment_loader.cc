@@ -120,8 +120,9 @@ void SegmentLoader::start_load(const LoadSegment& command) {
     LoadResult result{.extended_layouts = find_extended_layouts(command.table_layouts, libraries)};
     if (!result.extended_layouts.empty()) return result;
     LoadedChain chain = load_selected_functions(bundle, config, functions, registry);
-    const TableLayouts layouts = describe_table_layouts(chain);
+    const TableLayouts layouts = describe_table_layouts(chain, command.table_layouts);
     check_running_table_layouts(command.table_layouts, layouts);
+    check_added_operations(command.table_layouts, layouts, chain);
     result.extended_layouts = find_extended_layouts(command.table_layouts, layouts);
     bind_tables(chain, command.table_layouts);
     result.plan = config.plan;

@@ -105,35 +105,11 @@ void SegmentPipeline::resend_requests() {
 }
 
 MonotonicTime SegmentPipeline::poll() {
-  if (open_batches_.empty() && !header_.is_comparing) return MonotonicTime::max();
+  if (open_batches_.empty()) return MonotonicTime::max();
   advance();  // A batch may have waited for a configuration that was unloaded meanwhile.
   MonotonicTime deadline = MonotonicTime::max();
   for (FunctionPipeline& function : functions_) deadline = std::min(deadline, function.poll());
   return deadline;
-}
-
-OperationComparison SegmentPipeline::get_comparison() const {
-  if (!header_.is_comparing || std::ranges::any_of(functions_, &FunctionPipeline::awaits_query)) {
-    return {};
-  }
-  OperationComparison total{.is_complete = true};
-  BatchIndex blocked_batch = UINT64_MAX;  // The later functions cannot get this one.
-  for (const FunctionPipeline& function : functions_) {
-    const OperationComparison comparison = function.get_comparison();
-    total.has_conflict |=
-        comparison.has_conflict || comparison.last_executed_batch >= blocked_batch;
-    total.is_complete &= comparison.is_complete;
-    total.last_executed_batch = std::max(total.last_executed_batch, comparison.last_executed_batch);
-    total.first_withheld_batch =
-        std::min(total.first_withheld_batch, comparison.first_withheld_batch);
-    blocked_batch = std::min(blocked_batch, function.get_first_blocked_batch());
-  }
-  return total;
-}
-
-void SegmentPipeline::end_comparison() {
-  if (!std::exchange(header_.is_comparing, false)) return;
-  for (FunctionPipeline& function : functions_) function.end_comparison();
 }
 
 FunctionPipeline& SegmentPipeline::get_function(FunctionId function_id) {
@@ -161,7 +137,7 @@ void SegmentPipeline::advance() {
   for (FunctionPipeline& function : functions_) {
     while (function.get_processed_batch() < input_batch) {
       OpenBatch& batch = *open_batches_[function.get_processed_batch() - finished_];
-      if (!has_configs(batch) || function.awaits_query()) break;
+      if (!has_configs(batch)) break;
       function.process_batch(batch);
     }
     function.advance();
@@ -171,7 +147,6 @@ void SegmentPipeline::advance() {
   while (finished_ < finished_batch) {
     BatchResult result{header_.partition, header_.generation, header_.recovery_epoch, ++finished_};
     OpenBatch& batch = *open_batches_.front();
-    result.lost_build_count = header_.lost_build_count;
     result.results.reserve(functions_.size());
     for (FunctionBatch& function : batch.functions) {
       result.results.push_back(std::move(function.result));

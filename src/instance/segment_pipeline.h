@@ -61,10 +61,6 @@ class SegmentPipeline {
   void resend_requests();
   MonotonicTime poll();
 
-  // These are for LeaderHeader::is_comparing.
-  OperationComparison get_comparison() const;
-  void end_comparison();
-
  private:
   FunctionPipeline& get_function(FunctionId function_id);
   bool has_configs(const OpenBatch& batch) const;

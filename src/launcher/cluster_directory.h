@@ -16,8 +16,9 @@ namespace chainkeeper {
 
 struct LocalEndpoints {
   EtcdEndpoint etcd;
-  NodeId supervisor;                                  // Receives the requests of supervisor.h.
-  std::uint16_t protocol_version = kProtocolVersion;  // 0 for any version before 3.
+  NodeId supervisor;  // Receives the requests of supervisor.h.
+  // The newest of the supervisor; 0 for any version before 3.
+  std::uint16_t protocol_version = get_program_protocols().newest;
 };
 
 // The files of the long-running local cluster that `up` starts.
@@ -35,6 +36,7 @@ class ClusterDirectory {
   std::filesystem::path get_state_directory() const { return path_ / "state"; }
   std::filesystem::path get_stores_directory() const { return path_ / "stores"; }
   std::filesystem::path get_credentials_directory() const { return path_ / "credentials"; }
+  std::filesystem::path get_program_directory() const { return path_ / "programs"; }
   std::filesystem::path get_processes_path() const { return path_ / "processes.json"; }
   std::filesystem::path get_restart_path() const { return path_ / "restart"; }
 

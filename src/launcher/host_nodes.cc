@@ -53,6 +53,8 @@ ProcessSpec make_node_spec(const HostOptions& options, const std::string& role,
                           get_store_directory(options.data_directory, role_index).string());
     }
     std::ranges::copy(options.store_arguments, std::back_inserter(arguments));
+  } else {
+    std::ranges::copy(options.instance_arguments, std::back_inserter(arguments));
   }
   std::ranges::copy(options.node_arguments, std::back_inserter(arguments));
   return spec;

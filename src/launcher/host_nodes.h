@@ -25,6 +25,7 @@ struct HostOptions {
   std::filesystem::path data_directory;  // Has one for each store node. Empty for their default.
   std::vector<std::string> node_arguments;
   std::vector<std::string> store_arguments;
+  std::vector<std::string> instance_arguments;
 };
 
 std::string get_host_name();

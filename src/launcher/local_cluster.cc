@@ -8,6 +8,7 @@
 
 #include "control/controller_client.h"
 #include "launcher/host_nodes.h"
+#include "launcher/kept_programs.h"
 #include "raft/membership.h"
 
 namespace chainkeeper {
@@ -119,6 +120,7 @@ void LocalCluster::kill_processes(const std::vector<LocalProcess>& processes) {
 
 void LocalCluster::set_executable(const std::filesystem::path& executable) {
   const std::scoped_lock lock(start_mutex_);
+  keep_running_program(options_.program_directory, options_.build);
   options_.executable = executable;
 }
 
@@ -226,6 +228,9 @@ LocalProcess LocalCluster::make_node(ProcessKind kind, const std::string& role,
        format_duration_flag("failure-timeout", timeouts.failure_timeout),
        format_duration_flag("stall-timeout", timeouts.stall_timeout),
        format_duration_flag("edge-timeout", timeouts.edge_timeout)});
+  if (kind == ProcessKind::kInstance && !options_.program_directory.empty()) {
+    node.spec.arguments.push_back("--program-dir=" + options_.program_directory.string());
+  }
   if (kind == ProcessKind::kStore) {
     node.spec.arguments.push_back(options_.is_memory_only
                                       ? "--memory-only"

@@ -22,8 +22,10 @@ namespace chainkeeper {
 struct LocalClusterOptions {
   // A program that calls run_cli with the registry that loaded the chain.
   std::filesystem::path executable = "/proc/self/exe";
-  std::filesystem::path processes_path;  // Of processes.json; empty if it is not needed.
-  std::filesystem::path log_directory;   // One file per process; empty for a temporary directory.
+  BuildId build{};                          // Of this process.
+  std::filesystem::path program_directory;  // For kept_programs.h; empty for a temporary cluster.
+  std::filesystem::path processes_path;     // Of processes.json; empty if it is not needed.
+  std::filesystem::path log_directory;  // One file per process; empty for a temporary directory.
   std::filesystem::path credentials_directory;  // Empty for a temporary directory.
   std::filesystem::path data_directory;  // Of the store nodes. Empty for a temporary directory.
   bool is_memory_only = false;

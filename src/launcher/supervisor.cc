@@ -244,6 +244,7 @@ void run_supervisor(const LoadedChain& chain, const ClusterDirectory& initial_di
   const absl::Cleanup remove_files = [&] { directory.remove_runtime_files(); };
   const InterruptCleanup cleanup([&] { directory.remove_runtime_files(); });
   options.log_directory = directory.get_log_directory();
+  options.program_directory = directory.get_program_directory();
   options.processes_path = directory.get_processes_path();
   options.credentials_directory = directory.get_credentials_directory();
   options.data_directory = directory.get_stores_directory();

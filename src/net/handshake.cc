@@ -11,7 +11,7 @@ Handshake::Handshake(const NodeId& self, const NodeId& peer, const KeyRing* keys
     : self_(self), peer_(peer), keys_(keys), setting_(setting) {}
 
 MessageBuffer Handshake::start() {
-  Hello hello{kProtocolMagic, self_, peer_.incarnation, setting_};
+  Hello hello{get_protocol_magic(), self_, peer_.incarnation, setting_};
   if (keys_ != nullptr) hello.key = keys_->active.get_fingerprint();
   MessageBuffer message;
   encode(message, hello);
@@ -22,7 +22,10 @@ MessageBuffer Handshake::start() {
 
 std::optional<MessageBuffer> Handshake::handle_message(ByteView message) {
   ByteReader reader(message);
-  if (state_ == State::kAwaitsHello) handle_hello(decode<Hello>(reader));
+  if (state_ == State::kAwaitsHello) {
+    check_protocol_magic(ByteReader(message).read<std::uint64_t>(), "the peer");
+    handle_hello(decode<Hello>(reader));
+  }
   if (state_ != State::kAwaitsTls) return std::nullopt;
   MessageBuffer reply;
   if (tls_->continue_handshake(reader.get_remaining(), reply)) {
@@ -38,7 +41,6 @@ std::optional<MessageBuffer> Handshake::handle_message(ByteView message) {
 }
 
 void Handshake::handle_hello(const Hello& hello) {
-  check_protocol_magic(hello.magic, "the peer");
   if (hello.sender.is_empty()) throw DecodeError("the peer has no node ID");
   if (hello.key.has_value() != (keys_ != nullptr)) {
     throw DecodeError(hello.key ? "the peer uses a cluster key, and this process has none"

@@ -126,7 +126,7 @@ class Transport {
   template <typename Message>
   void send_message(const NodeId& to, const Message& message) {
     message_.write(Message::kType);
-    encode(message_, message);
+    encode_whole(message_, message);
     route_message(to, message_);
     message_.clear();
   }
@@ -135,7 +135,7 @@ class Transport {
   void send_datagram(const SocketAddress& to, const Datagram& datagram) {
     datagram_.clear();
     datagram_.write(Datagram::kType);
-    encode(datagram_, datagram);
+    encode_whole(datagram_, datagram);
     send_bulk_datagram(to, {.header = datagram_.get_view(),
                             .may_share_packet = requires { Datagram::kMaySharePacket;
   }});
@@ -194,7 +194,7 @@ bool dispatch(ByteReader reader, const Handlers&... handlers) {
   const auto try_handler = [&]<typename Handler>(const Handler& handler) {
     using Message = typename detail::HandledType<Handler>::Type;
     if (type != static_cast<std::uint8_t>(Message::kType)) return false;
-    handler(decode<Message>(reader));
+    handler(decode_whole<Message>(reader));
     return true;
   };
   return (try_handler(handlers) || ...);

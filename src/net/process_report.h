@@ -9,6 +9,7 @@
 
 #include "base/monotonic_time.h"
 #include "base/node_id.h"
+#include "base/protocol_version.h"
 #include "net/key_ring.h"
 
 namespace chainkeeper {
@@ -33,6 +34,7 @@ struct ProcessReport {
   std::uint64_t process_id = 0;  // Random, and equal for all its transports.
   std::string command;           // Such as "collector".
   std::uint32_t pid = 0;
+  ProtocolRange protocols = get_program_protocols();
   std::uint64_t key_file_id = 0;  // See KeyFileLocation.
   std::optional<KeyFingerprint> active_key;
   std::set<KeyFingerprint> accepted_keys;

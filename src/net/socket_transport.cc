@@ -148,7 +148,7 @@ template <typename Message>
 void SocketTransport::queue_transport_message(Link& link, const Message& message) {
   MessageBuffer buffer;
   buffer.write(Message::kType);
-  encode(buffer, message);
+  encode_whole(buffer, message);
   queue_message(link, buffer);
 }
 

@@ -5,9 +5,11 @@
 // `spec_revision` that it follows from, and a store node that knows a later revision refuses it.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -42,7 +44,7 @@ struct SegmentReport {
   std::uint64_t pending_record_count = 0;  // Dispatched and not yet committed.
   bool is_in_chain = true;                 // Otherwise a reload will add it, or has removed it.
   BuildId build{};                         // That runs its batches.
-  BuildId lost_build{};  // That first ran them, if `build` has yet to repeat its operations.
+  bool awaits_build = false;  // Only instances of other builds are ready, and cannot run them.
 };
 
 // A registered gateway whose status does not reach a partition's leader.
@@ -75,6 +77,8 @@ struct PartitionReport {
   std::vector<SilentGateway> silent_gateways;
   // It has gateways, none of them has completed its packets for 2 s, and no other edge takes any.
   bool lacks_gateway = false;
+
+  bool awaits_build() const { return std::ranges::any_of(segments, &SegmentReport::awaits_build); }
 };
 
 struct ReplicaReport {
@@ -106,6 +110,7 @@ struct ReplicaReport {
   Time state_time;                       // The latest time that it has applied.
   bool is_membership_durable = true;     // Only from the leader: on the disks of a quorum.
   std::uint32_t min_voter_count = 0;     // From RecoverGroup, until it has had this many.
+  ProtocolVersion protocol_version = 0;  // The last one that it has logged.
 };
 
 // Totals since the process started.
@@ -137,6 +142,22 @@ struct GatewayHeartbeat {
   static constexpr DatagramType kType = DatagramType::kGatewayHeartbeat;
   std::uint64_t sender_incarnation = 0;
   std::string name;  // For a controller that gets no report.
+};
+
+// An instance that another one starts from a program that its host has kept. It runs only the
+// batches that no other build may run.
+struct StandIn {
+  std::string segment;
+  BuildId build{};
+
+  friend auto operator<=>(const StandIn&, const StandIn&) = default;
+};
+
+// Makes an instance run these stand-ins, and no others.
+struct RunStandIns {
+  static constexpr MessageType kType = MessageType::kRunStandIns;
+  std::uint64_t cluster_id = 0;
+  std::set<StandIn> stand_ins;
 };
 
 // A node sends this to its controller regularly and soon after a change, and answers
@@ -180,6 +201,9 @@ struct NodeReport {
   std::vector<ConfigVersion> loaded_versions;
   std::map<ConfigVersion, std::string> load_errors;  // Until it loads, or until ClearLoadError.
   std::uint32_t cached_partition_count = 0;
+  std::set<BuildId> kept_builds;  // Those of which it can start stand-ins.
+  std::set<StandIn> stand_ins;    // From the last RunStandIns.
+  NodeId stand_in_parent;         // Empty unless it is a stand-in.
 
   GatewayReport gateway;  // Only from a gateway.
 
@@ -188,7 +212,8 @@ struct NodeReport {
 
   // Only from a store node.
   DiskReport disk;
-  std::uint64_t nonce = 0;  // The last one that a RequestReport had.
+  TableLayouts added_operations;  // The shared operations that it has, and JoinCluster lacked.
+  std::uint64_t nonce = 0;        // The last one that a RequestReport had.
 };
 
 struct RequestReport {
@@ -221,8 +246,9 @@ struct AnnounceRevision {
   std::uint64_t spec_revision = 0;
 };
 
+// It covers the protocol version too.
 inline std::uint64_t hash_functions(const ClusterLayout& layout) {
-  return hash_bytes(encode_to_bytes(layout.functions).get_view());
+  return hash_bytes(encode_to_bytes(layout.functions).get_view(), layout.protocol_version);
 }
 
 // Store nodes pass routes on to edges. An instance needs only those of its segment's shards.

@@ -24,14 +24,7 @@ struct LeaderHeader {
   std::uint32_t attempt = 0;  // Counts the times that the leader went back to resend.
   BatchIndex checkpoint = 0;  // The last batch whose commit entry is on a majority.
   RecoveryEpoch recovery_epoch = 0;
-  // Counts the times that the partition lost a build with uncommitted batches. No cache and no
-  // uncommitted result outlives such a loss. Shards refuse requests from before it, but keep what
-  // they have executed, so they still detect other operations.
-  std::uint16_t lost_build_count = 0;
-  // Holds from such a loss until the instances have repeated every operation that shards executed
-  // for uncommitted batches. Meanwhile they send no other operation and nothing commits, so a build
-  // that issues other operations leaves no trace.
-  bool is_comparing = false;
+  ProtocolVersion protocol_version = kBaseProtocolVersion;  // That the partition has logged.
 };
 
 // Asks for an InstancePosition.
@@ -50,14 +43,6 @@ struct ProbeInstance {
 
 enum class CacheState : std::uint8_t { kUnavailable, kAbsent, kLoading, kLoaded };
 
-// How the operations of a function or a segment compare with those that its shards have executed.
-struct OperationComparison {
-  bool has_conflict = false;  // A shard's kMismatch is reported by HaltPartition instead.
-  bool is_complete = false;   // All executed operations are repeated.
-  BatchIndex last_executed_batch = 0;
-  BatchIndex first_withheld_batch = UINT64_MAX;  // It has an operation that no shard has executed.
-};
-
 struct InstancePosition {
   static constexpr MessageType kType = MessageType::kInstancePosition;
   std::uint16_t partition = 0;
@@ -71,7 +56,6 @@ struct InstancePosition {
   bool is_cut_from_shard = false;
   bool gets_shard_replies = false;  // Recently, for any partition.
   BuildId build{};
-  OperationComparison comparison;  // Only with LeaderHeader::is_comparing.
 };
 
 // Replaces the instance's cache by the segment's tables as of the header's checkpoint.
@@ -128,6 +112,9 @@ struct ProcessBatch {
   ConfigVersion config_version{};  // At the start of the batch.
   SharedBytes input;  // Records for a segment that needs payload; otherwise descriptors.
   std::vector<ByteView> earlier_actions;  // Of each earlier function.
+#ifdef CHAINKEEPER_NEXT_RELEASE
+  AddedField<8, std::uint64_t> input_byte_count;
+#endif
 };
 
 // Sent once all shared operations of the batch are committed.
@@ -139,7 +126,6 @@ struct BatchResult {
   BatchIndex batch = 0;
   std::vector<SharedBytes> results;  // An encoded FunctionResult for each function of the segment.
   SharedBytes parser_actions;        // Only from a segment that needs payload.
-  std::uint16_t lost_build_count = 0;
   // As BatchStep::kProcess and BatchStep::kShards. Only these differ between instances.
   Duration process_time{};
   Duration shard_time{};
@@ -176,7 +162,6 @@ struct HaltPartition {
   std::uint16_t partition = 0;
   Generation generation = 0;
   std::string reason;
-  std::uint16_t lost_build_count = 0;
 };
 
 // Reports that a shard answered from a later generation than the partition uses.
@@ -195,9 +180,8 @@ struct ShardRequestId {
   RecoveryEpoch recovery_epoch = 0;
   Phase phase = Phase::kProcess;
   BatchIndex batch = 0;
-  std::uint32_t attempt = 0;           // Counts the times that the instance resent; only echoed.
-  bool is_probe = false;               // Sent again after a timeout; only echoed.
-  std::uint16_t lost_build_count = 0;  // As in LeaderHeader.
+  std::uint32_t attempt = 0;  // Counts the times that the instance resent; only echoed.
+  bool is_probe = false;      // Sent again after a timeout; only echoed.
 };
 
 struct ShardRequest {
@@ -208,9 +192,6 @@ struct ShardRequest {
   BatchIndex checkpoint = 0;  // The shard may forget the results of batches up to here.
   bool is_oldest = false;     // Every earlier request is known to have been executed.
   ByteView operations;
-
-  // A query has no operations, and asks for ShardReply::last_executed_batch.
-  bool is_query() const { return id.batch == 0; }
 };
 
 enum class ShardStatus : std::uint8_t {
@@ -218,7 +199,6 @@ enum class ShardStatus : std::uint8_t {
   kGap,       // An earlier request is missing.
   kStale,     // The batch is committed and its results are forgotten, or it runs again.
   kMismatch,  // An earlier request for these operations had other bytes.
-  kQueried,   // The shard now refuses the requests of lost builds.
 };
 
 // Sent only after the request is committed.
@@ -230,9 +210,8 @@ struct ShardReply {
   std::optional<Time> time;
   SharedBytes results;
   Generation shard_generation = 0;
-  ShardErrors errors;                  // Since the previous request that the shard executed.
-  BatchIndex last_executed_batch = 0;  // With kQueried: of that partition and phase, or 0.
-  Duration clock_step{};               // As in SharedOrder.
+  ShardErrors errors;     // Since the previous request that the shard executed.
+  Duration clock_step{};  // As in SharedOrder.
 };
 
 }  // namespace chainkeeper

@@ -11,6 +11,7 @@
 
 #include "base/monotonic_time.h"
 #include "base/node_id.h"
+#include "base/protocol_version.h"
 #include "config/chain_config.h"
 
 namespace chainkeeper {
@@ -42,6 +43,7 @@ inline std::string to_string(BuildId build) {
 struct ProgramVersion {
   std::string release;
   BuildId build{1};
+  ProtocolRange protocols;
 };
 
 // A replication group: a partition, or a shard of a function.
@@ -101,6 +103,8 @@ struct ClusterLayout {
   ConfigVersion initial_config_version{};
   std::uint64_t restored_cluster_id = 0;  // The cluster whose saved state this one started from.
   RestorePoint restore_point;             // Only with a restored_cluster_id.
+  // The one that the cluster writes. Only `upgrade --finalize` raises it.
+  ProtocolVersion protocol_version = kBaseProtocolVersion;
 
   bool has_group(const GroupId& group) const;
   Chain get_chain() const { return {functions, segments}; }
@@ -205,6 +209,7 @@ enum class MessageType : std::uint8_t {
   kUnloadSegment,
   kAnnounceRevision,
   kCollectorReport,
+  kRunStandIns,
 
   kStreamPing = 56,
   kStreamPong,

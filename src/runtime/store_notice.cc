@@ -43,10 +43,7 @@ NoticeDescription describe_notice(const ClockOffsetNotice& notice) {
 }
 
 NoticeDescription describe_notice(const BuildNotice& notice) {
-  return {kBuildChangedEvent,
-          {{"segment", notice.segment},
-           {"build", notice.build},
-           {"previous_lost", notice.is_previous_lost}}};
+  return {kBuildChangedEvent, {{"segment", notice.segment}, {"build", notice.build}}};
 }
 
 }  // namespace

@@ -46,7 +46,6 @@ struct ClockOffsetNotice {
 struct BuildNotice {
   std::string segment;
   std::string build;
-  bool is_previous_lost = false;
 };
 
 struct StoreNotice {

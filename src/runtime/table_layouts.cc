@@ -11,12 +11,20 @@
 namespace chainkeeper {
 namespace {
 
+constexpr std::string_view kVersionPrefix = "state version ";
+constexpr std::string_view kPartitionsPrefix = "the partitions of ";
+constexpr std::string_view kProvisionalPrefix = "the provisional tables of ";
+
 std::string describe_version(std::uint32_t version) {
-  return fmt::format("state version {}", version);
+  return fmt::format("{}{}", kVersionPrefix, version);
+}
+
+std::string describe_provisional_owner(const std::string& owner) {
+  return std::string(kProvisionalPrefix) + owner;
 }
 
 std::string describe_partitions(const FunctionConfig& function) {
-  return "the partitions of " + function.name;
+  return std::string(kPartitionsPrefix) + function.name;
 }
 
 std::string describe_shards(const FunctionConfig& function) {
@@ -92,6 +100,29 @@ std::vector<std::string> subtract_lines(std::vector<std::string> lines,
   return lines;
 }
 
+bool has_tables(const std::vector<std::string>& lines) {
+  return !lines.empty() && lines.front().starts_with(kVersionPrefix);
+}
+
+// Returns the lines of `owner` that every program must have.
+std::vector<std::string> list_final_lines(const TableLayouts& layouts, const std::string& owner) {
+  const auto provisional = layouts.find(describe_provisional_owner(owner));
+  return provisional == layouts.end() ? layouts.at(owner)
+                                      : subtract_lines(layouts.at(owner), provisional->second);
+}
+
+bool has_previous_version(const TableLayouts& layouts, const FunctionConfig& function,
+                          const FunctionType& type) {
+  const auto found = layouts.find(describe_partitions(function));
+  return type.runs_previous_state_version && found != layouts.end() && !found->second.empty() &&
+         found->second.front() == describe_version(type.state_version - 1);
+}
+
+std::uint32_t select_state_version(const TableLayouts& running, const FunctionConfig& function,
+                                   const FunctionType& type) {
+  return type.state_version - (has_previous_version(running, function, type) ? 1 : 0);
+}
+
 // Returns the line of `lines` about the same version or table as `line`.
 std::string describe_counterpart(const std::string& line, const std::vector<std::string>& lines) {
   const std::string subject =
@@ -139,9 +170,12 @@ void bind_tables(LoadedChain& chain, const TableLayouts& layouts) {
     chain.types[index] =
         bind_shard_tables(std::move(chain.types[index]), list_shard_tables(layouts, function));
     chain.factories[index] = [create = std::move(chain.factories[index]),
-                              shapes = list_partition_tables(layouts, function)](
+                              shapes = list_partition_tables(layouts, function),
+                              is_previous =
+                                  has_previous_version(layouts, function, chain.types[index])](
                                  TableSetup& setup, std::uint32_t partition) {
       setup.reserve_tables(shapes);
+      setup.set_previous_state_version(is_previous);
       return create(setup, partition);
     };
   }
@@ -171,13 +205,12 @@ std::optional<std::uint32_t> find_version_to_migrate(const TableLayouts& saved,
   return std::nullopt;
 }
 
-TableLayouts describe_table_layouts(const LoadedChain& chain, const TableLayouts& saved) {
+TableLayouts describe_table_layouts(const LoadedChain& chain, const TableLayouts& running) {
   TableLayouts layouts;
   for (std::uint32_t index = 0; index < chain.types.size(); ++index) {
     const FunctionType& type = chain.types[index];
     const FunctionConfig& function = chain.config.functions[index];
-    const std::uint32_t version =
-        find_version_to_migrate(saved, chain, index).value_or(type.state_version);
+    const std::uint32_t version = select_state_version(running, function, type);
     layouts[describe_partitions(function)] =
         describe_tables(version, make_empty_executor(chain, index)->get_tables());
     if (function.shard_count > 0) add_shard_layouts(function, type, version, layouts);
@@ -198,10 +231,14 @@ TableLayouts describe_libraries(std::span<const FunctionConfig> functions,
 
 void check_table_layouts(const TableLayouts& saved, const TableLayouts& current) {
   for (const auto& [owner, saved_lines] : saved) {
-    if (owner.starts_with(kLibrariesPrefix) || owner.starts_with(kOperationPrefix)) continue;
+    if (owner.starts_with(kLibrariesPrefix) || owner.starts_with(kOperationPrefix) ||
+        owner.starts_with(kProvisionalPrefix)) {
+      continue;
+    }
     const auto found = current.find(owner);
     const auto lines = found == current.end() ? std::vector<std::string>() : found->second;
-    const std::vector<std::string> missing_lines = subtract_lines(saved_lines, lines);
+    const std::vector<std::string> missing_lines =
+        subtract_lines(list_final_lines(saved, owner), lines);
     if (missing_lines.empty()) continue;
     throw InputError(fmt::format(
         "{} were saved with {}, and this program has {}", owner, missing_lines.front(),
@@ -210,11 +247,13 @@ void check_table_layouts(const TableLayouts& saved, const TableLayouts& current)
 }
 
 void check_saved_table_layouts(TableLayouts saved, const LoadedChain& chain) {
-  const TableLayouts current = describe_table_layouts(chain, saved);
+  TableLayouts current = describe_table_layouts(chain, saved);
   for (std::uint32_t index = 0; index < chain.types.size(); ++index) {
     const FunctionConfig& function = chain.config.functions[index];
-    const bool is_migrated = find_version_to_migrate(saved, chain, index).has_value();
+    const std::optional<std::uint32_t> version = find_version_to_migrate(saved, chain, index);
+    const bool is_migrated = version.has_value();
     for (const std::string& owner : {describe_partitions(function), describe_shards(function)}) {
+      if (version && current.contains(owner)) current[owner].front() = describe_version(*version);
       const std::vector<TableShape> declared = list_tables(current, owner);
       for (const TableShape& shape : list_tables(saved, owner)) {
         if (std::ranges::count(chain.types[index].retired_tables, shape.name) > 0 &&
@@ -233,8 +272,8 @@ TableLayouts find_extended_layouts(const TableLayouts& running, const TableLayou
     const auto found = running.find(owner);
     if (found == running.end()) {
       if (owner.starts_with(kLibrariesPrefix)) extended[owner] = lines;
-    } else if (lines.size() > found->second.size() &&
-               subtract_lines(found->second, lines).empty()) {
+    } else if (has_tables(lines) && !subtract_lines(lines, found->second).empty() &&
+               subtract_lines(list_final_lines(running, owner), lines).empty()) {
       std::ranges::copy(subtract_lines(lines, found->second),
                         std::back_inserter(extended[owner] = found->second));
     }
@@ -242,11 +281,71 @@ TableLayouts find_extended_layouts(const TableLayouts& running, const TableLayou
   return extended;
 }
 
+void extend_table_layouts(TableLayouts& running, const TableLayouts& extended) {
+  for (const auto& [owner, lines] : extended) {
+    if (has_tables(lines)) {
+      std::ranges::copy(subtract_lines(lines, running[owner]),
+                        std::back_inserter(running[describe_provisional_owner(owner)]));
+    }
+    running[owner] = lines;
+  }
+}
+
+TableLayouts find_added_operations(const TableLayouts& running, const TableLayouts& current) {
+  TableLayouts added = current;
+  std::erase_if(added, [&](const auto& entry) {
+    return !entry.first.starts_with(kOperationPrefix) || running.contains(entry.first);
+  });
+  return added;
+}
+
+void check_added_operations(const TableLayouts& running, const TableLayouts& current,
+                            const LoadedChain& chain) {
+  for (std::size_t index = 0; index < chain.types.size(); ++index) {
+    const FunctionConfig& function = chain.config.functions[index];
+    const TableLayouts added =
+        select_table_layouts(find_added_operations(running, current), {&function, 1});
+    if (added.empty() || !running.contains(describe_shards(function)) ||
+        has_previous_version(running, function, chain.types[index])) {
+      continue;
+    }
+    throw InputError(fmt::format(
+        "this build adds {}, which a store node lacks; upgrade every store node before any "
+        "instance, or use the operation only with a new state_version",
+        added.begin()->first));
+  }
+}
+
+TableLayouts finalize_table_layouts(TableLayouts running, const TableLayouts& program) {
+  running.merge(find_added_operations(running, program));
+  for (const auto& [owner, lines] : program) {
+    if (!has_tables(lines) || !running.contains(owner)) continue;
+    running[owner].front() = lines.front();
+    auto provisional = running.extract(describe_provisional_owner(owner));
+    if (!provisional) continue;
+    provisional.mapped() = subtract_lines(provisional.mapped(), lines);
+    if (!provisional.mapped().empty()) running.insert(std::move(provisional));
+  }
+  return running;
+}
+
+std::vector<std::string> list_state_versions(const TableLayouts& layouts) {
+  std::vector<std::string> versions;
+  for (const auto& [owner, lines] : layouts) {
+    if (!owner.starts_with(kPartitionsPrefix) || !has_tables(lines)) continue;
+    versions.push_back(fmt::format("{} {}", owner.substr(kPartitionsPrefix.size()),
+                                   lines.front().substr(kVersionPrefix.size())));
+  }
+  return versions;
+}
+
 TableLayouts select_table_layouts(TableLayouts layouts, std::span<const FunctionConfig> functions) {
   TableLayouts selected;
   for (const FunctionConfig& function : functions) {
-    selected.insert(layouts.extract(describe_partitions(function)));
-    selected.insert(layouts.extract(describe_shards(function)));
+    for (const std::string& owner : {describe_partitions(function), describe_shards(function)}) {
+      selected.insert(layouts.extract(owner));
+      selected.insert(layouts.extract(describe_provisional_owner(owner)));
+    }
     selected.insert(layouts.extract(describe_library_owner(function)));
     for (std::size_t code = 0; code <= UINT8_MAX; ++code) {
       selected.insert(layouts.extract(describe_operation_owner(function, code)));
@@ -256,9 +355,11 @@ TableLayouts select_table_layouts(TableLayouts layouts, std::span<const Function
 }
 
 void check_running_table_layouts(TableLayouts running, const TableLayouts& current) {
-  std::erase_if(running, [&](const auto& entry) { return !current.contains(entry.first); });
+  std::erase_if(running, [&](const auto& entry) {
+    return !current.contains(entry.first) && !entry.first.starts_with(kProvisionalPrefix);
+  });
   for (const auto& [owner, lines] : running) {
-    if (lines == current.at(owner)) continue;
+    if (!current.contains(owner) || lines == current.at(owner)) continue;
     if (owner.starts_with(kOperationPrefix)) {
       throw InputError(fmt::format(
           "this build needs a planned stop: {} has {} in the cluster, and {} in this program",
@@ -277,12 +378,12 @@ void check_running_table_layouts(TableLayouts running, const TableLayouts& curre
 }
 
 TableLayouts describe_shard_layouts(std::span<const FunctionConfig> functions,
-                                    const FunctionRegistry& registry) {
+                                    const FunctionRegistry& registry, const TableLayouts& running) {
   TableLayouts layouts;
   for (const FunctionConfig& function : functions) {
     if (function.shard_count == 0) continue;
     const FunctionType& type = get_function_type(registry, function.type);
-    add_shard_layouts(function, type, type.state_version, layouts);
+    add_shard_layouts(function, type, select_state_version(running, function, type), layouts);
   }
   return layouts;
 }

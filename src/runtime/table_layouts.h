@@ -18,6 +18,8 @@ class FunctionExecutor;
 // index.
 // An owner such as "the libraries of ids" has the text of FunctionType::describe_libraries.
 // One such as "shared operation 1 of nat" has the sizes of that operation and of its result.
+// One such as "the provisional tables of the shards of nat" repeats the lines that builds have
+// added since the last `upgrade --finalize`. A program may lack those.
 using TableLayouts = std::map<std::string, std::vector<std::string>>;
 
 // Both return the tables by index, or none if `layouts` lacks the function. They throw InputError.
@@ -27,7 +29,7 @@ std::vector<TableShape> list_shard_tables(const TableLayouts& layouts,
                                           const FunctionConfig& function);
 
 // Gives the tables of `chain` the indexes that they have in `layouts`, whatever the order of their
-// declarations. Throws InputError.
+// declarations, and its functions their state versions there. Throws InputError.
 void bind_tables(LoadedChain& chain, const TableLayouts& layouts);
 FunctionType bind_shard_tables(FunctionType type, std::vector<TableShape> shapes);
 
@@ -36,8 +38,8 @@ FunctionType bind_shard_tables(FunctionType type, std::vector<TableShape> shapes
 std::unique_ptr<FunctionExecutor> make_empty_executor(const LoadedChain& chain,
                                                       std::uint32_t function_index);
 
-// A function that can migrate its state in `saved` is described with the version that it has there.
-TableLayouts describe_table_layouts(const LoadedChain& chain, const TableLayouts& saved = {});
+// A function that can run with its state version in `running` is described with that one.
+TableLayouts describe_table_layouts(const LoadedChain& chain, const TableLayouts& running = {});
 
 // Only an instance's own libraries affect results, so the first one that loads a function sets
 // them.
@@ -49,7 +51,8 @@ std::optional<std::uint32_t> find_version_to_migrate(const TableLayouts& saved,
                                                      const LoadedChain& chain,
                                                      std::uint32_t function_index);
 
-// Throws InputError unless `current` has the versions and the tables of `saved`, in any order.
+// Throws InputError unless `current` has the versions and the final tables of `saved`, in any
+// order.
 void check_table_layouts(const TableLayouts& saved, const TableLayouts& current);
 
 // Throws InputError unless `chain` can restore `saved`: it declares or retires each table.
@@ -59,6 +62,24 @@ void check_saved_table_layouts(TableLayouts saved, const LoadedChain& chain);
 // libraries that `running` lacks.
 TableLayouts find_extended_layouts(const TableLayouts& running, const TableLayouts& current);
 
+// Applies a result of find_extended_layouts. The added tables are provisional.
+void extend_table_layouts(TableLayouts& running, const TableLayouts& extended);
+
+// Returns the shared operations that `current` has, and `running` lacks.
+TableLayouts find_added_operations(const TableLayouts& running, const TableLayouts& current);
+
+// Throws InputError if a function of `chain`, which `current` describes, could issue an operation
+// that `running` lacks.
+void check_added_operations(const TableLayouts& running, const TableLayouts& current,
+                            const LoadedChain& chain);
+
+// Returns `running` with the state versions and the operations of `program`, whose tables are no
+// longer provisional.
+TableLayouts finalize_table_layouts(TableLayouts running, const TableLayouts& program);
+
+// Returns "nat 3" for each function.
+std::vector<std::string> list_state_versions(const TableLayouts& layouts);
+
 // Returns those of `layouts` that belong to one of `functions`.
 TableLayouts select_table_layouts(TableLayouts layouts, std::span<const FunctionConfig> functions);
 
@@ -66,7 +87,9 @@ TableLayouts select_table_layouts(TableLayouts layouts, std::span<const Function
 // Their libraries and operations must be equal too.
 void check_running_table_layouts(TableLayouts running, const TableLayouts& current);
 
+// `running` is as for describe_table_layouts.
 TableLayouts describe_shard_layouts(std::span<const FunctionConfig> functions,
-                                    const FunctionRegistry& registry);
+                                    const FunctionRegistry& registry,
+                                    const TableLayouts& running = {});
 
 }  // namespace chainkeeper

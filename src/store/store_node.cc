@@ -31,6 +31,7 @@ NodeReport StoreNode::make_report() const {
       .version = store_.options.node.version};
   report.join_revision = join_revision_;
   report.extended_layouts = extended_layouts_;
+  report.added_operations = added_operations_;
   report.disk = store_.disk.make_report();
   report.nonce = nonce_;
   replicas_.visit_replicas([&](const Replica& replica) {
@@ -352,9 +353,12 @@ void StoreNode::join_cluster(const JoinCluster& command) {
   const bool is_update = is_own_cluster(layout.cluster_id) && command.spec_revision != 0 &&
                          store_.admit_revision(command.spec_revision);
   if (store_.layout.cluster_id != 0 && !is_update) return;
+  check_active_version(layout.protocol_version, store_.options.node.version.protocols);
   try {
     auto types = find_function_types(layout, registry_);
-    const TableLayouts shard_layouts = describe_shard_layouts(layout.functions, registry_);
+    const TableLayouts shard_layouts =
+        describe_shard_layouts(layout.functions, registry_, command.table_layouts);
+    added_operations_ = find_added_operations(command.table_layouts, shard_layouts);
     check_running_table_layouts(command.table_layouts, shard_layouts);
     extended_layouts_ = find_extended_layouts(command.table_layouts, shard_layouts);
     if (!extended_layouts_.empty()) return;
@@ -369,6 +373,7 @@ void StoreNode::join_cluster(const JoinCluster& command) {
       return function != nullptr && std::ranges::count(layout.functions, *function) == 0;
     });
     store_.layout = layout;
+    replicas_.activate_all();  // Their leaders log a new protocol version.
     store_.disk.join_cluster(layout);
     // Only an update is known to come from the newest spec.
     if (is_update) {

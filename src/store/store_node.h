@@ -62,6 +62,7 @@ class StoreNode final : public Node {
   std::uint64_t nonce_ = 0;  // As in NodeReport.
   std::uint64_t join_revision_ = 0;
   std::string join_error_;
+  TableLayouts added_operations_;
   TableLayouts extended_layouts_;  // As in NodeReport.
 };
 

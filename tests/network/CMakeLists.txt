@@ -34,7 +34,8 @@ if(NOT CHAINKEEPER_SANITIZE)
   chainkeeper_add_fault_cases(15 controller-all-full collector-all-full leader-controller-large
     leader-slow_uplink)
 
-  foreach(case rotate_key rotate_key_with_crashes cut_off_old_key)
+  foreach(case rotate_key rotate_key_with_crashes cut_off_old_key upgrade_and_roll_back
+      upgrade_with_host_deaths)
     add_test(NAME Maintenance.${case} WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
       COMMAND python3 -m tests.network.maintenance ${case})
     set_tests_properties(Maintenance.${case} PROPERTIES SKIP_RETURN_CODE 77 PROCESSORS 4 COST 100

@@ -31,6 +31,7 @@ class Hosts:
         self.names = (*SERVERS, GATEWAY_HOST)
         self.network = Network(GATEWAY_HOST, [*SERVERS, "etcd"])
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.gateway = GATEWAY_ENDPOINT  # Of the one that starts next.
         self.etcd_url = f"http://{self.network.addresses['etcd']}:2379"
         self.radius_listeners = [(self.network.addresses[unit.split("@")[1]], RADIUS_PORT)
                                  for unit in UNITS if unit.startswith("radius@")]
@@ -75,10 +76,11 @@ class Hosts:
             "collector": [f"--events-dir={self.get_path(host, 'events')}"],
             "radius": [f"--listen={address}:{RADIUS_PORT}",
                        f"--secret-file={self.directory / 'radius-secret'}"],
-            "gateway": ["--mode=vxlan", "--threads=2", f"--listen={GATEWAY_ENDPOINT[0]}", *(
-                f"--{side}-{flag}" for side in ("inside", "outside")
-                for flag in (f"peer={ROUTER_ENDPOINT[0]}", f"peer-mac={ROUTER_MAC}",
-                             f"mtu={MTU}"))]}
+            "gateway": [
+                "--mode=vxlan", "--threads=2", f"--name={self.gateway[0]}",
+                f"--listen={self.gateway[0]}",
+                *(f"--{side}-{flag}" for side in ("inside", "outside") for flag in (
+                    f"peer={ROUTER_ENDPOINT[0]}", f"peer-mac={ROUTER_MAC}", f"mtu={MTU}"))]}
         self.start_process(unit, host, self.get_path(host, "chainkeeper"), role, *flags[role])
 
     def stop_unit(self, unit: str, number: signal.Signals = signal.SIGTERM) -> None:
@@ -99,6 +101,7 @@ class Hosts:
         return {name: value for name, value in os.environ.items()
                 if not name.startswith("CHAINKEEPER_")} | {
             "CHAINKEEPER_ETCD": self.etcd_url,
+            "CHAINKEEPER_CLUSTER_DIR": str(self.directory / host),  # For its kept programs.
             "CHAINKEEPER_KEY_FILE": str(self.get_path(host, "key"))}
 
     def start_process(self, name: str, host: str, *arguments: Argument) -> None:
@@ -125,15 +128,21 @@ class Hosts:
         return dict(json.loads(self.run_command(GATEWAY_HOST, "status", "--json", "--timeout=1s",
                                                 expected_status=None) or "{}"))
 
-    def wait_until_healthy(self) -> None:
+    def wait_until_healthy(self, waits_for_collectors: bool = False) -> None:
+        """A restarted collector takes seconds to compare its files with the other's."""
         def is_healthy() -> bool:
             status = self.get_status()
             nodes = [node for node in status.get("nodes", [])
                      if node["role"] != "gateway" and node["state"] != "dead"]
-            return (status.get("health") == "healthy" and status["converged"]
-                    and len(nodes) >= 2 * len(SERVERS))
+            problems = [text for text in status.get("problems", ["no status"])
+                        if waits_for_collectors or "collector" not in text]
+            return not problems and status["converged"] and len(nodes) >= 2 * len(SERVERS)
 
-        wait_until(is_healthy, "the cluster was healthy")
+        try:
+            wait_until(is_healthy, "the cluster was healthy")
+        except AssertionError:
+            print(self.run_command("a", "status", "--partitions", expected_status=None))
+            raise
 
     def wait_for_log(self, unit: str, text: str) -> None:
         wait_until(lambda: text in (self.directory / f"{unit}.log").read_text(),

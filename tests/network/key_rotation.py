@@ -29,7 +29,7 @@ def rotate_key(hosts: Hosts, client: MaintenanceClient) -> None:
     new_key, other_key = create_key(hosts, "new.key"), create_key(hosts, "other.key")
     listed = {process["name"].split("[")[0].split("@")[0]
               for process in hosts.read_json("c", "key", "status")[0]["processes"]}
-    assert listed >= {"controller", "collector", "radius", "gateway", "d:store:0", "d:instance:0"}
+    assert listed >= {"controller", "collector", "radius", "127.0.0.1", "d:store:0", "d:instance:0"}
     for step in ("activate", "retire"):
         assert "run `key add` first" in hosts.run_command("a", "key", step, expected_status=2)
     run_step(hosts, ("d",), "add", other_key)
@@ -39,7 +39,7 @@ def rotate_key(hosts: Hosts, client: MaintenanceClient) -> None:
     assert run_step(hosts, ("a", "c", "d"), "add", new_key) == [False] * 3
     assert get_next_step(hosts) == "add"
     refusal = hosts.run_command("a", "key", "activate", expected_status=2)
-    assert all(name in refusal for name in ("gateway", "controller", "b:store:0")), refusal
+    assert all(name in refusal for name in ("127.0.0.1 at", "controller", "b:store:0")), refusal
     assert run_step(hosts, ("b", GATEWAY_HOST, "b"), "add", new_key) == [False, True, True]
     hosts.run_command("a", "key", "retire", expected_status=2)
     client.wait_for_progress()

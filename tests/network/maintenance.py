@@ -11,25 +11,35 @@ import sys
 import tempfile
 from pathlib import Path
 
-from ..blackbox.chain import ONE_SEGMENT, Chain
+from ..blackbox.chain import ALL_FUNCTIONS, ONE_SEGMENT, Chain
 from ..blackbox.fixture import PROGRAM
 from .hosts import Hosts
 from .key_rotation import cut_off_old_key, rotate_key, rotate_key_with_crashes
 from .maintenance_client import MaintenanceClient
 from .topology import EXIT_SKIPPED, SANDBOX_COMMAND, can_create_sandbox
+from .upgrade import OLD_PROGRAM, check_tally, upgrade_and_roll_back, upgrade_with_host_deaths
 
-CASES = {case.__name__: case for case in (rotate_key, rotate_key_with_crashes, cut_off_old_key)}
+UPGRADE_CASES = (upgrade_and_roll_back, upgrade_with_host_deaths)
+CASES = {case.__name__: case
+         for case in (rotate_key, rotate_key_with_crashes, cut_off_old_key, *UPGRADE_CASES)}
+TALLY_CHAIN = Chain((*ALL_FUNCTIONS, "tally"), settings={"tally": ""},
+                    segments={**ONE_SEGMENT, "tally": "chain"})
 
 
 def run_case(name: str) -> None:
     directory = Path(tempfile.mkdtemp(prefix="chainkeeper-maintenance-"))
     print(f"After a failure, the logs are in {directory}", flush=True)
-    hosts = Hosts(Path(PROGRAM), directory, Chain(segments=ONE_SEGMENT))
+    is_upgrade = CASES[name] in UPGRADE_CASES
+    hosts = (Hosts(OLD_PROGRAM, directory, TALLY_CHAIN) if is_upgrade
+             else Hosts(Path(PROGRAM), directory, Chain(segments=ONE_SEGMENT)))
     hosts.start_cluster()
     client = MaintenanceClient(hosts)
     with client.run_traffic():
         CASES[name](hosts, client)
+    hosts.wait_until_healthy(waits_for_collectors=True)
     client.check_record()
+    if is_upgrade:
+        check_tally(hosts, client)
     shutil.rmtree(directory)
 
 

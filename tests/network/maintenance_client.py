@@ -10,6 +10,7 @@ from itertools import count
 
 from ..blackbox.chain import DEFAULT_PLAN_RANGE, format_address
 from ..blackbox.fixture import wait_until
+from ..blackbox.packets import Endpoint
 from ..scenarios.access_network import START, encode_attributes
 from .hosts import GATEWAY_HOST, SERVERS, Hosts
 from .traffic import Traffic
@@ -23,6 +24,7 @@ class MaintenanceClient:
     def __init__(self, hosts: Hosts) -> None:
         self.hosts = hosts
         self.traffic = Traffic(PACKET_PAIRS_PER_SECOND)
+        self.reports_sessions = True
         self.identities: dict[str, str] = {}  # Of the answered requests, by address.
 
     @contextmanager
@@ -34,15 +36,25 @@ class MaintenanceClient:
                 self.wait_for_progress()
                 yield
                 self.wait_for_progress()
-                self.traffic.sends_requests = False
+                self.reports_sessions = False
                 sessions.result()
-                time.sleep(0.1)  # A reply is sent just before its request is counted.
-                wait_until(lambda: self.traffic.received_count == len(self.traffic.transits),
-                           "every packet had left")
+                self.finish_packets()
             finally:
-                self.traffic.sends_requests = False
+                self.reports_sessions = False
                 self.traffic.stop_request.set()
             packets.result()
+
+    def finish_packets(self) -> None:
+        self.traffic.sends_requests = False
+        time.sleep(0.05)
+        wait_until(lambda: self.traffic.received_count == len(self.traffic.transits),
+                   "every packet had left")
+
+    def switch_gateway(self, gateway: Endpoint) -> None:
+        """Two gateways share no order, so the packets of the first one leave before the switch."""
+        self.finish_packets()
+        self.traffic.gateway = gateway
+        self.traffic.sends_requests = True
 
     def wait_for_progress(self) -> None:
         packet_count, session_count = len(self.traffic.transits), len(self.identities)
@@ -53,7 +65,7 @@ class MaintenanceClient:
         """Repeats a request, to the listeners in turn, as a packet gateway does."""
         with socket.socket(type=socket.SOCK_DGRAM) as client:
             client.settimeout(RADIUS_TIMEOUT_SECONDS)
-            while self.traffic.sends_requests:
+            while self.reports_sessions:
                 index = len(self.identities)
                 address, identity = format_address(DEFAULT_PLAN_RANGE, index), f"user-{index}"
                 request = encode_attributes(

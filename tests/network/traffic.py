@@ -47,6 +47,7 @@ class Traffic:
         self.translations: dict[Endpoint, Endpoint] = {}
         self.last_indexes: dict[tuple[Endpoint, bool], int] = {}
         self.sends_requests = True
+        self.gateway = GATEWAY_ENDPOINT
         self.stop_request = threading.Event()
         self.socket = socket.socket(type=socket.SOCK_DGRAM)
         self.socket.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 256 << 20)
@@ -80,7 +81,7 @@ class Traffic:
         data = encode_packet(packet._replace(payload=make_payload(len(self.transits))))
         self.transits.append(Transit(subscriber, is_outbound, time.monotonic()))
         self.socket.sendto((INSIDE_HEADER if is_outbound else OUTSIDE_HEADER) + data,
-                           GATEWAY_ENDPOINT)
+                           self.gateway)
 
     def receive_packet(self) -> None:
         frame, ancillary_data, _, _ = self.socket.recvmsg(65536, socket.CMSG_SPACE(TIMESPEC.size))

@@ -98,11 +98,13 @@ class UpgradeTest(DeploymentTest):
         self.check_flow([9, 1])
         self.check_sums()
 
-    def test_table_that_an_upgrade_appended_is_checked_later(self) -> None:
+    def test_table_that_an_upgrade_appended_is_checked_once_it_is_final(self) -> None:
         self.reload_chain(MARKER, LIMITER)
-        self.program = OLD_PROGRAM.with_name("chainkeeper_marker_3")
-        self.run_with_traffic("restart", "--upgrade")
-        self.check_flow([9, 1, 3])
+        for build in (3, 1, 3):
+            self.program = OLD_PROGRAM.with_name(f"chainkeeper_marker_{build}")
+            self.run_with_traffic("restart", "--upgrade")
+        self.run_with_traffic("upgrade", "--finalize")
+        self.check_flow([9, 1, 3, 1, 3])
         self.check_sums()
         self.program = OLD_PROGRAM
         self.run_command("restart", "--upgrade", "--timeout=10s", expected_status=2)

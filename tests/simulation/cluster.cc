@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kProgressTimeout = 30s;
 constexpr Duration kReportInterval = 100ms;
 constexpr Duration kCollectorInterval = 10ms;
+constexpr Duration kStandInStartDelay = 50ms;
 constexpr Duration kCacheCheckInterval = 5ms;
 
 }  // namespace
@@ -276,9 +277,43 @@ Process& Cluster::start_instance_of_build(std::size_t index, BuildId build) {
   const std::size_t segment_index = index / settings_.instance_count;
   if (segment_index < segments.size()) options.requested_segment = segments[segment_index].name;
   options.node.version.build = build;
+  options.stand_in_runner = make_stand_in_runner(process, index);
   process.start<InstanceNode>(process, get_registry(build), options);
   control_plane_.register_node<InstanceNode>(process);
   return process;
+}
+
+std::shared_ptr<StandInRunner> Cluster::make_stand_in_runner(const Process& parent,
+                                                             std::size_t index) {
+  if (settings_.build_count == 1 || !settings_.keeps_programs) return nullptr;
+  std::set<BuildId> builds;
+  for (int build = 1; build <= settings_.build_count; ++build) builds.emplace(BuildId(build));
+  const auto start_stand_in = [this, &parent, index](const StandIn& stand_in) -> Process& {
+    Process& process =
+        network_.add_process(fmt::format("stand-in of {} for {} {}", to_string(parent.get_id()),
+                                         stand_in.segment, to_string(stand_in.build)),
+                             settings_.find_host_index(index));
+    InstanceOptions options{.node = make_node_options(process, index),
+                            .requested_segment = stand_in.segment,
+                            .loads_in_background = false,
+                            .stand_in_parent = parent.get_id()};
+    options.node.version.build = stand_in.build;
+    process.start<InstanceNode>(process, get_registry(stand_in.build), options);
+    control_plane_.register_node<InstanceNode>(process);
+    return process;
+  };
+  auto stand_ins = std::make_shared<SimulatedStandIns>(network_, builds, start_stand_in);
+  scheduler_.schedule_after(0ms, [this, &parent, stand_ins] { poll_stand_ins(parent, stand_ins); });
+  return stand_ins;
+}
+
+void Cluster::poll_stand_ins(const Process& parent,
+                             const std::shared_ptr<SimulatedStandIns>& stand_ins) {
+  if (!parent.is_alive()) stand_ins->run_stand_ins({});
+  stand_ins->update_children();
+  if (!parent.is_alive()) return;
+  scheduler_.schedule_after(kStandInStartDelay,
+                            [this, &parent, stand_ins] { poll_stand_ins(parent, stand_ins); });
 }
 
 Process& Cluster::start_edge(std::size_t index) {
@@ -372,7 +407,8 @@ NodeOptions Cluster::make_node_options(const Process& process, std::size_t index
   return {.name = process.get_name(),
           .failure_domain = fmt::format("host:{}", settings_.get_domain_index(index)),
           .timeouts = settings_.timeouts,
-          .report_interval = kReportInterval};
+          .report_interval = kReportInterval,
+          .version = {.protocols = protocols_}};
 }
 
 ClusterAccess Cluster::make_access() const {

@@ -9,6 +9,7 @@
 #include "simulation/operator_client.h"
 #include "simulation/oracle.h"
 #include "simulation/simulated_disk.h"
+#include "simulation/stand_ins.h"
 #include "simulation/traffic_edge.h"
 #include "simulation/wire_monitor.h"
 #include "verify/history_collector.h"
@@ -70,6 +71,8 @@ class Cluster {
   Process& start_store(std::size_t index);
   Process& start_instance(std::size_t index) { return start_instance_of_build(index, BuildId{1}); }
   Process& start_instance_of_build(std::size_t index, BuildId build);
+  // Applies to the nodes that start from now on.
+  void set_installed_protocols(const ProtocolRange& protocols) { protocols_ = protocols; }
   Process& start_edge(std::size_t index);
   // Starts a store node that is left over from another cluster, and has a copy of its spec.
   Process& start_foreign_store();
@@ -129,11 +132,14 @@ class Cluster {
   // Build 0 is that of the verifier, which runs each packet as the build that was sent it.
   const FunctionRegistry& get_registry(BuildId build);
   void start_traffic();
+  std::shared_ptr<StandInRunner> make_stand_in_runner(const Process& parent, std::size_t index);
+  void poll_stand_ins(const Process& parent, const std::shared_ptr<SimulatedStandIns>& stand_ins);
   void poll_collector();
   void poll_caches();
   void wait_for_outcomes();
 
   Settings settings_;
+  ProtocolRange protocols_;
   std::map<BuildId, FunctionRegistry> registries_;
   std::deque<LoadedChain> chains_;  // By revision.
   Duration wall_clock_offset_ = 1'800'000'000s;

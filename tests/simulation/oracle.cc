@@ -73,16 +73,14 @@ Oracle::Oracle(Network& network, const ClusterLayout& layout)
 
 void Oracle::record_build(const ProcessBatch& message, const Chain& chain, BuildId build) {
   const LeaderHeader& header = message.header;
-  const DispatchedBuild current{header.lost_build_count, build, message.first_sequence};
+  const DispatchedBuild current{build, message.first_sequence};
   const SegmentConfig& segment = chain.get_segment_of(message.earlier_actions.size());
   for (const FunctionConfig& function : segment.select_functions(chain.functions)) {
-    DispatchedBuild& known = partitions_[header.partition]
-                                 .builds[function.name]
-                                 .try_emplace(message.batch, current)
-                                 .first->second;
-    if (known.lost_build_count < current.lost_build_count) known = current;
-    require(known.build == build || known.lost_build_count > current.lost_build_count ||
-                !is_history_intact_,
+    const DispatchedBuild& known = partitions_[header.partition]
+                                       .builds[function.name]
+                                       .try_emplace(message.batch, current)
+                                       .first->second;
+    require(known.build == build || !is_history_intact_,
             "partition {}: two builds of {} were sent batch {}", header.partition, function.name,
             message.batch);
   }

@@ -53,7 +53,6 @@ class Oracle {
   };
 
   struct DispatchedBuild {
-    std::uint16_t lost_build_count = 0;
     BuildId build{};
     std::uint64_t first_sequence = 0;
   };

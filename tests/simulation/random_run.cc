@@ -31,6 +31,7 @@ void draw_chain_changes(Settings& settings, Random& random) {
     if (absent.contains(last_index - 1)) absent.erase(last_index);
   }
   settings.build_count = random.draw_between(1, 3);
+  settings.builds_change_operations = true;
 }
 
 void draw_topology(Settings& settings, Random& random) {

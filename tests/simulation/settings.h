@@ -47,6 +47,7 @@ struct Settings {
   // With more than 1, the digest functions of the builds differ, and a restarted instance may get
   // any.
   int build_count = 1;
+  bool keeps_programs = true;  // Whether every host can start a stand-in of each of those builds.
   bool builds_change_operations = false;  // As in DigestBuild.
   bool waits_for_convergence = true;      // Before the traffic starts.
   bool has_disks = false;

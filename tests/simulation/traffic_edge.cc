@@ -69,7 +69,8 @@ MonotonicTime TrafficEdge::poll(MonotonicTime now) {
         NodeReport{.role = NodeRole::kGateway,
                    .name = to_string(process_.get_id().address),
                    .cluster_id = cluster_id_,
-                   .stalled_groups = client_.get_locator().list_stalled_groups(now)});
+                   .stalled_groups = client_.get_locator().list_stalled_groups(now),
+                   .version = {.protocols = get_program_protocols()}});
   }
   return std::min(client_.poll(now), is_sending_ ? next_burst_time_ : MonotonicTime::max());
 }

@@ -76,8 +76,7 @@ void WireMonitor::check_result(const Process& instance, const BatchResult& resul
   const SharedBytes bytes = encode_to_bytes(result);
   const FirstResult& first = first_results_
                                  .try_emplace({result.partition, result.generation,
-                                               result.recovery_epoch + result.lost_build_count,
-                                               function_index, result.batch},
+                                               result.recovery_epoch, function_index, result.batch},
                                               &instance, bytes)
                                  .first->second;
   require(std::ranges::equal(first.bytes.get_view(), bytes.get_view()),

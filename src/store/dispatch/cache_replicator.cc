@@ -37,8 +37,7 @@ LeaderHeader CacheReplicator::make_header() const {
           attempt_,
           context_.state.get_checkpoint().batch,
           context_.state.get_recovery_epoch(),
-          context_.state.get_lost_build_count(),
-          context_.state.is_comparing()};
+          context_.state.get_protocol_version()};
 }
 
 bool CacheReplicator::check_position(const InstancePosition& position, bool is_urgent) {

@@ -27,9 +27,7 @@ void Dispatcher::handle_position(const NodeId& from, const InstancePosition& pos
 }
 
 void Dispatcher::handle_result(const NodeId& from, BatchResult& result) {
-  if (result.recovery_epoch != context_.state.get_recovery_epoch() ||
-      result.lost_build_count != context_.state.get_lost_build_count())
-    return;
+  if (result.recovery_epoch != context_.state.get_recovery_epoch()) return;
   const auto router = std::ranges::find_if(
       routers_, [&](const SegmentRouter& other) { return other.has_link(from); });
   if (router == routers_.end() || result.batch > context_.state.get_stamped().batch) return;
@@ -73,22 +71,9 @@ void Dispatcher::validate_result(const SegmentConfig& segment, const BatchResult
   }
 }
 
-void Dispatcher::handle_halt(const HaltPartition& halt) {
-  // An instance of a lost build may return, and conflict with its successor's operations.
-  if (halt.lost_build_count != context_.state.get_lost_build_count()) return;
-  halt_partition(halt.reason);
-}
-
 void Dispatcher::halt_partition(std::string_view reason) {
   if (!halt_reason_.empty()) return;
   halt_reason_ = fmt::format("halted: {}", reason);
-  for (std::size_t index = 0; index < routers_.size(); ++index) {
-    routers_[index].record_halt();
-    if (routers_[index].get_lost_build() == BuildId{}) continue;
-    halt_reason_ += fmt::format("; {} needs an instance of build {}",
-                                context_.state.get_chain().segments[index].name,
-                                to_string(routers_[index].get_lost_build()));
-  }
   spdlog::error("partition {} is {}", context_.partition, halt_reason_);
   context_.store.reports.record_change();
 }
@@ -113,11 +98,7 @@ MonotonicTime Dispatcher::poll() {
   for (std::size_t segment = 0; segment < routers_.size(); ++segment) {
     has_more_work |= dispatch_batches(segment);
   }
-  if (context_.state.is_comparing()) {
-    evaluate_comparison();
-  } else {
-    has_more_work |= propose_commits();
-  }
+  has_more_work |= propose_commits();
   return has_more_work ? context_.store.now : deadline;
 }
 
@@ -189,27 +170,13 @@ bool Dispatcher::dispatch_batches(std::size_t segment_index) {
          std::span(in_flight.commit.results).first(segment.first_function)) {
       message_.earlier_actions.push_back(decode_from_bytes<FunctionResult>(result).actions);
     }
+#ifdef CHAINKEEPER_NEXT_RELEASE
+    message_.input_byte_count.value = stamped.protocol_version >= 8 ? message_.input.size() : 0;
+#endif
     router.dispatch(message_, stamped.stamp.sequence_count);
     message_.input = {};
   }
   return true;
-}
-
-void Dispatcher::evaluate_comparison() {
-  if (has_proposed_comparison_) return;
-  bool is_complete = true;
-  BatchIndex withheld_batch = UINT64_MAX;  // The later segments cannot get this one.
-  for (const SegmentRouter& router : routers_) {
-    const OperationComparison comparison = router.get_comparison();
-    if (comparison.has_conflict || comparison.last_executed_batch >= withheld_batch) {
-      return halt_partition("a lost build issued other shared operations than its successor");
-    }
-    is_complete &= comparison.is_complete;
-    withheld_batch = std::min(withheld_batch, comparison.first_withheld_batch);
-  }
-  if (!is_complete) return;
-  has_proposed_comparison_ = true;
-  context_.propose(ComparisonEntry{context_.state.get_lost_build_count()});
 }
 
 bool Dispatcher::propose_commits() {
@@ -224,6 +191,11 @@ bool Dispatcher::propose_commits() {
     std::size_t byte_count = 128 + commit.parser_actions.size();
     for (const SharedBytes& result : commit.results) byte_count += result.size();
     context_.propose(commit, byte_count);
+#ifdef CHAINKEEPER_NEXT_RELEASE
+    const StampedBatch& stamped = context_.state.get_pending_batch(proposed_batch_);
+    if (stamped.protocol_version < 8) continue;
+    context_.propose(InputSizeEntry{AddedField<8, std::uint64_t>(stamped.stamp.record_byte_count)});
+#endif
   }
   return true;
 }

@@ -19,7 +19,7 @@ class Dispatcher {
   void handle_position(const NodeId& from, const InstancePosition& position);
   // Throws DecodeError.
   void handle_result(const NodeId& from, BatchResult& result);
-  void handle_halt(const HaltPartition& halt);
+  void handle_halt(const HaltPartition& halt) { halt_partition(halt.reason); }
   void handle_disconnect(const NodeId& peer);
   // Requires a notice for this partition, or for none.
   void handle_hang(const NodeId& instance, const HangNotice& notice);
@@ -41,8 +41,6 @@ class Dispatcher {
   InFlightBatch& get_in_flight_batch(BatchIndex batch);
   // Returns the last batch that is ready for a segment.
   BatchIndex get_input_batch(std::size_t segment_index) const;
-  // Ends the comparison that follows a lost build, or halts the partition.
-  void evaluate_comparison();
   // These two return true if they stopped with work left.
   bool dispatch_batches(std::size_t segment_index);
   bool propose_commits();
@@ -54,7 +52,6 @@ class Dispatcher {
   BatchIndex proposed_batch_;
   ProcessBatch message_;  // Reused for its vector.
   std::string halt_reason_;
-  bool has_proposed_comparison_ = false;
 };
 
 }  // namespace chainkeeper

@@ -61,7 +61,6 @@ void InstanceLink::handle_position(const InstancePosition& position, BatchIndex 
   }
   if (!cache_.check_position(position, is_urgent_)) return health_.record_answer(std::nullopt);
 
-  comparison_ = position.comparison;
   gets_shard_replies_ = position.gets_shard_replies;
   if (!is_warm() || position.has_gap || has_lost_result(position.finished_batch, accepted_batch)) {
     cache_.rewind(position.finished_batch);
@@ -104,11 +103,7 @@ MonotonicTime InstanceLink::poll(BatchIndex accepted_batch, bool is_urgent) {
 std::optional<BatchIndex> InstanceLink::get_next_batch() const {
   const BatchIndex checkpoint = context_.state.get_checkpoint().batch;
   const BatchIndex batch = std::max(window_.get_dispatched_batch(), checkpoint) + 1;
-  // A withheld request keeps the window from advancing, and the comparison needs these batches.
-  const bool is_compared =
-      context_.state.is_comparing() && batch <= comparison_.last_executed_batch;
-  if (!is_warm() || cache_.get_followed_batch() < checkpoint ||
-      !(is_compared || window_.has_capacity_for(batch))) {
+  if (!is_warm() || cache_.get_followed_batch() < checkpoint || !window_.has_capacity_for(batch)) {
     return std::nullopt;
   }
   return batch;
@@ -145,11 +140,9 @@ MonotonicTime InstanceLink::detect_pause() {
 MonotonicTime InstanceLink::get_next_probe_time(BatchIndex accepted_batch) const {
   const std::optional<MonotonicTime> probe_time = health_.get_probe_time();
   if (!probe_time) return context_.store.now;
-  if (is_active_ && (probed_membership_index_ != context_.raft.get_membership().index ||
-                     was_comparing_ != context_.state.is_comparing())) {
+  if (is_active_ && probed_membership_index_ != context_.raft.get_membership().index) {
     return context_.store.now;
   }
-  if (is_active_ && was_comparing_) return *probe_time + InstanceHealth::kProbeInterval;
   // An active instance that returns every result needs no other probes.
   const MonotonicTime last_time =
       is_active_ && !health_.is_cut_from_shard() &&
@@ -181,7 +174,6 @@ void InstanceLink::send_probe() {
   const Chain& chain = context_.state.get_chain();
   const Membership& membership = context_.raft.get_membership();
   probed_membership_index_ = membership.index;
-  was_comparing_ = context_.state.is_comparing();
   window_.record_probe(context_.store.now);
   health_.record_probe(checkpoint.batch, context_.store.now);
   context_.store.transport.send_message(

@@ -49,7 +49,6 @@ class InstanceLink {
   bool is_paused() const { return pauses_.is_paused(); }
   bool is_stalled() const;
   bool is_cut_from_shard() const { return health_.is_cut_from_shard(); }
-  const OperationComparison& get_comparison() const { return comparison_; }
   bool has_unfinished_batches() const { return !window_.is_empty(); }
 
  private:
@@ -70,8 +69,6 @@ class InstanceLink {
   bool is_urgent_ = false;
   bool gets_shard_replies_ = false;  // As in its last position.
   LogIndex probed_membership_index_ = 0;
-  bool was_comparing_ = false;  // At the last probe.
-  OperationComparison comparison_;
   MonotonicTime work_start_time_;  // Of the activation, or the last dispatch to an empty window.
   CacheReplicator cache_;
   DispatchWindow window_;  // Empty unless active.

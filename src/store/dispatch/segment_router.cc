@@ -69,7 +69,7 @@ MonotonicTime SegmentRouter::poll() {
   }
   awaits_build_change_ = false;
   select_active_link();
-  builds_.poll(active_, links_);
+  if (active_ != nullptr) builds_.log_build(*active_);
   update_hedge();
   return deadline;
 }
@@ -89,18 +89,15 @@ void SegmentRouter::dispatch(ProcessBatch& message, std::size_t record_count) {
   get_target()->dispatch(message);
 }
 
-OperationComparison SegmentRouter::get_comparison() const {
-  const bool is_known = active_ != nullptr && builds_.has_logged_build(*active_);
-  return is_known ? active_->get_comparison() : OperationComparison{};
-}
-
 void SegmentRouter::fill_report(SegmentReport& report) const {
   if (active_ != nullptr) report.active_instance = active_->get_id();
   for (const auto& link : links_) {
     if (link->is_warm()) report.warm_instances.push_back(link->get_id());
   }
   report.build = context_.state.get_build(segment_index_);
-  report.lost_build = get_lost_build();
+  report.awaits_build = active_ == nullptr && std::ranges::any_of(links_, [&](const auto& link) {
+                          return link->is_warm() && !builds_.can_activate(*link, dispatched_batch_);
+                        });
   report.pending_record_count = count_uncommitted_records();
 }
 

@@ -32,8 +32,6 @@ class SegmentRouter {
   void handle_result(const NodeId& from, BatchIndex batch);
   void handle_disconnect(const NodeId& peer);
   void handle_hang(const NodeId& instance, const HangNotice& notice);
-  BuildId get_lost_build() const { return builds_.get_lost_build(); }
-  void record_halt() { builds_.record_halt(); }
   MonotonicTime poll();
 
   // Returns the batch to dispatch next, or nothing if no instance can take one now.
@@ -45,7 +43,6 @@ class SegmentRouter {
   // batches, unless there are no others.
   std::vector<NodeId> list_eligible_instances() const;
   const CrashTracker& get_crashes() const { return crashes_; }
-  OperationComparison get_comparison() const;
   void fill_report(SegmentReport& report) const;
 
  private:

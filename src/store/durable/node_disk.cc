@@ -61,12 +61,13 @@ std::optional<Content> read_single_frame(const disk::FileSystem& files, const st
 
 // The file has no protocol version, so that a program of any protocol can read it.
 std::string remove_protocol_magic(ByteView document) {
-  return std::string(get_text(document.subspan(std::min(document.size(), sizeof(kProtocolMagic)))));
+  return std::string(
+      get_text(document.subspan(std::min(document.size(), sizeof(get_protocol_magic())))));
 }
 
 SharedBytes add_protocol_magic(const std::string& description) {
   if (description.empty()) return {};
-  const std::string document = std::string(get_text(get_bytes(kProtocolMagic))) + description;
+  const std::string document = std::string(get_text(get_bytes(get_protocol_magic()))) + description;
   return SharedBytes::copy_from(get_text_bytes(document));
 }
 

@@ -36,16 +36,8 @@ void Deployment::set_chain(Chain new_chain, BatchIndex checkpoint) {
 
 bool Deployment::set_build(const BuildEntry& entry) {
   ++build_entry_count;
-  if (entry.is_previous_lost) {
-    ++lost_build_count;
-    if (!is_comparing()) original_builds = builds;
-  }
   const std::optional<std::uint8_t> index = find_segment(chain.segments, entry.segment);
   return index && std::exchange(builds[*index], entry.build) != BuildId{};
-}
-
-void Deployment::end_comparison(const ComparisonEntry& entry) {
-  if (entry.lost_build_count == lost_build_count) original_builds.clear();
 }
 
 void Deployment::fill_report(PartitionReport& report) const {

@@ -17,18 +17,15 @@ struct Deployment {
   void set_chain(Chain new_chain, BatchIndex checkpoint);
   // Returns whether it replaces another build.
   bool set_build(const BuildEntry& entry);
-  void end_comparison(const ComparisonEntry& entry);
-  bool is_comparing() const { return !original_builds.empty(); }
   void fill_report(PartitionReport& report) const;
 
   Chain chain;
   BatchIndex chain_start = 0;
   ChainEntry next_chain;  // The last one; it is obsolete unless its reload is stamped.
-  std::optional<BatchIndex> chain_end;   // The uncommitted batch of that reload.
-  std::vector<BuildId> builds;           // By segment.
-  std::vector<BuildId> original_builds;  // Empty unless is_comparing().
+  std::optional<BatchIndex> chain_end;  // The uncommitted batch of that reload.
+  std::vector<BuildId> builds;          // By segment.
   std::uint32_t build_entry_count = 0;
-  std::uint16_t lost_build_count = 0;
+  ProtocolVersion protocol_version = kBaseProtocolVersion;
   NamedAssignment named_assignment;
   InstanceAssignment assignment;  // Follows from the named one and the chain.
 };

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <map>
 #include <vector>
 
@@ -33,11 +32,7 @@ struct LeaderContext {
   std::optional<MonotonicTime> stall_start;  // Since then a batch waits, and none has committed.
   std::uint32_t last_attempt = 0;
   std::uint32_t build_entry_count = state.get_build_entry_count();  // With the proposed ones.
-  // Since when the logged build has had no instance, by segment index. It outlives the loss of
-  // another segment's build.
-  std::array<std::optional<MonotonicTime>, kMaxFunctionCount> build_loss_times;
-  // The checkpoint at which a build last failed the comparison, by segment index and build.
-  std::map<std::pair<std::size_t, BuildId>, BatchIndex> halt_checkpoints;
+  ProtocolVersion protocol_version = state.get_protocol_version();  // Likewise.
   BatchTimer timer{store.transport};
 
   // While this holds, no batch is dispatched and no commit is proposed.
@@ -47,6 +42,9 @@ struct LeaderContext {
   std::uint32_t allocate_attempt() { return ++last_attempt; }
 
   void propose(const PartitionEntry& entry, std::size_t expected_byte_count = 0) {
+    CHECK_INVARIANT(get_needed_version(entry) <= protocol_version,
+                    "entry type {} needs a later protocol than version {}", entry.index(),
+                    protocol_version);
     proposals.push_back(encode_to_bytes(entry, expected_byte_count));
   }
 };

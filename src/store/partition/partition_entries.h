@@ -88,13 +88,19 @@ struct ChainEntry {
 struct BuildEntry {
   std::string segment;
   BuildId build{};
-  bool is_previous_lost = false;  // The previous build may have run some of them.
 };
 
-// Ends LeaderHeader::is_comparing: the logged builds have repeated the operations of the lost ones.
-struct ComparisonEntry {
-  std::uint16_t lost_build_count = 0;
+// The entries after it, and the batches that they stamp, may use the additions of `version`.
+struct VersionEntry {
+  ProtocolVersion version = 0;
 };
+
+#ifdef CHAINKEEPER_NEXT_RELEASE
+// Adds to Core::input_byte_count.
+struct InputSizeEntry {
+  AddedField<8, std::uint64_t> byte_count;
+};
+#endif
 
 // Precedes the first stamp of a generation above 0.
 struct RecoveryEntry {
@@ -140,6 +146,11 @@ struct GatewayEntry {
 using PartitionEntry =
     std::variant<StampEntry, CommitEntry, AcknowledgeEntry, AcknowledgeEventsEntry, AssignEntry,
                  PauseEntry, RecoveryEntry, ShardRecoveryEntry, ClockOffsetEntry, ChainEntry,
-                 BuildEntry, DelayEntry, AlarmEntry, GatewayEntry, ComparisonEntry>;
+                 BuildEntry, DelayEntry, AlarmEntry, GatewayEntry, VersionEntry
+#ifdef CHAINKEEPER_NEXT_RELEASE
+                 ,
+                 InputSizeEntry
+#endif
+                 >;
 
 }  // namespace chainkeeper

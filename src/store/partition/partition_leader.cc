@@ -28,9 +28,8 @@ void PartitionLeader::prefer_local_instances() {
 }
 
 Dispatcher& PartitionLeader::get_dispatcher() {
-  const std::pair origin{context_.state.get_chain_start(), context_.state.get_lost_build_count()};
-  if (origin.first != dispatcher_origin_.first) context_.build_loss_times = {};
-  if (std::exchange(dispatcher_origin_, origin) != origin) dispatcher_.emplace(context_);
+  const BatchIndex start = context_.state.get_chain_start();
+  if (std::exchange(dispatcher_chain_start_, start) != start) dispatcher_.emplace(context_);
   return *dispatcher_;
 }
 
@@ -71,6 +70,10 @@ MonotonicTime PartitionLeader::poll() {
   }
   if (context_.store.is_standby_update_due) context_.state.apply_deferred_deltas();
   context_.store.has_standby_backlog |= context_.state.has_deferred_deltas();
+  if (context_.protocol_version < context_.store.layout.protocol_version) {
+    context_.protocol_version = context_.store.layout.protocol_version;
+    context_.propose(VersionEntry{context_.protocol_version});
+  }
   const MonotonicTime edge_deadline = edges_.poll();
   if (!proposed_shard_generations_.empty()) {
     // The dispatcher has results of the epoch that is ending, so it must propose no more commits.

@@ -34,11 +34,9 @@ class PartitionLeader {
   LeaderContext context_;
   EdgeServer edges_;
   EventServer events_;
-  // Never empty; replaced in each recovery epoch, for each chain, and when a build is lost.
+  // Never empty; replaced in each recovery epoch, and for each chain.
   std::optional<Dispatcher> dispatcher_;
-  // The state's chain start and lost build count when the dispatcher was created.
-  std::pair<BatchIndex, std::uint16_t> dispatcher_origin_{context_.state.get_chain_start(),
-                                                          context_.state.get_lost_build_count()};
+  BatchIndex dispatcher_chain_start_ = context_.state.get_chain_start();
   // Not empty from the proposal of a ShardRecoveryEntry until the dispatcher is replaced. It then
   // has the state's generations after all proposals.
   ShardGenerations proposed_shard_generations_;

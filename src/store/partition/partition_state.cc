@@ -75,7 +75,7 @@ void PartitionState::apply_stamp(LogIndex index, StampEntry& entry) {
         !core_.deployment.chain_end)
       core_.deployment.chain_end = start.batch + 1;
   }
-  core_.pending_batches.push_back({start, index, std::move(entry)});
+  core_.pending_batches.push_back({start, index, std::move(entry), get_protocol_version()});
 }
 
 EntryReplacement PartitionState::apply_commit(const CommitEntry& entry) {
@@ -138,7 +138,8 @@ void PartitionState::apply(const RecoveryEntry& entry) {
   }
   if (!core_.due_recovery && checkpoint_.batch > 0) core_.due_recovery = RecoveryScope::kAllTables;
   core_.alarm = {};
-  core_.deployment.original_builds.clear();
+  // The new generation starts its own shared operations, so any build may run its batches.
+  std::ranges::fill(core_.deployment.builds, BuildId{});
   // Only committed batches are acknowledged.
   core_.notices.kept_position =
       std::min(get_event_position(), std::max(entry.kept, core_.event_log.acknowledged));

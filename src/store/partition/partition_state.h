@@ -36,6 +36,9 @@ class PartitionState final : public StateMachine {
   Time get_time() const override { return get_stamped().time; }
   Duration get_clock_step_sum() const override { return core_.progress.clock_step_sum; }
   PauseRevision get_pause_revision() const override { return core_.pause_revision; }
+  ProtocolVersion get_protocol_version() const override {
+    return core_.deployment.protocol_version;
+  }
   bool is_flushed() const override;
   // These three and share_segment_pages are in partition_snapshot.cc.
   Snapshot take_snapshot(bool is_for_replica) override;
@@ -115,14 +118,6 @@ class PartitionState final : public StateMachine {
     return core_.deployment.builds[segment_index];
   }
   std::uint32_t get_build_entry_count() const { return core_.deployment.build_entry_count; }
-  std::uint16_t get_lost_build_count() const { return core_.deployment.lost_build_count; }
-
-  // As in LeaderHeader.
-  bool is_comparing() const { return core_.deployment.is_comparing(); }
-  // Returns the build that first ran the uncommitted batches. Requires is_comparing().
-  BuildId get_original_build(std::size_t segment_index) const {
-    return core_.deployment.original_builds[segment_index];
-  }
 
   const InstanceAssignment& get_assignment() const { return core_.deployment.assignment; }
   const NamedAssignment& get_named_assignment() const { return core_.deployment.named_assignment; }
@@ -164,7 +159,14 @@ class PartitionState final : public StateMachine {
     std::map<FunctionId, std::string> durable_tables;  // As in each function's last result.
     std::optional<RecoveryScope> due_recovery;
     Time recovery_end;
+#ifdef CHAINKEEPER_NEXT_RELEASE
+    AddedField<8, std::uint64_t> input_byte_count;
+#endif
   };
+
+#ifdef CHAINKEEPER_NEXT_RELEASE
+  std::uint64_t get_input_byte_count() const { return core_.input_byte_count.value; }
+#endif
 
  private:
   static std::vector<SharedBytes*> list_buffers(Core& core);
@@ -178,7 +180,14 @@ class PartitionState final : public StateMachine {
   void apply(AssignEntry& entry) { core_.deployment.set_assignment(std::move(entry.assignment)); }
   void apply(ChainEntry& entry) { core_.deployment.set_next_chain(std::move(entry)); }
   void apply(const BuildEntry& entry);
-  void apply(const ComparisonEntry& entry) { core_.deployment.end_comparison(entry); }
+  void apply(const VersionEntry& entry) {
+    core_.deployment.protocol_version = std::max(get_protocol_version(), entry.version);
+  }
+#ifdef CHAINKEEPER_NEXT_RELEASE
+  void apply(const InputSizeEntry& entry) {
+    core_.input_byte_count.value += entry.byte_count.value;
+  }
+#endif
   void apply(const PauseEntry& entry) { core_.pause_revision = entry.revision; }
   void apply(AlarmEntry& entry) { core_.alarm = std::move(entry); }
   void apply(const RecoveryEntry& entry);

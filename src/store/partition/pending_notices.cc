@@ -55,7 +55,7 @@ ByteWriter PendingNotices::take_events(std::uint16_t partition, const StampedBat
     write_notice(delays.extract(delays.begin()).mapped());
   if (const auto clock = clock_offsets.extract(batch.get_index())) write_notice(clock.mapped());
   for (const BuildEntry& entry : std::exchange(builds, {}))
-    write_notice(BuildNotice{entry.segment, to_string(entry.build), entry.is_previous_lost});
+    write_notice(BuildNotice{entry.segment, to_string(entry.build)});
   if (batch.stamp.reloaded_version != ConfigVersion{})
     encode(events, LoggedEvent{ReloadStamp{batch.stamp.reloaded_version, batch.stamp.end_time}});
   if (deployment.chain_end == batch.get_index()) {

@@ -11,6 +11,7 @@ struct StampedBatch {
   PartitionSummary start;  // The partition's position before this batch.
   LogIndex log_index = 0;  // Of the stamp entry.
   StampEntry stamp;
+  ProtocolVersion protocol_version = kBaseProtocolVersion;  // As of the stamp entry.
 
   BatchIndex get_index() const { return start.batch + 1; }
   PartitionSummary get_end() const {

@@ -113,6 +113,7 @@ void Replica::handle_pieces(const NodeId& from, Pieces& pieces) {
   if (!download_) return;
   download_->fetcher.handle_pieces(from, pieces, store_.now, [&](SnapshotPiece&& piece) {
     download_->state->load_piece(std::move(piece));
+    check_protocol_version(*download_->state);
     ++download_->loaded_piece_count;
   });
   if (!download_->fetcher.is_complete()) return;
@@ -141,8 +142,7 @@ void Replica::handle_snapshot_request(const NodeId& from, const RequestSnapshot&
 
 void Replica::handle_shard_request(const NodeId& from, const ShardRequest& request) {
   if (group_.is_partition() || !is_leading() || !raft_.can_propose()) return;
-  if ((count_operations(request.operations) == 0) != request.is_query() ||
-      request.id.phase > Phase::kComplete ||
+  if (count_operations(request.operations) == 0 || request.id.phase > Phase::kComplete ||
       request.id.partition >= store_.layout.partition_count) {
     throw DecodeError("shard request has no operations, or an unknown origin");
   }
@@ -196,7 +196,8 @@ MonotonicTime Replica::poll() {
       partition_leader_->get_proposals().clear();
     }
   } else if (!group_.is_partition() && is_leading() && raft_.can_propose() &&
-             store_.layout.clock_mode == ClockMode::kLive &&
+             (store_.layout.clock_mode == ClockMode::kLive ||
+              state_->get_protocol_version() < store_.layout.protocol_version) &&
              store_.now - last_shard_entry_time_ >= kShardTickInterval) {
     propose_shard_entry({}, std::nullopt);
   }
@@ -264,6 +265,7 @@ ReplicaReport Replica::make_report() const {
                        .caught_up_voters = raft_.get_caught_up_voters()};
   if (state_) {
     report.pause_revision = state_->get_pause_revision();
+    report.protocol_version = state_->get_protocol_version();
     report.is_flushed = state_->is_flushed();
     report.state_time = state_->get_time();
     state_->fill_report(report);
@@ -309,6 +311,7 @@ std::optional<EntryReplacement> Replica::apply_entry(LogIndex index, const Share
       previous_position = static_cast<PartitionState&>(*state_).get_event_position();
   }
   std::optional<EntryReplacement> replacement = state_->apply_entry(index, data);
+  check_protocol_version(*state_);
   if (image_writer_.record_entry(index, *state_) && is_leader) {
     gate_.add_barrier(index, previous_position, store_.now);
   }
@@ -439,6 +442,7 @@ void Replica::propose_shard_entry(const NodeId& requester,
                                   PauseRevision pause_revision) {
   ShardEntry entry{std::nullopt, requester, request, pause_revision,
                    store_.layout.restored_cluster_id != 0};
+  entry.protocol_version = store_.layout.protocol_version;
   if (store_.layout.clock_mode == ClockMode::kLive) {
     entry.time = clock_.get_time(store_.host_now);
     entry.clock_step_sum = clock_.get_step_sum();

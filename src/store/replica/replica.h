@@ -137,6 +137,13 @@ class Replica final : private RaftHost {
   void expire_shard_clients();
   void announce_shard_leader();
   void report_log_growth();
+  // A node that has missed the end of an upgrade stops before it applies anything of that version.
+  void check_protocol_version(const StateMachine& state) const {
+    const ProtocolRange& protocols = store_.options.node.version.protocols;
+    if (state.get_protocol_version() <= protocols.newest) [[likely]]
+      return;
+    throw ProtocolVersionError(state.get_protocol_version(), protocols);
+  }
   void record_changes();
 
   StoreContext& store_;

@@ -27,6 +27,10 @@ class StateMachine {
 
   virtual PauseRevision get_pause_revision() const = 0;
 
+  // Returns the last one that the group has logged. What apply_entry does may depend on it, and
+  // never on the program.
+  virtual ProtocolVersion get_protocol_version() const = 0;
+
   // Returns whether the summary and the tables are all the state that a restart must keep.
   virtual bool is_flushed() const = 0;
 

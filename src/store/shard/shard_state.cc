@@ -17,6 +17,7 @@ std::optional<EntryReplacement> ShardState::apply_entry(LogIndex /*index*/,
   }
   pause_revision_ = std::max(pause_revision_, entry.pause_revision);
   if (entry.request) send_reply_(entry.requester, answer_request(entry));
+  protocol_version_ = std::max(protocol_version_, entry.protocol_version);
   record_durable_changes();
   return std::nullopt;
 }
@@ -25,7 +26,6 @@ void ShardState::Origin::start_epoch(std::pair<Generation, RecoveryEpoch> next_e
   for (ExecutedRequest& request : requests) superseded_requests[request.batch] = std::move(request);
   requests.clear();
   epoch = next_epoch;
-  lost_build_count = 0;
   next_index.reset();
   checkpoint = 0;  // That of a recovered partition can be lower.
 }
@@ -47,15 +47,7 @@ ShardReply ShardState::answer_request(const ShardEntry& entry) {
   const std::pair epoch(id.partition_generation, id.recovery_epoch);
   if (epoch < origin.epoch) return {id, ShardStatus::kStale};
   if (epoch > origin.epoch) origin.start_epoch(epoch);
-  // A lost build's instance may resume, and must not overtake the build that repeats its batches.
-  if (id.lost_build_count < origin.lost_build_count) return {id, ShardStatus::kStale};
-  origin.lost_build_count = id.lost_build_count;
   origin.trim_requests(request.checkpoint);
-  if (request.is_query()) {
-    return {.id = id,
-            .status = ShardStatus::kQueried,
-            .last_executed_batch = origin.requests.empty() ? 0 : origin.requests.back().batch};
-  }
   if (id.batch <= origin.checkpoint) return {id, ShardStatus::kStale};
 
   const std::uint64_t digest = XXH3_64bits(request.operations.data(), request.operations.size());
@@ -117,9 +109,10 @@ Snapshot ShardState::take_snapshot(bool is_for_replica) {
   summary_.time = executor_.get_time();
   Snapshot snapshot{{.kind = PieceKind::kSummary, .bytes = encode_to_bytes(summary_)}};
   if (is_for_replica)
-    snapshot.push_back({.kind = PieceKind::kInternal,
-                        .bytes = encode_to_bytes(InternalState{
-                            pause_revision_, origins_, executor_.get_errors(), clock_steps_})});
+    snapshot.push_back(
+        {.kind = PieceKind::kInternal,
+         .bytes = encode_to_bytes(InternalState{pause_revision_, origins_, executor_.get_errors(),
+                                                clock_steps_, protocol_version_})});
   const std::vector<TableSet::Entry>& tables = executor_.get_tables().get_entries();
   for (std::size_t table = 0; table < tables.size(); ++table) {
     append_pages(snapshot, function_id_, table, tables[table].table->share_pages());
@@ -134,6 +127,7 @@ void ShardState::load_piece(SnapshotPiece&& piece) {
   } else if (piece.kind == PieceKind::kInternal) {
     auto state = decode_from_bytes<InternalState>(piece.bytes);
     pause_revision_ = state.pause_revision;
+    protocol_version_ = state.protocol_version;
     origins_ = std::move(state.origins);
     clock_steps_ = state.clock_steps;
     executor_.get_errors() = std::move(state.unreported_errors);

@@ -19,7 +19,8 @@ struct ShardEntry {
   std::optional<ShardRequest> request;  // Absent in an entry that only advances the time.
   PauseRevision pause_revision = 0;
   bool is_cluster_restored = false;
-  Duration clock_step_sum{};  // Of `time`.
+  Duration clock_step_sum{};                                // Of `time`.
+  ProtocolVersion protocol_version = kBaseProtocolVersion;  // Applies from the next entry on.
 };
 
 // The replicated state of a shard: its tables, and what makes each request execute exactly once.
@@ -36,6 +37,7 @@ class ShardState final : public StateMachine {
   Time get_time() const override { return executor_.get_time(); }
   Duration get_clock_step_sum() const override { return clock_steps_.logged_sum; }
   PauseRevision get_pause_revision() const override { return pause_revision_; }
+  ProtocolVersion get_protocol_version() const override { return protocol_version_; }
   bool is_flushed() const override { return true; }
   Snapshot take_snapshot(bool is_for_replica) override;
   void load_piece(SnapshotPiece&& piece) override;
@@ -65,7 +67,6 @@ class ShardState final : public StateMachine {
   // The requests of one partition and phase.
   struct Origin {
     std::pair<Generation, RecoveryEpoch> epoch;
-    std::uint16_t lost_build_count = 0;  // The highest in this epoch.
     // The high-water mark of its operations. It is unknown after a recovery or a restore.
     std::optional<std::uint64_t> next_index = 0;
     BatchIndex checkpoint = 0;
@@ -86,6 +87,7 @@ class ShardState final : public StateMachine {
     Origins origins;
     ShardErrors unreported_errors;
     ClockSteps clock_steps;
+    ProtocolVersion protocol_version = kBaseProtocolVersion;
   };
 
  private:
@@ -105,6 +107,7 @@ class ShardState final : public StateMachine {
   Origins origins_;
   PauseRevision pause_revision_ = 0;
   ClockSteps clock_steps_;
+  ProtocolVersion protocol_version_ = kBaseProtocolVersion;
   ByteWriter results_;
   DurableTables durable_tables_;
   ByteWriter durable_delta_;

@@ -1,6 +1,5 @@
 // Instances of two builds. The oracle requires that no batch reaches both.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "chainkeeper/shared.h"
 #include "instance/instance_node.h"
@@ -45,42 +44,6 @@ FunctionType make_incrementing_type(std::optional<int> factor) {
           }};
 }
 
-// While `is_extended` holds, it also posts an operation in the complete phase.
-class ExtendedFunction final : public Function {
- public:
-  explicit ExtendedFunction(const bool& is_extended) : is_extended_(is_extended) {}
-
-  void process_packet(const Packet& /*packet*/, Context& context) override {
-    context.call(Increment{});
-  }
-
-  void complete_packet(const Packet& /*packet*/, std::span<const OperationResult> /*results*/,
-                       Context& context) override {
-    if (is_extended_) context.post(Increment{});
-  }
-
- private:
-  const bool& is_extended_;
-};
-
-// Posts its operation in the complete phase, or while `is_new_build` holds in the process phase.
-class MovedFunction final : public Function {
- public:
-  explicit MovedFunction(const bool& is_new_build) : is_new_build_(is_new_build) {}
-
-  void process_packet(const Packet& /*packet*/, Context& context) override {
-    is_new_build_ ? context.post(Increment{}) : context.defer_operation(Increment{});
-  }
-
-  void complete_packet(const Packet& /*packet*/, std::span<const OperationResult> /*results*/,
-                       Context& context) override {
-    if (!is_new_build_) context.post(Increment{});
-  }
-
- private:
-  const bool& is_new_build_;
-};
-
 // The new build posts another amount, and has a table.
 class AppendingFunction final : public Function {
  public:
@@ -95,33 +58,6 @@ class AppendingFunction final : public Function {
  private:
   std::optional<Table<bool, int>> table_;
 };
-
-// Posts `amount`, or 1 more while `is_new_build` holds, unless that is 0.
-class ConditionalFunction final : public Function {
- public:
-  ConditionalFunction(const bool& is_new_build, int amount)
-      : is_new_build_(is_new_build), amount_(amount) {}
-
-  void process_packet(const Packet& /*packet*/, Context& context) override {
-    const int amount = amount_ + (is_new_build_ ? 1 : 0);
-    if (amount != 0) context.post(Increment{amount});
-  }
-
- private:
-  const bool& is_new_build_;
-  int amount_;
-};
-
-FunctionType make_conditional_type(const char* name, const bool& is_new_build, int amount) {
-  FunctionType type = make_incrementing_type(/*factor=*/1);
-  type.name = name;
-  type.load = [&is_new_build, amount](ConfigReader&, const AddressPlan&) -> FunctionFactory {
-    return [&is_new_build, amount](TableSetup&, std::uint32_t) {
-      return std::make_unique<ConditionalFunction>(is_new_build, amount);
-    };
-  };
-  return type;
-}
 
 class UpgradeTest : public Scenario {
  protected:
@@ -165,22 +101,9 @@ class UpgradeTest : public Scenario {
     return start_cluster();
   }
 
-  // The type "incrementing" is ExtendedFunction here.
-  Cluster& start_extensible_chain(const bool& is_extended, std::vector<std::string> types) {
-    FunctionType type = make_incrementing_type(/*factor=*/1);
-    type.load = [&](ConfigReader&, const AddressPlan&) -> FunctionFactory {
-      return [&](TableSetup&, std::uint32_t) {
-        return std::make_unique<ExtendedFunction>(is_extended);
-      };
-    };
-    settings.build_count = 1;
-    settings.registry.push_back(type);
-    settings.function_types = std::move(types);
-    return start_cluster();
-  }
-
-  static Process& start_new_store(Cluster& cluster, const FunctionRegistry& registry) {
-    Process& store = cluster.get_network().add_process("store:new");
+  static Process& start_new_store(Cluster& cluster, const FunctionRegistry& registry,
+                                  int index = 0) {
+    Process& store = cluster.get_network().add_process(fmt::format("store:new{}", index));
     store.start<StoreNode>(
         store, registry,
         StoreOptions{.node = {.name = store.get_name()}, .read_wall_clock = [] { return Time(); }});
@@ -189,9 +112,8 @@ class UpgradeTest : public Scenario {
   }
 
   // The one segment has an active instance of the old build, and a standby of the new one.
-  Cluster& start_with_standby_of_new_build(bool changes_operations = false) {
+  Cluster& start_with_standby_of_new_build() {
     settings.function_types = {"digest"};
-    settings.builds_change_operations = changes_operations;
     Cluster& cluster = start_cluster();
     const bool is_first_active = &get_active_instance(0) == cluster.get_instances()[0];
     cluster.start_instance_of_build(is_first_active ? 1 : 0, kNewBuild);
@@ -270,7 +192,6 @@ TEST_F(UpgradeTest, KeepsTheOldBuildAssignedUntilItHasAnsweredANewLeader) {
   cluster.get_network().set_filter({});
   wait_for_new_build(cluster);
   cluster.finish();
-  EXPECT_EQ(count_events(R"("previous_lost":true)"), 0);
 }
 
 TEST_F(UpgradeTest, DrainDoesNotEndWhileAPartitionHasNoLeader) {
@@ -285,24 +206,24 @@ TEST_F(UpgradeTest, DrainDoesNotEndWhileAPartitionHasNoLeader) {
   cluster.finish();
 }
 
-TEST_F(UpgradeTest, ContinuesExactlyAfterTheLossOfABuildWithTheSameOperations) {
-  settings.builds_change_operations = false;
+TEST_F(UpgradeTest, ContinuesExactlyAfterTheLossOfEveryInstanceOfABuild) {
   Cluster& cluster = start_cluster();
-  bool has_lost_build = false;
-  observe<ProcessBatch>([&](const Envelope&, const ProcessBatch& batch) {
-    has_lost_build |= batch.header.lost_build_count > 0;
-  });
   lose_old_build(cluster);
+  wait_for_new_build(cluster);
+  cluster.wait_for_status("the end of the stand-ins", [](const ClusterStatus& status) {
+    return std::ranges::all_of(status.nodes, [](const NodeStatus& node) {
+      return !node.is_stand_in || node.state == NodeState::kDead;
+    });
+  });
   cluster.finish();
-  EXPECT_TRUE(has_lost_build);
 }
 
-TEST_F(UpgradeTest, HaltsUntilRecoverAfterTheLossOfABuildWithOtherOperations) {
+TEST_F(UpgradeTest, WithoutAKeptProgramAPartitionWaitsUntilRecover) {
+  settings.keeps_programs = false;
   Cluster& cluster = start_cluster();
   lose_old_build(cluster);
-  cluster.wait_for_status("the halt", [](const ClusterStatus& status) {
-    return status.groups[0].partition && status.groups[0].partition->is_halted;
-  });
+  cluster.run_for(5s);
+  ASSERT_TRUE(get_partition_report(0).awaits_build());
 
   cluster.record_data_loss();
   ASSERT_EQ(cluster.call_controller(RecoverRequest{{{kFirstPartition, 0}}}).code,
@@ -310,14 +231,69 @@ TEST_F(UpgradeTest, HaltsUntilRecoverAfterTheLossOfABuildWithOtherOperations) {
   cluster.require_progress();
 }
 
+TEST_F(UpgradeTest, WaitEndsWithoutALossWhenTheOldBuildReturnsAsSpares) {
+  settings.keeps_programs = false;
+  settings.mean_burst_interval = 1ms;
+  settings.spare_count = 2;
+  Cluster& cluster = start_cluster();
+  withhold_commits(200ms);
+  cluster.run_for(100ms);
+  for (std::size_t index = 0; index < cluster.get_instances().size(); ++index) {
+    cluster.start_instance_of_build(index, kNewBuild);
+  }
+  cluster.start_store(get_store_index(*wait_for_leader(kFirstPartition).process));
+  cluster.set_sending(false);
+  cluster.run_for(6s);
+  ASSERT_TRUE(get_partition_report(0).awaits_build());
+  for (std::size_t index = 0; index < cluster.get_instances().size(); ++index) {
+    const NodeReport instance =
+        cluster.get_instances()[index]->get_node<InstanceNode>().make_report();
+    if (instance.segment.empty()) cluster.start_instance_of_build(index, BuildId{1});
+  }
+  wait_for_new_build(cluster);
+  cluster.finish();
+}
+
+TEST_F(UpgradeTest, StandInReplacesAnInstanceThatPausesAfterItsShardOperations) {
+  settings.mean_burst_interval = 1ms;
+  Cluster& cluster = start_with_standby_of_new_build();
+  pause_after_shard_operations(cluster, 3s);
+  for (int step = 0; step < 200; ++step) {
+    cluster.run_for(20ms);
+    ASSERT_LE(cluster.get_edge(0).get_longest_wait(), 1s) << step;
+  }
+  cluster.finish();
+}
+
+TEST_F(UpgradeTest, BuildThatOnlyOneDomainHasStaysIdle) {
+  settings.keeps_programs = false;
+  settings.function_types = {"digest"};
+  settings.partition_count = 6;
+  settings.instance_count = 3;
+  Cluster& cluster = start_cluster();
+  const NodeId id = cluster.start_instance_of_build(0, kNewBuild).get_id();
+  cluster.run_for(3s);
+  EXPECT_EQ(count_events("build_changed"), 0);
+  cluster.wait_for_status("its note", [&](const ClusterStatus& status) {
+    return status.find_node(id)->lacks_second_domain;
+  });
+  cluster.start_instance_of_build(1, kNewBuild);
+  cluster.wait_until("every partition to switch", [&] {
+    return std::ranges::all_of(std::array{0, 1, 2, 3, 4, 5}, [&](int partition) {
+      return get_partition_report(partition).segments[0].build == kNewBuild;
+    });
+  });
+  cluster.finish();
+}
+
 TEST_F(UpgradeTest, LeaderCutFromTheOnlyInstanceOfItsBuildHandsOver) {
+  settings.keeps_programs = false;
   Cluster& cluster = start_with_standby_of_new_build();
   EXPECT_LT(cut_active_instance(cluster, {wait_for_leader(kFirstPartition).process}), 1s);
   cluster.finish();
-  EXPECT_EQ(count_events(R"("previous_lost":true)"), 0);
 }
 
-TEST_F(UpgradeTest, BuildIsLostIfItsOnlyInstanceReachesNoReplicaOfItsShard) {
+TEST_F(UpgradeTest, StandInContinuesIfTheOnlyInstanceOfItsBuildReachesNoReplicaOfItsShard) {
   settings.store_count = 6;
   settings.partition_count = 3;
   Cluster& cluster = start_with_standby_of_new_build();
@@ -339,7 +315,6 @@ TEST_F(UpgradeTest, OutageOfAShardLosesNoBuild) {
   }
   cluster.run_for(5s);
   cluster.finish();
-  EXPECT_EQ(count_events(R"("previous_lost":true)"), 0);
 }
 
 TEST_F(UpgradeTest, RefusesNodesWithAnotherStateVersion) {
@@ -371,113 +346,14 @@ TEST_F(UpgradeTest, OperationWithoutAHandlerIsReported) {
   cluster.finish();
 }
 
-TEST_F(UpgradeTest, FailoverToAnotherBuildTakesAtMostOneSecond) {
+TEST_F(UpgradeTest, FailoverFromTheLastInstanceOfABuildTakesAtMostOneSecond) {
   Cluster& cluster = start_with_standby_of_new_build();
   EXPECT_LE(cut_active_instance(cluster, cluster.get_stores()), 1s);
   cluster.finish();
 }
 
-TEST_F(UpgradeTest, HaltEndsWithoutALossWhenTheOldBuildReturns) {
-  settings.mean_burst_interval = 1ms;
-  Cluster& cluster = start_with_standby_of_new_build(/*changes_operations=*/true);
-  pause_after_shard_operations(cluster, 3s);
-  cluster.run_for(2s);
-  ASSERT_TRUE(get_partition_report(0).is_halted);
-  cluster.run_for(2s);
-  ASSERT_FALSE(get_partition_report(0).is_halted);
-  cluster.finish();
-}
-
-TEST_F(UpgradeTest, HaltEndsAlthoughTheOldInstanceWasUnassigned) {
-  settings.mean_burst_interval = 1ms;
-  settings.function_types = {"digest"};
-  settings.spare_count = 3;
-  Cluster& cluster = start_cluster();
-  const Process* old_instance = &get_active_instance(0);
-  for (std::size_t index = 0; index < cluster.get_instances().size(); ++index) {
-    if (cluster.get_instances()[index] != old_instance) {
-      cluster.start_instance_of_build(index, kNewBuild);
-    }
-  }
-  cluster.run_for(300ms);
-  cluster.call_controller(ScaleRequest{"digest_0", 5});
-  cluster.wait_for_convergence();
-  ASSERT_EQ(&get_active_instance(0), old_instance);
-  pause_after_shard_operations(cluster, 6s);
-  cluster.run_for(5s);
-  ASSERT_TRUE(get_partition_report(0).is_halted);
-  cluster.run_for(4s);
-  ASSERT_FALSE(get_partition_report(0).is_halted);
-  cluster.finish();
-}
-
-TEST_F(UpgradeTest, HaltEndsWhenTheOldBuildReturnsAsSpares) {
-  settings.mean_burst_interval = 1ms;
-  settings.spare_count = 2;
-  Cluster& cluster = start_cluster();
-  withhold_commits(200ms);
-  cluster.run_for(100ms);
-  for (std::size_t index = 0; index < cluster.get_instances().size(); ++index) {
-    cluster.start_instance_of_build(index, kNewBuild);
-  }
-  cluster.start_store(get_store_index(*wait_for_leader(kFirstPartition).process));
-  cluster.set_sending(false);
-  cluster.run_for(6s);
-  const PartitionReport report = get_partition_report(0);
-  ASSERT_TRUE(report.is_halted);
-  EXPECT_THAT(report.alarm,
-              testing::HasSubstr("digest_0 needs an instance of build 0000000000000001"));
-  for (std::size_t index = 0; index < cluster.get_instances().size(); ++index) {
-    const NodeReport instance =
-        cluster.get_instances()[index]->get_node<InstanceNode>().make_report();
-    if (instance.segment.empty()) cluster.start_instance_of_build(index, BuildId{1});
-  }
-  cluster.run_for(3s);
-  ASSERT_FALSE(get_partition_report(0).is_halted);
-  cluster.finish();
-}
-
-TEST_F(UpgradeTest, ResumedInstanceOfALostBuildDoesNotHaltItsSuccessor) {
-  Cluster& cluster = start_with_standby_of_new_build(/*changes_operations=*/true);
-  get_active_instance(0).pause(1500ms);
-  withhold_commits(2s);  // So the shard still has the batches that wait in the paused instance.
-  cluster.run_for(1400ms);
-  ASSERT_EQ(get_partition_report(0).segments[0].build, kNewBuild);
-  cluster.run_for(1s);
-  ASSERT_FALSE(get_partition_report(0).is_halted);
-  cluster.finish();
-}
-
-// Whether a resumed instance sends these before it learns of the loss is a race.
-TEST_F(UpgradeTest, RequestAndHaltOfALostBuildAreRefused) {
-  Cluster& cluster = start_with_standby_of_new_build();
-  Process& instance = get_active_instance(0);
-  SharedBytes request_bytes;
-  observe<ShardRequest>([&](const Envelope&, const ShardRequest& sent) {
-    if (sent.id.lost_build_count == 1) request_bytes = encode_to_bytes(sent);
-  });
-  instance.pause(1500ms);
-  cluster.run_for(2s);
-  ASSERT_GT(request_bytes.size(), 0);
-  auto request = decode_from_bytes<ShardRequest>(request_bytes);
-  request.id.lost_build_count = 0;
-  request.id.batch += 1000;
-  const ShardRequestId id = request.id;
-  std::optional<ShardStatus> status;
-  observe<ShardReply>([&](const Envelope&, const ShardReply& reply) {
-    if (reply.id.batch == id.batch) status = reply.status;
-  });
-  instance.send_message(wait_for_leader(id.shard).process->get_id(), request);
-  instance.send_message(wait_for_leader(kFirstPartition).process->get_id(),
-                        HaltPartition{0, id.partition_generation, "conflict"});
-  cluster.run_for(100ms);
-  EXPECT_EQ(status, ShardStatus::kStale);
-  EXPECT_FALSE(get_partition_report(0).is_halted);
-}
-
-TEST_F(UpgradeTest, FailoverOfFourSegmentsToAnotherBuildTakesAtMostOneSecond) {
+TEST_F(UpgradeTest, FailoverOfFourSegmentsFromTheirLastInstancesTakesAtMostOneSecond) {
   settings.function_types.assign(4, "digest");
-  settings.builds_change_operations = false;
   Cluster& cluster = start_cluster();
   const std::vector<SegmentReport> segments = get_partition_report(0).segments;
   for (std::size_t index = 0; index < cluster.get_instances().size(); ++index) {
@@ -498,130 +374,6 @@ TEST_F(UpgradeTest, FailoverOfFourSegmentsToAnotherBuildTakesAtMostOneSecond) {
     cluster.run_for(10ms);
     ASSERT_LE(cluster.get_edge(0).get_longest_wait(), 1s) << step;
   }
-}
-
-TEST_F(UpgradeTest, HaltEndsAlthoughEachBuildHasReachedAnotherShard) {
-  settings.shard_count = 2;
-  Cluster& cluster = start_with_standby_of_new_build(/*changes_operations=*/true);
-  cluster.set_sending(false);
-  cluster.run_for(2s);
-  drop_if<ShardRequest>(
-      [](const Envelope&, const ShardRequest& request) { return request.id.shard.index != 0; });
-  for (std::uint16_t port = 100; port < 150; ++port) submit_packet(cluster, kUdp, port);
-  cluster.run_for(30ms);
-  get_active_instance(0).pause(3s);
-  cluster.run_for(10ms);
-  cluster.get_network().set_filter({});
-  cluster.run_for(2s);
-  ASSERT_TRUE(get_partition_report(0).is_halted);
-  cluster.run_for(4s);
-  const bool is_halted = get_partition_report(0).is_halted;
-  EXPECT_FALSE(is_halted);
-  cluster.finish();
-}
-
-TEST_F(UpgradeTest, ComparisonResendsALostRequestThatFollowsAWithheldOne) {
-  settings.mean_burst_interval = 1ms;
-  Cluster& cluster = start_with_standby_of_new_build();
-  std::optional<BatchIndex> blocked_batch;
-  bool loses_requests = true;
-  drop_if<ShardRequest>([&](const Envelope&, const ShardRequest& request) {
-    if (request.id.lost_build_count > 0) return loses_requests && request.id.batch > blocked_batch;
-    if (request.id.phase == Phase::kProcess) return false;
-    blocked_batch = blocked_batch.value_or(request.id.batch);
-    return true;
-  });
-  cluster.run_for(50ms);
-  cluster.get_network().kill(get_active_instance(0));
-  wait_for_new_build(cluster);
-  cluster.run_for(50ms);
-  loses_requests = false;
-  cluster.run_for(1s);
-  EXPECT_EQ(get_partition_report(0).stall_duration / 500ms, 0);
-  cluster.finish();
-}
-
-TEST_F(UpgradeTest, ComparisonReachesOperationsBeyondTheDispatchWindow) {
-  bool is_extended = false;
-  settings.mean_burst_interval = 1ms;
-  settings.window_byte_count = 8 << 20;
-  Cluster& cluster = start_extensible_chain(is_extended, {"incrementing"});
-  BatchIndex pending_count = 0;
-  observe<ProcessBatch>([&](const Envelope&, const ProcessBatch& batch) {
-    pending_count = batch.batch - batch.header.checkpoint;
-  });
-  withhold_commits(60s);
-  cluster.wait_until("600 uncommitted batches", [&] { return pending_count > 600; });
-  is_extended = true;
-  for (const std::size_t index : {0, 1}) cluster.start_instance_of_build(index, kNewBuild);
-  cluster.start_store(get_store_index(*wait_for_leader(kFirstPartition).process));
-  withhold_commits(0s);
-  wait_for_commits(0);
-  EXPECT_EQ(get_partition_report(0).segments[0].build, kNewBuild);
-}
-
-// The first function adds an operation, and the second one's have changed.
-TEST_F(UpgradeTest, HaltAfterAnAddedOperationEndsWhenTheOldBuildReturns) {
-  bool is_new_build = false;
-  settings.joined_functions = {1};
-  settings.registry.push_back(make_conditional_type("adding", is_new_build, /*amount=*/0));
-  settings.registry.push_back(make_conditional_type("changing", is_new_build, /*amount=*/1));
-  settings.function_types = {"adding", "changing"};
-  settings.build_count = 1;
-  Cluster& cluster = start_cluster();
-  const BuildId old_build = get_partition_report(0).segments[0].build;
-  withhold_commits(200ms);
-  cluster.run_for(100ms);
-  for (const BuildId build : {kNewBuild, old_build}) {
-    is_new_build = build == kNewBuild;
-    for (const std::size_t index : {0, 1}) cluster.start_instance_of_build(index, build);
-    cluster.start_store(get_store_index(*wait_for_leader(kFirstPartition).process));
-    cluster.run_for(4s);
-    if (build == kNewBuild) ASSERT_TRUE(get_partition_report(0).is_halted);
-  }
-  EXPECT_FALSE(get_partition_report(0).is_halted);
-}
-
-TEST_F(UpgradeTest, OperationThatTheNewBuildIssuesEarlierIsNotAppliedTwice) {
-  bool is_new_build = false;
-  FunctionType type = make_incrementing_type(/*factor=*/1);
-  type.load = [&](ConfigReader&, const AddressPlan&) -> FunctionFactory {
-    return
-        [&](TableSetup&, std::uint32_t) { return std::make_unique<MovedFunction>(is_new_build); };
-  };
-  settings.registry.push_back(type);
-  settings.function_types = {"incrementing"};
-  settings.build_count = 1;
-  Cluster& cluster = start_cluster();
-  withhold_commits(200ms);
-  cluster.run_for(100ms);
-  is_new_build = true;
-  for (const std::size_t index : {0, 1}) cluster.start_instance_of_build(index, kNewBuild);
-  cluster.start_store(get_store_index(*wait_for_leader(kFirstPartition).process));
-  cluster.run_for(4s);
-  EXPECT_TRUE(get_partition_report(0).is_halted);
-}
-
-TEST_F(UpgradeTest, ShardLeaderThatIsCutFromTheNewBuildHandsOver) {
-  Cluster& cluster = start_with_standby_of_new_build();
-  const Process* shard_leader = wait_for_leader(kFirstShard).process;
-  ASSERT_NE(wait_for_leader(kFirstPartition).process, shard_leader);
-  Process* old_instance = &get_active_instance(0);
-  const std::vector<Process*>& instances = cluster.get_instances();
-  const Process* new_instance = instances[instances[0] == old_instance ? 1 : 0];
-  bool loses_queries = true;
-  drop_if<ShardRequest>([&](const Envelope&, const ShardRequest& request) {
-    return request.is_query() && loses_queries;
-  });
-  old_instance->pause(10s);
-  wait_for_new_build(cluster);
-  cluster.run_for(1s);  // The checks of all links, which the failover has started, end.
-  cluster.get_network().block(*shard_leader, *new_instance, PacketClass::kAll, 10s);
-  ASSERT_GT(get_partition_report(0).stall_duration, 1s);
-  loses_queries = false;
-  const std::uint64_t record_count = get_partition_report(0).committed_record_count;
-  cluster.run_for(1s);
-  EXPECT_GT(get_partition_report(0).committed_record_count, record_count);
 }
 
 // The outage starts at another point of the batches in flight for each seed.
@@ -661,33 +413,16 @@ Cluster& BuildOutageTest::run_outage() {
   return cluster;
 }
 
-TEST_P(BuildOutageTest, PartitionContinuesExactlyWhenTheOldBuildReturns) {
+TEST_P(BuildOutageTest, PartitionContinuesExactly) {
   Cluster& cluster = run_outage();
   ASSERT_FALSE(get_partition_report(0).is_halted);
   cluster.finish();
 }
 
-// Without a complete comparison, 16, 18, 26, 35 and the further seeds fail.
 INSTANTIATE_TEST_SUITE_P(Seeds, BuildOutageTest, testing::Range(15, 36));
 INSTANTIATE_TEST_SUITE_P(FurtherSeeds, BuildOutageTest, testing::Values(49, 53, 59, 232, 238, 296));
 
-using UpgradeKnownIssueTest = UpgradeTest;
-
-// The later segment's operations cannot be compared before the added one is executed.
-TEST_F(UpgradeKnownIssueTest, AddedOperationBeforeALaterSegmentsExecutedOnesHaltsNothing) {
-  bool is_extended = false;
-  Cluster& cluster = start_extensible_chain(is_extended, {"incrementing", "digest"});
-  withhold_commits(200ms);
-  cluster.run_for(100ms);
-  is_extended = true;
-  for (const std::size_t index : {0, 1}) cluster.start_instance_of_build(index, kNewBuild);
-  cluster.start_store(get_store_index(*wait_for_leader(kFirstPartition).process));
-  cluster.run_for(4s);
-  const bool is_halted = get_partition_report(0).is_halted;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_halted), "is_halted");
-}
-
-TEST_F(UpgradeKnownIssueTest, HaltEndsAlthoughTheNewBuildHasAppendedATable) {
+TEST_F(UpgradeTest, OldBuildReturnsAlthoughTheNewOneHasAppendedATable) {
   bool is_new_build = false;
   FunctionType type = make_incrementing_type(/*factor=*/1);
   type.load = [&](ConfigReader&, const AddressPlan&) -> FunctionFactory {
@@ -706,20 +441,38 @@ TEST_F(UpgradeKnownIssueTest, HaltEndsAlthoughTheNewBuildHasAppendedATable) {
   for (const std::size_t index : {0, 1}) cluster.start_instance_of_build(index, kNewBuild);
   cluster.start_store(get_store_index(*wait_for_leader(kFirstPartition).process));
   cluster.run_for(4s);
-  ASSERT_TRUE(get_partition_report(0).is_halted);
+  ASSERT_TRUE(get_partition_report(0).awaits_build());
   is_new_build = false;
   for (const std::size_t index : {0, 1}) cluster.start_instance_of_build(index, old_build);
-  cluster.run_for(4s);
-  const bool is_halted = get_partition_report(0).is_halted;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_halted), "is_halted");
+  cluster.finish();
 }
 
-TEST_F(UpgradeKnownIssueTest, ContinuesAfterTheLossOfABuildWithOtherOperations) {
-  Cluster& cluster = start_cluster();
-  lose_old_build(cluster);
-  cluster.run_for(10s);
-  const bool is_halted = get_partition_report(0).is_halted;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_halted), "is_halted");
+TEST_F(UpgradeTest, InstanceWithAnAddedOperationIsRefusedUntilEveryStoreNodeHasIt) {
+  Cluster& cluster = start_incrementing_chain(/*factor=*/std::nullopt);
+  cluster.set_sending(false);
+  static FunctionRegistry registry;
+  registry = {make_incrementing_type(/*factor=*/1)};
+  const auto find_load_error = [&] {
+    Process& instance = cluster.get_network().add_process(
+        fmt::format("instance:{}", cluster.get_network().get_processes().size()));
+    const auto& node = instance.start<InstanceNode>(
+        instance, registry,
+        InstanceOptions{.node = {.name = instance.get_name()}, .loads_in_background = false});
+    cluster.get_control_plane().register_node<InstanceNode>(instance);
+    cluster.call_controller(ScaleRequest{"incrementing_0", 3});
+    cluster.run_for(2s);
+    const NodeReport report = node.make_report();
+    return report.loaded_versions.empty()
+               ? report.load_errors.at(cluster.get_layout().initial_config_version)
+               : "";
+  };
+  for (int index = 0; index < 3; ++index) start_new_store(cluster, registry, index);
+  EXPECT_THAT(find_load_error(), testing::HasSubstr("adds shared operation 1 of incrementing_0"));
+  for (Process* store : cluster.get_stores()) {
+    cluster.get_network().kill(*store);
+    cluster.run_for(4s);
+  }
+  EXPECT_EQ(find_load_error(), "");
 }
 
 }  // namespace

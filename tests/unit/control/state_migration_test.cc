@@ -44,9 +44,7 @@ class StateMigrationTest : public testing::Test {
 };
 
 TEST_F(StateMigrationTest, AcceptsOnlyALowerVersionOfAFunctionThatCanMigrate) {
-  const auto check_layouts = [&] {
-    check_table_layouts(saved_layouts, describe_table_layouts(chain, saved_layouts));
-  };
+  const auto check_layouts = [&] { check_saved_table_layouts(saved_layouts, chain); };
   EXPECT_NO_THROW(check_layouts());
   const auto migrate_state = std::exchange(chain.types[0].migrate_state, nullptr);
   EXPECT_THAT(check_layouts, ThrowsMessage<InputError>(HasSubstr("saved with state version 0")));

@@ -129,6 +129,34 @@ TEST(TableBindingTest, RowsKeepTheirTablesThroughRandomUpgradesAndRestores) {
   }
 }
 
+TEST(TableBindingTest, AnOlderBuildRunsAndRestoresUntilTheUpgradeIsFinal) {
+  const LoadedChain old_build = make_build({"kept"});
+  LoadedChain new_build = make_build({"added", "kept"});
+  new_build.types[0].state_version = 1;
+  TableLayouts running = describe_table_layouts(old_build);
+  const auto check_build = [&](const LoadedChain& build) {
+    check_running_table_layouts(running, describe_table_layouts(build, running));
+  };
+  EXPECT_THROW(check_build(new_build), InputError);
+  new_build.types[0].runs_previous_state_version = true;
+  EXPECT_NO_THROW(check_build(new_build));
+  extend_table_layouts(running,
+                       find_extended_layouts(running, describe_table_layouts(new_build, running)));
+
+  // A rollback, which is finalized too.
+  running = finalize_table_layouts(running, describe_table_layouts(old_build));
+  for (const LoadedChain* build : std::array{&old_build, &std::as_const(new_build)}) {
+    EXPECT_NO_THROW(check_build(*build));
+    EXPECT_NO_THROW(check_saved_table_layouts(running, *build));
+    EXPECT_TRUE(find_extended_layouts(running, describe_table_layouts(*build, running)).empty());
+  }
+
+  running = finalize_table_layouts(running, describe_table_layouts(new_build));
+  EXPECT_NO_THROW(check_build(new_build));
+  EXPECT_THROW(check_build(old_build), InputError);
+  EXPECT_THROW(check_saved_table_layouts(running, old_build), InputError);
+}
+
 TEST(TableBindingTest, OnlyARestoreAcceptsARetiredTableAndNothingAcceptsAMissingOne) {
   const TableLayouts saved = describe_table_layouts(make_build({"kept", "old"}));
   const auto names_old_table =

@@ -13,7 +13,9 @@ namespace chainkeeper {
 template <typename T>
 std::string describe_encoding() {
   using Type = std::remove_cv_t<T>;
-  if constexpr (std::is_same_v<Type, bool>) {
+  if constexpr (detail::Added<Type>) {
+    return fmt::format("+{}:{}", Type::kAddedVersion, describe_encoding<typename Type::Value>());
+  } else if constexpr (std::is_same_v<Type, bool>) {
     return "bool";
   } else if constexpr (detail::Scalar<Type>) {
     return std::to_string(sizeof(Type));

@@ -1,4 +1,4 @@
-// The protocol changes only together with kProtocolVersion, so builds with one version
+// The protocol changes only together with its version, so builds with one version
 // interoperate.
 #include <filesystem>
 #include <fstream>
@@ -53,12 +53,12 @@ using AllMessages = MessageList<
     ChangeLinkKey, RequestProcessReport, ProcessReport, NodeReport, RequestReport, LimitReports,
     JoinCluster, AnnounceRevision, UpdateRoutes, BootstrapGroup, SetPauseRevision, SetVoters,
     TransferLeadership, RemoveReplica, RecoverGroup, AssignInstances, LoadSegment, UnloadSegment,
-    ClearLoadError, ClusterDocument, RequestDocument, StoredBundle, RequestBundle, WithholdCommits,
-    ProbeInstance, InstancePosition, LoadState, FollowBatch, ProcessBatch, BatchResult,
-    DetachInstance, HaltPartition, ShardRecovered, ShardRequest, ShardReply, FunctionQuery,
-    FunctionAnswer, IngressHeader, IngressContinuation, EgressHeader, EdgeStatus, EdgeStatusReply,
-    ForgetGateway, ReadEvents, EventReply, ListMissingFiles, MissingFileList, FetchFilePart,
-    FilePart, ExportReportMessage, LocateGroup, GroupLocation, StreamLocateGroup,
+    RunStandIns, ClearLoadError, ClusterDocument, RequestDocument, StoredBundle, RequestBundle,
+    WithholdCommits, ProbeInstance, InstancePosition, LoadState, FollowBatch, ProcessBatch,
+    BatchResult, DetachInstance, HaltPartition, ShardRecovered, ShardRequest, ShardReply,
+    FunctionQuery, FunctionAnswer, IngressHeader, IngressContinuation, EgressHeader, EdgeStatus,
+    EdgeStatusReply, ForgetGateway, ReadEvents, EventReply, ListMissingFiles, MissingFileList,
+    FetchFilePart, FilePart, ExportReportMessage, LocateGroup, GroupLocation, StreamLocateGroup,
     StreamGroupLocation, ClientWaiting, RelayedClientWaiting, Ping, Pong, StreamPing, StreamPong,
     StreamQuery, StreamReport, TunnelHeader, LinkQuery, LinkAnswer, FetchPieces, Pieces,
     RequestSnapshot, SnapshotOffer, ClockQuery, ClockReply, QueryDocumentRevision, DocumentRevision,
@@ -91,7 +91,7 @@ TEST(ProtocolFormatTest, MatchesItsVersion) {
   format.add_bytes("actions", sample.output.get_action_list().actions);
   format.add_bytes("delta", sample.output.deltas[0].get_view());
   format.add_bytes("operations", sample.output.operations[0][0].bytes.get_view());
-  format.expect_golden("protocol", kProtocolVersion);
+  format.expect_golden("protocol", get_program_protocols().newest);
 }
 
 // The benchmark's generators always run one build, so their messages have no version.
