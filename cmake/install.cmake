@@ -2,23 +2,28 @@
 include(CMakePackageConfigHelpers)
 
 install(TARGETS chainkeeper DESTINATION bin COMPONENT runtime)
+install(PROGRAMS packaging/chainkeeper-setup DESTINATION bin COMPONENT runtime)
+install(FILES packaging/chainkeeper.1 DESTINATION share/man/man1 COMPONENT runtime)
+install(FILES packaging/sysctl.conf DESTINATION lib/sysctl.d RENAME 60-chainkeeper.conf
+  COMPONENT runtime)
+install(FILES packaging/gateway-filter.nft DESTINATION share/chainkeeper COMPONENT runtime)
 install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system COMPONENT runtime)
 install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME chainkeeper.conf
   COMPONENT runtime)
 install(DIRECTORY examples monitoring packaging/bird packaging/environment DESTINATION share/chainkeeper
   COMPONENT runtime)
-install(DIRECTORY docs/ journal DESTINATION share/doc/chainkeeper COMPONENT runtime)
+install(DIRECTORY docs/ DESTINATION share/doc/chainkeeper COMPONENT runtime)
 # The manual's relative links follow the source tree, whose layout differs from the installed one.
-install(CODE [[
+install(CODE [=[
   file(GLOB_RECURSE pages "$ENV{DESTDIR}${CMAKE_INSTALL_PREFIX}/share/doc/chainkeeper/*.md")
   foreach(page IN LISTS pages)
     file(READ "${page}" text)
-    string(REPLACE "../journal/" "journal/" text "${text}")
-    string(REPLACE "../docs/" "../" text "${text}")
+    string(REGEX REPLACE "[[]([^]]*)[]][(]([.][.]/)+(journal/[^)#]*)[^)]*[)]"
+      "\\1 (`\\3` in the source)" text "${text}")
     string(REGEX REPLACE "[.][.]/(examples|monitoring)/" "../../chainkeeper/\\1/" text "${text}")
     file(WRITE "${page}" "${text}")
   endforeach()
-]] COMPONENT runtime)
+]=] COMPONENT runtime)
 install(FILES LICENSE DESTINATION share/doc/chainkeeper RENAME copyright COMPONENT runtime)
 
 get_property(libraries DIRECTORY src PROPERTY BUILDSYSTEM_TARGETS)
@@ -48,9 +53,10 @@ set(CPACK_DEBIAN_RUNTIME_PACKAGE_NAME chainkeeper)
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_RUNTIME_DESCRIPTION "The program, its systemd units and its manual.")
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_RUNTIME_PACKAGE_DEPENDS "etcd-server, procps, systemd | systemd-sysusers")
+set(CPACK_DEBIAN_RUNTIME_PACKAGE_DEPENDS "openssl, systemd | systemd-sysusers")
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_RECOMMENDS etcd-client)
-set(CPACK_DEBIAN_RUNTIME_PACKAGE_SUGGESTS bird2)
+# An installed etcd-server starts at once, and most hosts are no members.
+set(CPACK_DEBIAN_RUNTIME_PACKAGE_SUGGESTS "bird2, etcd-server")
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/postinst)
 
 set(CPACK_DEBIAN_SDK_PACKAGE_NAME chainkeeper-dev)

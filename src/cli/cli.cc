@@ -13,7 +13,9 @@
 #include "cli/commands.h"
 #include "cli/key_rotation_commands.h"
 #include "cli/management_commands.h"
+#include "cli/preflight_command.h"
 #include "cli/program_version.h"
+#include "cli/targets_command.h"
 #include "cli/upgrade_command.h"
 
 // Read by jemalloc. Huge pages shorten lookups in large tables, and freed buffers stay mapped for
@@ -66,6 +68,7 @@ int run_cli(int argc, const char* const* argv, const FunctionRegistry& registry)
 
   // Nodes.
   add_up_and_down_commands(program, registry);
+  add_preflight_command(program, registry);
   add_host_command(program);
   add_node_commands(program, registry);
   add_gateway_command(program, registry);
@@ -74,6 +77,7 @@ int run_cli(int argc, const char* const* argv, const FunctionRegistry& registry)
   add_config_commands(program, registry);
   add_running_config_command(program);
   add_status_command(program, registry);
+  add_targets_command(program);
   add_placement_commands(program);
   add_recover_command(program);
   add_save_commands(program);

@@ -1,4 +1,4 @@
-// What `key` and `upgrade` know about all processes of a cluster.
+// What commands know about all processes of a cluster.
 #pragma once
 
 #include <functional>
@@ -18,6 +18,9 @@ struct ClusterSurvey : ProcessSurvey {
 
   // Returns "NAME at ADDRESS" for each process that fails `is_ready`, and for each silent one.
   std::vector<std::string> list_unready_processes(const Condition& is_ready) const;
+  std::vector<std::string> list_silent_processes() const {
+    return list_unready_processes([](const ProcessReport&) { return true; });
+  }
 
   ClusterStatus status;
 };

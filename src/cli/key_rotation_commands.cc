@@ -180,8 +180,7 @@ int run_key_status(const KeyOptions& options) {
                          {"active_key", row[2]},
                          {"accepted_keys", accepted}});
   }
-  const std::vector<std::string> silent =
-      survey.list_unready_processes([](const ProcessReport&) { return true; });
+  const std::vector<std::string> silent = survey.list_silent_processes();
   const std::string step = find_next_key_step(survey);
   if (!options.common.prints_json) print_table(rows);
   std::string text = step.empty() ? "No rotation is in progress."

@@ -11,6 +11,7 @@
 #include "monitoring/background_log.h"
 #include "monitoring/json_log.h"
 #include "monitoring/target_file.h"
+#include "net/process_report.h"
 
 namespace chainkeeper {
 namespace {
@@ -66,6 +67,7 @@ std::unique_ptr<MetricsServer> start_monitoring(const MonitoringOptions& options
   auto server =
       std::make_unique<MetricsServer>(parse_metrics_address(options.listen_address.value_or("0")));
   if (!directory.empty()) write_target_file(directory, node_name, server->get_address());
+  set_reported_metrics_address(server->get_address());
   spdlog::info("serving metrics at http://{}/metrics", to_string(server->get_address()));
   return server;
 }

@@ -22,8 +22,16 @@ struct RadiusCommandOptions {
   MonitoringOptions monitoring;
   SocketAddress address{INADDR_LOOPBACK, 1813};
   std::filesystem::path secret_path;
+  std::vector<std::string> client_secrets;
   std::string plan_attribute = "Filter-Id";
 };
+
+std::string read_radius_secret(const std::filesystem::path& path) {
+  std::string secret = read_secret_file(path, "secret file");
+  secret.resize(std::min(secret.size(), secret.find_first_of("\r\n")));
+  if (!secret.empty()) return secret;
+  throw InputError(fmt::format("secret file {}: the first line is empty", path.string()));
+}
 
 RadiusOptions make_radius_options(const RadiusCommandOptions& options) {
   const std::map<std::string, PlanAttribute> attributes{
@@ -37,13 +45,21 @@ RadiusOptions make_radius_options(const RadiusCommandOptions& options) {
                     "Called-Station-Id",
                     options.plan_attribute));
   }
-  std::string secret = read_secret_file(options.secret_path, "secret file");
-  secret.resize(std::min(secret.size(), secret.find_first_of("\r\n")));
-  if (secret.empty()) {
-    throw InputError(
-        fmt::format("secret file {}: the first line is empty", options.secret_path.string()));
+  return {read_radius_secret(options.secret_path), attribute->second};
+}
+
+std::map<std::uint32_t, std::string> read_client_secrets(const RadiusCommandOptions& options) {
+  std::map<std::uint32_t, std::string> secrets;
+  for (const std::string& text : options.client_secrets) {
+    const std::size_t separator = text.find('=');
+    const auto address = resolve_socket_address(text.substr(0, separator) + ":0");
+    if (separator == std::string::npos || !address || secrets.contains(address->ip)) {
+      throw InputError(fmt::format(
+          "--client-secret-file: \"{}\" is not HOST=FILE with another IPv4 host", text));
+    }
+    secrets[address->ip] = read_radius_secret(text.substr(separator + 1));
   }
-  return {std::move(secret), attribute->second};
+  return secrets;
 }
 
 void add_radius_metrics(const AccountingCounters& counters, std::uint64_t incomplete_count,
@@ -86,6 +102,7 @@ void receive_requests(const FileDescriptor& socket, AccountingServer& server) {
 
 int run_radius(const RadiusCommandOptions& options) {
   RadiusOptions radius_options = make_radius_options(options);
+  const std::map<std::uint32_t, std::string> client_secrets = read_client_secrets(options);
   // A client accepts a response only from the address to which it has sent the request.
   if (options.address.ip == INADDR_ANY) throw InputError("--listen: name one address, not 0.0.0.0");
   const FileDescriptor socket = open_datagram_socket(options.address);
@@ -102,6 +119,7 @@ int run_radius(const RadiusCommandOptions& options) {
                             sendto(socket.get(), response.data(), response.size(), 0,
                                    reinterpret_cast<const sockaddr*>(&address), sizeof(address));
                           });
+  for (const auto& [ip, secret] : client_secrets) server.set_client_secret(ip, secret);
   ClusterWatcher watcher(session.cluster, [&] { return get_etcd_endpoints(options.cluster); });
   session.transport.watch_descriptor(socket.get(), [&] {
     receive_requests(socket, server);
@@ -130,6 +148,8 @@ void add_radius_command(Command& program) {
   radius.add_option("--listen HOST:PORT", options.address, "UDP (default: 127.0.0.1:1813)");
   radius.add_required_option("--secret-file FILE", options.secret_path,
                              "Its first line is the shared secret");
+  radius.add_option("--client-secret-file HOST=FILE", options.client_secrets,
+                    "That client has this secret instead; may be repeated");
   radius.add_option("--plan-attribute NAME", options.plan_attribute,
                     "Names the plan: Filter-Id (default), Class or Called-Station-Id");
   add_cluster_options(radius, options.cluster);

@@ -13,6 +13,7 @@ namespace {
 struct ReportedAddresses {
   std::mutex mutex;
   std::set<SocketAddress> addresses;
+  std::optional<SocketAddress> metrics_address;
 };
 
 // Other threads may still use their transports while the process exits.
@@ -40,6 +41,11 @@ ReportedAddress::~ReportedAddress() {
   get_reported_addresses().addresses.erase(address_);
 }
 
+void set_reported_metrics_address(const SocketAddress& address) {
+  const std::scoped_lock lock(get_reported_addresses().mutex);
+  get_reported_addresses().metrics_address = address;
+}
+
 ProcessReport make_process_report(const KeyRing* keys, std::set<SocketAddress> peers) {
   static const std::uint64_t process_id = generate_random_id();
   ProcessReport report{.process_id = process_id,
@@ -56,6 +62,7 @@ ProcessReport make_process_report(const KeyRing* keys, std::set<SocketAddress> p
   }
   const std::scoped_lock lock(get_reported_addresses().mutex);
   report.addresses = get_reported_addresses().addresses;
+  report.metrics_address = get_reported_addresses().metrics_address;
   return report;
 }
 

@@ -35,6 +35,7 @@ struct ProcessReport {
   std::string command;           // Such as "collector".
   std::uint32_t pid = 0;
   ProtocolRange protocols = get_program_protocols();
+  std::optional<SocketAddress> metrics_address;
   std::uint64_t key_file_id = 0;  // See KeyFileLocation.
   std::optional<KeyFingerprint> active_key;
   std::set<KeyFingerprint> accepted_keys;
@@ -54,6 +55,8 @@ class ReportedAddress {
  private:
   SocketAddress address_;
 };
+
+void set_reported_metrics_address(const SocketAddress& address);
 
 // `keys` may be null.
 ProcessReport make_process_report(const KeyRing* keys, std::set<SocketAddress> peers);

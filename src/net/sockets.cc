@@ -174,7 +174,8 @@ void enlarge_socket_buffers(const FileDescriptor& socket) {
   }
 }
 
-void warn_about_small_socket_buffers() {
+std::vector<std::string> list_socket_buffer_problems() {
+  std::vector<std::string> problems;
   const FileDescriptor socket = create_socket(SOCK_DGRAM);
   enlarge_socket_buffers(socket);
   for (const auto& [name, setting] :
@@ -183,9 +184,15 @@ void warn_about_small_socket_buffers() {
     socklen_t size = sizeof(byte_count);
     getsockopt(socket.get(), SOL_SOCKET, name, &byte_count, &size);
     if (byte_count / 2 >= kSocketBufferBytes) continue;
-    spdlog::warn("net.core.{} is {}, so bursts overflow the socket buffers; raise it to {}",
-                 setting, byte_count / 2, kSocketBufferBytes);
+    problems.push_back(
+        fmt::format("net.core.{} is {}, so bursts overflow the socket buffers; raise it to {}",
+                    setting, byte_count / 2, kSocketBufferBytes));
   }
+  return problems;
+}
+
+void warn_about_small_socket_buffers() {
+  for (const std::string& problem : list_socket_buffer_problems()) spdlog::warn("{}", problem);
 }
 
 }  // namespace chainkeeper

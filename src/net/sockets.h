@@ -3,6 +3,9 @@
 
 #include <netinet/in.h>
 
+#include <string>
+#include <vector>
+
 #include "base/node_id.h"
 #include "net/file_descriptor.h"
 
@@ -46,7 +49,8 @@ FileDescriptor accept_connection(const FileDescriptor& listener);
 // Asks for large kernel buffers, beyond the system's limit if the process may exceed it.
 void enlarge_socket_buffers(const FileDescriptor& socket);
 
-// Logs a warning if this process gets smaller buffers than it asks for, which Linux does silently.
+// Both say whether this process gets smaller buffers than it asks for, which Linux does silently.
+std::vector<std::string> list_socket_buffer_problems();
 void warn_about_small_socket_buffers();
 
 }  // namespace chainkeeper

@@ -43,7 +43,9 @@ AccountingServer::AccountingServer(EdgeClient& edge, AddressPlan plan, RadiusOpt
 void AccountingServer::handle_request(const SocketAddress& client, ByteView datagram,
                                       Time arrival_time) {
   try {
-    auto request = parse_accounting_request(datagram, options_, arrival_time, plan_);
+    const auto own = client_options_.find(client.ip);
+    auto request = parse_accounting_request(
+        datagram, own == client_options_.end() ? options_ : own->second, arrival_time, plan_);
     request ? submit_request(client, std::move(*request))
             : finish_request({.client = client, .result = AccountingResult::kBadSecret});
   } catch (const DecodeError& error) {

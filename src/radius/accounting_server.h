@@ -3,6 +3,7 @@
 #include <array>
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <string_view>
 #include <vector>
@@ -47,6 +48,11 @@ class AccountingServer {
   // not assigned to its range.
   void set_address_plan(AddressPlan plan) { plan_ = std::move(plan); }
 
+  // Requests from `client_ip` then need this secret instead of that of the options.
+  void set_client_secret(std::uint32_t client_ip, std::string secret) {
+    client_options_[client_ip] = {std::move(secret), options_.plan_attribute};
+  }
+
   // The caller flushes the edge after a group of calls. `arrival_time` is the wall clock.
   void handle_request(const SocketAddress& client, ByteView datagram, Time arrival_time);
 
@@ -74,6 +80,7 @@ class AccountingServer {
   EdgeClient& edge_;
   AddressPlan plan_;
   RadiusOptions options_;
+  std::map<std::uint32_t, RadiusOptions> client_options_;  // By IP address.
   ResponseSender send_response_;
   // By partition: the request of each record without an outcome, in order.
   std::vector<std::deque<std::shared_ptr<PendingRequest>>> pending_requests_;

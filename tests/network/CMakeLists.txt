@@ -42,6 +42,11 @@ if(NOT CHAINKEEPER_SANITIZE)
       TIMEOUT 900 LABELS cluster ENVIRONMENT CHAINKEEPER=$<TARGET_FILE:chainkeeper>)
   endforeach()
 
+  add_test(NAME FirstDeployment WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
+    COMMAND python3 -m tests.network.first_deployment)
+  set_tests_properties(FirstDeployment PROPERTIES SKIP_RETURN_CODE 77 PROCESSORS 4 COST 100
+    TIMEOUT 900 LABELS cluster ENVIRONMENT CHAINKEEPER=$<TARGET_FILE:chainkeeper>)
+
   add_test(NAME ModelCheck.RandomFaultsUnderLoss WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}
     COMMAND python3 -m tests.network.model_check)
   set_tests_properties(ModelCheck.RandomFaultsUnderLoss PROPERTIES SKIP_RETURN_CODE 77 PROCESSORS 8

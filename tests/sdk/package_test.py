@@ -22,8 +22,8 @@ class PackageTest(InstallationTest):
             self.run_command("dpkg-deb", "--extract", package, "root")
         (package,) = self.directory.glob("chainkeeper_*.deb")
         dependencies = self.run_command("dpkg-deb", "--field", package, "Depends")
-        for name in ("etcd-server", "libsodium23"):
-            self.assertIn(name, dependencies)
+        self.assertIn("libsodium23", dependencies)
+        self.assertNotIn("etcd-server", dependencies)
         root = self.directory / "root"
         self.assertTrue((root / "usr/lib/cmake/chainkeeper/chainkeeper-config.cmake").is_file())
         self.assertTrue((root / "usr/share/doc/chainkeeper/installation.md").is_file())
