@@ -1,9 +1,30 @@
 # What limits one machine
 
+## `mobile` as deployed
+
+The limit counts the work that this design cannot omit, at the best speed measured on a Zen 3 vCPU. A packet has 797 B, of which 285 leave the edge. Its results have
+94 B, and change 1.8 rows with 3.8 cache lines. A batch has 450 packets at the target rate, and takes 9 messages.
+
+| Cause | Count per packet | Best speed | Limit, ns | Commit b1cef68a at 3.6 Mpps, ns |
+| --- | --- | --- | --- | --- |
+| Cipher | 2,460 B: three hops of records and four of results, at both ends | 14 GB/s; 6 for datagrams | 230 | 830 |
+| The sockets' copies | The same bytes | 16 GB/s, from DRAM | 150 | 280 |
+| The sockets' other work | 0.02 messages | 10 µs for both ends | 200 | 780 |
+| Rows of three replicas | 11 cache lines | 10 ns | 110 | 290 |
+| The store nodes' other code | Two copies and two passes | | 80 | 560 |
+| Generating and checking packets | 797 B written and read | 16 GB/s, and 100 ns to plan and build | 200 | 560 |
+| The edge library | A parse, a look-up, a checksum and a rewrite | | 80 | 290 |
+| The functions, their tables and their standby | About 20 cache misses, 1,500 instructions and a scan of 215 B | 10 ns; 5 instructions/ns; 3 GB/s | 580 | 2,800 |
+| Sum | | | 1,630 | 6,390 |
+
+The last column is from `perf`, whose samples exceed the busy time by 8%. The counts of instructions and of the functions' misses are estimates.
+
+## `operator`, with one function per instance
+
 All figures are from 32 Zen 3 vCPUs unless stated; trials lasted 2.5 to 6 s, one run each. Runs in which the
 host withheld over 1% of the CPU time are left out: at 10% every configuration collapsed at 4 Mpps.
 
-## Cost per packet against the floor
+### Cost per packet against the floor
 
 The floor is an estimate. It counts only work that the design cannot omit, at the speeds measured on these machines: a copy
 between cores at about 5.5 GB/s (0.15 µs for 800 B), a 64 kB TCP segment at 12 µs (0.15 µs per packet),
@@ -22,7 +43,7 @@ The target allows 5.1 µs with every vCPU always busy. The difference between th
 messages, standbys, and caches that the kernel's work keeps cold. Messages can be made cheaper only with
 larger batches, and that is where the latency limit binds.
 
-## Latency, not throughput, is the limit
+### Latency, not throughput, is the limit
 
 With six generator threads the cluster carried 6.0 Mpps at a median of 3.9 to 4.2 ms, with a p99 of 13 to
 27 ms. Timing each step of one partition at 4.6 Mpps gave these medians and 98th percentiles, in ms:
@@ -42,7 +63,7 @@ two CPUs, 5.7 Mpps had a median of 3.8 to 4.2 ms and a p99 of 10 to 14, and 5.2 
 busiest process of the generator, the IDS and the store nodes was 77 to 95% busy, and so were the shared CPUs. The
 machine saturates at about 5.9 Mpps, however its CPUs are dealt.
 
-## Profile
+### Profile
 
 At 5 Mpps, in ns per packet and without polling:
 
@@ -57,7 +78,7 @@ At 5 Mpps, in ns per packet and without polling:
 
 Half is the kernel and copies. The kernel's column includes some 200 ns of polling that symbols do not separate.
 
-## The generator
+### The generator
 
 It saturated first, on serial cache misses: the packets evicted its table of payload sums, each flow's prefetch waited
 for its own page walk, and the edge's blocks were cold both when written and when read.
@@ -70,7 +91,7 @@ for its own page walk, and the edge's blocks were cold both when written and whe
 | All three, whole generator | | 799, 770, 662 to 749, 741, 569 |
 | Read the page directory within the burst of prefetches, in store nodes | 96 to 76 | 1,785, 1,690, 1,794 to 1,752, 1,766, 1,751 for the role: no gain |
 
-## Candidates
+### Candidates
 
 *In the cluster* means three alternating runs at 4.6 or 4.8 Mpps, with busy times in ns per packet. *Alone* means
 16 pairs of pinned, polling processes, and the median of six runs in µs per message, sender plus receiver. Commit
