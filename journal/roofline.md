@@ -19,6 +19,33 @@ The limit counts the work that this design cannot omit, at the best speed measur
 
 The last column is from `perf`, whose samples exceed the busy time by 8%. The counts of instructions and of the functions' misses are estimates.
 
+### Attempts on the store nodes and the generator
+
+A store node's time fits 1,200 ns per packet and 125 to 160 µs per batch. The switches alternated within one cluster at 4.0 Mpps, one trial of 2.5 s each. Four controls took 1,751 to 1,812 ns
+in the store nodes and 1,061 to 1,092 in the generator.
+
+| Change | Result | Verdict |
+| --- | --- | --- |
+| [OCB instead of GCM](link-encryption.md#from-gcm-to-ocb) | About 500 ns less, by its speed alone | Kept |
+| Inlining the codec's writes; copying a row's long runs at once | Their symbols fell by 39 and 21 ns; not measured in the sum | Kept |
+| No prefetch of the edge's records when they are written, or when they are read; three sparser patterns | Generator 1,067 to 1,084 | No gain |
+| Edge blocks of 128 or 512 kB | Generator 1,142; 1,110 | No gain |
+| A follower applies 2 or 8 entries per iteration | Store nodes 1,746; 1,820 | No gain |
+| Deferred followers and standbys every 16 ms | 1,785 | No gain |
+| A first read of 128 kB, so that a large message takes one call | 1,833 | No gain |
+| 100 or 1,000 `pause` instructions between polls; turns of 2 ms | p99 19, 15 and 8 ms against 5.6 to 6.5 | Worse |
+| Flush intervals of 2.4 and 2.8 ms, at 4.4 Mpps | Store nodes 1,725 and 1,656 against 1,778, but a median of 4.2 and 4.7 ms against 3.7 | 2 ms stays |
+| Decoding each row change once, in a pipeline with prefetches of the page directory | On a busy Xeon, 202 ns against 216 | Not worth 120 lines |
+
+Two designs were estimated and not built.
+
+| Design | Gain | Why not |
+| --- | --- | --- |
+| Run a batch before its stamp is logged, and log only its results unless it has shared operations | Two of nine messages and one of three hops of the payload: 20% of a store node, 6% of the sum | An instance's cache could hold a batch that never commits. Nothing rolls back, so a leader's death would cost snapshots |
+| Compact records for waived trains | Their headers are 37 of 285 B: under 40 ns | Every reader of records would change |
+
+**No large factor is left in the store nodes.** After the cipher, no item exceeds a sixth of their time, and the messages cannot be fewer without a longer wait.
+
 ## `operator`, with one function per instance
 
 All figures are from 32 Zen 3 vCPUs unless stated; trials lasted 2.5 to 6 s, one run each. Runs in which the

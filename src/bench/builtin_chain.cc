@@ -148,6 +148,19 @@ std::string add_rule_file(ConfigBundle& bundle, const std::filesystem::path& pat
   return name;
 }
 
+// Returns the numbers of leaders and of instances whose busier CPUs carry the most. Leaders come in
+// replica sets, and the instances must divide their partitions evenly.
+std::pair<std::uint32_t, std::uint32_t> divide_cpus(Workload workload, std::uint32_t cpu_count) {
+  // What a packet costs a leader's CPU, as a multiple of an instance's (journal/cpu-plan.md).
+  const double cost_ratio = workload == Workload::kOperator ? 1.7 : 1;
+  const std::pair even(cpu_count / 6 * 3, cpu_count / 6 * 3);
+  const std::pair uneven(cpu_count / 5 * 3, cpu_count / 5 * 2);
+  const auto get_capacity = [&](const auto& counts) {
+    return std::min<double>(counts.first / cost_ratio, counts.second);
+  };
+  return get_capacity(uneven) > get_capacity(even) ? uneven : even;
+}
+
 }  // namespace
 
 // Store nodes get about half of the cores, in equal numbers on the three hosts.
@@ -157,13 +170,14 @@ ChainOptions get_default_chain_options(Workload workload, std::uint32_t core_cou
                        .store_node_count = store_node_count};
   const bool is_large_machine = store_node_count >= 12;
   if (workload == Workload::kShared) {
-    options.partition_count = 20 * ((store_node_count + 19) / 20);
-    // Each batch sends a request to every shard, so further shards save little.
-    options.shard_count = std::max(store_node_count / 6, 1U);
+    options.partition_count = 20;
     options.instance_counts = {{"scan_detector", 20}};
-    // No node leads two groups, because the hot shard's leader limits the rate.
-    const std::uint32_t group_count = options.partition_count + options.shard_count;
-    if (is_large_machine) options.store_node_count = 3 * ((group_count + 2) / 3);
+    if (!is_large_machine) return options;
+    // The hot shard's leader limits the rate, so each shard gets three nodes with their own CPUs.
+    // Each batch sends a request to every shard, so many shards save little.
+    constexpr std::uint32_t kPartitionStoreCount = 21;
+    options.shard_count = std::min((core_count - kPartitionStoreCount - 1) / 3, 6U);
+    options.store_node_count = kPartitionStoreCount + 3 * options.shard_count;
     return options;
   }
   options.instance_counts = {{"nat", 4}, {"scan_detector", 4}, {"rate_limiter", 4}, {"ids", 4}};
@@ -172,10 +186,10 @@ ChainOptions get_default_chain_options(Workload workload, std::uint32_t core_cou
     // Two cores remain: for the controller, and for a replica set that holds only the shards. With
     // two partitions per node, a failure adds half a node's load to each of two others. More
     // partitions would have smaller batches.
-    const std::uint32_t leader_count = (core_count - 2) / 6 * 3;
+    const auto [leader_count, instance_count] = divide_cpus(workload, core_count - 2);
     options.partition_count = kMinPartitionsPerNode * leader_count;
     options.store_node_count = leader_count + 3;
-    for (auto& [function, count] : options.instance_counts) count = leader_count;
+    for (auto& [function, count] : options.instance_counts) count = instance_count;
     return options;
   }
   if (!is_large_machine) return options;

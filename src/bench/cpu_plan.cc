@@ -58,15 +58,44 @@ CpuPlan assign_leader_cpus(const ChainConfig& config, std::uint32_t leader_count
   return plan;
 }
 
+// Returns the number of store nodes without shards if the chain has one function with several
+// shards, and each store node can have a CPU, beside the instance of the partition that it leads.
+// Otherwise returns 0.
+std::uint32_t count_partition_stores(const ChainConfig& config, std::size_t cpu_count) {
+  const ClusterConfig& cluster = config.cluster;
+  const std::uint32_t shard_count = config.functions.front().shard_count;
+  const std::uint32_t shard_store_count = cluster.replica_count * shard_count;
+  const bool fits = config.functions.size() == 1 && shard_count > 1 &&
+                    config.segments.front().instance_count == cluster.partition_count &&
+                    cluster.store_node_count >= cluster.partition_count + shard_store_count &&
+                    cpu_count > cluster.store_node_count;
+  return fits ? cluster.store_node_count - shard_store_count : 0;
+}
+
+CpuPlan assign_partition_cpus(const ClusterConfig& cluster, std::uint32_t partition_store_count,
+                              const std::vector<std::uint32_t>& cpus) {
+  const auto store_cpus = cpus.end() - cluster.store_node_count;
+  CpuPlan plan{.node_cpus = {store_cpus, cpus.end()},
+               .service_cpus = {cpus.begin(), store_cpus},
+               .shard_store_count = cluster.store_node_count - partition_store_count};
+  plan.node_cpus.insert(plan.node_cpus.end(), store_cpus, store_cpus + cluster.partition_count);
+  return plan;
+}
+
 }  // namespace
 
 std::uint32_t choose_thread_count(const ChainConfig& config, std::uint32_t core_count) {
+  if (count_partition_stores(config, core_count) > 0) return config.cluster.partition_count;
   const std::uint32_t leader_count = count_dedicated_leaders(config, core_count);
   return leader_count > 0 ? leader_count : std::max(core_count / 8, 1U);
 }
 
 std::optional<CpuPlan> plan_dedicated_cpus(const LoadedChain& chain, std::uint32_t thread_count,
                                            const std::vector<std::uint32_t>& cpus) {
+  const std::uint32_t partition_store_count = count_partition_stores(chain.config, cpus.size());
+  if (partition_store_count > 0 && thread_count == chain.config.cluster.partition_count) {
+    return assign_partition_cpus(chain.config.cluster, partition_store_count, cpus);
+  }
   if (thread_count == count_dedicated_leaders(chain.config, cpus.size())) {
     return assign_leader_cpus(chain.config, thread_count, cpus);
   }

@@ -79,7 +79,7 @@ TrialResult LoadGenerator::run_trial(const TrialPlan& plan,
   if (options_.scales_flush_interval) {
     const Duration interval = choose_flush_interval(
         plan.packets_per_second, partitions_.size(),
-        options_.sender.staggers_flushes ? partitions_.size() / senders_.size() : 1);
+        options_.sender.shares_leader_cpu ? partitions_.size() / senders_.size() : 1);
     for (const auto& sender : senders_) sender->set_flush_interval(interval);
   }
   TrialControl control{.start = time_, .end = time_ + plan.duration, .overload = plan.overload};

@@ -29,7 +29,7 @@ constexpr Duration kMaxTargetDelay = 1s;
 Sender::Sender(const ClusterAccess& access, const SenderOptions& options,
                std::vector<PartitionTraffic*> partitions)
     : flush_interval_(options.flush_interval),
-      staggers_flushes_(options.staggers_flushes),
+      shares_leader_cpu_(options.shares_leader_cpu),
       latency_limit_(options.latency_limit),
       transport_(options.address),
       client_(transport_, access,
@@ -90,7 +90,7 @@ TrialResult Sender::run_open_loop(TrialControl& control) {
   flush_times_.clear();
   for (std::ptrdiff_t index = 0; index < std::ssize(partitions_); ++index) {
     flush_times_.push_back(
-        flush_time + (staggers_flushes_ ? flush_interval_ * index / std::ssize(partitions_) : 0s));
+        flush_time + (shares_leader_cpu_ ? flush_interval_ * index / std::ssize(partitions_) : 0s));
   }
   const MonotonicTime busy_start = get_monotonic_time() - transport_.get_wait_time();
   for (MonotonicTime now = get_monotonic_time(); now < deadline; now = get_monotonic_time()) {
@@ -103,6 +103,7 @@ TrialResult Sender::run_open_loop(TrialControl& control) {
     }
     receive_outcomes(flush_time - now);
   }
+  client_.get_edge().flush();
   busy_time_ = get_monotonic_time() - transport_.get_wait_time() - busy_start;
   std::uint64_t unsent_count = 0;
   for (PartitionTraffic* traffic : partitions_) {
@@ -187,14 +188,16 @@ MonotonicTime Sender::send_due_packets(MonotonicTime now) {
     MonotonicTime& flush_time = flush_times_[index];
     if (now < flush_time) continue;
     const bool has_more_returns = send_returning_packets(*partitions_[index], offset);
-    if (!send_packets(*partitions_[index], due_time, kOpenLoopPendingCount) && !has_more_overload &&
-        !has_more_returns) {
+    const bool has_more = send_packets(*partitions_[index], due_time, kOpenLoopPendingCount);
+    // The rest of a burst must join the same batch. Full frames leave by themselves.
+    if (!has_more) client_.get_edge().flush_partition(partitions_[index]->get_partition());
+    if (!has_more && !has_more_overload && !has_more_returns) {
       flush_time += ((now - flush_time) / flush_interval_ + 1) * flush_interval_;
     }
     // A leader on this CPU counts as descheduled while a long turn lasts, and gives up its groups.
-    if (staggers_flushes_) break;
+    if (shares_leader_cpu_) break;
   }
-  client_.get_edge().flush();
+  if (control_->overload) client_.get_edge().flush();
   return std::ranges::min(flush_times_);
 }
 
@@ -224,8 +227,11 @@ bool Sender::send_packets(PartitionTraffic& traffic, Time end, std::uint64_t max
 // Offers the next packet of the workload. Returns false if none is due before `end`, or it must
 // wait.
 bool Sender::offer_packet(PartitionTraffic& traffic, Time end) {
+  // The queue costs more than all other work of this thread. On a leader's CPU that would turn a
+  // stall into a lasting backlog (journal/cpu-plan.md).
+  const std::size_t max_queued_count = shares_leader_cpu_ ? 0 : kMaxQueuedPacketCount;
   if (!control_->overload &&
-      client_.get_edge().get_queued_count(traffic.get_partition()) >= kMaxQueuedPacketCount) {
+      client_.get_edge().get_queued_count(traffic.get_partition()) >= max_queued_count) {
     return false;
   }
   Record record;

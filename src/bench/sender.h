@@ -28,9 +28,9 @@ struct SenderOptions {
   Duration busy_poll_duration{};
   // Each partition sends the packets that have become due once per interval.
   Duration flush_interval = std::chrono::microseconds{500};
-  // The partitions take turns within the interval, so that their batches do not wait for each other
-  // in the nodes that they share. That costs a thread one wake-up per partition.
-  bool staggers_flushes = false;
+  // The partitions then take turns within the interval, so that their batches do not wait for each
+  // other in the nodes that they share. That costs a thread one wake-up per partition.
+  bool shares_leader_cpu = false;
   std::size_t max_datagram_byte_count = kMaxDatagramBytes;
   SocketAddress address = kLoopbackAddress;
   Duration latency_limit = kLatencyLimit;
@@ -114,7 +114,7 @@ class Sender final : private Node {
   TrialResult finish_trial(std::uint64_t unsent_count = 0);
 
   Duration flush_interval_;
-  bool staggers_flushes_;
+  bool shares_leader_cpu_;
   Duration latency_limit_;
   SocketTransport transport_;
   ClusterClient client_;

@@ -242,7 +242,7 @@ void assign_cpus(const BenchFlags& flags, const LoadedChain& chain,
     options.cluster.has_dedicated_cpus = true;
     options.cluster.shares_store_cpus = plan->generator_cpus.empty();
     options.cluster.shard_store_count = plan->shard_store_count;
-    options.generator.sender.staggers_flushes = options.cluster.shares_store_cpus;
+    options.generator.sender.shares_leader_cpu = options.cluster.shares_store_cpus;
     options.generator.cpus = plan->generator_cpus;
     options.service_cpus = plan->service_cpus;
   } else if (flags.pins_cpus) {

@@ -308,6 +308,17 @@ class SetBuilder {
     return true;
   }
 
+  // Each group can use a leader of its own. Every replica of a shard executes all its operations,
+  // so the shards of one function can use a set each.
+  std::size_t count_useful_nodes(bool is_for_shards) const {
+    if (!is_for_shards) return placement_.leader_slots.size();
+    const auto& function_ids = constraints_.shard_function_ids;
+    std::size_t count = function_ids.size();
+    for (const std::uint8_t id : function_ids)
+      count = std::max<std::size_t>(count, set_size_ * std::ranges::count(function_ids, id));
+    return count;
+  }
+
   // Taking from the domains with the most spares, or from such hosts if there are too few domains,
   // leaves the later sets the fewest exchanges.
   bool add_uniform_set(bool is_for_shards) {
@@ -315,9 +326,7 @@ class SetBuilder {
     const std::size_t set_count = std::ranges::count_if(sets_, [&](const ReplicaSet& set) {
       return holds_only_shards(list_live_members(set)) == is_for_shards;
     });
-    const std::size_t group_count =
-        is_for_shards ? constraints_.shard_function_ids.size() : placement_.leader_slots.size();
-    if (set_count * set_size_ >= group_count) return false;
+    if (set_count * set_size_ >= count_useful_nodes(is_for_shards)) return false;
     absl::flat_hash_map<std::uint64_t, int> domain_counts;
     absl::flat_hash_map<HostIp, int> host_counts;
     for (const Candidate& store : available) {

@@ -196,6 +196,19 @@ TEST(ReplicaPlacementTest, NodesForShardsFormASetWithEveryShardAndNoPartition) {
   }
 }
 
+TEST(ReplicaPlacementTest, TheShardsOfOneFunctionUseSeparateSetsOfNodesForShards) {
+  ReplicaConstraints constraints{.replica_count = kReplicaCount,
+                                 .stores = make_candidates(15, 3),
+                                 .shard_function_ids = {1, 1, 1}};
+  for (int index = 6; index < 15; ++index) constraints.stores[index].holds_only_shards = true;
+  const ReplicaPlacement placement = place_new_groups(9, constraints);
+  std::set<NodeId> members;
+  for (std::size_t shard = 6; shard < 9; ++shard) members.merge(get_members(placement, shard));
+  std::set<NodeId> expected;
+  for (int index = 6; index < 15; ++index) expected.insert(make_id(index));
+  EXPECT_EQ(members, expected);
+}
+
 // `bench` assigns CPUs by this layout.
 TEST(ReplicaPlacementTest, OnOneHostTheShardsFillTheLastSetAndEachOtherNodeLeadsOnePartition) {
   const ReplicaPlacement placement = place_new_groups(18, {.replica_count = kReplicaCount,
