@@ -144,6 +144,8 @@ steer_router_work() {
     steer_received_packets $router to-chain "${@:2}"
     # As the driver of a real interface does.
     ethtool --offload "to-$router" gro on
+    # With that, the veth device has a ring of 256 frames, which a download overflows.
+    tc -n $router qdisc add dev to-chain root pfifo limit 10000
   done
 }
 

@@ -2,11 +2,13 @@
 
 Usage: tcp_load.py serve
        tcp_load.py download SERVER SUBSCRIBER_COUNT CONNECTION_COUNT SECONDS
+       tcp_load.py flood SERVER SUBSCRIBER_COUNT PACKETS_PER_SECOND SECONDS
        tcp_load.py echo
        tcp_load.py probe SERVER SECONDS
 
-`download` repeats HTTP downloads of zeros from `serve`, and prints their Gbit/s. `probe` sends the
-UDP requests of light subscribers to `echo`, and prints their loss and round trips as JSON.
+`download` repeats HTTP downloads of zeros from `serve`, and prints their Gbit/s. `flood` sends small
+UDP packets, and prints the Gbit/s that it has offered. `probe` sends the UDP requests of light
+subscribers to `echo`, and prints their loss and round trips as JSON.
 """
 
 import json
@@ -20,7 +22,7 @@ import sys
 import time
 from typing import cast
 
-HTTP_PORT, ECHO_PORT = 80, 7000
+HTTP_PORT, ECHO_PORT, DISCARD_PORT = 80, 7000, 7001
 BODY_BYTES = 250_000  # Within the IDS's stream depth, so that it inspects all of them.
 REQUEST = b"GET /zeros HTTP/1.1\r\nHost: example.com\r\n\r\n"
 RESPONSE = memoryview(
@@ -29,6 +31,8 @@ RESPONSE = memoryview(
 LIGHT_SUBSCRIBER_COUNT, PROBES_PER_SECOND = 50, 1000
 PROBE_TIMEOUT_SECONDS = 20
 PROCESS_COUNT = 2  # At each end of the downloads. One may have too few descriptors.
+FLOOD_PACKET_BYTES, FLOOD_BURST_PACKET_COUNT, UDP_HEADERS_BYTES = 128, 32, 28
+UDP_SEGMENT = 103  # From linux/udp.h.
 PROBE = struct.Struct("d92x")
 
 
@@ -93,8 +97,28 @@ def run_downloads(server: str, subscriber_count: int, connection_count: int,
     return byte_count * 8 / seconds / 1e9
 
 
+def send_flood(server: str, subscriber_count: int, packets_per_second: float,
+               seconds: float) -> float:
+    payload_bytes = FLOOD_PACKET_BYTES - UDP_HEADERS_BYTES
+    senders = [socket.socket(type=socket.SOCK_DGRAM) for _ in range(subscriber_count)]
+    for index, sender in enumerate(senders):
+        sender.setsockopt(socket.SOL_UDP, UDP_SEGMENT, payload_bytes)
+        sender.bind((f"100.64.1.{index + 1}", 0))
+    burst, burst_count = bytes(payload_bytes * FLOOD_BURST_PACKET_COUNT), 0
+    start_time = time.monotonic()
+    while (elapsed := time.monotonic() - start_time) < seconds:
+        if burst_count * FLOOD_BURST_PACKET_COUNT > elapsed * packets_per_second:
+            time.sleep(0.0001)
+            continue
+        senders[burst_count % subscriber_count].sendto(burst, (server, DISCARD_PORT))
+        burst_count += 1
+    return burst_count * FLOOD_BURST_PACKET_COUNT * FLOOD_PACKET_BYTES * 8 / seconds / 1e9
+
+
 def echo_datagrams() -> None:
-    with socket.socket(type=socket.SOCK_DGRAM) as server:
+    with (socket.socket(type=socket.SOCK_DGRAM) as server,
+          socket.socket(type=socket.SOCK_DGRAM) as sink):
+        sink.bind(("", DISCARD_PORT))  # An open port sends no ICMP errors.
         server.bind(("", ECHO_PORT))
         while True:
             server.sendto(*server.recvfrom(PROBE.size))
@@ -137,6 +161,8 @@ def main() -> None:
             share = server, int(subscriber_count), int(connection_count) // PROCESS_COUNT
             with multiprocessing.Pool(PROCESS_COUNT) as pool:
                 print(sum(pool.starmap(run_downloads, [(*share, float(seconds))] * PROCESS_COUNT)))
+        case ["flood", server, subscriber_count, rate, seconds]:
+            print(send_flood(server, int(subscriber_count), float(rate), float(seconds)))
         case ["echo"]:
             echo_datagrams()
         case ["probe", server, seconds]:
