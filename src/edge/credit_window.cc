@@ -17,7 +17,9 @@ Duration scale_duration(Duration duration, double factor) {
 }  // namespace
 
 void CreditWindow::start_enforcement() {
-  enforcement_end_ = now_ + kBurstDuration;
+  // Packets that wait only for their thread should not cost a second of classification.
+  enforcement_end_ =
+      std::max(enforcement_end_, now_ + (is_full() ? kBurstDuration : kMinEnforcementDuration));
   free_limit_ = Duration::min();
 }
 

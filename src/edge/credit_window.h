@@ -75,6 +75,7 @@ class CreditWindow {
   static constexpr Duration kMinSize = 250us;
   static constexpr Duration kMaxIdlePollInterval = 10ms;
   static constexpr Duration kBurstDuration = 1s;
+  static constexpr Duration kMinEnforcementDuration = 20ms;
   static constexpr Duration kOverloadDuration = 250ms;
   // The load surges if its mean over kRecentPeriod exceeds that over kUsualPeriod by
   // kSurgeFactor.

@@ -108,7 +108,7 @@ class EdgeClient {
   // Returns whether a drop now is due to the partition's load, as opposed to a stall.
   bool is_overloaded(std::uint32_t partition) const {
     const Stream& stream = streams_[partition];
-    return stream.scheduler && !stream.scheduler->is_stalled(now_);
+    return stream.scheduler && stream.scheduler->is_overloaded(now_);
   }
 
   // Tells the functions that packets of one or of any partition were lost for the cluster's own

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <functional>
 #include <new>
 
 #include "edge/credit_window.h"
@@ -18,20 +19,18 @@ constexpr std::size_t kHeadroomDivisor = 8;
 constexpr int kAccountCostWeight = 4;
 constexpr int kInitialCostWeight = 16;
 
-template <typename Index, typename Node>
-void set_length_class(Index& index, Node& node, std::size_t length) {
-  const int length_class = std::bit_width(length);
-  if (length_class == node.length_class) return;
-  index.erase(index.iterator_to(node));
-  node.length_class = length_class;
-  index.insert(node);
-}
+constexpr std::size_t kMinStaleTurnCount = 1024;  // For erase_stale_turns.
 
 }  // namespace
 
 FairQueue::~FairQueue() {
+  for (auto& [key, account] : accounts_) account.flows_by_length.clear();
   for (EntryQueue* entries : {&urgent_entries_, &other_entries_})
     entries->clear_and_dispose([](Entry* entry) { operator delete(entry); });
+}
+
+std::size_t FairQueue::get_refusing_limit() const {
+  return byte_count_ + byte_count_ / (kHeadroomDivisor - 1);
 }
 
 bool FairQueue::is_nearly_full(const QueuedPacket& packet, std::size_t max_byte_count) const {
@@ -41,8 +40,12 @@ bool FairQueue::is_nearly_full(const QueuedPacket& packet, std::size_t max_byte_
 bool FairQueue::push_packet(const QueuedPacket& packet, const Position& position, Duration time,
                             std::size_t max_byte_count, DropHandler drop_packet) {
   const std::size_t byte_count = position.is_urgent ? 0 : get_byte_count(packet);
-  if (!position.is_urgent && is_nearly_full(packet, max_byte_count) &&
-      !make_room(byte_count, position, max_byte_count, drop_packet)) {
+  const auto found = flows_.find(position.order_key);
+  Flow* existing = found != flows_.end() ? &found->second : nullptr;
+  const bool needs_room = !position.is_urgent && is_nearly_full(packet, max_byte_count);
+  if ((existing != nullptr && existing->byte_count >= existing->max_byte_count) ||
+      (needs_room &&
+       !make_room(byte_count, position.account_key, existing, max_byte_count, drop_packet))) {
     dropped_base_cost_ += get_base_cost(packet.bytes.size());
     return false;
   }
@@ -50,7 +53,7 @@ bool FairQueue::push_packet(const QueuedPacket& packet, const Position& position
       static_cast<std::uint8_t*>(operator new(sizeof(Entry) + packet.bytes.size()));
   std::copy_n(packet.bytes.data(), packet.bytes.size(), memory + sizeof(Entry));
   Account& account = get_account(position.account_key);
-  Flow& flow = flows_[position.order_key];
+  Flow& flow = existing != nullptr && !needs_room ? *existing : flows_[position.order_key];
   flow.key = position.order_key;
   Entry& entry = *new (memory) Entry{
       {},
@@ -73,22 +76,23 @@ bool FairQueue::push_packet(const QueuedPacket& packet, const Position& position
   return true;
 }
 
-// Returns false if the new packet is the one to drop.
-bool FairQueue::make_room(std::size_t byte_count, const Position& position,
+// Returns false if the new packet is the one to drop. `flow` is null if it has no packet yet.
+bool FairQueue::make_room(std::size_t byte_count, AccountKey account_key, Flow* flow,
                           std::size_t max_byte_count, DropHandler drop_packet) {
-  if (const auto flow = flows_.find(position.order_key); flow != flows_.end()) {
-    if (is_longest(flow->second)) {
-      flow->second.has_overflowed |= is_overloaded_;
+  if (flow != nullptr) {
+    if (is_longest(*flow->account, flow)) {
+      flow->has_overflowed |= is_overloaded_;
       return false;
     }
-  } else if (const auto account = accounts_.find(position.account_key);
-             account != accounts_.end() && !account->second.flows.empty() &&
-             account->second.length_class == accounts_by_length_.rbegin()->length_class &&
-             account->second.flows_by_length.rbegin()->entries.size() == 1) {
-    return false;  // A new flow is among the longest if all flows of its account have one packet.
+  } else if (const auto found = accounts_.find(account_key); found != accounts_.end() &&
+                                                             !found->second.flows.empty() &&
+                                                             is_longest(found->second, nullptr)) {
+    return false;
   }
-  while (byte_count_ + byte_count > max_byte_count && packet_count_ > 0) {
-    Flow& longest = *accounts_by_length_.rbegin()->flows_by_length.rbegin();
+  while (byte_count_ + byte_count > max_byte_count && byte_count_ > 0) {
+    Account& account = find_longest_account();
+    Flow& longest =
+        account.flows_by_length.empty() ? account.flows.back() : *account.flows_by_length.rbegin();
     longest.has_overflowed |= is_overloaded_;
     dropped_base_cost_ += get_base_cost(longest.entries.back().packet.bytes.size());
     drop_packet(longest.entries.back().packet);
@@ -97,10 +101,19 @@ bool FairQueue::make_room(std::size_t byte_count, const Position& position,
   return true;
 }
 
-// The first entry of either queue is also the first of its flow.
+// The caller must schedule the account again. The first entry of either queue is also the first of
+// its flow.
 FairQueue::Flow& FairQueue::choose_flow() {
   if (!urgent_entries_.empty()) return *urgent_entries_.front().flow;
-  return is_overloaded_ ? schedule_.begin()->flows.front() : *other_entries_.front().flow;
+  if (!is_overloaded_) return *other_entries_.front().flow;
+  for (;;) {
+    const Turn turn = schedule_.front();
+    std::ranges::pop_heap(schedule_, std::greater<>());
+    schedule_.pop_back();
+    if (turn.is_stale()) continue;
+    if (!schedule_.empty()) __builtin_prefetch(schedule_.front().account);
+    return turn.account->flows.front();
+  }
 }
 
 void FairQueue::pop_packet(Duration time, PacketPredicate is_futile, PacketSender send_packet,
@@ -108,7 +121,9 @@ void FairQueue::pop_packet(Duration time, PacketPredicate is_futile, PacketSende
   Flow& flow = choose_flow();
   Account& account = *flow.account;
   Entry& entry = flow.entries.front();
-  if (time - entry.time > (flow.has_overflowed ? kOverflowTimeout : kTimeout) ||
+  const bool is_late = time - entry.time > (flow.has_overflowed ? kOverflowTimeout : kTimeout);
+  if (is_late && is_overloaded_) flow.max_byte_count = flow.byte_count;
+  if (is_late ||
       (is_overloaded_ && account.flows.size() >= kMinSweepFlowCount && is_futile(entry.packet))) {
     dropped_base_cost_ += get_base_cost(entry.packet.bytes.size());
     drop_packet(entry.packet);
@@ -119,9 +134,7 @@ void FairQueue::pop_packet(Duration time, PacketPredicate is_futile, PacketSende
     account.flows.splice(account.flows.end(), account.flows, account.flows.iterator_to(flow));
   }
   erase_entry(flow, entry);
-  if (account.flows.empty()) return;
-  schedule_.erase(schedule_.iterator_to(account));
-  schedule_account(account);
+  if (!account.flows.empty()) schedule_account(account);
 }
 
 Duration FairQueue::charge_packet(AccountKey account_key, std::size_t byte_count) {
@@ -141,13 +154,12 @@ void FairQueue::record_reported_cost(AccountKey account_key, Duration cost) {
   if (cost == prepaid_cost && cost == account.extra_cost) return;
   account.start_time += to_seconds(cost - prepaid_cost) / account.weight;
   account.extra_cost += (cost - account.extra_cost) / account.outcome_count;
-  if (account.flows.empty()) return;
-  schedule_.erase(schedule_.iterator_to(account));
-  schedule_account(account);
+  if (!account.flows.empty()) schedule_account(account);
 }
 
 void FairQueue::reset_accounts() {
   CHECK_INVARIANT(packet_count_ == 0, "{} packets are queued", packet_count_);
+  schedule_.clear();
   accounts_.clear();
   min_start_time_ = 0;
 }
@@ -163,8 +175,10 @@ FairQueue::OriginKey FairQueue::get_origin_key(const PacketOrigin& origin) {
 }
 
 FairQueue::Account& FairQueue::get_account(AccountKey key) {
-  if (accounts_.size() > 2 * schedule_.size() + kMaxIdleAccountCount)
+  if (accounts_.size() > 2 * active_account_count_ + kMaxIdleAccountCount) {
+    erase_stale_turns();
     absl::erase_if(accounts_, [](const auto& item) { return item.second.flows.empty(); });
+  }
   const auto [found, is_new] = accounts_.try_emplace(key);
   if (is_new) {
     found->second.extra_cost = usual_cost_;
@@ -193,48 +207,80 @@ void FairQueue::advance_account(Account& account, std::size_t byte_count) {
 
 void FairQueue::schedule_account(Account& account) {
   const std::size_t byte_count = account.flows.front().entries.front().packet.bytes.size();
-  account.finish_time = get_finish_time(account, byte_count);
-  schedule_.insert(account);
+  account.turn_serial = ++last_turn_serial_;
+  if (schedule_.size() > 2 * active_account_count_ + kMinStaleTurnCount) erase_stale_turns();
+  schedule_.push_back({get_finish_time(account, byte_count), account.turn_serial, &account});
+  std::ranges::push_heap(schedule_, std::greater<>());
 }
 
+void FairQueue::erase_stale_turns() {
+  std::erase_if(schedule_, std::mem_fn(&Turn::is_stale));
+  std::ranges::make_heap(schedule_, std::greater<>());
+}
+
+// add_length must follow.
 void FairQueue::attach_flow(Flow& flow, Account& account) {
   flow.account = &account;
   account.flows.push_back(flow);
-  account.flows_by_length.insert(flow);
   account.byte_count += flow.byte_count;
   if (account.flows.size() > 1) return;
   account.start_time = std::max(account.start_time, get_min_start_time());
+  ++active_account_count_;
   schedule_account(account);
-  accounts_by_length_.insert(account);
+  account.length_class = 0;
+  accounts_by_length_[0].push_back(account);
 }
 
 void FairQueue::detach_flow(Flow& flow) {
   Account& account = *flow.account;
   account.flows.erase(account.flows.iterator_to(flow));
-  account.flows_by_length.erase(account.flows_by_length.iterator_to(flow));
+  if (flow.SetHook::is_linked())
+    account.flows_by_length.erase(account.flows_by_length.iterator_to(flow));
   account.byte_count -= flow.byte_count;
   if (!account.flows.empty()) return update_length_class(account);
-  schedule_.erase(schedule_.iterator_to(account));
-  accounts_by_length_.erase(accounts_by_length_.iterator_to(account));
+  --active_account_count_;
+  account.turn_serial = 0;
+  auto& accounts = accounts_by_length_[account.length_class];
+  accounts.erase(accounts.iterator_to(account));
 }
 
 void FairQueue::add_length(Flow& flow, std::ptrdiff_t byte_count) {
+  Account& account = *flow.account;
   byte_count_ += byte_count;
   flow.byte_count += byte_count;
-  flow.account->byte_count += byte_count;
-  set_length_class(flow.account->flows_by_length, flow, flow.byte_count);
-  update_length_class(*flow.account);
+  account.byte_count += byte_count;
+  update_length_class(account);
+  const int length_class = flow.entries.size() > 1 ? std::bit_width(flow.byte_count) : 0;
+  if (flow.SetHook::is_linked()) {
+    if (length_class == flow.length_class) return;
+    account.flows_by_length.erase(account.flows_by_length.iterator_to(flow));
+  }
+  flow.length_class = length_class;
+  if (length_class != 0) account.flows_by_length.insert(flow);
 }
 
 void FairQueue::update_length_class(Account& account) {
-  set_length_class(
-      accounts_by_length_, account,
+  const int length_class = std::bit_width(
       static_cast<std::size_t>(static_cast<double>(account.byte_count) / account.weight));
+  if (length_class == account.length_class) return;
+  auto& former = accounts_by_length_[std::exchange(account.length_class, length_class)];
+  former.erase(former.iterator_to(account));
+  accounts_by_length_[length_class].push_back(account);
+  max_length_class_ = std::max(max_length_class_, length_class);
 }
 
-bool FairQueue::is_longest(const Flow& flow) const {
-  return flow.account->length_class == accounts_by_length_.rbegin()->length_class &&
-         flow.length_class == flow.account->flows_by_length.rbegin()->length_class;
+// Requires a packet.
+FairQueue::Account& FairQueue::find_longest_account() {
+  while (accounts_by_length_[max_length_class_].empty()) --max_length_class_;
+  return accounts_by_length_[max_length_class_].back();
+}
+
+// A new flow, which is null, is among the longest if all flows of its account have one packet.
+bool FairQueue::is_longest(const Account& account, const Flow* flow) {
+  return account.length_class == find_longest_account().length_class &&
+         (account.flows_by_length.empty() ||
+          (flow != nullptr &&
+           flow->length_class == account.flows_by_length.rbegin()->length_class));
 }
 
 void FairQueue::erase_entry(Flow& flow, Entry& entry) {

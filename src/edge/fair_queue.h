@@ -1,8 +1,11 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
+#include <tuple>
 #include <utility>
+#include <vector>
 
 #include <absl/container/btree_map.h>
 #include <absl/container/node_hash_map.h>
@@ -59,6 +62,8 @@ class FairQueue {
   Duration get_dropped_base_cost() const { return dropped_base_cost_; }
   bool has_flow(OrderKey key) const { return flows_.contains(key); }
 
+  // Returns the highest `max_byte_count` at which the queue is nearly full.
+  std::size_t get_refusing_limit() const;
   bool is_nearly_full(const QueuedPacket& packet, std::size_t max_byte_count) const;
 
   bool is_overloaded() const { return is_overloaded_; }
@@ -104,19 +109,9 @@ class FairQueue {
  private:
   using ListHook =
       boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>>;
-  template <typename Tag>
   using SetHook =
-      boost::intrusive::set_base_hook<boost::intrusive::tag<Tag>,
-                                      boost::intrusive::link_mode<boost::intrusive::normal_link>>;
-  template <typename Node, typename Tag>
-  using Index = boost::intrusive::multiset<Node, boost::intrusive::base_hook<SetHook<Tag>>,
-                                           boost::intrusive::compare<Tag>>;
+      boost::intrusive::set_base_hook<boost::intrusive::link_mode<boost::intrusive::safe_link>>;
 
-  struct ByFinishTime {
-    bool operator()(const auto& left, const auto& right) const {
-      return left.finish_time < right.finish_time;
-    }
-  };
   // Lengths within a factor of 2 can be equal, so that few packets change the order.
   struct ByLength {
     bool operator()(const auto& left, const auto& right) const {
@@ -142,29 +137,44 @@ class FairQueue {
   using EntryQueue = boost::intrusive::list<Entry, boost::intrusive::base_hook<QueueHook>,
                                             boost::intrusive::constant_time_size<false>>;
 
-  struct Flow : ListHook, SetHook<ByLength> {
+  struct Flow : ListHook, SetHook {
     OrderKey key = 0;
     Account* account = nullptr;
     boost::intrusive::list<Entry> entries;  // Never empty.
     std::size_t byte_count = 0;
     int length_class = 0;
     bool has_overflowed = false;
+    // Its length after its last timeout. A refusal costs far less than a timeout.
+    std::size_t max_byte_count = SIZE_MAX;
   };
 
-  // It is in both indexes exactly while it has a flow.
-  struct Account : SetHook<ByFinishTime>, SetHook<ByLength> {
+  // It is in `schedule_` and `accounts_by_length_` exactly while it has a flow.
+  struct Account : ListHook {
     double weight = 1;
-    double start_time = 0;   // Of its next packet.
-    double finish_time = 0;  // Likewise.
-    Duration extra_cost{};   // The mean reported cost of its last few packets.
-    int outcome_count = 0;   // Up to the number of those.
+    double start_time = 0;          // Of its next packet.
+    std::uint64_t turn_serial = 0;  // Its other turns are stale.
+    Duration extra_cost{};          // The mean reported cost of its last few packets.
+    int outcome_count = 0;          // Up to the number of those.
     // The estimates that it has paid for packets without an outcome. No refund exceeds them.
     Duration prepaid_cost{};
     std::int64_t prepaid_count = 0;
     boost::intrusive::list<Flow> flows;
-    Index<Flow, ByLength> flows_by_length;
+    // Only the flows with several packets, so that most of a light account need no tree.
+    boost::intrusive::multiset<Flow, boost::intrusive::compare<ByLength>> flows_by_length;
     std::size_t byte_count = 0;
     int length_class = 0;
+  };
+
+  // A heap of these touches no account, where a tree would miss the cache at each level.
+  struct Turn {
+    bool operator>(const Turn& other) const {
+      return std::tie(finish_time, serial) > std::tie(other.finish_time, other.serial);
+    }
+    bool is_stale() const { return serial != account->turn_serial; }
+
+    double finish_time = 0;
+    std::uint64_t serial = 0;
+    Account* account = nullptr;
   };
 
   using OriginKey = std::pair<MonotonicTime, std::optional<std::uint16_t>>;
@@ -183,17 +193,22 @@ class FairQueue {
   void detach_flow(Flow& flow);
   void add_length(Flow& flow, std::ptrdiff_t byte_count);
   void update_length_class(Account& account);
-  bool is_longest(const Flow& flow) const;
-  bool make_room(std::size_t byte_count, const Position& position, std::size_t max_byte_count,
-                 DropHandler drop_packet);
+  Account& find_longest_account();
+  bool is_longest(const Account& account, const Flow* flow);
+  bool make_room(std::size_t byte_count, AccountKey account_key, Flow* flow,
+                 std::size_t max_byte_count, DropHandler drop_packet);
+  void erase_stale_turns();
   Flow& choose_flow();
   void erase_entry(Flow& flow, Entry& entry);
 
   const AccountWeights& weights_;
   absl::node_hash_map<AccountKey, Account> accounts_;
   absl::node_hash_map<OrderKey, Flow> flows_;
-  Index<Account, ByFinishTime> schedule_;
-  Index<Account, ByLength> accounts_by_length_;
+  std::vector<Turn> schedule_;
+  std::uint64_t last_turn_serial_ = 0;
+  std::size_t active_account_count_ = 0;
+  std::array<boost::intrusive::list<Account>, 65> accounts_by_length_;  // By `length_class`.
+  int max_length_class_ = 0;   // No account has a higher one.
   EntryQueue urgent_entries_;  // Each entry is in one of these two, in the order of arrival.
   EntryQueue other_entries_;
   absl::btree_map<OriginKey, std::uint32_t> origin_counts_;

@@ -52,15 +52,22 @@ AccountKey PacketClassifier::record_outcome(const Packet& received, ByteView for
                                         : std::pair(&std::as_const(translated), &received);
     const std::uint64_t hash = hash_value(outside->flow, hash_seed_);
     const AccountKey account = hash_account(AccountKind::kHost, inside->flow.local_address);
+    __builtin_prefetch(&flow_owners_[hash % kOwnerSetCount]);
+    learned_owners_.push_back({hash, account, received.is_outbound()});
+    return account;
+  }
+  return classify_packet(received).account;
+}
+
+void PacketClassifier::commit_outcomes() {
+  for (const auto& [hash, account, is_outbound] : learned_owners_) {
     OwnerSet& owners = flow_owners_[hash % kOwnerSetCount];
     const auto flow_tag = static_cast<std::uint32_t>(hash >> kFlowTagShift);
     if (owners[0].flow_tag != flow_tag) std::swap(owners[0], owners[1]);
     const bool is_new = owners[0].flow_tag != flow_tag;
-    owners[0] = {flow_tag, received.is_outbound() && (is_new || owners[0].awaits_reply != 0),
-                 account};
-    return account;
+    owners[0] = {flow_tag, is_outbound && (is_new || owners[0].awaits_reply != 0), account};
   }
-  return classify_packet(received).account;
+  learned_owners_.clear();
 }
 
 AccountKey PacketClassifier::hash_account(AccountKind kind, const IpAddress& address,

@@ -40,7 +40,10 @@ class PacketClassifier {
   // `received` is a packet as it arrived, and `forwarded` has its bytes after the chain, or none.
   // Returns its account, by what was learned.
   AccountKey record_outcome(const Packet& received, ByteView forwarded);
-  // Call it before that while an account matters.
+  // Applies the owners of the recorded outcomes. They wait so that the table's cache misses
+  // overlap.
+  void commit_outcomes();
+  // Call it before record_outcome while an account matters.
   void update_drop_scores(const Packet& received, bool is_dropped);
 
   PortReports& get_port_reports() { return port_reports_; }
@@ -50,6 +53,12 @@ class PacketClassifier {
     std::uint32_t flow_tag : 31 = 0;
     std::uint32_t awaits_reply : 1 = 0;
     AccountKey account = 0;
+  };
+
+  struct LearnedOwner {
+    std::uint64_t flow_hash = 0;
+    AccountKey account = 0;
+    bool is_outbound = false;
   };
 
   enum class AccountKind : std::uint8_t { kHost, kPortRange, kAddress };
@@ -72,6 +81,7 @@ class PacketClassifier {
   std::vector<OwnerSet> flow_owners_ = std::vector<OwnerSet>(kOwnerSetCount);
   // By AccountKey: the dropped packets of flows without an owner, less the forwarded ones.
   std::vector<std::uint8_t> drop_scores_ = std::vector<std::uint8_t>(kDropScoreCount);
+  std::vector<LearnedOwner> learned_owners_;  // Since commit_outcomes.
   PortReports port_reports_;
   // The flows of the latest fragmented datagrams, in two generations.
   absl::flat_hash_map<std::uint64_t, OrderKey> datagram_flows_;

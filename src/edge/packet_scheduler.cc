@@ -54,6 +54,7 @@ bool PacketScheduler::release_packet(FairQueue::PacketSender send_packet,
 
 void PacketScheduler::retire_frame(const CreditWindow::Mark& mark, MonotonicTime send_time,
                                    Time stamp_time, MonotonicTime now) {
+  classifier_.commit_outcomes();
   window_.retire_frame(mark, send_time, stamp_time);
   const Duration gap = now - std::exchange(delivery_time_, now);
   const Duration elapsed = std::min(gap, kMaxDeliveryGap);

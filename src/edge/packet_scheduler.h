@@ -58,7 +58,9 @@ class PacketScheduler {
                     MonotonicTime now);
   void poll(MonotonicTime oldest_send_time, MonotonicTime now);
 
-  bool is_stalled(MonotonicTime now) const { return now - delivery_time_ > kMaxDeliveryGap; }
+  bool is_overloaded(MonotonicTime now) const {
+    return queue_.is_overloaded() && now - delivery_time_ <= kMaxDeliveryGap;
+  }
 
  private:
   static constexpr std::uint32_t kMeanSampleInterval = 64;
