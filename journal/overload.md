@@ -92,3 +92,25 @@ poll, to move the queue behind the classifier. The machine's noise hid the effec
 The shedder parsed every outcome for a Bloom filter. Now a packet costs two additions, and at most 50,000 outcomes per second and partition are parsed,
 beside the sample. UDP checksums, which the edge verifies before it omits a payload, no longer parse the packet twice more. Neither gain was
 measured by itself. In a profile on a busy machine the largest remaining costs were the first read of each record at its outcome, copies, and checksums.
+
+## The former limits again
+
+The [review](review-of-the-speed-work.md#overload) listed four weaker assertions and a forged sweep. Each row is from the model, and each test has its former limit.
+
+| Case | Cause | Rule | Result |
+| --- | --- | --- | --- |
+| Recovery within 1 s | The flood's queue outlasted it | A flow that has overflowed times out after 0.5 s | 1 ms of delay after 1 s |
+| 3.7% late when a flood moves | The earliest start stayed at 0 until the burst credit had built up | It advances at half the virtual time meanwhile. The train credit is the same cost for each weight | 0.7%; at most 34 ms instead of 139 |
+| 1,076 ms after a loss of capacity | One second in the order of arrival left a backlog of 0.9 s at the spare capacity | An overload enforces the window after 250 ms | Under 700 ms |
+| Replies at 1% of the capacity | They had the share of a light subscriber | A flow's first small inbound packet goes first, within 25% of the delivered cost and 1% of the time | None is lost |
+| A forged sweep | The edge did not know the mappings | The NAT's drop reports the mapped ports among 512. Packets that waited when a report's packet left, and whose port is closed, are dropped | No loss, also for a port that opens later |
+| A stall of over 1 s changed the limiter's verdicts | Flows took turns in its backlog | Only a backlog that forms while the partition delivers is an overload. Any other leaves in the order of arrival | The longest delay after 8 s is 8 s instead of 15 |
+
+What failed or was rejected:
+
+- Classifying a sweep by cached reports alone. A port that another gateway's packet has just opened would count as closed, and its reply would be lost. The time of the report decides instead.
+- A larger train credit for the loss of capacity. By calculation, 100 flooders would then hold a download for 60 ms.
+- Any gap of 50 ms as a stall. Costly packets cause such gaps, and a flood of them then left in the order of arrival. The delivered cost is now subtracted.
+- The replies' priority exposed an older fault: cheap new flows lowered their owner's estimate, and earned it refunds, although another account had paid. Its costly packets then delayed others by 770 ms.
+- At 1% of the capacity the window took the slow partition for a long path, and multiplied the former rate by the new horizon: 8 s of work. It now forgets that rate.
+  A path that does become 150 ms slow therefore delays packets by 2.5 s instead of 1.3.

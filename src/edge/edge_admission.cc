@@ -10,6 +10,8 @@ namespace {
 
 // For the fair queues of all partitions together.
 constexpr std::size_t kMaxBacklogBytes = std::size_t{256} << 20U;
+constexpr std::size_t kMinBacklogBytes = std::size_t{256} << 10U;  // Of one partition.
+constexpr Duration kDropCost{250};  // For the TurnBudget, since many packets can time out at once.
 
 }  // namespace
 
@@ -36,9 +38,17 @@ Admission EdgeClient::offer_packet(std::uint32_t partition, const QueuedPacket& 
   QueuedPacket offered = packet;
   offered.origin.input_start = std::min(packet.origin.input_start, input_start_);
   // One partition may hold as much as its leader and its stream would without a scheduler.
-  const std::size_t max_byte_count =
+  std::size_t max_byte_count =
       std::min(options_.max_queued_byte_count + window_byte_count_,
                kMaxBacklogBytes / std::max<std::size_t>(backlog_count_, 1));
+  // A refusal is far cheaper than a copy, so the longest queues stop growing.
+  if (!can_send && !is_from_pause &&
+      turn_budget_.get_input_lag().add_queued_packet(now_ - packet.origin.arrival_time) &&
+      is_overloaded(partition)) {
+    max_byte_count =
+        std::min(max_byte_count,
+                 std::max(kMinBacklogBytes, stream.scheduler->get_queue().get_refusing_limit()));
+  }
   const EdgeSequence appended = stream.appended;
   if (stream.scheduler->offer_packet(
           offered, order_key, can_send, max_byte_count,
@@ -72,7 +82,10 @@ MonotonicTime EdgeClient::poll_schedulers() {
                  cost += get_base_cost(sent.bytes.size());
                  queue_handlers_.handle_release(stream.partition, sent);
                },
-               [&](const QueuedPacket& dropped) { drop_queued_packet(stream, dropped); })) {
+               [&](const QueuedPacket& dropped) {
+                 drop_queued_packet(stream, dropped);
+                 cost += kDropCost;
+               })) {
     }
     if (stream.appended != appended) flush_partition(stream.partition);
     turn_budget_.charge(cost);

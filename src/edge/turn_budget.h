@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/smoothed_delay.h"
 #include "edge/credit_window.h"
+#include "edge/input_lag.h"
 
 namespace chainkeeper {
 
@@ -13,14 +15,26 @@ namespace chainkeeper {
 // follows at once, so the bound leaves no CPU time unused. See journal/gateway-saturation.md.
 class TurnBudget {
  public:
-  static constexpr Duration kQuantum = 500us;
-  static constexpr Duration kMaxCredit = 2ms;
+  static constexpr Duration kQuantum = 300us;
+  static constexpr int kMaxQuantumCount = 7;  // The credit for a burst.
 
-  // Without this call there is no bound. `idle_duration` is the wait since the previous one.
-  void start_turn(Duration idle_duration) {
-    credit_ = std::min(std::clamp(credit_, {}, kMaxCredit) + kQuantum + kIdleFactor * idle_duration,
-                       kMaxCredit);
-    is_unsaturated_ = !std::exchange(has_old_input_, false) && credit_ == kMaxCredit;
+  // Without this call there is no bound. The previous turn has waited for `idle_duration`, and
+  // taken `forward_duration` for all but its reads.
+  void start_turn(Duration idle_duration, Duration forward_duration) {
+    if (std::exchange(is_exhausted_, false)) {
+      mean_cost_ = smooth_delay(mean_cost_, turn_cost_, kMeanWeight);
+      mean_duration_ =
+          smooth_delay(mean_duration_, std::min(forward_duration, kMaxTurnDuration), kMeanWeight);
+      speed_ = std::clamp(kToleratedSlowdown * to_seconds(mean_cost_) / to_seconds(mean_duration_),
+                          1 / kMaxSlowdown, 1.0);
+    }
+    turn_cost_ = {};
+    input_lag_.start_turn();
+    const auto quantum = std::chrono::duration_cast<Duration>(speed_ * kQuantum);
+    const Duration max_credit = kMaxQuantumCount * quantum;
+    credit_ = std::min(std::clamp(credit_, {}, max_credit) + quantum + kIdleFactor * idle_duration,
+                       max_credit);
+    is_unsaturated_ = !std::exchange(has_old_input_, false) && credit_ == max_credit;
   }
 
   // Returns whether a packet has waited in the kernel because the thread was paused, and not
@@ -36,25 +50,43 @@ class TurnBudget {
   // Returns false, and charges nothing, if the packet must wait.
   bool try_charge(std::size_t byte_count) {
     if (credit_ <= 0s) return false;
-    credit_ -= get_base_cost(byte_count);
+    charge(get_base_cost(byte_count));
     return true;
   }
+
+  InputLag& get_input_lag() { return input_lag_; }
 
   // Returns what each of `queue_count` queues may release. Call `charge` with what it does release.
   Duration get_share(std::size_t queue_count) const {
     return std::max(credit_ / static_cast<Duration::rep>(queue_count), kMinShare);
   }
-  void charge(Duration cost) { credit_ -= cost; }
+  void charge(Duration cost) {
+    credit_ -= cost;
+    turn_cost_ += cost;
+    is_exhausted_ |= credit_ <= 0s;
+  }
 
  private:
   static constexpr int kIdleFactor = 8;        // A cost may overestimate the thread's work so much.
-  static constexpr Duration kMinShare = 64us;  // Amortizes the system call for a frame.
+  static constexpr Duration kMinShare = 32us;  // Amortizes the system call for a frame.
   static constexpr Duration kMinPauseDuration = 2ms;
+  static constexpr double kToleratedSlowdown = 3;  // Smaller batches would cost too much.
+  static constexpr double kMaxSlowdown = 8;
+  static constexpr Duration kMaxTurnDuration = 5ms;  // The rest of a longer one was a pause.
+  static constexpr int kMeanWeight = 16;
 
   Duration credit_ = Duration::max();
+  Duration turn_cost_{};
+  bool is_exhausted_ = false;  // In this turn.
+  // Of the turns that have exhausted the credit. A write can take far longer than a base cost, as
+  // when it runs a TCP stack, and the quantum then shrinks.
+  Duration mean_cost_ = kQuantum;
+  Duration mean_duration_ = kQuantum;
+  double speed_ = 1;
   bool is_unsaturated_ = false;
   bool has_old_input_ = false;  // In this turn.
   MonotonicTime pause_end_ = MonotonicTime::min();
+  InputLag input_lag_;
 };
 
 }  // namespace chainkeeper

@@ -10,7 +10,7 @@ bool has_ipv6_header(ByteView packet) {
   return packet.size() >= ipv6::kHeaderBytes && packet[0] >> 4U == 6;
 }
 
-std::uint32_t hash_addresses(ByteView packet) {
+std::uint64_t hash_addresses(ByteView packet) {
   if (has_ipv6_header(packet)) return hash_bytes(packet.subspan(ipv6::kSourceOffset, 32));
   if (packet.size() < ipv4::kMinHeaderBytes) return 0;
   return hash_bytes(packet.subspan(ipv4::kSourceOffset, 8));
@@ -32,14 +32,15 @@ FlowHash hash_flow(ByteView packet) {
     hash.is_fragment = protocol == ipv6::kFragmentHeader;
   }
   if (!hash.is_fragment && (protocol == kTcp || protocol == kUdp) && offset + 4 <= packet.size()) {
-    hash.value = hash_bytes(packet.subspan(offset, 4), std::uint64_t{hash.value} << 32U);
+    hash.value = hash_bytes(packet.subspan(offset, 4), mix_hash(hash.value, protocol));
   }
   return hash;
 }
 
 std::size_t choose_sending_thread(ByteView packet, std::uint32_t partition,
                                   std::uint32_t partition_count, std::size_t thread_count) {
-  const std::uint64_t position = std::uint64_t{partition} << 32U | hash_addresses(packet);
+  const std::uint64_t position =
+      std::uint64_t{partition} << 32U | static_cast<std::uint32_t>(hash_addresses(packet));
   return static_cast<std::uint32_t>(position * thread_count >> 32U) / partition_count;
 }
 

@@ -8,7 +8,7 @@
 namespace chainkeeper {
 
 struct FlowHash {
-  std::uint32_t value = 0;
+  std::uint64_t value = 0;
   bool is_fragment = false;  // `value` then differs from that of the flow's whole packets.
 };
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "gateway/input_watermarks.h"
+#include "gateway/refused_flows.h"
 #include "protocol/edge_status.h"
 
 namespace chainkeeper {
@@ -23,9 +24,11 @@ class ProgressBoard {
   EdgeProgress get_progress() const;
 
   InputWatermarks& get_input_watermarks() { return input_watermarks_; }
+  RefusedFlows& get_refused_flows() { return refused_flows_; }
 
  private:
   InputWatermarks input_watermarks_;
+  RefusedFlows refused_flows_;
   mutable std::mutex mutex_;
   std::vector<bool> has_reported_;  // In the current round, by thread.
   EdgeProgress current_round_;

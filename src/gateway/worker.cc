@@ -110,9 +110,11 @@ void GatewayWorker::run_once(Duration max_wait) {
   const MonotonicTime start_time = get_monotonic_time();
   if (is_polling_) max_wait = std::min(max_wait, wait_for_poll());
   const MonotonicTime wake_time = get_monotonic_time();
-  const Duration wait_time = session_->transport.get_wait_time();
-  get_edge().get_turn_budget().start_turn(wake_time - start_time + wait_time -
-                                          std::exchange(session_->wait_time, wait_time));
+  const Duration total_wait = session_->transport.get_wait_time();
+  const Duration wait = total_wait - std::exchange(session_->wait_time, total_wait);
+  get_edge().get_turn_budget().start_turn(
+      wake_time - start_time + wait, start_time - std::exchange(turn_start_, wake_time) - wait -
+                                         std::exchange(read_duration_, {}));
   max_wait =
       std::min(max_wait, std::min(session_->flushes.get_deadline(), next_report_time_) - wake_time);
   if (interfaces_->has_unsent_packets() || (merger_.has_records() && !is_polling_))
@@ -126,6 +128,7 @@ void GatewayWorker::run_once(Duration max_wait) {
   }
   if ((is_polling_ && handoffs_.size() > 1) || merger_.has_records()) receive_handoffs();
   advance_time();
+  if (is_polling_) read_duration_ = now_ - poll_time_;
   if (!is_receiving_) forwarder_.release_all_fragments();
   flush_handoffs();
   if (input_start_ < now_ && std::ranges::none_of(descriptors_, is_readable)) backlog_.clear();
@@ -329,15 +332,27 @@ void GatewayWorker::read_descriptors(std::span<const int> descriptors) {
 std::size_t GatewayWorker::receive_packets(int descriptor) {
   advance_time();
   const std::int64_t earlier_count = load_packet_count_;
+  has_refused_flows_ = board_.get_refused_flows().has_flows(now_);
   interfaces_->receive_packets(descriptor, [this](Side side, ByteView packet) {
     ++load_packet_count_;
     receive_time_ = now_;
+    if (has_refused_flows_ && board_.get_refused_flows().contains_flow(packet, now_)) [[unlikely]]
+      return drop_refused_packet(side, packet);
     forwarder_.set_arrival_time(std::max(interfaces_->get_arrival_time().value_or(now_),
                                          input_start_ - kMaxUnnoticedInputDelay));
     forwarder_.handle_received_packet(side, packet);
   });
   flush_handoffs();
   return load_packet_count_ - earlier_count;
+}
+
+void GatewayWorker::drop_refused_packet(Side side, ByteView packet) {
+  const Direction direction = get_ingress_direction(side);
+  const std::uint32_t partition = steer_packet(forwarder_.get_plan(), packet, direction);
+  get_edge().record_loss(partition,
+                         find_other_partition(partition, {get_record_kind(direction), {}, packet}));
+  counters_.received[side].add_packet(packet);
+  counters_.add_drops(GatewayDrop::kOverload);
 }
 
 void GatewayWorker::receive_handoffs() {
@@ -375,8 +390,11 @@ bool GatewayWorker::submit_record(std::uint32_t partition, const Record& record)
   if (!is_packet(record.kind))
     return get_edge().submit_record(partition, record, {get_monotonic_time()});
   const PacketOrigin origin{forwarder_.get_arrival_time(), find_other_partition(partition, record)};
-  if (get_edge().offer_packet(partition, {record.kind, record.body, origin}) == Admission::kRefused)
-    count_refusal(partition);
+  if (get_edge().offer_packet(partition, {record.kind, record.body, origin}) != Admission::kRefused)
+    return true;
+  count_refusal(partition);
+  if (get_edge().is_overloaded(partition) && record.kind != RecordKind::kHairpinPacket)
+    board_.get_refused_flows().add_flow(record.body, now_);
   return true;
 }
 

@@ -119,6 +119,7 @@ class GatewayWorker {
   void set_polling(bool is_polling);
   void read_descriptors(std::span<const int> descriptors);
   std::size_t receive_packets(int descriptor);
+  void drop_refused_packet(Side side, ByteView packet);
   void receive_handoffs();
   void accept_handoff(const Record& record);
   bool submit_record(std::uint32_t partition, const Record& record);
@@ -143,7 +144,9 @@ class GatewayWorker {
   std::vector<HandoffBatch> handoffs_;  // By thread.
   std::int64_t handoff_balance_ = 0;    // The records pushed, less those consumed.
   MonotonicTime now_ = get_monotonic_time();
-  MonotonicTime poll_time_;  // Of the last poll.
+  MonotonicTime turn_start_ = now_;
+  Duration read_duration_{};  // Of the current turn's poll.
+  MonotonicTime poll_time_;   // Of the last poll.
   Duration poll_interval_{};
   MonotonicTime polling_end_;            // Unless the load continues.
   MonotonicTime input_deadline_ = now_;  // By which an undisturbed thread reads its input.
@@ -156,6 +159,7 @@ class GatewayWorker {
   std::uint64_t reported_loss_count_ = 0;
   MonotonicTime load_period_start_ = now_;
   std::int64_t load_packet_count_ = 0;  // Received or handed over since load_period_start_.
+  bool has_refused_flows_ = false;      // At the start of the batch that is being read.
   bool is_polling_ = false;
   bool is_receiving_ = true;
 };

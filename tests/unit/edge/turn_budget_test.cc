@@ -41,7 +41,7 @@ class TurnBudgetTest : public testing::Test {
  protected:
   static constexpr Duration kReadDuration{200};
   static constexpr Duration kForwardDuration = 3us;
-  static constexpr std::size_t kKernelQueueLength = 4096;
+  static constexpr std::size_t kMaxReadCount = 4096;
   static constexpr std::uint32_t kFlooderCount = 200;
 
   struct Counters {
@@ -52,13 +52,14 @@ class TurnBudgetTest : public testing::Test {
 
   TurnBudgetTest() {
     edge_.set_outcome_handler([this](std::uint32_t, const Outcome& outcome) {
-      now_ += kForwardDuration;
+      now_ += forward_duration;
       const bool is_flood =
           (load_big_endian32(&outcome.packet[ipv4::kSourceOffset]) & 0xffffU) < kFlooderCount;
       Counters& counters = is_flood ? flooders : bystanders;
       ++counters.forwarded_count;
       counters.max_delay = std::max(counters.max_delay, now_ - edge_.get_arrival_time());
-      is_in_order &= std::exchange(last_arrival_, edge_.get_arrival_time()) <= last_arrival_;
+      if (edge_.get_arrival_time() < last_arrival_) is_in_order = false;
+      last_arrival_ = edge_.get_arrival_time();
     });
     GroupLocation location{.group = GroupId::for_partition(0), .term = 1};
     location.leader.address = leader_;
@@ -71,10 +72,12 @@ class TurnBudgetTest : public testing::Test {
       const bool is_idle = edge_.get_pending_count() == 0 && kernel_queue_.empty();
       const Duration idle_duration = is_idle ? 125us : 0us;
       now_ += idle_duration;
-      edge_.get_turn_budget().start_turn(idle_duration);
+      edge_.get_turn_budget().start_turn(idle_duration, turn_duration_);
+      const MonotonicTime start_time = now_;
       edge_.poll(now_);
       deliver_outcomes();
-      for (std::size_t count = 0; count < kKernelQueueLength && read_packet(); ++count) {
+      turn_duration_ = now_ - start_time;
+      for (std::size_t count = 0; count < kMaxReadCount && read_packet(); ++count) {
       }
       edge_.flush();
       now_ += 10us;
@@ -83,6 +86,9 @@ class TurnBudgetTest : public testing::Test {
 
   void pause_for(Duration duration) { now_ += duration; }
 
+  Duration forward_duration = kForwardDuration;
+  std::size_t kernel_queue_length = kMaxReadCount;
+  Duration queue_duration{};
   Duration flood_interval = 1s;
   Duration bystander_interval = 50us;
   Counters flooders;
@@ -96,7 +102,7 @@ class TurnBudgetTest : public testing::Test {
       MonotonicTime& time = is_flood ? next_flood_time_ : next_bystander_time_;
       if (time > now_) return;
       const std::uint32_t index = (is_flood ? flooders : bystanders).offered_count++;
-      if (kernel_queue_.size() < kKernelQueueLength) {
+      if (kernel_queue_.size() < kernel_queue_length) {
         kernel_queue_.emplace_back(is_flood ? index % kFlooderCount : kFlooderCount + index % 1000,
                                    time);
       }
@@ -111,7 +117,10 @@ class TurnBudgetTest : public testing::Test {
     kernel_queue_.pop_front();
     store_big_endian32(&packet_[ipv4::kSourceOffset], 0x6440'0000 + subscriber);
     edge_.advance_time(now_ += kReadDuration);
-    edge_.offer_packet(0, {RecordKind::kOutboundPacket, packet_, {arrival_time}});
+    if (edge_.offer_packet(0, {RecordKind::kOutboundPacket, packet_, {arrival_time}}) ==
+        Admission::kQueued) {
+      now_ += queue_duration;
+    }
     return true;
   }
 
@@ -144,6 +153,7 @@ class TurnBudgetTest : public testing::Test {
   MonotonicTime next_flood_time_ = now_;
   MonotonicTime next_bystander_time_ = now_;
   MonotonicTime last_arrival_;
+  Duration turn_duration_{};  // Of the last one, without its reads.
   std::deque<std::pair<std::uint32_t, MonotonicTime>> kernel_queue_;
   EdgeSequence outcome_count_ = 0;
 };
@@ -160,10 +170,49 @@ TEST_F(TurnBudgetTest, FloodOfThreeTimesTheThreadsCapacitySparesBystanders) {
   EXPECT_LT(bystanders.max_delay, 25ms);
 }
 
+TEST_F(TurnBudgetTest, FloodThatIsFasterThanQueueingSparesBystanders) {
+  queue_duration = kForwardDuration / 3;
+  kernel_queue_length = 8192;  // As with AF_XDP.
+  run_for(999ms);
+  flood_interval = kReadDuration + queue_duration;
+  run_for(500ms);
+  bystander_interval = 60s;
+  run_for(50ms);
+
+  EXPECT_EQ(bystanders.forwarded_count, bystanders.offered_count);
+}
+
+TEST_F(TurnBudgetTest, ThreadThatCatchesUpNearItsCapacityLosesNothing) {
+  queue_duration = kForwardDuration / 3;
+  kernel_queue_length = SIZE_MAX;
+  run_for(999ms);
+  flood_interval = 2 * kForwardDuration;
+  for (int count = 0; count < 3; ++count) {
+    run_for(40ms);
+    pause_for(50ms);
+  }
+  run_for(2s);
+  flood_interval = bystander_interval = 60s;
+  run_for(50ms);
+
+  EXPECT_EQ(flooders.forwarded_count, flooders.offered_count);
+}
+
+TEST_F(TurnBudgetTest, CostlyWritesDoNotLengthenTheTurns) {
+  forward_duration = 8us;
+  run_for(999ms);
+  flood_interval = forward_duration / 3;
+  run_for(300ms);
+  bystanders.max_delay = {};
+  run_for(200ms);
+
+  EXPECT_LT(bystanders.max_delay, 4ms);
+}
+
 TEST_F(TurnBudgetTest, BacklogOfAPauseKeepsItsOrder) {
   flood_interval = 500us;
   bystander_interval = 1ms;
-  run_for(1s);
+  run_for(1s + 300us);  // No packet is then in flight, so the pause is no stall.
   pause_for(1300ms);
   run_for(100ms);
 

@@ -323,11 +323,29 @@ TEST_F(GatewayPauseTest, UnreadAndRecentPacketsCountAsInput) {
   EXPECT_FALSE(workers[0].has_input_since(get_monotonic_time() + 1s));
 }
 
+TEST_F(GatewayPauseTest, OnlyThePacketsOfARefusedFlowAreDroppedAndReportedAsLost) {
+  const auto build_inbound_packet = [](std::uint16_t port) {
+    return build_packet({kServer, {IpAddress::from_ipv4(0xc612'0000), port}});
+  };
+  const MonotonicTime start_time = get_monotonic_time();
+  board.get_refused_flows().add_flow(build_inbound_packet(2000), start_time + 60s);
+  board.get_refused_flows().add_flow(build_inbound_packet(2001), start_time - 1s);
+  board.get_refused_flows().add_flow(build_inbound_packet(2002), start_time + 60s);
+  for (std::uint16_t port = 2000; port < 2004; ++port) read_packet(build_inbound_packet(port));
+
+  EdgeClient& edge = workers[0].get_client().get_edge();
+  EXPECT_EQ(edge.get_pending_count(0), 2);
+  EXPECT_EQ(workers[0].get_counters().get_drop_count(GatewayDrop::kOverload), 2);
+  EXPECT_EQ(workers[0].get_counters().received.outside.packet_count, 4);
+  EXPECT_GE(edge.collect_progress().get_progress(0).own.loss_time, start_time);
+}
+
 TEST_F(GatewayPauseTest, EachTurnHasABudget) {
   const PacketBytes packet = build_packet({kServer, {IpAddress::from_ipv4(0xc612'0000), 2000}});
   EdgeClient& edge = workers[0].get_client().get_edge();
   read_packet(packet);
-  EXPECT_LE(edge.get_turn_budget().get_share(/*queue_count=*/1), TurnBudget::kMaxCredit);
+  EXPECT_LE(edge.get_turn_budget().get_share(/*queue_count=*/1),
+            TurnBudget::kMaxQuantumCount * TurnBudget::kQuantum);
 }
 
 TEST_F(GatewayPauseTest, PacketOfAnotherThreadKeepsItsWait) {
