@@ -6,9 +6,9 @@ Usage: tcp_load.py serve
        tcp_load.py echo
        tcp_load.py probe SERVER SECONDS
 
-`download` repeats HTTP downloads of zeros from `serve`, and prints their Gbit/s. `flood` sends small
-UDP packets, and prints the Gbit/s that it has offered. `probe` sends the UDP requests of light
-subscribers to `echo`, and prints their loss and round trips as JSON.
+`download` repeats HTTP downloads of zeros from `serve`, and prints their Gbit/s. `flood` sends
+small UDP packets, and prints the Gbit/s that it has offered. `probe` sends the UDP requests of
+light subscribers to `echo`, and prints their loss and round trips as JSON.
 """
 
 import json
