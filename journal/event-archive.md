@@ -32,7 +32,7 @@ That still read every file in each of a look-up's passes. So a catalog of the fi
 and widens that window until its answer is complete. This is safe because an omitted file is a gap. A property test compares it with the answer from all files,
 and found that a gap was not always safe: a delayed packet with the stamp time of its lease's release went unnoticed if the lease's start was missing.
 
-The open file has no index. It is at most 256 MiB, and is scanned on every CPU.
+The open file is at most 256 MiB. The catalog scans it on every CPU, and keeps an index of its lines in memory for the later passes.
 
 ### Measurements
 
@@ -54,8 +54,17 @@ The second archive is the extrapolation: it has the file count, and the events p
 files of full size cost no more. Neither has the full month's 8.6 million delay reports, which only a look-up of a long range would read.
 
 The look-up of a whole month first took 176 s, because a subscriber's leases were one group, which read every request between the first and the last.
-An IMSI still makes one port look-up for each of its blocks, and each pass scans the open file again if that is in the range. One pass for all blocks,
-and an index of the open file in memory, are the next steps.
+An IMSI then made one port look-up for each of its blocks, and each pass scanned the open file again. Now the blocks of an address share one pass, the open file has
+an index, and the catalog knows the files with a recovery. These are CPU seconds of the three changes together, with equal output, on a machine with a load of 90 to 170 (one run before, two after):
+
+| An IMSI for | Before | After |
+| --- | --- | --- |
+| 80 minutes of a million subscribers | 5.7 | 1.9, 2.0 |
+| A day in the middle of the month | 5.4 | 2.8, 2.8 |
+| Its last day, with the open file | 18.1 | 2.9, 3.0 |
+
+The wall times there were 1.8 to 3.3 s, with about one CPU's worth of the four; no idle machine was measured. The index adds 20 to 30 MB, for a peak of 110 MB.
+What remains is three passes over every sealed file's summary: for the catalog, the IMSI's addresses and their blocks.
 
 ## Retention
 

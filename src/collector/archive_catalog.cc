@@ -5,13 +5,20 @@
 #include <utility>
 
 #include "collector/event_line.h"
-#include "collector/event_scanner.h"
 #include "collector/line_hash.h"
 #include "collector/sealed_file.h"
 #include "collector/type_intervals.h"
+#include "runtime/event.h"
 
 namespace chainkeeper {
 namespace {
+
+// An index takes about a twelfth of its file's size. Only earlier releases wrote larger files.
+constexpr std::uint64_t kMaxIndexedFileBytes = std::uint64_t{512} << 20U;
+
+bool has_recovery(const TypeIntervals& intervals) {
+  return intervals.contains(std::string(kPartitionRecoveredEvent));
+}
 
 bool has_live_clock(std::string_view header) { return contains_text(header, R"("clock":"live")"); }
 
@@ -28,7 +35,8 @@ CatalogFile describe_sealed_file(const std::filesystem::path& path) {
   const SealedFile sealed(path);
   const SealedSummary& summary = sealed.get_summary();
   if (!has_live_clock(summary.header)) return {path};
-  CatalogFile file{path, kEmptyInterval, /*can_be_omitted=*/true, peek_cluster_id(summary.header)};
+  CatalogFile file{path, kEmptyInterval, /*can_be_omitted=*/true, peek_cluster_id(summary.header),
+                   has_recovery(summary.type_intervals)};
   for (const auto& [type, interval] : summary.type_intervals)
     extend_interval(file.interval, interval);
   for (const auto& [partition, range] : summary.coverage.ranges) {
@@ -37,7 +45,7 @@ CatalogFile describe_sealed_file(const std::filesystem::path& path) {
   return file;
 }
 
-CatalogFile describe_plain_file(const std::filesystem::path& path) {
+CatalogFile describe_plain_file(const std::filesystem::path& path, LineIndex* index) {
   CatalogFile file{path, kEmptyInterval};
   TypeIntervalBuilder builder;
   bool is_live = false;
@@ -50,7 +58,8 @@ CatalogFile describe_plain_file(const std::filesystem::path& path) {
           is_live = has_live_clock(line);
           file.cluster_id = peek_cluster_id(line);
         }
-      });
+      },
+      index);
   if (!is_live) return {path};
   for (const auto& [type, interval] : builder.get_intervals())
     extend_interval(file.interval, interval);
@@ -72,10 +81,13 @@ ArchiveCatalog::ArchiveCatalog(const std::vector<std::filesystem::path>& directo
   for (const std::filesystem::path& directory : add_copy_directories(directories)) {
     std::ranges::move(list_coverage_files(directory), std::back_inserter(coverage_paths_));
     std::vector<CatalogFile>& files = directories_.emplace_back();
+    const FileSeries paths = list_event_files(directory);
     read_event_files<CatalogFile>(
-        list_event_files(directory),
-        [](const std::filesystem::path& path) {
-          return is_sealed_path(path) ? describe_sealed_file(path) : describe_plain_file(path);
+        paths,
+        [&](const std::filesystem::path& path) {
+          if (is_sealed_path(path)) return describe_sealed_file(path);
+          const bool is_indexed = path == paths.back() && file_size(path) <= kMaxIndexedFileBytes;
+          return describe_plain_file(path, is_indexed ? &(indexes_[path] = {}) : nullptr);
         },
         [&](CatalogFile file) { files.push_back(std::move(file)); });
     // It may still grow.
@@ -99,6 +111,27 @@ std::vector<FileSeries> ArchiveCatalog::select_files(const TimeInterval& range,
     }
   }
   return selected;
+}
+
+std::vector<FileSeries> ArchiveCatalog::select_files_with_recoveries() const {
+  std::vector<FileSeries> selected;
+  for (const std::vector<CatalogFile>& files : directories_) {
+    FileSeries& series = selected.emplace_back();
+    for (const CatalogFile& file : files) {
+      if (file.has_recovery) series.push_back(file.path);
+    }
+  }
+  return selected;
+}
+
+std::uint64_t ArchiveCatalog::scan_keyed_lines(const std::filesystem::path& path,
+                                               const std::vector<EventKey>& keys,
+                                               const LineFilter& is_selected,
+                                               const LineVisitor& visit) const {
+  const auto index = indexes_.find(path);
+  return index == indexes_.end()
+             ? scan_event_lines(path, is_selected, visit)
+             : scan_indexed_lines(path, index->second, keys, is_selected, visit);
 }
 
 bool ArchiveCatalog::is_self_contained(const TimeInterval& window) const {

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
+#include "collector/event_scanner.h"
 #include "collector/port_history.h"
 
 namespace chainkeeper {
@@ -17,6 +19,7 @@ struct CatalogFile {
   // That needs a live clock and line hashes.
   bool can_be_omitted = false;
   std::string cluster_id;
+  bool has_recovery = true;  // False only if it has no kPartitionRecoveredEvent.
 };
 
 // The event files of one directory, oldest first.
@@ -35,6 +38,13 @@ class ArchiveCatalog {
   std::vector<FileSeries> select_files(const TimeInterval& range,
                                        bool includes_cluster_starts) const;
 
+  std::vector<FileSeries> select_files_with_recoveries() const;
+
+  // Like scan_event_lines for a plain file, but it may skip the events without any of `keys`.
+  std::uint64_t scan_keyed_lines(const std::filesystem::path& path,
+                                 const std::vector<EventKey>& keys, const LineFilter& is_selected,
+                                 const LineVisitor& visit) const;
+
   // Returns whether what the files of `window` prove, all files prove too.
   bool is_self_contained(const TimeInterval& window) const;
   // These return whether `window` leaves out a file.
@@ -44,6 +54,8 @@ class ArchiveCatalog {
  private:
   std::vector<std::vector<CatalogFile>> directories_;
   std::vector<std::filesystem::path> coverage_paths_;
+  // Of the last file of each directory, which a look-up of the present reads many times.
+  std::map<std::filesystem::path, LineIndex> indexes_;
 };
 
 }  // namespace chainkeeper

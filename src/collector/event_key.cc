@@ -20,9 +20,11 @@ void visit_line_keys(std::string_view line,
   constexpr std::array<std::string_view, 5> kNames{
       R"("public_ip")", R"("subscriber_ip")", R"("imsi")", R"("session_id")", R"("event_type")"};
   for (std::size_t colon = line.find(':'); colon != line.npos; colon = line.find(':', colon + 1)) {
-    if (!line.substr(colon + 1).starts_with('"')) continue;
+    if (colon < 2 || colon + 1 == line.size() || line[colon + 1] != '"') continue;
     for (std::size_t index = 0; index < kNames.size(); ++index) {
-      if (!line.substr(0, colon).ends_with(kNames[index])) continue;
+      const std::string_view name = kNames[index];
+      if (line[colon - 2] != name[name.size() - 2] || !line.substr(0, colon).ends_with(name))
+        continue;
       const std::string_view rest = line.substr(colon + 2);
       std::size_t end = 0;
       while (end < rest.size() && rest[end] != '"') end += rest[end] == '\\' ? 2 : 1;

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <cstring>
+#include <deque>
 #include <filesystem>
 #include <functional>
 #include <optional>
@@ -12,6 +13,7 @@
 
 #include "base/parallel.h"
 #include "collector/event_files.h"
+#include "collector/event_key.h"
 
 namespace chainkeeper {
 
@@ -20,14 +22,33 @@ inline bool contains_text(std::string_view text, std::string_view part) {
   return memmem(text.data(), text.size(), part.data(), part.size()) != nullptr;
 }
 
+// Where the lines of each key are in the first part of a plain file with line hashes.
+struct LineIndex {
+  struct Entry {
+    std::uint32_t key_hash = 0;
+    std::uint32_t line_index = 0;
+  };
+
+  std::vector<std::uint64_t> line_offsets{0};  // The last one ends that part.
+  std::deque<Entry> entries;                   // In the order of the lines.
+};
+
+using LineFilter = std::function<bool(std::string_view line)>;
+using LineVisitor = std::function<void(std::string_view line)>;
+
 // Calls `visit` in this thread, in the order of collection, with each line that `is_selected`
 // accepts. That runs in several threads at once. A last line without a newline is left out, because
 // the collector may be writing it. Throws InputError, with the file and the line number, for an
 // exception of either function, other than std::system_error. Returns the size of the whole lines.
 // A NUL byte or a wrong line hash is an InputError too. The functions get lines without that field.
-std::uint64_t scan_event_lines(const std::filesystem::path& path,
-                               const std::function<bool(std::string_view line)>& is_selected,
-                               const std::function<void(std::string_view line)>& visit);
+// It fills `index`, if that is not null.
+std::uint64_t scan_event_lines(const std::filesystem::path& path, const LineFilter& is_selected,
+                               const LineVisitor& visit, LineIndex* index = nullptr);
+
+// The same, but of the lines in `index` it reads only the first, and those that may have a key.
+std::uint64_t scan_indexed_lines(const std::filesystem::path& path, const LineIndex& index,
+                                 const std::vector<EventKey>& keys, const LineFilter& is_selected,
+                                 const LineVisitor& visit);
 
 // Calls `read` with each of `paths` that still exists, and `consume` with the results, in order and
 // in this thread. It reads sealed files on every CPU; scan_event_lines does that for a plain one.

@@ -89,7 +89,7 @@ bool is_store_event(std::string_view type) {
 
 struct LineSelection {
   std::string public_address;
-  std::optional<std::uint16_t> port;
+  std::set<std::uint16_t> ports;
   TimeInterval report_range;
   std::string address_field = fmt::format(R"("public_ip":"{}")", public_address);
 
@@ -99,7 +99,19 @@ struct LineSelection {
   }
 
   bool has_port(std::uint16_t first_port, std::uint16_t last_port) const {
-    return !port || (first_port <= port && port <= last_port);
+    const auto port = ports.lower_bound(first_port);
+    return ports.empty() || (port != ports.end() && *port <= last_port);
+  }
+
+  // Each relevant line has one of these.
+  std::vector<EventKey> list_keys() const {
+    std::vector<EventKey> keys{{KeyField::kPublicIp, public_address},
+                               {KeyField::kEventType, std::string(kSessionEvent)}};
+    for (const std::string_view type : kHistoryTypes)
+      keys.push_back({KeyField::kEventType, std::string(type)});
+    for (const std::string_view type : kTimeReportTypes)
+      keys.push_back({KeyField::kEventType, std::string(type)});
+    return keys;
   }
 };
 
@@ -271,8 +283,8 @@ class SegmentBuilder {
 };
 
 // The header is null for a file without a whole line.
-FileSummary summarize_plain_file(const std::filesystem::path& path, const CoverageIndex& index,
-                                 const LineSelection& selection) {
+FileSummary summarize_plain_file(const ArchiveCatalog& catalog, const std::filesystem::path& path,
+                                 const CoverageIndex& index, const LineSelection& selection) {
   FileSummary file{.header = read_header(path), .path = path};
   if (file.header.is_null()) return file;
   const std::uint64_t size = file_size(path);
@@ -290,9 +302,10 @@ FileSummary summarize_plain_file(const std::filesystem::path& path, const Covera
     return false;
   };
   SegmentBuilder builder(selection, file);
-  file.byte_count = scan_event_lines(path, is_selected, [&](std::string_view line) {
-    builder.add_line(line, *peek_prefix(line));
-  });
+  const auto add_line = [&](std::string_view line) { builder.add_line(line, *peek_prefix(line)); };
+  file.byte_count = needs_every_line ? scan_event_lines(path, is_selected, add_line)
+                                     : catalog.scan_keyed_lines(path, selection.list_keys(),
+                                                                is_selected, add_line);
   builder.finish_segments(coverage,
                           file.byte_count < (coverage != nullptr ? coverage->byte_count : size));
   return file;
@@ -402,13 +415,14 @@ void link_files(FileSummaries& files) {
   }
 }
 
-void summarize_series(const FileSeries& series, const CoverageIndex& index,
-                      const LineSelection& selection, FileSummaries& files) {
+void summarize_series(const ArchiveCatalog& catalog, const FileSeries& series,
+                      const CoverageIndex& index, const LineSelection& selection,
+                      FileSummaries& files) {
   if (series.empty()) return;
   std::vector<FileSummary> summaries;
   const auto summarize_file = [&](const std::filesystem::path& path) {
     return is_sealed_path(path) ? summarize_sealed_file(path, selection)
-                                : summarize_plain_file(path, index, selection);
+                                : summarize_plain_file(catalog, path, index, selection);
   };
   read_event_files<FileSummary>(series, summarize_file, [&](FileSummary file) {
     if (file.header.is_null()) return;
@@ -430,19 +444,19 @@ void summarize_series(const FileSeries& series, const CoverageIndex& index,
 }  // namespace
 
 FileSummaries summarize_files(const ArchiveCatalog& catalog, const TimeInterval& window,
-                              const IpAddress& public_address, std::optional<std::uint16_t> port,
+                              const IpAddress& public_address, const std::set<std::uint16_t>& ports,
                               const TimeInterval& range) {
   // It is read first, so that it describes no line that a running collector writes after the scan.
   const CoverageIndex index(catalog.get_coverage_paths());
   // The stamp times of `range` differ from it by a clock offset, which the first round finds.
   for (Duration margin = 60s;;) {
-    const LineSelection selection{to_string(public_address), port, range.widen(margin)};
+    const LineSelection selection{to_string(public_address), ports, range.widen(margin)};
     TimeInterval read_range = window;
     extend_interval(read_range, selection.report_range);
     FileSummaries files;
     for (const FileSeries& series :
          catalog.select_files(read_range, /*includes_cluster_starts=*/true)) {
-      summarize_series(series, index, selection, files);
+      summarize_series(catalog, series, index, selection, files);
     }
     Duration offset{};
     for (const auto& [key, file] : files) offset = std::max(offset, file.clock_offset);

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -73,11 +74,11 @@ struct FileSummary {
 // By collector and first file number.
 using FileSummaries = std::multimap<std::pair<std::string, std::uint32_t>, FileSummary>;
 
-// Reads the files that concern `window`, which contains `range`. Without `port`, keeps the blocks
+// Reads the files that concern `window`, which contains `range`. Without `ports`, keeps the blocks
 // of every port. Of the events of time_reports.h it keeps only those that concern `range`. Throws
 // InputError for a damaged file.
 FileSummaries summarize_files(const ArchiveCatalog& catalog, const TimeInterval& window,
-                              const IpAddress& public_address, std::optional<std::uint16_t> port,
+                              const IpAddress& public_address, const std::set<std::uint16_t>& ports,
                               const TimeInterval& range);
 
 // Returns the longest time for which a gateway may send packets after a leader's last answer.

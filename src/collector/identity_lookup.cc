@@ -231,7 +231,7 @@ std::vector<TimeInterval> list_rollbacks(const ArchiveCatalog& catalog) {
   std::vector<TimeInterval> rollbacks;
   const TimeInterval no_time{Time{}, Time{}};
   for (const auto& [key, file] :
-       summarize_files(catalog, no_time, IpAddress{}, /*port=*/0, no_time)) {
+       summarize_files(catalog, no_time, IpAddress{}, /*ports=*/{0}, no_time)) {
     Time save_time = kNever;
     for (const Json& saved : file.header.value("saved_partitions", Json::array()))
       save_time = std::min(save_time, parse_time_field(saved, "time"));
@@ -275,14 +275,29 @@ std::set<std::pair<std::string, std::uint16_t>> find_blocks(
   return blocks;
 }
 
+// `histories` are of one address and range, and so have the same delays and clock offsets.
+PortHistory join_leases(std::vector<PortHistory> histories, const std::string& subscriber) {
+  PortHistory joined = std::move(histories.back());
+  histories.pop_back();
+  for (PortHistory& history : histories) {
+    std::ranges::move(history.leases, std::back_inserter(joined.leases));
+    std::ranges::move(history.unknown_intervals, std::back_inserter(joined.unknown_intervals));
+  }
+  std::erase_if(joined.leases,
+                [&](const PortLease& lease) { return lease.subscriber != subscriber; });
+  std::ranges::stable_sort(joined.leases, {}, &TimeInterval::start);
+  return joined;
+}
+
 void append_imsi_leases(const ArchiveCatalog& catalog, const std::vector<TimeInterval>& rollbacks,
                         const std::string& imsi, const std::string& subscriber,
                         const TimeInterval& range, LookupAnswer& answer) {
-  for (const auto& [public_address, port] : find_blocks(catalog, rollbacks, subscriber, range)) {
-    const PortQuery query{parse_address(public_address).value(), port, std::nullopt, range};
-    PortHistory history = find_port_history(catalog, query);
-    std::erase_if(history.leases,
-                  [&](const PortLease& lease) { return lease.subscriber != subscriber; });
+  std::map<std::string, std::vector<PortQuery>> queries;  // By public address.
+  for (const auto& [public_address, port] : find_blocks(catalog, rollbacks, subscriber, range))
+    queries[public_address].push_back({parse_address(public_address).value(), port, {}, range});
+  for (const auto& [public_address, address_queries] : queries) {
+    const PortQuery& query = address_queries.front();
+    PortHistory history = join_leases(find_port_histories(catalog, address_queries), subscriber);
     const LookupAnswer leases = attribute_leases(catalog, query, std::move(history));
     std::ranges::copy_if(leases.holdings, std::back_inserter(answer.holdings),
                          [&](const Holding& holding) { return has_imsi(holding, imsi); });

@@ -10,19 +10,21 @@
 #include "collector/event_query.h"
 #include "collector/event_scanner.h"
 #include "collector/sealed_file.h"
+#include "runtime/event.h"
 
 namespace chainkeeper {
 namespace {
 
 struct KeyedLines {
-  std::string header;
+  Json header;  // Only if there are lines.
   std::vector<std::string> lines;
 };
 
 class KeyedSearch {
  public:
-  KeyedSearch(const std::vector<EventKey>& keys, const TimeInterval& range)
-      : keys_(keys), range_(range) {
+  KeyedSearch(const ArchiveCatalog& catalog, const std::vector<EventKey>& keys,
+              const TimeInterval& range)
+      : catalog_(catalog), keys_(keys), range_(range) {
     for (const EventKey& key : keys) escaped_values_[key.field].insert(escape_key_value(key.value));
   }
 
@@ -52,24 +54,25 @@ class KeyedSearch {
     file.visit_frame_lines(std::move(entries), [&](std::string_view line) {
       if (is_match(line)) result.lines.emplace_back(line);
     });
-    result.header = file.get_summary().header;
+    if (!result.lines.empty()) result.header = Json::parse(file.get_summary().header);
     return result;
   }
 
   KeyedLines search_plain_file(const std::filesystem::path& path) const {
     KeyedLines result;
-    scan_event_lines(
-        path, [&](std::string_view line) { return !peek_prefix(line) || is_match(line); },
+    catalog_.scan_keyed_lines(
+        path, keys_, [&](std::string_view line) { return !peek_prefix(line) || is_match(line); },
         [&](std::string_view line) {
           if (peek_prefix(line)) {
             result.lines.emplace_back(line);
           } else {
-            result.header = line;
+            result.header = Json::parse(line);
           }
         });
     return result;
   }
 
+  const ArchiveCatalog& catalog_;
   const std::vector<EventKey>& keys_;
   std::map<KeyField, std::set<std::string, std::less<>>> escaped_values_;
   TimeInterval range_;
@@ -81,14 +84,16 @@ class KeyedSearch {
 
 void visit_keyed_events(const ArchiveCatalog& catalog, const std::vector<EventKey>& keys,
                         const TimeInterval& range, const KeyedEventVisitor& visit) {
-  const KeyedSearch search(keys, range);
-  for (const FileSeries& series : catalog.select_files(range, /*includes_cluster_starts=*/false)) {
+  const KeyedSearch search(catalog, keys, range);
+  const bool needs_only_recoveries =
+      keys == std::vector<EventKey>{{KeyField::kEventType, std::string(kPartitionRecoveredEvent)}};
+  for (const FileSeries& series :
+       needs_only_recoveries ? catalog.select_files_with_recoveries()
+                             : catalog.select_files(range, /*includes_cluster_starts=*/false)) {
     read_event_files<KeyedLines>(
         series, [&](const std::filesystem::path& path) { return search.search_file(path); },
         [&](const KeyedLines& result) {
-          if (result.lines.empty()) return;
-          const Json header = Json::parse(result.header);
-          for (const std::string& line : result.lines) visit(line, header);
+          for (const std::string& line : result.lines) visit(line, result.header);
         });
   }
 }

@@ -5,6 +5,7 @@
 #include <map>
 #include <ranges>
 #include <set>
+#include <utility>
 
 #include <fmt/core.h>
 
@@ -148,18 +149,23 @@ bool has_holder(const PortHistory& answer, const LeaseEnd& end) {
   });
 }
 
-PortHistory answer_query(const ArchiveCatalog& catalog, const TimeInterval& window,
-                         const PortQuery& query) {
-  const TimeInterval range = query.get_range();
-  const FileSummaries files =
-      summarize_files(catalog, window, query.public_address, query.port, range);
-  HandoverCheck handovers(catalog, files, range);
-  const std::vector<ArchivedClusters> clusters = select_clusters(files);
-  const std::vector<TimeInterval> hairpin_delays =
+// What the files of one window show of some ports of one address.
+struct AddressEvents {
+  const ArchiveCatalog& catalog;
+  TimeInterval range;
+  FileSummaries files;
+  HandoverCheck handovers{catalog, files, range};
+  std::vector<ArchivedClusters> clusters = select_clusters(files);
+  std::vector<TimeInterval> hairpin_delays =
       list_hairpin_delays(clusters, /*includes_first_passes=*/true);
-  const std::vector<TimeInterval> second_pass_delays =
+  std::vector<TimeInterval> second_pass_delays =
       list_hairpin_delays(clusters, /*includes_first_passes=*/false);
-  const Duration edge_timeout = find_max_edge_timeout(files);
+  Duration edge_timeout = find_max_edge_timeout(files);
+};
+
+PortHistory answer_query(AddressEvents& events, const PortQuery& query) {
+  auto& [catalog, range, files, handovers, clusters, hairpin_delays, second_pass_delays,
+         edge_timeout] = events;
   PortHistory answer;
   std::vector<LeaseEnd> recent_ends;
   for (const std::uint16_t port : query.port ? std::set{*query.port} : list_range_starts(files)) {
@@ -192,25 +198,45 @@ PortHistory answer_query(const ArchiveCatalog& catalog, const TimeInterval& wind
   return answer;
 }
 
+bool needs_more_files(const ArchiveCatalog& catalog, const TimeInterval& window,
+                      const PortHistory& answer) {
+  const bool is_unknown = !answer.unknown_intervals.empty();
+  const bool needs_earlier_files =
+      is_unknown || std::ranges::any_of(answer.leases, &PortLease::is_allocation_missing);
+  const bool needs_later_files =
+      is_unknown || !std::ranges::all_of(answer.leases, &PortLease::has_release);
+  return (needs_earlier_files && catalog.has_earlier_file(window)) ||
+         (needs_later_files && catalog.has_later_file(window));
+}
+
 // An omitted file is a gap, so the files near the queried time give the right answer or none. The
 // window grows until they give all of it.
-PortHistory answer_from_nearest_files(const ArchiveCatalog& catalog, const PortQuery& query) {
+std::vector<PortHistory> answer_from_nearest_files(const ArchiveCatalog& catalog,
+                                                   std::vector<PortQuery> queries) {
   constexpr int kMarginFactor = 12;
-  for (Duration margin = std::chrono::hours(2);; margin *= kMarginFactor) {
-    const TimeInterval window = query.get_range().widen(margin);
-    if (margin > std::chrono::days(100) || !catalog.is_self_contained(window)) break;
-    PortHistory answer = answer_query(catalog, window, query);
-    const bool is_unknown = !answer.unknown_intervals.empty();
-    const bool needs_earlier_files =
-        is_unknown || std::ranges::any_of(answer.leases, &PortLease::is_allocation_missing);
-    const bool needs_later_files =
-        is_unknown || !std::ranges::all_of(answer.leases, &PortLease::has_release);
-    if (!(needs_earlier_files && catalog.has_earlier_file(window)) &&
-        !(needs_later_files && catalog.has_later_file(window))) {
-      return answer;
+  std::vector<PortHistory> answers;
+  for (Duration margin = std::chrono::hours(2); !queries.empty(); margin *= kMarginFactor) {
+    const TimeInterval range = queries.front().get_range();
+    const bool reads_all_files =
+        margin > std::chrono::days(100) || !catalog.is_self_contained(range.widen(margin));
+    const TimeInterval window = reads_all_files ? TimeInterval{} : range.widen(margin);
+    std::set<std::uint16_t> ports;
+    for (const PortQuery& query : queries) {
+      if (query.port) ports.insert(*query.port);
+    }
+    AddressEvents events{
+        catalog, range,
+        summarize_files(catalog, window, queries.front().public_address, ports, range)};
+    for (const PortQuery& query : std::exchange(queries, {})) {
+      PortHistory answer = answer_query(events, query);
+      if (reads_all_files || !needs_more_files(catalog, window, answer)) {
+        answers.push_back(std::move(answer));
+      } else {
+        queries.push_back(query);
+      }
     }
   }
-  return answer_query(catalog, /*window=*/{}, query);
+  return answers;
 }
 
 }  // namespace
@@ -218,7 +244,8 @@ PortHistory answer_from_nearest_files(const ArchiveCatalog& catalog, const PortQ
 PortHistory find_partition_history(const ArchiveCatalog& catalog,
                                    const std::map<std::uint32_t, std::uint32_t>& partitions,
                                    const TimeInterval& range) {
-  const FileSummaries files = summarize_files(catalog, range, IpAddress{}, kFirstPublicPort, range);
+  const FileSummaries files =
+      summarize_files(catalog, range, IpAddress{}, {kFirstPublicPort}, range);
   std::vector<ArchivedClusters> cluster_sets = select_clusters(files);
   for (auto& [id, cluster] : cluster_sets | std::views::join) {
     if (const auto found = partitions.find(cluster.partition_count); found != partitions.end())
@@ -240,8 +267,13 @@ PortHistory find_port_history(const std::vector<std::filesystem::path>& director
 }
 
 PortHistory find_port_history(const ArchiveCatalog& catalog, const PortQuery& query) {
+  return std::move(find_port_histories(catalog, {query}).front());
+}
+
+std::vector<PortHistory> find_port_histories(const ArchiveCatalog& catalog,
+                                             std::vector<PortQuery> queries) {
   try {
-    return answer_from_nearest_files(catalog, query);
+    return answer_from_nearest_files(catalog, std::move(queries));
   } catch (const Json::exception& error) {
     throw InputError(fmt::format("an event file has a damaged line: {}", error.what()));
   }

@@ -27,6 +27,11 @@ PortHistory find_port_history(const std::vector<std::filesystem::path>& director
                               const PortQuery& query);
 PortHistory find_port_history(const ArchiveCatalog& catalog, const PortQuery& query);
 
+// The same for each of `queries`, in any order, with one pass over the files. They must have a
+// port, and differ only in it.
+std::vector<PortHistory> find_port_histories(const ArchiveCatalog& catalog,
+                                             std::vector<PortQuery> queries);
+
 // Returns only the delays, the clock offsets and the disjoint lifetimes of one partition of each
 // cluster. `partitions` has that by partition count, and is not empty. It reads only the files that
 // concern `range`.
