@@ -25,12 +25,18 @@ struct InitRequest {
   // controller then waits for their reports, instead of for ControllerOptions::settling_time.
   std::uint32_t node_count = 0;
   TableLayouts table_layouts;
-  NodeId snapshot_source;           // As in BootstrapGroup.
-  bool uses_all_instances = false;  // Instead of the layout's instance counts.
+  std::vector<NodeId> snapshot_sources;  // See select_snapshot_source.
+  bool uses_all_instances = false;       // Instead of the layout's instance counts.
   // A reload that follows the start. It has the same functions.
   std::optional<ConfigRevision> pending_config;
   PackedBundle pending_bundle;
 };
+
+// Returns BootstrapGroup::snapshot_source. Each group has one source, so each can be a thread.
+inline NodeId select_snapshot_source(const InitRequest& request, const GroupId& group) {
+  const std::vector<NodeId>& sources = request.snapshot_sources;
+  return sources.empty() ? NodeId{} : sources[group.index % sources.size()];
+}
 
 // Also ends the effect of earlier moves.
 struct ScaleRequest {

@@ -23,8 +23,8 @@ class SpecEditor {
   void operator()(const InitRequest& request) {
     if (request.layout.cluster_id == view_.get_cluster_id()) {
       for (auto& [group, origin] : next_.origins) {
-        if (!origin.snapshot_source.is_empty() && !request.snapshot_source.is_empty()) {
-          origin.snapshot_source = request.snapshot_source;
+        if (!origin.snapshot_source.is_empty() && !request.snapshot_sources.empty()) {
+          origin.snapshot_source = select_snapshot_source(request, group);
         }
       }
       return;
@@ -322,7 +322,8 @@ ClusterSpec make_initial_spec(const InitRequest& request, const NodeRegistry& re
   for (std::size_t position = 0; position < view.groups.size(); ++position) {
     spec.origins[view.groups[position].group] = {
         get_planned_members(view, planner.get_placement().replicas, position),
-        /*has_survivor=*/false, version, request.snapshot_source};
+        /*has_survivor=*/false, version,
+        select_snapshot_source(request, view.groups[position].group)};
   }
   return spec;
 }

@@ -301,7 +301,10 @@ void repartition_snapshots(const LoadedChain& saved_chain, const LoadedChain& ne
     }
   }
   for (std::uint32_t index = 0; index < next_chain.config.plan.partition_count; ++index) {
-    snapshots[GroupId::for_partition(index)] = empty_partition;
+    // Different threads serve the partitions, so they must share no reference count.
+    for (SnapshotPiece& piece : snapshots[GroupId::for_partition(index)] = empty_partition) {
+      piece.bytes = SharedBytes::copy_from(piece.bytes.get_view());
+    }
   }
   const TableLayouts layouts = describe_table_layouts(next_chain);
   for (std::uint32_t index = 0; index < next_chain.types.size(); ++index) {

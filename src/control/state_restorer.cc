@@ -1,6 +1,7 @@
 #include "control/state_restorer.h"
 
 #include <algorithm>
+#include <deque>
 #include <future>
 #include <optional>
 #include <span>
@@ -14,6 +15,8 @@
 
 namespace chainkeeper {
 namespace {
+
+constexpr std::size_t kMaxSourceCount = 8;
 
 SavedPartition read_saved_partition(const Snapshot& snapshot, Generation generation) {
   if (snapshot.empty()) throw DecodeError("its snapshot has no summary");
@@ -213,20 +216,29 @@ void StateRestorer::initialize_cluster(InitRequest& request, const SocketAddress
   request.layout.restored_cluster_id = manifest_.id.cluster_id;
   request.layout.restore_point = restore_point_;
   request.layout.restore_point.wall_time = std::chrono::system_clock::now();
-  SocketTransport transport(find_source_address(store_address));
-  request.snapshot_source = transport.get_id();
+  // Every voter fetches its own copy, and one thread encrypts and sends only about 1 GB/s.
+  std::deque<SocketTransport> transports;
+  request.snapshot_sources.clear();
+  while (transports.size() < std::min<std::size_t>(partition_count_, kMaxSourceCount)) {
+    request.snapshot_sources.push_back(
+        transports.emplace_back(find_source_address(store_address)).get_id());
+  }
   client.send_request(request);
   // No group can start, and so no packet can be stamped, before the snapshots are served.
   if (is_reachable) mark_set_consumed();
   {
-    const std::jthread server(
-        [&](const std::stop_token& token) { serve_snapshots(transport, token); });
+    std::vector<std::jthread> servers;
+    servers.reserve(transports.size());
+    for (SocketTransport& transport : transports) {
+      servers.emplace_back(
+          [&](const std::stop_token& token) { serve_snapshots(request, transport, token); });
+    }
     client.wait_for_status(&ClusterStatus::is_redundant, "the store nodes loaded the saved state");
   }
   snapshots_.clear();
 }
 
-void StateRestorer::serve_snapshots(SocketTransport& transport,
+void StateRestorer::serve_snapshots(const InitRequest& init, SocketTransport& transport,
                                     const std::stop_token& token) const {
   SnapshotServer server(transport);
   MessageReceiver receiver([&](const NodeId& from, ByteView message) {
@@ -235,7 +247,10 @@ void StateRestorer::serve_snapshots(SocketTransport& transport,
         message, [&](const FetchPieces& fetch) { server.handle_fetch(from, fetch, now); },
         [&](const RequestSnapshot& request) {
           const auto found = snapshots_.find(request.group);
-          if (found == snapshots_.end()) return;
+          // The reference counts of a snapshot belong to one thread.
+          if (found == snapshots_.end() ||
+              select_snapshot_source(init, request.group) != transport.get_id())
+            return;
           transport.send_message(from, SnapshotOffer{request.group, request.request_id,
                                                      server.offer(found->second, now)});
         });

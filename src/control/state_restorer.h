@@ -45,7 +45,8 @@ class StateRestorer {
     return manifest_.layout.partition_count != partition_count_;
   }
   std::string describe_set() const;
-  void serve_snapshots(SocketTransport& transport, const std::stop_token& token) const;
+  void serve_snapshots(const InitRequest& init, SocketTransport& transport,
+                       const std::stop_token& token) const;
 
   StateDirectory directory_;
   Manifest manifest_;

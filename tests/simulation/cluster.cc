@@ -54,7 +54,7 @@ void Cluster::restore(const SnapshotMap& snapshots, ConfigVersion version, const
       make_init_request(*std::ranges::find(chains_, version, &LoadedChain::version),
                         settings_.clock_mode, layout_.cluster_id + 2, settings_.seed);
   init.layout.restored_cluster_id = layout_.cluster_id;
-  init.snapshot_source = source;
+  if (!source.is_empty()) init.snapshot_sources = {source};
   saved_history_ = get_history();
   for (Process* edge : edges_) network_.kill(*edge);
   collector_.reset();
