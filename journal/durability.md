@@ -113,6 +113,22 @@ copying them to the other replicas and the instances, and to ending the leases, 
 
 That power loss tears no sector, and any flush also saves all renames. Only the simulator tests those two.
 
+## The time of a restart
+
+`scripts/large-site restart` kills every process of three hosts on one machine, and starts them at once. These are single runs on four CPUs of a busy machine, with the public rules.
+
+| Step | Before, 20,000 subscribers | After, 250,000 | After, a million |
+| --- | --- | --- | --- |
+| etcd elects itself | 1.8 s | 1.6 s | 1.8 s |
+| The ended controller's lease expires | 3.5 s | 0 | 0 |
+| The controller collects the nodes' reports | 1.1 s | 1.1 s | 1.1 s |
+| Images load, instances load the rules | 1.9 s | 1.7 s | 2.2 s |
+| Leases end, until the last probe passes | 0.4 s | 1.0 s | 4.9 s |
+| **Total** | **8.7 s** | **5.4 s** | **10.0 s** |
+
+A restarted etcd gives every lease its whole time again. A controller that has the holder's address now takes the key at once, since two processes never hold
+one address. That needs a fixed port, as the systemd unit has. The last step is CPU time, about 20 µs per lease in all processes, so more CPUs divide it.
+
 ## Cost
 
 These are three alternating runs of `bench --workload mobile --rate 400000 --flows 400000 --duration 8s`, with and without `--memory-only`,
@@ -127,3 +143,13 @@ These are three alternating runs of `bench --workload mobile --rate 400000 --flo
 
 Most of the difference is in the instances, which write nothing. The timed part had no flush, because every subscriber had its block by then, so
 these runs do not measure the release gate.
+
+Three later pairs ran at the same time on the same four CPUs of a busy machine, so that both runs of a pair had the same noise: 100,000 flows, 60,000 packets/s, 10 s.
+
+| | `--memory-only` | With disks | Target |
+| --- | --- | --- | --- |
+| CPU time of store nodes and instances, µs per packet | 16.77, 17.85, 17.46 | 16.27, 17.93, 17.50 | Under 3% more: met, with at most 0.4% |
+| p99, ms | 12.3, 8.1, 13.0 | 13.5, 7.6, 13.7 | **Not shown**: the noise exceeds 0.5 ms |
+| Bytes written per packet | 0 | 0.07 | Met |
+
+They had no flush either. [`reattach`](reattach.md) measures the gate.

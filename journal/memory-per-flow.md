@@ -82,3 +82,40 @@ The gains are computed, for 3.25 Mpps.
 The size is about 214 B plus 64 B for each Mpps, so by extrapolation the target holds up to 4.7 Mpps,
 and 6.25 Mpps needs 610 B. The first three options would give 376 B at 3.25 Mpps and about 540 B at 6.25.
 That is the floor while each function keeps a flow's whole key and a deadline in a row of its own.
+
+## Thirty million flows
+
+`scripts/large-site flows` ran once on a quiet 32-vCPU AMD EPYC machine with 128 GB, at 04d05fa7: three hosts with four store nodes and four instances each, 24 partitions,
+a million subscribers without RADIUS sessions, and 1 million packets/s. The flows opened in 141 s. The run was verified and lost no packet.
+
+| | Measured | Target |
+| --- | --- | --- |
+| Resident memory of all cluster processes, per flow | 2,084 B: store nodes 1,160, instances 917 | 1,600: **missed** |
+| The same after the repair | 2,284 B | |
+| Pages of one copy | 260 B | |
+| From the start of a killed host to full redundancy | 8.9 s; the longest delay was 113 ms | 20 s: met |
+| `save`, 7.8 GB | 21.5 s | |
+
+The run's time ended before the restore. Heap profiles of two such partitions showed what exceeds the pages:
+
+| Part | B per flow, all processes | Remedy |
+| --- | --- | --- |
+| Five copies of the pages | 1,300. About 300 are free slots, presumably of the scan detector's SYN rows, which the opening creates in a burst | None built |
+| Index and timers of two instances | About 180 | None built |
+| Rules, and 128 MiB of touched reserve in 24 nodes | About 140 | |
+| Pages that were copied while a snapshot was open, in a heap that never shrinks | The store nodes' other 330, and 200 more in the repair | Suspended deltas |
+
+The first three add up to 1,620 B, so **the target is below this design's floor** for flows that open within minutes.
+
+Random writes copied nearly every page during a transfer, because the leader applied deferred deltas as fast as its budget allowed. It now suspends them until the
+snapshot ends, or they reach a quarter of the tables. With 2.5 million flows in two partitions, on a busy machine, one run each:
+
+| B per flow, store nodes | Under load | After the repair | Repair |
+| --- | --- | --- | --- |
+| Before | 1,605 | 2,063 | 10.2 s |
+| After | 1,630 | 1,649 | 9.2 s |
+
+The peak of the opening stayed. My guess is that the deltas of a saturated partition pass the quarter. Releasing a snapshot's pages as they are sent would
+halve that, and was not built. The full size was not run again.
+
+`save` fetched and wrote one group at a time, and `init` read and served them in one thread. Both now use eight threads, whose gain at the full size is not measured.

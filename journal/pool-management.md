@@ -22,6 +22,12 @@ partitions.
 A removal requires that the running configuration lists the addresses as drained, but not that they are empty. Only the
 partitions know that, and one idle connection would block the reload for hours. The remaining flows end at the reload's stamp, with their release records.
 
+## A change of the pool
+
+The manual said that a subscriber whose pool changes moves as in a drain, but only its new mappings did. After a Start of the same IMSI or an Interim-Update, which
+keep the flows, a UDP socket stayed in the old pool for as long as it sent. It now moves with its next packet. That fits the packets from the default
+pool in the [tenth check](independent-check.md), whose record no longer exists. A Stop that overtakes a delayed packet would look the same, and is correct.
+
 ## Announcing
 
 | Option | Why not |
