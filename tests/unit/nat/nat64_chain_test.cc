@@ -95,6 +95,7 @@ class ClientSession {
       if (event.at("event_type") == "nat_block") continue;
       event.erase("public_port");
       event.erase("flow_id");
+      event.erase("community_id");  // A hash of the addresses, which differ.
       std::string text = event.dump();
       for (const std::string name : {"2001:db8:0:1::c1a7", "2001:db8:0:1::/64"}) {
         for (std::size_t offset = 0; (offset = text.find(name)) != std::string::npos;) {
