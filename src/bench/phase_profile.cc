@@ -8,7 +8,7 @@
 namespace chainkeeper::bench {
 namespace {
 
-constexpr std::array<std::string_view, kBatchStepCount + 3> kPhaseNames{
+constexpr std::array<std::string_view, kBatchStepCount + 3> kBatchPhaseNames{
     "edge",   "gather", "stamp",   "dispatch",  "process",
     "shards", "commit", "release", "edge_link", "total"};
 constexpr std::array<std::string_view, 6> kPhaseColumns{"mean_us", "p50_us", "p90_us",
@@ -58,7 +58,7 @@ Json PhaseProfile::describe_phases() const {
         delays.get_max(),
         late_sum / std::max<std::int64_t>(late_count_, 1)};
     for (std::size_t column = 0; column < values.size(); ++column)
-      description[kPhaseNames[index]][kPhaseColumns[column]] = values[column] / 1us;
+      description[kBatchPhaseNames[index]][kPhaseColumns[column]] = values[column] / 1us;
   }
   return description;
 }
@@ -68,7 +68,7 @@ std::string format_phases(const Json& phases) {
                                  phases.at("batches").get<std::uint64_t>(),
                                  phases.at("late_batches").get<std::uint64_t>(), "",
                                  fmt::join(kPhaseColumns, " "));
-  for (const std::string_view name : kPhaseNames) {
+  for (const std::string_view name : kBatchPhaseNames) {
     text += fmt::format("  {:9}", name);
     for (const std::string_view column : kPhaseColumns)
       text += fmt::format(" {:9}", phases.at(name).at(column).get<std::int64_t>());
