@@ -53,6 +53,10 @@ With 100,000 new connections per second on two CPUs, a gateway either never queu
 the cache at each level. A heap, lists by length, and no index for flows of one packet lowered the gateway's CPU time from 2.25 to 1.6 to 2.0 s. The rate is still 55,000 to 72,000, and 111,000 with `--no-shedding`, which loses 9% in the kernel:
 a whole window leaves and returns at once, so the gateway and the cluster idle in turn. Releasing at most half of it per poll gained nothing.
 
+The same cost kept a stall's backlog from draining above about 80% load. So a backlog that shrinks does not enforce the window, and one that is no overload waits unclassified
+(`src/edge/arrival_queue.h`), up to half of the memory. It is classified 1,024 packets per poll once an overload begins: left in order, the first 200 ms of a costly flood would hold everyone for seconds.
+The busy machine hid the gain of these two.
+
 ## The loss in VXLAN runs
 
 With 20 downloads, light subscribers lost 7 to 13% in VXLAN mode, and the gateway counted no drop. The border router's veth device did: with GRO its peer has a

@@ -100,6 +100,12 @@ void CreditWindow::poll(MonotonicTime oldest_send_time, bool has_waiting_packets
     paced_limit_ = Duration::max();
   }
   if (is_enforced()) return;
+  // A backlog that shrinks needs no queue, whose cost would slow its drain.
+  if (now - backlog_time_ >= kOverloadDuration / 2) {
+    backlog_time_ = now;
+    const Duration backlog = get_in_flight_base_cost();
+    if (backlog < std::exchange(backlog_, backlog)) credit_time_ = now;
+  }
   free_limit_ = now - credit_time_ >= (is_overloaded ? kOverloadDuration : kBurstDuration)
                     ? Duration::min()
                     : std::max(retired_.charged_cost + 2 * get_size(), surge_limit_);

@@ -121,8 +121,10 @@ class CreditWindow {
   Duration surge_limit_{};
   bool is_overdue_ = false;
   MonotonicTime now_;
-  MonotonicTime credit_time_;  // When credit was last left over.
+  MonotonicTime credit_time_;  // When credit was last left over, or the backlog shrank.
   MonotonicTime enforcement_end_;
+  MonotonicTime backlog_time_;
+  Duration backlog_{};  // The base cost in flight at that time.
 
   double delivery_rate_ = 0;  // Cost per time, smoothed over a few frames.
   // Its highest value in this period and the previous one. A period

@@ -199,9 +199,7 @@ class EdgeClient {
   };
 
   struct Stream {
-    std::size_t get_queued_count() const {
-      return scheduler ? scheduler->get_queue().get_packet_count() : 0;
-    }
+    std::size_t get_queued_count() const { return scheduler ? scheduler->get_queued_count() : 0; }
 
     // Returns when the oldest frame was sent that the chain has not finished, or else `now`.
     MonotonicTime get_oldest_send_time(MonotonicTime now) const {

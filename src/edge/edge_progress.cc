@@ -30,7 +30,7 @@ EdgeProgress EdgeClient::collect_progress() const {
       own.own.add_pending_packet(frame.earliest_arrival_time);
     for (const HairpinRecord& record : stream.hairpins) add_hairpin_packet(record.origin);
     if (stream.scheduler) {
-      stream.scheduler->get_queue().visit_origins([&](const PacketOrigin& origin) {
+      stream.scheduler->visit_origins([&](const PacketOrigin& origin) {
         own.own.add_pending_packet(origin.arrival_time);
         add_hairpin_packet(origin);
       });

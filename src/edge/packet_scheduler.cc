@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "packet/datagram_hash.h"
 #include "packet/parser.h"
 
 namespace chainkeeper {
@@ -11,38 +12,78 @@ bool PacketScheduler::offer_packet(const QueuedPacket& packet, std::optional<Ord
                                    bool can_send, std::size_t max_byte_count,
                                    FairQueue::PacketSender send_packet,
                                    FairQueue::DropHandler drop_packet) {
-  Packet parsed;
-  // Malformed packets share one account and one flow.
-  const bool is_valid =
-      parse_packet(packet.bytes, get_direction(packet.kind), parsed) == ParseError::kNone;
-  if (!order_key) order_key = is_valid ? classifier_.assign_order_key(parsed) : 0;
-  if (can_send && is_bypassed()) {
-    send_packet(packet, window_.get_mean_reported_cost());
-    return true;
-  }
-  const auto [account, may_be_reply] =
-      is_valid ? classifier_.classify_packet(parsed) : PacketClassifier::Classification{};
-  if (can_send && queue_.get_packet_count() == 0 && window_.has_credit()) {
-    send_packet(packet, is_enforced_ ? queue_.charge_packet(account, packet.bytes.size())
-                                     : window_.get_mean_reported_cost());
+  if (!order_key && may_be_fragment(packet.bytes)) [[unlikely]]
+    order_key = classify_packet(packet, order_key).order_key;
+  if (can_send && (is_bypassed() || (get_queued_count() == 0 && window_.has_credit()))) {
+    send_packet(packet, is_classifying_
+                            ? queue_.charge_packet(classify_packet(packet, order_key).account_key,
+                                                   packet.bytes.size())
+                            : window_.get_mean_reported_cost());
     return true;
   }
   window_.start_enforcement();
   weights_.discard_recent_samples();
-  if (!std::exchange(is_enforced_, true)) queue_.set_initial_cost(window_.get_mean_reported_cost());
-  const bool is_urgent =
-      may_be_reply && packet.bytes.size() <= kMaxReplyBytes && reply_credit_ > 0s &&
-      (queue_.is_overloaded() || queue_.is_nearly_full(packet, max_byte_count)) &&
-      !queue_.has_flow(*order_key);
-  if (is_urgent)
+  max_byte_count_ = max_byte_count;
+  // Only classified packets can be dropped fairly.
+  while (arrivals_.get_byte_count() > max_byte_count / 2) classify_arrivals(1, drop_packet);
+  if (queue_.is_overloaded()) classify_arrivals(/*max_count=*/2, drop_packet);
+  if (queue_.is_overloaded() && arrivals_.get_packet_count() == 0)
+    return push_classified_packet({packet, order_key, service_time_}, drop_packet);
+  arrivals_.push_entry({packet, order_key, service_time_});
+  return true;
+}
+
+// Malformed packets share one account and one flow. `is_urgent` tells that it may be a reply.
+FairQueue::Position PacketScheduler::classify_packet(const QueuedPacket& packet,
+                                                     std::optional<OrderKey> order_key) {
+  Packet parsed;
+  if (parse_packet(packet.bytes, get_direction(packet.kind), parsed) != ParseError::kNone)
+    return {.order_key = order_key.value_or(0)};
+  const auto [account, may_be_reply] = classifier_.classify_packet(parsed);
+  return {account, order_key ? *order_key : classifier_.assign_order_key(parsed), may_be_reply};
+}
+
+bool PacketScheduler::push_classified_packet(const ArrivalQueue::Entry& entry,
+                                             FairQueue::DropHandler drop_packet) {
+  if (!std::exchange(is_classifying_, true))
+    queue_.set_initial_cost(window_.get_mean_reported_cost());
+  const QueuedPacket& packet = entry.packet;
+  const std::size_t max_byte_count =
+      max_byte_count_ - std::min(arrivals_.get_byte_count(), max_byte_count_ / 2);
+  FairQueue::Position position = classify_packet(packet, entry.order_key);
+  position.is_urgent = position.is_urgent && packet.bytes.size() <= kMaxReplyBytes &&
+                       reply_credit_ > 0s &&
+                       (queue_.is_overloaded() || queue_.is_nearly_full(packet, max_byte_count)) &&
+                       !queue_.has_flow(position.order_key);
+  if (position.is_urgent)
     reply_credit_ -= get_base_cost(packet.bytes.size()) + window_.get_mean_reported_cost();
-  return queue_.push_packet(packet, {account, *order_key, is_urgent}, service_time_, max_byte_count,
-                            drop_packet);
+  return queue_.push_packet(packet, position, entry.time, max_byte_count, drop_packet);
+}
+
+void PacketScheduler::classify_arrivals(std::size_t max_count, FairQueue::DropHandler drop_packet) {
+  for (; max_count > 0 && arrivals_.get_packet_count() > 0; --max_count) {
+    const ArrivalQueue::Entry& entry = arrivals_.get_first_entry();
+    if (!push_classified_packet(entry, drop_packet)) drop_packet(entry.packet);
+    arrivals_.pop_entry();
+  }
 }
 
 bool PacketScheduler::release_packet(FairQueue::PacketSender send_packet,
                                      FairQueue::DropHandler drop_packet) {
-  if (queue_.get_packet_count() == 0 || !window_.has_credit()) return false;
+  if (queue_.is_overloaded())
+    classify_arrivals(std::exchange(classification_budget_, 0), drop_packet);
+  if (get_queued_count() == 0 || !window_.has_credit()) return false;
+  if (queue_.get_packet_count() == 0) {
+    if (queue_.is_overloaded()) return false;  // The next poll classifies more.
+    const ArrivalQueue::Entry& entry = arrivals_.get_first_entry();
+    if (service_time_ - entry.time > FairQueue::kTimeout) {
+      drop_packet(entry.packet);
+    } else {
+      send_packet(entry.packet, window_.get_mean_reported_cost());
+    }
+    arrivals_.pop_entry();
+    return true;
+  }
   const auto is_futile = [this](const QueuedPacket& queued) {
     Packet packet;
     return parse_packet(queued.bytes, get_direction(queued.kind), packet) == ParseError::kNone &&
@@ -62,7 +103,7 @@ void PacketScheduler::retire_frame(const CreditWindow::Mark& mark, MonotonicTime
   const Duration stall = std::min(gap, now - send_time);
   gap_ = std::max(gap_.value_or(0s), stall);
   learning_budget_ = std::min(learning_budget_ + elapsed / kLearningInterval, kMaxLearningBudget);
-  if (queue_.get_packet_count() == 0) {
+  if (get_queued_count() == 0) {
     catch_up_duration_ = {};
     return weights_.advance_time(elapsed);
   }
@@ -81,13 +122,15 @@ void PacketScheduler::poll(MonotonicTime oldest_send_time, MonotonicTime now) {
         std::min(reply_credit_ + std::min(cost / kReplyCostDivisor, elapsed / kReplyTimeDivisor),
                  kMaxReplyCredit);
     detector_.add_delivery(*std::exchange(gap_, {}), cost,
-                           window_.get_in_flight_base_cost() + queue_.get_base_cost_sum(),
-                           queue_.get_dropped_base_cost(), queue_.get_packet_count() > 0);
+                           window_.get_in_flight_base_cost() + queue_.get_base_cost_sum() +
+                               arrivals_.get_base_cost_sum(),
+                           queue_.get_dropped_base_cost(), get_queued_count() > 0);
   }
   queue_.set_overloaded(detector_.is_overloaded(now - std::max(oldest_send_time, delivery_time_)));
-  window_.poll(oldest_send_time, queue_.get_packet_count() > 0, queue_.is_overloaded(), now);
-  if (is_enforced_ && !window_.is_enforced()) {
-    is_enforced_ = false;
+  classification_budget_ = kMaxClassifiedCountPerPoll;
+  window_.poll(oldest_send_time, get_queued_count() > 0, queue_.is_overloaded(), now);
+  if (is_classifying_ && !window_.is_enforced()) {
+    is_classifying_ = false;
     queue_.reset_accounts();
   }
 }
@@ -105,12 +148,12 @@ void PacketScheduler::parse_record(const Record& record) {
 void PacketScheduler::charge_outcome(const Outcome& outcome) {
   is_parsed_ = false;
   const auto [charged_account, may_be_reply] =
-      is_enforced_ ? classifier_.classify_packet(received_) : PacketClassifier::Classification{};
-  if (is_enforced_) classifier_.update_drop_scores(received_, outcome.packet.empty());
+      is_classifying_ ? classifier_.classify_packet(received_) : PacketClassifier::Classification{};
+  if (is_classifying_) classifier_.update_drop_scores(received_, outcome.packet.empty());
   const AccountKey account = classifier_.record_outcome(received_, outcome.packet);
-  if (is_sample_ && queue_.get_packet_count() == 0)
+  if (is_sample_ && get_queued_count() == 0)
     weights_.add_sample(account, get_base_cost(received_.bytes.size()) + outcome.reported_cost);
-  if (!is_enforced_) return;
+  if (!is_classifying_) return;
   if (may_be_reply && reply_credit_ > -kMaxReplyCredit)
     reply_credit_ -= std::max(outcome.reported_cost - window_.get_mean_reported_cost(), {});
   if (outcome.open_ports != nullptr) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "edge/arrival_queue.h"
 #include "edge/credit_window.h"
 #include "edge/fair_queue.h"
 #include "edge/overload_detector.h"
@@ -11,9 +12,10 @@
 namespace chainkeeper {
 
 // The one rule for overload, for one edge and one partition: the packets beyond the CreditWindow
-// wait in a FairQueue. The queue's timeouts count only the time in which it delivers, so neither a
-// stall nor a pause, nor the time to drain their backlog. While the window is not enforced, a
-// packet costs two additions, and only a bounded number of outcomes is parsed.
+// wait, in a FairQueue or, without an overload, in an ArrivalQueue before it. The queue's timeouts
+// count only the time in which it delivers, so neither a stall nor a pause, nor the time to drain
+// their backlog. While the window is not enforced, a packet costs two additions, and only a bounded
+// number of outcomes is parsed.
 class PacketScheduler {
  public:
   // `classifier` must outlive the scheduler.
@@ -22,6 +24,15 @@ class PacketScheduler {
 
   CreditWindow& get_window() { return window_; }
   const FairQueue& get_queue() const { return queue_; }
+  std::size_t get_queued_count() const {
+    return queue_.get_packet_count() + arrivals_.get_packet_count();
+  }
+  // As in FairQueue.
+  template <typename Visitor>
+  void visit_origins(Visitor visit) const {
+    queue_.visit_origins(visit);
+    arrivals_.visit_origins(visit);
+  }
   const AccountWeights& get_weights() const { return weights_; }
 
   // While this is true, the caller may send a packet that is no fragment without offer_packet.
@@ -45,7 +56,7 @@ class PacketScheduler {
   // Call both for each outcome: the first before the actions rewrite `record`, and the second
   // afterwards.
   void begin_outcome(const Record& record) {
-    if (--sample_countdown_ == 0 || is_enforced_ || learning_budget_ > 0) parse_record(record);
+    if (--sample_countdown_ == 0 || is_classifying_ || learning_budget_ > 0) parse_record(record);
   }
   void end_outcome(const Outcome& outcome) {
     window_.add_reported_cost(outcome.reported_cost);
@@ -76,7 +87,12 @@ class PacketScheduler {
   // Beside the sample, the classifier learns from one outcome per interval, at most.
   static constexpr Duration kLearningInterval = 20us;
   static constexpr std::int64_t kMaxLearningBudget = 1024;
+  static constexpr std::size_t kMaxClassifiedCountPerPoll = 1024;
 
+  FairQueue::Position classify_packet(const QueuedPacket& packet,
+                                      std::optional<OrderKey> order_key);
+  bool push_classified_packet(const ArrivalQueue::Entry& entry, FairQueue::DropHandler drop_packet);
+  void classify_arrivals(std::size_t max_count, FairQueue::DropHandler drop_packet);
   void parse_record(const Record& record);
   void charge_outcome(const Outcome& outcome);
 
@@ -84,13 +100,16 @@ class PacketScheduler {
   CreditWindow window_;
   std::uint32_t sample_countdown_ = 1;
   std::int64_t learning_budget_ = 0;
-  bool is_enforced_ = false;
+  bool is_classifying_ = false;
   bool is_parsed_ = false;
   bool is_sample_ = false;
   Packet received_;  // If is_parsed_.
   std::uint64_t random_state_;
   AccountWeights weights_;
   FairQueue queue_{weights_};
+  ArrivalQueue arrivals_;           // They are later than those of `queue_`.
+  std::size_t max_byte_count_ = 0;  // Of both, at the last offer.
+  std::size_t classification_budget_ = 0;
   Duration service_time_{};
   Duration catch_up_duration_{};  // What is left of the time for the backlog of stalls.
   MonotonicTime delivery_time_;

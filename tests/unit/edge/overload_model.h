@@ -72,7 +72,7 @@ class Model {
   Duration get_busy_time() const { return busy_time_; }
   std::size_t get_queued_count() const {
     std::size_t count = 0;
-    for (const Edge& edge : edges_) count += edge.scheduler.get_queue().get_packet_count();
+    for (const Edge& edge : edges_) count += edge.scheduler.get_queued_count();
     return count;
   }
   double get_weight(const Group& group) const {

@@ -485,6 +485,16 @@ TEST_F(PacketSchedulerTest, StallOfAnyDurationDrainsInTheOrderOfArrival) {
   EXPECT_LT(downloaders.counters.max_delay, 3100ms);
 }
 
+TEST_F(PacketSchedulerTest, BacklogThatShrinksIsNotQueued) {
+  browsers.packets_per_second = 0.73 * kCapacity;
+  run_for(3s);
+  run_stall(45ms);
+  for (int step = 0; step < 100; ++step) {
+    run_for(10ms);
+    ASSERT_EQ(get_queued_count(), 0) << "step " << step;
+  }
+}
+
 TEST_F(PacketSchedulerTest, FloodThatStartsWhileAStallDrainsIsAnOverload) {
   run_stall(1s);
   causers.packets_per_second = 1.3 * kCapacity;
