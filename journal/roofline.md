@@ -28,6 +28,7 @@ in the store nodes and 1,061 to 1,092 in the generator.
 | --- | --- | --- |
 | [OCB instead of GCM](link-encryption.md#from-gcm-to-ocb) | About 500 ns less, by its speed alone | Kept |
 | Inlining the codec's writes; copying a row's long runs at once | Their symbols fell by 39 and 21 ns; not measured in the sum | Kept |
+| `vzeroupper` after xxHash, which omits it | On a busy Xeon, 69 ns against 250 for the outcomes and their digest. I had taken that time for cache misses. AMD has no such stall | Kept |
 | No prefetch of the edge's records when they are written, or when they are read; three sparser patterns | Generator 1,067 to 1,084 | No gain |
 | Edge blocks of 128 or 512 kB | Generator 1,142; 1,110 | No gain |
 | A follower applies 2 or 8 entries per iteration | Store nodes 1,746; 1,820 | No gain |

@@ -1,13 +1,9 @@
 #include "state/page_digest.h"
 
-#include <xxhash.h>
-#ifdef __x86_64__
-// Redirects XXH3_64bits_withSeed to the widest vector instructions of this CPU, for the same hash.
-#include <xxh_x86dispatch.h>
-#endif
-
 #include <algorithm>
 #include <utility>
+
+#include "base/long_hash.h"
 
 namespace chainkeeper {
 namespace {
@@ -17,9 +13,7 @@ constexpr std::size_t kMinPageCostBytes = 256;  // A small buffer still costs a 
 
 }  // namespace
 
-void PageDigest::add_bytes(ByteView bytes) {
-  hash_ = XXH3_64bits_withSeed(bytes.data(), bytes.size(), hash_);
-}
+void PageDigest::add_bytes(ByteView bytes) { hash_ = hash_long_bytes(bytes, hash_); }
 
 void PageDigest::add_table(const RowStore& rows) {
   constexpr std::uint32_t kRowCount = RowStore::kPageRowCount;

@@ -1,10 +1,6 @@
 #include "verify/outcome_summary.h"
 
-#include <xxhash.h>
-#ifdef __x86_64__
-// Redirects XXH3_64bits to the widest vector instructions of this CPU: 3 times as fast at 1,400 B.
-#include <xxh_x86dispatch.h>
-#endif
+#include "base/long_hash.h"
 
 namespace chainkeeper {
 namespace {
@@ -43,9 +39,7 @@ std::string describe_difference(const OutcomeSummary& received, const OutcomeSum
 
 }  // namespace
 
-std::uint64_t compute_packet_digest(ByteView bytes) {
-  return XXH3_64bits(bytes.data(), bytes.size());
-}
+std::uint64_t compute_packet_digest(ByteView bytes) { return hash_long_bytes(bytes); }
 
 OutcomeSummary summarize_outcome(const Outcome& outcome) {
   return {outcome.sequence,
