@@ -104,6 +104,18 @@ second. These runs have `CHAINKEEPER_CONNECTION_COUNT=125`, on a busy machine.
 
 The tail is longer, probably because data waits for its retransmission when the handshake's ACK is lost.
 
+**One connection of 160 once hung for 120 s, and the test's path was at fault.** The gateway had dropped nothing. It had forwarded a segment of 1,500 B
+at each retransmission timeout, the path had refused it, and no smaller one had followed. With one lost and one selectively acknowledged segment, Linux 7.3 lowers its MSS at the ICMP error,
+but retransmits only at its next timeout. By then the path had flushed the route's MTU, as it does twice a second. Other connections to the same address hide
+this, since they restore that MTU, so it needs the last connection of a run. With one address per client:
+
+| Path | Stalled without any gateway | Stalled through the normalizer |
+| --- | --- | --- |
+| Refuses every oversized segment | 23 of 45,899 | 6 of 45,519 |
+| **Refuses equal segments once** | 0 of 47,331 | 0 of 45,950 |
+
+Both paths refuse about four segments per connection. Both stall all 250 clients if differently cut retransmissions are dropped, as with hashes.
+
 ## Passive mode
 
 A capture keeps one connection per pair of ports, and promises nothing against a hostile sender. One

@@ -77,6 +77,7 @@ class LossyPath:
         self.changes_mtu = False  # That of the link behind the gateway.
         self.mtu = 1500
         self.oversized_count = 0
+        self.oversized_segments: set[tuple[bytes, int]] = set()
         self.random = random.Random(1)
         self.serial_numbers = count()
         self.queue: list[tuple[float, int, bool, bytes]] = []  # True before the gateway.
@@ -97,12 +98,23 @@ class LossyPath:
                 heapq.heappush(self.queue, (time.monotonic() + delay, next(self.serial_numbers),
                                             precedes_gateway, packet))
 
+    def record_oversized_segment(self, packet: bytes) -> bool:
+        """Returns False for a segment with the ports, sequence number and size of an earlier one.
+
+        Linux can defer the smaller retransmission until its next timeout. By then `route/flush`
+        has erased its path MTU, so a link that always refused the segment would never deliver it.
+        """
+        segment = (packet[20:28], len(packet))
+        is_new = segment not in self.oversized_segments
+        self.oversized_segments.add(segment)
+        return is_new
+
     def deliver_packet(self, precedes_gateway: bool, packet: bytes) -> None:
         """`packet` is as its sender wrote it, apart from the gateway's changes."""
         if precedes_gateway:
             self.router.sendto(OUTSIDE_HEADER + exchange_addresses(packet) if is_from_server(packet)
                                else INSIDE_HEADER + packet, self.gateway)
-        elif len(packet) > self.mtu:
+        elif len(packet) > self.mtu and self.record_oversized_segment(packet):
             self.oversized_count += 1
             os.write(self.device, make_fragmentation_needed(packet, self.mtu))
         else:
