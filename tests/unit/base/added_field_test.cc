@@ -70,14 +70,14 @@ TEST(AddedFieldTest, OtherValuesFollowTheOlderFormatByVersion) {
 }
 
 TEST(ProtocolVersionTest, AcceptsOnlyAPeerWithACommonVersion) {
-  const auto check_peer = [](const char* magic) {
-    check_protocol_magic(load_unaligned<std::uint64_t>(get_text_bytes({magic, 8}).data()),
-                         "the peer");
+  using std::string_view_literals::operator""sv;
+  const auto check_peer = [](std::string_view magic) {
+    check_protocol_magic(load_unaligned<std::uint64_t>(get_text_bytes(magic).data()), "the peer");
   };
-  EXPECT_NO_THROW(check_peer("CHKEEP\x07\x00"));
-  EXPECT_NO_THROW(check_peer("CHKEEP\x08\x01"));
-  for (const char* magic :
-       {"CHKEEP\x06\x00", "CHKEEP\x08\x00", "CHKEEP\x09\x01", "OTHERS\x07\x00"}) {
+  EXPECT_NO_THROW(check_peer("CHKEEP\x07\x00"sv));
+  EXPECT_NO_THROW(check_peer("CHKEEP\x08\x01"sv));
+  for (const std::string_view magic :
+       {"CHKEEP\x06\x00"sv, "CHKEEP\x08\x00"sv, "CHKEEP\x09\x01"sv, "OTHERS\x07\x00"sv}) {
     EXPECT_THROW(check_peer(magic), DecodeError) << magic;
   }
 }
