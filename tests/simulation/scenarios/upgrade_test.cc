@@ -376,6 +376,82 @@ TEST_F(UpgradeTest, FailoverOfFourSegmentsFromTheirLastInstancesTakesAtMostOneSe
   }
 }
 
+TEST_F(UpgradeTest, StandInReplaysBatchesBeyondTheDispatchWindow) {
+  settings.mean_burst_interval = 1ms;
+  settings.window_byte_count = 8 << 20;
+  settings.function_types = {"digest"};
+  Cluster& cluster = start_cluster();
+  BatchIndex pending_count = 0;
+  observe<ProcessBatch>([&](const Envelope&, const ProcessBatch& batch) {
+    pending_count = batch.batch - batch.header.checkpoint;
+  });
+  withhold_commits(60s);
+  cluster.wait_until("600 uncommitted batches", [&] { return pending_count > 600; });
+  for (const std::size_t index : {0, 1}) cluster.start_instance_of_build(index, kNewBuild);
+  cluster.start_store(get_store_index(*wait_for_leader(kFirstPartition).process));
+  withhold_commits(0s);
+  wait_for_new_build(cluster);
+  cluster.finish();
+}
+
+// Without kept programs, the controller would move the partition before the pause.
+TEST_F(UpgradeTest, PartitionContinuesAlthoughThePausedInstanceWasUnassigned) {
+  settings.mean_burst_interval = 1ms;
+  settings.function_types = {"digest"};
+  settings.spare_count = 3;
+  Cluster& cluster = start_cluster();
+  const Process* old_instance = &get_active_instance(0);
+  for (std::size_t index = 0; index < cluster.get_instances().size(); ++index) {
+    if (cluster.get_instances()[index] != old_instance) {
+      cluster.start_instance_of_build(index, kNewBuild);
+    }
+  }
+  cluster.run_for(300ms);
+  cluster.call_controller(ScaleRequest{"digest_0", 5});
+  cluster.wait_for_convergence();
+  ASSERT_EQ(&get_active_instance(0), old_instance);
+  pause_after_shard_operations(cluster, 6s);
+  cluster.run_for(5s);
+  ASSERT_FALSE(get_partition_report(0).awaits_build());
+  cluster.run_for(4s);
+  ASSERT_FALSE(get_partition_report(0).is_halted);
+  cluster.finish();
+}
+
+// The only instance of the old build pauses. The parameter is `keeps_programs`.
+class BuildPauseTest : public UpgradeTest, public testing::WithParamInterface<bool> {
+ protected:
+  BuildPauseTest() { settings.keeps_programs = GetParam(); }
+};
+
+INSTANTIATE_TEST_SUITE_P(KeptPrograms, BuildPauseTest, testing::Bool());
+
+TEST_P(BuildPauseTest, ResumedInstanceHaltsNothing) {
+  Cluster& cluster = start_with_standby_of_new_build();
+  get_active_instance(0).pause(1500ms);
+  withhold_commits(2s);  // So the shard still has the batches that wait in the paused instance.
+  cluster.run_for(2400ms);
+  ASSERT_FALSE(get_partition_report(0).is_halted);
+  cluster.finish();
+}
+
+TEST_P(BuildPauseTest, PartitionContinuesAlthoughTheInstanceHasReachedOneOfTwoShards) {
+  settings.shard_count = 2;
+  Cluster& cluster = start_with_standby_of_new_build();
+  cluster.set_sending(false);
+  cluster.run_for(2s);
+  drop_if<ShardRequest>(
+      [](const Envelope&, const ShardRequest& request) { return request.id.shard.index != 0; });
+  for (std::uint16_t port = 100; port < 150; ++port) submit_packet(cluster, kUdp, port);
+  cluster.run_for(30ms);
+  get_active_instance(0).pause(3s);
+  cluster.run_for(10ms);
+  cluster.get_network().set_filter({});
+  cluster.run_for(6s);
+  ASSERT_FALSE(get_partition_report(0).awaits_build());
+  cluster.finish();
+}
+
 // The outage starts at another point of the batches in flight for each seed.
 class BuildOutageTest : public UpgradeTest, public testing::WithParamInterface<int> {
  protected:
@@ -416,6 +492,14 @@ Cluster& BuildOutageTest::run_outage() {
 TEST_P(BuildOutageTest, PartitionContinuesExactly) {
   Cluster& cluster = run_outage();
   ASSERT_FALSE(get_partition_report(0).is_halted);
+  cluster.finish();
+}
+
+TEST_P(BuildOutageTest, WithoutAKeptProgramThePartitionContinuesExactlyWhenTheOldBuildReturns) {
+  settings.keeps_programs = false;
+  Cluster& cluster = run_outage();
+  ASSERT_FALSE(get_partition_report(0).is_halted);
+  ASSERT_FALSE(get_partition_report(0).awaits_build());
   cluster.finish();
 }
 
