@@ -77,7 +77,8 @@ class LossyPath:
         self.changes_mtu = False  # That of the link behind the gateway.
         self.mtu = 1500
         self.oversized_count = 0
-        self.oversized_segments: set[tuple[bytes, int]] = set()
+        # By ports and sequence number, until the sender retransmits a shorter segment.
+        self.refused_sizes: dict[bytes, int] = {}
         self.random = random.Random(1)
         self.serial_numbers = count()
         self.queue: list[tuple[float, int, bool, bytes]] = []  # True before the gateway.
@@ -99,14 +100,14 @@ class LossyPath:
                                             precedes_gateway, packet))
 
     def record_oversized_segment(self, packet: bytes) -> bool:
-        """Returns False for a segment with the ports, sequence number and size of an earlier one.
+        """Returns False for a refused segment whose sender has not tried a shorter one since.
 
         Linux can defer the smaller retransmission until its next timeout. By then `route/flush`
         has erased its path MTU, so a link that always refused the segment would never deliver it.
+        A gateway that drops the shorter segment must not benefit from this exemption.
         """
-        segment = (packet[20:28], len(packet))
-        is_new = segment not in self.oversized_segments
-        self.oversized_segments.add(segment)
+        is_new = self.refused_sizes.get(packet[20:28]) != len(packet)
+        self.refused_sizes[packet[20:28]] = len(packet)
         return is_new
 
     def deliver_packet(self, precedes_gateway: bool, packet: bytes) -> None:
@@ -135,6 +136,8 @@ class LossyPath:
             if self.device in readable:
                 packet = os.read(self.device, 2048)
                 if packet[0] == 0x45 and packet[9] == socket.IPPROTO_TCP:
+                    if len(packet) < self.refused_sizes.get(packet[20:28], 0):
+                        del self.refused_sizes[packet[20:28]]
                     self.send_on_link(True, packet)
             if self.router.fileno() in readable:
                 packet = self.router.recv(2048)[len(INSIDE_HEADER):]
