@@ -3,6 +3,9 @@
 #include <set>
 #include <utility>
 
+#include <gtest/gtest-spi.h>
+#include <nlohmann/json.hpp>
+
 #include "simulation/planned_stop.h"
 #include "simulation/scenarios/scenario.h"
 #include "store/partition/expiry_pacer.h"
@@ -23,7 +26,8 @@ struct TimerLog {
   Expiry expiry = Expiry::kDeferred;
   int tie_count = 1;  // The rows that share each deadline.
   std::optional<int> count_at_reload;
-  std::uint64_t repeat_count = 0;  // Each handler sets its timer again this often, 1 s later.
+  std::uint64_t repeat_count = 0;     // Each handler sets its timer again this often, 1 s later.
+  std::size_t record_byte_count = 0;  // If above 0, each handler emits a record of this size.
 
   int get_max_count() const {
     std::size_t count = 0;
@@ -39,6 +43,8 @@ class DenseTimerFunction final : public Function {
       : rows_(setup, "rows", {.expiry = log.expiry}), interval_(interval), log_(log) {
     rows_.set_expiry_handler([this](const auto& row, Context& context) {
       if ((*row)++ < log_.repeat_count) row.set_deadline(context.get_time() + 1s);
+      if (log_.record_byte_count > 0)
+        context.emit_record("timer", {{"text", std::string(log_.record_byte_count, 'x')}});
       ++log_.total_count;
       log_.keys[context.get_time()].insert(row.get_key());
     });
@@ -300,6 +306,20 @@ TEST_F(ExactTimerBacklogTest, StopJoinsNoLargeDeadlinesInOneBatch) {
   pause_stores(cluster, 8s);
   EXPECT_EQ(measure_largest_step(cluster), log.tie_count);
   cluster.finish();
+}
+
+using TimerBatchKnownIssueTest = ExactTimerBacklogTest;
+
+// The result of a batch must fit one message.
+TEST_F(TimerBatchKnownIssueTest, LargeResultOfOneDeadlineHaltsNothing) {
+  log.record_byte_count = 32 << 10;
+  log.row_count = kMaxBatchResultBytes / log.record_byte_count + 1;
+  Cluster& cluster = start_with_timers(/*interval=*/0s);
+  wait_for_timers(cluster, log.row_count);
+  cluster.run_for(100ms);
+  const PartitionReport report = get_partition_report(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(report.is_halted), "is_halted");
+  EXPECT_NE(report.alarm.find(std::to_string(kMaxBatchResultBytes)), std::string::npos);
 }
 
 TEST_F(ExactTimerBacklogTest, PeriodicTimersUseBoundedBatches) {
