@@ -63,3 +63,5 @@ They share a batch, and so does everything that one packet's callback does. That
 - Beyond the limit the partition halts, and gives no wrong answer. `Expiry::kDeferred` has no such bound to meet.
 
 Two ways to divide them were weighed and not built. Ticks that stop after a count leave a checkpoint that the verifier cannot reproduce from its time. An offset of some nanoseconds per slot changes the documented order, and expires a row early or late.
+
+**Independent model-run review:** the wait is inherent, and the halt is not ([review](review-of-the-features.md#limits)).

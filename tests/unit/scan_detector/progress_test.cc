@@ -1,5 +1,6 @@
 // With a live clock, an attempt times out by the progress records, and a loss makes it unknown.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "scan_chain.h"
 
@@ -415,6 +416,25 @@ TEST_P(ScanProgressTest, LossOfTheFirstAttemptsOfASourceStartsNoBlock) {
   chain.advance_time(25h);
   const bool has_block = is_blocked_after_first_attempts(/*are_lost=*/true);
   EXPECT_FALSE(has_block);
+}
+
+using ScanLostRetryKnownIssueTest = ScanProgressTest;
+
+INSTANTIATE_TEST_SUITE_P(Sources, ScanLostRetryKnownIssueTest, testing::Bool());
+
+// The targets first reject the attempts, and then answer their retransmissions.
+TEST_P(ScanLostRetryKnownIssueTest, LossOfAnswersAfterRejectionsLeavesNoLastingBlock) {
+  const auto is_blocked_after_answers = [&](int first_index, bool are_lost) {
+    EXPECT_TRUE(is_blocked_after_rejections(100));
+    chain.advance_time(1s);
+    are_lost ? report_loss() : send_answers(first_index, 40);
+    chain.advance_time(70s);
+    return is_blocked();
+  };
+  ASSERT_FALSE(is_blocked_after_answers(/*first_index=*/0, /*are_lost=*/false));
+  chain.advance_time(25h);
+  const bool has_block = is_blocked_after_answers(/*first_index=*/100, /*are_lost=*/true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_block), "has_block");
 }
 
 TEST(ScanHairpinLossTest, OnlyAttemptsToSubscribersBecomeUnknown) {
