@@ -65,3 +65,10 @@ They share a batch, and so does everything that one packet's callback does. That
 Two ways to divide them were weighed and not built. Ticks that stop after a count leave a checkpoint that the verifier cannot reproduce from its time. An offset of some nanoseconds per slot changes the documented order, and expires a row early or late.
 
 **Independent model-run review:** the wait is inherent, and the halt is not ([review](review-of-the-features.md#limits)).
+
+## The rules as implemented at commit deb23283
+
+Every 100 ms a gateway sends each store node its *status*: up to when its packets have left or are lost, and its last loss.
+A leader logs the minimum over its registered gateways as a *progress record* (`chainkeeper/progress.h`). A silent gateway
+holds that back for at most `--edge-timeout`, and from then on counts as a loss. *Deferred* timers run at these records, a
+bounded number each, so packets pass between them. The records reach the verifier through the event log.

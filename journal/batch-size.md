@@ -41,3 +41,9 @@ sides had the leak described in `releasing-actions.md`, so this deserves a secon
 From the timings above: sending commit entries to one follower at once and to the other with the next
 stamp saves 6% of a store node; instance-to-instance forwarding about 5% and three hops; receiving
 straight into the stamp entry 4%. io_uring saves only the entry into the kernel, 2% of the profile.
+
+## The rules as implemented at commit deb23283
+
+1. **Stamp.** The leader gathers the records that arrive, assigns their times, and appends a stamp
+   entry that holds the packets. It spaces batches by a part of the chain's recent latency, a third
+   with four functions, so they grow with the load. Batches of several edges are at least 0.5 to 1 ms apart.

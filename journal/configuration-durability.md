@@ -47,3 +47,14 @@ A fork is now rare, but still possible: a deposed controller can hold revisions 
 disk had. The reload of the losing fork is then undone, by an ordinary reload, and traffic continues.
 
 Five regression scenarios cover the controller's rules. With those rules disabled, all five failed.
+
+## The rules as implemented at commit deb23283
+
+Each elected controller starts an *epoch*, the first part of the revisions in its log. Store nodes
+refuse the commands of a revision older than one that they or their peers know, so a controller that
+has lost etcd stops once it has a successor. That successor polls the nodes that have lost etcd too.
+
+Leftover nodes of another cluster are `foreign`. With an empty etcd, the controller adopts the cluster
+whose partitions all have a quorum or can [restart from disks](../docs/durability.md), or after `--restart-timeout` the most complete one. It replaces a
+stored cluster by the one that was restored from it, or after that timeout by a running one with more
+quorums. New nodes join only a cluster that has a quorum, or is starting.

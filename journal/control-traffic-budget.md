@@ -67,3 +67,13 @@ waited for a CPU during all of the late seconds. Such runs also log connections 
   waited for TCP's backoff after the heal. A retransmitting socket with an open window is now aborted once `bytes_acked` has not advanced for 750 ms.
 - **A partition that stalled for 30 s in one simulator seed** was obeying a command to withhold commits, which its paused store node had read only at the heal.
   The simulator's heal now cancels that fault.
+
+## The rules as implemented at commit deb23283
+
+The traffic that a wait causes must not prolong it. So queries, probes and their answers are per peer, come at intervals of an eighth of the wait, and have a fixed budget:
+
+- A client's probes, leader queries and notices take turns by peer (`protocol/probe_queue.h`). Those of one turn share a packet, and so do their answers.
+- A client names the interval of the heartbeats that it gets. A leader's own probes of an edge slow down with the number of partitions.
+- The controller spreads its search for working links over the store nodes.
+
+With hundreds of waiting peers, each is asked less often, and detection takes correspondingly longer.

@@ -51,3 +51,30 @@ allocation, two hash tables and three parses. On a CPU that was 80% busy with it
 | **Without an overload, packets stay due while the window is full** | Chosen for a thread on a leader's CPU. A real gateway pays for its queue on a CPU of its own |
 
 So `mobile` on one machine measures the queue only with `--overload`.
+
+## The rules as implemented at commit deb23283
+
+The defaults follow the core count of the affinity mask. From 14 cores, each instance gets a CPU, and so does each leader
+with its generator thread. Each has two partitions, which two others take over in a failure. Two CPUs remain for the shards and the control plane.
+Other counts get that plan too, if the store nodes beyond the last three divide the partitions evenly. From 32 cores, `shared` gives each store node a CPU, and puts the instances on the leaders'.
+
+| Option | On 8 cores | On 32 cores | On 32 with `--layout separate` |
+| --- | --- | --- | --- |
+| `--store-nodes N` | 3 | 18; 21 for `operator`, 30 for `shared` | 15; 9 for `small` and `connections` |
+| `--hosts N` | 3 | 3 | 3 |
+| `--partitions N` | 12; 20 for `shared` | 30; 36 for `operator`, 20 for `shared` | 3 fewer than store nodes |
+| `--instances [FUNCTION=]N` | 4; 20 for `shared` | 15; 12 for `operator`, 20 for `shared` | 4; 6 for the IDS, and for the NAT in `connections` |
+| `--shards N` | 1 | 1; 3 for `shared` | 1 |
+| `--threads N` | 1 | One per leader | 4 |
+
+`--layout` defaults to `combined`, which is one [segment](../docs/configuration.md#segments), unless `--instances` names a
+function. `--config` excludes it and the first five options.
+
+| Option | Default |
+| --- | --- |
+| `--pin` | Processes are pinned only if there are enough CPUs |
+| `--busy-poll TIME` | `2ms` with enough CPUs, otherwise `0s` |
+| `--flush-interval TIME` | With enough CPUs, it grows with the rate, from `200us` to `2ms` at 200,000 packets/s per leader, whose partitions take turns; to `1.2ms` with one partition per leader, or other plans. Otherwise `500us` |
+| `--max-datagram BYTES` | 65507, or 1472 for `mobile`; 1 sends each packet alone |
+| `--no-payload-bypass` | [Waived payload](../docs/payload-bypass.md) stays in the generator |
+| `--log-dir DIR` | The nodes' logs are discarded |

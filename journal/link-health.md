@@ -118,3 +118,24 @@ Nothing found the last one at first. Both instances of a cut fall silent togethe
 gets the batch; the scenario now cuts them in turn. At 75c9d56 the simulator also missed two other edits:
 a small probe that ends a block, which a unit test covers, and a pre-vote granted over a failed link,
 which no test covers.
+
+## The rules as implemented at commit deb23283
+
+`PeerMonitor` judges each pair of nodes by UDP heartbeats every 10 ms, which busy nodes answer too.
+
+| Verdict | Evidence | Response |
+| --- | --- | --- |
+| Silent | A closed connection, or no answer for 50 ms | Failover |
+| Stream blocked | For 300 ms an idle reader gets no byte | Failover, until a new connection carries 9 kB both ways |
+| Datagrams blocked | Only heartbeats repeated over TCP are answered | None, except for an edge |
+| Lossy | 3% of heartbeats are lost | Batches and replication take UDP, with selective resends |
+| Slow | The node reports being *descheduled* (stopped, or waiting for a CPU) for 25% more of the time than an alternative. A machine with one CPU counts only its hypervisor's stolen time | Its work moves, and returns 1 to 16 s after it recovers. A node that was as slow while it had that work is no alternative for 60 s |
+| Congested | A leader's bytes arrive, but its answers take 300 ms, while its followers' own links are prompt. Or its link is lossy, and theirs lose nothing | The followers elect one of themselves. The node leads again after 15 s at the earliest. For 60 s no other node gets this verdict, because the load may be the cause |
+
+A node's own pause, or its long batch, counts for at most 500 ms in any of its timeouts. While a peer's answers wait in queues, its heartbeat
+interval and timeouts grow with that delay. Two wrong suspicions within 2 s double its timeout. A node with a peer over 0.4 ms away sends heartbeats
+every 30 ms, and has a timeout of 100 ms.
+
+A client that has waited 100 ms tells the group's members. A partition's instances then all check their links to the shards. A leader that cannot reach it, or any instance of a
+segment, hands over to a follower that reaches more. Any other transfer needs a target that reaches all of the
+leader's peers. If no replica can help, the controller [adds an instance or a replica](../docs/deployment.md#placement).

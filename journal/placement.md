@@ -183,3 +183,42 @@ hot-partition test at 6 units instead of 5.
 **Slow nodes.** Leaders take work from a descheduled node within a second, and refuse to return it. The controller
 then never converged, which stopped the balancer and made `scale` wait. It now accepts the actual leader or instance
 while the planned one is descheduled for a quarter of the time, and the balancer measures the actual placement.
+
+## The rules as implemented at commit deb23283
+
+Store nodes form disjoint *replica sets* of `replicas` nodes; the rest are
+spares. Each group lives on one set. One follower, its *successor*, gets each entry first and normally
+wins the next election. A leader's groups alternate between its followers, which therefore share its
+work after a failure. Shards avoid each other's hosts, those of one function each other's sets, and a shard's leader gets only the partitions
+that would otherwise raise another node's count.
+
+For each segment, a partition's active instance is on its leader's host, and
+its warm standby on the successor's. A new leader switches to its local instance without the controller.
+An active instance is remote after `move`, or if locality would leave some instances with less than their
+share. A standby is in another failure domain, or else on another host; a segment exchanges an instance
+for a spare if that makes it possible. The partitions of one instance have up to four different standbys, and those of one
+host or domain as many as possible.
+
+| Event | Response |
+| --- | --- |
+| A member dies or is drained | A spare takes its position, or a member of another set that a spare can replace. If neither gives the best rank, a member of another set follows as a *substitute*, a `--shards-only` node last |
+| Too few domains remain | Replicas share one, and `status` warns. A set without a spare stays incomplete |
+| A set stays incomplete, or keeps a minority of its members | Its groups move to other sets: at once after `drain`, otherwise after `--restart-timeout`, unless a lost domain has left most sets incomplete |
+| A spare cannot join, receives no state for 3 s, or restarts three times while it does | `status` says why, and another or a substitute takes the position. It is tried again after 60 s, or once too few store nodes are left |
+| No member reaches a gateway or the instances | A store node that does replaces the member that keeps the best rank, and leads, until the links work |
+| A leader cannot reach an instance | It gets another |
+| The nodes of one kind, ordinary or `--shards-only`, suffice for another set | They form it, and it takes an even share. Existing sets exchange as few members as that requires, and a set of both kinds gives its members up |
+
+**Load.** The controller measures event loops' busy shares and partitions' packet rates in 2 s windows.
+From the last two minutes it estimates each node's slowness and each partition's cost per packet.
+A node sheds load if it was over 40% busy, and 10% above the mean of its role,
+in three consecutive windows. A partition moves if both nodes would end 10% below that, 15% for an
+exchange, or 20% if the node has only two, preferably to a node that has the state, and to another set only if all its members are as idle. A leader counts as busy as its local instances, which
+move with it. Counts become even again once all nodes are under 10% busy. Shards,
+paused clusters and segments after `move` are not balanced; `controller --no-load-balancing` exempts all.
+
+**Repair.** A node copies at most four groups at a time, and sends only one of over 1 MiB. A snapshot
+takes at most 128 MiB/s, and about a quarter of a slow link, unless packets wait for it or the changes
+since its start would exceed 128 MiB (64 MiB for an instance). A node that is behind catches up at twice
+the live rate, and only then leads again. At 25 Mbit/s a simulated repair delays packets by
+up to 0.4 s; below 8 Mbit/s it may never end.

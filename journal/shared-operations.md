@@ -128,3 +128,22 @@ out during their verification. Three alternating runs of 3 s on 32 Zen 3 vCPUs g
 So I was wrong to dismiss combining by its share of all CPU time: free execution gains about 30% in this workload, and
 a third of that would meet the target. **This candidate is not exhausted.** An exact version would gain much less than the bound,
 because each attempt has its own ID, time and verdict, and only the lookups and refreshes of a hot source can be shared. It is not built.
+
+## The rules as implemented at commit deb23283
+
+A request holds the operations of one partition, phase and batch, and the number of earlier
+operations from that partition and phase. The shard logs every request and decides when it applies
+it: it executes the next one, refuses one that follows a gap, and answers a repeat from its result
+log. That log is trimmed at the partition's committed checkpoint. A repeat with other bytes shows that
+the function is not deterministic, and halts the partition. The leader logs the alarm of a halt or a
+suspension, so `status` keeps it until that batch commits, whoever leads.
+
+An instance resends its unanswered requests when the shard has a new leader or reports a gap. After a
+timeout it repeats only the oldest, so a slow shard does not get its backlog twice. While a shard's
+round trip exceeds 4 ms, its clients space their writes.
+
+A reply also names the shard's generation. After a `recover` of the shard, the partition starts a new
+[recovery epoch](../docs/guarantees.md#after-recover), so one batch never has results of two generations.
+
+Each reply carries the request's position in the shard's order. The positions reach the partition's
+event log, from which the verifier rebuilds each shard's order.

@@ -42,3 +42,14 @@ it reaches the top. A plain lazy heap grows without bound when slots are reused 
 short deadlines, so the heap is indexed by slot. A standby corrects entries as it follows; otherwise
 a takeover would start by correcting one entry per flow. A tree of minimums later replaced that heap
 ([table-memory-access.md](table-memory-access.md)).
+
+## The rules as implemented at commit deb23283
+
+A table is an array of fixed-size rows in copy-on-write pages. A new row takes the lowest free slot,
+so every instance chooses the same one. The runtime compares each row that a batch touched with its
+earlier content, and the delta lists the changed 8-byte words by slot.
+
+A store replica therefore needs no keys, index or schema: it copies words into an array. Only
+instances build the hash index and the timer queue. A snapshot is a list of references to pages, taken
+without copying, and its receiver pulls it in parts of 256 KiB. While a snapshot is open, a changed row would copy its
+page. So a partition's replica defers its deltas, which no packet waits for, and beyond a quarter of its size bounds the rate of the copies.

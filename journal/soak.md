@@ -158,3 +158,9 @@ worse than that of seed 2110. A packet waited over 300 ms after 18 faults instea
 delay followed the second of two restarts of store nodes, 4 s apart. The seed, the code and the host's load all differ,
 and a restart no longer waits until the planned instances are active, so one run attributes nothing.
 The balancer made no move, against 14. Earlier restarts may leave it too few converged windows; that is not checked.
+
+## The rules as implemented at commit deb23283
+
+`--soak --rate PPS --duration 30m` injects a seeded fault every 2 to 4 s: a kill with a restart, a pause or a
+cut-off, each of 20 to 800 ms; a move of 20% of the partitions; or withheld commits. A restart waits for full
+redundancy, and spares host 0, so that leaks show. The test fails unless each repair ends within 120 s and memory is flat.

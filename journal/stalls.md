@@ -63,3 +63,20 @@ Three searches on the Zen 5 machine, at 1416d5e, met its host at its worst: the 
 of up to 24 ms. Two ended at 2.13 and 1.57 Mpps, and I stopped the third at 2.28, although one of its probes had held 6.4. Earlier,
 a trial of 5 s had held 6.25 Mpps with a p99 of 2.38 ms, and the next one had failed. In the third search the balancer still
 exchanged two partitions between replica sets.
+
+## The rules as implemented at commit deb23283
+
+Each partition has a replicated, ordered list of instances per segment. Its leader keeps them warm with a
+snapshot and then committed deltas, and dispatches to the first healthy one. A new leader puts those on
+its own host first.
+
+| Event | What the leader does |
+| --- | --- |
+| A result is late, and an extra heartbeat gets no answer for 1.5 ms | *Hedges:* the standby gets the batches until the instance has caught up |
+| The instance's [link](../docs/architecture.md#link-health) fails, or it is slow | Switches to the standby, and replays from the checkpoint |
+| A batch is unprocessed for 250 ms without any result, or awaits a shard that has answered nothing for 2 s | The same |
+| A preferred instance becomes warm | Switches at a batch boundary |
+| Two instances crash or hang on the same batches | [Suspends that partition](../docs/guarantees.md#what-happens-in-each-failure) |
+
+A switch repeats work. So a store node hedges, or leaves an instance that still answers, only while it has repeated at most an eighth
+of its recent work, and otherwise at doubling intervals.

@@ -82,3 +82,12 @@ A late date keeps the bound, but followed by exact ones it joins packets to a bu
 `SteadyArrivalTimesNeverAdvanceFasterThanRealTime` compares every pair of 900 packets with the simulator's own time, under steps of -200 ms to 40 days, restarts and pauses.
 
 **What remains.** Dates have a resolution of 1 ms: the records of a run share a stamp, and a run per frame would multiply the egress datagrams. Across a restore no process has measured the time, so it is the wall clocks'.
+
+## The rules as implemented at commit deb23283
+
+With a live clock, a group's time is the median of its voters' wall clocks, which store nodes measure
+from each other four times a second. The voters of one host have one vote, and the log breaks a tie. A group's first
+time needs two clocks that agree within 1 s, or three, of which the controller's can be one. One wrong clock
+therefore has no effect on a group with three hosts, and neither has a pause, a restart or an election. A node ignores a step of its own clock until the step has lasted 60 s. Time
+never goes back: if it is ahead of the median, it runs 1% slower. The log has each such step, so functions also get a *steady* clock, which never advances faster than real time. An idle partition gets a tick
+every 100 ms, or up to every second with 1,000 partitions.

@@ -84,3 +84,22 @@ lost race between followers is all that remains.
 
 A profile taken for this work also showed a leader reconnecting to a dead follower in a tight loop: each
 refused connection caused a probe. Only a live follower is now probed after a disconnect.
+
+## The rules as implemented at commit deb23283
+
+Groups run an in-memory Raft with pre-vote, check-quorum, learners, joint consensus and leadership
+transfer. A store node polls a replica only after its input and at its deadlines, so an idle one costs
+little. A follower campaigns as soon as the [link](../docs/architecture.md#link-health) to its leader fails.
+
+Replication is *thrifty*. A leader sends new entries at once only to as many followers as a quorum
+needs. The other follower is *deferred*: it gets committed entries every 8 ms, or less often on a slow
+network. By then their batches are usually committed, and the leader has removed the packets from their
+stamp entries, so a packet reaches only two of the three replicas. That is safe because every later
+leader has the commit entry. A deferred follower lags by at most about 200 ms or 4 MiB. While the
+first follower takes longer than 1.5 ms and three round trips to answer, both get every entry at once.
+The first follower normally wins the next election, so the standbys are on its host.
+
+Time that a message waits behind others on a working connection is no silence, so a large entry deposes no leader.
+
+Replicas keep applied entries for a follower that lags: up to 128 MiB per group and 256 MiB per store node, but at least
+8 MiB per group. They keep none for a follower that has been silent for 10 s. It then needs a snapshot.
