@@ -61,3 +61,17 @@ both offloads; a device without them pays the kernel's cost per datagram.
 Four simulator scenarios failed after the rewrite. I guessed that extra datagrams had shifted the random
 numbers. Running them on 18 seeds showed 72 of 72 failures against 1 of 72 before: my edit had deleted the line
 that passes heartbeats to the peer monitor. The 300 random seeds passed without it.
+
+## The rules as implemented at commit deb23283
+
+An edge sends a partition's leader *records* (`runtime/record.h`): packets of at most 65,360 bytes, ticks and
+commands. Packets do not travel back. The edge builds each outcome from its own copy of the record and
+the leader's *actions* (`runtime/action.h`), such as a drop, a translation or a second pass. An edge's *status*
+(`protocol/edge_status.h`) goes to every store node.
+
+| Mechanism | In each direction |
+| --- | --- |
+| Frames | Up to 64 kB of records or actions are cut into datagrams. A new leader gets all unstamped frames again, and discards those that its log has |
+| Loss | The receiver reports gaps, and the sender repeats only those |
+| Window | It grows with each round trip, and shrinks with loss |
+| Datagram size | At most the route's MTU. If only large datagrams are lost, they shrink to 576 bytes, and probes find the path's limit. Heartbeats to an edge are padded until their answers have 576 bytes, so a link that drops those has failed |

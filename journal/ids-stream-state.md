@@ -105,3 +105,9 @@ each is in a branch that an in-order segment without a match does not take.
 | A flow blocked by a `detection_filter` consumed other rules' thresholds without alerts | Those alerts are emitted | Emitting all results would repeat the blocking rule's alert for each packet |
 | An alert at expiry had no public address | A blob in the unused inbound slot of the flowbits, from the first undecided match to the end of that message or of the flow | A field adds a word to every TCP row |
 | One endpoint's SYN and then its own SYN-ACK restarted the inspection of an open flow | Each stream records its own proposal, and only the other endpoint can accept it | |
+
+## The rules as implemented at commit deb23283
+
+Above seven eighths of a buffer limit, or at a subscriber's limit of unacknowledged data, TCP flows that have been idle for a second lose their buffers.
+A packet evicts the longest idle of its subscriber's flows, or, for the limit of a partition or a remote host, of the next few hundred in the table.
+That counts as a `buffer_limit_hits`, and `limit_action` applies to such a flow's next data.

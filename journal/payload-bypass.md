@@ -97,3 +97,22 @@ each. 54% of the packets lost their payload. Busy µs per packet for two seeds, 
 
 A new capture of a million packets gave the same alerts off, on, and on through 11 failovers, with no drop as `payload_omitted`.
 Through a gateway at 100,000 packets/s, a reload that removed `stream_depth` dropped 130 packets, and a reload of another key none.
+
+## The rules as implemented at commit deb23283
+
+A reload or a `recover` withdraws all waivers of a partition. Failovers keep them. The leader stamps no header-only packet whose
+waiver precedes a reload: the edge sends it again whole, in its original order. An edge's table
+has at most 2 million entries, of which a flow takes up to four. Further flows travel whole.
+
+The function refuses the packet, which withdraws the waiver. A gateway or `replay` then sends it again whole. It skips the
+functions that have seen it, so each counts it once, also if a reload has removed or replaced the refusing one. The later packets of
+its flow wait for it. With the IDS, the causes are:
+
+- The subscriber is released.
+- The flow has expired while its packets waited for a fault to end.
+- A new connection reuses the ports, and its handshake passes another gateway.
+- Within the lifetime, the NAT gives the public port to another flow with the same remote end.
+
+The function also refuses the whole packets and fragments that are in flight behind a refused one, so it sees that direction of the flow in
+order. They take two round trips, until the flow pauses for one or is waived again. A SYN or an RST is not refused, and
+can reach the function first.

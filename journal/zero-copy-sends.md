@@ -42,3 +42,9 @@ kernel can still read its queue. Keeping the pages forever would leak megabytes 
 sender keeps them for 120 s, and a receiver that was paused for over 60 s discards that input. My first
 version closed every connection after such a pause, which would have ended long trials of
 `bench-generator`. Frames now say whether their sender lends, and it lends only once the peer has read one.
+
+## The rules as implemented at commit deb23283
+
+On a plaintext connection, a store node passes large output to the kernel by reference, and keeps those pages unchanged until the
+peer has read them, or for 120 s after a connection fails. A process that was paused for over 60 s therefore
+closes those connections unread.
