@@ -52,3 +52,13 @@ Ctrl-C on `up --foreground` ended the cluster without saving. These were chosen 
 - The gateway demo requires that its two gateways lose nothing in the cluster, and failed once a
   planned stop ran on them. A gateway cannot be sure which queued packets were stamped, so it drops
   them. The stop now runs on a third gateway, and that check is unchanged.
+
+## The rules as implemented at commit deb23283
+
+`up` starts etcd, a controller, the nodes and an event collector on free loopback ports. Only the
+collector is restarted when it dies; `down` also starts a dead etcd or controller, which saving needs. With `--foreground`, SIGINT, SIGTERM and SIGHUP act as `down`, and
+SIGQUIT stops without saving. A signal's `down` is tried three times. Signal only that process (in systemd, `KillMode=mixed`).
+An interrupted `up` stops its cluster and keeps the state; the next `up` or `down` waits for that.
+
+After a rename of the cluster's directory, commands need its new path. It is `--cluster-dir`, `$CHAINKEEPER_CLUSTER_DIR` or `~/.local/state/chainkeeper`.
+It holds `processes.json`, `logs/`, `events/`, `state/` and `stores/`.

@@ -59,3 +59,11 @@ offered. Any leader now offers. After that fix, seeds 1 to 10,000 passed; the su
 The cluster simulator found a second one: `clear` refused whenever the replica's own membership had a
 higher index, also if that entry came from a deposed leader and could never commit. It now takes the
 term of the leader that reported the removal. See [simulator.md](simulator.md).
+
+## The rules as implemented at commit deb23283
+
+A group is created only by `init`, for named incarnations. An empty replica never votes. A group
+that has lost a majority stops, until a restart from its disks or `recover` starts a new *generation*.
+
+Each replica also writes the durable part of its applied state to [disk](../docs/durability.md). After an entry that changes that part, the leader releases
+nothing until the disks of a quorum have it, and only then takes the next step of a membership change.

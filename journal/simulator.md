@@ -133,3 +133,32 @@ accepted the pause at 50.617 s, after 47 queued changes. The check was wrong: it
 fault, but the waits for a pause and for a recovery started while faults lasted. Their timeouts now start when the
 last fault with a drawn duration ends. No random draw changed. A second model confirmed the cause. It noted that
 these two waits are now up to 1.5 s longer, or 30 s in the 2% of runs with long faults, even if the fault is irrelevant.
+
+## The rules as implemented at commit deb23283
+
+| Area | Range |
+| --- | --- |
+| Chain | The built-in functions, or the test function `digest`, which folds every step into running hashes |
+| Cluster | 1 to 3 partitions; 1, 3 or 5 replicas; up to 7 store nodes, 3 edges and 2 controllers; live or capture clock |
+| Network | 20 µs to 7 ms one way; loss, duplication, reordering and connection resets |
+| Cuts | One link, one process or a split in two; one way or both; messages lost or held |
+| Processes | Pause, throttling, slow input, and kill with or without notice to the peers |
+| etcd | Down; unreachable from one controller; back with an old or empty disk |
+| Commands | `scale`, `move`, `drain`, `reload`, leadership transfer, withheld commits |
+| Upgrades | From seed 100,000,000: added and removed functions, and up to 3 builds. `mixed_version_test` mixes two protocol versions |
+| Topology | From seed 200,000,000: up to 24 store nodes on shared hosts and racks, 12 partitions; drained racks, deposed controllers, descriptions that etcd loses, `foreign` nodes |
+| Combined | From seed 300,000,000, instead: added and removed functions and builds, with partial faults and pauses for a save |
+| Disks | From seed 400,000,000: the same with disks, and no lost majority |
+| Power cuts | From seed 500,000,000, instead: cuts of any hosts at any time, with lost and torn writes; slow, full, empty and damaged disks. A client checks [R1 to R3](../docs/durability.md#promises), and no operator helps |
+| Time | Wall-clock steps of up to an hour |
+
+A run has 0.3 to 1.5 simulated seconds of overlapping faults, none of which destroys a majority. Some runs differ:
+
+| Share | Variation |
+| --- | --- |
+| 20% | The faults start during `init` |
+| 20% | A *partial fault* of 5 to 9 s drops all packets, TCP, UDP or large packets between two roles or racks |
+| 5% | A majority is killed. The group must stop, and `recover` must restart it. The verifier does not run |
+| 5% | The cluster is saved, and then resumed or restored. Both clusters are verified as one history |
+| 2% | All faults last twenty times as long |
+| 1% | Bursts of full-size packets fill the windows |

@@ -85,3 +85,30 @@ sending to their old ports. `bench --in-process` with a tenth of the flows and o
 | The same with `"7200s"` | | 0 | | 0 | |
 
 That interpolates to 4,000 at 600 s, a tenth of the original count. The NAT is right, and the workload stays as it is.
+
+## The rules as implemented at commit deb23283
+
+| Property of `operator` | Value |
+| --- | --- |
+| Subscribers | One per 10 flows, up to a million; the first 1% carry 35% |
+| Flows | 70% TCP, 35% IPv6, with Pareto sizes. One starts per 62 packets |
+| Packets | Mean 800 B; 85% of bytes inbound; random payload; trains of 1 to 8 |
+| Scanners | 1% of attempts, half of them subscribers' |
+| Plans | 2% of packets exceed a limit; 5% are under an aggregate plan |
+| IDS | 1 MiB depth, 5,000 generated rules, and one split signature per 10,000 packets. `--rules FILE` replaces all but the signatures' 64 rules |
+
+Unlike in a real network, every flow is equally likely to get the next train, so caches miss and all payload is
+inspected. Closed TCP connections expire from the NAT after 5 s.
+
+### Mobile
+
+These shares are assumptions, not measurements of a network.
+
+| Property | Value |
+| --- | --- |
+| Bytes | 54.5% TLS, 35% QUIC, 7% HTTP, 3.5% DNS and other UDP |
+| New flows | 64% TLS, 18% QUIC, 12% DNS, 6% HTTP. Half of the handshakes are resumed |
+| HTTP bodies | 40% text, 30% gzip, 20% images, 10% zeros |
+| TCP | Valid, and each train of a flow other than a bulk one is acknowledged |
+| Bulk flows | One per 1,000. They pass their first MiB in the opening, and have 70% of the bytes |
+| Rules | `--rules FILE`; else `$CHAINKEEPER_CAPTURES/rules/et-open-2024-04.rules.gz`; else generated, with a warning |
