@@ -10,9 +10,9 @@
 
 namespace chainkeeper {
 
-// Estimates how long the heartbeats of one link wait in queues or for CPUs, at either end. One late
-// answer does not count, since a pause or a cut causes that too. Two in a row raise the estimate at
-// once, and it then halves each second.
+// Estimates how long the heartbeats of one link wait in queues or for CPUs, at either end. A lost
+// heartbeat does not count, and neither does one late answer, since a pause causes that too. Two in
+// a row raise the estimate at once, and it then halves each second.
 class QueueingDelay {
  public:
   // One heartbeat at a time is measured.
@@ -22,7 +22,9 @@ class QueueingDelay {
 
   void record_answer(std::uint64_t heartbeat, Duration shortest_round_trip, MonotonicTime now) {
     if (!sample_ || heartbeat < sample_->heartbeat) return;
-    const Duration delay = now - std::exchange(sample_, std::nullopt)->time - shortest_round_trip;
+    const Sample sample = *std::exchange(sample_, std::nullopt);
+    if (heartbeat > sample.heartbeat) return;
+    const Duration delay = now - sample.time - shortest_round_trip;
     peak_ = std::max(get_delay(now), std::min({delay, previous_delay_, kMaxDelay}));
     peak_time_ = now;
     previous_delay_ = delay;

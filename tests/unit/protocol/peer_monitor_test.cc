@@ -168,16 +168,32 @@ TEST_F(PeerMonitorTest, SendsFewerHeartbeatsWhileJitterRaisesTheTimeout) {
   EXPECT_EQ(count_heartbeats_per_second(), 100);
 }
 
+TEST_F(PeerMonitorTest, ConsecutiveCutsAreNoQueueingDelay) {
+  run(100ms, true);
+  for (int count = 0; count < 3; ++count) {
+    run(400ms, false);
+    run(1ms, true);
+  }
+  run(20ms, true);
+  EXPECT_EQ(monitor.get_stride(peer), 1);
+}
+
 // The peer reads its input once per `period`.
 TEST_F(PeerMonitorTest, OverloadedPeerGetsFewerHeartbeatsAndIsNoLongerSuspected) {
   int ping_count = 0;
+  std::vector<std::uint64_t> unread_nonces;
   const auto run_overloaded = [&](Duration period) {
     bool was_alive = true;
     ping_count = 0;
     for (Duration elapsed{}; elapsed < 6s; elapsed += 1ms) {
       const std::uint64_t previous_nonce = transport.last_nonce;
-      was_alive &= run(1ms, elapsed % period == 0s);
-      ping_count += transport.last_nonce != previous_nonce ? 1 : 0;
+      was_alive &= run(1ms, false);
+      if (transport.last_nonce != previous_nonce) unread_nonces.push_back(transport.last_nonce);
+      if (elapsed % period != 0s) continue;
+      for (const std::uint64_t nonce : std::exchange(unread_nonces, {})) {
+        monitor.handle_pong({peer.incarnation, nonce}, now);
+        ++ping_count;
+      }
     }
     return was_alive;
   };
