@@ -16,6 +16,9 @@ constexpr Duration kMaxLocateDelay = 400ms;
 // A new leader or a closed connection causes a resend at once; this covers the remaining losses.
 constexpr Duration kResendTimeout = 200ms;
 constexpr Duration kMaxResendInterval = 1600ms;
+// A shard that answers other requests is only busy. It logs each probe, so those of hundreds of
+// partitions would take the time that their backlog needs.
+constexpr Duration kMaxBusyResendInterval = 16s;
 
 }  // namespace
 
@@ -152,8 +155,10 @@ MonotonicTime FunctionPipeline::poll() {
     if (!request.reply) record_wait(request.shard);
   }
   // The interval doubles without progress.
-  const Duration interval = std::clamp(resend_time_ - progress_time_,
-                                       std::max(kResendTimeout, locate_delay), kMaxResendInterval);
+  const bool is_busy = context_.shard_requests.get_reply_time() > resend_time_;
+  const Duration interval =
+      std::clamp(resend_time_ - progress_time_, std::max(kResendTimeout, locate_delay),
+                 is_busy ? kMaxBusyResendInterval : kMaxResendInterval);
   if (context_.now - std::max(progress_time_, resend_time_) >= interval) send_probes();
   return context_.now + locate_delay / 2;
 }

@@ -59,6 +59,17 @@ TEST_F(GroupLocatorBackoffTest, RarelyAsksAboutASlowLeaderAndNeverAsksThatLeader
   EXPECT_EQ(std::ranges::count(queries, members[0].address), 0);
 }
 
+TEST_F(GroupLocatorBackoffTest, AsksTwiceASecondDuringALongWait) {
+  const MonotonicTime progress_time = now - 10s;
+  int round_count = 0;
+  while (now < progress_time + 12s) {
+    locator.record_wait(group, Channel::kDatagrams, progress_time, now);
+    locator.poll(now);  // Sends the notices.
+    round_count += run(1ms, std::nullopt).empty() ? 0 : 1;
+  }
+  EXPECT_EQ(round_count, 4);
+}
+
 TEST_F(GroupLocatorBackoffTest, AsksOftenIfRepliesAreRarelyOverdue) {
   for (int count = 0; count < 100; ++count) {
     run(10ms, members[0]);
