@@ -85,7 +85,7 @@ That is the floor while each function keeps a flow's whole key and a deadline in
 
 ## Thirty million flows
 
-`scripts/large-site flows` ran once on a quiet 32-vCPU AMD EPYC machine with 128 GB, at 04d05fa7: three hosts with four store nodes and four instances each, 24 partitions,
+`scripts/large-site flows` ran once on an otherwise idle 32-vCPU AMD EPYC machine with 128 GB, at 04d05fa7: three hosts with four store nodes and four instances each, 24 partitions,
 a million subscribers without RADIUS sessions, and 1 million packets/s. The flows opened in 141 s. The run was verified and lost no packet.
 
 | | Measured | Target |

@@ -161,7 +161,7 @@ void FairQueue::reset_accounts() {
   CHECK_INVARIANT(packet_count_ == 0, "{} packets are queued", packet_count_);
   schedule_.clear();
   accounts_.clear();
-  min_start_time_ = 0;
+  min_start_time_ = queued_weight_ = 0;
 }
 
 // A packet may be the only one of its flow.
@@ -196,10 +196,12 @@ double FairQueue::get_finish_time(const Account& account, std::size_t byte_count
 }
 
 void FairQueue::advance_account(Account& account, std::size_t byte_count) {
-  // While the burst credit builds up, this time must advance too. New accounts would otherwise get
-  // all the service that those within their shares have had since the backlog began.
-  min_start_time_ = std::max(
-      {min_start_time_, account.start_time - to_seconds(kBurstCredit), account.start_time / 2});
+  // This time advances by at least half of what each unit of weight receives. New accounts that end
+  // within the burst credit would otherwise hold it still, and take all the service.
+  const double cost = to_seconds(get_base_cost(byte_count) + account.extra_cost);
+  const double step = cost / std::max(queued_weight_, account.weight) / 2;
+  min_start_time_ = std::max({min_start_time_, account.start_time - to_seconds(kBurstCredit),
+                              std::min(min_start_time_ + step, account.start_time)});
   account.start_time = get_finish_time(account, byte_count);
   account.prepaid_cost += account.extra_cost;
   ++account.prepaid_count;
@@ -224,6 +226,7 @@ void FairQueue::attach_flow(Flow& flow, Account& account) {
   account.flows.push_back(flow);
   account.byte_count += flow.byte_count;
   if (account.flows.size() > 1) return;
+  queued_weight_ += account.weight;
   account.start_time = std::max(account.start_time, get_min_start_time());
   ++active_account_count_;
   schedule_account(account);
@@ -238,6 +241,7 @@ void FairQueue::detach_flow(Flow& flow) {
     account.flows_by_length.erase(account.flows_by_length.iterator_to(flow));
   account.byte_count -= flow.byte_count;
   if (!account.flows.empty()) return update_length_class(account);
+  queued_weight_ -= account.weight;
   --active_account_count_;
   account.turn_serial = 0;
   auto& accounts = accounts_by_length_[account.length_class];

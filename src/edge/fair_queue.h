@@ -212,9 +212,11 @@ class FairQueue {
   EntryQueue urgent_entries_;  // Each entry is in one of these two, in the order of arrival.
   EntryQueue other_entries_;
   absl::btree_map<OriginKey, std::uint32_t> origin_counts_;
-  double min_start_time_ = 0;  // The latest start of a sent packet, less the burst credit.
-  Duration initial_cost_{};    // The mean reported cost of the last few first outcomes of accounts.
-  Duration usual_cost_{};      // What such an account pays meanwhile. Others cannot raise it.
+  double min_start_time_ =
+      0;  // It lags the latest start of a sent packet by up to the burst credit.
+  double queued_weight_ = 0;  // Of the accounts that have a flow.
+  Duration initial_cost_{};   // The mean reported cost of the last few first outcomes of accounts.
+  Duration usual_cost_{};     // What such an account pays meanwhile. Others cannot raise it.
   Duration base_cost_sum_{};
   Duration dropped_base_cost_{};
   bool is_overloaded_ = false;
