@@ -7,6 +7,7 @@ from ..blackbox.fixture import TIMEOUT_SECONDS, Argument, ClusterTest, wait_unti
 from ..blackbox.packets import Packet, decode_packet, encode_packet
 from ..blackbox.record import Json
 from ..blackbox.router import INSIDE_HEADER, ROUTER_MAC
+from .access_network import SECRET
 
 
 def list_groups(status: Json) -> list[Json]:
@@ -87,3 +88,29 @@ class DeploymentTest(ClusterTest):
         """Sends `packet`, and returns the next packet that leaves the gateway."""
         self.send_packet(packet)
         return decode_packet(self.router.recv(65536)[len(INSIDE_HEADER):])
+
+
+class AccessTest(DeploymentTest):
+    """Has a router and a RADIUS client, whose gateway and listener keep their addresses."""
+
+    def setUp(self) -> None:
+        super().setUp()
+        self.secret_path = self.directory / "secret"
+        self.secret_path.touch(mode=0o600)
+        self.secret_path.write_bytes(SECRET + b"\n")
+        self.listener_address = self.reserve_udp_address()
+        self.gateway_address = self.reserve_udp_address()
+        self.router, self.client = (self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
+                                    for _ in range(2))
+        for receiver in self.router, self.client:
+            receiver.bind(("127.0.0.1", 0))
+
+    def start_edges(self) -> None:
+        peer = f"127.0.0.1:{self.router.getsockname()[1]}"
+        self.pids["gateway"] = self.start_command(
+            "gateway", "gateway", "--mode=vxlan", "--listen={}:{}".format(*self.gateway_address),
+            "--inside-peer", peer, "--outside-peer", peer, "--inside-peer-mac", ROUTER_MAC,
+            "--outside-peer-mac", ROUTER_MAC).pid
+        self.pids["radius"] = self.start_command(
+            "radius", "radius", "--listen={}:{}".format(*self.listener_address), "--secret-file",
+            self.secret_path).pid

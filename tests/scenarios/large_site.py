@@ -14,9 +14,9 @@ from signal import SIGKILL
 
 from ..blackbox.fixture import wait_until
 from ..blackbox.record import Json, parse_json_lines
-from ..blackbox.router import INSIDE_HEADER, ROUTER_MAC
-from .access_network import MARKER_BYTES, SECRET, START, Session, encode_probe, encode_request
-from .deployment import DeploymentTest
+from ..blackbox.router import INSIDE_HEADER
+from .access_network import MARKER_BYTES, START, Session, encode_probe, encode_request
+from .deployment import AccessTest
 
 CPU_COUNT = len(os.sched_getaffinity(0))
 FLOW_COUNT = int(os.environ.get("FLOWS", 30_000_000))
@@ -82,7 +82,7 @@ def is_repaired(status: Json) -> bool:
     return bool(status["health"] == "healthy" and status["redundant"])
 
 
-class Site(DeploymentTest):
+class Site(AccessTest):
     """Three hosts on loopback addresses, whose links are protected as between machines."""
 
     def setUp(self) -> None:
@@ -210,27 +210,9 @@ class FlowCapacity(Site):
 class PowerCut(Site):
     def setUp(self) -> None:
         super().setUp()
-        self.secret_path = self.directory / "secret"
-        self.secret_path.touch(mode=0o600)
-        self.secret_path.write_bytes(SECRET + b"\n")
-        self.listener_address = self.reserve_udp_address()
-        self.gateway_address = self.reserve_udp_address()
-        self.router, self.client = (self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
-                                    for _ in range(2))
         for receiver in self.router, self.client:
-            receiver.bind(("127.0.0.1", 0))
             receiver.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 20)
         self.start_seconds = int(time.time())
-
-    def start_edges(self) -> None:
-        peer = f"127.0.0.1:{self.router.getsockname()[1]}"
-        self.pids["gateway"] = self.start_command(
-            "gateway", "gateway", "--mode=vxlan", "--listen={}:{}".format(*self.gateway_address),
-            "--inside-peer", peer, "--outside-peer", peer, "--inside-peer-mac", ROUTER_MAC,
-            "--outside-peer-mac", ROUTER_MAC).pid
-        self.pids["radius"] = self.start_command(
-            "radius", "radius", "--listen={}:{}".format(*self.listener_address), "--secret-file",
-            self.secret_path).pid
 
     def make_session(self, number: int) -> Session:
         return Session(number, FIRST_ADDRESS + number, 0, self.start_seconds)

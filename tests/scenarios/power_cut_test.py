@@ -7,7 +7,6 @@ the flushes.
 import json
 import os
 import shutil
-import socket
 import threading
 import time
 from collections.abc import Callable
@@ -23,9 +22,9 @@ from typing import NamedTuple
 from ..blackbox.fixture import read_pids, wait_until
 from ..blackbox.packets import UDP, Endpoint, Packet, decode_packet
 from ..blackbox.record import Json, parse_json_lines
-from ..blackbox.router import INSIDE_HEADER, ROUTER_MAC
-from .access_network import SECRET, START, STOP, Session, encode_request
-from .deployment import DeploymentTest
+from ..blackbox.router import INSIDE_HEADER
+from .access_network import START, STOP, Session, encode_request
+from .deployment import AccessTest
 
 CUT_COUNT = int(os.environ.get("CHAINKEEPER_CUT_COUNT", 2))
 FIRST_ADDRESS = int(IPv4Address("100.64.0.0"))
@@ -64,22 +63,14 @@ def has_changed(read_text: Callable[[], str], previous_text: str) -> bool:
     return read_text() != previous_text
 
 
-class ConfirmationTest(DeploymentTest):
+class ConfirmationTest(AccessTest):
     """Its client starts one session after another, sends a packet in each, and stops some."""
 
     def setUp(self) -> None:
         super().setUp()
         self.config_path = self.directory / "chain.toml"
         self.config_path.write_text(CONFIG)
-        self.secret_path = self.directory / "secret"
-        self.secret_path.touch(mode=0o600)
-        self.secret_path.write_bytes(SECRET + b"\n")
-        self.listener_address = self.reserve_udp_address()
-        self.gateway_address = self.reserve_udp_address()
-        self.router, self.client = (self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
-                                    for _ in range(2))
         for receiver in self.router, self.client:
-            receiver.bind(("127.0.0.1", 0))
             receiver.settimeout(RETRANSMIT_SECONDS)
         self.sessions: list[Session] = []
         self.stopped_sessions: set[Session] = set()
@@ -87,16 +78,6 @@ class ConfirmationTest(DeploymentTest):
         self.blocked_addresses: set[str] = set()
         self.stop_event = threading.Event()
         self.thread = threading.Thread(target=self.run_client, daemon=True)
-
-    def start_edges(self) -> None:
-        peer = f"127.0.0.1:{self.router.getsockname()[1]}"
-        self.pids["gateway"] = self.start_command(
-            "gateway", "gateway", "--mode=vxlan", "--listen={}:{}".format(*self.gateway_address),
-            "--inside-peer", peer, "--outside-peer", peer, "--inside-peer-mac", ROUTER_MAC,
-            "--outside-peer-mac", ROUTER_MAC).pid
-        self.pids["radius"] = self.start_command(
-            "radius", "radius", "--listen={}:{}".format(*self.listener_address), "--secret-file",
-            self.secret_path).pid
 
     def run_client(self) -> None:
         for number in takewhile(lambda _: not self.stop_event.is_set(), count(1)):
