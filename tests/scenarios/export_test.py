@@ -1,6 +1,7 @@
 """Export to real rsyslog and nfcapd, with tshark as the decoder of IPFIX, under faults."""
 
 import json
+import os
 import re
 import socket
 import subprocess
@@ -130,6 +131,9 @@ class ExportTest(DeploymentTest):
         self.wait_for_log("radius", "listening")
 
     def start_collector(self, name: str) -> None:
+        if name in self.pids:
+            # A killed collector keeps the directory's lock until its fsync has returned.
+            os.waitid(os.P_PID, self.pids[name], os.WEXITED | os.WNOWAIT)
         self.metrics_ports[name] = self.reserve_port()
         self.pids[name] = self.start_command(
             name, "collector", "--events-dir", self.directory / name,
