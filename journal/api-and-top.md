@@ -14,6 +14,10 @@ to learn its result, which took over 100 ms. The goals are 100 ms for a subscrib
 | A command in the log, with a reply | Routing and failover come free. But a read would take a sequence number, break the verification of a replay, and wait in a paused cluster |
 | **A message to the active instance** | Chosen. It has the index. The answer can be a few batches ahead of the commit, which suits a help desk and never reaches a look-up |
 
+The first version trusted the instance that the cached status named. One that had been paused and replaced answered with state from before a confirmed change, and a limit on
+its leader's silence did not help, because queued messages renewed the contact. So a read first asks the voters, as Raft's ReadIndex does. A leader whose term a quorum confirms names
+the active instance and the committed batch, and an instance refuses below that batch.
+
 A scan returns the raw counters of 8,192 slots, and an instance has one query at a time. A row has the same slot on every instance, so a scan survives a failover.
 
 For `top`, a sketch of heavy hitters would cost every packet, and a copy of the first scan in the instance would be state that a failover loses. So the client gets both scans,

@@ -67,7 +67,7 @@ chainkeeper_add_module(collector collector chainkeeper_edge PkgConfig::zstd)
 
 chainkeeper_add_module(export export chainkeeper_collector chainkeeper_monitoring)
 
-chainkeeper_add_module(management management chainkeeper_control)
+chainkeeper_add_module(management management chainkeeper_control chainkeeper_raft)
 
 chainkeeper_add_module(radius radius chainkeeper_edge)
 

@@ -8,9 +8,6 @@
 namespace chainkeeper {
 namespace {
 
-// A leader probes even an idle instance far more often. Without that, the cache may be outdated.
-constexpr Duration kMaxLeaderSilence = 2s;
-
 void fill_answer(const FunctionQuery& query, const Function& function, FunctionAnswer& answer) {
   if (const auto* scan = std::get_if<SubscriberScan>(&query.question)) {
     std::vector<SubscriberCount> counts;
@@ -30,10 +27,9 @@ void fill_answer(const FunctionQuery& query, const Function& function, FunctionA
 
 }  // namespace
 
-FunctionAnswer answer_function_query(const FunctionQuery& query, const PartitionCache* cache,
-                                     MonotonicTime now) {
+FunctionAnswer answer_function_query(const FunctionQuery& query, const PartitionCache* cache) {
   const SegmentPipeline* pipeline = cache != nullptr ? cache->find_loaded_pipeline() : nullptr;
-  const auto offset = pipeline != nullptr && now - cache->get_contact_time() <= kMaxLeaderSilence
+  const auto offset = pipeline != nullptr && pipeline->get_finished_batch() >= query.min_batch
                           ? find_function_index(pipeline->get_functions(), query.function_id)
                           : std::nullopt;
   if (!offset) return {query.request_id, "the instance does not have its current state"};

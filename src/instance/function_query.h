@@ -6,7 +6,6 @@
 namespace chainkeeper {
 
 // `cache` is that of the query's partition, or null.
-FunctionAnswer answer_function_query(const FunctionQuery& query, const PartitionCache* cache,
-                                     MonotonicTime now);
+FunctionAnswer answer_function_query(const FunctionQuery& query, const PartitionCache* cache);
 
 }  // namespace chainkeeper

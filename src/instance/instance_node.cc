@@ -210,8 +210,7 @@ void InstanceNode::handle_control_message(const NodeId& from, ByteView message) 
       [&](const FunctionQuery& query) {
         const auto found = caches_.find(query.partition);
         context_.transport.send_message(
-            from, answer_function_query(query, found == caches_.end() ? nullptr : &found->second,
-                                        context_.now));
+            from, answer_function_query(query, found == caches_.end() ? nullptr : &found->second));
       },
       [&](const StreamGroupLocation& answer) { handle_location(answer.location); },
       [&](const JoinCluster& command) {

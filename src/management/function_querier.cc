@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "control/controller_client.h"
+#include "raft/membership.h"
 
 namespace chainkeeper {
 namespace {
@@ -15,17 +16,31 @@ constexpr Duration kReroutingDelay = 100ms;
 // About 0.2 ms of an instance's time.
 constexpr std::uint32_t kSlotsPerQuery = 8192;
 
-// Returns the empty ID if there is none. Sets the time of `query`.
-NodeId find_active_instance(const ClusterStatus& status, FunctionQuery& query) {
-  const ClusterLayout& layout = *status.layout;
-  const FunctionConfig* function = layout.find_function(query.function_id);
+using VoterAnswers = std::map<NodeId, std::optional<PartitionAnswer>>;
+
+// If a quorum is in no later term, no later leader had committed anything when it was asked.
+const PartitionAnswer* find_confirmed_leader(const VoterAnswers& answers) {
+  for (const auto& [id, candidate] : answers) {
+    if (!candidate || !candidate->is_leader) continue;
+    const PartitionAnswer& leader = *candidate;
+    const auto is_confirming = [&](const NodeId& voter) {
+      const auto found = answers.find(voter);
+      return found != answers.end() && found->second &&
+             found->second->generation == leader.generation && found->second->term <= leader.term;
+    };
+    if (Membership{leader.voters, leader.outgoing_voters}.has_quorum(is_confirming)) return &leader;
+  }
+  return nullptr;
+}
+
+// Returns the empty ID if there is none.
+NodeId find_active_instance(const ClusterLayout& layout, const PartitionAnswer& leader,
+                            FunctionId function_id) {
+  const FunctionConfig* function = layout.find_function(function_id);
   if (function == nullptr) return {};
-  const std::optional<PartitionReport>& report = status.groups.at(query.partition).partition;
-  const std::size_t segment_index = get_segment_index(layout, function->name);
-  if (!report || segment_index >= report->segments.size()) return {};
-  query.time =
-      layout.clock_mode == ClockMode::kLive ? Time(std::chrono::system_clock::now()) : report->time;
-  return report->segments[segment_index].active_instance;
+  const auto found =
+      leader.active_instances.find(layout.segments[get_segment_index(layout, function->name)].name);
+  return found == leader.active_instances.end() ? NodeId{} : found->second;
 }
 
 }  // namespace
@@ -65,20 +80,28 @@ void FunctionQuerier::run_queries(std::vector<FunctionQuery> queries,
                                   const AnswerHandler& handle_answer) {
   unrouted_queries_ = std::move(queries);
   routing_time_ = {};
+  searches_.clear();
   queues_.clear();
   failure_ = "the instances answer too slowly";
   const MonotonicTime deadline = get_monotonic_time() + timeout_;
-  while (!unrouted_queries_.empty() || !queues_.empty()) {
+  while (!unrouted_queries_.empty() || !searches_.empty() || !queues_.empty()) {
     if (get_monotonic_time() >= deadline) throw std::runtime_error(failure_ + "; see `status`");
     if (!unrouted_queries_.empty() && get_monotonic_time() >= routing_time_) route_queries();
     // The transport would catch an exception of `handle_answer`.
     std::vector<std::pair<NodeId, FunctionAnswer>> answers;
+    std::vector<std::pair<NodeId, PartitionAnswer>> voter_answers;
     MessageReceiver receiver([&](const NodeId& from, ByteView message) {
-      dispatch(message,
-               [&](FunctionAnswer answer) { answers.emplace_back(from, std::move(answer)); });
+      dispatch(
+          message, [&](FunctionAnswer answer) { answers.emplace_back(from, std::move(answer)); },
+          [&](PartitionAnswer answer) { voter_answers.emplace_back(from, std::move(answer)); });
     });
     transport_.run_once(receiver, 10ms);
     for (auto& [from, answer] : answers) receive_answer(from, std::move(answer), handle_answer);
+    for (const auto& [from, answer] : voter_answers) receive_answer(from, answer);
+    for (auto entry = searches_.begin(); entry != searches_.end();) {
+      const auto& [partition, search] = *entry++;
+      if (get_monotonic_time() >= search.deadline) abandon_search(partition);
+    }
     for (auto entry = queues_.begin(); entry != queues_.end();) {
       const auto& [instance, queue] = *entry++;
       if (receiver.is_disconnected(instance) || get_monotonic_time() >= queue.deadline) {
@@ -97,17 +120,67 @@ void FunctionQuerier::run_idle(Duration duration) {
 }
 
 void FunctionQuerier::route_queries() {
-  const std::shared_ptr<const ClusterStatus> status = statuses_.get_status();
+  status_ = statuses_.get_status();
   for (FunctionQuery& query : std::exchange(unrouted_queries_, {})) {
-    const NodeId instance = find_active_instance(*status, query);
+    const GroupStatus& group = status_->groups.at(query.partition);
+    if (status_->layout->clock_mode == ClockMode::kLive) {
+      query.time = Time(std::chrono::system_clock::now());
+    } else if (group.partition) {
+      query.time = group.partition->time;
+    }
+    const auto [entry, is_new] = searches_.try_emplace(query.partition);
+    LeaderSearch& search = entry->second;
+    if (is_new) {
+      search.request = {++last_request_id_, query.partition};
+      search.deadline = get_monotonic_time() + kAnswerTimeout;
+      query_voters(search, group.voters);
+    }
+    search.queries.push_back(std::move(query));
+  }
+}
+
+void FunctionQuerier::query_voters(LeaderSearch& search, const std::vector<NodeId>& voters) {
+  for (const NodeId& voter : voters) {
+    if (search.answers.try_emplace(voter).second) transport_.send_message(voter, search.request);
+  }
+}
+
+void FunctionQuerier::receive_answer(const NodeId& from, const PartitionAnswer& answer) {
+  const auto found = searches_.find(answer.query.partition);
+  if (found == searches_.end() || found->second.request.request_id != answer.query.request_id)
+    return;
+  LeaderSearch& search = found->second;
+  search.answers[from] = answer;
+  query_voters(search, answer.voters);
+  query_voters(search, answer.outgoing_voters);
+  if (const PartitionAnswer* leader = find_confirmed_leader(search.answers)) {
+    queue_queries(std::move(search.queries), *leader);
+    searches_.erase(found);
+  } else if (std::ranges::all_of(search.answers,
+                                 [](const auto& entry) { return entry.second.has_value(); })) {
+    abandon_search(answer.query.partition);
+  }
+}
+
+void FunctionQuerier::queue_queries(std::vector<FunctionQuery> queries,
+                                    const PartitionAnswer& leader) {
+  for (FunctionQuery& query : queries) {
+    const NodeId instance = find_active_instance(*status_->layout, leader, query.function_id);
     if (instance.is_empty()) {
-      record_failure(query, "it has no leader or no active instance");
+      record_failure(query, "it has no active instance");
       continue;
     }
+    query.min_batch = leader.committed_batch;
     InstanceQueue& queue = queues_[instance];
     queue.queries.push_back(std::move(query));
     if (queue.queries.size() == 1) send_first_query(instance, queue);
   }
+}
+
+void FunctionQuerier::abandon_search(std::uint16_t partition) {
+  const auto entry = searches_.extract(partition);
+  for (const FunctionQuery& query : entry.mapped().queries)
+    record_failure(query, "it has no leader");
 }
 
 void FunctionQuerier::send_first_query(const NodeId& instance, InstanceQueue& queue) {

@@ -15,7 +15,7 @@
 
 namespace chainkeeper {
 
-// The controller's status, which names the active instances. Any thread may use it.
+// The controller's status, which names the partitions' voters. Any thread may use it.
 class StatusCache {
  public:
   // `timeout` is for the first status.
@@ -46,8 +46,8 @@ class FunctionQuerier {
   StatusCache& get_statuses() const { return statuses_; }
 
   // Sets the IDs, times and slots of `queries`, and repeats a scan until the table's end. An
-  // instance has one small query at a time, so that its packets pass in between. Throws
-  // std::runtime_error.
+  // instance has one small query at a time, so that its packets pass in between. The answers
+  // include every batch that was committed before the call. Throws std::runtime_error.
   void run_queries(std::vector<FunctionQuery> queries, const AnswerHandler& handle_answer);
 
   // Call it regularly between queries: a key rotation waits for every transport with a peer.
@@ -60,7 +60,19 @@ class FunctionQuerier {
     MonotonicTime deadline;
   };
 
+  // The queries that wait for a quorum of their partition's voters to confirm its leader.
+  struct LeaderSearch {
+    PartitionQuery request;
+    MonotonicTime deadline;
+    std::vector<FunctionQuery> queries;
+    std::map<NodeId, std::optional<PartitionAnswer>> answers;  // By each voter that was asked.
+  };
+
   void route_queries();
+  void query_voters(LeaderSearch& search, const std::vector<NodeId>& voters);
+  void receive_answer(const NodeId& from, const PartitionAnswer& answer);
+  void queue_queries(std::vector<FunctionQuery> queries, const PartitionAnswer& leader);
+  void abandon_search(std::uint16_t partition);
   void send_first_query(const NodeId& instance, InstanceQueue& queue);
   void receive_answer(const NodeId& from, FunctionAnswer answer,
                       const AnswerHandler& handle_answer);
@@ -73,6 +85,8 @@ class FunctionQuerier {
   std::uint64_t last_request_id_ = 0;
   std::vector<FunctionQuery> unrouted_queries_;
   MonotonicTime routing_time_;
+  std::shared_ptr<const ClusterStatus> status_;     // Of the last routing.
+  std::map<std::uint16_t, LeaderSearch> searches_;  // By partition.
   std::map<NodeId, InstanceQueue> queues_;
   std::string failure_;
 };

@@ -3,9 +3,11 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <variant>
+#include <vector>
 
 #include "chainkeeper/subscriber_scan.h"
 #include "protocol/types.h"
@@ -20,6 +22,25 @@ struct PlanQuery {
   std::uint8_t reserved = 0;
 };
 
+// To every voter of a partition, before a FunctionQuery.
+struct PartitionQuery {
+  static constexpr MessageType kType = MessageType::kPartitionQuery;
+  std::uint64_t request_id = 0;
+  std::uint16_t partition = 0;
+};
+
+struct PartitionAnswer {
+  static constexpr MessageType kType = MessageType::kPartitionAnswer;
+  PartitionQuery query;
+  Generation generation = 0;
+  std::uint64_t term = 0;
+  bool is_leader = false;  // Otherwise the other fields are empty.
+  std::vector<NodeId> voters;
+  std::vector<NodeId> outgoing_voters;
+  BatchIndex committed_batch = 0;
+  std::map<std::string, NodeId> active_instances;  // By the name of the segment.
+};
+
 struct FunctionQuery {
   static constexpr MessageType kType = MessageType::kFunctionQuery;
   std::uint64_t request_id = 0;
@@ -27,6 +48,7 @@ struct FunctionQuery {
   FunctionId function_id = 0;
   Time time;  // For the function's callback.
   std::variant<SubscriberQuery, PlanQuery, SubscriberScan> question;
+  BatchIndex min_batch = 0;  // The instance refuses unless it has finished this one.
 };
 
 struct FunctionAnswer {

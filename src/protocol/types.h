@@ -186,6 +186,8 @@ enum class MessageType : std::uint8_t {
   kShardRecovered,
   kFunctionQuery,
   kFunctionAnswer,
+  kPartitionQuery,
+  kPartitionAnswer,
 
   kRequestReport = 32,
   kNodeReport,

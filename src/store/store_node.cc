@@ -4,7 +4,28 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/query_messages.h"
+
 namespace chainkeeper {
+namespace {
+
+PartitionAnswer answer_partition_query(const PartitionQuery& query, Replica& replica) {
+  const ReplicaReport report = replica.make_report();
+  PartitionAnswer answer{query, report.generation, report.term};
+  const PartitionLeader* leader = replica.get_partition_leader();
+  if (leader == nullptr || !report.partition) return answer;
+  answer.is_leader = true;
+  answer.voters = report.voters;
+  answer.outgoing_voters = report.outgoing_voters;
+  answer.committed_batch = leader->get_state().get_checkpoint().batch;
+  for (std::size_t index = 0; index < report.partition->segments.size(); ++index) {
+    answer.active_instances[report.partition->segment_names[index]] =
+        report.partition->segments[index].active_instance;
+  }
+  return answer;
+}
+
+}  // namespace
 
 NodeReport StoreNode::make_report() const {
   NodeReport report{
@@ -329,6 +350,11 @@ void StoreNode::handle_control_message(const NodeId& from, ByteView message) {
       [&](const RequestReport& request) {
         if (request.nonce != 0) nonce_ = request.nonce;
         store_.transport.send_message(from, make_report());
+      },
+      [&](const PartitionQuery& query) {
+        Replica* replica = find_replica(GroupId::for_partition(query.partition));
+        if (replica == nullptr || replica->get_raft().is_empty()) return;
+        store_.transport.send_message(from, answer_partition_query(query, *replica));
       },
       [&](const RequestDocument& request) {
         ClusterDocument reply = store_.disk.get_document();

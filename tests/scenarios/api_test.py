@@ -10,7 +10,7 @@ from contextlib import suppress
 from datetime import UTC, datetime
 from ipaddress import IPv4Address
 from operator import itemgetter
-from signal import SIGCONT, SIGKILL
+from signal import SIGCONT, SIGKILL, SIGSTOP
 from typing import NamedTuple
 from urllib.parse import urlencode
 
@@ -260,6 +260,30 @@ class ApiTest(DeploymentTest):
         self.send_signal(SIGKILL, "controller:0")
         time.sleep(1)
         self.assertEqual(self.get_json("/v1/subscribers/100.64.0.9"), expected)
+
+    def test_read_includes_a_change_that_a_paused_instance_or_leader_missed(self) -> None:
+        for index, pauses_leader in enumerate((False, True)):
+            path = f"/v1/subscribers/100.64.0.{index}"
+            partition_index = self.get_json(path)["partition"]
+            partition = self.wait_for_partition_leaders()["partitions"][partition_index]
+            names = [partition["instances"]["rate_limiter"]["active"]]
+            if pauses_leader:
+                names.append(partition["leader"])
+            # The API keeps the status that names these nodes.
+            time.sleep(1)
+            self.get_json(path)
+            names.append("controller:0")
+            for name in names:
+                self.send_signal(SIGSTOP, name)
+            self.expect_status(200, "PUT", f"{path}/plan", '-d{"plan": "slow"}')
+            timers = [threading.Timer(0.6, self.send_signal, (SIGCONT, name)) for name in names]
+            for timer in timers:
+                timer.start()
+            functions = self.get_json(path)["functions"]
+            for timer in timers:
+                timer.join()
+            self.assertTrue(functions["rate_limiter"]["plan_assigned"], names)
+            self.wait_for_status(itemgetter("redundant"), "the cluster was redundant")
 
     def test_configuration_changes_only_with_its_current_etag(self) -> None:
         first = self.request("GET", "/v1/config")

@@ -56,14 +56,15 @@ using AllMessages = MessageList<
     RunStandIns, ClearLoadError, ClusterDocument, RequestDocument, StoredBundle, RequestBundle,
     WithholdCommits, ProbeInstance, InstancePosition, LoadState, FollowBatch, ProcessBatch,
     BatchResult, DetachInstance, HaltPartition, ShardRecovered, ShardRequest, ShardReply,
-    FunctionQuery, FunctionAnswer, IngressHeader, IngressContinuation, EgressHeader, EdgeStatus,
-    EdgeStatusReply, ForgetGateway, ReadEvents, EventReply, ListMissingFiles, MissingFileList,
-    FetchFilePart, FilePart, ExportReportMessage, LocateGroup, GroupLocation, StreamLocateGroup,
-    StreamGroupLocation, ClientWaiting, RelayedClientWaiting, Ping, Pong, StreamPing, StreamPong,
-    StreamQuery, StreamReport, TunnelHeader, LinkQuery, LinkAnswer, FetchPieces, Pieces,
-    RequestSnapshot, SnapshotOffer, ClockQuery, ClockReply, QueryDocumentRevision, DocumentRevision,
-    HangNotice, StateDigest, DivergenceVerdict, RaftEnvelope, GatewayHeartbeat, RaftSnapshotOffer,
-    RelayedHangNotice, CollectorReport>;
+    PartitionQuery, PartitionAnswer, FunctionQuery, FunctionAnswer, IngressHeader,
+    IngressContinuation, EgressHeader, EdgeStatus, EdgeStatusReply, ForgetGateway, ReadEvents,
+    EventReply, ListMissingFiles, MissingFileList, FetchFilePart, FilePart, ExportReportMessage,
+    LocateGroup, GroupLocation, StreamLocateGroup, StreamGroupLocation, ClientWaiting,
+    RelayedClientWaiting, Ping, Pong, StreamPing, StreamPong, StreamQuery, StreamReport,
+    TunnelHeader, LinkQuery, LinkAnswer, FetchPieces, Pieces, RequestSnapshot, SnapshotOffer,
+    ClockQuery, ClockReply, QueryDocumentRevision, DocumentRevision, HangNotice, StateDigest,
+    DivergenceVerdict, RaftEnvelope, GatewayHeartbeat, RaftSnapshotOffer, RelayedHangNotice,
+    CollectorReport>;
 
 TEST(ProtocolFormatTest, MatchesItsVersion) {
   FormatDescription format;
