@@ -97,8 +97,8 @@ rejections. The log is the same, and a gateway that has crashed cannot say more.
 
 Its cost is that no scan is blocked while a static gateway is gone or a partition sheds, nor for a window afterwards. Any partition's loss counts for remote sources. Three things bound it:
 
-- A progress record says when its loss can have begun. So a stop or a crash after a block by rejections leaves it, which the latest loss time alone could not show.
-- Only a block that its timeouts' late answers could disprove is exposed for a window after its event. A rejection is the target's own word; a retry of it that a later loss takes is not covered.
+- A progress record says when its loss can have begun. So a stop or a crash over a window after a block leaves it, which the latest loss time alone could not show.
+- A block is exposed for only one window after its event. Blocks by rejections were first exempt from that, which was wrong: answers to the retransmissions end such a block too, and a loss can take them.
 - A gateway that starts before the partition's first packet is no loss.
 
 Each partition posts its losses to every shard, which keeps 14 intervals. A block is compared with them whenever it is read, so a loss visits no rows.

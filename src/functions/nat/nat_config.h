@@ -61,10 +61,9 @@ struct NatConfig {
 
   IdleTimeouts timeouts;
   Duration block_reuse_delay{};
-  // No lease starts for this long after the restore of an outdated set. At block_reuse_delay, the
-  // blocks that were leased after the set get their rest too. It is 0 by default, because it stops
-  // all new subscribers, and the old cluster has usually been down for longer. Set it if a restore
-  // can follow sooner. See journal/backup.md.
+  // No lease starts for this long after the restore of an outdated set. At the default,
+  // block_reuse_delay, the blocks that were leased after the set get their rest too. See
+  // journal/backup.md.
   Duration restore_quarantine{};
   Duration fragment_timeout{};
   bool has_address_dependent_filtering = false;

@@ -15,7 +15,6 @@ struct Source {
   std::uint64_t answered_count = 0;
   std::uint64_t failed_count = 0;  // Includes the unknown attempts.
   std::uint64_t refused_count = 0;
-  std::uint64_t timeout_count = 0;  // The failures that no target has confirmed.
   Time idle_deadline;
   Time block_end;
   Time suspicion_end;  // No further suspicion is reported before this time.

@@ -105,7 +105,6 @@ std::optional<Detection> SourceTracker::execute(const RecordFailure& operation, 
     return detect_scan(source, operation, now);
   }
   if (!is_evidence) return std::nullopt;
-  if (operation.span.departure_time != Time{}) ++source->timeout_count;
   source->has_hairpin_timeout |= operation.is_hairpin;
   if (!has_block) {
     evidence_.add_target(operation, now);
@@ -350,18 +349,10 @@ std::optional<Detection> SourceTracker::cancel_detection(DetectionRow recent, Ti
 bool SourceTracker::may_lack_answers(HostId host, const Source& source) const {
   const RecentDetection* recent = recent_detections_.peek(host);
   if (recent == nullptr || source.block_kind == BlockKind::kManual) return false;
-  // Late answers can end a block for one window after its event, if it rests on timeouts.
-  const std::uint64_t late_count =
-      std::min<std::uint64_t>(source.timeout_count, recent->target_count);
-  const bool needs_timeouts = !recent->detection.rule.exceeds_ratio(
-      recent->target_count - late_count,
-      recent->count_possible_answers() +
-          std::max<std::uint64_t>(late_count, recent->late_answer_count));
+  // Late answers can end a block for one window after its event, even answers to rejected attempts.
   const Time end_time =
       recent->is_reported()
-          ? std::max<Time>(
-                recent->window_end_time,
-                recent->report_time + (needs_timeouts ? recent->detection.window : Milliseconds{}))
+          ? std::max<Time>(recent->window_end_time, recent->report_time + recent->detection.window)
           : kNever;
   const LossHistory& losses = evidence_.get_losses();
   return losses.has_loss(recent->window_start_time, end_time) ||

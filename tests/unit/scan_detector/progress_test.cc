@@ -1,6 +1,5 @@
 // With a live clock, an attempt times out by the progress records, and a loss makes it unknown.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "scan_chain.h"
 
@@ -194,19 +193,6 @@ TEST_P(ScanProgressTest, UnknownAttemptsToOneTargetAreNoAlert) {
   EXPECT_THAT(chain.take_event_types(), IsEmpty());
 }
 
-// The loss follows the window, and so affects only the attempts that are pending.
-TEST_P(ScanProgressTest, EachUnknownAttemptCountsAsOneAnswer) {
-  for (const int unknown_count : {24, 25}) {
-    send_attempts(unknown_count);
-    ASSERT_TRUE(is_blocked_after_rejections(100));
-    chain.advance_time(2s);
-    report_loss();
-    chain.advance_time(5s);
-    EXPECT_EQ(is_blocked(), 4 * unknown_count < 100);
-    chain.advance_time(400s);
-  }
-}
-
 TEST_P(ScanProgressTest, ScannerWithLateAnswersToUnknownAttemptsIsSuspected) {
   const int first_index = send_attempts(120);
   report_loss();
@@ -329,10 +315,11 @@ TEST_P(ScanProgressTest, CrashThatIsReportedAfterABlockEndsIt) {
   EXPECT_THAT(chain.take_event_types(), ElementsAre("scan", "scan_withdrawn", "scan_suspected"));
 }
 
-TEST_P(ScanProgressTest, LaterLossesEndNoBlockByRejections) {
+TEST_P(ScanProgressTest, LossesOutsideTheWindowsAroundABlockDoNotEndIt) {
   report_loss();
   chain.advance_time(61s);
   ASSERT_TRUE(is_blocked_after_rejections(100));
+  chain.advance_time(60s);
   for (int count = 0; count < 40; ++count) {
     chain.advance_time(1s);
     report_loss();
@@ -418,12 +405,8 @@ TEST_P(ScanProgressTest, LossOfTheFirstAttemptsOfASourceStartsNoBlock) {
   EXPECT_FALSE(has_block);
 }
 
-using ScanLostRetryKnownIssueTest = ScanProgressTest;
-
-INSTANTIATE_TEST_SUITE_P(Sources, ScanLostRetryKnownIssueTest, testing::Bool());
-
 // The targets first reject the attempts, and then answer their retransmissions.
-TEST_P(ScanLostRetryKnownIssueTest, LossOfAnswersAfterRejectionsLeavesNoLastingBlock) {
+TEST_P(ScanProgressTest, LossOfAnswersAfterRejectionsLeavesNoLastingBlock) {
   const auto is_blocked_after_answers = [&](int first_index, bool are_lost) {
     EXPECT_TRUE(is_blocked_after_rejections(100));
     chain.advance_time(1s);
@@ -433,8 +416,7 @@ TEST_P(ScanLostRetryKnownIssueTest, LossOfAnswersAfterRejectionsLeavesNoLastingB
   };
   ASSERT_FALSE(is_blocked_after_answers(/*first_index=*/0, /*are_lost=*/false));
   chain.advance_time(25h);
-  const bool has_block = is_blocked_after_answers(/*first_index=*/100, /*are_lost=*/true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_block), "has_block");
+  EXPECT_FALSE(is_blocked_after_answers(/*first_index=*/100, /*are_lost=*/true));
 }
 
 TEST(ScanHairpinLossTest, OnlyAttemptsToSubscribersBecomeUnknown) {
