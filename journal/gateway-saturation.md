@@ -68,6 +68,17 @@ The [flush schedule](gateway-light-load.md) made any steady load wait. At 500 pa
 Now a flush delays the next by its share of 32 records. Below 32 records per spacing that converges to no wait, and above it to the full one.
 The idle round trip fell from 5.4 to 0.9 ms, and that at 5% of the goodput from 5.6 to 1.2. Those loads take 0.2 to 0.3 more CPUs. The cost at 50,000 packets/s is unchanged.
 
+## On a quiet machine
+
+[Performance](../docs/performance.md#the-gateway) has the figures. The host withheld 1 to 79 s of about 470 s of CPU time per run. What they leave open:
+
+- Twenty downloads add 9 to 14 ms with four threads, against 3 to 5 with one thread on another machine. A packet then passes the turns of two threads, which the kernel's steering could avoid if it knew the partitions. That cause is not measured.
+  In VXLAN mode they add about 19 ms and lose nothing; the router's new queue probably holds most of that.
+- With 20,000 connections the goodput is a third of af29a0e's: reading takes most of the thread, and queues of seconds cause retransmissions.
+- At 0.8 Mpps four threads are saturated. They carried 0.65 to 0.72 Mpps, at 4.8 to 5.7 + 5.3 to 5.9 µs; af29a0e carried 0.12 to 0.36 and lost packets in each run.
+
+In a profile at 50,000 packets/s, the kernel's AF_XDP send is 14% of all CPU time, the leader's `sendmsg` 13%, and an idle cluster's timers a quarter. No function in user mode exceeds 3%.
+
 ## Limit
 
 A thread's reads take finite time. Beyond that rate the kernel drops packets that nobody has classified, and a gateway needs more threads.
