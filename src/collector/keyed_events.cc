@@ -15,6 +15,7 @@
 namespace chainkeeper {
 namespace {
 
+// NOLINTNEXTLINE(bugprone-exception-escape): the destructor of Json may allocate.
 struct KeyedLines {
   Json header;  // Only if there are lines.
   std::vector<std::string> lines;
