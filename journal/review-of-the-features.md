@@ -22,7 +22,7 @@ only what it names as run, once each on a busy machine.
 | `policing_record_test.py`, `LimiterArrivalTest` | Delayed reads, cyclic senders, the whole burst, any order | Stricter |
 | `PlanSelectsThePool…` | A UDP mapping moves | The former assertion contradicted the manual |
 | `upgrade_test.py` | A rollback, and a refusal only after `--finalize` | Allowed by issue 46 |
-| `src/bench` | `reattach`; other default topologies; no fair queue in a generator on a leader's CPU | No existing workload's traffic changed. Such a generator now drops or defers what it queued, so it does not measure the fair queue |
+| `src/bench` | `reattach`; other default topologies; no fair queue in a generator on a leader's CPU | No existing workload's traffic changed. Such a generator now defers what it queued, so it does not measure the fair queue |
 
 The restored upgrade cases are a paused instance that was unassigned, one that resumes, one that has reached one of two shards, 600 uncommitted batches,
 and all 27 outages without a kept program. The first needs kept programs: without them, the controller leaves the old build before the fault.
@@ -42,7 +42,7 @@ and all 27 outages without a kept program. The first needs kept programs: withou
 
 **The safe side for every source.** The two histories are the same input after a crash, and when the kernel drops packets. There the proof holds, and tests assert the alert.
 
-It is wider than the proof for shedding. A live gateway has parsed each packet that it drops, but reports only a time. So one dropped packet of any subscriber
+It is wider than the proof for shedding. A live gateway has read each packet that it drops, but reports only a time. So one dropped packet of any subscriber
 withholds, for a window, the blocks of its partition's subscribers and of all remote sources, even for 10,000 rejections. A flood thus turns blocking off, which the journal
 had rejected earlier. A count of the dropped packets, or a fixed bitmap of their sources, would narrow that with finite memory. Issue 38 accepts an alert, so no promise is broken, but this part is **not inherent**.
 
