@@ -76,6 +76,8 @@ The idle round trip fell from 5.4 to 0.9 ms, and that at 5% of the goodput from 
   In VXLAN mode they add about 19 ms and lose nothing; the router's new queue probably holds most of that.
 - With 20,000 connections the goodput is a third of af29a0e's: reading takes most of the thread, and queues of seconds cause retransmissions.
 - At 0.8 Mpps four threads are saturated. They carried 0.65 to 0.72 Mpps, at 4.8 to 5.7 + 5.3 to 5.9 µs; af29a0e carried 0.12 to 0.36 and lost packets in each run.
+  One of the three runs shed 24,736 packets there and failed its check, with 106 more missing. The routers remember only their last 262,144 packets per stream, so a packet that waits longer counts as missing and as unmatched.
+  That run's counts were not kept. Two more saturated runs had no reordered or mistranslated packet, and their unmatched ones equalled the excess exactly.
 
 In a profile at 50,000 packets/s, the kernel's AF_XDP send is 14% of all CPU time, the leader's `sendmsg` 13%, and an idle cluster's timers a quarter. No function in user mode exceeds 3%.
 
