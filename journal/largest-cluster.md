@@ -153,6 +153,7 @@ The first four precede the rule for stolen time.
 | 60 | 1.6, 2.0, 2.5 and 3.0 Mpps | Verified. Median 19, 23, 25 and 81 ms. From 2.0 on, single replica sets fell 4 s behind, and 1% was lost |
 | 60 | Both scenarios with 42 partitions, twice | The scale-out passed. The replay **failed** its condition: the windows of five partitions hold fewer than a million packets |
 | 60 | The replay with 168 partitions; `shared` | Both verified. 2 million attempts/s had a p99 of 71 ms |
+| 60 | af8ffe11, a power loss of all hosts, etcd and the controller, at 0.3 Mpps | Verified: 255,129 port blocks. The longest delay was 12.7 s, and 97,437 packets were lost before the stamp |
 | 500 | The first start | **Never ready** |
 | 500 | The fault schedule at 6.25 Mpps for 100 s | **Verified, no loss:** 694 million packets. Median 17 ms, p99 319. Longest 1.2 s before the cut, and 9.4 s with it |
 | 500 | 3.1, three times 6.25, 9.4 and 12.5 Mpps | Verified, no loss. The last two had medians of 33 and 21 ms, and a p99 of 401 and 612 |
@@ -160,3 +161,18 @@ The first four precede the rule for stolen time.
 | 500 | `shared` with 20 detectors and 162 partitions | Verified: 1.99 million operations/s from 2 million attempts, with a p99 of 127 ms |
 
 At 12.5 Mpps the median host was still 39% idle, and so was the median generator. The slowest of each were saturated, with over 60% of their time withheld. So the slowest machines bound the peak, and no shared resource does.
+
+### Against af29a0e on 60 machines
+
+The commits alternated on the same machines, with a further one of 24 GB for the coordinator. af29a0e had the corrected generator and authenticated links. Neither was built with a profile.
+Each trial lasted 10 s, and all six runs were verified. The table has the median and the p99 in ms.
+
+| Mpps | af29a0e | af8ffe11 |
+| --- | --- | --- |
+| 0.5 | 52, 197; 24, 281; 52, 144 | 13, 40; 12, 33; 12, 27 |
+| 1.0 | 58, 204; 33, 102; 40, 222 | 15, 70; 14, 69; 15, 47 |
+| 1.4 | 54, 931; 44, 158; 44, 186 | 16, 212; 16, 152; 16, 50 |
+| 1.8 | 79, 2,785; 59, 2,852; 66, 1,107. The first two lost 1.1% | 18, 2,097; 17, 459; 18, 287 |
+
+af29a0e met 100 ms at none of these rates, and its p99 does not fall with the rate, so this gives no ratio. If it holds any lower rate, the new build's 1.0 Mpps is over twice that.
+Capacity has changed far less than delay: at 1.8 Mpps the median host was 18 to 26% idle before, and is 33 to 36% idle now.

@@ -70,7 +70,7 @@ So the machines mostly waited, and the tail is the slow ones'. The step that is 
 | Finding | Cause | Change |
 | --- | --- | --- |
 | The first cluster was never "ready" in 300 s, although all groups ran | The check needed one status with all 409 groups redundant and on their planned instances. Some leader was always changing. `init`, `scale` and `move` waited likewise | Each group must have been so at some time (`ConvergenceTracker`). The next four starts took 2 to 9 s |
-| The spacing delayed requests far below its rate | It applied to each pair of writes, although it must bound only their mean | Up to four writes pass at once |
+| The spacing delayed requests far below its rate | It applied to each pair of writes, although it must bound only their mean | Up to four writes pass at once. That has not run on 500 machines |
 | A domain's cut delayed packets by 2 to 5 s, and one partition by 9.4 s | The cut took 10 s to reach all machines. Meanwhile instances reached their old shard leader, but not the new one. With 414 clients their checks are 1 s apart, so the stall timeout of 2 s found it. The backlog then drained slowly on hosts that had two partitions and 50% of their time | Open |
 
-`drain`, `restart`, the balancer and scaling in still wait for one instant at which the whole cluster has converged.
+`restart`, the balancer and scaling in still wait for one instant at which the whole cluster has converged.
