@@ -13,7 +13,8 @@ PartitionAnswer answer_partition_query(const PartitionQuery& query, Replica& rep
   const ReplicaReport report = replica.make_report();
   PartitionAnswer answer{query, report.generation, report.term};
   const PartitionLeader* leader = replica.get_partition_leader();
-  if (leader == nullptr || !report.partition) return answer;
+  // Until a recovery has ended, the functions have not rebuilt their tables from the durable ones.
+  if (leader == nullptr || !report.partition || leader->get_state().is_recovering()) return answer;
   answer.is_leader = true;
   answer.voters = report.voters;
   answer.outgoing_voters = report.outgoing_voters;

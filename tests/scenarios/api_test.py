@@ -1,6 +1,7 @@
 """The HTTPS API and `top`, with curl as the client."""
 
 import json
+import os
 import socket
 import ssl
 import subprocess
@@ -284,6 +285,30 @@ class ApiTest(DeploymentTest):
                 timer.join()
             self.assertTrue(functions["rate_limiter"]["plan_assigned"], names)
             self.wait_for_status(itemgetter("redundant"), "the cluster was redundant")
+
+    def test_read_after_a_restart_from_the_disks_waits_for_the_manual_blocks(self) -> None:
+        self.expect_status(200, "PUT", "/v1/blocks/100.64.0.7")
+        expected = self.get_json("/v1/blocks")
+        self.assertIn("100.64.0.7", json.dumps(expected))
+        # Without the NAT, no batch reaches the scan detector, which then cannot restore its blocks.
+        nat = self.wait_for_partition_leaders()["partitions"][0]["instances"]["nat"]
+        nat_names = [nat["active"], *nat["standbys"]]
+        self.send_signal(SIGSTOP, *nat_names)
+        store_names = [f"store:{index}" for index in range(3)]
+        self.send_signal(SIGKILL, *store_names)
+        for index, name in enumerate(store_names):
+            os.waitid(os.P_PID, self.pids[name], os.WEXITED | os.WNOWAIT)
+            self.start_node(name, "--failure-domain", index)
+        self.wait_for_status(
+            lambda status: all(partition["generation"] > 0 and partition["instances"]
+                               and partition["instances"]["scan_detector"]["active"]
+                               for partition in status["partitions"]), "the partitions restarted")
+        timer = threading.Timer(2, self.send_signal, (SIGCONT, *nat_names))
+        timer.start()
+        self.addCleanup(timer.join)
+        while (response := self.request("GET", "/v1/blocks")).status != 200:
+            self.assertEqual(response.status, 503, response.body)
+        self.assertEqual(response.body, expected)
 
     def test_configuration_changes_only_with_its_current_etag(self) -> None:
         first = self.request("GET", "/v1/config")
