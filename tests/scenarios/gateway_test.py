@@ -144,7 +144,14 @@ class GatewayTest(DeploymentTest):
             return int(counters["outside"]["sent"]["packets"]
                        + sum(counters["gateway_drops"].values()))
 
+        def count_read_or_lost_packets() -> int:
+            counters = self.read_counters()
+            return int(counters["inside"]["received"]["packets"]
+                       + counters["gateway_drops"]["receive_buffer_full"])
+
         wait_until(overflow_queue, "the gateway's queue was full")
+        # Input that meets a full queue after the stall has ended is dropped as `overload`.
+        wait_until(lambda: count_read_or_lost_packets() == sent_count, "the input had been read")
         self.send_signal(SIGCONT, "instance:0")
         wait_until(lambda: count_finished_packets() >= sent_count, "every packet was counted")
         self.gateway.terminate()
