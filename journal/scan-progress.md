@@ -105,7 +105,7 @@ Each partition posts its losses to every shard, which keeps 14 intervals. A bloc
 The property test now loses attempts of sources without any answer too. With losses in its 20 seeds, 29 of 118 scanners are blocked and 89 only suspected; the former rule blocked about three quarters.
 Gateways could narrow that by reporting which subscribers an overload has cost packets; that is not built.
 
-**Independent model-run review:** the proof holds for a crash and for drops in the kernel, but not for shedding, and a lost retry can keep a wrong block ([review](review-of-the-features.md#limits)).
+**Independent model-run review:** the proof holds for a crash and for drops in the kernel, but not for shedding ([review](review-of-the-features.md#limits)).
 
 ## Targets that fail again
 
