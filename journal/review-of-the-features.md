@@ -85,3 +85,4 @@ random segments gave zlib's bytes and verdict; 32,111 streams had no error. The 
 
 Two remarks remain. `codes_` points into the object, so a copy would dangle; nothing copies one. And as before this decoder, a raw stream whose first byte ends in the
 nibble 8, which a stored block's padding can do, is taken for a zlib stream and is malformed. A client that then tries raw DEFLATE would read a body that the IDS does not.
+The IDS has since been changed to try that too.

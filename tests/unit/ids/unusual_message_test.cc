@@ -97,11 +97,14 @@ TEST(IdsUnusualMessageTest, ADamagedHttp2PrefaceIsOnlyPayload) {
 
 TEST(IdsUnusualMessageTest, ABodyWithAnotherCodingThanDeclaredIsInspected) {
   const std::string text = "<html>MALWARE</html>";
-  for (const auto& [coding, body] : {std::pair("gzip"s, compress_content("deflate", text)),
-                                     {"gzip", "x " + text},
-                                     {"deflate", text},
-                                     {"br", text},
-                                     {"zstd", text}}) {
+  for (const auto& [coding, body] :
+       {std::pair("gzip"s, compress_content("deflate", text)),
+        {"gzip", "x " + text},
+        {"deflate", text},
+        // An empty stored block whose padding looks like the start of a zlib header.
+        {"deflate", "\x78\0\0\xff\xff"s + compress_content("raw deflate", text)},
+        {"br", text},
+        {"zstd", text}}) {
     const std::string response =
         make_http_message(fmt::format("{}Content-Encoding: {}\r\n", kSuccessLine, coding), body);
     EXPECT_EQ(count_alerts_for_any_cut(kFileRule, {kPlainRequest, response}), kOneAlert) << coding;

@@ -54,14 +54,27 @@ bool has_zlib_header(char first_byte) {
 class DeflateDecompressor : public Decompressor {
  public:
   // Senders use the name "deflate" both with and without the zlib header.
-  explicit DeflateDecompressor(char first_byte) : decoder_(has_zlib_header(first_byte)) {}
+  explicit DeflateDecompressor(char first_byte)
+      : decoder_(std::in_place, has_zlib_header(first_byte)) {
+    if (has_zlib_header(first_byte)) undecoded_input_.emplace();
+  }
 
  private:
   Step decompress_block(std::string_view& input) override {
-    return {decoder_.decode_bytes(take_bytes(input, input.size())), decoder_.is_malformed()};
+    const std::string_view bytes = take_bytes(input, input.size());
+    std::string_view output = decoder_->decode_bytes(bytes);
+    if (!output.empty()) undecoded_input_.reset();
+    if (undecoded_input_) *undecoded_input_ += bytes;
+    // The padding of a stored block can look like a header, so receivers then try without one.
+    if (undecoded_input_ && decoder_->is_malformed()) {
+      output = decoder_.emplace(/*has_wrapper=*/false).decode_bytes(*undecoded_input_);
+      undecoded_input_.reset();
+    }
+    return {output, decoder_->is_malformed()};
   }
 
-  DeflateDecoder decoder_;
+  std::optional<DeflateDecoder> decoder_;
+  std::optional<std::string> undecoded_input_;  // While a stream with a header has no output.
 };
 
 class BrotliDecompressor : public Decompressor {
