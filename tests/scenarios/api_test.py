@@ -306,9 +306,14 @@ class ApiTest(DeploymentTest):
         timer = threading.Timer(2, self.send_signal, (SIGCONT, *nat_names))
         timer.start()
         self.addCleanup(timer.join)
-        while (response := self.request("GET", "/v1/blocks")).status != 200:
-            self.assertEqual(response.status, 503, response.body)
-        self.assertEqual(response.body, expected)
+
+        def is_answered() -> bool:
+            response = self.request("GET", "/v1/blocks")
+            if response.status != 503:
+                self.assertEqual(response.body, expected)
+            return response.status != 503
+
+        wait_until(is_answered, "the API answered")
 
     def test_configuration_changes_only_with_its_current_etag(self) -> None:
         first = self.request("GET", "/v1/config")

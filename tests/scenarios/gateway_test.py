@@ -124,6 +124,16 @@ class GatewayTest(DeploymentTest):
         self.assertEqual(self.read_counters()["outside"]["sent"]["packets"], len(ports))
 
     def test_every_packet_of_an_overload_is_forwarded_or_counted(self) -> None:
+        self.assertEqual(self.count_packets_of_overload(waits_for_input=True),
+                         {"queue_full", "receive_buffer_full"})
+
+    def test_input_that_outlasts_a_stall_is_forwarded_or_counted(self) -> None:
+        """What meets a full queue after the stall has ended is dropped as `overload`."""
+        self.assertEqual(self.count_packets_of_overload(waits_for_input=False) - {"overload"},
+                         {"queue_full", "receive_buffer_full"})
+
+    def count_packets_of_overload(self, waits_for_input: bool) -> set[str]:
+        """Checks that the counters have every packet, and returns the reasons of the drops."""
         # A paused process is an overload on any machine.
         packet = make_packet(5000, bytes(1400))
         self.pause_processes("instance:0", "gateway")
@@ -150,17 +160,16 @@ class GatewayTest(DeploymentTest):
                        + counters["gateway_drops"]["receive_buffer_full"])
 
         wait_until(overflow_queue, "the gateway's queue was full")
-        # Input that meets a full queue after the stall has ended is dropped as `overload`.
-        wait_until(lambda: count_read_or_lost_packets() == sent_count, "the input had been read")
+        if waits_for_input:
+            wait_until(lambda: count_read_or_lost_packets() == sent_count, "the input was read")
         self.send_signal(SIGCONT, "instance:0")
         wait_until(lambda: count_finished_packets() >= sent_count, "every packet was counted")
         self.gateway.terminate()
         self.assertEqual(self.gateway.wait(), 0)
         self.assertEqual(count_finished_packets(), sent_count)
         counters = self.read_counters()
-        self.assertEqual({reason for reason, count in counters["gateway_drops"].items() if count},
-                         {"queue_full", "receive_buffer_full"})
         self.assertEqual(self.read_stored_packet_count(), counters["outside"]["sent"]["packets"])
+        return {reason for reason, count in counters["gateway_drops"].items() if count}
 
 
 class ThreadsTest(DeploymentTest):
