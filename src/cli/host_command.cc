@@ -88,8 +88,12 @@ void add_host_command(Command& program) {
                      "The number of store nodes (default: about 7 for 16 CPUs, at least 1)");
   command.add_option("--instances N", host.instance_count,
                      "The number of instances (default: as for --stores)");
+  // No partition then delays a shard. It is off because it takes further hosts; turn it on for
+  // three of them once a shard has dozens of clients (journal/message-load.md).
   command.add_flag("--shards-only", host.holds_only_shards,
                    "Hold only shards, and by default run no instance");
+  // It saves the wake-ups of each batch, and is off because it keeps every such CPU busy. Turn it
+  // on if the machine runs nothing else (journal/polling.md).
   command.add_flag("--dedicated-cpus", host.has_dedicated_cpus,
                    "Pin each node to its own CPU, on which it polls instead of sleeping");
   add_data_directory_options(command, options.data,

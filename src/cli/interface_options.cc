@@ -117,6 +117,8 @@ void add_interface_options(Command& command, InterfaceOptions& options) {
                      "tun (default), vxlan, xdp-vxlan or xdp-ethernet");
   command.add_option("--listen HOST[:PORT]", options.listen_address,
                      "VXLAN: the local tunnel endpoint (default port 4789)");
+  // It saves about 15% in the socket mode, and is off because routers spread tunnels by their
+  // source port. Turn it on if the peers do not (journal/gateway-threads-and-xdp.md).
   command.add_flag("--fixed-source-port", options.has_fixed_source_port,
                    "VXLAN: send from the listening port, instead of one that depends on the flow");
   for (const Side side : kSides) add_side_options(command, side, options.sides[side]);

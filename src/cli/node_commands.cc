@@ -80,12 +80,16 @@ ProcessOptions& add_node_options(Command& command) {
   ProcessOptions& options = add_process_options(command);
   command.add_name_option("--failure-domain NAME", options.node.failure_domain,
                           "Nodes that can fail together share it (default: the host name)");
+  // This and --cpu save the wake-ups of each batch. They are off because they need a CPU for each
+  // node; turn them on if there is one (journal/polling.md).
   command.add_option("--busy-poll TIME", options.busy_poll_duration,
                      "Poll instead of sleeping until no input has arrived for this long; use it on "
                      "a dedicated CPU (default: 0s)");
   command.add_option(
       "--cpu N", options.cpu,
       "Run the event loop on this CPU only; the other threads keep the CPUs of the process");
+  // A first touch can stall a virtual machine for milliseconds. It is off because the heap's final
+  // size is not known here; set it where it is (journal/prefaulted-heap.md).
   command.add_option("--prefault MIB", options.prefault_mebibytes,
                      "Touch this much heap before serving, so that growth up to it causes no page "
                      "fault (default: 0)");
