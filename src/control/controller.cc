@@ -398,7 +398,10 @@ void Controller::reconcile(ClusterView& view, MonotonicTime now) {
     planner_.emplace(view, PlannerOptions{options_.restart_timeout, options_.balances_load}, now);
   }
   planner_->update_placement(view, now);
-  planner_->balance_load(view, convergence_, now);
+  // convergence_ is that of the last round, since which a reload may have changed the segments.
+  if (convergence_.unconverged_partitions.size() == planner_->get_placement().segments.size()) {
+    planner_->balance_load(view, convergence_, now);
+  }
   planner_->set_fallback_nodes(fallback_replicas_.select_nodes(view, now));
   relay_waiting_clients(view, sender_);
   const Placement& placement = planner_->get_placement();
