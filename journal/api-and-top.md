@@ -33,6 +33,8 @@ Idle clients first kept their connections without running their event loops. A k
 | A record first, and then the change | Two waits for the disks, and a record of a change that may never be sent |
 | **The record inside the command** | Chosen. Both commit at one stamp, and the outcome leaves only after the disks have them. A look-up sends an empty command |
 
+A power cut once left a remote address blocked without a record, because its shard had flushed and the partition had not. Those changes therefore write a record first too.
+
 Such a command's events return in its outcome, so the API reads no event log. That has room for 1,500 bytes, so `command` still reads the log.
 
 ## Tokens

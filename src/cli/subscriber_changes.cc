@@ -19,6 +19,12 @@ Json change_block(RecordSender& sender, const std::string& action, const std::st
   const IpAddress source = get_host_key(parse_host_address(address));
   const FunctionId detector =
       select_function(sender.get_cluster().chain, "scan_detector", function_name);
+  // A remote address is blocked in a shard, whose disks can have that before the partition's have
+  // the command's record.
+  if (const AddressPlan& plan = sender.get_cluster().plan;
+      !audit.is_null() && !plan.is_subscriber(source)) {
+    write_audit_record(sender, plan.get_partition(source), audit);
+  }
   // The detector needs the whole address of a host behind a NAT64.
   const Json command = {{"action", action}, {"address", address}};
   auto [result, events] = execute_function_command(sender, source, detector, command, audit);

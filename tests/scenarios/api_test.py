@@ -315,6 +315,13 @@ class ApiTest(DeploymentTest):
 
         wait_until(is_answered, "the API answered")
 
+    def test_block_of_a_remote_address_has_a_record_before_its_command(self) -> None:
+        answer = self.expect_status(200, "PUT", "/v1/blocks/203.0.113.9")
+        first, second = sorted(self.list_audit_records(), key=itemgetter("sequence"))
+        self.assertEqual((first["action"], first["address"]), ("block", "203.0.113.9"))
+        self.assertLess(first["sequence"], answer["sequence"])
+        self.assertEqual(second["sequence"], answer["sequence"])
+
     def test_configuration_changes_only_with_its_current_etag(self) -> None:
         first = self.request("GET", "/v1/config")
         self.assertEqual(first.body, json.loads(self.run_command("config", "--json")))
