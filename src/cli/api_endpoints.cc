@@ -206,6 +206,8 @@ void append_remote_blocks(ApiContext& context, Json& blocks) {
     };
     visit_state_rows(chain, *index, group, *snapshot, time, add_row, "blocks");
   }
+  // This sends the last snapshot's release. A store node with open ones warms no standby.
+  session.run_for(1ms);
 }
 
 HttpsResponse get_blocks(ApiContext& context, const ApiRequest& /*request*/) {
