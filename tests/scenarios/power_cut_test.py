@@ -15,7 +15,7 @@ from datetime import UTC, datetime
 from functools import partial
 from ipaddress import IPv4Address
 from itertools import count, takewhile
-from pathlib import Path
+from select import select
 from signal import SIGCONT, SIGKILL
 from typing import NamedTuple
 
@@ -130,9 +130,9 @@ class ConfirmationTest(AccessTest):
     def kill_processes(self, *names: str) -> None:
         self.send_signal(SIGKILL, *names)
         for name in names:
-            stat_path = Path(f"/proc/{self.pids[name]}/stat")
-            with suppress(FileNotFoundError, ProcessLookupError):
-                wait_until(lambda: stat_path.read_text().split()[2] == "Z", f"{name} ended")
+            # A process shows as a zombie while its other threads still hold its sockets.
+            with suppress(ProcessLookupError), open(os.pidfd_open(self.pids[name])) as process:
+                wait_until(lambda: bool(select([process], [], [], 0)[0]), f"{name} ended")
 
     def list_events(self, event_type: str) -> list[Json]:
         return parse_json_lines(self.run_command("events", "--json", f"--type={event_type}"))
