@@ -15,6 +15,10 @@ constexpr std::size_t kMaxIdleAccountCount = 1U << 17U;
 // The longest flows are refused this part of the limit earlier, so that others rarely evict.
 constexpr std::size_t kHeadroomDivisor = 8;
 
+// While this many accounts wait, this part of the service is reserved.
+constexpr std::size_t kMinReservingAccountCount = 32;
+constexpr double kReservedShare = 0.9;
+
 // The numbers of outcomes that a mean cost covers.
 constexpr int kAccountCostWeight = 4;
 constexpr int kInitialCostWeight = 16;
@@ -53,6 +57,7 @@ bool FairQueue::push_packet(const QueuedPacket& packet, const Position& position
       static_cast<std::uint8_t*>(operator new(sizeof(Entry) + packet.bytes.size()));
   std::copy_n(packet.bytes.data(), packet.bytes.size(), memory + sizeof(Entry));
   Account& account = get_account(position.account_key);
+  refund_reserved_service(account);
   Flow& flow = existing != nullptr && !needs_room ? *existing : flows_[position.order_key];
   flow.key = position.order_key;
   Entry& entry = *new (memory) Entry{
@@ -139,6 +144,7 @@ void FairQueue::pop_packet(Duration time, PacketPredicate is_futile, PacketSende
 
 Duration FairQueue::charge_packet(AccountKey account_key, std::size_t byte_count) {
   Account& account = get_account(account_key);
+  refund_reserved_service(account);
   account.start_time = std::max(account.start_time, get_min_start_time());
   advance_account(account, byte_count);
   return get_expected_cost(account);
@@ -161,7 +167,7 @@ void FairQueue::reset_accounts() {
   CHECK_INVARIANT(packet_count_ == 0, "{} packets are queued", packet_count_);
   schedule_.clear();
   accounts_.clear();
-  min_start_time_ = 0;
+  min_start_time_ = queued_weight_ = 0;
 }
 
 // A packet may be the only one of its flow.
@@ -183,6 +189,7 @@ FairQueue::Account& FairQueue::get_account(AccountKey key) {
   if (is_new) {
     found->second.extra_cost = usual_cost_;
     found->second.weight = weights_.get_weight(key);
+    found->second.earlier_share = weights_.get_share(key);
     found->second.start_time = get_min_start_time();
   }
   return found->second;
@@ -195,12 +202,27 @@ double FairQueue::get_finish_time(const Account& account, std::size_t byte_count
   return account.start_time + credit + (cost - credit) / account.weight;
 }
 
+// Unused service is not saved for later.
+void FairQueue::refund_reserved_service(Account& account) {
+  const double service =
+      reserved_service_ - std::exchange(account.refunded_service, reserved_service_);
+  const double refund = std::min(account.earlier_share * service / account.weight,
+                                 account.start_time - get_min_start_time());
+  if (refund <= 0) return;
+  account.start_time -= refund;
+  if (!account.flows.empty()) schedule_account(account);
+}
+
 void FairQueue::advance_account(Account& account, std::size_t byte_count) {
-  // While the burst credit builds up, this time must advance too. New accounts would otherwise get
-  // all the service that those within their shares have had since the backlog began.
-  min_start_time_ = std::max(
-      {min_start_time_, account.start_time - to_seconds(kBurstCredit), account.start_time / 2});
+  // This time advances by at least half of what each unit of weight receives. New accounts that end
+  // within the burst credit would otherwise hold it still, and take all the service.
+  const double cost = to_seconds(get_base_cost(byte_count) + account.extra_cost);
+  const double step = cost / std::max(queued_weight_, account.weight) / 2;
+  min_start_time_ = std::max({min_start_time_, account.start_time - to_seconds(kBurstCredit),
+                              std::min(min_start_time_ + step, account.start_time)});
   account.start_time = get_finish_time(account, byte_count);
+  if (active_account_count_ >= kMinReservingAccountCount)
+    reserved_service_ += kReservedShare * cost;
   account.prepaid_cost += account.extra_cost;
   ++account.prepaid_count;
 }
@@ -224,6 +246,7 @@ void FairQueue::attach_flow(Flow& flow, Account& account) {
   account.flows.push_back(flow);
   account.byte_count += flow.byte_count;
   if (account.flows.size() > 1) return;
+  queued_weight_ += account.weight;
   account.start_time = std::max(account.start_time, get_min_start_time());
   ++active_account_count_;
   schedule_account(account);
@@ -242,6 +265,7 @@ void FairQueue::detach_flow(Flow& flow) {
   account.turn_serial = 0;
   auto& accounts = accounts_by_length_[account.length_class];
   accounts.erase(accounts.iterator_to(account));
+  queued_weight_ -= account.weight;
 }
 
 void FairQueue::add_length(Flow& flow, std::ptrdiff_t byte_count) {

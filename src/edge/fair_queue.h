@@ -32,6 +32,10 @@ struct QueuedPacket {
 // weight. The earliest finish goes first. An idle account may start up to kBurstCredit earlier,
 // so a short transfer passes those who have been sending all along. All that applies only in an
 // overload. Otherwise the packets leave in the order of arrival.
+//
+// With weights alone, enough new accounts would take any part of the service. So while many
+// accounts wait, most of it is reserved by the earlier shares of the load, and costs no virtual
+// time.
 class FairQueue {
  public:
   static constexpr Duration kBurstCredit = 5ms;
@@ -151,6 +155,8 @@ class FairQueue {
   // It is in `schedule_` and `accounts_by_length_` exactly while it has a flow.
   struct Account : ListHook {
     double weight = 1;
+    double earlier_share = 0;       // Of the load without a backlog.
+    double refunded_service = 0;    // The value of `reserved_service_` at its last refund.
     double start_time = 0;          // Of its next packet.
     std::uint64_t turn_serial = 0;  // Its other turns are stale.
     Duration extra_cost{};          // The mean reported cost of its last few packets.
@@ -187,6 +193,7 @@ class FairQueue {
   }
   double get_min_start_time() const { return min_start_time_ - to_seconds(kTrainCredit); }
   double get_finish_time(const Account& account, std::size_t byte_count) const;
+  void refund_reserved_service(Account& account);
   void advance_account(Account& account, std::size_t byte_count);
   void schedule_account(Account& account);
   void attach_flow(Flow& flow, Account& account);
@@ -212,9 +219,12 @@ class FairQueue {
   EntryQueue urgent_entries_;  // Each entry is in one of these two, in the order of arrival.
   EntryQueue other_entries_;
   absl::btree_map<OriginKey, std::uint32_t> origin_counts_;
-  double min_start_time_ = 0;  // The latest start of a sent packet, less the burst credit.
-  Duration initial_cost_{};    // The mean reported cost of the last few first outcomes of accounts.
-  Duration usual_cost_{};      // What such an account pays meanwhile. Others cannot raise it.
+  double min_start_time_ =
+      0;  // It lags the latest start of a sent packet by up to the burst credit.
+  double queued_weight_ = 0;     // Of the accounts that have a flow.
+  double reserved_service_ = 0;  // The total cost, in seconds.
+  Duration initial_cost_{};  // The mean reported cost of the last few first outcomes of accounts.
+  Duration usual_cost_{};    // What such an account pays meanwhile. Others cannot raise it.
   Duration base_cost_sum_{};
   Duration dropped_base_cost_{};
   bool is_overloaded_ = false;
