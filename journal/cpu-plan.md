@@ -16,6 +16,7 @@ It held 1.5 Mpps and failed 3.5, and I suspected a defect. It was the cipher: al
 
 A leader's CPU still costs 1.7 times an instance's, so the default is now 18 leaders and 12 instances, which by arithmetic carry 20% more than 15 and 15.
 On a slower host, 4.0 Mpps collapsed with 15 and 15 and had a p99 of 11 ms with 18 and 12. But that host withheld 3.5% and 0.5% of the time, so the pair proves little.
+On a quiet host, the optimized build of dd680369 held 5.0 Mpps with 18 and 12.
 
 Beyond saturation a store node's cost rose from 2,565 to between 2,800 and 4,700 ns. I infer that the backlog exceeds the 4 MiB by which a deferred follower may lag, so that
 it gets the payload too, and that buffers leave the cache. That is not repaired.
@@ -35,6 +36,8 @@ Two defects were found, and one cost remains.
 | 2 shards, one of them beside partitions; 4 generator threads | 3.2 | 11 | 23, 33 | 493 |
 | 2 shards on 6 CPUs; each partition's three processes on one | 2.9 | | 79 | 440 |
 | **3 shards on 9 CPUs; the same** | 2.9 | **3.1** | 6.1 to 7.3 | 10, 15 |
+
+On a quiet host, the optimized build of dd680369 held 10 million/s at a p99 of 4.3 ms, and no higher rate was tried. The rest of this section is for the slower host.
 
 Flush intervals of 1.2 and 1.8 ms made no difference. The hot shard has 53% of the operations. Executing one takes a replica about 90 ns, which is 38% of a CPU at 8 million/s; the
 rest of its leader's time is 14,000 requests/s with four messages each. 15 million/s would need 72% for the execution alone. A fourth shard has no CPUs, and would

@@ -5,19 +5,19 @@
 The limit counts the work that this design cannot omit, at the best speed measured on a Zen 3 vCPU. A packet has 797 B, of which 285 leave the edge. Its results have
 94 B, and change 1.8 rows with 3.8 cache lines. A batch has 450 packets at the target rate, and takes 9 messages.
 
-| Cause | Count per packet | Best speed | Limit, ns | Commit b1cef68a at 3.6 Mpps, ns |
-| --- | --- | --- | --- | --- |
-| Cipher | 2,460 B: three hops of records and four of results, at both ends | 14 GB/s; 6 for datagrams | 230 | 830 |
-| The sockets' copies | The same bytes | 16 GB/s, from DRAM | 150 | 280 |
-| The sockets' other work | 0.02 messages | 10 µs for both ends | 200 | 780 |
-| Rows of three replicas | 11 cache lines | 10 ns | 110 | 290 |
-| The store nodes' other code | Two copies and two passes | | 80 | 560 |
-| Generating and checking packets | 797 B written and read | 16 GB/s, and 100 ns to plan and build | 200 | 560 |
-| The edge library | A parse, a look-up, a checksum and a rewrite | | 80 | 290 |
-| The functions, their tables and their standby | About 20 cache misses, 1,500 instructions and a scan of 215 B | 10 ns; 5 instructions/ns; 3 GB/s | 580 | 2,800 |
-| Sum | | | 1,630 | 6,390 |
+| Cause | Count per packet | Best speed | Limit, ns | b1cef68a at 3.6 Mpps | dd680369, optimized, at 3.2 Mpps |
+| --- | --- | --- | --- | --- | --- |
+| Cipher | 2,460 B: three hops of records and four of results, at both ends | 14 GB/s; 6 for datagrams | 230 | 830 | 350 |
+| The sockets' copies | The same bytes | 16 GB/s, from DRAM | 150 | 280 | 260 |
+| The sockets' other work | 0.02 messages | 10 µs for both ends | 200 | 780 | 760 |
+| Rows of three replicas | 11 cache lines | 10 ns | 110 | 290 | 230 |
+| The store nodes' other code | Two copies and two passes | | 80 | 560 | 460 |
+| Generating and checking packets | 797 B written and read | 16 GB/s, and 100 ns to plan and build | 200 | 560 | 330 |
+| The edge library | A parse, a look-up, a checksum and a rewrite | | 80 | 290 | 270 |
+| The functions, their tables and their standby | About 20 cache misses, 1,500 instructions and a scan of 215 B | 10 ns; 5 instructions/ns; 3 GB/s | 580 | 2,800 | 2,000 |
+| Sum | | | 1,630 | 6,390 | 4,660 |
 
-The last column is from `perf`, whose samples exceed the busy time by 8%. The counts of instructions and of the functions' misses are estimates.
+The last two columns are from `perf` on two hosts, with batches of 240 and 213 packets; its samples exceed the busy time by up to 8%. The functions and the messages are furthest from their limits. The counts of instructions and of the functions' misses are estimates.
 
 ### Attempts on the store nodes and the generator
 

@@ -49,3 +49,57 @@ The summary's `phases`, in µs, for the oldest packet of each batch. This is com
 of the 30 had 39% of the late packets. No process failed, and nothing moved.
 
 So the machines were busy, and each must get less to do.
+
+## After the changes
+
+This is commit dd680369, built by `scripts/optimize`, on a Zen 3 host that withheld under 0.1% of the time. It is another host than those above, and the build differs too, so the
+differences are not the gains of single changes.
+
+| Busy ns per packet | Instances | Store nodes | Generator | Sum |
+| --- | --- | --- | --- | --- |
+| At 4.64 Mpps | 2,256 | 1,319 | 772 | 4,347 |
+| The limit | 690 | 590 | 350 | 1,630 |
+
+That is 2.7 times the limit. The shares are from `perf` at 3.2 Mpps.
+
+| CPUs | Computing | Encrypting | In sockets | Waiting, as above |
+| --- | --- | --- | --- | --- |
+| With an instance | 42% | 1% | 4% | 53% |
+| With a store node and a generator thread | 34% | 8% | 22% | 36% |
+
+The phases are from a trial of 6 s at 4.64 Mpps, whose packets had a p99 of 5.7 ms. The search before it had held that rate.
+
+| Phase, µs | Median | p90 | p99 | Longest | Mean in the 2.9% of batches above 5 ms |
+| --- | --- | --- | --- | --- | --- |
+| At the edge | 2,228 | 2,359 | 2,490 | 9,835 | 2,263 |
+| Gather | 40 | 81 | 147 | 3,812 | 107 |
+| Stamp | 180 | 327 | 589 | 6,323 | 320 |
+| Dispatch, with the instance's queue | 204 | 655 | 2,490 | 15,174 | **2,327** |
+| Process | 557 | 786 | 1,048 | 7,061 | 926 |
+| Shards | 0 | 0 | 409 | 15,368 | 296 |
+| Commit | 221 | 425 | 720 | 6,575 | 410 |
+| Release, with the disk | 0 | 0 | 1 | 2,810 | 6 |
+| The edge's link | 102 | 196 | 311 | 4,993 | 180 |
+| Whole | 3,670 | 4,456 | 6,815 | 27,976 | 6,839 |
+
+The last ones still wait in an instance's queue. The busiest instance was 88% busy, against a mean of 70%; I did not separate more work from a slower vCPU.
+
+**What stands in the way.** Three times af29a0e is 7.1 to 8.2 Mpps on this host. On 30 CPUs that are 85% busy, that allows 3.1 to 3.6 µs per packet, against 4.3. But the rate fails when the mean is at 70%.
+With the instances as even as the leaders, it would be about a tenth higher. The rest needs a fifth less time in both roles.
+
+### The published searches
+
+These are the trials of up to 20 s, in order: Mpps, and p99 in ms. A failed one ends early. The seeds were 61 to 63, and every run was verified.
+
+| Run | Trials |
+| --- | --- |
+| af29a0e, first | 2.21: 4.9; 2.30: 4.8; 2.45: 5.2; **2.38: 4.9** |
+| dd680369, first | 3.41: 3.6; 3.55: 3.6; 3.78: 3.9; 4.18: 4.2; 4.91: 4.8; 6.35: 80; 5.58: 48; 5.24: 5.01; **5.07: 4.6** |
+| af29a0e, second | 2.63: 4.2; **2.74: 4.0**; 2.92: 5.9; 2.83: 6.0 |
+| dd680369, second | 5.50: 28; **5.29: 4.8** |
+| af29a0e, third | 3.00: 5.8; 2.88: 6.0; **2.71: 4.9**; 2.79: 5.3 |
+| dd680369, third | 4.83: 9.2; **4.64: 4.7** |
+
+In the first search of dd680369, nine probes in a row failed, down to 3.34 Mpps, with the time withheld under 0.5%. I did not find the cause.
+The first run of af29a0e had alerts for 25,736 of 25,741 signatures, which its check allows after shed packets; the other runs had all.
+Only af29a0e's generator still passes its backlog through the [fair queue](cpu-plan.md#the-generators-queue), which lowers its saturation rate and may lengthen its delays after a kill.
