@@ -83,8 +83,9 @@ class ProductTest(unittest.TestCase):
     def reserve_udp_address(self) -> tuple[str, int]:
         # The port is reserved only for TCP, so it needs an address that no other UDP socket has.
         # A gateway binds its source ports on its own address, so no two gateways may share one.
+        # Its port is below the ephemeral range, where a socket of all addresses could have it.
         port = self.reserve_port()
-        return f"127.254.{port >> 8}.{port & 0xff}", port
+        return f"127.254.{port >> 8}.{port & 0xff}", 20_000 + port % 10_000
 
     def create_certificate(self, name: str, issuer: str | None = None) -> None:
         """Creates a certificate authority, or with `issuer` a certificate for localhost.
