@@ -195,7 +195,9 @@ check_announced_pool() {
   local added_prefix=198.19.0.0/30
   reload_pool "$public_prefix $added_prefix" "$public_prefix"
   wait_until "both hosts announce $added_prefix" has_pool_next_hops $added_prefix "10 11"
-  [[ $(fetch "$subscriber" /) == 198.19.0.* ]] || fail "a new connection did not use $added_prefix"
+  # An ephemeral port may have the mapping of an earlier connection, which keeps its address.
+  [[ $(fetch "$subscriber" / --local-port 30123) == 198.19.0.* ]] ||
+    fail "a new connection did not use $added_prefix"
   stop_gateway "${host_gateway_indexes[0]}"
   has_pool_next_hops $added_prefix 11 || fail "host 0 announces $added_prefix without its gateway"
   start_host_gateway 0
