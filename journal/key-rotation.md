@@ -23,6 +23,7 @@ Only the chosen ones were built.
 - The default data directory was named after the key, so a rotation would have hidden the disks from the next start. The file keeps the first key's fingerprint for that.
 - Following the file makes a mistake fatal that was harmless until a restart. So a process ignores a file that shares no key with its own, or has a retired one.
 - A controller on a forgotten host could win the election with the retired key. It now checks etcd's fingerprints first.
+- The controller writes those fingerprints up to 250 ms after it has read the file, and later if etcd is slow. A `key activate` that followed `key add` at once was refused as having another key. A ring may now be any number of steps ahead of etcd.
 
 ## Measurements
 

@@ -7,17 +7,8 @@
 namespace chainkeeper {
 namespace {
 
-// `published` is a result of format_key_fingerprints.
-void check_published_rotation(const std::string& published, const KeyRing& keys) {
-  const std::size_t position = published.find(to_string(keys.active.get_fingerprint()));
-  const bool lacks_active_key = std::ranges::none_of(keys.list_keys(), [&](const ClusterKey& key) {
-    return published.starts_with(to_string(key.get_fingerprint()));
-  });
-  // The controller can be a step behind.
-  const bool is_ahead =
-      !keys.retired.empty() && published.starts_with(to_string(keys.retired.back()));
-  if (position == std::string::npos || is_ahead) return;
-  if (position < published.find('/') && !lacks_active_key) return;
+void reject_outdated_keys(KeyRelation relation) {
+  if (relation != KeyRelation::kOutdated) return;
   throw InputError(
       "the cluster has a different key since its last rotation; copy the key file from a host "
       "that runs");
@@ -27,21 +18,15 @@ void check_published_rotation(const std::string& published, const KeyRing& keys)
 
 std::string format_key_fingerprints() {
   const std::optional<KeyRing> keys = get_process_keys();
-  if (!keys) return "";
-  std::string text;
-  for (const ClusterKey& key : keys->list_keys()) text += to_string(key.get_fingerprint()) + " ";
-  text += "/";
-  for (const KeyFingerprint key : keys->retired) text += " " + to_string(key);
-  return text;
+  return keys ? keys->format_fingerprints() : "";
 }
 
 void check_key_fingerprint(EtcdClient& etcd) {
   const std::optional<std::string> published = etcd.read_key(kFingerprintKey).value;
   const std::optional<KeyRing> keys = get_process_keys();
   if (!published || (published->empty() && !keys)) return;
-  if (keys && published->find(to_string(keys->active.get_fingerprint())) != std::string::npos) {
-    return check_published_rotation(*published, *keys);
-  }
+  const KeyRelation relation = keys ? keys->compare_with(*published) : KeyRelation::kUnrelated;
+  if (relation != KeyRelation::kUnrelated) return reject_outdated_keys(relation);
   throw InputError(
       !keys ? "the cluster needs its key; set --key-file or $CHAINKEEPER_KEY_FILE"
       : published->empty()
@@ -51,7 +36,7 @@ void check_key_fingerprint(EtcdClient& etcd) {
 
 void check_key_is_current(EtcdClient& etcd) {
   if (const std::optional<KeyRing> keys = get_process_keys()) {
-    check_published_rotation(etcd.read_key(kFingerprintKey).value.value_or(""), *keys);
+    reject_outdated_keys(keys->compare_with(etcd.read_key(kFingerprintKey).value.value_or("")));
   }
 }
 

@@ -27,8 +27,7 @@ inline std::string get_bundle_prefix(ConfigVersion version) {
   return fmt::format("{}{:016x}/", kBundlePrefix, static_cast<std::uint64_t>(version));
 }
 
-// Identifies the keys of this process without revealing them: "ACTIVE OTHER/ RETIRED...". Empty if
-// there is no key.
+// Returns KeyRing::format_fingerprints of this process, or "" if it has no key.
 std::string format_key_fingerprints();
 
 // Throws InputError if the cluster has another key than this process. Nodes ignore such a process,

@@ -71,6 +71,29 @@ bool KeyRing::follows_ring(const KeyRing& earlier) const {
          std::ranges::none_of(list_keys(), was_retired, &ClusterKey::get_fingerprint);
 }
 
+std::string KeyRing::format_fingerprints() const {
+  std::string text;
+  for (const ClusterKey& key : list_keys()) text += to_string(key.get_fingerprint()) + " ";
+  text += "/";
+  for (const KeyFingerprint key : retired) text += " " + to_string(key);
+  return text;
+}
+
+KeyRelation KeyRing::compare_with(std::string_view fingerprints) const {
+  const auto is_active_there = [&](KeyFingerprint key) {
+    return fingerprints.starts_with(to_string(key));
+  };
+  if ((previous && is_active_there(previous->get_fingerprint())) ||
+      std::ranges::any_of(retired, is_active_there)) {
+    return KeyRelation::kCurrent;
+  }
+  const std::size_t position = fingerprints.find(to_string(active.get_fingerprint()));
+  if (position == std::string_view::npos) return KeyRelation::kUnrelated;
+  const bool accepts_cluster = position == 0 || (next && is_active_there(next->get_fingerprint()));
+  return accepts_cluster && position < fingerprints.find('/') ? KeyRelation::kCurrent
+                                                              : KeyRelation::kOutdated;
+}
+
 void KeyRing::activate_next_key() {
   previous = std::exchange(active, next.value());
   next.reset();

@@ -12,6 +12,8 @@
 
 namespace chainkeeper {
 
+enum class KeyRelation : std::uint8_t { kCurrent, kOutdated, kUnrelated };
+
 struct KeyRing {
   // Returns the accepted keys, the active one first.
   std::vector<ClusterKey> list_keys() const;
@@ -25,6 +27,13 @@ struct KeyRing {
   // Returns whether a running process may change from `earlier` to this ring: it continues that
   // one, and brings back no retired key.
   bool follows_ring(const KeyRing& earlier) const;
+
+  // Identifies the keys without revealing them: "ACTIVE OTHER / RETIRED...".
+  std::string format_fingerprints() const;
+
+  // Compares this ring with the `fingerprints` of the cluster's. The controller publishes those
+  // asynchronously, so a current ring can be any number of steps ahead of them.
+  KeyRelation compare_with(std::string_view fingerprints) const;
 
   void activate_next_key();
   void retire_previous_key();
