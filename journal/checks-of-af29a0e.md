@@ -19,9 +19,9 @@ All runs were on one busy 32-core machine.
 | Real Linux TCP with loss, reordering, Fast Open and port reuse, under the public rules: 76,000 requests | 122c68b | All 850 signatures stopped. Three false drops without TCP timestamps; 9e9ee56 fixes the one that was traced |
 | A 30-minute soak of `mobile` at 40,000 packets/s, with 592 faults | f7050db | Verified, with no loss. **Failed** the memory limit: the stores' resident size grew from 670 to 740 MB, and their heap by 6% |
 | Three upgrades from 2b51db1 under traffic | f0ecf98 | No mapping moved, and none of 2,100 look-ups was wrong |
-| 50,000 [simulator](../docs/simulator.md) seeds with combined faults, from 342,000,000 | f7050db | No wrong result; 19 missed a time limit. Seed 341,004,560 stalls for 30 s |
-| The [fault matrix](../docs/fault-matrix.md), with no tolerance | f7050db | 197 of 200 cases passed. Three **failed** the controller's recovery time |
-| 36 black-box fault tests, seed 9300, and [cuts, hedges and upgrades](../docs/fault-matrix.md#state-and-events), seeds 9301 to 9306 | f9158f1 | Passed |
+| 50,000 [simulator](../docs/verification.md#the-simulator) seeds with combined faults, from 342,000,000 | f7050db | No wrong result; 19 missed a time limit. Seed 341,004,560 stalls for 30 s |
+| The [fault matrix](../docs/verification.md#the-fault-matrix), with no tolerance | f7050db | 197 of 200 cases passed. Three **failed** the controller's recovery time |
+| 36 black-box fault tests, seed 9300, and [cuts, hedges and upgrades](../docs/verification.md#the-fault-matrix), seeds 9301 to 9306 | f9158f1 | Passed |
 
 A soak at full load and the fault runs on separate machines last passed on [8ec9552](checks-of-8ec9552.md).
 

@@ -79,5 +79,5 @@ function. `--config` excludes it and the first five options.
 | `--busy-poll TIME` | `2ms` with enough CPUs, otherwise `0s` |
 | `--flush-interval TIME` | With enough CPUs, it grows with the rate, from `200us` to `2ms` at 200,000 packets/s per leader, whose partitions take turns; to `1.2ms` with one partition per leader, or other plans. Otherwise `500us` |
 | `--max-datagram BYTES` | 65507, or 1472 for `mobile`; 1 sends each packet alone |
-| `--no-payload-bypass` | [Waived payload](../docs/payload-bypass.md) stays in the generator |
+| `--no-payload-bypass` | [Waived payload](../docs/architecture.md#payload-bypass) stays in the generator |
 | `--log-dir DIR` | The nodes' logs are discarded |

@@ -116,3 +116,15 @@ its flow wait for it. With the IDS, the causes are:
 The function also refuses the whole packets and fragments that are in flight behind a refused one, so it sees that direction of the flow in
 order. They take two round trips, until the flow pauses for one or is waived again. A SYN or an RST is not refused, and
 can reach the function first.
+
+## What travels whole
+
+The IDS's waivers last half of its shortest flow timeout, 5 s by default, and the next whole packet renews them. `run` never bypasses a capture
+from a pipe, because it could not start again after a refusal.
+
+| Packet | Effect on waivers |
+| --- | --- |
+| A SYN, a fragment of TCP, a QUIC handshake packet | Voids those between its two addresses, on both sides of a NAT |
+| A FIN, RST or URG segment, one without ACK, or one before the waived segment | None |
+| A bad checksum, any other fragment, any protocol but TCP and UDP | None |
+| A payload below 32 bytes, or a UDP payload whose first bit is set | None |

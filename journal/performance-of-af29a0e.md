@@ -101,6 +101,6 @@ With `mobile`, the NAT dropped 41,000 packets of generated flows that were idle 
 | Eight threads against one, best runs | 2.43 Mpps, 5.8 times | 6: **missed** |
 | Cluster CPU with [16 gateways](many-gateways.md) | +12 to 37% at 1.2 Mpps; +18 to 44% at 0.3 | +20%: **missed** at 0.3 |
 
-[Payload bypass](../docs/payload-bypass.md) keeps 66% of `mobile`'s bytes at the edge, and saves 7 to 9% of the busy time.
+[Payload bypass](../docs/architecture.md#payload-bypass) keeps 66% of `mobile`'s bytes at the edge, and saves 7 to 9% of the busy time.
 [Authenticating packets](authentication.md) on every link adds 90 to 127%. That is the default between hosts, and no other figure here includes it. [Locality](locality.md) saves 19 to 43%
 of the bytes between hosts. [RADIUS](radius-sessions.md) handled 5,000 handovers/s through faults.

@@ -162,3 +162,23 @@ A run has 0.3 to 1.5 simulated seconds of overlapping faults, none of which dest
 | 5% | The cluster is saved, and then resumed or restored. Both clusters are verified as one history |
 | 2% | All faults last twenty times as long |
 | 1% | Bursts of full-size packets fill the windows |
+
+## The oracles of a run
+
+- Each dispatched record has the kind, time and bytes that its edge has.
+- No outcome is sent before a majority has its batch's commit entry.
+- All instances return the same bytes for a batch, and every warm cache equals the stored state.
+- Within 30 simulated seconds of the last fault, the controller converges, every group is fully redundant
+  and every record has its outcome.
+- During a partial fault no record waits for over 1 s if a search finds leaders and standbys that could
+  carry it, or 5 s if that takes the controller. Otherwise the status shows the stall and a link. After the
+  failover the limit is 200 ms, and 3 s after the heal it is 1 s. A rare seed exceeds these two without a defect: its
+  normal delay is near 200 ms, a client first uses the failed link late, or its load is near the windows' capacity.
+- With links of limited packet rate and CPUs of limited speed, each kind of message is back at about its normal rate
+  3 s after a heal (`FeedbackLoopTest`; `--gtest_also_run_disabled_tests` adds clusters of up to 512 store nodes).
+- On CPUs that all processes share, an overload repeats at most an eighth of the batches (`SaturationTest`).
+- No command trades a caught-up voter for a majority on one host, and no converged status has a majority on a
+  host or in a domain that it could avoid.
+- Each description that reaches the store nodes descends from the earlier ones, and no partition returns to a
+  configuration that it has left.
+- No invariant check fails, and no node rejects another's message as malformed.
