@@ -13,6 +13,7 @@ install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME chainkee
 install(DIRECTORY examples monitoring packaging/bird packaging/environment DESTINATION share/chainkeeper
   COMPONENT runtime)
 install(DIRECTORY docs/ DESTINATION share/doc/chainkeeper COMPONENT runtime)
+install(FILES CHANGELOG.md DESTINATION share/doc/chainkeeper COMPONENT runtime)
 # The manual's relative links follow the source tree, whose layout differs from the installed one.
 install(CODE [=[
   file(GLOB_RECURSE pages "$ENV{DESTDIR}${CMAKE_INSTALL_PREFIX}/share/doc/chainkeeper/*.md")
@@ -21,6 +22,8 @@ install(CODE [=[
     string(REGEX REPLACE "[[]([^]]*)[]][(]([.][.]/)+(journal/[^)#]*)[^)]*[)]"
       "\\1 (`\\3` in the source)" text "${text}")
     string(REGEX REPLACE "[.][.]/(examples|monitoring)/" "../../chainkeeper/\\1/" text "${text}")
+    string(REPLACE "](docs/" "](" text "${text}")
+    string(REPLACE "](../CHANGELOG.md" "](CHANGELOG.md" text "${text}")
     file(WRITE "${page}" "${text}")
   endforeach()
 ]=] COMPONENT runtime)
@@ -36,7 +39,8 @@ install(TARGETS ${libraries} EXPORT chainkeeper-targets DESTINATION lib/chainkee
 install(DIRECTORY include/chainkeeper DESTINATION include COMPONENT sdk)
 install(EXPORT chainkeeper-targets NAMESPACE chainkeeper:: DESTINATION lib/cmake/chainkeeper
   COMPONENT sdk)
-write_basic_package_version_file(chainkeeper-config-version.cmake COMPATIBILITY SameMinorVersion)
+# A project that requests an earlier release still finds this one.
+write_basic_package_version_file(chainkeeper-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES cmake/chainkeeper-config.cmake cmake/dependencies.cmake
   ${PROJECT_BINARY_DIR}/chainkeeper-config-version.cmake DESTINATION lib/cmake/chainkeeper
   COMPONENT sdk)

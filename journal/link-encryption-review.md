@@ -1,6 +1,6 @@
 # Review of the link encryption
 
-A model-run review of [the construction](../docs/wire-format.md#encryption) and of its code in `src/net`, by a reviewer who wrote neither. It is a reading, not a proof or an outside audit.
+A model-run review of [the construction](../src/net/traffic_cipher.h) and of its code in `src/net`, by a reviewer who wrote neither. It is a reading, not a proof or an outside audit.
 
 | Question | Finding |
 | --- | --- |

@@ -62,3 +62,12 @@ An interrupted `up` stops its cluster and keeps the state; the next `up` or `dow
 
 After a rename of the cluster's directory, commands need its new path. It is `--cluster-dir`, `$CHAINKEEPER_CLUSTER_DIR` or `~/.local/state/chainkeeper`.
 It holds `processes.json`, `logs/`, `events/`, `state/` and `stores/`.
+
+## Interrupted and repeated steps
+
+- A set's ID is the cluster's ID and the pause's revision, such as `7826fbc8e6af479f-1`. A backup has an even number there.
+- A pause ends only when `resume` has marked every directory that a `save` used for it. Another host's own directory at that path is refused. `resume` returns once every partition has logged the end of the pause.
+- `save` waits for a collector if the cluster has had one, or has restored a NAT. After `save`, `down` only stops the cluster.
+- `init --state-dir` refuses while a group has no majority. After a `recover`, it names the steps that load the set again.
+- `up` prefers the disks of a cluster that stopped without `down` to an outdated set, unless it has `--accept-outdated-state`. It applies a changed chain file even if this program would refuse the saved one's values.
+- A backup reads the shards before the partitions, so that no shared operation counts twice. Those in between are missing from the shards.

@@ -363,6 +363,8 @@ void add_tuning_options(Command& command, BenchFlags& flags) {
   command.add_option("--busy-poll TIME", flags.busy_poll_duration,
                      "How long nodes and generator threads poll before they sleep; default 2ms if "
                      "there are enough CPUs to pin them, else 0s");
+  // It prevents migrations between CPUs, and is off because pinned processes that share a CPU
+  // cannot use an idle one. Turn it on to measure such a layout (journal/cpu-plan.md).
   command.add_flag("--pin", flags.pins_cpus,
                    "Pin nodes and generator threads even if they must share CPUs");
   command.add_flag("--memory-only", flags.is_memory_only,

@@ -242,6 +242,8 @@ void add_collector_command(Command& program) {
   add_monitoring_options(collector, options.monitoring);
   collector.add_option("--events-dir DIR", options.directory,
                        "The event files (default: events/ in the local cluster's directory)");
+  // It bounds the size of the archive, and is off because a removed record cannot be restored. Set
+  // it to the legal retention period plus one day (journal/event-archive.md).
   collector.add_option("--retention TIME", options.retention,
                        "Remove files whose events are all older, such as 180d (default: never)");
   collector.add_option("--listen HOST:PORT", options.address,

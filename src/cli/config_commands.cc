@@ -189,6 +189,8 @@ void add_config_commands(Command& program, const FunctionRegistry& registry) {
 
   Command& init = program.add_subcommand("init", "Create a cluster from the running nodes");
   ConfigOptions& init_options = add_config_option(init);
+  // It uses every running instance, and is off because it overrides the chain file's counts and
+  // leaves no spare. Turn it on for nodes that `host` has started (journal/switch-defaults.md).
   init.add_flag("--all-instances", init_options.uses_all_instances,
                 "Divide the running instances among the segments that do not autoscale");
   init.add_flag("--capture-time", init_options.uses_capture_time,

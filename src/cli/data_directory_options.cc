@@ -47,6 +47,8 @@ std::unique_ptr<disk::FileSystem> lock_default_directory(const ClusterOptions& c
 void add_data_directory_options(Command& command, DataDirectoryOptions& options,
                                 const std::string& description) {
   command.add_option("--data-dir DIR", options.path, description);
+  // Output then waits for no flush. It is off because a power cut loses all state; turn it on for a
+  // test cluster without local disks (journal/durability.md).
   command.add_flag("--memory-only", options.is_memory_only,
                    "Write nothing to disk. A power cut then loses all state");
 }

@@ -179,8 +179,12 @@ void add_gateway_command(Command& program, const FunctionRegistry& registry) {
                    "Also send the payload that no function will read");
   command.add_option("--target-delay TIME", options.worker.target_delay,
                      "In an overload, how long packets may queue in the cluster (default 4ms)");
+  // It saves the cost of the fair queues, and is off because a flood then delays every subscriber.
+  // Turn it on for a load test with a closed loop (journal/gateway-saturation.md).
   command.add_flag("--no-shedding", options.worker.queues_overload,
                    "Queue an overload in the order of arrival, for a load test with a closed loop");
+  // Routers then leave a failed gateway within 300 ms. It is off because it needs a routing daemon;
+  // turn it on with several gateway hosts (journal/gateway-failover.md).
   command.add_flag("--announce", options.announces,
                    "Tell the host's routing daemon when this gateway can forward");
   command.add_option("--withdraw-time TIME", options.withdraw_duration,

@@ -33,6 +33,8 @@ SocketAddress parse_metrics_address(const std::string& text) {
 }
 
 void add_monitoring_options(Command& command, MonitoringOptions& options) {
+  // It enables alerts and the dashboard, and is off because the port has no authentication. Turn it
+  // on for a network that only operators reach (journal/switch-defaults.md).
   command.add_option("--metrics-listen [HOST:]PORT", options.listen_address,
                      "Serve Prometheus metrics at /metrics; HOST defaults to 127.0.0.1");
   command.add_option("--metrics-dir DIR", options.target_directory,

@@ -69,6 +69,8 @@ ProcessOptions& add_process_options(Command& command) {
                      "free port (default: 127.0.0.1:0)");
   command.add_name_option("--name NAME", options.node.name,
                           "The name in commands, logs and metrics (default: ROLE@HOST:PORT)");
+  // It enables two actions of fault schedules, and is off because they stop traffic. Turn it on
+  // only in a test cluster (journal/switch-defaults.md).
   command.add_flag("--allow-fault-injection", options.allows_fault_injection,
                    "Obey the `isolate` and `withhold_commits` faults; only for tests");
   command.add_flag("--json", options.prints_json, "Print the ID or the result as JSON");
@@ -310,8 +312,11 @@ void add_node_commands(Command& program, const FunctionRegistry& registry) {
   add_data_directory_options(store, store_options.data,
                              "Where the node keeps what must survive a power cut (default: a "
                              "directory under data/ in --cluster-dir)");
+  // The capture reproduces a function's crash. It is off because it stores subscribers' packets
+  // indefinitely; turn it on to debug a function (journal/switch-defaults.md).
   store.add_option("--crash-dir DIR", store_options.crash_directory,
                    "Save each batch that repeatedly crashes instances here, as a capture");
+  // As for `host --shards-only`.
   store.add_flag("--shards-only", store_options.holds_only_shards,
                  "Hold no partition. Such nodes form their own replica sets, which get all shards");
   store.set_action([&] { return run_store(store_options, registry); });
@@ -336,9 +341,13 @@ void add_node_commands(Command& program, const FunctionRegistry& registry) {
   controller.add_option("--restart-timeout TIME", options.controller.restart_timeout,
                         "How long a replica set that no other node can complete waits before its "
                         "groups move to other sets (default: 30s)");
+  // It recovers from the loss of etcd during a `save`. It is off because every planned stop leaves
+  // the same disks for `init`; turn it on if the set is incomplete (journal/switch-defaults.md).
   controller.add_flag("--restart-paused-cluster", options.controller.restarts_paused_cluster,
                       "If etcd is empty, restart the cluster on the store nodes' disks even if "
                       "`save` or `down` had paused it, instead of waiting for `init`");
+  // It keeps the placement constant, and is off because balancing gains 5 to 18% beside a slow
+  // machine. Turn it on to compare measurements (journal/scaling-before-locality.md).
   controller.add_flag("--no-load-balancing", options.keeps_even_counts,
                       "Keep equal numbers of partitions on the nodes, however busy they are");
   controller.set_action([&] { return run_controller(options, registry); });

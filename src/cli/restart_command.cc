@@ -140,7 +140,7 @@ int run_restart(const RestartOptions& options, const FunctionRegistry& registry)
   const std::optional<LocalEndpoints> local = find_local_endpoints(options.cluster);
   if (!local)
     throw InputError(
-        "`restart` is for the cluster of `up`; docs/deployment.md has the procedure for several "
+        "`restart` is for the cluster of `up`; docs/upgrades.md has the procedure for several "
         "hosts");
   const ClusterDirectory directory = get_cluster_directory(options.cluster);
   const RestartLock lock(directory);

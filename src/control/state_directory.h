@@ -1,4 +1,18 @@
-// The files of a cluster's saved state. docs/saved-state.md specifies their format.
+// The files of a cluster's saved state.
+//
+// `manifest` names the set, and replacing it completes a save. Each group has a file
+// ID.partition-N.cksnapshot or ID.FUNCTION-shard-N.cksnapshot. `id` tells the directory from a
+// copy. `consumed`, and DIRECTORY.consumed beside the directory, list the sets that a cluster may
+// have run past; an ID enters both before that cluster can take a packet.
+//
+// In the encoding of base/codec.h, a manifest or snapshot is "CKSTATE\n", the 32-bit format
+// version, the SavedSetId, a body, and the XXH3-64 of all preceding bytes. The manifest's body is a
+// StoredLayout and the later fields of Manifest. A snapshot's body is the function's index in the
+// chain (1 byte; 255 for a partition), the group index (2 bytes) and a list of SnapshotPiece:
+//   kSummary   The first piece.
+//   kPage      A table's next 256 rows, as in memory. A free row is all zeros.
+//   kInternal  With table index 2, a partition's list of disk::StoredGateway. Format 2 has none.
+// A restore finds each table by its name, phase and sizes. Drop counters are not saved.
 #pragma once
 
 #include <filesystem>

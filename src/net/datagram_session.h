@@ -1,8 +1,23 @@
-// What the two ends of an encrypted datagram session share. docs/wire-format.md specifies it.
+// What the two ends of an encrypted datagram session share.
 //
 // A session carries the datagrams of one process to one address. Its keys depend on a random ID of
 // the sender, which makes nonces unique, and on a random challenge of the receiver, which makes a
 // recording useless once the receiver has forgotten its replay windows.
+//
+// With the SessionParameters P, a channel's secret is H(32, kDatagramSecret, P, channel). A
+// datagram is its type, which is the associated data, the ciphertext of the rest, any padding, and
+// a DatagramTrailer, whose key ID is the first byte of H(16, kId).
+//
+// 1. A sender holds its first datagrams, and sends a probe in a session whose challenge is 0.
+// 2. A receiver tries an unknown session with its current challenge. If that fails, it keeps
+//    nothing, and answers in kChallenge with that ID, the challenge and H(16, kChallenge, P).
+// 3. The sender accepts an answer only for its current ID. It keeps that ID for the first
+//    challenge, and draws a new one for any other.
+// 4. The receiver accepts each counter once, within its ReplayWindow.
+// 5. A sender forgets an idle session after 30 to 40 s, and a receiver after 60 to 70 s. The
+//    receiver then draws a new challenge for unknown sessions.
+//
+// Activating a key starts new sessions, and retiring one ends its sessions.
 #pragma once
 
 #include <array>

@@ -12,7 +12,18 @@
 namespace chainkeeper {
 
 // The start of a connection. The initiator names both incarnations. With a cluster key a TLS
-// handshake follows, whose pre-shared key is derived from the cluster key and those names.
+// 1.3 handshake with X25519 follows. The initiator's Hello names its active key by the first 8
+// bytes of H(16, kFingerprint), and the pre-shared key is H(16, kConnection, Hello).
+//
+// Two nodes can agree on plaintext, by ALPN. Otherwise 64 bytes from the exporter (label
+// "EXPORTER-chainkeeper-messages", no context) are the initiator's secret and then the acceptor's.
+// Each frame holds one message's ciphertext and tag, with an implicit counter and no associated
+// data. A wrong tag closes the connection. The frame's header is not authenticated: a wrong size
+// fails the tag, and an encrypted connection lends no pages, so its receipts release nothing.
+//
+// A sender that activates a key replaces its secret S by H(32, kLinkSecret, S), after a message
+// with the proof H(16, kLinkProof, new secret). Retiring a key closes each connection whose peer
+// has proved no other.
 class Handshake {
  public:
   // `peer` is empty for an accepted connection. `keys` may be null, and must outlive the object.

@@ -1,5 +1,11 @@
-// AES-128-OCB (RFC 7253) for one direction of a link. docs/wire-format.md specifies the
-// construction.
+// AES-128-OCB (RFC 7253) with a 16-byte tag, for one direction of a link. handshake.h and
+// datagram_session.h specify the secrets of connections and of datagrams. There, H(n, purpose,
+// parts) is the n-byte BLAKE2b of a ClusterKey::Purpose byte and the parts, keyed with the cluster
+// key.
+//
+// Each direction has a secret of 32 bytes and a 64-bit counter from 0. The 28-byte BLAKE2b of the
+// 64-bit `counter >> 22`, keyed with the secret, is a 16-byte key and a 12-byte mask. The nonce is
+// the mask, with the counter XORed into its first 8 bytes. A retransmission is encrypted anew.
 #pragma once
 
 #include <array>

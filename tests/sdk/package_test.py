@@ -32,6 +32,10 @@ class PackageTest(InstallationTest):
         program = root / "usr/bin/chainkeeper"
         if b"__asan_init" not in program.read_bytes():  # AddressSanitizer replaces jemalloc.
             self.assertIn("libjemalloc2", dependencies)
+        version = self.run_command("dpkg-deb", "--field", package, "Version").strip()
+        self.assertIn(f"chainkeeper {version} build", self.run_command(program, "--version"))
+        changelog = (root / "usr/share/doc/chainkeeper/CHANGELOG.md").read_text()
+        self.assertIn(f"\n## {version}", changelog)
         config = f"--config={root}/usr/share/chainkeeper/examples/chain.toml"
         self.run_command(program, "generate", config, "--packets=20000", "--output=input.pcap")
         summary = self.run_command(program, "run", config, "--input=input.pcap", "--output-dir=out",

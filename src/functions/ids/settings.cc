@@ -56,9 +56,15 @@ Settings read_settings(ConfigReader& config) {
   read_timeout(config, "fragment_timeout", settings.fragment_timeout);
   settings.checksum_policy = read_checksum_policy(config);
   if (config.has_key("normalize")) settings.normalize = config.get_bool("normalize", true);
+  // "drop" passes no TCP stream without its handshake. It is off because it cuts idle connections
+  // and those that predate a restart; turn it on if inspection outranks them
+  // (journal/ids-normalizer.md).
   settings.drops_midstream = config.get_choice("midstream", {"forward", "drop"}) == 1;
   if (settings.drops_midstream && settings.normalize == false)
     config.reject("midstream", "\"drop\" requires `normalize`");
+  // With "drop", no byte passes uninspected at a limit, or beyond stream_depth. Both are off
+  // because they cut legitimate flows; turn them on if inspection outranks those
+  // (journal/switch-defaults.md).
   settings.drops_at_limit = config.get_choice("limit_action", {"forward", "drop"}) == 1;
   settings.drops_beyond_depth = config.get_choice("depth_action", {"forward", "drop"}) == 1;
   return settings;

@@ -62,6 +62,8 @@ void read_limits(ConfigReader& reader, NatConfig& config) {
     return static_cast<std::uint32_t>(reader.get_integer(key, fallback, minimum, maximum));
   };
   config.min_path_mtu = read_count("min_path_mtu", 576, 68, 65535);
+  // It spares TCP the path MTU discovery, and is off because the NAT does not know the MTU. Set it
+  // if the inside has less than 1,500 bytes (journal/switch-defaults.md).
   // RFC 9293 section 3.7.1: every host accepts 536 bytes.
   if (reader.has_key("tcp_mss")) config.tcp_mss = read_count("tcp_mss", 0, 536, 65495);
   config.max_flows_per_mapping = read_count("max_flows_per_mapping", 65535, 1, 65535);
@@ -98,6 +100,8 @@ void read_drained_prefixes(ConfigReader& reader, NatConfig& config) {
     }
   }
   config.drained_addresses = prefixes;
+  // It bounds a drain, and is off because it ends live connections. Set it if an address must be
+  // free by a deadline (journal/pool-management.md).
   if (reader.has_key("drain_timeout"))
     config.drain_timeout = reader.get_duration("drain_timeout", {});
 }
@@ -124,12 +128,17 @@ NatConfig load_config(ConfigReader& reader, const AddressPlan& plan) {
   NatConfig config;
   config.plan = plan;
   config.public_addresses = plan.public_prefixes;
+  // Address-dependent filtering refuses unsolicited packets, and is off because it hinders
+  // peer-to-peer traffic (RFC 4787 REQ-8). Turn it on to shield subscribers
+  // (journal/switch-defaults.md).
   config.has_address_dependent_filtering =
       reader.get_choice("filtering", {"endpoint_independent", "address_dependent"}) == 1;
   read_durations(reader, config);
   config.clock_tolerance = reader.get_duration("clock_tolerance", 500ms);
   // The default retransmission duration of RFC 5080 section 2.2.1.
   config.max_unstated_delay = reader.get_duration("max_unstated_delay", 30s);
+  // It proves identities without Acct-Session-Time, and is off because a reused ID could then name
+  // the wrong person. Turn it on if the client never reuses one (journal/proof-of-identity.md).
   config.has_unique_session_ids = reader.get_bool("unique_session_ids", false);
   read_limits(reader, config);
   read_bypass_prefixes(reader, config);

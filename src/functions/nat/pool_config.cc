@@ -22,11 +22,15 @@ void read_pool_limits(ConfigReader& reader, PoolConfig& pool) {
   };
   pool.addresses = reader.get_prefixes("public_prefixes");
   read_count("port_block_size", pool.port_block_size, 1, kPublicPortCount);
+  // A reserve lets the subscribers of an address grow, and is 0 because it admits fewer of them.
+  // Set it if `address_full` drops occur (journal/switch-defaults.md).
   read_count("reserved_blocks_per_address", pool.reserved_blocks_per_address, 0,
              pool.get_blocks_per_address() - 1);
   read_count("pool_alarm_percent", pool.pool_alarm_percent, 10, 100);
   read_count("max_blocks_per_subscriber", pool.max_blocks_per_subscriber, 1, 1024);
   read_count("max_flows_per_subscriber", pool.max_flows_per_subscriber, 1, 1'000'000'000);
+  // A limit bounds one subscriber's churn, and is off because it also refuses legitimate bursts.
+  // Set it if single subscribers load the cluster (journal/switch-defaults.md).
   read_count("max_mappings_per_second", pool.max_mappings_per_second, 0, 1'000'000);
 }
 

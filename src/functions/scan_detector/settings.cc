@@ -78,6 +78,8 @@ Settings read_settings(ConfigReader& config, const AddressPlan& plan) {
       .block_duration = read_duration(config, "block_duration", 300s, kMaxDuration),
       .udp_timeout = read_duration(config, "udp_timeout", 300s, kMaxDuration),
       .short_flow_timeout = read_duration(config, "short_flow_timeout", 60s, kMaxDuration),
+      // "alert" blocks no source automatically, and is off because scans then continue. Turn it on
+      // to tune the thresholds for a new network (journal/scan-false-positives.md).
       .is_alert_only = config.get_choice("mode", {"block", "alert"}) == 1,
       .translated_hosts = TranslatedHosts(config),
       .max_subscriber_flow_count = read_row_count(config, "max_subscriber_flows", 2'000'000),

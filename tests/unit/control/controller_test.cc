@@ -495,7 +495,7 @@ TEST_F(ControllerTest, LoadErrorOfADrainedInstanceDoesNotAbortASlowReload) {
   EXPECT_EQ(status.config.version, next.version);
 }
 
-// CHAINKEEPER_TEST_NODES=1000 prints the figures in docs/deployment.md.
+// CHAINKEEPER_TEST_NODES=1000 prints the figures in journal/placement.md.
 TEST(LargeClusterTest, BoundsTheReportsPerSecondAndStillNoticesADeath) {
   MemoryCluster cluster(20ms);
   const std::vector<NodeId> instances = cluster.add_instances(700);

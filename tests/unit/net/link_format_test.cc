@@ -1,4 +1,4 @@
-// Compares the encryption with docs/wire-format.md, implemented here with OpenSSL alone.
+// Compares the encryption with net/traffic_cipher.h, implemented here with OpenSSL alone.
 #include <gtest/gtest.h>
 #include <openssl/core_names.h>
 #include <openssl/evp.h>
