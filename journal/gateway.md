@@ -84,3 +84,13 @@ A later profile of the gateway's CPU, through one `gateway-bench all` at a load 
 37% of the samples in user mode. The largest kernel items were copies (11 to 19% for large packets), the
 interrupts with which RPS wakes other CPUs (11 to 17% with TUN), and `tun_do_read` (10 to 12% for UDP). Nothing
 was changed: the kernel's share is divided only by more gateways.
+
+## Bounds of the queues and of the address plan
+
+- A stalled partition's packets first wait in order, in its share of 256 MiB per thread (1 to 16 MiB), and then in fair queues of up to 80 MiB, and 256 MiB per thread.
+- Early fragments take at most 64 MiB in all. Time in which the gateway is paused does not count towards their timeout, and the NAT keeps the datagram meanwhile.
+- With VXLAN and AF_XDP the queues are merged by the kernel's arrival times, so a stalled thread delays the others' packets, up to 64 MiB each. What an adapter reorders before the kernel stays reordered.
+- AF_XDP threads send on the last queues, which is faster if those receive nothing. A gateway that finds added queues warns and withdraws its routes.
+- The gateway follows a falling MTU within 250 ms, down to 1280. Without checksum offload turned off behind a veth device, joined TCP segments are cut at 1,280 bytes.
+- The voters of partition 0 confirm five times a second that the address plan is current, which holds for 2.4 s. A reload of prefixes takes effect 2.5 s after a majority of them have it, so it waits for no edge.
+- The access router needs a route of each public prefix's own length, because only that one is withdrawn by BFD when a host loses this router. The NAT waits for no router.

@@ -61,3 +61,11 @@ intervals would bound that, at one event per block and interval.
 
 After a missing file, a release shows who held the block just before it. The look-up does not use that,
 and reports the whole interval as unknown.
+
+## Further rules of the look-up
+
+- Unrelated clusters, without an event of the address, cover nothing.
+- A delay counts until 50 ms after its `until`, or for `--edge-timeout` if it lasts at a save or a `recover`. It includes packets between two subscribers that waited in another partition.
+- A lease that spans a `chain_changed` of 2b51db1 needs proof that the NAT was kept: its release, its `restored_nat_block`, or the release of an older block of the address in the same file.
+- After a `recover`, a partition emits the events of its last batches and of their timers again. An event of a deferred timer has its `timer_deadline`, by which a query drops the repeat.
+- After `init`, events have one copy until the second collector has caught up.

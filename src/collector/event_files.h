@@ -1,4 +1,30 @@
 // The names of the files in a collector's directory.
+//
+//   events-N.jsonl      The open file. A new one follows a gap, a `recover` or a new cluster.
+//   coverage-N.json     The complete part of each partition's log in that file (coverage.h).
+//                       Without it, a plain file counts up to each partition's last event.
+//   events-N.jsonl.zst  A closed file, with its coverage and an index (sealed_format.h).
+//   copies/ID/          The sealed files of the collector with that ID.
+//   flushed.json        Evidence against old disks of store nodes. It may be deleted.
+//   checkpoint          The collector's ID and position. exports/ has the exports' cursors.
+//   collected           What the directory has ever had. Without it, removed files are copied anew.
+//
+// The fields of the lines that no function emits:
+//   A first line         timestamp (wall clock), file, collector_id, cluster_id, clock, partitions.
+//   cluster_start        previous_cluster_id. After a restore: restored_from, restored_at,
+//                        outdated, and saved_partitions (generation, next_sequence, time).
+//   file_start           generations by partition; follows_gap; previous_bytes and
+//                        previous_tail_hash of the file that it continues.
+//   partition_recovered  The new generation and its first sequence. The log is unchanged before
+//                        kept_sequence, at kept_until in kept_generation. The stamps from there to
+//                        `sequence` are the survivor's, and their events follow.
+//   chain_changed        functions, first_sequence, removed_types.
+//   build_changed        segment, build, and that build's first sequence.
+//   clock_offset         offset_seconds: stamp time minus the median wall clock, every 10 s.
+//   packets_delayed      since, until, edge_timeout_seconds, every 100 ms. before_stamp: records
+//                        waited in an edge instead. second_pass: one had passed the NAT before.
+//   timer_backlog        Only of protocol 6: overdue timers ran from `since`, and no packet was
+//                        stamped before `until`.
 #pragma once
 
 #include <cstdint>

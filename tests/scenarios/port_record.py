@@ -142,7 +142,7 @@ class PortRecordTest(DeploymentTest):
             start, until = (datetime.fromisoformat(event[key]).timestamp()
                             for key in ("since", "until"))
             end = until + (0 if event["before_stamp"] else MAX_DEPARTURE_LAG_SECONDS)
-            # docs/events.md: a delay that lasts at a save counts for the edge timeout.
+            # A delay that lasts at a save counts for the edge timeout (journal/port-lookup.md).
             for saved in saved_partitions:
                 save_seconds = datetime.fromisoformat(saved[event["partition"]]["time"]).timestamp()
                 if start <= save_seconds < until + 2 * DELAY_REPORT_INTERVAL_SECONDS:
