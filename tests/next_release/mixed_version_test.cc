@@ -6,6 +6,7 @@
 #include "simulation/fault_injector.h"
 #include "simulation/require.h"
 #include "store/store_node.h"
+#include "support/seed_count.h"
 
 namespace chainkeeper::simulation {
 namespace {
@@ -114,7 +115,7 @@ TEST_P(MixedVersionTest, UpgradesAfterARollbackAndLosesNothing) {
   EXPECT_THROW(cluster.run_for(5s), ProtocolVersionError);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, MixedVersionTest, testing::Range(1, 25));
+INSTANTIATE_TEST_SUITE_P(Seeds, MixedVersionTest, testing::Range(1, 1 + get_seed_count(24)));
 
 }  // namespace
 }  // namespace chainkeeper::simulation

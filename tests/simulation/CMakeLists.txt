@@ -18,7 +18,10 @@ add_test(NAME simulation_combined_seeds
   COMMAND chainkeeper_simulate --first-seed 300000000 --seed-count ${seed_count} --jobs 4)
 add_test(NAME simulation_disk_seeds
   COMMAND chainkeeper_simulate --first-seed 400000000 --seed-count ${topology_seed_count} --jobs 2)
+add_test(NAME simulation_limited_link_seeds
+  COMMAND chainkeeper_simulate --first-seed 450000000 --seed-count ${topology_seed_count} --jobs 2)
 add_test(NAME simulation_power_cut_seeds
   COMMAND chainkeeper_simulate --first-seed 500000000 --seed-count ${topology_seed_count} --jobs 2)
-set_tests_properties(simulation_disk_seeds simulation_power_cut_seeds simulation_seeds simulation_topology_seeds simulation_combined_seeds
+set_tests_properties(simulation_disk_seeds simulation_limited_link_seeds simulation_power_cut_seeds
+  simulation_seeds simulation_topology_seeds simulation_combined_seeds
   PROPERTIES TIMEOUT 1800 PROCESSORS 4 COST 100 LABELS simulation)

@@ -29,6 +29,9 @@ void FaultInjector::inject_faults(Duration duration) {
   if (cluster_.get_settings().build_count > 1) {
     faults.insert(faults.end(), faults.size() / 4 + 1, &FaultInjector::kill_instance);
   }
+  if (cluster_.get_settings().has_link_limits) {
+    faults.insert(faults.end(), faults.size() / 3 + 1, &FaultInjector::limit_link);
+  }
   if (cluster_.get_settings().host_count > 0) {
     for (const Fault fault : {&FaultInjector::depose_controller, &FaultInjector::fork_spec,
                               &FaultInjector::start_foreign_store, &FaultInjector::drain_domain}) {
@@ -145,6 +148,16 @@ std::string FaultInjector::delay_process() {
   const Duration delay = random_.draw_element<Duration>({kDefaultMaxInputDelay, 2ms, 20ms});
   process.set_max_input_delay(delay);
   return fmt::format("delay the input of {} by up to {} us", process.get_name(), delay / 1us);
+}
+
+std::string FaultInjector::limit_link() {
+  Process& process = draw_process();
+  const int packets_per_second = random_.draw_element({100, 500, 5000});
+  const Duration duration = 4 * draw_duration();
+  process.limit_receive_rate(packets_per_second);
+  cluster_.get_scheduler().schedule_after(duration, [&process] { process.lift_receive_limit(); });
+  return fmt::format("limit the input of {} to {} packets/s for {} ms", process.get_name(),
+                     packets_per_second, duration / 1ms);
 }
 
 std::string FaultInjector::isolate_process() {

@@ -43,6 +43,7 @@ class FaultInjector {
   std::string pause_process();
   std::string throttle_process();
   std::string delay_process();
+  std::string limit_link();
   std::string isolate_process();
   std::string cut_link();
   std::string split_network();

@@ -120,6 +120,7 @@ class Process final : public Transport {
   // Makes all input share one link of this rate, with a burst of 50 ms and a queue of 200 ms. A
   // full queue drops datagrams. Messages wait instead, and those of one iteration share packets.
   void limit_receive_rate(int packets_per_second);
+  void lift_receive_limit() { packet_duration_ = {}; }
   // Makes each datagram or message that it handles take this much CPU time. A full socket buffer
   // drops datagrams.
   void set_input_cost(Duration cost) { input_cost_ = cost; }

@@ -78,6 +78,7 @@ Settings draw_settings(std::uint64_t seed, int time_scale, Random& random) {
   }
   settings.shares_hosts = seed % 2 == 0;
   settings.has_disks = seed >= kFirstDiskSeed;
+  settings.has_link_limits = seed >= kFirstLimitedLinkSeed;
   if (seed >= kFirstTopologySeed && seed < kFirstCombinedSeed)
     draw_topology(settings, segment_random);
   return settings;

@@ -16,6 +16,8 @@ inline constexpr std::uint64_t kFirstTopologySeed = 200'000'000;
 inline constexpr std::uint64_t kFirstCombinedSeed = 300'000'000;
 // From this seed on, store nodes also have disks.
 inline constexpr std::uint64_t kFirstDiskSeed = 400'000'000;
+// From this seed on, faults also limit the packet rates of links.
+inline constexpr std::uint64_t kFirstLimitedLinkSeed = 450'000'000;
 // From this seed on, runs are those of run_power_cut_seed.
 inline constexpr std::uint64_t kFirstPowerCutSeed = 500'000'000;
 
