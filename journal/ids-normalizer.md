@@ -136,3 +136,11 @@ datagrams, so only a contradiction does that.
 - **IPv4 identifications** are finite. `limit_action` chooses between reuse and a drop.
 
 **Independent model-run review:** checked; all three hold. By default the first and third forward the packet, and raise `anomaly`.
+
+## Handshakes and identifications in detail
+
+A SYN-ACK must answer the latest SYN, and then replaces the connection on its ports. Payload passes once the client has acknowledged one of the last four.
+An IPv4 packet above 576 bytes without DF gets an identification below 32,768, and a reassembly a higher one, which its completion or timeout retires. An ICMP error quotes it as its sender sent it.
+
+In passive mode a pair of ports has one connection, the first bytes win, and timestamps are ignored. Raw signatures match a stream with and without its urgent bytes. SYN data joins only a new or closed flow's stream.
+A segment that fits no stream is inspected alone. Unless a `drop` rule could depend on a contradiction, only held or retained bytes and the latest segment are compared.

@@ -111,3 +111,21 @@ each is in a branch that an in-order segment without a match does not take.
 Above seven eighths of a buffer limit, or at a subscriber's limit of unacknowledged data, TCP flows that have been idle for a second lose their buffers.
 A packet evicts the longest idle of its subscriber's flows, or, for the limit of a partition or a remote host, of the next few hundred in the table.
 That counts as a `buffer_limit_hits`, and `limit_action` applies to such a flow's next data.
+
+## Reassembly and checksums in detail
+
+- A segment **out of order** is forwarded, held, and inspected with its held neighbours. Stream rules with `flowbits`, and alert
+  or rate rules that end in a `pcre` of variable length, wait for the gap to end, except for `pass` rules, matches within one packet,
+  and the first 4 KiB of a stream joined midway.
+- A **gap** is skipped at a limit, at expiry, or once it is acknowledged and 4 KiB, a parsed message or the close follows.
+  No match crosses it. Late bytes for the last six gaps are inspected alone.
+- The **client** is the sender of the first SYN. Without one it is the first sender, unless only its port is below 1024. So is the sender of a DNS query.
+- A **RST** needs exactly the next sequence number, and only shortens the timeout. Only packet rules see its data.
+- **Fragments** are forwarded at once, and the verdict applies to the completing one. A blocked flow loses the first fragment and
+  all after it. In IPv6, any overlap but a duplicate drops that fragment and later ones. After 2 s, a contradicting fragment starts a new datagram.
+
+| `verify_checksums` | A TCP segment with a bad checksum, in passive mode | With `normalize` |
+| --- | --- | --- |
+| unset | Joins the stream if it has the partial checksum of an offloading sender, or that has sent no valid one. Otherwise it is inspected alone | Dropped |
+| `true` | Is not inspected | Dropped |
+| `false` | Joins the stream | Joins the stream |

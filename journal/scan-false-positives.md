@@ -82,3 +82,11 @@ a stall, the attempts just before it still time out, and their answers are late 
 
 A set of the servers that subscribers use would let a scanner gain immunity through one accomplice.
 The detector keeps the public tuple of each translated UDP flow instead, at 32 B per flow.
+
+## The thresholds of the exemptions
+
+Outages are judged per IP version and per public address. One lasts while answers from upstream have halved or many are late, and
+several subscribers that usually get answers fail, four times as many as do not. An IP version also has an outage while no subscriber gets any
+reply, and two keep failing on port 80, 443 or a service that usually answers them.
+
+A block by timeouts waits for late answers for a quarter to a half of `attempt_timeout`. A *service* is one remote port below 1024, or all higher ports together.

@@ -133,3 +133,16 @@ length. A lifetime by the number of flows would forget a server that has one flo
 Packets wait for overdue exact timers after a stop. `sources`, `services`, `reputations` and the two tables of refused flows are now deferred: their readers
 compare the time, or an overdue row only prolongs a memory of hours. `targets` stays exact, because its timers keep the count of the window that ends now.
 So does `missing_answers`, whose overdue row would spare a source in a stall.
+
+## Each table at its limit
+
+| Table (row size) | Behaviour |
+| --- | --- |
+| Flows (40 or 64 B) | Above 3/4, dropped and timed-out attempts are forgotten, so their retransmissions count again and late answers withdraw nothing. When full, new flows are not counted, but blocks apply and attempts to unmapped ports fail. Possible replies to an uncounted UDP flow are neither counted nor blocked |
+| Translated UDP flows (32 B) | They identify late replies for `window` after a flow is forgotten. At `max_subscriber_flows`, no inbound IPv4 datagram is an attempt |
+| UDP servers (0.9 MB per partition) | They identify late replies of 16,384 servers for 24 hours, except for DNS. A new server replaces one with few flows. A match can also be a probe from the server's port, so it is not counted, but a block applies |
+| UDP senders (40 B) | At the limit of their flows, responses to new untranslated endpoints count |
+| Services (56 B) | At `max_targets`, new ones get no usual answers |
+| Refused datagrams (56 B) | At `max_remote_flows`, later fragments pass |
+| Sources (88 B, and 256 B each for answers and failures) | New sources are not counted. A manual block is always added |
+| Targets (80 B, and 512 B for a source that repeats them) | New targets are not recorded. The last quarter is for sources that are halfway to `threshold`. Above half, a delay can hide targets that have left the window |
