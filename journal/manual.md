@@ -27,3 +27,20 @@ The manual names versions. These commits of 0.2.0 were measured when the pages w
 | The promise checks; the repeated scenarios; the earlier check | 7fa72d9d; 27114306; b526d4a8 |
 
 The sizing for 40 Gbit/s assumes that a host receives about 1,800 B and sends 1,050 B per packet that it leads: 110,000 packets/s, or 165,000 with a domain down.
+
+## Result
+
+The manual has about 29,000 words on 32 pages instead of 35. Most of the cut came from the operator's pages, which fell by 40% once each task stood in one place.
+The function pages lost only 9%, because nearly all of their text is keys, promises and differences from Suricata. A comparison with the earlier text
+afterwards found 16 promises and limits that the first draft had dropped, and they were put back.
+
+## Version numbers
+
+The first three releases all print 0.1.0, and so do their packages.
+
+| Option | Result |
+| --- | --- |
+| Call them 0.1.0, 0.2.0 and 0.3.0 | The manual would contradict what an installed program prints |
+| Call them 0.1.0-1 to 0.1.0-3, and this one 0.2.0 | Chosen. The protocol that `--version` prints tells them apart, and APT sees an upgrade |
+
+The SDK's CMake package required the same minor version, so every project with `find_package(chainkeeper 0.1)` would have failed to configure. It now requires the same major version.
