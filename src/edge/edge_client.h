@@ -1,56 +1,21 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <functional>
-#include <memory>
 #include <optional>
 #include <utility>
 #include <vector>
 
 #include "edge/delay_summary.h"
-#include "edge/packet_scheduler.h"
+#include "edge/edge_options.h"
+#include "edge/edge_stream.h"
 #include "edge/status_sender.h"
 #include "edge/turn_budget.h"
-#include "protocol/datagram_stream.h"
-#include "protocol/edge_frames.h"
 #include "protocol/group_locator.h"
 #include "protocol/probe_queue.h"
 #include "runtime/outcome.h"
-#include "runtime/waiver_table.h"
 
 namespace chainkeeper {
-
-inline constexpr Duration kDefaultTargetDelay = 4ms;
-
-struct EdgeOptions {
-  // The largest UDP payload in either direction; the path's MTU may lower it. With 1, each record
-  // is sent alone.
-  std::size_t max_datagram_byte_count = kMaxDatagramBytes;
-  // The bound, for each partition, on the records that are queued and not yet stamped.
-  std::size_t max_queued_byte_count = std::size_t{16} << 20U;
-  // Also sends the payloads that the functions have waived. It gains nothing, and exists to measure
-  // the bypass; see journal/payload-bypass.md.
-  bool ignores_payload_waivers = false;
-  // For a sender that calls resubmit_packet: the packets behind a refused one are refused too, so
-  // that the function sees their flow in order.
-  bool orders_refusals = true;
-  // Full frames wait for the next flush, up to one batch of the leader, and so does feedback. The
-  // records between two flushes then form one batch, whatever payload is omitted.
-  bool holds_full_frames = false;
-  // Required for any record that is_command.
-  bool sends_commands = false;
-  // For a sender that cannot wait, and so calls offer_packet. It has no effect in capture time.
-  bool sheds_load = false;
-  // With `sheds_load`: the queueing inside the cluster that an overload may cause. See
-  // CreditWindow.
-  Duration target_delay = kDefaultTargetDelay;
-  EdgeRole role = EdgeRole::kClient;  // It has no effect in capture time.
-  GatewayIdentity identity;           // An empty name selects the default.
-  // One thread of a gateway sends the status of all, which this returns. The others send none.
-  std::function<EdgeProgress()> get_progress;
-  bool sends_status = true;
-};
 
 struct EdgeCounters {
   std::uint64_t resent_record_count = 0;     // A resent segment counts as one.
@@ -181,71 +146,8 @@ class EdgeClient {
   MonotonicTime poll(MonotonicTime now);
 
  private:
-  struct Frame {
-    EdgeSequence first = 0;
-    EdgeSequence end = 0;
-    SharedBytes bytes;                  // Starts with room for the header.
-    std::optional<MonotonicTime> time;  // Of the first poll after it was flushed.
-    SharedBytes sent_bytes;  // The same without the waived payloads, from the first transmission.
-    MonotonicTime earliest_arrival_time;              // As in IngressFrameHeader.
-    std::uint64_t min_waiver_sequence = kNoOmission;  // Of `sent_bytes`; see IngressFrameHeader.
-    MonotonicTime close_time;
-    CreditWindow::Mark mark;
-  };
-
-  struct HairpinRecord {
-    EdgeSequence sequence = 0;
-    PacketOrigin origin;
-  };
-
-  struct Stream {
-    std::size_t get_queued_count() const { return scheduler ? scheduler->get_queued_count() : 0; }
-
-    // Returns when the oldest frame was sent that the chain has not finished, or else `now`.
-    MonotonicTime get_oldest_send_time(MonotonicTime now) const {
-      return credited_frame_count < frames.size() ? frames[credited_frame_count].close_time : now;
-    }
-
-    std::uint16_t partition = 0;
-    Generation generation = 0;
-    std::uint64_t term = 0;
-    std::optional<SocketAddress> leader;
-    std::size_t max_frame_byte_count = 0;
-
-    // Consecutive frames share a block, so that small ones are written and read sequentially.
-    SharedBytes block;
-    std::size_t open_frame_offset = 0;
-    std::size_t block_offset = 0;                                // The end of the open frame.
-    MonotonicTime earliest_arrival_time = MonotonicTime::max();  // Of the open frame.
-    std::deque<Frame> frames;  // Closed, until all their records have outcomes.
-    std::size_t stamped_frame_count = 0;
-    std::size_t credited_frame_count = 0;  // Their outcomes only wait for disks.
-    std::size_t queued_byte_count = 0;     // Not yet stamped.
-    EdgeSequence appended = 0;
-    EdgeSequence closed = 0;
-    EdgeSequence flushed = 0;  // The closed frames from here on are held.
-    std::size_t held_byte_count = 0;
-    EdgeSequence transmitted = 0;  // The highest that was ever sent.
-    EdgeSequence stamped = 0;
-    EdgeSequence sent = 0;  // To the current leader.
-    DatagramStream link;
-    bool is_window_full = false;  // The leader's.
-    PartitionProgress losses;
-    std::unique_ptr<PacketScheduler> scheduler;  // With `sheds_load`.
-    std::deque<HairpinRecord> hairpins;  // The records with another pass, until their outcomes.
-
-    EdgeSequence received = 0;
-    std::size_t received_offset = kIngressFrameHeaderBytes;  // In the first frame.
-    BatchStamps stamps;  // Advanced past the records of that batch that have outcomes.
-    WaiverTable waivers;
-    std::uint64_t reload_end_sequence = 0;
-    std::optional<MonotonicTime> feedback_deadline;
-    MonotonicTime progress_time;
-    MonotonicTime wait_check_time;  // Rounded down, so that all streams share their deadlines.
-    MonotonicTime probe_time;
-    MonotonicTime contact_time;  // When the leader last confirmed `generation`.
-    Duration latency{};          // Smoothed, from the closing of a frame to its last outcome.
-  };
+  using Frame = EdgeFrame;
+  using Stream = EdgeStream;
 
   void set_max_frame_size(Stream& stream, std::size_t path_payload_byte_count) const;
   MutableByteView append_record(Stream& stream, RecordKind kind, Time time,
@@ -264,9 +166,6 @@ class EdgeClient {
   // In edge_outcomes.cc.
   bool adopt_leader(Stream& stream, Generation generation, std::uint64_t term,
                     const SocketAddress& leader);
-  static void withdraw_waivers(Stream& stream, const EgressHeader& header);
-  static void record_stamped_frames(Stream& stream, EdgeSequence stamped);
-  static void credit_withheld_frames(Stream& stream, EdgeSequence end);
   void receive_outcomes(Stream& stream, ByteView frame);
   template <typename Visitor>
   void retire_record(Stream& stream, Visitor visit);

@@ -32,10 +32,10 @@ void EdgeClient::handle_datagram(const SocketAddress& from, ByteView datagram, M
       stream.transmitted) {
     throw DecodeError("an egress header acknowledges records that were not sent");
   }
-  record_stamped_frames(stream, header.stamped);
+  stream.record_stamped_frames(header.stamped);
   report_lost_records(stream, header.base);
   stream.is_window_full = header.is_window_full;
-  if (header.reload_end_sequence > stream.reload_end_sequence) withdraw_waivers(stream, header);
+  if (header.reload_end_sequence > stream.reload_end_sequence) stream.withdraw_waivers(header);
   // The leader sends refused outcomes again, or reports them as lost.
   const bool is_refused = options_.role != EdgeRole::kClient && now >= header.lease_end;
   stream.link.handle_datagram(stream_header, reader.get_remaining(), datagram.size(),
@@ -43,7 +43,7 @@ void EdgeClient::handle_datagram(const SocketAddress& from, ByteView datagram, M
                                 if (!is_refused) receive_outcomes(stream, frame);
                                 return !is_refused;
                               });
-  if (stream.scheduler) credit_withheld_frames(stream, header.withheld_end);
+  if (stream.scheduler) stream.credit_withheld_frames(header.withheld_end);
   // The leader has discarded a frame that was corrupted, or has forgotten what it accepted.
   if (stream_header.feedback.received == stream.link.get_end_offset() &&
       header.accepted < stream.sent) {
@@ -72,7 +72,7 @@ bool EdgeClient::adopt_leader(Stream& stream, Generation generation, std::uint64
   stream.link.reset_peer();
   stream.is_window_full = false;
   // After a recovery nobody knows which records were stamped, so none may be sent again.
-  if (was_recovered) record_stamped_frames(stream, stream.transmitted);
+  if (was_recovered) stream.record_stamped_frames(stream.transmitted);
   stream.sent = stream.stamped;
   if (was_recovered) {
     stream.stamps = {};
@@ -81,41 +81,6 @@ bool EdgeClient::adopt_leader(Stream& stream, Generation generation, std::uint64
     report_lost_records(stream, stream.transmitted);
   }
   return true;
-}
-
-// After a reload the leader accepts no further frame that the earlier waivers have shortened, nor
-// the frames behind one.
-void EdgeClient::withdraw_waivers(Stream& stream, const EgressHeader& header) {
-  stream.reload_end_sequence = header.reload_end_sequence;
-  stream.waivers.withdraw_all();
-  const bool may_await_refusal = std::ranges::any_of(stream.frames, [&](const Frame& frame) {
-    return frame.first < header.accepted && frame.sent_bytes.data() != frame.bytes.data();
-  });
-  if (!may_await_refusal) stream.waivers.forget_omissions();
-  const auto discarded = std::ranges::find_if(stream.frames, [&](const Frame& frame) {
-    return frame.first >= header.accepted && frame.min_waiver_sequence != kNoOmission;
-  });
-  if (discarded != stream.frames.end()) stream.sent = std::min(stream.sent, discarded->first);
-}
-
-void EdgeClient::record_stamped_frames(Stream& stream, EdgeSequence stamped) {
-  stream.stamped = std::max(stream.stamped, stamped);
-  for (; stream.stamped_frame_count < stream.frames.size(); ++stream.stamped_frame_count) {
-    const Frame& frame = stream.frames[stream.stamped_frame_count];
-    if (frame.end > stream.stamped) break;
-    stream.queued_byte_count -= frame.bytes.size() - kIngressFrameHeaderBytes;
-  }
-}
-
-// A wait for disks is no queue in the chain. If it counted against the window, each round trip
-// would measure a lower rate, and shrink the window further.
-void EdgeClient::credit_withheld_frames(Stream& stream, EdgeSequence end) {
-  for (; stream.credited_frame_count < stream.frames.size(); ++stream.credited_frame_count) {
-    const Frame& frame = stream.frames[stream.credited_frame_count];
-    if (frame.end > end) break;
-    stream.scheduler->get_window().retire_frame(frame.mark, frame.close_time,
-                                                stream.stamps.min_time);
-  }
 }
 
 // Calls `visit(Record, MutableByteView body)` for the first record without an outcome, and then
@@ -137,7 +102,7 @@ void EdgeClient::retire_record(Stream& stream, Visitor visit) {
   prefetch_later_records({body, kRecordHeaderBytes + record.body.size()});
   visit(record, MutableByteView{body, record.body.size()});
   if (stream.received < stream.frames.front().end) return;
-  record_stamped_frames(stream, stream.received);
+  stream.record_stamped_frames(stream.received);
   const Frame& retired = stream.frames.front();
   const Duration delay = now_ - retired.time.value_or(now_);
   delays_.add_delay(delay, retired.end - retired.first);

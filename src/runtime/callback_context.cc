@@ -83,8 +83,9 @@ void CallbackContext::set_control_record(const ParsedRecord* record) {
 void CallbackContext::report_discarded_events() {
   if (discarded_event_count_ == 0) return;
   encode(output_.events,
-         LoggedEvent{make_discard_notice(position_.function_id, phase_, discarded_event_count_,
-                                         get_time(), position_.partition, sequence_)});
+         LoggedEvent{format_discard_notice({static_cast<std::uint8_t>(position_.function_id),
+                                            phase_, discarded_event_count_, get_time(),
+                                            position_.partition, sequence_})});
 }
 
 void CallbackContext::refuse_packet(std::uint64_t end_sequence) {

@@ -16,12 +16,11 @@ std::string format_event(Time time, std::string_view event_type, std::uint32_t p
   return json;
 }
 
-FunctionEvent make_discard_notice(std::uint8_t function_id, Phase phase, std::uint64_t count,
-                                  Time time, std::uint32_t partition, std::uint64_t sequence) {
-  return {function_id, phase,
-          format_event(time, "events_discarded", partition, sequence,
-                       {{"function_index", function_id}, {"count", count}}),
-          EventKind::kDiscardNotice, count};
+FunctionEvent format_discard_notice(const DiscardNotice& notice) {
+  return {notice.function_id, notice.phase,
+          format_event(notice.time, "events_discarded", notice.partition, notice.sequence,
+                       {{"function_index", notice.function_id}, {"count", notice.count}}),
+          EventKind::kDiscardNotice, notice.count};
 }
 
 std::string format_shard_errors(const ShardErrors& errors, std::uint8_t function_id,

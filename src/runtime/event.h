@@ -69,8 +69,17 @@ struct FunctionEvent {
   std::uint64_t count = 0;
 };
 
-FunctionEvent make_discard_notice(std::uint8_t function_id, Phase phase, std::uint64_t count,
-                                  Time time, std::uint32_t partition, std::uint64_t sequence);
+// Stands for `count` discarded events. Replicas log it as a value, like a StoreNotice.
+struct DiscardNotice {
+  std::uint8_t function_id = 0;
+  Phase phase = Phase::kProcess;
+  std::uint64_t count = 0;
+  Time time;
+  std::uint32_t partition = 0;
+  std::uint64_t sequence = 0;
+};
+
+FunctionEvent format_discard_notice(const DiscardNotice& notice);
 
 // The exceptions of a shard's operation and expiry handlers.
 struct ShardErrors {
@@ -118,20 +127,22 @@ struct ProgressStamp {
   Progress progress;
 };
 
-using LoggedEvent =
-    std::variant<FunctionEvent, SharedOrder, StoreEvent, ReloadStamp, ProgressStamp, StoreNotice>;
+using LoggedEvent = std::variant<FunctionEvent, SharedOrder, StoreEvent, ReloadStamp, ProgressStamp,
+                                 StoreNotice, DiscardNotice>;
 
 // Returns null for an entry that is not for users.
 const std::string* find_event_json(const LoggedEvent& event);
 
-// Calls `visit(LoggedEvent&&)` for each encoded event. A StoreNotice becomes a StoreEvent. Throws
-// DecodeError.
+// Calls `visit(LoggedEvent&&)` for each encoded event. A StoreNotice becomes a StoreEvent, and a
+// DiscardNotice a FunctionEvent. Throws DecodeError.
 template <typename Visitor>
 void visit_logged_events(ByteView events, Visitor visit) {
   for (ByteReader reader(events); !reader.is_at_end();) {
     auto event = decode<LoggedEvent>(reader);
     if (const auto* notice = std::get_if<StoreNotice>(&event))
       event = StoreEvent{format_store_notice(*notice)};
+    if (const auto* notice = std::get_if<DiscardNotice>(&event))
+      event = format_discard_notice(*notice);
     visit(std::move(event));
   }
 }

@@ -30,4 +30,16 @@ struct Deployment {
   InstanceAssignment assignment;  // Follows from the named one and the chain.
 };
 
+// Turns `elements`, which are by function of `previous`, into those of `next`. A new function gets
+// the result of `make_empty()`.
+template <typename Element, typename Factory>
+void reorder_by_function(std::vector<Element>& elements, const Chain& previous, const Chain& next,
+                         Factory make_empty) {
+  std::vector<Element> old_elements = std::exchange(elements, {});
+  for (const FunctionConfig& function : next.functions) {
+    const auto index = find_function_index(previous.functions, function.id);
+    elements.push_back(index ? std::move(old_elements[*index]) : make_empty());
+  }
+}
+
 }  // namespace chainkeeper

@@ -48,9 +48,8 @@ void EventLog::append(std::uint32_t partition, const EventPosition& position, By
   const auto write_notices = [&] {
     if (!keeps_notices || unreported_counts.empty()) return;
     for (const auto& [source, count] : std::exchange(unreported_counts, {})) {
-      encode(events,
-             LoggedEvent{make_discard_notice(source.first, source.second, count, position.time,
-                                             partition, position.next_sequence)});
+      encode(events, LoggedEvent{DiscardNotice{source.first, source.second, count, position.time,
+                                               partition, position.next_sequence}});
     }
   };
   const auto add_event = [&](const FunctionEventView& event, ByteView encoded) {

@@ -7,18 +7,6 @@
 #include "runtime/event.h"
 
 namespace chainkeeper {
-namespace {
-
-constexpr std::size_t kMaxRetainedBytes = std::size_t{64} << 20U;
-constexpr std::size_t kRetainedBatchOverheadBytes = 1024;
-
-std::size_t count_bytes(const RetainedBatch& batch) {
-  std::size_t byte_count = kRetainedBatchOverheadBytes;
-  for (const SharedBytes& result : batch.results) byte_count += result.size();
-  return byte_count;
-}
-
-}  // namespace
 
 PartitionState::PartitionState(Chain chain, ConfigVersion config_version, std::uint16_t partition)
     : partition_(partition), checkpoint_{.config_version = config_version} {
@@ -86,7 +74,7 @@ EntryReplacement PartitionState::apply_commit(const CommitEntry& entry) {
   core_.pending_batches.pop_front();
   checkpoint_ = batch.get_end();
   apply_results(batch, entry);
-  retain_deltas(entry);
+  retained_.add_batch(entry, checkpoint_.time);
   if (core_.deployment.chain_end == entry.batch)
     set_chain(std::move(core_.deployment.next_chain.chain));
   batch.stamp.records = {};
@@ -100,71 +88,14 @@ void PartitionState::apply(const BuildEntry& entry) {
 // Takes effect at the checkpoint. A new function gets no rows, and no deltas in the retained
 // batches.
 void PartitionState::set_chain(Chain chain) {
-  const auto rearrange = [&]<typename Element>(std::vector<Element>& elements, auto make_empty) {
-    std::vector<Element> old_elements = std::exchange(elements, {});
-    for (const FunctionConfig& function : chain.functions) {
-      const auto index = find_function_index(get_chain().functions, function.id);
-      elements.push_back(index ? std::move(old_elements[*index]) : make_empty());
-    }
-  };
-  rearrange(tables_, [] { return ReplicatedTables(); });
+  reorder_by_function(tables_, get_chain(), chain, [] { return ReplicatedTables(); });
   deferred_table_masks_.clear();
-  for (RetainedBatch& batch : retained_batches_) {
-    retained_byte_count_ -= count_bytes(batch);
-    rearrange(batch.results, [] { return encode_to_bytes(FunctionResult{}); });
-    retained_byte_count_ += count_bytes(batch);
-  }
+  retained_.change_chain(get_chain(), chain);
   std::erase_if(core_.durable_tables, [&](const auto& entry) {
     return !find_function_index(chain.functions, entry.first);
   });
-  std::erase_if(core_.drop_counts, [&](const auto& entry) {
-    const std::size_t stage = entry.first >> 8U;
-    return stage != kParserStage && !find_function_index(chain.functions, to_function_id(stage));
-  });
+  core_.drop_counts.erase_removed_functions(chain);
   core_.deployment.set_chain(std::move(chain), checkpoint_.batch);
-}
-
-void PartitionState::apply(const RecoveryEntry& entry) {
-  // The shards and instances of another chain may no longer exist.
-  const bool has_other_chain =
-      entry.cluster_chain &&
-      (core_.deployment.chain_end || entry.cluster_chain->chain.functions != get_chain().functions);
-  discard_batches(/*keeps_complete_batches=*/!has_other_chain);
-  if (has_other_chain) {
-    core_.notices.add_chain_recovery(get_chain(), entry.cluster_chain->chain);
-    checkpoint_.config_version = entry.cluster_chain->version;
-    set_chain(entry.cluster_chain->chain);
-    core_.needs_reload_record = true;
-  }
-  if (!core_.due_recovery && checkpoint_.batch > 0) core_.due_recovery = RecoveryScope::kAllTables;
-  core_.alarm = {};
-  // The new generation starts its own shared operations, so any build may run its batches.
-  std::ranges::fill(core_.deployment.builds, BuildId{});
-  // Only committed batches are acknowledged.
-  core_.notices.kept_position =
-      std::min(get_event_position(), std::max(entry.kept, core_.event_log.acknowledged));
-  core_.notices.add_recovery(get_stamped().batch + 1, entry);
-  core_.progress.record_recovery(get_time());
-}
-
-// An incomplete batch reached the survivor without its records, and its commit entry is lost. The
-// survivor continues as if it had not received the batches that it discards.
-void PartitionState::discard_batches(bool keeps_complete_batches) {
-  std::deque<StampedBatch>& batches = core_.pending_batches;
-  const auto first = std::ranges::find_if(batches, [&](const StampedBatch& batch) {
-    return !keeps_complete_batches || batch.stamp.has_lost_records();
-  });
-  for (auto batch = first; batch != batches.end(); ++batch) {
-    for (const RecordRun& run : batch->stamp.runs) core_.sessions.free_run(run);
-  }
-  batches.erase(first, batches.end());
-  if (core_.deployment.chain_end > get_stamped().batch) core_.deployment.chain_end.reset();
-  core_.reload_end_sequence = std::min(core_.reload_end_sequence, get_stamped().next_sequence);
-}
-
-void PartitionState::apply(const ShardRecoveryEntry& entry) {
-  core_.shard_generations[entry.shard] = entry.generation;
-  ++core_.recovery_epoch;
 }
 
 void PartitionState::apply_results(const StampedBatch& batch, const CommitEntry& entry) {
@@ -203,7 +134,7 @@ void PartitionState::apply_results(const StampedBatch& batch, const CommitEntry&
     for (const ByteView delta : results[function].deltas) tables_[function].apply_delta(delta);
   }
   for (const ActionList& actions : std::span(stages).first(results.size() + 1))
-    count_drops(actions);
+    core_.drop_counts.add_drops(actions);
   record_durable_changes(results, batch.stamp);
   core_.sessions.store_outcomes(batch, std::span(stages).first(results.size() + 1),
                                 merged_actions_);
@@ -212,14 +143,6 @@ void PartitionState::apply_results(const StampedBatch& batch, const CommitEntry&
 std::uint64_t PartitionState::get_outcome_byte_count(EdgeId edge) const {
   const auto found = get_sessions().find(edge);
   return found == get_sessions().end() ? 0 : found->second.outcome_byte_count;
-}
-
-void PartitionState::count_drops(ActionList actions) {
-  for (std::size_t index = 0; index < actions.size(); ++index) {
-    // The edge sends a packet again whose payload was needed.
-    if (actions[index].kind == ActionKind::kDrop && actions[index].code != kPayloadOmittedReason)
-      ++core_.drop_counts[actions.stage << 8U | actions[index].code];
-  }
 }
 
 bool PartitionState::has_deferred_deltas() const {
@@ -238,22 +161,6 @@ void PartitionState::apply_deferred_deltas(bool ends_suspension) {
   }
 }
 
-double PartitionState::get_retained_growth() const {
-  return static_cast<double>(total_retained_byte_count_) / kMaxRetainedBytes;
-}
-
-void PartitionState::retain_deltas(const CommitEntry& entry) {
-  retained_batches_.push_back({checkpoint_.time, entry.results});
-  const std::size_t byte_count = count_bytes(retained_batches_.back());
-  retained_byte_count_ += byte_count;
-  total_retained_byte_count_ += byte_count;
-  while (!retained_batches_.empty() &&
-         (get_retained_base() < entry.followed_batch || retained_byte_count_ > kMaxRetainedBytes)) {
-    retained_byte_count_ -= count_bytes(retained_batches_.front());
-    retained_batches_.pop_front();
-  }
-}
-
 void PartitionState::fill_report(ReplicaReport& report) const {
   for (const ReplicatedTables& tables : tables_) report.state_byte_count += tables.count_bytes();
   if (!report.is_leader) return;
@@ -269,10 +176,7 @@ void PartitionState::fill_report(ReplicaReport& report) const {
   partition.unacknowledged_record_byte_count = core_.event_log.unacknowledged_record_byte_count;
   partition.has_had_collector = !core_.event_log.collectors.empty();
   partition.discarded_event_count = core_.event_log.discarded_event_count;
-  for (const auto& [key, packet_count] : core_.drop_counts) {
-    partition.drop_counts.push_back(
-        {static_cast<std::uint8_t>(key >> 8U), static_cast<std::uint8_t>(key), packet_count});
-  }
+  core_.drop_counts.fill_report(partition);
 }
 
 }  // namespace chainkeeper

@@ -9,19 +9,15 @@
 #include "protocol/data_messages.h"
 #include "runtime/action.h"
 #include "state/replicated_tables.h"
+#include "store/partition/drop_counts.h"
 #include "store/partition/edge_sessions.h"
 #include "store/partition/event_log.h"
 #include "store/partition/pending_notices.h"
 #include "store/partition/progress_state.h"
+#include "store/partition/retained_batches.h"
 #include "store/replica/state_machine.h"
 
 namespace chainkeeper {
-
-// The deltas of a committed batch, kept for standbys.
-struct RetainedBatch {
-  Time end_time;
-  std::vector<SharedBytes> results;
-};
 
 // The replicated state of a partition. Its tables, with their deferred deltas, are at the
 // checkpoint: one batch, for all functions.
@@ -64,11 +60,12 @@ class PartitionState final : public StateMachine {
   }
 
   // The deltas of the batches after this one, up to the checkpoint, are available.
-  BatchIndex get_retained_base() const { return checkpoint_.batch - retained_batches_.size(); }
-  // Returns the size of all batches that were ever retained, as a multiple of the limit.
-  double get_retained_growth() const;
+  BatchIndex get_retained_base() const {
+    return checkpoint_.batch - retained_.get_batches().size();
+  }
+  double get_retained_growth() const { return retained_.get_growth(); }
   const RetainedBatch& get_retained_batch(BatchIndex batch) const {
-    return retained_batches_[batch - get_retained_base() - 1];
+    return retained_.get_batches()[batch - get_retained_base() - 1];
   }
 
   const std::map<EdgeId, EdgeSession>& get_sessions() const { return core_.sessions.by_edge; }
@@ -149,7 +146,7 @@ class PartitionState final : public StateMachine {
     EventLog event_log;
     PendingNotices notices;
     Deployment deployment;
-    std::map<std::uint16_t, std::uint64_t> drop_counts;  // By stage << 8 | reason.
+    DropCounts drop_counts;
     PauseRevision pause_revision = 0;
     std::uint64_t reload_end_sequence = 0;
     RecoveryEpoch recovery_epoch = 0;
@@ -190,30 +187,28 @@ class PartitionState final : public StateMachine {
 #endif
   void apply(const PauseEntry& entry) { core_.pause_revision = entry.revision; }
   void apply(AlarmEntry& entry) { core_.alarm = std::move(entry); }
-  void apply(const RecoveryEntry& entry);
-  void apply(const ShardRecoveryEntry& entry);
   void apply(const DelayEntry& entry) { core_.notices.add_delay(get_stamped().batch + 1, entry); }
   void apply(const GatewayEntry& entry);
   void apply(const ClockOffsetEntry& entry) {
     core_.notices.clock_offsets[get_stamped().batch + 1] = entry;
   }
 
+  // In partition_recovery.cc.
+  void apply(const RecoveryEntry& entry);
+  void apply(const ShardRecoveryEntry& entry);
+  void discard_batches(bool keeps_complete_batches);
+
   void share_function_pages(std::size_t function_index, Snapshot& snapshot);
   void set_chain(Chain chain);
-  void discard_batches(bool keeps_complete_batches);
   void apply_results(const StampedBatch& batch, const CommitEntry& entry);
   void record_durable_changes(std::span<const FunctionResult> results, const StampEntry& stamp);
-  void count_drops(ActionList actions);
-  void retain_deltas(const CommitEntry& entry);
 
   std::uint16_t partition_;
   PartitionSummary checkpoint_;
   Core core_;
   std::vector<ReplicatedTables> tables_;  // By function.
   std::vector<std::uint64_t> deferred_table_masks_;
-  std::deque<RetainedBatch> retained_batches_;
-  std::size_t retained_byte_count_ = 0;
-  std::uint64_t total_retained_byte_count_ = 0;
+  RetainedBatches retained_;
   ByteWriter merged_actions_;
   Generation image_generation_ = 0;            // Of the last batch that this object has committed.
   std::deque<SharedBytes*> unloaded_buffers_;  // Of core_, while a snapshot is being loaded.

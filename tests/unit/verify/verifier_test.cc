@@ -191,7 +191,7 @@ TEST_F(AlteredHistoryTest, RejectsALostLastEvent) {
 
 TEST_F(AlteredHistoryTest, RejectsAWrongCountOfDiscardedEvents) {
   auto& event = std::get<FunctionEvent>(*find_event<FunctionEvent>(/*is_last=*/true));
-  event = make_discard_notice(event.function_id, event.phase, /*count=*/2, {}, 1, 0);
+  event = format_discard_notice({event.function_id, event.phase, /*count=*/2, {}, 1, 0});
   expect_violation("partition 1", "unexpected event");
 }
 
