@@ -28,6 +28,17 @@ The manual said that a subscriber whose pool changes moves as in a drain, but on
 keep the flows, a UDP socket stayed in the old pool for as long as it sent. It now moves with its next packet. That fits the packets from the default
 pool in the [tenth check](independent-check.md), whose record no longer exists. A Stop that overtakes a delayed packet would look the same, and is correct.
 
+TCP connections, and UDP flows that only receive, still stayed without a bound: `drain_timeout` had a timer per address, and the old address is not drained.
+
+| Option | Why not |
+| --- | --- |
+| A timer per subscriber | Two changes in a row leave flows in two pools, with two deadlines |
+| A timer per subscriber and address | It can outlive its flows, and then ends those of a later stay early |
+| Start the timer at the next packet | An idle connection sends none |
+| **A timer per active block outside its subscriber's pool** | Chosen. The block's release erases it, and no packet reads it |
+
+A request or a command updates its subscriber's blocks, and a reload of a chain with named pools reads all blocks. The timers are deferred, since one reload can move every subscriber.
+
 ## Announcing
 
 | Option | Why not |

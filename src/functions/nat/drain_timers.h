@@ -1,7 +1,6 @@
 // Ends the flows that remain on a drained address at `drain_timeout`, and on a removed one at once.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 
 #include "address_pool.h"
@@ -33,8 +32,7 @@ class DrainTimers {
       const auto row = start_times_.find_or_insert(address);
       if (*row == Time{}) *row = now;
       if (!config_.public_addresses.contains(address)) return row.set_deadline(now);
-      row.set_deadline(config_.drain_timeout ? std::max(now, *row + *config_.drain_timeout)
-                                             : kNever);
+      row.set_deadline(config_.get_drain_deadline(*row, now));
     });
   }
 

@@ -73,6 +73,9 @@ FlowTable::FlowTable(TableSetup& setup, const NatConfig& config, SubscriberTable
   });
   moved_mappings_.set_group_function(
       [](const MovedMappingKey& key) { return get_socket_group(key.inside); });
+  subscribers_.set_drain_handler([this](PortBlock block, Context& context) {
+    visit_block_flows(block, [&](const FlowRow& flow) { end_flow(flow.get_key(), context); });
+  });
   set_describers();
 }
 
@@ -142,7 +145,8 @@ bool FlowTable::has_flow(const Packet& packet) const {
 }
 
 // Keepalives would hold a UDP mapping on a drained address, or in another pool, forever, and UDP
-// applications survive a new mapping. A TCP connection does not, so it stays until it ends.
+// applications survive a new mapping. A TCP connection does not, so it stays until it ends, or
+// until `drain_timeout`.
 bool FlowTable::must_leave_address(const TransportAddress& inside,
                                    std::uint32_t public_address) const {
   return inside.protocol != kTcp && !subscribers_.may_use_address(inside.address, public_address);
@@ -273,18 +277,21 @@ void FlowTable::refresh_flow(const FlowRow& flow, const Packet& packet) const {
   flow->timeout_generation = timeouts_.find_or_start_generation();
 }
 
+void FlowTable::visit_block_flows(const PortBlock& block,
+                                  const std::function<void(const FlowRow&)>& visit) {
+  const std::uint64_t last_group = get_port_group(block.address, block.get_last_port());
+  for (auto group = get_port_group(block.address, block.first_port); group <= last_group; ++group) {
+    flows_.visit_group(group, [&](const FlowRow& flow) {
+      const std::uint16_t port = flow.get_key().public_end.port;
+      if (port >= block.first_port && port <= block.get_last_port()) visit(flow);
+    });
+  }
+}
+
 void FlowTable::visit_subscriber_flows(std::uint32_t subscriber_address,
                                        const std::function<void(const FlowRow&)>& visit) {
-  for (const PortBlock& block : subscribers_.list_blocks(subscriber_address)) {
-    const std::uint64_t last_group = get_port_group(block.address, block.get_last_port());
-    for (auto group = get_port_group(block.address, block.first_port); group <= last_group;
-         ++group) {
-      flows_.visit_group(group, [&](const FlowRow& flow) {
-        const std::uint16_t port = flow.get_key().public_end.port;
-        if (port >= block.first_port && port <= block.get_last_port()) visit(flow);
-      });
-    }
-  }
+  for (const PortBlock& block : subscribers_.list_blocks(subscriber_address))
+    visit_block_flows(block, visit);
 }
 
 void FlowTable::release_subscriber(std::uint32_t subscriber_address, Context& context) {

@@ -90,6 +90,7 @@ class FlowTable {
 
   bool must_leave_address(const TransportAddress& inside, std::uint32_t public_address) const;
   FlowRow find_predecessor(const Packet& packet);
+  void visit_block_flows(const PortBlock& block, const std::function<void(const FlowRow&)>& visit);
   DropReason check_flow_limits(std::uint32_t inside_address, const Packet& packet,
                                std::uint32_t mapping_flow_count = 0);
   Translation create_mapping(const Packet& packet, Context& context);

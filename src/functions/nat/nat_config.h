@@ -85,6 +85,10 @@ struct NatConfig {
   std::uint32_t max_sessions_per_partition = 0;
   std::uint32_t max_fragmented_datagrams_per_partition = 0;
 
+  Time get_drain_deadline(Time start_time, Time now) const {
+    return drain_timeout ? std::max(now, start_time + *drain_timeout) : kNever;
+  }
+
   // Returns whether a public address is drained or removed.
   bool is_retired(std::uint32_t address) const {
     return drained_addresses.contains(address) || !public_addresses.contains(address);

@@ -40,7 +40,7 @@ void PoolSelector::apply_report(const SessionReport& report) {
               other == report.other_plans.end() || is_listed(report.plan) ? report.plan : *other);
 }
 
-void PoolSelector::execute_command(const Json& command, std::uint32_t partition) {
+HostId PoolSelector::execute_command(const Json& command, std::uint32_t partition) {
   const auto get_field = [&](const char* key) {
     const auto field = command.find(key);
     return field != command.end() && field->is_string() ? field->get<std::string>() : "";
@@ -52,7 +52,9 @@ void PoolSelector::execute_command(const Json& command, std::uint32_t partition)
   if (config_.plan.get_partition(prefix->address) != partition) {
     throw InputError(fmt::format("{} is not in partition {}", get_field("address"), partition));
   }
-  assign_plan(get_subscriber_id(config_.plan, prefix->address), get_field("plan"));
+  const HostId subscriber = get_subscriber_id(config_.plan, prefix->address);
+  assign_plan(subscriber, get_field("plan"));
+  return subscriber;
 }
 
 void PoolSelector::assign_plan(HostId subscriber, std::string_view plan_name) {

@@ -25,8 +25,8 @@ class PoolSelector {
   // The three methods below throw InputError if the table is full.
 
   void apply_report(const SessionReport& report);
-  // Takes the rate limiter's command `set_plan`.
-  void execute_command(const Json& command, std::uint32_t partition);
+  // Takes the rate limiter's command `set_plan`, and returns its subscriber.
+  HostId execute_command(const Json& command, std::uint32_t partition);
   // A name that no pool lists ends the earlier assignment.
   void assign_plan(HostId subscriber, std::string_view plan_name);
 

@@ -35,7 +35,8 @@ SubscriberTable::SubscriberTable(TableSetup& setup, const NatConfig& config,
       blocks_(setup, kBlockTableName),
       ports_(setup, "port_bitmaps"),
       leases_(setup, std::bind_front(&SubscriberTable::recover_block, this)),
-      confirmations_(setup, kConfirmationTableName, kConfirmationOptions) {
+      confirmations_(setup, kConfirmationTableName, kConfirmationOptions),
+      block_drains_(setup, "block_drains", {.expiry = Expiry::kDeferred}) {
   confirmations_.set_expiry_handler(std::bind_front(&SubscriberTable::confirm_block, this));
   blocks_.set_expiry_handler(
       [this](const BlockRow& row, Context& context) { return_block_to_pool(row, context); });
@@ -166,9 +167,44 @@ void SubscriberTable::release_port(const TransportAddress& public_end, Context& 
   if (--row->mapping_count == 0) rest_block(row, context);
 }
 
+void SubscriberTable::update_block_drain(const PortBlock& block, const BlockOwner& owner,
+                                         Time now) {
+  if (owner.mapping_count == 0) return;
+  if (selector_.select_pool(owner.subscriber_address).addresses.contains(block.address)) {
+    if (const auto drain = block_drains_.find(block)) drain.erase();
+    return;
+  }
+  const auto drain = block_drains_.find_or_insert(block);
+  if (*drain == Time{}) *drain = now;
+  drain.set_deadline(config_.get_drain_deadline(*drain, now));
+}
+
+void SubscriberTable::update_block_drains(std::uint32_t subscriber_address, Time now) {
+  if (config_.pools.size() == 1) return;
+  for (const PortBlock& block : list_blocks(subscriber_address))
+    update_block_drain(block, *blocks_.peek(block), now);
+}
+
+void SubscriberTable::update_block_drains(Time now) {
+  if (config_.pools.size() == 1 && block_drains_.get_row_count() == 0) return;
+  std::vector<std::pair<PortBlock, BlockOwner>> blocks;
+  blocks_.scan_slots(0, UINT32_MAX, [&](const PortBlock& block, const BlockOwner& owner, Time) {
+    blocks.emplace_back(block, owner);
+  });
+  for (const auto& [block, owner] : blocks) update_block_drain(block, owner, now);
+}
+
+void SubscriberTable::set_drain_handler(std::function<void(PortBlock, Context&)> end_flows) {
+  block_drains_.set_expiry_handler(
+      [end_flows = std::move(end_flows)](const auto& row, Context& context) {
+        end_flows(row.get_key(), context);
+      });
+}
+
 void SubscriberTable::rest_block(const BlockRow& row, Context& context) {
   emit_block_event("release", row.get_key(), row->subscriber_address, context);
   if (const auto confirmation = confirmations_.find(row.get_key())) confirmation.erase();
+  if (const auto drain = block_drains_.find(row.get_key())) drain.erase();
   leases_.set_lease(row.get_key(), aliases_.get_subscriber_id(row->subscriber_address),
                     LeaseState::kResting);
   row.set_deadline(context.get_time() + config_.block_reuse_delay);

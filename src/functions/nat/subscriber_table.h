@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string_view>
 #include <vector>
 
@@ -41,6 +42,13 @@ class SubscriberTable {
            (config_.pools.size() == 1 ||
             selector_.select_pool(inside_address).addresses.contains(public_address));
   }
+
+  // Starts or cancels the drains of the active blocks after a possible change of the pool, for one
+  // subscriber or for all. A drain keeps its start, and takes the current `drain_timeout`.
+  void update_block_drains(std::uint32_t subscriber_address, Time now);
+  void update_block_drains(Time now);
+  // `end_flows` must end all flows of the block, whose `drain_timeout` has passed.
+  void set_drain_handler(std::function<void(PortBlock, Context&)> end_flows);
 
   void release_port(const TransportAddress& public_end, Context& context);
 
@@ -106,6 +114,7 @@ class SubscriberTable {
   Translation allocate_from_block(const BlockRow& row, std::uint8_t protocol, Context& context);
   void activate_block(const BlockRow& row, Context& context);
   void confirm_block(const ConfirmationTable::Row& row, Context& context) const;
+  void update_block_drain(const PortBlock& block, const BlockOwner& owner, Time now);
   void rest_block(const BlockRow& row, Context& context);
   void recover_block(const PortBlock& block, HostId holder, LeaseState state, Context& context);
   void return_block_to_pool(const BlockRow& row, Context& context);
@@ -125,6 +134,8 @@ class SubscriberTable {
   IndexAllocator ports_;
   LeaseTable leases_;                // Has the keys of blocks_.
   ConfirmationTable confirmations_;  // A timer for each active block, with a live clock.
+  // For each active block outside its subscriber's pool: the time of that change of the pool.
+  Table<PortBlock, Time> block_drains_;
 };
 
 }  // namespace chainkeeper::nat

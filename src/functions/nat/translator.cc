@@ -232,8 +232,13 @@ void Translator::complete_timer(std::span<const OperationResult> results, Contex
   pool_.emit_pool_events(results, context);
 }
 
-void Translator::process_command(const Json& command, Context& /*context*/) {
-  selector_.execute_command(command, partition_);
+void Translator::process_command(const Json& command, Context& context) {
+  update_block_drains(selector_.execute_command(command, partition_), context.get_time());
+}
+
+void Translator::update_block_drains(HostId subscriber, Time now) {
+  if (const auto address = aliases_.find_subscriber_address(subscriber))
+    subscribers_.update_block_drains(*address, now);
 }
 
 void Translator::inspect_subscriber(const IpAddress& subscriber, Time /*now*/, Json& fields) const {
@@ -254,6 +259,7 @@ std::optional<std::uint32_t> Translator::scan_subscribers(
 
 void Translator::process_reload(Context& context) {
   drain_timers_.process_reload(context.get_time());
+  subscribers_.update_block_drains(context.get_time());
   timeouts_.record_timeouts();
   quarantine_.process_reload(context);
   pool_.recount_usage(context);
@@ -297,6 +303,7 @@ SessionEffect Translator::admit_session(const SessionReport& report, Context& co
 void Translator::process_session(const SessionReport& report, Context& context) {
   sessions_.commit_report(report, context);
   selector_.apply_report(report);
+  update_block_drains(get_host_id(report.subscriber), context.get_time());
 }
 
 std::vector<ResourceUsage> Translator::get_usage() const {

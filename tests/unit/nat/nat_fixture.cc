@@ -125,6 +125,7 @@ void NatTest::expect_empty_tables() {
                                        "peers",
                                        "subscribers",
                                        "blocks",
+                                       "block_drains",
                                        "port_bitmaps",
                                        "block_bitmaps",
                                        "addresses",

@@ -241,6 +241,106 @@ TEST_F(NamedPoolTest, ConnectionStaysInItsPoolAfterAChangeOfThePlan) {
   EXPECT_EQ(open_flow(kTcp), public_end);
 }
 
+class PoolChangeTest : public NatTest {
+ protected:
+  static constexpr std::string_view kTimeout = "drain_timeout = \"60s\"\n";
+
+  PoolChangeTest() { start_chain({std::string(kTimeout) + std::string(kPoolKeys)}); }
+
+  void set_plan(std::string_view plan) {
+    harness_->send_command(
+        "nat", {{"action", "set_plan"}, {"address", to_string(kClient.address)}, {"plan", plan}});
+  }
+
+  void expect_end_after(Duration duration, const Endpoint& public_end) {
+    advance_time(duration - 1s);
+    EXPECT_EQ(send_inbound(kTcp, public_end), kForwarded);
+    take_events("nat_block");
+    advance_time(1s);
+    EXPECT_EQ(send_inbound(kTcp, public_end), "no_mapping");
+    const std::vector<Json> events = take_events("nat_block");
+    ASSERT_THAT(events, SizeIs(1));
+    EXPECT_EQ(events[0].at("action"), "release");
+    EXPECT_EQ(events[0].at("public_ip"), to_string(public_end.address));
+    EXPECT_EQ(count_rows("block_drains"), 0U);
+  }
+};
+
+TEST_F(PoolChangeTest, DrainTimeoutEndsOnlyTheSubscribersFlowsInItsFormerPool) {
+  const Endpoint old_end = open_connection();
+  const Endpoint neighbor_end = open_connection(kNeighbor);
+  ASSERT_EQ(neighbor_end.address, old_end.address);
+  set_plan("gold");
+  const Endpoint new_end = open_connection(replace_port(kClient, 1));
+  advance_time(30s);
+  set_plan("platinum");  // The same pool.
+
+  expect_end_after(30s, old_end);
+
+  EXPECT_EQ(send_inbound(kTcp, neighbor_end), kForwarded);
+  EXPECT_EQ(send_inbound(kTcp, new_end), kForwarded);
+}
+
+TEST_F(PoolChangeTest, AccountingRequestStartsTheDrainOfANat64Subscriber) {
+  const IpAddress subscriber = *parse_address("2001:db8:2::");
+  const Endpoint public_end =
+      open_flow(kTcp, {subscriber, 1000}, make_endpoint("64:ff9b::203.0.113.1", kServer.port));
+  harness_->report_session({.subscriber = subscriber,
+                            .status = SessionStatus::kInterim,
+                            .plan = "gold",
+                            .identity = R"({"imsi":"1"})",
+                            .session_name = "a",
+                            .arrival_time = harness_->get_time()});
+  expect_end_after(60s, public_end);
+}
+
+TEST_F(PoolChangeTest, ReloadOfTheSelectorsStartsTheDrainAndALaterOneSetsItsTimeout) {
+  const Endpoint public_end = open_connection();
+  const std::string keys = std::string(kPoolKeys) + R"([[function.pool]]
+name = "added"
+public_prefixes = ["198.19.2.0"]
+subscriber_prefixes = ["100.64.0.0/24"]
+)";
+  harness_->reload(make_config({keys}));
+  advance_time(40s);
+  harness_->reload(make_config({std::string(kTimeout) + keys}));
+  expect_end_after(20s, public_end);
+}
+
+TEST_F(PoolChangeTest, ReturnToThePoolCancelsTheDrain) {
+  const Endpoint public_end = open_connection();
+  set_plan("gold");
+  advance_time(50s);
+  set_plan("unlisted");
+  advance_time(50s);
+  set_plan("gold");
+  expect_end_after(60s, public_end);
+}
+
+TEST_F(PoolChangeTest, DrainEndsNoFlowOfTheBlocksNextHolder) {
+  start_chain(
+      {"block_reuse_delay = \"120s\"\ndrain_timeout = \"200s\"\n" + std::string(kPoolKeys)});
+  open_connection();
+  set_plan("gold");
+  ASSERT_EQ(count_rows("block_drains"), 1U);
+  harness_->release_subscriber(kClient.address);
+  EXPECT_EQ(count_rows("block_drains"), 0U);
+  advance_time(130s);
+  const Endpoint public_end = open_connection();
+  advance_time(100s);
+  EXPECT_EQ(send_inbound(kTcp, public_end), kForwarded);
+}
+
+TEST_F(PoolChangeTest, DrainTimeoutAppliesWithALiveClock) {
+  harness_->use_live_clock();
+  const Endpoint public_end = open_connection();
+  set_plan("gold");
+  advance_time(59s);
+  EXPECT_EQ(send_inbound(kTcp, public_end), kForwarded);
+  advance_time(2s);
+  EXPECT_EQ(send_inbound(kTcp, public_end), "no_mapping");
+}
+
 TEST_F(NamedPoolTest, PoolWithoutSelectorsCanBeDrainedAndRemoved) {
   const std::string pool = "[[function.pool]]\nname = \"a\"\npublic_prefixes = [\"198.19.0.0\"]\n";
   start_chain({pool + "subscriber_prefixes = [\"100.64.0.0/24\"]"});
