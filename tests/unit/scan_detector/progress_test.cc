@@ -462,6 +462,32 @@ TEST(ScanHairpinLossTest, UnknownAttemptsToSubscribersOffsetOtherTimeouts) {
   }
 }
 
+// A loss between subscribers ends no block by itself, so the default `failure_ratio` of 4 decides.
+TEST(ScanHairpinLossTest, EachUnknownAttemptCountsAsOneAnswer) {
+  for (const bool is_loss_before_rejections : {false, true}) {
+    for (const int unknown_count : {24, 25}) {
+      ScanChain chain({.partition_count = 1});
+      chain.use_live_clock();
+      chain.advance_time(1s);  // Without a progress record, the detector assumes a stall.
+      const auto lose_answers = [&] {
+        chain.advance_time(1s);
+        chain.report_loss(/*is_hairpin=*/true);
+        chain.advance_time(5s);
+      };
+      chain.send_syns(kSubscriber, make_endpoint("100.64.9.1", 443), unknown_count);
+      if (is_loss_before_rejections) lose_answers();
+      chain.send_exchanges(kSubscriber, kServer, 100, kTcpRst);
+      if (!is_loss_before_rejections) {
+        ASSERT_TRUE(chain.get_counters(kSubscriber).blocked);
+        lose_answers();
+      }
+      EXPECT_EQ(chain.get_counters(kSubscriber).blocked, unknown_count == 24)
+          << "unknown_count " << unknown_count << ", is_loss_before_rejections "
+          << is_loss_before_rejections;
+    }
+  }
+}
+
 TEST(ScanStallTest, StallThatOutlastsTheNatsTimeoutReportsNobody) {
   ScanChain chain({.earlier_functions = make_nat_config(), .partition_count = 1});
   chain.use_live_clock();
