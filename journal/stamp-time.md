@@ -83,6 +83,33 @@ A late date keeps the bound, but followed by exact ones it joins packets to a bu
 
 **What remains.** Dates have a resolution of 1 ms: the records of a run share a stamp, and a run per frame would multiply the egress datagrams. Across a restore no process has measured the time, so it is the wall clocks'.
 
+### The tokens that a new leader costs
+
+The promise that conforming arrivals lose nothing has a limit at a change of the leader, of up to one round trip between hosts.
+
+**Proof.** A subscriber empties its bucket through gateway A, beside the leader. Later it sends through gateway B, beside the next leader. A round trip between the two sites takes r.
+
+| History | Delay from A to B | From B to A | The packets at B |
+| --- | --- | --- | --- |
+| 1 | r | 0 | Arrive exactly as the tokens do |
+| 2 | 0 | r | Arrive r earlier, and every clock at B is ahead by r |
+
+Each process receives the same messages at the same readings of its own clocks, wall clocks included, so the input is equal. In history 1 every packet must pass.
+In history 2 they exceed burst + rate × T by the tokens of r, for every T from the first packet on. To pass them r later would serve both, but only for as long as it delays
+all later packets of that subscriber, and the limiter queues nothing. It takes the safe side for its bound: the least elapsed time that the messages prove.
+
+`LimiterFailoverTest` asserts that side with trips of 5 ms: an excess is still dropped whole, at most the tokens of r are lost, and a sender that keeps them loses nothing.
+
+**The proof needs two gateways.** For a subscriber that stays at one surviving gateway, that gateway's clock has the exact interval. No row records its gateway, and these ways to use that were rejected on paper:
+
+| Option | Why not |
+| --- | --- |
+| Keep each gateway's offset across leaders | A date can then lie after the departure, which breaks the bound against another gateway |
+| Advance the steady clock by the least loss over all gateways | An offset that congestion has raised becomes a lasting gain of tokens. On a LAN, the noise of the offsets equals the trip |
+| Start from an upper bound | Each failover adds tokens |
+
+**Not yet checked** by someone else.
+
 ## The rules as implemented at commit deb23283
 
 With a live clock, a group's time is the median of its voters' wall clocks, which store nodes measure

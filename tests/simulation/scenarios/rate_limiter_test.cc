@@ -116,6 +116,38 @@ TEST_P(LimiterClockStepTest, ForwardStepOfStampTimeRefillsNoBucket) {
   cluster.finish();
 }
 
+// No host can measure a one-way delay, so a new leader assumes the least elapsed time.
+class LimiterFailoverTest : public LimiterScenarioTest {
+ protected:
+  static constexpr int kTripMilliseconds = 5;
+  static constexpr int kBurstPacketCount = 50;
+
+  // Returns the drops of a sender that starts with its burst and `extra_count` more packets, and
+  // then sends at exactly its rate of one packet per millisecond, while the leader fails.
+  std::uint64_t count_failover_drops(int extra_count) {
+    settings.network.latency = kTripMilliseconds * 1ms;
+    Cluster& cluster = start_idle_cluster("rate = '8Mbit/s'\nburst = '50kB'\n");
+    send_packets(cluster, kBurstPacketCount + extra_count, 0ms);
+    send_packets(cluster, 100, 1ms);
+    cluster.get_network().kill(*wait_for_leader(kFirstPartition).process);
+    send_packets(cluster, 500, 1ms);
+    cluster.run_for(2s);
+    const std::uint64_t drop_count = count_drops("over_subscriber_rate");
+    cluster.finish();
+    return drop_count;
+  }
+};
+
+TEST_F(LimiterFailoverTest, NewLeaderAddsNoTokenAndCostsAtMostOneRoundTrip) {
+  const std::uint64_t drop_count = count_failover_drops(/*extra_count=*/10);
+  EXPECT_GE(drop_count, 10U);
+  EXPECT_LE(drop_count, 10U + 2 * kTripMilliseconds);
+}
+
+TEST_F(LimiterFailoverTest, SenderThatKeepsTheTokensOfOneRoundTripLosesNothing) {
+  EXPECT_EQ(count_failover_drops(/*extra_count=*/-2 * kTripMilliseconds), 0U);
+}
+
 TEST_F(LimiterScenarioTest, TwoSeparatePlanChangesKeepTheTokens) {
   EXPECT_EQ(count_drops_after_plan_changes(500ms), 0U);
 }
