@@ -43,6 +43,12 @@ class ReportedCaseTest(ProductTest):
         self.run_case("closed_connection_ports")
         self.assertEqual(self.refusals, {})
 
+    def test_dht_socket_leaves_flows_for_other_devices(self) -> None:
+        self.run_case("dht_flow_quota")
+        with (self.output_directory / "packets.csv").open() as rows:
+            verdicts = [row["verdict"] for row in csv.DictReader(rows)]
+        self.assertEqual(verdicts[-3:], ["forward"] * 3)
+
     def test_rule_with_an_empty_address_set_is_named(self) -> None:
         self.run_case("empty_address_set")
         self.assertEqual(self.named_lines, {1})
