@@ -66,6 +66,27 @@ Two ways to divide them were weighed and not built. Ticks that stop after a coun
 
 **Independent model-run review:** the wait is inherent, and the halt is not ([review](review-of-the-features.md#limits)).
 
+### An attempt to remove the halt
+
+The halt is still open. Its cause is wider than one deadline: the leader stamps a batch before anyone knows the size of its result. Timers 1 ns apart, or three functions with 96 MiB each, reach the same limit.
+
+| Option | Verdict |
+| --- | --- |
+| Steps of a fixed count, logged like progress records | On paper. The leader must foresee a dense deadline and hold packets before it. A sample can miss one. An exact count admits only a step of timers per round trip, which stalls packets in an overload. A replay has no such foresight, and a count bounds no bytes |
+| The instance stops at a size | On paper. The stamped records behind the remaining timers must be refused, and a reload cannot be |
+| Cut the pending batches again after an overflow | On paper. It needs no foresight and loses nothing, so it is the one to build. Shards store their replies by batch, and would have to answer other cuts |
+| Send the result in authenticated parts of 1 MiB, up to a sixteenth of the host's memory | **Built (195f7404), and rejected** |
+
+That commit ran timers of one deadline with 100 kB of records each, on a local cluster with three store nodes and encryption, once each on a busy machine:
+
+| Result | Effect |
+| --- | --- |
+| 1 GB | Every record was collected. But the run took 116 s, the partition reached term 118 and each shard a term above 60, and each store node peaked at 10 to 12 GB |
+| 3 GB | No later packet was forwarded within 120 s |
+
+One callback's 270 MB, without encryption, committed within 10 s in three runs. The likely cause of the elections is that each copy of the whole entry stops an event loop for longer than the failure timeout.
+The guess that only the message's size stood in the way was wrong: the halt of one partition protects all other groups of its store nodes, and a fix must bound each log entry.
+
 ## The rules as implemented at commit deb23283
 
 Every 100 ms a gateway sends each store node its *status*: up to when its packets have left or are lost, and its last loss.

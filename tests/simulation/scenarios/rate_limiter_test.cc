@@ -1,4 +1,5 @@
 // A subscriber's tokens across plan changes and pauses of the store nodes.
+#include <gtest/gtest-spi.h>
 #include <nlohmann/json.hpp>
 
 #include "chainkeeper/packet_builder.h"
@@ -22,15 +23,16 @@ class LimiterScenarioTest : public Scenario {
   }
 
   // Each packet has 1,000 IP bytes.
-  static void send_packets(Cluster& cluster, int packet_count, Duration interval) {
+  static void send_packets(Cluster& cluster, int packet_count, Duration interval,
+                           int edge_index = 0) {
     const std::string payload(972, 'x');
     for (int index = 0; index < packet_count; ++index) {
-      cluster.get_edge(0).submit_record(
-          0, RecordKind::kOutboundPacket,
-          build_packet({.source = make_endpoint(kSubscriber, 5000),
-                        .destination = make_endpoint("203.0.113.200", 9),
-                        .payload = payload}));
-      cluster.get_edges()[0]->wake();
+      cluster.get_edge(edge_index)
+          .submit_record(0, RecordKind::kOutboundPacket,
+                         build_packet({.source = make_endpoint(kSubscriber, 5000),
+                                       .destination = make_endpoint("203.0.113.200", 9),
+                                       .payload = payload}));
+      cluster.get_edges()[edge_index]->wake();
       cluster.run_for(interval);
     }
   }
@@ -117,20 +119,22 @@ TEST_P(LimiterClockStepTest, ForwardStepOfStampTimeRefillsNoBucket) {
 }
 
 // No host can measure a one-way delay, so a new leader assumes the least elapsed time.
-class LimiterFailoverTest : public LimiterScenarioTest {
+class LimiterFailoverTest : public LimiterScenarioTest, public testing::WithParamInterface<int> {
  protected:
   static constexpr int kTripMilliseconds = 5;
   static constexpr int kBurstPacketCount = 50;
 
   // Returns the drops of a sender that starts with its burst and `extra_count` more packets, and
   // then sends at exactly its rate of one packet per millisecond, while the leader fails.
-  std::uint64_t count_failover_drops(int extra_count) {
+  // From the failure on it uses the edge `next_edge_index` instead of edge 0.
+  std::uint64_t count_failover_drops(int extra_count, int next_edge_index) {
+    settings.edge_count = 2;
     settings.network.latency = kTripMilliseconds * 1ms;
     Cluster& cluster = start_idle_cluster("rate = '8Mbit/s'\nburst = '50kB'\n");
     send_packets(cluster, kBurstPacketCount + extra_count, 0ms);
     send_packets(cluster, 100, 1ms);
     cluster.get_network().kill(*wait_for_leader(kFirstPartition).process);
-    send_packets(cluster, 500, 1ms);
+    send_packets(cluster, 500, 1ms, next_edge_index);
     cluster.run_for(2s);
     const std::uint64_t drop_count = count_drops("over_subscriber_rate");
     cluster.finish();
@@ -138,14 +142,24 @@ class LimiterFailoverTest : public LimiterScenarioTest {
   }
 };
 
-TEST_F(LimiterFailoverTest, NewLeaderAddsNoTokenAndCostsAtMostOneRoundTrip) {
-  const std::uint64_t drop_count = count_failover_drops(/*extra_count=*/10);
+TEST_P(LimiterFailoverTest, NewLeaderAddsNoTokenAndCostsAtMostOneRoundTrip) {
+  const std::uint64_t drop_count = count_failover_drops(/*extra_count=*/10, GetParam());
   EXPECT_GE(drop_count, 10U);
   EXPECT_LE(drop_count, 10U + 2 * kTripMilliseconds);
 }
 
-TEST_F(LimiterFailoverTest, SenderThatKeepsTheTokensOfOneRoundTripLosesNothing) {
-  EXPECT_EQ(count_failover_drops(/*extra_count=*/-2 * kTripMilliseconds), 0U);
+TEST_P(LimiterFailoverTest, SenderThatKeepsTheTokensOfOneRoundTripLosesNothing) {
+  EXPECT_EQ(count_failover_drops(/*extra_count=*/-2 * kTripMilliseconds, GetParam()), 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(NextEdge, LimiterFailoverTest, testing::Values(0, 1));
+
+using LimiterFailoverKnownIssueTest = LimiterFailoverTest;
+
+// The clock of a single edge has the exact intervals. One packet allows for the rounding of dates.
+TEST_F(LimiterFailoverKnownIssueTest, ConformingSenderAtOneEdgeLosesNothing) {
+  const std::uint64_t drop_count = count_failover_drops(/*extra_count=*/-1, /*next_edge_index=*/0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_count, 0U), "drop_count");
 }
 
 TEST_F(LimiterScenarioTest, TwoSeparatePlanChangesKeepTheTokens) {
