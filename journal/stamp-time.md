@@ -108,7 +108,7 @@ all later packets of that subscriber, and the limiter queues nothing. It takes t
 | Advance the steady clock by the least loss over all gateways | An offset that congestion has raised becomes a lasting gain of tokens. On a LAN, the noise of the offsets equals the trip |
 | Start from an upper bound | Each failover adds tokens |
 
-**Not yet checked** by someone else.
+**Checked** by [a reviewer](review-of-the-last-changes.md#the-tokens-that-a-new-leader-costs): the proof holds for a subscriber that changes its gateway. For one that stays, the loss is an open bug.
 
 ## The rules as implemented at commit deb23283
 

@@ -1,0 +1,56 @@
+# Review of the shortened manual and of the last changes
+
+An independent, model-run review by a reviewer who wrote none of these changes. It follows [the review of the features](review-of-the-features.md).
+It ran only what it names as run, on a busy machine.
+
+## The manual
+
+The pages were compared with those of d4e28408. P1 to P5, R1 to R3, the limiter's promises and the normalizer's promise are unchanged word for word, and every flag and key
+that the pages name exists in the code. The byte layouts are now in headers. These statements had been lost or had become vague, and are restored:
+
+| Page | Statement |
+| --- | --- |
+| Scan detector | What a *service* and an outage are; the limit of 16,384 servers for late replies; counts restart at a change of `subscriber_prefixes` |
+| IDS | Which rules wait for a gap; late bytes of a gap; overlapping IPv6 fragments; which bad checksums join a stream |
+| Gateway | The threads; a stalled thread delays the others; the NAT waits for no router; the limits of TUN queues and of early fragments |
+| Events | One copy while a collector catches up; how to fetch a damaged file again; nothing is removed without `--retention`; a reason for status 3 in old archives |
+| Upgrades, durability, operations | The loss of a build's last host is a failover; a missing gateway counts as a loss; every node needs an added function's type |
+
+The changelog said that no fault costs a conforming subscriber a packet, which the next section contradicts.
+
+## The tokens that a new leader costs
+
+[The proof](stamp-time.md#the-tokens-that-a-new-leader-costs) holds for a subscriber whose packets change their gateway across the failover: the input is equal, and the limiter queues nothing.
+
+It does not cover a subscriber that stays at one surviving gateway, which is the usual case and the one that `LimiterFailoverTest` runs. That gateway's clock has the exact
+interval, so there are no two histories. That no row records its gateway is a matter of design. **This case is an open bug, and no inherent limit.** It is on the safe side, and needs an empty bucket.
+
+## A new connection on a drained address
+
+`gateway-demo` failed once because a connection used the drained prefix, and d4e28408 fixed its port on a guess. The server's log confirms the drained address. The code has two ways to it:
+
+- **The old configuration.** This is excluded: `reload` returns only when every partition has committed the new version.
+- **A port that still has a mapping.** RFC 5382 REQ-1 requires that it keeps it. The demo had closed 32 IPv4 connections of that subscriber in the seconds before, and Linux
+  chooses among about 14,000 ports, so about one run in 400 meets one.
+
+So the product was right. `NewConnectionUsesADrainedAddressOnlyWhileItsPortHasAMappingThere` asserts it, and the NAT's page now says so. The failed run's port was not recorded.
+
+## Leftovers and duplicates
+
+Searches for the names of the replaced rules, and for identifiers that are declared or written but never read, found no code of RADIUS ordering, stamp delays, credits, hypotheses,
+the shedder, the comparison of builds, or the former ciphers. What remains of them reads old state or archives.
+
+Deleted were an unused test header, an unused test function, and a product function that only tests called. The parser of `set_plan`, the handling of a signal in `save` and `backup`,
+and three test helpers now exist once. Of the 85 pairs that `duplicates` listed, most are lists of constants or options. `EdgeCounters::repeated_outcome_count` is never read, and stays for now.
+
+## Fault tests
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `power_cut_test.py` (e1edd675) | Waits on a pidfd instead of the zombie state | As strict: the kill is the same, and only the restart waits for the ports |
+| The fixture's UDP addresses (502b647e) | Ports below the ephemeral range | As strict. The address stays unique |
+| `gateway-demo` (d4e28408) | A fixed source port | As strict; the former check was wrong, as shown above |
+| `gateway_test.py` (6317fde6) | The former timing is a case again, which also allows `overload` | Restores what d8cdb929 had weakened |
+| `api_test.py` (6317fde6) | The loop has a timeout, and pauses between its requests | As strict in what it asserts; it samples the recovery less often |
+| `KeyRingTest` (d2b9e357) | New | Sound. It covers all 100 pairs of steps. The fingerprints only choose an error message and keep an outdated controller from an election; links still prove the key |
+| The simulator (d33d1996) | Seeds from 450,000,000 limit links | Stricter. Lower seeds draw the same faults as before. The end of one limit lifts an overlapping one on that process |
