@@ -1,17 +1,18 @@
 #include "content_decoder.h"
 
 #include <algorithm>
+#include <array>
 #include <memory>
 #include <new>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include <brotli/decode.h>
 #include <zlib.h>
 
 #include "chainkeeper/bytes.h"
-#include "deflate_decoder.h"
 #include "protocol_text.h"
 #include "zstandard_decoder.h"
 
@@ -51,30 +52,34 @@ bool has_zlib_header(char first_byte) {
   return first_byte == kGzipFirstByte || (static_cast<unsigned>(first_byte) & 0xfU) == Z_DEFLATED;
 }
 
-class DeflateDecompressor : public Decompressor {
+// Faster libraries do not return each byte with the input that completes it, so a signature could
+// pass a `drop` (journal/ids-inspection-cost.md).
+class ZlibDecompressor : public Decompressor {
  public:
-  // Senders use the name "deflate" both with and without the zlib header.
-  explicit DeflateDecompressor(char first_byte)
-      : decoder_(std::in_place, has_zlib_header(first_byte)) {
-    if (has_zlib_header(first_byte)) undecoded_input_.emplace();
+  explicit ZlibDecompressor(bool has_header) {
+    constexpr int kDetectHeader = 32;
+    if (inflateInit2(&stream_, has_header ? MAX_WBITS + kDetectHeader : -MAX_WBITS) != Z_OK)
+      throw std::bad_alloc();
   }
+  ~ZlibDecompressor() override { inflateEnd(&stream_); }
 
  private:
   Step decompress_block(std::string_view& input) override {
-    const std::string_view bytes = take_bytes(input, input.size());
-    std::string_view output = decoder_->decode_bytes(bytes);
-    if (!output.empty()) undecoded_input_.reset();
-    if (undecoded_input_) *undecoded_input_ += bytes;
-    // The padding of a stored block can look like a header, so receivers then try without one.
-    if (undecoded_input_ && decoder_->is_malformed()) {
-      output = decoder_.emplace(/*has_wrapper=*/false).decode_bytes(*undecoded_input_);
-      undecoded_input_.reset();
-    }
-    return {output, decoder_->is_malformed()};
+    thread_local std::array<std::uint8_t, 16 << 10> block;
+    stream_.next_in = const_cast<Bytef*>(get_text_bytes(input).data());
+    stream_.avail_in = input.size();
+    stream_.next_out = block.data();
+    stream_.avail_out = block.size();
+    const int status = inflate(&stream_, Z_SYNC_FLUSH);
+    if (status == Z_MEM_ERROR) throw std::bad_alloc();
+    input.remove_prefix(input.size() - stream_.avail_in);
+    // RFC 1952 section 2.2: another member may follow.
+    if (status == Z_STREAM_END) inflateReset(&stream_);
+    return {get_text({block.data(), stream_.next_out}),
+            status == Z_DATA_ERROR || status == Z_NEED_DICT};
   }
 
-  std::optional<DeflateDecoder> decoder_;
-  std::optional<std::string> undecoded_input_;  // While a stream with a header has no output.
+  z_stream stream_{};
 };
 
 class BrotliDecompressor : public Decompressor {
@@ -125,9 +130,9 @@ std::unique_ptr<Decompressor> make_decompressor(ContentCoding coding, char first
                                                 std::size_t max_size) {
   if (coding == ContentCoding::kBrotli) return std::make_unique<BrotliDecompressor>();
   if (coding == ContentCoding::kZstandard) return std::make_unique<ZstandardDecompressor>(max_size);
-  if (coding == ContentCoding::kDeflate || has_zlib_header(first_byte)) {
-    return std::make_unique<DeflateDecompressor>(first_byte);
-  }
+  // Senders use the name "deflate" both with and without the zlib header.
+  if (coding == ContentCoding::kDeflate || has_zlib_header(first_byte))
+    return std::make_unique<ZlibDecompressor>(has_zlib_header(first_byte));
   return std::make_unique<CopyingDecompressor>();
 }
 
@@ -159,8 +164,22 @@ class CachedDecoder {
 
   void add_input(std::string_view bytes) {
     if (bytes.empty()) return;
-    if (!decompressor_) decompressor_ = make_decompressor(coding_, bytes.front(), max_size_);
+    if (!decompressor_) {
+      decompressor_ = make_decompressor(coding_, bytes.front(), max_size_);
+      may_lack_header_ = (coding_ == ContentCoding::kGzip || coding_ == ContentCoding::kDeflate) &&
+                         has_zlib_header(bytes.front());
+    }
     input_ += bytes;
+    decompress_bytes(bytes);
+    // The padding of a stored block can look like a header, so receivers then try without one.
+    if (is_malformed_ && output_.empty() && std::exchange(may_lack_header_, false)) {
+      decompressor_ = std::make_unique<ZlibDecompressor>(/*has_header=*/false);
+      is_malformed_ = false;
+      decompress_bytes(input_);
+    }
+  }
+
+  void decompress_bytes(std::string_view bytes) {
     while (!has_ended()) {
       const std::size_t input_size = bytes.size();
       const Decompressor::Step step = decompressor_->decompress_block(bytes);
@@ -178,6 +197,7 @@ class CachedDecoder {
   std::string output_;
   std::size_t produced_size_ = 0;
   bool is_malformed_ = false;
+  bool may_lack_header_ = false;
 };
 
 // Replaces the least recently used decoder. If two bodies shared one by their hashes, each of their
