@@ -150,6 +150,8 @@ class AnchorTable::Builder {
   // whose filter stays selective. A result above `limit` is only a lower bound.
   double estimate_cost(std::string_view literal, int frame_offset, double limit) {
     constexpr double kCommonTrigramCount = 16;
+    // Relative to a candidate. Without it, a saturated bucket would attract every further anchor.
+    constexpr double kAnchorTestCost = 0.125;
     double cost = 1;
     for (std::string_view rest = get_framed_bytes(literal, frame_offset);
          rest.size() >= kHashedBytes; rest.remove_prefix(1)) {
@@ -161,7 +163,8 @@ class AnchorTable::Builder {
     const std::uint64_t own_filter = make_filter(literal, frame_offset);
     visit_buckets(literal, frame_offset, [&](std::uint32_t bucket) {
       const std::uint64_t filter = table_.filters_[bucket];
-      cost += (compute_pass_rate(filter & own_filter) - compute_pass_rate(filter)) *
+      cost += ((1 + kAnchorTestCost) * compute_pass_rate(filter & own_filter) -
+               compute_pass_rate(filter)) *
               (1 + 2.0 * bucket_counts_[bucket]);
     });
     return cost;

@@ -141,11 +141,17 @@ void PayloadScanner::scan(std::string_view bytes, std::span<const Matchers* cons
 
 void PayloadScanner::add_cut_literals(std::string_view bytes, LiteralHits& hits) const {
   bytes.remove_prefix(bytes.size() - std::min(bytes.size(), kMaxTriggerBytes - 1));
+  const std::uint64_t end_key = make_prefix_key(bytes.end() - kMinCutLiteralBytes);
   for (auto size = bytes.size(); size >= kMinCutLiteralBytes; --size) {
     const std::string_view suffix(bytes.end() - size, size);
     for (const auto& entry : prefixes_.find_entries(make_prefix_key(suffix.data()))) {
-      if (starts_with_cut_literal(suffix, literals_[entry.value]))
+      // Many literals have equal prefixes, so their ends are compared first.
+      const Literal& literal = literals_[entry.value];
+      if (size < literal.bytes.size() &&
+          make_prefix_key(&literal.bytes[size - kMinCutLiteralBytes]) == end_key &&
+          is_prefix_of(suffix, literal)) {
         hits.add_occurrence(entry.value, suffix.data());
+      }
     }
   }
 }
