@@ -74,9 +74,10 @@ bool find_end_assertion(std::string_view pattern) {
       "$", "\\b", "\\B", "\\z", "\\Z", "(?!", "(?(", "(?>", "(*", "*+", "++", "?+", "}+"};
   for (std::size_t index = 0; index < pattern.size(); ++index) {
     const std::string_view rest = pattern.substr(index);
-    if (std::ranges::any_of(kConstructs, [&](auto text) { return rest.starts_with(text); })) {
-      return true;
-    }
+    const auto starts_rest = [&](auto text) {
+      return text[0] == rest[0] && rest.starts_with(text);
+    };
+    if (std::ranges::any_of(kConstructs, starts_rest)) return true;
     if (pattern[index] == '\\') ++index;
   }
   return false;
