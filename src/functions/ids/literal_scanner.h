@@ -4,7 +4,6 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
-#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -25,10 +24,9 @@ class LiteralScanner {
   void scan(std::string_view bytes, LiteralHits& hits) const;
 
  private:
+  NibbleMatcher matcher_;  // Has all of a few literals, or else those that the table omits.
+  AnchorTable table_;
   std::size_t literal_count_;
-  std::optional<NibbleMatcher> few_literals_;  // Either this, or the next two.
-  std::optional<PayloadScanner> scanner_;
-  std::optional<PayloadScanner::Matchers> matchers_;
 };
 
 // Sorts `indexes`, and removes repeats.

@@ -41,32 +41,6 @@ struct ThreeByteTest {
     return !starts_with_literal({text.data() + offset, text.size() - offset}, literal);
   });
 }
-
-// The same test. Masked loads read nothing after the text, so a short one needs no padding.
-[[gnu::target("avx512vbmi,bmi2")]] std::size_t find_in_wide_blocks(std::string_view text,
-                                                                   const Literal& literal) {
-  constexpr std::size_t kStride = 64;
-  const std::size_t size = literal.bytes.size();
-  const __m512i case_bit = _mm512_set1_epi8(literal.ignores_case ? 0x20 : 0);
-  const __m512i first = _mm512_set1_epi8(literal.bytes[0]) | case_bit;
-  const __m512i middle = _mm512_set1_epi8(literal.bytes[size / 2]) | case_bit;
-  const __m512i last = _mm512_set1_epi8(literal.bytes[size - 1]) | case_bit;
-  const std::size_t offset_count = text.size() - size + 1;
-  for (std::size_t offset = 0; offset < offset_count; offset += kStride) {
-    const char* block = &text[offset];
-    const std::uint64_t valid = _bzhi_u64(UINT64_MAX, std::min(offset_count - offset, kStride));
-    const __m512i differences =
-        ((_mm512_maskz_loadu_epi8(valid, block) | case_bit) ^ first) |
-        ((_mm512_maskz_loadu_epi8(valid, block + size / 2) | case_bit) ^ middle) |
-        ((_mm512_maskz_loadu_epi8(valid, block + size - 1) | case_bit) ^ last);
-    for (std::uint64_t mask = _mm512_mask_testn_epi8_mask(valid, differences, differences);
-         mask != 0; mask &= mask - 1) [[unlikely]] {
-      const std::size_t candidate = offset + std::countr_zero(mask);
-      if (is_prefix_of({&text[candidate], size}, literal)) return candidate;
-    }
-  }
-  return std::string_view::npos;
-}
 #endif
 
 }  // namespace
@@ -75,10 +49,8 @@ std::size_t find_literal(std::string_view text, const Literal& literal,
                          [[maybe_unused]] VectorLevel level) {
 #ifdef __x86_64__
   // Many searches have a fixed position.
-  if (text.size() > literal.bytes.size() && level != VectorLevel::kNone) {
-    return level == VectorLevel::kAvx2 ? find_in_blocks(text, literal)
-                                       : find_in_wide_blocks(text, literal);
-  }
+  if (text.size() > literal.bytes.size() && level != VectorLevel::kNone)
+    return find_in_blocks(text, literal);
 #endif
   for (std::size_t offset = 0; offset + literal.bytes.size() <= text.size(); ++offset) {
     if (starts_with_literal(text.substr(offset), literal)) return offset;

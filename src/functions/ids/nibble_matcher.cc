@@ -259,11 +259,10 @@ void NibbleMatcher::scan(std::string_view bytes, LiteralHits& hits) const {
 }
 
 bool NibbleMatcher::try_scan([[maybe_unused]] std::string_view bytes,
-                             [[maybe_unused]] bool accepts_cut_literals,
                              [[maybe_unused]] LiteralHits& hits) const {
 #ifdef __x86_64__
   const std::size_t max_candidate_count = 12 + bytes.size() / 128;
-  return visit_candidates({*this, bytes, hits, max_candidate_count, accepts_cut_literals});
+  return visit_candidates({*this, bytes, hits, max_candidate_count, /*accepts_cut_literals=*/true});
 #else
   return false;
 #endif

@@ -29,9 +29,9 @@ class NibbleMatcher {
   // Estimates the probability that an offset of random bytes is a candidate.
   double get_candidate_rate() const { return candidate_rate_; }
 
-  // Gives up, and returns false, at so many candidates that another algorithm is faster. Requires a
-  // vector level.
-  bool try_scan(std::string_view bytes, bool accepts_cut_literals, LiteralHits& hits) const;
+  // Also finds cut literals. Gives up, and returns false, at so many candidates that another
+  // algorithm is faster. Requires a vector level.
+  bool try_scan(std::string_view bytes, LiteralHits& hits) const;
 
  private:
   static constexpr std::size_t kPrefixBytes = 4;

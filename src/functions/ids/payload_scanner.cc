@@ -73,70 +73,41 @@ PayloadScanner::Matchers PayloadScanner::make_matchers(
   // At this rate the candidates cost about as much as the filters save.
   constexpr double kMaxCandidateRate = 1.0 / 150;
   constexpr std::size_t kMaxFilterLiteralCount = 160;
-  const auto list_sizes = [&](std::size_t min_size, std::size_t max_size) {
-    std::vector<std::uint32_t> listed = indexes;
-    std::erase_if(listed, [&](std::uint32_t index) {
-      return literals_[index].bytes.size() < min_size || literals_[index].bytes.size() > max_size;
-    });
-    return listed;
-  };
-  const NibbleMatcher single_bytes(literals_, list_sizes(1, AnchorTable::kMinLiteralBytes - 1),
-                                   level_);
-  if (level_ == VectorLevel::kNone) return {single_bytes, {}};
-  const std::vector<std::uint32_t> long_indexes = list_sizes(kMinSelectiveBytes, SIZE_MAX);
-  // One filter has all literals, or the short ones have their own.
-  const std::size_t max_part_count = level_ == VectorLevel::kAvx512Vbmi ? 3 : 0;
-  for (std::size_t part_count = indexes.size() / kMaxFilterLiteralCount;
-       part_count <= max_part_count; ++part_count) {
-    std::vector<NibbleMatcher> filters{NibbleMatcher(
-        literals_, part_count == 0 ? indexes : list_sizes(1, kMinSelectiveBytes - 1), level_)};
-    double rate = filters.front().get_candidate_rate();
-    for (std::size_t part = 0; part < part_count; ++part) {
-      const auto get_bound = [&](std::size_t index) {
-        return long_indexes.begin() +
-               static_cast<std::ptrdiff_t>(index * long_indexes.size() / part_count);
-      };
-      rate +=
-          filters.emplace_back(literals_, std::vector(get_bound(part), get_bound(part + 1)), level_)
-              .get_candidate_rate();
-    }
-    if (rate < kMaxCandidateRate) return {single_bytes, std::move(filters)};
+  std::vector<std::uint32_t> single_byte_indexes = indexes;
+  std::erase_if(single_byte_indexes, [&](std::uint32_t index) {
+    return AnchorTable::accepts_literal(literals_[index]);
+  });
+  Matchers matchers{.single_bytes = {literals_, std::move(single_byte_indexes), level_}};
+  if (level_ != VectorLevel::kNone && indexes.size() < kMaxFilterLiteralCount &&
+      matchers.filter.emplace(literals_, indexes, level_).get_candidate_rate() >=
+          kMaxCandidateRate) {
+    matchers.filter.reset();
   }
-  return {single_bytes, {}};
+  return matchers;
 }
 
 bool PayloadScanner::try_filters(std::string_view bytes, std::span<const Matchers* const> matchers,
-                                 bool accepts_cut_literals, LiteralHits& hits) const {
-  const auto has_filters = [](const Matchers* item) { return !item->filters.empty(); };
-  if (!std::ranges::all_of(matchers, has_filters) ||
-      text_filter_.may_have_literal(bytes, prefixes_))
-    return false;
-  for (const Matchers* item : matchers) {
-    for (const NibbleMatcher& filter : item->filters) {
-      if (!filter.try_scan(bytes, accepts_cut_literals, hits)) return false;
-    }
-  }
-  return true;
-}
-
-void PayloadScanner::scan_table(std::string_view bytes, std::span<const Matchers* const> matchers,
-                                LiteralHits& hits) const {
-  scan_distinct_parts(bytes, [&](std::string_view part) {
-    table_.scan(part, hits);
-    for (const Matchers* item : matchers) item->single_bytes.scan(part, hits);
-  });
+                                 LiteralHits& hits) const {
+  return std::ranges::all_of(matchers, [](auto* item) { return item->filter.has_value(); }) &&
+         !text_filter_.may_have_literal(bytes, prefixes_) &&
+         std::ranges::all_of(matchers, [&](auto* item) {
+           return item->filter && item->filter->try_scan(bytes, hits);
+         });
 }
 
 void PayloadScanner::scan(std::string_view bytes, std::span<const Matchers* const> matchers,
                           LiteralHits& hits) const {
   hits.reset(literals_.size());
-  if (try_filters(bytes, matchers, /*accepts_cut_literals=*/true, hits)) return;
-  if (bytes.size() < kMinCutLiteralBytes) return scan_table(bytes, matchers, hits);
+  if (try_filters(bytes, matchers, hits)) return;
+  const bool may_be_cut = bytes.size() >= kMinCutLiteralBytes;
   const std::size_t bit =
-      hash_cut_end(&bytes[bytes.size() - kMinCutLiteralBytes], cut_ends_.size());
+      may_be_cut ? hash_cut_end(bytes.end() - kMinCutLiteralBytes, cut_ends_.size()) : 0;
   __builtin_prefetch(&cut_ends_[bit / 64]);
-  scan_table(bytes, matchers, hits);
-  if (cut_ends_[bit / 64][bit % 64]) add_cut_literals(bytes, hits);
+  scan_distinct_parts(bytes, [&](std::string_view part) {
+    table_.scan(part, hits);
+    for (const Matchers* item : matchers) item->single_bytes.scan(part, hits);
+  });
+  if (may_be_cut && cut_ends_[bit / 64][bit % 64]) add_cut_literals(bytes, hits);
 }
 
 void PayloadScanner::add_cut_literals(std::string_view bytes, LiteralHits& hits) const {

@@ -3,6 +3,7 @@
 
 #include <bitset>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -21,8 +22,8 @@ class PayloadScanner {
  public:
   // For some of the other literals.
   struct Matchers {
-    NibbleMatcher single_bytes;          // Those that the AnchorTable omits.
-    std::vector<NibbleMatcher> filters;  // All of them. Empty if the AnchorTable is faster.
+    NibbleMatcher single_bytes;           // Those that the AnchorTable omits.
+    std::optional<NibbleMatcher> filter;  // All of them, unless the AnchorTable is faster.
   };
 
   explicit PayloadScanner(std::vector<Literal> literals, VectorLevel level = detect_vector_level());
@@ -37,14 +38,10 @@ class PayloadScanner {
   void scan(std::string_view bytes, std::span<const Matchers* const> matchers,
             LiteralHits& hits) const;
 
-  // The two parts of `scan`, which add to `hits`. The first returns false if it has given up, and
-  // the second finds no cut literal.
-  bool try_filters(std::string_view bytes, std::span<const Matchers* const> matchers,
-                   bool accepts_cut_literals, LiteralHits& hits) const;
-  void scan_table(std::string_view bytes, std::span<const Matchers* const> matchers,
-                  LiteralHits& hits) const;
-
  private:
+  // Returns false if it has given up.
+  bool try_filters(std::string_view bytes, std::span<const Matchers* const> matchers,
+                   LiteralHits& hits) const;
   void add_cut_literals(std::string_view bytes, LiteralHits& hits) const;
 
   std::vector<Literal> literals_;

@@ -100,6 +100,7 @@ std::string_view remove_trailing_comment(std::string_view line) {
 
 std::vector<RuleOption> split_options(std::string_view text) {
   std::vector<RuleOption> options;
+  options.reserve(std::ranges::count(text, ';') + 1);
   for (std::size_t start = 0, index = 0; index <= text.size(); ++index) {
     index = std::min(text.find(';', index), text.size());
     const std::string_view item = text.substr(start, index - start);

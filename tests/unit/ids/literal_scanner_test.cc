@@ -73,7 +73,6 @@ TEST(LiteralScannerTest, FindsTheSameLiteralsAsADirectSearchInRuns) {
   }
 }
 
-// So many binary literals need several filters.
 TEST(LiteralScannerTest, FindsEachOfHundredsOfBinaryLiteralsInRandomBytes) {
   std::mt19937 random(1);
   for (const std::size_t literal_count : {100, 200, 300, 600}) {
