@@ -86,13 +86,29 @@ class StreamTrial {
     return text;
   }
 
-  TrialResult run_steps() {
-    std::optional<Socket> listener;
-    if (scenario_.is_server) {
-      listen(listener.emplace(local_, SOCK_STREAM).get_descriptor(), 16);
-    } else {
-      open_client();
+  // Sends each byte of `text` once, among invalid segments. Returns what the socket has read.
+  std::string transfer_text(const std::string& text) {
+    host_delivery_percent_ = 100;
+    const std::optional<Socket> listener = open_socket();
+    poll_host(listener);
+    const std::uint32_t origin = origins_[0];
+    send_without_loss(build_segment(scenario_.is_server ? kTcpSyn : kTcpSyn | kTcpAck, origin - 1,
+                                    acknowledgements_.back()));
+    poll_host(listener);
+    send_without_loss(build_segment(kTcpAck, origin, acknowledgements_.back()));
+    for (std::size_t offset = 0; offset < text.size();) {
+      poll_host(listener);
+      send_invalid_segment(origin + offset);
+      const std::string part = text.substr(offset, 1 + draw_number(8));
+      send_without_loss(build_segment(kTcpAck, origin + offset, acknowledgements_.back(), part));
+      offset += part.size();
     }
+    poll_host(listener);
+    return readers_.empty() ? "" : readers_.back().bytes;
+  }
+
+  TrialResult run_steps() {
+    const std::optional<Socket> listener = open_socket();
     for (int step = 0; step < 60; ++step) {
       poll_host(listener);
       run_step();
@@ -119,6 +135,17 @@ class StreamTrial {
   void open_client() {
     readers_.push_back({Socket(local_, SOCK_STREAM)});
     readers_.back().socket.start_connecting(remote_);
+  }
+
+  // Returns the listener, if Linux is the server.
+  std::optional<Socket> open_socket() {
+    std::optional<Socket> listener;
+    if (scenario_.is_server) {
+      listen(listener.emplace(local_, SOCK_STREAM).get_descriptor(), 16);
+    } else {
+      open_client();
+    }
+    return listener;
   }
 
   void run_step() {
@@ -170,21 +197,59 @@ class StreamTrial {
     const std::size_t option_byte_count = data.size();
     for (std::uint32_t count = round_offset(draw_element({0, 5, 8, 8, 12})); count > 0; --count)
       data += static_cast<char>('a' + draw_number(kLetterCount));
-    PacketBytes bytes =
-        build_packet({.source = remote_,
-                      .destination = local_,
-                      .protocol = kTcp,
-                      .payload = data,
-                      .tcp_flags = flags,
-                      .tcp_sequence = sequence,
-                      .tcp_acknowledgement = draw_recent(acknowledgements_) +
-                                             (draw_percent(10) ? draw_element({3, -3U}) : 0)});
+    const std::uint32_t acknowledgement =
+        draw_recent(acknowledgements_) + (draw_percent(10) ? draw_element({3, -3U}) : 0);
+    return build_segment(flags, sequence, acknowledgement, data, option_byte_count,
+                         /*has_bad_checksum=*/draw_percent(2));
+  }
+
+  // `data` starts with the TCP options.
+  PacketBytes build_segment(std::uint8_t flags, std::uint32_t sequence,
+                            std::uint32_t acknowledgement, const std::string& data = "",
+                            std::size_t option_byte_count = 0, bool has_bad_checksum = false) {
+    PacketBytes bytes = build_packet({.source = remote_,
+                                      .destination = local_,
+                                      .protocol = kTcp,
+                                      .payload = data,
+                                      .tcp_flags = flags,
+                                      .tcp_sequence = sequence,
+                                      .tcp_acknowledgement = acknowledgement});
     const MutableByteView segment = MutableByteView(bytes).last(20 + data.size());
     segment[12] = (5 + option_byte_count / 4) << 4U;
     segment[19] = (flags & kTcpUrg) != 0 ? 2 : 0;
     set_transport_checksum(remote_.address, local_.address, kTcp, segment);
-    if (draw_percent(2)) segment[16] ^= 1U;
+    if (has_bad_checksum) segment[16] ^= 1U;
     return bytes;
+  }
+
+  void send_without_loss(const PacketBytes& segment) {
+    const HarnessResult result = detector_.send_packet(kIn, segment);
+    log_.emplace_back(result.is_forwarded ? "peer" : "peer, dropped", segment);
+    if (result.is_forwarded) host_.deliver_packet(result.bytes);
+  }
+
+  // Sends a segment that violates one rule, before the stream's bytes at `sequence`.
+  void send_invalid_segment(std::uint32_t sequence) {
+    const std::uint32_t acknowledgement = acknowledgements_.back();
+    const std::string data(4, 'Z');
+    const std::uint32_t choice = draw_number(5);
+    if (choice == 0) {
+      send_without_loss(build_segment(kTcpAck, sequence, acknowledgement, data, 0,
+                                      /*has_bad_checksum=*/true));
+    } else if (choice == 1) {
+      send_without_loss(build_segment(kTcpPsh, sequence, acknowledgement, data));
+    } else if (choice == 2) {
+      send_without_loss(build_segment(kTcpAck, sequence, acknowledgement + 1000, data));
+    } else if (choice == 3) {
+      const std::uint32_t begin = origins_[0] - 8;
+      send_without_loss(build_segment(kTcpAck, begin, acknowledgement,
+                                      std::string(sequence - begin, 'Z') + data));
+    } else {
+      // The RST is lost behind the detector, and the SYN-ACK answers no SYN.
+      detector_.send_packet(kIn, build_segment(kTcpRst, sequence, 0));
+      send_without_loss(
+          build_segment(kTcpSyn | kTcpAck, sequence + 100'000'000, acknowledgement + 100'000'000));
+    }
   }
 
   void send_from_peer(const PacketBytes& segment) {
@@ -237,7 +302,7 @@ class StreamTrial {
         sent_by_host_.clear();
       }
       sent_by_host_.push_back(*bytes);
-      if (draw_percent(90)) pass_from_host(*bytes);
+      if (draw_percent(host_delivery_percent_)) pass_from_host(*bytes);
     }
   }
 
@@ -276,6 +341,7 @@ class StreamTrial {
   Endpoint remote_;
   bool uses_timestamps_;
   std::uint32_t timestamp_ = 1000;
+  std::uint32_t host_delivery_percent_ = 90;
   std::uint32_t host_initial_sequence_ = 0;
   std::vector<Reader> readers_;
   std::vector<std::pair<std::string_view, PacketBytes>> log_;
@@ -328,6 +394,23 @@ TEST_P(IdsLinuxStreamTest, ASocketReadsOnlyAPrefixOfAnInspectedStream) {
         trial_count, protected_count, reported_count, failed_seeds.size());
     EXPECT_EQ(failed_seeds, std::vector<int>{});
     EXPECT_GT(protected_count, trial_count / 10);
+  });
+  if (!is_permitted) GTEST_SKIP() << "the test needs a network namespace and /dev/net/tun";
+}
+
+// Linux discards most invalid segments itself. But if the detector accepted one, it would drop the
+// valid bytes at the same positions.
+TEST_P(IdsLinuxStreamTest, InvalidSegmentsNeitherChangeNorStallAStream) {
+  const Scenario& scenario = GetParam();
+  const bool is_permitted = LinuxHost::run_test([&](LinuxHost& host) {
+    LinuxHost::set_option("ipv4/tcp_syncookies", scenario.uses_syn_cookies ? 2 : 0);
+    Detector detector(make_rule("tcp-stream", R"(content:"ZZZZ";)", 1),
+                      {.settings = "normalize = true", .partition_count = 1});
+    const std::string text = "abcdefghijklmnopqrstuvwxyz";
+    for (int index = 0; index < get_trial_count(500) / 10; ++index) {
+      StreamTrial trial(scenario, scenario.get_first_seed() + index, host, detector);
+      ASSERT_EQ(trial.transfer_text(text), text) << trial.describe_packets();
+    }
   });
   if (!is_permitted) GTEST_SKIP() << "the test needs a network namespace and /dev/net/tun";
 }
