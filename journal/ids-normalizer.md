@@ -90,6 +90,11 @@ Three more rules caused no failure in 32,000 trials: the drops for a bad checksu
 number outside the window. Linux discards those segments itself, so they are merely lost. The rules
 keep a corrupted or stray segment from taking a position, which would stall its connection. A unit test fails without each.
 
+A second run of these edits, after the speed work, gave the same picture. In the order of the table, the failing trials were 2,440, 1,099, 661, 236, 62, 481, 73 and 27 on the left,
+and 84, 41, 12, 8, 1, 12, 14 and 0 on the right. Four rules thus still had no differential test, since they protect liveness and not safety.
+`InvalidSegmentsNeitherChangeNorStallAStream` now sends a text to a Linux socket once, among segments that each violate one rule, and requires the whole text. All eight of its scenarios fail without any one of those four,
+or without the acknowledgement check. So each of the 19 rules has a failing comparison with Linux; the ACK's first sequence number needs the long run.
+
 ## Liveness
 
 `normalizer_test.py` runs Linux clients through a VXLAN gateway. Each link loses 2%, reorders 4% and

@@ -39,15 +39,15 @@ the program's time. The kernel had 10% of it and the cipher 3%; the same code is
 | Change | Gain by itself |
 | --- | --- |
 | Rows are opened and compared by code for their size, and pages are inserted and erased together (27180b37) | 4% of the instructions; 1% of the time, and 5% of the NAT's |
-| Our own DEFLATE decoder (5b07dab6) | 77 to about 50 ns, or 1.8% |
+| Our own DEFLATE decoder (5b07dab6), [since replaced by zlib](ids-size.md) | 77 to about 50 ns, or 1.8% |
 | Listing a scan's candidates without branches, prefetching stages, one MD5 context, one re-entry test per train (410673a5) | 1.6% |
 | Testing anchors without branches (78e83fcb) | 1.2% |
 | `vzeroupper` after xxHash 0.8.1, whose dispatcher omits it (afd3f04c) | 4% on Intel; the IDS on `connections` went from 559 to 471 ns. Not measured on AMD |
 | The limiter stores three ranges with one search, in pages of 24 (60924b9e) | 228 to 193 ns in the limiter, which took 111 before its history was exact |
 | Each rule keyword is looked up once (6b70032f) | Only the loading of rules; not measured by itself |
 
-The decoder exists because libdeflate and ISA-L [do not return every byte that a packet completes](ids-inspection-cost.md#what-failed-or-was-not-built), and zlib took 6% of an instance's time.
-zlib is its oracle: 4,000 seeds and 5.4 million fuzzer inputs gave the same bytes and errors after each piece of input.
+The decoder was written because libdeflate and ISA-L [do not return every byte that a packet completes](ids-inspection-cost.md#what-failed-or-was-not-built), and zlib took 6% of an instance's time.
+zlib was its oracle: 4,000 seeds and 5.4 million fuzzer inputs gave the same bytes and errors after each piece of input.
 
 ## What failed, or was not built
 
@@ -62,11 +62,40 @@ zlib is its oracle: 4,000 seeds and 5.4 million fuzzer inputs gave the same byte
 | One callback for a train | Not built. A train already shares its index search and its diff, which leaves an estimated 4% for a second path in every function |
 | Storing no body logs | Not exact, as before. Pages of 240 B are 63% of the deltas' bytes |
 
+## The search for whole steps
+
+One machine needs instances to take a fifth less. **No step of that size can be omitted, and the time on `mobile` is unchanged.** The same program ran recorded batches of 400 packets, with
+7,213 instructions per packet. Each row removes a step entirely, without regard for the results, so it bounds every design for that step. The variants ran once, at the same time on one CPU.
+
+| Removed | ns per packet | Bound | Why it is not built |
+| --- | --- | --- | --- |
+| Every waived packet of a train but the first, from all functions | 1,529 to 1,464 | 4% | The functions must still count these packets |
+| Every packet of a train but the first, from the parser, the NAT, the scan detector and the limiter | 422 to 341 of 1,529 | 5% | Likewise. The two bounds overlap |
+| The normalizer | 1,378 to 1,218 | 12% | It is the invariant. Keeping copies outside the tables until the batch ends would help only the generator, which acknowledges within the train |
+| The standby | 121 of 1,529 | 8% | Without its index and timers, a takeover would take about 60 ms |
+| The limiter's history | 193 to 111, as above | 5% | Late packets would lose their tokens |
+| Batches of 1,600 instead of 400 packets; of 200 | 1,593 to 1,443; to 1,671 | 9% | They would wait 8 ms |
+
+I expected more from trains, since 55% of the packets continue one. But those find their rows in the L1 cache and their branches predicted: in the header functions they take 150 ns, and a train's first
+packet 760. The IDS spends nine tenths of its instructions on the 27% of the packets that it inspects. The 60 most sampled instructions together have 12% of the time, and a third of that is in prefetches.
+
+Counters by rule and by literal found two outliers, both of which matter more for real applications.
+
+| Change | Instructions per packet: `mobile`; applications | Time |
+| --- | --- | --- |
+| An anchor pays for each anchor in its bucket. The filter of the bucket for zero bytes was saturated, so joining it cost nothing, and it had up to 45 | −37; −560 | With the next row, 1.7% on `mobile`, which [zlib](ids-size.md) takes back |
+| A cut literal is compared at its end first | −45; −47 | |
+| Loading: one comparison before each `pcre` construct, and no filters for message buffers | | 520 to 480 ms, and 555 to 520 |
+| Not kept: one multiplication per packet in the limiter, a vector test in its pages, page slots taken by words, and an unrolled automaton | −50; not counted | 1,529 to 1,538 ns |
+
+Alerts and actions equal those of d4e28408 on all 228 captures, both passive and normalized (3,744 events), on `mobile` and on the applications.
+
 ## Other workloads
 
 **Real applications.** `run` on 30 copies, with two instances, three replicas and protected links, in three alternating rounds on the busy machine. All processes but the replayer took
 8.1, 8.4 and 12.0 s of CPU time at af29a0e, 5.5, 6.0 and 8.4 at b1cef68a, and 5.3, 5.6 and 7.1 at 60924b9e, with 7,202 events each. That is **59 to 67%, and the target of 40% is missed.**
 Loading the rules is 30% of the instances' time, and its profile is flat too. The store nodes, etcd and the controller alone take 25 to 27% of af29a0e's total.
+After the changes of the last section, three more busy rounds took 8.0, 12.0 and 11.3 s at af29a0e, 5.4, 8.1 and 7.6 before them, and 7.5, 7.6 and 7.6 with them: no difference beyond the noise.
 Neither Debian 12 here nor conda-forge had Suricata, so it was not compared.
 
 **`connections`** gained 6% in the program (1,649 to 1,554 ns). Of a packet's time, timers take 12%, prefetching 14% and the standby 17%.
