@@ -146,8 +146,9 @@ class ProductTest(unittest.TestCase):
 
         def is_done() -> object:
             nonlocal status
-            # While the controller is unreachable, `status` prints nothing.
-            with suppress(json.JSONDecodeError):
+            # While the controller is unreachable, `status` prints nothing. A partition without a
+            # leader has no instances and no counters.
+            with suppress(json.JSONDecodeError, KeyError):
                 status = self.get_status()
                 return is_expected(status)
             return False
@@ -158,7 +159,7 @@ class ProductTest(unittest.TestCase):
     def wait_for_partition_leaders(self) -> Json:
         """Returns the first status with each partition's counters, which only a leader reports."""
         return self.wait_for_status(
-            lambda status: all(partition["leader"] for partition in status["partitions"]),
+            lambda status: all("instances" in partition for partition in status["partitions"]),
             "every partition had a leader")
 
     def read_summary(self) -> Json:
