@@ -7,7 +7,6 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <atomic>
 #include <chrono>
 #include <optional>
 
@@ -15,10 +14,10 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/commands.h"
+#include "cli/interrupt_flag.h"
 #include "cli/operator_options.h"
 #include "cli/output.h"
 #include "cli/set_writer.h"
-#include "launcher/interrupt.h"
 #include "runtime/record.h"
 
 namespace chainkeeper {
@@ -30,12 +29,6 @@ constexpr Duration kBackupWatchInterval = 1s;
 struct BackupOptions : OperatorOptions {
   std::filesystem::path state_directory;
 };
-
-std::atomic<bool> is_backup_interrupted;
-
-void throw_if_backup_interrupted() {
-  if (is_backup_interrupted) throw std::runtime_error("a signal has interrupted the backup");
-}
 
 // It differs from `previous`, whose files must stay until the new set is complete.
 SavedSetId make_backup_id(std::uint64_t cluster_id, const std::optional<SavedSetId>& previous) {
@@ -112,7 +105,7 @@ class BackupWriter {
 
   // A paused partition or a removed shard never answers, so a wait must notice them.
   void watch_cluster() {
-    throw_if_backup_interrupted();
+    throw_if_interrupted();
     if (get_monotonic_time() < next_watch_time_) return;
     check_cluster_unchanged();
     next_watch_time_ = get_monotonic_time() + kBackupWatchInterval;
@@ -120,8 +113,7 @@ class BackupWriter {
 
   void check_cluster_unchanged() const {
     const ClusterStatus current =
-        ControllerClient(etcd_, kBackupControllerTimeout, throw_if_backup_interrupted)
-            .fetch_status();
+        ControllerClient(etcd_, kBackupControllerTimeout, throw_if_interrupted).fetch_status();
     if (!current.layout || current.layout->cluster_id != status_.layout->cluster_id)
       throw_concurrent_change("an `init`");
     if (is_paused(current.pause_revision)) throw_concurrent_change("a `save`");
@@ -163,7 +155,7 @@ SavedSetId write_backup(const EtcdEndpoints& etcd, const StateDirectory& directo
       etcd, status, make_backup_id(status.layout->cluster_id, directory.find_set_id()));
   // Frees the space of a backup that was killed.
   directory.remove_unlisted_snapshots();
-  take_over_interrupts([](int) { is_backup_interrupted = true; });
+  defer_interrupts("backup");
   try {
     BackupWriter(etcd, status, deadline).write_set(directory, manifest);
   } catch (const std::exception&) {

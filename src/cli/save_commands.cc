@@ -11,11 +11,11 @@
 #include "base/parallel.h"
 #include "cli/cluster_session.h"
 #include "cli/commands.h"
+#include "cli/interrupt_flag.h"
 #include "cli/operator_options.h"
 #include "cli/output.h"
 #include "cli/set_writer.h"
 #include "launcher/host_nodes.h"
-#include "launcher/interrupt.h"
 
 namespace chainkeeper {
 namespace {
@@ -25,12 +25,6 @@ constexpr Duration kControllerTimeout = 10s;
 struct SaveOptions : OperatorOptions {
   std::filesystem::path state_directory;
 };
-
-std::atomic<bool> is_save_interrupted;
-
-void throw_if_interrupted() {
-  if (is_save_interrupted) throw std::runtime_error("a signal has interrupted the save");
-}
 
 SavedSetId get_set_id(const ClusterStatus& status) {
   return {status.layout->cluster_id, status.pause_revision};
@@ -302,7 +296,7 @@ SavedSetId save_state(const EtcdEndpoints& etcd, const StateDirectory& directory
   // A reload needs a stamp in every partition.
   client.wait_for_status(has_one_config,
                          "every partition had a leader, and no reload was pending; see `status`");
-  take_over_interrupts([](int) { is_save_interrupted = true; });
+  defer_interrupts("save");
   try {
     client.send_request(PauseRequest{location, before.pause_revision});
     // The request has made `resume` responsible for this copy of the current set.

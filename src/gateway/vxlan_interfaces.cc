@@ -115,10 +115,4 @@ std::unique_ptr<InterfaceSet> open_vxlan_interface_set(const SocketAddress& addr
   return std::make_unique<VxlanInterfaceSet>(address, options);
 }
 
-std::unique_ptr<Interfaces> open_vxlan_interfaces(const SocketAddress& address,
-                                                  const BySide<VxlanOptions>& options,
-                                                  GatewayCounters& counters) {
-  return VxlanInterfaceSet(address, options).open_queues({}, counters);
-}
-
 }  // namespace chainkeeper

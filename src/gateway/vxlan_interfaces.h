@@ -6,14 +6,9 @@
 
 namespace chainkeeper {
 
-// Both segments receive on one UDP socket at `address`. Threads and processes that name the same
-// address share its flows. Throws InputError or std::system_error.
-std::unique_ptr<Interfaces> open_vxlan_interfaces(const SocketAddress& address,
-                                                  const BySide<VxlanOptions>& options,
-                                                  GatewayCounters& counters);
-
-// The same for several threads. Their sockets start to receive together, with the first thread's
-// queues.
+// Both segments receive on one UDP socket per thread at `address`. The sockets start to receive
+// together, with the first thread's queues. Threads and processes that name the same address share
+// its flows. Opening throws InputError or std::system_error.
 std::unique_ptr<InterfaceSet> open_vxlan_interface_set(const SocketAddress& address,
                                                        const BySide<VxlanOptions>& options);
 

@@ -12,20 +12,10 @@
 #include "collector/port_lookup.h"
 #include "collector/sealed_file.h"
 #include "launcher/interrupt.h"
+#include "support/discarding_transport.h"
 
 namespace chainkeeper {
 namespace {
-
-class DiscardingTransport final : public Transport {
- public:
-  const NodeId& get_id() const override { return id_; }
-  void send_encoded_message(const NodeId&, const MessageBuffer&) override {}
-  void send_encoded_datagram(const SocketAddress&, ByteView) override {}
-  void disconnect(const NodeId&) override {}
-
- private:
-  NodeId id_{1};
-};
 
 // Each edit is a 16-bit offset and a new byte.
 std::string replace_bytes(std::string content, ByteView edits) {

@@ -3,23 +3,7 @@
 
 #include "protocol/edge_frames.h"
 #include "protocol/message_tunnels.h"
-
-namespace chainkeeper {
-namespace {
-
-class DiscardingTransport final : public Transport {
- public:
-  const NodeId& get_id() const override { return id_; }
-  void send_encoded_message(const NodeId& /*to*/, const MessageBuffer& /*message*/) override {}
-  void send_encoded_datagram(const SocketAddress& /*to*/, ByteView /*datagram*/) override {}
-  void disconnect(const NodeId& /*peer*/) override {}
-
- private:
-  NodeId id_{1};
-};
-
-}  // namespace
-}  // namespace chainkeeper
+#include "support/discarding_transport.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace chainkeeper;

@@ -45,13 +45,6 @@ inline std::optional<std::vector<std::uint8_t>> receive_ingress(const FileDescri
   return std::vector(datagram.begin() + 1, datagram.end());
 }
 
-inline std::optional<IngressHeader> receive_ingress_header(const FileDescriptor& leader) {
-  const auto datagram = receive_ingress(leader);
-  if (!datagram) return std::nullopt;
-  ByteReader reader(*datagram);
-  return decode<IngressHeader>(reader);
-}
-
 // Returns the wait that the leader derives for the frame in the next datagram, or Duration::min()
 // after a timeout.
 inline Duration receive_reported_wait(const FileDescriptor& leader) {

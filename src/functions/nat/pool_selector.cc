@@ -6,6 +6,8 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
+#include "chainkeeper/plan_command.h"
+
 namespace chainkeeper::nat {
 
 PoolSelector::PoolSelector(TableSetup& setup, const NatConfig& config, const AliasTable& aliases)
@@ -41,19 +43,8 @@ void PoolSelector::apply_report(const SessionReport& report) {
 }
 
 HostId PoolSelector::execute_command(const Json& command, std::uint32_t partition) {
-  const auto get_field = [&](const char* key) {
-    const auto field = command.find(key);
-    return field != command.end() && field->is_string() ? field->get<std::string>() : "";
-  };
-  const std::optional<Prefix> prefix = parse_prefix(get_field("address"));
-  if (get_field("action") != "set_plan" || !prefix) {
-    throw InputError(R"(expected {"action": "set_plan", "address": ADDRESS, "plan": NAME})");
-  }
-  if (config_.plan.get_partition(prefix->address) != partition) {
-    throw InputError(fmt::format("{} is not in partition {}", get_field("address"), partition));
-  }
-  const HostId subscriber = get_subscriber_id(config_.plan, prefix->address);
-  assign_plan(subscriber, get_field("plan"));
+  const auto [subscriber, plan_name] = parse_plan_command(command, config_.plan, partition);
+  assign_plan(subscriber, plan_name);
   return subscriber;
 }
 

@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "assignment_directory.h"
+#include "chainkeeper/plan_command.h"
 
 namespace chainkeeper::rate_limiter {
 
@@ -23,19 +24,9 @@ PlanAssignments::PlanAssignments(TableSetup& setup, const Settings& settings,
 }
 
 HostId PlanAssignments::execute_command(const Json& command, Context& context) {
-  const auto get_field = [&](const char* key) {
-    const auto field = command.find(key);
-    return field != command.end() && field->is_string() ? field->get<std::string>() : "";
-  };
-  const std::optional<Prefix> address = parse_prefix(get_field("address"));
-  if (get_field("action") != "set_plan" || !address) {
-    throw InputError(R"(expected {"action": "set_plan", "address": ADDRESS, "plan": NAME})");
-  }
-  if (settings_.address_plan.get_partition(address->address) != partition_) {
-    throw InputError(fmt::format("{} is not in partition {}", get_field("address"), partition_));
-  }
-  const HostId subscriber = settings_.get_subscriber(address->address);
-  assign_plan(subscriber, get_field("plan"), context);
+  const auto [subscriber, plan_name] =
+      parse_plan_command(command, settings_.address_plan, partition_);
+  assign_plan(subscriber, plan_name, context);
   return subscriber;
 }
 

@@ -7,6 +7,7 @@
 #include "chainkeeper/program.h"
 #include "packet/parser.h"
 #include "simulation/scenarios/scenario.h"
+#include "support/seed_count.h"
 #include "unit/scan_detector/scan_oracle.h"
 
 namespace chainkeeper::simulation {
@@ -163,14 +164,8 @@ class ScanPropertyTest : public Scenario,
   std::multimap<Duration, std::pair<const Attempt*, bool>> packets_;  // True for a reply.
 };
 
-// CHAINKEEPER_SEED_COUNT selects a longer run.
-int get_scan_seed_count() {
-  const char* text = std::getenv("CHAINKEEPER_SEED_COUNT");
-  return text == nullptr ? 3 : std::stoi(text);
-}
-
 INSTANTIATE_TEST_SUITE_P(Seeds, ScanPropertyTest,
-                         testing::Combine(testing::Range(1, 1 + get_scan_seed_count()),
+                         testing::Combine(testing::Range(1, 1 + get_seed_count(3)),
                                           testing::Bool()));
 
 TEST_P(ScanPropertyTest, FaultsAddNoBlockAndHideNoScanner) {

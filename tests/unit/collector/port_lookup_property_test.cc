@@ -14,6 +14,7 @@
 #include "launcher/interrupt.h"
 #include "protocol/data_messages.h"
 #include "store/partition/partition_state.h"
+#include "support/seed_count.h"
 #include "unit/collector/exchange_network.h"
 
 namespace chainkeeper {
@@ -337,10 +338,7 @@ bool is_covered(const std::vector<Observation>& observations, std::size_t index,
                      });
 }
 
-int get_seed_count() {
-  const char* seed_count = std::getenv("CHAINKEEPER_SEED_COUNT");
-  return seed_count != nullptr ? std::stoi(seed_count) : 30;
-}
+constexpr int kDefaultSeedCount = 30;
 
 // Returns the holder at the time of each observation, or "unknown".
 std::vector<std::string> look_up_holders(const std::vector<fs::path>& directories,
@@ -375,7 +373,7 @@ void seal_closed_files(const fs::path& directory) {
 TEST(PortLookupPropertyTest, SealingChangesNoAnswerAndRetentionMakesNoneWrong) {
   std::size_t expired_count = 0;
   std::size_t kept_count = 0;
-  for (int seed = 1; seed <= get_seed_count() / 3; ++seed) {
+  for (int seed = 1; seed <= get_seed_count(kDefaultSeedCount) / 3; ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     ModelDeployment deployment(seed);
     const std::vector<Observation>& observations = deployment.get_observations();
@@ -414,7 +412,7 @@ TEST(PortLookupPropertyTest, SealingChangesNoAnswerAndRetentionMakesNoneWrong) {
 TEST(PortLookupPropertyTest, FilesNearATimeGiveTheAnswerOfAllFiles) {
   const IpAddress address = *parse_address("198.18.0.1");
   std::size_t lease_count = 0;
-  for (int seed = 1; seed <= get_seed_count(); ++seed) {
+  for (int seed = 1; seed <= get_seed_count(kDefaultSeedCount); ++seed) {
     ModelDeployment deployment(seed, /*idle_duration=*/std::chrono::hours(seed % 2 == 0 ? 3 : 30));
     const std::vector<fs::path> directories = deployment.list_directories();
     for (const fs::path& directory : directories) seal_closed_files(directory);
@@ -446,7 +444,7 @@ TEST(PortLookupPropertyTest, FilesNearATimeGiveTheAnswerOfAllFiles) {
 
 TEST(PortLookupPropertyTest, EachDirectoryAnswersAfterItHasCaughtUp) {
   std::size_t answer_count = 0;
-  for (int seed = 1; seed <= get_seed_count() / 3; ++seed) {
+  for (int seed = 1; seed <= get_seed_count(kDefaultSeedCount) / 3; ++seed) {
     ModelDeployment deployment(seed);
     const std::vector<fs::path> directories = deployment.exchange_files();
     const std::vector<Observation>& observations = deployment.get_observations();
@@ -467,7 +465,7 @@ TEST(PortLookupPropertyTest, EachDirectoryAnswersAfterItHasCaughtUp) {
 TEST(PortLookupPropertyTest, NoAnswerIsWrongAndEachCoveredTimeIsAnswered) {
   std::size_t covered_count = 0;
   std::size_t unknown_count = 0;
-  for (int seed = 1; seed <= get_seed_count(); ++seed) {
+  for (int seed = 1; seed <= get_seed_count(kDefaultSeedCount); ++seed) {
     ModelDeployment deployment(seed);
     const std::vector<Observation>& observations = deployment.get_observations();
     std::set<fs::path> damaged_files;

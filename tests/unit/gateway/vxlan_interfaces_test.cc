@@ -27,6 +27,12 @@
 namespace chainkeeper {
 namespace {
 
+std::unique_ptr<Interfaces> open_vxlan_interfaces(const SocketAddress& address,
+                                                  const BySide<VxlanOptions>& options,
+                                                  GatewayCounters& counters) {
+  return open_vxlan_interface_set(address, options)->open_queues({}, counters);
+}
+
 using testing::ElementsAre;
 
 constexpr MacAddress kPeerMac{2, 0, 0, 0, 0, 1};

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "protocol_fixture.h"
+#include "support/seed_count.h"
 
 namespace chainkeeper::ids_testing {
 namespace {
@@ -186,8 +187,7 @@ class ProtocolScenario {
 
 void check_protocol_seeds(Conversation (ProtocolScenario::*draw_conversation)(),
                           const std::vector<std::vector<std::string>>& keyword_groups) {
-  const char* const text = std::getenv("CHAINKEEPER_SEED_COUNT");
-  const std::size_t seed_count = text == nullptr ? 60 : std::stoul(text);
+  const std::size_t seed_count = get_seed_count(60);
   std::size_t alert_count = 0;
   for (std::size_t seed = 0; seed < seed_count && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));

@@ -211,6 +211,16 @@ TEST_F(NatDrainTest, N15MovesNewFlowsAndUdpButKeepsConnectionsAndOtherSubscriber
   expect_empty_tables();
 }
 
+// RFC 5382 REQ-1: the mapping of a port is the same for every destination, while it lasts.
+TEST_F(NatDrainTest, NewConnectionUsesADrainedAddressOnlyWhileItsPortHasAMappingThere) {
+  const Endpoint public_end = open_flow(kTcp);
+  drain_address(public_end.address);
+  EXPECT_EQ(open_flow(kTcp, kClient, replace_port(kServer, 1)), public_end);
+  EXPECT_NE(open_flow(kTcp, replace_port(kClient, 1)).address, public_end.address);
+  advance_time(250s);
+  EXPECT_NE(open_flow(kTcp, kClient, replace_port(kServer, 2)).address, public_end.address);
+}
+
 TEST_F(NatDrainTest, N15KeepsAMappingOnADrainedAddressIfNoOtherHasABlock) {
   const Endpoint public_end = open_flow(kUdp);
   drain_address(public_end.address);

@@ -21,6 +21,7 @@
 #include "net/file_descriptor.h"
 #include "packet/family_translation.h"
 #include "packet/headers.h"
+#include "support/seed_count.h"
 #include "unit/packet/test_packets.h"
 
 namespace chainkeeper {
@@ -314,9 +315,8 @@ std::optional<std::map<std::string_view, int>> compare_with_tayga(std::uint64_t 
 
 TEST(TaygaTest, TranslatesRandomPacketsAlike) {
   if (access(kTaygaPath, X_OK) != 0) GTEST_SKIP() << "it needs " << kTaygaPath;
-  const char* seed_count = std::getenv("CHAINKEEPER_SEED_COUNT");  // NOLINT(concurrency-mt-unsafe)
   std::map<std::string_view, int> totals;
-  for (int seed = 0; seed < (seed_count != nullptr ? std::stoi(seed_count) : 7); ++seed) {
+  for (int seed = 0; seed < get_seed_count(7); ++seed) {
     const auto counts = std::async(std::launch::async, compare_with_tayga, seed).get();
     if (!counts) GTEST_SKIP() << "it needs CAP_SYS_ADMIN and /dev/net/tun";
     EXPECT_GT(counts->at("equal"), kPacketsPerSeed / 2);

@@ -5,6 +5,7 @@
 
 #include "scan_chain.h"
 #include "scan_oracle.h"
+#include "support/seed_count.h"
 
 namespace chainkeeper::scan_detector {
 namespace {
@@ -144,16 +145,12 @@ std::size_t count_missing(const scan_oracle::Sources& sources, const scan_oracle
                                [&](const auto& source) { return !others.contains(source); });
 }
 
-// CHAINKEEPER_SEED_COUNT selects a longer run.
-std::uint32_t get_seed_count() {
-  const char* seed_count_text = std::getenv("CHAINKEEPER_SEED_COUNT");
-  return seed_count_text == nullptr ? 20 : std::stoul(seed_count_text);
-}
+const std::uint32_t kFaultSeedCount = get_seed_count(20);
 
 TEST(ScanFaultPropertyTest, FaultsAddNoBlockAndHideNoScanner) {
   const scan_oracle::Parameters parameters;
   std::map<std::string, std::size_t> counts;
-  for (std::uint32_t seed = 1; seed <= get_seed_count(); ++seed) {
+  for (std::uint32_t seed = 1; seed <= kFaultSeedCount; ++seed) {
     std::mt19937 random(seed);
     const std::vector<Attempt> attempts = generate_attempts(parameters, random);
     const scan_oracle::Scanners scanners = find_scanners(parameters, attempts);
@@ -191,7 +188,7 @@ TEST(ScanFaultPropertyTest, FaultsAddNoBlockAndHideNoScanner) {
 // A scanner whose attempts were lost is none, so this checks only the blocks.
 TEST(ScanFaultPropertyTest, LostAttemptsAddNoBlock) {
   const scan_oracle::Parameters parameters;
-  for (std::uint32_t seed = 1; seed <= get_seed_count(); ++seed) {
+  for (std::uint32_t seed = 1; seed <= kFaultSeedCount; ++seed) {
     std::mt19937 random(seed);
     const std::vector<Attempt> attempts = generate_attempts(parameters, random);
     const scan_oracle::Verdicts verdicts =

@@ -8,6 +8,8 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
+#include "support/seed_count.h"
+
 namespace chainkeeper::scan_detector {
 
 void PrintTo(const TrafficModel& model, std::ostream* stream) { *stream << model.name; }
@@ -328,8 +330,7 @@ class ScanTrafficModelTest : public testing::TestWithParam<TrafficModel> {};
 
 // CHAINKEEPER_SEED_COUNT selects a longer run.
 TEST_P(ScanTrafficModelTest, BlocksEveryScannerAndNobodyElse) {
-  const char* seed_count_text = std::getenv("CHAINKEEPER_SEED_COUNT");
-  const std::uint32_t seed_count = seed_count_text == nullptr ? 1 : std::stoul(seed_count_text);
+  const std::uint32_t seed_count = get_seed_count(1);
   ModelResult total;
   for (std::uint32_t seed = 1; seed <= seed_count; ++seed) {
     const ModelResult result = run_traffic_model(GetParam(), seed);

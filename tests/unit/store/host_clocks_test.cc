@@ -2,19 +2,12 @@
 
 #include <gtest/gtest.h>
 
+#include "support/discarding_transport.h"
+
 namespace chainkeeper {
 namespace {
 
-class HostClocksTest : public testing::Test, public Transport {
- public:
-  const NodeId& get_id() const override { return id_; }
-  void send_encoded_message(const NodeId&, const MessageBuffer&) override {}
-  void send_encoded_datagram(const SocketAddress&, ByteView) override {}
-  void disconnect(const NodeId&) override {}
-
- private:
-  NodeId id_{1};
-};
+class HostClocksTest : public testing::Test, public DiscardingTransport {};
 
 TEST_F(HostClocksTest, DeschedulingDuringAMeasurementNeverAdvancesTheClock) {
   constexpr Duration kOffset = 1000s;

@@ -2,19 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include "support/discarding_transport.h"
+
 namespace chainkeeper {
 namespace {
-
-class DiscardingTransport final : public Transport {
- public:
-  const NodeId& get_id() const override { return id_; }
-  void send_encoded_message(const NodeId&, const MessageBuffer&) override {}
-  void send_encoded_datagram(const SocketAddress&, ByteView) override {}
-  void disconnect(const NodeId&) override {}
-
- private:
-  NodeId id_{1};
-};
 
 // The collector waits for the same snapshot throughout, so only the events show progress.
 TEST(FinalHistoryTest, EachArrivingEventRestartsTheProgressTimeout) {
