@@ -43,6 +43,9 @@ the shedder, the comparison of builds, or the former ciphers. What remains of th
 Deleted were an unused test header, an unused test function, and a product function that only tests called. The parser of `set_plan`, the handling of a signal in `save` and `backup`,
 and three test helpers now exist once. Of the 85 pairs that `duplicates` listed, most are lists of constants or options. `EdgeCounters::repeated_outcome_count` is never read, and stays for now.
 
+One unread field was a fault. A rule with `=>` was read as `->`, so one with `tls.sni` and `tls.cert_subject` loaded without a warning, and was tested only against the client's messages.
+Such a rule is now skipped with a warning, as the manual says of rules on both a request and its response.
+
 ## Fault tests
 
 | Test | Change | Verdict |

@@ -53,7 +53,6 @@ struct Rule {
   EndpointSet source;
   EndpointSet destination;
   bool is_bidirectional = false;
-  bool is_transactional = false;  // "=>": the source is the client, and either side may be tested.
 
   std::optional<bool> is_to_server;
   std::optional<bool> is_established;

@@ -154,7 +154,6 @@ void parse_endpoints(const std::vector<std::string_view>& header, EndpointParser
                      Rule& rule) {
   rule.source = endpoints.parse_endpoint(header[2], header[3]);
   rule.is_bidirectional = header[4] == "<>";
-  rule.is_transactional = header[4] == "=>";
   rule.destination = endpoints.parse_endpoint(header[5], header[6]);
   check_address_families(rule.source, rule.destination);
   if (rule.protocol == RuleProtocol::kIcmp &&
@@ -190,6 +189,10 @@ Rule parse_rule(std::string_view text, EndpointParser& endpoints) {
   draft.rule.text_hash = XXH3_64bits(text.data(), text.size());
   for (const RuleOption& option : options) parse_option(option, draft);
   Rule rule = finish_rule(draft);
+  // Its buffers are those of a request and its response, but a rule is matched in one message.
+  if (header[4] == "=>" && !rule.sections.empty()) {
+    throw UnsupportedRule("=>", "a rule on both a request and its response is not supported");
+  }
   classify_rule(rule, endpoints.has_negation(header[2]) || endpoints.has_negation(header[5]));
   return rule;
 }

@@ -69,6 +69,15 @@ TEST(IdsRuleFileTest, ReadsTheSpellingsThatSuricataReads) {
   }
 }
 
+TEST(IdsRuleFileTest, SkipsATransactionalRuleThatTestsBuffers) {
+  for (const std::string options : {R"(tls.sni; content:"a"; tls.cert_subject; content:"b";)",
+                                    R"(http.stat_code; content:"200";)"}) {
+    const std::string rule = "alert tcp any any => any 443 (" + options + " sid:2;)\n";
+    EXPECT_THAT(Detector(rule + make_evil_rule()).get_warnings(),
+                testing::Contains(HasSubstr("both a request and its response")));
+  }
+}
+
 TEST(IdsRuleFileTest, KeepsTheHighestRevisionOfASignature) {
   Detector detector(make_rule("udp", R"(content:"old"; rev:1;)") +
                     make_rule("udp", R"(content:"new"; rev:3;)") +
