@@ -222,9 +222,13 @@ void plan_heaps(const ClusterConfig& cluster, std::uint64_t flow_count,
   const auto get_mebibytes = [&](std::uint64_t bytes_per_flow) {
     return bytes_per_flow * flow_count >> 20U;
   };
+  const std::uint64_t state_mebibytes =
+      cluster.replica_count * get_mebibytes(600) / cluster.store_node_count;
+  // While a node is replaced, the others keep their logs, and copy the pages of their snapshots.
+  const std::uint64_t repair_mebibytes = std::min<std::uint64_t>(state_mebibytes, 384);
   options.cluster.store_prefault_mebibytes =
-      cluster.replica_count *
-      ((cluster.window_byte_count >> 20U) + get_mebibytes(600) / cluster.store_node_count);
+      state_mebibytes + repair_mebibytes +
+      cluster.replica_count * (cluster.window_byte_count >> 20U);
   options.cluster.instance_prefault_mebibytes = 64 + get_mebibytes(80);
   // More partitions divide the same backlog.
   const std::uint64_t window_count = std::min(cluster.partition_count, cluster.store_node_count);

@@ -177,9 +177,9 @@ template <typename ReportingNode>
     tasks.post_task([&node, controller] { node.set_controller(controller); });
   });
   use_prefaulted_heap();
-  // It can take seconds, which another thread on the event loop's CPU must not have to share.
-  prefault_heap(std::size_t{options.prefault_mebibytes} << 20U);
+  // On the process's other CPUs it would starve the background threads of the running nodes.
   if (options.cpu) pin_thread({*options.cpu});
+  prefault_heap(std::size_t{options.prefault_mebibytes} << 20U);
   serve_forever(transport, node, metrics.get(), options.prints_json,
                 [&] { return take_metrics_snapshot(node); });
 }

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <chrono>
 #include <system_error>
 #include <thread>
 
@@ -157,7 +158,13 @@ void prefault_heap([[maybe_unused]] std::size_t byte_count) {
     throw InputError(
         fmt::format("cannot prefault {} bytes: the machine has less memory", byte_count));
   }
-  touch_pages(start, start + byte_count);
+  const std::uintptr_t end = start + byte_count;
+  for (std::uintptr_t address = start; address < end; address += kHugePageBytes) {
+    const auto start_time = std::chrono::steady_clock::now();
+    touch_pages(address, std::min(address + kHugePageBytes, end));
+    // A thread that polls on this CPU yields it, so the scheduler would leave it far less.
+    std::this_thread::sleep_for(std::chrono::steady_clock::now() - start_time);
+  }
 #endif
 }
 

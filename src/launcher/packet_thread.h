@@ -24,8 +24,8 @@ void demote_thread(const std::vector<std::uint32_t>& cpus);
 // shrinks. Call this before pin_thread, so that the background thread gets another CPU.
 void use_prefaulted_heap();
 
-// Touches the next `byte_count` bytes of that heap at once, in the calling thread. On some hosts a
-// first touch stalls the other virtual CPUs too, so this is better done before traffic starts.
+// Touches the next `byte_count` bytes of that heap in the calling thread, with half of its CPU. On
+// some hosts a first touch stalls the other virtual CPUs too, so do this before traffic starts.
 void prefault_heap(std::size_t byte_count);
 
 // Returns the bytes that the calling thread has allocated and not freed, or 0 with a sanitizer.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <cstdint>
+#include <ctime>
 #include <memory>
 #include <thread>
 #include <vector>
@@ -46,6 +47,25 @@ TEST(PrefaultedHeapTest, BacklogReusesFreedBuffersOfAnotherSize) {
       EXPECT_LT(run_backlog(kBacklogBytes, buffer_byte_count), first_end + kBacklogBytes / 4)
           << "buffer_byte_count is " << buffer_byte_count;
     }
+  }).join();
+}
+
+TEST(PrefaultedHeapTest, PrefaultLeavesItsCpuToOthersForPartOfTheTime) {
+#ifdef CHAINKEEPER_SANITIZE
+  GTEST_SKIP() << "the sanitizers replace the allocator";
+#endif
+  std::thread([] {
+    const auto get_cpu_time = [] {
+      timespec time{};
+      clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+      return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+    };
+    use_prefaulted_heap();
+    const auto start_time = std::chrono::steady_clock::now();
+    const auto start_cpu_time = get_cpu_time();
+    prefault_heap(std::size_t{128} << 20U);
+    const auto cpu_time = get_cpu_time() - start_cpu_time;
+    EXPECT_LT(cpu_time, (std::chrono::steady_clock::now() - start_time) * 3 / 4);
   }).join();
 }
 
