@@ -16,32 +16,36 @@ std::vector<std::uint32_t> list_usable_cpus();
 
 inline std::size_t get_usable_cpu_count() { return list_usable_cpus().size(); }
 
-// Calls `run_task` with each index below `task_count`, on every CPU. Rethrows an exception of a
-// task once all threads have ended.
-inline void run_in_parallel(std::size_t task_count,
-                            const std::function<void(std::size_t index)>& run_task) {
-  std::atomic<std::size_t> next_index = 0;
-  const auto run_worker = [&] {
-    for (std::size_t index = next_index++; index < task_count; index = next_index++) {
-      run_task(index);
-    }
-  };
-  std::vector<std::future<void>> workers;
-  const std::size_t thread_count = std::min(task_count, get_usable_cpu_count());
-  while (workers.size() + 1 < thread_count) {
-    workers.push_back(std::async(std::launch::async, run_worker));
-  }
-  run_worker();
-  for (std::future<void>& worker : workers) worker.get();
-}
+// The number of CPUs that the calling thread may keep busy: the usable ones, within its
+// CpuShareLimit. The threads of run_in_parallel divide their caller's share.
+std::size_t get_cpu_share();
+
+// While it exists, get_cpu_share() in its thread is at most `cpu_count`, which must be positive.
+class CpuShareLimit {
+ public:
+  explicit CpuShareLimit(std::size_t cpu_count);
+  ~CpuShareLimit();
+  CpuShareLimit(const CpuShareLimit&) = delete;
+  CpuShareLimit& operator=(const CpuShareLimit&) = delete;
+
+ private:
+  std::size_t previous_limit_;
+};
+
+// Calls `run_task` with each index below `task_count`, on get_cpu_share() CPUs. Rethrows an
+// exception of a task once all threads have ended.
+void run_in_parallel(std::size_t task_count,
+                     const std::function<void(std::size_t index)>& run_task);
 
 // Runs producers concurrently, and consumes their results in the submitting thread, in the order of
-// submission. At most one result for each CPU is unconsumed. An exception of a producer is thrown
-// where its result would be consumed.
+// submission. At most `max_pending_count` results are unconsumed. An exception of a producer is
+// thrown where its result would be consumed.
 template <typename Result>
 class OrderedPipeline {
  public:
-  explicit OrderedPipeline(std::function<void(Result&&)> consume) : consume_(std::move(consume)) {}
+  explicit OrderedPipeline(std::function<void(Result&&)> consume,
+                           std::size_t max_pending_count = get_usable_cpu_count())
+      : consume_(std::move(consume)), max_pending_count_(max_pending_count) {}
 
   template <typename Producer>
   void submit_task(Producer produce) {
@@ -62,7 +66,7 @@ class OrderedPipeline {
   }
 
   std::function<void(Result&&)> consume_;
-  std::size_t max_pending_count_ = get_usable_cpu_count();
+  std::size_t max_pending_count_;
   std::deque<std::future<Result>> results_;
 };
 

@@ -108,7 +108,7 @@ std::uint64_t scan_stream(const std::filesystem::path& path, std::istream& file,
                           const LineIndex& skipped, const LineFilter& is_selected,
                           const LineVisitor& visit, LineIndex* index) {
   std::size_t first_index = skipped.line_offsets.size() - 1;
-  OrderedPipeline<LineBlock> pipeline([&](const LineBlock& block) {
+  const auto consume_block = [&](const LineBlock& block) {
     visit_block(path, block, first_index, visit);
     if (index != nullptr) {
       std::ranges::copy(block.line_ends, std::back_inserter(index->line_offsets));
@@ -116,7 +116,8 @@ std::uint64_t scan_stream(const std::filesystem::path& path, std::istream& file,
         index->entries.push_back({key_hash, static_cast<std::uint32_t>(first_index + line_index)});
     }
     first_index += block.line_count;
-  });
+  };
+  OrderedPipeline<LineBlock> pipeline(consume_block, get_cpu_share());
   std::vector<char> partial_line;
   std::uint64_t byte_count = skipped.line_offsets.back();
   bool is_hashed = byte_count > 0;

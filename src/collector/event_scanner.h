@@ -51,25 +51,40 @@ std::uint64_t scan_indexed_lines(const std::filesystem::path& path, const LineIn
                                  const LineVisitor& visit);
 
 // Calls `read` with each of `paths` that still exists, and `consume` with the results, in order and
-// in this thread. It reads sealed files on every CPU; scan_event_lines does that for a plain one.
+// in this thread. It reads sealed files on get_cpu_share() CPUs, while it consumes earlier results;
+// scan_event_lines divides a plain one among them.
 template <typename Result>
 void read_event_files(const std::vector<std::filesystem::path>& paths,
                       const std::function<Result(const std::filesystem::path&)>& read,
                       const std::function<void(Result&&)>& consume) {
-  constexpr std::ptrdiff_t kMaxGroupSize = 128;
-  for (auto first = paths.begin(); first != paths.end();) {
-    const auto limit = first + std::min(kMaxGroupSize, paths.end() - first);
-    const auto end = std::max(first + 1, std::find_if_not(first, limit, is_sealed_path));
-    std::vector<std::optional<Result>> results(end - first);
-    run_in_parallel(results.size(), [&](std::size_t index) {
-      read_unless_removed(first[index],
-                          [&](const std::filesystem::path& path) { results[index] = read(path); });
-    });
-    for (std::optional<Result>& result : results) {
-      if (result) consume(std::move(*result));
+  constexpr std::ptrdiff_t kMaxUnconsumedCount = 256;
+  const auto read_group = [&](auto first, auto end) {
+    std::vector<Result> results;
+    for (; first != end; ++first) {
+      read_unless_removed(
+          *first, [&](const std::filesystem::path& path) { results.push_back(read(path)); });
     }
-    first = end;
+    return results;
+  };
+  const auto consume_group = [&](std::vector<Result> results) {
+    for (Result& result : results) consume(std::move(result));
+  };
+  const auto cpu_count = static_cast<std::ptrdiff_t>(get_cpu_share());
+  OrderedPipeline<std::vector<Result>> pipeline(consume_group, cpu_count);
+  const std::ptrdiff_t group_size =
+      std::max<std::ptrdiff_t>(std::min(std::ssize(paths), kMaxUnconsumedCount) / cpu_count, 1);
+  for (auto first = paths.begin(), end = first; first != paths.end(); first = end) {
+    end =
+        std::find_if_not(first, first + std::min(group_size, paths.end() - first), is_sealed_path);
+    if (end == first) ++end;
+    if (cpu_count > 1 && is_sealed_path(*first)) {
+      pipeline.submit_task([&read_group, first, end] { return read_group(first, end); });
+      continue;
+    }
+    pipeline.drain_results();
+    consume_group(read_group(first, end));
   }
+  pipeline.drain_results();
 }
 
 }  // namespace chainkeeper

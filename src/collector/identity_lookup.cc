@@ -10,6 +10,7 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
+#include "base/parallel.h"
 #include "collector/accounting_search.h"
 #include "collector/event_line.h"
 #include "collector/event_query.h"
@@ -23,6 +24,9 @@ namespace {
 using Directories = std::vector<std::filesystem::path>;
 
 constexpr Duration kMaxLeaseGroupGap = std::chrono::hours(2);
+
+// Each thread's allocator keeps about 4 MB, and more threads would wait for the calling one.
+constexpr std::size_t kMaxLookupCpuCount = 16;
 
 // A look-up of sessions reads the files of this much time around its range.
 constexpr Duration kSessionContext = std::chrono::hours(1);
@@ -136,21 +140,33 @@ void append_lease_holdings(const ArchiveCatalog& catalog, const PortHistory& his
   }
 }
 
+// A group has one subscriber and one set of clusters. It needs every request from its first lease
+// to its last, so a long gap ends it.
+std::vector<std::vector<const PortLease*>> group_leases(const std::vector<PortLease>& leases) {
+  std::map<std::pair<std::string, std::set<std::string>>, std::vector<const PortLease*>>
+      open_groups;
+  std::vector<std::vector<const PortLease*>> groups;
+  for (const PortLease& lease : leases) {
+    std::vector<const PortLease*>& group = open_groups[{lease.subscriber, *lease.cluster_ids}];
+    if (!group.empty() && lease.start - group.back()->end > kMaxLeaseGroupGap)
+      groups.push_back(std::exchange(group, {}));
+    group.push_back(&lease);
+  }
+  for (auto& [key, group] : open_groups) groups.push_back(std::move(group));
+  return groups;
+}
+
 LookupAnswer attribute_leases(const ArchiveCatalog& catalog, const PortQuery& query,
                               PortHistory history) {
-  std::map<std::pair<std::string, std::set<std::string>>, std::vector<const PortLease*>> groups;
   LookupAnswer answer{.unknown_intervals = std::move(history.unknown_intervals)};
-  for (const PortLease& lease : history.leases) {
-    std::vector<const PortLease*>& leases = groups[{lease.subscriber, *lease.cluster_ids}];
-    // A group reads every request from its first lease to its last.
-    if (!leases.empty() && lease.start - leases.back()->end > kMaxLeaseGroupGap) {
-      append_lease_holdings(catalog, history, std::exchange(leases, {}), query.get_range(),
-                            answer.holdings);
-    }
-    leases.push_back(&lease);
-  }
-  for (const auto& [key, leases] : groups)
-    append_lease_holdings(catalog, history, leases, query.get_range(), answer.holdings);
+  const auto groups = group_leases(history.leases);
+  std::vector<std::vector<Holding>> group_holdings(groups.size());
+  run_in_parallel(groups.size(), [&](std::size_t index) {
+    append_lease_holdings(catalog, history, groups[index], query.get_range(),
+                          group_holdings[index]);
+  });
+  for (std::vector<Holding>& holdings : group_holdings)
+    std::ranges::move(holdings, std::back_inserter(answer.holdings));
   for (Holding& holding : answer.holdings) holding.public_address = to_string(query.public_address);
   std::ranges::stable_sort(answer.holdings, {}, &TimeInterval::start);
   return answer;
@@ -306,10 +322,12 @@ void append_imsi_leases(const ArchiveCatalog& catalog, const std::vector<TimeInt
   }
 }
 
-template <typename Lookup>
-LookupAnswer report_damage(Lookup look_up) {
+LookupAnswer run_lookup(const Directories& directories,
+                        const std::function<LookupAnswer(const ArchiveCatalog&)>& look_up) {
+  const CpuShareLimit limit(kMaxLookupCpuCount);
+  const ArchiveCatalog catalog(directories);
   try {
-    return look_up();
+    return look_up(catalog);
   } catch (const Json::exception& error) {
     throw InputError(fmt::format("an event file has a damaged line: {}", error.what()));
   }
@@ -318,15 +336,14 @@ LookupAnswer report_damage(Lookup look_up) {
 }  // namespace
 
 LookupAnswer look_up_port(const Directories& directories, const PortQuery& query) {
-  const ArchiveCatalog catalog(directories);
-  return report_damage(
-      [&] { return attribute_leases(catalog, query, find_port_history(catalog, query)); });
+  return run_lookup(directories, [&](const ArchiveCatalog& catalog) {
+    return attribute_leases(catalog, query, find_port_history(catalog, query));
+  });
 }
 
 LookupAnswer look_up_subscriber(const Directories& directories, const IpAddress& address,
                                 const TimeInterval& range) {
-  const ArchiveCatalog catalog(directories);
-  return report_damage([&] {
+  return run_lookup(directories, [&](const ArchiveCatalog& catalog) {
     LookupAnswer answer;
     for (const std::string& subscriber : find_subscriber_names(catalog, address)) {
       const AccountingEvidence evidence =
@@ -351,8 +368,7 @@ LookupAnswer look_up_subscriber(const Directories& directories, const IpAddress&
 
 LookupAnswer look_up_imsi(const Directories& directories, const std::string& imsi,
                           const TimeInterval& range) {
-  const ArchiveCatalog catalog(directories);
-  return report_damage([&] {
+  return run_lookup(directories, [&](const ArchiveCatalog& catalog) {
     LookupAnswer answer;
     const std::vector<TimeInterval> rollbacks = list_rollbacks(catalog);
     for (const auto& [subscriber, known] : find_imsi_addresses(catalog, imsi)) {
