@@ -7,7 +7,9 @@ import ssl
 import subprocess
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from dataclasses import replace
 from datetime import UTC, datetime
 from ipaddress import IPv4Address
 from operator import itemgetter
@@ -64,15 +66,18 @@ OPERATIONS = [
     Operation("PUT", "/v1/config", {"admin"}, "reload", body="@chain.toml")]
 
 
-class ApiTest(DeploymentTest):
+class ApiFixture(DeploymentTest):
+    initial_chain = CHAIN
+
     def setUp(self) -> None:
         super().setUp()
-        self.config_path = CHAIN.write_config(self.directory)
+        self.config_path = self.initial_chain.write_config(self.directory)
         self.start_etcd(self.reserve_etcd_urls())
         self.initialize_cluster(self.config_path, 4)
         self.events_flag = f"--events-dir={self.directory / 'events'}"
         self.start_command("collector", "collector", self.events_flag)
-        self.wait_for_log("collector", "collecting 2 of 2")
+        self.wait_for_log("collector",
+                          "collecting {0} of {0}".format(self.initial_chain.partition_count))
         self.create_certificate("ca")
         self.create_certificate("server", "ca")
         self.port = self.start_api("api")
@@ -130,6 +135,44 @@ class ApiTest(DeploymentTest):
                 self.radius_address)
             client.recv(4096)
 
+
+class BlockPollingTest(ApiFixture):
+    initial_chain = replace(CHAIN, partition_count=3)
+
+    def test_store_node_warms_standbys_while_the_blocks_of_its_shard_are_polled(self) -> None:
+        def list_affected_partitions(status: Json) -> list[Json]:
+            (leader,) = (shard["leader"] for shard in status["shards"]
+                         if shard["function"] == "scan_detector")
+            return [partition for partition in status["partitions"]
+                    if leader and partition["leader"] == leader]
+
+        status = self.wait_for_status(
+            lambda status: status["redundant"] and list_affected_partitions(status),
+            "the shard's leader led a partition")
+        index = status["partitions"].index(list_affected_partitions(status)[0])
+        (standby,) = status["partitions"][index]["instances"]["nat"]["standbys"]
+        is_stopped = threading.Event()
+
+        def poll_blocks() -> None:
+            while not is_stopped.is_set():
+                self.assertIn(self.request("GET", "/v1/blocks").status, (200, 503))
+
+        for _ in range(5):
+            self.get_json("/v1/blocks")
+        with ThreadPoolExecutor() as executor:
+            polling = executor.submit(poll_blocks)
+            try:
+                self.send_signal(SIGKILL, standby)
+                self.start_node("instance:4", "--failure-domain", 4)
+                self.wait_for_status(
+                    lambda status: status["redundant"] and "instance:4" in
+                    json.dumps(status["partitions"][index]), "the new instance was warm")
+            finally:
+                is_stopped.set()
+            polling.result()
+
+
+class ApiTest(ApiFixture):
     def test_each_endpoint_admits_only_its_roles_and_audits_changes_and_lookups(self) -> None:
         specification = json.loads((ROOT_DIRECTORY / "docs/openapi.json").read_text())
         self.assertEqual(
