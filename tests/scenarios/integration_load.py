@@ -70,10 +70,15 @@ class BenchmarkLoad(DeploymentTest):
         self.addCleanup(self.benchmark.wait)
         self.addCleanup(self.benchmark.send_signal, SIGINT)
         os.sched_setaffinity(0, OTHER_CPUS)
-        self.wait_for_log("bench", "Opening")
+        self.wait_for_benchmark(lambda: "Opening" in self.read_log())
         self.environment["CHAINKEEPER_ETCD"] = self.find_etcd() or ""
         self.start_command("collector", "collector", self.events_flag,
                            f"--metrics-listen={self.metrics_port}")
+
+    def wait_for_benchmark(self, is_done: Callable[[], bool]) -> None:
+        while not is_done():
+            self.assertIsNone(self.benchmark.poll(), self.read_log()[-2000:])
+            time.sleep(0.02)
 
     def read_log(self) -> str:
         return (self.directory / "bench.log").read_text()
@@ -233,12 +238,9 @@ class ApiLoad(BenchmarkLoad):
             durations.append(f"{order} {time.monotonic() - start_seconds:.2f} s")
         return ", ".join(durations)
 
-    def wait_for_trial_end(self) -> int:
+    def wait_for_trial_end(self) -> None:
         count = len(self.list_trials())
-        while len(self.list_trials()) == count:
-            self.assertIsNone(self.benchmark.poll(), self.read_log())
-            time.sleep(0.02)
-        return count
+        self.wait_for_benchmark(lambda: len(self.list_trials()) > count)
 
     def test_api(self) -> None:
         flow_count = 10 * self.subscriber_count
