@@ -243,7 +243,7 @@ class ApiLoad(BenchmarkLoad):
         self.wait_for_benchmark(lambda: len(self.list_trials()) > count)
 
     def test_api(self) -> None:
-        flow_count = 10 * self.subscriber_count
+        flow_count = int(os.environ.get("FLOWS", 10 * self.subscriber_count))
         self.config_path.write_text(self.read_builtin_chain(flow_count).replace(
             '"2001:db8::/32"]', '"2001:db8::/32", "10.0.0.0/8"]', 1))
         # The verifier lacks the records of the API and the listener, so the run ends before it.
