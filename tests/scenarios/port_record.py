@@ -141,11 +141,11 @@ class PortRecordTest(DeploymentTest):
             address = f"198.18.0.{event['partition']}"
             start, until = (datetime.fromisoformat(event[key]).timestamp()
                             for key in ("since", "until"))
-            end = until + (0 if event["before_stamp"] else MAX_DEPARTURE_LAG_SECONDS)
+            end = delay_end = until + (0 if event["before_stamp"] else MAX_DEPARTURE_LAG_SECONDS)
             # A delay that lasts at a save counts for the edge timeout (journal/port-lookup.md).
             for saved in saved_partitions:
                 save_seconds = datetime.fromisoformat(saved[event["partition"]]["time"]).timestamp()
-                if start <= save_seconds < until + 2 * DELAY_REPORT_INTERVAL_SECONDS:
+                if start <= save_seconds < delay_end + 2 * DELAY_REPORT_INTERVAL_SECONDS:
                     end = max(end, save_seconds + event["edge_timeout_seconds"])
             if delays and delays[-1].public_address == address and start <= delays[-1].end_seconds:
                 _, start, previous_end = delays.pop()
