@@ -3,7 +3,7 @@
 ## Problem
 
 The [normalizer](ids-normalizer.md) was to make `src/functions/ids` 2,000 lines shorter than the 25,331 of af29a0e. At da0542ab it was 2,402 shorter.
-Speed work and new alert fields then added 2,362. **It now has 24,771 lines, which is 560 fewer, so the goal is missed.** It could be met only by making an instance
+Speed work and new alert fields then added 2,362. **At 5b77eec4 it has 24,771 lines, which is 560 fewer, so the goal is missed.** It could be met only by making an instance
 about a sixth slower, and instances [limit the main benchmark](instance-roofline.md).
 
 ## Method

@@ -79,6 +79,9 @@ One machine needs instances to take a fifth less. **No step of that size can be 
 I expected more from trains, since 55% of the packets continue one. But those find their rows in the L1 cache and their branches predicted: in the header functions they take 150 ns, and a train's first
 packet 760. The IDS spends nine tenths of its instructions on the 27% of the packets that it inspects. The 60 most sampled instructions together have 12% of the time, and a third of that is in prefetches.
 
+The profile of 15 instances in a cluster is as flat: on 32 AMD vCPUs with PGO, the largest symbol is the table scan, with 4% of the samples outside polling, and no instruction of ours has 1%.
+The host withheld 19% of that run's CPU time, so only its shares count.
+
 Counters by rule and by literal found two outliers, both of which matter more for real applications.
 
 | Change | Instructions per packet: `mobile`; applications | Time |
@@ -96,6 +99,7 @@ Alerts and actions equal those of d4e28408 on all 228 captures, both passive and
 8.1, 8.4 and 12.0 s of CPU time at af29a0e, 5.5, 6.0 and 8.4 at b1cef68a, and 5.3, 5.6 and 7.1 at 60924b9e, with 7,202 events each. That is **59 to 67%, and the target of 40% is missed.**
 Loading the rules is 30% of the instances' time, and its profile is flat too. The store nodes, etcd and the controller alone take 25 to 27% of af29a0e's total.
 After the changes of the last section, three more busy rounds took 8.0, 12.0 and 11.3 s at af29a0e, 5.4, 8.1 and 7.6 before them, and 7.5, 7.6 and 7.6 with them: no difference beyond the noise.
+On a quiet machine with 32 AMD vCPUs, six verified runs each, in alternating pairs, took 10.3 to 14.4 s at af29a0e and 7.1 to 8.6 s at 5b77eec4 with `scripts/optimize`: 65% by the medians.
 Neither Debian 12 here nor conda-forge had Suricata, so it was not compared.
 
 **`connections`** gained 6% in the program (1,649 to 1,554 ns). Of a packet's time, timers take 12%, prefetching 14% and the standby 17%.
