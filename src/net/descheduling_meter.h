@@ -13,18 +13,22 @@ class DeschedulingMeter {
  public:
   // With one CPU, a host's nodes and its kernel deschedule each other whenever they are busy, and
   // the work would only move on from host to host (journal/slow-nodes.md). Such a machine counts
-  // only the time that its hypervisor withholds, which `steal_meter` measures.
+  // only the time that its hypervisor withholds, which `steal_meter` measures. Other machines add
+  // that share of the time in which the loop waited, since their wake-ups are as late.
   DeschedulingMeter();
-  explicit DeschedulingMeter(std::optional<StealMeter> steal_meter);
+  DeschedulingMeter(StealMeter steal_meter, bool has_one_cpu);
 
   // `wait_time` is for how long the iteration waited for input, before its deadline. This takes at
   // most one sample per millisecond.
   void record_iteration(Duration wait_time, MonotonicTime now, SlowdownTracker& tracker);
 
  private:
-  Duration take_descheduled_time(Duration interval);
+  Duration take_descheduled_time(Duration interval, MonotonicTime now);
 
-  std::optional<StealMeter> steal_meter_;
+  StealMeter steal_meter_;
+  bool has_one_cpu_;
+  double stolen_share_ = 0;
+  MonotonicTime steal_sample_time_;
   std::optional<MonotonicTime> sample_time_;
   Duration cpu_time_{};   // At `sample_time_`.
   Duration wait_time_{};  // Since then.

@@ -26,6 +26,8 @@ class SlowdownTest : public testing::Test {
 
   SlowdownTracker tracker;
   MonotonicTime now{100s};
+  const std::filesystem::path path =
+      std::filesystem::path(testing::TempDir()) / fmt::format("stat-{}", getpid());
 };
 
 TEST_F(SlowdownTest, WorkLeavesOnlyForAMuchFasterNode) {
@@ -49,7 +51,7 @@ TEST_F(SlowdownTest, PenaltyDoublesWhileTheSlownessReturns) {
 }
 
 TEST_F(SlowdownTest, MeterCountsASleepOnlyIfTheLoopDidNotAskForIt) {
-  DeschedulingMeter meter(std::nullopt);
+  DeschedulingMeter meter(StealMeter("/dev/null"), /*has_one_cpu=*/false);
   const MonotonicTime start_time = get_monotonic_time();
   meter.record_iteration({}, start_time, tracker);
   std::this_thread::sleep_for(20ms);
@@ -62,10 +64,8 @@ TEST_F(SlowdownTest, MeterCountsASleepOnlyIfTheLoopDidNotAskForIt) {
 }
 
 TEST_F(SlowdownTest, MeterOfOneCpuCountsOnlyStolenTime) {
-  const std::filesystem::path path =
-      std::filesystem::path(testing::TempDir()) / fmt::format("stat-{}", getpid());
   std::ofstream(path) << "cpu  100 2 30 800 4 5 6 53 70 1\ncpu0 1 1 1 1 1 1 1 1 1 1\n";
-  DeschedulingMeter meter{StealMeter(path)};
+  DeschedulingMeter meter(StealMeter(path), /*has_one_cpu=*/true);
   meter.record_iteration({}, now, tracker);
   std::ofstream(path) << "cpu  160 2 70 800 4 5 6 53 70 1\n";
   meter.record_iteration({}, now + 1s, tracker);
@@ -77,6 +77,20 @@ TEST_F(SlowdownTest, MeterOfOneCpuCountsOnlyStolenTime) {
   std::filesystem::remove(path);
   EXPECT_EQ(tracker.get_descheduled_time(), 500ms);
   EXPECT_TRUE(tracker.get_slowdown().has_penalty);
+}
+
+TEST_F(SlowdownTest, MeterOfManyCpusCountsTheStolenShareOfAWait) {
+  std::ofstream(path) << "cpu  100 0 0 800 0 0 0 0\n";
+  DeschedulingMeter meter(StealMeter(path), /*has_one_cpu=*/false);
+  meter.record_iteration({}, now, tracker);
+  meter.record_iteration(100s, now + 100s, tracker);
+  EXPECT_EQ(tracker.get_descheduled_time(), 0s);
+  std::ofstream(path) << "cpu  100 0 0 1200 0 0 0 400\n";
+  meter.record_iteration(100s, now + 200s, tracker);
+  std::filesystem::remove(path);
+  // The CPU time of this thread explains a part.
+  EXPECT_NEAR(tracker.get_descheduled_time() / 1.0s, 50, 1);
+  EXPECT_TRUE(tracker.get_slowdown().should_yield_to({}));
 }
 
 }  // namespace
