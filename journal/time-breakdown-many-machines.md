@@ -63,7 +63,7 @@ list that lost at least 25% of its time to the hypervisor in that second. That i
 - **A slow generator** stands for a slow gateway. Nothing in the cluster can repeat its work.
 - **A slow shard host** delays everyone. In the third trial it lost 30% of its time, and the spacing of requests turned its round trip into waits of 90 ms.
 
-So the machines mostly waited, and the tail is the slow ones'. The step that is left is to take the shard off the path of every batch.
+So the machines mostly waited, and the tail is the slow ones'. [The shards' part](shard-routes.md#shards-on-the-path-of-batches) was examined later.
 
 ## What the runs found
 
@@ -71,6 +71,14 @@ So the machines mostly waited, and the tail is the slow ones'. The step that is 
 | --- | --- | --- |
 | The first cluster was never "ready" in 300 s, although all groups ran | The check needed one status with all 409 groups redundant and on their planned instances. Some leader was always changing. `init`, `scale` and `move` waited likewise | Each group must have been so at some time (`ConvergenceTracker`). The next four starts took 2 to 9 s |
 | The spacing delayed requests far below its rate | It applied to each pair of writes, although it must bound only their mean | Up to four writes pass at once. That has not run on 500 machines |
-| A domain's cut delayed packets by 2 to 5 s, and one partition by 9.4 s | The cut took 10 s to reach all machines. Meanwhile instances reached their old shard leader, but not the new one. With 414 clients their checks are 1 s apart, so the stall timeout of 2 s found it. The backlog then drained slowly on hosts that had two partitions and 50% of their time | Open |
+| A domain's cut delayed packets by 2 to 5 s, and one partition by 9.4 s | The cut took 10 s to reach all machines. Meanwhile instances reached their old shard leader, but not the new one. With 414 clients their checks are 1 s apart, so the stall timeout of 2 s found it. The backlog then drained slowly on hosts that had two partitions and 50% of their time | [Probes and a relay](shard-routes.md) |
 
-`restart`, the balancer and scaling in still wait for one instant at which the whole cluster has converged.
+Three more waits needed one instant at which the whole cluster had converged. They now have that rule too:
+
+| Wait | Now | What keeps it safe |
+| --- | --- | --- |
+| Scaling in | Each partition has converged at some time during the low load | The load is the peak of that whole time |
+| The balancer | Each group has converged since the placement last changed | A node that gained or lost a partition in the last three windows, or has an unconverged one, neither sheds nor takes load |
+| `restart` | The same, after 10 s without such an instant | Every group must still be redundant in the very status that permits the next step |
+
+Changing the balancer's condition alone would have done nothing. Any move also restarted all its measurements, a partition without a leader prevented a sample, and such a partition made the configuration count as inactive.

@@ -9,6 +9,7 @@
 #include "cli/running_config.h"
 #include "cli/status_problems.h"
 #include "control/cluster_lookup.h"
+#include "control/convergence_tracker.h"
 #include "launcher/kept_programs.h"
 #include "launcher/restart_lock.h"
 #include "launcher/supervisor.h"
@@ -21,19 +22,20 @@ struct RestartOptions : OperatorOptions {
 };
 
 bool is_healthy(const ClusterStatus& status) {
-  return status.is_converged && get_cluster_health(status) == ClusterHealth::kHealthy;
+  return get_cluster_health(status) == ClusterHealth::kHealthy;
 }
 
 // Until the controller has noticed a process's end, its last report counts as a replica.
 ClusterStatus wait_until_healthy(ControllerClient& client, const NodeId& supervisor,
                                  std::string_view goal) {
+  RestartGate gate;
   return client.wait_for_status(
       [&](const ClusterStatus& status) {
         const auto seems_alive = [&](const NodeId& id) {
           const NodeStatus* node = status.find_node(id);
           return node != nullptr && node->state != NodeState::kDead;
         };
-        return is_healthy(status) &&
+        return gate.record_status(status, get_monotonic_time()) && is_healthy(status) &&
                std::ranges::none_of(request_ended_nodes(supervisor), seems_alive);
       },
       goal);
@@ -50,25 +52,28 @@ void drain_nodes(ControllerClient& client, const RestartLock& lock, const std::v
 
 // Returns false, and leaves `node` running, if the cluster has changed since its health check.
 bool try_restart_node(ControllerClient& client, const RestartLock& lock, const NodeId& supervisor,
-                      RestartProcess request, const NodeStatus& node, std::uint32_t replica_count) {
+                      RestartProcess request, const NodeStatus& node,
+                      const ClusterStatus& checked) {
   try {
     drain_nodes(client, lock, {node.id}, node.name + " was drained");
     request.must_be_drained = true;
   } catch (const InputError&) {
-    if (node.role == NodeRole::kStore && replica_count == 1) {
+    if (node.role == NodeRole::kStore && checked.replica_count == 1) {
       lock.write_drained_nodes({});
       throw InputError(fmt::format(
           "{} has the only copy of its state; start another store node first", node.name));
     }
     // The supervisor does not notice a node that is paused, or that it has not started.
-    if (!is_healthy(client.fetch_status())) return false;
+    const ClusterStatus status = client.fetch_status();
+    if (!is_healthy(status) || (checked.is_converged && !status.is_converged)) return false;
   }
   const std::optional<NodeId> new_id = request_restart(supervisor, request);
   if (!new_id) return false;
+  RestartGate gate;
   client.wait_for_status(
       [&](const ClusterStatus& status) {
         return status.find_node(node.id) == nullptr && status.find_node(*new_id) != nullptr &&
-               is_healthy(status);
+               gate.record_status(status, get_monotonic_time()) && is_healthy(status);
       },
       fmt::format("the cluster was healthy after the restart of {}; see `status`", node.name));
   return true;
@@ -92,9 +97,9 @@ void restart_when_healthy(const RestartOptions& options, const LocalEndpoints& l
     request_library_check(local.supervisor);
     if (!options.prints_json) fmt::print(stderr, "Restarting {}\n", name);
     const auto node = std::ranges::find(status.nodes, name, &NodeStatus::name);
-    if (node == status.nodes.end() ? request_restart(local.supervisor, request).has_value()
-                                   : try_restart_node(client, lock, local.supervisor, request,
-                                                      *node, status.replica_count)) {
+    if (node == status.nodes.end()
+            ? request_restart(local.supervisor, request).has_value()
+            : try_restart_node(client, lock, local.supervisor, request, *node, status)) {
       return;
     }
     print_warnings({fmt::format("the cluster has changed, so {} keeps running for now", name)});
@@ -115,8 +120,12 @@ void select_this_program(const LocalEndpoints& local, const ClusterStatus& statu
 // Returns the names of the old ones.
 std::vector<std::string> replace_instances(ControllerClient& client, const RestartLock& lock,
                                            const NodeId& supervisor, const std::string& segment) {
-  const ClusterStatus status =
-      client.wait_for_status(&ClusterStatus::is_converged, "the cluster was stable; see `status`");
+  RestartGate gate;
+  const ClusterStatus status = client.wait_for_status(
+      [&](const ClusterStatus& current) {
+        return gate.record_status(current, get_monotonic_time());
+      },
+      "the cluster was stable; see `status`");
   const std::vector<NodeStatus> instances = list_segment_instances(status, segment);
   std::vector<NodeId> ids;
   std::vector<std::string> names;

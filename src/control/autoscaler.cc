@@ -88,14 +88,14 @@ std::map<std::uint8_t, std::uint32_t> Autoscaler::choose_instance_counts(
     std::uint32_t count = old_count;
     const std::size_t site_count = count_sites(view);
     const double load_limit = compute_load_limit(policy, site_count, current.instances.size());
-    const auto excursion =
-        observe_load(segment, policy, current.instances, total_load, load_limit, now);
+    const auto excursion = observe_load(segment, policy, current.instances, total_load, load_limit,
+                                        convergence.unconverged_partitions[segment], now);
     if (excursion && excursion->is_high) {
       // An overloaded segment fails over often, so it must not wait for convergence.
       count = std::max(count,
                        std::min(compute_balanced_count(policy, site_count, excursion->total_load),
                                 count_usable_instances(view, placement, segment)));
-    } else if (excursion && convergence.is_segment_converged(segment)) {
+    } else if (excursion) {
       count = std::min(count, compute_balanced_count(policy, site_count, excursion->total_load));
     }
     count = std::clamp(count, policy.min_instance_count, policy.max_instance_count);
@@ -112,7 +112,8 @@ std::map<std::uint8_t, std::uint32_t> Autoscaler::choose_instance_counts(
 
 std::optional<Autoscaler::Excursion> Autoscaler::observe_load(
     std::uint8_t segment, const ScalingPolicy& policy, const std::vector<Candidate>& instances,
-    double total_load, double load_limit, MonotonicTime now) {
+    double total_load, double load_limit, const std::set<std::uint16_t>& unconverged_partitions,
+    MonotonicTime now) {
   const bool is_high = total_load > load_limit;
   if (!is_high && total_load >= load_limit * policy.scale_in_percent / policy.scale_out_percent) {
     excursions_.erase(segment);
@@ -123,6 +124,8 @@ std::optional<Autoscaler::Excursion> Autoscaler::observe_load(
     excursion = {now, instances, is_high, total_load};
   }
   excursion.total_load = is_high ? total_load : std::max(excursion.total_load, total_load);
+  excursion.remaining_partitions.record_unconverged(unconverged_partitions);
+  if (!is_high && !excursion.remaining_partitions.is_complete()) return std::nullopt;
   if (now < excursion.start_time + (is_high ? kScaleOutDelay : policy.scale_in_delay))
     return std::nullopt;
   return excursion;

@@ -25,12 +25,16 @@ class Autoscaler {
     std::vector<Candidate> instances;
     bool is_high = false;
     double total_load = 0;  // Summed over the instances: the latest if high, or else the peak.
+    RemainingGroups remaining_partitions;
   };
 
-  // Returns the segment's excursion once it has lasted for its threshold's delay.
+  // Returns the segment's excursion once it has lasted for its threshold's delay. A low load also
+  // counts only once each partition has converged during it.
   std::optional<Excursion> observe_load(std::uint8_t segment, const ScalingPolicy& policy,
                                         const std::vector<Candidate>& instances, double total_load,
-                                        double load_limit, MonotonicTime now);
+                                        double load_limit,
+                                        const std::set<std::uint16_t>& unconverged_partitions,
+                                        MonotonicTime now);
 
   std::map<std::uint8_t, Excursion> excursions_;  // By segment.
 };

@@ -408,7 +408,8 @@ void Controller::reconcile(ClusterView& view, MonotonicTime now) {
 
   bool is_converged = is_joined && planner_->is_current();
   is_converged &= select_reserve_instances(view, placement, sender_);
-  is_converged &= reconcile_replicas(view, placement.replicas, sender_);
+  std::set<std::uint16_t> unconverged_groups =
+      reconcile_replicas(view, placement.replicas, sender_);
   const bool is_published = publish_spec(view);
   is_spec_published_ = announce_revision(view, sender_) && is_spec_durable(view);
   // A pause that only etcd knows of could be lost with its disk, and would then never end.
@@ -420,7 +421,9 @@ void Controller::reconcile(ClusterView& view, MonotonicTime now) {
   is_converged &=
       config_reconciler_->reconcile_config(view, placement, can_change_chain, sender_, now);
   is_converged &= route_publisher_.publish_routes(view, sender_, now);
-  convergence_ = {is_converged, reconcile_assignments(view, placement, sender_)};
+  convergence_ = {is_converged, std::move(unconverged_groups),
+                  reconcile_assignments(view, placement, sender_)};
+  planner_->record_convergence(convergence_);
 }
 
 // Returns whether the store nodes that keep the spec have its current revision.
@@ -621,7 +624,7 @@ ClusterStatus Controller::describe_cluster(const ClusterView* view) const {
   status.is_config_settled =
       is_spec_published_ && config_reconciler_->is_settled(status.config.version);
   status.is_converged =
-      convergence_.is_store_converged && is_spec_published_ && !unsaved_spec_ &&
+      convergence_.is_store_converged() && is_spec_published_ && !unsaved_spec_ &&
       std::ranges::all_of(convergence_.unconverged_partitions, std::ranges::empty);
   for (std::size_t index = 0; index < status.segments.size(); ++index) {
     SegmentStatus& segment = status.segments[index];

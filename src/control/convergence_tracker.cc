@@ -4,18 +4,19 @@
 
 namespace chainkeeper {
 
+void RemainingGroups::record_unconverged(const std::set<std::uint16_t>& indexes) {
+  if (!indexes_) indexes_ = indexes;
+  std::erase_if(*indexes_, [&](std::uint16_t index) { return !indexes.contains(index); });
+}
+
 bool SegmentConvergenceTracker::record_status(const SegmentStatus& segment) {
   if (segment.lacks_instances()) return true;
   const auto& unconverged_partitions = segment.unconverged_partitions;
   if (!unconverged_partitions) return false;
   const std::vector<NodeId> instances = segment.placement.list_instance_nodes();
-  if (std::exchange(instances_, instances) != instances || !remaining_partitions_) {
-    remaining_partitions_ = *unconverged_partitions;
-  }
-  std::erase_if(*remaining_partitions_, [&](std::uint16_t partition) {
-    return !unconverged_partitions->contains(partition);
-  });
-  return remaining_partitions_->empty();
+  if (std::exchange(instances_, instances) != instances) remaining_partitions_ = {};
+  remaining_partitions_.record_unconverged(*unconverged_partitions);
+  return remaining_partitions_.is_complete();
 }
 
 bool ConvergenceTracker::record_status(const ClusterStatus& status) {
@@ -29,6 +30,13 @@ bool ConvergenceTracker::record_status(const ClusterStatus& status) {
     is_complete &= segments_[index].record_status(status.segments[index]);
   }
   return is_complete;
+}
+
+bool RestartGate::record_status(const ClusterStatus& status, MonotonicTime now) {
+  start_time_ = start_time_.value_or(now);
+  const bool is_complete = tracker_.record_status(status);
+  return status.is_converged ||
+         (is_complete && status.is_config_settled && now >= *start_time_ + kMaxPlacementWait);
 }
 
 }  // namespace chainkeeper

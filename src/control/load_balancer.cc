@@ -38,7 +38,7 @@ void add_local_instances(const ClusterView& view, LoadDistribution& distribution
     const GroupView& group = view.groups[partition];
     for (const NodeId& instance : list_active_instances(group)) {
       if (instance.get_host() != group.leader.node.get_host()) continue;
-      distribution.dependent_nodes.emplace_back(distribution.bins[partition], instance);
+      distribution.dependent_nodes.emplace(distribution.bins[partition], instance);
     }
   }
 }
@@ -46,7 +46,7 @@ void add_local_instances(const ClusterView& view, LoadDistribution& distribution
 }  // namespace
 
 bool LoadBalancer::balance_leaders(const ClusterView& view, const StoreTopology& topology,
-                                   ReplicaPlacement& placement, bool is_converged,
+                                   ReplicaPlacement& placement, const PlacementProgress& progress,
                                    MonotonicTime now) {
   const std::vector<NodeId> nodes = placement.list_slot_nodes();
   const std::span slots(placement.leader_slots);
@@ -65,11 +65,11 @@ bool LoadBalancer::balance_leaders(const ClusterView& view, const StoreTopology&
   role.set_size = view.spec.replica_count;
   role.move_partition = std::bind_front(&ReplicaPlacement::move_leader, &placement);
   role.count_partitions = [&] { return count_items(nodes, slots.first(partition_count)); };
-  return run_step(view, role, placement.weights, is_converged, now);
+  return run_step(view, role, placement.weights, progress, now);
 }
 
 bool LoadBalancer::balance_instances(const ClusterView& view, const StoreTopology& topology,
-                                     SegmentPlacement& placement, bool is_converged,
+                                     SegmentPlacement& placement, const PlacementProgress& progress,
                                      MonotonicTime now) {
   const std::vector<NodeId> nodes = placement.list_instance_nodes();
   Role role{"active instance", make_distribution(view, nodes, [&](std::size_t partition) {
@@ -88,14 +88,13 @@ bool LoadBalancer::balance_instances(const ClusterView& view, const StoreTopolog
     pair.active = nodes[bin];
   };
   role.count_partitions = std::bind_front(&SegmentPlacement::count_active_partitions, &placement);
-  return run_step(view, role, placement.weights, is_converged, now);
+  return run_step(view, role, placement.weights, progress, now);
 }
 
 bool LoadBalancer::run_step(const ClusterView& view, const Role& role, NodeWeights& weights,
-                            bool is_converged, MonotonicTime now) {
+                            const PlacementProgress& progress, MonotonicTime now) {
   const std::vector<NodeId>& nodes = role.distribution.nodes;
-  if (nodes.empty() || !meter_.measure_load(view, role.distribution, is_converged, now))
-    return false;
+  if (nodes.empty() || !meter_.measure_load(view, role.distribution, progress, now)) return false;
   const auto recent_windows = meter_.get_windows().last(LoadMeter::kRecentWindowCount);
   // Even counts are the best guess for a load that is not known, and a new controller may have
   // inferred the weights from a repair.
@@ -106,9 +105,15 @@ bool LoadBalancer::run_step(const ClusterView& view, const Role& role, NodeWeigh
   }
 
   const LoadModel model = fit_load_model(meter_.get_windows());
+  const auto is_usable = [&](std::uint32_t bin) {
+    return view.is_candidate(nodes[bin]) &&
+           std::ranges::none_of(recent_windows, [&](const LoadWindow& window) {
+             return window.disturbed_bins.contains(bin);
+           });
+  };
   const auto get_move_cost = [&](std::uint32_t partition, std::uint32_t bin) {
-    const bool is_allowed = view.is_candidate(nodes[bin]) && !view.is_slow(nodes[bin]) &&
-                            view.is_candidate(nodes[role.distribution.bins[partition]]);
+    const bool is_allowed = is_usable(bin) && !view.is_slow(nodes[bin]) &&
+                            is_usable(recent_windows.front().bins[partition]);
     return is_allowed ? role.get_move_cost(partition, bin) : std::nullopt;
   };
   const std::vector<Exchange> exchanges =
@@ -126,8 +131,10 @@ bool LoadBalancer::run_step(const ClusterView& view, const Role& role, NodeWeigh
         returned_item ? fmt::format(", in exchange for partition {}", *returned_item) : "");
     exchange.apply(role.move_partition);
   }
-  if (!exchanges.empty()) weights = role.count_partitions();
-  return !exchanges.empty();
+  if (exchanges.empty()) return false;
+  weights = role.count_partitions();
+  meter_.restart_windows();
+  return true;
 }
 
 }  // namespace chainkeeper

@@ -17,11 +17,13 @@ namespace chainkeeper {
 class LoadBalancer {
  public:
   // Call one of these regularly. They return whether they changed `placement`, which they do only
-  // if `is_converged`; the caller must then place it again.
+  // once the last one is complete; the caller must then place it again.
   bool balance_leaders(const ClusterView& view, const StoreTopology& topology,
-                       ReplicaPlacement& placement, bool is_converged, MonotonicTime now);
+                       ReplicaPlacement& placement, const PlacementProgress& progress,
+                       MonotonicTime now);
   bool balance_instances(const ClusterView& view, const StoreTopology& topology,
-                         SegmentPlacement& placement, bool is_converged, MonotonicTime now);
+                         SegmentPlacement& placement, const PlacementProgress& progress,
+                         MonotonicTime now);
 
  private:
   struct Role {
@@ -33,8 +35,8 @@ class LoadBalancer {
     std::size_t set_size = 1;  // As in choose_exchanges.
   };
 
-  bool run_step(const ClusterView& view, const Role& role, NodeWeights& weights, bool is_converged,
-                MonotonicTime now);
+  bool run_step(const ClusterView& view, const Role& role, NodeWeights& weights,
+                const PlacementProgress& progress, MonotonicTime now);
 
   LoadMeter meter_;
 };

@@ -1,5 +1,8 @@
 #include "control/load_meter.h"
 
+#include <algorithm>
+#include <iterator>
+
 namespace chainkeeper {
 namespace {
 
@@ -7,33 +10,67 @@ namespace {
 constexpr Duration kLoadWindow = 2s;
 // A machine's speed and a partition's traffic change, so older measurements would mislead.
 constexpr Duration kWindowRetention = 120s;
+// Bounds the time of fit_load_model where every window has another distribution.
+constexpr std::size_t kMaxWindowCount = 16;
 
 }  // namespace
 
 bool LoadMeter::measure_load(const ClusterView& view, const LoadDistribution& distribution,
-                             bool is_converged, MonotonicTime now) {
-  if (distribution.nodes != distribution_.nodes) *this = {};
-  if (distribution != distribution_ || (!is_converged && now >= window_end_)) {
+                             const PlacementProgress& progress, MonotonicTime now) {
+  if (distribution.nodes != distribution_.nodes) {
+    *this = {};
     distribution_ = distribution;
-    sample_.reset();
-    window_end_ = now;
-    consecutive_count_ = 0;
   }
-  if (!is_converged || now < window_end_) return false;
-  std::optional<Sample> end = take_sample(view);
-  if (!end) return false;  // The window continues until the election has ended.
-  if (sample_) add_window(*sample_, *end, now);
+  update_distribution(view, distribution);
+  if (now < window_end_) return false;
+  if (!progress.is_complete) {
+    restart_windows();
+    return false;
+  }
+  for (const std::uint16_t position : progress.unconverged_groups) {
+    if (position < distribution_.bins.size()) disturbed_bins_.insert(distribution_.bins[position]);
+  }
+  Sample end = take_sample(view);
+  if (sample_) add_window(*sample_, end, now);
   sample_ = std::move(end);
+  disturbed_bins_.clear();
   window_end_ = now + kLoadWindow;
   return consecutive_count_ >= kRecentWindowCount;
 }
 
-// Returns nothing if a partition has no leader. A dead node counts as idle.
-std::optional<LoadMeter::Sample> LoadMeter::take_sample(const ClusterView& view) const {
+void LoadMeter::restart_windows() {
+  sample_.reset();
+  window_end_ = {};
+  consecutive_count_ = 0;
+}
+
+// A partition without a leader stays in its bin.
+void LoadMeter::update_distribution(const ClusterView& view, LoadDistribution distribution) {
+  for (std::size_t partition = 0; partition < distribution.bins.size(); ++partition) {
+    const std::uint32_t old_bin = distribution_.bins[partition];
+    std::uint32_t& bin = distribution.bins[partition];
+    if (view.groups[partition].find_partition_report() == nullptr) {
+      disturbed_bins_.insert(bin = old_bin);
+    } else if (bin != old_bin) {
+      disturbed_bins_.insert({old_bin, bin});
+    }
+  }
+  std::vector<DependentNode> changes;
+  std::ranges::set_symmetric_difference(distribution.dependent_nodes, distribution_.dependent_nodes,
+                                        std::back_inserter(changes));
+  for (const auto& [bin, id] : changes) disturbed_bins_.insert(bin);
+  distribution_ = std::move(distribution);
+}
+
+// A dead node counts as idle.
+LoadMeter::Sample LoadMeter::take_sample(const ClusterView& view) const {
   Sample sample;
   for (const GroupView& group : std::span(view.groups).first(distribution_.bins.size())) {
     const PartitionReport* report = group.find_partition_report();
-    if (report == nullptr) return std::nullopt;
+    if (report == nullptr) {
+      sample.packet_counts.emplace_back();
+      continue;
+    }
     sample.packet_counts.push_back({static_cast<double>(report->stamped_record_count),
                                     view.registry.find_live_node(group.leader.node)->report_time});
   }
@@ -41,27 +78,33 @@ std::optional<LoadMeter::Sample> LoadMeter::take_sample(const ClusterView& view)
   for (const auto& [bin, id] : distribution_.dependent_nodes) nodes.push_back(id);
   for (const NodeId& id : nodes) {
     const KnownNode* node = view.registry.find_live_node(id);
-    sample.busy_seconds.push_back(
-        node == nullptr
-            ? Reading{}
-            : Reading{static_cast<double>(node->report.busy_time / 1.0s), node->report_time});
+    if (node == nullptr) continue;
+    sample.busy_seconds[id] = {static_cast<double>(node->report.busy_time / 1.0s),
+                               node->report_time};
   }
   return sample;
 }
 
 void LoadMeter::add_window(const Sample& start, const Sample& end, MonotonicTime now) {
-  std::vector<double> utilizations = compute_rates(start.busy_seconds, end.busy_seconds);
-  for (std::size_t index = distribution_.nodes.size();
-       const auto& [bin, id] : distribution_.dependent_nodes) {
-    utilizations[bin] = std::max(utilizations[bin], utilizations[index++]);
+  LoadWindow window{.bins = distribution_.bins, .disturbed_bins = disturbed_bins_};
+  for (std::size_t partition = 0; partition < window.bins.size(); ++partition) {
+    const Reading& first = start.packet_counts[partition];
+    if (first.time == MonotonicTime{}) window.disturbed_bins.insert(window.bins[partition]);
+    window.rates.push_back(compute_rate(first, end.packet_counts[partition]));
   }
-  utilizations.resize(distribution_.nodes.size());
-  windows_.push_back({distribution_.bins, compute_rates(start.packet_counts, end.packet_counts),
-                      std::move(utilizations)});
+  const auto compute_utilization = [&](const NodeId& id) {
+    const bool has_readings = start.busy_seconds.contains(id) && end.busy_seconds.contains(id);
+    return has_readings ? compute_rate(start.busy_seconds.at(id), end.busy_seconds.at(id)) : 0;
+  };
+  std::ranges::transform(distribution_.nodes, std::back_inserter(window.utilizations),
+                         compute_utilization);
+  for (const auto& [bin, id] : distribution_.dependent_nodes)
+    window.utilizations[bin] = std::max(window.utilizations[bin], compute_utilization(id));
+  windows_.push_back(std::move(window));
   window_times_.push_back(now);
   ++consecutive_count_;
   for (std::size_t index = 0; index + kRecentWindowCount < windows_.size();) {
-    if (windows_[index].bins == windows_[index + 1].bins ||
+    if (windows_.size() > kMaxWindowCount || windows_[index].bins == windows_[index + 1].bins ||
         now - window_times_[index] > kWindowRetention) {
       windows_.erase(windows_.begin() + index);
       window_times_.erase(window_times_.begin() + index);
@@ -73,16 +116,10 @@ void LoadMeter::add_window(const Sample& start, const Sample& end, MonotonicTime
 
 // A late report or a new leader can leave a total without an increase. Its rate is then 0, which
 // permits no move from that window.
-std::vector<double> LoadMeter::compute_rates(const std::vector<Reading>& start,
-                                             const std::vector<Reading>& end) {
-  std::vector<double> rates;
-  rates.reserve(start.size());
-  for (std::size_t index = 0; index < start.size(); ++index) {
-    const std::chrono::duration<double> elapsed = end[index].time - start[index].time;
-    const double increase = end[index].total - start[index].total;
-    rates.push_back(elapsed > 0s && increase > 0 ? increase / elapsed.count() : 0);
-  }
-  return rates;
+double LoadMeter::compute_rate(const Reading& start, const Reading& end) {
+  const std::chrono::duration<double> elapsed = end.time - start.time;
+  const double increase = end.total - start.total;
+  return elapsed > 0s && increase > 0 ? increase / elapsed.count() : 0;
 }
 
 }  // namespace chainkeeper

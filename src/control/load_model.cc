@@ -32,7 +32,8 @@ void improve_factors(const LoadModel& model, std::span<const LoadWindow> windows
     // Batching makes all packets cheaper at a higher rate, so each window has its own scale.
     double mean_error = 0;
     for (std::size_t bin = 0, count = 0; bin < work.size(); ++bin) {
-      if (work[bin] == 0 || window.utilizations[bin] == 0) continue;
+      if (work[bin] == 0 || window.utilizations[bin] == 0 || window.disturbed_bins.contains(bin))
+        continue;
       const double error = std::log(window.utilizations[bin] / (model.slownesses[bin] * work[bin]));
       errors[bin] = error;
       mean_error += (error - mean_error) / ++count;

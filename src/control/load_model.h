@@ -7,6 +7,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -14,9 +15,10 @@ namespace chainkeeper {
 
 // The means over one measurement window.
 struct LoadWindow {
-  std::vector<std::uint32_t> bins;   // By item.
-  std::vector<double> rates;         // By item, in packets per second.
-  std::vector<double> utilizations;  // By bin, from 0 to 1.
+  std::vector<std::uint32_t> bins;         // By item.
+  std::vector<double> rates;               // By item, in packets per second.
+  std::vector<double> utilizations;        // By bin, from 0 to 1.
+  std::set<std::uint32_t> disturbed_bins;  // Their utilization is not that of their items.
 };
 
 // The factors are relative: 1 is a typical item or bin.

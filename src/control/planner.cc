@@ -134,23 +134,33 @@ void Planner::update_placement(const ClusterView& view, MonotonicTime now) {
   }
 }
 
+void Planner::record_convergence(const Convergence& convergence) {
+  remaining_groups_.record_unconverged(convergence.unconverged_groups);
+  for (std::size_t index = 0; index < remaining_partitions_.size(); ++index)
+    remaining_partitions_[index].record_unconverged(convergence.unconverged_partitions[index]);
+}
+
 void Planner::balance_load(const ClusterView& view, const Convergence& convergence,
                            MonotonicTime now) {
   if (!options_.balances_load || now < next_balance_time_) return;
   next_balance_time_ = now + kBalanceInterval;
-  const bool is_converged =
-      convergence.is_store_converged && is_current() && !is_paused(view.spec.pause_revision);
-  if (leader_balancer_.balance_leaders(view, placement_.topology, placement_.replicas, is_converged,
-                                       now)) {
+  const bool is_placed = remaining_groups_.is_complete() && !view.spec.pending_config &&
+                         is_current() && !is_paused(view.spec.pause_revision);
+  if (leader_balancer_.balance_leaders(view, placement_.topology, placement_.replicas,
+                                       {is_placed, convergence.unconverged_groups}, now)) {
     return compute_placement(view);
   }
   for (std::size_t index = 0; index < placement_.segments.size(); ++index) {
     SegmentPlacement& segment = placement_.segments[index];
+    PlacementProgress progress{is_placed && remaining_partitions_[index].is_complete(),
+                               convergence.unconverged_partitions[index]};
+    progress.unconverged_groups.insert(convergence.unconverged_groups.begin(),
+                                       convergence.unconverged_groups.end());
     if (get_valid_pins(view.spec.segments[index].pins, segment).empty() &&
-        instance_balancers_[index].balance_instances(
-            view, placement_.topology, segment,
-            is_converged && convergence.is_segment_converged(index), now)) {
+        instance_balancers_[index].balance_instances(view, placement_.topology, segment, progress,
+                                                     now)) {
       place_partitions(segment, placement_.topology, /*pins=*/{});
+      remaining_partitions_[index] = {};
     }
   }
 }
@@ -205,6 +215,8 @@ Planner::Inputs Planner::collect_inputs(const ClusterView& view) const {
 
 void Planner::compute_placement(const ClusterView& view) {
   first_change_time_.reset();
+  remaining_groups_ = {};
+  remaining_partitions_.assign(placement_.segments.size(), {});
   placement_.replicas = place_replicas(std::move(placement_.replicas), inputs_.replicas);
   placement_.topology = compute_topology(view, placement_.replicas);
   select_instances(placement_.segments, inputs_.instance_counts, inputs_.instances,

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "control/cluster_view.h"
+#include "control/convergence_tracker.h"
 #include "control/instance_placement.h"
 #include "control/load_balancer.h"
 #include "control/replica_placement.h"
@@ -18,9 +19,11 @@ struct Placement {
 
 // Which parts of the cluster have reached the spec and the placement.
 struct Convergence {
-  bool is_store_converged = false;  // Everything but the assignment of instances.
+  bool is_spec_applied = false;                // Everything but the placement.
+  std::set<std::uint16_t> unconverged_groups;  // By position; in their voters or their leader.
   std::vector<std::set<std::uint16_t>> unconverged_partitions;  // By segment.
 
+  bool is_store_converged() const { return is_spec_applied && unconverged_groups.empty(); }
   bool is_segment_converged(std::size_t segment) const {
     return unconverged_partitions[segment].empty();
   }
@@ -39,6 +42,8 @@ class Planner {
 
   void update_placement(const ClusterView& view, MonotonicTime now);
 
+  // Call it in every round, with the result for the current placement.
+  void record_convergence(const Convergence& convergence);
   // Call it in every round.
   void balance_load(const ClusterView& view, const Convergence& convergence, MonotonicTime now);
 
@@ -69,6 +74,9 @@ class Planner {
   Placement placement_;
   LoadBalancer leader_balancer_;
   std::vector<LoadBalancer> instance_balancers_;  // By segment.
+  // Since the placement last changed.
+  RemainingGroups remaining_groups_;
+  std::vector<RemainingGroups> remaining_partitions_;  // By segment.
   MonotonicTime next_balance_time_;
   Inputs inputs_;  // The latest.
   MonotonicTime store_change_time_;

@@ -252,9 +252,10 @@ std::vector<NodeId> get_target_voters(const ClusterView& view, const GroupView& 
   return target;
 }
 
-bool reconcile_replicas(const ClusterView& view, const ReplicaPlacement& placement,
-                        CommandSender& sender) {
-  bool is_converged = true;
+std::set<std::uint16_t> reconcile_replicas(const ClusterView& view,
+                                           const ReplicaPlacement& placement,
+                                           CommandSender& sender) {
+  std::set<std::uint16_t> unconverged;
   std::vector<MembershipChange> changes;
   std::vector<LeadershipChange> transfers;
   std::set<NodeId> lagging_nodes;
@@ -266,7 +267,7 @@ bool reconcile_replicas(const ClusterView& view, const ReplicaPlacement& placeme
     if (origin != view.spec.origins.end()) start_group(view, group, origin->second, sender);
     std::vector<NodeId> planned = get_planned_members(view, placement, position);
     if (origin != view.spec.origins.end() || group.leader.report == nullptr) {
-      is_converged = false;
+      unconverged.insert(position);
       continue;
     }
     if (std::vector<NodeId> required = add_required_voters(view, group, planned);
@@ -275,7 +276,7 @@ bool reconcile_replicas(const ClusterView& view, const ReplicaPlacement& placeme
       continue;
     }
     if (planned.empty()) {
-      is_converged = false;
+      unconverged.insert(position);
       continue;
     }
     std::vector<NodeId> voters = get_target_voters(view, group, planned);
@@ -289,7 +290,7 @@ bool reconcile_replicas(const ClusterView& view, const ReplicaPlacement& placeme
       changes.push_back({&group, std::move(voters)});
       continue;
     }
-    is_converged &= remove_excluded_replicas(view, group, sender);
+    if (!remove_excluded_replicas(view, group, sender)) unconverged.insert(position);
     if (planned.empty()) continue;
     if (group.leader.node != planned.front()) {
       if (!view.is_slow(planned.front()) || view.is_slow(group.leader.node) ||
@@ -300,10 +301,11 @@ bool reconcile_replicas(const ClusterView& view, const ReplicaPlacement& placeme
       changes.push_back({&group, std::move(voters)});
     }
   }
-  is_converged &= changes.empty() && transfers.empty();
+  for (const auto& [group, voters] : changes) unconverged.insert(group - view.groups.data());
+  for (const auto& [group, target] : transfers) unconverged.insert(group - view.groups.data());
   transfer_leaderships(view, transfers, lagging_nodes, sender);
   change_memberships(view, std::move(changes), sender);
-  return is_converged;
+  return unconverged;
 }
 
 bool reconcile_pause(const ClusterView& view, CommandSender& sender) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "control/cluster_view.h"
@@ -18,9 +19,10 @@ std::vector<NodeId> get_target_voters(const ClusterView& view, const GroupView& 
                                       std::vector<NodeId> target);
 
 // Issues the commands that start groups, and that bring their voters and leaders to `placement`.
-// Returns whether none was needed.
-bool reconcile_replicas(const ClusterView& view, const ReplicaPlacement& placement,
-                        CommandSender& sender);
+// Returns the positions in `view.groups` of those that needed any.
+std::set<std::uint16_t> reconcile_replicas(const ClusterView& view,
+                                           const ReplicaPlacement& placement,
+                                           CommandSender& sender);
 
 // Issues the commands that bring the groups to the spec's pause revision. Returns whether none was
 // needed.

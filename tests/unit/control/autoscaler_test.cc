@@ -51,6 +51,21 @@ TEST_F(AutoscalerTest, FollowsARampFromFourToTwelveInstancesAndBack) {
   EXPECT_EQ(cluster.wait_until_converged().segments[0].placement.instances.size(), 4);
 }
 
+TEST_F(AutoscalerTest, ScalesInOnceEachPartitionHasConvergedAtSomeTime) {
+  start_cluster(20);
+  apply_load(3.3, 14s);
+  const std::vector<GroupStatus> groups = cluster.wait_until_converged().groups;
+  const auto other =
+      std::ranges::find(groups.begin() + 1, groups.end(), groups[0].leader, &GroupStatus::leader);
+  cluster.hide_leaders_in_turn({0});
+  cluster.run_for(1s);
+  apply_load(0.4, 25s);
+  EXPECT_THAT(counts, ElementsAre(4, 9));
+  cluster.hide_leaders_in_turn({0, other->group.index});
+  apply_load(0.4, 14s);
+  EXPECT_EQ(counts.back(), 4);
+}
+
 TEST_F(AutoscalerTest, KeepsSlackForTheLossOfADomainBelowScaleOutPercent) {
   constexpr double kTotalLoad = 2.4;  // 60% of four instances, of which one domain has two.
   start_cluster(20);

@@ -55,5 +55,31 @@ TEST(ConvergenceTrackerTest, StartCompletesOnceEachGroupHasBeenRedundantAndConve
   EXPECT_TRUE(record_status(1, {}));
 }
 
+TEST(RestartGateTest, OpensLaterIfSomePartitionAlwaysDeviates) {
+  const MonotonicTime start_time{100s};
+  const MonotonicTime end_time = start_time + RestartGate::kMaxPlacementWait;
+  RestartGate gate;
+  ClusterStatus status{.is_config_settled = true};
+  status.layout.emplace();
+  status.groups = {{.group = GroupId::for_partition(0), .health = GroupHealth::kRedundant}};
+  const auto record_status = [&](std::uint16_t unconverged_partition, MonotonicTime now) {
+    status.segments = {make_converging_segment(2, {unconverged_partition})};
+    return gate.record_status(status, now);
+  };
+  EXPECT_FALSE(record_status(0, start_time));
+  EXPECT_FALSE(record_status(1, end_time - 1ms));
+  EXPECT_TRUE(record_status(0, end_time));
+  status.is_config_settled = false;
+  EXPECT_FALSE(record_status(1, end_time));
+
+  gate = {};
+  status.is_config_settled = true;
+  EXPECT_FALSE(record_status(0, start_time));
+  EXPECT_FALSE(record_status(0, end_time));
+  gate = {};
+  status.is_converged = true;
+  EXPECT_TRUE(gate.record_status(status, start_time));
+}
+
 }  // namespace
 }  // namespace chainkeeper

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "memory_cluster.h"
+#include "raft/membership.h"
 
 namespace chainkeeper {
 namespace {
@@ -289,6 +290,27 @@ TEST_F(BalancedClusterTest, RelievesALeaderWhileAnInstanceKeepsFailing) {
   EXPECT_LT(std::ranges::count(std::span(groups).first(kPartitionCount), first_leader,
                                &GroupStatus::leader),
             3);
+}
+
+// Among hundreds of machines, some leader is always changing.
+TEST_F(BalancedClusterTest, RelievesOnlyUndisturbedNodesWhileSomePartitionAlwaysLacksALeader) {
+  const std::span groups = std::span(initial_status.groups).first(kPartitionCount);
+  const NodeId disturbed_leader = std::ranges::find_if(groups, [&](const GroupStatus& group) {
+                                    return !contains_node(group.voters, first_leader);
+                                  })->leader;
+  std::vector<std::uint32_t> partitions;
+  for (const GroupStatus& group : groups) {
+    if (group.leader == disturbed_leader) partitions.push_back(group.group.index);
+  }
+  ASSERT_GE(partitions.size(), 2);
+  cluster.hide_leaders_in_turn(partitions);
+  start_slow_machines();
+  cluster.set_packet_cost(disturbed_leader, 6ms);
+  cluster.run_for(30s);
+  cluster.edit_report = nullptr;
+  NodeRates rates = measure_rates();
+  EXPECT_LT(rates.leaders[first_leader], 3);
+  EXPECT_EQ(rates.leaders[disturbed_leader], partitions.size());
 }
 
 TEST_F(BalancedClusterTest, ANewControllerDoesNotKeepTheCountsOfAFailover) {

@@ -205,6 +205,17 @@ ClusterStatus MemoryCluster::wait_until_converged() {
   return wait_for_status([](const ClusterStatus& status) { return status.is_converged; });
 }
 
+void MemoryCluster::hide_leaders_in_turn(std::vector<std::uint32_t> partitions) {
+  edit_report = [this, partitions = std::move(partitions)](const NodeId&, NodeReport& report) {
+    const GroupId group =
+        GroupId::for_partition(partitions[now_.time_since_epoch() / 1s % partitions.size()]);
+    const auto replica = std::ranges::find(report.replicas, group, &ReplicaReport::group);
+    if (replica == report.replicas.end()) return;
+    replica->is_leader = false;
+    replica->partition.reset();
+  };
+}
+
 int MemoryCluster::count_placement_commands() {
   return command_counts[MessageType::kSetVoters] +
          command_counts[MessageType::kTransferLeadership] +

@@ -50,6 +50,10 @@ class MemoryCluster final : private ControllerStorage {
   // Waits until the controller has noticed earlier changes, and has nothing left to do.
   ClusterStatus wait_until_converged();
 
+  // From now on the reports show exactly one of `partitions` without a leader, each for a second in
+  // turn. They must have the same leader.
+  void hide_leaders_in_turn(std::vector<std::uint32_t> partitions);
+
   int count_placement_commands();
   // Replaces the controller, and counts its placement commands during `duration`.
   int count_moves_of_new_controller(Duration duration);
