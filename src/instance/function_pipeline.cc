@@ -148,19 +148,24 @@ MonotonicTime FunctionPipeline::poll() {
   }
   const Duration locate_delay =
       std::clamp(context_.locator->get_min_interval(), kMinLocateDelay, kMaxLocateDelay);
-  if (context_.now < progress_time_ + locate_delay) return progress_time_ + locate_delay;
+  const Duration min_delay = std::min(locate_delay, ShardProber::kProbeInterval);
+  if (context_.now < progress_time_ + min_delay) return progress_time_ + min_delay;
   OpenBatch* batch = find_waiting_batch();
   if (batch == nullptr) return MonotonicTime::max();
+  bool has_new_route = false;
   for (const FunctionBatch::Request& request : get_part(*batch).requests) {
-    if (!request.reply) record_wait(request.shard);
+    if (request.reply) continue;
+    record_wait(request.shard, locate_delay);
+    has_new_route |= request.destination != get_prober(request.shard).get_destination();
   }
   // The interval doubles without progress.
   const bool is_busy = context_.shard_requests.get_reply_time() > resend_time_;
   const Duration interval =
       std::clamp(resend_time_ - progress_time_, std::max(kResendTimeout, locate_delay),
                  is_busy ? kMaxBusyResendInterval : kMaxResendInterval);
-  if (context_.now - std::max(progress_time_, resend_time_) >= interval) send_probes();
-  return context_.now + locate_delay / 2;
+  if (has_new_route || context_.now - std::max(progress_time_, resend_time_) >= interval)
+    send_probes();
+  return context_.now + min_delay / 2;
 }
 
 OpenBatch* FunctionPipeline::find_waiting_batch() const {
@@ -172,10 +177,18 @@ OpenBatch* FunctionPipeline::find_waiting_batch() const {
   return nullptr;
 }
 
-void FunctionPipeline::record_wait(std::uint16_t shard) {
+void FunctionPipeline::record_wait(std::uint16_t shard, Duration locate_delay) {
   const GroupId group = GroupId::for_shard(function_.id, shard);
+  const Duration wait = context_.now - progress_time_;
+  if (wait >= ShardProber::kProbeInterval)
+    get_prober(shard).request_probe(context_.now - ShardProber::kProbeInterval);
+  if (wait < locate_delay) return;
   context_.locator->record_wait(group, Channel::kStream, progress_time_, context_.now);
   context_.locator->refresh(group, context_.now);
+}
+
+ShardProber& FunctionPipeline::get_prober(std::uint16_t shard) const {
+  return context_.shard_links->get_prober(GroupId::for_shard(function_.id, shard));
 }
 
 void FunctionPipeline::add_requests(OpenBatch& batch, Phase phase) {
@@ -194,18 +207,22 @@ void FunctionPipeline::send_request(OpenBatch& batch, FunctionBatch::Request& re
                                     bool is_oldest, bool is_probe) {
   request.attempt = attempt_;
   const GroupId group = GroupId::for_shard(function_.id, request.shard);
-  const NodeId& leader = context_.locator->get_location(group).leader;
-  if (leader.is_empty()) return context_.locator->refresh(group, context_.now);
+  const ShardProber& prober = get_prober(request.shard);
+  request.destination = prober.get_destination();
+  if (request.destination.is_empty()) return context_.locator->refresh(group, context_.now);
+  const std::optional<NodeId> relayed_client =
+      prober.get_relay() ? std::optional(context_.transport.get_id()) : std::nullopt;
   const ShardOperations& operations =
       get_part(batch).output.operations[to_index(request.phase)][request.shard];
-  context_.shard_requests.send_request(leader,
-                                       {.id = {group, partition_, generation_, recovery_epoch_,
-                                               request.phase, batch.index, attempt_, is_probe},
-                                        .first_index = operations.first_index,
-                                        .checkpoint = checkpoint_,
-                                        .is_oldest = is_oldest,
-                                        .operations = operations.bytes.get_view()},
-                                       context_.now);
+  context_.shard_requests.send_request(
+      request.destination,
+      {.id = {group, partition_, generation_, recovery_epoch_, request.phase, batch.index, attempt_,
+              is_probe, relayed_client},
+       .first_index = operations.first_index,
+       .checkpoint = checkpoint_,
+       .is_oldest = is_oldest,
+       .operations = operations.bytes.get_view()},
+      context_.now);
 }
 
 void FunctionPipeline::advance() {

@@ -54,8 +54,10 @@ class FunctionPipeline {
   FunctionBatch& get_part(OpenBatch& batch) const { return batch.functions[part_index_]; }
   // Returns the first batch that awaits a reply, or null.
   OpenBatch* find_waiting_batch() const;
-  // Looks for a new leader of `shard`, and tells its members once the wait is long.
-  void record_wait(std::uint16_t shard);
+  // Probes `shard`, looks for a new leader after `locate_delay`, and tells its members once the
+  // wait is long.
+  void record_wait(std::uint16_t shard, Duration locate_delay);
+  ShardProber& get_prober(std::uint16_t shard) const;
   void add_requests(OpenBatch& batch, Phase phase);
   void send_request(OpenBatch& batch, FunctionBatch::Request& request, bool is_oldest,
                     bool is_probe = false);

@@ -25,6 +25,7 @@ struct FunctionBatch {
     Phase phase = Phase::kProcess;
     std::uint16_t shard = 0;
     std::uint32_t attempt = 0;  // In which it was last sent.
+    NodeId destination;         // To which it was last sent.
     std::optional<ShardReply> reply;
   };
 

@@ -106,7 +106,9 @@ void InstanceNode::handle_datagram(const SocketAddress& from, ByteView datagram,
 }
 
 void InstanceNode::handle_location(const GroupLocation& location) {
-  if (context_.locator && context_.locator->handle_location(location)) resend_shard_requests();
+  if (!context_.locator || !context_.locator->handle_location(location)) return;
+  context_.shard_links->get_prober(location.group).handle_new_leader(context_.now);
+  resend_shard_requests();
 }
 
 void InstanceNode::handle_disconnect(const NodeId& peer, MonotonicTime now) {
@@ -180,6 +182,7 @@ bool InstanceNode::handle_data_message(const NodeId& from, ByteView message) {
         context_.shard_requests.handle_reply(from, context_.now);
         const auto found = caches_.find(reply.id.partition);
         if (found == caches_.end()) return;
+        context_.shard_links->get_prober(reply.id.shard).handle_reply(context_.now);
         run_on_cache(found->second, [&](PartitionCache& cache) { cache.handle_reply(reply); });
       },
       [&](const ProbeInstance& probe) {
@@ -212,7 +215,12 @@ void InstanceNode::handle_control_message(const NodeId& from, ByteView message) 
         context_.transport.send_message(
             from, answer_function_query(query, found == caches_.end() ? nullptr : &found->second));
       },
-      [&](const StreamGroupLocation& answer) { handle_location(answer.location); },
+      [&](const StreamGroupLocation& answer) {
+        const GroupLocation& location = answer.location;
+        if (!is_own_cluster(location.cluster_id)) return;
+        handle_location(location);
+        context_.shard_links->get_prober(location.group).handle_answer(from, answer, context_.now);
+      },
       [&](const JoinCluster& command) {
         if (!context_.locator) join_revision_ = command.join_revision;
         join_cluster(command.layout);
@@ -264,7 +272,8 @@ void InstanceNode::join_cluster(const ClusterLayout& layout) {
     find_function_types(layout, registry_);
     context_.layout = layout;
     context_.locator.emplace(context_.transport, layout.cluster_id);
-    context_.shard_links.emplace(context_.peers, *context_.locator);
+    context_.shard_links.emplace(context_.transport, context_.peers, *context_.locator,
+                                 options_.node.timeouts);
     join_error_.clear();
     reports_.record_change();
   } catch (const InputError& error) {

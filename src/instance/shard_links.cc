@@ -3,12 +3,33 @@
 #include <algorithm>
 
 namespace chainkeeper {
+namespace {
+
+constexpr Duration kCheckDuration = 500ms;  // PeerMonitor finds any fault within this time.
+
+}  // namespace
 
 bool ShardLinks::is_cut_off(MonotonicTime now) const {
   constexpr Duration kLeaderChangeTimeout = 250ms;
-  return std::ranges::any_of(failure_times_, [&](const auto& entry) {
+  const auto has_failed = [&](const auto& entry) {
     return now - entry.second >= kLeaderChangeTimeout;
-  });
+  };
+  return std::ranges::any_of(failure_times_, has_failed) ||
+         has_unconfirmed_probe(timeouts_.stall_timeout + timeouts_.failure_timeout, now);
+}
+
+bool ShardLinks::has_unconfirmed_probe(Duration timeout, MonotonicTime now) const {
+  return std::ranges::any_of(
+      probers_, [&](const auto& entry) { return entry.second.has_timed_out(timeout, now); });
+}
+
+ShardProber& ShardLinks::get_prober(const GroupId& shard) {
+  return probers_.try_emplace(shard, transport_, locator_, shard).first->second;
+}
+
+void ShardLinks::forget_shard(const GroupId& shard) {
+  failure_times_.erase(shard);
+  probers_.erase(shard);
 }
 
 void ShardLinks::handle_disconnect(const GroupId& shard, const NodeId& peer, MonotonicTime now) {
@@ -18,7 +39,6 @@ void ShardLinks::handle_disconnect(const GroupId& shard, const NodeId& peer, Mon
 }
 
 void ShardLinks::check_all_links(MonotonicTime now) {
-  constexpr Duration kCheckDuration = 500ms;  // PeerMonitor finds any fault within this time.
   if (now >= check_end_) {
     check_start_ = now;
     probed_leaders_.clear();
@@ -50,6 +70,11 @@ void ShardLinks::monitor_link(const GroupId& shard) {
 
 bool ShardLinks::poll(const GroupId& shard, MonotonicTime now) {
   if (locator_.is_stalled(shard, now)) check_all_links(now);
+  ShardProber& prober = get_prober(shard);
+  // A batch uses its shards in turn, and would else wait for one probe after another.
+  if (has_unconfirmed_probe(ShardProber::kProbeInterval, now))
+    prober.request_probe(now - kCheckDuration);
+  prober.poll(now);
   if (now >= check_end_ && !failure_times_.contains(shard)) return false;
   const NodeId leader = locator_.get_location(shard).leader;
   if (!leader.is_empty() && peers_.is_alive(leader)) {

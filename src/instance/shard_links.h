@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "instance/shard_prober.h"
 #include "protocol/group_locator.h"
 #include "protocol/peer_monitor.h"
 
@@ -13,16 +14,21 @@ namespace chainkeeper {
 // is monitored only while some link to a store node is in doubt, or while it has failed.
 class ShardLinks {
  public:
-  ShardLinks(PeerMonitor& peers, GroupLocator& locator) : peers_(peers), locator_(locator) {}
+  ShardLinks(Transport& transport, PeerMonitor& peers, GroupLocator& locator,
+             const Timeouts& timeouts)
+      : transport_(transport), peers_(peers), locator_(locator), timeouts_(timeouts) {}
 
-  // Returns whether a link has stayed failed for longer than the shard needs to change its leader.
+  // Returns whether a link has stayed failed, or a probe unconfirmed, for longer than the shard
+  // needs to change its leader.
   bool is_cut_off(MonotonicTime now) const;
 
   // Checks the links to all shards for a while. A batch uses its shards in turn, and would
   // otherwise wait for one detection and handover after another.
   void check_all_links(MonotonicTime now);
 
-  void forget_shard(const GroupId& shard) { failure_times_.erase(shard); }
+  ShardProber& get_prober(const GroupId& shard);
+
+  void forget_shard(const GroupId& shard);
 
   // Lets PeerMonitor judge the link, which is how it finds packet loss.
   void monitor_link(const GroupId& shard);
@@ -34,8 +40,13 @@ class ShardLinks {
   bool poll(const GroupId& shard, MonotonicTime now);
 
  private:
+  bool has_unconfirmed_probe(Duration timeout, MonotonicTime now) const;
+
+  Transport& transport_;
   PeerMonitor& peers_;
   GroupLocator& locator_;
+  Timeouts timeouts_;
+  std::map<GroupId, ShardProber> probers_;
   std::map<GroupId, MonotonicTime> failure_times_;
   MonotonicTime check_start_;
   MonotonicTime check_end_;

@@ -182,6 +182,9 @@ struct ShardRequestId {
   BatchIndex batch = 0;
   std::uint32_t attempt = 0;  // Counts the times that the instance resent; only echoed.
   bool is_probe = false;      // Sent again after a timeout; only echoed.
+  // Set by an instance that cannot reach the leader, and sends to a follower. That forwards the
+  // request, and its reply.
+  std::optional<NodeId> relayed_client;
 };
 
 struct ShardRequest {

@@ -141,8 +141,7 @@ void GroupLocator::send_notice(const SocketAddress& peer, const GroupId& group_i
   const bool is_unresolved = now - group.unresolved_time.value_or(now) >= kMinStallDuration / 2;
   if (!is_unresolved || group.notice_channel != Channel::kStream) return;
   for (const NodeId& member : group.list_members()) {
-    if (member.address == peer)
-      transport_.send_message(member, StreamLocateGroup{{cluster_id_, group_id}});
+    if (member.address == peer) send_stream_query(member, group_id);
   }
 }
 

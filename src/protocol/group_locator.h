@@ -42,6 +42,7 @@ struct StreamLocateGroup {
 struct StreamGroupLocation {
   static constexpr MessageType kType = MessageType::kStreamGroupLocation;
   GroupLocation location;
+  bool is_leader_late = false;  // The sender's own messages to its leader wait in a queue.
 };
 
 // To the members of a group whose answer is long overdue. They then check their links to the
@@ -83,6 +84,13 @@ class GroupLocator {
 
   // Returns the newest location that a leader has announced. Its `leader` is empty if none has.
   const GroupLocation& get_location(const GroupId& group) { return groups_[group].location; }
+  // Returns the members that the leader or any hint has named.
+  std::set<NodeId> list_members(const GroupId& group) { return groups_[group].list_members(); }
+
+  // The caller must limit the rate of these.
+  void send_stream_query(const NodeId& member, const GroupId& group) {
+    transport_.send_message(member, StreamLocateGroup{{cluster_id_, group}});
+  }
 
   // Asks for the leader of `group`, at a limited rate. Call it for as long as a reply is overdue.
   void refresh(const GroupId& group, MonotonicTime now);

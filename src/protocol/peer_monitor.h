@@ -35,9 +35,8 @@ class PeerMonitor {
   // A link can be neither: it has lost a few heartbeats, or has stopped losing them.
   bool is_losing_heartbeats(const NodeId& peer) { return has_recent_loss(use_peer({peer})); }
   bool is_lossless(const NodeId& peer);
-  bool verify_prompt_stream(const NodeId& peer) {
-    return verify({peer}) && use_peer({peer}).stream->is_prompt(now_);
-  }
+  bool is_prompt(const NodeId& peer) { return use_peer({peer}).stream->is_prompt(now_); }
+  bool verify_prompt_stream(const NodeId& peer) { return verify({peer}) && is_prompt(peer); }
   // Returns whether the last answers of `peer` arrived only on its connection.
   bool are_datagrams_blocked(const NodeId& peer) { return use_peer({peer}).are_datagrams_blocked; }
 

@@ -203,6 +203,10 @@ bool StoreNode::handle_data_message(const NodeId& from, ByteView message) {
         if (Replica* replica = find_replica(request.id.shard))
           replica->handle_shard_request(from, request);
       },
+      [&](const ShardReply& reply) {
+        if (reply.id.relayed_client && find_replica(reply.id.shard) != nullptr)
+          store_.transport.send_message(*reply.id.relayed_client, reply);
+      },
       [&](const InstancePosition& position) {
         if (Dispatcher* dispatcher = find_dispatcher(position.partition, position.generation)) {
           dispatcher->handle_position(from, position);
@@ -274,7 +278,11 @@ bool StoreNode::handle_link_message(const NodeId& from, ByteView message) {
              [&](const StreamLocateGroup& request) {
                Replica* replica = find_replica(request.query.group);
                if (replica == nullptr || !is_own_cluster(request.query.cluster_id)) return;
-               store_.transport.send_message(from, StreamGroupLocation{replica->get_location()});
+               const GroupLocation location = replica->get_location();
+               const bool is_leader_late =
+                   location.is_following &&
+                   !store_.peers.is_prompt(replica->get_raft().get_leader());
+               store_.transport.send_message(from, StreamGroupLocation{location, is_leader_late});
              },
              [&](const RelayedClientWaiting& notice) {
                if (Replica* replica = find_replica(notice.group)) {

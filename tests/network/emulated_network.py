@@ -5,7 +5,7 @@ import json
 import os
 import subprocess
 import time
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -75,6 +75,10 @@ class EmulatedNetwork:
         """`hosts` then reach nobody."""
         self.silent_hosts = set(hosts)
         self.update_sides()
+
+    def set_unfiltered(self, hosts: Collection[str]) -> None:
+        """No cut applies between two of `hosts`."""
+        self.send_command("filters " + " ".join(str(int(host not in hosts)) for host in self.hosts))
 
     def update_sides(self) -> None:
         self.send_command("sides " + " ".join(

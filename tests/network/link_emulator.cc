@@ -5,7 +5,8 @@
 //
 // There is one host for each rate. Host N has the device `hostN` and the address 10.1.0.0 + N + 1.
 // Each line of standard input is a command, and gets one line of JSON:
-//   sides S0 S1 ...   Packets pass only between hosts with equal numbers.
+//   sides S0 S1 ...   Packets pass only between hosts with equal numbers,
+//   filters F0 F1 ... or between hosts that both have 0 here. Initially all have 1.
 //   counts            Returns the totals since the previous `counts`.
 #include <fcntl.h>
 #include <linux/if.h>
@@ -91,6 +92,7 @@ struct Host {
   PacketLimit egress;
   PacketLimit ingress;
   std::atomic<int> side = 0;
+  std::atomic<bool> has_filter = true;
   std::vector<std::atomic<std::uint32_t>> sent_counts;  // By receiver.
   std::atomic<std::uint32_t> udp_count = 0;             // Of the sent packets.
   std::atomic<std::uint32_t> empty_tcp_count = 0;
@@ -117,10 +119,14 @@ class LinkEmulator {
     words >> command;
     if (command == "counts") return take_counts();
     for (Host& host : hosts_) {
-      int side = 0;
-      if (command != "sides" || !(words >> side))
+      int value = 0;
+      if ((command != "sides" && command != "filters") || !(words >> value))
         throw std::invalid_argument("bad command: " + line);
-      host.side = side;
+      if (command == "sides") {
+        host.side = value;
+      } else {
+        host.has_filter = value != 0;
+      }
     }
     return nullptr;
   }
@@ -174,7 +180,8 @@ class LinkEmulator {
         bytes.size() == kIpHeaderBytes + (bytes[kIpHeaderBytes + 12] >> 4U) * 4UL;
     const auto departure = sender.egress.reserve_slot(Clock::now());
     sender.overflow_count += !departure;
-    if (!departure || sender.side != receiver.side) return;
+    const bool is_cut = sender.side != receiver.side && (sender.has_filter || receiver.has_filter);
+    if (!departure || is_cut) return;
     // The receiver's slots are reserved in the order of reading, so that a sender with a long queue
     // delays no other sender.
     const auto arrival = receiver.ingress.reserve_slot(Clock::now());

@@ -11,6 +11,7 @@ coordinator or a generator reached all hosts; 77 without the right to create nam
 import argparse
 import json
 import os
+import random
 import resource
 import shutil
 import signal
@@ -158,7 +159,16 @@ class Rehearsal:
         self.log_step("move of 20% of the partitions")
         self.run_command("move", "ids", "--fraction=0.2")
         self.log_step("cut of domain-1")
+        hosts = self.network.hosts if self.options.cut_spread else []
+        unfiltered = random.sample(hosts, len(hosts))
+        self.network.set_unfiltered(unfiltered)
         self.network.set_cut(host for host, domain in self.domains.items() if domain == 1)
+        start_time = time.monotonic()
+        while unfiltered:
+            self.wait_for_seconds(0.05)
+            share = (time.monotonic() - start_time) / self.options.cut_spread
+            del unfiltered[max(0, round((1 - share) * len(hosts))):]
+            self.network.set_unfiltered(unfiltered)
         self.wait_for_seconds(8 * unit_seconds)
         self.log_step("heal")
         self.network.set_cut([])
@@ -261,6 +271,7 @@ def parse_options() -> argparse.Namespace:
             ("flush-interval", "10ms", "of the generators"),
             ("latency-limit", "100ms", "after which a packet is late"),
             ("power-losses", 10, "in the schedule, up to a third of the hosts"),
+            ("cut-spread", 0, "seconds in which the hosts install the schedule's cut, one by one"),
             ("limit", 5000, "packets/s of each host and direction"),
             ("mtu", 60_000, "of the links"),
             ("program", BINARY_DIRECTORY / "chainkeeper", "to test"),

@@ -109,7 +109,13 @@ std::vector<NodeId> SegmentRouter::list_eligible_instances() const {
     return link != nullptr && link->get_build() != BuildId{} &&
            !builds_.can_activate(*link, dispatched_batch_);
   });
-  return ids.empty() ? assigned_ids : ids;
+  if (ids.empty()) return assigned_ids;
+  const auto is_cut_from_shard = [&](const NodeId& id) {
+    const InstanceLink* link = find_link(id);
+    return link != nullptr && link->is_cut_from_shard();
+  };
+  if (!std::ranges::all_of(ids, is_cut_from_shard)) std::erase_if(ids, is_cut_from_shard);
+  return ids;
 }
 
 InstanceLink* SegmentRouter::find_link(const NodeId& id) const {

@@ -40,7 +40,7 @@ class SegmentRouter {
 
   bool has_link(const NodeId& id) const { return find_link(id) != nullptr; }
   // Returns the assigned instances, without those whose build may not repeat the uncommitted
-  // batches, unless there are no others.
+  // batches and those that are cut off from a shard, each unless there are no others.
   std::vector<NodeId> list_eligible_instances() const;
   const CrashTracker& get_crashes() const { return crashes_; }
   void fill_report(SegmentReport& report) const;

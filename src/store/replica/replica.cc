@@ -141,12 +141,15 @@ void Replica::handle_snapshot_request(const NodeId& from, const RequestSnapshot&
 }
 
 void Replica::handle_shard_request(const NodeId& from, const ShardRequest& request) {
-  if (group_.is_partition() || !is_leading() || !raft_.can_propose()) return;
+  if (group_.is_partition()) return;
+  if (request.id.relayed_client == from && !raft_.is_leader() && !raft_.get_leader().is_empty())
+    return store_.transport.send_message(raft_.get_leader(), request);
+  if (!is_leading() || !raft_.can_propose()) return;
   if (count_operations(request.operations) == 0 || request.id.phase > Phase::kComplete ||
       request.id.partition >= store_.layout.partition_count) {
     throw DecodeError("shard request has no operations, or an unknown origin");
   }
-  leader_selector_.record_request(from);
+  leader_selector_.record_request(request.id.relayed_client.value_or(from));
   propose_shard_entry(from, request);
 }
 
