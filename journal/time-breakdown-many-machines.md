@@ -82,3 +82,9 @@ Three more waits needed one instant at which the whole cluster had converged. Th
 | `restart` | The same, after 10 s without such an instant | Every group must still be redundant in the very status that permits the next step |
 
 Changing the balancer's condition alone would have done nothing. Any move also restarted all its measurements, a partition without a leader prevented a sample, and such a partition made the configuration count as inactive.
+
+## The questions of the second series
+
+1. Is a domain's gradual cut now found within 1 s, on machines whose cut really takes seconds to spread?
+2. Do the bursts of shard requests and the count of stolen time bring the p99 at 40 Gbit/s under 100 ms?
+3. If 1,000 machines are available: do readiness, the fault schedule and the three cases hold with 831 clients of each shard, and which rate is the peak?
