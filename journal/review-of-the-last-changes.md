@@ -23,7 +23,7 @@ The changelog said that no fault costs a conforming subscriber a packet, which t
 [The proof](stamp-time.md#the-tokens-that-a-new-leader-costs) holds for a subscriber whose packets change their gateway across the failover: the input is equal, and the limiter queues nothing.
 
 It does not cover a subscriber that stays at one surviving gateway, which is the usual case and the one that `LimiterFailoverTest` runs. That gateway's clock has the exact
-interval, so there are no two histories. That no row records its gateway is a matter of design. **This case is an open bug, and no inherent limit.** It is on the safe side, and needs an empty bucket.
+interval, so there are no two histories. That no row records its gateway is a matter of design. **This case is an open bug, and no inherent limit.** It is on the safe side, and needs an empty bucket. It was [fixed later](stamp-time.md#a-lead-and-a-delay-of-the-commit).
 
 ## A new connection on a drained address
 

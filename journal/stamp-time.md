@@ -108,7 +108,35 @@ all later packets of that subscriber, and the limiter queues nothing. It takes t
 | Advance the steady clock by the least loss over all gateways | An offset that congestion has raised becomes a lasting gain of tokens. On a LAN, the noise of the offsets equals the trip |
 | Start from an upper bound | Each failover adds tokens |
 
-**Checked** by [a reviewer](review-of-the-last-changes.md#the-tokens-that-a-new-leader-costs): the proof holds for a subscriber that changes its gateway. For one that stays, the loss is an open bug.
+**Checked** by [a reviewer](review-of-the-last-changes.md#the-tokens-that-a-new-leader-costs): the proof holds for a subscriber that changes its gateway. For one that stays, the loss was a bug, which the next section fixes.
+
+### A lead, and a delay of the commit
+
+The objections above all assume that a packet leaves as early as it can. But the leader decides when it leaves, so a late date is safe if the departure is as late.
+
+- The partition's state has each edge's last offset to the steady clock.
+- A new leader runs the functions' steady clock ahead of its lower bound H, by the least *lead* with which no edge's dates step back. Other edges' dates step forward, which costs nobody a token.
+- A batch commits no earlier than the lead after its stamp. So each date is still between H at the arrival and H at the departure, with the same H as before, and followers still get only H.
+- The lead decays at 500 ppm, in steps of 100 us. Otherwise each failover would add to the delay for good.
+
+No commit waits if the stamp's replication and the instances take longer than the lead. The cost without a lead is one look-up per frame and one per batch, in maps that are normally empty.
+
+| Option | Verdict |
+| --- | --- |
+| A bucket keeps its edge's ID and clock | On paper. It needs the ID in each descriptor and row, and helps no subscriber whose flows use two gateways |
+| A lead for each edge, without decay | On paper. `arrival_time` cannot exceed the stamp's time, so the other edges' would have to be early, which the progress records exclude |
+| One lead for the partition | Built (`SteadyClockLead`) |
+
+| Simulator test | With the fix | With a part of it disabled |
+| --- | --- | --- |
+| `ConformingSenderAtOneEdgeLosesNothing`, trips of 5 ms | No drop | 5 drops without the lead |
+| `SteadyArrivalTimesContinueAcrossSeveralLeaders`: two edges, four failovers, all pairs of packets | At most 1.5 ms and the drift are lost | All 8 seeds fail without the lead |
+| `ContinuedOffsetOfACongestedEdgeDelaysCommitsUntilItHasDecayed` | The bound holds | It is exceeded by 7 ms without the delay |
+
+**The known issue's test was wrong.** It kept no token, because its first packet at the rate arrived with the burst, and it dropped 1 or 2 packets without any failure (8 seeds). It now keeps 2 ms of tokens.
+
+**What remains.** A sender within 500 ppm of its rate can lose the lead while it decays. No clock here measures a rate more exactly, and the bound needs the slow side.
+The lead is at most 50 ms, which is the budget for the delay of all packets of the partition; a longer round trip still costs the tokens of the rest. No independent reviewer has checked this section.
 
 ## The rules as implemented at commit deb23283
 

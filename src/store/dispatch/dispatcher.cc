@@ -98,7 +98,7 @@ MonotonicTime Dispatcher::poll() {
   for (std::size_t segment = 0; segment < routers_.size(); ++segment) {
     has_more_work |= dispatch_batches(segment);
   }
-  has_more_work |= propose_commits();
+  deadline = std::min(deadline, propose_commits());
   return has_more_work ? context_.store.now : deadline;
 }
 
@@ -179,10 +179,14 @@ bool Dispatcher::dispatch_batches(std::size_t segment_index) {
   return true;
 }
 
-bool Dispatcher::propose_commits() {
-  if (context_.store.now < context_.store.withhold_commits_until) return false;
+MonotonicTime Dispatcher::propose_commits() {
+  const StoreContext& store = context_.store;
+  if (store.now < store.withhold_commits_until) return MonotonicTime::max();
   for (std::size_t count = 0; count < kMaxBatchesPerPoll; ++count) {
-    if (proposed_batch_ == routers_.back().get_accepted_batch()) return false;
+    if (proposed_batch_ == routers_.back().get_accepted_batch()) return MonotonicTime::max();
+    const Duration delay =
+        context_.steady_lead.get_commit_delay(proposed_batch_ + 1, store.host_now);
+    if (delay > 0s) return store.now + delay;
     CommitEntry& commit = get_in_flight_batch(++proposed_batch_).commit;
     commit.followed_batch = proposed_batch_ - 1;
     for (const SegmentRouter& router : routers_) {
@@ -197,7 +201,7 @@ bool Dispatcher::propose_commits() {
     context_.propose(InputSizeEntry{AddedField<8, std::uint64_t>(stamped.stamp.record_byte_count)});
 #endif
   }
-  return true;
+  return store.now;
 }
 
 }  // namespace chainkeeper

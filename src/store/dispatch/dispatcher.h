@@ -41,9 +41,10 @@ class Dispatcher {
   InFlightBatch& get_in_flight_batch(BatchIndex batch);
   // Returns the last batch that is ready for a segment.
   BatchIndex get_input_batch(std::size_t segment_index) const;
-  // These two return true if they stopped with work left.
+  // Returns true if it stopped with work left.
   bool dispatch_batches(std::size_t segment_index);
-  bool propose_commits();
+  // Returns the next deadline.
+  MonotonicTime propose_commits();
 
   LeaderContext& context_;
   std::vector<SegmentRouter> routers_;           // By segment.

@@ -142,6 +142,7 @@ bool EdgeServer::accept_frame(Edge& edge, ByteView frame) {
     const MonotonicTime host_time = context_.store.host_now;
     run.arrivals.clock_offset = context_.clock.get_time(host_time).time_since_epoch() -
                                 host_time.time_since_epoch() + edge.clock.get_offset();
+    context_.steady_lead.continue_mapping(edge.id, run.arrivals.clock_offset, host_time);
     // An upper bound needs no clock offset, but the datagram may have waited in the socket.
     const Duration wait =
         edge.send_time - std::clamp(header.earliest_arrival_time, MonotonicTime{}, edge.send_time);

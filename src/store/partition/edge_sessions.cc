@@ -16,7 +16,16 @@ std::uint64_t get_window_byte_count(const RecordRun& run) {
 
 }  // namespace
 
-void EdgeSessions::add_stamped_run(const RecordRun& run) {
+void EdgeSessions::add_stamped_runs(const StampEntry& entry, Duration clock_step_sum) {
+  auto stamp = entry.progress.begin();
+  for (const RecordRun& run : entry.runs) {
+    for (; stamp != entry.progress.end() && stamp->time <= run.end_time; ++stamp)
+      clock_step_sum += stamp->progress.clock_step;
+    add_stamped_run(run, clock_step_sum);
+  }
+}
+
+void EdgeSessions::add_stamped_run(const RecordRun& run, Duration clock_step_sum) {
   stamped_byte_count += get_window_byte_count(run);
   if (run.edge == 0) return;
   if (!by_edge.contains(run.edge)) evict_idle_session();
@@ -30,6 +39,10 @@ void EdgeSessions::add_stamped_run(const RecordRun& run) {
   session.stamped = run.get_edge_end();
   session.last_time = run.end_time;
   session.has_packets |= run.has_packets;
+  if (run.has_packets) {
+    session.steady_mapping = {run.arrivals.clock_offset - clock_step_sum,
+                              run.end_time - clock_step_sum};
+  }
   if (run.has_second_pass) session.second_pass_end = session.stamped;
   acknowledge_outcomes(run.edge, has_skipped ? run.first_edge_sequence : run.acknowledged);
 }

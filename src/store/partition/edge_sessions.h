@@ -23,6 +23,12 @@ struct OutcomeFrame {
   SharedBytes actions;                  // From merge_actions.
 };
 
+// An edge's monotonic time plus `offset` was the functions' steady time, as of the steady `time`.
+struct SteadyMapping {
+  Duration offset{};
+  Time time;
+};
+
 struct EdgeSession {
   SocketAddress address;
   EdgeSequence stamped = 0;
@@ -32,12 +38,15 @@ struct EdgeSession {
   std::deque<OutcomeFrame> frames;       // Not completely acknowledged.
   EdgeSequence second_pass_end = 0;      // That of its last run with a second pass.
   std::uint64_t outcome_byte_count = 0;  // The sum of `window_byte_count` in `frames`.
+  SteadyMapping steady_mapping;          // Of its last run with packets.
 };
 
 // The replicated end of the edge streams, and the window that they share. An aggregate, so that
 // snapshots can encode it.
 struct EdgeSessions {
-  void add_stamped_run(const RecordRun& run);
+  // `clock_step_sum` is that of the progress records before `entry`.
+  void add_stamped_runs(const StampEntry& entry, Duration clock_step_sum);
+  void add_stamped_run(const RecordRun& run, Duration clock_step_sum);
   // For a run that a recovery has discarded.
   void free_run(const RecordRun& run);
   // `scratch` is overwritten.

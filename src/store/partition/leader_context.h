@@ -9,6 +9,7 @@
 #include "store/partition/batch_timer.h"
 #include "store/partition/hang_history.h"
 #include "store/partition/partition_state.h"
+#include "store/partition/steady_clock_lead.h"
 #include "store/replica/group_clock.h"
 #include "store/store_context.h"
 
@@ -34,6 +35,7 @@ struct LeaderContext {
   std::uint32_t build_entry_count = state.get_build_entry_count();  // With the proposed ones.
   ProtocolVersion protocol_version = state.get_protocol_version();  // Likewise.
   BatchTimer timer{store.transport};
+  SteadyClockLead steady_lead{state, clock, store.host_now};
 
   // While this holds, no batch is dispatched and no commit is proposed.
   bool is_changing_build() const { return build_entry_count != state.get_build_entry_count(); }

@@ -54,7 +54,7 @@ std::optional<EntryReplacement> PartitionState::apply_entry(LogIndex index,
 void PartitionState::apply_stamp(LogIndex index, StampEntry& entry) {
   const PartitionSummary start = get_stamped();
   CHECK_INVARIANT(entry.end_time >= start.time, "batch {} goes back in time", start.batch + 1);
-  for (const RecordRun& run : entry.runs) core_.sessions.add_stamped_run(run);
+  core_.sessions.add_stamped_runs(entry, get_clock_step_sum());
   core_.progress.record_stamp(entry);
   if (entry.reloaded_version != ConfigVersion{}) {
     core_.reload_end_sequence = start.next_sequence + entry.sequence_count;

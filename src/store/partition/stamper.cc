@@ -141,6 +141,7 @@ std::size_t Stamper::add_records(const RecordRun& run, ByteView records, bool ha
     open_run(run, std::max(records.size(), expected_byte_count));
     pacer_.record_run(run.edge);
   }
+  context_.steady_lead.delay_commit(last_batch_ + 1, context_.store.host_now);
   awaits_more_ = has_more;
   const std::uint64_t first_sequence = next_sequence_;
   accepted_byte_count_ += records.size();
@@ -236,7 +237,7 @@ void Stamper::add_due_progress() {
 void Stamper::add_clock_step(bool has_records) {
   const PartitionState& state = context_.state;
   if (!is_live()) return;
-  const Duration step = context_.clock.get_step_sum() - clock_step_sum_;
+  const Duration step = context_.steady_lead.get_step_sum() - clock_step_sum_;
   if ((has_records ? step != 0s : step > 0s) && !is_paused(pause_revision_) &&
       !state.get_event_log().is_full() && !is_reload_due_ && !state.is_recovering()) {
     add_progress(progress_);
@@ -254,7 +255,7 @@ void Stamper::add_progress(const Progress& progress) {
   open_header_.runs.back().end_time = time_;
   progress_ = {progress.complete_until, std::max(progress_.last_loss_time, progress.last_loss_time),
                progress.last_hairpin_loss_time};
-  const Duration step_sum = context_.clock.get_step_sum();
+  const Duration step_sum = context_.steady_lead.get_step_sum();
   const Duration step = step_sum - std::exchange(clock_step_sum_, step_sum);
   if (std::exchange(has_unreported_loss_, false) || step >= kMinLossyClockStep)
     progress_.last_loss_time = time_;
@@ -326,6 +327,7 @@ MonotonicTime Stamper::poll() {
   const MonotonicTime now = context_.store.now;
   pacer_.record_checkpoint(context_.state.get_checkpoint().next_sequence, now);
   if (is_reload_due_ && has_capacity()) add_due_reload();
+  context_.steady_lead.poll(context_.store.host_now);
   add_clock_step(/*has_records=*/false);
   add_due_progress();
   if (!open_entry_.empty()) {

@@ -15,6 +15,8 @@ namespace {
 constexpr std::uint16_t kTrackedPort = 7;
 // The trip to the store, and the rounding of an arrival time.
 constexpr Duration kArrivalTolerance = 3ms;
+// That rounding, the jitter of the trips, and a step of the SteadyClockLead.
+constexpr Duration kMaxRoundingLoss = 1500us;
 
 struct TrackedPacket {
   Time arrival_time;
@@ -105,6 +107,29 @@ class ClusterProgressTest : public Scenario {
   Duration get_lag() const { return cluster->get_wall_time() - get_progress().complete_until; }
   void kill_leader() { cluster->get_network().kill(*wait_for_leader(kFirstPartition).process); }
   void kill_edge(int index) { cluster->get_network().kill(*cluster->get_edges()[index]); }
+
+  void send_tracked_packets(Duration duration, Duration interval) {
+    for (; duration > 0s; duration -= interval) {
+      send_tracked_packet(log.packets.size() % 2);
+      cluster->run_for(interval);
+    }
+  }
+
+  // Compares each pair of packets from `first_exact_index` on with the time between their arrivals,
+  // and all pairs with the bound that a rate limiter needs.
+  void check_steady_times(std::size_t first_exact_index, Duration max_loss) const {
+    for (const TrackedPacket& first : log.packets) {
+      for (const TrackedPacket& last : log.packets) {
+        if (last.arrival_time < first.arrival_time) continue;
+        const Duration elapsed = last.steady_arrival_time - first.steady_arrival_time;
+        ASSERT_LE(elapsed, last.departure_time - first.arrival_time + 1ms);
+        if (&first < &log.packets[first_exact_index]) continue;
+        // A new leader allows for the drift of its clock.
+        const Duration interval = last.arrival_time - first.arrival_time;
+        ASSERT_GE(elapsed, interval - interval / kMaxDriftDivisor - max_loss);
+      }
+    }
+  }
 
   void expect_no_further_loss() {
     cluster->run_for(2s);
@@ -203,16 +228,41 @@ TEST_P(RandomDelayTest, SteadyArrivalTimesNeverAdvanceFasterThanRealTime) {
       std::ranges::count_if(log.records,
                             [](const auto& record) { return abs(record.second.clock_step) > 1ms; }),
       0);
-  for (const TrackedPacket& first : log.packets) {
-    for (const TrackedPacket& last : log.packets) {
-      if (last.arrival_time < first.arrival_time) continue;
-      const Duration elapsed = last.steady_arrival_time - first.steady_arrival_time;
-      ASSERT_LE(elapsed, last.departure_time - first.arrival_time + 1ms);
-      // Each new leader starts from a lower bound, which allows for the drift of its clock.
-      const Duration interval = last.arrival_time - first.arrival_time;
-      ASSERT_GE(elapsed, interval - interval / kMaxDriftDivisor - 10ms);
-    }
+  check_steady_times(/*first_exact_index=*/0, /*max_loss=*/10ms);
+  cluster->finish();
+}
+
+TEST_P(RandomDelayTest, SteadyArrivalTimesContinueAcrossSeveralLeaders) {
+  settings.seed = GetParam();
+  settings.partition_count = 1;
+  settings.network.latency = 5ms;
+  start_idle_cluster();
+  for (int index = 0; index < 4; ++index) {
+    send_tracked_packets(2s, 13ms);
+    cluster->start_store(get_store_index(*wait_for_leader(kFirstPartition).process));
   }
+  send_tracked_packets(2s, 13ms);
+  cluster->run_for(1s);
+  check_steady_times(/*first_exact_index=*/0, kMaxRoundingLoss);
+  cluster->finish();
+}
+
+// The last leader's offsets include a delay that the first packets and the last ones do not have.
+TEST_F(ClusterProgressTest, ContinuedOffsetOfACongestedEdgeDelaysCommitsUntilItHasDecayed) {
+  settings.partition_count = 1;
+  start_idle_cluster();
+  Duration& latency = cluster->get_network().get_conditions().latency;
+  send_tracked_packets(100ms, 10ms);
+  const Duration short_latency = std::exchange(latency, 8ms);
+  cluster->run_for(25s);
+  const std::size_t first_exact_index = log.packets.size();
+  send_tracked_packets(200ms, 10ms);
+  kill_leader();
+  latency = short_latency;
+  send_tracked_packets(2s, 10ms);
+  send_tracked_packets(40s, 500ms);
+  check_steady_times(first_exact_index, kMaxRoundingLoss);
+  EXPECT_LT(log.packets.back().departure_time - log.packets.back().arrival_time, 2ms);
   cluster->finish();
 }
 
