@@ -87,6 +87,26 @@ That commit ran timers of one deadline with 100 kB of records each, on a local c
 One callback's 270 MB, without encryption, committed within 10 s in three runs. The likely cause of the elections is that each copy of the whole entry stops an event loop for longer than the failure timeout.
 The guess that only the message's size stood in the way was wrong: the halt of one partition protects all other groups of its store nodes, and a fix must bound each log entry.
 
+### A design that cuts the batch again
+
+This was worked out against the code, and **not built**. It is no inherent limit. A halt gives no wrong answer, and an error in the first three rows below would.
+
+A budget of callbacks, after which "no record was consumed", does not suffice. A deadline can lie between two records of a batch, and by then the earlier functions have sent the shards
+their operations for that whole batch and for later ones. One time per batch would cure the first half, but a replay has a time per packet.
+
+So after an overflow the leader logs a split, and the instances load the checkpoint again. The batch then commits in *pieces*, one at a time. A piece has at most one record, and a bounded number
+of timers of one deadline, which is its end time. Its result names the next deadline. If the complete phase has due timers, the process phase runs none, because completions follow them.
+
+| Part | What it needs |
+| --- | --- |
+| `ShardState` | It recognizes a repeat by batch index and digest, and both change. It must answer a range of operation indexes from the stored results, and keep those until the pieces are committed |
+| A shard's recovery during the pieces | `superseded_requests` also matches by batch index, so another shard would execute the renumbered requests twice |
+| `ResultLimiter` | The first execution may have refused packets that a piece admits. The operations then differ, and a range has no digest to show it. The pieces must repeat the refusals, as the verifier does |
+| `PartitionState` | A deferred follower has no records, so each piece's stamp must be logged. Notices, `chain_end` and the replacement of the stamp entry refer to batch indexes |
+| The verifier | It ends a batch only at a sequence and a time. If timers of one deadline issue operations in both phases, it would wait forever for results that the shard ordered after the first piece's completions |
+
+Timers with distinct deadlines would cost one commit each, until `TableSet` can name the deadline of its n-th timer.
+
 ## The rules as implemented at commit deb23283
 
 Every 100 ms a gateway sends each store node its *status*: up to when its packets have left or are lost, and its last loss.
