@@ -37,6 +37,14 @@ A power cut once left a remote address blocked without a record, because its sha
 
 Such a command's events return in its outcome, so the API reads no event log. That has room for 1,500 bytes, so `command` still reads the log.
 
+## The delay of traffic
+
+On a busy machine the API set 322 plans per second, and traffic stalled for 2 s during those and during `top`. The guess that `top` scans a table in one step was wrong.
+A flush took 47 to 65 ms on that shared disk. With the files in `tmpfs`, on the same four busy CPUs, the API set 1,977 plans per second, and no packet waited over 22 ms during `top`.
+
+Each change holds its partition's output for one flush. Letting packets pass that gate was rejected: a plan or a block would act on packets, and a power cut could then remove it together
+with its audit record. Fewer, larger flushes do not help either: for a p99 below the flush time, the gate must be closed for under 1% of the time. So the disks must flush well within the latency limit.
+
 ## Tokens
 
 A signed token needs a list of revoked ones anyway, and a key that must be rotated. etcd has the hashes of random tokens instead. A cache would let a revoked token work

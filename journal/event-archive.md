@@ -66,6 +66,15 @@ an index, and the catalog knows the files with a recovery. These are CPU seconds
 The wall times there were 1.8 to 3.3 s, with about one CPU's worth of the four; no idle machine was measured. The index adds 20 to 30 MB, for a peak of 110 MB.
 What remains is three passes over every sealed file's summary: for the catalog, the IMSI's addresses and their blocks.
 
+### Many CPUs
+
+A port's month took 7.5 CPU seconds, most of them for the requests around each of its 418 leases: about 70 files at a time, one lease after another. Each group of 128 files also started its own threads,
+and was consumed while they were gone. Now the leases are attributed in parallel, and files are read while earlier results are consumed. The output is unchanged.
+Both changes together, on four busy CPUs, one run each: the month fell from 6.0 to 4.1 s, an uncovered time from 6.2 to 3.3 s, and an IMSI's day from 4.5 to 3.3 s.
+
+On 32 CPUs the month then took 219 MB, because each thread's allocator keeps about 4 MB. So a look-up uses at most 16.
+A copy of each summary's index offsets in the catalog was not built: half of the files have a matching line, and need their header anyway.
+
 ## Retention
 
 The look-up already treats a missing file as a gap, and property tests delete files at random. So retention only deletes whole files, oldest first.
