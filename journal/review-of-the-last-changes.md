@@ -57,3 +57,22 @@ Such a rule is now skipped with a warning, as the manual says of rules on both a
 | `api_test.py` (6317fde6) | The loop has a timeout, and pauses between its requests | As strict in what it asserts; it samples the recovery less often |
 | `KeyRingTest` (d2b9e357) | New | Sound. It covers all 100 pairs of steps. The fingerprints only choose an error message and keep an outdated controller from an election; links still prove the key |
 | The simulator (d33d1996) | Seeds from 450,000,000 limit links | Stricter. Lower seeds draw the same faults as before. The end of one limit lifts an overlapping one on that process |
+| `ScanHairpinLossTest` (31b09dcd) | New | Restores the ratio's exact boundary, whose test the last review had found missing |
+| `wait_for_status` (e6eae33e) | A `KeyError` means "not yet" | As strict: the condition must still hold before the timeout |
+| `port_record.py` (1bc30bf8) | A delay lasts at a save for 250 ms after its `until`, instead of 200 | Replaces a wrong rule: the look-up has always added the departure lag. **It allows 50 ms more** of undetermined answers, and no wrong one |
+| The DEFLATE decoder's tests and fuzzer (23188941) | Deleted with the decoder | zlib replaces it. The case of a raw body that begins like a zlib stream remains |
+| `BlockPollingTest`, `ManyClientsTest` | New | They replace no test. The latter holds the promised 1 s, with an expected failure for gateways |
+| `ConformingSenderAtOneEdgeLosesNothing` (aaf08806) | An expected failure became an assertion, and keeps 3 tokens instead of 1 | Replaces a wrong test, which by its author's runs dropped packets without any failure. It still fails without the fix |
+| `SteadyArrivalTimesNeverAdvanceFasterThanRealTime` | Its check is a shared function | As strict: the same 1 ms and 10 ms |
+
+## Product changes
+
+These were only read.
+
+| Change | Finding |
+| --- | --- |
+| A follower relays shard requests (1b31b94c) | No fault. A shard orders and deduplicates by the request's partition and index, so a second route adds only repeats. A request is forwarded at most once |
+| Convergence over time (21f39b3b) | No fault. A restart still needs a healthy cluster at the moment of each step |
+| Parallel look-ups (1352a86b) | No fault. The threads share only constant data, and the results keep their order |
+| `drain_timeout` for pools (b4a5579b) | No fault. A block's drain ends with its lease, so it cannot reach the next holder |
+| The lead of the steady clock (aaf08806) | The bound holds: each date stays between one clock's times at the arrival and at the departure. It delays every packet of the partition, also without a limiter, and 50 ms take 100 s to decay. The guarantees now say so. The loss beyond 50 ms is a trade-off, and no inherent limit |

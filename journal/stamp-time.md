@@ -136,7 +136,7 @@ No commit waits if the stamp's replication and the instances take longer than th
 **The known issue's test was wrong.** It kept no token, because its first packet at the rate arrived with the burst, and it dropped 1 or 2 packets without any failure (8 seeds). It now keeps 2 ms of tokens.
 
 **What remains.** A sender within 500 ppm of its rate can lose the lead while it decays. No clock here measures a rate more exactly, and the bound needs the slow side.
-The lead is at most 50 ms, which is the budget for the delay of all packets of the partition; a longer round trip still costs the tokens of the rest. No independent reviewer has checked this section.
+The lead is at most 50 ms, which is the budget for the delay of all packets of the partition; a longer round trip still costs the tokens of the rest. [A reviewer](review-of-the-last-changes.md#product-changes) has read the code against this section.
 
 ## The rules as implemented at commit deb23283
 
