@@ -47,7 +47,7 @@ Each part was switched off alone in the simulator's `SaturationTest`:
 | The growing intervals of probes | No test fails | |
 
 The simulated cluster keeps a third of its batch rate with a third of its CPU time. With a fifth it still stops until the CPUs return: Raft's heartbeats,
-ten a second per follower and group, then take all of it. Heartbeats per pair of nodes instead of per group would remove that floor, and are not built.
+ten a second per follower and group, then take all of it. Heartbeats per pair of nodes instead of per group would remove that floor, and are not built. [Later measurements](starved-nodes.md) showed other causes.
 
 With these rules, `saturation_test` failed once more, while other work kept the machine's load at 150: 72% of the packets had passed, after 482 switches.
 Some partitions had waited for 42 s. From the code, each of them still sent the shard a probe every 1.6 s, which the shard logs: up to 510 a second, as many as the packets. That

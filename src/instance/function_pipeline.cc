@@ -16,9 +16,6 @@ constexpr Duration kMaxLocateDelay = 400ms;
 // A new leader or a closed connection causes a resend at once; this covers the remaining losses.
 constexpr Duration kResendTimeout = 200ms;
 constexpr Duration kMaxResendInterval = 1600ms;
-// A shard that answers other requests is only busy. It logs each probe, so those of hundreds of
-// partitions would take the time that their backlog needs.
-constexpr Duration kMaxBusyResendInterval = 16s;
 
 }  // namespace
 
@@ -93,6 +90,10 @@ void FunctionPipeline::accept_reply(ShardReply& reply) {
   for (FunctionBatch::Request& request : get_part(batch).requests) {
     if (request.phase != reply.id.phase || request.shard != reply.id.shard.index || request.reply)
       continue;
+    // The reply to an earlier attempt says that the last one is still in the backlog.
+    context_.shard_backlogs.record_reply(
+        reply.id.shard, reply.id.attempt == request.attempt ? request.send_time : progress_time_,
+        context_.now);
     request.reply = std::move(reply);
     --get_part(batch).unanswered_count;
     --unanswered_count_;
@@ -152,6 +153,8 @@ MonotonicTime FunctionPipeline::poll() {
   if (context_.now < progress_time_ + min_delay) return progress_time_ + min_delay;
   OpenBatch* batch = find_waiting_batch();
   if (batch == nullptr) return MonotonicTime::max();
+  if (const MonotonicTime end_time = get_queued_end_time(*batch); context_.now < end_time)
+    return end_time;
   bool has_new_route = false;
   for (const FunctionBatch::Request& request : get_part(*batch).requests) {
     if (request.reply) continue;
@@ -159,10 +162,8 @@ MonotonicTime FunctionPipeline::poll() {
     has_new_route |= request.destination != get_prober(request.shard).get_destination();
   }
   // The interval doubles without progress.
-  const bool is_busy = context_.shard_requests.get_reply_time() > resend_time_;
-  const Duration interval =
-      std::clamp(resend_time_ - progress_time_, std::max(kResendTimeout, locate_delay),
-                 is_busy ? kMaxBusyResendInterval : kMaxResendInterval);
+  const Duration interval = std::clamp(resend_time_ - progress_time_,
+                                       std::max(kResendTimeout, locate_delay), kMaxResendInterval);
   if (has_new_route || context_.now - std::max(progress_time_, resend_time_) >= interval)
     send_probes();
   return context_.now + min_delay / 2;
@@ -175,6 +176,18 @@ OpenBatch* FunctionPipeline::find_waiting_batch() const {
     }
   }
   return nullptr;
+}
+
+// Returns the time until which every unanswered request of `batch` counts as queued.
+MonotonicTime FunctionPipeline::get_queued_end_time(OpenBatch& batch) const {
+  MonotonicTime end_time = MonotonicTime::max();
+  for (const FunctionBatch::Request& request : get_part(batch).requests) {
+    if (request.reply) continue;
+    end_time =
+        std::min(end_time, context_.shard_backlogs.get_queued_end_time(
+                               GroupId::for_shard(function_.id, request.shard), request.send_time));
+  }
+  return end_time;
 }
 
 void FunctionPipeline::record_wait(std::uint16_t shard, Duration locate_delay) {
@@ -206,6 +219,7 @@ void FunctionPipeline::add_requests(OpenBatch& batch, Phase phase) {
 void FunctionPipeline::send_request(OpenBatch& batch, FunctionBatch::Request& request,
                                     bool is_oldest, bool is_probe) {
   request.attempt = attempt_;
+  request.send_time = context_.now;
   const GroupId group = GroupId::for_shard(function_.id, request.shard);
   const ShardProber& prober = get_prober(request.shard);
   request.destination = prober.get_destination();

@@ -54,6 +54,7 @@ class FunctionPipeline {
   FunctionBatch& get_part(OpenBatch& batch) const { return batch.functions[part_index_]; }
   // Returns the first batch that awaits a reply, or null.
   OpenBatch* find_waiting_batch() const;
+  MonotonicTime get_queued_end_time(OpenBatch& batch) const;
   // Probes `shard`, looks for a new leader after `locate_delay`, and tells its members once the
   // wait is long.
   void record_wait(std::uint16_t shard, Duration locate_delay);

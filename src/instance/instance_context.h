@@ -8,6 +8,7 @@
 #include "instance/busy_responder.h"
 #include "instance/hang_reporter.h"
 #include "instance/segment_loader.h"
+#include "instance/shard_backlogs.h"
 #include "instance/shard_links.h"
 #include "instance/shard_request_sender.h"
 #include "protocol/data_messages.h"
@@ -27,6 +28,7 @@ struct FunctionBatch {
     std::uint32_t attempt = 0;  // In which it was last sent.
     NodeId destination;         // To which it was last sent.
     std::optional<ShardReply> reply;
+    MonotonicTime send_time;  // In `attempt`.
   };
 
   FunctionOutput output;
@@ -88,6 +90,7 @@ struct InstanceContext {
   std::optional<GroupLocator> locator;    // Set when the instance joins a cluster.
   std::optional<ShardLinks> shard_links;  // Set with `locator`.
   ShardRequestSender shard_requests{transport};
+  ShardBacklogs shard_backlogs;
   MessageTunnels tunnels{transport};
   BusyResponder busy_responder{transport};
   HangReporter hangs{transport, build};

@@ -148,10 +148,11 @@ MonotonicTime InstanceNode::poll(MonotonicTime now) {
   for (auto& [partition, cache] : caches_) deadline = std::min(deadline, cache.poll());
   deadline = std::min(deadline, context_.shard_requests.poll(context_.now));
   if (context_.locator) deadline = std::min(deadline, context_.locator->poll(context_.now));
-  if (reports_.try_start_report(context_.now))
+  if (reports_.try_start_report(now))
     context_.transport.send_message(reports_.get_controller(), make_report());
   return pauses_.restore_deadline(
-      std::min(deadline, context_.tunnels.poll(context_.peers, context_.now)));
+      std::min(deadline, context_.tunnels.poll(context_.peers, context_.now)),
+      context_.transport.get_slowdown().has_penalty);
 }
 
 template <typename Handler>

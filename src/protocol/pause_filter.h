@@ -1,37 +1,39 @@
 #pragma once
 
-#include <algorithm>
-
 #include "base/monotonic_time.h"
 
 namespace chainkeeper {
 
 // Removes a node's own long pauses from its monotonic time. A node that is stopped, or busy in one
 // handler, reads no input, so that time says nothing about its peers and must end no timeout.
+//
+// It also dilates the time of a node that keeps waiting for a CPU. Its heartbeats, ticks and probes
+// would otherwise make it runnable all the time, and a node with real work, such as a shard's
+// leader, would get no larger share of the CPUs than an idle one.
 class PauseFilter {
  public:
   // A pause counts for at most this long, which is less than any timeout that discards something.
   static constexpr Duration kMaxCountedPause = 500ms;
+  // Time runs slower by the usual delay of a wake-up divided by this, but by at most kMaxDilation.
+  static constexpr Duration kToleratedWakeDelay = 5ms;
+  static constexpr double kMaxDilation = 16;
 
   // Converts the time of an input or a poll.
-  MonotonicTime filter_time(MonotonicTime host_time) {
-    if (host_time > due_time_) {
-      removed_ += std::max(host_time - due_time_ - kMaxCountedPause, Duration::zero());
-    }
-    due_time_ = host_time;
-    return host_time - removed_;
-  }
+  MonotonicTime filter_time(MonotonicTime host_time);
 
-  // Converts the result of a poll back. Sleeping until then is no pause.
-  MonotonicTime restore_deadline(MonotonicTime deadline) {
-    if (deadline != MonotonicTime::max()) deadline += removed_;
-    due_time_ = std::max(due_time_, deadline);
-    return deadline;
-  }
+  // Converts the result of a poll back. Sleeping until then is no pause. `is_descheduled` is from
+  // the node's Slowdown; without it, a delay comes from the node's own work, and dilates nothing.
+  MonotonicTime restore_deadline(MonotonicTime deadline, bool is_descheduled);
 
  private:
+  void update_dilation(Duration elapsed, Duration delay);
+
+  MonotonicTime time_;                             // The latest host time.
   MonotonicTime due_time_ = MonotonicTime::max();  // In host time.
   Duration removed_{};
+  bool measures_delay_ = false;  // At the next input or poll.
+  Duration wake_delay_{};        // Smoothed.
+  double dilation_ = 1;
 };
 
 }  // namespace chainkeeper

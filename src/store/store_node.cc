@@ -169,11 +169,12 @@ MonotonicTime StoreNode::poll(MonotonicTime now) {
   deadline = std::min(deadline, replicas_.poll());
   store_.remote_links.poll(store_.now);
   store_.edges.poll(store_.now);
-  if (store_.reports.try_start_report(store_.now)) {
+  if (store_.reports.try_start_report(store_.host_now)) {
     store_.transport.send_message(store_.reports.get_controller(), make_report());
   }
   return pauses_.restore_deadline(std::min({deadline, store_.tunnels.poll(store_.peers, store_.now),
-                                            store_.now + InputDelayTracker::kMaxIdleInterval}));
+                                            store_.now + InputDelayTracker::kMaxIdleInterval}),
+                                  store_.transport.get_slowdown().has_penalty);
 }
 
 void StoreNode::set_time(MonotonicTime host_time) {

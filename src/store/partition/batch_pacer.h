@@ -28,6 +28,11 @@ class BatchPacer {
     return batch_time_ + std::max(2 * latency_ / step_count_, shared_interval);
   }
 
+  // Returns whether only a full batch may follow before an earlier one commits, as in RFC 896. The
+  // backlog of an overload then grows in records, but not in batches, which are what a shard pays
+  // for. A single stall does not cause this, because the latency is that of a committed batch.
+  bool awaits_commit() const { return sample_ && last_latency_ >= kMaxPipelinedLatency; }
+
   // Call it for each run of the open batch.
   void record_run(std::uint64_t edge) {
     if (last_edge_.value_or(edge) != edge) ++edge_change_count_;
@@ -37,20 +42,22 @@ class BatchPacer {
   Duration get_latency() const { return latency_; }
 
   // `end_sequence` follows the last record of the batch.
-  void record_batch(std::uint64_t end_sequence, MonotonicTime now) {
+  void record_batch(std::uint64_t end_sequence, MonotonicTime now, MonotonicTime host_now) {
     batch_time_ = now;
     edge_change_count_ = 0;
-    if (!sample_) sample_ = {end_sequence, now};
+    if (!sample_) sample_ = {end_sequence, now, host_now};
   }
 
-  void record_checkpoint(std::uint64_t next_sequence, MonotonicTime now) {
+  void record_checkpoint(std::uint64_t next_sequence, MonotonicTime now, MonotonicTime host_now) {
     if (!sample_ || next_sequence < sample_->end_sequence) return;
+    last_latency_ = host_now - sample_->host_time;
     latency_ = smooth_delay(latency_, std::min(now - sample_->time, kMaxLatency), /*weight=*/4);
     sample_.reset();
   }
 
  private:
   static constexpr Duration kMaxLatency = 30ms;
+  static constexpr Duration kMaxPipelinedLatency = 1s;
   static constexpr Duration kMinSharedInterval = 500us;
   static constexpr Duration kIntervalPerRun = 25us;
   static constexpr Duration kMaxSharedInterval = 1ms;
@@ -58,6 +65,7 @@ class BatchPacer {
   struct Sample {
     std::uint64_t end_sequence = 0;
     MonotonicTime time;
+    MonotonicTime host_time;  // Unlike `time`, it is never dilated.
   };
 
   int step_count_;
@@ -66,6 +74,7 @@ class BatchPacer {
   int edge_change_count_ = 0;  // Since batch_time_.
   std::optional<Sample> sample_;
   Duration latency_{};  // Smoothed, from the proposal of a batch to its commit.
+  Duration last_latency_{};
 };
 
 }  // namespace chainkeeper

@@ -325,12 +325,14 @@ void Stamper::set_pause_revision(PauseRevision revision) {
 
 MonotonicTime Stamper::poll() {
   const MonotonicTime now = context_.store.now;
-  pacer_.record_checkpoint(context_.state.get_checkpoint().next_sequence, now);
+  pacer_.record_checkpoint(context_.state.get_checkpoint().next_sequence, now,
+                           context_.store.host_now);
   if (is_reload_due_ && has_capacity()) add_due_reload();
   context_.steady_lead.poll(context_.store.host_now);
   add_clock_step(/*has_records=*/false);
   add_due_progress();
   if (!open_entry_.empty()) {
+    if (pacer_.awaits_commit()) return MonotonicTime::max();
     const MonotonicTime close_time = std::max(pacer_.get_next_batch_time(), open_time_) +
                                      (awaits_more_ ? kMaxBurstDuration : 0s);
     if (now < close_time) return close_time;
@@ -430,7 +432,8 @@ void Stamper::close_batch() {
   }
   context_.store.counters.processed_record_count += open_header_.sequence_count;
   last_batch_time_ = context_.store.now;
-  if (open_header_.sequence_count > 0) pacer_.record_batch(next_sequence_, last_batch_time_);
+  if (open_header_.sequence_count > 0)
+    pacer_.record_batch(next_sequence_, last_batch_time_, context_.store.host_now);
   open_header_ = {};
   awaits_more_ = false;
   // An entry must not hold much more memory than it counts for in the window.

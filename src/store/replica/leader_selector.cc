@@ -22,6 +22,9 @@ constexpr Duration kMinClientRetention = 4s;
 // A peer that resumes after a pause answers all replicas within this time, which is no reason to
 // hand over.
 constexpr Duration kHandoverDelay = 100ms;
+// A reader of events that waits for a CPU looks silent to the nodes in turn. No packet waits for
+// it, but packets do wait for a handover.
+constexpr Duration kSlowReaderTimeout = 1s;
 // Added to the usual timeout, since a slow leader may pause between any two steps of a transfer.
 constexpr Duration kSlowTransferTimeout = 400ms;
 
@@ -166,8 +169,16 @@ std::vector<PeerLink> LeaderSelector::list_missing_links() {
     if (std::ranges::count_if(instances, is_alive) > 0) continue;
     for (const NodeId& instance : instances) links.push_back({instance});
   }
-  for (const auto& [link, client] : clients_) {
-    if (store_.now < client.wait_end && !store_.peers.is_usable(link)) links.push_back(link);
+  for (auto& [link, client] : clients_) {
+    if (store_.now >= client.wait_end || store_.peers.is_usable(link)) {
+      client.failure_time.reset();
+      continue;
+    }
+    client.failure_time = client.failure_time.value_or(store_.now);
+    const bool is_slow_reader = group_.is_partition() && link.channel == Channel::kStream &&
+                                store_.peers.get_slowdown(link.peer).has_penalty;
+    if (!is_slow_reader || store_.now - *client.failure_time >= kSlowReaderTimeout)
+      links.push_back(link);
   }
   return links;
 }

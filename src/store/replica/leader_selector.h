@@ -40,6 +40,7 @@ class LeaderSelector {
   struct Client {
     MonotonicTime contact_time;
     MonotonicTime wait_end;
+    std::optional<MonotonicTime> failure_time;  // Since which it waits on a failed link.
   };
 
   // What a replica could serve as the leader. Earlier fields take precedence.

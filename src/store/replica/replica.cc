@@ -150,7 +150,11 @@ void Replica::handle_shard_request(const NodeId& from, const ShardRequest& reque
     throw DecodeError("shard request has no operations, or an unknown origin");
   }
   leader_selector_.record_request(request.id.relayed_client.value_or(from));
+  const LogIndex applied_index = raft_.get_applied_index();
+  if (request.id.is_probe && unanswered_requests_.contains_request(from, request.id, applied_index))
+    return;
   propose_shard_entry(from, request);
+  unanswered_requests_.add_request(from, request.id, raft_.get_last_index(), applied_index);
 }
 
 void Replica::answer_location_query(const SocketAddress& from) {
@@ -406,6 +410,7 @@ void Replica::update_role() {
                       group_.index, generation_, leading_term_});
     set_pause_revision(min_pause_revision_);
   } else {
+    unanswered_requests_ = {};
     announce_shard_leader();
   }
 }

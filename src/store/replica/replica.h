@@ -13,6 +13,7 @@
 #include "store/replica/divergence_detector.h"
 #include "store/replica/leader_selector.h"
 #include "store/shard/shard_state.h"
+#include "store/shard/unanswered_requests.h"
 
 namespace chainkeeper {
 
@@ -164,6 +165,7 @@ class Replica final : private RaftHost {
   Term recovery_term_ = 0;  // In which this replica proposed a RecoveryEntry.
   std::unique_ptr<PartitionLeader> partition_leader_;
   MonotonicTime last_shard_entry_time_;
+  UnansweredRequests unanswered_requests_;                // Of leading_term_.
   std::map<SocketAddress, MonotonicTime> shard_clients_;  // With the time of the last query.
   NodeId previous_leader_;
 

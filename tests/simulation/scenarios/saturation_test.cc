@@ -1,8 +1,12 @@
 // An overload delays packets in proportion, and the suspicions that it raises add little work.
 #include <map>
 #include <set>
+#include <utility>
+
+#include <gtest/gtest-spi.h>
 
 #include "simulation/scenarios/scenario.h"
+#include "store/store_node.h"
 
 namespace chainkeeper::simulation {
 namespace {
@@ -27,7 +31,24 @@ class SaturationTest : public Scenario {
     observe<BatchResult>([this](const Envelope&, const BatchResult&) { ++result_count; });
     cluster.get_network().add_delivery_observer(
         [this](const Envelope& envelope) { ++input_counts[envelope.to]; });
+    cluster.get_edge(0).set_outcome_observer(
+        [this](std::uint32_t, const Outcome&) { ++outcome_count; });
     return cluster;
+  }
+
+  // Lets the shard's voters handle only four fifths of the leader's input, for 8 s. Returns the
+  // packet rate in that time as a percentage of the normal one.
+  int overload_shard(Cluster& cluster) {
+    // The controller would move the shard to faster nodes.
+    cluster.get_network().kill(*cluster.get_control_plane().find_elected_controller());
+    const HostedReplica leader = wait_for_leader(kFirstShard);
+    cluster.run_for(2s);
+    const int normal_rate = std::exchange(outcome_count, 0) / 2;
+    const Duration input_cost = Duration{2s} * 5 / 4 / input_counts[leader.process];
+    for (const NodeId& voter : leader.report.voters)
+      cluster.get_network().find_process(voter)->set_input_cost(input_cost);
+    cluster.run_for(8s);
+    return 100 * outcome_count / 8 / normal_rate;
   }
 
   int measure_result_rate(Cluster& cluster) {
@@ -40,6 +61,7 @@ class SaturationTest : public Scenario {
   std::size_t repeated_batch_count = 0;
   std::map<const Process*, int> input_counts;
   int result_count = 0;
+  int outcome_count = 0;
 };
 
 TEST_F(SaturationTest, ClusterThatLacksTwoThirdsOfItsCpusKeepsAQuarterOfItsBatchRate) {
@@ -51,25 +73,91 @@ TEST_F(SaturationTest, ClusterThatLacksTwoThirdsOfItsCpusKeepsAQuarterOfItsBatch
   for (Process* process : cluster.get_network().get_processes())
     process->set_input_cost(input_cost);
   cluster.run_for(4s);
-  EXPECT_GT(cluster.get_edge(0).get_longest_wait(), 1s);
-  EXPECT_GE(measure_result_rate(cluster), normal_rate / 4);
+  const int rate = measure_result_rate(cluster);
+  ASSERT_LT(rate, normal_rate / 2);
+  EXPECT_GE(rate, normal_rate / 4);
+  EXPECT_LT(cluster.get_edge(0).get_longest_wait(), 1s);
   EXPECT_LE(repeated_batch_count, batches.size() / 8);
   cluster.finish();
 }
 
 TEST_F(SaturationTest, OverloadedShardCausesFewRepeatedBatches) {
   Cluster& cluster = start_observed_cluster(/*cpu_count=*/8);
-  // The controller would move the shard to faster nodes.
-  cluster.get_network().kill(*cluster.get_control_plane().find_elected_controller());
-  const HostedReplica leader = wait_for_leader(kFirstShard);
-  cluster.run_for(2s);
-  const Duration input_cost = Duration{2s} * 5 / 4 / input_counts[leader.process];
-  for (const NodeId& voter : leader.report.voters)
-    cluster.get_network().find_process(voter)->set_input_cost(input_cost);
-  cluster.run_for(8s);
+  overload_shard(cluster);
   EXPECT_GT(cluster.get_edge(0).get_longest_wait(), 1s);
   EXPECT_LE(repeated_batch_count, batches.size() / 8);
   cluster.get_control_plane().start_controller(0);
+  cluster.finish();
+}
+
+using ShardOverloadKnownIssueTest = SaturationTest;
+
+// Heartbeats and queries are read first, so nobody sees the queue of the other messages.
+TEST_F(ShardOverloadKnownIssueTest, ShardWithFourFifthsOfItsCpuTimeCarriesTwoThirdsOfThePackets) {
+  const int packet_percent = overload_shard(start_observed_cluster(/*cpu_count=*/8));
+  RecordProperty("packet_percent", packet_percent);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(packet_percent, 67), "packet_percent");
+}
+
+TEST_F(SaturationTest, ShardLogsNoProbeOfARequestThatAwaitsItsCommit) {
+  settings.partition_count = 1;
+  Cluster& cluster = start_cluster();
+  const HostedReplica leader = wait_for_leader(kFirstShard);
+  int probe_count = 0;
+  int probe_reply_count = 0;
+  observe<ShardRequest>(
+      [&](const Envelope&, const ShardRequest& request) { probe_count += request.id.is_probe; });
+  observe<ShardReply>(
+      [&](const Envelope&, const ShardReply& reply) { probe_reply_count += reply.id.is_probe; });
+  const MonotonicTime end_time = leader.process->get_time() + 700ms;
+  drop_if<RaftEnvelope>([&](const Envelope& envelope, const RaftEnvelope& raft) {
+    return raft.group == kFirstShard && envelope.to == leader.process &&
+           leader.process->get_time() < end_time;
+  });
+  cluster.run_for(1s);
+  ASSERT_GT(probe_count, 0);
+  EXPECT_EQ(probe_reply_count, 0);
+  cluster.finish();
+}
+
+// Each partition has a packet about once a second, so its own replies show no progress.
+TEST_F(SaturationTest, ShardThatAnswersEarlierRequestsGetsNoProbes) {
+  settings.partition_count = 48;
+  settings.instance_count = 1;
+  settings.mean_burst_interval = 20ms;
+  settings.max_burst_packet_count = 1;
+  Cluster& cluster = start_cluster();
+  const Process* leader = wait_for_leader(kFirstShard).process;
+  const Process* instance = cluster.get_instances().front();
+  int request_count = 0;
+  int probe_count = 0;
+  observe<ShardRequest>([&](const Envelope&, const ShardRequest& request) {
+    ++(request.id.is_probe ? probe_count : request_count);
+  });
+  for (int step = 0; step < 500; ++step) {
+    if (step == 200) request_count = probe_count = 0;
+    cluster.get_network().delay_messages(*instance, *leader, 400ms);
+    cluster.run_for(10ms);
+  }
+  ASSERT_GT(request_count, 50);
+  EXPECT_LE(probe_count, request_count / 10);
+  cluster.finish();
+}
+
+TEST_F(SaturationTest, SlowEventReaderThatOneNodeMissesBrieflyCausesNoHandover) {
+  Cluster& cluster = start_cluster();
+  const HostedReplica leader = wait_for_leader(kFirstPartition);
+  Process* reader =
+      *std::ranges::find(cluster.get_network().get_processes(), "reader", &Process::get_name);
+  reader->throttle(20ms, 25ms, 10s);
+  cluster.run_for(1s);
+  Network& network = cluster.get_network();
+  network.block(*leader.process, *reader, PacketClass::kTcp, 1s);
+  cluster.run_for(2s);
+  EXPECT_EQ(wait_for_leader(kFirstPartition).report.term, leader.report.term);
+  network.block(*leader.process, *reader, PacketClass::kTcp, 60s);
+  cluster.run_for(2500ms);
+  EXPECT_NE(wait_for_leader(kFirstPartition).process, leader.process);
   cluster.finish();
 }
 

@@ -10,10 +10,10 @@ class BatchPacerTest : public testing::Test {
   // Passes one batch through the chain, and returns the interval that then follows a batch.
   Duration commit_batch(Duration latency) {
     const MonotonicTime start = now_;
-    pacer_.record_batch(++sequence_, start);
+    pacer_.record_batch(++sequence_, start, start);
     now_ += latency;
-    pacer_.record_checkpoint(sequence_ - 1, now_ - latency / 2);
-    pacer_.record_checkpoint(sequence_, now_);
+    pacer_.record_checkpoint(sequence_ - 1, now_ - latency / 2, now_ - latency / 2);
+    pacer_.record_checkpoint(sequence_, now_, now_);
     return pacer_.get_next_batch_time() - start;
   }
 
@@ -55,9 +55,25 @@ TEST_F(BatchPacerTest, IntervalGrowsWithTheRunsOfOtherEdges) {
   EXPECT_EQ(get_interval(), 525us);
   for (std::uint64_t edge = 3; edge < 100; ++edge) pacer_.record_run(edge);
   EXPECT_EQ(get_interval(), 1ms);
-  pacer_.record_batch(/*end_sequence=*/100, MonotonicTime());
+  pacer_.record_batch(/*end_sequence=*/100, MonotonicTime(), MonotonicTime());
   pacer_.record_run(/*edge=*/99);
   EXPECT_EQ(get_interval(), 0us);
+}
+
+TEST_F(BatchPacerTest, SmallBatchesWaitForACommitOnlyAfterASlowOne) {
+  const auto commit_in_dilated_time = [&](std::uint64_t sequence, Duration host_latency) {
+    pacer_.record_batch(sequence, MonotonicTime(), MonotonicTime());
+    const bool has_waited = pacer_.awaits_commit();
+    pacer_.record_checkpoint(sequence, MonotonicTime(host_latency / 16),
+                             MonotonicTime(host_latency));
+    EXPECT_FALSE(pacer_.awaits_commit());
+    return has_waited;
+  };
+  EXPECT_FALSE(commit_in_dilated_time(1, 900ms));
+  EXPECT_FALSE(commit_in_dilated_time(2, 2s));
+  EXPECT_TRUE(commit_in_dilated_time(3, 2s));
+  EXPECT_TRUE(commit_in_dilated_time(4, 1ms));
+  EXPECT_FALSE(commit_in_dilated_time(5, 1ms));
 }
 
 TEST_F(BatchPacerTest, IntervalIsBounded) { EXPECT_NEAR(commit_batches(2s) / 1us, 10'000, 1); }
