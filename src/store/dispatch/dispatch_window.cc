@@ -17,8 +17,17 @@ constexpr int kBusyShardWaitFactor = 128;
 
 bool DispatchWindow::has_capacity_for(BatchIndex batch) const {
   const bool is_resend = !is_empty() && batch <= batches_.back().batch;
-  return is_resend ||
-         (byte_count_ < kMaxUnfinishedBytes && batches_.size() < kMaxUnfinishedBatchCount);
+  return is_resend || (byte_count_ < kMaxUnfinishedBytes &&
+                       batches_.size() < kMaxUnfinishedBatchCount && has_record_capacity());
+}
+
+bool DispatchWindow::has_record_capacity() const {
+  if (!limits_records_) return true;
+  std::size_t record_count = 0;
+  for (auto batch = batches_.rbegin(); batch != batches_.rend() && batch->batch > processed_;
+       ++batch)
+    record_count += batch->record_count;
+  return record_count < kMaxUnprocessedRecordCount;
 }
 
 bool DispatchWindow::is_stalled(MonotonicTime now, Duration stall_timeout,
@@ -34,11 +43,11 @@ bool DispatchWindow::is_stalled(MonotonicTime now, Duration stall_timeout,
   return unprocessed != batches_.end() && now - stall_timeout >= unprocessed->probe_time;
 }
 
-void DispatchWindow::add_batch(BatchIndex batch, std::size_t byte_count, BatchIndex finished_batch,
-                               MonotonicTime now) {
+void DispatchWindow::add_batch(BatchIndex batch, std::size_t byte_count, std::size_t record_count,
+                               BatchIndex finished_batch, MonotonicTime now) {
   dispatched_ = batch;
   if (batch <= (is_empty() ? finished_batch : batches_.back().batch)) return;
-  batches_.push_back({batch, byte_count, now});
+  batches_.push_back({batch, byte_count, record_count, now});
   byte_count_ += byte_count;
 }
 

@@ -66,7 +66,7 @@ void InstanceLink::handle_position(const InstancePosition& position, BatchIndex 
     cache_.rewind(position.finished_batch);
     if (is_active_) window_.rewind(position.finished_batch, accepted_batch);
   }
-  handle_result(position.finished_batch);
+  record_finished(position.finished_batch);
   window_.record_processed(position.processed_batch);
   health_.record_answer(cache_.get_finished_batch(), position.is_cut_from_shard);
 }
@@ -76,7 +76,12 @@ bool InstanceLink::has_lost_result(BatchIndex finished_batch, BatchIndex accepte
   return std::min(finished_batch, window_.get_dispatched_batch()) > accepted_batch;
 }
 
-void InstanceLink::handle_result(BatchIndex batch) {
+void InstanceLink::handle_result(const BatchResult& result) {
+  window_.record_result_times(result.process_time, result.shard_time);
+  record_finished(result.batch);
+}
+
+void InstanceLink::record_finished(BatchIndex batch) {
   if (!is_warm()) return;
   if (!window_.is_empty() && batch > cache_.get_finished_batch()) {
     pauses_.record_progress(context_.store.now - get_wait_start());
@@ -109,11 +114,12 @@ std::optional<BatchIndex> InstanceLink::get_next_batch() const {
   return batch;
 }
 
-void InstanceLink::dispatch(ProcessBatch& message) {
+void InstanceLink::dispatch(ProcessBatch& message, std::size_t record_count) {
   message.header = cache_.make_header();
   const BatchIndex finished_batch = cache_.get_finished_batch();
   if (window_.is_empty() && message.batch > finished_batch) work_start_time_ = context_.store.now;
-  window_.add_batch(message.batch, message.input.size(), finished_batch, context_.store.now);
+  window_.add_batch(message.batch, message.input.size(), record_count, finished_batch,
+                    context_.store.now);
   context_.store.transport.send_message(id_, message);
 }
 

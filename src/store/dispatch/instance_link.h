@@ -37,7 +37,7 @@ class InstanceLink {
   void detach();
 
   void handle_position(const InstancePosition& position, BatchIndex accepted_batch);
-  void handle_result(BatchIndex batch);
+  void handle_result(const BatchResult& result);
 
   // Sends deltas and probes. Returns the next deadline.
   // `is_urgent` means that packets wait for an instance, so nothing is paced.
@@ -45,7 +45,7 @@ class InstanceLink {
 
   // Returns the batch to dispatch next, or nothing if the instance cannot take one now.
   std::optional<BatchIndex> get_next_batch() const;
-  void dispatch(ProcessBatch& message);
+  void dispatch(ProcessBatch& message, std::size_t record_count);
   bool is_paused() const { return pauses_.is_paused(); }
   bool is_stalled() const;
   bool is_cut_from_shard() const { return health_.is_cut_from_shard(); }
@@ -56,6 +56,7 @@ class InstanceLink {
   MonotonicTime get_wait_start() const {
     return std::max(work_start_time_, cache_.get_progress_time());
   }
+  void record_finished(BatchIndex batch);
   bool has_lost_result(BatchIndex finished_batch, BatchIndex accepted_batch) const;
   MonotonicTime detect_pause();
   MonotonicTime get_next_probe_time(BatchIndex accepted_batch) const;

@@ -28,8 +28,8 @@ void SegmentRouter::handle_position(const NodeId& from, const InstancePosition& 
   }
 }
 
-void SegmentRouter::handle_result(const NodeId& from, BatchIndex batch) {
-  if (InstanceLink* link = find_link(from)) link->handle_result(batch);
+void SegmentRouter::handle_result(const NodeId& from, const BatchResult& result) {
+  if (InstanceLink* link = find_link(from)) link->handle_result(result);
 }
 
 void SegmentRouter::handle_disconnect(const NodeId& peer) {
@@ -86,7 +86,7 @@ void SegmentRouter::dispatch(ProcessBatch& message, std::size_t record_count) {
   if (is_replay) context_.store.counters.replayed_record_count += record_count;
   context_.store.replays.record_dispatch(record_count, is_replay, context_.store.now);
   dispatched_batch_ = std::max(dispatched_batch_, message.batch);
-  get_target()->dispatch(message);
+  get_target()->dispatch(message, record_count);
 }
 
 void SegmentRouter::fill_report(SegmentReport& report) const {

@@ -29,7 +29,7 @@ class SegmentRouter {
   BatchIndex get_followed_batch() const;
 
   void handle_position(const NodeId& from, const InstancePosition& position);
-  void handle_result(const NodeId& from, BatchIndex batch);
+  void handle_result(const NodeId& from, const BatchResult& result);
   void handle_disconnect(const NodeId& peer);
   void handle_hang(const NodeId& instance, const HangNotice& notice);
   MonotonicTime poll();
