@@ -43,3 +43,23 @@ and every other kind at most 77. Two thirds of the nodes cannot carry 70% of the
 After a trial at 5.5 Mpps, two at 3.8 had delays of 1.4 and 3.9 s, and the generator's polls took up to 24 ms. Once a partition has a backlog, all its packets pass the edge's fair
 queue. On a busy machine the generator then needed about 1,800 ns per packet instead of 1,100 to 1,200, on the CPU that it shares with a leader. That may be why searches fail
 after an overload. The balancer also moved a partition during the trial before, when one instance was saturated, so that suspect remains.
+
+## After the heap included a repair
+
+These runs had the prefault of b36db33b, as a temporary patch, on a quiet machine; [the cause](prefaulted-heap.md#a-repair-outgrew-the-heap) has the comparison. They precede
+[the dilation of time](starved-nodes.md), which applies only to descheduled nodes. Each was verified, and lost no packet. Ten faults of each kind, and a soak at this rate, were not repeated.
+
+| Fault | Rate, Mpps | Longest delay of each, ms |
+| --- | --- | --- |
+| A partition's store node, killed for 1 s | 3.2 | 39, 32, 20 |
+| A shard's store node, killed for 1 s | 3.2 | 55 |
+| An instance, killed for 100 ms | 3.2 | 50 |
+| A host of nine, killed for 1 s; cut off | 3.2 | 77, 77; 95, 96, 82 |
+| A third of the nodes, paused for 800, 400 and 800 ms | 3.2 | 103, 105, 91 |
+| A move of 20% | 3.2 | 8 |
+| A store node, killed for 1 s | 4.0 | 81, 37 |
+| An instance, killed for 1 s | 4.0 | 393, 1,302 |
+
+The pauses of a third cost a tenth of the soak's 1,096 ms, so that may also have been untouched memory.
+At 4.0 Mpps, 80% of the highest rate, two instances each gain a third partition, which by arithmetic needs 120% of a CPU. The second such backlog was still 737 ms after 6 s. A longer outage at that
+rate would fill the edge's queue. More partitions per instance would spread it further, at [a cost in the highest rate](spreading-failures.md#batches).
