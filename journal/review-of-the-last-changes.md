@@ -64,6 +64,7 @@ Such a rule is now skipped with a warning, as the manual says of rules on both a
 | `BlockPollingTest`, `ManyClientsTest` | New | They replace no test. The latter holds the promised 1 s, with an expected failure for gateways |
 | `ConformingSenderAtOneEdgeLosesNothing` (aaf08806) | An expected failure became an assertion, and keeps 3 tokens instead of 1 | Replaces a wrong test, which by its author's runs dropped packets without any failure. It still fails without the fix |
 | `SteadyArrivalTimesNeverAdvanceFasterThanRealTime` | Its check is a shared function | As strict: the same 1 ms and 10 ms |
+| `SaturationTest` (d538e5e9) | The case with a third of the CPU time requires waits below 1 s, where it had required one above | Stricter. It now proves the overload by the halved rate. The shard's omitted throughput is an expected failure |
 
 ## Product changes
 
@@ -76,3 +77,14 @@ These were only read.
 | Parallel look-ups (1352a86b) | No fault. The threads share only constant data, and the results keep their order |
 | `drain_timeout` for pools (b4a5579b) | No fault. A block's drain ends with its lease, so it cannot reach the next holder |
 | The lead of the steady clock (aaf08806) | The bound holds: each date stays between one clock's times at the arrival and at the departure. It delays every packet of the partition, also without a limiter, and 50 ms take 100 s to decay. The guarantees now say so. The loss beyond 50 ms is a trade-off, and no inherent limit |
+| Dilated time on a starved node (d538e5e9) | No wrong result: stamps, arrivals, progress, edge leases and delay reports use the host's time, and no read relies on a leader's lease. Two relayed instances could suppress each other's probes, which was fixed before it landed |
+| A bound on unprocessed records (9d803e90) | No fault. It only postpones a dispatch, and a resend is exempt |
+
+## Promises
+
+| Promise | Change | Ground |
+| --- | --- | --- |
+| Time limits of failovers | Up to 16 times longer on a node that keeps waiting for a CPU | It replaces the limit for more busy nodes than CPUs, under which traffic nearly stopped. It also applies to a single starved node, so it is **wider** than that |
+| A failed link is avoided in 1 s | "Successive failures add up"; instances no longer take longer in a large cluster | Stronger for instances. For gateways it is an open bug |
+| A failover costs no token at one gateway | Stronger, but it can delay the partition by 50 ms | A new limit of recovery time |
+| The README's faults that were seen once | Moved to [the journal](seen-once.md) | None has a proven fix, and two were not tried again, because their code is deleted |
