@@ -19,7 +19,8 @@ On a slower host, 4.0 Mpps collapsed with 15 and 15 and had a p99 of 11 ms with 
 On a quiet host, the optimized build of dd680369 held 5.0 Mpps with 18 and 12.
 
 Beyond saturation a store node's cost rose from 2,565 to between 2,800 and 4,700 ns. I infer that the backlog exceeds the 4 MiB by which a deferred follower may lag, so that
-it gets the payload too, and that buffers leave the cache. That is not repaired.
+it gets the payload too, and that buffers leave the cache. That is not repaired. On three leaders, an overload of 30% kept its backlog in the generator, and neither the bytes per packet (2,630) nor
+the cost changed when the lag and the second follower's hedge were unlimited. So the rise needs a backlog inside the cluster, which a gateway's credit window prevents, and this workload's capture clock has none.
 
 ## `shared`
 

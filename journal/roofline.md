@@ -47,6 +47,22 @@ Two designs were estimated and not built.
 
 **No large factor is left in the store nodes.** After the cipher, no item exceeds a sixth of their time, and the messages cannot be fewer without a longer wait.
 
+### The leader's CPU at the end
+
+These are ns per packet from `perf` at 3.2 Mpps, without PGO, on a Zen 3 host that withheld 3% of the time. The store nodes took 2,300 ns and the generator 1,170. No candidate was built: by estimate they are under 5% of
+that CPU, and the instances are as busy.
+
+| Item | ns | What could go |
+| --- | --- | --- |
+| The kernel, in both processes | About 1,100 | Nothing found. A trace of the system calls shows the nine messages, and under a light load one acknowledgement from the edge |
+| Rows of three replicas, half of it in prefetches | 385 | Nothing; it is 35 ns per cache line |
+| Cipher | 320 | About 20, if the follower and the instance shared a ciphertext |
+| Summing, copying and hashing the generator's packets | 155 | About 20, by summing during the copy |
+| Copies in the store node | 105 | About 20, by assembling frames in the stamp entry |
+| The allocator | 95 | |
+| Learning the owners of flows, from a third of the outcomes | About 55 | About 35, by skipping the rest of a train |
+| Merging actions on three replicas | 40 | 27, if followers did it only for a snapshot or an election |
+
 ## `operator`, with one function per instance
 
 All figures are from 32 Zen 3 vCPUs unless stated; trials lasted 2.5 to 6 s, one run each. Runs in which the

@@ -72,3 +72,18 @@ active instance's connection, the verdicts on the other instances', and the foll
 | --- | --- |
 | A leader verifies all its instances' links once one probe is late, instead of at the first verdict | -22 ms in 400 seeds |
 | And the followers verify theirs from the first verdict on | 103 ms in 800 seeds |
+
+## A queue behind another partition
+
+An overload of `connections` still made busy instances count as stalled. The partitions of a leader share its connection to an instance, and each could have 4 MiB in flight. With small packets that
+is over 100 ms of work each, so a batch and its probe waited for more than the stall timeout. The standby then kept a third partition until the penalty ended.
+
+| Option | Result |
+| --- | --- |
+| No stall while the instance returns results for any partition of the leader | A slow link also returns some. `SlowLinkTest.RepairEndsDespiteALongQueue` then exceeded its 15 s |
+| The same, only if the instance reports that it is saturated | Needs a new field, and the queue stays as long |
+| **At most 16,384 unprocessed records per partition** | Chosen. An instance that mostly waits for shards is exempt, because it needs many in flight |
+
+With 12 partitions on three instances at 2.4 to 2.5 Mpps, on a busy machine, two trials each had 6 and 5 failovers before, and 0 and 0 after. On 32 vCPUs, the deepest overload of `connections`
+had one; with the bound, a search that went as far beyond saturation had none. Five partitions on one connection can still exceed the timeout. A gateway's credit window keeps such a backlog at the
+edge, so replays and benchmarks meet it first. The simulator has no processing times, so only `DispatchWindowTest` covers the bound.

@@ -82,7 +82,7 @@ The phases are from a trial of 6 s at 4.64 Mpps, whose packets had a p99 of 5.7 
 | The edge's link | 102 | 196 | 311 | 4,993 | 180 |
 | Whole | 3,670 | 4,456 | 6,815 | 27,976 | 6,839 |
 
-The last ones still wait in an instance's queue. The busiest instance was 88% busy, against a mean of 70%; I did not separate more work from a slower vCPU.
+The last ones still wait in an instance's queue. The busiest instance was 88% busy, against a mean of 70%, [for more work and a slower vCPU](offloading-batches.md#more-work-or-a-slower-vcpu).
 
 **What stands in the way.** Three times af29a0e is 7.1 to 8.2 Mpps on this host. On 30 CPUs that are 85% busy, that allows 3.1 to 3.6 µs per packet, against 4.3. But the rate fails when the mean is at 70%.
 With the instances as even as the leaders, it would be about a tenth higher. The rest needs a fifth less time in both roles.
@@ -100,6 +100,48 @@ These are the trials of up to 20 s, in order: Mpps, and p99 in ms. A failed one 
 | af29a0e, third | 3.00: 5.8; 2.88: 6.0; **2.71: 4.9**; 2.79: 5.3 |
 | dd680369, third | 4.83: 9.2; **4.64: 4.7** |
 
-In the first search of dd680369, nine probes in a row failed, down to 3.34 Mpps, with the time withheld under 0.5%. I did not find the cause.
+In the first search of dd680369, nine probes in a row failed, down to 3.34 Mpps, with the time withheld under 0.5%. [The last section](#probes-that-fail-in-a-row) has what is known.
 The first run of af29a0e had alerts for 25,736 of 25,741 signatures, which its check allows after shed packets; the other runs had all.
 Only af29a0e's generator still passes its backlog through the [fair queue](cpu-plan.md#the-generators-queue), which lowers its saturation rate and may lengthen its delays after a kill.
+
+## Release 0.2.0 on a slower host
+
+This is commit 9d803e90 before its last rebase, built by `scripts/optimize`. Each workload had one verified search with trials of 3 s, encrypted links and a 1,500 B MTU. No change since dd680369 aimed at the cost of the store nodes or the
+generator, and both took 24 to 40% longer here, in smaller batches. I infer a slower host. No other commit ran on it, so these figures show no gain or loss of the code. It withheld 0.4 to 4.4% of the time during `mobile`, up to 1.1% during `operator`, and at most 0.5% afterwards.
+
+| Workload | Holds; saturates, Mpps | Instances; store nodes; generator, ns per packet | Instances busy: mean, most | Leaders' CPUs busy | Where late batches wait |
+| --- | --- | --- | --- | --- | --- |
+| `mobile`, disturbed | 3.70; 4.66 | 2,777; 1,845; 961 | 69, 76% | 69% | Dispatch |
+| `operator` | 4.22; 4.36 | 1,700; 2,296; 920 | 60, 66% | 75% | Stamp and commit |
+| `connections` | 4.74; 5.87, which are 0.68 and 0.84 million flows/s | 2,375; 1,406; 334 | 75, 86% | 55% | Dispatch |
+| `small` | 11.9; 12.5 | 956; 529; 223 | 76, 92% | 59% | Dispatch |
+| `shared` | 8.3; 13.1 | 548; 993; 196 | 23, 27% | The hot shard's: 75% | Shards |
+
+`mobile` takes 5,583 ns, or 3.4 times the limit of 1,630. Its phases at 3.70 Mpps:
+
+| Phase, µs | Median | p90 | p99 | Longest | Mean in the 2.0% of batches above 5 ms |
+| --- | --- | --- | --- | --- | --- |
+| At the edge | 2,228 | 2,359 | 2,490 | 6,200 | 2,342 |
+| Gather | 38 | 77 | 155 | 1,811 | 99 |
+| Stamp | 221 | 376 | 753 | 3,900 | 599 |
+| Dispatch, with the instance's queue | 212 | 589 | 1,507 | 5,023 | **1,340** |
+| Process | 524 | 753 | 1,048 | 3,016 | 736 |
+| Shards | 0 | 0 | 253 | 3,129 | 76 |
+| Commit | 262 | 475 | 819 | 2,849 | 619 |
+| Release, with the disk | 0 | 0 | 1 | 2,600 | 3 |
+| The edge's link | 118 | 212 | 344 | 1,677 | 226 |
+| Whole | 3,670 | 4,194 | 5,767 | 12,507 | 6,044 |
+
+**What stands in the way.** Both roles are equally busy, and the rate that holds is 80 to 90% of saturation. So even a perfect balance [gains under a tenth](offloading-batches.md), and three times af29a0e needs a third
+less time in both roles. Neither has [an item that large](roofline.md#the-leaders-cpu-at-the-end).
+
+### Probes that fail in a row
+
+A failed trial now prints its late phase, its latest partition and the switches so far. In this search of `mobile`, 17 probes in a row failed, **again down to 3.34 Mpps**. There was no failover, switch or move in between, and
+in the first probes no partition had a fifth of the late packets. The host withheld 0.7 to 4.4%.
+
+So 3.34 is no capacity. It is where the bisection ends when 3.2 holds and every probe above fails; I had taken it for two thirds of 5.07, an instance with a third partition. A probe of 1 s ends at 10 ms of late packets, so it builds no backlog
+that could last. The earlier search withheld under 0.5% and kept no such lines, so the host is its likely cause, but not a proven one.
+
+Two states do outlast their cause. [False stalls](suspicion-under-overload.md#a-queue-behind-another-partition) in a deep overload are repaired. A node that is slow for 200 ms loses its partitions for a penalty of at least 1 s, by design:
+with `operator` on three leaders at 75%, three of four following trials still had a p99 of 9 to 100 ms.
