@@ -9,10 +9,10 @@ The simulator reproduced it with 210 instances, 30 hosts, two shards and links o
 
 | The cut spreads over | Before: median; longest; seeds over 1 s | Now |
 | --- | --- | --- |
-| 10 s | 1,950 ms; 5,165; 49 | 460 ms; 885; 0 |
-| 3 s | 1,145 ms; 2,860; 36 | 515 ms; 1,040; 2 |
+| 10 s | 1,950 ms; 5,165; 49 | 480 ms; 1,065; 1 |
+| 3 s | 1,145 ms; 2,860; 36 | 515 ms; 1,040; 2, before the changes for an [overload](#overload) |
 
-In those two seeds, one packet met the failures of two or three links in turn.
+In the three slow seeds that I traced, one packet met the failures of two or three links in turn.
 
 ## Three causes
 
@@ -20,12 +20,41 @@ Each row includes the ones above, with a cut over 3 s.
 
 | Cause | Rule | Seeds over 1 s; longest |
 | --- | --- | --- |
-| Detection grew with the number of clients | `ShardProber`: one query on the connection after 100 ms of silence. Its budget is a token bucket, with the old mean rate and a burst of eight. Unconfirmed for the stall timeout, the instance is cut off | 10 of 40; 2,475 ms |
+| Detection grew with the number of clients | `ShardProber`: one query on the connection after 100 ms of silence. Its budget is a token bucket, with the old mean rate and a burst of eight. Unconfirmed for the stall and failure timeouts, the instance is cut off | 10 of 40; 2,475 ms |
 | Both instances of a partition could not reach the shard's leader, and no follower reached more clients than it did | A follower relays requests and replies. Any majority has a follower of the leader, so an instance that reaches a majority can use the shard | 3 of 60; 1,095 ms |
 | A partition's leader reached only the instance that was cut off from a shard, and saw no reason to hand over | That instance no longer counts as one that it reaches | 2 of 60; 1,040 ms |
 
 The relay also covers a lost announcement of a new leader. It needs no rule for order or repeats, since the shard refuses a gap and answers a repeat from its log on any route.
 `ManyClientsTest` has one case for each rule, which fails without it.
+
+## Overload
+
+A leader with a long queue is as silent as one that is cut off. The first version ignored that, and a rehearsal on a starved machine collapsed. So the simulator got 120 active clients of three shards, whose nodes
+needed 3 ms for each input during 5 s. The table has the time from the end of that until no record waited 200 ms. Each row includes the ones above, and the start was 2 s earlier.
+
+| Version | Seconds, by seed | Relayed requests |
+| --- | --- | --- |
+| No probes | 3.4, 3.6, 4.8, 3.6, 3.8, 3.8 | |
+| Intervals that double, and grow after a late answer | 7.0, 3.6, 7.2, 4.4 | Up to 9,900 |
+| No relay or verdict if the follower's own messages to the leader are late | 4.6, 3.6, 14.6, 3.6, 5.6, 6.0 | Up to 450 |
+| An edge's wait causes no probe; only a waiting request or another shard's silence does | 3.8, 4.2, 5.6, 4.2, 4.2, 4.0 | Up to 120, and once 2,800 |
+
+So the probes still cost an overload about 13% more time, and 20% more failovers of instances. With all CPUs overloaded threefold, the third version took 3.6 to 8.8 s against 5.2 to 8.4, and over 20 s in the seed that was
+behind from its start. That case was not repeated with the last version.
+
+## Rehearsals
+
+These are all runs of `scripts/scale-rehearsal` with 303 nodes, 150 partitions, 5,000 packets/s of `mobile`, the generated rules and a cut that spreads over 10 s. They had 16 CPUs of a machine with a load of 50 to 400.
+
+| Build | Failure timeout | Result |
+| --- | --- | --- |
+| The first version | 400 ms | Verified, but the trial without faults stalled for 4.6 s and **lost 387 packets** |
+| 1b31b94c | 400 ms | Verified, no loss. p99 25 ms without faults. A power loss took 0.8 s, and the cut up to 1.9 s |
+| 1b31b94c | Default | Verified, no loss. Longest 2.6 s; before the cut, all partitions stalled for up to 1.4 s |
+| d4e28408, without probes | Default | Verified, no loss. **Longest 0.5 s** |
+| 1b31b94c | Default | **Collapsed** after the first power losses, with lossy links everywhere, as [earlier builds](largest-cluster.md#rehearsals-of-the-fault-schedule) did |
+
+They show neither the fault nor a gain.
 
 ## Options not taken
 
@@ -35,7 +64,7 @@ The relay also covers a lost announcement of a new leader. It needs no rule for 
 
 ## What remains
 
-With 414 hosts, 405 partitions, four shards and **one** gateway, six seeds gave 470, 565, 805, 895, 1,280 and 1,980 ms. In the last two, the gateway lost its links to over a hundred
+With the first version, 414 hosts, 405 partitions, four shards and **one** gateway, six seeds gave 470, 565, 805, 895, 1,280 and 1,980 ms. In the last two, the gateway lost its links to over a hundred
 leaders whose followers still reached them. Those leaders share the gateway's [budget of heartbeats](control-traffic-budget.md), and one that has learnt a long interval needs seconds
 for its verdict. `GatewayCutKnownIssueTest` shows that. Repeating an unanswered heartbeat at once would, on paper, still take 1.3 s, and could quadruple the load of a gateway that is only
 overloaded. The next step is to relay an edge's frames too. The benchmark's generators have five leaders each, and are not affected.
@@ -68,7 +97,7 @@ collected them before each pause and reload. The next attempt should keep one st
 
 ## What lowers W instead
 
-- **A shard's failover** delays packets by about 250 ms in the simulator with 210 clients, even if the announcement is lost.
+- **A shard's failover** delayed packets by 250 ms in the simulator with 210 clients, in one run of the first version, even though the announcement was lost.
 - **A slow shard host kept its leaders.** In the trial with a p99 of 180 ms, one lost 30 to 50% of its time for 30 s while another lost 1%, and no shard moved. Those hosts had eight CPUs, so their nodes measured
   only their own thread. It mostly sleeps, and a late wake-up before its deadline looks like sleep. A node now also counts the machine's stolen share of that time, so the existing rule moves the leader.
   That cause is from the logs and the code; the change has not run on such machines.
