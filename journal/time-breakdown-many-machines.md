@@ -88,3 +88,44 @@ Changing the balancer's condition alone would have done nothing. Any move also r
 1. Is a domain's gradual cut now found within 1 s, on machines whose cut really takes seconds to spread?
 2. Do the bursts of shard requests and the count of stolen time bring the p99 at 40 Gbit/s under 100 ms?
 3. If 1,000 machines are available: do readiness, the fault schedule and the three cases hold with 831 clients of each shard, and which rate is the peak?
+
+## The second series
+
+1,000 machines were refused again, so the layout is the same. The build is d538e5e9, with the [routes to the shards](shard-routes.md). These are all three runs; each was verified.
+**These machines were faster:** the median host lost 2% of its time, and the one at the 90th percentile 15%, against 23% before. The earlier build did not run on them, so the comparison does not separate the two causes.
+
+| Mpps | Median | p99 | Longest, ms | Lost |
+| --- | --- | --- | --- | --- |
+| 6.25, three trials of 20 s | 13.2, 13.1, 13.2 | 41, 36, 62 | 443, 238, 426 | 0 |
+| 6.25 for 110 s, with ten power losses, a 20% move and a domain's cut of 20 s | 13.0 | 50 | 1,606 | 0 |
+| 15.6 for 20 s, or 100 Gbit/s | 17.0 | 119 | 1,566 | 0 |
+| 20 for 15 s | 19.3 | 317 | 3,067 | 0 |
+| 25 for 15 s | 25.7 | 2,416 | 4,798 | 0.07%, before the stamp |
+| The limit | 6 | 6 | 6 | |
+
+With faults, the longest delay was 514 ms during the power losses and 855 ms around the move. The cut took 6 s to reach all machines, and two of its seconds exceeded 1 s: 1,313 and 1,606 ms. It was 9.4 s before.
+The last two trials ended 1.5 and 2.2 s late, so they are above the rate that the slowest machines sustain.
+
+| Phase at 6.25 Mpps, second trial, ms | Median | p90 | p99 | Longest | In late batches of the three trials |
+| --- | --- | --- | --- | --- | --- |
+| At the edge | 11.5 | 12.1 | 16.8 | 192 | **63, 63, 98** |
+| The edge's link, both ways | 1.5 | 3.7 | 12.1 | 214 | **67, 43, 53** |
+| Gather | 0.1 | 0.6 | 2.2 | 56 | 1, 1, 1 |
+| Stamp | 1.8 | 3.3 | 7.1 | 84 | 5, 7, 4 |
+| Dispatch | 0.2 | 0.7 | 3.5 | 81 | 2, 3, 1 |
+| Process | 0.5 | 0.9 | 2.0 | 81 | 2, 2, 1 |
+| Shards | 0 | 0 | 9.4 | 56 | 2, 1, 2 |
+| Commit | 1.5 | 2.9 | 6.6 | 88 | 4, 4, 3 |
+| Whole | 17.8 | 24.1 | 39.8 | 238 | 146, 126, 164 |
+
+| Median machine, percent of its core | Computing | Its sockets | Tunnel and interrupts | Disk | Withheld: median, p90, most | Idle |
+| --- | --- | --- | --- | --- | --- | --- |
+| Host at 6.25 Mpps | 12 | 4 | 14 | 0 | 2, 17, 42 | 60 |
+| Generator at 6.25 Mpps | 11 | 4 | 11 | 0 | 2, 15, 43 | 63 |
+| Host at 15.6 Mpps | 17 | 7 | 19 | 0 | 3, 17, 57 | 43 |
+| Generator at 15.6 Mpps | 17 | 7 | 19 | 0 | 1, 32, 49 | 49 |
+
+The shards no longer set the tail: they take 2 ms of a late batch, against up to 91. So `call_ahead` was not built.
+
+**What stands in the way.** At 6.25 Mpps, 84 to 92% of a late batch's time is at its generator or on the link to it. At 15.6 Mpps a tenth of the generators had at most 20% idle time, with a third of their time
+withheld, while the median host was 43% idle. So the slowest generators bound both the tail and the peak, and the cluster cannot repeat their work. The cut's remaining 1.6 s was not traced.
