@@ -64,6 +64,7 @@ ForwardingCounts& ForwardingCounts::operator+=(const ForwardingCounts& other) {
   unmatched_count += other.unmatched_count;
   mistranslated_count += other.mistranslated_count;
   reordered_count += other.reordered_count;
+  overdue_count += other.overdue_count;
   return *this;
 }
 
@@ -77,7 +78,7 @@ void ForwardingChecker::record_sent_packet(MutableByteView packet, Direction dir
   SentPacket& sent = packets_[sent_count_ % kCapacity];
   if (sent_count_ >= kCapacity) {
     prefetch_later_packets();
-    retire_packet(sent);
+    retire_packet(sent_count_ - kCapacity);
   }
   store_big_endian16(&packet[get_tag_offset(packet)], sent_count_++ % kTagCount);
   const bool is_ipv4 = starts_with_ipv4(packet);
@@ -109,13 +110,17 @@ std::optional<MonotonicTime> ForwardingChecker::match_received_packet(
     SentPacket& sent = packets_[index];
     std::uint64_t digest = sent.digest;
     if (digest != identity.digest || !sent.digest.compare_exchange_strong(digest, 0)) continue;
-    const std::optional due_time =
-        sent.direction == direction ? std::optional(sent.due_time) : std::nullopt;
-    sent.received_endpoint = identity.local_endpoint;
+    const std::optional due_time = sent.record_arrival(direction, identity.local_endpoint);
     sent.arrival_number.store(arrival_number, std::memory_order_release);
     return due_time;
   }
-  return std::nullopt;
+  const std::scoped_lock lock(overdue_mutex_);
+  const auto found = overdue_packets_.lower_bound(identity.digest);
+  if (found == overdue_packets_.end() || found->first != identity.digest) return std::nullopt;
+  OverduePacket& overdue = overdue_arrivals_.emplace_back(overdue_packets_.extract(found).mapped());
+  overdue.arrival_number = arrival_number;
+  has_overdue_arrivals_ = true;
+  return overdue.record_arrival(direction, identity.local_endpoint);
 }
 
 std::optional<Translation> ForwardingChecker::find_arrival(std::uint64_t index) const {
@@ -127,8 +132,9 @@ std::optional<Translation> ForwardingChecker::find_arrival(std::uint64_t index) 
 ForwardingCounts ForwardingChecker::finish_checks() {
   for (std::uint64_t index = sent_count_ - std::min(sent_count_, kCapacity); index < sent_count_;
        ++index) {
-    retire_packet(packets_[index % kCapacity]);
+    retire_packet(index);
   }
+  counts_.missing_count = overdue_packets_.size();
   return counts_;
 }
 
@@ -142,22 +148,42 @@ void ForwardingChecker::prefetch_later_packets() const {
   private_endpoints_.prefetch(pack_endpoint(packet.ipv4_protocol, packet.get_public_endpoint()));
 }
 
-void ForwardingChecker::retire_packet(SentPacket& packet) {
-  if (packet.arrival_number == 0 && packet.digest.exchange(0) != 0) {
-    ++counts_.missing_count;
-    return;
+void ForwardingChecker::retire_packet(std::uint64_t index) {
+  if (has_overdue_arrivals_) check_overdue_arrivals();
+  SentPacket& packet = packets_[index % kCapacity];
+  if (packet.arrival_number == 0) {
+    // A receiver that no longer finds the digest in `packets_` must find it in `overdue_packets_`.
+    const std::scoped_lock lock(overdue_mutex_);
+    if (const std::uint64_t digest = packet.digest.exchange(0); digest != 0) {
+      overdue_packets_.emplace(digest, OverduePacket{packet, index});
+      return;
+    }
   }
   while (packet.arrival_number == 0) std::this_thread::yield();
+  check_arrival(packet, index, packet.arrival_number);
+}
+
+void ForwardingChecker::check_overdue_arrivals() {
+  const std::scoped_lock lock(overdue_mutex_);
+  has_overdue_arrivals_ = false;
+  counts_.overdue_count += overdue_arrivals_.size();
+  for (const OverduePacket& packet : overdue_arrivals_)
+    check_arrival(packet, packet.index, packet.arrival_number);
+  overdue_arrivals_.clear();
+}
+
+void ForwardingChecker::check_arrival(const PacketFields& packet, std::uint64_t index,
+                                      std::uint64_t arrival_number) {
   ++counts_.forwarded_count;
   if (packet.ipv4_protocol != 0 && !check_translation(packet)) ++counts_.mistranslated_count;
   FlowArrival& last = last_arrivals_[packet.flow_hash % kTagCount];
-  if (last.flow_hash == packet.flow_hash && last.arrival_number > packet.arrival_number) {
+  const bool is_same_flow = last.flow_hash == packet.flow_hash;
+  if (is_same_flow && (last.index < index) != (last.arrival_number < arrival_number))
     ++counts_.reordered_count;
-  }
-  last = {packet.flow_hash, packet.arrival_number};
+  if (!is_same_flow || last.index < index) last = {packet.flow_hash, index, arrival_number};
 }
 
-bool ForwardingChecker::check_translation(const SentPacket& packet) {
+bool ForwardingChecker::check_translation(const PacketFields& packet) {
   const bool is_outbound = packet.direction == Direction::kOutbound;
   const Translation& public_endpoint = packet.get_public_endpoint();
   const std::uint64_t public_key = pack_endpoint(packet.ipv4_protocol, public_endpoint);

@@ -4,6 +4,8 @@
 
 #include <atomic>
 #include <cstdint>
+#include <map>
+#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -20,6 +22,7 @@ struct ForwardingCounts {
   std::uint64_t unmatched_count = 0;      // Changed, repeated, on the wrong side or never sent.
   std::uint64_t mistranslated_count = 0;  // Unlike the first packet of its flow, or not at all.
   std::uint64_t reordered_count = 0;      // Within one direction of its flow.
+  std::uint64_t overdue_count = 0;  // Forwarded after ForwardingChecker::kCapacity later ones.
 
   ForwardingCounts& operator+=(const ForwardingCounts& other);
 };
@@ -27,7 +30,8 @@ struct ForwardingCounts {
 // The packets that one thread sends, which are those of write_packet. Any thread may receive them.
 class ForwardingChecker {
  public:
-  // A packet that arrives after this many later ones were sent counts as missing and as unmatched.
+  // A packet that has not arrived when this many later ones were sent is *overdue*. It gets the
+  // same checks if it still arrives, under a mutex.
   static constexpr std::uint64_t kCapacity = 1U << 18U;
 
   // `plan` outlives the checker.
@@ -54,9 +58,7 @@ class ForwardingChecker {
   ForwardingCounts finish_checks();
 
  private:
-  struct alignas(64) SentPacket {
-    std::atomic<std::uint64_t> digest = 0;  // The thread that clears it owns the next two fields.
-    std::atomic<std::uint64_t> arrival_number = 0;
+  struct PacketFields {
     Translation received_endpoint;
     Translation sent_endpoint;
     MonotonicTime due_time;
@@ -68,19 +70,45 @@ class ForwardingChecker {
     const Translation& get_public_endpoint() const {
       return direction == Direction::kOutbound ? received_endpoint : sent_endpoint;
     }
+    // Returns the result of match_received_packet.
+    std::optional<MonotonicTime> record_arrival(Direction received_direction,
+                                                const Translation& endpoint) {
+      received_endpoint = endpoint;
+      return direction == received_direction ? std::optional(due_time) : std::nullopt;
+    }
   };
 
+  struct alignas(64) SentPacket : PacketFields {
+    // The thread that clears it owns `arrival_number` and `received_endpoint`.
+    std::atomic<std::uint64_t> digest = 0;
+    std::atomic<std::uint64_t> arrival_number = 0;
+  };
+
+  struct OverduePacket : PacketFields {
+    std::uint64_t index = 0;
+    std::uint64_t arrival_number = 0;
+  };
+
+  // Of the flow's packet with the highest index.
   struct FlowArrival {
     std::uint64_t flow_hash = 0;
+    std::uint64_t index = 0;
     std::uint64_t arrival_number = 0;
   };
 
   void prefetch_later_packets() const;
-  void retire_packet(SentPacket& packet);
-  bool check_translation(const SentPacket& packet);
+  void retire_packet(std::uint64_t index);
+  void check_overdue_arrivals();
+  void check_arrival(const PacketFields& packet, std::uint64_t index, std::uint64_t arrival_number);
+  bool check_translation(const PacketFields& packet);
 
   const AddressPlan& plan_;
   std::vector<SentPacket> packets_;  // By index modulo kCapacity.
+
+  alignas(64) std::mutex overdue_mutex_;
+  std::multimap<std::uint64_t, OverduePacket> overdue_packets_;  // By digest, the oldest first.
+  std::vector<OverduePacket> overdue_arrivals_;                  // They are not yet checked.
+  std::atomic<bool> has_overdue_arrivals_ = false;
 
   alignas(64) std::uint64_t sent_count_ = 0;
   absl::flat_hash_map<std::uint64_t, std::uint64_t> private_endpoints_;  // By public endpoint.

@@ -70,6 +70,7 @@ Json summarize_router_report(const bench::RouterReport& report) {
           {"over_limit_packets", report.sent.over_limit_count},
           {"signatures_planted", report.sent.signature_count},
           {"forwarded", checks.forwarded_count},
+          {"forwarded_overdue", checks.overdue_count},
           {"missing", checks.missing_count},
           {"dropped_by_routers", report.router_drop_count},
           {"unmatched", checks.unmatched_count},

@@ -83,7 +83,7 @@ TEST_F(ForwardingCheckerTest, CountsWrongTranslations) {
   for (const Endpoint& after : {kPrivate, kOtherSubscriber}) {
     ASSERT_TRUE(receive_packet(send_packet(kPublic, after, kInbound), kInbound));
   }
-  EXPECT_THAT(checker_.finish_checks(), testing::FieldsAre(6, 0, 0, /*mistranslated*/ 3, 0));
+  EXPECT_THAT(checker_.finish_checks(), testing::FieldsAre(6, 0, 0, /*mistranslated*/ 3, 0, 0));
 }
 
 TEST_F(ForwardingCheckerTest, CountsAnUntranslatedFirstPacket) {
@@ -99,8 +99,28 @@ TEST_F(ForwardingCheckerTest, CountsMissingAndReorderedPacketsBeyondItsCapacity)
   for (std::uint64_t count = 0; count < ForwardingChecker::kCapacity; ++count) {
     ASSERT_TRUE(receive_packet(send_packet(kPublic, kPrivate, kInbound), kInbound));
   }
-  EXPECT_THAT(checker_.finish_checks(), testing::FieldsAre(ForwardingChecker::kCapacity + 2,
-                                                           /*missing*/ 1, 0, 0, /*reordered*/ 1));
+  EXPECT_THAT(checker_.finish_checks(),
+              testing::FieldsAre(ForwardingChecker::kCapacity + 2,
+                                 /*missing*/ 1, 0, 0, /*reordered*/ 1, 0));
+}
+
+// A fair queue holds a heavy flow for seconds while it forwards the others.
+TEST_F(ForwardingCheckerTest, ChecksOverduePacketsLikeAnyOther) {
+  constexpr Endpoint kOtherPort{kPublic.address, 2001};
+  ASSERT_TRUE(receive_packet(send_packet(kPrivate, kPublic, kOutbound), kOutbound));
+  std::vector<Bytes> overdue_packets;
+  for (const Endpoint& after : {kPublic, kOtherPort, kPublic, kPublic, kPublic})
+    overdue_packets.push_back(send_packet(kPrivate, after, kOutbound));
+  for (std::uint64_t count = 0; count < ForwardingChecker::kCapacity; ++count) {
+    ASSERT_TRUE(receive_packet(send_packet(kPublic, kPrivate, kInbound), kInbound));
+  }
+
+  for (const std::size_t index : {0, 1, 3, 2})
+    EXPECT_TRUE(receive_packet(overdue_packets[index], kOutbound)) << index;
+  EXPECT_FALSE(receive_packet(overdue_packets[0], kOutbound));
+  EXPECT_THAT(checker_.finish_checks(),
+              testing::FieldsAre(ForwardingChecker::kCapacity + 5, /*missing*/ 1, 0,
+                                 /*mistranslated*/ 1, /*reordered*/ 1, /*overdue*/ 4));
 }
 
 }  // namespace
