@@ -152,7 +152,8 @@ void FairQueue::record_reported_cost(AccountKey account_key, Duration cost) {
       account.prepaid_count > 0 ? account.prepaid_cost / account.prepaid_count-- : 0s;
   account.prepaid_cost -= prepaid_cost;
   if (cost == prepaid_cost && cost == account.extra_cost) return;
-  account.start_time += to_seconds(cost - prepaid_cost) / account.weight;
+  account.start_time += to_seconds(cost - prepaid_cost) / get_weight(account);
+  if (cost > prepaid_cost) add_busy_cost(account, cost - prepaid_cost);
   account.extra_cost += (cost - account.extra_cost) / account.outcome_count;
   if (!account.flows.empty()) schedule_account(account);
 }
@@ -188,21 +189,39 @@ FairQueue::Account& FairQueue::get_account(AccountKey key) {
   return found->second;
 }
 
+// Returns the part of `queued_weight_` that the backlogged accounts give up.
+double FairQueue::get_excess_weight() const {
+  return std::max(static_cast<double>(backlogged_account_count_) - kMaxBackloggedWeight, 0.0);
+}
+
+double FairQueue::get_weight(const Account& account) const {
+  if (!account.is_backlogged()) return account.weight;
+  return account.weight - get_excess_weight() / static_cast<double>(backlogged_account_count_);
+}
+
+void FairQueue::add_busy_cost(Account& account, Duration cost) {
+  if (account.flows.empty() || account.is_backlogged()) return;
+  account.busy_cost += cost;
+  if (account.is_backlogged()) ++backlogged_account_count_;
+}
+
 // The train credit is the same cost for every weight.
 double FairQueue::get_finish_time(const Account& account, std::size_t byte_count) const {
   const double cost = to_seconds(get_base_cost(byte_count) + account.extra_cost);
   const double credit = std::clamp(min_start_time_ - account.start_time, 0.0, cost);
-  return account.start_time + credit + (cost - credit) / account.weight;
+  return account.start_time + credit + (cost - credit) / get_weight(account);
 }
 
 void FairQueue::advance_account(Account& account, std::size_t byte_count) {
   // This time advances by at least half of what each unit of weight receives. New accounts that end
   // within the burst credit would otherwise hold it still, and take all the service.
-  const double cost = to_seconds(get_base_cost(byte_count) + account.extra_cost);
-  const double step = cost / std::max(queued_weight_, account.weight) / 2;
+  const Duration cost = get_base_cost(byte_count) + account.extra_cost;
+  const double step =
+      to_seconds(cost) / std::max(queued_weight_ - get_excess_weight(), get_weight(account)) / 2;
   min_start_time_ = std::max({min_start_time_, account.start_time - to_seconds(kBurstCredit),
                               std::min(min_start_time_ + step, account.start_time)});
   account.start_time = get_finish_time(account, byte_count);
+  add_busy_cost(account, cost);
   account.prepaid_cost += account.extra_cost;
   ++account.prepaid_count;
 }
@@ -243,6 +262,8 @@ void FairQueue::detach_flow(Flow& flow) {
   if (!account.flows.empty()) return update_length_class(account);
   queued_weight_ -= account.weight;
   --active_account_count_;
+  if (account.is_backlogged()) --backlogged_account_count_;
+  account.busy_cost = {};
   account.turn_serial = 0;
   auto& accounts = accounts_by_length_[account.length_class];
   accounts.erase(accounts.iterator_to(account));

@@ -32,11 +32,17 @@ struct QueuedPacket {
 // weight. The earliest finish goes first. An idle account may start up to kBurstCredit earlier,
 // so a short transfer passes those who have been sending all along. All that applies only in an
 // overload. Otherwise the packets leave in the order of arrival.
+//
+// An account is *backlogged* once it has received kBacklogCost since its queue was last empty. The
+// constant 1 of its weight is then a share of kMaxBackloggedWeight. So however many accounts are
+// backlogged, they take no more from the others than that many would.
 class FairQueue {
  public:
   static constexpr Duration kBurstCredit = 5ms;
   // A cost. It lets a short train of a light account pass the heavy ones when a backlog is new.
   static constexpr Duration kTrainCredit = 50us;
+  static constexpr Duration kBacklogCost = 100us;
+  static constexpr double kMaxBackloggedWeight = 16;
   static constexpr Duration kTimeout = 10s;
   // For a flow that has lost a packet in an overload, until it has no packet. More of its
   // packets would be lost anyway, and a longer queue would only outlast the overload.
@@ -150,7 +156,10 @@ class FairQueue {
 
   // It is in `schedule_` and `accounts_by_length_` exactly while it has a flow.
   struct Account : ListHook {
-    double weight = 1;
+    bool is_backlogged() const { return busy_cost >= kBacklogCost; }
+
+    double weight = 1;              // While it is not backlogged.
+    Duration busy_cost{};           // Its service since its queue was last empty.
     double start_time = 0;          // Of its next packet.
     std::uint64_t turn_serial = 0;  // Its other turns are stale.
     Duration extra_cost{};          // The mean reported cost of its last few packets.
@@ -186,6 +195,9 @@ class FairQueue {
     return account.outcome_count > 0 ? account.extra_cost : initial_cost_;
   }
   double get_min_start_time() const { return min_start_time_ - to_seconds(kTrainCredit); }
+  double get_excess_weight() const;
+  double get_weight(const Account& account) const;
+  void add_busy_cost(Account& account, Duration cost);
   double get_finish_time(const Account& account, std::size_t byte_count) const;
   void advance_account(Account& account, std::size_t byte_count);
   void schedule_account(Account& account);
@@ -207,13 +219,14 @@ class FairQueue {
   std::vector<Turn> schedule_;
   std::uint64_t last_turn_serial_ = 0;
   std::size_t active_account_count_ = 0;
+  std::size_t backlogged_account_count_ = 0;
   std::array<boost::intrusive::list<Account>, 65> accounts_by_length_;  // By `length_class`.
   int max_length_class_ = 0;   // No account has a higher one.
   EntryQueue urgent_entries_;  // Each entry is in one of these two, in the order of arrival.
   EntryQueue other_entries_;
   absl::btree_map<OriginKey, std::uint32_t> origin_counts_;
-  double min_start_time_ =
-      0;  // It lags the latest start of a sent packet by up to the burst credit.
+  // It lags the latest start of a sent packet by up to the burst credit.
+  double min_start_time_ = 0;
   double queued_weight_ = 0;  // Of the accounts that have a flow.
   Duration initial_cost_{};   // The mean reported cost of the last few first outcomes of accounts.
   Duration usual_cost_{};     // What such an account pays meanwhile. Others cannot raise it.
