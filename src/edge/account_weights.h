@@ -14,10 +14,13 @@ namespace chainkeeper {
 // downloads that the partition carried before it.
 class AccountWeights {
  public:
-  double get_weight(AccountKey account) const {
+  // Returns the account's part of that load.
+  double get_share(AccountKey account) const {
     const auto found = costs_.find(account);
-    if (found == costs_.end()) return 1;
-    return 1 + found->second * static_cast<double>(costs_.size()) / total_cost_;
+    return found == costs_.end() ? 0 : found->second / total_cost_;
+  }
+  double get_weight(AccountKey account) const {
+    return 1 + get_share(account) * static_cast<double>(costs_.size());
   }
 
   // `cost` is that of one packet of a uniform sample.

@@ -5,8 +5,6 @@
 #include <functional>
 #include <new>
 
-#include "edge/credit_window.h"
-
 namespace chainkeeper {
 namespace {
 
@@ -47,6 +45,8 @@ bool FairQueue::push_packet(const QueuedPacket& packet, const Position& position
       (needs_room &&
        !make_room(byte_count, position.account_key, existing, max_byte_count, drop_packet))) {
     dropped_base_cost_ += get_base_cost(packet.bytes.size());
+    if (const auto account = accounts_.find(position.account_key); account != accounts_.end())
+      account->second.backlog_cost += account->second.estimate_cost(packet.bytes.size());
     return false;
   }
   auto* const memory =
@@ -61,7 +61,8 @@ bool FairQueue::push_packet(const QueuedPacket& packet, const Position& position
       {packet.kind, {memory + sizeof(Entry), packet.bytes.size()}, packet.origin, packet.tag},
       time,
       &flow,
-      byte_count};
+      byte_count,
+      account.estimate_cost(packet.bytes.size())};
   flow.entries.push_back(entry);
   (position.is_urgent ? urgent_entries_ : other_entries_).push_back(entry);
   if (flow.account != &account) {
@@ -70,6 +71,9 @@ bool FairQueue::push_packet(const QueuedPacket& packet, const Position& position
     attach_flow(flow, account);
   }
   add_length(flow, static_cast<std::ptrdiff_t>(byte_count));
+  account.backlog_cost += entry.cost;
+  if (has_short_backlog(account) && refund_service(account, min_start_time_))
+    schedule_account(account);
   ++origin_counts_[get_origin_key(packet.origin)];
   base_cost_sum_ += get_base_cost(packet.bytes.size());
   ++packet_count_;
@@ -111,6 +115,11 @@ FairQueue::Flow& FairQueue::choose_flow() {
     std::ranges::pop_heap(schedule_, std::greater<>());
     schedule_.pop_back();
     if (turn.is_stale()) continue;
+    if (!schedule_.empty() &&
+        get_turn_time(*turn.account) > std::max(turn.finish_time, schedule_.front().finish_time)) {
+      schedule_account(*turn.account);
+      continue;
+    }
     if (!schedule_.empty()) __builtin_prefetch(schedule_.front().account);
     return turn.account->flows.front();
   }
@@ -129,6 +138,7 @@ void FairQueue::pop_packet(Duration time, PacketPredicate is_futile, PacketSende
     drop_packet(entry.packet);
   } else {
     send_packet(entry.packet, get_expected_cost(account));
+    account.backlog_cost -= entry.cost;
     if (is_overloaded_ && urgent_entries_.empty())
       advance_account(account, entry.packet.bytes.size());
     account.flows.splice(account.flows.end(), account.flows, account.flows.iterator_to(flow));
@@ -139,7 +149,7 @@ void FairQueue::pop_packet(Duration time, PacketPredicate is_futile, PacketSende
 
 Duration FairQueue::charge_packet(AccountKey account_key, std::size_t byte_count) {
   Account& account = get_account(account_key);
-  account.start_time = std::max(account.start_time, get_min_start_time());
+  activate_account(account);
   advance_account(account, byte_count);
   return get_expected_cost(account);
 }
@@ -152,8 +162,8 @@ void FairQueue::record_reported_cost(AccountKey account_key, Duration cost) {
       account.prepaid_count > 0 ? account.prepaid_cost / account.prepaid_count-- : 0s;
   account.prepaid_cost -= prepaid_cost;
   if (cost == prepaid_cost && cost == account.extra_cost) return;
-  account.start_time += to_seconds(cost - prepaid_cost) / get_weight(account);
-  if (cost > prepaid_cost) add_busy_cost(account, cost - prepaid_cost);
+  account.start_time += to_seconds(cost - prepaid_cost) / account.weight;
+  add_service(account, to_seconds(cost - prepaid_cost));
   account.extra_cost += (cost - account.extra_cost) / account.outcome_count;
   if (!account.flows.empty()) schedule_account(account);
 }
@@ -162,7 +172,7 @@ void FairQueue::reset_accounts() {
   CHECK_INVARIANT(packet_count_ == 0, "{} packets are queued", packet_count_);
   schedule_.clear();
   accounts_.clear();
-  min_start_time_ = queued_weight_ = 0;
+  min_start_time_ = queued_weight_ = total_service_ = 0;
 }
 
 // A packet may be the only one of its flow.
@@ -184,53 +194,75 @@ FairQueue::Account& FairQueue::get_account(AccountKey key) {
   if (is_new) {
     found->second.extra_cost = usual_cost_;
     found->second.weight = weights_.get_weight(key);
+    found->second.reserved_share = weights_.get_share(key) + kBaseShare;
     found->second.start_time = get_min_start_time();
   }
   return found->second;
 }
 
-// Returns the part of `queued_weight_` that the backlogged accounts give up.
-double FairQueue::get_excess_weight() const {
-  return std::max(static_cast<double>(backlogged_account_count_) - kMaxBackloggedWeight, 0.0);
+// Lowers the start time to `base_time` plus the service beyond the reserved share. Returns whether
+// it has changed. Only an idle account gets its train credit back, or heavy accounts would pass
+// light ones after a loss of capacity.
+bool FairQueue::refund_service(Account& account, double base_time) const {
+  const double service = total_service_ - std::exchange(account.excess_mark, total_service_);
+  account.excess_cost = std::max(account.excess_cost - account.reserved_share * service, 0.0);
+  const double max_start_time = base_time + account.excess_cost / account.weight;
+  if (account.start_time <= max_start_time) return false;
+  account.start_time = max_start_time;
+  return true;
 }
 
-double FairQueue::get_weight(const Account& account) const {
-  if (!account.is_backlogged()) return account.weight;
-  return account.weight - get_excess_weight() / static_cast<double>(backlogged_account_count_);
+// Call it when `account` has no queued packet, and gets one.
+void FairQueue::activate_account(Account& account) const {
+  refund_service(account, get_min_start_time());
+  account.start_time = std::max(account.start_time, get_min_start_time());
+  account.backlog_cost = {};
 }
 
-void FairQueue::add_busy_cost(Account& account, Duration cost) {
-  if (account.flows.empty() || account.is_backlogged()) return;
-  account.busy_cost += cost;
-  if (account.is_backlogged()) ++backlogged_account_count_;
+void FairQueue::add_service(Account& account, double cost) {
+  account.excess_cost += cost;
+  total_service_ += cost;
 }
 
 // The train credit is the same cost for every weight.
 double FairQueue::get_finish_time(const Account& account, std::size_t byte_count) const {
-  const double cost = to_seconds(get_base_cost(byte_count) + account.extra_cost);
+  const double cost = to_seconds(account.estimate_cost(byte_count));
   const double credit = std::clamp(min_start_time_ - account.start_time, 0.0, cost);
-  return account.start_time + credit + (cost - credit) / get_weight(account);
+  return account.start_time + credit + (cost - credit) / account.weight;
 }
 
 void FairQueue::advance_account(Account& account, std::size_t byte_count) {
   // This time advances by at least half of what each unit of weight receives. New accounts that end
   // within the burst credit would otherwise hold it still, and take all the service.
-  const Duration cost = get_base_cost(byte_count) + account.extra_cost;
-  const double step =
-      to_seconds(cost) / std::max(queued_weight_ - get_excess_weight(), get_weight(account)) / 2;
+  const double cost = to_seconds(account.estimate_cost(byte_count));
+  const double step = cost / std::max(queued_weight_, account.weight) / 2;
   min_start_time_ = std::max({min_start_time_, account.start_time - to_seconds(kBurstCredit),
                               std::min(min_start_time_ + step, account.start_time)});
   account.start_time = get_finish_time(account, byte_count);
-  add_busy_cost(account, cost);
+  add_service(account, cost);
+  if (has_short_backlog(account)) refund_service(account, min_start_time_);
   account.prepaid_cost += account.extra_cost;
   ++account.prepaid_count;
 }
 
-void FairQueue::schedule_account(Account& account) {
+double FairQueue::get_lookahead(const Account& account) {
+  return std::clamp(to_seconds(account.backlog_cost - kMinBacklogCost) / account.weight, 0.0,
+                    to_seconds(kMaxLookahead));
+}
+
+bool FairQueue::has_short_backlog(const Account& account) {
+  return get_lookahead(account) < to_seconds(kMaxLookahead);
+}
+
+double FairQueue::get_turn_time(const Account& account) const {
   const std::size_t byte_count = account.flows.front().entries.front().packet.bytes.size();
+  return get_finish_time(account, byte_count) + get_lookahead(account);
+}
+
+void FairQueue::schedule_account(Account& account) {
   account.turn_serial = ++last_turn_serial_;
   if (schedule_.size() > 2 * active_account_count_ + kMinStaleTurnCount) erase_stale_turns();
-  schedule_.push_back({get_finish_time(account, byte_count), account.turn_serial, &account});
+  schedule_.push_back({get_turn_time(account), account.turn_serial, &account});
   std::ranges::push_heap(schedule_, std::greater<>());
 }
 
@@ -246,7 +278,7 @@ void FairQueue::attach_flow(Flow& flow, Account& account) {
   account.byte_count += flow.byte_count;
   if (account.flows.size() > 1) return;
   queued_weight_ += account.weight;
-  account.start_time = std::max(account.start_time, get_min_start_time());
+  activate_account(account);
   ++active_account_count_;
   schedule_account(account);
   account.length_class = 0;
@@ -262,8 +294,6 @@ void FairQueue::detach_flow(Flow& flow) {
   if (!account.flows.empty()) return update_length_class(account);
   queued_weight_ -= account.weight;
   --active_account_count_;
-  if (account.is_backlogged()) --backlogged_account_count_;
-  account.busy_cost = {};
   account.turn_serial = 0;
   auto& accounts = accounts_by_length_[account.length_class];
   accounts.erase(accounts.iterator_to(account));

@@ -14,6 +14,7 @@
 #include <boost/intrusive/set.hpp>
 
 #include "edge/account_weights.h"
+#include "edge/credit_window.h"
 #include "edge/packet_origin.h"
 #include "runtime/record.h"
 
@@ -29,20 +30,26 @@ struct QueuedPacket {
 // Weighted fair queueing of cost among accounts, and round robin among the flows of each.
 //
 // Each packet has a virtual start and finish time, which differ by its cost over its account's
-// weight. The earliest finish goes first. An idle account may start up to kBurstCredit earlier,
-// so a short transfer passes those who have been sending all along. All that applies only in an
-// overload. Otherwise the packets leave in the order of arrival.
+// weight. The account whose whole backlog finishes earliest goes first. An idle account may start
+// up to kBurstCredit earlier, so a short transfer passes those who have been sending all along.
 //
-// An account is *backlogged* once it has received kBacklogCost since its queue was last empty. The
-// constant 1 of its weight is then a share of kMaxBackloggedWeight. So however many accounts are
-// backlogged, they take no more from the others than that many would.
+// Many backlogs slow the virtual time without a bound. So an account with a short backlog is
+// charged only for the service beyond its *reserved share*: its share of the earlier load, plus
+// kBaseShare. Within that share its position does not depend on the virtual time, and it passes
+// every longer backlog, however many there are (journal/reattach.md).
+//
+// All that applies only in an overload. Otherwise the packets leave in the order of arrival.
 class FairQueue {
  public:
   static constexpr Duration kBurstCredit = 5ms;
   // A cost. It lets a short train of a light account pass the heavy ones when a backlog is new.
   static constexpr Duration kTrainCredit = 50us;
-  static constexpr Duration kBacklogCost = 100us;
-  static constexpr double kMaxBackloggedWeight = 16;
+  static constexpr double kBaseShare = 1.0 / 128;
+  // The order ignores this much of a backlog. An account whose cost is not yet known would
+  // otherwise send several packets before any other sends one.
+  static constexpr Duration kMinBacklogCost = 100us;
+  // In virtual time. All longer backlogs count as equal, and so share the service by weight.
+  static constexpr Duration kMaxLookahead = 500us;
   static constexpr Duration kTimeout = 10s;
   // For a flow that has lost a packet in an overload, until it has no packet. More of its
   // packets would be lost anyway, and a longer queue would only outlast the overload.
@@ -138,6 +145,7 @@ class FairQueue {
     Duration time{};
     Flow* flow = nullptr;
     std::size_t byte_count = 0;  // 0 if it is urgent, so that it is never the longest.
+    Duration cost{};             // Its part of Account::backlog_cost.
   };
 
   using EntryQueue = boost::intrusive::list<Entry, boost::intrusive::base_hook<QueueHook>,
@@ -156,11 +164,19 @@ class FairQueue {
 
   // It is in `schedule_` and `accounts_by_length_` exactly while it has a flow.
   struct Account : ListHook {
-    bool is_backlogged() const { return busy_cost >= kBacklogCost; }
+    Duration estimate_cost(std::size_t packet_byte_count) const {
+      return get_base_cost(packet_byte_count) + extra_cost;
+    }
 
-    double weight = 1;              // While it is not backlogged.
-    Duration busy_cost{};           // Its service since its queue was last empty.
-    double start_time = 0;          // Of its next packet.
+    double weight = 1;
+    double reserved_share = 0;
+    // Its service beyond the reserved share, when `total_service_` was `excess_mark`.
+    double excess_cost = 0;
+    double excess_mark = 0;
+    double start_time = 0;  // Of its next packet.
+    // The cost that it has offered and not sent since it began to wait. Drops do not lower it,
+    // or a full queue would make all backlogs short.
+    Duration backlog_cost{};
     std::uint64_t turn_serial = 0;  // Its other turns are stale.
     Duration extra_cost{};          // The mean reported cost of its last few packets.
     int outcome_count = 0;          // Up to the number of those.
@@ -174,7 +190,8 @@ class FairQueue {
     int length_class = 0;
   };
 
-  // A heap of these touches no account, where a tree would miss the cache at each level.
+  // A heap of these touches no account, where a tree would miss the cache at each level. A backlog
+  // that has grown is noticed only when its turn comes.
   struct Turn {
     bool operator>(const Turn& other) const {
       return std::tie(finish_time, serial) > std::tie(other.finish_time, other.serial);
@@ -195,10 +212,13 @@ class FairQueue {
     return account.outcome_count > 0 ? account.extra_cost : initial_cost_;
   }
   double get_min_start_time() const { return min_start_time_ - to_seconds(kTrainCredit); }
-  double get_excess_weight() const;
-  double get_weight(const Account& account) const;
-  void add_busy_cost(Account& account, Duration cost);
+  bool refund_service(Account& account, double base_time) const;
+  void activate_account(Account& account) const;
+  void add_service(Account& account, double cost);
   double get_finish_time(const Account& account, std::size_t byte_count) const;
+  static double get_lookahead(const Account& account);
+  static bool has_short_backlog(const Account& account);
+  double get_turn_time(const Account& account) const;
   void advance_account(Account& account, std::size_t byte_count);
   void schedule_account(Account& account);
   void attach_flow(Flow& flow, Account& account);
@@ -219,7 +239,6 @@ class FairQueue {
   std::vector<Turn> schedule_;
   std::uint64_t last_turn_serial_ = 0;
   std::size_t active_account_count_ = 0;
-  std::size_t backlogged_account_count_ = 0;
   std::array<boost::intrusive::list<Account>, 65> accounts_by_length_;  // By `length_class`.
   int max_length_class_ = 0;   // No account has a higher one.
   EntryQueue urgent_entries_;  // Each entry is in one of these two, in the order of arrival.
@@ -227,6 +246,7 @@ class FairQueue {
   absl::btree_map<OriginKey, std::uint32_t> origin_counts_;
   // It lags the latest start of a sent packet by up to the burst credit.
   double min_start_time_ = 0;
+  double total_service_ = 0;  // The cost of all sent packets, in seconds.
   double queued_weight_ = 0;  // Of the accounts that have a flow.
   Duration initial_cost_{};   // The mean reported cost of the last few first outcomes of accounts.
   Duration usual_cost_{};     // What such an account pays meanwhile. Others cannot raise it.

@@ -109,6 +109,63 @@ TEST_P(FluidServiceTest, EachSubscriberGetsItsFluidServiceThroughFloodsAndStalls
   EXPECT_GT(to_seconds(model.get_busy_time() - initial_busy_time), 0.95 * available_cost);
 }
 
+// The fluid model has only the earlier subscribers, and all of the capacity.
+TEST_P(FluidServiceTest, ThousandsOfReturningSubscribersTakeNoServiceFromEarlierOnes) {
+  constexpr Duration kMaxAddedDelay = 50ms;
+  std::mt19937_64 random(GetParam());
+  const auto generate_real = [&](double min, double max) {
+    return std::uniform_real_distribution<double>(min, max)(random);
+  };
+  Model model(/*edge_count=*/1, GetParam());
+  model.max_byte_count = std::size_t{32} << 20U << random() % 2;
+  std::vector<FluidSubscriber> subscribers{
+      {&model.add_group({kFluidSubscriberCount, 3000, generate_real(0.1, 0.3) * kCapacity})}};
+  for (std::uint32_t index = 1; index < kFluidSubscriberCount; ++index) {
+    const double load = generate_real(0.001, index % 4 == 0 ? 0.1 : 0.02);
+    subscribers.push_back({&model.add_group({index, 1, load * kCapacity})});
+  }
+  model.run_for(3s);
+  model.reset_counters();
+  Group& returns = model.add_group({.first_subscriber = 4000,
+                                    .subscriber_count = 8000,
+                                    .packets_per_second = generate_real(2, 2.5) * kCapacity,
+                                    .outbound_share = 1,
+                                    .pattern = Pattern::kReturns});
+
+  constexpr int kStepCount = 3s / kFluidStep;
+  const int stall_start = kStepCount / 3 + static_cast<int>(random() % (kStepCount / 3));
+  const int stall_end = stall_start + static_cast<int>(random() % (100ms / kFluidStep));
+  Duration busy_period{};  // The time since the fluid model last had no backlog.
+  Duration max_busy_period{};
+  for (int step = 0; step < kStepCount; ++step) {
+    model.speed = step >= stall_start && step < stall_end ? 0 : 1;
+    model.run_for(kFluidStep);
+    for (FluidSubscriber& subscriber : subscribers)
+      subscriber.offered_cost = to_seconds(subscriber.group->counters.offered_count * kPacketCost);
+    serve_fluid(subscribers, model.speed * to_seconds(kFluidStep));
+    double fluid_backlog = 0;
+    double backlog = 0;
+    for (const FluidSubscriber& subscriber : subscribers) {
+      const Group::Counters& counters = subscriber.group->counters;
+      fluid_backlog += subscriber.offered_cost - subscriber.fluid_cost;
+      backlog += subscriber.offered_cost - to_seconds(counters.served_count * kPacketCost);
+      ASSERT_EQ(counters.dropped_count, 0) << "step " << step;
+    }
+    ASSERT_LE(backlog, fluid_backlog + to_seconds(kMaxAddedDelay)) << "step " << step;
+    busy_period = fluid_backlog > to_seconds(kPacketCost) ? busy_period + kFluidStep : 0s;
+    max_busy_period = std::max(max_busy_period, busy_period);
+  }
+
+  const double waiting_share = 1 - returns.get_served_share();
+  EXPECT_GT(waiting_share * returns.counters.offered_count / kReturnPacketCount, 2000);
+  returns.packets_per_second = 0;
+  model.run_for(1s);
+  for (const FluidSubscriber& subscriber : subscribers) {
+    EXPECT_LE(subscriber.group->counters.max_delay, max_busy_period + kMaxAddedDelay)
+        << "subscriber " << subscriber.group->first_subscriber;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(, FluidServiceTest, testing::Range<std::uint64_t>(1, 13));
 
 }  // namespace

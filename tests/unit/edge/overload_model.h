@@ -21,10 +21,12 @@ inline constexpr Duration kPacketCost = 20us;
 inline constexpr Duration kUsualReportedCost = 12us;
 inline constexpr double kCapacity = 1s / kPacketCost;
 inline constexpr std::uint32_t kPublicAddressCount = 100;
+inline constexpr int kReturnPacketCount = 60;
 
 enum class Pattern : std::uint8_t {
   kFlows,        // Each subscriber has `flow_count` flows.
   kNewFlows,     // Each packet has another remote port.
+  kReturns,      // One subscriber after another sends kReturnPacketCount packets at once.
   kSweep,        // Inbound to all ports of the subscriber's public address; the NAT drops them.
   kForgedSweep,  // The same from random sources.
   kServerSweep,  // The same from the address of the other groups' server.
@@ -163,10 +165,15 @@ class Model {
 
   void offer_packets(Group& group) {
     if (group.packets_per_second == 0) return;
-    std::poisson_distribution<int> packet_counts(group.packets_per_second * to_seconds(kTick));
-    for (int count = packet_counts(random_); count > 0; --count) {
+    const bool is_returning = group.pattern == Pattern::kReturns;
+    const int burst_packet_count = is_returning ? kReturnPacketCount : 1;
+    std::poisson_distribution<int> burst_counts(group.packets_per_second * to_seconds(kTick) /
+                                                burst_packet_count);
+    for (int count = burst_counts(random_) * burst_packet_count; count > 0; --count) {
       ModelPacket packet{&group, now_};
-      packet.subscriber = group.first_subscriber + random_() % group.subscriber_count;
+      const std::uint64_t index =
+          is_returning ? group.counters.offered_count / kReturnPacketCount : random_();
+      packet.subscriber = group.first_subscriber + index % group.subscriber_count;
       packet.port = random_() % group.flow_count;
       packet.is_outbound = std::bernoulli_distribution(group.outbound_share)(random_);
       if (group.pattern == Pattern::kNewFlows)
