@@ -100,6 +100,9 @@ int run_router_bench(const RouterFlags& flags, const FunctionRegistry& registry)
     // The routers send a reply without awaiting the packet that it answers, so it can reach the
     // gateway first. The normalizer would drop it, and nothing is retransmitted.
     chain.normalize = false;
+    // A saturated gateway delays or sheds a handshake. With a short timeout its mapping would
+    // expire, and the flow's next port would count as a wrong translation.
+    chain.tcp_transitory_timeout = std::chrono::seconds{240};  // The NAT's default.
     write_chain_files(bench::make_builtin_chain(traffic_options, chain), flags.config_output_path);
     return kExitSuccess;
   }
