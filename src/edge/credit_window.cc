@@ -99,6 +99,7 @@ void CreditWindow::poll(MonotonicTime oldest_send_time, bool has_waiting_packets
   } else {
     paced_limit_ = Duration::max();
   }
+  update_reserved_limit(elapsed);
   if (is_enforced()) return;
   // A backlog that shrinks needs no queue, whose cost would slow its drain.
   if (now - backlog_time_ >= kOverloadDuration / 2) {
@@ -109,6 +110,16 @@ void CreditWindow::poll(MonotonicTime oldest_send_time, bool has_waiting_packets
   free_limit_ = now - credit_time_ >= (is_overloaded ? kOverloadDuration : kBurstDuration)
                     ? Duration::min()
                     : std::max(retired_.charged_cost + 2 * get_size(), surge_limit_);
+}
+
+// A token bucket that every packet drains, so it has credit only while the window admits less than
+// its rate. It starts in debt, because the enforcement starts with a full window.
+void CreditWindow::update_reserved_limit(Duration elapsed) {
+  const Duration depth = kReservedSizeFactor * size_;
+  const Duration refill = scale_duration(elapsed, kReservedLoadFactor * earlier_load_);
+  reserved_limit_ = is_enforced() ? std::clamp(reserved_limit_ + refill, sent_.charged_cost - depth,
+                                               sent_.charged_cost + depth)
+                                  : sent_.charged_cost - size_;
 }
 
 void CreditWindow::update_loads() {

@@ -34,6 +34,13 @@ class CreditWindow {
   // While this is true, a packet needs no credit.
   bool admits_without_credit() const { return sent_.charged_cost < free_limit_; }
   bool has_credit() const { return !is_full() && sent_.charged_cost < paced_limit_; }
+  // For packets within their account's reserved share (see FairQueue). A busy cluster's delay can
+  // exceed the horizon without a queue, and the window alone then admits less than the earlier
+  // load.
+  bool has_reserved_credit() const {
+    return !is_overdue_ && drain_.round_count == 0 && sent_.charged_cost < reserved_limit_ &&
+           sent_.charged_cost - retired_.charged_cost < kReservedSizeFactor * size_;
+  }
   bool is_enforced() const { return now_ < enforcement_end_; }
   // Call it when a packet must wait for credit.
   void start_enforcement();
@@ -84,6 +91,9 @@ class CreditWindow {
   static constexpr double kSurgeFactor = 1.125;
   // A frame that is this many horizons old shows that the costs in flight are underestimated.
   static constexpr int kOverdueFactor = 4;
+  // Reserved credit ends at these multiples of the earlier load and of the window's size.
+  static constexpr double kReservedLoadFactor = 1.25;
+  static constexpr int kReservedSizeFactor = 4;
   // A window that leaves at once forms one batch, and the chain's steps then idle in turn.
   static constexpr int kPacingStepCount = 8;
   static constexpr double kPacingGain = 2;
@@ -106,6 +116,7 @@ class CreditWindow {
   bool is_full() const { return sent_.charged_cost - retired_.charged_cost >= get_size(); }
   void measure_delivery(MonotonicTime now);
   void continue_drain(MonotonicTime send_time, double rate, MonotonicTime now);
+  void update_reserved_limit(Duration elapsed);
   void update_loads();
 
   Mark sent_;
@@ -118,6 +129,7 @@ class CreditWindow {
   Duration target_delay_;
   Duration size_ = kMinSize;
   Duration paced_limit_ = Duration::max();
+  Duration reserved_limit_{};
   Duration surge_limit_{};
   bool is_overdue_ = false;
   MonotonicTime now_;

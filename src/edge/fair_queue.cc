@@ -105,24 +105,36 @@ bool FairQueue::make_room(std::size_t byte_count, AccountKey account_key, Flow* 
   return true;
 }
 
+void FairQueue::pop_turn() {
+  std::ranges::pop_heap(schedule_, std::greater<>());
+  schedule_.pop_back();
+}
+
+// Requires a packet.
+const FairQueue::Turn& FairQueue::find_next_turn() {
+  for (;;) {
+    const Turn turn = schedule_.front();
+    if (!turn.is_stale() && get_turn_time(*turn.account) <= turn.finish_time)
+      return schedule_.front();
+    pop_turn();
+    if (!turn.is_stale()) schedule_account(*turn.account);
+  }
+}
+
+bool FairQueue::has_reserved_packet() {
+  return is_overloaded_ && packet_count_ > 0 &&
+         find_next_turn().finish_time < min_start_time_ + to_seconds(kMaxReservedLead);
+}
+
 // The caller must schedule the account again. The first entry of either queue is also the first of
 // its flow.
 FairQueue::Flow& FairQueue::choose_flow() {
   if (!urgent_entries_.empty()) return *urgent_entries_.front().flow;
   if (!is_overloaded_) return *other_entries_.front().flow;
-  for (;;) {
-    const Turn turn = schedule_.front();
-    std::ranges::pop_heap(schedule_, std::greater<>());
-    schedule_.pop_back();
-    if (turn.is_stale()) continue;
-    if (!schedule_.empty() &&
-        get_turn_time(*turn.account) > std::max(turn.finish_time, schedule_.front().finish_time)) {
-      schedule_account(*turn.account);
-      continue;
-    }
-    if (!schedule_.empty()) __builtin_prefetch(schedule_.front().account);
-    return turn.account->flows.front();
-  }
+  Account& account = *find_next_turn().account;
+  pop_turn();
+  if (!schedule_.empty()) __builtin_prefetch(schedule_.front().account);
+  return account.flows.front();
 }
 
 void FairQueue::pop_packet(Duration time, PacketPredicate is_futile, PacketSender send_packet,

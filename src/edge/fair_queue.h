@@ -50,6 +50,7 @@ class FairQueue {
   static constexpr Duration kMinBacklogCost = 100us;
   // In virtual time. All longer backlogs count as equal, and so share the service by weight.
   static constexpr Duration kMaxLookahead = 500us;
+  static constexpr Duration kMaxReservedLead = 50us;  // In virtual time.
   static constexpr Duration kTimeout = 10s;
   // For a flow that has lost a packet in an overload, until it has no packet. More of its
   // packets would be lost anyway, and a longer queue would only outlast the overload.
@@ -93,6 +94,9 @@ class FairQueue {
   // passes any others to `drop_packet`. `time` is on the clock of the timeouts.
   bool push_packet(const QueuedPacket& packet, const Position& position, Duration time,
                    std::size_t max_byte_count, DropHandler drop_packet);
+
+  // Returns whether the next account in an overload is within about its reserved share.
+  bool has_reserved_packet();
 
   // Removes the next packet. Drops it after its timeout, or if its account may be a sweep and it
   // `is_futile`. Requires a packet.
@@ -230,6 +234,8 @@ class FairQueue {
   bool make_room(std::size_t byte_count, AccountKey account_key, Flow* flow,
                  std::size_t max_byte_count, DropHandler drop_packet);
   void erase_stale_turns();
+  void pop_turn();
+  const Turn& find_next_turn();
   Flow& choose_flow();
   void erase_entry(Flow& flow, Entry& entry);
 

@@ -72,7 +72,9 @@ bool PacketScheduler::release_packet(FairQueue::PacketSender send_packet,
                                      FairQueue::DropHandler drop_packet) {
   if (queue_.is_overloaded())
     classify_arrivals(std::exchange(classification_budget_, 0), drop_packet);
-  if (get_queued_count() == 0 || !window_.has_credit()) return false;
+  if (get_queued_count() == 0) return false;
+  if (!window_.has_credit() && !(window_.has_reserved_credit() && queue_.has_reserved_packet()))
+    return false;
   if (queue_.get_packet_count() == 0) {
     if (queue_.is_overloaded()) return false;  // The next poll classifies more.
     const ArrivalQueue::Entry& entry = arrivals_.get_first_entry();

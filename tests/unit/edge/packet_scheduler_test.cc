@@ -310,6 +310,18 @@ TEST_F(PacketSchedulerTest, JitterThatRisesWithTheLoadLosesNothing) {
   expect_no_loss();
 }
 
+// Larger batches and shared CPUs raise the delay, although no node is saturated.
+TEST_F(PacketSchedulerTest, ReturnsThatSlowThePathSpareBystanders) {
+  speed = 2;
+  add_group({5000, 5000, 2 * kCapacity, /*outbound_share=*/1, {}, Pattern::kReturns});
+  for (int index = 0; index < 600; ++index) {
+    path_delay = 1ms + index % 6 * 5ms;
+    run_for(5ms);
+  }
+
+  expect_protected_bystanders(/*max_delay=*/100ms, /*max_late_share=*/1);
+}
+
 TEST_F(PacketSchedulerTest, FailoverDuringAFloodCostsBystandersNoPacket) {
   max_byte_count = 4U << 20U;
   causers.packets_per_second = 1.3 * kCapacity;
