@@ -126,6 +126,9 @@ That power loss tears no sector, and any flush also saves all renames. Only the 
 | Leases end, until the last probe passes | 0.4 s | 1.0 s | 4.9 s |
 | **Total** | **8.7 s** | **5.4 s** | **10.0 s** |
 
+On 16 vCPUs of an AMD EPYC machine, whose other 16 ran another benchmark, a million subscribers took 5.4 s to the first packet, 5.7 s to the last of 256, and 6.9 s to
+full redundancy, in both of two cuts. Every session was back.
+
 A restarted etcd gives every lease its whole time again. A controller that has the holder's address now takes the key at once, since two processes never hold
 one address. That needs a fixed port, as the systemd unit has. The last step is CPU time, about 20 µs per lease in all processes, so more CPUs divide it.
 

@@ -76,10 +76,24 @@ The idle round trip fell from 5.4 to 0.9 ms, and that at 5% of the goodput from 
   In VXLAN mode they add about 19 ms and lose nothing; the router's new queue probably holds most of that.
 - With 20,000 connections the goodput is a third of af29a0e's: reading takes most of the thread, and queues of seconds cause retransmissions.
 - At 0.8 Mpps four threads are saturated. They carried 0.65 to 0.72 Mpps, at 4.8 to 5.7 + 5.3 to 5.9 µs; af29a0e carried 0.12 to 0.36 and lost packets in each run.
-  One of the three runs shed 24,736 packets there and failed its check, with 106 more missing. The routers remember only their last 262,144 packets per stream, so a packet that waits longer counts as missing and as unmatched.
-  That run's counts were not kept. Two more saturated runs had no reordered or mistranslated packet, and their unmatched ones equalled the excess exactly.
+  One of the three runs shed 24,736 packets there and [failed its check](#two-faults-of-the-check), with 106 more missing. Its other counts were not kept.
 
 In a profile at 50,000 packets/s, the kernel's AF_XDP send is 14% of all CPU time, the leader's `sendmsg` 13%, and an idle cluster's timers a quarter. No function in user mode exceeds 3%.
+
+## Two faults of the check
+
+Saturated runs of `gateway-load` reported wrong packets. Both causes were in the benchmark. Each row is one run with one gateway thread on a busy machine.
+"Unexplained" is the missing packets less the drops that the chain and the gateway counted.
+
+| Run | Unmatched | Unexplained | Mistranslated | Forwarded after 262,144 later packets |
+| --- | --- | --- | --- | --- |
+| `mobile` at 450,000 packets/s, the former checker | 7,631 | 7,631 | 0 | Unknown |
+| The checker keeps overdue packets | 0 | 0 | 0 | 6,484 |
+| `operator` at 300,000 packets/s for 20 s, `tcp_transitory_timeout` of 5 s | 0 | 0 | 37,935 | 116,959 |
+| The same with the NAT's default of 240 s | 0 | 0 | 0 | 107,374 |
+
+The routers forgot a packet after 262,144 later ones, and a fair queue holds a heavy flow for longer. The second fault appeared in a saturated run of the backup, with 752,225 packets.
+A connection whose handshake is shed or late stays in its opening state, so the benchmark's short timeout ended its mapping, and its next packet rightly got a new port.
 
 ## Limit
 
