@@ -30,6 +30,16 @@ A set's ID has the pause revision, which is odd. A backup takes an even number f
 its files never have the names of the previous set, the manifest's rename completes it, and
 "outdated" is a property of the ID that no copy of the directory can lose.
 
+### A later run that missed
+
+The same command with `DURATION_SECONDS=35` ran once with the [reserved shares](reattach.md#the-reserved-share), on an otherwise idle machine of that kind. It **missed** both targets.
+The gateway shed 96,011 of 21.6 million packets as an overload, the p99 was 5.5 s and the longest delay 9.4 s. The median was 3.1 ms, and no packet was wrong.
+The three backups took 4.6, 23.9 and 28.7 s, and the last wrote 1.3 GB. A run on 16 vCPUs, of which the host withheld much, was saturated throughout.
+
+The cause is not known, and no run without backups was made. The gateway used 1.8 of its 4 CPUs and the cluster 3.2, and the timed part carried 312,000 packets/s of 300,000 offered,
+so it began with a backlog. One guess is that the opening's timers come due in a burst, which `bench` allows 8 s and the routers 1 s, and that the credit window then drains that backlog slowly.
+The next step is a pair of runs with and without `BACKUPS=1`.
+
 ## Leases after the set
 
 The cluster that ran past a set may have leased any block until it stopped, and nothing in the set

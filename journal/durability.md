@@ -155,4 +155,13 @@ Three later pairs ran at the same time on the same four CPUs of a busy machine, 
 | p99, ms | 12.3, 8.1, 13.0 | 13.5, 7.6, 13.7 | **Not shown**: the noise exceeds 0.5 ms |
 | Bytes written per packet | 0 | 0.07 | Met |
 
-They had no flush either. [`reattach`](reattach.md) measures the gate.
+They had no flush either. Four pairs then ran at the same time on the halves of an otherwise idle 32-vCPU machine, which swapped after each pair: 400,000 flows, 600,000 packets/s, 5 s, all verified.
+
+| | `--memory-only` | With disks | Target |
+| --- | --- | --- | --- |
+| Busy time of store nodes and instances, s | 22.50, 23.45, 22.55, 23.37 | 22.67, 23.05, 22.17, 23.69 | Under 3% more: met, with −1.7 to +1.4% |
+| p99, ms | 1.68, 1.73, 1.68, 1.72 | 1.69, 1.70, 1.67, 1.78 | Under 0.5 ms more: met |
+| Bytes written per packet | 0 | 0.016 | Met |
+
+Four pairs at twice the rate differed by −2.6 to +1.9% of the busy time, but missed the latency limit with and without disks. The timed parts had hardly a flush.
+[`reattach`](reattach.md) measures the gate.

@@ -106,6 +106,9 @@ The [review](review-of-the-speed-work.md#overload) listed four weaker assertions
 | A forged sweep | The edge did not know the mappings | The NAT's drop reports the mapped ports among 512. Packets that waited when a report's packet left, and whose port is closed, are dropped | No loss, also for a port that opens later |
 | A stall of over 1 s changed the limiter's verdicts | Flows took turns in its backlog | Only a backlog that forms while the partition delivers is an overload. Any other leaves in the order of arrival | The longest delay after 8 s is 8 s instead of 15 |
 
+The [reserved shares](reattach.md#the-reserved-share) make none of these causes of drops unnecessary. Without the timeout of 0.5 s, others still wait 13 ms instead of 2 a second after a flood.
+Without the reports, a sweep costs a newly opened port a packet, since both are in one account. A lagging thread loses packets before any queue.
+
 What failed or was rejected:
 
 - Classifying a sweep by cached reports alone. A port that another gateway's packet has just opened would count as closed, and its reply would be lost. The time of the report decides instead.

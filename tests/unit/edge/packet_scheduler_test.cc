@@ -1,5 +1,6 @@
 #include "edge/packet_scheduler.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "overload_model.h"
@@ -65,6 +66,16 @@ class PacketSchedulerTest : public testing::Test, public Model {
     run_for(1s);
     receivers.packets_per_second = 0;
     reset_counters();
+  }
+
+  // Larger batches and shared CPUs raise the delay by up to five times `delay_step`.
+  void run_returns(Duration delay_step) {
+    speed = 2;
+    add_group({5000, 5000, 2 * kCapacity, /*outbound_share=*/1, {}, Pattern::kReturns});
+    for (int index = 0; index < 600; ++index) {
+      path_delay = 1ms + index % 6 * delay_step;
+      run_for(5ms);
+    }
   }
 
   // `receivers` starts flows to the address that has been swept for 150 ms.
@@ -310,16 +321,19 @@ TEST_F(PacketSchedulerTest, JitterThatRisesWithTheLoadLosesNothing) {
   expect_no_loss();
 }
 
-// Larger batches and shared CPUs raise the delay, although no node is saturated.
 TEST_F(PacketSchedulerTest, ReturnsThatSlowThePathSpareBystanders) {
-  speed = 2;
-  add_group({5000, 5000, 2 * kCapacity, /*outbound_share=*/1, {}, Pattern::kReturns});
-  for (int index = 0; index < 600; ++index) {
-    path_delay = 1ms + index % 6 * 5ms;
-    run_for(5ms);
-  }
+  run_returns(/*delay_step=*/5ms);
 
   expect_protected_bystanders(/*max_delay=*/100ms, /*max_late_share=*/1);
+}
+
+using ReattachKnownIssueTest = PacketSchedulerTest;
+
+// The window takes that delay for a queue, although the partition has spare capacity.
+TEST_F(ReattachKnownIssueTest, ReturnsThatSlowThePathByUpTo61MillisecondsSpareBystanders) {
+  run_returns(/*delay_step=*/12ms);
+
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(downloaders.counters.max_delay, 100ms), "max_delay");
 }
 
 TEST_F(PacketSchedulerTest, FailoverDuringAFloodCostsBystandersNoPacket) {
