@@ -65,6 +65,8 @@ Such a rule is now skipped with a warning, as the manual says of rules on both a
 | `ConformingSenderAtOneEdgeLosesNothing` (aaf08806) | An expected failure became an assertion, and keeps 3 tokens instead of 1 | Replaces a wrong test, which by its author's runs dropped packets without any failure. It still fails without the fix |
 | `SteadyArrivalTimesNeverAdvanceFasterThanRealTime` | Its check is a shared function | As strict: the same 1 ms and 10 ms |
 | `SaturationTest` (d538e5e9) | The case with a third of the CPU time requires waits below 1 s, where it had required one above | Stricter. It now proves the overload by the halved rate. The shard's omitted throughput is an expected failure |
+| `PacketSchedulerTest`, `FluidServiceTest` (2a0f8e20, ab0c461e) | New cases, and an expected failure | No earlier case changed. The new ones allow 50 and 100 ms, where the guarantees say about 10 |
+| `gateway-load` (c6be3be6, bfc1301a) | Checks packets that a fair queue has held; `tcp_transitory_timeout` is 240 s instead of 5 | Stricter. The timeout is **a change of workload after a failure**, but the test was wrong: it counted a new port after an expiry as a wrong translation. Its NAT now holds more flows than in the published runs |
 
 ## Product changes
 
@@ -79,6 +81,7 @@ These were only read.
 | The lead of the steady clock (aaf08806) | The bound holds: each date stays between one clock's times at the arrival and at the departure. It delays every packet of the partition, also without a limiter, and 50 ms take 100 s to decay. The guarantees now say so. The loss beyond 50 ms is a trade-off, and no inherent limit |
 | Dilated time on a starved node (d538e5e9) | No wrong result: stamps, arrivals, progress, edge leases and delay reports use the host's time, and no read relies on a leader's lease. Two relayed instances could suppress each other's probes, which was fixed before it landed |
 | A bound on unprocessed records (9d803e90) | No fault. It only postpones a dispatch, and a resend is exempt |
+| Reserved shares and credit (2a0f8e20, ab0c461e) | No fault by reading: a flow keeps its order, and each drop is still reported. But [the backup's run with them](backup.md#a-later-run-that-missed) shed packets and has no control, so **a regression is not excluded** |
 
 ## Promises
 
@@ -88,3 +91,5 @@ These were only read.
 | A failed link is avoided in 1 s | "Successive failures add up"; instances no longer take longer in a large cluster | Stronger for instances. For gateways it is an open bug |
 | A failover costs no token at one gateway | Stronger, but it can delay the partition by 50 ms | A new limit of recovery time |
 | The README's faults that were seen once | Moved to [the journal](seen-once.md) | None has a proven fix, and two were not tried again, because their code is deleted |
+| A subscriber within its share loses nothing in a flood | Restored for any number of subscribers | It is not yet true: [the model](reattach.md#the-reserved-share) loses packets at high rates of newcomers, and real runs wait for seconds. The README lists it as a bug |
+| A backup loses no packet | The page reports a run that shed 0.4% | None. It is an open bug without a test |
