@@ -30,7 +30,7 @@ The relay also covers a lost announcement of a new leader. It needs no rule for 
 ## Overload
 
 A leader with a long queue is as silent as one that is cut off. The first version ignored that, and a rehearsal on a starved machine collapsed. So the simulator got 120 active clients of three shards, whose nodes
-needed 3 ms for each input during 5 s. The table has the time from the end of that until no record waited 200 ms. Each row includes the ones above, and the start was 2 s earlier.
+needed 3 ms for each input during 5 s. The table has the time from the end of that until no record waited 200 ms. The traffic began 2 s before the overload. From the second row on, each includes the changes above it.
 
 | Version | Seconds, by seed | Relayed requests |
 | --- | --- | --- |
