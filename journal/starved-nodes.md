@@ -58,3 +58,21 @@ In the simulator with a third of the CPU time, packets now wait under 200 ms; be
 A shard whose three voters can handle only four fifths of their input carries 20% of the packets (`ShardOverloadKnownIssueTest`). Those nodes are busy and not descheduled, so rule 1
 does not apply. They read heartbeats and queries first, which then take half of their time and show no delay. The other messages wait for seconds in one queue, Raft's too, and
 elections follow. A saturated node would have to name a longer heartbeat interval, as clients do. That would also slow the detection of failures at the highest rates, so it needs measurements there.
+
+## Runs on a busy machine
+
+The load average was 100 to 280 on 32 CPUs, and these runs also shared their CPUs with each other.
+
+| Run | d4e28408 | d538e5e9 |
+| --- | --- | --- |
+| `scripts/fault-matrix` | 199 of 201: `leader-slow_uplink` took 1.1 s, and `all-all-loss_burst` 1.15 s | 200 of 201: `leader-slow_uplink` took 2.9 s |
+| That case alone for 5 s, five times side by side, at a load of 60 to 130 | 0.41 to 0.43 s | 0.39 to 0.44 s |
+| The soak of [40,000 packets/s](bugs/soak-resident-memory-grows.md) | 30 minutes on eight CPUs: 597 faults, no loss, flat, at most 731 ms | **Failed** in 15 minutes on four: verified, but 315 s behind, with 8.5 million packets unsent |
+| 80 s of it on eight CPUs, side by side | No loss, at most 130 ms | No loss, at most 440 ms |
+| The gateway's probe storm on eight CPUs | Failed in its one run, with 4.6 s | 6 of 10 passed; the others took 1.5 to 2.2 s |
+| On four CPUs | | 5 of 7 |
+| The event reader's storm | | 8 of 8 |
+
+In the failed soak, packets waited 104 s on average in the generator, which was busy for 720 s, and about 0.1 s in the cluster. So the generator probably lacked a CPU; the older commit was not run in that setting.
+The gateway's failed storms on eight CPUs forwarded their packets, and had delays above 1 s before the fault too. The one that was read had about 25 switches a second away from "stalled" instances, which held 96 partitions each.
+By the code, a descheduled node gives no verdict of congestion, which would explain `leader-slow_uplink`. None of these was repeated in full on a quiet machine.
