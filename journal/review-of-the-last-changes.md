@@ -67,6 +67,7 @@ Such a rule is now skipped with a warning, as the manual says of rules on both a
 | `SaturationTest` (d538e5e9) | The case with a third of the CPU time requires waits below 1 s, where it had required one above | Stricter. It now proves the overload by the halved rate. The shard's omitted throughput is an expected failure |
 | `PacketSchedulerTest`, `FluidServiceTest` (2a0f8e20, ab0c461e) | New cases, and an expected failure | No earlier case changed. The new ones allow 50 and 100 ms, where the guarantees say about 10 |
 | `gateway-load` (c6be3be6, bfc1301a) | Checks packets that a fair queue has held; `tcp_transitory_timeout` is 240 s instead of 5 | Stricter. The timeout is **a change of workload after a failure**, but the test was wrong: it counted a new port after an expiry as a wrong translation. Its NAT now holds more flows than in the published runs |
+| `linux_stream_test.cc` (8b388b40) | Adds a comparison of stalls | No assertion was removed |
 
 ## Product changes
 
@@ -79,7 +80,7 @@ These were only read.
 | Parallel look-ups (1352a86b) | No fault. The threads share only constant data, and the results keep their order |
 | `drain_timeout` for pools (b4a5579b) | No fault. A block's drain ends with its lease, so it cannot reach the next holder |
 | The lead of the steady clock (aaf08806) | The bound holds: each date stays between one clock's times at the arrival and at the departure. It delays every packet of the partition, also without a limiter, and 50 ms take 100 s to decay. The guarantees now say so. The loss beyond 50 ms is a trade-off, and no inherent limit |
-| Dilated time on a starved node (d538e5e9) | No wrong result: stamps, arrivals, progress, edge leases and delay reports use the host's time, and no read relies on a leader's lease. Two relayed instances could suppress each other's probes, which was fixed before it landed |
+| Dilated time on a starved node (d538e5e9) | No wrong result: stamps, arrivals, progress, edge leases and delay reports use the host's time, and no read relies on a leader's lease. Two relayed instances could suppress each other's probes, which was fixed before it landed. [Its runs on a busy machine](starved-nodes.md#runs-on-a-busy-machine) had longer delays in three cases and a failed soak, so **a regression of delays is not excluded** |
 | A bound on unprocessed records (9d803e90) | No fault. It only postpones a dispatch, and a resend is exempt |
 | Reserved shares and credit (2a0f8e20, ab0c461e) | No fault by reading: a flow keeps its order, and each drop is still reported. But [the backup's run with them](backup.md#a-later-run-that-missed) shed packets and has no control, so **a regression is not excluded** |
 
