@@ -45,6 +45,10 @@ A flush took 47 to 65 ms on that shared disk. With the files in `tmpfs`, on the 
 Each change holds its partition's output for one flush. Letting packets pass that gate was rejected: a plan or a block would act on packets, and a power cut could then remove it together
 with its audit record. Fewer, larger flushes do not help either: for a p99 below the flush time, the gate must be closed for under 1% of the time. So the disks must flush well within the latency limit.
 
+That is not sufficient. On 32 otherwise idle vCPUs, commit cf0519cb [missed the rate of plans](../docs/performance.md#a-large-site), although a similar machine flushed in 0.2 ms. That run was not profiled, and the host
+withheld 6% of the time. The suspect is the one CPU that `bench` gives to all disk threads, etcd and the controller, which [`reattach`](reattach.md) saturates too: 2,000 changes are up to 6,000 flushes a second.
+The next step is that CPU's load during the plans.
+
 ## Tokens
 
 A signed token needs a list of revoked ones anyway, and a key that must be rotated. etcd has the hashes of random tokens instead. A cache would let a revoked token work

@@ -73,6 +73,7 @@ and was consumed while they were gone. Now the leases are attributed in parallel
 Both changes together, on four busy CPUs, one run each: the month fell from 6.0 to 4.1 s, an uncovered time from 6.2 to 3.3 s, and an IMSI's day from 4.5 to 3.3 s.
 
 On 32 CPUs the month then took 219 MB, because each thread's allocator keeps about 4 MB. So a look-up uses at most 16.
+With that limit, on 32 CPUs with a load of 50, one run each took 0.6 s for a port at a time, 1.2 s for an uncovered time, 1.2 s for an IMSI's day and 2.04 s for a port's month, in at most 163 MB. No idle machine was measured.
 A copy of each summary's index offsets in the catalog was not built: half of the files have a matching line, and need their header anyway.
 
 ## Retention

@@ -37,3 +37,9 @@ The next connection opens at once and sends after at most 5 s, so a receiver tha
 UDP has only ICMP errors. That covers a stopped nfcapd, which has no TCP. A datagram that is dropped silently is an inherent limit: the sender's input is the same as if it had arrived.
 
 nfdump 1.7.1 ignores elements 361 to 364 in IPFIX (tried with a hand-made message), so the record repeats the first port as element 227.
+
+## The rate
+
+`scripts/integration-bench export` passed with 5,000 and 10,000 returning subscribers: the archive, rsyslog and nfcapd had equal counts. At the full size of 300,000, on 32 vCPUs at cf0519cb, it **failed** before the counts were compared.
+All 133 samples of the lag were 0, but an unanswered request for the metrics counts as 0 too. The benchmark's verifier then waited 60 s in vain for the events of a scan detector's shard.
+The cause was not traced. The returns had overloaded the cluster for seconds, so the store may have forgotten events that only the collector had read, and not the benchmark.
