@@ -25,3 +25,9 @@ add_test(NAME simulation_power_cut_seeds
 set_tests_properties(simulation_disk_seeds simulation_limited_link_seeds simulation_power_cut_seeds
   simulation_seeds simulation_topology_seeds simulation_combined_seeds
   PROPERTIES TIMEOUT 1800 PROCESSORS 4 COST 100 LABELS simulation)
+
+# An expected failure. A change of the protocol can change what the seed does; then search for another.
+add_test(NAME PartialFaultKnownIssueTest
+  COMMAND chainkeeper_simulate --first-seed 452001422 --seed-count 1)
+set_tests_properties(PartialFaultKnownIssueTest PROPERTIES LABELS simulation
+  PASS_REGULAR_EXPRESSION "a record waited for over 1000 ms during the fault")
