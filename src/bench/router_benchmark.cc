@@ -8,14 +8,13 @@
 #include <stdexcept>
 #include <thread>
 
+#include "bench/send_window.h"
 #include "launcher/packet_thread.h"
 #include "net/socket_transport.h"
 
 namespace chainkeeper::bench {
 namespace {
 
-// A router learns of a drop only by a timeout.
-constexpr Duration kArrivalTimeout = 2s;
 constexpr Duration kGatewaySilenceTimeout = 20s;
 constexpr Duration kRouterWarmUpDuration = 1s;
 constexpr Duration kRouterPollInterval = 50us;
@@ -46,9 +45,8 @@ class StreamSender {
       : checker(plan, traffic.flow_count / traffic.streams.size()),
         stream_(stream),
         rates_(options.rates),
-        window_packet_count_(
-            std::max<std::uint64_t>(options.window_packet_count / traffic.streams.size(), 1)),
-        max_skip_count_(traffic.has_stream_per_partition ? 64 : 0) {}
+        window_(std::max<std::uint64_t>(options.window_packet_count / traffic.streams.size(), 1),
+                /*max_skip_count=*/traffic.has_stream_per_partition ? 64 : 0) {}
 
   // Returns whether more packets could be sent at once.
   bool send_packets(Interfaces& interfaces, const RouterSchedule& schedule, MonotonicTime now) {
@@ -67,7 +65,10 @@ class StreamSender {
     const bool is_open_loop = !rates_.empty() && !is_opening;
     const Time end =
         is_open_loop ? std::min(trial_end_, kOpeningEndTime + (now - start)) : trial_end_;
-    const std::uint64_t allowed_count = is_open_loop ? UINT64_MAX : update_window(now);
+    // The opening saturates the cluster, and the gateways' fair queues then reorder its flows.
+    const std::uint64_t allowed_count =
+        is_open_loop ? UINT64_MAX
+                     : window_.update_credit(checker, /*counts_overtaken_packets=*/is_opening, now);
     for (std::uint32_t count = 0; count < kMaxRouterBurstCount; ++count) {
       const auto packet = count < allowed_count ? stream_.write_next(end, buffer_) : std::nullopt;
       if (!packet) return false;
@@ -100,31 +101,11 @@ class StreamSender {
     }
   }
 
-  // Returns the number of packets that the window allows. It moves past dropped packets when one of
-  // the next has arrived, or after a timeout.
-  std::uint64_t update_window(MonotonicTime now) {
-    const std::uint64_t sent_count = checker.get_sent_count();
-    for (std::uint64_t index = window_start_;
-         index < sent_count && index <= window_start_ + max_skip_count_; ++index) {
-      if (!checker.find_arrival(index)) continue;
-      window_start_ = index + 1;
-      progress_time_ = now;
-    }
-    if (window_start_ == sent_count || now >= progress_time_ + kArrivalTimeout) {
-      window_start_ = sent_count;
-      progress_time_ = now;
-    }
-    return window_start_ + window_packet_count_ - sent_count;
-  }
-
   RouterStream& stream_;
   std::vector<double> rates_;
-  std::uint64_t window_packet_count_;
-  std::uint64_t max_skip_count_;
+  SendWindow window_;
   std::vector<std::uint8_t> buffer_ = std::vector<std::uint8_t>(kMaxPacketBytes);
   std::deque<AwaitedPacket> awaited_packets_;
-  std::uint64_t window_start_ = 0;
-  MonotonicTime progress_time_;
   std::size_t started_trial_count_ = 0;
   Time trial_end_ = kOpeningEndTime;  // In the stream's time.
 };
