@@ -36,9 +36,31 @@ The same command with `DURATION_SECONDS=35` ran once with the [reserved shares](
 The gateway shed 96,011 of 21.6 million packets as an overload, the p99 was 5.5 s and the longest delay 9.4 s. The median was 3.1 ms, and no packet was wrong.
 The three backups took 4.6, 23.9 and 28.7 s, and the last wrote 1.3 GB. A run on 16 vCPUs, of which the host withheld much, was saturated throughout.
 
-The cause is not known, and no run without backups was made. The gateway used 1.8 of its 4 CPUs and the cluster 3.2, and the timed part carried 312,000 packets/s of 300,000 offered,
-so it began with a backlog. One guess is that the opening's timers come due in a burst, which `bench` allows 8 s and the routers 1 s, and that the credit window then drains that backlog slowly.
-The next step is a pair of runs with and without `BACKUPS=1`.
+The cause was in the benchmark, and showed without backups too. The routers open the flows in a closed loop, whose window treated a packet as dropped once one of the next 64 had arrived.
+The opening saturates the cluster, and the fair queue then reorders flows, so the window no longer bounded anything. In a timeline of the gateway's counters, the opening offered
+1.1 to 1.4 million packets/s while the output fell to 0.76 million. It had **1.3 million packets in flight for a window of 24,576**, and the timed part began with that backlog.
+The guess that the opening's timers caused it was wrong.
+
+`SendWindow` now counts an overtaken packet of the opening until it arrives or 2 s have passed, and the samples stay within the window. The packets and the timed part are unchanged.
+Each row is one run of 25 s, on 16 CPUs of a machine with 32 that **other work shared**:
+
+| Window | Backups | Load average | Lost | p99, ms | Longest delay, ms |
+| --- | --- | --- | --- | --- | --- |
+| Former | No | 61 | 500,404 | 6,677 | 10,013 |
+| Corrected | No | 50 | 0 | 12.9 | 34.1 |
+| Corrected | Yes | 52 | 0 | 8.0 | 30.6 |
+| Corrected | Yes | 66 | 0 | 21.8 | 75.7 |
+| Corrected | Yes | 63 | 0 | 21.1 | 72.0 |
+| Corrected | Yes | 26 | 4, in the opening | 4.6 | 12.1 |
+| Corrected | Yes | 23 | 0 | 4.6 | 13.2 |
+| Corrected | Yes | 22 | 0 | 4.6 | 15.2 |
+
+The last backup of each run wrote 1.3 GB in 27 to 28 s, and outlasted the traffic. No run on an idle machine has followed. Two faults of `gateway-load` remain:
+
+- The opening still saturates the cluster, so the gateway can shed a few packets, which fails the script. Two runs of `mobile` shed 238 and 0, and one with the former window 11.5 million.
+  They may be scanners' probes, which the fair queue drops early in an overload; that was not checked.
+- Without `--rate`, the timed part still treats overtaken packets as dropped. The functions drop 2% there, and a timeout for each would close the window. One such run of `operator` shed 35,413 packets.
+  The streams would have to mark the packets that they expect to be dropped.
 
 ## Leases after the set
 

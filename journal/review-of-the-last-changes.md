@@ -82,7 +82,7 @@ These were only read.
 | The lead of the steady clock (aaf08806) | The bound holds: each date stays between one clock's times at the arrival and at the departure. It delays every packet of the partition, also without a limiter, and 50 ms take 100 s to decay. The guarantees now say so. The loss beyond 50 ms is a trade-off, and no inherent limit |
 | Dilated time on a starved node (d538e5e9) | No wrong result: stamps, arrivals, progress, edge leases and delay reports use the host's time, and no read relies on a leader's lease. Two relayed instances could suppress each other's probes, which was fixed before it landed. [Its runs on a busy machine](starved-nodes.md#runs-on-a-busy-machine) had longer delays in three cases and a failed soak, so **a regression of delays is not excluded** |
 | A bound on unprocessed records (9d803e90) | No fault. It only postpones a dispatch, and a resend is exempt |
-| Reserved shares and credit (2a0f8e20, ab0c461e) | No fault by reading: a flow keeps its order, and each drop is still reported. But [the backup's run with them](backup.md#a-later-run-that-missed) shed packets and has no control, so **a regression is not excluded** |
+| Reserved shares and credit (2a0f8e20, ab0c461e) | No fault by reading: a flow keeps its order, and each drop is still reported. But [the backup's run with them](backup.md#a-later-run-that-missed) shed packets. The cause was later found in the benchmark's window |
 
 ## Promises
 
