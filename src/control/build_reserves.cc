@@ -97,13 +97,23 @@ class ReserveSelector {
     return best;
   }
 
+  // A stand-in that its parent has stopped still counts as alive until its timeout. As a reserve it
+  // would be restarted, and a running one stopped, in turns.
+  bool is_stopped_stand_in(const KnownNode& node) const {
+    if (!node.is_stand_in()) return false;
+    const KnownNode* parent = view_.registry.find_live_node(node.report.stand_in_parent);
+    return parent != nullptr && !parent->report.stand_ins.contains(
+                                    {node.report.requested_segment, node.report.version.build});
+  }
+
   const KnownNode* find_reserve(std::size_t segment, BuildId build,
                                 const std::set<std::string_view>& domains) const {
     return find_instance(
         [&](const KnownNode& node) {
           return node.report.version.build == build && adds_domain(node, domains) &&
                  view_.get_segment_index(node.report).value_or(segment) == segment &&
-                 !view_.has_failed_to_load(node.report) && !is_taken(&node);
+                 !view_.has_failed_to_load(node.report) && !is_taken(&node) &&
+                 !is_stopped_stand_in(node);
         },
         [](const KnownNode& node) { return !node.report.segment.empty(); });
   }

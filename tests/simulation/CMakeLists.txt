@@ -26,6 +26,11 @@ set_tests_properties(simulation_disk_seeds simulation_limited_link_seeds simulat
   simulation_seeds simulation_topology_seeds simulation_combined_seeds
   PROPERTIES TIMEOUT 1800 PROCESSORS 4 COST 100 LABELS simulation)
 
+# In this seed two hosts have a stand-in of one build, and the controller must settle on one.
+add_test(NAME simulation_two_stand_ins_seed
+  COMMAND chainkeeper_simulate --first-seed 402001904 --seed-count 1)
+set_tests_properties(simulation_two_stand_ins_seed PROPERTIES LABELS simulation)
+
 # An expected failure. A change of the protocol can change what the seed does; then search for another.
 add_test(NAME PartialFaultKnownIssueTest
   COMMAND chainkeeper_simulate --first-seed 452001422 --seed-count 1)
