@@ -55,7 +55,8 @@ Each row is one run of 25 s, on 16 CPUs of a machine with 32 that **other work s
 | Corrected | Yes | 23 | 0 | 4.6 | 13.2 |
 | Corrected | Yes | 22 | 0 | 4.6 | 15.2 |
 
-The last backup of each run wrote 1.3 GB in 27 to 28 s, and outlasted the traffic. No run on an idle machine has followed. Two faults of `gateway-load` remain:
+The last backup of each run wrote 1.3 GB in 27 to 28 s, and outlasted the traffic. Three further runs of 88935291 on all 32 CPUs, with no other work, lost nothing. Their p99 was 4.4 ms, and
+their longest delays were 14.0, 7.6 and 20.3 ms; the last is 0.3 ms above the target. Two faults of `gateway-load` remain:
 
 - The opening still saturates the cluster, so the gateway can shed a few packets, which fails the script. Two runs of `mobile` shed 238 and 0, and one with the former window 11.5 million.
   They may be scanners' probes, which the fair queue drops early in an overload; that was not checked.

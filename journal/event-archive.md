@@ -36,7 +36,7 @@ The open file is at most 256 MiB. The catalog scans it on every CPU, and keeps a
 
 ### Measurements
 
-`scripts/archive-bench` on 4 CPUs of a shared, busy machine (load 50 on 32 CPUs), with the files in the page cache; the range of three runs. No cold cache and no idle machine was measured.
+`scripts/archive-bench` on 4 CPUs of a shared, busy machine (load 50 on 32 CPUs), with the files in the page cache; the range of three runs. No cold cache was measured.
 Each archive has about 10 GB of lines in 64 partitions, and an open file of 250 MB. Sealing makes a file of 256 MiB 35.8 MB, with its index.
 
 | Look-up | A million subscribers, 100 minutes, 40 files | 2,500 subscribers, 30 days, 17,000 files |
@@ -119,3 +119,15 @@ No packet leaves in A, so no true attribution is lost. `PortLookupTest.RunThatAD
 lose every true answer, so their leases are marked `"verified": false`. `PortLookupTest.OnlyALeaseFromAFileWithHashesIsVerified` asserts it.
 
 **Independent model-run review:** checked; both proofs hold. The second marks its answer and does not withhold it.
+
+## Look-ups on an idle machine
+
+These are three runs of `scripts/archive-bench` at 88935291 in the month's archive, with 32 vCPUs and the files in the page cache. The largest process had 164 MB. The last column is one run on two CPUs.
+
+| Look-up | 32 CPUs, s | 2 CPUs, s |
+| --- | --- | --- |
+| A port, an address or a subscriber at a time | 0.22 to 0.26 | 0.55 to 0.78 |
+| A port for a day | 0.25 to 0.27 | 0.66 |
+| An IMSI for a day | 0.51 to 0.54 | 1.75 |
+| A time that no file covers | 0.47 to 0.48 | 1.47 |
+| A port for all 30 days | 0.81 to 0.85 | 3.92 |
