@@ -21,7 +21,8 @@ The manual names versions. These commits of 0.2.0 were measured when the pages w
 
 | Figures | Commit |
 | --- | --- |
-| The main job. At 4.64 Mpps a packet took 2.3 µs in the instances, 1.3 in the store nodes and 0.8 in the generator, on Zen 3 | dd680369 |
+| The main job | 46eaca09 |
+| The sizing. At 4.64 Mpps a packet took 2.3 µs in the instances, 1.3 in the store nodes and 0.8 in the generator, on Zen 3 | dd680369 |
 | 30 million flows | 04d05fa7 |
 | The gateway | 438b3252 |
 | The promise checks; the repeated scenarios; the earlier check | 7fa72d9d; 27114306; b526d4a8 |

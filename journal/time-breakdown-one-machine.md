@@ -87,7 +87,7 @@ The last ones still wait in an instance's queue. The busiest instance was 88% bu
 **What stands in the way.** Three times af29a0e is 7.1 to 8.2 Mpps on this host. On 30 CPUs that are 85% busy, that allows 3.1 to 3.6 µs per packet, against 4.3. But the rate fails when the mean is at 70%.
 With the instances as even as the leaders, it would be about a tenth higher. The rest needs a fifth less time in both roles.
 
-### The published searches
+### The searches of dd680369
 
 These are the trials of up to 20 s, in order: Mpps, and p99 in ms. A failed one ends early. The seeds were 61 to 63, and every run was verified.
 
@@ -100,7 +100,7 @@ These are the trials of up to 20 s, in order: Mpps, and p99 in ms. A failed one 
 | af29a0e, third | 3.00: 5.8; 2.88: 6.0; **2.71: 4.9**; 2.79: 5.3 |
 | dd680369, third | 4.83: 9.2; **4.64: 4.7** |
 
-In the first search of dd680369, nine probes in a row failed, down to 3.34 Mpps, with the time withheld under 0.5%. [The last section](#probes-that-fail-in-a-row) has what is known.
+In the first search of dd680369, nine probes in a row failed, down to 3.34 Mpps, with the time withheld under 0.5%. [A later section](#probes-that-fail-in-a-row) has what is known.
 The first run of af29a0e had alerts for 25,736 of 25,741 signatures, which its check allows after shed packets; the other runs had all.
 Only af29a0e's generator still passes its backlog through the [fair queue](cpu-plan.md#the-generators-queue), which lowers its saturation rate and may lengthen its delays after a kill.
 
@@ -145,3 +145,44 @@ that could last. The earlier search withheld under 0.5% and kept no such lines, 
 
 Two states do outlast their cause. [False stalls](suspicion-under-overload.md#a-queue-behind-another-partition) in a deep overload are repaired. A node that is slow for 200 ms loses its partitions for a penalty of at least 1 s, by design:
 with `operator` on three leaders at 75%, three of four following trials still had a p99 of 9 to 100 ms.
+
+## The published searches
+
+Commit 46eaca09, built by `scripts/optimize`, alternated with af29a0e on one otherwise idle machine. That is af29a0e with the corrected generator (6639314e), built by `scripts/build`.
+Each run was `bench --workload mobile --max-datagram 1472 --seed SEED --faults FILE` with `CHAINKEEPER_AUTHENTICATE_PACKETS=1`. The file restarts `store:1` at 0.15 and `ids:2` at 0.6, each after 1 s.
+Every run was verified. The host withheld 0.4% of the CPU time in the first probe at 5.49 Mpps, and under 0.1% in every other trial.
+
+| Commit, seed | Highest rate, Mpps | Saturation, Mpps | Busy ns per packet at 3.2 Mpps | Kills at 70%, no loss: p99, longest delay in ms | Alerts, of planted signatures |
+| --- | --- | --- | --- | --- | --- |
+| af29a0e, 81 | 2.299 | 3.45 | 7,839 | 137.4, 387.9 | All 23,228 |
+| 46eaca09, 81 | **4.740** | 5.75 | 4,376 | 3.4, 24.5 | All 53,934 |
+| af29a0e, 82 | 2.522 | 3.57 | 7,103 | 23.1, 204.1 | 14,542 of 14,543, which its check allows after shed packets |
+| 46eaca09, 82 | **4.309** | 5.00 | 4,573 | 3.7, 16.5 | All 45,609 |
+| af29a0e, 83 | 2.415 | 3.32 | 7,791 | 14.0, 28.0 | All 15,206 |
+| 46eaca09, 83 | **4.346** | 5.63 | 4,694 | 3.2, 11.4 | All 47,570 |
+
+The ratios of the rates are 2.06, 1.71 and 1.80, and the busy time is 56, 64 and 60% of af29a0e's. [Commit dd680369](#the-searches-of-dd680369) held 4.64 to 5.29 Mpps on another machine, where af29a0e was faster too; its ratios were 2.13, 1.93 and 1.71.
+The two ranges of ratios overlap and the busy times are alike, so these runs show neither a gain nor a loss since then.
+
+The search with seed 83 counted 2 failovers before the trial with the kills. The output that was kept does not show in which trial, or why. The other two searches of 46eaca09 counted none.
+
+These are all trials before the kills, in order: Mpps, and p99 in ms, both truncated. Those in bold held. The first probe measures the busy time.
+
+| Commit, seed | Probes of up to 2 s | Trials of up to 20 s | Saturation trials of 2 s |
+| --- | --- | --- | --- |
+| af29a0e, 81 | 3.20: 31.4; **0.80: 2.2**; 1.60: 8.3; **1.60: 3.2**; 3.20: 11.6; 3.20: 13.8; **2.26: 4.8**; 2.69: 7.4; 2.69: 6.3; 2.46: 5.2; **2.46: 4.7**; 2.57: 5.5; 2.57: 15.9; 2.52: 6.0; 2.52: 5.8 | 2.46: 5.2; 2.37: 6.1; **2.22: 3.9**; **2.29: 4.7** | 2.52: 5.9; 2.90: 10.4; 3.49: 96.4; 4.36: 574.6 |
+| 46eaca09, 81 | **3.20: 3.3**; **0.80: 1.0**; **1.60: 1.6**; **3.20: 3.3**; 6.40: 10.2; 6.40: 12.5; **4.52: 3.7**; **5.38: 4.9**; 5.86: 9.0; 5.86: 11.0; 5.62: 11.4; 5.62: 10.4; 5.49: 8.5; 5.49: 6.8 | 5.38: 24.5; 5.17: 34.8; 4.85: 5.2; **4.39: 3.8**; **4.62: 4.1**; **4.73: 3.9** | 5.21: 17.4; 5.99: 126.3; 7.19: 721.4 |
+| af29a0e, 82 | 3.20: 18.0; **0.80: 1.8**; **1.60: 2.8**; 3.20: 8.5; 3.20: 9.8; **2.26: 3.5**; 2.69: 5.4; 2.69: 5.9; **2.46: 4.2**; 2.57: 5.4; 2.57: 5.4; **2.52: 4.9** | **2.52: 4.9**; 2.62: 6.6 | 2.77: 7.0; 3.18: 9.9; 3.82: 223.3 |
+| 46eaca09, 82 | **3.20: 3.3**; **0.80: 1.0**; **1.60: 1.7**; **3.20: 3.4**; 6.40: 11.8; 6.40: 16.2; **4.52: 4.6**; 5.38: 12.1; 5.38: 11.1; 4.93: 5.9; 4.93: 5.3; 4.72: 5.0; 4.72: 5.2; **4.62: 4.9** | 4.62: 5.5; 4.44: 5.4; **4.17: 4.1**; **4.30: 4.4** | 4.74: 28.4; 5.45: 274.7 |
+| af29a0e, 83 | 3.20: 86.5; **0.80: 2.0**; **1.60: 3.0**; 3.20: 13.6; 3.20: 11.1; **2.26: 4.2**; 2.69: 6.8; 2.69: 6.2; 2.46: 5.3; 2.46: 5.8; **2.36: 4.7**; 2.41: 5.2; **2.41: 4.2** | **2.41: 4.8**; 2.51: 6.4 | 2.65: 21.5; 3.05: 69.7; 3.66: 248.5 |
+| 46eaca09, 83 | **3.20: 3.3**; **0.80: 1.1**; **1.60: 1.7**; **3.20: 3.4**; 6.40: 12.2; 6.40: 12.9; **4.52: 4.0**; 5.38: 8.5; 5.38: 7.8; 4.93: 6.5; **4.93: 4.3**; 5.15: 5.0; 5.15: 5.9; 5.04: 6.8; 5.04: 11.6 | 4.93: 9.9; 4.74: 16.1; 4.45: 7.3; **4.03: 4.1**; **4.23: 4.0**; **4.34: 3.7** | **4.78: 4.4**; 5.49: 69.2; 6.59: 457.1 |
+
+### With NAT64
+
+After each search of 46eaca09, a new cluster ran one trial of 20 s with `--nat64-percent 50`, at 90% of that search's result. All three were verified, lost no packet and alerted on every planted signature. One missed the p99 limit.
+
+| Seed | Mpps | Median, p99, longest delay in ms | p99 ≤ 5 ms |
+| --- | --- | --- | --- |
+| 81 | 4.27 | 2.6, 4.4, 54.3 | Met |
+| 82 | 3.88 | 2.6, 5.5, 30.1 | **Missed** |
+| 83 | 3.91 | 2.2, 3.5, 12.8 | Met |
