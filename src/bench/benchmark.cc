@@ -63,6 +63,16 @@ std::map<std::string, std::vector<Duration>> subtract_busy_times(
   return busy_times;
 }
 
+// A node that has lost its work as slow or stalled gets it back only after a penalty, so an earlier
+// trial's switch can be the cause.
+void print_failure_cause(const TrialResult& result, const std::vector<NodeReport>& reports) {
+  const NodeCounters totals = subtract_counters(reports, {}).counters;
+  fmt::print(stderr, "{:>12} {}; so far {} failovers, {} slow-node switches, {} moves\n", "",
+             describe_late_packets(result),
+             totals.instance_failover_count + totals.leader_failover_count,
+             totals.slow_node_switch_count, totals.instance_move_count);
+}
+
 // Gives each generator thread the CPU of its partitions' leader, if the CpuPlan asks for that.
 GeneratorOptions choose_generator_cpus(const BenchmarkOptions& options, LocalCluster& cluster) {
   GeneratorOptions generator = options.generator;
@@ -249,6 +259,7 @@ class Session {
       return sum_groups(after, count) -
              std::min(sum_groups(before, count), sum_groups(after, count));
     };
+    if (!measurement.result.meets_limit()) print_failure_cause(measurement.result, after);
     measurement.cluster = {{subtract_counters(after, before)}, std::move(cpu_seconds)};
     measurement.busy_times = subtract_busy_times(after, before);
     measurement.disk_byte_count =

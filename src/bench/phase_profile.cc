@@ -1,6 +1,7 @@
 #include "bench/phase_profile.h"
 
-#include <string_view>
+#include <algorithm>
+#include <span>
 
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
@@ -61,6 +62,15 @@ Json PhaseProfile::describe_phases() const {
       description[kBatchPhaseNames[index]][kPhaseColumns[column]] = values[column] / 1us;
   }
   return description;
+}
+
+std::string_view PhaseProfile::find_late_phase() const {
+  const auto get_excess = [&](const Phase& phase) {
+    return phase.late_sum / std::max<std::int64_t>(late_count_, 1) -
+           (phase.sum - phase.late_sum) / std::max<std::int64_t>(batch_count_ - late_count_, 1);
+  };
+  const std::span parts = std::span(phases_).first(kPhaseCount - 1);
+  return kBatchPhaseNames[std::ranges::max_element(parts, {}, get_excess) - parts.begin()];
 }
 
 std::string format_phases(const Json& phases) {

@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <string>
+#include <string_view>
 
 #include "protocol/batch_delays.h"
 #include "traffic/summary.h"
@@ -19,6 +20,8 @@ class PhaseProfile {
 
   // Returns the quantiles of each phase, and its part in the late batches.
   Json describe_phases() const;
+  // Returns the phase whose mean in the late batches exceeds its mean in the others most.
+  std::string_view find_late_phase() const;
 
  private:
   // The edge, each BatchStep, the rest of the latency, and the whole.

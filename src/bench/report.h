@@ -25,6 +25,7 @@ inline constexpr std::array kSummedCounters{&NodeCounters::refused_record_count,
                                             &NodeCounters::moved_record_count,
                                             &NodeCounters::leader_failover_count,
                                             &NodeCounters::hedge_count,
+                                            &NodeCounters::offloaded_batch_count,
                                             &NodeCounters::slow_node_switch_count};
 
 // A trial, and what the cluster did during it.

@@ -49,6 +49,18 @@ bool TrialResult::meets_limit() const {
          static_cast<double>(late_count) <= kMaxLateShare * static_cast<double>(sent.packet_count);
 }
 
+std::string describe_late_packets(const TrialResult& result) {
+  std::map<std::uint32_t, std::uint64_t> counts;
+  for (const LateSecond& second : result.late_seconds) {
+    for (const auto& [partition, late] : second) counts[partition] += late.packet_count;
+  }
+  if (counts.empty()) return "no packet late";
+  const auto [partition, count] =
+      *std::ranges::max_element(counts, {}, [](const auto& entry) { return entry.second; });
+  return fmt::format("late in {}, {}% in partition {}", result.phases.find_late_phase(),
+                     100 * count / result.late_count, partition);
+}
+
 void print_trial(const TrialPlan& plan, const TrialResult& result, std::string_view suffix) {
   fmt::print(
       stderr,

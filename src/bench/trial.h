@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -67,6 +68,9 @@ struct TrialResult {
 };
 
 // Prints one line to standard error.
+// Names the phase and the partition that have the largest part in the late packets.
+std::string describe_late_packets(const TrialResult& result);
+
 void print_trial(const TrialPlan& plan, const TrialResult& result, std::string_view suffix = {});
 
 }  // namespace chainkeeper::bench

@@ -19,6 +19,7 @@
 #include "control/etcd_storage.h"
 #include "disk/threaded_disk.h"
 #include "instance/instance_node.h"
+#include "instance/utilization_meter.h"
 #include "launcher/host_nodes.h"
 #include "launcher/interrupt.h"
 #include "launcher/local_etcd.h"
@@ -257,6 +258,15 @@ std::shared_ptr<StandInRunner> make_stand_in_runner(const ProcessOptions& option
   return std::make_shared<StandInProcesses>(directory, node.name, std::move(arguments));
 }
 
+// On shared CPUs a standby has no idle time of its own, so nothing is measured.
+std::function<std::uint8_t(MonotonicTime)> make_utilization_source(const ProcessOptions& options,
+                                                                   const Transport& transport) {
+  if (!options.cpu || options.busy_poll_duration == 0s) return nullptr;
+  return [&transport, meter = UtilizationMeter()](MonotonicTime now) mutable {
+    return meter.measure_percent(transport.get_busy_time(), now);
+  };
+}
+
 int run_instance(const ProcessOptions& options, const FunctionRegistry& registry) {
   const EtcdEndpoints etcd = get_etcd_endpoints(options.cluster);
   if (options.checks_libraries) return run_library_check(etcd, registry, options.prints_json);
@@ -271,7 +281,8 @@ int run_instance(const ProcessOptions& options, const FunctionRegistry& registry
        .requested_segment = options.function,
        .demote_thread = std::bind_front(demote_thread, list_usable_cpus()),
        .stand_in_runner = make_stand_in_runner(options, node_options, transport.get_id()),
-       .stand_in_parent = parse_node_id(options.stand_in_parent).value_or(NodeId{})});
+       .stand_in_parent = parse_node_id(options.stand_in_parent).value_or(NodeId{}),
+       .measure_utilization = make_utilization_source(options, transport)});
   serve_node(transport, node, etcd, options);
 }
 

@@ -93,6 +93,7 @@ struct InstanceContext {
   NodeCounters counters;
   MonotonicTime now;  // Without this node's long pauses and long batches.
   BatchPool free_batches;
+  Utilization utilization;
 };
 
 }  // namespace chainkeeper

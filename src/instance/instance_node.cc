@@ -123,6 +123,7 @@ void InstanceNode::resend_shard_requests() {
 
 MonotonicTime InstanceNode::poll(MonotonicTime now) {
   context_.now = pauses_.filter_time(now);
+  if (options_.measure_utilization) context_.utilization = options_.measure_utilization(now);
   for (const auto& [from, datagram] : context_.busy_responder.take_deferred_datagrams()) {
     try {
       handle_datagram(from, datagram.get_view(), now);

@@ -18,6 +18,8 @@ struct InstanceOptions {
   std::function<void()> demote_thread;
   std::shared_ptr<StandInRunner> stand_in_runner;  // May be null.
   NodeId stand_in_parent;                          // As in NodeReport.
+  // Returns the Utilization at a time. Without it, no leader shares this instance's load.
+  std::function<std::uint8_t(MonotonicTime)> measure_utilization;
 };
 
 // A process that runs one segment for any number of partitions.

@@ -170,6 +170,7 @@ void PartitionCache::send_halt() {
 InstancePosition PartitionCache::make_position(CacheState state) const {
   InstancePosition position{partition_, header_.generation, header_.term, header_.attempt, state};
   position.build = context_.build;
+  position.utilization = context_.utilization;
   return position;
 }
 

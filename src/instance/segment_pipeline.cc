@@ -159,6 +159,7 @@ void SegmentPipeline::advance() {
     result.shard_time = shard_time_ - batch.initial_shard_time;
     result.process_time =
         context_.transport.read_stopwatch() - batch.start_time - result.shard_time;
+    result.utilization = context_.utilization;
     retire_first_batch();
     handle_result_(std::move(result));
   }

@@ -23,6 +23,9 @@ void add_store_metrics(const NodeReport& report, MetricSet& metrics) {
   metrics.add_sample("store_hedges_total",
                      "Times that a standby got the batches of a paused instance.",
                      counters.hedge_count);
+  metrics.add_sample("store_offloaded_batches_total",
+                     "Batches that a standby ran for a busier instance.",
+                     counters.offloaded_batch_count);
   metrics.add_sample("store_slow_node_switches_total", "Switches from a slow instance or leader.",
                      counters.slow_node_switch_count);
   metrics.add_sample("store_leader_failovers_total", "Elections won after a leader failed.",

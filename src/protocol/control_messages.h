@@ -122,6 +122,7 @@ struct NodeCounters {
   std::uint64_t instance_move_count = 0;      // Planned switches.
   std::uint64_t moved_record_count = 0;  // In flight at the old instance during planned switches.
   std::uint64_t hedge_count = 0;  // Times that a standby got the batches of a paused instance.
+  std::uint64_t offloaded_batch_count = 0;   // Those that a standby ran for a busier instance.
   std::uint64_t slow_node_switch_count = 0;  // From a slow instance, or from this node as a leader.
   std::uint64_t leader_failover_count = 0;   // Elections won after a leader failed.
   std::uint64_t peer_failure_count = 0;      // The simultaneous failovers of all groups count once.

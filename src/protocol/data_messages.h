@@ -41,6 +41,10 @@ struct ProbeInstance {
   std::vector<NodeId> voters;  // They get the instance's HangNotices.
 };
 
+// The recent busy share of an instance, in percent. Only one with a dedicated CPU reports it.
+using Utilization = std::optional<std::uint8_t>;
+inline constexpr int kSaturatedPercent = 90;
+
 enum class CacheState : std::uint8_t { kUnavailable, kAbsent, kLoading, kLoaded };
 
 struct InstancePosition {
@@ -56,6 +60,7 @@ struct InstancePosition {
   bool is_cut_from_shard = false;
   bool gets_shard_replies = false;  // Recently, for any partition.
   BuildId build{};
+  Utilization utilization;
 };
 
 // Replaces the instance's cache by the segment's tables as of the header's checkpoint.
@@ -126,9 +131,10 @@ struct BatchResult {
   BatchIndex batch = 0;
   std::vector<SharedBytes> results;  // An encoded FunctionResult for each function of the segment.
   SharedBytes parser_actions;        // Only from a segment that needs payload.
-  // As BatchStep::kProcess and BatchStep::kShards. Only these differ between instances.
+  // Only the rest differs between instances. The times are BatchStep::kProcess and kShards.
   Duration process_time{};
   Duration shard_time{};
+  Utilization utilization;
 };
 
 struct DetachInstance {

@@ -59,6 +59,13 @@ class PeerMonitor {
   void send_extra_heartbeat(const NodeId& peer);
   std::uint64_t get_answer_count(const NodeId& peer) { return use_peer({peer}).answer_count; }
 
+  // The partitions of a leader share its connection to an instance, so a saturated instance's
+  // result for any of them shows that it works through its queue.
+  void record_saturation(const NodeId& peer, MonotonicTime now) {
+    use_peer({peer}).last_saturation = now;
+  }
+  MonotonicTime get_saturation_time(const NodeId& peer) { return use_peer({peer}).last_saturation; }
+
   // Returns the smoothed time that all peers take to answer a heartbeat.
   Duration get_round_trip_time() const { return round_trip_time_; }
 
@@ -101,6 +108,7 @@ class PeerMonitor {
     MonotonicTime last_use;
     MonotonicTime last_answer;  // On either channel.
     MonotonicTime last_pong;
+    MonotonicTime last_saturation;
     MonotonicTime last_return;   // From a timeout.
     MonotonicTime last_reset;    // Of the connection.
     MonotonicTime healthy_time;  // When it last had no fault.

@@ -21,6 +21,7 @@ void add_cluster(const ClusterTotals& cluster, Json& summary) {
   summary["instance_moves"] = sum_counter(&NodeCounters::instance_move_count);
   summary["moved_packets_in_flight"] = sum_counter(&NodeCounters::moved_record_count);
   summary["hedges"] = sum_counter(&NodeCounters::hedge_count);
+  summary["offloaded_batches"] = sum_counter(&NodeCounters::offloaded_batch_count);
   summary["slow_node_switches"] = sum_counter(&NodeCounters::slow_node_switch_count);
   summary["faults_injected"] = cluster.injected_fault_count;
   summary["cpu_seconds"] = cluster.cpu_seconds;

@@ -277,6 +277,9 @@ Process& Cluster::start_instance_of_build(std::size_t index, BuildId build) {
   const std::size_t segment_index = index / settings_.instance_count;
   if (segment_index < segments.size()) options.requested_segment = segments[segment_index].name;
   options.node.version.build = build;
+  if (settings_.measure_utilization)
+    options.measure_utilization =
+        std::bind_front(settings_.measure_utilization, std::cref(process));
   options.stand_in_runner = make_stand_in_runner(process, index);
   process.start<InstanceNode>(process, get_registry(build), options);
   control_plane_.register_node<InstanceNode>(process);

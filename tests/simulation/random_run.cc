@@ -86,12 +86,22 @@ Settings draw_settings(std::uint64_t seed, int time_scale, Random& random) {
 
 }  // namespace
 
+std::uint8_t draw_utilization(const Process& instance, MonotonicTime now) {
+  return 40 + mix_hash(instance.get_id().incarnation, now.time_since_epoch() / 100ms) % 61;
+}
+
 RunResult run_seed(std::uint64_t seed) {
+  const bool offloads_batches = seed >= kFirstOffloadSeed;
+  if (offloads_batches) {
+    constexpr std::uint64_t kAreaCount = kFirstPowerCutSeed / kFirstChainChangeSeed;
+    seed = seed % kAreaCount * kFirstChainChangeSeed + (seed - kFirstOffloadSeed) / kAreaCount;
+  }
   if (seed >= kFirstPowerCutSeed) return run_power_cut_seed(seed);
   Random random(~seed);
   // A few runs have faults that outlast the protocols' longest timeouts.
   const int time_scale = random.draw_chance(0.02) ? 20 : 1;
-  const Settings settings = draw_settings(seed, time_scale, random);
+  Settings settings = draw_settings(seed, time_scale, random);
+  if (offloads_batches) settings.measure_utilization = draw_utilization;
   const bool has_disaster = random.draw_chance(0.05) && !settings.has_disks;
   const bool combines_faults = seed < kFirstChainChangeSeed || seed >= kFirstCombinedSeed;
   const bool has_planned_stop = random.draw_chance(0.05) && combines_faults;

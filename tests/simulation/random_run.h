@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "chainkeeper/time.h"
+#include "base/monotonic_time.h"
 
 namespace chainkeeper::simulation {
 
@@ -20,6 +20,9 @@ inline constexpr std::uint64_t kFirstDiskSeed = 400'000'000;
 inline constexpr std::uint64_t kFirstLimitedLinkSeed = 450'000'000;
 // From this seed on, runs are those of run_power_cut_seed.
 inline constexpr std::uint64_t kFirstPowerCutSeed = 500'000'000;
+// From this seed on, runs are those of the areas before kFirstPowerCutSeed in turn, with instances
+// whose utilization changes at random, so that they offload batches.
+inline constexpr std::uint64_t kFirstOffloadSeed = 600'000'000;
 
 struct RunResult {
   std::optional<std::string> violation;
@@ -28,6 +31,11 @@ struct RunResult {
   std::uint64_t fault_count = 0;
   Duration simulated_duration{};
 };
+
+class Process;
+
+// Returns a percentage from 40 to 100 that changes every 100 ms.
+std::uint8_t draw_utilization(const Process& instance, MonotonicTime now);
 
 // Runs a cluster whose shape, traffic and faults are a function of `seed` alone. It logs each fault
 // at the info level.

@@ -44,6 +44,8 @@ struct Settings {
   NetworkConditions network;
   Duration wall_clock_skew{};  // Between each store node and the next.
   std::function<void(std::uint32_t, BatchIndex, ByteView)> save_suspended_batch;
+  // If set, the instances have dedicated CPUs, and report what it returns.
+  std::function<std::uint8_t(const Process&, MonotonicTime)> measure_utilization;
   // With more than 1, the digest functions of the builds differ, and a restarted instance may get
   // any.
   int build_count = 1;

@@ -70,7 +70,8 @@ void WireMonitor::check_frame(const Envelope& envelope, const EgressHeader& egre
       header.stamps.first_sequence);
 }
 
-void WireMonitor::check_result(const Process& instance, const BatchResult& result) {
+void WireMonitor::check_result(const Process& instance, BatchResult result) {
+  result.utilization.reset();
   const std::size_t function_index =
       function_indexes_.at({&instance, result.partition, result.generation, result.batch});
   const SharedBytes bytes = encode_to_bytes(result);

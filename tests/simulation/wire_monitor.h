@@ -36,7 +36,7 @@ class WireMonitor {
 
   void observe_delivery(const Envelope& envelope);
   void check_frame(const Envelope& envelope, const EgressHeader& egress);
-  void check_result(const Process& instance, const BatchResult& result);
+  void check_result(const Process& instance, BatchResult result);
 
   std::size_t majority_count_;
   std::vector<Partition> partitions_;

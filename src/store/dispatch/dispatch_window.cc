@@ -22,16 +22,18 @@ bool DispatchWindow::has_capacity_for(BatchIndex batch) const {
 }
 
 bool DispatchWindow::is_stalled(MonotonicTime now, Duration stall_timeout,
-                                bool gets_shard_replies) const {
+                                MonotonicTime saturation_time, bool gets_shard_replies) const {
   if (is_empty()) return false;
   const Duration age = now - batches_.front().time;
   if (age < stall_timeout) return false;
   if (age >= (gets_shard_replies ? kBusyShardWaitFactor : kShardWaitFactor) * stall_timeout)
     return true;
-  // Only an instance that returns no results is probed, so one with a backlog is not stalled.
   const auto unprocessed =
       std::ranges::upper_bound(batches_, processed_, {}, &DispatchedBatch::batch);
-  return unprocessed != batches_.end() && now - stall_timeout >= unprocessed->probe_time;
+  if (unprocessed == batches_.end() || now - stall_timeout < unprocessed->probe_time) return false;
+  // While a saturated instance returns results, the batch is only queued. A switch would repeat the
+  // backlog, and leave the standby with twice the load for the length of the penalty.
+  return unprocessed->was_missed || now - saturation_time >= stall_timeout;
 }
 
 void DispatchWindow::add_batch(BatchIndex batch, std::size_t byte_count, BatchIndex finished_batch,
@@ -61,6 +63,7 @@ void DispatchWindow::rewind(BatchIndex finished_batch, BatchIndex accepted_batch
   dispatched_ = std::min(finished_batch, accepted_batch);
   processed_ = finished_batch;
   record_finished(finished_batch);
+  for (DispatchedBatch& batch : batches_) batch.was_missed = true;
 }
 
 }  // namespace chainkeeper

@@ -13,7 +13,9 @@ class DispatchWindow {
   BatchIndex get_dispatched_batch() const { return dispatched_; }
   bool is_empty() const { return batches_.empty(); }
   bool has_capacity_for(BatchIndex batch) const;
-  bool is_stalled(MonotonicTime now, Duration stall_timeout, bool gets_shard_replies) const;
+  // `saturation_time` is as in PeerMonitor.
+  bool is_stalled(MonotonicTime now, Duration stall_timeout, MonotonicTime saturation_time,
+                  bool gets_shard_replies) const;
 
   // `finished_batch` is the last batch that the instance is known to have finished.
   void add_batch(BatchIndex batch, std::size_t byte_count, BatchIndex finished_batch,
@@ -32,6 +34,7 @@ class DispatchWindow {
     std::size_t byte_count = 0;
     MonotonicTime time;                               // Of the first dispatch.
     MonotonicTime probe_time = MonotonicTime::max();  // Of the first probe after that.
+    bool was_missed = false;                          // The instance has asked for it again.
   };
 
   BatchIndex dispatched_ = 0;

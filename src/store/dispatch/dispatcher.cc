@@ -31,7 +31,7 @@ void Dispatcher::handle_result(const NodeId& from, BatchResult& result) {
   const auto router = std::ranges::find_if(
       routers_, [&](const SegmentRouter& other) { return other.has_link(from); });
   if (router == routers_.end() || result.batch > context_.state.get_stamped().batch) return;
-  router->handle_result(from, result.batch);
+  router->handle_result(from, result);
   const std::size_t segment_index = router - routers_.begin();
   // An instance can also answer what an earlier leader sent; it is asked again in its turn.
   if (result.batch != router->get_accepted_batch() + 1 ||

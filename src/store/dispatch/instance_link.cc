@@ -54,6 +54,7 @@ void InstanceLink::detach() {
 
 void InstanceLink::handle_position(const InstancePosition& position, BatchIndex accepted_batch) {
   build_ = position.build;
+  utilization_ = position.utilization;
   if (position.attempt != cache_.get_attempt() ||
       position.processed_batch > context_.state.get_stamped().batch ||
       position.finished_batch > position.processed_batch) {
@@ -66,7 +67,7 @@ void InstanceLink::handle_position(const InstancePosition& position, BatchIndex 
     cache_.rewind(position.finished_batch);
     if (is_active_) window_.rewind(position.finished_batch, accepted_batch);
   }
-  handle_result(position.finished_batch);
+  record_finished(position.finished_batch);
   window_.record_processed(position.processed_batch);
   health_.record_answer(cache_.get_finished_batch(), position.is_cut_from_shard);
 }
@@ -76,7 +77,14 @@ bool InstanceLink::has_lost_result(BatchIndex finished_batch, BatchIndex accepte
   return std::min(finished_batch, window_.get_dispatched_batch()) > accepted_batch;
 }
 
-void InstanceLink::handle_result(BatchIndex batch) {
+void InstanceLink::handle_result(const BatchResult& result) {
+  utilization_ = result.utilization;
+  if (utilization_ >= kSaturatedPercent)
+    context_.store.peers.record_saturation(id_, context_.store.now);
+  record_finished(result.batch);
+}
+
+void InstanceLink::record_finished(BatchIndex batch) {
   if (!is_warm()) return;
   if (!window_.is_empty() && batch > cache_.get_finished_batch()) {
     pauses_.record_progress(context_.store.now - get_wait_start());
@@ -122,7 +130,7 @@ bool InstanceLink::is_stalled() const {
   if (health_.is_cut_from_shard()) return true;
   const Duration timeout = context_.store.options.node.timeouts.stall_timeout;
   return window_.is_stalled(context_.store.now, context_.store.peers.get_stride(id_) * timeout,
-                            gets_shard_replies_);
+                            context_.store.peers.get_saturation_time(id_), gets_shard_replies_);
 }
 
 MonotonicTime InstanceLink::detect_pause() {

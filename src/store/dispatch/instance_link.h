@@ -19,6 +19,7 @@ class InstanceLink {
 
   const NodeId& get_id() const { return id_; }
   BuildId get_build() const { return build_; }  // 0 until its first position.
+  Utilization get_utilization() const { return utilization_; }
   bool is_warm() const { return cache_.is_warm(); }
   // A switch to such an instance delays no packet noticeably.
   bool is_ready_to_hedge() const;
@@ -37,7 +38,7 @@ class InstanceLink {
   void detach();
 
   void handle_position(const InstancePosition& position, BatchIndex accepted_batch);
-  void handle_result(BatchIndex batch);
+  void handle_result(const BatchResult& result);
 
   // Sends deltas and probes. Returns the next deadline.
   // `is_urgent` means that packets wait for an instance, so nothing is paced.
@@ -56,6 +57,7 @@ class InstanceLink {
   MonotonicTime get_wait_start() const {
     return std::max(work_start_time_, cache_.get_progress_time());
   }
+  void record_finished(BatchIndex batch);
   bool has_lost_result(BatchIndex finished_batch, BatchIndex accepted_batch) const;
   MonotonicTime detect_pause();
   MonotonicTime get_next_probe_time(BatchIndex accepted_batch) const;
@@ -65,6 +67,7 @@ class InstanceLink {
   std::uint8_t segment_index_;
   NodeId id_;
   BuildId build_{};
+  Utilization utilization_;
   bool is_active_ = false;
   bool is_urgent_ = false;
   bool gets_shard_replies_ = false;  // As in its last position.

@@ -28,8 +28,8 @@ void SegmentRouter::handle_position(const NodeId& from, const InstancePosition& 
   }
 }
 
-void SegmentRouter::handle_result(const NodeId& from, BatchIndex batch) {
-  if (InstanceLink* link = find_link(from)) link->handle_result(batch);
+void SegmentRouter::handle_result(const NodeId& from, const BatchResult& result) {
+  if (InstanceLink* link = find_link(from)) link->handle_result(result);
 }
 
 void SegmentRouter::handle_disconnect(const NodeId& peer) {
@@ -71,6 +71,7 @@ MonotonicTime SegmentRouter::poll() {
   select_active_link();
   if (active_ != nullptr) builds_.log_build(*active_);
   update_hedge();
+  update_offloading();
   return deadline;
 }
 
@@ -78,7 +79,8 @@ std::optional<BatchIndex> SegmentRouter::get_next_batch() const {
   if (active_ == nullptr || crashes_.is_suspended() || !builds_.has_logged_build(*active_))
     return std::nullopt;
   const std::optional<BatchIndex> batch = get_target()->get_next_batch();
-  return awaits_build_change_ && batch > dispatched_batch_ ? std::nullopt : batch;
+  const bool awaits_switch = awaits_build_change_ || awaits_offload_switch_;
+  return awaits_switch && batch > dispatched_batch_ ? std::nullopt : batch;
 }
 
 void SegmentRouter::dispatch(ProcessBatch& message, std::size_t record_count) {
@@ -87,10 +89,11 @@ void SegmentRouter::dispatch(ProcessBatch& message, std::size_t record_count) {
   context_.store.replays.record_dispatch(record_count, is_replay, context_.store.now);
   dispatched_batch_ = std::max(dispatched_batch_, message.batch);
   get_target()->dispatch(message);
+  if (!is_replay) record_offload_sample();
 }
 
 void SegmentRouter::fill_report(SegmentReport& report) const {
-  if (active_ != nullptr) report.active_instance = active_->get_id();
+  if (active_ != nullptr) report.active_instance = get_owner()->get_id();
   for (const auto& link : links_) {
     if (link->is_warm()) report.warm_instances.push_back(link->get_id());
   }
@@ -122,6 +125,7 @@ void SegmentRouter::update_links() {
   const bool has_unused_link = links_.size() > ids.size() && links_.back().get() != active_;
   if (ids == assigned_ids_ && !has_unused_link) return;
   assigned_ids_ = ids;
+  end_offloading();
   auto old_links = std::exchange(links_, {});
   for (const NodeId& id : ids) {
     const auto found = std::ranges::find_if(
@@ -150,7 +154,7 @@ void SegmentRouter::switch_to_better_link() {
   const MonotonicTime now = context_.store.now;
   slowdowns_.record_sample(active_->get_id(), slowdown, now);
   const bool is_assigned = contains_node(assigned_ids_, active_->get_id());
-  bool is_preferred = true;
+  bool is_preferred = owner_ == nullptr;
   for (const auto& link : links_) {
     is_preferred &= link.get() != active_;
     if (!is_preferred && !is_stalled && !slowdown.has_penalty) return;
@@ -224,6 +228,57 @@ void SegmentRouter::end_hedge() {
   if (hedge_ != nullptr) std::exchange(hedge_, nullptr)->deactivate();
 }
 
+// Returns the link that may swap roles with the active one, or null.
+InstanceLink* SegmentRouter::find_offload_peer() const {
+  if (owner_ != nullptr || active_ == nullptr || !active_->get_utilization()) return owner_;
+  const auto standby = std::ranges::find_if(links_, [&](const auto& link) {
+    return link.get() != active_ && link->is_warm() && link->get_utilization() &&
+           link->get_build() == active_->get_build();
+  });
+  return standby == links_.end() ? nullptr : standby->get();
+}
+
+void SegmentRouter::update_offloading() {
+  awaits_offload_switch_ = false;
+  if (owner_ != nullptr && !owner_->is_warm()) {
+    penalize_link(*owner_);
+    end_offloading();
+    record_failover(*active_, "failed");
+    context_.store.reports.record_change();
+  }
+  const bool is_offloading = owner_ != nullptr;
+  if (is_offloading == offloads_.prefers_standby() || hedge_ != nullptr || crashes_.has_suspect())
+    return;
+  InstanceLink* peer = find_offload_peer();
+  if (peer == nullptr || !peer->is_ready_to_take_over() ||
+      context_.store.peers.get_slowdown(peer->get_id()).has_penalty) {
+    return;
+  }
+  if (dispatched_batch_ > context_.state.get_checkpoint().batch) {
+    awaits_offload_switch_ = offloads_.is_switch_urgent(is_offloading);
+    return;
+  }
+  owner_ = is_offloading ? nullptr : active_;
+  std::exchange(active_, peer)->deactivate();
+  active_->activate(accepted_batch_);
+}
+
+// The active instance becomes the owner.
+void SegmentRouter::end_offloading() {
+  owner_ = nullptr;
+  offloads_ = {};
+}
+
+void SegmentRouter::record_offload_sample() {
+  const InstanceLink* peer = find_offload_peer();
+  if (peer == nullptr) return;
+  const bool is_offloaded = owner_ != nullptr;
+  if (is_offloaded) ++context_.store.counters.offloaded_batch_count;
+  const InstanceLink* standby = is_offloaded ? active_ : peer;
+  offloads_.record_batch(is_offloaded, get_owner()->get_utilization().value_or(0),
+                         standby->get_utilization().value_or(0), context_.store.now);
+}
+
 void SegmentRouter::penalize_link(InstanceLink& link) {
   link.penalize();
   if (link.has_unfinished_batches()) {
@@ -255,6 +310,7 @@ InstanceLink* SegmentRouter::find_replacement() const {
 
 void SegmentRouter::switch_to(InstanceLink* link) {
   if (link == active_) return;
+  end_offloading();
   if (active_ == nullptr) crashes_.record_replacement();
   if (active_ != nullptr) active_->deactivate();
   active_ = link;

@@ -7,6 +7,7 @@
 #include "store/dispatch/build_guard.h"
 #include "store/dispatch/crash_tracker.h"
 #include "store/dispatch/instance_link.h"
+#include "store/dispatch/offload_policy.h"
 #include "store/slowdown_history.h"
 
 namespace chainkeeper {
@@ -17,6 +18,10 @@ namespace chainkeeper {
 //
 // While the active instance is paused, a standby gets its batches as a hedge. That is no failover:
 // the active instance stays so, and has the batches back as soon as it has caught up.
+//
+// A busy instance offloads some batches to its standby. The two then swap roles while no batch is
+// uncommitted, so none is repeated, and faults are handled as for any active instance. Reports
+// still name the first, the owner.
 class SegmentRouter {
  public:
   SegmentRouter(LeaderContext& context, std::size_t segment_index);
@@ -29,7 +34,7 @@ class SegmentRouter {
   BatchIndex get_followed_batch() const;
 
   void handle_position(const NodeId& from, const InstancePosition& position);
-  void handle_result(const NodeId& from, BatchIndex batch);
+  void handle_result(const NodeId& from, const BatchResult& result);
   void handle_disconnect(const NodeId& peer);
   void handle_hang(const NodeId& instance, const HangNotice& notice);
   MonotonicTime poll();
@@ -53,6 +58,11 @@ class SegmentRouter {
   InstanceLink* find_replacement() const;
   void update_hedge();
   void end_hedge();
+  InstanceLink* get_owner() const { return owner_ != nullptr ? owner_ : active_; }
+  InstanceLink* find_offload_peer() const;
+  void update_offloading();
+  void end_offloading();
+  void record_offload_sample();
   InstanceLink* get_target() const { return hedge_ != nullptr ? hedge_ : active_; }
   void penalize_link(InstanceLink& link);
   void record_failover(const InstanceLink& replacement, std::string_view cause);
@@ -67,6 +77,7 @@ class SegmentRouter {
   std::vector<std::unique_ptr<InstanceLink>> links_;
   InstanceLink* active_ = nullptr;
   InstanceLink* hedge_ = nullptr;  // Another link, and only while there is an active one.
+  InstanceLink* owner_ = nullptr;  // Another link, and only while active_ runs its batches.
   bool has_lost_instance_ = false;
 
   BatchIndex accepted_batch_;
@@ -76,6 +87,8 @@ class SegmentRouter {
   BuildGuard builds_{context_, segment_index_};
   // A better instance has another build, so no further batch is dispatched until it takes over.
   bool awaits_build_change_ = false;
+  OffloadPolicy offloads_;
+  bool awaits_offload_switch_ = false;  // Has the same effect.
 };
 
 }  // namespace chainkeeper

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <nlohmann/json.hpp>
 
+#include "bench/trial.h"
+
 namespace chainkeeper::bench {
 namespace {
 
@@ -29,6 +31,19 @@ TEST(PhaseProfileTest, AttributesLateBatchesToTheirSlowPhase) {
   EXPECT_EQ(phases["process"]["late_mean_us"], 500);
   EXPECT_EQ(phases["edge_link"]["max_us"], 500);
   EXPECT_EQ(phases["total"]["mean_us"], 2400);
+}
+
+// The wait at the edge is the longest phase of the late batches too, but does not make them late.
+TEST(PhaseProfileTest, FailedTrialNamesThePhaseAndPartitionOfItsLatePackets) {
+  TrialResult result;
+  EXPECT_EQ(describe_late_packets(result), "no packet late");
+  BatchDelays delays;
+  result.phases.add_batch(4ms, 4ms, delays, /*is_late=*/false);
+  delays.add_delay(BatchStep::kDispatch, 2ms);
+  result.phases.add_batch(6ms, 4ms, delays, /*is_late=*/true);
+  for (const Duration offset : {0s, 1s, 2s}) result.add_late_packet(/*partition=*/7, offset, 6ms);
+  for (int count = 0; count < 2; ++count) result.add_late_packet(/*partition=*/3, 0s, 6ms);
+  EXPECT_EQ(describe_late_packets(result), "late in dispatch, 60% in partition 7");
 }
 
 }  // namespace
