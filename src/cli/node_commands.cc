@@ -127,6 +127,7 @@ NodeOptions complete_node_options(NodeOptions node, std::string_view role, const
   }
   node.name = choose_node_name(node, role, id);
   node.version = get_program_version();
+  node.max_result_byte_count = read_result_limit();
   node.get_heap_byte_count = get_thread_heap_byte_count;
   if (node.failure_domain.empty()) node.failure_domain = get_host_name();
   return node;

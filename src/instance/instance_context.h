@@ -83,6 +83,7 @@ struct InstanceContext {
   BuildId build;
   SegmentLoader loader;
   PeerMonitor peers;
+  std::uint64_t max_result_byte_count = 0;
   ClusterLayout layout;  // Its functions may be outdated: each leader names those of its partition.
   std::optional<GroupLocator> locator;    // Set when the instance joins a cluster.
   std::optional<ShardLinks> shard_links;  // Set with `locator`.

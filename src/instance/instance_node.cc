@@ -30,9 +30,12 @@ InstanceNode::InstanceNode(Transport& transport, const FunctionRegistry& registr
                            InstanceOptions options)
     : registry_(registry),
       options_(std::move(options)),
-      context_{transport, registry, options_.node.version.build,
+      context_{transport,
+               registry,
+               options_.node.version.build,
                SegmentLoader(registry, options_.loads_in_background, options_.demote_thread),
-               PeerMonitor(transport, options_.node.timeouts)},
+               PeerMonitor(transport, options_.node.timeouts),
+               options_.node.max_result_byte_count},
       reports_(options_.node.report_interval) {}
 
 NodeReport InstanceNode::make_report() const {

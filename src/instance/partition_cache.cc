@@ -196,11 +196,12 @@ void PartitionCache::report_gap() {
 
 void PartitionCache::send_result(const BatchResult& result) {
   const std::size_t byte_count = count_result_bytes(result.results);
-  if (byte_count <= kMaxBatchResultBytes) return context_.transport.send_message(leader_, result);
+  if (byte_count <= context_.max_result_byte_count)
+    return context_.transport.send_message(leader_, result);
   const auto largest = std::ranges::max_element(result.results, {}, &SharedBytes::size);
   halt_partition(result.batch, pipeline_->get_functions().at(largest - result.results.begin()),
                  fmt::format("has a result of {} bytes for batch {}, the limit is {}", byte_count,
-                             result.batch, kMaxBatchResultBytes));
+                             result.batch, context_.max_result_byte_count));
 }
 
 }  // namespace chainkeeper

@@ -1,4 +1,5 @@
 #include "launcher/packet_thread.h"
+#include "base/host_memory.h"
 
 #include <sched.h>
 #include <sys/mman.h>
@@ -96,7 +97,7 @@ void control_allocator(const std::string& name, Value value, unsigned* result = 
 }
 
 unsigned create_prefaulted_arena() {
-  const std::size_t byte_count = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  const std::size_t byte_count = get_host_memory_byte_count();
   void* range = mmap(nullptr, byte_count, PROT_READ | PROT_WRITE,
                      MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   check_system_call(range == MAP_FAILED ? -1 : 0, "cannot reserve address space for the heap");

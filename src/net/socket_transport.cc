@@ -270,6 +270,7 @@ void SocketTransport::flush() {
       continue;
     }
     const bool has_backlog = link.connection.get_queued_byte_count() > 0;
+    if (!has_backlog) link.split_byte_count = 0;
     if (std::exchange(link.awaits_writability, has_backlog) != has_backlog) {
       set_interest(EPOLL_CTL_MOD, descriptor, has_backlog ? EPOLLIN | EPOLLOUT : EPOLLIN);
     }
@@ -328,7 +329,17 @@ void SocketTransport::accept_link(MonotonicTime now) {
   }
 }
 
+void SocketTransport::queue_message_parts(Link& link, const MessageBuffer& message) {
+  link.split_byte_count = std::max(link.split_byte_count, message.size());
+  split_message(message, [&](const MessagePart& part) {
+    if (!link.is_closed) queue_transport_message(link, part);
+    if (hang_notifier_) hang_notifier_->record_progress();
+  });
+}
+
 void SocketTransport::queue_message(Link& link, const MessageBuffer& message) {
+  if (message.size() > kMaxWholeMessageBytes) [[unlikely]]
+    return queue_message_parts(link, message);
   if (link.connection.get_queued_byte_count() == 0) {
     unflushed_descriptors_.push_back(link.connection.get_descriptor());
   }
@@ -339,9 +350,10 @@ void SocketTransport::queue_message(Link& link, const MessageBuffer& message) {
   } else {
     link.connection.queue_message(message);
   }
-  if (link.connection.get_queued_byte_count() > kMaxQueuedBytes) {
+  const std::size_t max_byte_count = kMaxQueuedBytes + 2 * link.split_byte_count;
+  if (link.connection.get_queued_byte_count() > max_byte_count) {
     spdlog::warn("closing the connection to {}: more than {} bytes wait to be sent",
-                 to_string(link.handshake.get_peer()), kMaxQueuedBytes);
+                 to_string(link.handshake.get_peer()), max_byte_count);
     close_link(link, true);
   }
 }
@@ -504,6 +516,12 @@ void SocketTransport::handle_link_message(Link& link, MutableByteView frame, Nod
         if (!link_keys) throw DecodeError("the peer changes a key, and the connection has none");
         link_keys->change_input_key(change, *keys_);
         if (link.cipher) link.cipher->set_input_secret(link_keys->get_secrets().input);
+      },
+      [&](const MessagePart& part) {
+        const SharedBytes whole = link.assembler.add_part(part);
+        if (whole.empty() || isolation_.blocks_input) return;
+        input_owner_ = &whole;
+        node.handle_message(link.peer, whole.get_view(), now);
       },
       [&](const RequestProcessReport& /*request*/) {
         queue_transport_message(link,

@@ -16,6 +16,7 @@
 #include "net/descheduling_meter.h"
 #include "net/handshake.h"
 #include "net/hang_notifier.h"
+#include "net/message_parts.h"
 #include "net/node.h"
 #include "net/nonce_history.h"
 #include "net/process_report.h"
@@ -127,6 +128,8 @@ class SocketTransport final : public Transport {
     bool has_new_greeting = false;  // The peer's first message has the key, and is no replay.
     bool awaits_writability = false;
     bool is_closed = false;
+    MessageAssembler assembler;
+    std::size_t split_byte_count = 0;  // Of the largest split message since the queue was empty.
   };
 
   struct QuarantinedPages {
@@ -140,6 +143,7 @@ class SocketTransport final : public Transport {
   void pause_listener(MonotonicTime end_time);
   std::vector<Link*> list_unidentified_links() const;
   void queue_message(Link& link, const MessageBuffer& message);
+  void queue_message_parts(Link& link, const MessageBuffer& message);
   void continue_handshake(Link& link, ByteView message);
   void follow_process_keys();
   void update_link_keys(Link& link);

@@ -69,9 +69,6 @@ struct LoadState {
   std::vector<FunctionConfig> functions;  // Of the segment.
 };
 
-// Of all functions' results for one batch, which one log entry, and so one message, must hold.
-inline constexpr std::size_t kMaxBatchResultBytes = kMaxMessageBytes - (std::size_t{16} << 20U);
-
 inline std::size_t count_result_bytes(const std::vector<SharedBytes>& results) {
   std::size_t byte_count = 0;
   for (const SharedBytes& result : results) byte_count += result.size();

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <string>
 
+#include "protocol/result_limit.h"
 #include "protocol/types.h"
 
 namespace chainkeeper {
@@ -15,6 +16,7 @@ struct NodeOptions {
   Duration report_interval = 200ms;
   std::uint64_t (*get_heap_byte_count)() = [] { return std::uint64_t{0}; };
   ProgramVersion version;
+  std::uint64_t max_result_byte_count = kMinResultLimitBytes;
 };
 
 }  // namespace chainkeeper

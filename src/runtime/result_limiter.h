@@ -11,7 +11,7 @@ namespace chainkeeper {
 // The ends of ranges of sequence numbers, by their starts.
 using SequenceRanges = std::map<std::uint64_t, std::uint64_t>;
 
-// Bounds what one phase of one function adds to a batch's result, which must fit one message. The
+// Bounds what one phase of one function adds to a batch's result; see result_limit.h. The
 // log fixes each batch, so every instance decides alike. The verifier cuts other batches, and
 // repeats the logged decisions instead.
 class ResultLimiter {

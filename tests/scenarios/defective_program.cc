@@ -21,7 +21,8 @@ constexpr std::uint16_t kEventFloodPort = 19;
 constexpr std::uint16_t kRecordFloodPort = 20;
 constexpr std::uint16_t kRowFloodPort = 21;
 constexpr std::uint16_t kOversizedResultPort = 22;
-constexpr int kFloodEventCount = 10;  // Per packet, as is the next.
+constexpr std::uint16_t kTimerFloodPort = 23;  // Sets as many timers as its source port.
+constexpr int kFloodEventCount = 10;           // Per packet, as is the next.
 constexpr std::uint64_t kFloodRowCount = 1000;
 constexpr std::size_t kFloodEventBytes = 10'000;
 
@@ -35,13 +36,20 @@ struct EchoProcessId {
 
 class DefectiveFunction : public Function {
  public:
-  explicit DefectiveFunction(TableSetup& setup) : rows_(setup, "rows") {}
+  explicit DefectiveFunction(TableSetup& setup) : rows_(setup, "rows"), timers_(setup, "timers") {
+    timers_.set_expiry_handler(
+        [](const auto& /*row*/, Context& context) { emit_flood(context, &Context::emit_record); });
+  }
 
   void process_packet(const Packet& packet, Context& context) override {
     if (packet.flow.remote_port == kEventFloodPort) emit_flood(context, &Context::emit_event);
     if (packet.flow.remote_port == kRecordFloodPort) emit_flood(context, &Context::emit_record);
     if (packet.flow.remote_port == kOversizedResultPort) {
       for (int count = 0; count < 2700; ++count) emit_flood(context, &Context::emit_record);
+    }
+    if (packet.flow.remote_port == kTimerFloodPort) {
+      for (std::uint16_t key = 0; key < packet.flow.local_port; ++key)
+        timers_.insert(key, packet.time + Duration{1});
     }
     if (packet.flow.remote_port == kRowFloodPort) insert_rows(packet.sequence * kFloodRowCount);
     if (packet.flow.remote_port == kCrashPort) std::raise(SIGKILL);
@@ -69,6 +77,7 @@ class DefectiveFunction : public Function {
   }
 
   Table<std::uint64_t, std::array<std::uint64_t, 30>> rows_;
+  Table<std::uint16_t, bool> timers_;
 };
 
 FunctionFactory load_function(ConfigReader& /*config*/, const AddressPlan& /*plan*/) {

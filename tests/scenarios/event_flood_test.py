@@ -15,7 +15,7 @@ from .deployment import DeploymentTest
 
 # The ports of defective_program.cc. A packet causes 100 kB of events or records, or 256 kB of rows.
 EVENT_FLOOD_PORT, RECORD_FLOOD_PORT, ROW_FLOOD_PORT = 19, 20, 21
-OVERSIZED_RESULT_PORT = 22
+OVERSIZED_RESULT_PORT, TIMER_FLOOD_PORT = 22, 23
 EVENTS_PER_PACKET = 10
 CONFIG = """cluster.partitions = 1
 network.subscriber_prefixes = ["100.64.0.0/10"]
@@ -108,7 +108,20 @@ class EventFloodTest(DeploymentTest):
             self.assertEqual(received.destination, packet.destination)
         self.assertEqual(self.collect_events()["flood"], 700 * EVENTS_PER_PACKET)
 
-    def test_callback_that_exceeds_a_message_halts_with_the_cause(self) -> None:
+    def test_timers_of_one_deadline_that_exceed_a_frame_halt_nothing(self) -> None:
+        timer_count = 2700  # Their records have 270 MB.
+        self.environment["CHAINKEEPER_MEMORY_MIB"] = "8192"
+        self.start_without_collector()
+        self.send_signal(SIGCONT, "collector")
+        self.forward_packet(
+            Packet(UDP, ("100.64.0.1", timer_count), ("192.0.2.1", TIMER_FLOOD_PORT)))
+        self.forward_packet(make_packet(1, 443))
+        self.wait_for_events()
+        self.assertEqual(self.run_command("events", "--type", "flood").count("\n"),
+                         timer_count * EVENTS_PER_PACKET)
+
+    def test_callback_that_exceeds_the_memory_limit_halts_with_the_cause(self) -> None:
+        self.environment["CHAINKEEPER_MEMORY_MIB"] = "1024"
         self.start_without_collector()
         self.send_packet(make_packet(0, OVERSIZED_RESULT_PORT))
         self.wait_for_status(

@@ -408,7 +408,8 @@ NodeOptions Cluster::make_node_options(const Process& process, std::size_t index
           .failure_domain = fmt::format("host:{}", settings_.get_domain_index(index)),
           .timeouts = settings_.timeouts,
           .report_interval = kReportInterval,
-          .version = {.protocols = protocols_}};
+          .version = {.protocols = protocols_},
+          .max_result_byte_count = settings_.max_result_byte_count};
 }
 
 ClusterAccess Cluster::make_access() const {

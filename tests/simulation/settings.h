@@ -7,6 +7,7 @@
 #include "config/chain_config.h"
 #include "protocol/edge_frames.h"
 #include "protocol/edge_status.h"
+#include "protocol/result_limit.h"
 #include "protocol/types.h"
 #include "simulation/network.h"
 
@@ -42,6 +43,7 @@ struct Settings {
   std::uint64_t max_retained_log_byte_count = 256 << 20;  // Of each store node.
   Timeouts timeouts;
   NetworkConditions network;
+  std::uint64_t max_result_byte_count = kMinResultLimitBytes;
   Duration wall_clock_skew{};  // Between each store node and the next.
   std::function<void(std::uint32_t, BatchIndex, ByteView)> save_suspended_batch;
   // With more than 1, the digest functions of the builds differ, and a restarted instance may get

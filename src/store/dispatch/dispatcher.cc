@@ -42,9 +42,10 @@ void Dispatcher::handle_result(const NodeId& from, BatchResult& result) {
   CommitEntry& commit = get_in_flight_batch(result.batch).commit;
   const std::size_t byte_count =
       count_result_bytes(commit.results) + count_result_bytes(result.results);
-  if (byte_count > kMaxBatchResultBytes) [[unlikely]] {
+  const std::uint64_t max_byte_count = context_.store.options.node.max_result_byte_count;
+  if (byte_count > max_byte_count) [[unlikely]] {
     return halt_partition(fmt::format("the results of batch {} have {} bytes, the limit is {}",
-                                      result.batch, byte_count, kMaxBatchResultBytes));
+                                      result.batch, byte_count, max_byte_count));
   }
   std::ranges::move(result.results, std::back_inserter(commit.results));
   if (!needs_descriptors_) commit.parser_actions = std::move(result.parser_actions);

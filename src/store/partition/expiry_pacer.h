@@ -9,7 +9,7 @@
 namespace chainkeeper {
 
 // After a stop, one batch would run every exact timer that has become due, and its result could
-// exceed kMaxBatchResultBytes. This samples the deadlines of a partition's rows, to find how far
+// exceed its limit. This samples the deadlines of a partition's rows, to find how far
 // one batch may advance the time.
 class ExpiryPacer {
  public:

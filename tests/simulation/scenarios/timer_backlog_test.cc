@@ -3,7 +3,6 @@
 #include <set>
 #include <utility>
 
-#include <gtest/gtest-spi.h>
 #include <nlohmann/json.hpp>
 
 #include "simulation/planned_stop.h"
@@ -308,18 +307,33 @@ TEST_F(ExactTimerBacklogTest, StopJoinsNoLargeDeadlinesInOneBatch) {
   cluster.finish();
 }
 
-using TimerBatchKnownIssueTest = ExactTimerBacklogTest;
+class TimerResultTest : public ExactTimerBacklogTest {
+ protected:
+  // The timers share a deadline, and emit 2 MiB of records.
+  Cluster& run_timers(std::uint64_t max_result_byte_count) {
+    settings.max_result_byte_count = max_result_byte_count;
+    log.record_byte_count = 32 << 10;
+    log.row_count = 64;
+    Cluster& cluster = start_with_timers(/*interval=*/0s);
+    wait_for_timers(cluster, log.row_count);
+    cluster.run_for(500ms);
+    return cluster;
+  }
+};
 
-// The result of a batch must fit one message.
-TEST_F(TimerBatchKnownIssueTest, LargeResultOfOneDeadlineHaltsNothing) {
-  log.record_byte_count = 32 << 10;
-  log.row_count = kMaxBatchResultBytes / log.record_byte_count + 1;
-  Cluster& cluster = start_with_timers(/*interval=*/0s);
-  wait_for_timers(cluster, log.row_count);
-  cluster.run_for(100ms);
+TEST_F(TimerResultTest, ResultWithinTheMemoryLimitCommitsWhole) {
+  Cluster& cluster = run_timers(3U << 20U);
+  EXPECT_FALSE(get_partition_report(0).is_halted);
+  cluster.finish();
+  EXPECT_EQ(count_events(R"("event_type":"timer")"), 64U);
+}
+
+TEST_F(TimerResultTest, ResultBeyondTheMemoryLimitHaltsAndCommitsNoPart) {
+  run_timers(2U << 20U);
   const PartitionReport report = get_partition_report(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(report.is_halted), "is_halted");
-  EXPECT_NE(report.alarm.find(std::to_string(kMaxBatchResultBytes)), std::string::npos);
+  EXPECT_TRUE(report.is_halted);
+  EXPECT_NE(report.alarm.find("the limit is 2097152"), std::string::npos) << report.alarm;
+  EXPECT_EQ(count_events(R"("event_type":"timer")"), 0U);
 }
 
 TEST_F(ExactTimerBacklogTest, PeriodicTimersUseBoundedBatches) {

@@ -103,6 +103,36 @@ TEST_F(SocketTransportTest, TimeOfADatagramFollowsItsSending) {
   ASSERT_TRUE(run_until([&] { return receiver.datagram_types.size() >= 3; }));
 }
 
+TEST_F(SocketTransportTest, MessageThatExceedsAFrameArrivesWholeAndInOrder) {
+  const NodeId id = receiver.transport->get_id();
+  const SharedBytes bytes = SharedBytes::allocate(kMaxMessageBytes + 1);
+  for (std::size_t offset = 0; offset < bytes.size(); offset += 4096) {
+    std::memset(bytes.get_mutable_data() + offset, static_cast<int>(offset / 4096 % 251),
+                std::min<std::size_t>(4096, bytes.size() - offset));
+  }
+  sender.transport->send_message(id, make_payload("before"));
+  sender.transport->send_message(id, Payload{bytes});
+  sender.transport->send_message(id, make_payload("after"));
+  ASSERT_TRUE(
+      run_until([&] { return receiver.messages.size() == 3 || !sender.disconnected.empty(); }));
+  ASSERT_EQ(receiver.messages.size(), 3U);
+  EXPECT_EQ(receiver.messages[0], "before");
+  EXPECT_TRUE(receiver.messages[1] == get_text(bytes.get_view()));
+  EXPECT_EQ(receiver.messages[2], "after");
+}
+
+TEST(MessageAssemblerTest, RefusesPartsThatDoNotFitTheirMessage) {
+  const ByteView bytes = get_text_bytes("abc");
+  EXPECT_THROW(MessageAssembler().add_part({UINT64_MAX, bytes}), DecodeError);
+  EXPECT_THROW(MessageAssembler().add_part({2, bytes}), DecodeError);
+  MessageAssembler assembler;
+  EXPECT_TRUE(assembler.add_part({5, bytes}).empty());
+  EXPECT_THROW(assembler.add_part({5, bytes}), DecodeError);
+  EXPECT_THROW(assembler.add_part({6, bytes}), DecodeError);
+  EXPECT_EQ(get_text(assembler.add_part({5, bytes.first(2)}).get_view()), "abcab");
+  EXPECT_EQ(get_text(assembler.add_part({3, bytes}).get_view()), "abc");
+}
+
 TEST_F(SocketTransportTest, ConnectionThatTheProcessHasNotAcceptedIsUnreadInput) {
   const NodeId sender_id = sender.transport->get_id();
   EXPECT_FALSE(receiver.transport->get_stream_status(sender_id).has_unread_input);
