@@ -13,9 +13,9 @@ constexpr std::uint64_t kMagicText = 0x5045'454b'4843U;
 
 ProtocolRange get_program_protocols() {
 #ifdef CHAINKEEPER_NEXT_RELEASE  // The test build of a later release; see tests/next_release.
-  return {7, 8};
+  return {8, 9};
 #else
-  return {7, 7};
+  return {7, 8};
 #endif
 }
 

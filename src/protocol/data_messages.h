@@ -113,7 +113,7 @@ struct ProcessBatch {
   SharedBytes input;  // Records for a segment that needs payload; otherwise descriptors.
   std::vector<ByteView> earlier_actions;  // Of each earlier function.
 #ifdef CHAINKEEPER_NEXT_RELEASE
-  AddedField<8, std::uint64_t> input_byte_count;
+  AddedField<9, std::uint64_t> input_byte_count;
 #endif
 };
 

@@ -13,7 +13,7 @@ from .maintenance_client import MaintenanceClient
 
 OLD_PROGRAM = Path(PROGRAM).with_name("chainkeeper_tally")
 NEW_PROGRAM = Path(PROGRAM).with_name("chainkeeper_tally_next")
-OLD_VERSIONS, NEW_VERSIONS = (7, "tally 0"), (8, "tally 1")
+OLD_VERSIONS, NEW_VERSIONS = (8, "tally 0"), (9, "tally 1")
 
 
 def install_package(hosts: Hosts, program: Path, names: tuple[str, ...]) -> None:
@@ -87,7 +87,7 @@ def upgrade_and_roll_back(hosts: Hosts, client: MaintenanceClient) -> None:
     old_builds = list_builds(hosts.get_status())
     install_package(hosts, NEW_PROGRAM, hosts.names)
     for host in SERVERS:
-        assert "may lack protocol 8" in hosts.run_command("a", "upgrade", "--finalize",
+        assert "may lack protocol 9" in hosts.run_command("a", "upgrade", "--finalize",
                                                           expected_status=2)
         restart_server(hosts, host)
     assert "127.0.0.1 at" in hosts.run_command("a", "upgrade", "--finalize", expected_status=2)

@@ -1,4 +1,4 @@
-# The next release, as far as upgrades are concerned: protocol 8, with the message field, log entry
+# The next release, as far as upgrades are concerned: protocol 9, with the message field, log entry
 # and snapshot field that CHAINKEEPER_NEXT_RELEASE adds to the sources. These objects replace the
 # members of the ordinary libraries, so they must include every user of the changed types.
 if(CHAINKEEPER_SANITIZE OR CMAKE_UNITY_BUILD)
@@ -33,6 +33,10 @@ endforeach()
 add_executable(mixed_version_test mixed_version_test.cc)
 target_link_libraries(mixed_version_test PRIVATE next_store next_instance next_simulation
   GTest::gmock_main)
-add_dependencies(unit_tests mixed_version_test)
-add_test(NAME mixed_version_test COMMAND mixed_version_test)
-set_tests_properties(mixed_version_test PROPERTIES TIMEOUT 900 COST 100 LABELS simulation)
+add_executable(previous_version_test mixed_version_test.cc)
+target_link_libraries(previous_version_test PRIVATE chainkeeper_simulation GTest::gmock_main)
+foreach(test mixed_version_test previous_version_test)
+  add_dependencies(unit_tests ${test})
+  add_test(NAME ${test} COMMAND ${test})
+  set_tests_properties(${test} PROPERTIES TIMEOUT 900 COST 100 LABELS simulation)
+endforeach()

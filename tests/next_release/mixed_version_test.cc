@@ -1,4 +1,5 @@
-// Nodes with protocol 7, and nodes with 7 and 8, in one simulated cluster under random faults.
+// Nodes with the program's older protocol, and nodes with both, in one simulated cluster under
+// random faults. It is built for this release and for the next one.
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
@@ -11,8 +12,8 @@
 namespace chainkeeper::simulation {
 namespace {
 
-constexpr ProtocolRange kOldProtocols{7, 7};
-constexpr ProtocolRange kNewProtocols{7, 8};
+const ProtocolRange kNewProtocols = get_program_protocols();
+const ProtocolRange kOldProtocols{kNewProtocols.oldest, kNewProtocols.oldest};
 
 template <typename NodeType>
 ProtocolVersion get_newest_version(const Process& process) {
@@ -25,27 +26,30 @@ class MixedVersionTest : public testing::TestWithParam<int> {
     spdlog::set_level(spdlog::level::off);
     cluster.get_network().add_delivery_observer(
         [this](const Envelope& envelope) { check_delivery(envelope); });
+    cluster.set_installed_protocols(kOldProtocols);
     cluster.start();
   }
 
   // Requires that a node gets only what its version can read.
   void check_delivery(const Envelope& envelope) {
     envelope.visit<ProcessBatch>([&](const ProcessBatch& batch) {
-      if (get_needed_version(batch) < 8) return;
+      if (get_needed_version(batch) < kNewProtocols.newest) return;
       ++new_message_count;
-      require(get_newest_version<InstanceNode>(*envelope.to) == 8, "an old instance got the field");
+      require(get_newest_version<InstanceNode>(*envelope.to) == kNewProtocols.newest,
+              "an old instance got the field");
     });
     envelope.visit<RaftEnvelope>([&](const RaftEnvelope& raft) {
       const auto* append = std::get_if<AppendRequest>(&raft.message);
       if (append == nullptr || !raft.group.is_partition()) return;
       for (const RaftEntry& entry : append->entries) {
         if (entry.kind != RaftEntryKind::kCommand ||
-            !std::holds_alternative<InputSizeEntry>(
-                decode_from_bytes<PartitionEntry>(entry.data))) {
+            get_needed_version(decode_from_bytes<PartitionEntry>(entry.data)) <
+                kNewProtocols.newest) {
           continue;
         }
         ++new_entry_count;
-        require(get_newest_version<StoreNode>(*envelope.to) == 8, "an old store got the entry");
+        require(get_newest_version<StoreNode>(*envelope.to) == kNewProtocols.newest,
+                "an old store got the entry");
       }
     });
   }
@@ -105,9 +109,13 @@ TEST_P(MixedVersionTest, UpgradesAfterARollbackAndLosesNothing) {
   ASSERT_EQ(request_finalization().reason, "");
   replace_nodes(kNewProtocols, 2);  // They load snapshots with the added field.
   const ClusterStatus status = settle_cluster();
-  for (const GroupStatus& group : status.groups) EXPECT_EQ(group.protocol_version, 8);
+  for (const GroupStatus& group : status.groups) {
+    EXPECT_EQ(group.protocol_version, kNewProtocols.newest);
+  }
+#ifdef CHAINKEEPER_NEXT_RELEASE
   EXPECT_GT(new_message_count, 0);
   EXPECT_GT(new_entry_count, 0);
+#endif
   cluster.finish();
 
   cluster.set_installed_protocols(kOldProtocols);

@@ -25,6 +25,7 @@ Process& ControlPlane::start_controller(std::size_t index) {
   Client& client = clients_.emplace_back();
   client.process = &network_.replace_process(processes_, "controller", index);
   ControllerOptions options = kControllerOptions;
+  options.version.protocols = get_program_protocols();
   options.read_wall_clock = read_wall_clock_;
   client.process->start<Controller>(*client.process, client, options);
   return *client.process;

@@ -171,7 +171,7 @@ bool Dispatcher::dispatch_batches(std::size_t segment_index) {
       message_.earlier_actions.push_back(decode_from_bytes<FunctionResult>(result).actions);
     }
 #ifdef CHAINKEEPER_NEXT_RELEASE
-    message_.input_byte_count.value = stamped.protocol_version >= 8 ? message_.input.size() : 0;
+    message_.input_byte_count.value = stamped.protocol_version >= 9 ? message_.input.size() : 0;
 #endif
     router.dispatch(message_, stamped.stamp.sequence_count);
     message_.input = {};
@@ -197,8 +197,8 @@ MonotonicTime Dispatcher::propose_commits() {
     context_.propose(commit, byte_count);
 #ifdef CHAINKEEPER_NEXT_RELEASE
     const StampedBatch& stamped = context_.state.get_pending_batch(proposed_batch_);
-    if (stamped.protocol_version < 8) continue;
-    context_.propose(InputSizeEntry{AddedField<8, std::uint64_t>(stamped.stamp.record_byte_count)});
+    if (stamped.protocol_version < 9) continue;
+    context_.propose(InputSizeEntry{AddedField<9, std::uint64_t>(stamped.stamp.record_byte_count)});
 #endif
   }
   return store.now;

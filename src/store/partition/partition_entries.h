@@ -98,7 +98,7 @@ struct VersionEntry {
 #ifdef CHAINKEEPER_NEXT_RELEASE
 // Adds to Core::input_byte_count.
 struct InputSizeEntry {
-  AddedField<8, std::uint64_t> byte_count;
+  AddedField<9, std::uint64_t> byte_count;
 };
 #endif
 

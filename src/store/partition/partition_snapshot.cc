@@ -89,7 +89,7 @@ bool PartitionState::add_to_digest(PageDigest& digest) {
   digest.add_bytes(
       get_bytes(std::array{core_.sessions.stamped_byte_count, core_.sessions.freed_byte_count}));
 #ifdef CHAINKEEPER_NEXT_RELEASE
-  if (get_protocol_version() >= 8) digest.add_bytes(get_bytes(get_input_byte_count()));
+  if (get_protocol_version() >= 9) digest.add_bytes(get_bytes(get_input_byte_count()));
 #endif
   for (const auto& [edge, session] : core_.sessions.by_edge) {
     digest.add_bytes(get_bytes(std::array{edge, session.stamped, session.acknowledged}));

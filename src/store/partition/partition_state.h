@@ -157,7 +157,7 @@ class PartitionState final : public StateMachine {
     std::optional<RecoveryScope> due_recovery;
     Time recovery_end;
 #ifdef CHAINKEEPER_NEXT_RELEASE
-    AddedField<8, std::uint64_t> input_byte_count;
+    AddedField<9, std::uint64_t> input_byte_count;
 #endif
   };
 

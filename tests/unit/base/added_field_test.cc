@@ -76,8 +76,9 @@ TEST(ProtocolVersionTest, AcceptsOnlyAPeerWithACommonVersion) {
   };
   EXPECT_NO_THROW(check_peer("CHKEEP\x07\x00"sv));
   EXPECT_NO_THROW(check_peer("CHKEEP\x08\x01"sv));
+  EXPECT_NO_THROW(check_peer("CHKEEP\x09\x01"sv));
   for (const std::string_view magic :
-       {"CHKEEP\x06\x00"sv, "CHKEEP\x08\x00"sv, "CHKEEP\x09\x01"sv, "OTHERS\x07\x00"sv}) {
+       {"CHKEEP\x06\x00"sv, "CHKEEP\x09\x00"sv, "CHKEEP\x0a\x01"sv, "OTHERS\x07\x00"sv}) {
     EXPECT_THROW(check_peer(magic), DecodeError) << magic;
   }
 }

@@ -112,7 +112,7 @@ TEST(ProtocolFormatTest, ListsEveryMessage) {
 TEST(ProtocolFormatTest, RefusesAnotherVersionInEtcd) {
   EtcdEntry entry{.value = encode_etcd_value(NodeId{1})};
   EXPECT_EQ(decode_etcd_value<NodeId>(entry), NodeId{1});
-  entry.value->replace(0, 7, "CHKEEP\x01");
+  entry.value->replace(0, 8, "CHKEEP\x01\x00", 8);
   EXPECT_THAT([&] { decode_etcd_value<NodeId>(entry); },
               testing::ThrowsMessage<DecodeError>(testing::HasSubstr("uses version 1 of")));
 }
