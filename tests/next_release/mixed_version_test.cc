@@ -26,7 +26,6 @@ class MixedVersionTest : public testing::TestWithParam<int> {
     spdlog::set_level(spdlog::level::off);
     cluster.get_network().add_delivery_observer(
         [this](const Envelope& envelope) { check_delivery(envelope); });
-    cluster.set_installed_protocols(kOldProtocols);
     cluster.start();
   }
 
@@ -90,7 +89,8 @@ class MixedVersionTest : public testing::TestWithParam<int> {
                    .store_count = 4,
                    .controller_count = 2,
                    .clock_mode = GetParam() % 2 == 0 ? ClockMode::kLive : ClockMode::kCapture,
-                   .has_disks = GetParam() % 3 == 0}};
+                   .has_disks = GetParam() % 3 == 0,
+                   .protocols = kOldProtocols}};
   FaultInjector injector{cluster, static_cast<std::uint64_t>(GetParam()), /*time_scale=*/1};
   int new_message_count = 0;
   int new_entry_count = 0;

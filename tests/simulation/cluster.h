@@ -139,7 +139,7 @@ class Cluster {
   void wait_for_outcomes();
 
   Settings settings_;
-  ProtocolRange protocols_ = get_program_protocols();
+  ProtocolRange protocols_ = settings_.protocols;
   std::map<BuildId, FunctionRegistry> registries_;
   std::deque<LoadedChain> chains_;  // By revision.
   Duration wall_clock_offset_ = 1'800'000'000s;

@@ -51,10 +51,11 @@ struct Settings {
   bool builds_change_operations = false;  // As in DigestBuild.
   bool waits_for_convergence = true;      // Before the traffic starts.
   bool has_disks = false;
-  bool has_link_limits = false;        // Random faults also limit packet rates.
-  bool allows_lost_outcomes = false;   // For runs in which edges expire.
-  bool allows_divergence = false;      // For runs that corrupt a replica.
-  bool allows_undone_changes = false;  // For runs that forge a spec.
+  ProtocolRange protocols = get_program_protocols();  // Of the first nodes.
+  bool has_link_limits = false;                       // Random faults also limit packet rates.
+  bool allows_lost_outcomes = false;                  // For runs in which edges expire.
+  bool allows_divergence = false;                     // For runs that corrupt a replica.
+  bool allows_undone_changes = false;                 // For runs that forge a spec.
 
   std::size_t max_datagram_byte_count = 1472;
   bool sends_commands = true;
