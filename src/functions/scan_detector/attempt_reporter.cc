@@ -43,8 +43,18 @@ void AttemptReporter::report_attempt(const Packet& packet, bool is_tracked,
                            partition_,
                            settings_.get_enforcement(source),
                            is_tracked,
+                           settings_.is_version_4,
                            context.get_progress().complete_until},
               context);
+}
+
+void AttemptReporter::report_untracked_attempt(const Packet& packet, Context& context) const {
+  if (!settings_.is_version_4) return;
+  call_source(
+      direction_,
+      RecordUntrackedAttempt{
+          {get_source(packet.flow)}, settings_.get_source_parameters(), packet.arrival_time},
+      context);
 }
 
 void AttemptReporter::report_dropped_attempt(const Packet& packet, Context& context) {
@@ -85,10 +95,15 @@ void AttemptReporter::report_answer(const Packet& packet, const PendingAttempt& 
 }
 
 void AttemptReporter::report_late_answer(const Packet& packet, Context& context) const {
-  const HostId source = get_source(packet.flow);
-  if (has_subscriber_sources()) outage_monitor_.record_late_answer(source, context.get_time());
-  call_source(direction_,
-              WithdrawTarget{{source}, get_target(packet.flow), {}, packet.arrival_time}, context);
+  if (has_subscriber_sources()) outage_monitor_.record_late_answer(packet.flow, context.get_time());
+  withdraw_target(packet, context);
+}
+
+void AttemptReporter::withdraw_target(const Packet& packet, Context& context) const {
+  call_source(
+      direction_,
+      WithdrawTarget{{get_source(packet.flow)}, get_target(packet.flow), {}, packet.arrival_time},
+      context);
 }
 
 void AttemptReporter::report_rejection(const Packet& packet, const PendingAttempt& attempt,
@@ -183,16 +198,20 @@ void AttemptReporter::report_path_failure(RecordFailure failure, const PendingAt
   failure.span = attempt.span;
   failure.is_hairpin = is_hairpin(attempt.flow);
   if (has_subscriber_sources()) {
-    outage_monitor_.record_failure(attempt.flow, attempt.span.departure_time, context.get_time());
+    if (!outage_monitor_.record_failure(attempt.flow, attempt.span.departure_time,
+                                        context.get_time()))
+      failure.is_unknown = 1;
     failure.missing_answer_count = outage_monitor_.get_missing_answer_count(failure.source);
-    if (outage_monitor_.find_address_outage(failure.source).overlaps(attempt.span)) {
+    if (attempt.flow.remote_address.is_ipv4() &&
+        outage_monitor_.find_address_outage(failure.source).overlaps(attempt.span)) {
       failure.rule.block_kind = BlockKind::kNone;
     }
   }
   const Time complete_until = context.get_progress().complete_until;
-  const bool has_review =
-      (is_timeout || has_subscriber_sources()) && schedule_review(failure.source, complete_until);
-  if (has_review && is_timeout) failure.report_time = complete_until + settings_.get_grace_period();
+  // Without a review, neither late answers nor an outage could prevent the block.
+  if ((is_timeout || has_subscriber_sources()) && !schedule_review(failure.source, complete_until))
+    failure.is_unknown = 1;
+  if (is_timeout) failure.report_time = complete_until + settings_.get_grace_period();
   call_source(direction_, failure, context);
 }
 

@@ -30,23 +30,28 @@ class AttemptReporter {
                   Direction direction, OutageMonitor& outage_monitor, const ReloadTracker& reloads);
 
   void report_attempt(const Packet& packet, bool is_tracked, Context& context) const;
+  // `packet` may be an attempt, and no outcome will follow.
+  void report_untracked_attempt(const Packet& packet, Context& context) const;
   void report_dropped_attempt(const Packet& packet, Context& context);
   void report_retransmission(const FlowKey& flow, bool is_new_flow, Context& context) const;
   // `packet` is an answer, or a rejection by the target.
   void report_reply(const Packet& packet) const;
   void report_answer(const Packet& packet, const PendingAttempt& attempt, Context& context);
   void report_late_answer(const Packet& packet, Context& context) const;
+  // As report_late_answer, for a packet that need not be one.
+  void withdraw_target(const Packet& packet, Context& context) const;
   // `packet` is of kind kRejection.
   void report_rejection(const Packet& packet, const PendingAttempt& attempt, Context& context);
   // Requires that Progress::complete_until has passed the attempt's departure by attempt_timeout.
   void report_timeout(const PendingAttempt& attempt, Context& context);
   void discard_attempt(const PendingAttempt& attempt, Context& context) const;
 
+  HostId get_source(const FlowKey& flow) const;
+
  private:
   using ReviewTable = Table<HostId, Time>;  // When the last grace period began.
 
   bool has_subscriber_sources() const { return direction_ == Direction::kOutbound; }
-  HostId get_source(const FlowKey& flow) const;
   Target get_target(const FlowKey& flow) const;
   bool is_hairpin(const FlowKey& flow) const;
   // Returns whether the cluster may have lost the first packet of `attempt`, or its reply.

@@ -34,22 +34,19 @@ bool AttemptTracker::update_flow(const Packet& packet, PacketKind kind, Context&
   if (packet.flow.protocol != kTcp) {
     const Flow* flow = flows_.peek(packet.flow);
     if (flow == nullptr) return false;
-    if (flow->state == State::kAnswered && get_second(context.get_time()) < flow->refresh_second) {
+    if (flow->state == State::kAnswered && get_second(context.get_time()) < flow->refresh_second &&
+        flow->deadline_age == LateReplyFilter::hash_public_side(packet)) {
       return true;
     }
   }
   const FlowRow flow = flows_.find(packet.flow);
   if (!flow) return false;
-  if (flow->has_outcome()) {
-    if (direction_ == Direction::kOutbound) dependencies_.late_replies.record_flow(packet);
-    if (packet.direction == direction_ || flow->state == State::kAnswered)
-      dependencies_.sources.record_flow(packet);
-  }
-  if (direction_ == Direction::kOutbound &&
-      (flow->state == State::kAnswered || !packet.is_outbound())) {
-    dependencies_.late_replies.record_answered_flow(packet);
-  }
   const bool is_from_source = packet.direction == direction_;
+  if (flow->has_outcome() && (is_from_source || flow->state == State::kAnswered))
+    dependencies_.sources.record_flow(packet);
+  record_public_side(packet, flow->state == State::kAnswered || !is_from_source);
+  if (flow->state == State::kAnswered)
+    flow->deadline_age = LateReplyFilter::hash_public_side(packet);
   if (kind == PacketKind::kOpen && is_from_source) {
     // Another initial sequence number is a new connection on the same ports (RFC 9293
     // section 3.4.1).
@@ -74,9 +71,11 @@ void AttemptTracker::start_flow(const Packet& packet, ReplyMatch match, Context&
   const Time now = context.get_time();
   const bool is_dropped = packet.drop_state != DropState::kNone;
   const bool is_counted = match == ReplyMatch::kNone && is_attempt(packet);
+  if (match == ReplyMatch::kUntracked && !is_dropped && is_attempt(packet))
+    dependencies_.reporter.report_untracked_attempt(packet, context);
   // The row of an uncounted flow keeps its first UDP reply from counting as an attempt.
   if (!is_counted && (is_dropped || packet.protocol != kUdp)) return;
-  if (direction_ == Direction::kOutbound) dependencies_.late_replies.record_flow(packet);
+  record_public_side(packet, /*is_answered=*/match == ReplyMatch::kFlow);
   dependencies_.sources.record_flow(packet);
   const FlowRow flow = insert_flow(packet, context);
   if (match == ReplyMatch::kServer && is_attempt(packet)) {
@@ -88,8 +87,30 @@ void AttemptTracker::start_flow(const Packet& packet, ReplyMatch match, Context&
     if (flow) set_state(flow, State::kDropped, now);
     dependencies_.reporter.report_dropped_attempt(packet, context);
   } else {
+    if (!flow) dependencies_.reporter.report_untracked_attempt(packet, context);
     dependencies_.reporter.report_attempt(packet, static_cast<bool>(flow), context);
   }
+}
+
+void AttemptTracker::start_released_flow(const Packet& packet, const Context& context) {
+  if (packet.drop_state != DropState::kNone) return;
+  record_public_side(packet, /*is_answered=*/false);
+  if (const FlowRow flow = insert_flow(packet, context))
+    set_state(flow, State::kReleased, context.get_time());
+}
+
+void AttemptTracker::withdraw_forgotten_attempt(const Packet& packet, Context& context) const {
+  const UntrackedHosts& hosts = dependencies_.untracked_hosts;
+  if (!hosts.is_empty() &&
+      hosts.has_host(get_untracked_kind(), dependencies_.reporter.get_source(packet.flow))) {
+    dependencies_.reporter.withdraw_target(packet, context);
+  }
+}
+
+void AttemptTracker::record_public_side(const Packet& packet, bool is_answered) const {
+  const bool is_outbound = direction_ == Direction::kOutbound;
+  dependencies_.late_replies.record_flow(packet, is_outbound || is_answered,
+                                         !is_outbound || is_answered);
 }
 
 bool AttemptTracker::may_have_untracked_flow(const Packet& packet) const {
@@ -175,10 +196,12 @@ void AttemptTracker::handle_answer(FlowRow flow, const Packet& packet, Context& 
   if (flow->state != State::kAnswered) dependencies_.reporter.report_reply(packet);
   if (!flow->has_outcome()) {
     dependencies_.reporter.report_answer(packet, get_attempt(flow, context.get_time()), context);
+    withdraw_forgotten_attempt(packet, context);  // This attempt may be its retransmission.
   } else if (flow->state == State::kUnanswered) {
     dependencies_.reporter.report_late_answer(packet, context);
   }
   set_state(flow, State::kAnswered, context.get_time());
+  flow->deadline_age = LateReplyFilter::hash_public_side(packet);
 }
 
 // The first timer runs once the attempt has left, and the second once each reply that arrived
@@ -197,8 +220,11 @@ void AttemptTracker::handle_deadline(FlowRow flow, Context& context) {
   // The row stays for retransmissions and a late answer, unless pending attempts may need the
   // space.
   if (flows_.get_row_count() <= max_flow_count_ / 4 * 3) {
-    set_state(flow, State::kUnanswered, context.get_time());
+    return set_state(flow, State::kUnanswered, context.get_time());
   }
+  dependencies_.untracked_hosts.add_host(
+      get_untracked_kind(), dependencies_.reporter.get_source(attempt.flow),
+      context.get_time() + settings_.get_idle_timeout(attempt.flow));
 }
 
 // The deadline includes the refresh interval, so an answered flow writes to its row only four times

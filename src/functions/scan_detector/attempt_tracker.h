@@ -39,7 +39,8 @@ class AttemptTracker {
     std::uint32_t refresh_second = 0;
     State state : 4 = State::kPending;
     std::uint32_t is_response : 4 = 0;  // If not 0, UdpSenders had its destination.
-    // Without an outcome: the milliseconds from the attempt's arrival to the row's deadline.
+    // Without an outcome: the milliseconds from the attempt's arrival to the row's deadline. Once
+    // it is answered: LateReplyFilter::hash_public_side of the last recorded packet.
     std::uint32_t deadline_age : 24 = 0;
 
     // Rounding dates the arrival up to 1 ms early, which only makes more losses count.
@@ -55,6 +56,7 @@ class AttemptTracker {
     LateReplyFilter& late_replies;
     UdpSenders& sources;
     const UdpSenders& destinations;
+    UntrackedHosts& untracked_hosts;
   };
 
   AttemptTracker(TableSetup& setup, const Settings& settings, Direction direction,
@@ -68,17 +70,27 @@ class AttemptTracker {
   // Requires a packet of kind kOpen in this tracker's direction that belongs to no flow.
   void start_flow(const Packet& packet, ReplyMatch match, Context& context);
 
+  // Takes a packet towards a source that may answer an attempt whose row was removed early.
+  void withdraw_forgotten_attempt(const Packet& packet, Context& context) const;
+
   // Returns whether `packet` may belong to a UDP flow for which the table had no capacity.
   bool may_have_untracked_flow(const Packet& packet) const;
 
-  // Requires the outbound direction.
+  // These two require the outbound direction.
   void release_subscriber(const IpAddress& subscriber, Context& context);
+  // As start_flow, for a packet that a previous holder of the address has sent.
+  void start_released_flow(const Packet& packet, const Context& context);
 
  private:
   using FlowRow = FlowKeyTable<Flow>::Row;
 
   bool is_attempt(const Packet& packet) const;
 
+  UntrackedHosts::Kind get_untracked_kind() const {
+    return direction_ == Direction::kOutbound ? UntrackedHosts::Kind::kOutboundAttempt
+                                              : UntrackedHosts::Kind::kInboundAttempt;
+  }
+  void record_public_side(const Packet& packet, bool is_answered) const;
   FlowRow insert_flow(const Packet& packet, const Context& context);
   PendingAttempt get_attempt(FlowRow flow, Time now) const;
   void handle_repeated_open(FlowRow flow, const Packet& packet, Context& context);

@@ -19,11 +19,19 @@ std::optional<typename Operation::Result> CompletionHandler::resolve_result(
   if (!result.is_deferred) return result.get_result<Operation>();
   auto operation = result.get_operation<Operation>();
   if constexpr (std::is_same_v<Operation, RecordFailure>) {
-    if (get_network_outage(operation.source).overlaps(operation.span)) {
+    if (get_network_outage(operation.target.address.is_ipv4()).overlaps(operation.span)) {
       operation.rule.block_kind = BlockKind::kNone;
     }
   } else if constexpr (std::is_same_v<Operation, ReviewBlock>) {
-    operation.outages.back() = get_network_outage(operation.source);
+    // A subscriber behind NAT64 has targets of both versions, and only those of IPv4 need its
+    // public address.
+    const bool has_ipv4_target = subscribers_.has_detected_target(operation.source, true);
+    if (!has_ipv4_target) operation.outages.front() = {};
+    operation.outages.back() = get_network_outage(has_ipv4_target);
+    if (has_ipv4_target && subscribers_.has_detected_target(operation.source, false) &&
+        get_network_outage(false).end > operation.outages.back().end) {
+      operation.outages.back() = get_network_outage(false);
+    }
   }
   return subscribers_.execute(operation, now);
 }
@@ -68,6 +76,10 @@ void CompletionHandler::complete_operation(const OperationResult& result, Contex
     emit_detection<WithdrawTarget>(result, context);
   } else if (result.is<ReviewBlock>()) {
     emit_detection<ReviewBlock>(result, context);
+  } else if (result.is<RecordUntrackedAttempt>()) {
+    emit_detection<RecordUntrackedAttempt>(result, context);
+  } else if (result.is<RecordLongerWindow>()) {
+    resolve_result<RecordLongerWindow>(result, now);
   } else if (result.is<RecordLoss>()) {
     resolve_result<RecordLoss>(result, now);
   } else if (result.is<SetBlock>()) {
@@ -102,9 +114,9 @@ void CompletionHandler::export_blocks(Context& context) {
   });
 }
 
-Outage CompletionHandler::get_network_outage(HostId subscriber) const {
+Outage CompletionHandler::get_network_outage(bool is_ipv4) const {
   const ByIpVersion<Outage>* outages = network_outages_.peek({});
-  return outages == nullptr ? Outage{} : (*outages)[get_ip_version_index(subscriber)];
+  return outages == nullptr ? Outage{} : (*outages)[get_ip_version_index(is_ipv4)];
 }
 
 }  // namespace chainkeeper::scan_detector

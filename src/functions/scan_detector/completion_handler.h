@@ -37,7 +37,7 @@ class CompletionHandler {
   void emit_detection(const OperationResult& result, Context& context);
 
   void export_blocks(Context& context);
-  Outage get_network_outage(HostId subscriber) const;
+  Outage get_network_outage(bool is_ipv4) const;
 
   const Settings& settings_;
   BlockFilter& block_filter_;

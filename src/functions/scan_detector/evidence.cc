@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <limits>
 #include <utility>
 
 #include "chainkeeper/context.h"
@@ -15,6 +16,7 @@ constexpr TableOptions kSummaryOptions{.phase = Phase::kComplete, .expiry = Expi
 
 constexpr std::uint16_t kBucketCount = 4096;
 constexpr std::uint16_t kAllTargetsKey = kBucketCount;
+constexpr std::uint16_t kLongerWindowKey = 3 * kBucketCount + 1;
 constexpr std::uint32_t kMaxPartialScanCount = 65'536;
 constexpr std::chrono::hours kPartialScanRetention{24};
 
@@ -29,6 +31,10 @@ std::uint16_t get_source_bucket(HostId source) {
 
 std::uint16_t get_partial_scan_key(HostId source) {
   return kAllTargetsKey + 1 + get_source_bucket(source);
+}
+
+std::uint16_t get_untracked_source_key(HostId source) {
+  return get_partial_scan_key(source) + kBucketCount;
 }
 
 // The last quarter of the target table is reserved for sources that are at least halfway to the
@@ -63,8 +69,8 @@ Evidence::Evidence(TableSetup& setup)
   targets_.set_group_function([](const TargetKey& key) { return key.source; });
   targets_.set_expiry_handler([this](TargetRow target, Context&) { expire_target(target); });
   const auto forget_answers = [this](SliceTable::Row slices, Context&) {
-    Time& time = *forgotten_times_.find_or_insert(get_source_bucket(slices.get_key()));
-    time = std::max(time, slices->get_start(slices->get_last_index() + 1) + slices->get_window());
+    raise_forgotten_time(get_source_bucket(slices.get_key()),
+                         slices->get_start(slices->get_last_index() + 1) + slices->get_window());
   };
   answers_.set_expiry_handler(forget_answers);
   unknown_attempts_.set_expiry_handler(forget_answers);
@@ -86,7 +92,7 @@ bool Evidence::add_target(const RecordFailure& failure, Time now) {
     }
     target = targets_.insert(key, now + window);
   }
-  const FailuresRow failures = open_failures(failure.source, window, now);
+  const FailuresRow failures = open_failures(failure, now);
   if (target->generation != failures->generation) *target = {.generation = failures->generation};
   target->is_retained = targets_.get_row_count() <= failure.max_target_row_count / 2;
   const Time time = std::clamp(failure.time, Time{Duration{1}}, std::max(now, Time{Duration{1}}));
@@ -147,6 +153,25 @@ void Evidence::forget_source(HostId source) {
   }
 }
 
+void Evidence::record_untracked_source(HostId source, Time now) {
+  raise_forgotten_time(get_untracked_source_key(source), now);
+}
+
+void Evidence::add_untracked_attempts(HostId source, Milliseconds window, Time now) {
+  const Time* time = forgotten_times_.peek(get_untracked_source_key(source));
+  if (time != nullptr && now < get_retention_end(window, *time))
+    add_unknown_attempts(source, *time, std::numeric_limits<std::uint16_t>::max(), window, now);
+}
+
+void Evidence::record_longer_window(Time end_time) {
+  raise_forgotten_time(kLongerWindowKey, std::min(end_time, kNever));
+}
+
+void Evidence::raise_forgotten_time(std::uint16_t key, Time time) {
+  Time& stored_time = *forgotten_times_.find_or_insert(key);
+  stored_time = std::max(stored_time, time);
+}
+
 std::uint32_t Evidence::count_targets(HostId source) const {
   const Failures* failures = failures_.peek(source);
   if (failures == nullptr) return 0;
@@ -177,9 +202,7 @@ bool Evidence::record_partial_scan(const ScanQuery& query, std::uint32_t target_
 
 // The sources of one hash share the row, so they can get an alert too many, and none too few.
 void Evidence::forget_partial_scan(HostId source, Time end_time) {
-  if (end_time == Time{}) return;
-  Time& time = *forgotten_times_.find_or_insert(get_partial_scan_key(source));
-  time = std::max(time, end_time);
+  if (end_time != Time{}) raise_forgotten_time(get_partial_scan_key(source), end_time);
 }
 
 bool Evidence::has_all_targets(const ScanQuery& query) const {
@@ -216,7 +239,10 @@ std::optional<ScanWindow> Evidence::search_slices(const ScanQuery& query, const 
 
 std::optional<ScanWindow> Evidence::find_proven_scan(const ScanQuery& query, Time now) const {
   const Failures* failures = failures_.peek(query.source);
-  if (failures == nullptr) return std::nullopt;
+  if (failures == nullptr ||
+      (query.rule.is_version_4 != 0 && failures->slices.get_window() != query.window)) {
+    return std::nullopt;
+  }
   const auto is_scan = [&](const ScanWindow& window) {
     return exceeds_ratio(query, window.target_count,
                          std::uint64_t{window.answer_count} + window.unknown_count) &&
@@ -239,7 +265,8 @@ std::optional<ScanWindow> Evidence::find_possible_scan(const ScanQuery& query) c
   if (failures == nullptr) return std::nullopt;
   const auto is_scan = [&](const ScanWindow& window) {
     return exceeds_ratio(query, window.target_count, window.answer_count) &&
-           (suspicions != nullptr || !has_all_answers(query, window));
+           (suspicions != nullptr || !has_all_answers(query, window) ||
+            (query.rule.is_version_4 != 0 && window.unknown_count > 0));
   };
   return search_slices(query, suspicions == nullptr ? failures->slices : *suspicions,
                        repeated_suspicions_, is_scan);
@@ -255,13 +282,16 @@ void Evidence::add_events(SliceTable& table, HostId source, Time time, std::uint
   slices->add_events(time, count);
 }
 
-// After a reload of `window` the slices start empty, and so can only count too few targets.
-Evidence::FailuresRow Evidence::open_failures(HostId source, Milliseconds window, Time now) {
+// After a reload of `window` the targets start from none, and so can only be too few.
+Evidence::FailuresRow Evidence::open_failures(const RecordFailure& failure, Time now) {
+  const HostId source = failure.source;
+  const Milliseconds window = failure.parameters.window;
   const Time deadline = get_retention_end(window, now);
   const FailuresRow failures = failures_.find_or_insert(source, deadline);
   failures.set_deadline(std::max(failures.get_deadline(), deadline));
   if (failures->slices.get_window() != window) {
-    if (failures->slices.get_window() != Milliseconds::zero()) remove_target_summaries(source);
+    if (failures->slices.get_window() != Milliseconds::zero())
+      failure.rule.is_version_4 != 0 ? discard_targets(source) : remove_target_summaries(source);
     failures->slices = SliceCounts(window);
     if (const auto suspicions = suspicions_.find(source)) suspicions.erase();
   }
@@ -325,13 +355,19 @@ void Evidence::remove_target(TargetRow target, FailuresRow failures) {
 bool Evidence::has_all_answers(const ScanQuery& query, const ScanWindow& window) const {
   const Time start = window.start_time;
   if (losses_.has_loss(start, window.end_time)) return false;
+  // The rows of a shorter window do not show how far back their answers went.
+  const Time* change_time = forgotten_times_.peek(kLongerWindowKey);
+  const bool had_shorter_window = change_time != nullptr && start < *change_time;
   const Time* forgotten_time = forgotten_times_.peek(get_source_bucket(query.source));
-  if (forgotten_time != nullptr && *forgotten_time > start + query.window) return false;
-  return std::ranges::all_of(std::array{&answers_, &unknown_attempts_},
-                             [&](const SliceTable* table) {
-                               const SliceCounts* slices = table->peek(query.source);
-                               return slices == nullptr || slices->covers(start);
-                             });
+  if (forgotten_time != nullptr &&
+      *forgotten_time > (had_shorter_window ? start : start + query.window)) {
+    return false;
+  }
+  return std::ranges::all_of(
+      std::array{&answers_, &unknown_attempts_}, [&](const SliceTable* table) {
+        const SliceCounts* slices = table->peek(query.source);
+        return slices == nullptr || (!had_shorter_window && slices->covers(start));
+      });
 }
 
 ScanWindow Evidence::count_window(HostId source, std::uint32_t target_count, Time start,

@@ -55,6 +55,12 @@ class Evidence {
   void discard_targets(HostId source);
   void forget_source(HostId source);
 
+  // Call the first for an attempt whose source has no row, and the second when a source gets one.
+  // Any number of its earlier attempts may have been answered.
+  void record_untracked_source(HostId source, Time now);
+  void add_untracked_attempts(HostId source, Milliseconds window, Time now);
+  void record_longer_window(Time end_time);
+
   void record_loss(const RecordLoss& loss) { losses_.record_loss(loss); }
   const LossHistory& get_losses() const { return losses_; }
 
@@ -119,7 +125,8 @@ class Evidence {
 
   static void add_events(SliceTable& table, HostId source, Time time, std::uint32_t count,
                          Milliseconds window, Time now);
-  FailuresRow open_failures(HostId source, Milliseconds window, Time now);
+  FailuresRow open_failures(const RecordFailure& failure, Time now);
+  void raise_forgotten_time(std::uint16_t key, Time time);
   void record_suspicion(TargetRow target, FailuresRow failures, Time time, bool is_unknown);
   void forget_partial_scan(HostId source, Time end_time);
   bool has_all_targets(const ScanQuery& query) const;
@@ -143,7 +150,8 @@ class Evidence {
   SliceTable suspicions_;  // The targets by suspicion_time, if a recent one is unknown.
   // By a hash of the source: until when an expired row of the first two tables would count. The
   // row kAllTargetsKey has the same for the retained rows of `targets_`, and the later rows for
-  // `partial_scans_`.
+  // `partial_scans_`. The last rows have the times of record_untracked_source and
+  // record_longer_window.
   Table<std::uint16_t, Time> forgotten_times_;
   Table<HostId, PartialScan> partial_scans_;
   RepeatCounts repeated_failures_;

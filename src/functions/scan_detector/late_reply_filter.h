@@ -8,40 +8,54 @@
 #include "chainkeeper/table.h"
 #include "server_cache.h"
 #include "settings.h"
+#include "untracked_hosts.h"
 
 namespace chainkeeper::scan_detector {
 
 // Why the first packet of a flow may be a reply, and therefore no attempt.
 enum class ReplyMatch : std::uint8_t {
   kNone,
-  kServer,  // Only a lossy summary matches, so a block of its sender applies.
+  kServer,  // It may also be a probe, so a block of its sender applies.
   kFlow,
+  kUntracked,  // A full table may hide its flow. It may also be an attempt, but no block applies.
 };
 
-// Remembers the public side of each translated UDP flow that a subscriber started, for `window`
-// longer than the flow itself. A lossy summary of the answered ones lasts much longer.
+// Remembers each public side that a UDP flow has had, for `window` longer than the flow itself. So
+// no datagram of a flow that has passed the NAT is an attempt, whichever end has started the flow
+// and whatever has ended it. A lossy summary of the answered flows lasts much longer.
 class LateReplyFilter {
  public:
-  LateReplyFilter(TableSetup& setup, const Settings& settings)
+  LateReplyFilter(TableSetup& setup, const Settings& settings, UntrackedHosts& untracked_hosts)
       : settings_(settings),
+        untracked_hosts_(untracked_hosts),
         servers_(setup),
         flows_(setup, "translated_flows",
-               {.max_row_count = settings.max_subscriber_flow_count, .expiry = Expiry::kDeferred}) {
+               {.max_row_count = settings.max_subscriber_flow_count, .expiry = Expiry::kDeferred}),
+        inbound_flows_(
+            setup, "translated_inbound_flows",
+            {.max_row_count = settings.max_remote_flow_count, .expiry = Expiry::kDeferred}) {}
+
+  // Returns 24 bits that change with the public side of the flow of `packet`.
+  static std::uint32_t hash_public_side(const Packet& packet) {
+    if (packet.protocol != kUdp || !packet.is_translated) return 0;
+    return (packet.public_address * 0x9e3779b1U >> 8U) ^ packet.public_port;
   }
 
-  // Call it at least four times per idle timeout for an active flow.
-  void record_flow(const Packet& packet) {
+  // Call it at least four times per idle timeout for an active flow, and whenever its public side
+  // changes. The flags say which ends have sent on it.
+  void record_flow(const Packet& packet, bool has_local_sender, bool has_remote_sender) {
     if (packet.protocol != kUdp || !packet.is_translated) return;
-    const Time deadline = get_deadline(packet);
-    if (const auto flow = flows_.find_or_insert(get_key(packet), deadline))
-      flow.set_deadline(deadline);
-  }
-
-  // As record_flow, for a flow that its remote end has answered.
-  void record_answered_flow(const Packet& packet) {
-    if (packet.protocol != kUdp || !packet.is_translated || packet.flow.remote_port == kDnsPort)
-      return;
     const PublicFlow key = get_key(packet);
+    const Time deadline = get_deadline(packet);
+    if (const auto flow =
+            (has_local_sender ? flows_ : inbound_flows_).find_or_insert(key, deadline)) {
+      flow.set_deadline(deadline);
+    } else {
+      untracked_hosts_.add_host(has_local_sender ? UntrackedHosts::Kind::kPublicFlow
+                                                 : UntrackedHosts::Kind::kInboundPublicFlow,
+                                get_host_id(packet.flow.remote_address), deadline);
+    }
+    if (!has_local_sender || !has_remote_sender || packet.flow.remote_port == kDnsPort) return;
     ServerCache::FlowBits bits{};
     ServerCache::set_bit(bits, key.get_bit_index());
     servers_.add_flows(key.get_server(), bits, packet.time);
@@ -52,10 +66,22 @@ class LateReplyFilter {
     if (packet.protocol != kUdp || packet.is_outbound() || !packet.is_ipv4()) {
       return ReplyMatch::kNone;
     }
-    const auto flow = flows_.find(get_key(packet));
-    if (flow) flow.set_deadline(get_deadline(packet));
-    if (flow || flows_.is_full()) return ReplyMatch::kFlow;
     const PublicFlow key = get_key(packet);
+    const auto refresh_flow = [&](Table<PublicFlow, bool>& table) {
+      const auto flow = table.find(key);
+      if (flow) flow.set_deadline(get_deadline(packet));
+      return static_cast<bool>(flow);
+    };
+    if (refresh_flow(flows_)) return ReplyMatch::kFlow;
+    const HostId host = get_host_id(packet.flow.remote_address);
+    if (untracked_hosts_.has_host(UntrackedHosts::Kind::kPublicFlow, host))
+      return ReplyMatch::kUntracked;
+    // While the mapping lasts, such a datagram is a response, and no evidence anyway.
+    if (!packet.is_translated &&
+        (refresh_flow(inbound_flows_) ||
+         untracked_hosts_.has_host(UntrackedHosts::Kind::kInboundPublicFlow, host))) {
+      return ReplyMatch::kServer;
+    }
     return servers_.has_flow(key.get_server(), key.get_bit_index(), packet.time)
                ? ReplyMatch::kServer
                : ReplyMatch::kNone;
@@ -85,8 +111,10 @@ class LateReplyFilter {
   }
 
   const Settings& settings_;
+  UntrackedHosts& untracked_hosts_;
   ServerCache servers_;
-  Table<PublicFlow, bool> flows_;
+  Table<PublicFlow, bool> flows_;          // Those on which the subscriber has sent.
+  Table<PublicFlow, bool> inbound_flows_;  // The others, which anyone can forge.
 };
 
 }  // namespace chainkeeper::scan_detector

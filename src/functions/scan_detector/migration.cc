@@ -138,6 +138,7 @@ void move_refused_attempts(std::uint32_t partition, const SavedFunctionState& st
 }  // namespace
 
 void migrate_state(const SavedFunctionState& state) {
+  if (state.state_version == 3) return;  // Version 4 only adds tables and operations.
   if (state.state_version == 0) {
     for (SavedTables* shard : state.shards) move_sources(*shard, state);
     for (std::uint32_t partition = 0; partition < state.partitions.size(); ++partition)
@@ -156,6 +157,13 @@ void migrate_state(const SavedFunctionState& state) {
   for (SavedTables* shard : state.shards) {
     convert_sources(*shard, state.save_time);
     convert_detections(*shard);
+  }
+}
+
+void discard_outdated_state(const SavedFunctionState& state) {
+  for (SavedTables* partition : state.partitions) {
+    ReloadTracker::StartTable start_times(*partition, ReloadTracker::kStartTableName);
+    if (const auto start_time = start_times.find({})) start_time.erase();
   }
 }
 

@@ -4,6 +4,10 @@
 // A partition sends BeginAttempt for each attempt that reaches it undropped. If the attempt is
 // tracked, exactly one RecordAnswer, RecordFailure or DiscardAttempt follows, even if a block
 // refused it: the process phase, which sees the outcome, never learns of the refusal.
+//
+// Until an upgrade is finalized, the replicas of a shard run two builds and must agree. So the
+// effects that state version 4 has added need an operation with a code above 15, or a field that
+// is zero in version 3.
 #pragma once
 
 #include <array>
@@ -84,7 +88,7 @@ struct DetectionRule {
   std::uint32_t failure_ratio_thousandths = 0;
   std::uint16_t threshold = 0;
   BlockKind block_kind = BlockKind::kNone;  // With kNone, a failure changes only the totals.
-  std::uint8_t reserved = 0;
+  std::uint8_t is_version_4 = 0;
 
   bool exceeds_ratio(std::uint64_t target_count, std::uint64_t answer_count) const {
     return target_count * 1000 > answer_count * failure_ratio_thousandths;
@@ -138,7 +142,8 @@ struct BeginAttempt : SourceOperation {
   std::uint16_t partition = 0;
   Enforcement enforcement = Enforcement::kNone;
   // If 0, no outcome follows, and the attempt is counted only if it is refused.
-  std::uint8_t is_tracked = 0;
+  std::uint8_t is_tracked : 1 = 0;
+  std::uint8_t is_version_4 : 7 = 0;
   Time complete_until;  // Of the partition.
 };
 
@@ -236,6 +241,27 @@ struct DiscardAttempt : SourceOperation {
   using Result = bool;  // Never returned.
 
   AttemptId attempt;
+};
+
+// Counts a possible attempt whose outcome the partition cannot see, like an unknown one. It changes
+// no total.
+struct RecordUntrackedAttempt : SourceOperation {
+  static constexpr std::uint8_t kCode = 16;
+  using Result = Detection;
+
+  SourceParameters parameters;
+  Time arrival_time;
+};
+
+// Reports a reload that has lengthened `window`.
+struct RecordLongerWindow {
+  static constexpr std::uint8_t kCode = 17;
+  using Result = bool;  // Never returned.
+
+  Time end_time;  // Later answers are stored for the new window.
+  std::uint64_t shard = 0;
+
+  std::uint64_t get_shard_key() const { return shard; }
 };
 
 // Reports packets that a partition may have lost.

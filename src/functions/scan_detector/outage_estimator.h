@@ -62,7 +62,8 @@ class OutageEstimator {
 template <typename Value>
 using ByIpVersion = std::array<Value, 2>;
 
-inline std::size_t get_ip_version_index(HostId host) { return is_ipv4(host) ? 0 : 1; }
+// The version is that of the upstream, and so of the target. With NAT64 the subscriber has another.
+inline std::size_t get_ip_version_index(bool is_ipv4) { return is_ipv4 ? 0 : 1; }
 
 // Adds one partition's outcomes to the estimators of the whole cluster.
 struct ReportOutcomes {

@@ -5,6 +5,7 @@
 
 #include "chainkeeper/context.h"
 #include "outage_estimator.h"
+#include "packet_kind.h"
 #include "service_history.h"
 #include "settings.h"
 
@@ -14,22 +15,24 @@ namespace chainkeeper::scan_detector {
 // has one in a shard, which a partition calls four times per slice.
 class OutageMonitor {
  public:
-  OutageMonitor(TableSetup& setup, const Settings& settings);
+  OutageMonitor(TableSetup& setup, const Settings& settings, const ReloadTracker& reloads,
+                UntrackedHosts& untracked_hosts);
 
   // Prefetches the rows of record_answer.
   void prefetch_rows(const Packet& packet) {
-    reputations_.prefetch(settings_.get_subscriber(packet.flow));
+    get_reputations(packet.flow).prefetch(settings_.get_subscriber(packet.flow));
     services_.prefetch_service(packet.flow);
     if (packet.is_translated) address_estimators_.prefetch(packet.public_address);
   }
 
   // `packet` answers an attempt of its local end in time.
   void record_answer(const Packet& packet, Time now);
-  void record_late_answer(HostId subscriber_id, Time now);
+  void record_late_answer(const FlowKey& flow, Time now);
   // `packet` is any reply of a target to an attempt of its local end, also a rejection.
   void record_reply(const Packet& packet, Time now);
-  // Takes only the failures that a broken path can cause.
-  void record_failure(const FlowKey& flow, Time attempt_time, Time now);
+  // Takes only the failures that a broken path can cause. Returns false if a full table may hide
+  // that the subscriber usually gets answers.
+  bool record_failure(const FlowKey& flow, Time attempt_time, Time now);
   void forget_subscriber(HostId subscriber);
 
   // Returns the latest outage of the subscriber's public address.
@@ -62,16 +65,21 @@ class OutageMonitor {
 
   using ReputationRow = Table<HostId, Reputation>::Row;
 
-  void add_sample(ReputationRow subscriber, const OutcomeSample& sample, Time now);
+  Table<HostId, Reputation>& get_reputations(const FlowKey& flow) {
+    return is_nat64(flow) ? nat64_reputations_ : reputations_;
+  }
+  void add_sample(const FlowKey& flow, ReputationRow subscriber, const OutcomeSample& sample,
+                  Time now);
   PendingReport& open_report(Time now);
-  SilenceSample& get_silence_sample(HostId subscriber);
+  SilenceSample& get_silence_sample(const FlowKey& flow);
   Time get_next_report_time(Time now) const;
 
   const Settings& settings_;
   ServiceHistory services_;
   Table<bool, ByIpVersion<SilenceSample>> silence_samples_;  // One row: of the next report.
   Duration slice_duration_;
-  Table<HostId, Reputation> reputations_;  // Of the subscribers that were answered.
+  Table<HostId, Reputation> reputations_;        // Of the subscribers that were answered.
+  Table<HostId, Reputation> nat64_reputations_;  // Likewise, by IPv4 hosts through NAT64.
   Table<std::uint32_t, OutageEstimator> address_estimators_;
   Table<bool, PendingReport> pending_report_;  // One row.
 };

@@ -15,6 +15,10 @@ enum class PacketKind : std::uint8_t {
   kClose,      // A FIN.
 };
 
+inline bool is_nat64(const FlowKey& flow) {
+  return flow.remote_address.is_ipv4() && !flow.local_address.is_ipv4();
+}
+
 inline PacketKind classify_segment(std::uint8_t tcp_flags) {
   if ((tcp_flags & (kTcpSyn | kTcpRst | kTcpFin)) == 0) return PacketKind::kOther;
   if ((tcp_flags & kTcpRst) != 0) return PacketKind::kRejection;

@@ -7,6 +7,7 @@ namespace chainkeeper::scan_detector {
 
 ReloadTracker::ReloadTracker(TableSetup& setup, const Settings& settings)
     : settings_(settings),
+      window_change_(setup, "window_change"),
       start_time_(setup, kStartTableName),
       plan_(setup, "plan_summary"),
       prefix_change_(setup, "prefix_change"),
@@ -16,9 +17,18 @@ ReloadTracker::ReloadTracker(TableSetup& setup, const Settings& settings)
 void ReloadTracker::record_partition_start() {
   start_time_.find_or_insert({});
   record_plan();
+  open_window_change();
+}
+
+// Even a surviving replica can lack the last flows.
+void ReloadTracker::record_recovery(RecoveryScope scope) {
+  if (const auto start_time = start_time_.find({})) start_time.erase();
+  if (scope == RecoveryScope::kDurableTables) record_plan();
+  open_window_change();
 }
 
 void ReloadTracker::record_reload(Context& context) {
+  record_window(context);
   if (!record_plan()) return;
   prefix_change_.find_or_insert({}).set_deadline(context.get_time() +
                                                  plan_.peek({})->max_block_duration);
@@ -41,6 +51,23 @@ void ReloadTracker::fetch_block(HostId subscriber, Context& context) {
   }
   fetched_subscribers_.insert(subscriber, prefix_change_.find({}).get_deadline());
   context.call(TakeBlock{{subscriber}});
+}
+
+ReloadTracker::WindowChange& ReloadTracker::open_window_change() {
+  WindowChange& change = *window_change_.find_or_insert({});
+  if (change.window == Milliseconds::zero()) change = {settings_.window, settings_.window};
+  return change;
+}
+
+void ReloadTracker::record_window(Context& context) {
+  WindowChange& change = open_window_change();
+  if (change.window == settings_.window) return;
+  change = {settings_.window, change.window, context.get_time()};
+  if (change.window < change.previous_window || !settings_.is_version_4) return;
+  // The answers to the pending attempts are stored for the previous window too.
+  RecordLongerWindow operation{context.get_time() + settings_.attempt_timeout};
+  context.defer_operation(operation);
+  for (; operation.shard < context.get_shard_count(); ++operation.shard) context.post(operation);
 }
 
 bool ReloadTracker::record_plan() {

@@ -1,9 +1,11 @@
 // The state that a reload has left elsewhere, or that is older than the detector.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "chainkeeper/context.h"
+#include "chainkeeper/recovery.h"
 #include "settings.h"
 
 namespace chainkeeper::scan_detector {
@@ -11,7 +13,8 @@ namespace chainkeeper::scan_detector {
 // Runs in the process phase.
 class ReloadTracker {
  public:
-  // One row: the time of the first packet, or zero if the detector has missed none.
+  // One row: the time of the first packet since the detector may have missed or forgotten flows, or
+  // zero if it never has.
   using StartTable = Table<bool, Time>;
   static constexpr const char* kStartTableName = "start_time";
 
@@ -19,8 +22,7 @@ class ReloadTracker {
 
   void record_partition_start();
   void record_reload(Context& context);
-  // Returns whether the subscriber prefixes differ from the recorded ones.
-  bool record_plan();
+  void record_recovery(RecoveryScope scope);
   void record_packet(Time now) {
     if (start_time_.get_row_count() == 0) [[unlikely]]
       *start_time_.insert({}) = now;
@@ -28,6 +30,13 @@ class ReloadTracker {
 
   // Returns whether `flow`, which was first seen at `attempt_time`, may be older than the detector.
   bool may_be_older_flow(const FlowKey& flow, Time attempt_time) const;
+
+  // Returns by what factor the last change of `window` has lengthened it since `time`, or 1.
+  double get_window_growth(Time time) const {
+    const WindowChange* change = window_change_.peek({});
+    if (change == nullptr || change->time <= time) return 1;
+    return std::max(1.0, 1.0 * change->window.count() / change->previous_window.count());
+  }
 
   // Calls TakeBlock once, if `subscriber` may have been blocked as a remote source.
   void fetch_block(HostId subscriber, Context& context);
@@ -38,7 +47,19 @@ class ReloadTracker {
     Duration max_block_duration{};  // Of all configurations.
   };
 
+  struct WindowChange {
+    Milliseconds window{};
+    Milliseconds previous_window{};
+    Time time;  // Zero if there was none.
+  };
+
+  // Returns whether the subscriber prefixes differ from the recorded ones.
+  bool record_plan();
+  WindowChange& open_window_change();
+  void record_window(Context& context);
+
   const Settings& settings_;
+  Table<bool, WindowChange> window_change_;  // One row.
   StartTable start_time_;
   Table<bool, PlanSummary> plan_;  // One row.
   // One row, until every block from before the last change of the prefixes has ended.

@@ -24,19 +24,22 @@ class ScanDetector final : public Function {
         partition_(partition),
         reloads_(setup, settings),
         losses_(setup, settings),
-        outage_monitor_(setup, settings),
+        untracked_hosts_(setup),
+        release_times_(setup, "release_times", {.expiry = Expiry::kDeferred}),
+        outage_monitor_(setup, settings, reloads_, untracked_hosts_),
         subscriber_reporter_(setup, settings, partition, Direction::kOutbound, outage_monitor_,
                              reloads_),
         remote_reporter_(setup, settings, partition, Direction::kInbound, outage_monitor_,
                          reloads_),
-        late_replies_(setup, settings),
-        local_senders_(setup, settings, Direction::kOutbound),
-        remote_senders_(setup, settings, Direction::kInbound),
-        subscriber_attempts_(
-            setup, settings, Direction::kOutbound,
-            {subscriber_reporter_, late_replies_, local_senders_, remote_senders_}),
-        remote_attempts_(setup, settings, Direction::kInbound,
-                         {remote_reporter_, late_replies_, remote_senders_, local_senders_}),
+        late_replies_(setup, settings, untracked_hosts_),
+        local_senders_(setup, settings, Direction::kOutbound, untracked_hosts_),
+        remote_senders_(setup, settings, Direction::kInbound, untracked_hosts_),
+        subscriber_attempts_(setup, settings, Direction::kOutbound,
+                             {subscriber_reporter_, late_replies_, local_senders_, remote_senders_,
+                              untracked_hosts_}),
+        remote_attempts_(
+            setup, settings, Direction::kInbound,
+            {remote_reporter_, late_replies_, remote_senders_, local_senders_, untracked_hosts_}),
         block_filter_(setup, settings),
         fragment_filter_(setup, settings),
         completion_handler_(setup, settings, block_filter_) {}
@@ -69,26 +72,30 @@ class ScanDetector final : public Function {
       reloads_.fetch_block(settings_.get_subscriber(packet.flow), context);
     }
     if (kind == PacketKind::kOther || subscriber_attempts_.update_flow(packet, kind, context) ||
-        remote_attempts_.update_flow(packet, kind, context) || kind != PacketKind::kOpen) {
+        remote_attempts_.update_flow(packet, kind, context)) {
       return;
     }
     AttemptTracker& tracker = packet.is_outbound() ? subscriber_attempts_ : remote_attempts_;
     const AttemptTracker& opposite = packet.is_outbound() ? remote_attempts_ : subscriber_attempts_;
+    if (kind == PacketKind::kOpen || kind == PacketKind::kAnswer)
+      opposite.withdraw_forgotten_attempt(packet, context);
+    if (kind != PacketKind::kOpen) return;
+    if (is_from_previous_holder(packet)) return tracker.start_released_flow(packet, context);
     // Counting the replies of untracked flows would let a flood get its victims blocked.
     const ReplyMatch match = opposite.may_have_untracked_flow(packet)
-                                 ? ReplyMatch::kFlow
+                                 ? ReplyMatch::kUntracked
                                  : late_replies_.match_reply(packet);
     tracker.start_flow(packet, match, context);
   }
 
-  // A packet calls at most one operation, after any TakeBlock.
+  // Only the last operation of a packet can refuse it.
   void complete_packet(const Packet& packet, std::span<const OperationResult> results,
                        Context& context) override {
     if (packet.fragment_offset != 0) {
       if (fragment_filter_.filter_fragment(packet)) context.drop(DropReason::kBlocked);
       return;
     }
-    if (results.size() > 1) completion_handler_.complete_operation(results.front(), context);
+    if (results.size() > 1) complete_timer(results.first(results.size() - 1), context);
     const bool is_refused =
         results.empty() ? block_filter_.filter_packet(packet, context.get_time())
                         : completion_handler_.complete_packet(packet, results.back(), context);
@@ -112,9 +119,8 @@ class ScanDetector final : public Function {
 
   // Progress::last_loss_time makes the attempts that were pending unknown.
   void process_recovery(RecoveryScope scope, Context& context) override {
-    if (scope != RecoveryScope::kDurableTables) return;
-    reloads_.record_plan();
-    context.defer_operation(RestoreBlocks{});
+    reloads_.record_recovery(scope);
+    if (scope == RecoveryScope::kDurableTables) context.defer_operation(RestoreBlocks{});
   }
 
   void process_release(const IpAddress& subscriber, Context& context) override {
@@ -123,6 +129,9 @@ class ScanDetector final : public Function {
       subscriber_attempts_.release_subscriber(host, context);
     });
     outage_monitor_.forget_subscriber(get_host_id(subscriber));
+    if (!context.has_live_clock()) return;
+    const auto release_time = release_times_.find_or_insert(get_host_id(subscriber));
+    release_time.set_deadline(*release_time = context.get_time());
   }
 
   void complete_release(const IpAddress& subscriber, std::span<const OperationResult> results,
@@ -140,10 +149,20 @@ class ScanDetector final : public Function {
   }
 
  private:
+  // A release can overtake the packets that wait at a gateway.
+  bool is_from_previous_holder(const Packet& packet) const {
+    if (release_times_.get_row_count() == 0 || !packet.is_outbound()) return false;
+    const Time* release_time = release_times_.peek(settings_.get_subscriber(packet.flow));
+    return release_time != nullptr && packet.arrival_time < *release_time;
+  }
+
   const Settings& settings_;
   std::uint32_t partition_;
   ReloadTracker reloads_;
   LossReporter losses_;
+  UntrackedHosts untracked_hosts_;
+  // A row lasts until no earlier packet can follow, so the edge timeout bounds the table.
+  Table<HostId, Time> release_times_;
   OutageMonitor outage_monitor_;
   AttemptReporter subscriber_reporter_;
   AttemptReporter remote_reporter_;
@@ -158,9 +177,12 @@ class ScanDetector final : public Function {
 };
 
 FunctionFactory load_detector(ConfigReader& config, const AddressPlan& plan) {
-  return [settings = std::make_shared<const Settings>(read_settings(config, plan))](
-             TableSetup& setup, std::uint32_t partition) {
-    return std::make_unique<ScanDetector>(setup, *settings, partition);
+  const auto settings = std::make_shared<const Settings>(read_settings(config, plan));
+  const auto previous_settings = std::make_shared<Settings>(*settings);
+  previous_settings->is_version_4 = false;
+  return [settings, previous_settings](TableSetup& setup, std::uint32_t partition) {
+    return std::make_unique<ScanDetector>(
+        setup, setup.has_previous_state_version() ? *previous_settings : *settings, partition);
   };
 }
 
@@ -177,13 +199,15 @@ FunctionType make_scan_detector_type() {
       .load = scan_detector::load_detector,
       .create_shared_state =
           [](SharedSetup& setup) { return std::make_unique<scan_detector::SharedTables>(setup); },
-      .state_version = 3,
+      .state_version = 4,
       .migrate_state = scan_detector::migrate_state,
+      .discard_outdated_state = scan_detector::discard_outdated_state,
       .repartition_state =
           [](const SavedFunctionState& saved, const SavedFunctionState& next) {
             move_subscriber_rows(saved, next, "manual_blocks");
           },
-      .retired_tables = scan_detector::list_retired_tables()};
+      .retired_tables = scan_detector::list_retired_tables(),
+      .runs_previous_state_version = true};
 }
 
 }  // namespace chainkeeper

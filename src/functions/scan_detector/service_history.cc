@@ -4,6 +4,7 @@
 #include <chrono>
 
 #include "outage_estimator.h"
+#include "packet_kind.h"
 
 namespace chainkeeper::scan_detector {
 namespace {
@@ -11,6 +12,7 @@ namespace {
 constexpr std::uint16_t kHttpPort = 80;
 constexpr std::uint16_t kHttpsPort = 443;
 constexpr std::uint16_t kFirstUserPort = 1024;  // RFC 6335 section 6.
+constexpr std::uint64_t kNat64Flag = 2 * kFirstUserPort;
 constexpr std::chrono::hours kServiceTimeout{24};
 constexpr int kMaxExtrapolationFactor = 4;
 
@@ -20,8 +22,11 @@ void increment_saturating(std::uint16_t& count) {
 
 }  // namespace
 
-ServiceHistory::ServiceHistory(TableSetup& setup, const Settings& settings)
+ServiceHistory::ServiceHistory(TableSetup& setup, const Settings& settings,
+                               const ReloadTracker& reloads, UntrackedHosts& untracked_hosts)
     : settings_(settings),
+      reloads_(reloads),
+      untracked_hosts_(untracked_hosts),
       services_(setup, "services",
                 {.max_row_count = settings.max_target_count, .expiry = Expiry::kDeferred}),
       missing_answers_(setup, "missing_answers", {.max_row_count = settings.max_source_count}) {
@@ -32,7 +37,10 @@ void ServiceHistory::record_answer(const FlowKey& flow, Time now) {
   // Rounding saves most writes of the deadline.
   const Time deadline = std::chrono::ceil<std::chrono::minutes>(now + kServiceTimeout);
   const auto service = services_.find_or_insert(get_key(flow), deadline);
-  if (!service) return;
+  if (!service) {
+    return untracked_hosts_.add_host(UntrackedHosts::Kind::kService, settings_.get_subscriber(flow),
+                                     deadline);
+  }
   service.set_deadline(deadline);
   if (service->usual_answer_count == 0) service->period_start = now;
   advance_period(*service, now);
@@ -47,8 +55,10 @@ void ServiceHistory::record_answer(const FlowKey& flow, Time now) {
 ServiceHistory::FailureClass ServiceHistory::record_failure(const FlowKey& flow, Time attempt_time,
                                                             Time now) {
   const ServiceKey key = get_key(flow);
-  const bool is_web = key.port == kHttpPort || key.port == kHttpsPort;
+  const bool is_web = flow.remote_port == kHttpPort || flow.remote_port == kHttpsPort;
   const auto service = services_.find(key);
+  if (!service && untracked_hosts_.has_host(UntrackedHosts::Kind::kService, key.subscriber))
+    return FailureClass::kUntracked;
   if (!service) return is_web ? FailureClass::kUnusualRate : FailureClass::kUnusualService;
   advance_period(*service, now);
   // The first answers of a scan arrive before its first timeouts.
@@ -62,7 +72,8 @@ ServiceHistory::FailureClass ServiceHistory::record_failure(const FlowKey& flow,
 
   const std::uint32_t expected_count = estimate_answer_count(*service, attempt_time);
   const std::uint32_t recent_count = service->failure_count + service->previous_failure_count;
-  record_missing_answers(key, std::min(expected_count, recent_count), now);
+  if (!record_missing_answers(key, std::min(expected_count, recent_count), now))
+    return FailureClass::kUntracked;
 
   if (service->has_always_failed != 0 && !is_web) return FailureClass::kUnusualService;
   const std::uint16_t failure_count =
@@ -85,17 +96,24 @@ std::uint16_t ServiceHistory::get_missing_answer_count(HostId subscriber) const 
 }
 
 ServiceHistory::ServiceKey ServiceHistory::get_key(const FlowKey& flow) const {
-  return {settings_.get_subscriber(flow), std::min(flow.remote_port, kFirstUserPort)};
+  return {settings_.get_subscriber(flow),
+          std::min(flow.remote_port, kFirstUserPort) | (is_nat64(flow) ? kNat64Flag : 0)};
 }
 
-// Only a period in which the service works lowers the usual count.
+// Only a period in which the service works lowers the usual count. A longer `window` ends the
+// period, and raises that count in proportion.
 void ServiceHistory::advance_period(Service& service, Time now) const {
   const Duration window = settings_.window;
-  if (now < service.period_start + window) return;
+  const double growth = reloads_.get_window_growth(service.period_start);
+  if (now < service.period_start + window && growth == 1) return;
   if (service.answer_count > service.failure_count) {
     service.usual_answer_count = std::max<std::uint16_t>(
         service.answer_count, service.usual_answer_count - service.usual_answer_count / 8);
     service.has_always_failed = 0;
+  }
+  if (growth > 1) {
+    service.usual_answer_count = static_cast<std::uint16_t>(
+        std::min<double>(service.usual_answer_count * growth, kMaxTargetsPerSource));
   }
   service.previous_failure_count =
       now < service.period_start + 2 * window ? service.failure_count : 0;
@@ -116,13 +134,15 @@ std::uint32_t ServiceHistory::estimate_answer_count(const Service& service,
                                     std::max(failure_duration, answer_duration) / answer_duration);
 }
 
-void ServiceHistory::record_missing_answers(const ServiceKey& key, std::uint32_t count, Time now) {
+bool ServiceHistory::record_missing_answers(const ServiceKey& key, std::uint32_t count, Time now) {
   const Time deadline = now + settings_.window;
   const auto answers = missing_answers_.find_or_insert(key.subscriber, deadline);
-  if (!answers || (answers->port != key.port && answers->count > count)) return;
+  if (!answers) return false;
+  if (answers->port != key.port && answers->count > count) return true;
   *answers = {static_cast<std::uint16_t>(key.port),
               static_cast<std::uint16_t>(std::min<std::uint32_t>(count, kMaxTargetsPerSource))};
   answers.set_deadline(deadline);
+  return true;
 }
 
 }  // namespace chainkeeper::scan_detector

@@ -5,13 +5,15 @@
 
 #include "chainkeeper/packet.h"
 #include "chainkeeper/table.h"
+#include "reload_tracker.h"
 #include "settings.h"
+#include "untracked_hosts.h"
 
 namespace chainkeeper::scan_detector {
 
-// A service is one remote port below 1024, or all higher ports together. When a subscriber's
-// servers fail, its answers leave `window` while its attempts continue. This history still has
-// them, so the outage needs no other subscriber as evidence.
+// A service is one remote port below 1024, or all higher ports together, in one IP version. When a
+// subscriber's servers fail, its answers leave `window` while its attempts continue. This history
+// still has them, so the outage needs no other subscriber as evidence.
 class ServiceHistory {
  public:
   // How a failure compares with the subscriber's history.
@@ -19,9 +21,11 @@ class ServiceHistory {
     kUnusualService,  // Neither HTTP, HTTPS nor a service that usually answers the subscriber.
     kUnusualRate,     // The failures would be a scan even beside the usual answers.
     kUsual,
+    kUntracked,  // A full table may hide the usual answers.
   };
 
-  ServiceHistory(TableSetup& setup, const Settings& settings);
+  ServiceHistory(TableSetup& setup, const Settings& settings, const ReloadTracker& reloads,
+                 UntrackedHosts& untracked_hosts);
 
   void prefetch_service(const FlowKey& flow) { services_.prefetch(get_key(flow)); }
 
@@ -37,7 +41,7 @@ class ServiceHistory {
  private:
   struct ServiceKey {
     HostId subscriber{};
-    std::uint64_t port = 0;
+    std::uint64_t port = 0;  // With kNat64Flag.
   };
 
   // Outcomes are counted in consecutive periods of length `window`. The counts saturate.
@@ -63,9 +67,12 @@ class ServiceHistory {
   ServiceKey get_key(const FlowKey& flow) const;
   void advance_period(Service& service, Time now) const;
   std::uint32_t estimate_answer_count(const Service& service, Time attempt_time) const;
-  void record_missing_answers(const ServiceKey& key, std::uint32_t count, Time now);
+  // Returns false if the table is full.
+  bool record_missing_answers(const ServiceKey& key, std::uint32_t count, Time now);
 
   const Settings& settings_;
+  const ReloadTracker& reloads_;
+  UntrackedHosts& untracked_hosts_;
   Table<ServiceKey, Service> services_;  // Only those that have answered.
   Table<HostId, MissingAnswers> missing_answers_;
 };

@@ -47,7 +47,7 @@ Enforcement Settings::get_enforcement(HostId source) const {
 DetectionRule Settings::get_detection_rule(HostId source) const {
   const BlockKind kind = is_alert_only ? BlockKind::kAlert : BlockKind::kAutomatic;
   return {block_duration, failure_ratio_thousandths, threshold,
-          is_allowlisted(source) ? BlockKind::kNone : kind};
+          is_allowlisted(source) ? BlockKind::kNone : kind, is_version_4};
 }
 
 Duration Settings::get_idle_timeout(const FlowKey& flow) const {
@@ -87,11 +87,12 @@ Settings read_settings(ConfigReader& config, const AddressPlan& plan) {
       .max_source_count = read_row_count(config, "max_sources", 1'000'000),
       .max_target_count = read_row_count(config, "max_targets", 2'000'000),
   };
-  for (const Prefix& prefix : config.get_prefixes("allowlist")) {
-    settings.allowlist.push_back(
-        get_host_range(prefix.length == 128
-                           ? Prefix{settings.translated_hosts.resolve_address(prefix.address), 128}
-                           : prefix));
+  for (Prefix prefix : config.get_prefixes("allowlist")) {
+    if (prefix.length == 128)
+      prefix.address = settings.translated_hosts.resolve_address(prefix.address);
+    // An entry within a source covers that source.
+    const Prefix source = plan.get_subscriber_prefix(prefix.address);
+    settings.allowlist.push_back(get_host_range(source.length < prefix.length ? source : prefix));
   }
   if (settings.max_target_count / 2 < settings.threshold) {
     config.reject("max_targets", fmt::format("{} is less than twice the threshold of {}",

@@ -30,6 +30,7 @@ struct Settings {
   std::uint32_t max_remote_flow_count = 0;      // Per partition.
   std::uint32_t max_source_count = 0;           // Per partition, and per shard.
   std::uint32_t max_target_count = 0;           // Per partition, and per shard.
+  bool is_version_4 = true;  // False while TableSetup::has_previous_state_version.
 
   HostId get_subscriber(const FlowKey& flow) const {
     return get_subscriber_id(plan, flow.local_address);

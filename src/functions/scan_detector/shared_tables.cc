@@ -29,9 +29,13 @@ SharedTables::SharedTables(SharedSetup& setup)
       outage_estimators_(setup, "network_outages"),
       silence_detectors_(setup, "network_silences") {
   add_source_operations<BeginAttempt, RecordAnswer, RecordFailure, RecordRefusal, QueryBlock,
-                        SetBlock, WithdrawTarget, ReviewBlock, ImportBlock, TakeBlock>(setup);
-  setup.add_operation<RecordLoss>(
-      [this](const RecordLoss& loss, Time now) { return remote_sources_.execute(loss, now); });
+                        SetBlock, WithdrawTarget, ReviewBlock, ImportBlock, TakeBlock,
+                        RecordUntrackedAttempt>(setup);
+  const auto execute = [this](const auto& operation, Time now) {
+    return remote_sources_.execute(operation, now);
+  };
+  setup.add_operation<RecordLoss>(execute);
+  setup.add_operation<RecordLongerWindow>(execute);
   setup.add_operation<ReportOutcomes>(
       [this](const ReportOutcomes& report, Time) { return add_outcomes(report); });
 }

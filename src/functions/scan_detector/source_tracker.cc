@@ -63,6 +63,8 @@ std::optional<Refusal> SourceTracker::execute(const BeginAttempt& operation, Tim
   const SourceRow source = is_tracked
                                ? find_or_add_source(operation.source, operation.parameters, now)
                                : sources_.find(operation.source);
+  if (!source && is_tracked && operation.is_version_4 != 0)
+    evidence_.record_untracked_source(operation.source, now);
   if (!source) return std::nullopt;
   std::optional<Detection> detection;
   if (source->get_block_kind(now) != BlockKind::kNone) {
@@ -174,6 +176,25 @@ std::optional<Detection> SourceTracker::execute(const ReviewBlock& operation, Ti
   return confirm_detection(recent, operation, now);
 }
 
+std::optional<Detection> SourceTracker::execute(const RecordUntrackedAttempt& operation, Time now) {
+  const SourceRow source = find_or_add_source(operation.source, operation.parameters, now);
+  if (!source) {
+    evidence_.record_untracked_source(operation.source, now);
+    return std::nullopt;
+  }
+  // A refused attempt has no answer.
+  if (get_block_time(operation.source, *source, Enforcement::kAllBlocks, now) > Duration::zero())
+    return std::nullopt;
+  const Time time = std::clamp(operation.arrival_time, Time{}, now);
+  evidence_.add_unknown_attempts(operation.source, time, 1, source->window, now);
+  return revise_detection(source, time, /*is_unknown=*/true, now);
+}
+
+std::optional<bool> SourceTracker::execute(const RecordLongerWindow& operation, Time /*now*/) {
+  evidence_.record_longer_window(operation.end_time);
+  return std::nullopt;
+}
+
 std::optional<bool> SourceTracker::execute(const RecordLoss& operation, Time /*now*/) {
   evidence_.record_loss(operation);
   return std::nullopt;
@@ -210,6 +231,14 @@ void SourceTracker::forget_source(HostId host, Time now) {
   source.erase();
 }
 
+bool SourceTracker::has_detected_target(HostId host, bool is_ipv4) const {
+  const RecentDetection* recent = recent_detections_.peek(host);
+  return recent != nullptr &&
+         std::ranges::any_of(recent->detection.samples, [is_ipv4](const Target& target) {
+           return target != Target{} && target.address.is_ipv4() == is_ipv4;
+         });
+}
+
 void SourceTracker::restore_manual_blocks(Time now) {
   manual_blocks_.visit_rows_if(
       [](const Block&) { return true; },
@@ -228,6 +257,7 @@ SourceTracker::SourceRow SourceTracker::find_or_add_source(HostId host,
   if (!source) {
     if (sources_.get_row_count() >= parameters.max_row_count) return {};
     source = sources_.insert(host, now + parameters.window);
+    evidence_.add_untracked_attempts(host, parameters.window, now);
   } else if (source->is_forgotten(now)) {
     *source = {};
   }

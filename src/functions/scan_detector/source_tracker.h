@@ -31,6 +31,8 @@ class SourceTracker {
   std::optional<bool> execute(const SetBlock& operation, Time now);
   std::optional<Detection> execute(const WithdrawTarget& operation, Time now);
   std::optional<Detection> execute(const ReviewBlock& operation, Time now);
+  std::optional<Detection> execute(const RecordUntrackedAttempt& operation, Time now);
+  std::optional<bool> execute(const RecordLongerWindow& operation, Time now);
   std::optional<bool> execute(const RecordLoss& operation, Time now);
   std::optional<bool> execute(const ImportBlock& operation, Time now);
   std::optional<ImportBlock> execute(const TakeBlock& operation, Time now);
@@ -45,6 +47,9 @@ class SourceTracker {
   // Requires a discard_attempt for each attempt of `host` that has no outcome.
   void forget_source(HostId host, Time now);
   void discard_attempt(AttemptId attempt) { refused_attempts_.erase(attempt); }
+
+  // Returns whether one of the last targets of the recent detection of `host` has this IP version.
+  bool has_detected_target(HostId host, bool is_ipv4) const;
 
   // Requires tables of which only the durable one has rows.
   void restore_manual_blocks(Time now);

@@ -9,6 +9,7 @@
 #include "chainkeeper/table.h"
 #include "operations.h"
 #include "settings.h"
+#include "untracked_hosts.h"
 
 namespace chainkeeper::scan_detector {
 
@@ -17,8 +18,10 @@ namespace chainkeeper::scan_detector {
 class UdpSenders {
  public:
   // The endpoints are the sources of the flows that start in `direction`.
-  UdpSenders(TableSetup& setup, const Settings& settings, Direction direction)
+  UdpSenders(TableSetup& setup, const Settings& settings, Direction direction,
+             UntrackedHosts& untracked_hosts)
       : settings_(settings),
+        untracked_hosts_(untracked_hosts),
         direction_(direction),
         endpoints_(setup, direction == Direction::kOutbound ? "local_senders" : "remote_senders",
                    {.max_row_count = settings.get_max_flow_count(direction),
@@ -31,18 +34,25 @@ class UdpSenders {
       return;
     const Time deadline = std::chrono::ceil<std::chrono::seconds>(
         packet.time + settings_.get_idle_timeout(packet.flow));
-    const auto endpoint = endpoints_.find_or_insert(get_endpoint(packet.flow), deadline);
-    if (endpoint && endpoint.get_deadline() < deadline) endpoint.set_deadline(deadline);
+    const Target key = get_endpoint(packet.flow);
+    const auto endpoint = endpoints_.find_or_insert(key, deadline);
+    if (!endpoint)
+      return untracked_hosts_.add_host(kUntrackedKind, get_host_id(key.address), deadline);
+    if (endpoint.get_deadline() < deadline) endpoint.set_deadline(deadline);
   }
 
-  // Returns whether the destination of `packet`, which starts a flow in the opposite direction, has
-  // sent a request.
+  // Returns whether the destination of `packet`, which starts a flow in the opposite direction, may
+  // have sent a request.
   bool has_destination(const Packet& packet) const {
-    return packet.protocol == kUdp &&
-           (is_mapped(packet) || endpoints_.peek(get_endpoint(packet.flow)) != nullptr);
+    if (packet.protocol != kUdp) return false;
+    const Target key = get_endpoint(packet.flow);
+    return is_mapped(packet) || endpoints_.peek(key) != nullptr ||
+           untracked_hosts_.has_host(kUntrackedKind, get_host_id(key.address));
   }
 
  private:
+  static constexpr UntrackedHosts::Kind kUntrackedKind = UntrackedHosts::Kind::kUdpSender;
+
   bool is_mapped(const Packet& packet) const {
     return direction_ == Direction::kOutbound && packet.is_translated;
   }
@@ -53,6 +63,7 @@ class UdpSenders {
   }
 
   const Settings& settings_;
+  UntrackedHosts& untracked_hosts_;
   Direction direction_;
   Table<Target, bool> endpoints_;
 };

@@ -102,6 +102,29 @@ class ScanMigrationTest : public testing::Test {
   const HostId remote = get_host_id(kRemoteAddress);
 };
 
+TEST(ScanOutdatedStateTest, RestoreOfABackupForgetsThatTheDetectorHasSeenEveryFlow) {
+  const LoadedChain chain = load_chain({"chain.toml", R"(cluster.partitions = 1
+        network.subscriber_prefixes = ["100.64.0.0/10"]
+        function = [{type = "scan_detector"}])"},
+                                       get_builtin_functions());
+  std::map<GroupId, Snapshot> snapshots{{GroupId::for_partition(0), {}}};
+  const auto count_start_rows = [&](bool inserts_row) {
+    std::size_t row_count = 0;
+    LoadedChain accessor = chain;
+    accessor.types[0].discard_outdated_state = [&](const SavedFunctionState& state) {
+      ReloadTracker::StartTable table(*state.partitions.at(0), ReloadTracker::kStartTableName);
+      if (inserts_row) table.insert({});
+      row_count = table.get_row_count();
+    };
+    discard_outdated_rows(accessor, snapshots, kSaveTime, kSaveTime);
+    return row_count;
+  };
+  count_start_rows(/*inserts_row=*/true);
+  ASSERT_EQ(count_start_rows(/*inserts_row=*/false), 1U);
+  discard_outdated_rows(chain, snapshots, kSaveTime, kSaveTime);
+  EXPECT_EQ(count_start_rows(/*inserts_row=*/false), 0U);
+}
+
 TEST_F(ScanMigrationTest, TotalsAnswersAndTargetsContinue) {
   migrate_tables(
       2,

@@ -59,18 +59,19 @@ TEST(ScanDetectionTest, S2AnswersCountForOneWindow) {
   }
 }
 
-TEST(ScanDetectionTest, ReloadOfTheWindowKeepsAnswersAndTargets) {
-  for (const std::string window : {"20s", "600s"}) {
+TEST(ScanDetectionTest, ReloadOfTheWindowKeepsAnswersAndRestartsTargets) {
+  for (const auto& [window, expected_event] :
+       {std::pair<std::string, std::string>{"20s", "scan"}, {"600s", "scan_suspected"}}) {
     ScanChain chain;
     chain.send_exchanges(kSubscriber, make_endpoint("192.0.2.0", 80), 30, kTcpSyn);
     chain.send_exchanges(kSubscriber, kServer, 60, kTcpRst);
     chain.advance_time(10s);
     chain.reload(make_config({.detector_keys = "window = '" + window + "'"}));
     chain.send_exchanges(kSubscriber, make_endpoint("192.0.2.0", 81), 1, kTcpSyn);
-    chain.send_exchanges(kSubscriber, offset_endpoint(kServer, 60), 64, kTcpRst);
-    EXPECT_FALSE(chain.get_counters(kSubscriber).blocked) << window;
-    chain.send_exchanges(kSubscriber, offset_endpoint(kServer, 124), 1, kTcpRst);
-    EXPECT_TRUE(chain.get_counters(kSubscriber).blocked) << window;
+    chain.send_exchanges(kSubscriber, offset_endpoint(kServer, 60), 124, kTcpRst);
+    EXPECT_THAT(chain.take_event_types(), testing::IsEmpty()) << window;
+    chain.send_exchanges(kSubscriber, offset_endpoint(kServer, 184), 1, kTcpRst);
+    EXPECT_THAT(chain.take_event_types(), testing::ElementsAre(expected_event)) << window;
   }
 }
 
