@@ -72,6 +72,8 @@ MutableByteView EdgeClient::append_record(Stream& stream, RecordKind kind, Time 
     if (stream.scheduler) stream.scheduler->get_window().record_sent_packet(body_byte_count);
   }
   stream.queued_byte_count += byte_count;
+  stream.retained_byte_count += byte_count;
+  retained_byte_count_ += byte_count;
   if (is_frame_full) send_frames(stream);
   std::uint8_t* record = stream.block.get_mutable_data() + stream.block_offset;
   stream.block_offset += byte_count;

@@ -51,8 +51,14 @@ class EdgeClient {
   void set_outcome_handler(OutcomeHandler handler) { handle_outcome_ = std::move(handler); }
   void set_delay_handler(DelayHandler handler) { handle_delays_ = std::move(handler); }
 
+  // Half of EdgeOptions::max_retained_byte_count is for any partition, and half is divided equally,
+  // so that stalled partitions stop no other.
   bool has_capacity(std::uint32_t partition) const {
-    return streams_[partition].queued_byte_count < options_.max_queued_byte_count;
+    const Stream& stream = streams_[partition];
+    const std::size_t half_byte_count = options_.max_retained_byte_count / 2;
+    return stream.queued_byte_count < options_.max_queued_byte_count &&
+           (retained_byte_count_ < half_byte_count ||
+            stream.retained_byte_count * streams_.size() < half_byte_count);
   }
 
   void set_target_delay(Duration delay);                  // As in EdgeOptions.
@@ -191,6 +197,7 @@ class EdgeClient {
   std::optional<PacketClassifier> classifier_;  // With `sheds_load`.
   std::vector<Stream> streams_;                 // By partition.
   std::size_t backlog_count_ = 0;               // The streams with queued packets at the last poll.
+  std::size_t retained_byte_count_ = 0;         // The sum for all streams.
   TurnBudget turn_budget_;
   ProbeQueue probes_{{.turn_interval = 1ms}};
   StreamOutput output_;

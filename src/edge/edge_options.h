@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <functional>
 
 #include "net/node.h"
@@ -17,6 +18,8 @@ struct EdgeOptions {
   std::size_t max_datagram_byte_count = kMaxDatagramBytes;
   // The bound, for each partition, on the records that are queued and not yet stamped.
   std::size_t max_queued_byte_count = std::size_t{16} << 20U;
+  // The bound, for all partitions together, on the records that are appended and have no outcome.
+  std::size_t max_retained_byte_count = SIZE_MAX;
   // Also sends the payloads that the functions have waived. It gains nothing, and exists to measure
   // the bypass; see journal/payload-bypass.md.
   bool ignores_payload_waivers = false;

@@ -110,6 +110,8 @@ void EdgeClient::retire_record(Stream& stream, Visitor visit) {
       smooth_delay(stream.latency, std::min(delay, kMaxSmoothedLatency), /*weight=*/16);
   if (stream.scheduler)
     stream.scheduler->retire_frame(retired.mark, retired.close_time, stream.stamps.min_time, now_);
+  stream.retained_byte_count -= retired.bytes.size() - kIngressFrameHeaderBytes;
+  retained_byte_count_ -= retired.bytes.size() - kIngressFrameHeaderBytes;
   stream.frames.pop_front();
   --stream.stamped_frame_count;
   if (stream.credited_frame_count > 0) --stream.credited_frame_count;

@@ -61,6 +61,7 @@ struct EdgeStream {
   std::size_t stamped_frame_count = 0;
   std::size_t credited_frame_count = 0;  // Their outcomes only wait for disks.
   std::size_t queued_byte_count = 0;     // Not yet stamped.
+  std::size_t retained_byte_count = 0;   // Of the records in the open frame and in `frames`.
   EdgeSequence appended = 0;
   EdgeSequence closed = 0;
   EdgeSequence flushed = 0;  // The closed frames from here on are held.

@@ -35,7 +35,7 @@ bool HandoffQueue::push_buffer(ByteWriter& buffer, MonotonicTime arrival_time) {
     }
   }
   lock.unlock();
-  buffer.clear();
+  if (has_capacity) buffer.clear();
   if (needs_wake_up) wake_consumer();
   return has_capacity;
 }

@@ -22,7 +22,7 @@ class HandoffQueue {
   int get_descriptor() const { return event_.get(); }
   void wake_consumer() const;
 
-  // Leaves `buffer` empty. Returns false if the queue is full and the content is discarded.
+  // Leaves `buffer` empty, or returns false and leaves it unchanged if the queue is full.
   // No part of the content has reached the gateway before `arrival_time`.
   bool push_buffer(ByteWriter& buffer, MonotonicTime arrival_time = MonotonicTime::max());
 

@@ -15,6 +15,7 @@ namespace {
 
 // The queues of all partitions together hold this much while their leaders are unavailable.
 constexpr std::size_t kTotalQueueBytes = std::size_t{256} << 20U;
+constexpr std::size_t kTotalRetainedBytes = std::size_t{256} << 20U;  // As in EdgeOptions.
 constexpr std::size_t kMinPartitionQueueBytes = std::size_t{1} << 20U;
 constexpr Duration kMinReportedInputDelay = 10ms;
 // The first fragment may have passed another gateway, and a NAT forgets it after 2 s by default.
@@ -259,6 +260,7 @@ void GatewayWorker::open_session(const ClusterAccess& access) {
                       .role = options_.role};
   options.holds_full_frames = true;
   options.target_delay = options_.target_delay;
+  options.max_retained_byte_count = kTotalRetainedBytes;
   options.identity = options_.identity;
   options.sends_status = index_ == 0;
   options.get_progress = [this] {
@@ -284,8 +286,8 @@ void GatewayWorker::open_session(const ClusterAccess& access) {
 
   get_edge().set_outcome_handler(std::bind_front(&GatewayWorker::handle_outcome, this));
   get_edge().set_queue_handlers(
-      {.handle_drop = [this](std::uint32_t partition, const QueuedPacket&) {
-        count_refusal(partition);
+      {.handle_drop = [this](std::uint32_t partition, const QueuedPacket& packet) {
+        count_shed_packet(get_shed_reason(partition), partition, {packet.kind, {}, packet.bytes});
       }});
   set_polling(false);
   session_->transport.watch_descriptor(queues_[index_].get_descriptor(),
@@ -352,7 +354,7 @@ void GatewayWorker::drop_refused_packet(Side side, ByteView packet) {
   get_edge().record_loss(partition,
                          find_other_partition(partition, {get_record_kind(direction), {}, packet}));
   counters_.received[side].add_packet(packet);
-  counters_.add_drops(GatewayDrop::kOverload);
+  count_shed_packet(GatewayDrop::kOverload, partition, {get_record_kind(direction), {}, packet});
 }
 
 void GatewayWorker::receive_handoffs() {
@@ -392,15 +394,21 @@ bool GatewayWorker::submit_record(std::uint32_t partition, const Record& record)
   const PacketOrigin origin{forwarder_.get_arrival_time(), find_other_partition(partition, record)};
   if (get_edge().offer_packet(partition, {record.kind, record.body, origin}) != Admission::kRefused)
     return true;
-  count_refusal(partition);
-  if (get_edge().is_overloaded(partition) && record.kind != RecordKind::kHairpinPacket)
+  const GatewayDrop reason = get_shed_reason(partition);
+  count_shed_packet(reason, partition, record);
+  if (reason == GatewayDrop::kOverload && record.kind != RecordKind::kHairpinPacket)
     board_.get_refused_flows().add_flow(record.body, now_);
   return true;
 }
 
-void GatewayWorker::count_refusal(std::uint32_t partition) {
-  counters_.add_drops(get_edge().is_overloaded(partition) ? GatewayDrop::kOverload
-                                                          : GatewayDrop::kQueueFull);
+GatewayDrop GatewayWorker::get_shed_reason(std::uint32_t partition) {
+  return get_edge().is_overloaded(partition) ? GatewayDrop::kOverload : GatewayDrop::kQueueFull;
+}
+
+// Every packet that this thread has read and cannot queue, or drops from a queue, passes here.
+void GatewayWorker::count_shed_packet(GatewayDrop reason, std::uint32_t /*partition*/,
+                                      const Record& /*record*/) {
+  counters_.add_drops(reason);
 }
 
 // Returns nothing unless `record` is a packet between subscribers of two partitions.
@@ -447,7 +455,10 @@ void GatewayWorker::flush_handoffs() {
     } else if (queues_[index].push_buffer(handoffs_[index].records, input_start_)) {
       handoff_balance_ += record_count;
     } else {
-      counters_.add_drops(GatewayDrop::kQueueFull, record_count);
+      visit_handed_off_records(handoffs_[index].records.get_view(), [this](const Record& record) {
+        count_shed_packet(GatewayDrop::kQueueFull, /*partition=*/record.wait, record);
+      });
+      handoffs_[index].records.clear();
       handoff_loss_count_ += record_count;
     }
   }

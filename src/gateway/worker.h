@@ -123,7 +123,8 @@ class GatewayWorker {
   void receive_handoffs();
   void accept_handoff(const Record& record);
   bool submit_record(std::uint32_t partition, const Record& record);
-  void count_refusal(std::uint32_t partition);
+  GatewayDrop get_shed_reason(std::uint32_t partition);
+  void count_shed_packet(GatewayDrop reason, std::uint32_t partition, const Record& record);
   std::optional<std::uint16_t> find_other_partition(std::uint32_t partition,
                                                     const Record& record) const;
   bool try_hand_off(std::uint32_t partition, const Record& record);

@@ -121,6 +121,40 @@ TEST_F(EdgeClientTest, OutcomesThatWaitForDisksTakeNoCredit) {
   EXPECT_GT(shedding.get_in_flight_count(0), sent_count);
 }
 
+TEST_F(EdgeClientTest, StampedRecordsCountAgainstTheRetainedBytesUntilTheirOutcomes) {
+  constexpr std::size_t kMaxByteCount = 200'000;
+  ClusterClient bounded_client(
+      transport, {{.cluster_id = 1, .partition_count = 2}, {get_local_address(leader)}},
+      {.max_retained_byte_count = kMaxByteCount});
+  EdgeClient& bounded = bounded_client.get_edge();
+  announce_leader(bounded, leader, start);
+  const std::array<std::uint8_t, 1000 - kRecordHeaderBytes> packet{};
+  const auto submit_until_full = [&](std::uint32_t partition) {
+    std::uint16_t count = 0;
+    while (count < 1000 &&
+           bounded.submit_record(partition, {RecordKind::kOutboundPacket, {}, packet}, {start}))
+      ++count;
+    bounded.flush();
+    return count;
+  };
+  const std::uint16_t sent_count = submit_until_full(0);
+  ASSERT_EQ(sent_count, 100);
+  ByteWriter stamps;
+  set_datagram_header(stamps, EgressHeader{.edge_incarnation = transport.get_id().incarnation,
+                                           .term = 1,
+                                           .stamped = sent_count,
+                                           .accepted = sent_count,
+                                           .withheld_end = sent_count});
+  encode(stamps, StreamHeader{});
+  bounded.handle_datagram(get_local_address(leader), stamps.get_view(), start);
+  EXPECT_EQ(submit_until_full(0), 0);
+  EXPECT_EQ(submit_until_full(1), 50);
+
+  const ByteWriter outcomes = build_outcome_datagram(transport.get_id(), sent_count);
+  bounded.handle_datagram(get_local_address(leader), outcomes.get_view(), start);
+  EXPECT_EQ(submit_until_full(0), 50);
+}
+
 TEST_F(EdgeClientTest, FullFramesWaitForTheFlushUpToOneBatch) {
   ClusterClient holding_client(
       transport, {{.cluster_id = 1, .partition_count = 1}, {get_local_address(leader)}},

@@ -69,7 +69,7 @@ TEST(HandoffQueueTest, DiscardsBuffersBeyondItsBound) {
     ByteWriter buffer(/*capacity=*/1000);
     buffer.write(std::array<std::uint8_t, 1000>{});
     const bool is_queued = queue.push_buffer(buffer);
-    EXPECT_TRUE(buffer.empty());
+    EXPECT_EQ(buffer.size(), is_queued ? 0 : 1000);
     return is_queued;
   };
   EXPECT_TRUE(push_kilobyte());
