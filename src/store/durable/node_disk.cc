@@ -224,7 +224,8 @@ void NodeDisk::mark_damaged(const GroupId& group, std::string_view cause) {
 
 bool NodeDisk::can_append(const GroupId& group) const {
   const File* file = find_file(group);
-  return file != nullptr && file->error.empty() && file->pending_byte_count < kMaxPendingBytes;
+  return file != nullptr && file->error.empty() &&
+         file->pending_append_byte_count < kMaxPendingBytes;
 }
 
 bool NodeDisk::can_replace(const GroupId& group) const {
@@ -242,6 +243,7 @@ std::size_t NodeDisk::write_image(const GroupId& group, WriteKind kind,
       get_file_name(group), {.kind = kind, .image = file.latest},
       kind == WriteKind::kReplace ? encode_frames(header, update) : encode_frames(update));
   file.pending_byte_count += byte_count;
+  if (kind != WriteKind::kReplace) file.pending_append_byte_count += byte_count;
   return byte_count;
 }
 
@@ -290,6 +292,7 @@ bool NodeDisk::poll(MonotonicTime now, absl::FunctionRef<void(const GroupId&)> h
 void NodeDisk::handle_result(const PendingWrite& write, const disk::WriteResult& result) {
   File& file = write.image ? files_.at(write.image->group) : cluster_file_;
   if (write.image) file.pending_byte_count -= write.byte_count;
+  if (write.kind != WriteKind::kReplace) file.pending_append_byte_count -= write.byte_count;
   if (!result.error.empty()) {
     if (file.error.empty()) spdlog::error("{}", result.error);
     if (file.error.empty() || write.kind == WriteKind::kReplace) file.error = result.error;

@@ -36,7 +36,8 @@ class NodeDisk {
   std::optional<disk::Image> read_image(const GroupId& group);
   void mark_damaged(const GroupId& group, std::string_view cause);
 
-  // Returns false if an earlier write has failed, or if too many bytes wait.
+  // Returns false if an earlier write has failed, or if too many appended bytes wait. The size of
+  // a pending image does not count, because a false result makes the caller write another.
   bool can_append(const GroupId& group) const;
   // Returns false while too many bytes wait, and for a while after a failure.
   bool can_replace(const GroupId& group) const;
@@ -56,7 +57,8 @@ class NodeDisk {
     std::optional<ImageReport> flushed;
     std::optional<ImageReport> latest;
     std::size_t pending_byte_count = 0;
-    std::string error;  // Until it is replaced.
+    std::size_t pending_append_byte_count = 0;  // A part of the former.
+    std::string error;                          // Until it is replaced.
     bool is_damaged = false;
     MonotonicTime retry_time;
   };
