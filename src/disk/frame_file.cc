@@ -122,10 +122,12 @@ void FrameWriter::replace_file(const WriteRequest& request) {
   file_sizes_[request.file_name] = byte_count;
 }
 
-// The new header needs no flush of its own, because the previous one stays true.
+// Invariant: the header on the disk covers every frame whose flush has been reported, and no frame
+// that a power cut can tear. So it needs a flush of its own, after that of the frames.
 void FrameWriter::flush_file(const std::string& name) {
   files_.flush_file(name);
   files_.write_file(name, 0, get_bytes(make_file_header(get_file_size(name))));
+  files_.flush_file(name);
 }
 
 std::uint64_t FrameWriter::get_file_size(const std::string& name) const {

@@ -185,6 +185,19 @@ TEST_F(PowerCutTest, CountsNoDamagedDisk) {
   oracle->finish();
 }
 
+TEST(FlushedFrameTest, DamageToTheLastOneIsNoTornEnd) {
+  SimulatedFiles files(0);
+  disk::FrameWriter writer(files);
+  for (const disk::WriteKind kind : {disk::WriteKind::kReplace, disk::WriteKind::kFlushedAppend}) {
+    const disk::WriteRequest request{"file", kind, {SharedBytes::copy_from(get_text_bytes("ab"))}};
+    writer.execute_requests({&request, 1});
+  }
+  SimulatedFiles flushed = files.copy_flushed_files();
+  flushed.write_file("file", flushed.read_file("file").size() - 1, get_text_bytes("c"));
+
+  EXPECT_THROW(disk::read_frames(flushed.read_file("file")), DecodeError);
+}
+
 TEST_F(PowerCutTest, CountsNoDiskThatAnotherShowsToBeOld) {
   start();
   oracle->withhold_collector_reports();
