@@ -68,26 +68,34 @@ SharedBytes DataDirectory::read_file(const std::string& name) const {
 }
 
 void DataDirectory::create_file(const std::string& name) {
-  open_file(name, O_WRONLY | O_CREAT | O_TRUNC);
+  unflushed_files_[name] = open_file(name, O_WRONLY | O_CREAT | O_TRUNC);
 }
 
+// It opens the name each time, so that it fails if another process has removed the file.
 void DataDirectory::write_file(const std::string& name, std::uint64_t offset, ByteView bytes) {
-  write_at(open_file(name, O_WRONLY), offset, bytes, describe_failure("write", name));
+  FileDescriptor file = open_file(name, O_WRONLY);
+  write_at(file, offset, bytes, describe_failure("write", name));
+  unflushed_files_.try_emplace(name, std::move(file));
 }
 
 void DataDirectory::flush_file(const std::string& name) {
   const std::string description = describe_failure("flush", name);
-  const FileDescriptor file = open_file(name, O_WRONLY);
-  check_system_call(fdatasync(file.get()), description);
+  const auto file = unflushed_files_.extract(name);
+  if (file) check_system_call(fdatasync(file.mapped().get()), description);
 }
 
 void DataDirectory::rename_file(const std::string& name, const std::string& new_name) {
   const std::string description = describe_failure("replace", new_name);
   check_system_call(renameat(directory_.get(), name.c_str(), directory_.get(), new_name.c_str()),
                     description);
+  unflushed_files_.erase(new_name);
+  if (auto file = unflushed_files_.extract(name)) {
+    unflushed_files_[new_name] = std::move(file.mapped());
+  }
 }
 
 void DataDirectory::remove_file(const std::string& name) {
+  unflushed_files_.erase(name);
   const std::string description = describe_failure("remove", name);
   const int result = unlinkat(directory_.get(), name.c_str(), 0);
   if (result != 0 && errno != ENOENT) check_system_call(result, description);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <memory>
 
 #include "disk/file_system.h"
@@ -37,6 +38,9 @@ class DataDirectory final : public FileSystem {
   std::filesystem::path path_;
   FileDescriptor directory_;
   FileDescriptor lock_;
+  // Each has been open since the first write after its last flush. Linux can evict the inode of a
+  // closed file, and then forgets an error of its writeback.
+  std::map<std::string, FileDescriptor> unflushed_files_;
 };
 
 }  // namespace chainkeeper::disk

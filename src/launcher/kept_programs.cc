@@ -5,6 +5,7 @@
 
 #include <charconv>
 
+#include "net/durable_file.h"
 #include "net/file_descriptor.h"
 
 namespace chainkeeper {
@@ -31,6 +32,7 @@ void keep_running_program(const std::filesystem::path& directory, BuildId build)
         check_system_call(open(partial.c_str(), O_RDONLY | O_CLOEXEC), description));
     check_system_call(fdatasync(file.get()), description);
     std::filesystem::rename(partial, path);
+    sync_directory(directory);
   }
   std::filesystem::last_write_time(path, std::filesystem::file_time_type::clock::now());
   std::vector<std::filesystem::path> paths;

@@ -136,6 +136,7 @@ void generate_key_file(const std::filesystem::path& path) {
   if (!file.is_open() || !write_key_ring(file, {ClusterKey::generate()})) {
     reject_key_file(path, std::generic_category().message(errno));
   }
+  sync_directory(std::filesystem::absolute(path).parent_path());
 }
 
 void replace_key_file(const std::filesystem::path& path, const KeyRing& ring) {

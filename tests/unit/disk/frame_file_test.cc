@@ -74,6 +74,23 @@ TEST_F(FrameFileTest, RefusesAppendsFromFailureUntilReplacement) {
   EXPECT_THAT(read_texts(files->read_file("file")), ElementsAre("new base", "update"));
 }
 
+TEST_F(FrameFileTest, KeepsAFileOpenFromAWriteToTheNextFlush) {
+  const auto count_descriptors = [&] {
+    int count = 0;
+    for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+      std::error_code error;
+      if (std::filesystem::equivalent(entry, path / "file", error)) ++count;
+    }
+    return count;
+  };
+  write(WriteKind::kReplace, "base");
+  write(WriteKind::kAppend, "first");
+  write(WriteKind::kAppend, "second");
+  EXPECT_EQ(count_descriptors(), 1);
+  write(WriteKind::kFlushedAppend, "third");
+  EXPECT_EQ(count_descriptors(), 0);
+}
+
 TEST_F(FrameFileTest, HasOneHolderAndCopyHasAnotherId) {
   EXPECT_EQ(DataDirectory::try_lock(path), nullptr);
   std::filesystem::copy(path, path.parent_path() / "copy");
