@@ -110,13 +110,8 @@ int run_init(const ConfigOptions& options, const FunctionRegistry& registry) {
   }
   LoadedChain chain = load_chain_and_warn(options.config_path, registry);
   std::optional<StateRestorer> restorer;
-  if (!options.state_directory.empty()) {
-    const StateDirectory directory(options.state_directory);
-    if (omits_partition_count(chain.bundle))
-      set_omitted_partition_count(chain, directory.read_manifest().layout.partition_count,
-                                  registry);
-    restorer.emplace(directory, chain, registry);
-  }
+  if (!options.state_directory.empty())
+    restorer.emplace(StateDirectory(options.state_directory), chain, registry);
   const bool chooses_count = !restorer && omits_partition_count(chain.bundle);
   ControllerClient client(get_etcd_endpoints(options.cluster), options.get_timeout());
   const ClusterStatus before = wait_for_store_nodes(

@@ -87,7 +87,7 @@ int wait_for_supervisor(pid_t supervisor, const FileDescriptor& readiness) {
 }
 
 std::optional<StateRestorer> load_saved_state(const UpOptions& options, const StateDirectory& state,
-                                              const LoadedChain& chain,
+                                              LoadedChain& chain,
                                               const FunctionRegistry& registry) {
   if (options.discards_state) state.discard_set();
   if (!state.has_files()) return std::nullopt;
@@ -116,7 +116,7 @@ int run_up(const UpOptions& options, const FunctionRegistry& registry) {
   if (options.discards_state && options.accepts_outdated_state) {
     throw InputError("--discard-state and --accept-outdated-state exclude each other");
   }
-  const LoadedChain chain = load_chain_and_warn(options.config_path, registry);
+  LoadedChain chain = load_chain_and_warn(options.config_path, registry);
   const ClusterDirectory directory = get_cluster_directory(options.cluster);
   FileDescriptor readiness;
   if (!options.stays_in_foreground) {

@@ -11,6 +11,7 @@
 #include <spdlog/spdlog.h>
 
 #include "chainkeeper/recovery.h"
+#include "config/partition_count.h"
 #include "control/state_migration.h"
 
 namespace chainkeeper {
@@ -51,12 +52,12 @@ void restore_instance_counts(const Manifest& manifest,
 
 }  // namespace
 
-StateRestorer::StateRestorer(StateDirectory directory, const LoadedChain& chain,
+StateRestorer::StateRestorer(StateDirectory directory, LoadedChain& chain,
                              const FunctionRegistry& registry)
-    : directory_(std::move(directory)),
-      manifest_(directory_.read_manifest()),
-      partition_count_(chain.config.cluster.partition_count),
-      segments_(chain.config.segments) {
+    : directory_(std::move(directory)), manifest_(directory_.read_manifest()) {
+  set_omitted_partition_count(chain, manifest_.layout.partition_count, registry);
+  partition_count_ = chain.config.cluster.partition_count;
+  segments_ = chain.config.segments;
   const std::string name = describe_set();
   restore_point_.is_outdated = directory_.is_outdated(manifest_.id);
   directory_.check_can_mark_consumed();

@@ -13,9 +13,9 @@ namespace chainkeeper {
 class StateRestorer {
  public:
   // Reads, checks and migrates the whole set, and changes no file. Throws InputError if the set is
-  // damaged, or does not fit `chain` or this program.
-  StateRestorer(StateDirectory directory, const LoadedChain& chain,
-                const FunctionRegistry& registry);
+  // damaged, or does not fit `chain` or this program. If `chain` omits cluster.partitions, it gets
+  // the count of the set.
+  StateRestorer(StateDirectory directory, LoadedChain& chain, const FunctionRegistry& registry);
 
   // Throws InputError if the set is a backup, or consumed.
   void check_not_outdated() const;
@@ -50,7 +50,7 @@ class StateRestorer {
 
   StateDirectory directory_;
   Manifest manifest_;
-  std::uint32_t partition_count_;  // Of the new cluster.
+  std::uint32_t partition_count_ = 0;  // Of the new cluster.
   std::vector<SegmentConfig> segments_;
   ConfigRevision initial_config_;
   RestorePoint restore_point_;

@@ -78,7 +78,8 @@ class SavedSet {
 
  private:
   void load_set() const {
-    const StateRestorer restorer(directory_, chain_, registry_);
+    LoadedChain chain = chain_;
+    const StateRestorer restorer(directory_, chain, registry_);
     const Snapshot snapshot = directory_.read_snapshot(manifest_, kShard);
     try {
       load_pages(snapshot, 0, ShardExecutor(chain_.types[0]).get_tables());

@@ -3,6 +3,7 @@
 import fcntl
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -27,6 +28,14 @@ class PlannedStopTest(DeploymentTest):
     def restore_blocks(self) -> str:
         self.run_command("up", "--config", self.config_path)
         return self.run_command("state", "--table=blocks")
+
+    def test_up_keeps_the_partition_count_that_the_chain_file_omits(self) -> None:
+        self.run_command("down")
+        text, count = re.subn(r"(?m)^(cluster\.)?partitions = 2\n", "", self.config_path.read_text())
+        self.assertEqual(count, 1)
+        self.config_path.write_text(text)
+        self.assertIn("192.0.2.1", self.restore_blocks())
+        self.assertEqual(len(json.loads(self.run_command("status", "--json"))["partitions"]), 2)
 
     def test_down_replaces_a_copy_of_an_earlier_set(self) -> None:
         self.run_command("save", "--state-dir", self.backup_path)
