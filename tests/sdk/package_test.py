@@ -45,6 +45,9 @@ class PackageTest(InstallationTest):
         unit_directory = root / "usr/lib/systemd/system"
         units = [path.name.replace("@", "@0") for path in unit_directory.glob("*.service")]
         self.assertEqual(len(units), 8)
+        # After a power cut, no cluster restarts unless etcd outlasts an address that arrives late.
+        etcd_settings = (unit_directory / "etcd.service.d/chainkeeper.conf").read_text().split()
+        self.assertLessEqual({"After=network-online.target", "Restart=always"}, set(etcd_settings))
         shutil.copy("/lib/systemd/system/sysinit.target", unit_directory)
         # An unknown key causes only a warning, so the output must be empty too.
         result = subprocess.run(["systemd-analyze", "verify", f"--root={root}", *units],
