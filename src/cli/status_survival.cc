@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <functional>
 #include <map>
 #include <optional>
 #include <utility>
@@ -12,31 +13,46 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/status_failure_load.h"
+#include "raft/membership.h"
 
 namespace chainkeeper {
 namespace {
 
-std::vector<const NodeStatus*> list_live_voters(const ClusterStatus& status,
-                                                const GroupStatus& group) {
-  std::vector<const NodeStatus*> voters;
-  for (const NodeId& id : group.voters) {
+using NodePredicate = std::function<bool(const NodeStatus&)>;
+
+// Returns whether the voters for which `remains` holds can confirm a change: one of them must reach
+// a majority whose disks work.
+bool has_durable_quorum(const ClusterStatus& status, const GroupStatus& group,
+                        const NodePredicate& remains) {
+  const auto is_running = [&](const NodeId& id) {
     const NodeStatus* node = status.find_node(id);
-    if (node != nullptr && node->state != NodeState::kDead) voters.push_back(node);
-  }
-  return voters;
+    return node != nullptr && node->state != NodeState::kDead && remains(*node);
+  };
+  const auto is_linked = [&](const NodeId& first, const NodeId& second) {
+    return std::ranges::none_of(status.failed_links, [&](const LinkStatus& link) {
+      return link.is_cut() && std::minmax(link.node, link.peer) == std::minmax(first, second);
+    });
+  };
+  return std::ranges::any_of(group.voters, [&](const NodeId& leader) {
+    return is_running(leader) && has_majority(group.voters, [&](const NodeId& voter) {
+             return is_running(voter) && status.find_node(voter)->disk.is_working() &&
+                    is_linked(leader, voter);
+           });
+  });
 }
 
 std::optional<std::string> find_group_obstacle(const ClusterStatus& status,
                                                const SiteGetter& get_site) {
   for (const GroupStatus& group : status.groups) {
-    const std::vector<const NodeStatus*> voters = list_live_voters(status, group);
-    const std::size_t majority_count = group.voters.size() / 2 + 1;
     const std::string name = status.layout->format_group(group.group);
-    if (voters.size() < majority_count) return name + " has no majority";
-    std::map<std::string, std::size_t> counts;
-    for (const NodeStatus* voter : voters) {
-      const std::string site = get_site(*voter);
-      if (voters.size() - ++counts[site] < majority_count)
+    if (!has_durable_quorum(status, group, [](const NodeStatus&) { return true; }))
+      return name + " has no majority";
+    for (const NodeId& voter : group.voters) {
+      const NodeStatus* lost_node = status.find_node(voter);
+      if (lost_node == nullptr) continue;
+      const std::string site = get_site(*lost_node);
+      const auto remains = [&](const NodeStatus& node) { return get_site(node) != site; };
+      if (!has_durable_quorum(status, group, remains))
         return fmt::format("{} needs {}", name, site);
     }
   }
@@ -51,6 +67,7 @@ std::optional<std::string> find_segment_obstacle(const ClusterStatus& status,
   std::size_t spare_count = 0;
   for (const NodeStatus& node : status.nodes) {
     if (node.role != NodeRole::kInstance || node.state > NodeState::kInUse) continue;
+    if (node.state != NodeState::kInUse && !node.error.empty()) continue;
     if (!node.segment_index) {
       ++spare_counts[get_site(node)];
       ++spare_count;
@@ -78,12 +95,12 @@ std::optional<std::string> find_site_obstacle(const ClusterStatus& status,
 }
 
 std::optional<std::string> find_power_cut_obstacle(const ClusterStatus& status) {
-  const auto has_disk = [](const NodeStatus* node) {
-    return node->disk.flush_count > 0 && !node->disk.has_failed;
-  };
   for (const GroupStatus& group : status.groups) {
-    const std::size_t disk_count = std::ranges::count_if(list_live_voters(status, group), has_disk);
-    if (disk_count > group.voters.size() / 2) continue;
+    const auto disk_count = std::ranges::count_if(status.nodes, [&](const NodeStatus& node) {
+      return contains_node(group.voters, node.id) && node.state != NodeState::kDead &&
+             node.disk.flush_count > 0 && node.disk.is_working();
+    });
+    if (2 * disk_count > std::ssize(group.voters)) continue;
     return fmt::format("{} has {} working disks for {} replicas",
                        status.layout->format_group(group.group), disk_count, group.voters.size());
   }

@@ -48,7 +48,7 @@ std::vector<LinkStatus> LinkView::list_failed_links() const {
 
 bool LinkView::is_cut(const NodeId& first, const NodeId& second) const {
   const auto found = failed_links_.find(std::minmax(first, second));
-  return found != failed_links_.end() && found->second.fault != LinkFault::kDatagramsBlocked;
+  return found != failed_links_.end() && found->second.is_cut();
 }
 
 void LinkView::add_unreported_nodes(const NodeRegistry& registry, const KnownNode& witness) {

@@ -13,6 +13,9 @@ struct LinkStatus {
   NodeId node;  // The end that reports it.
   NodeId peer;
   LinkFault fault = LinkFault::kSilent;
+
+  // Returns whether the failure keeps messages from passing.
+  bool is_cut() const { return fault != LinkFault::kDatagramsBlocked; }
 };
 
 // What the live nodes report about their links.

@@ -37,6 +37,9 @@ struct DiskCondition {
   std::string alarm;        // About such a write, a slow one, or a damaged file.
   std::uint64_t written_byte_count = 0;
   std::uint64_t flush_count = 0;
+
+  // Returns whether a group can rely on this disk for its next flush.
+  bool is_working() const { return !has_failed && alarm.empty(); }
 };
 
 struct DiskReport {

@@ -66,6 +66,31 @@ TEST(StatusJsonTest, SilentGatewayIsAnOutageOnlyOfThePartitionsThatHaveNoOther) 
   EXPECT_EQ(make_status_json(status, {})["health"], "unavailable");
 }
 
+TEST(StatusJsonTest, SurvivesALossOnlyWithAConnectedMajorityOfWorkingDisks) {
+  ClusterStatus intact{.layout = ClusterLayout{.partition_count = 1}, .groups = {{}}};
+  for (std::uint32_t host = 1; host <= 3; ++host) {
+    intact.nodes.push_back({.id = intact.groups[0].voters.emplace_back(NodeId{host, {host, 1}}),
+                            .failure_domain = std::to_string(host),
+                            .disk = {.flush_count = 1}});
+  }
+  EXPECT_EQ(make_survival_json(intact)["obstacles"], Json::object());
+
+  ClusterStatus full = intact;
+  full.nodes[0].disk = {.has_failed = true, .alarm = "No space left on device"};
+  ClusterStatus hung = intact;
+  hung.nodes[0].disk.alarm = "a write has taken over 2 s";
+  ClusterStatus cut = intact;
+  cut.failed_links = {{intact.nodes[2].id, intact.nodes[0].id}};
+  for (const ClusterStatus& status : {full, hung, cut}) {
+    const Json survival = make_survival_json(status);
+    EXPECT_EQ(survival["any_host"], false);
+    EXPECT_EQ(survival["obstacles"].value("any_domain", ""), "partition 0 needs domain 2");
+    EXPECT_EQ(survival["power_cut"], true);
+  }
+  hung.nodes[1].disk = full.nodes[0].disk;
+  EXPECT_EQ(make_survival_json(hung)["power_cut"], false);
+}
+
 TEST(StatusJsonTest, SurvivesALossOnlyIfNoStandbyNeedsMoreThanItsCpu) {
   // Three hosts in three domains. Instance 0 has two partitions, and is 60% busy like the others.
   const auto get_survival = [](std::uint32_t second_standby_host) {
