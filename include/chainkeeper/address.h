@@ -169,6 +169,7 @@ struct AddressPlan {
   std::string format_subscriber(const IpAddress& address) const;
 
   // Calls `void(const IpAddress& host_key)` for the IPv4 address, or for each /64, of a subscriber.
+  // A /48 has 65,536 of them, so use Table::visit_groups to find its rows.
   template <typename Visitor>
   void visit_host_keys(const IpAddress& subscriber, Visitor visit) const {
     const Prefix prefix = get_subscriber_prefix(subscriber);

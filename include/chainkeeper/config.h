@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <stdexcept>
 #include <string>
 #include <string_view>
@@ -23,6 +24,9 @@ struct ConfigFile {
   std::string path;     // As written in the configuration, with any pattern expanded.
   std::string content;  // Decompressed if it was gzip; no byte-order mark.
 };
+
+// The results of FunctionType::list_plans, by the function's name.
+using ChainPlans = std::map<std::string, std::vector<std::string>>;
 
 // Each getter returns `fallback` if `key` is absent, and throws InputError if its value has the
 // wrong type or range. A key that no getter has read when loading ends is reported as unknown.
@@ -60,6 +64,9 @@ class ConfigReader {
   // Nested readers belong to this reader. An absent table reads as an empty one.
   virtual ConfigReader& get_table(std::string_view key) = 0;
   virtual std::vector<ConfigReader*> get_tables(std::string_view key) = 0;
+
+  // Returns the plans that the functions of the whole chain define.
+  virtual const ChainPlans& get_chain_plans() const = 0;
 
   // Throws InputError with the file, the line, `key` and `cause`.
   [[noreturn]] virtual void reject(std::string_view key, std::string_view cause) const = 0;

@@ -84,9 +84,16 @@ class FlowKeyTable {
   // an IPv6 /64. Table::visit_group states the order and the cost.
   template <typename Visitor>
   void visit_subscriber_rows(const IpAddress& subscriber, Visitor visit) {
+    visit_subscriber_rows(HostRange{get_host_id(subscriber), get_host_id(subscriber)}, visit);
+  }
+
+  // Likewise for the result of get_subscriber_hosts, with the cost of Table::visit_groups.
+  template <typename Visitor>
+  void visit_subscriber_rows(const HostRange& hosts, Visitor visit) {
     const auto visit_row = [&](auto row) { visit(Row(row)); };
-    subscriber.is_ipv4() ? ipv4_rows_.visit_group(subscriber.to_ipv4(), visit_row)
-                         : ipv6_rows_.visit_group(get_host_id(subscriber), visit_row);
+    const IpAddress first_host = get_host_key(hosts.first);
+    first_host.is_ipv4() ? ipv4_rows_.visit_group(first_host.to_ipv4(), visit_row)
+                         : ipv6_rows_.visit_groups(hosts.first, hosts.last, visit_row);
   }
 
   template <typename Predicate, typename Visitor>

@@ -64,6 +64,10 @@ class Function {
     throw InputError("this function takes no commands");
   }
 
+  // Process phase. Runs, at the same stamp, for a command to another function of the chain. That
+  // function may refuse the command. This one must call no operation.
+  virtual void observe_command(const Json& /*command*/, Context& /*context*/) {}
+
   // Process phase. Runs before the partition's first record, like a timer. So it does not run for a
   // function that is added later, and that sees open flows from their middle.
   virtual void process_partition_start(Context& /*context*/) {}
@@ -154,7 +158,7 @@ struct FunctionType {
   // Packet::is_nat64. A chain with `nat64_prefixes` requires that of each function.
   bool accepts_nat64_flows = false;
   // Its process_release ends the state of every /64 of a larger subscriber; see
-  // AddressPlan::visit_host_keys. A chain with a [[network.range]] requires that of each function.
+  // Table::visit_groups. A chain with a [[network.range]] requires that of each function.
   bool accepts_subscriber_ranges = false;
 
   // Validates the configuration and does the expensive preparation. Throws InputError.
@@ -194,6 +198,9 @@ struct FunctionType {
   // issues no new shared operation. `upgrade --finalize` ends that like a reload; the function then
   // moves rows as it uses them. No table or operation may change its meaning.
   bool runs_previous_state_version = false;
+
+  // If set, returns the names of the function's plans, for ConfigReader::get_chain_plans.
+  std::function<std::vector<std::string>(ConfigReader& config)> list_plans;
 };
 
 // The function types that a program offers.

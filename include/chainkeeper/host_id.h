@@ -64,4 +64,9 @@ inline HostRange get_host_range(const Prefix& prefix) {
   return {get_host_id(prefix.address), get_host_id(last)};
 }
 
+// Returns the IPv4 address, or all /64s, of the subscriber that has `address`.
+inline HostRange get_subscriber_hosts(const AddressPlan& plan, const IpAddress& address) {
+  return get_host_range(plan.get_subscriber_prefix(address));
+}
+
 }  // namespace chainkeeper

@@ -61,6 +61,10 @@ inline constexpr Duration kProgressInterval = std::chrono::milliseconds(100);
 
 // For each phase of each function. If more are due, the next record follows at once.
 inline constexpr std::size_t kMaxTimersPerProgress = 1024;
+// A progress record also runs no further timer once its timers have visited this many rows of
+// groups. Each query counts as kRowsPerGroupQuery further rows.
+inline constexpr std::size_t kMaxVisitedRowsPerProgress = 4096;
+inline constexpr std::size_t kRowsPerGroupQuery = 4;
 // The deferred timers that a shard runs before one operation.
 inline constexpr std::size_t kMaxTimersPerOperation = 8;
 

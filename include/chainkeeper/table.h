@@ -233,8 +233,17 @@ class Table {
   // each row, while they build an index in steps. Later calls read little more than the group.
   template <typename Group, typename Visitor>
   void visit_group(Group group, Visitor visit) {
-    detail::visit_group(table_, static_cast<std::uint64_t>(group),
-                        [&](detail::RawRow raw) { visit(Row(raw)); });
+    visit_groups(group, group, visit);
+  }
+
+  // Like visit_group, for the groups from `first` to `last`, such as the /64s of one subscriber. It
+  // reads the groups that have their common leading bits, whatever the number of empty ones. An
+  // instance's first call for each number of such bits reads every key once.
+  template <typename Group, typename Visitor>
+  void visit_groups(Group first, Group last, Visitor visit) {
+    detail::visit_groups(table_, static_cast<std::uint64_t>(first),
+                         static_cast<std::uint64_t>(last),
+                         [&](detail::RawRow raw) { visit(Row(raw)); });
   }
 
   // Calls `void(Row)`, as visit_group does, for each row for which `bool(const Value&)` is true. It

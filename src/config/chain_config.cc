@@ -113,6 +113,19 @@ ChainConfig read_chain_config(ConfigReader& root, const FunctionRegistry& regist
   return config;
 }
 
+// Prepares `document` for FunctionType::load.
+ChainConfig read_chain_and_plans(TomlDocument& document, const FunctionRegistry& registry) {
+  ChainConfig config = read_chain_config(document.get_root(), registry);
+  const std::vector<ConfigReader*> readers = document.get_root().get_tables("function");
+  ChainPlans plans;
+  for (std::size_t index = 0; index < readers.size(); ++index) {
+    const FunctionType& type = get_function_type(registry, config.functions[index].type);
+    if (type.list_plans) plans[config.functions[index].name] = type.list_plans(*readers[index]);
+  }
+  document.set_chain_plans(std::move(plans));
+  return config;
+}
+
 FileLoader make_bundle_loader(const ConfigBundle& bundle) {
   return [&bundle](const std::string& pattern) { return select_files(bundle.files, pattern); };
 }
@@ -120,7 +133,7 @@ FileLoader make_bundle_loader(const ConfigBundle& bundle) {
 // Fills `chain` from `chain.bundle`, to which `load_file` may add files.
 void load_functions(LoadedChain& chain, const FunctionRegistry& registry, FileLoader load_file) {
   TomlDocument document(chain.bundle.path, chain.bundle.text, std::move(load_file));
-  chain.config = read_chain_config(document.get_root(), registry);
+  chain.config = read_chain_and_plans(document, registry);
   for (ConfigReader* reader : document.get_root().get_tables("function")) {
     chain.types.push_back(read_function_type(*reader, registry));
     chain.factories.push_back(chain.types.back().load(*reader, chain.config.plan));
@@ -218,7 +231,7 @@ ChainConfig parse_chain_config(const ConfigBundle& bundle, const FunctionRegistr
 FunctionFactory load_function(const ConfigBundle& bundle, const FunctionRegistry& registry,
                               std::size_t function_index) {
   TomlDocument document(bundle.path, bundle.text, make_bundle_loader(bundle));
-  const ChainConfig config = read_chain_config(document.get_root(), registry);
+  const ChainConfig config = read_chain_and_plans(document, registry);
   if (function_index >= config.functions.size()) {
     throw InputError(fmt::format("{}: has {} functions, so there is none with index {}",
                                  bundle.path, config.functions.size(), function_index));

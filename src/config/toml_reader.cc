@@ -19,6 +19,7 @@ struct DocumentContext {
   std::vector<std::string> warnings;
   std::vector<std::string> notices;
   ItemCounts item_counts;
+  ChainPlans chain_plans;
 };
 
 std::string_view describe_type(const toml::node& node) {
@@ -195,6 +196,8 @@ class TableReader final : public ConfigReader {
     context_.notices.push_back(format_message(key, message));
   }
 
+  const ChainPlans& get_chain_plans() const override { return context_.chain_plans; }
+
   void record_item_count(std::string_view key, std::uint64_t count) override {
     context_.item_counts[key_prefix_ + std::string(key)] = count;
   }
@@ -347,6 +350,10 @@ const std::vector<std::string>& TomlDocument::get_warnings() const {
 
 const std::vector<std::string>& TomlDocument::get_notices() const {
   return state_->context.notices;
+}
+
+void TomlDocument::set_chain_plans(ChainPlans plans) {
+  state_->context.chain_plans = std::move(plans);
 }
 
 const ItemCounts& TomlDocument::get_item_counts() const { return state_->context.item_counts; }

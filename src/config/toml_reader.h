@@ -38,6 +38,9 @@ class TomlDocument {
   // The same for ConfigReader::inform.
   const std::vector<std::string>& get_notices() const;
 
+  // Sets the result of ConfigReader::get_chain_plans.
+  void set_chain_plans(ChainPlans plans);
+
   const ItemCounts& get_item_counts() const;
 
  private:

@@ -323,7 +323,8 @@ void FunctionExecutor::run_deferred_timers(Phase phase, const BoundFunction& bou
                                            std::size_t record_index, std::uint64_t sequence,
                                            CallbackContext& context) {
   tables_.expire_deferred_rows(
-      phase, context.get_progress().complete_until, kMaxTimersPerProgress,
+      phase, context.get_progress().complete_until,
+      {kMaxTimersPerProgress, kMaxVisitedRowsPerProgress},
       [&](std::size_t table_index, detail::RawRow row) {
         context.set_timer_deadline(detail::get_row_deadline(row.data));
         run_expiry_handler(phase, bound, table_index, row, record_index, sequence, context);
@@ -379,6 +380,12 @@ void FunctionExecutor::process_control_record(const ParsedRecord& record, Callba
     process_session_record(record, *current_->function, context);
   } else if (record.kind == RecordKind::kCommand && body[0] == position_.function_id) {
     process_command_record(split_command_body(body), *current_->function, context);
+  } else if (record.kind == RecordKind::kCommand) {
+    // Only the addressed function reports a malformed command.
+    const Json command =
+        Json::parse(split_command_body(body).command, nullptr, /*allow_exceptions=*/false);
+    if (!command.is_discarded())
+      run_guarded(context, [&] { current_->function->observe_command(command, context); });
   }
 }
 

@@ -65,7 +65,7 @@ void ShardExecutor::execute_operations(ByteView operations, std::optional<Time> 
     for (const EncodedOperation& operation : std::span(group).first(count)) {
       advance_time(logged_time.value_or(operation.time));
       tables_.expire_deferred_rows(
-          Phase::kProcess, time_, kMaxTimersPerOperation,
+          Phase::kProcess, time_, {kMaxTimersPerOperation},
           [&](std::size_t table_index, detail::RawRow row) { expire_row(table_index, row); });
       execute_operation(operation, results);
     }

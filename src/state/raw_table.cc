@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <stdexcept>
 #include <utility>
 
@@ -9,6 +10,7 @@
 
 #include "base/append.h"
 #include "base/node_id.h"
+#include "chainkeeper/progress.h"
 #include "state/row_diff.h"
 
 namespace chainkeeper {
@@ -128,7 +130,7 @@ void RawTable::erase_row(RawRow row) {
   const std::uint32_t slot = index_.erase_if(
       hash_row(row.data), [&](std::uint32_t found) { return rows_.get_row(found) == row.data; });
   CHECK_INVARIANT(slot != detail::SlotIndex::kNoSlot, "a row was used after its callback returned");
-  group_index_.erase(slot);
+  remove_from_group(slot);
   slots_.mark_free(slot);
   clear_row(row.data, get_row_byte_count());
 }
@@ -257,26 +259,24 @@ void RawTable::collect_due_slots(Time deadline) {
   std::ranges::reverse(due_slots_);
 }
 
-std::size_t RawTable::expire_rows(Time deadline, std::size_t max_row_count,
-                                  absl::FunctionRef<void(RawRow)> handler) {
+bool RawTable::expire_rows(Time deadline, absl::FunctionRef<bool(RawRow)> handler) {
   collect_due_slots(deadline);
   std::array<std::uint8_t, detail::kMaxRowBytes> key;
-  std::size_t row_count = 0;
-  while (!due_slots_.empty() && row_count < max_row_count) {
+  bool has_budget = true;
+  while (!due_slots_.empty() && has_budget) {
     const std::uint32_t slot = due_slots_.back();
     due_slots_.pop_back();
     // The handler of an earlier row may have erased or extended this one.
     if (get_timer_deadline(rows_.get_row(slot)) == deadline) {
       const RawRow row = open_row(slot);
       std::ranges::copy(get_key(row.data), key.begin());
-      ++row_count;
-      handler(row);
+      has_budget = handler(row);
       const bool is_same_row = std::memcmp(key.data(), row.data + kWordBytes, key_byte_count_) == 0;
       if (is_same_row && get_timer_deadline(row.data) <= deadline) erase_row(row);
     }
     schedule_row(slot, get_timer_deadline(rows_.get_row(slot)));
   }
-  return row_count;
+  return has_budget;
 }
 
 void RawTable::write_delta(ByteWriter& writer) {
@@ -348,13 +348,35 @@ void RawTable::set_group_function(detail::GroupFunction get_group) {
   visit_rows([&](std::uint32_t slot, ByteView row) { add_to_group(slot, row.data()); });
 }
 
-void RawTable::visit_group(std::uint64_t group, const std::function<void(RawRow)>& visit) {
+void RawTable::visit_groups(std::uint64_t first_group, std::uint64_t last_group,
+                            const std::function<void(RawRow)>& visit) {
   if (!get_group_) throw std::logic_error("Table::visit_group requires set_group_function");
-  std::vector<std::uint32_t> slots = group_index_.find_slots(mix_hash(hash_seed_, group), slots_);
+  const int ignored_bit_count = static_cast<int>(std::bit_width(first_group ^ last_group));
+  std::vector<std::uint32_t> slots =
+      find_or_build_index(ignored_bit_count)
+          .find_slots(hash_group(first_group, ignored_bit_count), slots_);
   std::erase_if(slots, [&](std::uint32_t slot) {
-    return get_group_(rows_.get_row(slot) + kWordBytes) != group;
+    const std::uint64_t group = get_group_(rows_.get_row(slot) + kWordBytes);
+    return group < first_group || group > last_group;
   });
+  summary_.visited_row_count += kRowsPerGroupQuery + slots.size();
   visit_in_key_order(slots, visit);
+}
+
+inline GroupIndex::Hash RawTable::hash_group(std::uint64_t group, int ignored_bit_count) const {
+  return mix_hash(hash_seed_, ignored_bit_count < 64 ? group >> ignored_bit_count : 0);
+}
+
+GroupIndex& RawTable::find_or_build_index(int ignored_bit_count) {
+  if (ignored_bit_count == 0) return group_index_;
+  const auto known =
+      std::ranges::find(prefix_indexes_, ignored_bit_count, &PrefixIndex::ignored_bit_count);
+  if (known != prefix_indexes_.end()) return known->index;
+  GroupIndex& index = prefix_indexes_.emplace_back(PrefixIndex{ignored_bit_count}).index;
+  visit_rows([&](std::uint32_t slot, ByteView row) {
+    index.insert(hash_group(get_group_(row.data() + kWordBytes), ignored_bit_count), slot);
+  });
+  return index;
 }
 
 void RawTable::visit_rows_if(const detail::RowPredicate& is_selected,
@@ -392,7 +414,16 @@ void RawTable::sort_by_key(std::vector<std::uint32_t>& slots) const {
 }
 
 inline void RawTable::add_to_group(std::uint32_t slot, const std::uint8_t* row) {
-  if (get_group_) group_index_.insert(mix_hash(hash_seed_, get_group_(row + kWordBytes)), slot);
+  if (!get_group_) return;
+  const std::uint64_t group = get_group_(row + kWordBytes);
+  group_index_.insert(hash_group(group, 0), slot);
+  for (auto& [ignored_bit_count, index] : prefix_indexes_)
+    index.insert(hash_group(group, ignored_bit_count), slot);
+}
+
+inline void RawTable::remove_from_group(std::uint32_t slot) {
+  group_index_.erase(slot);
+  for (PrefixIndex& prefix_index : prefix_indexes_) prefix_index.index.erase(slot);
 }
 
 std::uint32_t RawTable::hash_row(const std::uint8_t* row) const {
@@ -403,7 +434,7 @@ inline void RawTable::queue_index_change(std::uint32_t slot, const std::uint8_t*
                                          bool is_insertion) {
   if (key_byte_count_ == 0) return mark_keyless_slot(slot, is_insertion);
   append_fields(index_changes_, hash_row(row), slot, is_insertion);
-  is_insertion ? add_to_group(slot, row) : group_index_.erase(slot);
+  is_insertion ? add_to_group(slot, row) : remove_from_group(slot);
 }
 
 void RawTable::prefetch_index_changes() const {
@@ -468,8 +499,9 @@ void set_group_function(RawTable& table, GroupFunction get_group) {
   table.set_group_function(std::move(get_group));
 }
 
-void visit_group(RawTable& table, std::uint64_t group, const std::function<void(RawRow)>& visit) {
-  table.visit_group(group, visit);
+void visit_groups(RawTable& table, std::uint64_t first_group, std::uint64_t last_group,
+                  const std::function<void(RawRow)>& visit) {
+  table.visit_groups(first_group, last_group, visit);
 }
 
 void visit_rows_if(RawTable& table, const RowPredicate& is_selected,

@@ -30,6 +30,8 @@ struct DeadlineBounds {
 // them.
 struct PhaseSummary {
   std::size_t opened_byte_count = 0;  // An upper bound of the row changes in the next delta.
+  // Of the group queries since the current timers began, as kMaxVisitedRowsPerProgress counts them.
+  std::size_t visited_row_count = 0;
   // These have a bit for the index of each table with work for the named method.
   std::uint64_t opened_table_mask = 0;      // write_delta
   std::uint64_t prefetched_table_mask = 0;  // prefetch_buckets and prefetch_found_rows
@@ -77,10 +79,9 @@ class RawTable {
   void prefetch_for_erasure(const std::uint8_t* row) { prefetch_list_.add_hash(hash_row(row)); }
 
   // Calls `handler` for each row whose deadline is `deadline`, in key order, and erases the rows
-  // that it does not extend. Requires that find_next_deadline has returned it. Stops after
-  // `max_row_count` calls, and returns their number.
-  std::size_t expire_rows(Time deadline, std::size_t max_row_count,
-                          absl::FunctionRef<void(detail::RawRow)> handler);
+  // that it does not extend. Requires that find_next_deadline has returned it. Stops once
+  // `handler` returns false, and then returns false too.
+  bool expire_rows(Time deadline, absl::FunctionRef<bool(detail::RawRow)> handler);
 
   void set_deferred_expiry(bool is_deferred);
   bool has_deferred_expiry() const { return is_deferred_; }
@@ -112,9 +113,10 @@ class RawTable {
   // Each function object that declares the table must set an equivalent `get_group`.
   void set_group_function(detail::GroupFunction get_group);
 
-  // Calls `visit` for each row of `group` in key order. Throws std::logic_error if the table has no
-  // group function.
-  void visit_group(std::uint64_t group, const std::function<void(detail::RawRow)>& visit);
+  // Calls `visit` for each row of those groups in key order. Throws std::logic_error if the table
+  // has no group function.
+  void visit_groups(std::uint64_t first_group, std::uint64_t last_group,
+                    const std::function<void(detail::RawRow)>& visit);
   void visit_rows_if(const detail::RowPredicate& is_selected,
                      const std::function<void(detail::RawRow)>& visit);
 
@@ -132,6 +134,12 @@ class RawTable {
     bool is_insertion = false;
   };
 
+  // Indexes the rows by their group without its low `ignored_bit_count` bits.
+  struct PrefixIndex {
+    int ignored_bit_count = 0;
+    GroupIndex index;
+  };
+
   template <std::size_t kRowBytes>
   struct SizedOpener;
   template <std::size_t kRowBytes>
@@ -146,6 +154,9 @@ class RawTable {
   Time find_queued_deadline(Time now, ExpiryPrefetcher prefetcher);
   void collect_due_slots(Time deadline);
   void add_to_group(std::uint32_t slot, const std::uint8_t* row);
+  void remove_from_group(std::uint32_t slot);
+  GroupIndex::Hash hash_group(std::uint64_t group, int ignored_bit_count) const;
+  GroupIndex& find_or_build_index(int ignored_bit_count);
   void visit_in_key_order(std::vector<std::uint32_t>& slots,
                           const std::function<void(detail::RawRow)>& visit);
   void sort_by_key(std::vector<std::uint32_t>& slots) const;
@@ -178,7 +189,8 @@ class RawTable {
   std::vector<std::uint32_t> due_slots_;
   Time due_deadline_;
   TimerQueue timers_;
-  GroupIndex group_index_;  // Empty without get_group_.
+  GroupIndex group_index_;                   // Empty without get_group_.
+  std::vector<PrefixIndex> prefix_indexes_;  // One for each width that visit_groups has had.
   detail::SlotIndex index_;
   detail::PrefetchList prefetch_list_{summary_.prefetched_table_mask, get_table_bit()};
 };

@@ -108,14 +108,19 @@ inline std::size_t TableSet::update_bounds(DeadlineBounds& bounds, Time now,
   return earliest_index;
 }
 
-void TableSet::expire_bounded_rows(DeadlineBounds& bounds, Time now, std::size_t max_row_count,
-                                   ExpiryHandler handler, const TableDeclarations* declarations) {
+void TableSet::expire_bounded_rows(Phase phase, DeadlineBounds& bounds, Time now,
+                                   ExpiryBudget budget, ExpiryHandler handler,
+                                   const TableDeclarations* declarations) {
   now = std::min(now, kNever - Duration{1});
-  while (max_row_count > 0) {
+  std::size_t& visited_row_count = summaries_[to_index(phase)].visited_row_count;
+  visited_row_count = 0;
+  for (bool has_budget = true; has_budget;) {
     const std::size_t index = update_bounds(bounds, now, declarations);
     if (bounds.earliest > now) return;
-    max_row_count -= entries_[index].table->expire_rows(
-        bounds.earliest, max_row_count, [&](detail::RawRow row) { handler(index, row); });
+    has_budget = entries_[index].table->expire_rows(bounds.earliest, [&](detail::RawRow row) {
+      handler(index, row);
+      return --budget.timer_count > 0 && visited_row_count < budget.visited_row_count;
+    });
   }
 }
 

@@ -12,6 +12,12 @@
 
 namespace chainkeeper {
 
+// Both counts are above 0. The timer that exhausts one of them is the last.
+struct ExpiryBudget {
+  std::size_t timer_count = SIZE_MAX;
+  std::size_t visited_row_count = SIZE_MAX;  // See PhaseSummary.
+};
+
 inline constexpr std::size_t kPhaseCount = 2;
 inline constexpr std::array<Phase, kPhaseCount> kPhases{Phase::kProcess, Phase::kComplete};
 
@@ -62,15 +68,15 @@ class TableSet {
   // `handler(table_index, row)` for each. `declarations` has the expiry prefetchers, if any.
   void expire_rows(Phase phase, Time now, ExpiryHandler handler,
                    const TableDeclarations* declarations = nullptr) {
-    expire_bounded_rows(summaries_[to_index(phase)].exact, now, SIZE_MAX, handler, declarations);
+    expire_bounded_rows(phase, summaries_[to_index(phase)].exact, now, {}, handler, declarations);
   }
 
-  // The same for at most `max_row_count` rows of the deferred tables.
-  void expire_deferred_rows(Phase phase, Time now, std::size_t max_row_count, ExpiryHandler handler,
+  // The same for the deferred tables, until `budget` is spent.
+  void expire_deferred_rows(Phase phase, Time now, ExpiryBudget budget, ExpiryHandler handler,
                             const TableDeclarations* declarations = nullptr) {
     DeadlineBounds& bounds = summaries_[to_index(phase)].deferred;
     if (bounds.earliest <= now)
-      expire_bounded_rows(bounds, now, max_row_count, handler, declarations);
+      expire_bounded_rows(phase, bounds, now, budget, handler, declarations);
   }
 
   // Returns the first deadline of the deferred tables if it is at or before `now`, or else kNever.
@@ -104,7 +110,7 @@ class TableSet {
 
  private:
   void append_table(const TableShape& shape);
-  void expire_bounded_rows(DeadlineBounds& bounds, Time now, std::size_t max_row_count,
+  void expire_bounded_rows(Phase phase, DeadlineBounds& bounds, Time now, ExpiryBudget budget,
                            ExpiryHandler handler, const TableDeclarations* declarations);
   std::size_t update_bounds(DeadlineBounds& bounds, Time now,
                             const TableDeclarations* declarations);

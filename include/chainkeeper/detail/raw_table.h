@@ -154,7 +154,8 @@ void set_deferred_expiry(RawTable& table, bool is_deferred);
 using GroupFunction = std::function<std::uint64_t(const std::uint8_t* key)>;
 
 void set_group_function(RawTable& table, GroupFunction get_group);
-void visit_group(RawTable& table, std::uint64_t group, const std::function<void(RawRow)>& visit);
+void visit_groups(RawTable& table, std::uint64_t first_group, std::uint64_t last_group,
+                  const std::function<void(RawRow)>& visit);
 
 using RowPredicate = std::function<bool(const std::uint8_t* row)>;
 

@@ -58,8 +58,8 @@ void AlertBudget::report_all_refusals(Context& context) {
                           [&](const Row& row) { report_refusals(row, context); });
 }
 
-void AlertBudget::release_subscriber(HostId subscriber, Context& context) {
-  accounts_.visit_group(subscriber, [&](const Row& row) {
+void AlertBudget::release_subscriber(const HostRange& hosts, Context& context) {
+  accounts_.visit_groups(hosts.first, hosts.last, [&](const Row& row) {
     report_refusals(row, context);
     row.erase();
   });

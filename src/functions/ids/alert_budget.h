@@ -31,7 +31,7 @@ class AlertBudget {
                            std::uint32_t matches_per_unit = 1);
 
   void report_all_refusals(Context& context);
-  void release_subscriber(HostId subscriber, Context& context);
+  void release_subscriber(const HostRange& hosts, Context& context);
 
  private:
   struct Account {

@@ -25,10 +25,6 @@ DatagramKey make_datagram_key(const Packet& fragment) {
 }
 
 // Returns the table group of the datagrams that `subscriber` sends or receives.
-std::uint64_t get_datagram_group(const IpAddress& subscriber, Direction direction) {
-  return hash_value(get_host_id(subscriber), static_cast<std::uint64_t>(direction));
-}
-
 void record_fragment(Datagram& datagram, const Packet& fragment, bool is_first) {
   if (is_first) {
     datagram.local_port = fragment.flow.local_port;
@@ -51,9 +47,8 @@ Defragmenter::Defragmenter(TableSetup& setup, const Settings& settings, QuotaTab
       report_anomaly_(std::move(report_anomaly)),
       datagrams_(setup, "datagrams", {.expiry = Expiry::kDeferred}),
       identifications_(setup, settings) {
-  datagrams_.set_group_function([](const DatagramKey& key) {
-    return get_datagram_group(key.flow.local_address, key.direction);
-  });
+  datagrams_.set_group_function(
+      [](const DatagramKey& key) { return get_host_id(key.flow.local_address); });
   datagrams_.set_expiry_handler([this, &counters](Row row, Context& /*context*/) {
     if (!row->was_complete) ++counters.get_counters().fragment_timeouts;
     erase_datagram(row);
@@ -213,12 +208,11 @@ bool Defragmenter::allocate_or_evict(const DatagramKey& key, const Arrival& arri
     return false;
   }
   evictable_rows_.clear();
-  datagrams_.visit_group(get_datagram_group(key.flow.local_address, key.direction),
-                         [&](const Row& row) {
-                           const DatagramKey other = row.get_key();
-                           if (other.flow != key.flow || other.ip_id != key.ip_id)
-                             evictable_rows_.push_back(row);
-                         });
+  datagrams_.visit_group(get_host_id(key.flow.local_address), [&](const Row& row) {
+    const DatagramKey other = row.get_key();
+    if (other.direction == key.direction && (other.flow != key.flow || other.ip_id != key.ip_id))
+      evictable_rows_.push_back(row);
+  });
   std::ranges::sort(evictable_rows_, {}, [](const Row& row) {
     return std::pair<Time, std::uint64_t>(row.get_deadline(), +row->allocation.id);
   });
@@ -231,11 +225,8 @@ bool Defragmenter::allocate_or_evict(const DatagramKey& key, const Arrival& arri
   return false;
 }
 
-void Defragmenter::release_subscriber(const IpAddress& subscriber) {
-  for (const Direction direction : {Direction::kOutbound, Direction::kInbound}) {
-    datagrams_.visit_group(get_datagram_group(subscriber, direction),
-                           [&](const Row& row) { erase_datagram(row); });
-  }
+void Defragmenter::release_subscriber(const HostRange& hosts) {
+  datagrams_.visit_groups(hosts.first, hosts.last, [&](const Row& row) { erase_datagram(row); });
 }
 
 void Defragmenter::erase_datagram(const Row& row) {

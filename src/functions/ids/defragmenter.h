@@ -15,6 +15,7 @@
 
 #include "buffer_store.h"
 #include "chainkeeper/context.h"
+#include "chainkeeper/host_id.h"
 #include "counters.h"
 #include "flow.h"
 #include "identification_allocator.h"
@@ -80,7 +81,7 @@ class Defragmenter {
   // final destination of a source route is not bad.
   bool has_bad_tcp_checksum(ByteView network) const;
 
-  void release_subscriber(const IpAddress& subscriber);
+  void release_subscriber(const HostRange& hosts);
 
   const IdentificationAllocator& get_identifications() const { return identifications_; }
 

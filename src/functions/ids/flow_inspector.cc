@@ -53,8 +53,8 @@ FlowInspector::FlowInspector(TableSetup& setup, const Settings& settings, const 
       normalizer_(settings, buffers, reclaimer_, reporter),
       fast_path_(settings, rules, flows, normalizer_, reassembler_) {}
 
-void FlowInspector::release_subscriber(const IpAddress& subscriber) {
-  applications_.release_subscriber(subscriber);
+void FlowInspector::release_subscriber(const HostRange& hosts) {
+  applications_.release_subscriber(hosts);
 }
 
 bool FlowInspector::inspect_packet(Inspection& inspection) {

@@ -23,7 +23,7 @@ class FlowInspector {
                 Reporter& reporter);
 
   // Frees the state that outlives the subscriber's flows.
-  void release_subscriber(const IpAddress& subscriber);
+  void release_subscriber(const HostRange& hosts);
 
   FastPath& get_fast_path() { return fast_path_; }
 

@@ -89,12 +89,12 @@ std::optional<Flow> FlowTable::read_flow(const FlowKey& key) const {
   return std::nullopt;
 }
 
-void FlowTable::release_subscriber(const IpAddress& subscriber, Context& context) {
-  tcp_flows_.visit_subscriber_rows(subscriber, [&](const TcpRow& row) {
+void FlowTable::release_subscriber(const HostRange& hosts, Context& context) {
+  tcp_flows_.visit_subscriber_rows(hosts, [&](const TcpRow& row) {
     release_flow(row.get_key(), *row, context);
     row.erase();
   });
-  connectionless_flows_.visit_subscriber_rows(subscriber, [&](const ConnectionlessRow& row) {
+  connectionless_flows_.visit_subscriber_rows(hosts, [&](const ConnectionlessRow& row) {
     release_flow(row.get_key(), row->to_flow(), context);
     row.erase();
   });

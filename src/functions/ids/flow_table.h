@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "chainkeeper/flow_key_table.h"
+#include "chainkeeper/host_id.h"
 #include "connectionless_flow.h"
 #include "flow.h"
 #include "settings.h"
@@ -57,7 +58,7 @@ class FlowTable {
     }
   }
 
-  void release_subscriber(const IpAddress& subscriber, Context& context);
+  void release_subscriber(const HostRange& hosts, Context& context);
 
   // Calls `visit` for each flow that may match at its expiry. Reads the whole table.
   void visit_undecided_flows(const std::function<void(const FlowKey&, Flow&)>& visit);

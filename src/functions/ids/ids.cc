@@ -74,13 +74,12 @@ class IntrusionDetector : public Function {
   }
 
   void process_release(const IpAddress& subscriber, Context& context) override {
-    plan_.visit_host_keys(subscriber, [&](const IpAddress& host) {
-      flows_.release_subscriber(host, context);
-      inspector_.release_subscriber(host);
-      defragmenter_.release_subscriber(host);
-      matcher_.release_subscriber(host);
-      reporter_.process_release(get_host_id(host), context);
-    });
+    const HostRange hosts = get_subscriber_hosts(plan_, subscriber);
+    flows_.release_subscriber(hosts, context);
+    inspector_.release_subscriber(hosts);
+    defragmenter_.release_subscriber(hosts);
+    matcher_.release_subscriber(hosts);
+    reporter_.process_release(hosts, context);
     owners_.release_subscriber(subscriber);  // The last alerts of its flows still name the owner.
   }
 
@@ -109,9 +108,7 @@ class IntrusionDetector : public Function {
   void complete_release(const IpAddress& subscriber, std::span<const OperationResult> results,
                         Context& context) override {
     reporter_.apply_results(results, nullptr, context);
-    plan_.visit_host_keys(subscriber, [&](const IpAddress& host) {
-      reporter_.complete_release(get_host_id(host), context);
-    });
+    reporter_.complete_release(get_subscriber_hosts(plan_, subscriber), context);
   }
 
  private:
@@ -294,7 +291,8 @@ FunctionType make_ids_type() {
           .migrate_state = ids::migrate_state,
           .discard_outdated_state = ids::OwnerTable::erase_saved_owners,
           .retired_tables = ids::list_retired_tables(),
-          .describe_libraries = ids::describe_library_versions};
+          .describe_libraries = ids::describe_library_versions,
+          .runs_previous_state_version = true};
 }
 
 }  // namespace chainkeeper

@@ -62,7 +62,7 @@ class Matcher {
   }
 
   Inspection& get_inspection() const { return *inspection_; }
-  void release_subscriber(const IpAddress& subscriber) { step_budget_.refill(subscriber); }
+  void release_subscriber(const HostRange& hosts) { step_budget_.refill(hosts); }
 
   // Estimates the CPU time of all scans, searches and parsers so far. Only its increase during one
   // packet is equal on every instance.

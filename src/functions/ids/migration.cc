@@ -158,6 +158,7 @@ class PartitionMigration {
 }  // namespace
 
 void migrate_state(const SavedFunctionState& state) {
+  if (state.state_version != 0) return;
   for (SavedTables* saved : state.partitions) {
     PartitionMigration migration(*saved);
     migration.convert_counters();

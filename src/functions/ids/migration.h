@@ -9,7 +9,8 @@
 
 namespace chainkeeper::ids {
 
-inline constexpr std::uint32_t kStateVersion = 1;
+// Version 2 adds ReleaseHostRange, and changes no row.
+inline constexpr std::uint32_t kStateVersion = 2;
 
 // Version 0 has no normalizer. Its flows continue as midstream ones, each with the connection of
 // its latest segment.

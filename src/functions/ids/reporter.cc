@@ -56,6 +56,7 @@ Reporter::Reporter(TableSetup& setup, const Settings& settings, const RuleSet& r
     : settings_(settings),
       rules_(rules),
       owners_(owners),
+      has_previous_state_version_(setup.has_previous_state_version()),
       alert_budget_(setup, "alert_budgets", Phase::kProcess, settings.alert_limit),
       operation_budget_(setup, "operation_budgets", Phase::kProcess, kOperationLimit),
       counted_alert_budget_(setup, "counted_alert_budgets", Phase::kComplete,
@@ -177,12 +178,19 @@ void Reporter::report_anomaly(const Packet& packet, Context& context, std::strin
     emit_anomaly(context, subject, event_name);
 }
 
-void Reporter::process_release(HostId subscriber, Context& context) {
-  alert_budget_.release_subscriber(subscriber, context);
-  operation_budget_.release_subscriber(subscriber, context);
+void Reporter::process_release(const HostRange& hosts, Context& context) {
+  alert_budget_.release_subscriber(hosts, context);
+  operation_budget_.release_subscriber(hosts, context);
   if (settings_.host_state_seconds == 0) return;
   for (std::uint32_t shard = 0; shard < context.get_shard_count(); ++shard) {
-    context.post(ReleaseHost{subscriber, settings_.host_state_seconds, shard});
+    if (hosts.first != hosts.last && !has_previous_state_version_) {
+      context.post(ReleaseHostRange{hosts, settings_.host_state_seconds, shard});
+      continue;
+    }
+    const auto first_host = static_cast<std::uint64_t>(hosts.first);
+    for (std::uint64_t offset = 0; offset <= static_cast<std::uint64_t>(hosts.last) - first_host;
+         ++offset)
+      context.post(ReleaseHost{HostId{first_host + offset}, settings_.host_state_seconds, shard});
   }
 }
 
@@ -192,8 +200,8 @@ void Reporter::process_capture_end(Context& context) {
   context.defer_operation(CaptureEnd{});
 }
 
-void Reporter::complete_release(HostId subscriber, Context& context) {
-  counted_alert_budget_.release_subscriber(subscriber, context);
+void Reporter::complete_release(const HostRange& hosts, Context& context) {
+  counted_alert_budget_.release_subscriber(hosts, context);
 }
 
 void Reporter::apply_results(std::span<const OperationResult> results, const Packet* packet,

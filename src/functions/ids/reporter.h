@@ -54,14 +54,14 @@ class Reporter {
   // A packet between two subscribers is reported on its first pass.
   void report_anomaly(const Packet& packet, Context& context, std::string_view event_name);
 
-  void process_release(HostId subscriber, Context& context);
+  void process_release(const HostRange& hosts, Context& context);
   void process_capture_end(Context& context);
 
   // Complete phase. `packet` is null for a timer or a release.
 
   void apply_results(std::span<const OperationResult> results, const Packet* packet,
                      Context& context);
-  void complete_release(HostId subscriber, Context& context);
+  void complete_release(const HostRange& hosts, Context& context);
 
  private:
   void apply_block(const Packet& packet, const Flow& flow, Context& context) const;
@@ -103,6 +103,7 @@ class Reporter {
   const Settings& settings_;
   const RuleSet& rules_;
   const OwnerTable& owners_;
+  bool has_previous_state_version_;
   AlertBudget alert_budget_;
   AlertBudget operation_budget_;
   AlertBudget counted_alert_budget_;  // For the alerts that the shared state has decided.

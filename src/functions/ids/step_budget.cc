@@ -26,7 +26,9 @@ std::int64_t count_max_steps(std::size_t window_size) {
 }  // namespace
 
 StepBudget::StepBudget(TableSetup& setup)
-    : refill_times_(setup, "step_budgets", {.max_row_count = kMaxBucketCount}) {}
+    : refill_times_(setup, "step_budgets", {.max_row_count = kMaxBucketCount}) {
+  refill_times_.set_group_function([](const IpAddress& host) { return get_host_id(host); });
+}
 
 std::int64_t StepBudget::count_available_steps(const Packet& packet) const {
   if (refill_times_.get_row_count() == 0) return kBucketStepCount;
@@ -55,8 +57,8 @@ bool StepBudget::charge_total(const Packet& packet, std::int64_t old_count,
   return true;
 }
 
-void StepBudget::refill(const IpAddress& subscriber) {
-  if (const auto row = refill_times_.find(subscriber)) row.erase();
+void StepBudget::refill(const HostRange& hosts) {
+  refill_times_.visit_groups(hosts.first, hosts.last, [](const auto& row) { row.erase(); });
 }
 
 }  // namespace chainkeeper::ids

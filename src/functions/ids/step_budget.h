@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "chainkeeper/host_id.h"
 #include "chainkeeper/packet.h"
 #include "chainkeeper/table.h"
 
@@ -24,7 +25,7 @@ class StepBudget {
   // Charges what the packet's parsers have taken since their total was `old_count`, beyond the free
   // steps of one search. Returns false if the bucket was empty.
   bool charge_total(const Packet& packet, std::int64_t old_count, std::int64_t new_count);
-  void refill(const IpAddress& subscriber);
+  void refill(const HostRange& hosts);
 
  private:
   std::int64_t count_available_steps(const Packet& packet) const;

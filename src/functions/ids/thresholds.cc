@@ -96,7 +96,8 @@ class ThresholdState : public SharedState {
         blocked_flows_(setup, "blocked_flows", {.max_row_count = kMaxRowCount}),
         bit_expiries_(setup, "host_bits", {.max_row_count = kMaxRowCount}),
         generations_(setup, "released_hosts", {.max_row_count = kMaxReleasedHostCount}),
-        hairpin_surpluses_(setup, "hairpin_matches", {.max_row_count = kMaxRowCount}) {
+        hairpin_surpluses_(setup, "hairpin_matches", {.max_row_count = kMaxRowCount}),
+        range_generations_(setup, "released_ranges", {.max_row_count = kMaxReleasedHostCount}) {
     setup.add_operation<CountHairpinMatches>(
         [this](const CountHairpinMatches& operation, Time now) {
           return count_hairpin_matches(operation, now);
@@ -113,15 +114,35 @@ class ThresholdState : public SharedState {
         });
     setup.add_operation<ReleaseHost>(
         [this](const ReleaseHost& operation, Time now) -> std::uint8_t {
-          if (const auto row = generations_.find_or_insert(operation.host, now)) {
-            ++*row;
-            extend_deadline(row, add_seconds(now, operation.state_seconds) + kWindowGrace);
-          }
+          start_generation(generations_.find_or_insert(operation.host, now), now,
+                           operation.state_seconds);
+          return 0;
+        });
+    setup.add_operation<ReleaseHostRange>(
+        [this](const ReleaseHostRange& operation, Time now) -> std::uint8_t {
+          start_generation(range_generations_.find_or_insert(operation.hosts, now), now,
+                           operation.state_seconds);
           return 0;
         });
   }
 
  private:
+  static void start_generation(const auto& row, Time now, std::uint32_t state_seconds) {
+    if (!row) return;
+    ++*row;
+    extend_deadline(row, add_seconds(now, state_seconds) + kWindowGrace);
+  }
+
+  // Calls `void(const HostRange&)` for each range of which a release can cover `address`.
+  void visit_enclosing_ranges(const IpAddress& address, const auto& visit) const {
+    if (range_generations_.get_row_count() == 0 || address.is_ipv4()) return;
+    const auto host = static_cast<std::uint64_t>(get_host_id(address));
+    for (unsigned length = kMinSubscriberPrefixLength; length < 64; ++length) {
+      const std::uint64_t mask = UINT64_MAX >> length;
+      visit(HostRange{HostId{host & ~mask}, HostId{host | mask}});
+    }
+  }
+
   static void extend_deadline(const RowHandle& row, Time deadline) {
     row.set_deadline(std::max(row.get_deadline(), deadline));
   }
@@ -199,9 +220,12 @@ class ThresholdState : public SharedState {
   // A release changes the keys of a host, so the previous holder's rows expire unread.
   TrackedKey add_generation(TrackedKey key) const {
     for (std::size_t index = 0; index < key.addresses.size(); ++index) {
-      if (const auto* generation = generations_.peek(get_host_id(key.addresses[index]))) {
-        key.owner_id += std::uint64_t{*generation} << (32 * index);
-      }
+      const auto add = [&](const std::uint32_t* generation) {
+        if (generation != nullptr) key.owner_id += std::uint64_t{*generation} << (32 * index);
+      };
+      add(generations_.peek(get_host_id(key.addresses[index])));
+      visit_enclosing_ranges(key.addresses[index],
+                             [&](const HostRange& hosts) { add(range_generations_.peek(hosts)); });
     }
     return key;
   }
@@ -212,9 +236,12 @@ class ThresholdState : public SharedState {
     if (!row) return;
     row.set_deadline(add_seconds(start, second_count) + kWindowGrace);
     for (const IpAddress& address : key.addresses) {
-      if (const auto generation = generations_.find(get_host_id(address))) {
-        extend_deadline(generation, row.get_deadline());
-      }
+      const auto extend = [&](const RowHandle& generation) {
+        if (generation) extend_deadline(generation, row.get_deadline());
+      };
+      extend(generations_.find(get_host_id(address)));
+      visit_enclosing_ranges(
+          address, [&](const HostRange& hosts) { extend(range_generations_.find(hosts)); });
     }
   }
 
@@ -223,6 +250,7 @@ class ThresholdState : public SharedState {
   Table<TrackedKey, std::int64_t> bit_expiries_;          // In nanoseconds of packet time.
   Table<HostId, std::uint32_t> generations_;              // The number of releases.
   Table<std::uint64_t, std::int64_t> hairpin_surpluses_;  // Outbound minus inbound matches.
+  Table<HostRange, std::uint32_t> range_generations_;     // Adds to that of each of its hosts.
 };
 
 }  // namespace

@@ -67,6 +67,18 @@ struct ReleaseHost {
   std::uint64_t get_shard_key() const { return shard_index; }
 };
 
+// Likewise for all /64s of a /48 to /63. The previous state version lacks it.
+struct ReleaseHostRange {
+  static constexpr std::uint8_t kCode = 5;
+  using Result = std::uint8_t;
+
+  HostRange hosts;
+  std::uint32_t state_seconds = 0;
+  std::uint32_t shard_index = 0;
+
+  std::uint64_t get_shard_key() const { return shard_index; }
+};
+
 // For the matches of one rule on one of the two passes of a packet between subscribers. The result
 // is the number of those that the other pass has not reported.
 struct CountHairpinMatches {

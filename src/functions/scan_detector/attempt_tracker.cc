@@ -120,7 +120,7 @@ bool AttemptTracker::may_have_untracked_flow(const Packet& packet) const {
 }
 
 void AttemptTracker::release_subscriber(const IpAddress& subscriber, Context& context) {
-  flows_.visit_subscriber_rows(subscriber, [&](FlowRow flow) {
+  flows_.visit_subscriber_rows(get_subscriber_hosts(settings_.plan, subscriber), [&](FlowRow flow) {
     if (!flow->has_outcome())
       dependencies_.reporter.discard_attempt(get_attempt(flow, context.get_time()), context);
     set_state(flow, State::kReleased, context.get_time());

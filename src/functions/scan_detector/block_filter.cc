@@ -60,10 +60,9 @@ bool BlockFilter::filter_affected_packet(const Packet& packet, Time now) {
 }
 
 void BlockFilter::forget_subscriber(HostId subscriber) {
-  settings_.plan.visit_host_keys(get_host_key(subscriber), [&](const IpAddress& host) {
-    refused_flows_.visit_group(get_host_id(host), [](FlowRow flow) {
-      if (flow->direction == Direction::kOutbound) flow.erase();
-    });
+  const HostRange hosts = get_subscriber_hosts(settings_.plan, get_host_key(subscriber));
+  refused_flows_.visit_groups(hosts.first, hosts.last, [](FlowRow flow) {
+    if (flow->direction == Direction::kOutbound) flow.erase();
   });
 }
 

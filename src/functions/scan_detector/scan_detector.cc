@@ -125,9 +125,7 @@ class ScanDetector final : public Function {
 
   void process_release(const IpAddress& subscriber, Context& context) override {
     reloads_.fetch_block(get_host_id(subscriber), context);
-    settings_.plan.visit_host_keys(subscriber, [&](const IpAddress& host) {
-      subscriber_attempts_.release_subscriber(host, context);
-    });
+    subscriber_attempts_.release_subscriber(subscriber, context);
     outage_monitor_.forget_subscriber(get_host_id(subscriber));
     if (!context.has_live_clock()) return;
     const auto release_time = release_times_.find_or_insert(get_host_id(subscriber));

@@ -145,5 +145,28 @@ subscriber_prefix_length = 48
   EXPECT_EQ(send_inbound(kUdp, public_end), "no_mapping");
 }
 
+TEST_F(SubscriberRangeTest, ReleaseEndsTheCountsOfEveryNetworkWithOneSharedRow) {
+  harness_.emplace(FunctionRegistry{make_nat_type(), make_scan_detector_type(),
+                                    make_rate_limiter_type(), make_ids_type()},
+                   make_range_config(std::string(kRange)),
+                   Harness::Files{{"test.rules",
+                                   "alert udp any any -> any 443 (dsize:1; threshold:type limit, "
+                                   "track by_src, count 1, seconds 100; sid:1;)"}});
+  const Endpoint neighbor = make_endpoint("2001:db8:100:800::1", 1);
+  const auto count_alerts = [&] {
+    for (const Endpoint& host : {make_host(0), make_host(255), neighbor})
+      send_outbound(build_packet({host, remote_, kUdp, "x"}));
+    return take_events("alert").size();
+  };
+  EXPECT_EQ(count_alerts(), 3U);
+  for (int release_count = 0; release_count < 2; ++release_count) {
+    harness_->release_subscriber(subscriber_);
+    EXPECT_EQ(count_alerts(), 2U);
+    EXPECT_EQ(count_alerts(), 0U);
+  }
+  EXPECT_EQ(harness_->count_rows("ids", "released_hosts"), 0U);
+  EXPECT_EQ(harness_->count_rows("ids", "released_ranges"), 1U);
+}
+
 }  // namespace
 }  // namespace chainkeeper::nat_test

@@ -356,5 +356,56 @@ TEST(TableSetTest, CountsEachOpenedRowOnceUntilTheDelta) {
   EXPECT_EQ(tables.set.count_opened_bytes(Phase::kProcess), kChangeBytes);
 }
 
+TEST(GroupRangeTest, MatchesAModelThroughChangesAndDeltas) {
+  const auto get_group = [](const Key& key) { return key[0] * 256 + key[1]; };
+  std::mt19937_64 random(1);
+  Tables active;
+  Tables standby;
+  for (Tables* tables : {&active, &standby}) tables->table.set_group_function(get_group);
+  std::set<Key> model;
+  for (int round = 0; round < 300; ++round) {
+    for (int count = 0; count < 100; ++count) {
+      const Key key{static_cast<std::uint8_t>(random() % 8), static_cast<std::uint8_t>(random()),
+                    static_cast<std::uint8_t>(random() % 8)};
+      model.insert(key).second ? void(active.table.insert(key))
+                               : (model.erase(key), active.table.find(key).erase());
+    }
+    const int first = static_cast<int>(random() % 2048);
+    const int last = first + static_cast<int>(random() % (1U << (random() % 12)));
+    std::vector<Key> expected;
+    std::ranges::copy_if(model, std::back_inserter(expected), [&](const Key& key) {
+      return first <= get_group(key) && get_group(key) <= last;
+    });
+    standby.set.apply_delta(active.take_delta().get_view(), Time{});
+    for (Tables* tables : {&active, &standby}) {
+      std::vector<Key> visited;
+      tables->table.visit_groups(first, last,
+                                 [&](const auto& row) { visited.push_back(row.get_key()); });
+      ASSERT_EQ(visited, expected) << "round " << round;
+    }
+    standby.take_delta();
+  }
+}
+
+TEST(GroupRangeTest, DeferredTimersStopOnceTheyHaveVisitedTheirRows) {
+  Tables tables({.expiry = Expiry::kDeferred});
+  tables.set.enable_deferred_expiry();
+  tables.table.set_group_function([](const Key& key) { return key[0]; });
+  const Time deadline{std::chrono::seconds(1)};
+  for (std::uint8_t group = 0; group < 100; ++group) {
+    for (std::uint8_t index = 0; index < 50; ++index)
+      tables.table.insert({group, index}, index == 0 ? deadline : kNever);
+  }
+  for (int expected_count = 3; expected_count <= 9; expected_count += 3) {
+    tables.set.expire_deferred_rows(Phase::kProcess, deadline, {.visited_row_count = 150},
+                                    [&](std::size_t, detail::RawRow raw) {
+                                      tables.table.visit_group(
+                                          Table<Key, Value>::Row(raw).get_key()[0],
+                                          [](const auto& row) { row.erase(); });
+                                    });
+    EXPECT_EQ(tables.table.get_row_count(), 50U * (100 - expected_count));
+  }
+}
+
 }  // namespace
 }  // namespace chainkeeper

@@ -129,8 +129,8 @@ ApplicationInspector::ApplicationInspector(TableSetup& setup, const Settings& se
 
 ApplicationInspector::~ApplicationInspector() = default;
 
-void ApplicationInspector::release_subscriber(const IpAddress& subscriber) {
-  parsers_->ranges.release_subscriber(subscriber);
+void ApplicationInspector::release_subscriber(const HostRange& hosts) {
+  parsers_->ranges.release_subscriber(hosts);
 }
 
 void ApplicationInspector::inspect_datagram(Inspection& inspection) {

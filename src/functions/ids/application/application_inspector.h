@@ -16,7 +16,7 @@ class ApplicationInspector {
                        QuotaTable& quotas, BufferStore& buffers, Matcher& matcher);
   ~ApplicationInspector();
 
-  void release_subscriber(const IpAddress& subscriber);
+  void release_subscriber(const HostRange& hosts);
 
   void inspect_datagram(Inspection& inspection);
 

@@ -32,7 +32,7 @@ PartialFiles::PartialFiles(TableSetup& setup, QuotaTable& quotas, BufferStore& b
       buffers_(buffers),
       files_(setup, "partial_files"),
       queues_(setup, "partial_file_queues") {
-  files_.set_group_function([](const Key& key) { return hash_value(key.subscriber); });
+  files_.set_group_function([](const Key& key) { return key.subscriber; });
   files_.set_expiry_handler([this](Row row, Context& /*context*/) { erase_file(row); });
 }
 
@@ -114,9 +114,8 @@ void PartialFiles::erase_file(const Row& row) {
   row.erase();
 }
 
-void PartialFiles::release_subscriber(const IpAddress& subscriber) {
-  files_.visit_group(hash_value(get_host_id(subscriber)),
-                     [this](const Row& row) { erase_file(row); });
+void PartialFiles::release_subscriber(const HostRange& hosts) {
+  files_.visit_groups(hosts.first, hosts.last, [this](const Row& row) { erase_file(row); });
 }
 
 }  // namespace chainkeeper::ids

@@ -56,7 +56,7 @@ class PartialFiles {
   void restart_timeout(const Inspection& inspection, const Row& row);
   void erase_bytes(const Row& row);
   void erase_file(const Row& row);
-  void release_subscriber(const IpAddress& subscriber);
+  void release_subscriber(const HostRange& hosts);
 
  private:
   void requeue_file(const Row& row);

@@ -23,7 +23,7 @@ class RangeInspector : public RangeHandler {
                  ProtocolCounters& counters);
 
   void inspect_part(const RangePart& part) override;
-  void release_subscriber(const IpAddress& subscriber) { files_.release_subscriber(subscriber); }
+  void release_subscriber(const HostRange& hosts) { files_.release_subscriber(hosts); }
 
  private:
   using Row = PartialFiles::Row;
