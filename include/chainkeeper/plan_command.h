@@ -19,14 +19,17 @@ struct PlanCommand {
   std::string plan_name;
 };
 
+// Returns "" unless `command` has a string at `key`.
+inline std::string get_command_field(const Json& command, const char* key) {
+  const auto field = command.find(key);
+  return field != command.end() && field->is_string() ? field->get<std::string>() : "";
+}
+
 // Throws InputError unless `command` is {"action": "set_plan", "address": ADDRESS, "plan": NAME},
 // with an address of `partition`.
 inline PlanCommand parse_plan_command(const Json& command, const AddressPlan& address_plan,
                                       std::uint32_t partition) {
-  const auto get_field = [&](const char* key) {
-    const auto field = command.find(key);
-    return field != command.end() && field->is_string() ? field->get<std::string>() : "";
-  };
+  const auto get_field = [&](const char* key) { return get_command_field(command, key); };
   const std::optional<Prefix> prefix = parse_prefix(get_field("address"));
   if (get_field("action") != "set_plan" || !prefix) {
     throw InputError(R"(expected {"action": "set_plan", "address": ADDRESS, "plan": NAME})");

@@ -48,9 +48,14 @@ Json assign_plan(RecordSender& sender, const std::string& address, const std::st
   const Json command = {{"action", "set_plan"},
                         {"address", cluster.plan.format_subscriber(subscriber)},
                         {"plan", plan}};
-  Json result = execute_function_command(sender, subscriber, limiter, command, audit).stamp;
-  // The NAT's pools can depend on the plan too.
-  if (const FunctionConfig& first = cluster.chain.functions.front(); first.type == "nat") {
+  // The NAT observes the command, and needs the name to know whether the limiter accepts it.
+  Json named_command = command;
+  named_command["function"] =
+      std::ranges::find(cluster.chain.functions, limiter, &FunctionConfig::id)->name;
+  Json result = execute_function_command(sender, subscriber, limiter, named_command, audit).stamp;
+  // An instance of version 0.2.0 observes no command.
+  if (const FunctionConfig& first = cluster.chain.functions.front();
+      first.type == "nat" && cluster.access.layout.protocol_version < 8) {
     execute_function_command(sender, subscriber, first.id, command);
   }
   result.update(command);

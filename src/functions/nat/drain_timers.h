@@ -9,37 +9,33 @@
 
 namespace chainkeeper::nat {
 
+// Many addresses share one deadline, so no callback ends the flows of more than one port block.
+// An address's deferred timer starts one for each of its blocks.
+//
+// Invariant: no packet that arrives at or after the deadline uses a flow of the address, however
+// late those timers run. Such a packet first ends the flows of its own block.
 class DrainTimers {
  public:
-  DrainTimers(TableSetup& setup, const NatConfig& config, AddressPool& pool, FlowTable& flows)
-      : config_(config), pool_(pool), start_times_(setup, "drain_starts") {
-    start_times_.set_expiry_handler([&flows](const auto& row, Context& context) {
-      flows.end_address_flows(row.get_key(), context);
-    });
-  }
+  DrainTimers(TableSetup& setup, const NatConfig& config, AddressPool& pool,
+              SubscriberTable& subscribers, FlowTable& flows);
 
   // A drain keeps its start through later reloads, and takes their timeout.
-  void process_reload(Time now) {
-    start_times_.visit_rows_if(
-        [](Time) { return true; },
-        [&](const auto& row) {
-          if (!config_.is_retired(row.get_key()) || !pool_.has_blocks(row.get_key())) {
-            row.erase();
-          }
-        });
-    pool_.visit_used_addresses([&](std::uint32_t address) {
-      if (!config_.is_retired(address)) return;
-      const auto row = start_times_.find_or_insert(address);
-      if (*row == Time{}) *row = now;
-      if (!config_.public_addresses.contains(address)) return row.set_deadline(now);
-      row.set_deadline(config_.get_drain_deadline(*row, now));
-    });
+  void process_reload(Time now);
+
+  // Requires an IPv4 packet that has ports.
+  void end_overdue_flows(const Packet& packet, Context& context) {
+    if (start_times_.get_row_count() + ending_blocks_.get_row_count() != 0) [[unlikely]]
+      end_overdue_block(packet, context);
   }
 
  private:
+  void end_overdue_block(const Packet& packet, Context& context);
+
   const NatConfig& config_;
   AddressPool& pool_;
+  FlowTable& flows_;
   Table<std::uint32_t, Time> start_times_;  // By address. A reload erases those without blocks.
+  Table<PortBlock, bool> ending_blocks_;    // Each has the deadline of its address.
 };
 
 }  // namespace chainkeeper::nat

@@ -73,9 +73,7 @@ FlowTable::FlowTable(TableSetup& setup, const NatConfig& config, SubscriberTable
   });
   moved_mappings_.set_group_function(
       [](const MovedMappingKey& key) { return get_socket_group(key.inside); });
-  subscribers_.set_drain_handler([this](PortBlock block, Context& context) {
-    visit_block_flows(block, [&](const FlowRow& flow) { end_flow(flow.get_key(), context); });
-  });
+  subscribers_.set_drain_handler(std::bind_front(&FlowTable::end_block_flows, this));
   set_describers();
 }
 
@@ -299,11 +297,17 @@ void FlowTable::release_subscriber(std::uint32_t subscriber_address, Context& co
                          [&](const FlowRow& flow) { end_flow(flow.get_key(), context); });
 }
 
-void FlowTable::end_address_flows(std::uint32_t public_address, Context& context) {
-  for (std::uint32_t port = kFirstPublicPort; port <= UINT16_MAX; port += kGroupPortCount) {
-    flows_.visit_group(get_port_group(public_address, port),
-                       [&](const FlowRow& flow) { end_flow(flow.get_key(), context); });
-  }
+void FlowTable::end_block_flows(const PortBlock& block, Context& context) {
+  visit_block_flows(block, [&](const FlowRow& flow) { end_flow(flow.get_key(), context); });
+}
+
+std::optional<TransportAddress> FlowTable::find_public_end(const Packet& packet) const {
+  const TransportAddress local_end = get_local_end(packet);
+  if (!packet.is_outbound())
+    return reverse_mappings_.peek(local_end) ? std::optional(local_end) : std::nullopt;
+  const Mapping* mapping = mappings_.peek(local_end);
+  if (mapping == nullptr) return std::nullopt;
+  return make_outbound_key(packet, *mapping).public_end;
 }
 
 void FlowTable::end_flow(const PublicFlowKey& key, Context& context) {

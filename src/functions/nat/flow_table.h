@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 
 #include "alias_table.h"
 #include "chainkeeper/context.h"
@@ -57,8 +58,10 @@ class FlowTable {
   // Ends all flows of the subscriber.
   void release_subscriber(std::uint32_t subscriber_address, Context& context);
 
-  // Ends all flows of a public address.
-  void end_address_flows(std::uint32_t public_address, Context& context);
+  void end_block_flows(const PortBlock& block, Context& context);
+
+  // Returns the public end of the mapping that `packet` would use, if that exists.
+  std::optional<TransportAddress> find_public_end(const Packet& packet) const;
 
   bool prefetch_rows(const Packet& packet, int round);
 

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -56,6 +57,8 @@ struct NatConfig {
   std::optional<Duration> drain_timeout;
 
   std::vector<PoolConfig> pools;  // The first is the function's own, for all other subscribers.
+  ChainPlans chain_plans;
+  std::set<PlanHash> chain_plan_hashes;  // Of all names in `chain_plans`.
   std::map<PlanHash, std::uint8_t> pool_indexes_by_plan;
   std::vector<std::pair<Prefix, std::uint8_t>> pool_indexes_by_prefix;  // The longest first.
 

@@ -86,6 +86,10 @@ void add_pool(ConfigReader& reader, PoolConfig pool, bool has_subscribers, NatCo
 }  // namespace
 
 void read_pools(ConfigReader& function, NatConfig& config) {
+  config.chain_plans = function.get_chain_plans();
+  for (const auto& [function_name, names] : config.chain_plans) {
+    for (const std::string& name : names) config.chain_plan_hashes.insert(hash_plan_name(name));
+  }
   PoolConfig first{.name = "default"};
   read_pool_limits(function, first);
   add_pool(function, first, /*has_subscribers=*/true, config);

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <string>
 
-#include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
 #include "chainkeeper/plan_command.h"
@@ -11,10 +10,7 @@
 namespace chainkeeper::nat {
 
 PoolSelector::PoolSelector(TableSetup& setup, const NatConfig& config, const AliasTable& aliases)
-    : config_(config),
-      aliases_(aliases),
-      plans_(setup, kPlanTableName,
-             {.max_row_count = config.max_sessions_per_partition, .is_durable = true}) {}
+    : config_(config), aliases_(aliases), plans_(setup, kPlanTableName, {.is_durable = true}) {}
 
 const PoolConfig& PoolSelector::select_among_pools(HostId subscriber) const {
   if (const PlanHash* plan = plans_.peek(subscriber)) {
@@ -28,39 +24,47 @@ const PoolConfig& PoolSelector::select_among_pools(HostId subscriber) const {
   return config_.pools.front();
 }
 
+// Returns the first value that names a plan. Without a rate limiter, any value may be one.
+const std::string* PoolSelector::find_plan_name(const SessionReport& report) const {
+  const auto is_plan = [&](const std::string& name) {
+    const PlanHash plan = hash_plan_name(name);
+    return config_.chain_plan_hashes.contains(plan) || config_.pool_indexes_by_plan.contains(plan);
+  };
+  if (is_plan(report.plan)) return &report.plan;
+  const auto other = std::ranges::find_if(report.other_plans, is_plan);
+  if (other != report.other_plans.end()) return &*other;
+  return config_.chain_plans.empty() && !report.plan.empty() ? &report.plan : nullptr;
+}
+
 // As in the rate limiter, a request without a plan keeps that of the same owner.
 void PoolSelector::apply_report(const SessionReport& report) {
-  if (report.status == SessionStatus::kStop || (report.plan.empty() && !report.has_new_owner)) {
-    return;
-  }
+  if (report.status == SessionStatus::kStop) return;
   const HostId subscriber = get_host_id(report.subscriber);
-  const auto is_listed = [&](const std::string& name) {
-    return config_.pool_indexes_by_plan.contains(hash_plan_name(name));
-  };
-  const auto other = std::ranges::find_if(report.other_plans, is_listed);
-  assign_plan(subscriber,
-              other == report.other_plans.end() || is_listed(report.plan) ? report.plan : *other);
+  if (const std::string* name = find_plan_name(report)) {
+    *plans_.find_or_insert(subscriber) = hash_plan_name(*name);
+  } else if (report.has_new_owner) {
+    erase_plan(subscriber);
+  }
 }
 
 HostId PoolSelector::execute_command(const Json& command, std::uint32_t partition) {
   const auto [subscriber, plan_name] = parse_plan_command(command, config_.plan, partition);
-  assign_plan(subscriber, plan_name);
+  *plans_.find_or_insert(subscriber) = hash_plan_name(plan_name);
   return subscriber;
 }
 
-void PoolSelector::assign_plan(HostId subscriber, std::string_view plan_name) {
-  const PlanHash plan = hash_plan_name(plan_name);
-  if (!config_.pool_indexes_by_plan.contains(plan)) {
-    if (const auto row = plans_.find(subscriber)) row.erase();
-    return;
+std::optional<HostId> PoolSelector::observe_command(const Json& command, std::uint32_t partition) {
+  if (get_command_field(command, "action") != "set_plan") return std::nullopt;
+  const auto plans = config_.chain_plans.find(get_command_field(command, "function"));
+  if (plans == config_.chain_plans.end() ||
+      std::ranges::count(plans->second, get_command_field(command, "plan")) == 0) {
+    return std::nullopt;
   }
-  const auto row = plans_.find_or_insert(subscriber);
-  if (!row) {
-    throw InputError(
-        fmt::format("the partition has {} plans of pools, the limit of max_sessions_per_partition",
-                    plans_.get_row_count()));
-  }
-  *row = plan;
+  return execute_command(command, partition);
+}
+
+void PoolSelector::erase_plan(HostId subscriber) {
+  if (const auto row = plans_.find(subscriber)) row.erase();
 }
 
 }  // namespace chainkeeper::nat

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <string>
 #include <string_view>
 
 #include "alias_table.h"
@@ -10,6 +12,8 @@
 
 namespace chainkeeper::nat {
 
+// Invariant: a subscriber's row has the plan that the rate limiter has assigned to it, whether or
+// not a pool lists that plan. Both change it at one stamp, and the pool is found at each use.
 class PoolSelector {
  public:
   static constexpr std::string_view kPlanTableName = "subscriber_plans";
@@ -22,20 +26,21 @@ class PoolSelector {
     return select_among_pools(aliases_.get_subscriber_id(inside_address));
   }
 
-  // The three methods below throw InputError if the table is full.
-
   void apply_report(const SessionReport& report);
   // Takes the rate limiter's command `set_plan`, and returns its subscriber.
   HostId execute_command(const Json& command, std::uint32_t partition);
-  // A name that no pool lists ends the earlier assignment.
-  void assign_plan(HostId subscriber, std::string_view plan_name);
+  // Likewise for a command to the function that its `function` names. Returns nothing unless that
+  // function has the plan.
+  std::optional<HostId> observe_command(const Json& command, std::uint32_t partition);
+  void erase_plan(HostId subscriber);
 
  private:
   const PoolConfig& select_among_pools(HostId subscriber) const;
+  const std::string* find_plan_name(const SessionReport& report) const;
 
   const NatConfig& config_;
   const AliasTable& aliases_;
-  Table<HostId, PlanHash> plans_;
+  Table<HostId, PlanHash> plans_;  // A row needs a session, or an operator's command.
 };
 
 }  // namespace chainkeeper::nat

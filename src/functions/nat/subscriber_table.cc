@@ -38,6 +38,7 @@ SubscriberTable::SubscriberTable(TableSetup& setup, const NatConfig& config,
       confirmations_(setup, kConfirmationTableName, kConfirmationOptions),
       block_drains_(setup, "block_drains", {.expiry = Expiry::kDeferred}) {
   confirmations_.set_expiry_handler(std::bind_front(&SubscriberTable::confirm_block, this));
+  blocks_.set_group_function([](const PortBlock& block) { return block.address; });
   blocks_.set_expiry_handler(
       [this](const BlockRow& row, Context& context) { return_block_to_pool(row, context); });
   subscribers_.set_describer(
@@ -265,6 +266,14 @@ std::vector<PortBlock> SubscriberTable::list_blocks(std::uint32_t subscriber_add
   for (PortBlock block = subscriber->first_block; block; block = blocks_.peek(block)->next_block) {
     blocks.push_back(block);
   }
+  return blocks;
+}
+
+std::vector<PortBlock> SubscriberTable::list_active_blocks(std::uint32_t public_address) {
+  std::vector<PortBlock> blocks;
+  blocks_.visit_group(public_address, [&](const BlockRow& row) {
+    if (row->mapping_count != 0) blocks.push_back(row.get_key());
+  });
   return blocks;
 }
 

@@ -58,6 +58,7 @@ class SubscriberTable {
   }
 
   std::vector<PortBlock> list_blocks(std::uint32_t subscriber_address) const;
+  std::vector<PortBlock> list_active_blocks(std::uint32_t public_address);
 
   // As in Function. They count only the active blocks.
   void inspect_subscriber(std::uint32_t subscriber_address, Json& fields) const;

@@ -55,7 +55,7 @@ Translator::Translator(TableSetup& setup, const NatConfig& config, std::uint32_t
       refusal_reporter_(setup, config, aliases_, pool_.get_first_address()),
       reclaimer_(setup, config, flows_, deliveries_, timeouts_),
       restored_blocks_(setup, subscribers_),
-      drain_timers_(setup, config, pool_, flows_) {}
+      drain_timers_(setup, config, pool_, subscribers_, flows_) {}
 
 void Translator::process_packet(const Packet& packet, Context& context) {
   if (has_spoofed_source(packet)) return context.drop(DropReason::kSpoofedSource);
@@ -212,6 +212,7 @@ Translation Translator::translate_flow(const Packet& packet, Context& context) {
                                                        : DropReason::kFiltered);
   }
 
+  drain_timers_.end_overdue_flows(packet, context);
   Translation translation = packet.is_outbound() ? flows_.translate_outbound(packet, context)
                                                  : flows_.translate_inbound(packet);
   // The ended flows may have shared their ports with others, or another limit may apply.
@@ -234,6 +235,11 @@ void Translator::complete_timer(std::span<const OperationResult> results, Contex
 
 void Translator::process_command(const Json& command, Context& context) {
   update_block_drains(selector_.execute_command(command, partition_), context.get_time());
+}
+
+void Translator::observe_command(const Json& command, Context& context) {
+  if (const auto subscriber = selector_.observe_command(command, partition_))
+    update_block_drains(*subscriber, context.get_time());
 }
 
 void Translator::update_block_drains(HostId subscriber, Time now) {
@@ -277,7 +283,7 @@ void Translator::process_release(const IpAddress& subscriber, Context& context) 
   if (const auto address = aliases_.find_subscriber_address(get_host_id(subscriber))) {
     release_translations(*address, context);
   }
-  selector_.assign_plan(get_host_id(subscriber), "");
+  selector_.erase_plan(get_host_id(subscriber));
   sessions_.release_address(get_host_id(subscriber), context);
 }
 

@@ -31,6 +31,7 @@ class Translator final : public Function {
                        Context& context) override;
   void complete_timer(std::span<const OperationResult> results, Context& context) override;
   void process_command(const Json& command, Context& context) override;
+  void observe_command(const Json& command, Context& context) override;
   void process_reload(Context& context) override;
   void process_recovery(RecoveryScope scope, Context& context) override;
   void process_release(const IpAddress& subscriber, Context& context) override;

@@ -9,6 +9,7 @@
 namespace chainkeeper::rate_limiter {
 namespace {
 
+constexpr const char* kDefaultPlanName = "default";
 using namespace std::chrono_literals;
 
 constexpr RateLimit kDefaultLimit{.bits_per_second = 50'000'000, .burst_byte_count = 1'000'000};
@@ -92,6 +93,11 @@ PlanId get_plan_id(std::string_view name) {
   return PlanId{hash_bytes(get_text_bytes(name), name.size())};
 }
 
+std::string read_plan_name(ConfigReader& config) {
+  const std::vector<Prefix> prefixes = config.get_prefixes("prefixes");
+  return config.get_string("name", prefixes.empty() ? "" : to_string(prefixes.front()));
+}
+
 void read_plan(ConfigReader& config, const ConfigReader& parent, const AddressPlan& address_plan,
                Settings& settings, PlanPrefixes& plan_prefixes) {
   const std::vector<Prefix> prefixes = config.get_prefixes("prefixes");
@@ -112,7 +118,7 @@ void read_plan(ConfigReader& config, const ConfigReader& parent, const AddressPl
       config.reject("prefixes", fmt::format("{} is also in an earlier plan", to_string(prefix)));
     }
   }
-  Plan plan{.name = config.get_string("name", prefixes.empty() ? "" : to_string(prefixes.front()))};
+  Plan plan{.name = read_plan_name(config)};
   plan.id = get_plan_id(plan.name);
   if (settings.find_plan(plan.id) != nullptr) {
     config.reject("name", fmt::format("another plan is named \"{}\"", plan.name));
@@ -154,8 +160,14 @@ const Plan* Settings::find_plan(PlanId id) const {
   return plan == plans.end() ? nullptr : &*plan;
 }
 
+std::vector<std::string> list_plan_names(ConfigReader& config) {
+  std::vector<std::string> names{kDefaultPlanName};
+  for (ConfigReader* plan : config.get_tables("plan")) names.push_back(read_plan_name(*plan));
+  return names;
+}
+
 Settings read_settings(ConfigReader& config, const AddressPlan& address_plan) {
-  Settings settings{.plans = {{"default", get_plan_id("default"),
+  Settings settings{.plans = {{kDefaultPlanName, get_plan_id(kDefaultPlanName),
                                read_subscriber_limit(config, nullptr, kDefaultLimit)}},
                     .idle_timeout = config.get_duration("idle_timeout", 300s),
                     .address_plan = address_plan,

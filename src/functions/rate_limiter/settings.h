@@ -70,4 +70,6 @@ struct Settings {
 // Throws InputError.
 Settings read_settings(ConfigReader& config, const AddressPlan& address_plan);
 
+std::vector<std::string> list_plan_names(ConfigReader& config);
+
 }  // namespace chainkeeper::rate_limiter

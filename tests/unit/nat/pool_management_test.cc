@@ -48,6 +48,30 @@ TEST_F(PrefixRemovalTest, DrainTimeoutEndsOnlyTheConnectionsOfDrainedAddresses) 
   EXPECT_EQ(events[0].at("public_ip"), "198.18.0.0");
 }
 
+TEST_F(PrefixRemovalTest, DeadlineEndsOnlyTheBlocksInUseAtOnceAndTheOthersInSteps) {
+  constexpr std::uint32_t kSubscriberCount = 100;
+  for (const bool is_removed : {false, true}) {
+    start_chain({});
+    harness_->use_live_clock();
+    std::vector<Endpoint> public_ends;
+    for (std::uint32_t index = 0; index < kSubscriberCount; ++index)
+      public_ends.push_back(open_connection(make_subscriber(index)));
+    reload_chain(std::string(kDrainFirst) + "drain_timeout = \"10s\"");
+    harness_->hold_progress(harness_->get_time());
+    advance_time(is_removed ? 1s : 11s);
+    if (is_removed) reload_chain("", R"("198.19.0.0/32")");
+    EXPECT_EQ(count_rows("flows"), kSubscriberCount);
+
+    EXPECT_EQ(to_string(open_flow(kTcp, make_subscriber(0)).address), "198.19.0.0");
+    EXPECT_NE(send_inbound(kTcp, public_ends[1]), kForwarded);
+    EXPECT_EQ(count_rows("flows"), kSubscriberCount - 1);
+
+    harness_->hold_progress(kNever);
+    advance_time(1s);
+    EXPECT_EQ(count_rows("flows"), 1U);
+  }
+}
+
 TEST_F(PrefixRemovalTest, CancelledDrainEndsNothing) {
   const Endpoint public_end = open_connection();
   reload_chain(std::string(kDrainFirst) + "drain_timeout = \"60s\"");
@@ -199,6 +223,7 @@ TEST_F(NamedPoolTest, PlanSelectsThePoolUntilTheRelease) {
   EXPECT_EQ(map_address("100.65.0.1"), "198.19.1.0");
   harness_->send_command("nat", {{"action", "set_plan"}, {"address", "100.65.0.1"}, {"plan", "x"}});
   EXPECT_EQ(map_address("100.65.0.1"), "198.19.0.0");
+  harness_->release_subscriber(subscriber);
   EXPECT_EQ(count_rows("subscriber_plans"), 0U);
 }
 

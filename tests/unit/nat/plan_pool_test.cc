@@ -1,0 +1,78 @@
+// The NAT's pool follows the plan that the rate limiter has assigned.
+#include <random>
+
+#include <fmt/format.h>
+
+#include "functions/nat/nat.h"
+#include "functions/rate_limiter/rate_limiter.h"
+#include "nat_fixture.h"
+
+namespace chainkeeper::nat_test {
+namespace {
+
+// `pool_plan` has the pool of 198.19.0.0.
+std::string make_plan_config(std::string_view pool_plan) {
+  return make_config({fmt::format(R"([[function.pool]]
+name = "business"
+public_prefixes = ["198.19.0.0"]
+plans = ["{}"]
+port_block_size = 64
+[[function]]
+type = "rate_limiter"
+plan = [{{name = "gold"}}, {{name = "silver"}}]
+)",
+                                  pool_plan)});
+}
+
+class PlanPoolTest : public NatTest {
+ protected:
+  std::string get_limiter_plan() {
+    for (const Json& row : harness_->get_state()) {
+      if (row.at("table") == "assigned_plans") return row.at("value").at("plan");
+    }
+    return "";
+  }
+};
+
+TEST_F(PlanPoolTest, PoolIsThatOfTheLimitersPlanAfterAnyChanges) {
+  std::mt19937 random(1);
+  const auto draw_name = [&]() -> std::string {
+    return std::array{"gold", "silver", "default", "access-list"}[random() % 4];
+  };
+  std::string pool_plan = "gold";
+  harness_.emplace(FunctionRegistry{make_nat_type(), make_rate_limiter_type()},
+                   make_plan_config(pool_plan));
+  std::uint64_t session_id = 1;
+  for (std::uint16_t step = 1; step <= 1000; ++step) {
+    const unsigned choice = random() % 8;
+    if (choice < 2) {
+      harness_->send_command("rate_limiter", {{"action", "set_plan"},
+                                              {"address", "100.64.0.1"},
+                                              {"plan", draw_name()},
+                                              {"function", "rate_limiter"}});
+    } else if (choice == 2) {
+      harness_->release_subscriber(kClient.address);
+    } else if (choice == 3) {
+      pool_plan = random() % 2 == 0 ? "gold" : "silver";
+      harness_->reload(make_plan_config(pool_plan));
+    } else {
+      session_id += random() % 2;
+      SessionReport report{.subscriber = kClient.address,
+                           .status = static_cast<SessionStatus>(random() % 3),
+                           .session_id = session_id,
+                           .plan = random() % 4 == 0 ? "" : draw_name(),
+                           .session_name = std::to_string(session_id),
+                           .arrival_time = harness_->get_time()};
+      if (!report.plan.empty() && random() % 2 == 0) report.other_plans = {draw_name()};
+      harness_->report_session(report);
+    }
+    if (random() % 50 == 0) harness_->cut_power();
+    ASSERT_EQ(to_string(open_flow(kUdp, replace_port(kClient, step)).address),
+              get_limiter_plan() == pool_plan ? "198.19.0.0" : "198.18.0.0")
+        << "step " << step;
+    advance_time(40s);
+  }
+}
+
+}  // namespace
+}  // namespace chainkeeper::nat_test
