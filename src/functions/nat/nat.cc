@@ -48,8 +48,11 @@ FunctionType make_nat_type() {
     nat::RestoreQuarantine::schedule_quarantine(state);
   };
   type.repartition_state = [](const SavedFunctionState& saved, const SavedFunctionState& next) {
-    move_subscriber_rows(saved, next, nat::SessionTable::kOwnerTableName);
-    move_subscriber_rows(saved, next, nat::PoolSelector::kPlanTableName);
+    for (const std::string_view name :
+         {nat::SessionTable::kOwnerTableName, nat::SessionTable::kVacancyTableName,
+          nat::SessionTable::kHistoryTableName, nat::PoolSelector::kPlanTableName}) {
+      move_subscriber_rows(saved, next, name);
+    }
     nat::LeaseTable::repartition_leases(saved, next);
     if (nat::RestoreQuarantine::has_quarantine(saved))
       nat::RestoreQuarantine::schedule_quarantine(next);

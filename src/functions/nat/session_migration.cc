@@ -47,8 +47,12 @@ void import_session_owners(SavedTables& partition) {
 }
 
 void erase_session_owners(SavedTables& partition) {
-  SessionTable::OwnerTable(partition, SessionTable::kOwnerTableName)
-      .visit_rows_if([](const SessionOwner&) { return true; }, [](auto row) { row.erase(); });
+  const auto erase_rows = [](auto table) {
+    table.visit_rows_if([](const auto&) { return true; }, [](auto row) { row.erase(); });
+  };
+  erase_rows(SessionTable::OwnerTable(partition, SessionTable::kOwnerTableName));
+  // Any further request must be able to name the owner again.
+  erase_rows(Table<HostId, RequestHistory>(partition, SessionTable::kHistoryTableName));
 }
 
 }  // namespace chainkeeper::nat

@@ -13,11 +13,6 @@ namespace {
 // A larger difference shows a wrong clock, which must not make an address ignore its requests.
 constexpr std::int64_t kMaxTimeErrorSeconds = 300;
 
-// It is false if `time` is so much earlier that the client's clock may have been set back.
-bool precedes_time(std::int64_t time, std::int64_t other) {
-  return time < other && other - time <= kMaxTimeErrorSeconds;
-}
-
 std::uint32_t to_unix_seconds(Time time) {
   return std::chrono::floor<std::chrono::seconds>(time.time_since_epoch()).count();
 }
@@ -27,6 +22,10 @@ std::uint32_t subtract_seconds(std::uint32_t time, std::optional<std::uint32_t> 
 }
 
 }  // namespace
+
+bool SessionOwner::Request::precedes_time(std::int64_t time) const {
+  return change_time < time && (arrived_earlier || time - change_time <= kMaxTimeErrorSeconds);
+}
 
 SessionOwner SessionOwner::import_session(std::uint64_t session_id, const Json& identity) {
   // The oldest saved state has U+FFFD for bytes that were not UTF-8. No request has that value.
@@ -40,7 +39,8 @@ SessionOwner SessionOwner::import_session(std::uint64_t session_id, const Json& 
   return owner;
 }
 
-SessionEffect SessionOwner::apply_report(const SessionReport& report, Duration max_unstated_delay) {
+SessionEffect SessionOwner::apply_report(const SessionReport& report, const RequestHistory& history,
+                                         Duration max_unstated_delay) {
   const Json identity = Json::parse(report.identity);
   Json owner_identity = get_identity();
   std::uint32_t time = subtract_seconds(to_unix_seconds(report.arrival_time), report.delay_seconds);
@@ -51,15 +51,24 @@ SessionEffect SessionOwner::apply_report(const SessionReport& report, Duration m
   Request request{make_session(report.session_id, identity)};
   request.change_time = time;
   request.start_time = subtract_seconds(time, report.session_seconds);
-  request.is_late = precedes_time(time, request_time_) ||
+  request.arrived_earlier = history.arrived_before_last_change(report);
+  request.is_late = request.precedes_time(request_time_) ||
                     (time == request_time_ && request.start_time < request_start_time_);
   request.is_bearer = identity.contains("imsi") && owner_identity.contains("imsi") &&
                       identity["imsi"] == owner_identity["imsi"];
   request.known = find_session(request);
   if (request.known != nullptr) {
     const std::chrono::seconds age(std::int64_t{time} - request.known->change_time);
-    request.may_repeat_change = age <= max_unstated_delay && -age.count() <= kMaxTimeErrorSeconds;
+    request.may_repeat_change =
+        age <= max_unstated_delay &&
+        (age.count() >= 0 || request.precedes_time(request.known->change_time));
   }
+  // Without a time of their own, all Interim-Updates of a session are equal.
+  request.repeats_interim =
+      history.equals_last_interim(report) &&
+      (report.event_timestamp || report.session_seconds ||
+       (request.is_known_as(State::kOpen) &&
+        std::chrono::seconds(std::int64_t{time} - request_time_) <= max_unstated_delay));
 
   const SessionEffect effect =
       report.status == SessionStatus::kStart     ? apply_start(request, has_timestamp)
@@ -78,10 +87,9 @@ SessionEffect SessionOwner::apply_report(const SessionReport& report, Duration m
 
 SessionEffect SessionOwner::apply_start(const Request& request, bool has_timestamp) {
   if (const Session* known = request.known) {
-    const bool is_repeated = has_timestamp
-                                 ? precedes_time(request.change_time, known->change_time) ||
-                                       request.change_time == known->start_time
-                                 : request.may_repeat_change;
+    const bool is_repeated = has_timestamp ? request.precedes_time(known->change_time) ||
+                                                 request.change_time == known->start_time
+                                           : request.may_repeat_change;
     if (is_repeated) return SessionEffect::kNone;
   }
   if (request.is_late) {
@@ -93,9 +101,12 @@ SessionEffect SessionOwner::apply_start(const Request& request, bool has_timesta
 }
 
 SessionEffect SessionOwner::apply_interim(const Request& request) {
-  if (request.is_known_as(State::kOpen))
-    return precedes_time(request.change_time, request_time_) ? SessionEffect::kNone
-                                                             : SessionEffect::kUpdate;
+  if (request.repeats_interim) return SessionEffect::kNone;
+  if (request.is_known_as(State::kOpen)) {
+    const bool is_older = request.precedes_time(request_time_) ||
+                          (request.change_time == request_time_ && request.arrived_earlier);
+    return is_older ? SessionEffect::kNone : SessionEffect::kUpdate;
+  }
   if (request.is_late || (request.is_known_as(State::kStopped) && request.may_repeat_change))
     return SessionEffect::kNone;
   return open_session(request) ? SessionEffect::kUpdate : SessionEffect::kTakeover;
@@ -104,7 +115,7 @@ SessionEffect SessionOwner::apply_interim(const Request& request) {
 SessionEffect SessionOwner::apply_stop(const Request& request, bool is_last_bearer) {
   const bool is_open = request.is_known_as(State::kOpen);
   const bool is_repeated = is_open
-                               ? precedes_time(request.change_time, request.known->start_time)
+                               ? request.precedes_time(request.known->start_time)
                                : request.is_known_as(State::kStopped) && request.may_repeat_change;
   if (is_repeated) return SessionEffect::kNone;
   store_session(request, State::kStopped);

@@ -11,6 +11,7 @@
 
 #include "chainkeeper/session.h"
 #include "chainkeeper/stored_identity.h"
+#include "request_history.h"
 
 namespace chainkeeper::nat {
 
@@ -22,7 +23,8 @@ class SessionOwner {
   static SessionOwner import_session(std::uint64_t session_id, const Json& identity);
 
   // A request without Event-Timestamp may repeat one that is up to `max_unstated_delay` older.
-  SessionEffect apply_report(const SessionReport& report, Duration max_unstated_delay);
+  SessionEffect apply_report(const SessionReport& report, const RequestHistory& history,
+                             Duration max_unstated_delay);
 
   void stop_sessions(Time time);
 
@@ -50,6 +52,12 @@ class SessionOwner {
     bool is_bearer = false;  // It has the owner's IMSI.
     Session* known = nullptr;
     bool may_repeat_change = false;  // `known` has changed within max_unstated_delay.
+    bool arrived_earlier = false;    // Than the last applied request, at its listener.
+    bool repeats_interim = false;
+
+    // It is false if the request is dated so much earlier that the client's clock may have been
+    // set back. That explains only a request that has arrived since.
+    bool precedes_time(std::int64_t time) const;
 
     bool is_known_as(State expected) const { return known != nullptr && known->state == expected; }
   };

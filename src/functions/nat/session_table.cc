@@ -12,6 +12,7 @@ namespace chainkeeper::nat {
 namespace {
 
 constexpr Duration kVacancyRetention = std::chrono::minutes(10);
+constexpr Duration kHistoryRetention = std::chrono::hours(24);
 constexpr std::string_view kAccountingRecord = "accounting";
 
 void emit_session_record(std::string_view action, const std::string& subscriber,
@@ -27,7 +28,8 @@ void emit_session_record(std::string_view action, const std::string& subscriber,
 SessionTable::SessionTable(TableSetup& setup, const NatConfig& config)
     : config_(config),
       owners_(setup, kOwnerTableName, {.is_durable = true}),
-      vacancies_(setup, "ended_sessions", {.expiry = Expiry::kDeferred}) {
+      vacancies_(setup, kVacancyTableName, {.expiry = Expiry::kDeferred, .is_durable = true}),
+      histories_(setup, kHistoryTableName, {.expiry = Expiry::kDeferred, .is_durable = true}) {
   owners_.set_describer(
       [this](HostId subscriber, const SessionOwner& row, Time, Json& key, Json& value) {
         key = format_subscriber(config_.plan, subscriber);
@@ -48,23 +50,37 @@ SessionEffect SessionTable::admit_report(const SessionReport& report, Context& c
   if (!report.has_address() ||
       (stored == nullptr && !config_.plan.is_subscriber(report.subscriber)))
     return SessionEffect::kNone;
+  SessionReport bounded = report;
+  // A listener whose clock is ahead must not make the address ignore the other listeners.
+  if (context.has_live_clock())
+    bounded.arrival_time = std::min(report.arrival_time, context.get_time());
+  const RequestHistory* stored_history = histories_.peek(subscriber);
+  const RequestHistory history = stored_history != nullptr ? *stored_history : RequestHistory{};
+  // The last change has ended the sessions, and their row has expired since.
+  if (stored == nullptr && history.arrived_before_last_change(bounded)) return SessionEffect::kNone;
   if (stored == nullptr && get_session_count() >= config_.max_sessions_per_partition) {
     throw InputError(
         fmt::format("the partition has {} sessions, the limit of max_sessions_per_partition",
                     get_session_count()));
   }
   SessionOwner row = stored != nullptr ? *stored : SessionOwner{};
-  SessionReport bounded = report;
-  // A listener whose clock is ahead must not make the address ignore the other listeners.
-  if (context.has_live_clock())
-    bounded.arrival_time = std::min(report.arrival_time, context.get_time());
-  const SessionEffect effect = row.apply_report(bounded, config_.max_unstated_delay);
+  const SessionEffect effect = row.apply_report(bounded, history, config_.max_unstated_delay);
   if (effect == SessionEffect::kNone) {
     write_row(subscriber, row, context);
   } else {
     admitted_row_ = row;
+    record_change(subscriber, bounded, context.get_time());
   }
   return effect;
+}
+
+// The shorter retention bounds the table at twice max_sessions_per_partition.
+void SessionTable::record_change(HostId subscriber, const SessionReport& report, Time now) {
+  const auto row = histories_.find_or_insert(subscriber, now);
+  row->add_request(report);
+  const bool has_capacity = histories_.get_row_count() <= config_.max_sessions_per_partition;
+  row.set_deadline(
+      std::max(row.get_deadline(), now + (has_capacity ? kHistoryRetention : kVacancyRetention)));
 }
 
 void SessionTable::commit_report(const SessionReport& report, Context& context) {

@@ -19,6 +19,8 @@ namespace chainkeeper::nat {
 class SessionTable {
  public:
   static constexpr std::string_view kOwnerTableName = "sessions";
+  static constexpr std::string_view kVacancyTableName = "ended_sessions";
+  static constexpr std::string_view kHistoryTableName = "request_histories";
   using OwnerTable = Table<HostId, SessionOwner>;
 
   SessionTable(TableSetup& setup, const NatConfig& config);
@@ -42,12 +44,15 @@ class SessionTable {
  private:
   const SessionOwner* peek_row(HostId subscriber) const;
   void write_row(HostId subscriber, const SessionOwner& row, Context& context);
+  void record_change(HostId subscriber, const SessionReport& report, Time now);
   void archive_request(const SessionReport& report, Context& context) const;
 
   const NatConfig& config_;
   // An address has a row in at most one of these two.
   OwnerTable owners_;
   OwnerTable vacancies_;  // Addresses without an owner, which still recognize late requests.
+  // A row outlasts the address's vacancy, since a listener can be cut off for longer.
+  Table<HostId, RequestHistory> histories_;
   std::optional<SessionOwner> admitted_row_;  // Empty between two records.
 };
 

@@ -178,5 +178,68 @@ TEST(LiveRuleLimitTest, FullTableRefusesAnAddressUntilAnEndedSessionExpires) {
   EXPECT_EQ(cluster.send_request(start), kHandover);
 }
 
+// A listener that was cut off submits its copies of requests that another one has answered.
+TEST_F(LiveRuleTest, CopiesThatWaitedInAListenerChangeNothing) {
+  for (const int client_clock_error : {0, -3600}) {
+    for (const int wait_seconds : {10, 400, 700, 80'000}) {
+      for (const bool is_stopped : {false, true}) {
+        const int base = 5000 + client_clock_error;
+        std::vector<std::pair<int, RequestFields>> requests{
+            {5000, {.user = "alice", .timestamp = base, .plan = "premium"}},
+            {5010, {kStop, "alice", base + 10, 9}},
+            {5020, {.user = "bob", .timestamp = base + 20, .plan = "premium"}},
+            {5030, {kInterim, "bob", base + 30, 10, {}, "", "premium"}},
+            {5400, {kInterim, "bob", base + 400, 380, {}, "", "basic"}}};
+        if (is_stopped) requests.push_back({5401, {kStop, "bob", base + 401, 381}});
+        AccountingCluster cut;
+        for (const auto& [seconds, request] : requests) {
+          cut.advance_to(seconds + 1);
+          ASSERT_NE(cut.send_request(request), kNone);
+        }
+        const int now = 5402 + wait_seconds;
+        cut.advance_to(now);
+        for (const auto& [seconds, request] : requests) {
+          EXPECT_EQ(cut.send_request(request, /*clock_error=*/seconds - now), kNone)
+              << seconds << " after " << wait_seconds;
+        }
+        EXPECT_EQ(cut.get_owner() + cut.get_plan(), is_stopped ? "" : "bobbasic");
+      }
+    }
+  }
+}
+
+TEST_F(LiveRuleTest, RepeatedInterimUpdateUndoesNoCommand) {
+  for (const bool is_dated : {true, false}) {
+    AccountingCluster repeated;
+    const auto send_interim = [&](const std::string& bearer, int seconds) {
+      return repeated.send_request({.status = kInterim,
+                                    .user = "alice",
+                                    .timestamp = is_dated ? std::optional(seconds) : std::nullopt,
+                                    .session_id = bearer,
+                                    .plan = "premium"});
+    };
+    repeated.advance_to(10);
+    for (const char* bearer : {"1", "2"}) ASSERT_NE(send_interim(bearer, 10), kNone);
+    repeated.get_harness().send_command(
+        "rate_limiter", {{"action", "set_plan"}, {"address", "100.64.0.7"}, {"plan", "basic"}});
+    repeated.advance_to(15);
+    for (const char* bearer : {"1", "2"}) EXPECT_EQ(send_interim(bearer, 10), kNone);
+    EXPECT_EQ(repeated.get_plan(), "basic");
+
+    repeated.advance_to(70);
+    EXPECT_EQ(send_interim("1", 70), kUpdate);
+    EXPECT_EQ(repeated.get_plan(), "premium");
+  }
+}
+
+TEST_F(LiveRuleTest, StopOutlastsAPowerCut) {
+  send_at(10, alice_start);
+  send_at(20, alice_stop);
+  cluster.get_harness().cut_power();
+  EXPECT_EQ(send_at(30, alice_start), kNone);
+  EXPECT_EQ(send_at(30, {kInterim, "alice", 15, 5, {}, "", "premium"}), kNone);
+  EXPECT_EQ(describe_owner(), " ");
+}
+
 }  // namespace
 }  // namespace chainkeeper
