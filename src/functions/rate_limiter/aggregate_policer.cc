@@ -15,6 +15,7 @@ constexpr std::chrono::hours kIdleWindowTimeout{24};
 
 AggregatePolicer::AggregatePolicer(TableSetup& setup, std::uint32_t partition)
     : partition_(partition),
+      has_previous_state_version_(setup.has_previous_state_version()),
       requested_windows_(setup, "requested_windows"),
       granted_windows_(setup, "granted_windows", {.phase = Phase::kComplete}) {}
 
@@ -28,7 +29,10 @@ AggregateOperation AggregatePolicer::make_operation(const Plan& plan, Direction 
           .clock_step_sum = context.get_steady_clock().step_sum,
           .subscriber_refill_duration = get_refill_duration(plan.limit),
           .partition = partition_,
-          .has_live_clock = context.has_live_clock() ? 1U : 0U};
+          .has_live_clock = context.has_live_clock(),
+          .burst_change = has_previous_state_version_              ? BurstChange::kUntracked
+                          : plan.aggregate->window_byte_count == 0 ? BurstChange::kKeepsTokens
+                                                                   : BurstChange::kAddsIncrease};
 }
 
 void AggregatePolicer::publish_limit(const Plan& plan, Direction direction,

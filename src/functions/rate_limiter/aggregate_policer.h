@@ -68,6 +68,7 @@ class AggregatePolicer {
   bool add_to_window(const Packet& packet, const Plan& plan, bool is_excess, Context& context);
 
   std::uint32_t partition_;
+  bool has_previous_state_version_;
   Table<PlanKey, RequestedWindow> requested_windows_;
   Table<PlanKey, GrantedWindow> granted_windows_;
 };

@@ -31,24 +31,49 @@ GrantLedger::GrantLedger(TableSetup& setup)
     : accounts_(setup, kAccountTableName, {.max_row_count = kMaxAccountCount}),
       slots_(setup, "grant_slots"),
       slot_ring_(setup, "grant_slot_ring", {.expiry = Expiry::kDeferred}),
-      next_ring_index_(setup, "next_grant_slot") {
+      next_ring_index_(setup, "next_grant_slot"),
+      excesses_(setup, "aggregate_excesses", {.expiry = Expiry::kDeferred}) {
   slot_ring_.set_expiry_handler([this](const auto& row, const Context&) { evict_slot(*row); });
 }
 
 GrantLedger::AccountRow GrantLedger::open_account(const PlanKey& key, const RateLimit& limit,
-                                                  Time time, Time slot_deadline) {
+                                                  Time time, Time slot_deadline, BurstChange change,
+                                                  Time excess_deadline) {
   AccountRow account = accounts_.find(key);
   if (!account) {
     account = accounts_.insert(key);
     if (account) account->bucket = TokenBucket(limit, Time{});
   } else if (account->bucket.get_limit() != limit) {
     account->latest_time = account->limit_time = std::max(account->latest_time, time);
+    const TokenBucket previous = account->bucket;
     account->bucket.set_limit(limit, account->limit_time);
+    if (change != BurstChange::kUntracked)
+      apply_burst_change(account, previous, change, excess_deadline);
     account->history_start = {};
     ++account->limit_generation;
     record_latest_grant(account, 0, slot_deadline);
   }
   return account;
+}
+
+void GrantLedger::apply_burst_change(const AccountRow& account, const TokenBucket& previous,
+                                     BurstChange change, Time excess_deadline) {
+  const Time time = account->limit_time;
+  const std::uint64_t previous_burst = previous.get_limit().burst_byte_count;
+  const std::uint64_t burst = account->bucket.get_limit().burst_byte_count;
+  const auto excess = excesses_.find_or_insert(account.get_key());
+  excess.set_deadline(excess_deadline);
+  excess->max_burst_byte_count = std::max(excess->max_burst_byte_count, previous_burst);
+  if (burst <= previous_burst) {
+    excess->token_count += previous.get_token_count(time) - account->bucket.get_token_count(time);
+    return;
+  }
+  if (change != BurstChange::kAddsIncrease) return;
+  const std::uint64_t new_count = burst - std::min(burst, excess->max_burst_byte_count);
+  const std::uint64_t returned_count =
+      std::min(excess->token_count, burst - previous_burst - new_count);
+  excess->token_count -= returned_count;
+  account->bucket.add_tokens(new_count + returned_count, time);
 }
 
 template <typename Visitor>

@@ -10,6 +10,7 @@
 #include "chainkeeper/table.h"
 #include "chainkeeper/token_bucket.h"
 #include "keys.h"
+#include "token_grants.h"
 
 namespace chainkeeper::rate_limiter {
 
@@ -32,8 +33,13 @@ class GrantLedger {
 
   // Returns the account of `key`, with `limit` applied from `time` on. A new one is full. Returns
   // no row if the table is full. `slot_deadline` is that of a slot that this call adds.
-  AccountRow open_account(const PlanKey& key, const RateLimit& limit, Time time,
-                          Time slot_deadline);
+  //
+  // With kAddsIncrease, a larger burst adds its increase to the tokens, since the partitions at
+  // once take reserves of the new size. They change their limit one by one, so requests alternate
+  // between two bursts. Until `excess_deadline`, a return to an earlier burst therefore adds only
+  // the tokens that the smaller one has removed.
+  AccountRow open_account(const PlanKey& key, const RateLimit& limit, Time time, Time slot_deadline,
+                          BurstChange change = BurstChange::kUntracked, Time excess_deadline = {});
 
   // Returns how many tokens, up to `max_count`, can be granted for `time`.
   std::uint64_t count_tokens(const AccountRow& account, Time time, std::uint64_t max_count) const;
@@ -59,6 +65,15 @@ class GrantLedger {
     TokenBucket bucket;  // Has at most the tokens that remain after this slot.
   };
 
+  // What a smaller burst has removed from an account.
+  struct Excess {
+    std::uint64_t max_burst_byte_count = 0;
+    std::uint64_t token_count = 0;
+  };
+
+  void apply_burst_change(const AccountRow& account, const TokenBucket& previous,
+                          BurstChange change, Time excess_deadline);
+
   // Calls `bool(key, slot, credit)` for the slot of `time`, extended to that time, and then for
   // each later one that `count` more tokens would affect, until it returns false. `credit` is the
   // full credit after that slot, if the bucket has not been full since `time`. Returns whether the
@@ -74,6 +89,7 @@ class GrantLedger {
   Table<SlotKey, Slot> slots_;
   Table<std::uint32_t, SlotKey> slot_ring_;     // In the order of insertion. It has the deadlines.
   Table<bool, std::uint32_t> next_ring_index_;  // One row.
+  Table<PlanKey, Excess> excesses_;
 };
 
 }  // namespace chainkeeper::rate_limiter

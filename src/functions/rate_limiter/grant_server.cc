@@ -68,7 +68,8 @@ GrantServer::Offer GrantServer::make_offer(const AggregateOperation& request,
         add_saturating(now, kLedgerRetention + 2 * get_refill_duration(request.shard_limit));
   }
   offer.account =
-      ledger_.open_account(request.key, request.shard_limit, offer.time, offer.slot_deadline);
+      ledger_.open_account(request.key, request.shard_limit, offer.time, offer.slot_deadline,
+                           request.burst_change, add_saturating(now, kLedgerRetention));
   if (!offer.account) return offer;
   offer.token_count = ledger_.count_tokens(offer.account, offer.time, max_count);
   // A live packet leaves after every request that the shard has seen, so it can use their tokens.

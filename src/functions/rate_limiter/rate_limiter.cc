@@ -424,13 +424,15 @@ FunctionType make_rate_limiter_type() {
       .load = rate_limiter::load_limiter,
       .create_shared_state =
           [](SharedSetup& setup) { return std::make_unique<rate_limiter::LimiterShard>(setup); },
-      .state_version = 2,
+      .state_version = 3,  // It adds AggregateOperation::burst_change, and changes no row.
       .migrate_state = rate_limiter::migrate_saved_state,
       .repartition_state =
           [](const SavedFunctionState& saved, const SavedFunctionState& next) {
             move_subscriber_rows(saved, next, rate_limiter::PlanAssignments::kTableName);
           },
-      .retired_tables = rate_limiter::list_retired_tables()};
+      .retired_tables = rate_limiter::list_retired_tables(),
+      .runs_previous_state_version = true,
+      .list_plans = rate_limiter::list_plan_names};
 }
 
 }  // namespace chainkeeper

@@ -89,6 +89,7 @@ void convert_aggregates(SavedTables& shard, Time save_time) {
 }  // namespace
 
 void migrate_saved_state(const SavedFunctionState& state) {
+  if (state.state_version >= 2) return;
   for (SavedTables* partition : state.partitions) {
     if (state.state_version == 0) publish_assignments(*partition, state);
     convert_subscribers(*partition, state.save_time);

@@ -17,6 +17,13 @@ namespace chainkeeper::rate_limiter {
 // A window ends after this time even if it is not full, so that rationing ends with the overload.
 inline constexpr std::chrono::seconds kMaxWindowDuration{1};
 
+// What a change to the request's burst does to the shard's tokens; see GrantLedger::open_account.
+enum class BurstChange : std::uint16_t {
+  kUntracked,  // As in the previous state version.
+  kKeepsTokens,
+  kAddsIncrease,  // For an aggregate with windows.
+};
+
 struct AggregateOperation {
   PlanKey key;
   RateLimit shard_limit;
@@ -26,7 +33,8 @@ struct AggregateOperation {
   // How long a subscriber's bucket takes to refill, and so can show the effect of a drop.
   Duration subscriber_refill_duration{};
   std::uint32_t partition = 0;
-  std::uint32_t has_live_clock = 0;
+  std::uint16_t has_live_clock = 0;
+  BurstChange burst_change = BurstChange::kUntracked;
 
   std::uint64_t get_shard_key() const { return hash_value(key); }
 };

@@ -144,5 +144,46 @@ TEST(AggregateTest, R3DroppedPacketsLeaveTheirTokensForLaterOnes) {
   }
 }
 
+std::string make_aggregate_keys(const ModelLimit& aggregate) {
+  return std::string(kAmpleLimit) + make_plan("100.64.0.0/16", aggregate.format_keys("aggregate_"));
+}
+
+// Sends `count` packets of 1,000 bytes per millisecond for one second.
+std::int64_t count_drops_in_one_second(LimiterChain& chain, int count) {
+  std::int64_t drop_count = 0;
+  for (int index = 0; index < 1000 * count; ++index) {
+    drop_count += chain.send(fmt::format("100.64.0.{}", index % 200), 1000).is_forwarded ? 0 : 1;
+    if (index % count == 0) chain.advance_time(1ms);
+  }
+  return drop_count;
+}
+
+TEST(AggregateReloadTest, TrafficWithinEveryLimitLosesNothingAtAnyChange) {
+  const std::vector<ModelLimit> limits{
+      {12'500, 400'000}, {12'500, 12'500'000}, {12'500, 125'000'000}, {125'000, 125'000'000}};
+  for (const ModelLimit& first : limits) {
+    for (const ModelLimit& second : limits) {
+      LimiterChain chain(make_aggregate_keys(first), "", 16);
+      for (const ModelLimit& next : {second, first, second}) {
+        EXPECT_EQ(count_drops_in_one_second(chain, 1), 0)
+            << first.format_keys() << second.format_keys();
+        chain.reload(make_config(make_aggregate_keys(next), "", 16));
+      }
+    }
+  }
+}
+
+TEST(AggregateReloadTest, AlternatingBurstsAddTheIncreaseOnce) {
+  const ModelLimit small{1000, 400'000};
+  const ModelLimit large{1000, 4'000'000};
+  LimiterChain chain(make_aggregate_keys(small), "", 16);
+  std::int64_t passed_count = 0;
+  for (int second = 0; second < 6; ++second) {
+    passed_count += 10'000 - count_drops_in_one_second(chain, 10);
+    chain.reload(make_config(make_aggregate_keys(second % 2 == 0 ? large : small), "", 16));
+  }
+  EXPECT_LE(passed_count * 1000, large.burst + 6000 * large.bytes_per_ms);
+}
+
 }  // namespace
 }  // namespace chainkeeper::rate_limiter
