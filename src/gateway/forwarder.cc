@@ -4,12 +4,25 @@
 #include <utility>
 
 #include "chainkeeper/packet_builder.h"
+#include "packet/checksum.h"
 #include "packet/family_translation.h"
 #include "packet/headers.h"
 #include "packet/parser.h"
 
 namespace chainkeeper {
 namespace {
+
+// `bytes` is a copy of the IPv4 `packet`.
+void add_missing_udp_checksum(const Packet& packet, MutableByteView bytes) {
+  if (packet.protocol != kUdp || packet.is_fragment()) return;
+  const MutableByteView message = bytes.subspan(ipv4::get_header_byte_count(bytes));
+  if (message.size() < udp::kHeaderBytes || load_big_endian16(&message[udp::kChecksumOffset]) != 0)
+    return;
+  const std::size_t byte_count = load_big_endian16(&message[udp::kLengthOffset]);
+  if (byte_count < udp::kHeaderBytes || byte_count > message.size()) return;
+  set_transport_checksum(packet.get_source_address(), packet.get_destination_address(), kUdp,
+                         message.first(byte_count));
+}
 
 constexpr Duration kMtuUpdateInterval = 250ms;
 // RFC 1812 section 4.3.2.8 and RFC 4443 section 2.4: ICMP errors are rate-limited.
@@ -230,7 +243,10 @@ void Forwarder::handle_oversized_packet(Side side, const Packet& packet, std::si
   if (packet.is_ipv4() && !packet.has_dont_fragment) {
     ++counters_.fragmented_count;
     const std::size_t data_byte_count = (mtu - ipv4::get_header_byte_count(packet.bytes)) / 8 * 8;
-    for (const PacketBytes& bytes : fragment_packet(packet.bytes, data_byte_count, packet.ip_id)) {
+    PacketBytes whole(packet.bytes.begin(), packet.bytes.end());
+    // RFC 7915 section 4.5: NAT64 must add a missing checksum, and cannot from a fragment.
+    if (!plan_.nat64_prefixes.empty()) add_missing_udp_checksum(packet, whole);
+    for (const PacketBytes& bytes : fragment_packet(whole, data_byte_count, packet.ip_id)) {
       order_fragment(bytes, packet.direction);
     }
     return;

@@ -205,6 +205,17 @@ TEST_F(ForwarderTest, ReportsANat64PacketThatOutgrewTheMtuThroughTheChain) {
   EXPECT_EQ(load_big_endian32(error.payload.data() - 4), 1400);
 }
 
+TEST_F(ForwarderTest, AddsAMissingUdpChecksumBeforeItFragments) {
+  constexpr std::size_t kChecksumOffset = 26;
+  const PacketBytes expected = build_packet({kServer, kPublic, kUdp, large_payload_});
+  PacketBytes received = expected;
+  store_big_endian16(&received[kChecksumOffset], 0);
+  forwarder_.handle_received_packet(Side::kOutside, received);
+  ASSERT_EQ(submitted_.size(), 2);
+  EXPECT_EQ(load_big_endian16(&submitted_[0].bytes[kChecksumOffset]),
+            load_big_endian16(&expected[kChecksumOffset]));
+}
+
 TEST_F(ForwarderTest, LimitsTheRateOfTooBigErrors) {
   for (const Duration now : {10'000ms, 10'050ms}) {
     forwarder_.advance_time(MonotonicTime(now));
