@@ -118,6 +118,11 @@ class Context {
   // functions see the result in each field of Packet but `bytes`.
   virtual void edit_tcp_segment(TcpEdit edit) = 0;
 
+  // Likewise removes the first `byte_count` payload bytes of a segment without SYN, and advances
+  // its sequence number. It acts as TcpEdit::kRemoveData at a gateway of version 0.2.0, and if a
+  // later function refuses an omitted payload.
+  virtual void remove_tcp_prefix(std::uint16_t byte_count) = 0;
+
   // Sends the sender of this IPv4 packet an ICMP error from `source_address` that quotes it.
   virtual void send_icmp_error(std::uint8_t type, std::uint8_t code,
                                std::uint32_t source_address) = 0;

@@ -1,6 +1,7 @@
 #include "packet/rewrite.h"
 
 #include <algorithm>
+#include <cstring>
 
 #include "chainkeeper/tcp_edit.h"
 #include "packet/checksum_change.h"
@@ -85,6 +86,19 @@ void remove_fast_open_option(MutableByteView options) {
   });
 }
 
+// Returns the rest of `segment`. The urgent pointer counts from the sequence number (RFC 9293
+// section 3.1).
+MutableByteView remove_payload_prefix(MutableByteView segment, const Packet& packet,
+                                      std::uint16_t byte_count) {
+  constexpr std::size_t kSequenceOffset = 4;
+  const MutableByteView payload = segment.last(packet.payload.size());
+  std::memmove(payload.data(), payload.data() + byte_count, payload.size() - byte_count);
+  store_big_endian32(&segment[kSequenceOffset], packet.tcp_sequence + byte_count);
+  const int urgent_pointer = load_big_endian16(&segment[kUrgentPointerOffset]);
+  store_big_endian16(&segment[kUrgentPointerOffset], std::max(urgent_pointer - byte_count, 0));
+  return segment.first(segment.size() - byte_count);
+}
+
 // Returns no bytes unless `bytes` is an unfragmented TCP segment.
 MutableByteView find_tcp_segment(MutableByteView bytes, Packet& packet) {
   if (parse_packet(bytes, Direction::kOutbound, packet) != ParseError::kNone ||
@@ -144,7 +158,8 @@ void rewrite_quoted_ip_id(MutableByteView bytes, std::uint16_t ip_id) {
   if (ipv4::get_header_byte_count(quote) != 0) rewrite_ip_id(quote, ip_id);
 }
 
-MutableByteView rewrite_tcp_segment(MutableByteView bytes, unsigned edit_mask) {
+MutableByteView rewrite_tcp_segment(MutableByteView bytes, unsigned edit_mask,
+                                    std::uint16_t prefix_byte_count) {
   Packet packet;
   MutableByteView segment = find_tcp_segment(bytes, packet);
   if (segment.empty()) return bytes;
@@ -155,9 +170,13 @@ MutableByteView rewrite_tcp_segment(MutableByteView bytes, unsigned edit_mask) {
     store_big_endian16(&segment[kUrgentPointerOffset], 0);
   }
   if (has_tcp_edit(edit_mask, TcpEdit::kRemoveData)) {
-    segment = segment.first(segment.size() - packet.payload.size());
-    segment[tcp::kFlagsOffset] &= ~kTcpFin;
-    remove_fast_open_option(segment.subspan(tcp::kMinHeaderBytes));
+    if (prefix_byte_count != 0 && prefix_byte_count <= packet.payload.size()) {
+      segment = remove_payload_prefix(segment, packet, prefix_byte_count);
+    } else {
+      segment = segment.first(segment.size() - packet.payload.size());
+      segment[tcp::kFlagsOffset] &= ~kTcpFin;
+      remove_fast_open_option(segment.subspan(tcp::kMinHeaderBytes));
+    }
     bytes = bytes.first(header_offset + segment.size());
     set_ip_length(bytes);
   }

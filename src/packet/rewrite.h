@@ -23,8 +23,10 @@ void rewrite_ip_id(MutableByteView bytes, std::uint32_t ip_id);
 void rewrite_quoted_ip_id(MutableByteView bytes, std::uint16_t ip_id);
 
 // Applies each TcpEdit in `edit_mask`, and returns the part of `bytes` that remains. Safe on any
-// bytes; changes nothing in a packet that is not an unfragmented TCP segment.
-MutableByteView rewrite_tcp_segment(MutableByteView bytes, unsigned edit_mask);
+// bytes; changes nothing in a packet that is not an unfragmented TCP segment. A `prefix_byte_count`
+// from 1 to the payload's size makes TcpEdit::kRemoveData act as Context::remove_tcp_prefix.
+MutableByteView rewrite_tcp_segment(MutableByteView bytes, unsigned edit_mask,
+                                    std::uint16_t prefix_byte_count = 0);
 
 // As Context::clamp_tcp_mss. Safe on any bytes.
 void rewrite_tcp_mss(MutableByteView bytes, std::uint16_t max_byte_count);

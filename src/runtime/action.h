@@ -20,7 +20,7 @@ enum class ActionKind : std::uint8_t {
   kTranslate,        // address, port.
   kSetIpId,          // address: the identification.
   kSetQuotedIpId,    // port: the identification.
-  kEditTcp,          // address: a mask of TcpEdit.
+  kEditTcp,          // address: a mask of TcpEdit. port: as in rewrite_tcp_segment.
   kClampMss,         // port: the limit.
   kTranslateToIpv4,  // code: the prefix length. address, port: the public ones, or 0 without any.
   kAddressPart,      // These two are as in Ipv6ActionCodec.

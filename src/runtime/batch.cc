@@ -40,9 +40,17 @@ void translate_packet(Packet& packet, const IpAddress& address, std::uint16_t po
   if (packet.has_ports) packet.flow.local_port = port;
 }
 
-void edit_segment(Packet& packet, unsigned edit_mask) {
+void edit_segment(Packet& packet, unsigned edit_mask, std::uint16_t prefix_byte_count) {
   if (has_tcp_edit(edit_mask, TcpEdit::kClearUrgent)) packet.tcp_flags &= ~kTcpUrg;
   if (!has_tcp_edit(edit_mask, TcpEdit::kRemoveData)) return;
+  if (prefix_byte_count != 0 && prefix_byte_count <= packet.payload_byte_count) {
+    packet.tcp_sequence += prefix_byte_count;
+    packet.ip_byte_count -= prefix_byte_count;
+    packet.payload_byte_count -= prefix_byte_count;
+    packet.payload =
+        packet.payload.subspan(std::min<std::size_t>(prefix_byte_count, packet.payload.size()));
+    return;
+  }
   packet.tcp_flags &= ~kTcpFin;
   packet.ip_byte_count -= std::exchange(packet.payload_byte_count, 0);
   packet.payload = packet.payload.first(0);
@@ -91,7 +99,7 @@ void visit_resumed_actions(const Resumption& resumption, std::uint16_t record_in
   } else if (action.kind == ActionKind::kSetQuotedIpId) {
     packet.quoted_ip_id = action.port;
   } else if (action.kind == ActionKind::kEditTcp) {
-    edit_segment(packet, action.address);
+    edit_segment(packet, action.address, action.port);
   } else if (action.kind == ActionKind::kLimitSession) {
     record.session_effect = static_cast<SessionEffect>(action.code);
   } else if (action.kind == ActionKind::kRefuseOmission) {

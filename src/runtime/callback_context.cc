@@ -167,7 +167,24 @@ void CallbackContext::edit_tcp_segment(TcpEdit edit) {
   }
   const Action* earlier = find_action(ActionKind::kEditTcp);
   set_action(ActionKind::kEditTcp,
-             static_cast<std::uint32_t>(edit) | (earlier != nullptr ? earlier->address : 0), 0);
+             static_cast<std::uint32_t>(edit) | (earlier != nullptr ? earlier->address : 0),
+             earlier != nullptr && edit != TcpEdit::kRemoveData ? earlier->port : 0);
+}
+
+void CallbackContext::remove_tcp_prefix(std::uint16_t byte_count) {
+  require_packet("remove_tcp_prefix");
+  const Action* earlier = find_action(ActionKind::kEditTcp);
+  const Action edit = earlier != nullptr ? *earlier : Action{};
+  if (packet_->protocol != kTcp || packet_->is_fragment() || (packet_->tcp_flags & kTcpSyn) != 0 ||
+      edit.port + byte_count > packet_->payload_byte_count) {
+    throw std::logic_error(
+        "Context::remove_tcp_prefix requires an unfragmented TCP segment without SYN, and with at "
+        "least byte_count payload bytes");
+  }
+  if (byte_count == 0 || (has_tcp_edit(edit.address, TcpEdit::kRemoveData) && edit.port == 0))
+    return;
+  set_action(ActionKind::kEditTcp, edit.address | static_cast<std::uint32_t>(TcpEdit::kRemoveData),
+             edit.port + byte_count);
 }
 
 void CallbackContext::send_icmp_error(std::uint8_t type, std::uint8_t code,

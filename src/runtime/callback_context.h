@@ -113,6 +113,7 @@ class CallbackContext final : public Context {
   void set_ip_id(std::uint32_t ip_id) override;
   void set_quoted_ip_id(std::uint16_t ip_id) override;
   void edit_tcp_segment(TcpEdit edit) override;
+  void remove_tcp_prefix(std::uint16_t byte_count) override;
   void send_icmp_error(std::uint8_t type, std::uint8_t code, std::uint32_t source_address) override;
   void emit_packet(Direction direction, ByteView ip_packet) override;
   void waive_payload(Duration lifetime) override;

@@ -185,7 +185,7 @@ void MergedActions::apply_next(MutableByteView body, Outcome& outcome, ByteWrite
       } else if (action.kind == ActionKind::kSetQuotedIpId) {
         rewrite_quoted_ip_id(packet, action.port);
       } else if (action.kind == ActionKind::kEditTcp) {
-        packet = rewrite_tcp_segment(packet, action.address);
+        packet = rewrite_tcp_segment(packet, action.address, action.port);
       } else if (action.kind == ActionKind::kClampMss) {
         rewrite_tcp_mss(packet, action.port);
       } else if (action.kind == ActionKind::kTranslateToIpv4 &&

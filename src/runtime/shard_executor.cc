@@ -26,6 +26,7 @@ class ShardTimerContext final : public Context {
   void set_ip_id(std::uint32_t) override { refuse(); }
   void set_quoted_ip_id(std::uint16_t) override { refuse(); }
   void edit_tcp_segment(TcpEdit) override { refuse(); }
+  void remove_tcp_prefix(std::uint16_t) override { refuse(); }
   void send_icmp_error(std::uint8_t, std::uint8_t, std::uint32_t) override { refuse(); }
   void emit_packet(Direction, ByteView) override { refuse(); }
   void waive_payload(Duration) override { refuse(); }

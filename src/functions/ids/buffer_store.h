@@ -1,6 +1,7 @@
 // The variable-size state of flows and fragmented datagrams. Most flows have none.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <cstring>
@@ -169,6 +170,11 @@ class BufferStore {
 
   // Appends the bytes in `range` of `log` to `output`.
   void read_log(const BufferOwner& owner, const Log& log, Range range, std::string& output) const;
+
+  // Requires that the owner has a kHeldRanges blob.
+  std::size_t count_held_ranges(const BufferOwner& owner) const {
+    return std::max<std::size_t>(blobs_.get_byte_count(get_held_id(owner)) / sizeof(Range), 1);
+  }
 
   // The next methods take `held`, the owner's kHeldRanges, and keep it equal to the stored one.
 

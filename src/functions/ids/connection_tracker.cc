@@ -55,6 +55,18 @@ void detect_checksum_offload(Flow& flow, const Packet& packet) {
                                   peer.starts_at(packet.tcp_acknowledgement);
 }
 
+// Both endpoints have sent a SYN, and either may have forged what else the row has seen. So the
+// ports decide if they can. Otherwise the sender of the first SYN, or the previous client, keeps
+// its role.
+Direction choose_split_client(const Inspection& inspection) {
+  const Flow& flow = inspection.flow;
+  const FlowKey& key = inspection.packet.flow;
+  const bool has_local_service = key.local_port < kFirstUnprivilegedPort;
+  if (flow.is_normalized && has_local_service != (key.remote_port < kFirstUnprivilegedPort))
+    return has_local_service ? Direction::kInbound : Direction::kOutbound;
+  return flow.is_opening || flow.is_normalized ? flow.client_direction : Direction::kOutbound;
+}
+
 }  // namespace
 
 bool ConnectionTracker::Handshake::has_answer(std::uint32_t origin_sequence) const {
@@ -120,9 +132,11 @@ Membership ConnectionTracker::apply_syn(Inspection& inspection, Handshake& hands
                        !(has_only_syn_ack && packet.direction != handshake.opener);
   const bool is_simultaneous = flow.is_opening && !inspection.is_to_server();
   const bool has_data = !packet.payload.empty() && !inspection.is_payload_discarded;
+  // The RST may be lost behind the detector, so only the SYN-ACK tells who is the client.
+  const bool follows_refusal = is_simultaneous && flow.is_closed() && flow.is_normalized;
   const bool is_in_use =
       flow.is_closed()
-          ? flow.is_established && !has_data
+          ? (flow.is_established && !has_data) || follows_refusal
           : flow.is_established || ((flow.has_server_syn || is_simultaneous) && !has_only_syn_ack);
   if (!is_copy && !is_in_use) {
     handshake.has_conflicting_syns = flow.awaits_server_syn();
@@ -132,7 +146,8 @@ Membership ConnectionTracker::apply_syn(Inspection& inspection, Handshake& hands
   if (proposal.begin != origin_sequence) proposal = {origin_sequence};
   proposal.size =
       std::max<std::uint32_t>(proposal.size, 1 + (has_data ? packet.payload.size() : 0));
-  return is_copy || !is_in_use || is_simultaneous ? Membership::kMember : Membership::kForeign;
+  return is_copy || !is_in_use || (is_simultaneous && !follows_refusal) ? Membership::kMember
+                                                                        : Membership::kForeign;
 }
 
 Membership ConnectionTracker::apply_syn_ack(Inspection& inspection, Handshake& handshake) {
@@ -152,11 +167,23 @@ Membership ConnectionTracker::apply_syn_ack(Inspection& inspection, Handshake& h
   const bool answers_peer = is_proposed
                                 ? peer.starts_at(proposal.begin)
                                 : get_recent_range(peer).contains(packet.tcp_acknowledgement);
+  const SequenceRange own_proposal = handshake.proposals[static_cast<int>(packet.direction)];
+  const bool is_split =
+      (own_proposal.size != 0 && own_proposal.begin == origin_sequence) ||
+      (flow.is_opening && inspection.is_to_server() && stream.starts_at(origin_sequence));
+  const Direction split_client = is_split ? choose_split_client(inspection) : opener;
   if (!answers_peer || !flow.is_opening || handshake.opener != opener) {
     if (answers_peer && stream.starts_at(origin_sequence)) return Membership::kMember;
     const bool needs_proposal =
         flow.is_normalized || (proposal.size != 0 && settings_.normalizes(inspection));
-    if (!is_proposed && needs_proposal) return Membership::kInvalid;
+    // Filters against SYN floods expect the RST with which a client answers a wrong acknowledgement
+    // (RFC 9293 section 3.10.7.3). After a late SYN it may be the right one, and the client must
+    // repeat its SYN.
+    if (!is_proposed && needs_proposal) {
+      return inspection.is_origin_pending() && !handshake.has_conflicting_syns
+                 ? Membership::kForeign
+                 : Membership::kInvalid;
+    }
     // The remaining SYN-ACKs without a proposal have lost their SYN, or follow the first data.
     if (!is_proposed && answers_peer && !stream.has_origin) {
       inspection.get_stream().set_origin(origin_sequence);
@@ -166,14 +193,11 @@ Membership ConnectionTracker::apply_syn_ack(Inspection& inspection, Handshake& h
         !(flow.awaits_server_syn() && handshake.has_conflicting_syns)) {
       return Membership::kInvalid;
     }
-    // After a split handshake, the sender of the first SYN is still the client.
-    const bool is_split =
-        flow.is_opening && inspection.is_to_server() && stream.starts_at(origin_sequence);
     start_connection(inspection, handshake, opener,
                      is_proposed ? proposal.begin : packet.tcp_acknowledgement);
-    if (is_split) flow.client_direction = packet.direction;
     flow.is_normalized &= is_proposed && proposal.begin == packet.tcp_acknowledgement;
   }
+  if (is_split) flow.client_direction = split_client;
   handshake.add_answer(origin_sequence);
   if (!flow.has_server_syn && !stream.starts_at(origin_sequence))
     flows_.restart_stream(flow, packet.flow, packet.direction, origin_sequence);

@@ -32,4 +32,14 @@ CounterTable::CounterTable(TableSetup& setup) : table_(setup, "counters") {
       });
 }
 
+EditCounterTable::EditCounterTable(TableSetup& setup) : table_(setup, "edit_counters") {
+  table_.set_describer([](std::uint64_t /*index*/, const EditCounters& counters, Time /*now*/,
+                          Json& key, Json& value) {
+    key = "total";
+    value = {{"shortened_segments", counters.shortened_segments},
+             {"cleared_urgent_flags", counters.cleared_urgent_flags},
+             {"renumbered_packets", counters.renumbered_packets}};
+  });
+}
+
 }  // namespace chainkeeper::ids

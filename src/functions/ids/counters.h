@@ -44,4 +44,22 @@ class CounterTable {
   Table<std::uint64_t, Counters> table_;
 };
 
+// The packets that the normalizer has changed, apart from fragments.
+struct EditCounters {
+  std::uint64_t shortened_segments = 0;
+  std::uint64_t cleared_urgent_flags = 0;
+  std::uint64_t renumbered_packets = 0;
+};
+
+class EditCounterTable {
+ public:
+  explicit EditCounterTable(TableSetup& setup);
+
+  // The result is valid until the current callback returns.
+  EditCounters& get_counters() { return *table_.find_or_insert(0); }
+
+ private:
+  Table<std::uint64_t, EditCounters> table_;
+};
+
 }  // namespace chainkeeper::ids

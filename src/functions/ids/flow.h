@@ -21,6 +21,7 @@ inline constexpr Position kOrigin = 1 << 16;
 inline constexpr Position kMaxUnseenBytes = 16 << 20;
 
 inline constexpr std::uint16_t kDnsPort = 53;
+inline constexpr std::uint16_t kFirstUnprivilegedPort = 1024;
 
 // One direction of a flow. An in-order segment changes only the first two words.
 struct Stream {
@@ -127,6 +128,8 @@ struct Flow {
   }
   bool is_answered() const { return streams[0].has_sent && streams[1].has_sent; }
   bool awaits_server_syn() const { return is_opening && !has_server_syn; }
+  // A passed flow keeps its copies until their acknowledgement: the bytes that matched must arrive.
+  bool is_exempt() const { return is_passed && unacknowledged_mask == 0; }
   bool is_closed() const { return is_reset || (streams[0].has_fin && streams[1].has_fin); }
 
   // Held bytes count too, since the protocol parsers have not read them.
@@ -231,9 +234,11 @@ struct Inspection {
   bool may_be_repeated = false;  // The payload may repeat one that has had its alerts.
   bool is_unordered = false;     // Its matches are compared with those of held bytes.
   bool is_over_limit = false;
-  bool has_lost_state = false;  // A limit other than that of steps has cost bytes or matches.
+  bool has_lost_state = false;    // A limit other than that of steps has cost bytes or matches.
+  bool has_skipped_work = false;  // Because of the limit of steps, or one of a protocol parser.
   // The payload does not reach the receiver, so only packet rules see it.
   bool is_payload_discarded = false;
+  std::uint16_t removed_byte_count = 0;  // The acknowledged bytes at the start of the payload.
 
   // Returns the inspection of `segment`, which stands for earlier bytes of the same flow.
   Inspection derive(const Packet& segment) const {
@@ -269,7 +274,7 @@ struct Inspection {
   void record_limit(std::uint64_t Counters::*counter) {
     ++(counters.*counter);
     is_over_limit = true;
-    has_lost_state |= counter != &Counters::step_limit_hits;
+    (counter == &Counters::step_limit_hits ? has_skipped_work : has_lost_state) = true;
   }
 };
 

@@ -38,7 +38,7 @@ bool has_unconfirmed_close(const Stream& stream) {
 
 FlowInspector::FlowInspector(TableSetup& setup, const Settings& settings, const RuleSet& rules,
                              QuotaTable& quotas, BufferStore& buffers, FlowTable& flows,
-                             Matcher& matcher, Reporter& reporter)
+                             Matcher& matcher, Reporter& reporter, EditCounterTable& edits)
     : settings_(settings),
       buffers_(buffers),
       flows_(flows),
@@ -50,7 +50,7 @@ FlowInspector::FlowInspector(TableSetup& setup, const Settings& settings, const 
       actions_(settings, rules, buffers, reporter),
       blocks_(setup, rules, matcher),
       reclaimer_(setup, quotas, flows),
-      normalizer_(settings, buffers, reclaimer_, reporter),
+      normalizer_(settings, buffers, reclaimer_, reporter, edits),
       fast_path_(settings, rules, flows, normalizer_, reassembler_) {}
 
 void FlowInspector::release_subscriber(const HostRange& hosts) {
@@ -103,10 +103,35 @@ bool FlowInspector::inspect_packet(Inspection& inspection) {
   const bool has_stream_data = packet.protocol == kTcp && !packet.payload.empty() &&
                                !has_tcp_flags(packet, kTcpRst) && !inspection.is_payload_discarded;
   if (flow.is_passed) {
-    if (!inspection.is_payload_discarded) flows_.skip_payload(flow, packet);
+    skip_passed_payload(inspection, has_stream_data);
   } else if (!has_stream_data || !inspection.has_row() || accept_payload(inspection)) {
     match_packet(inspection);
+    if (flow.is_passed) [[unlikely]]
+      skip_passed_payload(inspection, /*has_stream_data=*/false);
   }
+  if (inspection.removed_byte_count != 0 && inspection.headers.is_reassembled) [[unlikely]]
+    Normalizer::replace_fragments(inspection);
+}
+
+// The bytes that matched the pass rule may be lost behind the detector, and no others may then take
+// their positions.
+void FlowInspector::skip_passed_payload(Inspection& inspection, bool has_stream_data) {
+  if (inspection.is_payload_discarded) return;
+  Flow& flow = inspection.flow;
+  const bool keeps_copies = settings_.normalizes(inspection);
+  if (has_stream_data && keeps_copies) {
+    if (flow.has_lost_buffers) {
+      flow.has_lost_buffers = false;
+      if (settings_.drops_at_limit) return drop_at_limit(inspection);
+      inspection.has_lost_state = true;
+    } else if (normalizer_.conflicts_with_copies(inspection)) {
+      reporter_.report_overlap(inspection);
+      return inspection.drop_packet(DropReason::kStreamOverlap);
+    } else {
+      normalizer_.remove_acknowledged_start(inspection);
+    }
+  }
+  flows_.skip_payload(flow, inspection.packet, keeps_copies);
 }
 
 // A rule for a flow's first packets matches when the segment's connection replaces the row's.
@@ -133,7 +158,7 @@ void FlowInspector::review_block(Inspection& inspection) {
 
 bool FlowInspector::ignores_payload(const Packet& packet, const Flow& flow) const {
   if (flow.is_blocked && blocks_.needs_review(packet.flow)) return false;
-  const bool is_decided = flow.is_blocked || flow.is_passed;
+  const bool is_decided = flow.is_blocked || flow.is_exempt();
   if (packet.protocol != kTcp) {
     return is_decided ||
            (flow.application == Application::kQuic && !is_dns_flow(packet.flow) &&
@@ -194,6 +219,14 @@ void FlowInspector::inspect_alone(const Inspection& inspection, Flow temporary_f
     if (begin - kOrigin >= settings_.stream_depth) return true;
     inspection.may_be_repeated = flow.has_payload_match;
     inspect_alone(inspection, flow);
+    return false;
+  }
+  // Each segment rewrites the lists of held and copied ranges. The sender can retransmit this one.
+  if (inspection.get_owner().has_blob(BlobKind::kHeldRanges) && settings_.normalizes(inspection) &&
+      !matcher_.charge_held_ranges(buffers_.count_held_ranges(inspection.get_owner())))
+      [[unlikely]] {
+    ++inspection.counters.step_limit_hits;
+    inspection.drop_packet(DropReason::kInspectionLimit);
     return false;
   }
   // The FIN was lost behind the detector, and the parser cannot continue the message.
@@ -280,6 +313,9 @@ std::size_t FlowInspector::count_quic_bytes(const Inspection& inspection) const 
 }
 
 void FlowInspector::apply_matches(Inspection& inspection) {
+  if (inspection.has_skipped_work && !(settings_.drops_at_limit && inspection.has_packet))
+      [[unlikely]]
+    reporter_.report_skipped_work(inspection);
   if (matcher_.get_matches().empty()) return;
   if (const Rule* rule = actions_.apply_matches(inspection, matcher_.get_matches())) {
     blocks_.record_block(inspection, *rule);
@@ -344,9 +380,11 @@ void FlowInspector::finish_matches(const FlowKey& key, Flow& flow, Context& cont
   for (const Direction direction :
        {flow.client_direction, reverse_direction(flow.client_direction)}) {
     const Stream& stream = flow.get_stream(direction);
-    if (flow.is_undecided(direction)) {
+    if (!flow.is_undecided(direction)) continue;
+    packet.direction = direction;  // The stream's sender pays.
+    matcher_.get_budget().run_charged(packet, [&] {
       finish_message(inspection, direction, stream.get_next_sequence(), /*is_closed=*/true);
-    }
+    });
   }
 }
 

@@ -20,7 +20,7 @@ class FlowInspector {
  public:
   FlowInspector(TableSetup& setup, const Settings& settings, const RuleSet& rules,
                 QuotaTable& quotas, BufferStore& buffers, FlowTable& flows, Matcher& matcher,
-                Reporter& reporter);
+                Reporter& reporter, EditCounterTable& edits);
 
   // Frees the state that outlives the subscriber's flows.
   void release_subscriber(const HostRange& hosts);
@@ -62,6 +62,7 @@ class FlowInspector {
   void review_block(Inspection& inspection);
   void inspect_member(Inspection& inspection);
   void inspect_foreign_segment(Inspection& inspection);
+  void skip_passed_payload(Inspection& inspection, bool has_stream_data);
   bool accept_payload(Inspection& inspection);
   void drop_conflicting_segment(const Inspection& inspection);
   void match_packet(Inspection& inspection);

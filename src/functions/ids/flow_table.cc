@@ -2,13 +2,12 @@
 
 #include <algorithm>
 #include <utility>
+#include <vector>
 
 #include "message_end.h"
 
 namespace chainkeeper::ids {
 namespace {
-
-constexpr std::uint16_t kFirstUnprivilegedPort = 1024;
 
 bool is_from_server(const Packet& packet) {
   if (packet.protocol != kTcp) return false;
@@ -175,8 +174,14 @@ void FlowTable::accept_valid_checksum(Flow& flow, const Packet& packet) {
   stream.has_sent_valid_checksum = true;
 }
 
-void FlowTable::skip_payload(Flow& flow, const Packet& packet) {
-  erase_buffers(packet.flow, flow);
+void FlowTable::skip_payload(Flow& flow, const Packet& packet, bool keeps_copies) {
+  // The held bytes have been forwarded, so their acknowledgement must fit the stream.
+  for (const Direction direction : {Direction::kOutbound, Direction::kInbound}) {
+    std::vector<Range> held;
+    buffers_.load(flow.get_owner(packet.flow, direction), BlobKind::kHeldRanges, held);
+    if (!held.empty()) flow.get_stream(direction).set_next_position(held.back().end);
+  }
+  erase_buffers(packet.flow, flow, keeps_copies);
   Stream& stream = flow.get_stream(packet.direction);
   if (!stream.has_origin || packet.payload.empty()) return;
   stream.set_next_position(
@@ -224,11 +229,11 @@ void FlowTable::finish_packet(const RowHandle& row, Flow& flow, const Packet& pa
   restart_timeout(row, flow, packet);
 }
 
-void FlowTable::erase_buffers(const FlowKey& key, Flow& flow) {
+void FlowTable::erase_buffers(const FlowKey& key, Flow& flow, bool keeps_copies) {
   if (flow.allocation.blob_mask == 0 && !flow.has_reclaimable_buffers()) return;
   for (const Direction direction : {Direction::kOutbound, Direction::kInbound}) {
     buffers_.erase_all(flow.get_owner(key, direction), flow.has_rare_blobs);
-    unacknowledged_.erase_stream(key, flow, direction);
+    if (!keeps_copies) unacknowledged_.erase_stream(key, flow, direction);
   }
   flow.has_rare_blobs = false;
 }

@@ -108,8 +108,9 @@ class FlowTable {
   // the flow is undone, since their receiver has discarded them.
   void accept_valid_checksum(Flow& flow, const Packet& packet);
 
-  // For a packet of a passed flow, which needs only the position that validates a RST.
-  void skip_payload(Flow& flow, const Packet& packet);
+  // For a packet of a passed flow, which needs only the position that validates a RST, and if
+  // `keeps_copies` its UnacknowledgedBytes.
+  void skip_payload(Flow& flow, const Packet& packet, bool keeps_copies);
 
  private:
   // The deadline of a flow with buffers tells its idle time to within this step.
@@ -120,7 +121,7 @@ class FlowTable {
   ConnectionlessRow find_or_create_connectionless_row(const Packet& packet, Counters& counters);
   void finish_packet(const RowHandle& row, Flow& flow, const Packet& packet);
   void release_flow(const FlowKey& key, Flow flow, Context& context);
-  void erase_buffers(const FlowKey& key, Flow& flow);
+  void erase_buffers(const FlowKey& key, Flow& flow, bool keeps_copies = false);
   Duration get_idle_time(const Flow& flow, const FlowKey& key, Time deadline, Time now) const;
   Duration get_timeout(const Flow& flow, const FlowKey& key) const;
 
@@ -138,10 +139,11 @@ class FlowTable {
   const bool is_stopped = flow.is_blocked || flow.may_be_blocked;
   if (!is_stopped && (key.protocol == kTcp ? flow.is_closed() : is_dns_flow(key))) {
     // Without its row, the late retransmission of a FIN would meet the rules that it was spared,
-    // that of data would match again, and a SYN-ACK would not find its SYN.
+    // that of data would match again, and a SYN-ACK would not find its SYN. A client that has not
+    // received the RST still awaits an answer.
     const bool needs_row =
-        key.protocol == kTcp &&
-        (flow.has_passed_packet || flow.has_payload_match || flow.has_handshake_row);
+        key.protocol == kTcp && (flow.has_passed_packet || flow.has_payload_match ||
+                                 flow.has_handshake_row || (flow.is_opening && flow.is_normalized));
     return std::max(settings_.closed_timeout,
                     needs_row ? settings_.unanswered_timeout : Duration{});
   }

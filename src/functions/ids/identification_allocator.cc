@@ -1,49 +1,38 @@
 #include "identification_allocator.h"
 
-#include <chrono>
-
 namespace chainkeeper::ids {
-namespace {
 
-std::uint16_t read_ipv4_id(ByteView header) { return load_big_endian16(&header[4]); }
+std::uint32_t IdentificationSequence::get_sequence_index(const Packet& packet) {
+  const IpAddress local_address = packet.is_translated && packet.is_outbound()
+                                      ? IpAddress::from_ipv4(packet.public_address)
+                                      : packet.flow.local_address;
+  const std::uint64_t hash = hash_value(std::array{local_address, packet.flow.remote_address},
+                                        static_cast<std::uint64_t>(packet.direction));
+  return hash % kSequenceCount + (packet.is_ipv4() ? 0 : kSequenceCount);
+}
 
-}  // namespace
-
-// Pairs of addresses share a bounded number of sequences. A pair is as its receiver sees it.
 IdentificationAllocator::Assignment IdentificationAllocator::allocate_id(const Packet& fragment,
                                                                          Context& context) {
-  constexpr std::uint32_t kSequenceCount = 1U << 16U;
-  constexpr std::uint32_t kBlockSize = kFirstIpv4Id / kBlockCount;
-  const IpAddress local_address = fragment.is_translated && fragment.is_outbound()
-                                      ? IpAddress::from_ipv4(fragment.public_address)
-                                      : fragment.flow.local_address;
-  const std::uint64_t hash = hash_value(std::array{local_address, fragment.flow.remote_address},
-                                        static_cast<std::uint64_t>(fragment.direction));
   const auto sequence =
-      sequences_.find_or_insert(hash % kSequenceCount + (fragment.is_ipv4() ? 0 : kSequenceCount));
+      sequences_.find_or_insert(IdentificationSequence::get_sequence_index(fragment));
   if (sequence->count == 0) sequence->offset = context.generate_random();
   // The reassembly lasts one timeout here, and at most another at the receiver.
   const Time reuse_time = fragment.time + 2 * settings_.fragment_timeout;
   sequence.set_deadline(reuse_time);
   if (!fragment.is_ipv4()) return {sequence->offset + sequence->count++};
 
-  Time& block_reuse_time = sequence->reuse_times[sequence->count / kBlockSize % kBlockCount];
-  const Assignment assignment{
-      kFirstIpv4Id + (sequence->offset + sequence->count) % kFirstIpv4Id,
-      /*is_reused_early=*/sequence->count % kBlockSize == 0 && fragment.time < block_reuse_time};
+  const Assignment assignment{kFirstIpv4Id + sequence->get_next_id(),
+                              sequence->is_reused_early(fragment.time)};
   if (assignment.is_reused_early && settings_.drops_at_limit) return assignment;
-  block_reuse_time = reuse_time;
-  ++sequence->count;
+  sequence->spend_id(reuse_time);
   if (!fragment.is_nat64()) record_original_id(fragment, assignment.ip_id);
   return assignment;
 }
 
-// The latest error reports a reassembly timeout. A crowded table serves only a round trip.
 void IdentificationAllocator::record_original_id(const Packet& fragment,
                                                  std::uint16_t assigned_id) {
   const Time deadline =
-      fragment.time +
-      std::chrono::seconds{originals_.get_row_count() < kMaxOriginalCount / 2 ? 64 : 2};
+      fragment.time + get_original_id_timeout(originals_.get_row_count(), kMaxOriginalCount);
   const auto row = originals_.find_or_insert({fragment.flow.local_address.to_ipv4(),
                                               fragment.flow.remote_address.to_ipv4(), assigned_id,
                                               fragment.is_outbound()});

@@ -1,17 +1,48 @@
 // Gives each reassembly its own IP identification, so that a receiver can join only the fragments
 // that the detector has joined.
 //
-// IPv4 has few identifications, and a later router may fragment a packet that the sender or the NAT
-// has numbered. So reassemblies get those with the highest bit, and such a packet loses that bit.
+// In IPv4, reassemblies get those with the highest bit. PacketNumberer assigns the others.
 #pragma once
 
 #include <array>
+#include <chrono>
 #include <cstdint>
 
 #include "chainkeeper/context.h"
 #include "settings.h"
 
 namespace chainkeeper::ids {
+
+inline std::uint16_t read_ipv4_id(ByteView header) { return load_big_endian16(&header[4]); }
+
+// The latest ICMP error reports a reassembly timeout. A crowded table serves only a round trip.
+inline Duration get_original_id_timeout(std::size_t row_count, std::size_t max_row_count) {
+  return std::chrono::seconds{row_count < max_row_count / 2 ? 64 : 2};
+}
+
+// Counts through kBlockCount equal blocks of one half of the IPv4 identifications.
+struct IdentificationSequence {
+  static constexpr std::uint32_t kIdCount = 0x8000;
+  static constexpr std::uint32_t kBlockCount = 8;
+  static constexpr std::uint32_t kBlockSize = kIdCount / kBlockCount;
+
+  std::uint32_t offset = 0;  // Random, so that no third party predicts an identification.
+  std::uint32_t count = 0;
+  std::array<Time, kBlockCount> reuse_times{};  // From when each block is safe again.
+
+  // Pairs of addresses share this many sequences. A pair is as its receiver sees it.
+  static constexpr std::uint32_t kSequenceCount = 1U << 16U;
+  static std::uint32_t get_sequence_index(const Packet& packet);
+
+  std::uint16_t get_next_id() const { return (offset + count) % kIdCount; }
+
+  // Returns whether the next identification starts a block that a receiver may still hold.
+  bool is_reused_early(Time now) const {
+    return count % kBlockSize == 0 && now < reuse_times[count / kBlockSize % kBlockCount];
+  }
+
+  void spend_id(Time reuse_time) { reuse_times[count++ / kBlockSize % kBlockCount] = reuse_time; }
+};
 
 class IdentificationAllocator {
  public:
@@ -32,14 +63,10 @@ class IdentificationAllocator {
     return !packet.is_ipv4() || packet.protocol != kAuthenticationHeader;
   }
 
-  // For a packet that belongs to no reassembly.
-  static void avoid_assigned_range(const Packet& packet, Context& context) {
-    const bool may_be_fragmented =
-        packet.is_fragment() || (!packet.has_dont_fragment && packet.ip_byte_count > kMinPathMtu);
-    if (may_be_fragmented && packet.is_ipv4() && packet.ip_id >= kFirstIpv4Id &&
-        can_renumber(packet)) [[unlikely]] {
-      context.set_ip_id(packet.ip_id - kFirstIpv4Id);
-    }
+  // For a fragment that belongs to no reassembly, because of a limit.
+  static void avoid_assigned_range(const Packet& fragment, Context& context) {
+    if (fragment.is_ipv4() && fragment.ip_id >= kFirstIpv4Id)
+      context.set_ip_id(fragment.ip_id - kFirstIpv4Id);
   }
 
   // With limit_action = "drop", an identification that is reused early is not spent.
@@ -50,9 +77,7 @@ class IdentificationAllocator {
   void restore_quoted_id(const Packet& error, Context& context) const;
 
  private:
-  static constexpr std::uint32_t kFirstIpv4Id = 0x8000;
-  static constexpr std::size_t kMinPathMtu = 576;
-  static constexpr std::size_t kBlockCount = 8;
+  static constexpr std::uint32_t kFirstIpv4Id = IdentificationSequence::kIdCount;
   static constexpr std::uint32_t kMaxOriginalCount = 262'144;
 
   struct OriginalKey {
@@ -62,17 +87,10 @@ class IdentificationAllocator {
     std::uint16_t is_outbound = 0;
   };
 
-  // It counts through kBlockCount equal blocks of the IPv4 range.
-  struct Sequence {
-    std::uint32_t offset = 0;  // Random, so that no third party predicts an identification.
-    std::uint32_t count = 0;
-    std::array<Time, kBlockCount> reuse_times{};  // From when each block is safe again.
-  };
-
   void record_original_id(const Packet& fragment, std::uint16_t assigned_id);
 
   const Settings& settings_;
-  Table<std::uint32_t, Sequence> sequences_;
+  Table<std::uint32_t, IdentificationSequence> sequences_;
   Table<OriginalKey, std::uint16_t> originals_;  // Of IPv4, as they arrived at the chain.
 };
 

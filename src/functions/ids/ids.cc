@@ -14,6 +14,7 @@
 #include "flow_inspector.h"
 #include "library_versions.h"
 #include "migration.h"
+#include "packet_numberer.h"
 #include "rule_loader.h"
 #include "thresholds.h"
 
@@ -40,14 +41,17 @@ class IntrusionDetector : public Function {
         counters_(setup),
         quotas_(setup, settings_),
         buffers_(setup, quotas_),
+        edit_counters_(setup),
         flows_(setup, settings_, quotas_, buffers_,
                std::bind_front(&IntrusionDetector::finish_flow, this)),
         defragmenter_(setup, settings_, quotas_, buffers_, counters_,
                       std::bind_front(&Reporter::report_anomaly, &reporter_)),
-        matcher_(setup, rules),
+        matcher_(setup, rules, plan),
         reporter_(setup, settings_, rules, owners_),
-        inspector_(setup, settings_, rules, quotas_, buffers_, flows_, matcher_, reporter_),
-        owners_(setup, plan) {}
+        inspector_(setup, settings_, rules, quotas_, buffers_, flows_, matcher_, reporter_,
+                   edit_counters_),
+        owners_(setup, plan),
+        numberer_(setup, settings_) {}
 
   bool prefetch_rows(const Packet& packet, int round) override {
     return flows_.prefetch_rows(packet, round);
@@ -62,8 +66,8 @@ class IntrusionDetector : public Function {
 
   void process_packet(const Packet& packet, Context& context) override {
     Counters& counters = counters_.get_counters();
-    if (!packet.is_fragment() && settings_.normalizes(packet, context))
-      IdentificationAllocator::avoid_assigned_range(packet, context);
+    if (PacketNumberer::needs_number(packet) && settings_.normalizes(packet, context)) [[unlikely]]
+      number_packet(packet, context, counters);
     if (!packet.payload.empty() ||
         !inspector_.get_fast_path().process_packet(packet, context, counters))
       inspect_packet(packet, context, counters);
@@ -78,7 +82,7 @@ class IntrusionDetector : public Function {
     flows_.release_subscriber(hosts, context);
     inspector_.release_subscriber(hosts);
     defragmenter_.release_subscriber(hosts);
-    matcher_.release_subscriber(hosts);
+    matcher_.get_budget().refill(hosts);
     reporter_.process_release(hosts, context);
     owners_.release_subscriber(subscriber);  // The last alerts of its flows still name the owner.
   }
@@ -112,17 +116,30 @@ class IntrusionDetector : public Function {
   }
 
  private:
+  // An ordinary tunnel reaches the limit, so limit_action does not apply.
+  [[gnu::noinline]] void number_packet(const Packet& packet, Context& context, Counters& counters) {
+    ++edit_counters_.get_counters().renumbered_packets;
+    if (numberer_.number_packet(packet, context)) return;
+    ++counters.identification_limit_hits;
+    reporter_.report_anomaly(packet, context, "fragment.limit");
+  }
+
   [[gnu::noinline]] void inspect_packet(const Packet& packet, Context& context,
                                         Counters& counters) {
-    if (packet.is_icmp_error) [[unlikely]]
+    if (packet.is_icmp_error) [[unlikely]] {
       defragmenter_.get_identifications().restore_quoted_id(packet, context);
-    if (packet.is_payload_omitted) return process_headers(packet, context, counters);
-    const Duration earlier_cost = matcher_.get_total_cost();
-    if (packet.is_fragment()) [[unlikely]] {
-      process_fragment(packet, context, counters);
-    } else {
-      process_datagram(packet, find_headers(packet), context, counters);
+      numberer_.restore_quoted_id(packet, context);
     }
+    const Duration earlier_cost = matcher_.get_total_cost();
+    matcher_.get_budget().run_charged(packet, [&] {
+      if (packet.is_payload_omitted) {
+        process_headers(packet, context, counters);
+      } else if (packet.is_fragment()) [[unlikely]] {
+        process_fragment(packet, context, counters);
+      } else {
+        process_datagram(packet, find_headers(packet), context, counters);
+      }
+    });
     const Duration cost = matcher_.get_total_cost() - earlier_cost;
     if (cost >= kMinReportedCost) context.report_cost(cost);
   }
@@ -237,12 +254,14 @@ class IntrusionDetector : public Function {
   CounterTable counters_;
   QuotaTable quotas_;
   BufferStore buffers_;
+  EditCounterTable edit_counters_;
   FlowTable flows_;
   Defragmenter defragmenter_;
   Matcher matcher_;
   Reporter reporter_;
   FlowInspector inspector_;
   OwnerTable owners_;
+  PacketNumberer numberer_;
 };
 
 // Other rules' payload keywords may set the variables that the rule tests.
@@ -264,6 +283,7 @@ FunctionFactory load_detector(ConfigReader& config, const AddressPlan& plan) {
     if (depends_on_stream(rule)) {
       settings.copied_depth = settings.stream_depth;
       settings.has_payload_drop_rules |= rule.action == Action::kDrop;
+      settings.has_payload_pass_rules |= rule.action == Action::kPass;
     }
     settings.host_state_seconds = std::max(settings.host_state_seconds, rule.get_state_seconds());
   }
@@ -271,7 +291,9 @@ FunctionFactory load_detector(ConfigReader& config, const AddressPlan& plan) {
       std::make_shared<const RuleSet>(std::move(rule_list), plan.subscriber_prefixes);
   check_file_quota(config, settings, *rules);
   return [settings, plan, rules](TableSetup& setup, std::uint32_t /*partition*/) {
-    return std::make_unique<IntrusionDetector>(setup, settings, plan, *rules);
+    Settings partition_settings = settings;
+    partition_settings.has_previous_state_version = setup.has_previous_state_version();
+    return std::make_unique<IntrusionDetector>(setup, std::move(partition_settings), plan, *rules);
   };
 }
 

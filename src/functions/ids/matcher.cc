@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bitset>
+#include <span>
 #include <utility>
 
 #include "literal_search.h"
@@ -14,6 +15,7 @@ namespace {
 constexpr std::size_t kMaxOrdinaryOccurrenceCount = 4;
 // A packet may list this many matches, and one more for every two bytes, before floods are cut off.
 constexpr std::size_t kMinListedMatchCount = 512;
+constexpr std::size_t kMaxListedMatchCount = 16'384;
 
 // Returns the literal of a rule that has no other payload keyword, or null.
 const Literal* find_plain_literal(const MatchPlan& plan) {
@@ -40,6 +42,7 @@ bool may_continue_occurrence(const Rule& rule) {
 
 constexpr std::int64_t kSearchSetupStepCount = 12;
 constexpr std::int64_t kScannedBytesPerStep = 3;
+constexpr std::int64_t kStepsPerHeldRange = 6;
 constexpr Position kUnchargedRetainedBytes = 256;
 
 // Most payload rules are only for HTTP, so the other streams have groups without them.
@@ -75,7 +78,8 @@ auto find_partial_matches(const std::vector<PartialMatch>& partial_matches,
 
 }  // namespace
 
-Matcher::Matcher(TableSetup& setup, const RuleSet& rules) : rules_(rules), step_budget_(setup) {
+Matcher::Matcher(TableSetup& setup, const RuleSet& rules, const AddressPlan& plan)
+    : rules_(rules), step_budget_(setup, plan) {
   hosts_.fill({.is_subscriber = rules.is_subscriber(0)});
 }
 
@@ -299,11 +303,20 @@ StageResult Matcher::find_stage(const Stage& stage, const Window& window, Positi
   return result;
 }
 
-bool Matcher::charge_steps(std::int64_t step_count) {
-  const Packet& packet = inspection_->packet;
+bool Matcher::add_parser_steps(std::int64_t step_count) {
   const std::int64_t old_count = std::exchange(parser_step_count_, parser_step_count_ + step_count);
   total_step_count_ += step_count;
-  if (step_budget_.charge_total(packet, old_count, parser_step_count_)) return true;
+  return step_budget_.charge_total(old_count, parser_step_count_);
+}
+
+bool Matcher::charge_held_ranges(std::size_t range_count) {
+  const std::int64_t step_count = kStepsPerHeldRange * static_cast<std::int64_t>(range_count);
+  total_step_count_ += step_count;
+  return step_budget_.charge_total(0, step_count);
+}
+
+bool Matcher::charge_steps(std::int64_t step_count) {
+  if (add_parser_steps(step_count)) return true;
   inspection_->record_limit(&Counters::step_limit_hits);
   return false;
 }
@@ -325,19 +338,40 @@ bool Matcher::matches_pattern(const BufferPattern& pattern, std::string_view byt
 }
 
 bool Matcher::has_stream_match(std::uint32_t rule_index) const {
-  return std::ranges::any_of(matches_,
-                             [&](const Match& match) { return match.rule_index == rule_index; });
+  return std::ranges::any_of(std::span(matches_).subspan(first_segment_match_index_),
+                             [&](const Match& match) {
+                               return match.rule_index == rule_index && match.segment_number == 0;
+                             });
+}
+
+void Matcher::start_deferred_segment() {
+  first_segment_match_index_ = matches_.size();
+  parser_step_count_ = search_step_count_ = 0;
+}
+
+// The packet rules have seen the segment at its arrival, but a pass must cancel its other matches.
+void Matcher::finish_deferred_segment() {
+  const auto first =
+      matches_.begin() + static_cast<std::ptrdiff_t>(std::exchange(first_segment_match_index_, 0));
+  ++segment_count_;
+  for (Match& match : std::span(first, matches_.end())) match.segment_number = segment_count_;
+  const auto is_repeated = [&](const Match& match) {
+    const Rule& rule = get_rule(match);
+    return match.source == MatchSource::kPacket && !rule.matches_streams() &&
+           rule.action != Action::kPass;
+  };
+  matches_.erase(std::remove_if(first, matches_.end(), is_repeated), matches_.end());
 }
 
 void Matcher::start_search(std::size_t byte_count) {
-  step_limit_ = step_budget_.get_step_limit(inspection_->packet, search_step_count_, byte_count);
+  step_limit_ = step_budget_.get_step_limit(search_step_count_, byte_count);
   search_state_.step_budget = step_limit_;
 }
 
 bool Matcher::charge_search_steps(std::int64_t step_count) {
   const std::int64_t old_count = std::exchange(search_step_count_, search_step_count_ + step_count);
   total_step_count_ += step_count;
-  return step_budget_.charge_total(inspection_->packet, old_count, search_step_count_);
+  return step_budget_.charge_total(old_count, search_step_count_);
 }
 
 void Matcher::charge_search() {
@@ -394,7 +428,8 @@ void Matcher::skip_flood(const Rule& rule, const Window& window) {
     }
     matches_.back().count = count;
     cursors_[0].position = window.get_end() - std::ssize(rest);
-  } else if (matches_.size() >= kMinListedMatchCount + window.bytes.size() / 2) {
+  } else if (matches_.size() >=
+             std::min(kMinListedMatchCount + window.bytes.size() / 2, kMaxListedMatchCount)) {
     inspection_->record_limit(&Counters::step_limit_hits);
     for (std::size_t index = 0; index < cursors_.size(); ++index) {
       if (!rule.payload_plan.chains[index].is_negated) {

@@ -30,6 +30,8 @@ struct Match {
   Repetition repetition = Repetition::kNone;
   std::uint32_t count = 1;        // More if it also stands for the rule's later occurrences.
   bool skips_flow_tests = false;  // They have passed in another flow.
+  // 0, or the number of its deferred segment among those that the packet has delivered.
+  std::uint16_t segment_number = 0;
 };
 
 // The stored form of a ChainCursor. A list of these is sorted by rule_key.
@@ -43,7 +45,7 @@ struct PartialMatch {
 
 class Matcher {
  public:
-  Matcher(TableSetup& setup, const RuleSet& rules);
+  Matcher(TableSetup& setup, const RuleSet& rules, const AddressPlan& plan);
 
   // `inspection` must outlive the calls for this packet.
   void start_packet(Inspection& inspection) {
@@ -59,10 +61,16 @@ class Matcher {
     parser_step_count_ = 0;
     search_step_count_ = 0;
     search_state_ = {};
+    segment_count_ = first_segment_match_index_ = 0;
   }
 
+  // These two enclose the delivery of a segment whose stream rules were deferred. It has its own
+  // free steps and Match::segment_number.
+  void start_deferred_segment();
+  void finish_deferred_segment();
+
   Inspection& get_inspection() const { return *inspection_; }
-  void release_subscriber(const HostRange& hosts) { step_budget_.refill(hosts); }
+  StepBudget& get_budget() { return step_budget_; }
 
   // Estimates the CPU time of all scans, searches and parsers so far. Only its increase during one
   // packet is equal on every instance.
@@ -133,8 +141,14 @@ class Matcher {
   // Calls search_stage, and charges the work to the subscriber.
   StageResult find_stage(const Stage& stage, const Window& window, Position cursor);
 
-  // Charges the work of a protocol parser. Returns false if the subscriber's budget is exhausted.
+  // Charges the work of a protocol parser. Returns false if the budget is exhausted.
   bool charge_steps(std::int64_t step_count);
+
+  // Likewise, for work that is not skipped if the budget is exhausted.
+  bool add_parser_steps(std::int64_t step_count);
+
+  // Charges the update of a stream's lists of ranges. It may precede start_packet.
+  bool charge_held_ranges(std::size_t range_count);
 
   // Charges the work to the subscriber. The patterns of one rule share its variables, so they must
   // be matched one after the other, in the rule's order. See BufferPattern for `is_open`.
@@ -201,6 +215,8 @@ class Matcher {
   std::vector<ChainCursor> cursors_;
   std::vector<ChainCursor> final_cursors_;
   std::vector<PartialMatch> isolated_matches_;
+  std::uint16_t segment_count_ = 0;
+  std::size_t first_segment_match_index_ = 0;
   std::int64_t step_limit_ = 0;         // Of the current search.
   std::int64_t parser_step_count_ = 0;  // For this packet.
   std::int64_t search_step_count_ = 0;  // For this packet.

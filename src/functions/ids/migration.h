@@ -9,11 +9,11 @@
 
 namespace chainkeeper::ids {
 
-// Version 2 adds ReleaseHostRange, and changes no row.
+// Version 2 adds ReleaseHostRange, deferred segments and Context::remove_tcp_prefix.
 inline constexpr std::uint32_t kStateVersion = 2;
 
 // Version 0 has no normalizer. Its flows continue as midstream ones, each with the connection of
-// its latest segment.
+// its latest segment. The rows of version 1 need no change.
 void migrate_state(const SavedFunctionState& state);
 
 std::vector<std::string> list_retired_tables();

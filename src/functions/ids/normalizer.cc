@@ -11,6 +11,11 @@ namespace {
 // RFC 7323 section 2.3.
 constexpr Position kMaxWindowBytes = Position{1} << 30U;
 
+// Returns whether data or a FIN follows the first `byte_count` sequence numbers.
+bool has_rest(const Packet& packet, Position byte_count) {
+  return byte_count < packet.payload_byte_count + (has_tcp_flags(packet, kTcpFin) ? 1 : 0);
+}
+
 }  // namespace
 
 inline Position Normalizer::get_normalized_end(const Context& context) const {
@@ -32,14 +37,14 @@ bool Normalizer::accepts_without_change(const Inspection& inspection) {
          !settings_.normalizes(inspection);
 }
 
-// Bytes that have passed under other settings have no copies.
+// Bytes that have passed under a lower end have no copies.
 void Normalizer::apply_settings(const Context& context, Counters& counters) const {
   const Position end = get_normalized_end(context);
   if (counters.normalized_end == end) [[likely]] {
     return;
   }
+  if (end > counters.normalized_end) demote_flows(counters);
   counters.normalized_end = end;
-  demote_flows(counters);
 }
 
 bool Normalizer::edit_segment(Inspection& inspection) {
@@ -51,14 +56,19 @@ bool Normalizer::edit_segment(Inspection& inspection) {
     return true;
   }
   const bool has_syn = has_tcp_flags(packet, kTcpSyn);
-  const bool is_urgent = has_tcp_flags(packet, kTcpUrg) && !flow.is_passed;
+  const bool is_urgent = has_tcp_flags(packet, kTcpUrg) && !flow.is_exempt();
   inspection.is_payload_discarded = has_syn;
   const bool has_syn_data = has_syn && (!packet.payload.empty() || has_tcp_flags(packet, kTcpFin));
   if (inspection.headers.is_reassembled) return !has_syn_data && !is_urgent;
   // Without a cookie, a client sends no data in its next SYN.
-  if (has_syn_data || (has_syn && has_fast_open_option(inspection.headers.transport)))
+  if (has_syn_data || (has_syn && has_fast_open_option(inspection.headers.transport))) {
     inspection.context.edit_tcp_segment(TcpEdit::kRemoveData);
-  if (is_urgent) inspection.context.edit_tcp_segment(TcpEdit::kClearUrgent);
+    ++edits_.get_counters().shortened_segments;
+  }
+  if (is_urgent) {
+    inspection.context.edit_tcp_segment(TcpEdit::kClearUrgent);
+    ++edits_.get_counters().cleared_urgent_flags;
+  }
   return true;
 }
 
@@ -69,8 +79,11 @@ std::optional<DropReason> Normalizer::check_segment(const Inspection& inspection
   if (!settings_.normalizes(inspection) || has_tcp_flags(packet, kTcpRst) || flow.is_blocked) {
     return std::nullopt;
   }
-  if (flow.is_passed && !(flow.is_normalized && has_tcp_flags(packet, kTcpSyn)))
-    return std::nullopt;
+  // A pass that payload has earned covers no other connection on these ports.
+  const bool needs_check = has_tcp_flags(packet, kTcpSyn) || flow.unacknowledged_mask != 0 ||
+                           ((flow.streams[0].tail_size != 0 || flow.streams[1].tail_size != 0) &&
+                            !settings_.has_previous_state_version);
+  if (flow.is_passed && !(flow.is_normalized && needs_check)) return std::nullopt;
   const bool is_invalid = membership == Membership::kInvalid;
   if (has_tcp_flags(packet, kTcpSyn))
     return is_invalid ? std::optional(DropReason::kInvalidSegment) : std::nullopt;
@@ -148,10 +161,9 @@ bool Normalizer::copy_payload(Inspection& inspection) {
   const Range range{stream.get_next_position(), kOrigin + settings_.copied_depth};
   const Position begin = stream.get_position(packet.tcp_sequence);
   if (begin >= range.end) return true;
-  // The copies of a normalized stream reach from its acknowledgement to its next position.
-  if (flow.is_normalized && begin < range.begin &&
-      range.begin - begin > copies_.count_bytes_in_flight(inspection)) [[unlikely]] {
-    remove_acknowledged_payload(inspection);
+  if (flow.is_normalized && begin < range.begin) [[unlikely]] {
+    const Position acknowledged_count = get_acknowledged_end(inspection) - begin;
+    if (acknowledged_count > 0) remove_prefix(inspection, acknowledged_count);
   }
   if (range.is_empty()) return true;
   // The intact retransmission of a corrupted segment must pass.
@@ -178,18 +190,61 @@ bool Normalizer::copy_payload(Inspection& inspection) {
   return false;
 }
 
-// The bytes can no longer be compared, and a server with SYN cookies would accept them as the start
-// of a new connection. The empty segment still makes the receiver repeat its acknowledgement.
-void Normalizer::remove_acknowledged_payload(const Inspection& inspection) {
+// A server with SYN cookies would accept another first byte as the start of a new connection, which
+// the pass would cover. Stream::tail_size tells whether the first byte had a copy.
+void Normalizer::remove_acknowledged_start(Inspection& inspection) {
+  const Stream& stream = inspection.get_stream();
+  const Position begin = stream.get_position(inspection.packet.tcp_sequence);
+  if (inspection.flow.is_normalized && stream.tail_size != 0 && begin <= kOrigin &&
+      !settings_.has_previous_state_version && get_acknowledged_end(inspection) > kOrigin) {
+    remove_prefix(inspection, kOrigin + 1 - begin);
+  }
+}
+
+// The copies of a normalized stream reach from its acknowledgement to its next position.
+Position Normalizer::get_acknowledged_end(const Inspection& inspection) {
+  return std::min(
+      inspection.get_stream().get_next_position() - copies_.count_bytes_in_flight(inspection),
+      kOrigin + settings_.copied_depth);
+}
+
+// Acknowledged bytes can no longer be compared, and a server with SYN cookies would accept them as
+// the start of a new connection. The rest must pass, since a sender need not trim a segment (RFC
+// 9293 section 3.10.8). Without a rest, the old sequence number makes the receiver repeat its
+// acknowledgement.
+void Normalizer::remove_prefix(Inspection& inspection, Position byte_count) {
   const Packet& packet = inspection.packet;
-  if (!inspection.headers.is_reassembled)
-    return inspection.context.edit_tcp_segment(TcpEdit::kRemoveData);
+  inspection.removed_byte_count = std::min<Position>(byte_count, packet.payload_byte_count);
+  ++edits_.get_counters().shortened_segments;
+  if (inspection.headers.is_reassembled) return;
+  if (has_rest(packet, byte_count) && !settings_.has_previous_state_version) {
+    inspection.context.remove_tcp_prefix(byte_count);
+  } else {
+    inspection.context.edit_tcp_segment(TcpEdit::kRemoveData);
+  }
+}
+
+// The earlier fragments have left, so the last one is dropped, and a new segment has the start of
+// the rest. No verdict of the complete phase could stop that one, and no router fragments it.
+void Normalizer::replace_fragments(const Inspection& inspection) {
+  constexpr std::size_t kMaxPayloadBytes = 536;
+  const Packet& packet = inspection.packet;
+  const Flow& flow = inspection.flow;
+  const bool is_dropped = inspection.may_be_dropped;
   inspection.drop_packet(DropReason::kInvalidSegment);
-  emit_flow_packet({.protocol = kTcp,
-                    .tcp_sequence = packet.tcp_sequence,
-                    .tcp_acknowledgement = packet.tcp_acknowledgement,
-                    .tcp_window = packet.tcp_window},
-                   packet.direction, packet, inspection.context);
+  if (is_dropped) return;
+  PacketSpec spec{.protocol = kTcp,
+                  .tcp_sequence = packet.tcp_sequence,
+                  .tcp_acknowledgement = packet.tcp_acknowledgement,
+                  .tcp_window = packet.tcp_window};
+  if (has_rest(packet, inspection.removed_byte_count) && !flow.has_dropped_packet &&
+      !flow.may_be_blocked) {
+    const std::string_view rest = get_text(packet.payload).substr(inspection.removed_byte_count);
+    spec.payload = rest.substr(0, kMaxPayloadBytes);
+    spec.tcp_sequence += inspection.removed_byte_count;
+    if (rest.size() <= kMaxPayloadBytes) spec.tcp_flags |= packet.tcp_flags & (kTcpFin | kTcpPsh);
+  }
+  emit_flow_packet(spec, packet.direction, packet, inspection.context);
 }
 
 void Normalizer::report_limit(const Inspection& inspection) {

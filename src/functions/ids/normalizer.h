@@ -18,8 +18,12 @@ namespace chainkeeper::ids {
 class Normalizer {
  public:
   Normalizer(const Settings& settings, BufferStore& buffers, BufferReclaimer& reclaimer,
-             Reporter& reporter)
-      : settings_(settings), reclaimer_(reclaimer), reporter_(reporter), copies_(buffers) {}
+             Reporter& reporter, EditCounterTable& edits)
+      : settings_(settings),
+        reclaimer_(reclaimer),
+        reporter_(reporter),
+        edits_(edits),
+        copies_(buffers) {}
 
   // Makes all existing flows midstream ones, because their rows may not describe every byte that
   // has passed.
@@ -51,9 +55,15 @@ class Normalizer {
   // Returns whether the payload differs from forwarded bytes that its receiver may still lack.
   bool conflicts_with_copies(const Inspection& inspection);
 
-  // Keeps the new bytes until their acknowledgement, and removes a payload that repeats
-  // acknowledged ones. Returns false if it has dropped the segment.
+  // Keeps the new bytes until their acknowledgement, and removes the acknowledged ones. Returns
+  // false if it has dropped the segment.
   bool copy_payload(Inspection& inspection);
+
+  // Replaces copy_payload in a passed flow.
+  void remove_acknowledged_start(Inspection& inspection);
+
+  // Follows the verdict on a reassembled segment with Inspection::removed_byte_count.
+  static void replace_fragments(const Inspection& inspection);
 
   // Takes the flow out of the invariant, because a limit has cost it bytes or matching state.
   void report_limit(const Inspection& inspection);
@@ -64,11 +74,13 @@ class Normalizer {
   bool fits_streams(const Inspection& inspection);
   bool report_one_direction(const Inspection& inspection);
   void leave_invariant(const Inspection& inspection, std::string_view event_name);
-  static void remove_acknowledged_payload(const Inspection& inspection);
+  Position get_acknowledged_end(const Inspection& inspection);
+  void remove_prefix(Inspection& inspection, Position byte_count);
 
   const Settings& settings_;
   BufferReclaimer& reclaimer_;
   Reporter& reporter_;
+  EditCounterTable& edits_;
   UnacknowledgedBytes copies_;
 };
 

@@ -12,6 +12,7 @@ constexpr Position kAcknowledgedGapBytes = 4 << 10;
 
 constexpr std::size_t kMaxSkippedRangeCount = 6;
 constexpr std::size_t kMaxReportedMatchCount = 1024;
+constexpr std::size_t kMaxDeferredSegmentCount = 512;  // Further ones are delivered together.
 
 Range get_range(const Window& window) { return {window.begin, window.get_end()}; }
 
@@ -107,11 +108,18 @@ void Reassembler::match_packet_rules(const Window& segment) {
 void Reassembler::inspect_retransmission(const Inspection& inspection, const Window& segment) {
   match_packet_rules(segment);
   // The receiver may lack the inspected bytes, and would then accept other ones.
-  if (inspection.flow.has_dropped_packet) {
+  const bool is_deferred =
+      defers_segments(inspection) && segment.begin > inspection.get_stream().get_next_position();
+  if (inspection.flow.has_dropped_packet && !is_deferred) {
     if (inspection.has_overlap_conflict) inspection.drop_packet(DropReason::kDropRule);
     Window window = segment;
     window.match_span = settings_.match_span;
     matcher_.match_isolated(window);
+    // The stream has had its matches, and these bytes may never reach the receiver.
+    std::erase_if(matcher_.get_matches(), [&](const Match& match) {
+      return inspection.flow.is_normalized && match.source == MatchSource::kStream &&
+             matcher_.get_rule(match).action == Action::kPass;
+    });
   }
   if (inspection.has_overlap_conflict) return;
   for (Match& match : matcher_.get_matches()) match.repetition = Repetition::kRetransmitted;
@@ -161,14 +169,19 @@ bool Reassembler::inspect_unordered(Inspection& inspection, const Window& segmen
   inspect_late_bytes(segment, first_undelivered);
   const std::size_t first_match_index = matcher_.get_matches().size();
   const bool is_held = segment.begin > stream.get_next_position();
-  if (is_held) {
+  const bool is_deferred = is_held && defers_segments(inspection);
+  if (is_deferred) {
+    if (deferred_segments_.size() < kMaxDeferredSegmentCount)
+      deferred_segments_.push_back(get_range(segment));
+    inspection.get_stream().has_deferred_rules = true;
+  } else if (is_held) {
     inspect_held(inspection, segment);
   } else if (segment.get_end() > stream.get_next_position()) {
     deliver_run(inspection, segment);
   }
   // inspect_held has selected the rules of a window that has these bytes, unless they conflict.
-  if (!is_held || inspection.has_overlap_conflict) matcher_.select_rules(segment);
-  matcher_.match_payload(segment, new_range);
+  if (!is_held || is_deferred || inspection.has_overlap_conflict) matcher_.select_rules(segment);
+  matcher_.match_payload(segment, is_deferred ? Range{} : new_range);
   remove_reported_matches(inspection, first_match_index, !is_held);
   inspection.counters.inspected_bytes += new_bytes_.count_values();
   skip_acknowledged_gaps(inspection, kAcknowledgedGapBytes);
@@ -246,6 +259,11 @@ void Reassembler::inspect_late_bytes(const Window& segment, Position first_undel
   }
 }
 
+bool Reassembler::defers_segments(const Inspection& inspection) const {
+  return inspection.flow.is_normalized && settings_.has_payload_pass_rules &&
+         !settings_.has_previous_state_version;
+}
+
 void Reassembler::inspect_held(const Inspection& inspection, const Window& segment) {
   const Range run = *held_.find(segment.begin);
   const Range range = run.intersect(
@@ -271,7 +289,30 @@ void Reassembler::deliver_run(Inspection& inspection, const Window& segment) {
   run_bytes_.resize(run.get_size());
   buffers_.copy_held(inspection.get_owner(), held_, run, run_bytes_.data());
   buffers_.release_held(inspection.get_owner(), held_, run.end);
-  if (!run.is_empty()) urgent_filter_.deliver(inspection, run_bytes_, /*is_payload=*/false, held_);
+  if (!run.is_empty()) deliver_segments(inspection, run, !segment.bytes.empty());
+}
+
+// Delivers run_bytes_, which have the positions `run`, cut at the bounds of the deferred segments.
+void Reassembler::deliver_segments(Inspection& inspection, Range run, bool starts_with_payload) {
+  segment_ends_.assign(1, run.end);
+  for (const Range& segment : deferred_segments_) {
+    for (const Position bound : {segment.begin, segment.end}) {
+      if (bound > run.begin && bound < run.end) segment_ends_.push_back(bound);
+    }
+  }
+  std::ranges::sort(segment_ends_);
+  const Window window{.bytes = run_bytes_, .begin = run.begin};
+  Position begin = run.begin;
+  for (const Position end : segment_ends_) {
+    if (end == begin) continue;
+    const bool is_deferred =
+        !deferred_segments_.empty() && (begin != run.begin || !starts_with_payload);
+    if (is_deferred) matcher_.start_deferred_segment();
+    urgent_filter_.deliver(inspection, window.get_bytes({begin, end}), /*is_payload=*/is_deferred,
+                           held_);
+    if (is_deferred) matcher_.finish_deferred_segment();
+    begin = end;
+  }
 }
 
 // Continues at `position`, and delivers the held bytes that start there.
@@ -338,6 +379,11 @@ void Reassembler::load_state(Inspection& inspection) {
   buffers_.load(owner, BlobKind::kHeldRanges, held_.intervals);
   buffers_.load(owner, BlobKind::kSkippedRanges, skipped_.intervals);
   buffers_.load(owner, BlobKind::kReportedMatches, reported_);
+  deferred_segments_.clear();
+  for (const ReportedMatch& report : reported_) {
+    if (report.rule_hash == 0) deferred_segments_.push_back(report.range);
+  }
+  std::erase_if(reported_, [](const ReportedMatch& report) { return report.rule_hash == 0; });
 }
 
 void Reassembler::store_state(Inspection& inspection) {
@@ -346,6 +392,7 @@ void Reassembler::store_state(Inspection& inspection) {
   if (held_.is_empty()) stream.has_deferred_rules = false;
   if (stream.has_deferred_rules) stream.awaits_message_end = true;
   const Position next = stream.get_next_position();
+  for (const Range& segment : deferred_segments_) reported_.push_back({segment});
   std::erase_if(reported_, [&](const ReportedMatch& report) { return report.range.end <= next; });
   if (held_.is_empty()) buffers_.erase(owner, BlobKind::kAcknowledgement);
   const bool has_stored_reports = buffers_.store(owner, BlobKind::kReportedMatches, reported_);

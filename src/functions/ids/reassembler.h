@@ -3,6 +3,10 @@
 // A segment that arrives out of order is inspected at once, together with the held bytes next to
 // it, so a gap does not delay an alert. Its matches are remembered, and are not reported again when
 // the same bytes are delivered in order. Rules that depend on earlier bytes wait for that delivery.
+//
+// With a pass rule on payload, every verdict depends on earlier bytes. The receiver of a normalized
+// flow cannot read past a gap, so there the segment is *deferred*: it is inspected only at its
+// delivery, with the bounds that it had.
 #pragma once
 
 #include <string>
@@ -55,7 +59,7 @@ class Reassembler {
  private:
   struct ReportedMatch {
     Range range;
-    std::uint64_t rule_hash = 0;
+    std::uint64_t rule_hash = 0;  // In the stored list, 0 marks a deferred segment.
   };
 
   void inspect_alone(Inspection& inspection);
@@ -68,8 +72,10 @@ class Reassembler {
   bool hold_segment(Inspection& inspection, const Window& segment);
   bool try_to_hold(Inspection& inspection, const Window& segment);
   void inspect_late_bytes(const Window& segment, Position first_undelivered);
+  bool defers_segments(const Inspection& inspection) const;
   void inspect_held(const Inspection& inspection, const Window& segment);
   void deliver_run(Inspection& inspection, const Window& segment);
+  void deliver_segments(Inspection& inspection, Range run, bool starts_with_payload);
   void skip_gap(Inspection& inspection, Position position);
   void skip_all_gaps(Inspection& inspection);
   void skip_acknowledged_gaps(Inspection& inspection, Position min_held_byte_count);
@@ -89,8 +95,10 @@ class Reassembler {
   RangeSet held_;
   RangeSet skipped_;
   std::vector<ReportedMatch> reported_;
+  std::vector<Range> deferred_segments_;
 
   std::vector<ReportedMatch> new_reports_;
+  std::vector<Position> segment_ends_;
   RangeSet new_bytes_;
   RangeSet peer_held_;
   std::vector<Position> acknowledgement_;

@@ -56,7 +56,6 @@ Reporter::Reporter(TableSetup& setup, const Settings& settings, const RuleSet& r
     : settings_(settings),
       rules_(rules),
       owners_(owners),
-      has_previous_state_version_(setup.has_previous_state_version()),
       alert_budget_(setup, "alert_budgets", Phase::kProcess, settings.alert_limit),
       operation_budget_(setup, "operation_budgets", Phase::kProcess, kOperationLimit),
       counted_alert_budget_(setup, "counted_alert_budgets", Phase::kComplete,
@@ -170,7 +169,11 @@ void Reporter::report_overlap(const Inspection& inspection) {
 }
 
 void Reporter::report_anomaly(const Packet& packet, Context& context, std::string_view event_name) {
-  if (packet.is_hairpin) return;
+  if (!packet.is_hairpin) emit_budgeted_anomaly(packet, context, event_name);
+}
+
+void Reporter::emit_budgeted_anomaly(const Packet& packet, Context& context,
+                                     std::string_view event_name) {
   const EventSubject subject = make_event_subject(packet, 0);
   const AlertBudget::Key key{get_host_id(get_subscriber(packet)), kAnomalySignatureKey,
                              subject.flow_id};
@@ -183,7 +186,7 @@ void Reporter::process_release(const HostRange& hosts, Context& context) {
   operation_budget_.release_subscriber(hosts, context);
   if (settings_.host_state_seconds == 0) return;
   for (std::uint32_t shard = 0; shard < context.get_shard_count(); ++shard) {
-    if (hosts.first != hosts.last && !has_previous_state_version_) {
+    if (hosts.first != hosts.last && !settings_.has_previous_state_version) {
       context.post(ReleaseHostRange{hosts, settings_.host_state_seconds, shard});
       continue;
     }

@@ -54,6 +54,11 @@ class Reporter {
   // A packet between two subscribers is reported on its first pass.
   void report_anomaly(const Packet& packet, Context& context, std::string_view event_name);
 
+  // Reports Inspection::has_skipped_work. Each pass of a packet has its own budget.
+  void report_skipped_work(const Inspection& inspection) {
+    emit_budgeted_anomaly(inspection.packet, inspection.context, "inspection.limit");
+  }
+
   void process_release(const HostRange& hosts, Context& context);
   void process_capture_end(Context& context);
 
@@ -65,6 +70,8 @@ class Reporter {
 
  private:
   void apply_block(const Packet& packet, const Flow& flow, Context& context) const;
+  void emit_budgeted_anomaly(const Packet& packet, Context& context, std::string_view event_name);
+
   // Deferred to the complete phase.
   struct Report {
     static constexpr std::uint8_t kCode = 16;
@@ -103,7 +110,6 @@ class Reporter {
   const Settings& settings_;
   const RuleSet& rules_;
   const OwnerTable& owners_;
-  bool has_previous_state_version_;
   AlertBudget alert_budget_;
   AlertBudget operation_budget_;
   AlertBudget counted_alert_budget_;  // For the alerts that the shared state has decided.

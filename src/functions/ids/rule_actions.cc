@@ -11,6 +11,16 @@ bool acts_on_flow(const Rule& rule, const Match& match, const Packet& packet) {
          (packet.protocol == kTcp && rule.matches_streams());
 }
 
+// Returns whether the match includes a prefix that the normalizer removes from a forwarded rest.
+bool needs_removed_bytes(const Rule& rule, const Match& match, const Inspection& inspection) {
+  const Packet& packet = inspection.packet;
+  return inspection.removed_byte_count != 0 &&
+         inspection.removed_byte_count < packet.payload.size() &&
+         match.source == MatchSource::kPacket && rule.inspects_payload() &&
+         match.range.begin < inspection.get_stream().get_position(packet.tcp_sequence +
+                                                                  inspection.removed_byte_count);
+}
+
 bool contains_ipv4_part(const NumberSet& set, const NumberSet& subset) {
   return std::ranges::all_of(subset.intervals, [&](const auto& addresses) {
     if (!addresses.overlaps(kIpv4Addresses)) return true;
@@ -22,8 +32,9 @@ bool contains_ipv4_part(const NumberSet& set, const NumberSet& subset) {
 }  // namespace
 
 const Rule* RuleActions::apply_matches(Inspection& inspection, std::vector<Match>& matches) {
-  collect_runs(inspection, matches);
-  const bool is_passed = apply_pass_rules(inspection);
+  select_matches(inspection, matches);
+  apply_pass_rules(inspection);
+  collect_runs();
   const Rule* blocking_rule = nullptr;
   const auto get_rank = [](const Rule& rule) {
     return std::pair(!rule.has_shared_condition(), rule.inspects_payload());
@@ -32,7 +43,7 @@ const Rule* RuleActions::apply_matches(Inspection& inspection, std::vector<Match
     const Rule& rule = rules_.get_rule(match->rule_index);
     const bool is_hairpin = is_translated_hairpin(inspection) && !rule.uses_shared_state();
     const bool has_matched = has_matched_outbound(inspection, rule);
-    if ((rule.action == Action::kPass) != is_passed || (has_matched && !is_hairpin)) continue;
+    if (has_matched && !is_hairpin) continue;
     const bool is_flow_action = acts_on_flow(rule, *match, inspection.packet);
     const bool is_new = match->repetition == Repetition::kNone &&
                         !(inspection.may_be_repeated && rule.inspects_payload());
@@ -42,7 +53,8 @@ const Rule* RuleActions::apply_matches(Inspection& inspection, std::vector<Match
         (rule.action != Action::kDrop || (is_flow_action && rule.has_shared_condition()))) {
       continue;
     }
-    if (is_new && !is_passed && !has_matched) inspection.counters.matches += count;
+    if (is_new && rule.action != Action::kPass && !has_matched)
+      inspection.counters.matches += count;
     if (reporter_.report_matches(
             inspection, {rule, count, is_flow_action, !is_new, is_hairpin, match->details}) &&
         (blocking_rule == nullptr || get_rank(rule) > get_rank(*blocking_rule))) {
@@ -74,8 +86,8 @@ RuleActions::OrderKey RuleActions::get_order_key(const Match& match) const {
           rule.signature.severity, match.rule_index};
 }
 
-// Sets runs_ to the matches whose tests of flow variables pass, and applies their changes.
-void RuleActions::collect_runs(Inspection& inspection, std::vector<Match>& matches) {
+// Sets selected_ to the matches whose tests of flow variables pass, and applies their changes.
+void RuleActions::select_matches(Inspection& inspection, std::vector<Match>& matches) {
   const bool uses_variables = std::ranges::any_of(matches, [&](const Match& match) {
     return rules_.get_rule(match.rule_index).uses_flow_variables();
   });
@@ -83,13 +95,23 @@ void RuleActions::collect_runs(Inspection& inspection, std::vector<Match>& match
     std::ranges::stable_sort(matches, {}, [&](const Match& match) { return get_order_key(match); });
     variables_.load(buffers_, inspection);
   }
-  runs_.clear();
+  selected_.clear();
   for (const Match& match : matches) {
+    const Rule& rule = rules_.get_rule(match.rule_index);
+    if (rule.action == Action::kPass && needs_removed_bytes(rule, match, inspection)) continue;
     if (uses_variables) {
-      const Rule& rule = rules_.get_rule(match.rule_index);
       if (!match.skips_flow_tests && !variables_.passes_tests(rule)) continue;
       if (match.repetition != Repetition::kRetransmitted) variables_.apply_changes(rule);
     }
+    selected_.push_back(&match);
+  }
+  if (uses_variables) variables_.store(buffers_, inspection);
+}
+
+void RuleActions::collect_runs() {
+  runs_.clear();
+  for (const Match* selected : selected_) {
+    const Match& match = *selected;
     // Each transaction has its own alert fields.
     const auto first = match.source == MatchSource::kTransaction ? runs_.rend() : runs_.rbegin();
     const auto run = std::find_if(first, runs_.rend(), [&](const MatchRun& item) {
@@ -98,22 +120,32 @@ void RuleActions::collect_runs(Inspection& inspection, std::vector<Match>& match
     });
     (run == runs_.rend() ? runs_.emplace_back(MatchRun{&match}) : *run).count += match.count;
   }
-  if (uses_variables) variables_.store(buffers_, inspection);
   std::ranges::sort(runs_, {}, [&](const MatchRun& run) {
     return std::tuple(get_order_key(*run.first), run.first);
   });
 }
 
-bool RuleActions::apply_pass_rules(const Inspection& inspection) const {
-  bool is_passed = false;
-  for (const MatchRun& run : runs_) {
-    const Rule& rule = rules_.get_rule(run.first->rule_index);
+// Removes the matches that a pass cancels from selected_: those of its segment, and those of all
+// later ones if it acts on the flow.
+void RuleActions::apply_pass_rules(const Inspection& inspection) {
+  passed_segments_.clear();
+  std::uint16_t last_inspected_segment = UINT16_MAX;
+  for (const Match* match : selected_) {
+    const Rule& rule = rules_.get_rule(match->rule_index);
     if (rule.action != Action::kPass) continue;
-    is_passed = true;
+    passed_segments_.push_back(match->segment_number);
     inspection.flow.has_passed_packet = true;
-    inspection.flow.is_passed |= acts_on_flow(rule, *run.first, inspection.packet);
+    if (!acts_on_flow(rule, *match, inspection.packet)) continue;
+    inspection.flow.is_passed = true;
+    last_inspected_segment = std::min(last_inspected_segment, match->segment_number);
   }
-  return is_passed;
+  if (passed_segments_.empty()) return;
+  std::ranges::sort(passed_segments_);
+  std::erase_if(selected_, [&](const Match* match) {
+    return match->segment_number > last_inspected_segment ||
+           (rules_.get_rule(match->rule_index).action != Action::kPass &&
+            std::ranges::binary_search(passed_segments_, match->segment_number));
+  });
 }
 
 // A packet between two subscribers is inspected twice, so that both of their rows follow the whole

@@ -32,8 +32,9 @@ class RuleActions {
   using OrderKey = std::tuple<Position, int, int, std::uint32_t, std::uint32_t>;
 
   OrderKey get_order_key(const Match& match) const;
-  void collect_runs(Inspection& inspection, std::vector<Match>& matches);
-  bool apply_pass_rules(const Inspection& inspection) const;
+  void select_matches(Inspection& inspection, std::vector<Match>& matches);
+  void apply_pass_rules(const Inspection& inspection);
+  void collect_runs();
   bool is_translated_hairpin(const Inspection& inspection) const;
   bool has_matched_outbound(const Inspection& inspection, const Rule& rule) const;
 
@@ -43,6 +44,8 @@ class RuleActions {
   Reporter& reporter_;
   // For the current packet.
   FlowVariables variables_;
+  std::vector<const Match*> selected_;
+  std::vector<std::uint16_t> passed_segments_;  // Values of Match::segment_number.
   std::vector<MatchRun> runs_;
 };
 

@@ -55,10 +55,14 @@ struct Settings {
   bool has_fragment_rules = false;
   bool has_drop_rules = false;
   bool has_payload_drop_rules = false;   // A drop may depend on the bytes of a TCP stream.
+  bool has_payload_pass_rules = false;   // Likewise a pass.
   Position copied_depth = 0;             // stream_depth, or 0 if no rule reads a TCP stream.
   std::uint32_t host_state_seconds = 0;  // The greatest Rule::get_state_seconds.
   std::shared_ptr<const NumberSet> subscribers;
   std::shared_ptr<const NumberSet> public_addresses;
+
+  // TableSetup::has_previous_state_version: programs of version 0.2.0 may be running.
+  bool has_previous_state_version = false;
 
   bool normalizes_live_traffic(const Context& context) const {
     return normalize.value_or(context.has_live_clock());

@@ -1,8 +1,10 @@
-// Bounds the matching work of each rule, and that which one subscriber's traffic can cause.
+// Bounds the work of each search, of each packet, and of each sender.
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
+#include <utility>
 
 #include "chainkeeper/host_id.h"
 #include "chainkeeper/packet.h"
@@ -11,27 +13,57 @@
 namespace chainkeeper::ids {
 
 // The searches for one packet share a number of free steps, and so do its parsers. Further steps
-// come from a token bucket of the subscriber. Steps are counted rather than timed, so replicas
-// agree.
+// come from token buckets of its sender. All of them count towards one limit per packet, far below
+// the timeout of a hang. Steps are counted rather than timed, so replicas agree.
 class StepBudget {
  public:
-  explicit StepBudget(TableSetup& setup);
+  StepBudget(TableSetup& setup, const AddressPlan& plan);
 
-  // Returns the steps that one rule may take in `window_size` bytes, after `used_count` for this
-  // packet.
-  std::int64_t get_step_limit(const Packet& packet, std::int64_t used_count,
-                              std::size_t window_size) const;
+  // Calls `void inspect()`, during which the next two methods apply to `packet`.
+  template <typename Inspect>
+  [[gnu::always_inline]] void run_charged(const Packet& packet, Inspect inspect) {
+    const Account outer = std::exchange(account_, {&packet});
+    inspect();
+    if (account_.charged_count != 0) [[unlikely]]
+      charge_buckets();
+    account_ = outer;
+  }
 
-  // Charges what the packet's parsers have taken since their total was `old_count`, beyond the free
-  // steps of one search. Returns false if the bucket was empty.
-  bool charge_total(const Packet& packet, std::int64_t old_count, std::int64_t new_count);
+  // Returns the steps that one rule may take in `window_size` bytes, after the searches have taken
+  // `used_count`.
+  std::int64_t get_step_limit(std::int64_t used_count, std::size_t window_size);
+
+  // Charges the steps by which the total of the searches, or of the parsers, grows from
+  // `old_count`. Returns false if no step was left.
+  bool charge_total(std::int64_t old_count, std::int64_t new_count);
+
   void refill(const HostRange& hosts);
 
  private:
-  std::int64_t count_available_steps(const Packet& packet) const;
+  struct Account {
+    const Packet* packet = nullptr;
+    std::int64_t total_count = 0;              // With the free steps.
+    std::int64_t charged_count = 0;            // Not yet taken from the buckets.
+    std::optional<std::int64_t> bucket_count;  // What they had, if they were read.
+  };
 
-  // The time at which a subscriber's bucket is full again, which is also the row's deadline.
-  Table<IpAddress, std::int64_t> refill_times_;
+  struct InboundKey {
+    IpAddress subscriber;
+    IpAddress remote_host;  // The subscriber again, for the bucket that all remote hosts share.
+  };
+
+  std::int64_t count_bucket_steps();
+  void charge_buckets();
+
+  // Calls `visit(table, key, refill_time_per_step)` for each bucket of the packet's sender.
+  template <typename Visit>
+  void visit_buckets(Visit visit);
+
+  const AddressPlan& plan_;
+  Account account_;
+  // The time at which a bucket is full again, which is also the row's deadline.
+  Table<IpAddress, std::int64_t> outbound_buckets_;
+  Table<InboundKey, std::int64_t> inbound_buckets_;
 };
 
 }  // namespace chainkeeper::ids

@@ -67,6 +67,27 @@ struct RangeClient {
   }
 };
 
+TEST(IdsFileRangeTest, AnInterruptedResponseWithAllInspectedBytesJoinsItsResumption) {
+  for (std::size_t cut = 1; cut < 18; ++cut) {
+    Detector detector(kRangeDropRule);
+    RangeClient client{detector};
+    const std::string response = client.make_response(kRangeFile, 0, kRangeFile.size());
+    client.send_request().write(detector, kIn,
+                                response.substr(0, response.size() - kRangeFile.size() + cut));
+    EXPECT_FALSE(client.fetch_range(kRangeFile, cut, kRangeFile.size())) << cut;
+    EXPECT_EQ(detector.take_alerts(), kOneAlert) << cut;
+  }
+}
+
+TEST(IdsFileRangeTest, AMarkDropsRangesBeyondTheBodyDepth) {
+  Detector detector(kRangeDropRule, {.settings = "body_depth = 1024"});
+  RangeClient client{detector};
+  const std::string file = std::string(2000, '.') + kRangeFile;
+  EXPECT_TRUE(client.fetch_range(file, 2010, file.size()));
+  EXPECT_FALSE(client.fetch_range(file, 2000, file.size()));
+  EXPECT_FALSE(client.fetch_range(file, 2010, file.size()));
+}
+
 TEST(IdsFileRangeTest, RangesInAnyOrderAlertOnce) {
   Detector detector(make_rule("http", kRangeOptions));
   RangeClient client{detector};

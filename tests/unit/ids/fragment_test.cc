@@ -211,6 +211,43 @@ TEST_F(IdsRenumberingTest, ExhaustedIdentificationsAreALimitUntilReceiversHaveFo
   }
 }
 
+// A tunnel exhausts them, so no packet is dropped.
+TEST_F(IdsRenumberingTest, WholePacketsWithoutDfGetTheirOwnIdentificationsUpToAReportedLimit) {
+  Detector detector(kDropRule, {kNormalizing.settings + "limit_action = 'drop'"});
+  const HarnessInput datagram = make_datagram(std::string(600, '.'), kIn);
+  std::set<std::uint32_t> ip_ids;
+  for (const HarnessResult& result : detector.send_batch(std::vector(32'768, datagram)))
+    ip_ids.insert(read_ip_id(result.bytes));
+  EXPECT_EQ(ip_ids.size(), 32'768);
+  EXPECT_EQ(*ip_ids.rbegin(), 32'767);
+  EXPECT_TRUE(detector.take_events().empty());
+  for (const HarnessResult& result : detector.send_batch(std::vector(10'000, datagram)))
+    ASSERT_TRUE(result.is_forwarded);
+  EXPECT_EQ(detector.take_events_of("anomaly").size(), 1);
+  EXPECT_EQ(detector.sum_counter("renumbered_packets", "edit_counters"), 42'768);
+}
+
+TEST_F(IdsRenumberingTest, AnErrorQuotesTheOriginalIdentificationOfAWholePacket) {
+  for (const std::string_view earlier_functions : {std::string_view(), kNatFunction}) {
+    Detector detector(kDropRule, {kNormalizing.settings, earlier_functions});
+    const std::string payload(600, '.');
+    const PacketBytes sent = detector
+                                 .send_packet(kOut, build_packet({.source = kClient,
+                                                                  .destination = kServer,
+                                                                  .payload = payload,
+                                                                  .ip_id = 0x9123}))
+                                 .bytes;
+    ASSERT_NE(read_ip_id(sent), 0x9123);
+    const PacketBytes error =
+        build_packet({.source = kServer,
+                      .destination = {IpAddress::from_ipv4(load_big_endian32(&sent[12]))},
+                      .protocol = kIcmp,
+                      .payload = get_text(sent).substr(0, 28),
+                      .icmp_type = 11});
+    EXPECT_EQ(load_big_endian16(&detector.send_packet(kIn, error).bytes.at(32)), 0x9123);
+  }
+}
+
 TEST_F(IdsRenumberingTest, AnIpv4AuthenticationHeaderKeepsItsIdentification) {
   Detector detector(kDropRule, kNormalizing);
   const std::string payload(1000, '.');

@@ -278,8 +278,37 @@ TEST(IdsHttpTest, OnlyCostlyMessagesUseTheBudgetOfTheirSubscriber) {
     Connection connection = play_conversation(detector, {"", start});
     detector.advance_time(std::chrono::seconds(20));
     connection.write(detector, kIn, segment);
-    EXPECT_EQ(detector.count_rows("ids", "step_budgets"), is_charged ? 1 : 0) << start << segment;
+    EXPECT_EQ(detector.has_step_debt(), is_charged) << start << segment;
   }
+}
+
+// Two uncompressed meta-blocks precede an invalid one (RFC 7932 section 9.2).
+TEST(IdsHttpTest, ABrotliErrorHidesNoEarlierByte) {
+  const std::string blocks =
+      "\x10\x00\x10"
+      "ev"
+      "\x08\x00\x08"
+      "il"
+      "\x0e\xff"s;
+  for (const std::size_t segment_size : {1, 7, 1000}) {
+    Detector detector(kEvilFileRule);
+    play_conversation(
+        detector, {kGetRequest, make_http_message(kOkLine + "Content-Encoding: br\r\n", blocks)},
+        segment_size);
+    EXPECT_EQ(detector.take_alerts(), kOneAlert) << segment_size;
+  }
+}
+
+TEST(IdsHttpTest, RemovingTheLastDnsRuleLeaksNoPage) {
+  const std::string http_rule = make_rule("http", R"(http.uri; content:"evil";)");
+  Detector detector(http_rule + make_rule("dns", R"(dns.query; content:"evil";)", 2));
+  Connection connection = open_connection(detector, kClient, {kServer.address, 53});
+  connection.write(detector, kOut, kGetRequest);
+  detector.reload_rules(http_rule);
+  for (const std::string& bytes : {"malformed\r\n\r\n"s, kGetRequest})
+    connection.write(detector, kOut, bytes);
+  detector.release_subscriber(kClient.address);
+  EXPECT_EQ(detector.count_expiring_rows(), 0);
 }
 
 TEST(IdsHttpTest, MalformedDataIsCountedAndInspectedRaw) {

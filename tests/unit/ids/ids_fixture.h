@@ -105,6 +105,10 @@ class Detector : public Harness {
            count_rows("ids", "interned_blobs");
   }
 
+  bool has_step_debt() const {
+    return count_rows("ids", "step_budgets") + count_rows("ids", "inbound_step_budgets") != 0;
+  }
+
   std::size_t count_quota_rows() const {
     return count_rows("ids", "pool_quotas") + count_rows("ids", "subscriber_quotas") +
            count_rows("ids", "remote_quotas");
@@ -114,7 +118,9 @@ class Detector : public Harness {
   std::size_t count_expiring_rows() const {
     return count_buffer_rows() + count_rows("ids", "flows") + count_rows("ids", "datagrams") +
            count_quota_rows() + count_rows("ids", "partial_file_queues") +
-           count_rows("ids", "handshakes") + count_rows("ids", "identifications");
+           count_rows("ids", "handshakes") + count_rows("ids", "identifications") +
+           count_rows("ids", "packet_identifications") +
+           count_rows("ids", "original_packet_identifications");
   }
 };
 

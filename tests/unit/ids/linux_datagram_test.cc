@@ -37,9 +37,14 @@ std::string make_variant_rules() {
   return rules;
 }
 
+struct DatagramScenario {
+  bool is_ipv4 = false;
+  int whole_packet_count = 0;  // Of a trial. A router behind the detector fragments them.
+};
+
 // Returns the payloads that the detector has accepted.
-std::set<std::string> send_random_fragments(int seed, const Endpoint& local, LinuxHost& host,
-                                            Detector& detector) {
+std::set<std::string> send_random_fragments(int seed, const Endpoint& local, int whole_packet_count,
+                                            LinuxHost& host, Detector& detector) {
   std::mt19937 random(seed);
   // The host's fragments of other trials have other sources.
   Endpoint remote = local.address.is_ipv4() ? make_endpoint("198.18.0.0", 53) : kServerV6;
@@ -56,7 +61,7 @@ std::set<std::string> send_random_fragments(int seed, const Endpoint& local, Lin
                                        .payload = payload,
                                        .ip_id = static_cast<std::uint16_t>(forwarded_ip_id)});
     // A router behind the detector fragments an IPv4 packet that has a guessed identification.
-    const bool is_whole = local.address.is_ipv4() && step == 12;
+    const bool is_whole = step >= 12 && step < 12 + whole_packet_count;
     if (!is_whole) packet = fragment_packet(packet, kFragmentBytes, 7)[random() % kPartCount];
     if (random() % 50 == 0) detector.advance_time(std::chrono::seconds(random() % 2 == 0 ? 3 : 70));
     const HarnessResult result = detector.send_packet(kIn, packet);
@@ -76,20 +81,21 @@ std::set<std::string> send_random_fragments(int seed, const Endpoint& local, Lin
   return accepted;
 }
 
-class IdsLinuxDatagramTest : public testing::TestWithParam<bool> {};
+class IdsLinuxDatagramTest : public testing::TestWithParam<DatagramScenario> {};
 
 TEST_P(IdsLinuxDatagramTest, ASocketReceivesOnlyAcceptedDatagrams) {
   const bool is_permitted = LinuxHost::run_test([](LinuxHost& host) {
     LinuxHost::set_option("ipv4/ipfrag_high_thresh", 256 << 20);
     LinuxHost::set_option("ipv6/ip6frag_high_thresh", 256 << 20);
-    const Endpoint& local = GetParam() ? kClient : kClientV6;
+    const Endpoint& local = GetParam().is_ipv4 ? kClient : kClientV6;
     const Socket receiver(local, SOCK_DGRAM);
     Detector detector(make_variant_rules(), {.settings = "normalize = true", .partition_count = 1});
     const int trial_count = get_trial_count(2000);
     int received_count = 0;
     std::set<int> failed_seeds;
     for (int seed = 0; seed < trial_count; ++seed) {
-      const std::set<std::string> accepted = send_random_fragments(seed, local, host, detector);
+      const std::set<std::string> accepted =
+          send_random_fragments(seed, local, GetParam().whole_packet_count, host, detector);
       for (std::string payload; !(payload = receiver.receive_bytes()).empty(); ++received_count) {
         if (!accepted.contains(payload)) failed_seeds.insert(seed);
       }
@@ -104,7 +110,14 @@ TEST_P(IdsLinuxDatagramTest, ASocketReceivesOnlyAcceptedDatagrams) {
   if (!is_permitted) GTEST_SKIP() << "the test needs a network namespace and /dev/net/tun";
 }
 
-INSTANTIATE_TEST_SUITE_P(IsIpv4, IdsLinuxDatagramTest, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Scenarios, IdsLinuxDatagramTest,
+                         testing::Values(DatagramScenario{false, 0}, DatagramScenario{true, 1},
+                                         DatagramScenario{true, 6}),
+                         [](const testing::TestParamInfo<DatagramScenario>& info) {
+                           return fmt::format("{}WholePackets{}",
+                                              info.param.is_ipv4 ? "Ipv4" : "Ipv6",
+                                              info.param.whole_packet_count);
+                         });
 
 }  // namespace
 }  // namespace chainkeeper::ids_testing

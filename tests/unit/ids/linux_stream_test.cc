@@ -24,7 +24,7 @@ int get_pair_signature(std::string_view stream, int offset) {
 }
 
 // The alerts of these rules spell out the start of each inspected stream.
-std::string make_observing_rules() {
+std::string make_observing_rules(std::string_view flow_option) {
   std::string rules;
   for (int offset = 0; offset < kObservedByteCount; ++offset) {
     for (int pair = 0; pair < kLetterCount * (offset == 0 ? 1 : kLetterCount); ++pair) {
@@ -32,12 +32,23 @@ std::string make_observing_rules() {
       stream += static_cast<char>('a' + pair % kLetterCount);
       const int begin = std::max(offset - 1, 0);
       rules += make_rule("tcp-stream",
-                         fmt::format(R"(content:"{}"; offset:{}; depth:{};)", stream.substr(begin),
-                                     begin, stream.size() - begin),
+                         fmt::format(R"({}content:"{}"; offset:{}; depth:{};)", flow_option,
+                                     stream.substr(begin), begin, stream.size() - begin),
                          get_pair_signature(stream, offset));
     }
   }
   return rules;
+}
+
+// No segment has both the byte that is dropped and one of the last rule.
+constexpr std::string_view kAllowlistRules = R"(
+pass tcp-stream any any -> any any (content:"a"; offset:1; depth:1; sid:1;)
+drop tcp-stream any any -> any any (content:"b"; offset:4; depth:1; sid:2;)
+pass tcp-stream any any -> any any (content:"c"; offset:17; depth:8; sid:3;)
+)";
+
+bool violates_allowlist(std::string_view stream) {
+  return stream.size() > 4 && stream[4] == 'b' && stream[1] != 'a';
 }
 
 struct Scenario {
@@ -45,11 +56,21 @@ struct Scenario {
   bool is_ipv4 = false;
   bool uses_syn_cookies = false;
   bool has_small_buffers = false;
+  bool has_pass_rules = false;
+  // The peer sends more resets and bare SYNs, and the rules see only a server's bytes. The detector
+  // gets each SYN of Linux, and forgets none.
+  bool has_split_handshakes = false;
+
+  std::string make_rules() const {
+    if (has_pass_rules) return std::string(kAllowlistRules);
+    return make_observing_rules(has_split_handshakes ? "flow:to_client; " : "");
+  }
 
   // No two scenarios share a seed.
   int get_first_seed() const {
     return 1'000'000 * ((is_server ? 1 : 0) + (is_ipv4 ? 2 : 0) + (uses_syn_cookies ? 4 : 0) +
-                        (has_small_buffers ? 8 : 0));
+                        (has_small_buffers ? 8 : 0) + (has_pass_rules ? 16 : 0) +
+                        (has_split_handshakes ? 32 : 0));
   }
 };
 
@@ -88,14 +109,8 @@ class StreamTrial {
 
   // Sends each byte of `text` once, among invalid segments. Returns what the socket has read.
   std::string transfer_text(const std::string& text) {
-    host_delivery_percent_ = 100;
-    const std::optional<Socket> listener = open_socket();
-    poll_host(listener);
+    const std::optional<Socket> listener = complete_handshake();
     const std::uint32_t origin = origins_[0];
-    send_without_loss(build_segment(scenario_.is_server ? kTcpSyn : kTcpSyn | kTcpAck, origin - 1,
-                                    acknowledgements_.back()));
-    poll_host(listener);
-    send_without_loss(build_segment(kTcpAck, origin, acknowledgements_.back()));
     for (std::size_t offset = 0; offset < text.size();) {
       poll_host(listener);
       send_invalid_segment(origin + offset);
@@ -107,7 +122,32 @@ class StreamTrial {
     return readers_.empty() ? "" : readers_.back().bytes;
   }
 
+  // Like lwIP, probes with the first bytes of a segment, and then sends all of it. Some segments
+  // are fragmented, and some are lost once behind the detector. Returns what the socket has read.
+  std::string transfer_untrimmed_segments(const std::string& text) {
+    const std::optional<Socket> listener = complete_handshake();
+    for (std::size_t offset = 0; offset < text.size();) {
+      const std::string part = text.substr(offset, 1 + draw_number(8));
+      const auto build_prefix = [&](std::size_t size) {
+        return build_segment(kTcpAck, origins_[0] + offset, acknowledgements_.back(),
+                             part.substr(0, size));
+      };
+      send_without_loss(build_prefix(draw_number(part.size())));
+      poll_host(listener);
+      const PacketBytes segment = build_prefix(part.size());
+      if (draw_percent(30)) detector_.send_packet(kIn, segment);
+      for (const PacketBytes& packet : draw_percent(30) ? fragment_packet(segment, 24, random_())
+                                                        : std::vector<PacketBytes>{segment}) {
+        send_without_loss(packet);
+      }
+      poll_host(listener);
+      offset += part.size();
+    }
+    return readers_.empty() ? "" : readers_.back().bytes;
+  }
+
   TrialResult run_steps() {
+    if (scenario_.has_split_handshakes) host_delivery_percent_ = 100;
     const std::optional<Socket> listener = open_socket();
     for (int step = 0; step < 60; ++step) {
       poll_host(listener);
@@ -148,9 +188,25 @@ class StreamTrial {
     return listener;
   }
 
+  // Returns the listener, if Linux is the server.
+  std::optional<Socket> complete_handshake() {
+    host_delivery_percent_ = 100;
+    std::optional<Socket> listener = open_socket();
+    poll_host(listener);
+    send_without_loss(build_segment(scenario_.is_server ? kTcpSyn : kTcpSyn | kTcpAck,
+                                    origins_[0] - 1, acknowledgements_.back()));
+    poll_host(listener);
+    send_without_loss(build_segment(kTcpAck, origins_[0], acknowledgements_.back()));
+    return listener;
+  }
+
   void run_step() {
     const std::uint32_t choice = draw_number(1000);
-    if (choice < 40 && !sent_by_host_.empty()) {
+    if (scenario_.has_split_handshakes && choice >= 90 && choice < 160) {
+      const PacketBytes decoy =
+          build_segment(kTcpRst | kTcpAck, draw_recent(origins_), acknowledgements_.back());
+      detector_.send_packet(kIn, log_.emplace_back("peer, lost", decoy).second);
+    } else if (choice < 40 && !sent_by_host_.empty()) {
       pass_from_host(sent_by_host_[draw_number(sent_by_host_.size())]);
     } else if (choice < 70 && !readers_.empty() && !scenario_.uses_syn_cookies) {
       send(readers_.back().socket.get_descriptor(), "XXXXX", 5, MSG_NOSIGNAL);
@@ -183,7 +239,8 @@ class StreamTrial {
           draw_element({origins_[0], sequence, origins_[0] + round_offset(draw_number(36) - 12),
                         static_cast<std::uint32_t>(random_())}));
       sequence = origins_.back() - 1;
-      flags = kTcpSyn | (scenario_.is_server == draw_percent(10) ? kTcpAck : 0);
+      const bool is_unusual = draw_percent(scenario_.has_split_handshakes ? 60 : 10);
+      flags = kTcpSyn | (scenario_.is_server == is_unusual ? kTcpAck : 0);
     } else if (draw_percent(20)) {
       flags =
           draw_element({kTcpRst, kTcpRst | kTcpAck, kTcpFin | kTcpAck, kTcpPsh, kTcpUrg | kTcpAck});
@@ -226,6 +283,8 @@ class StreamTrial {
     const HarnessResult result = detector_.send_packet(kIn, segment);
     log_.emplace_back(result.is_forwarded ? "peer" : "peer, dropped", segment);
     if (result.is_forwarded) host_.deliver_packet(result.bytes);
+    for (const GeneratedPacket& generated : result.generated_packets)
+      host_.deliver_packet(generated.bytes);
   }
 
   // Sends a segment that violates one rule, before the stream's bytes at `sequence`.
@@ -322,10 +381,14 @@ class StreamTrial {
     for (const Reader& reader : readers_) {
       const std::string bytes = reader.bytes.substr(0, kObservedByteCount);
       if (bytes.empty()) continue;
+      result.has_read_data = true;
+      if (scenario_.has_pass_rules) {
+        result.has_read_uninspected_data |= violates_allowlist(bytes);
+        continue;
+      }
       std::set<int> expected;
       for (int offset = 0; offset < std::ssize(bytes); ++offset)
         expected.insert(get_pair_signature(bytes, offset));
-      result.has_read_data = true;
       result.has_read_uninspected_data |= std::ranges::none_of(signatures, [&](const auto& flow) {
         return std::ranges::includes(flow.second, expected);
       });
@@ -363,7 +426,7 @@ TEST_P(IdsLinuxStreamTest, ASocketReadsOnlyAPrefixOfAnInspectedStream) {
     LinuxHost::set_option("ipv4/tcp_syncookies", scenario.uses_syn_cookies ? 2 : 0);
     LinuxHost::set_option("ipv4/tcp_invalid_ratelimit", 0);
     LinuxHost::set_option("ipv4/tcp_max_syn_backlog", 100'000);
-    Detector detector(make_observing_rules(),
+    Detector detector(scenario.make_rules(),
                       {.settings = fmt::format(
                            "normalize = true\nmax_alerts_per_flow = 1000000000\n"
                            "max_alerts_per_host = 1000000000\n{}",
@@ -415,6 +478,21 @@ TEST_P(IdsLinuxStreamTest, InvalidSegmentsNeitherChangeNorStallAStream) {
   if (!is_permitted) GTEST_SKIP() << "the test needs a network namespace and /dev/net/tun";
 }
 
+TEST_P(IdsLinuxStreamTest, ASenderThatNeverTrimsASegmentDoesNotStall) {
+  const Scenario& scenario = GetParam();
+  const bool is_permitted = LinuxHost::run_test([&](LinuxHost& host) {
+    LinuxHost::set_option("ipv4/tcp_syncookies", scenario.uses_syn_cookies ? 2 : 0);
+    Detector detector(scenario.has_pass_rules ? std::string(kAllowlistRules) : make_evil_rule(),
+                      {.settings = "normalize = true", .partition_count = 1});
+    const std::string text = "aabcdefghijklmnopqrstuvwxyz";
+    for (int index = 0; index < get_trial_count(500) / 10; ++index) {
+      StreamTrial trial(scenario, scenario.get_first_seed() + index, host, detector);
+      ASSERT_EQ(trial.transfer_untrimmed_segments(text), text) << trial.describe_packets();
+    }
+  });
+  if (!is_permitted) GTEST_SKIP() << "the test needs a network namespace and /dev/net/tun";
+}
+
 INSTANTIATE_TEST_SUITE_P(
     Scenarios, IdsLinuxStreamTest,
     testing::Values(Scenario{.is_server = true, .is_ipv4 = true}, Scenario{.is_server = true},
@@ -422,12 +500,21 @@ INSTANTIATE_TEST_SUITE_P(
                     Scenario{.is_server = true, .is_ipv4 = true, .uses_syn_cookies = true},
                     Scenario{.is_server = true, .uses_syn_cookies = true},
                     Scenario{.is_server = true, .has_small_buffers = true},
-                    Scenario{.is_ipv4 = true, .has_small_buffers = true}),
+                    Scenario{.is_ipv4 = true, .has_small_buffers = true},
+                    Scenario{.is_server = true, .has_pass_rules = true},
+                    Scenario{.is_ipv4 = true, .has_pass_rules = true},
+                    Scenario{.is_server = true,
+                             .is_ipv4 = true,
+                             .uses_syn_cookies = true,
+                             .has_pass_rules = true},
+                    Scenario{.is_ipv4 = true, .has_split_handshakes = true}),
     [](const testing::TestParamInfo<Scenario>& info) {
-      return fmt::format("{}{}{}{}", info.param.is_server ? "Server" : "Client",
+      return fmt::format("{}{}{}{}{}{}", info.param.is_server ? "Server" : "Client",
                          info.param.is_ipv4 ? "Ipv4" : "Ipv6",
                          info.param.uses_syn_cookies ? "SynCookies" : "",
-                         info.param.has_small_buffers ? "SmallBuffers" : "");
+                         info.param.has_small_buffers ? "SmallBuffers" : "",
+                         info.param.has_pass_rules ? "PassRules" : "",
+                         info.param.has_split_handshakes ? "SplitHandshakes" : "");
     });
 
 }  // namespace

@@ -177,6 +177,94 @@ TEST_F(IdsNormalizerTest, SimultaneousAndSplitHandshakesCompleteWithTheFirstSend
   }
 }
 
+// Each prelude is lost behind the detector, except for the subscriber's SYN.
+TEST_F(IdsNormalizerTest, NoDecoyMakesTheServerTheClientOfASplitHandshake) {
+  for (const std::uint16_t server_port : {80, 8080}) {
+    const Connection split{.remote = {kServer.address, server_port}};
+    const Connection earlier{.remote = split.remote, .initial_sequences = {7'000'000, 80'000'000}};
+    const HarnessInput syn = split.make_segment(kOut, -1, "", kTcpSyn);
+    const HarnessInput reset = split.make_segment(kIn, 0, "", kTcpRst | kTcpAck);
+    std::vector<std::vector<HarnessInput>> preludes{
+        {syn, reset},
+        {syn, split.make_segment(kIn, -1, "", kAnswerFlags), reset},
+        {earlier.make_segment(kIn, 0, ""), syn},
+        {earlier.make_segment(kOut, -1, "", kTcpSyn),
+         earlier.make_segment(kIn, -1, "", kAnswerFlags), earlier.make_segment(kOut, 0, ""), syn}};
+    if (server_port == 80) preludes.push_back({split.make_segment(kIn, -1, "", kTcpSyn), syn});
+    for (std::size_t index = 0; index < preludes.size(); ++index) {
+      Detector directed(make_rule("tcp", R"(flow:to_client; content:"evil";)"), kNormalizing);
+      directed.send_batch(preludes[index]);
+      directed.advance_time(64s);  // The longest interval between the SYNs of a client.
+      EXPECT_EQ(trace_packets(directed, {split.make_segment(kIn, -1, "", kTcpSyn),
+                                         split.make_segment(kOut, -1, "", kAnswerFlags),
+                                         split.make_segment(kIn, 0, "evil")}),
+                "..a")
+          << "port " << server_port << ", prelude " << index;
+    }
+  }
+}
+
+TEST_F(IdsNormalizerTest, AServerThatRefusedAConnectionCanBeTheNextClient) {
+  Detector directed(make_rule("tcp", R"(flow:to_server; content:"evil";)"), kNormalizing);
+  directed.send(connection.make_segment(kOut, -1, "", kTcpSyn));
+  directed.send(connection.make_segment(kIn, 0, "", kTcpRst | kTcpAck));
+  const Connection next{.initial_sequences = {7'000'000, 80'000'000}};
+  next.open(directed, kIn);
+  EXPECT_EQ(trace_packets(directed,
+                          {next.make_segment(kOut, 0, "evil"), next.make_segment(kIn, 0, "evil")}),
+            ".a");
+}
+
+// A filter against SYN floods admits the client that answers the first SYN-ACK with a RST.
+TEST_F(IdsNormalizerTest, ASynAckWithAWrongAcknowledgementPassesButOpensNoStream) {
+  const Connection challenge{.initial_sequences = {7'000'000, 80'000'000}};
+  EXPECT_EQ(trace({connection.make_segment(kOut, -1, "", kTcpSyn),
+                   challenge.make_segment(kIn, -1, "", kAnswerFlags),
+                   challenge.make_segment(kIn, 0, "evil signature"),
+                   challenge.make_segment(kOut, 0, "", kTcpRst)}),
+            "..d.");
+  connection.open(detector);
+  EXPECT_EQ(trace({connection.make_segment(kIn, 0, "evil signature")}), "a");
+}
+
+TEST_F(IdsNormalizerTest, RemovingTheLastPayloadRuleKeepsFlowsNormalized) {
+  connection.open(detector);
+  connection.write(detector, kOut, "before");
+  detector.reload(make_normalizing_config("midstream = 'drop'"),
+                  {{"test.rules", make_rule("tcp", "flags:R;")}});
+  EXPECT_EQ(trace({connection.make_next_segment(kOut, "after"),
+                   connection.make_next_segment(kIn, "reply")}),
+            "..");
+}
+
+TEST_F(IdsNormalizerTest, ASegmentLosesOnlyItsAcknowledgedBytes) {
+  connection.open(detector);
+  connection.write(detector, kOut, "evil sign");
+  detector.send(connection.make_next_segment(kIn, ""));
+  EXPECT_EQ(detector.send(connection.make_segment(kOut, 6, "ignature", kTcpAck | kTcpFin)).bytes,
+            connection.make_segment(kOut, 9, "ature", kTcpAck | kTcpFin).bytes);
+  EXPECT_EQ(detector.take_alerts(), kOneAlert);
+  EXPECT_EQ(detector.sum_counter("shortened_segments", "edit_counters"), 1);
+}
+
+TEST_F(IdsNormalizerTest, TheNewBytesOfAFragmentedSegmentPassOnlyIfNoRuleDropsThem) {
+  for (const std::string rest : {"ATTACH", "ATTACK"}) {
+    Detector dropping(kDropRules, kNormalizing);
+    Connection stream = open_connection(dropping);
+    stream.write(dropping, kOut, ".");
+    dropping.send(stream.make_next_segment(kIn, ""));
+    const auto fragments = fragment_packet(stream.make_segment(kOut, 0, "." + rest).bytes, 24, 1);
+    dropping.send_packet(kOut, fragments[0]);
+    const HarnessResult result = dropping.send_packet(kOut, fragments[1]);
+    EXPECT_FALSE(result.is_forwarded);
+    ASSERT_EQ(result.generated_packets.size(), rest == "ATTACK" ? 0 : 1);
+    for (const GeneratedPacket& packet : result.generated_packets) {
+      const PacketBytes expected = stream.make_segment(kOut, 1, rest).bytes;
+      EXPECT_EQ(packet.bytes, expected);
+    }
+  }
+}
+
 TEST_F(IdsNormalizerTest, ASegmentMustFitBothStreamsButAResetAlwaysPasses) {
   connection.open(detector);
   EXPECT_EQ(trace({Connection{.sent_byte_counts = {0, 1}}.make_segment(kOut, 0, "evil"),
@@ -312,7 +400,10 @@ TEST_F(IdsNormalizerTest, AnIdleFlowThatLosesItsCopiesRaisesAnAnomalyAtItsRetran
   limited.advance_time(2s);
   open_connection(limited, {kClient.address, 1}).write(limited, kOut, payload);
   EXPECT_EQ(take_anomalies(limited), Names{});
-  EXPECT_EQ(limited.send(unacknowledged).bytes, unacknowledged.bytes);
+  // The segment has no DF flag, so its IP header gets another identification.
+  const PacketBytes forwarded = limited.send(unacknowledged).bytes;
+  ASSERT_EQ(forwarded.size(), unacknowledged.bytes.size());
+  EXPECT_EQ(get_text(forwarded).substr(12), get_text(unacknowledged.bytes).substr(12));
   EXPECT_EQ(take_anomalies(limited), Names{"stream.limit"});
 }
 

@@ -16,7 +16,8 @@ class TcpEditTest : public testing::TestWithParam<bool> {
  protected:
   // Has an IPv4 option or an IPv6 extension header.
   static PacketBytes build_segment(std::uint8_t flags, const std::string& options,
-                                   const std::string& payload, std::uint16_t urgent_pointer = 0) {
+                                   const std::string& payload, std::uint16_t urgent_pointer = 0,
+                                   std::uint32_t sequence = 0) {
     const bool is_ipv4 = GetParam();
     const Endpoint& source = is_ipv4 ? kSubscriber : kSubscriberV6;
     const Endpoint& destination = is_ipv4 ? kServer : kServerV6;
@@ -25,7 +26,8 @@ class TcpEditTest : public testing::TestWithParam<bool> {
                                       .destination = destination,
                                       .protocol = kTcp,
                                       .payload = data,
-                                      .tcp_flags = flags});
+                                      .tcp_flags = flags,
+                                      .tcp_sequence = sequence});
     const MutableByteView segment = MutableByteView(bytes).last(20 + data.size());
     segment[12] = (5 + options.size() / 4) << 4U;
     store_big_endian16(&segment[18], urgent_pointer);
@@ -33,8 +35,9 @@ class TcpEditTest : public testing::TestWithParam<bool> {
     return is_ipv4 ? add_ipv4_options(bytes, 1) : add_ipv6_extension(bytes, 60, PacketBytes(8));
   }
 
-  static PacketBytes edit_segment(PacketBytes bytes, unsigned edit_mask) {
-    bytes.resize(rewrite_tcp_segment(bytes, edit_mask).size());
+  static PacketBytes edit_segment(PacketBytes bytes, unsigned edit_mask,
+                                  std::uint16_t prefix_byte_count = 0) {
+    bytes.resize(rewrite_tcp_segment(bytes, edit_mask, prefix_byte_count).size());
     return bytes;
   }
 };
@@ -48,6 +51,20 @@ TEST_P(TcpEditTest, RemovesPayloadFinAndFastOpenButNoOtherOption) {
                 build_segment(kTcpSyn, std::string(8, 1) + others, ""));
     }
   }
+}
+
+TEST_P(TcpEditTest, RemovesAPrefixAndKeepsTheFinTheOptionsAndTheUrgentByte) {
+  constexpr std::uint8_t kFlags = kTcpAck | kTcpFin | kTcpUrg;
+  const std::string options = "\xfe\x04\x12\x34";
+  const std::string payload = "bytes";
+  for (std::uint16_t count = 1; count <= payload.size(); ++count) {
+    EXPECT_EQ(
+        edit_segment(build_segment(kFlags, options, payload, 3, UINT32_MAX), kRemoveDataMask,
+                     count),
+        build_segment(kFlags, options, payload.substr(count), std::max(3 - count, 0), count - 1));
+  }
+  EXPECT_EQ(edit_segment(build_segment(kTcpAck, "", payload), kRemoveDataMask, 6),
+            build_segment(kTcpAck, "", ""));
 }
 
 TEST_P(TcpEditTest, ClearsTheUrgentFlagAndPointer) {

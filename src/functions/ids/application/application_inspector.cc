@@ -26,6 +26,7 @@ constexpr std::uint8_t kMidwayDetection = 1;
 constexpr std::uint8_t kGreetingDetection = 2;
 
 constexpr Position kMaxGreetingBytes = 64 << 10;
+constexpr std::int64_t kStepsPerParserCall = 2;
 
 StreamStart make_stream_start(const Packet& packet, bool is_to_server, std::string_view bytes,
                               bool is_midway) {
@@ -172,7 +173,11 @@ void ApplicationInspector::parse_stream(Inspection& inspection, std::string_view
   } else if (static_cast<Parser>(row.parser) == Parser::kNone) {
     restore_saved_bytes(bytes);
   }
-  if (is_dns) parsers_->dns.inspect_stream(stream, bytes);
+  if (is_dns) {
+    parsers_->dns.inspect_stream(stream, bytes);
+  } else {
+    stream.stop_dns_parser();  // A reload may have removed the last DNS rule.
+  }
   run_parsers(bytes);
   if (is_dns && stream.get_parser() == Parser::kNone) stream.start_parser(Parser::kDns);
   stream.store_state();
@@ -196,10 +201,10 @@ void ApplicationInspector::parse_repeated_hello(Inspection& inspection, std::str
 }
 
 void ApplicationInspector::run_parsers(std::string_view bytes) {
-  const ParserStream& stream = parsers_->stream;
+  ParserStream& stream = parsers_->stream;
   while (!bytes.empty() && !stream.has_failed()) {
     if (StreamParser* const parser = parsers_->find_stream_parser()) {
-      parser->parse_bytes(bytes);
+      if (stream.charge_steps(kStepsPerParserCall)) parser->parse_bytes(bytes);
     } else if (stream.get_parser() == Parser::kDetection) {
       detect_protocol(bytes);
     } else {

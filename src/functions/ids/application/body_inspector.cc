@@ -40,7 +40,7 @@ void BodyInspector::start_body(std::uint32_t stream_id, HttpMessage& message,
                        .head_size = static_cast<std::uint32_t>(message.get_head().size()),
                        .coding = get_body_coding(message.get_headers()),
                        .is_multipart = message.is_multipart_request(),
-                       .is_partial = is_partial_response(message)};
+                       .is_partial = message.is_partial_content()};
   if (!add_body(body, part.is_last)) return;
   if (stream_id == 0 && (message.is_chunked() || body.coding != ContentCoding::kIdentity) &&
       transactions_.get_rules(Application::kHttp).has_raw_body_rules) {
@@ -122,6 +122,7 @@ void BodyInspector::inspect_part(BodyPart part) {
 // Returns false if the parser has failed.
 bool BodyInspector::match_part(BodyPart& part) {
   old_end_ = get_text_end();
+  discarded_byte_count_ = 0;
   const std::int64_t step_count =
       kStepsPerBodyPart + kStepsPerPendingRule * std::ssize(stream_.pending_rules);
   if (!stream_.charge_steps(step_count) || !decode_part(part)) return false;
@@ -147,16 +148,9 @@ bool BodyInspector::match_part(BodyPart& part) {
     }
     if (is_last_ || matcher_.get_matches().size() == old_match_count) break;
   }
+  // This may exhaust the budget, so it follows the searches of the text.
+  matcher_.add_parser_steps(discarded_byte_count_ / kDecompressedBytesPerStep);
   return true;
-}
-
-// Returns whether `message` has some, but not all, of the inspected bytes of its file.
-bool BodyInspector::is_partial_response(const HttpMessage& message) const {
-  if (message.has_byteranges()) return true;
-  const std::optional<ContentRange> content = message.find_content_range();
-  return content && content->range.begin < settings_.body_depth &&
-         (content->range.begin > 0 ||
-          content->range.end < std::min(content->file_size, settings_.body_depth));
 }
 
 void BodyInspector::report_range(const BodyPart& part, std::size_t first_match_index) {
@@ -166,9 +160,9 @@ void BodyInspector::report_range(const BodyPart& part, std::size_t first_match_i
   }
   if (message_->has_byteranges()) return report_byteranges(part, first_match_index);
   if (const std::optional<ContentRange> content = message_->find_content_range()) {
-    range_handler_->inspect_part({*message_, *content,
-                                  content->range.begin + get_stored_range().get_size(), part.bytes,
-                                  part.range, first_match_index, body_->is_partial != 0});
+    range_handler_->inspect_part(
+        {*message_, *content, content->range.begin + get_stored_range().get_size(), part.bytes,
+         part.range, first_match_index, body_->is_partial != 0, content->range.begin == 0});
   }
 }
 
@@ -260,7 +254,8 @@ bool BodyInspector::decode_part(BodyPart& part) {
     text_suffix_ = decoded.bytes;
   }
   body_->decoded_size = text_suffix_.size();
-  return stream_.charge_steps(new_size / kDecompressedBytesPerStep);
+  discarded_byte_count_ = static_cast<Position>(decoded.produced_size - decoded.bytes.size());
+  return stream_.charge_steps((new_size - discarded_byte_count_) / kDecompressedBytesPerStep);
 }
 
 // Returns whether no byte after `text_end` changes `buffer`. A file exists from its first byte on.
@@ -445,7 +440,10 @@ std::optional<std::string_view> BodyInspector::load_text(Position begin) {
 HttpMessage* BodyInspector::load_message() {
   if (message_ != nullptr) return message_;
   stored_head_.clear();
-  if (!stream_.read_log(body_->log, {0, body_->head_size}, stored_head_)) return nullptr;
+  if (!stream_.read_log(body_->log, {0, body_->head_size}, stored_head_) ||
+      !stream_.charge_steps(count_mime_steps(stored_head_))) {
+    return nullptr;
+  }
   message_ = &stored_message_;
   message_->parse_head(stored_head_, stream_.is_to_server());
   message_->set_request_details(RequestList(stream_.requests).find_details(body_->stream_id));

@@ -32,7 +32,8 @@ struct RangePart {
   std::string_view bytes;
   Range stream_range;
   std::size_t first_match_index = 0;  // The Matcher's later matches are those of `bytes`.
-  bool is_partial = true;             // Other responses have some of the inspected bytes.
+  bool is_partial = true;             // Other responses may have some of the inspected bytes.
+  bool is_body_prefix = false;        // The response's body starts with the file up to `bytes`.
 };
 
 class RangeHandler {
@@ -69,7 +70,6 @@ class BodyInspector {
   void inspect_texts(std::uint32_t stream_id, HttpMessage* message, const BodyPart& part);
   void inspect_part(BodyPart part);
   bool match_part(BodyPart& part);
-  bool is_partial_response(const HttpMessage& message) const;
   void report_range(const BodyPart& part, std::size_t first_match_index);
   void report_byteranges(const BodyPart& part, std::size_t first_match_index);
   Range get_stored_range() const;
@@ -103,8 +103,9 @@ class BodyInspector {
   bool completes_file_buffer_ = false;  // The file's name or type has become known.
   bool is_truncated_ = false;           // By the limit or by a decoding error.
   Range range_;
-  Position old_end_ = 0;          // Of the text before this part.
-  std::string_view text_suffix_;  // As much of the text as has been loaded.
+  Position discarded_byte_count_ = 0;  // Decoded, but not part of the text.
+  Position old_end_ = 0;               // Of the text before this part.
+  std::string_view text_suffix_;       // As much of the text as has been loaded.
   std::string loaded_text_;
   std::string longer_text_;
   std::string encoded_bytes_;

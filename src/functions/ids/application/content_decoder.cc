@@ -177,6 +177,19 @@ class CachedDecoder {
       is_malformed_ = false;
       decompress_bytes(input_);
     }
+    if (is_malformed_ && coding_ == ContentCoding::kBrotli) recover_brotli_output(bytes);
+  }
+
+  // The library returns no output from a call that fails, but a receiver with other cuts has it.
+  void recover_brotli_output(std::string_view new_bytes) {
+    const std::size_t produced_size = produced_size_;
+    decompressor_ = std::make_unique<BrotliDecompressor>();
+    output_.clear();
+    is_malformed_ = false;
+    decompress_bytes(std::string_view(input_).substr(0, input_.size() - new_bytes.size()));
+    while (!new_bytes.empty() && !has_ended()) decompress_bytes(take_bytes(new_bytes, 1));
+    is_malformed_ = true;
+    produced_size_ = produced_size;  // It has the bound of the discarded bytes.
   }
 
   void decompress_bytes(std::string_view bytes) {

@@ -14,12 +14,15 @@ namespace {
 constexpr std::uint32_t kUpgradeStreamId = 1;
 constexpr std::int64_t kStepsPerHttpHead = 100;
 constexpr std::int64_t kStepsPerStreamReset = 20;
+// Of the other direction's state, which is loaded, searched, encoded, compared and stored.
+constexpr std::int64_t kPeerStateBytesPerStep = 12;
 
 }  // namespace
 
 HttpMessage* HttpInspector::inspect_head(std::uint32_t stream_id, std::string_view head,
                                          Range range, Progress first, Progress last) {
-  if (!stream_.charge_steps(kStepsPerHttpHead + count_mime_steps(head))) {
+  if (!stream_.charge_steps(kStepsPerHttpHead + count_mime_steps(head)) ||
+      !charge_list_search(stream_id)) {
     return nullptr;
   }
   if (!message_.parse_head(head, stream_.is_to_server())) {
@@ -63,15 +66,14 @@ void HttpInspector::start_body(std::uint32_t stream_id, const BodyPart& part) {
 }
 
 void HttpInspector::continue_body(std::uint32_t stream_id, const BodyPart& part) {
+  charge_list_search(stream_id);
   bodies_.continue_body(stream_id, part);
   finish_part(stream_id, part);
 }
 
 void HttpInspector::cancel_peer_stream(std::uint32_t stream_id) {
   load_peer();
-  if (!stream_.charge_steps(kStepsPerStreamReset) ||
-      !stream_.charge_copied_bytes(std::ssize(peer_.requests)))
-    return;
+  if (!stream_.charge_steps(kStepsPerStreamReset)) return;
   const RequestList requests(peer_.requests);
   const bool is_open = !requests.find_details(stream_id).empty() ||
                        std::ranges::count(peer_.bodies, stream_id, &BodyState::stream_id) != 0;
@@ -138,6 +140,12 @@ void HttpInspector::inspect_upgrade_request(Range range) {
 void HttpInspector::load_peer() {
   Inspection& inspection = stream_.get_inspection();
   peer_.load_state(inspection, reverse_direction(inspection.packet.direction));
+  stream_.charge_steps(peer_.get_loaded_byte_count() / kPeerStateBytesPerStep);
+}
+
+// An HTTP/1 response finds its request at the start of the list.
+bool HttpInspector::charge_list_search(std::uint32_t stream_id) {
+  return stream_id == 0 || stream_.charge_copied_bytes(std::ssize(stream_.requests));
 }
 
 void HttpInspector::finish_part(std::uint32_t stream_id, const BodyPart& part) {

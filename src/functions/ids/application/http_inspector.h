@@ -53,6 +53,7 @@ class HttpInspector {
 
  private:
   void load_peer();
+  bool charge_list_search(std::uint32_t stream_id);
   void finish_part(std::uint32_t stream_id, const BodyPart& part);
 
   TransactionMatcher& transactions_;

@@ -93,8 +93,12 @@ std::optional<ContentRange> HttpMessage::find_content_range() const {
   return parse_content_range(headers_.find_value("content-range").value_or(""), length);
 }
 
+bool HttpMessage::is_partial_content() const {
+  return !is_request_ && get_status_code() == kPartialContentStatus;
+}
+
 bool HttpMessage::has_byteranges() const {
-  return !is_request_ && get_status_code() == kPartialContentStatus && !find_content_range() &&
+  return is_partial_content() && !find_content_range() &&
          starts_ignoring_case(headers_.find_value("content-type").value_or(""), "multipart/");
 }
 

@@ -69,6 +69,7 @@ class HttpMessage : public Transaction {
 
   // Returns whether this is a 206 response whose ranges are the parts of a multipart body.
   bool has_byteranges() const;
+  bool is_partial_content() const;  // A 206 response.
 
   void add_details(std::string& details) override;
 

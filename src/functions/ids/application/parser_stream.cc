@@ -122,6 +122,7 @@ void ParserStream::encode_state() {
 bool ParserStream::passes_flow_tests(const Rule& rule, Position end) {
   if (!rule.tests_flow_variables()) return true;
   variables_.load(buffers_, *inspection_);
+  matcher_.add_parser_steps(std::ssize(matcher_.get_matches()));
   for (const Match& match : matcher_.get_matches()) {
     const Rule& writer = matcher_.get_rule(match);
     if (match.range.end <= end && match.repetition != Repetition::kRetransmitted &&

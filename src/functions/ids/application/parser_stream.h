@@ -127,6 +127,7 @@ class ParserStream {
   ProtocolCounters& get_counters() const { return counters_; }
   bool is_to_server() const { return direction_ == inspection_->flow.client_direction; }
   Parser get_parser() const { return parser_; }
+  Position get_loaded_byte_count() const { return std::ssize(loaded_blob_); }
   BufferOwner get_owner() const { return inspection_->get_owner(direction_); }
 
   // Returns the position of `rest`, which are the last of the new bytes.

@@ -91,7 +91,7 @@ bool PartialFiles::reclaim_bytes(const Row& row, std::int64_t byte_count) {
   };
   if (has_room()) return true;
   std::vector<Row> others;
-  files_.visit_group(hash_value(row.get_key().subscriber), [&](const Row& other) {
+  files_.visit_group(row.get_key().subscriber, [&](const Row& other) {
     if (other->allocation.id != row->allocation.id && other->allocation.get_pool() == pool) {
       others.push_back(other);
     }

@@ -15,7 +15,7 @@ class ProtocolCounters {
 
   void record_message_limit(Inspection& inspection) {
     ++table_.find_or_insert(0)->message_limit_hits;
-    inspection.is_over_limit = true;
+    inspection.is_over_limit = inspection.has_skipped_work = true;
   }
 
  private:

@@ -14,6 +14,7 @@ namespace chainkeeper::ids {
 namespace {
 
 constexpr std::uint32_t kFileStreamId = 1U << 31U;  // No stream of HTTP/2 has it.
+constexpr std::int64_t kStepsPerFileRange = 2;
 
 // The server's address is left out, since a host may have several.
 std::uint64_t hash_file(const Packet& packet, const HttpMessage& response, Position file_size) {
@@ -58,12 +59,18 @@ RangeInspector::RangeInspector(TableSetup& setup, const Settings& settings, cons
 void RangeInspector::inspect_part(const RangePart& part) {
   Inspection& inspection = matcher_.get_inspection();
   if (!inspection.has_row() || hash_request_url(part.response.get_request_details()) == 0) return;
+  stream_.load_empty_state(inspection);
+  // Each part searches the headers and the matches.
+  if (!stream_.charge_steps(std::ssize(part.response.get_headers().get_fields()) +
+                            std::ssize(matcher_.get_matches())) ||
+      !stream_.charge_copied_bytes(std::ssize(part.response.get_head()))) {
+    return;
+  }
   const auto hash_with_size = [&](Position file_size) {
     return hash_file(inspection.packet, part.response, file_size);
   };
   const std::uint64_t file_hash = hash_with_size(part.content.file_size);
   const bool was_over_limit = inspection.is_over_limit;
-  stream_.load_empty_state(inspection);
   const Rule* dropping_rule = find_dropping_rule(part.first_match_index);
   // The dropped response may have been a 200 without a length.
   if (dropping_rule == nullptr && part.is_partial && !repeat_drop(file_hash, part) &&
@@ -73,7 +80,7 @@ void RangeInspector::inspect_part(const RangePart& part) {
   }
   if (dropping_rule != nullptr) mark_file(file_hash, *dropping_rule);
   // The response is still inspected by itself at a file's limit, so `limit_action` does not apply.
-  inspection.is_over_limit = was_over_limit;
+  inspection.is_over_limit = was_over_limit || inspection.has_skipped_work;
 }
 
 bool RangeInspector::is_effective(const Match& match) {
@@ -129,6 +136,11 @@ void RangeInspector::join_part(std::uint64_t file_hash, RangePart part) {
   const Position limit = std::min(part.content.file_size, settings_.body_depth);
   if (part.offset >= limit || part.bytes.empty()) return;
   part.bytes = part.bytes.substr(0, limit - part.offset);
+  // A response that has delivered all inspected bytes has had the file's matches.
+  if (part.is_body_prefix && part.offset + std::ssize(part.bytes) == limit) {
+    if (const Row file = files_.find_file(inspection, file_hash)) files_.erase_file(file);
+    return;
+  }
   const Row file = files_.find_or_create_file(inspection, file_hash);
   if (!file) return inspection.record_limit(&Counters::buffer_limit_hits);
   const FlowKey quota_key = file->make_quota_key();
@@ -148,6 +160,7 @@ void RangeInspector::join_part(std::uint64_t file_hash, RangePart part) {
 // Sets held_ and part_matches_. Returns false if the quota has no room.
 bool RangeInspector::store_part(const Row& file, const BufferOwner& owner, const RangePart& part) {
   buffers_.load(owner, BlobKind::kHeldRanges, held_.intervals);
+  matcher_.add_parser_steps(kStepsPerFileRange * std::ssize(held_.intervals));
   if (buffers_.conflicts_with_held(owner, held_, part.offset, part.bytes)) {
     files_.erase_bytes(file);
     held_.intervals.clear();
@@ -167,7 +180,9 @@ bool RangeInspector::store_part(const Row& file, const BufferOwner& owner, const
 
 // Adds the matches of bytes_, as the body of the response that has completed it.
 void RangeInspector::match_file(const RangePart& part) {
-  if (!stream_.charge_copied_bytes(std::ssize(bytes_))) return;
+  if (!stream_.charge_copied_bytes(std::ssize(bytes_)) ||
+      !stream_.charge_steps(count_mime_steps(part.response.get_head())))
+    return;
   std::vector<Match>& matches = matcher_.get_matches();
   // The file's flow variables must not give a rule a second match, through the part's own.
   for (std::size_t index = matches.size(); index-- > part.first_match_index;) {

@@ -6,6 +6,11 @@
 #include "../rule_conditions.h"
 
 namespace chainkeeper::ids {
+namespace {
+
+constexpr std::int64_t kStepsPerTransactionMatch = 100;  // To describe, order and report it.
+
+}  // namespace
 
 void TransactionMatcher::match_transaction(Transaction& transaction, Range range, Progress first,
                                            Progress last) {
@@ -40,6 +45,7 @@ void TransactionMatcher::select_candidates(Transaction& transaction, Progress fi
       prefilter.select_rules(value, literal_hits_, candidates_);
     }
   }
+  matcher_.add_parser_steps(std::ssize(candidates_));
   matcher_.filter_rules(candidates_);
 }
 
@@ -82,6 +88,7 @@ void TransactionMatcher::add_match(std::uint32_t rule_index, Transaction& transa
   const auto other_protocol =
       inspection.packet.protocol == kTcp ? RuleProtocol::kUdp : RuleProtocol::kTcp;
   if (rule.protocol == other_protocol || !matches_conditions(rule, inspection)) return;
+  matcher_.add_parser_steps(kStepsPerTransactionMatch);
   Match& match =
       matcher_.get_matches().emplace_back(Match{rule_index, MatchSource::kTransaction, range});
   if (!rule.is_silent) transaction.add_details(match.details);
