@@ -103,7 +103,7 @@ Its cost is that no scan is blocked while a static gateway is gone or a partitio
 
 Each partition posts its losses to every shard, which keeps 14 intervals. A block is compared with them whenever it is read, so a loss visits no rows.
 The property test now loses attempts of sources without any answer too. With losses in its 20 seeds, 29 of 118 scanners are blocked and 89 only suspected; the former rule blocked about three quarters.
-Gateways could narrow that by reporting which subscribers an overload has cost packets; that is not built.
+Shedding is no such loss any more: see [Naming the shed packets](scan-shed-packets.md).
 
 **Independent model-run review:** the proof holds for a crash and for drops in the kernel, but not for shedding ([review](review-of-the-features.md#limits)).
 
@@ -138,11 +138,11 @@ So does `missing_answers`, whose overdue row would spare a source in a stall.
 
 | Table (row size) | Behaviour |
 | --- | --- |
-| Flows (40 or 64 B) | Above 3/4, dropped and timed-out attempts are forgotten, so their retransmissions count again and late answers withdraw nothing. When full, new flows are not counted, but blocks apply and attempts to unmapped ports fail. Possible replies to an uncounted UDP flow are neither counted nor blocked |
-| Translated UDP flows (32 B) | They identify late replies for `window` after a flow is forgotten. At `max_subscriber_flows`, no inbound IPv4 datagram is an attempt |
-| UDP servers (0.9 MB per partition) | They identify late replies of 16,384 servers for 24 hours, except for DNS. A new server replaces one with few flows. A match can also be a probe from the server's port, so it is not counted, but a block applies |
-| UDP senders (40 B) | At the limit of their flows, responses to new untranslated endpoints count |
-| Services (56 B) | At `max_targets`, new ones get no usual answers |
+| Flows (40 or 64 B) | Above 3/4, dropped and timed-out attempts are forgotten, and each possible answer to their sources then withdraws its target. When full, a new flow counts as an unknown attempt, blocks apply, and attempts to unmapped ports fail. Possible replies to an uncounted UDP flow are unknown too, and are not blocked |
+| Translated UDP flows (32 B) | They identify late replies for `window` after a flow is forgotten. At `max_subscriber_flows`, or `max_remote_flows` for those without a packet of the subscriber, no datagram of a remote host whose flow got no row is evidence |
+| UDP servers (0.9 MB per partition) | They identify late replies of 16,384 servers for 24 hours, except for DNS. A new server replaces one with few flows, which moves to a Bloom filter (up to 1.2 MB). A match can also be a probe from the server's port, so it is not counted, but a block applies |
+| UDP senders (40 B) | At the limit of their flows, every datagram to a host whose endpoint got no row is a response |
+| Services (56 B) | At `max_targets`, the timeouts of a subscriber whose answer got no row are unknown, for services without a row |
 | Refused datagrams (56 B) | At `max_remote_flows`, later fragments pass |
-| Sources (88 B, and 256 B each for answers and failures) | New sources are not counted. A manual block is always added |
+| Sources (88 B, and 256 B each for answers and failures) | New sources are not counted, and get only alerts for a window once they have a row. A manual block is always added |
 | Targets (80 B, and 512 B for a source that repeats them) | New targets are not recorded. The last quarter is for sources that are halfway to `threshold`. Above half, a delay can hide targets that have left the window |

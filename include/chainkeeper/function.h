@@ -12,6 +12,7 @@
 #include "chainkeeper/address.h"
 #include "chainkeeper/config.h"
 #include "chainkeeper/context.h"
+#include "chainkeeper/loss_report.h"
 #include "chainkeeper/migration.h"
 #include "chainkeeper/packet.h"
 #include "chainkeeper/recovery.h"
@@ -57,6 +58,10 @@ class Function {
   // Process phase. Runs for each progress record, before its deferred timers, and so only with a
   // live clock. Context::get_progress returns the record. Its operations complete like a timer's.
   virtual void process_progress(Context& /*context*/) {}
+
+  // Process phase. Runs for the packets that a gateway has shed, if the type sets
+  // `reads_loss_reports`. Its operations complete like a timer's.
+  virtual void process_loss(const ShedPackets& /*report*/, Context& /*context*/) {}
 
   // Process phase. Runs for an operator's command, at one stamp. To refuse it, throw, or emit an
   // event with the text field `error`.
@@ -201,6 +206,10 @@ struct FunctionType {
 
   // If set, returns the names of the function's plans, for ConfigReader::get_chain_plans.
   std::function<std::vector<std::string>(ConfigReader& config)> list_plans;
+
+  // Function::process_loss gets the packets that a gateway can name, and the loss times of Progress
+  // cover only the others. Without it, each report arrives as a progress record with a loss.
+  bool reads_loss_reports = false;
 };
 
 // The function types that a program offers.

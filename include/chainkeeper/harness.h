@@ -70,6 +70,8 @@ class Harness {
   void hold_progress(Time time);
   // Sets Progress::last_loss_time, or last_hairpin_loss_time, of the next records to the present.
   void report_loss(bool is_hairpin = false);
+  // Reports `packets` as a gateway that has just shed them does. It needs use_live_clock.
+  void shed_packets(const std::vector<HarnessInput>& packets);
 
   // With false, the functions get every payload, also those that they have waived.
   void set_payload_bypass(bool is_enabled);

@@ -96,7 +96,12 @@ int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry)
   if (options.announces) worker_options.role = EdgeRole::kAnnouncingGateway;
   worker_options.identity = {options.name, hash_interfaces(options.interfaces)};
   worker_options.initial_plan_expiry = cluster.plan_expiry;
-  Gateway gateway(*interfaces, cluster.access, cluster.plan,
+  const auto get_access = [](const RunningCluster& running) {
+    ClusterAccess access = running.access;
+    access.plan_version = running.config_version;
+    return access;
+  };
+  Gateway gateway(*interfaces, get_access(cluster), cluster.plan,
                   {thread_count, worker_options, prepare_thread});
   ReadinessJudge readiness_judge;
   std::optional<ReadinessDevices> readiness;
@@ -135,7 +140,7 @@ int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry)
     if (const auto update = watcher.take_update()) {
       require_live_clock(update->access);
       const bool is_replaced = update->access.layout.cluster_id != gateway.get_layout().cluster_id;
-      gateway.update_cluster(update->access, update->plan, update->plan_expiry);
+      gateway.update_cluster(get_access(*update), update->plan, update->plan_expiry);
       if (readiness) readiness->set_public_prefixes(update->plan.public_prefixes);
       if (is_replaced) start_reporter(update->access);
     }

@@ -16,6 +16,7 @@ struct ClusterAccess {
   ClusterLayout layout;
   std::vector<SocketAddress> store_addresses;  // Any one that is alive suffices.
   std::vector<GroupRoute> routes;              // Optional; they save a round trip.
+  ConfigVersion plan_version{};  // For a gateway: of the address plan that it has, if known.
 };
 
 // The client side of a cluster: traffic, events and state. One thread drives it, with a Transport

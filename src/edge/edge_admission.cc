@@ -58,7 +58,7 @@ Admission EdgeClient::offer_packet(std::uint32_t partition, const QueuedPacket& 
           [&](const QueuedPacket& dropped) { drop_queued_packet(stream, dropped); })) {
     return stream.appended == appended ? Admission::kQueued : Admission::kSent;
   }
-  record_loss(partition, packet.origin.other_partition);
+  record_discard(partition, packet.origin.other_partition);
   return Admission::kRefused;
 }
 
@@ -104,7 +104,7 @@ void EdgeClient::append_packet(Stream& stream, const QueuedPacket& packet, Durat
 }
 
 void EdgeClient::drop_queued_packet(Stream& stream, const QueuedPacket& packet) {
-  record_loss(stream.partition, packet.origin.other_partition);
+  record_discard(stream.partition, packet.origin.other_partition);
   queue_handlers_.handle_drop(stream.partition, packet);
 }
 

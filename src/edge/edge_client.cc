@@ -87,7 +87,7 @@ bool EdgeClient::submit_record(std::uint32_t partition, const Record& record,
                   "a record of kind {} needs EdgeOptions::sends_commands",
                   static_cast<int>(record.kind));
   if (!has_capacity(partition)) {
-    if (is_packet(record.kind)) record_loss(partition, origin.other_partition);
+    if (is_packet(record.kind)) record_discard(partition, origin.other_partition);
     return false;
   }
   // std::ranges::copy of libstdc++ 12 does not call memmove for spans.

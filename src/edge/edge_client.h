@@ -178,6 +178,7 @@ class EdgeClient {
   void report_lost_records(Stream& stream, EdgeSequence end);
 
   // In edge_progress.cc.
+  void record_discard(std::uint32_t partition, std::optional<std::uint16_t> other_partition);
   MonotonicTime report_status();
 
   // In edge_probes.cc.

@@ -33,6 +33,8 @@ struct EdgeOptions {
   bool sends_commands = false;
   // For a sender that cannot wait, and so calls offer_packet. It has no effect in capture time.
   bool sheds_load = false;
+  // The sender reports the packets that are refused, or dropped from a queue; see LossLedger.
+  bool reports_discards = false;
   // With `sheds_load`: the queueing inside the cluster that an overload may cause. See
   // CreditWindow.
   Duration target_delay = kDefaultTargetDelay;

@@ -148,7 +148,7 @@ void EdgeClient::receive_outcomes(Stream& stream, ByteView frame) {
       stamps.min_time = std::max(stamps.min_time, std::min(record.time, stamps.max_time));
       Outcome outcome{
           .kind = record.kind, .time = stamps.min_time, .sequence = stamps.first_sequence};
-      if (clock_mode_ == ClockMode::kLive && is_packet(record.kind))
+      if (clock_mode_ == ClockMode::kLive && has_arrival_time(record.kind))
         outcome.wait = stamps.arrivals.get_wait(outcome.time, record.time);
       stamps.first_sequence += record.kind == RecordKind::kTick ? 0 : 1;
       if (stream.scheduler) stream.scheduler->begin_outcome(record);
@@ -177,9 +177,11 @@ void EdgeClient::report_lost_records(Stream& stream, EdgeSequence end) {
   while (stream.received < end) {
     ++counters_.lost_record_count;
     retire_record(stream, [&](const Record& record, MutableByteView /*body*/) {
-      if (is_packet(record.kind)) record_loss(stream.partition, outcome_origin_.other_partition);
-      handle_outcome_(stream.partition,
-                      Outcome{.verdict = Verdict::kLost, .is_resumed = record.is_resumed});
+      if (has_arrival_time(record.kind))
+        record_loss(stream.partition, outcome_origin_.other_partition);
+      Outcome outcome{.verdict = Verdict::kLost, .is_resumed = record.is_resumed};
+      if (record.kind == RecordKind::kLoss) outcome.kind = record.kind;
+      handle_outcome_(stream.partition, outcome);
     });
   }
 }

@@ -16,6 +16,11 @@ void EdgeClient::record_loss(std::uint32_t partition,
   if (other_partition) streams_[*other_partition].losses.hairpin.loss_time = now_;
 }
 
+void EdgeClient::record_discard(std::uint32_t partition,
+                                std::optional<std::uint16_t> other_partition) {
+  if (!options_.reports_discards) record_loss(partition, other_partition);
+}
+
 EdgeProgress EdgeClient::collect_progress() const {
   EdgeProgress progress;
   progress.common.own.loss_time = loss_time_;

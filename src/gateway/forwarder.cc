@@ -91,10 +91,17 @@ void Forwarder::set_plan(AddressPlan plan, MonotonicTime expiry) {
   // Even an expired plan accepts the later packets of a flow, so the held ones must precede them.
   if (now_ >= plan_expiry_ && !has_changed) return;
   held_byte_count_ = 0;
+  if (has_changed && first_dropped_time_ != MonotonicTime::max()) ++plan_loss_count_;
+  first_dropped_time_ = MonotonicTime::max();
   for (const HeldPacket& held : std::exchange(held_packets_, {})) {
     arrival_time_ = held.arrival_time;
     dispatch_packet(held.side, held.bytes);
   }
+}
+
+void Forwarder::stop_holding_packets() {
+  if (get_first_unplanned_time() != MonotonicTime::max()) ++plan_loss_count_;
+  set_plan(plan_, MonotonicTime::max());
 }
 
 void Forwarder::advance_time(MonotonicTime now) {
@@ -163,10 +170,14 @@ void Forwarder::submit_fragment(ByteView bytes, Direction direction, std::uint64
   arrival_time_ = release_time;
 }
 
-MonotonicTime Forwarder::get_first_held_time() const {
-  return std::min(held_packets_.empty() ? MonotonicTime::max() : held_packets_.front().arrival_time,
-                  held_input_starts_.empty() ? MonotonicTime::max()
-                                             : *held_input_starts_.begin() + hold_timeout_);
+MonotonicTime Forwarder::get_first_held_fragment_time() const {
+  return held_input_starts_.empty() ? MonotonicTime::max()
+                                    : *held_input_starts_.begin() + hold_timeout_;
+}
+
+MonotonicTime Forwarder::get_first_unplanned_time() const {
+  return held_packets_.empty() ? first_dropped_time_
+                               : std::min(first_dropped_time_, held_packets_.front().arrival_time);
 }
 
 void Forwarder::refuse_packet(Side side, ByteView bytes, GatewayDrop reason) {
@@ -175,8 +186,14 @@ void Forwarder::refuse_packet(Side side, ByteView bytes, GatewayDrop reason) {
   held_byte_count_ += bytes.size() + kHeldPacketOverheadBytes;
   for (; held_byte_count_ > kMaxHeldBytes; held_packets_.pop_front()) {
     held_byte_count_ -= held_packets_.front().bytes.size() + kHeldPacketOverheadBytes;
-    counters_.add_drops(held_packets_.front().reason);
+    drop_unplanned_packet(held_packets_.front().reason, held_packets_.front().arrival_time);
   }
+}
+
+// Only the next plan tells whether this is a loss.
+void Forwarder::drop_unplanned_packet(GatewayDrop reason, MonotonicTime arrival_time) {
+  counters_.add_drops(reason);
+  first_dropped_time_ = std::min(first_dropped_time_, arrival_time);
 }
 
 void Forwarder::handle_outcome(const Outcome& outcome) {
@@ -314,7 +331,7 @@ void Forwarder::deliver_generated_packet(RecordKind cause, Direction direction, 
     submit_packet(RecordKind::kHairpinPacket, bytes);
   } else if (cause == RecordKind::kHairpinPacket && now_ >= plan_expiry_) {
     // It probably answers a subscriber whose public address the plan lacks.
-    counters_.add_drops(GatewayDrop::kUnknownDestination);
+    drop_unplanned_packet(GatewayDrop::kUnknownDestination, arrival_time_);
   } else {
     send_packet(Side::kOutside, bytes);
   }

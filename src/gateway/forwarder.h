@@ -49,8 +49,15 @@ class Forwarder {
   MonotonicTime get_arrival_time() const { return arrival_time_; }
   // The next packets may have waited in the kernel since `time`. Calls the InputStartHandler.
   void set_input_start(MonotonicTime time) { handle_input_start_(input_start_ = time); }
-  // Returns a lower bound of the arrival times of the packets that wait for a plan or a fragment.
-  MonotonicTime get_first_held_time() const;
+  MonotonicTime get_input_start() const { return input_start_; }
+  // Both return a lower bound of the arrival times of the packets that wait for a fragment, or for
+  // a plan. A packet that an expired plan has dropped counts as waiting until the next plan.
+  MonotonicTime get_first_held_fragment_time() const;
+  MonotonicTime get_first_unplanned_time() const;
+  // Returns how often packets were dropped that a plan, new or unknown, may have accepted.
+  std::uint64_t get_plan_loss_count() const { return plan_loss_count_; }
+  // Drops the packets that wait for a plan, and holds no more.
+  void stop_holding_packets();
   void handle_received_packet(Side side, ByteView bytes);
   // For a packet that another forwarder has received and handed off.
   void accept_packet(Side side, ByteView bytes);
@@ -87,6 +94,7 @@ class Forwarder {
   void order_fragment(ByteView bytes, Direction direction);
   void submit_fragment(ByteView bytes, Direction direction, std::uint64_t tag);
   void refuse_packet(Side side, ByteView bytes, GatewayDrop reason);
+  void drop_unplanned_packet(GatewayDrop reason, MonotonicTime arrival_time);
   bool is_local(const IpAddress& address) const;
   std::optional<GatewayDrop> check_addresses(const Packet& packet) const;
   void update_mtus();
@@ -102,6 +110,9 @@ class Forwarder {
   Duration plan_expiry_ = Duration::max();
   std::deque<HeldPacket> held_packets_;
   std::size_t held_byte_count_ = 0;
+  MonotonicTime first_dropped_time_ =
+      MonotonicTime::max();  // Of those that an expired plan dropped.
+  std::uint64_t plan_loss_count_ = 0;
   Interfaces& interfaces_;
   BySide<std::size_t> mtus_{};
   Duration mtu_update_time_{};

@@ -57,6 +57,8 @@ GatewayWorker::GatewayWorker(std::size_t index, std::deque<HandoffQueue>& queues
                  {.hold_timeout = kFragmentHoldTimeout,
                   .max_total_byte_count = FragmentLimits().max_total_byte_count / queues.size()}),
       functions_(access.layout.functions),
+      protocol_version_(access.layout.protocol_version),
+      plan_version_(access.plan_version),
       handoffs_(queues.size()) {
   board_.get_input_watermarks().set_descriptors(index, descriptors_);
   if (queues.size() > 1 || merges_input_) {
@@ -81,6 +83,8 @@ void GatewayWorker::update_cluster(const ClusterAccess& access, const AddressPla
     get_edge().get_status_sender().set_store_addresses(access.store_addresses);
   }
   forget_removed_functions(access.layout.functions);
+  protocol_version_ = access.layout.protocol_version;
+  plan_version_ = access.plan_version;
   advance_time();
   if (is_receiving_) forwarder_.set_plan(plan, plan_expiry);
   flush_handoffs();
@@ -102,7 +106,7 @@ void GatewayWorker::forget_removed_functions(const std::vector<FunctionConfig>& 
 
 void GatewayWorker::stop_receiving() {
   is_receiving_ = false;
-  forwarder_.set_plan(forwarder_.get_plan(), MonotonicTime::max());  // Counts the held packets.
+  forwarder_.stop_holding_packets();
   flush_handoffs();
   board_.get_input_watermarks().set_watermark(index_, MonotonicTime::max());
 }
@@ -122,6 +126,7 @@ void GatewayWorker::run_once(Duration max_wait) {
     max_wait = std::min(max_wait, kRetryInterval);
   input_deadline_ = now_ + std::max(max_wait, Duration::zero());
   session_->transport.run_once(session_->client, max_wait);
+  submit_loss_records();  // Before new packets take the capacity that has become free.
   if (is_polling_) {
     interfaces_->flush();
     poll_time_ = get_monotonic_time();
@@ -181,13 +186,36 @@ void GatewayWorker::report_progress() {
   EdgeProgress progress = get_edge().collect_progress();
   progress.merge_progress(std::exchange(handed_off_, {}));
   progress.common.own.add_pending_packet(
-      std::min({read_until, forwarder_.get_first_held_time(), merger_.get_first_time()}));
+      std::min({read_until, forwarder_.get_first_held_fragment_time(), merger_.get_first_time()}));
+  session_->losses.visit_start_times([&](std::uint32_t partition, MonotonicTime start_time) {
+    progress.partitions[partition].own.add_pending_packet(start_time);
+  });
+  const MonotonicTime unplanned_time = forwarder_.get_first_unplanned_time();
+  if (protocol_version_ < 8) {
+    progress.common.own.add_pending_packet(unplanned_time);
+  } else if (unplanned_time != MonotonicTime::max()) {
+    progress.held_packets.value = {unplanned_time, plan_version_};
+  }
   board_.add_report(index_, progress);
+}
+
+// A shed packet holds the progress back until its record has an outcome, like a queued one.
+void GatewayWorker::submit_loss_records() {
+  if (session_->losses.get_report_count() == 0 || now_ < next_loss_record_time_) return;
+  next_loss_record_time_ = now_ + kProgressInterval;
+  session_->losses.submit_reports(
+      [this](std::uint32_t partition, ByteView body, MonotonicTime start_time) {
+        if (!get_edge().submit_record(partition, {RecordKind::kLoss, {}, body}, {start_time}))
+          return false;
+        session_->flushes.add_record(partition);
+        return true;
+      });
 }
 
 // The partitions of these packets are unknown.
 void GatewayWorker::report_losses() {
-  const std::uint64_t count = handoff_loss_count_ + interfaces_->count_possible_overflows() +
+  const std::uint64_t count = forwarder_.get_plan_loss_count() +
+                              interfaces_->count_possible_overflows() +
                               counters_.get_drop_count(GatewayDrop::kReceiveBufferFull) +
                               counters_.get_drop_count(GatewayDrop::kSendFailed);
   if (std::exchange(reported_loss_count_, count) != count) get_edge().record_loss();
@@ -236,6 +264,7 @@ std::uint32_t GatewayWorker::probe_partitions(MonotonicTime start_time) {
 
 std::int64_t GatewayWorker::count_unfinished_records() {
   return handoff_balance_ + static_cast<std::int64_t>(get_edge().get_pending_count() +
+                                                      session_->losses.get_report_count() +
                                                       forwarder_.count_held_fragments());
 }
 
@@ -259,6 +288,7 @@ void GatewayWorker::open_session(const ClusterAccess& access) {
                       .sheds_load = !options_.queues_overload,
                       .role = options_.role};
   options.holds_full_frames = true;
+  options.reports_discards = true;
   options.target_delay = options_.target_delay;
   options.max_retained_byte_count = kTotalRetainedBytes;
   options.identity = options_.identity;
@@ -287,7 +317,8 @@ void GatewayWorker::open_session(const ClusterAccess& access) {
   get_edge().set_outcome_handler(std::bind_front(&GatewayWorker::handle_outcome, this));
   get_edge().set_queue_handlers(
       {.handle_drop = [this](std::uint32_t partition, const QueuedPacket& packet) {
-        count_shed_packet(get_shed_reason(partition), partition, {packet.kind, {}, packet.bytes});
+        count_shed_packet(get_shed_reason(partition), partition, {packet.kind, {}, packet.bytes},
+                          packet.origin.get_earliest_time());
       }});
   set_polling(false);
   session_->transport.watch_descriptor(queues_[index_].get_descriptor(),
@@ -299,7 +330,7 @@ void GatewayWorker::handle_outcome(std::uint32_t partition, const Outcome& outco
   progress.outcome_time = now_;
   if (session_->flushes.add_outcome(partition))
     session_->flushes.end_sample(partition, get_monotonic_time());
-  if (std::exchange(progress.awaits_probe, false)) return;
+  if (std::exchange(progress.awaits_probe, false) || outcome.kind == RecordKind::kLoss) return;
   if (outcome.refused != nullptr) [[unlikely]] {
     get_edge().resubmit_packet(partition, outcome);
     session_->flushes.add_record(partition);
@@ -338,10 +369,10 @@ std::size_t GatewayWorker::receive_packets(int descriptor) {
   interfaces_->receive_packets(descriptor, [this](Side side, ByteView packet) {
     ++load_packet_count_;
     receive_time_ = now_;
-    if (has_refused_flows_ && board_.get_refused_flows().contains_flow(packet, now_)) [[unlikely]]
-      return drop_refused_packet(side, packet);
     forwarder_.set_arrival_time(std::max(interfaces_->get_arrival_time().value_or(now_),
                                          input_start_ - kMaxUnnoticedInputDelay));
+    if (has_refused_flows_ && board_.get_refused_flows().contains_flow(packet, now_)) [[unlikely]]
+      return drop_refused_packet(side, packet);
     forwarder_.handle_received_packet(side, packet);
   });
   flush_handoffs();
@@ -351,10 +382,9 @@ std::size_t GatewayWorker::receive_packets(int descriptor) {
 void GatewayWorker::drop_refused_packet(Side side, ByteView packet) {
   const Direction direction = get_ingress_direction(side);
   const std::uint32_t partition = steer_packet(forwarder_.get_plan(), packet, direction);
-  get_edge().record_loss(partition,
-                         find_other_partition(partition, {get_record_kind(direction), {}, packet}));
   counters_.received[side].add_packet(packet);
-  count_shed_packet(GatewayDrop::kOverload, partition, {get_record_kind(direction), {}, packet});
+  count_shed_packet(GatewayDrop::kOverload, partition, {get_record_kind(direction), {}, packet},
+                    forwarder_.get_arrival_time());
 }
 
 void GatewayWorker::receive_handoffs() {
@@ -395,7 +425,7 @@ bool GatewayWorker::submit_record(std::uint32_t partition, const Record& record)
   if (get_edge().offer_packet(partition, {record.kind, record.body, origin}) != Admission::kRefused)
     return true;
   const GatewayDrop reason = get_shed_reason(partition);
-  count_shed_packet(reason, partition, record);
+  count_shed_packet(reason, partition, record, origin.arrival_time);
   if (reason == GatewayDrop::kOverload && record.kind != RecordKind::kHairpinPacket)
     board_.get_refused_flows().add_flow(record.body, now_);
   return true;
@@ -406,9 +436,13 @@ GatewayDrop GatewayWorker::get_shed_reason(std::uint32_t partition) {
 }
 
 // Every packet that this thread has read and cannot queue, or drops from a queue, passes here.
-void GatewayWorker::count_shed_packet(GatewayDrop reason, std::uint32_t /*partition*/,
-                                      const Record& /*record*/) {
+void GatewayWorker::count_shed_packet(GatewayDrop reason, std::uint32_t partition,
+                                      const Record& record, MonotonicTime arrival_time) {
   counters_.add_drops(reason);
+  if (protocol_version_ < 8)
+    return get_edge().record_loss(partition, find_other_partition(partition, record));
+  session_->losses.add_packet(forwarder_.get_plan(), partition, record,
+                              std::min(arrival_time, forwarder_.get_input_start()));
 }
 
 // Returns nothing unless `record` is a packet between subscribers of two partitions.
@@ -456,10 +490,10 @@ void GatewayWorker::flush_handoffs() {
       handoff_balance_ += record_count;
     } else {
       visit_handed_off_records(handoffs_[index].records.get_view(), [this](const Record& record) {
-        count_shed_packet(GatewayDrop::kQueueFull, /*partition=*/record.wait, record);
+        count_shed_packet(GatewayDrop::kQueueFull, /*partition=*/record.wait, record,
+                          MonotonicTime{record.time.time_since_epoch()});
       });
       handoffs_[index].records.clear();
-      handoff_loss_count_ += record_count;
     }
   }
 }

@@ -14,6 +14,7 @@
 #include "gateway/input_backlog.h"
 #include "gateway/progress_board.h"
 #include "net/socket_transport.h"
+#include "runtime/loss_ledger.h"
 
 namespace chainkeeper {
 
@@ -96,6 +97,7 @@ class GatewayWorker {
     ClusterClient client;
     std::vector<PartitionQueue> partitions;
     FlushSchedule flushes;
+    LossLedger losses;
     Duration wait_time{};  // That of `transport` at the start of the current turn.
   };
 
@@ -113,6 +115,7 @@ class GatewayWorker {
   Duration get_max_poll_interval() const;
   Duration wait_for_poll() const;
   void choose_input_mode();
+  void submit_loss_records();
   void report_losses();
   void advance_time();
   void report_progress();
@@ -124,7 +127,8 @@ class GatewayWorker {
   void accept_handoff(const Record& record);
   bool submit_record(std::uint32_t partition, const Record& record);
   GatewayDrop get_shed_reason(std::uint32_t partition);
-  void count_shed_packet(GatewayDrop reason, std::uint32_t partition, const Record& record);
+  void count_shed_packet(GatewayDrop reason, std::uint32_t partition, const Record& record,
+                         MonotonicTime arrival_time);
   std::optional<std::uint16_t> find_other_partition(std::uint32_t partition,
                                                     const Record& record) const;
   bool try_hand_off(std::uint32_t partition, const Record& record);
@@ -142,6 +146,8 @@ class GatewayWorker {
   Forwarder forwarder_;
   std::unique_ptr<Session> session_;
   std::vector<FunctionConfig> functions_;
+  ProtocolVersion protocol_version_;
+  ConfigVersion plan_version_;
   std::vector<HandoffBatch> handoffs_;  // By thread.
   std::int64_t handoff_balance_ = 0;    // The records pushed, less those consumed.
   MonotonicTime now_ = get_monotonic_time();
@@ -156,7 +162,7 @@ class GatewayWorker {
   MonotonicTime input_start_ = now_;  // No packet that is being read has arrived earlier.
   EdgeProgress handed_off_;           // The packets handed off since the last report to `board_`.
   MonotonicTime next_report_time_;
-  std::uint64_t handoff_loss_count_ = 0;
+  MonotonicTime next_loss_record_time_;
   std::uint64_t reported_loss_count_ = 0;
   MonotonicTime load_period_start_ = now_;
   std::int64_t load_packet_count_ = 0;  // Received or handed over since load_period_start_.

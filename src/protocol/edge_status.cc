@@ -25,8 +25,10 @@ Duration get_significance(const PartitionProgress& progress, MonotonicTime now) 
 
 }  // namespace
 
-PartitionProgress EdgeProgress::get_progress(std::uint16_t partition) const {
+PartitionProgress EdgeProgress::get_progress(std::uint16_t partition, ConfigVersion version) const {
   PartitionProgress progress = common;
+  if (version != held_packets.value.plan_version)
+    progress.own.add_pending_packet(held_packets.value.arrival_time);
   if (const auto found = partitions.find(partition); found != partitions.end())
     progress.merge_progress(found->second);
   return progress;
@@ -34,6 +36,14 @@ PartitionProgress EdgeProgress::get_progress(std::uint16_t partition) const {
 
 void EdgeProgress::merge_progress(const EdgeProgress& other) {
   common.merge_progress(other.common);
+  HeldPackets& held = held_packets.value;
+  const HeldPackets& added = other.held_packets.value;
+  if (held_packets.has_default()) held.plan_version = added.plan_version;
+  if (held.plan_version == added.plan_version) {
+    held.arrival_time = std::min(held.arrival_time, added.arrival_time);
+  } else {
+    common.own.add_pending_packet(added.arrival_time);
+  }
   for (const auto& [partition, progress] : other.partitions)
     partitions[partition].merge_progress(progress);
 }

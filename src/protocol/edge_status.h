@@ -8,6 +8,7 @@
 #include <map>
 #include <string>
 
+#include "base/added_field.h"
 #include "base/monotonic_time.h"
 #include "protocol/types.h"
 
@@ -44,8 +45,18 @@ struct PartitionProgress {
   }
 };
 
+// The packets that a gateway's address plan refuses, and that wait for its confirmation. A
+// partition that still runs `plan_version` would refuse them too, so it need not wait for them.
+struct HeldPackets {
+  MonotonicTime arrival_time = MonotonicTime::max();  // The earliest.
+  ConfigVersion plan_version{};
+
+  friend bool operator==(const HeldPackets&, const HeldPackets&) = default;
+};
+
 struct EdgeProgress {
-  PartitionProgress get_progress(std::uint16_t partition) const;
+  // `version` is that of the partition's configuration.
+  PartitionProgress get_progress(std::uint16_t partition, ConfigVersion version = {}) const;
   void merge_progress(const EdgeProgress& other);
   // Moves entries of `partitions` into `common`: those that say little, and those for which one
   // datagram has no room. That can only lower a `complete_until` and raise a `loss_time`.
@@ -53,6 +64,7 @@ struct EdgeProgress {
 
   PartitionProgress common;  // It applies to every partition.
   std::map<std::uint16_t, PartitionProgress> partitions;
+  AddedField<8, HeldPackets> held_packets;
 };
 
 inline constexpr Duration kEdgeStatusInterval = 100ms;

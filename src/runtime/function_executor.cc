@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "runtime/loss_ledger.h"
 #include "runtime/operation.h"
 #include "runtime/payload_waiver.h"
 #include "runtime/record_prefetch.h"
@@ -195,7 +196,7 @@ void FunctionExecutor::process_records(const ParsedBatch& batch, std::size_t beg
                                   : process_packets<false>(batch, index, end_index, context);
       continue;
     }
-    if (record.kind == RecordKind::kProgress) {
+    if (is_progress(record)) {
       process_progress_record(record, index, context);
     } else {
       context.begin_callback(index, stamp.sequence, stamp.time, nullptr);
@@ -346,11 +347,23 @@ inline void FunctionExecutor::run_expiry_handler(Phase phase, const BoundFunctio
   if (phase == Phase::kProcess) context.end_callback(/*is_timer=*/true);
 }
 
+// A leader's loss times lack the losses that gateways have reported in records.
+Progress FunctionExecutor::read_progress(const ParsedRecord& record, const Progress& previous) {
+  const Packet& stamp = record.packet;
+  if (record.kind == RecordKind::kLoss)
+    return {previous.complete_until, stamp.time, stamp.time, stamp.arrival_time};
+  auto progress = load_unaligned<Progress>(stamp.bytes.data());
+  progress.last_loss_time = std::max(progress.last_loss_time, previous.last_loss_time);
+  progress.last_hairpin_loss_time =
+      std::max(progress.last_hairpin_loss_time, previous.last_hairpin_loss_time);
+  return progress;
+}
+
 // Its callbacks count as timers before the next record, so their completions see it too.
 void FunctionExecutor::process_progress_record(const ParsedRecord& record, std::size_t index,
                                                CallbackContext& context) {
   const Packet& stamp = record.packet;
-  context.apply_progress(load_unaligned<Progress>(stamp.bytes.data()));
+  context.apply_progress(read_progress(record, context.get_progress()));
   *progress_->find_or_insert({}) = {context.get_progress(), context.get_steady_clock()};
   context.begin_callback(index + 1, stamp.sequence, stamp.time, nullptr);
   run_guarded(context, [&] { current_->function->process_progress(context); });
@@ -368,6 +381,11 @@ void FunctionExecutor::process_control_record(const ParsedRecord& record, Callba
     if (is_kept) run_guarded(context, [&] { current_->function->process_reload(context); });
   } else if (record.kind == RecordKind::kCaptureEnd) {
     run_guarded(context, [&] { current_->function->process_capture_end(context); });
+  } else if (record.kind == RecordKind::kLoss) {
+    const std::vector<LostReplies> replies = decode_lost_replies(body);
+    run_guarded(context, [&] {
+      current_->function->process_loss({record.packet.arrival_time, replies}, context);
+    });
   } else if (record.kind == RecordKind::kRecovery) {
     run_guarded(context,
                 [&] { current_->function->process_recovery(RecoveryScope{body[0]}, context); });
@@ -479,8 +497,8 @@ void FunctionExecutor::run_completions(const ParsedBatch& batch, std::span<const
     }
     if (is_end) return context.report_discarded_events();
     if (records[index].kind == RecordKind::kReload) ++bound;
-    if (records[index].kind == RecordKind::kProgress) {
-      context.apply_progress(load_unaligned<Progress>(records[index].packet.bytes.data()));
+    if (is_progress(records[index])) {
+      context.apply_progress(read_progress(records[index], context.get_progress()));
       context.begin_callback(index + 1, sequence, time, nullptr);
       run_deferred_timers(Phase::kComplete, **bound, index + 1, sequence, context);
     }

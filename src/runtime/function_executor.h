@@ -69,6 +69,11 @@ class FunctionExecutor : private TableSetup {
   static void run_expiry_handler(Phase phase, const BoundFunction& bound, std::size_t table_index,
                                  detail::RawRow row, std::size_t record_index,
                                  std::uint64_t sequence, CallbackContext& context);
+  bool is_progress(const ParsedRecord& record) const {
+    return record.kind == RecordKind::kProgress ||
+           (record.kind == RecordKind::kLoss && !type_.reads_loss_reports);
+  }
+  static Progress read_progress(const ParsedRecord& record, const Progress& previous);
   void process_progress_record(const ParsedRecord& record, std::size_t index,
                                CallbackContext& context);
   void process_control_record(const ParsedRecord& record, CallbackContext& context,

@@ -1,13 +1,14 @@
 #include "runtime/record.h"
 
 #include "base/codec.h"
+#include "runtime/loss_ledger.h"
 
 namespace chainkeeper {
 
 void check_record(RecordKind kind, ByteView body) {
   const std::size_t body_byte_count = body.size();
   const bool is_valid =
-      is_packet(kind) || kind == RecordKind::kSession ||
+      has_arrival_time(kind) || kind == RecordKind::kSession ||
       ((kind == RecordKind::kTick || kind == RecordKind::kCaptureEnd) && body_byte_count == 0) ||
       (kind == RecordKind::kRecovery && body_byte_count == sizeof(RecoveryScope)) ||
       (kind == RecordKind::kCommand && body_byte_count > 1) ||
@@ -19,6 +20,7 @@ void check_record(RecordKind kind, ByteView body) {
                                   static_cast<int>(kind), body_byte_count));
   }
   if (kind == RecordKind::kSession) decode_session_report(body);
+  if (kind == RecordKind::kLoss) decode_lost_replies(body);
   if (kind != RecordKind::kReload) return;
   if (const auto chain = find_next_chain(body); chain && !chain->is_valid()) {
     throw DecodeError("reload record has an invalid chain");

@@ -28,6 +28,7 @@ enum class RecordKind : std::uint8_t {
   kSession,        // The body is a SessionReport.
   kProgress,       // The body is a Progress. Only a leader creates it. It takes no sequence number.
   kRecovery,       // The body is a RecoveryScope. Only a leader creates it.
+  kLoss,           // The body is an array of LostReplies, from a gateway. Added in protocol 8.
 };
 
 // A packet of this size and the frame's header fit one UDP datagram.
@@ -43,7 +44,12 @@ constexpr bool takes_sequence(RecordKind kind) {
 // Returns true for the records of operators, as opposed to traffic and the time of a capture.
 constexpr bool is_command(RecordKind kind) {
   return kind > RecordKind::kTick && kind != RecordKind::kCaptureEnd &&
-         kind != RecordKind::kProgress;
+         kind != RecordKind::kProgress && kind != RecordKind::kLoss;
+}
+
+// With a live clock, an edge gives these the time of their arrival.
+constexpr bool has_arrival_time(RecordKind kind) {
+  return is_packet(kind) || kind == RecordKind::kLoss;
 }
 
 constexpr Direction get_direction(RecordKind kind) {

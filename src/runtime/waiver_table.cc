@@ -28,6 +28,10 @@ bool can_start_connection(const Packet& packet) {
   return packet.is_fragment() || (packet.tcp_flags & kTcpSyn) != 0;
 }
 
+constexpr bool withdraws_waivers(RecordKind kind) {
+  return kind > RecordKind::kTick && kind != RecordKind::kLoss;
+}
+
 }  // namespace
 
 SharedBytes WaiverTable::omit_payloads(const SharedBytes& frame, std::size_t prefix_byte_count,
@@ -43,7 +47,7 @@ SharedBytes WaiverTable::omit_payloads(const SharedBytes& frame, std::size_t pre
       ++next_record_number_;
       advance_time(live_time.value_or(candidate.record.time));
       if (candidate.is_parsed) examine_packet(candidate);
-      if (candidate.record.kind > RecordKind::kTick) withdraw_all();
+      if (withdraws_waivers(candidate.record.kind)) withdraw_all();
     }
   }
   next_record_number_ = end;
@@ -113,7 +117,7 @@ void WaiverTable::omit_every_payload(ByteReader& reader) {
   Packet packet;
   for (; is_all_waived_ && !reader.is_at_end(); ++next_record_number_) {
     const Record record = read_record(reader);
-    if (record.kind > RecordKind::kTick) withdraw_all();
+    if (withdraws_waivers(record.kind)) withdraw_all();
     if (!is_packet(record.kind) || record.is_resumed ||
         parse_packet(record.body, get_direction(record.kind), packet) != ParseError::kNone ||
         !has_separable_payload(packet)) {

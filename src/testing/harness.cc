@@ -6,6 +6,7 @@
 
 #include "runtime/event.h"
 #include "runtime/function_executor.h"
+#include "runtime/loss_ledger.h"
 #include "runtime/outcome.h"
 #include "runtime/shard_executor.h"
 #include "runtime/waiver_table.h"
@@ -323,6 +324,21 @@ void Harness::hold_progress(Time time) { implementation_->progress_limit = time;
 void Harness::report_loss(bool is_hairpin) {
   Progress& progress = implementation_->progress;
   (is_hairpin ? progress.last_hairpin_loss_time : progress.last_loss_time) = get_time();
+}
+
+void Harness::shed_packets(const std::vector<HarnessInput>& packets) {
+  const AddressPlan& plan = implementation_->chain.config.plan;
+  LossLedger ledger;
+  for (const HarnessInput& input : packets) {
+    const RecordKind kind =
+        input.is_hairpin ? RecordKind::kHairpinPacket : get_record_kind(input.direction);
+    ledger.add_packet(plan, steer_packet(plan, input.bytes, input.direction),
+                      {kind, {}, input.bytes}, {});
+  }
+  ledger.submit_reports([this](std::uint32_t partition, ByteView body, MonotonicTime) {
+    implementation_->run_control_record(partition, RecordKind::kLoss, body);
+    return true;
+  });
 }
 
 void Harness::set_payload_bypass(bool is_enabled) {

@@ -16,6 +16,9 @@ from .deployment import DeploymentTest
 
 SUBSCRIBER = ("100.64.0.1", 5000)
 SERVER = ("192.0.2.1", 4000)
+COSTLY_RULES = "".join(f'alert udp any any -> any any (content:"ab"; pcre:"/(ab)+c\\d{{{index}}}/"; '
+                       f"sid:{index};)\n" for index in range(2, 202))
+COSTLY_PAYLOAD = b"ab" * 198 + b" c1 "
 
 
 class GatewayLossTest(DeploymentTest):
@@ -115,14 +118,46 @@ class GatewayLossTest(DeploymentTest):
             router.sendto(INSIDE_HEADER + encode_fragment(packet, offset, 16), address)
             self.assertEqual(router.recv(65536)[len(INSIDE_HEADER) + 7] * 8, offset)
 
+    def test_scanner_is_blocked_during_a_flood_and_stays_blocked_during_its_own(self) -> None:
+        self.start_chain(("nat", "scan_detector", "ids"), COSTLY_RULES)
+        scanner = ("100.64.0.7", 5000)
+        # A block does not stop an older flow.
+        self.forward_packet(Packet(UDP, scanner, SERVER))
+        flood_count = 2.0
+
+        def is_blocked() -> bool:
+            return scanner[0] in self.run_command("state", "--json", "--table=blocks")
+
+        def flood_until_shed(source: tuple[str, int], step_count: int) -> None:
+            """The flood doubles every second until it overloads the partition, on any machine."""
+            nonlocal flood_count
+            first_drop_count = self.read_counters()["gateway_drops"]["overload"]
+            deadline = time.monotonic() + TIMEOUT_SECONDS
+            while step_count > 0:
+                self.assertLess(time.monotonic(), deadline, "nothing was shed")
+                self.send_packet(Packet(UDP, source, SERVER, payload=COSTLY_PAYLOAD),
+                                 int(flood_count))
+                time.sleep(0.01)
+                if self.read_counters()["gateway_drops"]["overload"] > first_drop_count:
+                    step_count -= 1
+                else:
+                    flood_count *= 1.007
+
+        flood_until_shed(SUBSCRIBER, 1)
+        for port in range(1000, 1150):
+            self.send_packet(Packet(TCP, scanner, ("192.0.2.2", port), SYN))
+        flood_until_shed(SUBSCRIBER, 100)
+        wait_until(is_blocked, "the scanner was blocked")
+        flood_until_shed(scanner, 100)
+        self.assertEqual(self.read_counters()["gateway_drops"]["receive_buffer_full"], 0)
+        self.assertTrue(is_blocked())
+
     def test_default_shedding_spares_bystanders_and_replies(self) -> None:
-        self.start_chain(("nat", "scan_detector", "ids"), "".join(
-            f'alert udp any any -> any any (content:"ab"; pcre:"/(ab)+c\\d{{{index}}}/"; '
-            f"sid:{index};)\n" for index in range(2, 202)))
+        self.start_chain(("nat", "scan_detector", "ids"), COSTLY_RULES)
         self.router.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 25)
         public = self.forward_packet(Packet(UDP, SUBSCRIBER, SERVER)).source
         flood_frame = OUTSIDE_HEADER + encode_packet(
-            Packet(UDP, SERVER, public, payload=b"ab" * 198 + b" c1 "))
+            Packet(UDP, SERVER, public, payload=COSTLY_PAYLOAD))
         expected_payloads: set[bytes] = set()
 
         def receive_packets(timeout_seconds: float) -> None:

@@ -20,12 +20,14 @@ Time get_reply_time(const PendingAttempt& attempt, const Context& context) {
 
 AttemptReporter::AttemptReporter(TableSetup& setup, const Settings& settings,
                                  std::uint32_t partition, Direction direction,
-                                 OutageMonitor& outage_monitor, const ReloadTracker& reloads)
+                                 OutageMonitor& outage_monitor, const ReloadTracker& reloads,
+                                 const LostReplyTable& lost_replies)
     : settings_(settings),
       partition_(static_cast<std::uint16_t>(partition)),
       direction_(direction),
       outage_monitor_(outage_monitor),
       reloads_(reloads),
+      lost_replies_(lost_replies),
       reviews_(
           setup, has_subscriber_sources() ? "subscriber_reviews" : "remote_reviews",
           {.max_row_count = settings.get_max_flow_count(direction), .expiry = Expiry::kDeferred}) {
@@ -66,6 +68,7 @@ void AttemptReporter::report_dropped_attempt(const Packet& packet, Context& cont
   RecordFailure failure =
       make_failure(packet.flow, packet.arrival_time, packet.arrival_time, context);
   failure.is_new_attempt = 1;
+  failure.class_mask = 0;
   failure.attempt.partition = partition_;
   if (reloads_.may_be_older_flow(packet.flow, packet.time)) {
     failure.rule.block_kind = BlockKind::kNone;  // It may be a late reply.
@@ -102,7 +105,8 @@ void AttemptReporter::report_late_answer(const Packet& packet, Context& context)
 void AttemptReporter::withdraw_target(const Packet& packet, Context& context) const {
   call_source(
       direction_,
-      WithdrawTarget{{get_source(packet.flow)}, get_target(packet.flow), {}, packet.arrival_time},
+      WithdrawTarget{
+          {get_source(packet.flow)}, get_target(packet.flow, direction_), {}, packet.arrival_time},
       context);
 }
 
@@ -113,6 +117,10 @@ void AttemptReporter::report_rejection(const Packet& packet, const PendingAttemp
                                        std::min(packet.arrival_time, timeout_time), context);
   failure.attempt = {attempt.sequence, partition_};
   if (is_rejection_by_target(packet)) report_reply(packet);
+  if (find_lost_replies(attempt.flow).answer_time >= attempt.span.arrival_time) [[unlikely]] {
+    failure.span = attempt.span;
+    failure.is_unknown = 1;
+  }
   if (attempt.is_response) {
     failure.rule.block_kind = BlockKind::kNone;
   } else if (!is_rejection_by_target(packet)) {
@@ -127,7 +135,11 @@ void AttemptReporter::report_timeout(const PendingAttempt& attempt, Context& con
   RecordFailure failure = make_failure(attempt.flow, time, time, context);
   failure.attempt = {attempt.sequence, partition_};
   failure.span = attempt.span;
-  failure.is_unknown = is_affected_by_loss(attempt, context.get_progress());
+  const LostReplyTable::LossTimes losses = find_lost_replies(attempt.flow);
+  const bool may_lack_answer = losses.answer_time >= attempt.span.arrival_time ||
+                               is_affected_by_loss(attempt, context.get_progress());
+  failure.is_unknown = may_lack_answer || losses.rejection_time >= attempt.span.arrival_time;
+  failure.is_unanswered = failure.is_unknown != 0 && !may_lack_answer && settings_.is_version_4;
   // A datagram in the middle of a flow needs no answer either.
   if (attempt.is_response || reloads_.may_be_older_flow(attempt.flow, attempt.span.arrival_time))
     failure.rule.block_kind = BlockKind::kNone;
@@ -146,9 +158,14 @@ HostId AttemptReporter::get_source(const FlowKey& flow) const {
                                   : settings_.get_remote_source(flow.remote_address);
 }
 
-Target AttemptReporter::get_target(const FlowKey& flow) const {
-  return has_subscriber_sources() ? Target{flow.remote_address, flow.remote_port}
-                                  : Target{flow.local_address, flow.local_port};
+AttemptClass AttemptReporter::get_class(const FlowKey& flow) const {
+  return get_attempt_class(flow.protocol, has_subscriber_sources() && is_hairpin(flow));
+}
+
+LostReplyTable::LossTimes AttemptReporter::find_lost_replies(const FlowKey& flow) const {
+  if (lost_replies_.is_empty()) return {};
+  return lost_replies_.find_losses(
+      {get_source(flow), get_target(flow, direction_), direction_, get_class(flow)});
 }
 
 bool AttemptReporter::is_affected_by_loss(const PendingAttempt& attempt,
@@ -174,7 +191,8 @@ RecordFailure AttemptReporter::make_failure(const FlowKey& flow, Time time, Time
   failure.parameters = settings_.get_source_parameters();
   failure.rule = settings_.get_detection_rule(failure.source);
   failure.max_target_row_count = settings_.max_target_count;
-  failure.target = get_target(flow);
+  failure.target = get_target(flow, direction_);
+  if (settings_.is_version_4) failure.class_mask = 1U << static_cast<unsigned>(get_class(flow));
   if (has_subscriber_sources()) {
     failure.missing_answer_count = outage_monitor_.get_missing_answer_count(failure.source);
   }

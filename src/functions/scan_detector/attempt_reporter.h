@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "chainkeeper/context.h"
+#include "lost_reply_table.h"
 #include "outage_monitor.h"
 #include "reload_tracker.h"
 #include "settings.h"
@@ -27,7 +28,8 @@ void call_source(Direction direction, const Operation& operation, Context& conte
 class AttemptReporter {
  public:
   AttemptReporter(TableSetup& setup, const Settings& settings, std::uint32_t partition,
-                  Direction direction, OutageMonitor& outage_monitor, const ReloadTracker& reloads);
+                  Direction direction, OutageMonitor& outage_monitor, const ReloadTracker& reloads,
+                  const LostReplyTable& lost_replies);
 
   void report_attempt(const Packet& packet, bool is_tracked, Context& context) const;
   // `packet` may be an attempt, and no outcome will follow.
@@ -52,10 +54,11 @@ class AttemptReporter {
   using ReviewTable = Table<HostId, Time>;  // When the last grace period began.
 
   bool has_subscriber_sources() const { return direction_ == Direction::kOutbound; }
-  Target get_target(const FlowKey& flow) const;
   bool is_hairpin(const FlowKey& flow) const;
   // Returns whether the cluster may have lost the first packet of `attempt`, or its reply.
   bool is_affected_by_loss(const PendingAttempt& attempt, const Progress& progress) const;
+  AttemptClass get_class(const FlowKey& flow) const;
+  LostReplyTable::LossTimes find_lost_replies(const FlowKey& flow) const;
   // `end_time` is when the failure would have been known without the cluster's delays, or later.
   RecordFailure make_failure(const FlowKey& flow, Time time, Time end_time,
                              const Context& context) const;
@@ -74,6 +77,7 @@ class AttemptReporter {
   Direction direction_;
   OutageMonitor& outage_monitor_;
   const ReloadTracker& reloads_;
+  const LostReplyTable& lost_replies_;
   // The sources that a recent failure may have blocked wrongly. This phase cannot know whether it
   // did.
   ReviewTable reviews_;

@@ -80,6 +80,8 @@ void CompletionHandler::complete_operation(const OperationResult& result, Contex
     emit_detection<RecordUntrackedAttempt>(result, context);
   } else if (result.is<RecordLongerWindow>()) {
     resolve_result<RecordLongerWindow>(result, now);
+  } else if (result.is<RecordLostAnswers>()) {
+    resolve_result<RecordLostAnswers>(result, now);
   } else if (result.is<RecordLoss>()) {
     resolve_result<RecordLoss>(result, now);
   } else if (result.is<SetBlock>()) {

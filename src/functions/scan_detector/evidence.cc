@@ -145,6 +145,7 @@ void Evidence::remove_target_summaries(HostId source) {
 }
 
 void Evidence::forget_source(HostId source) {
+  losses_.forget_source(source);
   remove_target_summaries(source);
   targets_.visit_group(source, [](TargetRow target) { target.erase(); });
   if (const FailuresRow failures = failures_.find(source)) failures.erase();
@@ -354,7 +355,10 @@ void Evidence::remove_target(TargetRow target, FailuresRow failures) {
 
 bool Evidence::has_all_answers(const ScanQuery& query, const ScanWindow& window) const {
   const Time start = window.start_time;
-  if (losses_.has_loss(start, window.end_time)) return false;
+  if (losses_.has_loss(start, window.end_time) ||
+      losses_.has_lost_answer(query.source, query.failed_class_mask, start, window.end_time)) {
+    return false;
+  }
   // The rows of a shorter window do not show how far back their answers went.
   const Time* change_time = forgotten_times_.peek(kLongerWindowKey);
   const bool had_shorter_window = change_time != nullptr && start < *change_time;

@@ -24,6 +24,7 @@ struct ScanQuery {
   DetectionRule rule;
   Milliseconds window{};
   std::uint32_t missing_answer_count = 0;  // As in RecordFailure.
+  AttemptClassMask failed_class_mask = 0;  // As in Source.
 };
 
 struct ScanWindow {
@@ -62,8 +63,10 @@ class Evidence {
   void record_longer_window(Time end_time);
 
   void record_loss(const RecordLoss& loss) { losses_.record_loss(loss); }
+  void record_loss(const RecordLostAnswers& loss) { losses_.record_loss(loss); }
   const LossHistory& get_losses() const { return losses_; }
 
+  bool has_targets(HostId source) const { return failures_.peek(source) != nullptr; }
   // Returns an upper bound on the failed and unknown targets in any window.
   std::uint32_t count_targets(HostId source) const;
 

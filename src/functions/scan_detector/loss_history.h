@@ -14,12 +14,19 @@ namespace chainkeeper::scan_detector {
 class LossHistory {
  public:
   explicit LossHistory(TableSetup& setup)
-      : rows_(setup, "loss_history", {.phase = Phase::kComplete}) {}
+      : rows_(setup, "loss_history", {.phase = Phase::kComplete}),
+        answer_rows_(setup, "lost_answers",
+                     {.phase = Phase::kComplete, .expiry = Expiry::kDeferred}) {}
 
   void record_loss(const RecordLoss& loss);
+  // Only a source with a row may be named, which bounds the table.
+  void record_loss(const RecordLostAnswers& loss);
+  void forget_source(HostId source);
 
   // Returns whether a lost packet may have arrived from `start` to `end`.
   bool has_loss(Time start, Time end, bool is_hairpin = false) const;
+  // Likewise for a late answer to `source`, whose failed attempts have these classes.
+  bool has_lost_answer(HostId source, AttemptClassMask class_mask, Time start, Time end) const;
 
  private:
   struct Interval {
@@ -31,9 +38,18 @@ class LossHistory {
   struct Row {
     std::array<Interval, 14> intervals;
     Duration retention{};  // The longest of any RecordLoss.
+
+    void add_interval(Time start, Time end, Duration new_retention);
+    bool overlaps(Time start, Time end) const;
+  };
+
+  struct AnswerKey {
+    HostId source{};
+    std::uint64_t class_index = 0;
   };
 
   Table<bool, Row> rows_;  // By RecordLoss::is_hairpin.
+  Table<AnswerKey, Row> answer_rows_;
 };
 
 }  // namespace chainkeeper::scan_detector

@@ -1,41 +1,25 @@
-// Passes each loss of a partition to the LossHistory of its subscribers and of every shard.
+// Passes each loss of a partition to the sources that it can have affected.
 #pragma once
 
-#include <algorithm>
-#include <cstdint>
-
 #include "chainkeeper/context.h"
+#include "chainkeeper/loss_report.h"
+#include "lost_reply_table.h"
 #include "operations.h"
+#include "port_owners.h"
 #include "settings.h"
 
 namespace chainkeeper::scan_detector {
 
+// A shed packet concerns only its receiver, and only if it may be a reply. For its sender it counts
+// as never sent, so no source gains from its own flood.
 class LossReporter {
  public:
-  LossReporter(TableSetup& setup, const Settings& settings)
-      : settings_(settings), previous_(setup, "previous_progress") {}
+  LossReporter(TableSetup& setup, const Settings& settings, const PortOwners& port_owners,
+               LostReplyTable& lost_replies);
 
-  void report_losses(Context& context) {
-    const Progress progress = context.get_progress();
-    Previous& previous = *previous_.find_or_insert({});
-    // After a stop, only this table knows that a gateway had held packets before it.
-    RecordLoss loss{.start = std::min(progress.loss_start_time, previous.stall_start),
-                    .end = progress.last_loss_time,
-                    .retention = Duration{settings_.block_duration} +
-                                 2 * (Duration{settings_.window} + kMaxOutcomeDelay)};
-    if (loss.end > previous.loss_time) {
-      context.defer_operation(loss);
-      for (; loss.shard < context.get_shard_count(); ++loss.shard) context.post(loss);
-    }
-    if (progress.last_hairpin_loss_time > previous.hairpin_loss_time) {
-      loss.end = progress.last_hairpin_loss_time;
-      loss.is_hairpin = 1;
-      context.defer_operation(loss);
-    }
-    const bool is_stalled = progress.complete_until + kMaxNormalProgressLag < context.get_time();
-    previous = {progress.last_loss_time, progress.last_hairpin_loss_time,
-                is_stalled ? progress.complete_until : kNever};
-  }
+  // Takes the losses of a progress record. Their packets are unknown, so they concern every source.
+  void report_losses(Context& context);
+  void report_shed_packets(const ShedPackets& report, Context& context);
 
  private:
   struct Previous {
@@ -44,7 +28,13 @@ class LossReporter {
     Time stall_start = kNever;
   };
 
+  Duration get_retention() const;
+  void report_lost_replies(HostId source, const LostReplies& replies, Time start_time,
+                           Context& context);
+
   const Settings& settings_;
+  const PortOwners& port_owners_;
+  LostReplyTable& lost_replies_;
   Table<bool, Previous> previous_;  // One row.
 };
 

@@ -16,6 +16,7 @@
 
 #include "chainkeeper/address.h"
 #include "chainkeeper/host_id.h"
+#include "chainkeeper/packet.h"
 #include "chainkeeper/time.h"
 
 namespace chainkeeper::scan_detector {
@@ -58,6 +59,26 @@ struct Target {
 
   friend bool operator==(const Target&, const Target&) = default;
 };
+
+// `direction` is that of the attempt.
+inline Target get_target(const FlowKey& flow, Direction direction) {
+  return direction == Direction::kOutbound ? Target{flow.remote_address, flow.remote_port}
+                                           : Target{flow.local_address, flow.local_port};
+}
+
+// It is the HostId of ::/64, which no host has.
+inline constexpr HostId kAllSources{};
+
+// A reply can answer only an attempt of its own class.
+enum class AttemptClass : std::uint8_t { kTcp, kUdp, kEcho, kHairpin };
+inline constexpr std::size_t kAttemptClassCount = 4;
+using AttemptClassMask = std::uint8_t;  // Bit N stands for the class with the value N.
+
+inline AttemptClass get_attempt_class(std::uint8_t protocol, bool is_hairpin) {
+  if (is_hairpin) return AttemptClass::kHairpin;
+  if (protocol == kTcp) return AttemptClass::kTcp;
+  return protocol == kUdp ? AttemptClass::kUdp : AttemptClass::kEcho;
+}
 
 // An attempt's first packet left the cluster between these times.
 struct AttemptSpan {
@@ -175,11 +196,14 @@ struct RecordFailure : SourceOperation {
   std::uint32_t max_target_row_count = 0;
   Target target;
   std::uint8_t is_new_attempt = 0;  // If not 0, the attempt failed on its first packet.
-  std::uint8_t is_unknown = 0;  // If not 0, the cluster may have lost the attempt or its answer.
+  std::uint8_t is_unknown : 1 = 0;  // If not 0, the cluster may have lost the attempt or its reply.
+  // If not 0, the unknown attempt had no answer. Its target is still no proof, for lack of a time.
+  std::uint8_t is_unanswered : 7 = 0;
   // If not 0, this is a rejection while other replies may be waiting in the cluster. A block is
   // then provisional only if answers to the source's pending attempts would disprove it.
   std::uint8_t is_stalled = 0;
-  std::uint8_t is_hairpin = 0;  // If not 0, the target is another subscriber.
+  std::uint8_t is_hairpin : 1 = 0;      // If not 0, the target is another subscriber.
+  AttemptClassMask class_mask : 7 = 0;  // Empty if no late answer can follow.
   // As ServiceHistory::get_missing_answer_count. It replaces a lower count of answers.
   std::uint16_t missing_answer_count = 0;
 };
@@ -276,6 +300,22 @@ struct RecordLoss {
   std::uint32_t is_hairpin = 0;  // See Progress::last_hairpin_loss_time.
 
   std::uint64_t get_shard_key() const { return shard; }
+};
+
+// Reports shed packets that may have been late answers to any failed attempts of one class.
+struct RecordLostAnswers {
+  static constexpr std::uint8_t kCode = 18;
+  using Result = bool;  // Never returned.
+
+  HostId source = kAllSources;
+  Time start;
+  Time end;
+  Duration retention{};     // As in RecordLoss.
+  std::uint32_t shard = 0;  // Only for kAllSources.
+  AttemptClass attempt_class = AttemptClass::kTcp;
+  std::array<std::uint8_t, 3> reserved{};
+
+  std::uint64_t get_shard_key() const { return source == kAllSources ? shard : hash_value(source); }
 };
 
 // The next three move blocks after a change of the subscriber prefixes.

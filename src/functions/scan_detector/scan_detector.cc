@@ -23,14 +23,16 @@ class ScanDetector final : public Function {
       : settings_(settings),
         partition_(partition),
         reloads_(setup, settings),
-        losses_(setup, settings),
+        port_owners_(setup, settings),
+        lost_replies_(setup, settings),
+        losses_(setup, settings, port_owners_, lost_replies_),
         untracked_hosts_(setup),
         release_times_(setup, "release_times", {.expiry = Expiry::kDeferred}),
         outage_monitor_(setup, settings, reloads_, untracked_hosts_),
         subscriber_reporter_(setup, settings, partition, Direction::kOutbound, outage_monitor_,
-                             reloads_),
-        remote_reporter_(setup, settings, partition, Direction::kInbound, outage_monitor_,
-                         reloads_),
+                             reloads_, lost_replies_),
+        remote_reporter_(setup, settings, partition, Direction::kInbound, outage_monitor_, reloads_,
+                         lost_replies_),
         late_replies_(setup, settings, untracked_hosts_),
         local_senders_(setup, settings, Direction::kOutbound, untracked_hosts_),
         remote_senders_(setup, settings, Direction::kInbound, untracked_hosts_),
@@ -48,6 +50,7 @@ class ScanDetector final : public Function {
     const PacketKind kind = classify_packet(packet);
     if (kind == PacketKind::kOther) return false;
     if (kind == PacketKind::kAnswer && !packet.is_outbound()) outage_monitor_.prefetch_rows(packet);
+    if (packet.tcp_flags == kTcpSyn && packet.is_translated) port_owners_.prefetch_range(packet);
     subscriber_attempts_.prefetch_flow(packet.flow);
     // Behind a NAT, only the probes that it dropped start remote flows.
     if (packet.drop_state == DropState::kUnreachable || !packet.is_translated)
@@ -81,6 +84,7 @@ class ScanDetector final : public Function {
       opposite.withdraw_forgotten_attempt(packet, context);
     if (kind != PacketKind::kOpen) return;
     if (is_from_previous_holder(packet)) return tracker.start_released_flow(packet, context);
+    if (packet.is_outbound() && packet.is_translated) port_owners_.record_attempt(packet);
     // Counting the replies of untracked flows would let a flood get its victims blocked.
     const ReplyMatch match = opposite.may_have_untracked_flow(packet)
                                  ? ReplyMatch::kUntracked
@@ -114,6 +118,9 @@ class ScanDetector final : public Function {
   }
 
   void process_progress(Context& context) override { losses_.report_losses(context); }
+  void process_loss(const ShedPackets& report, Context& context) override {
+    losses_.report_shed_packets(report, context);
+  }
   void process_partition_start(Context& /*context*/) override { reloads_.record_partition_start(); }
   void process_reload(Context& context) override { reloads_.record_reload(context); }
 
@@ -157,6 +164,8 @@ class ScanDetector final : public Function {
   const Settings& settings_;
   std::uint32_t partition_;
   ReloadTracker reloads_;
+  PortOwners port_owners_;
+  LostReplyTable lost_replies_;
   LossReporter losses_;
   UntrackedHosts untracked_hosts_;
   // A row lasts until no earlier packet can follow, so the edge timeout bounds the table.
@@ -205,7 +214,8 @@ FunctionType make_scan_detector_type() {
             move_subscriber_rows(saved, next, "manual_blocks");
           },
       .retired_tables = scan_detector::list_retired_tables(),
-      .runs_previous_state_version = true};
+      .runs_previous_state_version = true,
+      .reads_loss_reports = true};
 }
 
 }  // namespace chainkeeper

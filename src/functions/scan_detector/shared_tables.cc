@@ -35,6 +35,7 @@ SharedTables::SharedTables(SharedSetup& setup)
     return remote_sources_.execute(operation, now);
   };
   setup.add_operation<RecordLoss>(execute);
+  setup.add_operation<RecordLostAnswers>(execute);
   setup.add_operation<RecordLongerWindow>(execute);
   setup.add_operation<ReportOutcomes>(
       [this](const ReportOutcomes& report, Time) { return add_outcomes(report); });

@@ -23,7 +23,7 @@ struct Source {
   std::uint8_t is_provisional = 0;
   BlockKind block_kind = BlockKind::kNone;
   std::uint8_t has_hairpin_timeout = 0;
-  std::uint8_t reserved = 0;
+  AttemptClassMask failed_class_mask = 0;  // Of its stored targets, and those of its block.
 
   std::uint64_t count_pending_attempts() const {
     return attempt_count - answered_count - failed_count - refused_count;

@@ -101,13 +101,21 @@ std::optional<Detection> SourceTracker::execute(const RecordFailure& operation, 
   const bool has_block = source->get_block_kind(now) >= operation.rule.block_kind;
   if (operation.is_unknown != 0) {
     const Time time = std::clamp(operation.span.arrival_time, Time{}, now);
-    evidence_.add_unknown_attempts(operation.source, time, 1, source->window, now);
+    const bool may_have_answer = operation.is_unanswered == 0;
+    if (may_have_answer)
+      evidence_.add_unknown_attempts(operation.source, time, 1, source->window, now);
     if (is_evidence) evidence_.add_target(operation, now);
-    if (has_block) return revise_detection(source, time, /*is_unknown=*/true, now);
-    return detect_scan(source, operation, now);
+    if (!has_block) return detect_scan(source, operation, now);
+    return may_have_answer ? revise_detection(source, time, /*is_unknown=*/true, now)
+                           : std::nullopt;
   }
   if (!is_evidence) return std::nullopt;
   source->has_hairpin_timeout |= operation.is_hairpin;
+  if ((source->failed_class_mask & ~operation.class_mask) != 0 && !has_block &&
+      !evidence_.has_targets(operation.source)) {
+    source->failed_class_mask = 0;
+  }
+  source->failed_class_mask |= operation.class_mask;
   if (!has_block) {
     evidence_.add_target(operation, now);
     return detect_scan(source, operation, now);
@@ -197,6 +205,13 @@ std::optional<bool> SourceTracker::execute(const RecordLongerWindow& operation, 
 
 std::optional<bool> SourceTracker::execute(const RecordLoss& operation, Time /*now*/) {
   evidence_.record_loss(operation);
+  return std::nullopt;
+}
+
+// A source without a row has no failed attempt.
+std::optional<bool> SourceTracker::execute(const RecordLostAnswers& operation, Time /*now*/) {
+  if (operation.source == kAllSources || sources_.peek(operation.source) != nullptr)
+    evidence_.record_loss(operation);
   return std::nullopt;
 }
 
@@ -315,7 +330,8 @@ std::optional<Detection> SourceTracker::detect_scan(SourceRow source,
       .end_time = std::clamp(operation.end_time, time, time + kMaxProvisionalDuration),
       .rule = operation.rule,
       .window = operation.parameters.window,
-      .missing_answer_count = operation.missing_answer_count};
+      .missing_answer_count = operation.missing_answer_count,
+      .failed_class_mask = source->failed_class_mask};
   const std::uint32_t target_count = evidence_.count_targets(operation.source);
   const bool may_lack_targets = evidence_.record_partial_scan(query, target_count, now);
   if (target_count + kSampleTargetCount <= operation.rule.threshold && !may_lack_targets)
@@ -386,6 +402,8 @@ bool SourceTracker::may_lack_answers(HostId host, const Source& source) const {
           : kNever;
   const LossHistory& losses = evidence_.get_losses();
   return losses.has_loss(recent->window_start_time, end_time) ||
+         losses.has_lost_answer(host, source.failed_class_mask, recent->window_start_time,
+                                end_time) ||
          (source.has_hairpin_timeout != 0 &&
           losses.has_loss(recent->window_start_time, end_time, /*is_hairpin=*/true));
 }
@@ -421,8 +439,9 @@ std::optional<Detection> SourceTracker::revise_detection(SourceRow source, Time 
   ++(is_unknown ? detection.window_unknown_count : detection.window_answer_count);
   if (detection.rule.exceeds_ratio(detection.window_target_count, recent->count_possible_answers()))
     return std::nullopt;
-  const ScanQuery query{source.get_key(), recent->time,     recent->end_time,
-                        detection.rule,   detection.window, recent->missing_answer_count};
+  const ScanQuery query{source.get_key(),         recent->time,     recent->end_time,
+                        detection.rule,           detection.window, recent->missing_answer_count,
+                        source->failed_class_mask};
   if (const std::optional<ScanWindow> window = evidence_.find_proven_scan(query, now)) {
     detection = describe_window(source, query, *window, detection.event_kind);
     recent->window_start_time = window->start_time;

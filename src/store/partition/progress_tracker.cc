@@ -32,7 +32,7 @@ Progress ProgressTracker::compute_progress(const Progress& previous) {
   Time own_until = now_;
   Time hairpin_until = now_;
   const auto add_edge = [&](const ReportedEdge& edge) {
-    const PartitionProgress progress = edge.status.progress.get_progress(context_.partition);
+    const PartitionProgress progress = get_progress(edge);
     const Time until = to_group_time(edge, progress.own.complete_until);
     own_until = std::min(own_until, until);
     hairpin_until = std::min(hairpin_until, to_group_time(edge, progress.hairpin.complete_until));
@@ -65,12 +65,17 @@ Progress ProgressTracker::compute_progress(const Progress& previous) {
           std::max(previous.last_hairpin_loss_time, hairpin_loss_time_)};
 }
 
+PartitionProgress ProgressTracker::get_progress(const ReportedEdge& edge) const {
+  return edge.status.progress.get_progress(context_.partition,
+                                           context_.state.get_stamped().config_version);
+}
+
 Time ProgressTracker::to_group_time(const ReportedEdge& edge, MonotonicTime time) const {
   return now_ - std::max(context_.store.host_now - edge.clock.to_host_time(time), Duration::zero());
 }
 
 void ProgressTracker::record_losses(EdgeId id, const ReportedEdge& edge) {
-  const PartitionProgress reported = edge.status.progress.get_progress(context_.partition);
+  const PartitionProgress reported = get_progress(edge);
   PartitionProgress& converted = converted_losses_[id];
   if (reported.own.loss_time > converted.own.loss_time) {
     const Time time = to_group_time(edge, reported.own.loss_time);
@@ -94,7 +99,7 @@ void ProgressTracker::register_gateway(EdgeId id, const ReportedEdge& edge, Time
       edge.is_silent(context_.store.now)) {
     return;
   }
-  const PartitionProgress progress = status.progress.get_progress(context_.partition);
+  const PartitionProgress progress = get_progress(edge);
   if (to_group_time(edge, std::min(progress.own.complete_until, progress.hairpin.complete_until)) <
       complete_until) {
     loss_time_ = std::max(loss_time_, complete_until);
@@ -137,8 +142,11 @@ bool ProgressTracker::has_successor(EdgeId id, const GatewayRegistration& gatewa
     const bool has_same_traffic = identity.interface_hash == gateway.identity.interface_hash &&
                                   edge.address.ip == gateway.address.ip &&
                                   !edge.is_silent(context_.store.now);
-    return entry.first != id && identity.name == gateway.identity.name &&
-           (has_same_traffic || to_group_time(edge, edge.status.start_time) > gateway.contact_time);
+    if (entry.first == id) return false;
+    // A client has no interfaces.
+    if (identity.name != gateway.identity.name)
+      return has_same_traffic && identity.interface_hash != 0;
+    return has_same_traffic || to_group_time(edge, edge.status.start_time) > gateway.contact_time;
   });
 }
 

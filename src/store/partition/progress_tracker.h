@@ -23,6 +23,7 @@ class ProgressTracker {
   void fill_report(PartitionReport& report, MonotonicTime delivery_time) const;
 
  private:
+  PartitionProgress get_progress(const ReportedEdge& edge) const;
   Time to_group_time(const ReportedEdge& edge, MonotonicTime time) const;
   void record_losses(EdgeId id, const ReportedEdge& edge);
   void register_gateway(EdgeId id, const ReportedEdge& edge, Time complete_until);

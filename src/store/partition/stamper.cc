@@ -49,7 +49,7 @@ std::size_t count_edge_records(ByteView records, ClockMode clock_mode, bool allo
   std::size_t count = 0;
   for (ByteReader reader(records); !reader.is_at_end(); ++count) {
     const RecordKind kind = read_record(reader).kind;
-    if (kind <= RecordKind::kTick) continue;
+    if (kind <= RecordKind::kTick || kind == RecordKind::kLoss) continue;
     if (kind == RecordKind::kProgress) throw DecodeError("an edge has sent a progress record");
     if (!allows_commands && (is_command(kind) || clock_mode == ClockMode::kLive))
       throw DecodeError("the frame of an edge without sends_commands has a command");
@@ -157,9 +157,10 @@ std::size_t Stamper::add_records(const RecordRun& run, ByteView records, bool ha
     const std::size_t offset = records.size() - reader.get_remaining().size();
     const Record record = read_record(reader);
     if (!has_live_clock) time_ = std::clamp(record.time, time_, kNever - Duration{1});
-    set_record_wait(copy + offset + kRecordHeaderBytes, has_live_clock && is_packet(record.kind)
-                                                            ? arrivals.get_wait(time_, record.time)
-                                                            : 0);
+    set_record_wait(copy + offset + kRecordHeaderBytes,
+                    has_live_clock && has_arrival_time(record.kind)
+                        ? arrivals.get_wait(time_, record.time)
+                        : 0);
     if (record.time != time_) set_record_time(copy + offset, time_);
     if (record.kind == RecordKind::kTick) continue;
     ++next_sequence_;

@@ -86,6 +86,20 @@ class ScanFaultTest : public Scenario {
     edge.record_loss(1, /*other_partition=*/0);
   }
 
+  // Acts as a further gateway on the host of edge 0, which has no packet but those of `held`.
+  void send_statuses(std::uint64_t incarnation, const GatewayIdentity& identity, Duration duration,
+                     const HeldPackets& held = {}) {
+    Process& host = *cluster->get_edges()[0];
+    EdgeStatus status{cluster->get_layout().cluster_id, incarnation, identity, EdgeRole::kGateway};
+    status.progress.held_packets.value = held;
+    for (; duration > 0s; duration -= kEdgeStatusInterval) {
+      status.progress.common.own.complete_until = status.send_time = host.get_time();
+      for (const Process* store : cluster->get_stores())
+        host.send_datagram(store->get_id().address, status);
+      cluster->run_for(kEdgeStatusInterval);
+    }
+  }
+
   Cluster* cluster = nullptr;
 
  private:
@@ -146,6 +160,27 @@ TEST_F(ScanFaultTest, RestartOfEitherGatewayAffectsOnlyOneWindow) {
       EXPECT_EQ(get_report_after(5s), Report::kAlert) << index << " " << downtime.count();
       expect_blocks_to_resume_after_a_window();
     }
+  }
+}
+
+TEST_F(ScanFaultTest, GatewayOnTheSameInterfacesReplacesOneWithAnotherName) {
+  start_idle_cluster();
+  send_statuses(1, {"old", /*interface_hash=*/7}, 1s);
+  send_statuses(2, {"new", /*interface_hash=*/7}, kWindow + 5s);
+  send_attempts();
+  send_statuses(2, {"new", /*interface_hash=*/7}, 5s);
+  EXPECT_EQ(get_report_after(0s), Report::kBlock);
+}
+
+TEST_F(ScanFaultTest, PacketThatAwaitsAPlanDelaysOnlyAPartitionWithAnotherOne) {
+  start_idle_cluster();
+  const ConfigVersion version = cluster->get_layout().initial_config_version;
+  for (const ConfigVersion plan_version : {version, ConfigVersion{1}}) {
+    send_statuses(1, {"holder"}, 1s);
+    const HeldPackets held{cluster->get_edges()[0]->get_time(), plan_version};
+    send_attempts();
+    send_statuses(1, {"holder"}, 5s, held);
+    EXPECT_EQ(get_report_after(0s), plan_version == version ? Report::kBlock : Report::kNone);
   }
 }
 

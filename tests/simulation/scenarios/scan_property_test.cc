@@ -6,6 +6,7 @@
 
 #include "chainkeeper/program.h"
 #include "packet/parser.h"
+#include "runtime/loss_ledger.h"
 #include "simulation/scenarios/scenario.h"
 #include "support/seed_count.h"
 #include "unit/scan_detector/scan_oracle.h"
@@ -45,7 +46,8 @@ class ScanPropertyTest : public Scenario,
       if (now_ >= fault_end_time_ && end_fault_) std::exchange(end_fault_, nullptr)();
       if (now_ >= fault_time && now_ < kParameters.get_traffic_duration()) {
         fault_end_time_ = now_ + (1 + random() % 4000) * 1ms;
-        start_fault(random() % (std::get<bool>(GetParam()) ? 9 : 6), random() % 2);
+        const std::size_t kind = random() % (std::get<bool>(GetParam()) ? 9 : 6);
+        start_fault(names_shed_packets && kind >= 3 ? kSheddingKind : kind, random() % 2);
         fault_time = fault_end_time_ + 1s + random() % 8000 * 1ms;
       }
       while (!packets_.empty() && packets_.begin()->first <= now_) {
@@ -77,8 +79,11 @@ class ScanPropertyTest : public Scenario,
 
   Cluster& get_cluster() { return *cluster_; }
 
+  bool names_shed_packets = false;  // Then no gateway crashes.
+
  private:
   static constexpr Duration kStepDuration = 10ms;
+  static constexpr std::size_t kSheddingKind = 6;
 
   void observe_departures(std::size_t edge_index) {
     cluster_->get_edge(edge_index).set_outcome_observer([this](auto, const Outcome& outcome) {
@@ -108,7 +113,20 @@ class ScanPropertyTest : public Scenario,
       index = 1 - index;
     }
     TrafficEdge& edge = cluster_->get_edge(index);
-    if (is_reply && shedding_edge_index_ == index) {
+    if (is_reply && shedding_edge_index_ == index && names_shed_packets) {
+      const PacketBytes reply = attempt.build_reply();
+      LossLedger ledger;
+      ledger.add_packet(
+          {}, partition,
+          {attempt.is_outbound ? RecordKind::kInboundPacket : RecordKind::kOutboundPacket,
+           {},
+           reply},
+          {});
+      ledger.submit_reports([&](std::uint32_t, ByteView body, MonotonicTime) {
+        edge.submit_record(partition, RecordKind::kLoss, body);
+        return true;
+      });
+    } else if (is_reply && shedding_edge_index_ == index) {
       edge.get_client().advance_time(cluster_->get_edges()[index]->get_time());
       edge.get_client().record_loss(partition);
     } else {
@@ -141,7 +159,7 @@ class ScanPropertyTest : public Scenario,
         if (const auto leader = cluster_->find_leader(kFirstPartition))
           network.isolate(*leader->process, duration);
         return;
-      case 6:
+      case kSheddingKind:
         shedding_edge_index_ = edge_index;
         end_fault_ = [this] { shedding_edge_index_.reset(); };
         return;
@@ -179,6 +197,19 @@ TEST_P(ScanPropertyTest, FaultsAddNoBlockAndHideNoScanner) {
   fmt::print("{} certain and {} possible scanners; {} blocked and {} suspected\n",
              scanners.certain.size(), scanners.possible.size(), verdicts.blocked.size(),
              verdicts.suspected.size());
+  get_cluster().finish();
+}
+
+TEST_P(ScanPropertyTest, NamedSheddingAddsNoBlockAndLeavesScannersBlocked) {
+  names_shed_packets = true;
+  std::mt19937 random(std::get<int>(GetParam()));
+  const std::vector<Attempt> attempts = generate_attempts(kParameters, random);
+  const scan_oracle::Scanners scanners = find_scanners(kParameters, attempts);
+  start_gateways();
+  run_traffic(attempts, random);
+  const scan_oracle::Verdicts verdicts = read_verdicts(attempts);
+  EXPECT_THAT(list_violations(scanners, verdicts, /*has_loss=*/true), testing::IsEmpty());
+  EXPECT_GE(2 * verdicts.blocked.size(), scanners.certain.size());
   get_cluster().finish();
 }
 

@@ -346,5 +346,28 @@ TEST_F(ForwarderTest, BoundsThePacketsThatAwaitACurrentPlan) {
   EXPECT_EQ(counters_.get_drop_count(GatewayDrop::kUnknownDestination), 12'000);
 }
 
+TEST_F(ForwarderTest, PacketsThatAnExpiredPlanHasDroppedAreALossIfThePlanHasChanged) {
+  AddressPlan next_plan = plan_;
+  next_plan.public_prefixes.push_back(*parse_prefix("198.19.0.0/24"));
+  for (const bool has_changed : {false, true}) {
+    forwarder_.set_plan(plan_, MonotonicTime::min());
+    for (int index = 0; index < 12'000; ++index) {
+      forwarder_.set_arrival_time(MonotonicTime{1s + index * 1ms});
+      receive(Side::kOutside, {kServer, make_endpoint("198.19.0.5", 2000), kUdp, large_payload_});
+    }
+    EXPECT_EQ(forwarder_.get_first_unplanned_time(), MonotonicTime{1s});
+    forwarder_.set_plan(has_changed ? next_plan : plan_, MonotonicTime::max());
+    EXPECT_EQ(forwarder_.get_first_unplanned_time(), MonotonicTime::max());
+    EXPECT_EQ(forwarder_.get_plan_loss_count(), has_changed ? 1 : 0);
+  }
+}
+
+TEST_F(ForwarderTest, PacketsThatAwaitAPlanAtAStopAreALoss) {
+  forwarder_.set_plan(plan_, MonotonicTime::min());
+  receive(Side::kOutside, {kServer, kServer});
+  forwarder_.stop_holding_packets();
+  EXPECT_EQ(forwarder_.get_plan_loss_count(), 1);
+}
+
 }  // namespace
 }  // namespace chainkeeper

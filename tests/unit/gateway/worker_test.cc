@@ -111,6 +111,38 @@ TEST(GatewayWorkerTest, HeldPacketsUseTheThreadOfTheLaterPacketsOfTheirFlow) {
   EXPECT_EQ(received_count, 2 * kAddressCount);
 }
 
+// The store never answers, so the queue of the partition fills.
+TEST(GatewayWorkerTest, EveryPacketThatIsReadAwaitsAnOutcomeOrIsReportedAsLost) {
+  for (const ProtocolVersion version : {7, 8}) {
+    std::vector<PacketBytes> input;
+    const auto interfaces = make_interface_set([&](const ThreadShare&, GatewayCounters&) {
+      return std::make_unique<ScriptedInterfaces>(input);
+    });
+    SocketTransport silent_store({0x7f000001, 0});
+    const ClusterAccess access{
+        {.cluster_id = 1, .partition_count = 256, .protocol_version = version},
+        {silent_store.get_id().address}};
+    const AddressPlan plan{256, {*parse_prefix("100.64.0.0/10")}, {*parse_prefix("198.18.0.0/24")}};
+    std::deque<HandoffQueue> queues;
+    queues.emplace_back(1U << 20U);
+    ProgressBoard board(1, get_monotonic_time());
+    GatewayWorker worker(0, queues, board, *interfaces, access, plan, {.queues_overload = true});
+    constexpr std::uint64_t kPacketCount = 1000;
+    input.assign(kPacketCount, build_packet({kServer, make_endpoint("198.18.0.0", 2000), kUdp,
+                                             std::string(1400, 'x')}));
+    worker.run_once(0s);
+
+    const EdgeClient& edge = worker.get_client().get_edge();
+    const std::uint64_t shed_count = worker.get_counters().get_drop_count(GatewayDrop::kQueueFull);
+    EXPECT_GT(shed_count, 0);
+    EXPECT_EQ(edge.get_pending_count() + shed_count, kPacketCount);
+    // Protocol 8 has a report, which waits for capacity. Protocol 7 has only the time of the loss.
+    EXPECT_EQ(worker.count_unfinished_records() - edge.get_pending_count(), version == 8 ? 1 : 0);
+    EXPECT_EQ(edge.collect_progress().get_progress(0).own.loss_time == MonotonicTime::min(),
+              version == 8);
+  }
+}
+
 // A worker is paused while the test does not run it. Worker 0 sends to partition 0.
 class GatewayPauseTest : public testing::Test {
  protected:

@@ -9,6 +9,24 @@
 namespace chainkeeper {
 namespace {
 
+TEST(EdgeStatusTest, HeldPacketsDelayOnlyPartitionsThatRunAnotherPlan) {
+  const auto make_progress = [](Duration arrival_time, ConfigVersion version) {
+    EdgeProgress progress;
+    progress.held_packets.value = {MonotonicTime{arrival_time}, version};
+    return progress;
+  };
+  const ConfigVersion version{1};
+  const ConfigVersion other_version{2};
+  EdgeProgress progress;
+  for (const EdgeProgress& added :
+       {make_progress(5s, version), EdgeProgress{}, make_progress(3s, version)})
+    progress.merge_progress(added);
+  EXPECT_EQ(progress.get_progress(0, version).own.complete_until, MonotonicTime::max());
+  EXPECT_EQ(progress.get_progress(0, other_version).own.complete_until, MonotonicTime{3s});
+  progress.merge_progress(make_progress(4s, other_version));
+  EXPECT_EQ(progress.get_progress(0, version).own.complete_until, MonotonicTime{4s});
+}
+
 TEST(EdgeStatusTest, CompactionFitsOnePacketAndErrsOnTheSafeSide) {
   const MonotonicTime now{1000s};
   std::mt19937 random(1);

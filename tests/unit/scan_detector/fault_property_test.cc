@@ -13,10 +13,11 @@ namespace {
 using scan_oracle::Attempt;
 
 enum class FaultKind : std::uint8_t {
-  kIngressStall,  // Packets wait for their stamps.
-  kEgressStall,   // Stamped packets wait.
-  kShedding,      // Packets are lost, and reported at once.
-  kCrash,         // Arriving and stamped packets are lost, and reported at the end.
+  kIngressStall,   // Packets wait for their stamps.
+  kEgressStall,    // Stamped packets wait.
+  kShedding,       // Packets are lost, and reported at once, without their addresses.
+  kCrash,          // Arriving and stamped packets are lost, and reported at the end.
+  kNamedShedding,  // Packets are lost, and reported with their addresses.
 };
 
 struct GatewayFault {
@@ -54,11 +55,17 @@ class FaultyRun {
     }
   }
 
+  // FaultKind::kNamedShedding then affects only these sources.
+  void select_shed_sources(scan_oracle::Sources sources) { shed_sources_ = std::move(sources); }
+  // Returns the attempts that the run has not shed by name.
+  const std::vector<Attempt>& get_sent_attempts() const { return sent_attempts_; }
+
   scan_oracle::Verdicts run_traffic() {
     constexpr Duration kStepDuration = 50ms;
     for (Duration now{}; now < 190s; now += kStepDuration) {
       while (!packets_.empty() && packets_.begin()->first <= now)
         stamp_packet(packets_.extract(packets_.begin()).mapped(), now);
+      chain_.shed_packets(std::exchange(shed_packets_, {}));
       report_progress(now, kStepDuration);
       chain_.advance_time(kStepDuration);
     }
@@ -109,6 +116,11 @@ class FaultyRun {
     const Attempt& attempt = *packet.attempt;
     HarnessInput input =
         make_input(packet.is_reply ? attempt.build_reply() : attempt.build_request());
+    if (has_fault(FaultKind::kNamedShedding, packet.get_gateway(), packet.arrival_time) &&
+        (!shed_sources_ || shed_sources_->contains(to_string(attempt.source.address)))) {
+      return shed_packets_.push_back(input);
+    }
+    if (!packet.is_reply) sent_attempts_.push_back(attempt);
     input.wait = now - packet.arrival_time;
     const bool is_forwarded = chain_.send_batch({input}).front().is_forwarded;
     if (packet.is_reply || !is_forwarded || attempt.reply == scan_oracle::Reply::kNone ||
@@ -123,7 +135,8 @@ class FaultyRun {
   void report_progress(Duration now, Duration step) {
     Duration complete_until = now;
     for (const GatewayFault& fault : faults_) {
-      if (now < fault.start || now >= fault.end + step) continue;
+      if (now < fault.start || now >= fault.end + step || fault.kind == FaultKind::kNamedShedding)
+        continue;
       if (fault.kind == FaultKind::kShedding ||
           (fault.kind == FaultKind::kCrash && now >= fault.end))
         chain_.report_loss();
@@ -136,6 +149,9 @@ class FaultyRun {
   ScanChain chain_;
   std::vector<GatewayFault> faults_;
   std::map<IpAddress, Attempt> last_attempts_;
+  std::optional<scan_oracle::Sources> shed_sources_;
+  std::vector<HarnessInput> shed_packets_;  // In the current step.
+  std::vector<Attempt> sent_attempts_;
   bool loses_attempts_;                             // Also before their stamps.
   std::multimap<Duration, WaitingPacket> packets_;  // By the time of their stamps.
 };
@@ -197,6 +213,68 @@ TEST(ScanFaultPropertyTest, LostAttemptsAddNoBlock) {
     EXPECT_THAT(verdicts.blocked, testing::IsSubsetOf(find_scanners(parameters, attempts).possible))
         << "seed " << seed;
   }
+}
+
+std::vector<GatewayFault> generate_named_shedding(std::mt19937& random) {
+  std::vector<GatewayFault> faults = generate_faults(random, /*has_loss=*/true);
+  for (GatewayFault& fault : faults) {
+    if (fault.kind >= FaultKind::kShedding) fault.kind = FaultKind::kNamedShedding;
+  }
+  return faults;
+}
+
+TEST(ScanFaultPropertyTest, NamedSheddingAddsNoBlockAndHidesNoScannerAmongTheSentAttempts) {
+  const scan_oracle::Parameters parameters;
+  std::size_t scanner_count = 0;
+  std::size_t spared_count = 0;
+  for (std::uint32_t seed = 1; seed <= kFaultSeedCount; ++seed) {
+    std::mt19937 random(seed);
+    const std::vector<Attempt> attempts = generate_attempts(parameters, random);
+    FaultyRun run(parameters, attempts, generate_named_shedding(random));
+    const scan_oracle::Verdicts verdicts = run.run_traffic();
+    const scan_oracle::Scanners scanners = find_scanners(parameters, run.get_sent_attempts());
+    EXPECT_THAT(list_violations(scanners, verdicts, /*has_loss=*/true), testing::IsEmpty())
+        << "seed " << seed;
+    EXPECT_THAT(verdicts.blocked,
+                testing::IsSubsetOf(
+                    FaultyRun(parameters, run.get_sent_attempts(), {}).run_traffic().blocked))
+        << "seed " << seed;
+    scanner_count += scanners.certain.size();
+    spared_count += count_missing(scanners.certain, verdicts.blocked);
+  }
+  fmt::print("{} of {} scanners were only suspected\n", spared_count, scanner_count);
+  EXPECT_LT(spared_count, scanner_count / 4);
+}
+
+TEST(ScanFaultPropertyTest, SheddingOnlyOtherSourcesPacketsChangesNoBlock) {
+  const scan_oracle::Parameters parameters;
+  std::size_t block_count = 0;
+  for (std::uint32_t seed = 1; seed <= kFaultSeedCount; ++seed) {
+    std::mt19937 random(seed);
+    const std::vector<Attempt> attempts = generate_attempts(parameters, random);
+    // The subscriber with the port 443 shows that the upstream works.
+    scan_oracle::Sources shed_sources;
+    for (const Attempt& attempt : attempts) {
+      if ((attempt.source.address.to_ipv4() + seed) % 4 < 2 &&
+          to_string(attempt.source.address) != "100.64.0.1")
+        shed_sources.insert(to_string(attempt.source.address));
+    }
+    const auto list_other_blocks = [&](std::vector<GatewayFault> faults) {
+      FaultyRun run(parameters, attempts, std::move(faults));
+      run.select_shed_sources(shed_sources);
+      scan_oracle::Sources blocked = run.run_traffic().blocked;
+      std::erase_if(blocked,
+                    [&](const std::string& source) { return shed_sources.contains(source); });
+      return blocked;
+    };
+    const scan_oracle::Sources expected = list_other_blocks({});
+    EXPECT_EQ(list_other_blocks({{FaultKind::kNamedShedding, seed % 2, 0s, 190s},
+                                 {FaultKind::kNamedShedding, 1 - seed % 2, 30s, 70s}}),
+              expected)
+        << "seed " << seed;
+    block_count += expected.size();
+  }
+  EXPECT_GT(block_count, 0U);
 }
 
 // In this traffic, a target fails again before a delayed window is judged.

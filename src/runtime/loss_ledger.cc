@@ -1,0 +1,143 @@
+#include "runtime/loss_ledger.h"
+
+#include <algorithm>
+#include <utility>
+
+#include <fmt/format.h>
+
+#include "chainkeeper/packet_kind.h"
+#include "packet/parser.h"
+
+namespace chainkeeper {
+namespace {
+
+LostReplies widen_scope(LostReplies entry, LossScope scope) {
+  if (entry.scope >= scope) return entry;
+  const FlowKey flow = std::exchange(entry.flow, {.protocol = entry.flow.protocol});
+  entry.scope = scope;
+  if (scope == LossScope::kPartition) return entry;
+  if (entry.direction == Direction::kOutbound) {
+    entry.flow.remote_address = flow.remote_address;
+  } else {
+    entry.flow.local_address = flow.local_address;
+    entry.flow.local_port = flow.local_port / kLossPortRangeSize * kLossPortRangeSize;
+  }
+  return entry;
+}
+
+// Returns a flow between two subscribers as the other one's partition sees it.
+FlowKey swap_flow_ends(FlowKey flow) {
+  std::swap(flow.local_address, flow.remote_address);
+  std::swap(flow.local_port, flow.remote_port);
+  return flow;
+}
+
+}  // namespace
+
+void LossLedger::add_packet(const AddressPlan& plan, std::uint32_t partition, const Record& record,
+                            MonotonicTime start_time) {
+  PartitionLosses& losses = open_partition(partition, start_time);
+  Packet packet;
+  if (parse_packet(record.body, get_direction(record.kind), packet) != ParseError::kNone) return;
+  const PacketKind kind = classify_packet(packet);
+  const bool is_second_pass = record.kind == RecordKind::kHairpinPacket;
+  if (is_second_pass && kind == PacketKind::kOpen) {
+    add_entry(open_partition(plan.get_partition(packet.flow.remote_address), start_time),
+              {swap_flow_ends(packet.flow), Direction::kInbound, LossScope::kFlow,
+               /*has_answer=*/0, /*is_hairpin=*/1});
+  }
+  const bool has_answer =
+      kind == PacketKind::kAnswer || (kind == PacketKind::kOpen && packet.protocol == kUdp);
+  if (!has_answer && kind != PacketKind::kRejection) return;
+  if (!packet.is_outbound()) {
+    return add_entry(
+        losses, {packet.flow, Direction::kInbound, LossScope::kFlow, has_answer, is_second_pass});
+  }
+  if (const Prefix* prefix = plan.find_nat64_prefix(packet.flow.remote_address))
+    convert_to_ipv4(packet, prefix->length);
+  const auto receiver_partition = plan.find_receiver_partition(packet.flow.remote_address);
+  if (!receiver_partition)
+    return add_entry(losses, {packet.flow, Direction::kOutbound, LossScope::kFlow, has_answer});
+  // The receiver knows this flow by the sender's public end, which only the first pass would show.
+  LostReplies entry = widen_scope({swap_flow_ends(packet.flow), Direction::kInbound,
+                                   LossScope::kFlow, has_answer, /*is_hairpin=*/1},
+                                  LossScope::kReceiver);
+  entry.flow.remote_address = packet.flow.local_address;
+  add_entry(open_partition(*receiver_partition, start_time), entry);
+}
+
+void LossLedger::submit_reports(ReportSink submit) {
+  std::erase_if(partitions_, [&](const auto& partition) {
+    const std::vector<LostReplies> entries = list_entries(partition.second);
+    const ByteView body{reinterpret_cast<const std::uint8_t*>(entries.data()),
+                        std::span(entries).size_bytes()};
+    return submit(partition.first, body, partition.second.start_time);
+  });
+}
+
+LossLedger::PartitionLosses& LossLedger::open_partition(std::uint32_t partition,
+                                                        MonotonicTime start_time) {
+  PartitionLosses& losses = partitions_[partition];
+  losses.start_time = std::min(losses.start_time, start_time);
+  return losses;
+}
+
+void LossLedger::add_entry(PartitionLosses& losses, const LostReplies& entry) {
+  const LostReplies type = widen_scope(entry, LossScope::kPartition);
+  auto found = std::ranges::find(losses.types, type, &TypeLosses::type);
+  if (found == losses.types.end()) found = losses.types.insert(found, {type});
+  auto& entries = found->entries;
+  if (found->is_saturated || entries.contains(entry)) return;
+  std::size_t& flow_count = entries[widen_scope(entry, LossScope::kReceiver)];
+  flow_count += entry.scope == LossScope::kFlow ? 1 : kMaxFlowsPerReceiver + 1;
+  if (flow_count <= kMaxFlowsPerReceiver) entries.emplace(entry, 0);
+  found->is_saturated = entries.size() > kMaxEntriesPerType;
+}
+
+// The result is sorted, so that it does not depend on the seed of the hash.
+std::vector<LostReplies> LossLedger::list_entries(const PartitionLosses& losses) {
+  std::vector<std::vector<LostReplies>> entries_by_type;
+  for (const TypeLosses& type : losses.types) {
+    std::vector<LostReplies>& entries = entries_by_type.emplace_back();
+    for (const auto& [entry, count] : type.entries) {
+      const bool is_widened =
+          type.entries.at(widen_scope(entry, LossScope::kReceiver)) > kMaxFlowsPerReceiver;
+      if (is_widened == (entry.scope == LossScope::kReceiver)) entries.push_back(entry);
+    }
+    if (type.is_saturated) entries = {type.type};
+  }
+  std::ranges::stable_sort(entries_by_type, {}, &std::vector<LostReplies>::size);
+  std::vector<LostReplies> result;
+  for (const std::vector<LostReplies>& entries : entries_by_type) {
+    if (result.size() + entries.size() + entries_by_type.size() <= kMaxEntriesPerReport) {
+      result.insert(result.end(), entries.begin(), entries.end());
+    } else {
+      result.push_back(widen_scope(entries.front(), LossScope::kPartition));
+    }
+  }
+  std::ranges::sort(result, {},
+                    [](const LostReplies& entry) { return get_text(get_bytes(entry)); });
+  return result;
+}
+
+std::vector<LostReplies> decode_lost_replies(ByteView body) {
+  if (body.size() % sizeof(LostReplies) != 0 ||
+      body.size() > LossLedger::kMaxEntriesPerReport * sizeof(LostReplies)) {
+    throw DecodeError(fmt::format("loss record has {} bytes, expected up to {} entries of {}",
+                                  body.size(), LossLedger::kMaxEntriesPerReport,
+                                  sizeof(LostReplies)));
+  }
+  std::vector<LostReplies> entries;
+  for (ByteReader reader(body); !reader.is_at_end();) {
+    const LostReplies& entry = entries.emplace_back(
+        load_unaligned<LostReplies>(reader.read_bytes(sizeof(LostReplies)).data()));
+    if (entry.direction > Direction::kInbound || entry.scope > LossScope::kPartition) {
+      throw DecodeError(fmt::format("loss record has direction {} and scope {}",
+                                    static_cast<int>(entry.direction),
+                                    static_cast<int>(entry.scope)));
+    }
+  }
+  return entries;
+}
+
+}  // namespace chainkeeper
