@@ -68,7 +68,8 @@ void check_restored_state_kept(const ClusterStatus& status) {
     if (group.generation == 0) continue;
     throw InputError(fmt::format(
         "cluster {:016x} was restored from this set, but {} has lost its majority since. To load "
-        "the set again, stop all nodes, run `etcdctl del --prefix /chainkeeper/`, start them, and "
+        "the set again, stop all nodes, empty their data directories, run `etcdctl del --prefix "
+        "/chainkeeper/`, start them, and "
         "run `init` with --accept-outdated-state; that discards all later changes",
         status.layout->cluster_id, status.layout->format_group(group.group)));
   }
@@ -76,6 +77,14 @@ void check_restored_state_kept(const ClusterStatus& status) {
 
 std::size_t count_store_nodes(const ClusterStatus& status) {
   return std::ranges::count(status.nodes, NodeRole::kStore, &NodeStatus::role);
+}
+
+std::vector<NodeId> list_live_store_nodes(const ClusterStatus& status) {
+  std::vector<NodeId> ids;
+  for (const NodeStatus& node : status.nodes) {
+    if (node.role == NodeRole::kStore && node.state != NodeState::kDead) ids.push_back(node.id);
+  }
+  return ids;
 }
 
 // A script may start the nodes and `init` together.
@@ -127,17 +136,15 @@ int run_init(const ConfigOptions& options, const FunctionRegistry& registry) {
                         generate_random_id(), generate_random_id());
   request.uses_all_instances = options.uses_all_instances;
   if (restorer) {
-    if (is_repeated_restore(before, *restorer, chain)) {
-      check_restored_state_kept(before);
-      request.layout.cluster_id = before.layout->cluster_id;
-    } else if (!options.accepts_outdated_state) {
-      restorer->check_not_outdated();
-    }
+    const bool is_repeated = is_repeated_restore(before, *restorer, chain);
+    if (!before.layout) restorer->mark_set_if_superseded(list_live_store_nodes(before));
+    if (is_repeated && !before.is_prepared()) check_restored_state_kept(before);
+    if (!is_repeated && !options.accepts_outdated_state) restorer->check_not_outdated();
     if (before.nodes.empty()) {
       throw InputError("no store node is running; start them before `init`");
     }
     restorer->initialize_cluster(request, before.nodes.front().id.address, client,
-                                 /*is_reachable=*/true);
+                                 is_repeated ? &before : nullptr, /*is_reachable=*/true);
   } else {
     client.send_request(request);
   }

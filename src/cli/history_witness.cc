@@ -17,10 +17,23 @@ constexpr Duration kWitnessInterval = 200ms;
 CollectorReport read_witness_file(const std::filesystem::path& path) {
   try {
     const Json json = Json::parse(std::ifstream(path));
-    return {json.at("cluster_id"), json.at("flushed_positions"), json.at("collector_id")};
+    CollectorReport report{json.at("cluster_id"), json.at("flushed_positions"),
+                           json.at("collector_id")};
+    for (const Json& shard : json.value("shard_positions", Json::array()))
+      report.shard_positions.value[{shard.at(0), shard.at(1)}] = shard.at(2);
+    return report;
   } catch (const Json::exception&) {
     return {};  // A new directory has none.
   }
+}
+
+std::string format_witness_file(const CollectorReport& report) {
+  Json json{{"cluster_id", report.cluster_id},
+            {"flushed_positions", report.flushed_positions},
+            {"collector_id", report.collector_id}};
+  for (const auto& [shard, position] : report.shard_positions.value)
+    json["shard_positions"].push_back(Json::array({shard.function_id, shard.index, position}));
+  return json.dump() + "\n";
 }
 
 }  // namespace
@@ -40,17 +53,22 @@ void HistoryWitness::record_positions(CollectorReport report) {
   {
     const std::scoped_lock lock(mutex_);
     report.merge_positions(report_);
-    if (std::exchange(report_, report) == report) return;
+    report_ = report;
   }
-  const Json json{{"cluster_id", report.cluster_id},
-                  {"flushed_positions", report.flushed_positions},
-                  {"collector_id", report.collector_id}};
-  replace_file_durably(path_, get_text_bytes(json.dump() + "\n"));
+  std::string text = format_witness_file(report);
+  if (text == stored_text_) return;
+  replace_file_durably(path_, get_text_bytes(text));
+  stored_text_ = std::move(text);
 }
 
 void HistoryWitness::send_reports(std::future<void> stop_request) {
   std::optional<SocketTransport> transport;
-  MessageReceiver receiver([](const NodeId&, ByteView) {});
+  MessageReceiver receiver([this](const NodeId& /*from*/, ByteView message) {
+    dispatch(message, [this](const CollectorReport& reply) {
+      const std::scoped_lock lock(mutex_);
+      report_.merge_positions(reply);
+    });
+  });
   while (stop_request.wait_for(0s) == std::future_status::timeout) {
     std::unique_lock lock(mutex_);
     const auto [controller, report] = std::pair(controller_, report_);

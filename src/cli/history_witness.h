@@ -1,4 +1,4 @@
-// A collector's evidence against old disks: how far each partition had flushed its log.
+// A collector's evidence against old disks: how far each group had flushed its log.
 #pragma once
 
 #include <filesystem>
@@ -24,6 +24,7 @@ class HistoryWitness {
   void send_reports(std::future<void> stop_request);
 
   std::filesystem::path path_;
+  std::string stored_text_;  // The last that this process wrote to `path_`.
   std::mutex mutex_;
   CollectorReport report_;
   NodeId controller_;

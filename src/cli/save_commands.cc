@@ -261,6 +261,7 @@ int run_resume(const SaveOptions& options) {
   // The status does not show a pause that the controller is still storing.
   session.client.send_request(ResumeRequest{});
   session.status = session.client.fetch_status();
+  if (session.status.is_prepared()) throw InputError(kPreparedClusterProblem);
   const bool was_paused = is_paused(session.status.pause_revision);
   if (was_paused) end_pause(session, named);
   wait_until_resumed(session.client);
@@ -277,6 +278,7 @@ SavedSetId save_state(const EtcdEndpoints& etcd, const StateDirectory& directory
   ClusterStatus before =
       ControllerClient(etcd, std::min(timeout, kControllerTimeout)).fetch_status();
   if (!before.layout) throw std::runtime_error("there is no cluster; run `init` first");
+  if (before.is_prepared()) throw InputError(kPreparedClusterProblem);
   const StateLocation location{directory.create_directory_id(), get_host_name(),
                                directory.get_path()};
   const std::optional<SavedSetId> old_id = directory.find_unconsumed_set(before.layout->cluster_id);

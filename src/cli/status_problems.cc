@@ -41,7 +41,9 @@ class ProblemList {
   explicit ProblemList(const ClusterStatus& status) : status_(status) {}
 
   std::vector<std::string> list_problems() {
-    if (is_paused(status_.pause_revision)) {
+    if (status_.is_prepared()) {
+      problems_.emplace_back(kPreparedClusterProblem);
+    } else if (is_paused(status_.pause_revision)) {
       problems_.emplace_back(
           "paused by `save` or `down`; `chainkeeper resume` lets it take packets again");
     }

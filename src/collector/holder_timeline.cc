@@ -65,8 +65,8 @@ void HolderTimeline::append_time_errors(PortHistory& history) const {
     if (!cluster) continue;
     for (const auto& [generation, leases] : cluster->generations) {
       history.lifetimes.push_back(leases.get_lifetime());
-      if (const auto previous = cluster->generations.find(generation - 1);
-          previous != cluster->generations.end()) {
+      if (generation != cluster->generations.begin()->first) {
+        const auto previous = std::prev(cluster->generations.find(generation));
         for (const TimeInterval& delay : leases.get_delays()) {
           if (delay.start > leases.get_lifetime().start) continue;
           Time& end = history.recovery_delay_ends[previous->second.get_lifetime().end];

@@ -64,6 +64,16 @@ struct StateLocation {
   friend auto operator<=>(const StateLocation&, const StateLocation&) = default;
 };
 
+// A restored cluster starts *prepared*: paused, with this location as the reason. It has then
+// emitted nothing, so its set is still current, and `init` may load any group again. `init`
+// activates it by a ResumeRequest, once every group is on a quorum of disks and the set is marked.
+inline StateLocation get_restored_set_location() {
+  return {.host_name = "the host of `init`", .path = "the restored set"};
+}
+inline constexpr PauseRevision kPreparedPauseRevision = 1;
+inline constexpr const char* kPreparedClusterProblem =
+    "the restore is incomplete, and the cluster takes no packets; run `init --state-dir` again";
+
 struct ClusterSpec {
   std::uint64_t revision = 0;
   ClusterLayout layout;
@@ -101,6 +111,7 @@ struct ClusterSpec {
   // Returns the layouts with which instances load `version`.
   TableLayouts get_table_layouts(ConfigVersion version) const;
   Generation get_generation(const GroupId& group) const;
+  bool is_prepared() const { return state_directories.contains(get_restored_set_location()); }
 };
 
 // Throws DecodeError.

@@ -123,6 +123,7 @@ struct ClusterStatus {
 
   // Returns whether every group has all its replicas.
   bool is_redundant() const;
+  bool is_prepared() const { return state_directories.contains(get_restored_set_location()); }
   bool is_active_in_all_partitions(ConfigVersion version) const;
 
   // Returns whether all of `ids` are safe to stop.

@@ -91,6 +91,7 @@ struct ClusterView {
   // Set by the controller; see select_reserve_instances. Each has the index of its segment.
   std::vector<std::pair<std::size_t, const KnownNode*>> reserve_instances;
   std::vector<GroupView> groups;  // In the order of ClusterLayout::list_groups.
+  Time wall_time;                 // Set by the controller, if it has a clock.
 };
 
 }  // namespace chainkeeper

@@ -130,6 +130,13 @@ bool can_serve_packets(const GroupView& group) {
          });
 }
 
+bool has_paused_partition(const ClusterView& view) {
+  return std::ranges::any_of(view.groups, [](const GroupView& group) {
+    return group.group.is_partition() && group.leader.report != nullptr &&
+           is_paused(group.leader.report->pause_revision);
+  });
+}
+
 PauseRevision get_latest_pause_revision(const ClusterView& view) {
   PauseRevision revision = 0;
   for (const GroupView& group : view.groups) {
@@ -199,7 +206,7 @@ void Controller::handle_message(const NodeId& from, ByteView message, MonotonicT
   has_input_ = true;
   dispatch(
       message, [&](NodeReport report) { registry_.record_report(from, std::move(report), now); },
-      [&](const CollectorReport& report) { registry_.record_collector_report(report); },
+      [&](const CollectorReport& report) { handle_collector_report(from, report); },
       [&](const ClusterDocument& document) { spec_recovery_.handle_document(document); },
       [&](LinkAnswer answer) {
         fallback_replicas_.get_remote_links().handle_answer(from, std::move(answer), now);
@@ -212,6 +219,17 @@ void Controller::handle_message(const NodeId& from, ByteView message, MonotonicT
           requests_.push_back({from, std::move(request)});
         }
       });
+}
+
+// No collector reads a shard, so it learns the shards' positions from the reply.
+void Controller::handle_collector_report(const NodeId& collector, const CollectorReport& report) {
+  registry_.record_collector_report(report);
+  if (!spec_ || spec_->layout.cluster_id != report.cluster_id || spec_->layout.protocol_version < 8)
+    return;
+  CollectorReport reply{report.cluster_id};
+  reply.shard_positions = registry_.get_flushed_positions(report.cluster_id).shard_positions;
+  if (reply.shard_positions.value != report.shard_positions.value)
+    transport_.send_message(collector, reply);
 }
 
 void Controller::handle_datagram(const SocketAddress& from, ByteView datagram, MonotonicTime now) {
@@ -269,6 +287,7 @@ void Controller::run_round(MonotonicTime now) {
   const bool is_ready = is_spec_current_ && now >= settling_end_;
   if (!is_ready || !spec_) return answer_requests(nullptr, is_ready);
   ClusterView view(*spec_, registry_);
+  if (options_.read_wall_clock) view.wall_time = options_.read_wall_clock();
   poll_unreported_nodes(view);
   add_group_histories(view, now);
   if (!confirm_spec(view, now)) return answer_requests(nullptr, /*is_ready=*/false);
@@ -278,6 +297,7 @@ void Controller::run_round(MonotonicTime now) {
   }
   reconcile(view, now);
   repair_monitor_.check_repairs(view, planner_->get_placement().replicas, registry_, now);
+  registry_.record_flushed_shards(view.get_cluster_id(), list_flushed_shard_positions(view));
   restart_groups(view);
   if (is_spec_confirmed_) advance_spec(view, now);
   answer_requests(&view, is_ready);
@@ -412,8 +432,12 @@ void Controller::reconcile(ClusterView& view, MonotonicTime now) {
       reconcile_replicas(view, placement.replicas, sender_);
   const bool is_published = publish_spec(view);
   is_spec_published_ = announce_revision(view, sender_) && is_spec_durable(view);
-  // A pause that only etcd knows of could be lost with its disk, and would then never end.
-  is_converged &= is_published && reconcile_pause(view, sender_);
+  // A pause that only etcd knows of could be lost with its disk, and would then never end. If the
+  // disks lacked its end, a restart would take the saved set for current.
+  is_converged &= is_published &&
+                  (is_paused(view.spec.pause_revision) || !has_paused_partition(view) ||
+                   is_spec_durable(view)) &&
+                  reconcile_pause(view, sender_);
   // An unconfirmed spec may be older than the configuration that the partitions run. A successor
   // that misses this spec could free the shards of a chain that it activates.
   const bool can_change_chain = is_published && is_spec_confirmed_ && is_spec_durable(view);

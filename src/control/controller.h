@@ -48,7 +48,8 @@ struct ControllerOptions {
   // leaves just that, and `init` follows. Turn it on if the power failed before the set was saved.
   bool restarts_paused_cluster = false;
   ProgramVersion version;
-  // If set, it decides between store nodes whose clocks disagree as a group starts.
+  // If set, it decides between store nodes whose clocks disagree as a group starts, and gives
+  // the numbers of new generations.
   std::function<Time()> read_wall_clock;
 };
 
@@ -81,6 +82,7 @@ class Controller final : public Node {
   };
 
   void reset_election_state();
+  void handle_collector_report(const NodeId& collector, const CollectorReport& report);
   void detect_stall(MonotonicTime now);
   void run_round(MonotonicTime now);
   void limit_reports();

@@ -16,6 +16,7 @@ namespace chainkeeper {
 struct StatusRequest {};
 
 // For the running cluster, it only replaces the source of groups that still wait for saved state.
+// If that cluster is prepared, its lost groups load the saved state again.
 struct InitRequest {
   ClusterLayout layout;
   std::uint32_t replica_count = 0;

@@ -2,6 +2,7 @@
 // proofs, and a counterexample for each condition.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string_view>
@@ -12,9 +13,17 @@
 
 namespace chainkeeper {
 
-// A collector can prove the disks outdated. One that has not reported this long after their return
-// counts as lost, because a group must restart after the loss of any host.
-inline constexpr Duration kCollectorReportTimeout = 30s;
+// A restarted group confirms nothing until it has this many voters.
+inline std::uint32_t get_min_voter_count(const ClusterSpec& spec) {
+  return spec.replica_count / 2 + 1;
+}
+
+// Returns a number above every one that a disk, a replica or a witness shows. Those of a lost
+// history can be on none of them, so it is also at least the controller's time in seconds.
+Generation choose_next_generation(const ClusterView& view, const GroupView& group);
+
+// Returns, for each shard that confirms changes, the last one that a quorum has flushed.
+std::map<GroupId, ImagePosition> list_flushed_shard_positions(const ClusterView& view);
 
 struct RestartDecision {
   std::optional<GroupOrigin> origin;
@@ -34,7 +43,9 @@ RestartDecision decide_restart(const ClusterView& view, const GroupView& group);
 // group restarts from one history: a mix could undo a confirmed change.
 std::optional<ImageView> find_better_image(const GroupView& group,
                                            const std::optional<ReplicaView>& survivor);
-GroupOrigin make_image_origin(const ImageView& image);
+// Chooses an image that has every change of `source`, if possible on a working disk.
+GroupOrigin make_image_origin(const ClusterView& view, const GroupView& group,
+                              const ImageReport& source);
 
 // Returns whether `node` has what `origin` restarts the group from.
 bool has_origin_state(const GroupView& group, const GroupOrigin& origin, const NodeId& node);

@@ -83,6 +83,15 @@ void NodeRegistry::record_report(const NodeId& from, NodeReport report, Monotoni
   }
   node.report = std::move(report);
   node.report_time = now;
+  if (is_new) {
+    node.disk_return_time = now;
+    for (const auto& [id, other] : nodes_) {
+      if (node.holds_directory_of(id) &&
+          other.report_time - other.first_report_time < kCollectorReportTimeout) {
+        node.disk_return_time = std::min(node.disk_return_time, other.disk_return_time);
+      }
+    }
+  }
   restart_timeout(node, now);
   node.is_alive = true;
   node.is_disconnected = node.has_exited = false;
@@ -121,9 +130,7 @@ void NodeRegistry::record_heartbeat(const NodeId& from, const std::string& name,
 ImagePosition NodeRegistry::get_collected_position(std::uint64_t cluster_id,
                                                    const GroupId& group) const {
   const auto found = collector_reports_.find(cluster_id);
-  const bool is_known = found != collector_reports_.end() && group.is_partition() &&
-                        group.index < found->second.flushed_positions.size();
-  return is_known ? found->second.flushed_positions[group.index] : ImagePosition{};
+  return found == collector_reports_.end() ? ImagePosition{} : found->second.get_position(group);
 }
 
 void NodeRegistry::record_stalled_repair(const NodeId& id, std::string error,

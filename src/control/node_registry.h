@@ -11,10 +11,16 @@
 
 namespace chainkeeper {
 
+// How long a restart waits for a collector, which can prove the disks outdated.
+inline constexpr Duration kCollectorReportTimeout = 30s;
+
 struct KnownNode {
   NodeId id;
   NodeReport report;  // The latest.
   MonotonicTime first_report_time;
+  // The first report from its data directory, since which no holder has run for
+  // kCollectorReportTimeout and then ended. So a node that keeps crashing prolongs no wait.
+  MonotonicTime disk_return_time;
   MonotonicTime report_time;
   MonotonicTime expiry_time;
   MonotonicTime confirmed_expiry_time;  // Applies if a peer reports that the node is silent.
@@ -46,6 +52,14 @@ struct KnownNode {
   // A gateway is only a client, and follows whichever cluster runs.
   bool is_live_server() const { return is_alive && report.role != NodeRole::kGateway; }
 
+  // Two processes hold neither one address nor one data directory.
+  bool is_successor_of(const NodeId& node) const {
+    return id != node && (id.address == node.address || holds_directory_of(node));
+  }
+  bool holds_directory_of(const NodeId& node) const {
+    return std::ranges::count(report.disk.predecessors, node.incarnation) > 0;
+  }
+
   bool is_stand_in() const { return !report.stand_in_parent.is_empty(); }
 
   Candidate make_candidate() const {
@@ -71,13 +85,26 @@ class NodeRegistry {
   void record_heartbeat(const NodeId& from, const std::string& name, MonotonicTime now);
 
   void record_collector_report(const CollectorReport& report) {
-    collector_reports_.try_emplace(report.cluster_id, report).first->second.merge_positions(report);
+    get_flushed_positions(report.cluster_id).merge_positions(report);
     reporting_collectors_.emplace(report.cluster_id, report.collector_id);
+  }
+  void record_flushed_shards(std::uint64_t cluster_id, std::map<GroupId, ImagePosition> positions) {
+    CollectorReport report{cluster_id};
+    report.shard_positions.value = std::move(positions);
+    get_flushed_positions(cluster_id).merge_positions(report);
+  }
+  // Returns the latest position of each group that any witness has reported.
+  CollectorReport& get_flushed_positions(std::uint64_t cluster_id) {
+    return collector_reports_.try_emplace(cluster_id, CollectorReport{cluster_id}).first->second;
+  }
+  bool has_any_collector_report(std::uint64_t cluster_id) const {
+    const auto first = reporting_collectors_.lower_bound({cluster_id, 0});
+    return first != reporting_collectors_.end() && first->first == cluster_id;
   }
   bool has_collector_report(std::uint64_t cluster_id, std::uint64_t collector_id) const {
     return reporting_collectors_.contains({cluster_id, collector_id});
   }
-  // Returns the latest position of `group` that any collector has reported, or zeros.
+  // Returns the latest position of `group` that any witness has reported, or zeros.
   ImagePosition get_collected_position(std::uint64_t cluster_id, const GroupId& group) const;
 
   // Sets the repair_error of a known node until `end_time`.

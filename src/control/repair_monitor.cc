@@ -15,6 +15,8 @@ constexpr Duration kSnapshotProgressTimeout = 3s;
 // A configuration arrives in one message, which can be large.
 constexpr Duration kBundleTimeout = 20s;
 constexpr Duration kExclusionDuration = 60s;
+// A replacement copies all the node's state, which a short stall of its disk is not worth.
+constexpr Duration kDiskFailureTimeout = 10s;
 constexpr int kMaxAttemptCount = 3;
 
 struct PendingRepair {
@@ -99,11 +101,32 @@ void RepairMonitor::check_repairs(const ClusterView& view, const ReplicaPlacemen
         has_alternative(view, placement, node, *repair.group) ? now + kExclusionDuration : now);
   }
   check_restarts(view, placement, registry, now);
+  check_disks(view, placement, registry, now);
   // The alternative to an excluded node may have failed since.
   const auto is_candidate = [&](const KnownNode* store) { return view.is_candidate(store->id); };
   if (std::ranges::count_if(view.stores, is_candidate) >= view.spec.replica_count) return;
   for (const KnownNode* store : view.stores) {
     registry.record_stalled_repair(store->id, store->repair_error, now);
+  }
+}
+
+void RepairMonitor::check_disks(const ClusterView& view, const ReplicaPlacement& placement,
+                                NodeRegistry& registry, MonotonicTime now) {
+  const std::vector<NodeId> members = placement.list_slot_nodes();
+  auto spare_count = std::ranges::count_if(view.stores, [&](const KnownNode* store) {
+    return view.is_candidate(store->id) && store->report.disk.condition.is_working() &&
+           !contains_node(members, store->id);
+  });
+  const auto previous_times = std::exchange(disk_failure_times_, {});
+  for (const KnownNode* store : view.stores) {
+    if (store->report.disk.condition.is_working()) continue;
+    const auto previous = previous_times.find(store->id);
+    const MonotonicTime failure_time = previous == previous_times.end() ? now : previous->second;
+    disk_failure_times_[store->id] = failure_time;
+    if (now - failure_time < kDiskFailureTimeout || spare_count == 0) continue;
+    if (contains_node(members, store->id)) --spare_count;
+    registry.record_stalled_repair(store->id, "it gets no replicas, because its disk has failed",
+                                   now + kExclusionDuration);
   }
 }
 

@@ -8,8 +8,9 @@
 
 namespace chainkeeper {
 
-// Finds the store nodes that should receive replicas and make no progress, whatever the cause. The
-// registry then excludes them for a time if another node can take over.
+// Finds the store nodes that should receive replicas and make no progress, whatever the cause, and
+// those whose disks have failed. The registry then excludes them for a time if another node can
+// take over.
 class RepairMonitor {
  public:
   void check_repairs(const ClusterView& view, const ReplicaPlacement& placement,
@@ -31,6 +32,10 @@ class RepairMonitor {
   void check_restarts(const ClusterView& view, const ReplicaPlacement& placement,
                       NodeRegistry& registry, MonotonicTime now);
 
+  void check_disks(const ClusterView& view, const ReplicaPlacement& placement,
+                   NodeRegistry& registry, MonotonicTime now);
+
+  std::map<NodeId, MonotonicTime> disk_failure_times_;  // Of the disks that do not work now.
   std::map<NodeId, Progress> progress_;
   std::map<SocketAddress, Attempts> attempts_;
 };

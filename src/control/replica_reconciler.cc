@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "control/bundle_replicator.h"
+#include "control/disk_restart.h"
 #include "control/failure_risk.h"
 #include "raft/membership.h"
 
@@ -28,17 +29,36 @@ struct LeadershipChange {
   NodeId target;
 };
 
+// Returns a store node on each of up to two other hosts.
+std::vector<NodeId> choose_clock_witnesses(const ClusterView& view, const NodeId& voter) {
+  std::set<HostIp> hosts{voter.get_host()};
+  std::vector<NodeId> witnesses;
+  for (const KnownNode* store : view.stores) {
+    if (witnesses.size() < 2 && hosts.insert(store->id.get_host()).second)
+      witnesses.push_back(store->id);
+  }
+  return witnesses;
+}
+
 void start_group(const ClusterView& view, const GroupView& group, const GroupOrigin& origin,
                  CommandSender& sender) {
   const Generation generation = view.spec.get_generation(group.group);
   for (const NodeId& voter : origin.voters) {
     if (group.has_replica_on(voter) || view.registry.find_live_node(voter) == nullptr) continue;
     if (origin.has_survivor) {
-      sender.send_command(
-          voter,
-          RecoverGroup{view.get_cluster_id(), group.group, generation, view.spec.config.version,
-                       view.spec.config.chain, view.spec.revision, view.spec.pause_revision,
-                       origin.image, origin.is_automatic ? view.spec.replica_count / 2 + 1 : 0});
+      RecoverGroup command{view.get_cluster_id(),
+                           group.group,
+                           generation,
+                           view.spec.config.version,
+                           view.spec.config.chain,
+                           view.spec.revision,
+                           view.spec.pause_revision,
+                           origin.image,
+                           origin.is_automatic ? get_min_voter_count(view.spec) : 0};
+      // A group with one replica would keep their last measurements after their end.
+      if (view.spec.layout.protocol_version >= 8 && view.spec.replica_count > 1)
+        command.clock_witnesses.value = choose_clock_witnesses(view, voter);
+      sender.send_command(voter, command);
     } else {
       sender.send_command(voter, BootstrapGroup{view.get_cluster_id(), group.group, generation,
                                                 origin.voters, origin.config_version,

@@ -22,11 +22,12 @@ class SpecEditor {
 
   void operator()(const InitRequest& request) {
     if (request.layout.cluster_id == view_.get_cluster_id()) {
+      if (request.snapshot_sources.empty()) return;
       for (auto& [group, origin] : next_.origins) {
-        if (!origin.snapshot_source.is_empty() && !request.snapshot_sources.empty()) {
+        if (!origin.snapshot_source.is_empty())
           origin.snapshot_source = select_snapshot_source(request, group);
-        }
       }
+      if (next_.is_prepared()) reload_lost_groups(request);
       return;
     }
     throw InputError(fmt::format(
@@ -82,6 +83,7 @@ class SpecEditor {
 
   void operator()(const ReloadRequest& request) {
     const ConfigVersion version = request.config.version;
+    if (next_.is_prepared()) throw InputError(kPreparedClusterProblem);
     if (is_paused(next_.pause_revision))
       throw InputError("the cluster is paused; run `resume` first");
     if (next_.pending_config && next_.pending_config->version == version) return;
@@ -136,13 +138,14 @@ class SpecEditor {
         throw InputError(fmt::format("{} has a quorum again, so nothing was recovered",
                                      next_.layout.format_group(group.group)));
       }
-      next_.generations[group.group] = group.generation + 1;
+      next_.generations[group.group] = choose_next_generation(view_, group);
       next_.origins[group.group] =
           make_recovery_origin(position, request.accepts_replaced_replicas);
     }
   }
 
   void operator()(const PauseRequest& request) {
+    if (next_.is_prepared()) throw InputError(kPreparedClusterProblem);
     if (next_.pause_revision >
         request.observed_revision + (is_paused(request.observed_revision) ? 0 : 1)) {
       throw InputError("another command resumed the cluster meanwhile; repeat this one");
@@ -160,6 +163,22 @@ class SpecEditor {
   }
 
  private:
+  // It needs no proof that the previous voters have ended, because they have emitted nothing.
+  void reload_lost_groups(const InitRequest& request) {
+    for (std::size_t position = 0; position < view_.groups.size(); ++position) {
+      const GroupView& group = view_.groups[position];
+      std::vector<NodeId> voters = get_planned_members(view_, placement_.replicas, position);
+      if (get_group_health(view_, group) != GroupHealth::kLost ||
+          voters.size() < get_min_voter_count(next_)) {
+        continue;
+      }
+      next_.generations[group.group] = choose_next_generation(view_, group);
+      next_.origins[group.group] = {std::move(voters), /*has_survivor=*/false,
+                                    request.config.version,
+                                    select_snapshot_source(request, group.group)};
+    }
+  }
+
   void record_removed_ranges(const AddressPlan& plan) {
     std::vector<PublicRange>& removed = next_.removed_public_ranges;
     check_public_owners(removed, plan);
@@ -223,7 +242,8 @@ class SpecEditor {
     const GroupView& group = view_.groups[position];
     if (group.leader.report != nullptr) return {{group.leader.node}, /*has_survivor=*/true};
     const std::optional<ReplicaView> survivor = find_survivor(view_, group, accepts_replaced);
-    if (const auto image = find_better_image(group, survivor)) return make_image_origin(*image);
+    if (const auto image = find_better_image(group, survivor))
+      return make_image_origin(view_, group, *image->report);
     if (survivor) return {{survivor->node}, /*has_survivor=*/true};
     // If its own set has no member left, the group starts on another, and is placed afterwards.
     std::vector<NodeId> voters;
@@ -309,6 +329,10 @@ ClusterSpec make_initial_spec(const InitRequest& request, const NodeRegistry& re
   }
   spec.pending_config = request.pending_config;
   if (spec.pending_config) spec.bundles[spec.pending_config->version] = request.pending_bundle;
+  if (!request.snapshot_sources.empty()) {
+    spec.pause_revision = kPreparedPauseRevision;
+    spec.state_directories = {get_restored_set_location()};
+  }
   check_spec(spec);
 
   const ClusterView view(spec, registry);

@@ -28,11 +28,16 @@ std::uint64_t get_copy_revision(const NodeReport& report) {
   return report.cluster_id != 0 ? report.document_revision : report.disk.document_revision;
 }
 
+// The set of a prepared cluster may be marked already, and its disks are then the only source.
+bool is_saving(const ClusterSpec& spec) {
+  return is_paused(spec.pause_revision) && !spec.is_prepared();
+}
+
 // The disks of a cluster outlast a planned stop, whose state `init` restores from the saved set.
 bool has_stopped(const ClusterView& view, bool restarts_paused_cluster) {
   return std::ranges::none_of(
              view.stores, [](const KnownNode* store) { return store->report.cluster_id != 0; }) &&
-         ((is_paused(view.spec.pause_revision) && !restarts_paused_cluster) ||
+         ((is_saving(view.spec) && !restarts_paused_cluster) ||
           std::ranges::all_of(view.groups,
                               [](const GroupView& group) { return group.images.empty(); }));
 }

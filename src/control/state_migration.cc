@@ -326,6 +326,17 @@ void repartition_snapshots(const LoadedChain& saved_chain, const LoadedChain& ne
   }
 }
 
+Snapshot describe_durable_tables(const LoadedChain& chain) {
+  Snapshot pieces;
+  for (std::uint32_t index = 0; index < chain.types.size(); ++index) {
+    pieces.push_back(
+        {.kind = PieceKind::kDurableTables,
+         .function_id = chain.config.functions[index].id,
+         .bytes = encode_durable_tables(make_empty_executor(chain, index)->get_tables())});
+  }
+  return pieces;
+}
+
 void discard_outdated_rows(const LoadedChain& chain, std::map<GroupId, Snapshot>& snapshots,
                            Time earliest_save_time, Time save_time) {
   const TableLayouts layouts = describe_table_layouts(chain);

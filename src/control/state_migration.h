@@ -22,6 +22,10 @@ void migrate_snapshots(const LoadedChain& chain, const TableLayouts& saved_layou
 void repartition_snapshots(const LoadedChain& saved_chain, const LoadedChain& next_chain,
                            std::map<GroupId, Snapshot>& snapshots);
 
+// Returns the pieces that tell a restored partition which tables are durable, so that its first
+// image is complete before any instance has run.
+Snapshot describe_durable_tables(const LoadedChain& chain);
+
 // Runs FunctionType::discard_outdated_state. The times are as in SavedFunctionState.
 void discard_outdated_rows(const LoadedChain& chain, std::map<GroupId, Snapshot>& snapshots,
                            Time earliest_save_time, Time save_time);

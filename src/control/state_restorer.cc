@@ -12,7 +12,9 @@
 
 #include "chainkeeper/recovery.h"
 #include "config/partition_count.h"
+#include "control/restore_activation.h"
 #include "control/state_migration.h"
+#include "control/store_lookup.h"
 
 namespace chainkeeper {
 namespace {
@@ -23,6 +25,13 @@ SavedPartition read_saved_partition(const Snapshot& snapshot, Generation generat
   if (snapshot.empty()) throw DecodeError("its snapshot has no summary");
   const auto summary = decode_from_bytes<PartitionSummary>(snapshot.front().bytes);
   return {generation, summary.next_sequence, summary.time};
+}
+
+Time get_latest_time(const RestorePoint& point) {
+  Time latest;
+  for (const SavedPartition& partition : point.partitions)
+    latest = std::max(latest, partition.time);
+  return latest;
 }
 
 void set_config_version(Snapshot& snapshot, ConfigVersion version) {
@@ -59,7 +68,6 @@ StateRestorer::StateRestorer(StateDirectory directory, LoadedChain& chain,
   partition_count_ = chain.config.cluster.partition_count;
   segments_ = chain.config.segments;
   const std::string name = describe_set();
-  restore_point_.is_outdated = directory_.is_outdated(manifest_.id);
   directory_.check_can_mark_consumed();
   std::optional<LoadedChain> saved_chain;
   try {
@@ -75,12 +83,14 @@ StateRestorer::StateRestorer(StateDirectory directory, LoadedChain& chain,
   manifest_.layout.functions = chain.config.functions;
   // The partitions start with the saved configuration, so that the functions see any change as a
   // reload. No reload changes the number of partitions.
-  const LoadedChain& initial_chain = changes_partition_count() ? chain : *saved_chain;
-  initial_config_ = make_config_revision(initial_chain);
-  manifest_.bundle = pack_bundle(initial_chain.bundle);
+  initial_chain_ = changes_partition_count() ? chain : *saved_chain;
+  initial_config_ = make_config_revision(initial_chain_);
+  manifest_.bundle = pack_bundle(initial_chain_.bundle);
   read_snapshots();
   try {
-    convert_snapshots(*saved_chain, initial_chain);
+    migrate_snapshots(*saved_chain, manifest_.table_layouts, snapshots_,
+                      get_latest_time(restore_point_));
+    if (changes_partition_count()) repartition_snapshots(*saved_chain, initial_chain_, snapshots_);
   } catch (const DecodeError& error) {
     throw InputError(fmt::format("a table of {} is damaged: {}", name, error.what()));
   }
@@ -152,19 +162,27 @@ void StateRestorer::read_snapshots() {
 
 // To the functions, an outdated set is a survivor that lacks its last batches, and new partitions
 // are disks after a power cut.
-void StateRestorer::convert_snapshots(const LoadedChain& saved_chain, const LoadedChain& chain) {
-  const auto [earliest, latest] =
-      std::ranges::minmax(restore_point_.partitions, {}, &SavedPartition::time);
-  migrate_snapshots(saved_chain, manifest_.table_layouts, snapshots_, latest.time);
-  if (changes_partition_count()) repartition_snapshots(saved_chain, chain, snapshots_);
-  if (restore_point_.is_outdated)
-    discard_outdated_rows(chain, snapshots_, earliest.time, latest.time);
+void StateRestorer::add_recovery() {
+  if (restore_point_.is_outdated) {
+    const auto earliest = std::ranges::min(restore_point_.partitions, {}, &SavedPartition::time);
+    try {
+      discard_outdated_rows(initial_chain_, snapshots_, earliest.time,
+                            get_latest_time(restore_point_));
+    } catch (const DecodeError& error) {
+      throw InputError(fmt::format("a table of {} is damaged: {}", describe_set(), error.what()));
+    }
+  }
   if (!changes_partition_count() && !restore_point_.is_outdated) return;
   const RecoveryScope scope =
       changes_partition_count() ? RecoveryScope::kDurableTables : RecoveryScope::kAllTables;
+  append_to_partitions({.kind = PieceKind::kRecovery, .bytes = encode_to_bytes(scope)});
+}
+
+// Different threads serve the partitions, so they must share no reference count.
+void StateRestorer::append_to_partitions(const SnapshotPiece& piece) {
   for (auto& [group, snapshot] : snapshots_) {
-    if (group.is_partition())
-      snapshot.push_back({.kind = PieceKind::kRecovery, .bytes = encode_to_bytes(scope)});
+    if (!group.is_partition()) continue;
+    snapshot.emplace_back(piece).bytes = SharedBytes::copy_from(piece.bytes.get_view());
   }
 }
 
@@ -172,12 +190,30 @@ std::string StateRestorer::describe_set() const {
   return fmt::format("set {} in {}", to_string(manifest_.id), directory_.get_path().string());
 }
 
+// A restore inherits the random seed, so that identifies the descendants of a cluster.
+bool StateRestorer::has_run_past_set(const ClusterSpec& spec) const {
+  const ClusterLayout& layout = spec.layout;
+  if (layout.cluster_id == manifest_.id.cluster_id)
+    return spec.pause_revision > manifest_.id.pause_revision;
+  return !spec.is_prepared() &&
+         (layout.restored_cluster_id == manifest_.id.cluster_id ||
+          (layout.random_seed == manifest_.layout.random_seed &&
+           get_latest_time(layout.restore_point) > get_latest_time(restore_point_)));
+}
+
+void StateRestorer::mark_set_if_superseded(const std::vector<NodeId>& stores) const {
+  if (directory_.is_outdated(manifest_.id)) return;
+  const std::vector<ClusterSpec> specs = fetch_stored_specs(stores);
+  if (std::ranges::any_of(specs, std::bind_front(&StateRestorer::has_run_past_set, this)))
+    mark_set_consumed();
+}
+
 void StateRestorer::check_not_outdated() const {
   if (!directory_.is_outdated(manifest_.id)) return;
   throw InputError(fmt::format(
       "{} is outdated: {}. --accept-outdated-state loads it nevertheless", describe_set(),
       manifest_.id.is_backup() ? "it is a backup, so its cluster has run past it"
-                               : "a cluster has run past it and stopped without saving"));
+                               : "a cluster has run past it"));
 }
 
 bool StateRestorer::has_started(const ClusterLayout& layout) const {
@@ -187,8 +223,29 @@ bool StateRestorer::has_started(const ClusterLayout& layout) const {
                             encode_to_bytes(restore_point_.partitions).get_view());
 }
 
+// Packets pass before a pending reload. The recovery of an outdated set must protect the previous
+// cluster's ports by the settings of the restore, so its first record is the reload instead.
+bool StateRestorer::needs_immediate_reload(ConfigVersion version, ControllerClient& client,
+                                           const ClusterStatus* started) const {
+  if (!restore_point_.is_outdated || version == initial_config_.version) return false;
+  if (started != nullptr) return started->layout->initial_config_version == version;
+  return std::ranges::all_of(client.fetch_status().nodes, [](const NodeStatus& node) {
+    return node.role != NodeRole::kStore || node.state == NodeState::kDead ||
+           node.version.protocols.newest >= 8;
+  });
+}
+
 void StateRestorer::initialize_cluster(InitRequest& request, const SocketAddress& store_address,
-                                       ControllerClient& client, bool is_reachable) {
+                                       ControllerClient& client, const ClusterStatus* started,
+                                       bool is_reachable) {
+  // Every voter must load the same snapshot, whichever run serves it.
+  restore_point_.is_outdated = started != nullptr ? started->layout->restore_point.is_outdated
+                                                  : directory_.is_outdated(manifest_.id);
+  if (started != nullptr) request.layout.cluster_id = started->layout->cluster_id;
+  // After the mark, a status that shows a prepared cluster can be that of an old etcd.
+  const bool serves_snapshots = started == nullptr || !started->is_prepared() ||
+                                restore_point_.is_outdated || !directory_.is_outdated(manifest_.id);
+  add_recovery();
   if (request.layout.clock_mode != manifest_.layout.clock_mode) {
     throw InputError(
         fmt::format("the state in {} was saved {} --capture-time", directory_.get_path().string(),
@@ -208,6 +265,13 @@ void StateRestorer::initialize_cluster(InitRequest& request, const SocketAddress
         describe_set());
   }
   request.layout.segments = segments_;
+  if (needs_immediate_reload(request.config.version, client, started)) {
+    initial_config_ = request.config;
+    for (auto& [group, snapshot] : snapshots_) {
+      if (group.is_partition()) set_config_version(snapshot, initial_config_.version);
+    }
+    append_to_partitions({.kind = PieceKind::kReload});
+  }
   if (request.config.version != initial_config_.version) {
     request.pending_config = std::exchange(request.config, initial_config_);
     request.pending_bundle = std::exchange(request.bundle, manifest_.bundle);
@@ -220,13 +284,19 @@ void StateRestorer::initialize_cluster(InitRequest& request, const SocketAddress
   // Every voter fetches its own copy, and one thread encrypts and sends only about 1 GB/s.
   std::deque<SocketTransport> transports;
   request.snapshot_sources.clear();
-  while (transports.size() < std::min<std::size_t>(partition_count_, kMaxSourceCount)) {
+  while (serves_snapshots &&
+         transports.size() < std::min<std::size_t>(partition_count_, kMaxSourceCount)) {
     request.snapshot_sources.push_back(
         transports.emplace_back(find_source_address(store_address)).get_id());
   }
   client.send_request(request);
-  // No group can start, and so no packet can be stamped, before the snapshots are served.
-  if (is_reachable) mark_set_consumed();
+  const ClusterStatus status = client.fetch_status();
+  if (status.layout.value().protocol_version >= 8) {
+    for (const SnapshotPiece& piece : describe_durable_tables(initial_chain_))
+      append_to_partitions(piece);
+  }
+  // A cluster that is not prepared takes packets as soon as its groups have their snapshots.
+  if (is_reachable && !status.is_prepared()) mark_set_consumed();
   {
     std::vector<std::jthread> servers;
     servers.reserve(transports.size());
@@ -234,7 +304,14 @@ void StateRestorer::initialize_cluster(InitRequest& request, const SocketAddress
       servers.emplace_back(
           [&](const std::stop_token& token) { serve_snapshots(request, transport, token); });
     }
-    client.wait_for_status(&ClusterStatus::is_redundant, "the store nodes loaded the saved state");
+    const auto advance = [&](const ClusterStatus& current) {
+      return advance_restore(
+          current, request, [&](const OperatorRequest& next) { client.send_request(next); },
+          [&] {
+            if (is_reachable) mark_set_consumed();
+          });
+    };
+    client.wait_for_status(advance, "the store nodes loaded and flushed the saved state");
   }
   snapshots_.clear();
 }

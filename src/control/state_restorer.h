@@ -17,6 +17,10 @@ class StateRestorer {
   // the count of the set.
   StateRestorer(StateDirectory directory, LoadedChain& chain, const FunctionRegistry& registry);
 
+  // Marks the set if the disk of one of `stores` shows a cluster that has run past it. That one can
+  // have started from a copy, or from another directory of the same pause.
+  void mark_set_if_superseded(const std::vector<NodeId>& stores) const;
+
   // Throws InputError if the set is a backup, or consumed.
   void check_not_outdated() const;
 
@@ -28,19 +32,25 @@ class StateRestorer {
   bool has_started(const ClusterLayout& layout) const;
 
   // Sends `request`, which describes the chain, in a form that starts the groups from the set, and
-  // then reloads to the chain's configuration. With the ID of a cluster that this set has started,
-  // it completes that start. Returns once every group has all its replicas. The snapshots are
-  // served on the interface that leads to `store_address`. If `is_reachable` is false, no edge or
-  // collector can find the cluster yet, and the caller must call mark_set_consumed before one can.
+  // then reloads to the chain's configuration. `started` is null, or the status of a cluster that
+  // this set has started, whose start it completes. Returns once the cluster is active, and every
+  // group has all its replicas. The snapshots are served on the interface that leads to
+  // `store_address`. If `is_reachable` is false, no edge or collector can find the cluster yet, and
+  // the caller must call mark_set_consumed before one can.
   void initialize_cluster(InitRequest& request, const SocketAddress& store_address,
-                          ControllerClient& client, bool is_reachable);
+                          ControllerClient& client, const ClusterStatus* started,
+                          bool is_reachable);
 
   void mark_set_consumed() const { directory_.mark_consumed(manifest_.id); }
 
  private:
   LoadedChain load_saved_chain(const LoadedChain& chain, const FunctionRegistry& registry);
   void read_snapshots();
-  void convert_snapshots(const LoadedChain& saved_chain, const LoadedChain& chain);
+  void add_recovery();
+  void append_to_partitions(const SnapshotPiece& piece);
+  bool needs_immediate_reload(ConfigVersion version, ControllerClient& client,
+                              const ClusterStatus* started) const;
+  bool has_run_past_set(const ClusterSpec& spec) const;
   bool changes_partition_count() const {
     return manifest_.layout.partition_count != partition_count_;
   }
@@ -52,6 +62,7 @@ class StateRestorer {
   Manifest manifest_;
   std::uint32_t partition_count_ = 0;  // Of the new cluster.
   std::vector<SegmentConfig> segments_;
+  LoadedChain initial_chain_;
   ConfigRevision initial_config_;
   RestorePoint restore_point_;
   std::map<GroupId, Snapshot> snapshots_;

@@ -246,7 +246,13 @@ const NodeStatus* ClusterStatus::find_node(const NodeId& id) const {
 }
 
 GroupHealth get_group_health(const ClusterView& view, const GroupView& group) {
+  const auto origin = view.spec.origins.find(group.group);
   if (group.leader.report != nullptr) {
+    // `init` must not mark the set before the disks of a quorum have replaced it.
+    if (origin != view.spec.origins.end() && !origin->second.snapshot_source.is_empty() &&
+        !group.leader.report->is_membership_durable) {
+      return GroupHealth::kLeaderless;
+    }
     const bool is_redundant = group.leader.report->outgoing_voters.empty() &&
                               count_replicas(view, group) >= view.spec.replica_count;
     return is_redundant ? GroupHealth::kRedundant : GroupHealth::kDegraded;
@@ -256,7 +262,6 @@ GroupHealth get_group_health(const ClusterView& view, const GroupView& group) {
   const auto is_alive = [&](const NodeId& id) {
     return view.registry.find_live_node(id) != nullptr;
   };
-  const auto origin = view.spec.origins.find(group.group);
   const auto can_start_on = [&](const NodeId& id) {
     return origin->second.has_survivor ? has_origin_state(group, origin->second, id) : is_alive(id);
   };

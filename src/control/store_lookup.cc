@@ -1,5 +1,10 @@
 #include "control/store_lookup.h"
 
+#include <map>
+#include <set>
+
+#include <spdlog/spdlog.h>
+
 #include "control/controller_client.h"
 #include "control/document_follower.h"
 
@@ -50,6 +55,39 @@ RunningCluster confirm_cluster(RunningCluster cluster) {
   if (answer.newer_spec) cluster.apply_spec(*answer.newer_spec);
   cluster.confirmation = answer.confirmation;
   return cluster;
+}
+
+// A first round gets only the revisions, so that each cluster's description is sent once.
+std::vector<ClusterSpec> fetch_stored_specs(const std::vector<NodeId>& stores) {
+  if (stores.empty()) return {};
+  SocketTransport transport(find_source_address(stores.front().address));
+  std::set<NodeId> awaited(stores.begin(), stores.end());
+  std::map<std::uint64_t, std::pair<std::uint64_t, NodeId>> newest_holders;  // By cluster ID.
+  MessageReceiver receiver([&](const NodeId& from, ByteView message) {
+    dispatch(message, [&](const ClusterDocument& document) {
+      awaited.erase(from);
+      auto& holder = newest_holders[document.cluster_id];
+      holder = std::max(holder, {document.revision, from});
+    });
+  });
+  for (const NodeId& store : stores) transport.send_message(store, RequestDocument{UINT64_MAX});
+  const MonotonicTime deadline = get_monotonic_time() + kStoreReplyTimeout;
+  while (!awaited.empty() && get_monotonic_time() < deadline)
+    transport.run_once(receiver, kMaxStoreWait);
+
+  std::vector<ClusterSpec> specs;
+  for (const auto& [cluster_id, holder] : newest_holders) {
+    if (holder.first == 0) continue;
+    const auto document = exchange_messages<ClusterDocument>(
+        transport, holder.second, RequestDocument{}, kDocumentTransferTimeout,
+        [](const ClusterDocument& reply) { return !reply.content.empty(); });
+    try {
+      if (document) specs.push_back(decode_spec(document->content.get_view()));
+    } catch (const std::runtime_error& error) {
+      spdlog::debug("cannot read the description of {:016x}: {}", cluster_id, error.what());
+    }
+  }
+  return specs;
 }
 
 std::optional<PackedBundle> fetch_stored_bundle(const ClusterAccess& access,

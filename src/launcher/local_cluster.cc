@@ -306,7 +306,7 @@ void LocalCluster::initialize_cluster(const LoadedChain& chain, std::uint32_t no
   ControllerClient client(get_etcd_endpoints(), kStartTimeout, [this] { throw_if_crashed(); });
   if (options_.restorer != nullptr) {
     options_.restorer->initialize_cluster(request, etcd_.get_address(), client,
-                                          /*is_reachable=*/false);
+                                          /*started=*/nullptr, /*is_reachable=*/false);
   } else {
     client.send_request(request);
   }

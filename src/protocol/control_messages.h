@@ -330,6 +330,8 @@ struct RecoverGroup {
   // If set, the node's image takes the role of the survivor. It must have reached this position.
   std::optional<ImagePosition> image;
   std::uint32_t min_voter_count = 0;  // No output leaves before the group has this many.
+  // Store nodes on other hosts. With `image`, their clocks vote until the group has other voters.
+  AddedField<8, std::vector<NodeId>> clock_witnesses;
 };
 
 // To the leader of a partition, which replicates the assignment.

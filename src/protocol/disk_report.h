@@ -3,10 +3,12 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <map>
 #include <string>
 #include <utility>
 #include <vector>
 
+#include "base/added_field.h"
 #include "protocol/types.h"
 
 namespace chainkeeper {
@@ -53,12 +55,14 @@ struct DiskReport {
   DiskCondition condition;
 };
 
-// From a collector. A disk that has less of a partition than this is outdated.
+// From a collector. A disk that has less of a group than this is outdated. The controller answers
+// with one that has only `shard_positions`.
 struct CollectorReport {
   static constexpr MessageType kType = MessageType::kCollectorReport;
   std::uint64_t cluster_id = 0;
   std::vector<ImagePosition> flushed_positions;  // By partition, as in EventChunk.
   std::uint64_t collector_id = 0;
+  AddedField<8, std::map<GroupId, ImagePosition>> shard_positions;
 
   // Takes each later position of `other`, if that is of the same cluster.
   void merge_positions(const CollectorReport& other) {
@@ -68,9 +72,19 @@ struct CollectorReport {
                            [](const ImagePosition& first, const ImagePosition& second) {
                              return std::max(first, second);
                            });
+    for (const auto& [shard, position] : other.shard_positions.value)
+      shard_positions.value[shard] = std::max(shard_positions.value[shard], position);
   }
 
-  friend bool operator==(const CollectorReport&, const CollectorReport&) = default;
+  // Returns zeros for a group that it lacks.
+  ImagePosition get_position(const GroupId& group) const {
+    if (group.is_partition()) {
+      return group.index < flushed_positions.size() ? flushed_positions[group.index]
+                                                    : ImagePosition{};
+    }
+    const auto found = shard_positions.value.find(group);
+    return found == shard_positions.value.end() ? ImagePosition{} : found->second;
+  }
 };
 
 }  // namespace chainkeeper

@@ -19,6 +19,10 @@ enum class PieceKind : std::uint8_t {
   kPage,      // The next page of a table.
   kInternal,  // Needed only by replicas.
   kRecovery,  // A RecoveryScope, for the first record of a restored partition. No file has it.
+  // Protocol 8. The DurableTables of a function, for a restored partition's first image. No file
+  // has it.
+  kDurableTables,
+  kReload,  // Likewise. The summary's configuration is not the one that the functions last had.
 };
 
 struct SnapshotPiece {

@@ -16,15 +16,33 @@ LogIndex Raft::get_durable_index(const NodeId& id) const {
   return id == self_ ? host_.get_durable_index() : find_follower(id)->durable_index;
 }
 
+// A quorum counts directories, whichever process holds them. Otherwise a restarted node could never
+// replace its predecessor while another disk is full. One directory counts once in each voter set.
 LogIndex Raft::get_quorum_durable_index() const {
   if (!is_leader()) return 0;
   const LogIndex own_index = host_.get_durable_index();
+  const std::vector<NodeId> own_replaced_members = host_.list_replaced_members();
+  const auto has_durable_majority = [&](const std::vector<NodeId>& voters, LogIndex index) {
+    return has_majority(voters, [&](const NodeId& voter) {
+      const auto counts_for_voter = [&](const NodeId& holder, const std::vector<NodeId>& replaced) {
+        const auto first = std::ranges::find_first_of(replaced, voters);
+        return holder == voter ||
+               (first != replaced.end() && *first == voter && !contains_node(voters, holder));
+      };
+      return (own_index >= index && counts_for_voter(self_, own_replaced_members)) ||
+             std::ranges::any_of(leadership_->followers, [&](const Follower& follower) {
+               return follower.durable_index >= index &&
+                      counts_for_voter(follower.id, follower.replaced_members);
+             });
+    });
+  };
+  const Membership& membership = get_membership();
   LogIndex quorum_index = 0;
   const auto try_index = [&](LogIndex index) {
-    const auto has_index = [&](const NodeId& id) {
-      return (id == self_ ? own_index : find_follower(id)->durable_index) >= index;
-    };
-    if (index > quorum_index && get_membership().has_quorum(has_index)) quorum_index = index;
+    if (index > quorum_index && has_durable_majority(membership.voters, index) &&
+        (!membership.is_joint() || has_durable_majority(membership.outgoing_voters, index))) {
+      quorum_index = index;
+    }
   };
   try_index(own_index);
   for (const Follower& follower : leadership_->followers) try_index(follower.durable_index);

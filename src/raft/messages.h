@@ -5,6 +5,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/added_field.h"
 #include "base/shared_bytes.h"
 #include "raft/membership.h"
 
@@ -42,6 +43,7 @@ struct AppendResponse {
   LogIndex match_index = 0;     // If rejected, the next previous_index that the leader should try.
   LogIndex rejected_index = 0;  // If rejected, the previous_index of the request.
   LogIndex durable_index = 0;   // RaftHost::get_durable_index.
+  AddedField<8, std::vector<NodeId>> replaced_members;  // RaftHost::list_replaced_members.
 };
 
 struct VoteRequest {

@@ -179,10 +179,12 @@ void Raft::append_from_leader(AppendRequest& request) {
 void Raft::send_acknowledgement() {
   if (!unsent_match_index_) return;
   sent_durable_index_ = host_.get_durable_index();
-  host_.send_raft_message(leader_, AppendResponse{.term = term_,
-                                                  .attempt = leader_attempt_,
-                                                  .match_index = *unsent_match_index_,
-                                                  .durable_index = sent_durable_index_});
+  AppendResponse response{.term = term_,
+                          .attempt = leader_attempt_,
+                          .match_index = *unsent_match_index_,
+                          .durable_index = sent_durable_index_};
+  response.replaced_members.value = host_.list_replaced_members();
+  host_.send_raft_message(leader_, std::move(response));
   unsent_match_index_.reset();
 }
 

@@ -80,6 +80,9 @@ class RaftHost {
   // Returns the applied index up to which this host has flushed its durable state. The host must
   // flush up to Raft::get_flush_index. One without a disk delays nothing.
   virtual LogIndex get_durable_index() const { return kMaxLogIndex; }
+  // Returns the members that have ended, and whose disk this host has taken over. After a power
+  // cut, what it has flushed counts for them.
+  virtual std::vector<NodeId> list_replaced_members() const { return {}; }
 
   // The node-pair failure detector. A wrong answer costs only time. `peer` is never this node.
   virtual bool is_peer_alive(const NodeId& peer) const = 0;
@@ -211,6 +214,7 @@ class Raft {
     LogIndex sent_index = 0;
     LogIndex sent_commit_index = 0;
     LogIndex durable_index = 0;
+    std::vector<NodeId> replaced_members;
     LogIndex retained_index = 0;  // The entries after it are kept, within max_log_byte_count.
     std::uint64_t acknowledged_offset = 0;  // The log offset at which the bytes in flight begin.
     std::optional<std::uint64_t> paced_offset;  // While it is paced: how far it may be sent.

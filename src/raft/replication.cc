@@ -76,6 +76,8 @@ void Raft::handle(const NodeId& from, const AppendResponse& response, MonotonicT
   if (follower == nullptr || response.term != term_) return;
   follower->silence = {};
   follower->durable_index = std::max(follower->durable_index, response.durable_index);
+  if (!response.replaced_members.has_default())
+    follower->replaced_members = response.replaced_members.value;
   if (response.attempt != follower->attempt || response.match_index > get_last_index()) return;
   if (response.status == AppendStatus::kAccepted) {
     handle_acceptance(*follower, response.match_index);

@@ -1,10 +1,11 @@
 """`init --state-dir` with a configuration that differs from the saved one."""
 
 import json
+import shutil
 import signal
 
 from ..blackbox.chain import Chain
-from ..blackbox.fixture import Argument, wait_until
+from ..blackbox.fixture import Argument
 from ..blackbox.record import Json
 from .deployment import DeploymentTest
 
@@ -76,10 +77,46 @@ class RestoreTest(DeploymentTest):
         stores = [f"store:{index}" for index in range(3)]
         self.start_nodes_with_paused_stores(*stores)
         process = self.start_command("init", *self.get_init_arguments())
-        wait_until((self.cluster_directory / "state/consumed").read_text, "the restore began")
+        self.wait_for_status(lambda status: "restore is incomplete" in str(status.get("problems")),
+                             "the restore began")
         process.kill()
         process.wait()
+        consumed_path = self.cluster_directory / "state/consumed"
+        self.assertEqual(consumed_path.read_text(), "")
         self.send_signal(signal.SIGCONT, *stores)
+        self.run_command("resume", "--state-dir", consumed_path.parent, expected_status=2)
         for _ in range(2):
             self.run_command(*self.get_init_arguments())
+        self.assertNotEqual(consumed_path.read_text(), "")
+        self.wait_for_reload()
+        self.assertEqual(self.run_command("state", "--table=restore_quarantine", "--json"), "")
+
+    def start_nodes_with_directories(self) -> None:
+        self.start_node("controller:0")
+        for index in range(3):
+            self.start_node(f"store:{index}", "--data-dir", self.directory / f"data-{index}")
+        self.start_node("instance:0")
+        self.wait_for_status(lambda status: len(status["nodes"]) == 4, "all nodes registered")
+
+    def test_copy_is_outdated_once_the_disks_show_a_later_cluster(self) -> None:
+        copy_path = shutil.copytree(self.cluster_directory / "state", self.directory / "copy")
+        self.start_nodes_with_directories()
+        self.run_command(*self.get_init_arguments())
+        self.start_command("collector", "collector", "--events-dir", self.directory / "events")
+        self.run_command("save", "--state-dir", self.directory / "later")
+        self.send_signal(signal.SIGKILL, "etcd-0", "controller:0", "instance:0", "store:0",
+                         "store:1", "store:2")
+        (self.directory / "etcd-0").rename(self.directory / "previous-etcd")
+        self.start_etcd(self.reserve_etcd_urls())
+        self.start_nodes_with_directories()
+        self.run_command("init", "--config", self.config_path, "--state-dir", copy_path,
+                         expected_status=2)
+        self.assertNotEqual((copy_path / "consumed").read_text(), "")
+
+    def test_outdated_set_starts_with_the_new_configuration(self) -> None:
+        state_path = self.cluster_directory / "state"
+        set_id = next(state_path.glob("*.cksnapshot")).name.split(".")[0]
+        (state_path / "consumed").write_text(set_id + "\n")
+        self.start_nodes(instance_count=0)
+        self.run_command(*self.get_init_arguments(), "--accept-outdated-state")
         self.wait_for_reload()

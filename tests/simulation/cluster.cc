@@ -1,6 +1,7 @@
 #include "simulation/cluster.h"
 
 #include "chainkeeper/program.h"
+#include "control/restore_activation.h"
 #include "instance/instance_node.h"
 #include "simulation/cache_checker.h"
 #include "simulation/digest_function.h"
@@ -50,6 +51,18 @@ void Cluster::start() {
 }
 
 void Cluster::restore(const SnapshotMap& snapshots, ConfigVersion version, const NodeId& source) {
+  const InitRequest init = replace_processes(version, source);
+  initialize(init, snapshots);
+  if (!source.is_empty()) {
+    wait_for_status("the restore", [&](const ClusterStatus& status) {
+      return advance_restore(
+          status, init, [&](const OperatorRequest& request) { call_controller(request); }, [] {});
+    });
+  }
+  start_traffic();
+}
+
+InitRequest Cluster::replace_processes(ConfigVersion version, const NodeId& source) {
   InitRequest init =
       make_init_request(*std::ranges::find(chains_, version, &LoadedChain::version),
                         settings_.clock_mode, layout_.cluster_id + 2, settings_.seed);
@@ -66,8 +79,7 @@ void Cluster::restore(const SnapshotMap& snapshots, ConfigVersion version, const
   }
   for (std::size_t index = 0; index < stores_.size(); ++index) start_store(index);
   for (std::size_t index = 0; index < instances_.size(); ++index) start_instance(index);
-  initialize(init, snapshots);
-  start_traffic();
+  return init;
 }
 
 void Cluster::record_fault(Duration duration) {

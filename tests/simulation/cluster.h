@@ -35,6 +35,9 @@ class Cluster {
   // Replaces every process, and starts a new cluster from the `snapshots` that `source` serves. The
   // verifier treats both clusters as one run.
   void restore(const SnapshotMap& snapshots, ConfigVersion version, const NodeId& source);
+  // Its first two steps. The first replaces every process, and returns the request for the second.
+  InitRequest replace_processes(ConfigVersion version, const NodeId& source);
+  void initialize(InitRequest init, const SnapshotMap& initial_snapshots);
 
   // Ends all faults and restarts the dead processes.
   void heal();
@@ -127,7 +130,6 @@ class Cluster {
  private:
   NodeOptions make_node_options(const Process& process, std::size_t index) const;
   bool cancel_drains(const ClusterStatus& status);  // Returns whether there was one.
-  void initialize(InitRequest init, const SnapshotMap& initial_snapshots);
   void record_layout(const JoinCluster& command);
   // Build 0 is that of the verifier, which runs each packet as the build that was sent it.
   const FunctionRegistry& get_registry(BuildId build);

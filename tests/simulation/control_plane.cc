@@ -126,6 +126,7 @@ void ControlPlane::poll_client(Client& client) {
                               : &writes_.emplace_back(SpecWrite{write->second, bytes, parent}));
   client.known_writes.push_back(stored_specs_.back());
   process.post_task([&controller] { controller.handle_saved_spec(); });
+  if (observe_write) observe_write();
 }
 
 void ControlPlane::notify_watchers() {

@@ -54,6 +54,8 @@ class ControlPlane {
   // Ends the outage and the cuts.
   void heal();
 
+  std::function<void()> observe_write;  // Runs after each write to etcd, and may throw.
+
  private:
   struct Client final : ControllerStorage {
     void save_spec(const ClusterSpec& spec) override { unsaved_spec = {announced_election, spec}; }

@@ -69,6 +69,14 @@ DurabilityOracle::DurabilityOracle(Cluster& cluster)
     };
     envelope.visit<RecoverGroup>(check);
     envelope.visit<BootstrapGroup>(check);
+    envelope.visit<RecoverGroup>([&](const RecoverGroup& command) {
+      const auto origin = origins_.try_emplace(
+          {command.cluster_id, command.group, command.generation}, envelope.to);
+      require(origin.first->second == envelope.to, "R2: {} has two generations {}",
+              cluster_.get_layout().format_group(command.group), command.generation);
+    });
+    envelope.visit<CollectorReport>(
+        [this](const CollectorReport& report) { collector_report_.merge_positions(report); });
     envelope.visit<EventReply>([this](const EventReply& reply) {
       for (const EventChunk& chunk : reply.chunks) {
         ImagePosition& position = collector_report_.flushed_positions.at(chunk.partition);
@@ -97,6 +105,8 @@ void DurabilityOracle::send_command() {
   cluster_.get_scheduler().schedule_after(random_.draw_between(100us, 16ms),
                                           [this] { send_command(); });
   const Process* controller = cluster_.get_control_plane().find_elected_controller();
+  if (const std::uint64_t id = cluster_.get_layout().cluster_id; id != collector_report_.cluster_id)
+    collector_report_ = {id, std::vector<ImagePosition>(pending_commands_.size())};
   if (controller != nullptr && sends_collector_reports_) {
     process_.send_message(controller->get_id(), collector_report_);
   }
@@ -160,8 +170,15 @@ void DurabilityOracle::check_disks(std::uint64_t id) {
 // A replica that the group has left behind knows an old membership, so only the newest counts.
 void DurabilityOracle::check_new_generation(const GroupId& group, Generation generation) const {
   std::vector<HostedReplica> replicas = cluster_.list_replicas(group);
+  // A replica with fewer than `min_voter_count` voters has never opened its release gate.
+  std::erase_if(replicas, [&](const HostedReplica& replica) {
+    return replica.report.generation >= generation ||
+           replica.report.voters.size() < replica.report.min_voter_count;
+  });
+  Generation previous = 0;
+  for (const auto& replica : replicas) previous = std::max(previous, replica.report.generation);
   std::erase_if(replicas,
-                [&](const auto& replica) { return replica.report.generation + 1 != generation; });
+                [&](const auto& replica) { return replica.report.generation != previous; });
   if (replicas.empty()) return;
   const ReplicaReport newest = std::ranges::max(replicas, {}, [](const HostedReplica& replica) {
                                  return replica.report.membership_index;

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <set>
+#include <tuple>
 
 #include "disk/image.h"
 #include "simulation/cluster.h"
@@ -13,7 +14,8 @@ namespace chainkeeper::simulation {
 // the promises of docs/durability.md against that. It throws Violation.
 //
 // R1: at its confirmation, a change is in the flushed files of a majority of the disks.
-// R2: a group starts a generation only when no earlier one has a live quorum.
+// R2: a group starts a generation only when no earlier one has a live quorum, and no two
+//     histories share a number.
 // R3: the tables and the collected records have every confirmed change, and no port block has two
 //     holders.
 class DurabilityOracle {
@@ -35,6 +37,8 @@ class DurabilityOracle {
 
   // Heals the cluster, requires progress without an operator, and checks R3.
   void finish();
+  // Checks only the tables of R3, which a restored cluster must have too.
+  void check_tables();
 
  private:
   struct Command {
@@ -50,7 +54,6 @@ class DurabilityOracle {
   std::vector<GroupId> list_groups(std::uint64_t id) const;
   void check_disks(std::uint64_t id);
   void check_new_generation(const GroupId& group, Generation generation) const;
-  void check_tables();
   void check_records();
 
   Cluster& cluster_;
@@ -62,6 +65,8 @@ class DurabilityOracle {
   std::map<std::uint64_t, Expectation> entries_;                        // By ID.
   std::set<std::uint64_t> confirmed_insertions_;
   std::set<std::uint64_t> stored_ids_;  // In the partitions at the end, confirmed or not.
+  // The node that each generation starts from, by the cluster's ID.
+  std::map<std::tuple<std::uint64_t, GroupId, Generation>, const Process*> origins_;
   std::size_t confirmed_count_ = 0;
   bool is_sending_ = true;
   bool checks_disks_ = true;

@@ -1,5 +1,7 @@
 #include "simulation/planned_stop.h"
 
+#include "control/state_migration.h"
+
 namespace chainkeeper::simulation {
 namespace {
 
@@ -78,10 +80,26 @@ void PlannedStop::resume() {
 }
 
 void PlannedStop::restore() {
+  cluster_.restore(snapshots_, get_saved_version(), start_source().get_id());
+}
+
+ConfigVersion PlannedStop::get_saved_version() const {
+  return get_config_version(snapshots_.at(GroupId::for_partition(0)));
+}
+
+Process& PlannedStop::start_source() {
+  SnapshotMap snapshots = snapshots_;
+  const Settings& settings = cluster_.get_settings();
+  if (settings.has_disks && cluster_.get_layout().protocol_version >= 8) {
+    const Snapshot pieces =
+        describe_durable_tables(load_chain(make_config_bundle(settings, 0), settings.registry));
+    for (auto& [group, snapshot] : snapshots) {
+      if (group.is_partition()) snapshot.insert(snapshot.end(), pieces.begin(), pieces.end());
+    }
+  }
   Process& source = cluster_.get_network().add_process("init");
-  source.start<SnapshotSource>(source, snapshots_);
-  cluster_.restore(snapshots_, get_config_version(snapshots_.at(GroupId::for_partition(0))),
-                   source.get_id());
+  source.start<SnapshotSource>(source, std::move(snapshots));
+  return source;
 }
 
 }  // namespace chainkeeper::simulation

@@ -21,6 +21,11 @@ class PlannedStop {
   // Replaces every process, and starts a new cluster from the snapshots. Requires a finished save.
   void restore();
 
+  const SnapshotMap& get_snapshots() const { return snapshots_; }
+  ConfigVersion get_saved_version() const;
+  // Starts the process that serves the snapshots.
+  Process& start_source();
+
  private:
   Cluster& cluster_;
   PauseRevision pause_revision_ = 0;

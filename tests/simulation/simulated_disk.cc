@@ -92,6 +92,7 @@ SimulatedFiles::Content& SimulatedFiles::get_content(const std::string& name) co
 }
 
 void SimulatedFiles::count_change() {
+  if (observe_change) observe_change();
   if (remaining_change_count && (*remaining_change_count)-- == 0) throw Interruption{};
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -37,6 +38,7 @@ class SimulatedFiles final : public disk::FileSystem {
 
   // After this many more changes, the next throws Interruption.
   std::optional<int> remaining_change_count;
+  std::function<void()> observe_change;  // Runs before each change, and may throw.
   bool is_full = false;
   bool ignores_flushes = false;
 

@@ -43,6 +43,16 @@ LogIndex ImageWriter::get_durable_index() const {
   return is_own ? image->index : 0;
 }
 
+// The writer of a copied image may still run, so only the directory's predecessors count.
+std::vector<NodeId> ImageWriter::list_replaced_members() const {
+  std::vector<NodeId> members;
+  if (header_.writers.size() < 2 || store_.layout.protocol_version < 8) return members;
+  std::ranges::copy_if(header_.writers, std::back_inserter(members), [&](const NodeId& id) {
+    return raft_.get_membership().is_voter(id) && store_.disk.has_predecessor(id);
+  });
+  return members;
+}
+
 void ImageWriter::poll(StateMachine& state) {
   if (!store_.disk.is_present()) return;
   needs_new_image_ |=

@@ -20,9 +20,10 @@ class ImageWriter {
   // its output.
   bool record_entry(LogIndex index, StateMachine& state);
 
-  // Both are as in RaftHost. They hold for a node without a disk too.
+  // These three are as in RaftHost. They hold for a node without a disk too.
   LogIndex get_change_index() const { return change_index_; }
   LogIndex get_durable_index() const;
+  std::vector<NodeId> list_replaced_members() const;
 
   // Call it after Raft has applied entries.
   void poll(StateMachine& state);

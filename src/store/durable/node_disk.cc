@@ -113,14 +113,15 @@ void NodeDisk::read_images() {
   }
 }
 
-// It writes before the node runs, so that every incarnation that joins a group is in the list.
+// It writes before the node runs, so that every incarnation that joins a group is in the list. If
+// that fails, the disk counts as failed until poll has repeated it.
 void NodeDisk::register_holder(const NodeId& self, bool trusts_predecessors) {
   disk::FileSystem& files = disk_->get_files();
-  disk::StoredHolders holders{files.get_directory_id(), self.address.ip};
+  holders_ = {files.get_directory_id(), self.address.ip};
   try {
     const auto stored = read_single_frame<disk::StoredHolders>(files, kHoldersFileName);
-    if (stored && trusts_predecessors && stored->directory_id == holders.directory_id &&
-        stored->host_ip == holders.host_ip) {
+    if (stored && trusts_predecessors && stored->directory_id == holders_.directory_id &&
+        stored->host_ip == holders_.host_ip) {
       predecessors_ = stored->incarnations;
     }
   } catch (const std::runtime_error& error) {
@@ -134,11 +135,11 @@ void NodeDisk::register_holder(const NodeId& self, bool trusts_predecessors) {
   std::erase_if(predecessors_, [&](std::uint64_t incarnation) {
     return surplus-- > 0 && !writers.contains(incarnation);
   });
-  holders.incarnations = predecessors_;
-  holders.incarnations.push_back(self.incarnation);
-  const disk::WriteRequest request{kHoldersFileName, WriteKind::kReplace, encode_frames(holders)};
-  const std::string error = disk::FrameWriter(files).execute_requests({&request, 1}).front().error;
-  if (!error.empty()) spdlog::error("{}", error);
+  holders_.incarnations = predecessors_;
+  holders_.incarnations.push_back(self.incarnation);
+  const disk::WriteRequest request{kHoldersFileName, WriteKind::kReplace, encode_frames(holders_)};
+  holders_file_.error = disk::FrameWriter(files).execute_requests({&request, 1}).front().error;
+  if (!holders_file_.error.empty()) spdlog::error("{}", holders_file_.error);
 }
 
 void NodeDisk::save_document(const ClusterDocument& document) {
@@ -163,7 +164,7 @@ void NodeDisk::join_cluster(const ClusterLayout& layout) {
                  disk_->get_files().get_path(), previous_id);
     write_cluster(get_file_prefix(previous_id) + kClusterFileName);
   }
-  for (PendingWrite& write : pending_writes_) write.is_obsolete = true;
+  for (PendingWrite& write : pending_writes_) write.is_obsolete |= !write.is_for_holders;
   files_.clear();
   flushed_revision_ = 0;
   save_document({layout.cluster_id});
@@ -286,11 +287,17 @@ bool NodeDisk::poll(MonotonicTime now, absl::FunctionRef<void(const GroupId&)> h
     cluster_file_.retry_time = MonotonicTime::max();
     write_cluster(kClusterFileName);
   }
+  if (!holders_file_.error.empty() && now >= holders_file_.retry_time) {
+    holders_file_.retry_time = MonotonicTime::max();
+    submit_write(kHoldersFileName, {.kind = WriteKind::kReplace, .is_for_holders = true},
+                 encode_frames(holders_));
+  }
   return flushed_revision_ != previous_revision;
 }
 
 void NodeDisk::handle_result(const PendingWrite& write, const disk::WriteResult& result) {
-  File& file = write.image ? files_.at(write.image->group) : cluster_file_;
+  File& other_file = write.is_for_holders ? holders_file_ : cluster_file_;
+  File& file = write.image ? files_.at(write.image->group) : other_file;
   if (write.image) file.pending_byte_count -= write.byte_count;
   if (write.kind != WriteKind::kReplace) file.pending_append_byte_count -= write.byte_count;
   if (!result.error.empty()) {
@@ -311,7 +318,7 @@ std::string NodeDisk::find_alarm() const {
     if (!file.error.empty()) return file.error;
   }
   if (pending_writes_.empty() || now_ - pending_writes_.front().time < kSlowWriteDuration) {
-    return cluster_file_.error;
+    return holders_file_.error.empty() ? cluster_file_.error : holders_file_.error;
   }
   return fmt::format("a write to {} has taken over {} s", disk_->get_files().get_path(),
                      kSlowWriteDuration / 1s);
@@ -324,7 +331,8 @@ DiskReport NodeDisk::make_report() const {
       .cluster_id = document_.cluster_id,
       .document_revision = flushed_revision_,
       .predecessors = predecessors_,
-      .condition = {/*has_failed=*/false, find_alarm(), written_byte_count_, flush_count_}};
+      .condition = {/*has_failed=*/!holders_file_.error.empty() || !cluster_file_.error.empty(),
+                    find_alarm(), written_byte_count_, flush_count_}};
   for (const auto& [group, file] : files_) {
     if (file.flushed) report.images.push_back(*file.flushed);
     report.condition.has_failed |= !file.error.empty() && !file.is_damaged;

@@ -23,6 +23,11 @@ class NodeDisk {
 
   bool is_present() const { return disk_ != nullptr; }
 
+  // Returns whether `node` held this directory on this host, and so has ended.
+  bool has_predecessor(const NodeId& node) const {
+    return std::ranges::count(predecessors_, node.incarnation) > 0;
+  }
+
   // Returns the latest one that was read or saved.
   const ClusterDocument& get_document() const { return document_; }
   void save_document(const ClusterDocument& document);
@@ -68,7 +73,8 @@ class NodeDisk {
     disk::WriteKind kind = disk::WriteKind::kAppend;
     std::size_t byte_count = 0;
     MonotonicTime time;
-    std::optional<ImageReport> image;  // Absent for the file `cluster`.
+    std::optional<ImageReport> image;  // Absent for the files `cluster` and `holders`.
+    bool is_for_holders = false;
     std::uint64_t document_revision = 0;
   };
 
@@ -88,6 +94,8 @@ class NodeDisk {
   ClusterDocument document_;  // Its cluster_id is that of the files.
   std::uint64_t flushed_revision_ = 0;
   std::vector<std::uint64_t> predecessors_;
+  disk::StoredHolders holders_;
+  File holders_file_;
   File cluster_file_;
   std::map<GroupId, File> files_;
   std::deque<PendingWrite> pending_writes_;

@@ -65,6 +65,11 @@ void PartitionState::load_piece(SnapshotPiece&& piece) {
     tables_[*function_index].append_page(piece.table_index, std::move(piece.bytes));
   } else if (piece.kind == PieceKind::kRecovery) {
     core_.due_recovery = decode_from_bytes<RecoveryScope>(piece.bytes);
+  } else if (piece.kind == PieceKind::kReload) {
+    core_.needs_reload_record = true;
+  } else if (piece.kind == PieceKind::kDurableTables && function_index) {
+    decode_durable_tables(piece.bytes.get_view());
+    core_.durable_tables[piece.function_id] = get_text(piece.bytes.get_view());
   } else if (piece.kind == PieceKind::kInternal && piece.table_index == kCorePiece) {
     unloaded_buffers_.clear();
     core_ = decode_from_bytes<Core>(piece.bytes);

@@ -1,6 +1,7 @@
 #include "store/replica/group_clock.h"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include <spdlog/spdlog.h>
@@ -78,20 +79,28 @@ void GroupClock::update_median(HostClocks& clocks, const std::vector<NodeId>& vo
   }
   revision_ = clocks.get_revision();
 
+  const bool has_timed_out = now - voters_change_time_ >= kMeasurementTimeout;
+  const bool has_present_time = is_leader || logged_time > saved_time_;
+  std::vector<NodeId> sources = voters_;
+  if (needs_second_clock_ && voters_.size() == 1) {
+    std::ranges::copy_if(witnesses_, std::back_inserter(sources), [&](const NodeId& witness) {
+      return clocks.find_clock(witness) || !has_timed_out;
+    });
+    if (sources.size() == 1 && has_present_time) sources.push_back(controller);
+  }
   Votes votes;
   std::size_t measured_count = 0;
-  for (const NodeId& voter : voters_) {
-    HostVotes& host = votes[voter.get_host()];
+  for (const NodeId& source : sources) {
+    HostVotes& host = votes[source.get_host()];
     ++host.voter_count;
-    if (const std::optional<HostClock> clock = clocks.find_clock(voter)) {
+    if (const auto clock = source.is_empty() ? std::nullopt : clocks.find_clock(source)) {
       host.clocks.push_back(*clock);
       ++measured_count;
     }
   }
   if (measured_count == 0) return;
-  const bool has_timed_out = now - voters_change_time_ >= kMeasurementTimeout;
-  if (is_leader || logged_time > saved_time_) {
-    is_ready_ |= 2 * measured_count > voters_.size() || has_timed_out;
+  if (has_present_time) {
+    is_ready_ |= 2 * measured_count > sources.size() || has_timed_out;
     count_votes(votes);
   } else {
     count_first_votes(votes, clocks, controller, has_timed_out);
@@ -131,7 +140,9 @@ void GroupClock::count_first_votes(const Votes& votes, HostClocks& clocks, const
     is_controller_independent &= votes.size() == 1 || ip != controller.get_host();
   }
   if (votes.size() == 1) independent_clocks = all_clocks;
-  const bool is_every_voter_measured = all_clocks.size() == voters_.size();
+  const bool is_every_voter_measured = std::ranges::all_of(votes, [](const auto& entry) {
+    return entry.second.clocks.size() == entry.second.voter_count;
+  });
   const auto have_agreement = [&] {
     const auto [min, max] = std::ranges::minmax(all_clocks, {}, &HostClock::filtered_offset);
     return all_clocks.size() >= 2 &&

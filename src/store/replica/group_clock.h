@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "store/host_clocks.h"
@@ -25,8 +26,12 @@ class GroupClock {
 
   // The group starts from saved state. Its `time` is only a lower bound of the present.
   void set_saved_time(Time time) { saved_time_ = time; }
-  // Makes a single voter compare its clock with the controller's. A host can boot with a wrong one.
-  void require_second_clock() { needs_second_clock_ = true; }
+  // A host can boot with a wrong clock. So while the group has one voter, the clocks of `witnesses`
+  // vote too, or else the controller's.
+  void require_second_clock(std::vector<NodeId> witnesses) {
+    needs_second_clock_ = true;
+    witnesses_ = std::move(witnesses);
+  }
 
   // Takes new measurements of `voters` from `clocks`, and of `controller` if they are too few.
   // `now` must have been read after the entry of `logged` arrived.
@@ -63,6 +68,7 @@ class GroupClock {
                          bool has_timed_out);
 
   std::vector<NodeId> voters_;
+  std::vector<NodeId> witnesses_;
   MonotonicTime voters_change_time_;
   std::uint64_t revision_ = 0;  // Of the HostClocks.
   MonotonicTime update_time_;

@@ -57,12 +57,10 @@ void Replica::recover_from_image(const RecoverGroup& command, disk::Image& image
   spdlog::warn("{} is recovered from this disk", store_.layout.format_group(group_));
   auto state = make_state({.config_version = command.config_version, .chain = command.chain});
   state->load_image(image);
-  if (group_.is_partition())
-    kept_position_ = static_cast<PartitionState&>(*state).get_event_position();
   adopt_recovery(command);
   bootstrap_.voters = {store_.transport.get_id()};
   install_saved_state(std::move(state));
-  clock_.require_second_clock();
+  clock_.require_second_clock(command.clock_witnesses.value);
 }
 
 void Replica::adopt_recovery(const RecoverGroup& command) {
@@ -370,6 +368,8 @@ std::unique_ptr<StateMachine> Replica::make_state(const BootstrapGroup& command)
 // Every voter loads the same snapshot, so it is the state at the start of the log.
 void Replica::install_saved_state(std::unique_ptr<StateMachine> state) {
   if (!raft_.bootstrap({.voters = bootstrap_.voters}, store_.now)) return;
+  if (group_.is_partition())
+    kept_position_ = static_cast<PartitionState&>(*state).get_event_position();
   set_state(std::move(state));
   clock_.set_saved_time(state_->get_time());
 }

@@ -106,6 +106,9 @@ class Replica final : private RaftHost {
   }
   LogIndex get_change_index() const override { return image_writer_.get_change_index(); }
   LogIndex get_durable_index() const override { return image_writer_.get_durable_index(); }
+  std::vector<NodeId> list_replaced_members() const override {
+    return image_writer_.list_replaced_members();
+  }
   bool is_peer_alive(const NodeId& peer) const override {
     return store_.peers.is_alive(peer) &&
            (raft_.is_leader() ||

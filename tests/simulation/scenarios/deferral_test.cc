@@ -75,7 +75,7 @@ TEST_F(DeferralTest, RecoveryFromTheDeferredFollowerDiscardsBatchesWithoutRecord
     }
   });
   cluster.recover_lost_groups();
-  ASSERT_EQ(wait_for_leader(kFirstPartition).report.generation, 1);
+  ASSERT_GT(wait_for_leader(kFirstPartition).report.generation, 0);
   cluster.require_progress();
   cluster.wait_until("the event of the recovery", [&] { return is_reported; });
 }

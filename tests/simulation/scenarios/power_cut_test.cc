@@ -136,8 +136,8 @@ TEST_F(PowerCutTest, WritesRecordsOfBatchesThatSurvivorHadOnlyStamped) {
     if (&get_store(index) != leader.process) cluster->start_store(index);
   }
   cluster->run_for(4s);
-  ASSERT_EQ(leader.process->get_node<StoreNode>().find_replica(kFirstPartition)->get_generation(),
-            1U);
+  ASSERT_GT(leader.process->get_node<StoreNode>().find_replica(kFirstPartition)->get_generation(),
+            0U);
   cut_all_power(*cluster, random);
   oracle->finish();
 }
@@ -235,7 +235,7 @@ TEST_F(PowerCutTest, RestartWaitsForACollectorThatKnowsLaterHistory) {
   for (const std::size_t index : {0, 1}) get_files(index) = backups[index];
   start_processes({0, 1});
   cluster->run_for(kCollectorReportTimeout - 5s);
-  expect_no_restart("a collector has not yet reported");
+  expect_no_restart("no collector has reported");
   oracle->resume_collector_reports();
   cluster->run_for(5s);
   expect_no_restart("fewer than a majority");
@@ -253,6 +253,146 @@ TEST_F(PowerCutTest, RestartsAtTheCollectorsReportOrWithoutALostCollector) {
     cluster->run_for(is_collector_lost ? kCollectorReportTimeout + 3s : 3s);
     EXPECT_TRUE(cluster->find_leader(kFirstPartition).has_value());
     cluster->wait_for_convergence();
+  }
+  oracle->finish();
+}
+
+TEST_F(PowerCutTest, OldCopiesOfAMajorityWaitForTheLastDiskWithoutACollector) {
+  start();
+  oracle->register_collector();
+  oracle->skip_disk_checks();
+  const std::array backups{get_files(0).copy_flushed_files(), get_files(1).copy_flushed_files()};
+  oracle->wait_for_confirmations(20);
+  oracle->withhold_collector_reports();
+  cut_all_power(*cluster, random);
+  for (const std::size_t index : {0, 1}) get_files(index) = backups[index];
+  start_processes({0, 1});
+  cluster->run_for(kCollectorReportTimeout + 5s);
+  expect_no_restart("recover --accept-data-loss");
+}
+
+TEST_F(PowerCutTest, CountsNoDiskThatACollectorShowsToBeOldForAShard) {
+  start();
+  oracle->skip_disk_checks();
+  const std::array backups{get_files(0).copy_flushed_files(), get_files(1).copy_flushed_files()};
+  oracle->wait_for_confirmations(20);
+  cluster->run_for(500ms);
+  cut_all_power(*cluster, random);
+  for (const std::size_t index : {0, 1}) {
+    for (const std::string& name : backups[index].list_files()) {
+      if (!name.ends_with("shard-0")) continue;
+      get_files(index).create_file(name);
+      get_files(index).write_file(name, 0, backups[index].read_file(name).get_view());
+    }
+  }
+  start_processes({0, 1});
+  cluster->run_for(3s);
+
+  const ClusterStatus status = *cluster->call_controller(StatusRequest{}).status;
+  EXPECT_GT(status.groups.front().generation, 0U);
+  EXPECT_EQ(status.groups.back().generation, 0U);
+  EXPECT_THAT(status.groups.back().restart_obstacle, HasSubstr("outdated one does not count"));
+}
+
+TEST_F(PowerCutTest, RestartsWhileAnyOneDiskIsFull) {
+  start();
+  for (std::size_t index = 0; index < 3; ++index) {
+    cut_all_power(*cluster, random);
+    get_files(index).is_full = true;
+    start_processes({0, 1, 2});
+    oracle->wait_for_confirmations(20);
+    get_files(index).is_full = false;
+    cluster->run_for(2s);
+  }
+  oracle->finish();
+}
+
+TEST_F(PowerCutTest, AbandonsAnOriginWhoseDiskHangs) {
+  start();
+  cut_all_power(*cluster, random);
+  start_processes({0, 1, 2});
+  std::optional<std::size_t> hung_index;
+  observe<RecoverGroup>([&](const Envelope& envelope, const RecoverGroup&) {
+    if (!hung_index) get_disk(hung_index.emplace(get_store_index(*envelope.to))).stall(60s);
+  });
+  oracle->wait_for_confirmations(20);
+  get_disk(hung_index.value()).stall(0s);
+  oracle->finish();
+}
+
+TEST_F(PowerCutTest, RestartedNodeReplacesItsPredecessorWhileAnotherDiskIsFull) {
+  start();
+  get_files(0).is_full = true;
+  oracle->wait_for_confirmations(20);
+  cluster->start_store(1);
+  oracle->wait_for_confirmations(20);
+  cluster->wait_for_convergence();
+  cut_all_power(*cluster, random);
+  get_files(0).is_full = false;
+  oracle->finish();
+}
+
+TEST_F(PowerCutTest, SpareReplacesANodeWhoseDiskStaysFull) {
+  settings.store_count = 4;
+  start();
+  const std::size_t index = list_voter_indexes().front();
+  get_files(index).is_full = true;
+  cluster->wait_until(
+      "the replacement", [&] { return std::ranges::count(list_voter_indexes(), index) == 0; },
+      100ms);
+  oracle->finish();
+}
+
+TEST_F(PowerCutTest, RecoveryFromOldDisksTakesANewGeneration) {
+  start();
+  oracle->set_sending(false);
+  oracle->withhold_collector_reports();
+  cluster->run_for(200ms);
+  const SimulatedFiles backup = get_files(0).copy_flushed_files();
+  cut_all_power(*cluster, random);
+  start_processes({0, 1, 2});
+  cluster->wait_for_convergence();
+  const Generation lost_generation = wait_for_leader(kFirstPartition).report.generation;
+  cut_all_power(*cluster, random);
+  cluster->get_control_plane().roll_back_etcd(0);
+  get_files(0) = backup;
+  for (const std::size_t index : {1, 2}) get_files(index) = SimulatedFiles(100 + index);
+  start_processes({0, 1, 2});
+  cluster->recover_lost_groups();
+
+  EXPECT_GT(wait_for_leader(kFirstPartition).report.generation, lost_generation);
+}
+
+// Its image can be that of an abandoned generation, which would then replace the others' images.
+TEST_F(PowerCutTest, RestartsNoGroupOnOneNode) {
+  start();
+  cut_all_power(*cluster, random);
+  start_processes({0, 1});
+  oracle->wait_for_confirmations(20);
+  cluster->run_for(1s);
+  const Generation generation = wait_for_leader(kFirstPartition).report.generation;
+  cut_all_power(*cluster, random);
+  start_processes({0});
+  cluster->run_for(3s);
+
+  EXPECT_EQ(cluster->call_controller(StatusRequest{}).status->groups.front().generation,
+            generation);
+  oracle->finish();
+}
+
+TEST_F(PowerCutTest, OneWrongClockAtARestartHasNoEffect) {
+  start();
+  for (std::size_t index = 0; index < 3; ++index) {
+    cut_all_power(*cluster, random);
+    cluster->step_host_clock(index, 3600s);
+    start_processes({0, 1, 2});
+    drop_if<SetVoters>([](const Envelope&, const SetVoters&) { return true; });
+    cluster->run_for(3s);
+    cluster->heal();
+    cluster->wait_for_convergence();
+    for (const GroupId& group : {kFirstPartition, kFirstShard})
+      EXPECT_LT(abs(wait_for_leader(group).report.state_time - cluster->get_wall_time()), 1s);
+    cluster->step_host_clock(index, -3600s);
   }
   oracle->finish();
 }

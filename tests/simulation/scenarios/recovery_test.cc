@@ -33,7 +33,7 @@ class ShardRecoveryTest : public Scenario {
 
   void recover_shard(Cluster& cluster, const GroupId& shard) {
     cluster.recover_lost_groups();
-    ASSERT_EQ(wait_for_leader(shard).report.generation, 1);
+    ASSERT_GT(wait_for_leader(shard).report.generation, 0);
   }
 
   void require_recovery(Cluster& cluster) {
@@ -106,7 +106,7 @@ TEST_F(ShardRecoveryTest, PartitionWithoutLeaderLearnsOfTheRecoveryWithoutContro
     return status.groups.back().health == GroupHealth::kLost;
   });
   cluster.order_recovery();
-  ASSERT_EQ(wait_for_leader(kFirstShard).report.generation, 1);
+  ASSERT_GT(wait_for_leader(kFirstShard).report.generation, 0);
   cluster.get_network().kill(*cluster.get_control_plane().find_elected_controller());
   ASSERT_FALSE(cluster.find_leader(kFirstPartition));
 
@@ -142,7 +142,7 @@ TEST_P(IdleEdgeRecoveryTest, EdgeThatWasIdleLosesNoLaterPacket) {
     if (replica.process != survivor) cluster.start_store(get_store_index(*replica.process));
   }
   cluster.recover_lost_groups();
-  ASSERT_EQ(wait_for_leader(kFirstPartition).report.generation, 1);
+  ASSERT_GT(wait_for_leader(kFirstPartition).report.generation, 0);
   cluster.run_for(1s);
 
   cluster.set_sending(true);

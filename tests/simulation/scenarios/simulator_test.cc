@@ -109,7 +109,7 @@ TEST_F(SimulatorTest, RecoveryOfIdleClusterFromOneReplicaLosesNothing) {
   cluster.run_for(1s);
   ASSERT_FALSE(cluster.find_leader(kFirstPartition));
   cluster.recover_lost_groups();
-  ASSERT_EQ(wait_for_leader(kFirstPartition).report.generation, 1);
+  ASSERT_GT(wait_for_leader(kFirstPartition).report.generation, 0);
   cluster.get_edge(0).submit_record(0, RecordKind::kTick);
   cluster.finish();
 }

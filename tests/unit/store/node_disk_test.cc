@@ -29,6 +29,19 @@ class ManualDisk final : public disk::Disk {
   std::vector<disk::WriteResult> results_;
 };
 
+TEST(NodeDiskTest, CountsAsFailedUntilItHasRegisteredItsHolder) {
+  ManualDisk manual_disk;
+  std::filesystem::create_directory(manual_disk.path / "partial");
+  NodeDisk node_disk(&manual_disk, NodeId{1});
+  EXPECT_TRUE(node_disk.make_report().condition.has_failed);
+
+  node_disk.poll({}, [](const GroupId&) {});
+  EXPECT_THAT(manual_disk.file_names, testing::ElementsAre("holders"));
+  manual_disk.finish_requests();
+  node_disk.poll({}, [](const GroupId&) {});
+  EXPECT_TRUE(node_disk.make_report().condition.is_working());
+}
+
 TEST(NodeDiskTest, OnlyPendingAppendsStopFurtherAppends) {
   ManualDisk manual_disk;
   NodeDisk node_disk(&manual_disk, NodeId{1});
