@@ -62,7 +62,7 @@ A restart now waits for each collector that the image names. A registration is a
 | For all, without a timeout | The loss of one host with a collector would stop the cluster after the next power cut, against R2 |
 | **For all, up to 30 s** | Chosen. A lost collector and one that starts later give the same input until then, like a third disk that is not back |
 
-The shards have no witness, so they wait while any partition waits or is proven outdated. The timeout is a limit, whose proof an independent model-run [review](review-of-the-speed-work.md) has checked.
+The shards wait while any partition waits or is proven outdated. A [later fix](bugs/old-disks-without-witness.md) gave them a witness, and made a restart without any collector wait for all disks.
 
 ## Look-ups after a restart
 
