@@ -13,6 +13,17 @@ namespace chainkeeper {
 
 enum class SessionStatus : std::uint8_t { kStart, kInterim, kStop };
 
+// What a request has named of an IPv6 subscriber's prefix: all of it, or parts such as one address.
+struct ReportedPrefixes {
+  // Protocol 8 has added it to SessionReport.
+  static constexpr std::uint8_t kAddedVersion = 8;
+  using Value = std::vector<Prefix>;
+
+  bool has_default() const { return value.empty(); }
+
+  Value value;  // Empty for IPv4, and in a cluster with an earlier protocol.
+};
+
 // One RADIUS accounting request, for one of its addresses.
 struct SessionReport {
   // An IPv4 address or an IPv6 /64. Only the NAT sees a request without one, for which it is `::`.
@@ -34,6 +45,7 @@ struct SessionReport {
   std::optional<std::uint32_t> delay_seconds;    // Acct-Delay-Time.
   std::optional<std::uint32_t> session_seconds;  // Acct-Session-Time.
   bool is_last_bearer = false;                   // 3GPP-Session-Stop-Indicator.
+  ReportedPrefixes reported_prefixes;
 
   bool has_address() const { return subscriber != IpAddress{}; }
 };

@@ -176,6 +176,7 @@ void Sender::begin_trial(TrialControl& control) {
   unreported_late_count_ = 0;
   overload_positions_.assign(partitions_.size(), 0);
   outcome_time_ = get_monotonic_time();
+  client_.get_edge().advance_time(outcome_time_);  // The first packets have not waited.
 }
 
 // Returns the next time at which a partition sends.

@@ -120,7 +120,8 @@ class Collector {
         witness_(get_etcd_endpoints(options.cluster), directory_),
         session_(wait_for_cluster(get_etcd_endpoints(options.cluster))),
         max_open_duration_(retention ? std::min(kMaxOpenDuration, *retention) : Duration::max()),
-        archive_(directory_, session_.cluster.access.layout, get_wall_time()),
+        archive_(directory_, session_.cluster.access.layout, get_wall_time(),
+                 EventArchive::kDefaultMaxFileBytes, session_.cluster.plan),
         maintainer_(directory_,
                     options.address.value_or(
                         find_source_address(session_.cluster.access.store_addresses.at(0))),
@@ -163,6 +164,7 @@ class Collector {
     if (const auto update = watcher_.take_update()) {
       session_.apply_lookup(update->access);
       config_version_ = update->config_version;
+      archive_.set_address_plan(update->plan, get_wall_time());
     }
   }
 

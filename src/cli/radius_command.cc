@@ -119,6 +119,7 @@ int run_radius(const RadiusCommandOptions& options) {
                             sendto(socket.get(), response.data(), response.size(), 0,
                                    reinterpret_cast<const sockaddr*>(&address), sizeof(address));
                           });
+  server.set_protocol_version(session.cluster.access.layout.protocol_version);
   for (const auto& [ip, secret] : client_secrets) server.set_client_secret(ip, secret);
   ClusterWatcher watcher(session.cluster, [&] { return get_etcd_endpoints(options.cluster); });
   session.transport.watch_descriptor(socket.get(), [&] {
@@ -135,6 +136,7 @@ int run_radius(const RadiusCommandOptions& options) {
     if (const auto update = watcher.take_update()) {
       session.apply_lookup(update->access);
       server.set_address_plan(update->plan);
+      server.set_protocol_version(update->access.layout.protocol_version);
     }
   }
 }

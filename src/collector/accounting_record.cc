@@ -3,12 +3,17 @@
 #include <algorithm>
 #include <array>
 #include <chrono>
+#include <functional>
+#include <map>
+#include <set>
 #include <tuple>
 
 #include <nlohmann/json.hpp>
 
+#include "chainkeeper/config.h"
 #include "collector/event_line.h"
 #include "collector/event_query.h"
+#include "collector/sort_by_key.h"
 
 namespace chainkeeper {
 namespace {
@@ -21,9 +26,51 @@ Duration parse_seconds(const Json& event, const char* key) {
   return std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
 }
 
+bool has_string(const Json& event, const char* key) {
+  const auto found = event.find(key);
+  return found != event.end() && found->is_string();
+}
+
+bool has_attributes(const Json& event, const char* key) {
+  const auto found = event.find(key);
+  return found != event.end() && found->is_object() &&
+         std::all_of(found->begin(), found->end(), std::mem_fn(&Json::is_string));
+}
+
+AttributeMap parse_attributes(const Json& object) {
+  AttributeMap attributes;
+  attributes.reserve(object.size());
+  for (const auto& [name, value] : object.get_ref<const Json::object_t&>())
+    attributes.emplace(name, value.get_ref<const std::string&>());
+  return attributes;
+}
+
+AttributeMap parse_attributes(const Json& event, const char* key) {
+  const auto found = event.find(key);
+  return found == event.end() ? AttributeMap{} : parse_attributes(*found);
+}
+
+void parse_subscriber_address(const Json& event, AccountingRecord& record) {
+  if (!event.contains("subscriber_ip")) return;
+  const auto& subscriber = event.at("subscriber_ip").get_ref<const std::string&>();
+  record.addresses = {subscriber};
+  const auto prefixes = event.find("reported_prefixes");
+  record.may_name_part = prefixes == event.end() && subscriber.find(':') != std::string::npos;
+  if (prefixes == event.end() || std::count(prefixes->begin(), prefixes->end(), subscriber) > 0)
+    return;
+  for (const Json& text : *prefixes) {
+    const std::optional<Prefix> prefix = parse_prefix(text.get<std::string>());
+    if (!prefix) throw InputError("an event file has the invalid prefix " + text.dump());
+    record.reported_prefixes.push_back(*prefix);
+  }
+}
+
 std::optional<AccountingRecord> parse_reported_change(const Json& event) {
+  if (!has_string(event, "action") || !has_string(event, "subscriber_ip") ||
+      !has_attributes(event, "identity") || event.at("action") == "conflict") {
+    return std::nullopt;
+  }
   const Json& action = event.at("action");
-  if (!event.contains("identity") || action == "conflict") return std::nullopt;
   AccountingRecord record = AccountingRecord::from_reported_change(
       action == "start" ? RequestKind::kStart : RequestKind::kStop, event.at("subscriber_ip"),
       action == "late_start" ? Json::object() : event.at("identity"),
@@ -57,22 +104,26 @@ void date_request(AccountingRecord& record) {
 }
 
 // A request has one record for each of its addresses, and several collectors can have each.
-std::vector<AccountingRecord> join_records(std::vector<AccountingRecord> records) {
+void join_records(std::vector<AccountingRecord>& records) {
   const auto get_key = [](const AccountingRecord& record) {
     return std::tie(record.arrival_time, record.kind, record.session_id, record.identity,
                     record.client, record.timestamp, record.session_time, record.delay);
   };
-  std::ranges::sort(records, {}, get_key);
-  std::vector<AccountingRecord> requests;
+  sort_by_key(records, get_key);
+  std::size_t count = 0;
   for (AccountingRecord& record : records) {
-    if (requests.empty() || get_key(requests.back()) != get_key(record)) {
-      requests.push_back(std::move(record));
+    if (count == 0 || get_key(records[count - 1]) != get_key(record)) {
+      if (AccountingRecord& target = records[count++]; &target != &record)
+        target = std::move(record);
       continue;
     }
-    requests.back().addresses.merge(record.addresses);
-    requests.back().stamp_time = std::min(requests.back().stamp_time, record.stamp_time);
+    AccountingRecord& request = records[count - 1];
+    request.addresses.merge(record.addresses);
+    request.may_name_part |= record.may_name_part;
+    request.is_overlapping |= record.is_overlapping;
+    request.stamp_time = std::min(request.stamp_time, record.stamp_time);
   }
-  return requests;
+  records.resize(count);
 }
 
 }  // namespace
@@ -97,7 +148,7 @@ AccountingRecord AccountingRecord::from_reported_change(RequestKind kind,
   if (kind == RequestKind::kStop) time -= Duration{1};
   return {.kind = kind,
           .addresses = {address},
-          .identity = identity.get<AttributeMap>(),
+          .identity = parse_attributes(identity),
           .is_reported = true,
           .earliest = time,
           .latest = time,
@@ -110,13 +161,16 @@ std::optional<AccountingRecord> parse_accounting_record(const Json& event) {
   constexpr std::array<std::string_view, 5> kStatusNames{"start", "interim", "stop", "client_reset",
                                                          "release"};
   if (event.at("event_type") == kSessionEvent) return parse_reported_change(event);
-  if (event.at("event_type") != kAccountingEvent) return std::nullopt;
+  if (event.at("event_type") != kAccountingEvent || !has_string(event, "status"))
+    return std::nullopt;
+  const bool is_release = event.at("status") == "release" && has_string(event, "subscriber_ip");
+  if (!is_release && !has_attributes(event, "request_identity")) return std::nullopt;
   const auto* status = std::ranges::find(kStatusNames, event.value("status", ""));
   if (status == kStatusNames.end()) return std::nullopt;
   AccountingRecord record{.kind = static_cast<RequestKind>(status - kStatusNames.begin()),
                           .session_id = event.value("session_id", ""),
-                          .client = event.value("client", AttributeMap{}),
-                          .identity = event.value("request_identity", AttributeMap{}),
+                          .client = parse_attributes(event, "client"),
+                          .identity = parse_attributes(event, "request_identity"),
                           .is_last_bearer = event.value("last_bearer", false),
                           .has_unique_id = event.value("unique_session_id", false),
                           .stamp_time = parse_time_field(event, "timestamp"),
@@ -125,8 +179,7 @@ std::optional<AccountingRecord> parse_accounting_record(const Json& event) {
                           .max_unstated_delay = parse_seconds(event, "max_unstated_delay")};
   record.arrival_time =
       event.contains("arrival") ? parse_time_field(event, "arrival") : record.stamp_time;
-  if (event.contains("subscriber_ip"))
-    record.addresses = {event.at("subscriber_ip").get<std::string>()};
+  parse_subscriber_address(event, record);
   if (event.contains("session_time")) record.session_time = parse_seconds(event, "session_time");
   if (event.contains("event_timestamp"))
     record.timestamp = Time(parse_seconds(event, "event_timestamp"));
@@ -134,19 +187,21 @@ std::optional<AccountingRecord> parse_accounting_record(const Json& event) {
 }
 
 std::vector<AccountingRecord> date_requests(std::vector<AccountingRecord> records) {
-  records = join_records(std::move(records));
+  join_records(records);
   std::set<AttributeMap> leading_clients;
   for (const AccountingRecord& record : records) {
     if (shows_clock_lead(record)) leading_clients.insert(record.client);
   }
-  std::ranges::stable_sort(records, {}, &AccountingRecord::stamp_time);
-  using Content = std::tuple<RequestKind, std::string, AttributeMap, std::set<std::string>,
-                             std::optional<Time>, std::optional<Duration>>;
+  sort_by_key(records, &AccountingRecord::stamp_time);
+  using Content =
+      std::tuple<std::optional<Time>, std::optional<Duration>, RequestKind, const std::string&,
+                 const AttributeMap&, const decltype(AccountingRecord::addresses)&>;
   std::map<Content, Time> first_times;
-  std::vector<AccountingRecord> requests;
+  std::vector<bool> is_repeated;
   for (AccountingRecord& record : records) {
-    const Content content{record.kind,      record.session_id, record.identity,
-                          record.addresses, record.timestamp,  record.session_time};
+    const Content content{record.timestamp,  record.session_time, record.kind,
+                          record.session_id, record.identity,     record.addresses};
+    is_repeated.push_back(false);
     const bool is_distinct =
         record.timestamp || record.session_time || record.kind == RequestKind::kStart;
     const bool had_timestamp = record.timestamp.has_value();
@@ -154,12 +209,16 @@ std::vector<AccountingRecord> date_requests(std::vector<AccountingRecord> record
     if (!record.is_reported) date_request(record);
     if (record.shows_holder() && is_distinct && !record.is_reported) {
       const auto [first, is_new] = first_times.try_emplace(content, record.latest);
-      if (!is_new && (had_timestamp || record.earliest <= first->second)) continue;
-      first->second = record.latest;
+      is_repeated.back() = !is_new && (had_timestamp || record.earliest <= first->second);
+      if (!is_repeated.back()) first->second = record.latest;
     }
-    requests.push_back(std::move(record));
   }
-  return requests;
+  first_times.clear();
+  const AccountingRecord* const first = records.data();
+  std::erase_if(records, [&](const AccountingRecord& record) -> bool {
+    return is_repeated[&record - first];
+  });
+  return records;
 }
 
 }  // namespace chainkeeper

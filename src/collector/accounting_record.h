@@ -1,22 +1,31 @@
 // An archived RADIUS request, and what it shows about the time of its event.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
-#include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
+#include <boost/container/flat_map.hpp>
+#include <boost/container/flat_set.hpp>
+
+#include "chainkeeper/address.h"
 #include "chainkeeper/table.h"
 #include "chainkeeper/time.h"
+#include "collector/port_history.h"
 
 namespace chainkeeper {
 
 inline constexpr std::string_view kAccountingEvent = "accounting";
 
+// Acct-Session-Time is the difference of two times that are rounded down.
+inline constexpr Duration kSessionTimeError = std::chrono::seconds(1);
+// An older timestamp may show a clock that was set back, so it orders no two sessions.
+inline constexpr Duration kMaxOrderedLateness = std::chrono::seconds(300);
+
 // The attributes of a person or of a client. The requests of one session can have different ones.
-using AttributeMap = std::map<std::string, std::string>;
+using AttributeMap = boost::container::flat_map<std::string, std::string, std::less<>>;
 
 // Returns whether each attribute that both have is equal.
 bool are_compatible(const AttributeMap& left, const AttributeMap& right);
@@ -27,7 +36,7 @@ enum class RequestKind : std::uint8_t { kStart, kInterim, kStop, kClientReset, k
 
 struct AccountingRecord {
   RequestKind kind = RequestKind::kStart;
-  std::set<std::string> addresses;
+  boost::container::flat_set<std::string> addresses;
   std::string session_id;
   AttributeMap client;
   AttributeMap identity;
@@ -36,6 +45,19 @@ struct AccountingRecord {
   bool has_unique_id = false;
   // It is no request, but the owner that an archive without requests reports. It proves nothing.
   bool is_reported = false;
+
+  // What the request has named of an IPv6 subscriber. It is empty for all of it, or if unknown.
+  std::vector<Prefix> reported_prefixes;
+  bool may_name_part = false;  // The record is of an IPv6 subscriber, and has no such field.
+  // It names a part of another session's prefix, without the address that is looked up.
+  bool is_overlapping = false;
+
+  std::string cluster_id;
+  std::uint32_t partition = 0;
+  // The files have every request with a stamp in this interval. It contains `stamp_time`, or is
+  // empty.
+  TimeInterval complete;
+  Time session_end = kNever;  // The time of its session's Stop.
 
   // The event lies between these two. Only the cluster's clock gives `latest`.
   Time earliest;
@@ -57,7 +79,7 @@ struct AccountingRecord {
 };
 
 // Reads an `accounting` event, or a `session` event of an archive without requests. Returns nothing
-// for other events.
+// for other events, which before these types were reserved can be another function's.
 std::optional<AccountingRecord> parse_accounting_record(const Json& event);
 
 // Joins the records of each request, dates them, and removes the repetitions that add nothing.

@@ -64,6 +64,7 @@ CatalogFile describe_plain_file(const std::filesystem::path& path, LineIndex* in
   for (const auto& [type, interval] : builder.get_intervals())
     extend_interval(file.interval, interval);
   file.can_be_omitted = is_hashed_file(path);
+  file.has_late_session_end = builder.get_intervals().contains(std::string(kLateSessionEndType));
   const std::filesystem::path coverage_path = get_coverage_path(path);
   if (!exists(coverage_path)) {
     if (file.interval.start == kNever) file.interval = {};
@@ -89,7 +90,10 @@ ArchiveCatalog::ArchiveCatalog(const std::vector<std::filesystem::path>& directo
           const bool is_indexed = path == paths.back() && file_size(path) <= kMaxIndexedFileBytes;
           return describe_plain_file(path, is_indexed ? &(indexes_[path] = {}) : nullptr);
         },
-        [&](CatalogFile file) { files.push_back(std::move(file)); });
+        [&](CatalogFile file) {
+          has_late_session_ends_ |= file.has_late_session_end && !is_sealed_path(file.path);
+          files.push_back(std::move(file));
+        });
     // It may still grow.
     if (!files.empty() && !is_sealed_path(files.back().path) && files.back().can_be_omitted) {
       files.back().interval.end = kNever;

@@ -19,7 +19,8 @@ struct CatalogFile {
   // That needs a live clock and line hashes.
   bool can_be_omitted = false;
   std::string cluster_id;
-  bool has_recovery = true;  // False only if it has no kPartitionRecoveredEvent.
+  bool has_recovery = true;          // False only if it has no kPartitionRecoveredEvent.
+  bool has_late_session_end = true;  // Likewise for is_late_session_end.
 };
 
 // The event files of one directory, oldest first.
@@ -47,6 +48,7 @@ class ArchiveCatalog {
 
   // Returns whether what the files of `window` prove, all files prove too.
   bool is_self_contained(const TimeInterval& window) const;
+  bool has_late_session_ends() const { return has_late_session_ends_; }
   // These return whether `window` leaves out a file.
   bool has_earlier_file(const TimeInterval& window) const;
   bool has_later_file(const TimeInterval& window) const;
@@ -54,6 +56,7 @@ class ArchiveCatalog {
  private:
   std::vector<std::vector<CatalogFile>> directories_;
   std::vector<std::filesystem::path> coverage_paths_;
+  bool has_late_session_ends_ = false;  // In a plain file.
   // Of the last file of each directory, which a look-up of the present reads many times.
   std::map<std::filesystem::path, LineIndex> indexes_;
 };

@@ -17,17 +17,18 @@ ArchivedClusters group_by_cluster(const FileSummaries& files) {
     if (file.header.at("clock") == "capture") cluster.clock_mode = ClockMode::kCapture;
     cluster.partition_count = std::clamp(file.header.value("partitions", 1U),
                                          cluster.partition_count, kMaxPartitionCount);
-    if (file.address_partition) cluster.address_partition = file.address_partition;
+    cluster.address_partitions.insert(file.address_partitions.begin(),
+                                      file.address_partitions.end());
   }
   // A restore keeps each address in its partition, unless it changes their number.
   for (bool has_changed = true; std::exchange(has_changed, false);) {
     for (auto& [id, cluster] : clusters) {
       const auto saved = clusters.find(cluster.get_restored_id());
       if (saved == clusters.end() || cluster.is_repartitioned()) continue;
-      std::optional<std::uint32_t>& saved_partition = saved->second.address_partition;
-      if (saved_partition.has_value() == cluster.address_partition.has_value()) continue;
-      cluster.address_partition = saved_partition =
-          std::max(saved_partition, cluster.address_partition);
+      std::set<std::uint32_t>& saved_partitions = saved->second.address_partitions;
+      if (saved_partitions == cluster.address_partitions) continue;
+      saved_partitions.merge(cluster.address_partitions);
+      cluster.address_partitions = saved_partitions;
       has_changed = true;
     }
   }
@@ -70,6 +71,23 @@ std::vector<ArchivedClusters> group_connected_clusters(ArchivedClusters clusters
 
 }  // namespace
 
+bool is_pool_address(const FileSummaries& files, const IpAddress& address) {
+  const auto is_listed = [&](const FileSummary& file, const char* key) {
+    const auto prefixes = file.header.find(key);
+    return prefixes != file.header.end() &&
+           std::any_of(prefixes->begin(), prefixes->end(), [&](const Json& text) {
+             const std::optional<Prefix> prefix = parse_prefix(text.get<std::string>());
+             return prefix && prefix->contains(address);
+           });
+  };
+  bool is_in_pool = false;
+  for (const auto& [key, file] : files) {
+    if (is_listed(file, kSubscriberPrefixesKey)) return false;
+    is_in_pool |= !file.address_partitions.empty() || is_listed(file, kPublicPrefixesKey);
+  }
+  return is_in_pool;
+}
+
 std::set<std::string> list_network_clusters(const ArchivedClusters& clusters,
                                             const std::string& id) {
   std::set<std::string> ids{id};
@@ -93,7 +111,7 @@ std::vector<ArchivedClusters> select_clusters(const FileSummaries& files) {
   ArchivedClusters owners;
   for (ArchivedClusters& group : groups) {
     const auto has_address = [](const auto& entry) {
-      return entry.second.address_partition.has_value();
+      return !entry.second.address_partitions.empty();
     };
     if (std::ranges::any_of(group, has_address)) owners.merge(group);
   }

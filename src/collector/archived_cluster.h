@@ -17,7 +17,8 @@ struct ArchivedCluster {
   const Json* start_event = nullptr;
   ClockMode clock_mode = ClockMode::kLive;
   std::uint32_t partition_count = 1;
-  std::optional<std::uint32_t> address_partition;
+  // Version 0.2.0 could move an address that was removed at a restore, and added again later.
+  std::set<std::uint32_t> address_partitions;
 
   std::string get_restored_id() const {
     return start_event == nullptr ? "" : start_event->value("restored_from", "");
@@ -37,6 +38,9 @@ using ArchivedClusters = std::map<std::string, ArchivedCluster>;  // By ID.
 // Clusters that restores or collectors connect follow each other. Others may run at the same time
 // with another pool, so their files prove nothing about an address of which they have no event.
 std::vector<ArchivedClusters> select_clusters(const FileSummaries& files);
+
+// Returns whether `files` show `address` in a pool of the NAT, and never as a subscriber's.
+bool is_pool_address(const FileSummaries& files, const IpAddress& address);
 
 // Returns the clusters in which a private address at a time means the same as in cluster `id`.
 // Another site can use that address too, and another replay that capture time.

@@ -46,6 +46,19 @@ std::string format_restore_fields(const ClusterLayout& layout) {
       fmt::join(partitions, ","));
 }
 
+// Only IPv4 prefixes can be both public and a subscriber's.
+std::string format_plan_fields(const AddressPlan& plan) {
+  const auto format_field = [](const char* key, const auto& prefixes) {
+    std::vector<std::string> texts;
+    for (const Prefix& prefix : prefixes) {
+      if (prefix.address.is_ipv4()) texts.push_back('"' + to_string(prefix) + '"');
+    }
+    return texts.empty() ? "" : fmt::format(R"(,"{}":[{}])", key, fmt::join(texts, ","));
+  };
+  return format_field(kPublicPrefixesKey, plan.public_prefixes) +
+         format_field(kSubscriberPrefixesKey, plan.subscriber_prefixes);
+}
+
 }  // namespace
 
 Time OpenFileState::get_end_time() const {
@@ -57,8 +70,10 @@ Time OpenFileState::get_end_time() const {
 }
 
 EventArchive::EventArchive(std::filesystem::path directory, const ClusterLayout& layout, Time now,
-                           std::uint64_t max_file_byte_count)
-    : directory_(std::move(directory)), max_file_byte_count_(max_file_byte_count) {
+                           std::uint64_t max_file_byte_count, const AddressPlan& plan)
+    : directory_(std::move(directory)),
+      max_file_byte_count_(max_file_byte_count),
+      plan_fields_(format_plan_fields(plan)) {
   if (std::filesystem::create_directories(directory_)) sync_directory(directory_ / "..");
   directory_descriptor_ = FileDescriptor(check_system_call(
       open(directory_.c_str(), O_RDONLY | O_CLOEXEC), "cannot open " + directory_.string()));
@@ -158,6 +173,11 @@ void EventArchive::close_file(Time now) {
   write_files();
 }
 
+void EventArchive::set_address_plan(const AddressPlan& plan, Time now) {
+  const std::string fields = format_plan_fields(plan);
+  if (std::exchange(plan_fields_, fields) != fields) close_file(now);
+}
+
 // The file's content is the encoded Checkpoint and the encoded Progress.
 bool EventArchive::load_checkpoint(Time now) {
   const std::filesystem::path path = directory_ / kCheckpointFile;
@@ -243,10 +263,10 @@ std::string EventArchive::format_header(std::string_view event_type, Time time,
                                         std::string_view fields) const {
   return fmt::format(
       R"({{"timestamp":"{}","event_type":"{}","file":{},"cluster_id":"{:016x}","clock":"{}",)"
-      R"("partitions":{},"collector_id":"{:016x}"{}}}{})",
+      R"("partitions":{},"collector_id":"{:016x}"{}{}}}{})",
       format_time(time), event_type, checkpoint_.file_number, checkpoint_.cluster_id,
       checkpoint_.clock_mode == ClockMode::kLive ? "live" : "capture", progress_.cursors.size(),
-      progress_.collector_id, fields, '\n');
+      progress_.collector_id, plan_fields_, fields, '\n');
 }
 
 // Starts the next file of the same cluster.

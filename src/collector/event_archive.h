@@ -20,6 +20,9 @@ namespace chainkeeper {
 inline constexpr std::string_view kClusterStartEvent = "cluster_start";
 // The event_type of the first line of each file that does not start with a kClusterStartEvent.
 inline constexpr std::string_view kFileStartEvent = "file_start";
+// The fields of a first line with the prefixes of the AddressPlan. Version 0.2.0 wrote neither.
+inline constexpr const char* kPublicPrefixesKey = "public_prefixes";
+inline constexpr const char* kSubscriberPrefixesKey = "subscriber_prefixes";
 
 // The file to which an EventArchive appends.
 struct OpenFileState {
@@ -49,7 +52,8 @@ class EventArchive {
   // Throws InputError if another process has the directory or its checkpoint is damaged. Every
   // method throws std::system_error, and takes `now` as the timestamp of a file's first line.
   EventArchive(std::filesystem::path directory, const ClusterLayout& layout, Time now,
-               std::uint64_t max_file_byte_count = kDefaultMaxFileBytes);
+               std::uint64_t max_file_byte_count = kDefaultMaxFileBytes,
+               const AddressPlan& plan = {});
 
   CollectorId get_collector_id() const { return progress_.collector_id; }
   // Of the committed events, by partition.
@@ -62,12 +66,14 @@ class EventArchive {
   // Returns once the added events are durable.
   void commit_events(Time now);
 
-  // These three require that all added events are committed.
+  // These four require that all added events are committed.
   OpenFileState get_open_file() const;
   // Returns the stamp time that the open file spans.
   Duration get_open_duration() const;
   // Continues in a new file.
   void close_file(Time now);
+  // Continues in a new file if `plan` has other prefixes.
+  void set_address_plan(const AddressPlan& plan, Time now);
 
   // Covers the whole directory. Version 3 adds line hashes, and version 4 sealed files.
   static constexpr std::uint32_t kFormatVersion = 4;
@@ -102,6 +108,7 @@ class EventArchive {
 
   std::filesystem::path directory_;
   std::uint64_t max_file_byte_count_;
+  std::string plan_fields_;  // Of each first line.
   FileDescriptor directory_descriptor_;
   Checkpoint checkpoint_;
   Progress progress_;

@@ -10,7 +10,8 @@
 //   collected           What the directory has ever had. Without it, removed files are copied anew.
 //
 // The fields of the lines that no function emits:
-//   A first line         timestamp (wall clock), file, collector_id, cluster_id, clock, partitions.
+//   A first line         timestamp (wall clock), file, collector_id, cluster_id, clock, partitions,
+//                        and the IPv4 public_prefixes and subscriber_prefixes.
 //   cluster_start        previous_cluster_id. After a restore: restored_from, restored_at,
 //                        outdated, and saved_partitions (generation, next_sequence, time).
 //   file_start           generations by partition; follows_gap; previous_bytes and

@@ -1,6 +1,7 @@
 #include "collector/event_line.h"
 
 #include <charconv>
+#include <functional>
 
 #include <nlohmann/json.hpp>
 
@@ -41,6 +42,16 @@ std::optional<EventPrefix> peek_prefix(std::string_view line) {
   }
   prefix.fields = line;
   return prefix;
+}
+
+bool is_lease_event(const Json& event) {
+  const auto has_field = [&](const char* key, auto is_valid) {
+    const auto found = event.find(key);
+    return found != event.end() && std::invoke(is_valid, *found);
+  };
+  return has_field("public_ip", &Json::is_string) && has_field("subscriber_ip", &Json::is_string) &&
+         has_field("first_port", &Json::is_number) && has_field("last_port", &Json::is_number) &&
+         (event.at("event_type") != kBlockEvent || has_field("action", &Json::is_string));
 }
 
 bool is_late_session_end(const EventPrefix& prefix) {

@@ -40,6 +40,10 @@ struct EventPrefix {
 // Returns nothing unless `line` starts as format_event writes it. It does not parse the rest.
 std::optional<EventPrefix> peek_prefix(std::string_view line);
 
+// Returns whether `event`, whose type ends with kBlockEvent, has the NAT's fields. Before these
+// types were reserved, another function could use them.
+bool is_lease_event(const Json& event);
+
 // The index of a sealed file has the lines of is_late_session_end under this event_type too.
 inline constexpr std::string_view kLateSessionEndType = "late session";
 bool is_late_session_end(const EventPrefix& prefix);

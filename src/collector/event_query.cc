@@ -169,7 +169,9 @@ void visit_events(const std::vector<std::filesystem::path>& roots, const EventFi
   // The tests on the text save parsing most lines.
   const auto is_match = [&](std::string_view line) {
     if (filter.event_type && !contains_text(line, *filter.event_type)) return false;
-    if (address && !address->is_mentioned(line)) return false;
+    // The prefixes in a file's first line concern no single address.
+    if (address && (!address->is_mentioned(line) || contains_text(line, R"("collector_id":)")))
+      return false;
     const std::optional<Time> time = peek_timestamp(line);
     if (time && !is_in_range(*time)) return false;
     // A valid line that needs no field is selected without building its document.

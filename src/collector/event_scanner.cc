@@ -14,6 +14,8 @@
 namespace chainkeeper {
 namespace {
 
+constexpr std::size_t kMaxIndexedLineCount = 4096;
+
 constexpr std::size_t kBlockBytes = std::size_t{1} << 20U;
 
 // Whole lines of one file.
@@ -157,6 +159,9 @@ std::uint64_t scan_indexed_lines(const std::filesystem::path& path, const LineIn
     if (line_index != line_indexes.back() && key_hashes.contains(key_hash))
       line_indexes.push_back(line_index);
   }
+  // A scan uses all CPUs, and needs no system call for each line.
+  if (line_indexes.size() > std::max(kMaxIndexedLineCount, index.line_offsets.size() / 16))
+    return scan_event_lines(path, is_selected, visit);
   const std::unique_ptr<std::istream> file = open_event_stream(path);
   for (const std::uint32_t line_index : line_indexes) {
     const std::uint64_t offset = index.line_offsets[line_index];

@@ -104,9 +104,9 @@ struct LineSelection {
   }
 
   // Each relevant line has one of these.
-  std::vector<EventKey> list_keys() const {
-    std::vector<EventKey> keys{{KeyField::kPublicIp, public_address},
-                               {KeyField::kEventType, std::string(kSessionEvent)}};
+  std::vector<EventKey> list_keys(bool has_late_session_ends) const {
+    std::vector<EventKey> keys{{KeyField::kPublicIp, public_address}};
+    if (has_late_session_ends) keys.push_back({KeyField::kEventType, std::string(kSessionEvent)});
     for (const std::string_view type : kHistoryTypes)
       keys.push_back({KeyField::kEventType, std::string(type)});
     for (const std::string_view type : kTimeReportTypes)
@@ -207,10 +207,11 @@ void add_port_line(std::string_view line, const EventPrefix& prefix, const LineS
     log_line.text.erase(prefix.event_type.data() - line.data(), kRepeatPrefix.size());
   }
   const Json event = Json::parse(log_line.text);
+  if (file.is_hashed && prefix.event_type.ends_with(kBlockEvent) && !is_lease_event(event)) return;
   detector.add_event(event, file.segments[prefix.partition]);
   if (event.at("event_type") == kBlockEvent || prefix.event_type == kRestoredBlockEvent ||
       prefix.event_type == kHeldBlockEvent) {
-    file.address_partition = prefix.partition;
+    file.address_partitions.insert(prefix.partition);
     log_line.first_port = event.at("first_port");
     log_line.last_port = event.at("last_port");
     if (!selection.has_port(log_line.first_port, log_line.last_port)) return;
@@ -303,9 +304,9 @@ FileSummary summarize_plain_file(const ArchiveCatalog& catalog, const std::files
   };
   SegmentBuilder builder(selection, file);
   const auto add_line = [&](std::string_view line) { builder.add_line(line, *peek_prefix(line)); };
+  const std::vector<EventKey> keys = selection.list_keys(catalog.has_late_session_ends());
   file.byte_count = needs_every_line ? scan_event_lines(path, is_selected, add_line)
-                                     : catalog.scan_keyed_lines(path, selection.list_keys(),
-                                                                is_selected, add_line);
+                                     : catalog.scan_keyed_lines(path, keys, is_selected, add_line);
   builder.finish_segments(coverage,
                           file.byte_count < (coverage != nullptr ? coverage->byte_count : size));
   return file;
@@ -341,12 +342,13 @@ FileSummary summarize_sealed_file(const std::filesystem::path& path,
   });
   builder.finish_segments(&coverage, /*is_truncated=*/false);
   // Any block of the address names its partition.
-  for (; !file.address_partition && !other_entries.empty(); other_entries.pop_back()) {
+  for (; file.address_partitions.empty() && !other_entries.empty(); other_entries.pop_back()) {
     sealed.visit_frame_lines({other_entries.back()}, [&](std::string_view line) {
       const std::optional<EventPrefix> prefix = peek_prefix(line);
       if (prefix && prefix->event_type.ends_with(kBlockEvent) &&
-          selection.is_relevant(line, *prefix))
-        file.address_partition = prefix->partition;
+          selection.is_relevant(line, *prefix) && is_lease_event(Json::parse(line))) {
+        file.address_partitions.insert(prefix->partition);
+      }
     });
   }
   return file;
@@ -374,9 +376,13 @@ bool can_join_files(const FileSummary& previous, const FileSummary& file) {
     return segment.start && segment.end && segment.start->generation == segment.end->generation &&
            found != previous.segments.end() && found->second.end == segment.start;
   };
+  const auto has_same_field = [&](const char* key) {
+    return previous.header.value(key, Json()) == file.header.value(key, Json());
+  };
   return is_sealed_path(previous.path) && is_sealed_path(file.path) &&
          previous.collector_id == file.collector_id && previous.last_number + 1 == file.number &&
          file.header.at("clock") == "live" && is_continued_by(previous, file) &&
+         has_same_field(kPublicPrefixesKey) && has_same_field(kSubscriberPrefixesKey) &&
          std::ranges::all_of(file.segments, is_continuous);
 }
 
@@ -392,7 +398,7 @@ void join_files(FileSummary& previous, FileSummary file) {
   previous.path = std::move(file.path);
   previous.byte_count = file.byte_count;
   previous.sealed_tail_hash = std::move(file.sealed_tail_hash);
-  if (file.address_partition) previous.address_partition = file.address_partition;
+  previous.address_partitions.merge(file.address_partitions);
   previous.edge_timeout = std::max(previous.edge_timeout, file.edge_timeout);
   previous.clock_offset = std::max(previous.clock_offset, file.clock_offset);
 }
@@ -466,6 +472,16 @@ FileSummaries summarize_files(const ArchiveCatalog& catalog, const TimeInterval&
     }
     margin = offset;
   }
+}
+
+FileSummaries summarize_history(const ArchiveCatalog& catalog, const TimeInterval& window) {
+  const CoverageIndex index(catalog.get_coverage_paths());
+  const LineSelection selection{to_string(IpAddress{}), {0}, {Time{}, Time{}}};
+  FileSummaries files;
+  for (const FileSeries& series : catalog.select_files(window, /*includes_cluster_starts=*/true))
+    summarize_series(catalog, series, index, selection, files);
+  link_files(files);
+  return files;
 }
 
 Duration find_max_edge_timeout(const FileSummaries& files) {

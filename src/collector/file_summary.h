@@ -57,8 +57,8 @@ struct FileSummary {
   std::string sealed_tail_hash;                  // As in Coverage; empty for a plain file.
   std::map<std::uint32_t, LogSegment> segments;  // By partition.
   std::vector<LateSessionEnd> late_session_ends;
-  std::optional<std::uint32_t> address_partition;
-  Duration edge_timeout{};  // The longest of its kPacketsDelayedEvent lines.
+  std::set<std::uint32_t> address_partitions;  // Those with a block of the address.
+  Duration edge_timeout{};                     // The longest of its kPacketsDelayedEvent lines.
   Duration clock_offset{};  // The largest magnitude of its kClockOffsetEvent lines.
   bool is_hashed = false;
   bool follows_missing_file = false;
@@ -80,6 +80,9 @@ using FileSummaries = std::multimap<std::pair<std::string, std::uint32_t>, FileS
 FileSummaries summarize_files(const ArchiveCatalog& catalog, const TimeInterval& window,
                               const IpAddress& public_address, const std::set<std::uint16_t>& ports,
                               const TimeInterval& range);
+
+// The same without any block, delay or clock offset.
+FileSummaries summarize_history(const ArchiveCatalog& catalog, const TimeInterval& window);
 
 // Returns the longest time for which a gateway may send packets after a leader's last answer.
 Duration find_max_edge_timeout(const FileSummaries& files);

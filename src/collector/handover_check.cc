@@ -79,7 +79,7 @@ void HandoverCheck::mark_handovers(PortHistory& history) {
 }
 
 // A start counts too, because the stop of a holder without an identity has no event.
-void HandoverCheck::read_change_times(const std::vector<TimeInterval>& waits) {
+void HandoverCheck::read_change_times(const std::vector<EdgeWait>& waits) {
   const TimeInterval range{std::ranges::min(waits, {}, &TimeInterval::start).start,
                            std::ranges::max(waits, {}, &TimeInterval::end).end};
   change_times_.emplace();
@@ -88,7 +88,9 @@ void HandoverCheck::read_change_times(const std::vector<TimeInterval>& waits) {
     const Json event = Json::parse(line);
     const Time time = parse_time_field(event, "timestamp");
     if (std::ranges::any_of(waits, [&](const TimeInterval& wait) { return wait.contains(time); })) {
-      change_times_->emplace(event.at("subscriber_ip"), time);
+      const auto subscriber = event.find("subscriber_ip");
+      if (subscriber != event.end() && subscriber->is_string())
+        change_times_->emplace(*subscriber, time);
     }
   });
 }

@@ -25,7 +25,7 @@ class HandoverCheck {
 
  private:
   void mark_late_session_ends(PortHistory& history) const;
-  void read_change_times(const std::vector<TimeInterval>& waits);
+  void read_change_times(const std::vector<EdgeWait>& waits);
 
   const ArchiveCatalog& catalog_;
   TimeInterval range_;

@@ -29,9 +29,9 @@ Time skip_timer_backlogs(const GenerationLog& log, Time stamp_time) {
 
 }  // namespace
 
-HolderTimeline::HolderTimeline(const ArchivedClusters& clusters, std::uint32_t assumed_partition,
+HolderTimeline::HolderTimeline(const ArchivedClusters& clusters, std::uint32_t candidate_index,
                                std::uint16_t port)
-    : clusters_(clusters), assumed_partition_(assumed_partition), port_(port) {
+    : clusters_(clusters), candidate_index_(candidate_index), port_(port) {
   for (const auto& [id, cluster] : clusters) find_history(id);
 }
 
@@ -76,8 +76,9 @@ void HolderTimeline::append_time_errors(PortHistory& history) const {
       std::ranges::copy(leases.get_clock_offsets(), std::back_inserter(history.clock_offsets));
       std::ranges::copy(leases.get_delays(), std::back_inserter(history.delays));
       std::ranges::copy(leases.get_edge_waits(), std::back_inserter(history.edge_waits));
-      if (cluster->is_live)
-        std::ranges::copy(leases.get_lease_ends(), std::back_inserter(history.lease_ends));
+      if (!cluster->is_live) continue;
+      std::ranges::copy(leases.get_lease_ends(), std::back_inserter(history.lease_ends));
+      std::ranges::copy(leases.get_lease_starts(), std::back_inserter(history.lease_starts));
     }
   }
 }
@@ -121,8 +122,10 @@ const HolderTimeline::ClusterHistory* HolderTimeline::find_history(const std::st
 }
 
 HolderTimeline::ClusterHistory HolderTimeline::make_history(const ArchivedCluster& cluster) {
-  const std::uint32_t partition =
-      cluster.address_partition.value_or(assumed_partition_ % cluster.partition_count);
+  const std::set<std::uint32_t>& known = cluster.address_partitions;
+  const std::uint32_t partition = known.empty()
+                                      ? candidate_index_ % cluster.partition_count
+                                      : *std::next(known.begin(), candidate_index_ % known.size());
   std::map<Generation, GenerationLog> logs = merge_logs(cluster.files, partition, port_);
   ClusterHistory history{.is_live = cluster.clock_mode == ClockMode::kLive};
   add_first_generation(cluster, partition, logs[0], history);

@@ -14,8 +14,9 @@ namespace chainkeeper {
 
 class HolderTimeline {
  public:
-  // Where no event names the partition of the address, it takes `assumed_partition`.
-  HolderTimeline(const ArchivedClusters& clusters, std::uint32_t assumed_partition,
+  // In each cluster it reads the candidate with `candidate_index`, modulo their number. The
+  // candidates are the partitions with an event of the address, or else all.
+  HolderTimeline(const ArchivedClusters& clusters, std::uint32_t candidate_index,
                  std::uint16_t port);
 
   // Returns intervals that contain every time, sorted by their starts.
@@ -40,7 +41,7 @@ class HolderTimeline {
                         std::vector<HolderInterval>& intervals) const;
 
   const ArchivedClusters& clusters_;
-  std::uint32_t assumed_partition_;
+  std::uint32_t candidate_index_;
   std::uint16_t port_;
   std::map<std::string, std::optional<ClusterHistory>> histories_;  // By cluster ID.
 };

@@ -4,7 +4,7 @@
 #include <chrono>
 #include <map>
 #include <set>
-#include <tuple>
+#include <span>
 #include <utility>
 
 #include <fmt/core.h>
@@ -12,10 +12,15 @@
 
 #include "base/parallel.h"
 #include "collector/accounting_search.h"
+#include "collector/departure_times.h"
 #include "collector/event_line.h"
 #include "collector/event_query.h"
+#include "collector/event_scanner.h"
 #include "collector/file_summary.h"
+#include "collector/identity_claims.h"
 #include "collector/keyed_events.h"
+#include "collector/sort_by_key.h"
+#include "collector/type_intervals.h"
 #include "runtime/event.h"
 
 namespace chainkeeper {
@@ -31,77 +36,63 @@ constexpr std::size_t kMaxLookupCpuCount = 16;
 // A look-up of sessions reads the files of this much time around its range.
 constexpr Duration kSessionContext = std::chrono::hours(1);
 
-TimeInterval intersect_intervals(const TimeInterval& left, const TimeInterval& right) {
-  return {std::max(left.start, right.start), std::min(left.end, right.end)};
-}
+// The NAT records each lease again after this long, and a timer can be late.
+constexpr Duration kMaxLeaseRecordInterval = std::chrono::hours(25);
 
-// Returns the time by which `delays` have passed on each packet that they had at `time`.
-Time skip_delays(const std::vector<TimeInterval>& delays, Time time) {
-  Time end = time;
-  for (const TimeInterval& delay : delays) {
-    if (delay.start < time) end = std::max(end, delay.end);
+constexpr const char* kNoSessionCause = "they show no session then, or may lack a request";
+constexpr const char* kIncompleteCause = "the files do not cover that time in every partition";
+constexpr const char* kSessionGapCause = "a session may span a gap in the files";
+
+// The files of one look-up.
+struct LookupSource {
+  const ArchiveCatalog& catalog;
+  LogCompleteness completeness;
+
+  AccountingEvidence read_evidence(const SubscriberPart& part, const TimeInterval& range,
+                                   const std::set<std::string>* cluster_ids = nullptr) {
+    return read_accounting_evidence(catalog, completeness, part, range, cluster_ids);
   }
-  return end;
-}
+};
 
-Duration find_clock_error(const PortHistory& history, Time time) {
-  Duration error{};
-  for (const ClockOffsetInterval& clock : history.clock_offsets) {
-    const Duration offset = abs(clock.offset);
-    if (clock.overlaps({time - offset, time + offset})) error = std::max(error, offset);
+// Finds the claims near an interval.
+class ClaimTable {
+ public:
+  explicit ClaimTable(std::vector<IdentityInterval> claims) : claims_(std::move(claims)) {
+    sort_by_key(claims_, &TimeInterval::start);
+    for (const IdentityInterval& claim : claims_)
+      max_ends_.push_back(std::max(claim.end, max_ends_.empty() ? Time{} : max_ends_.back()));
   }
-  return error;
-}
 
-// Returns when the last other person before `claim` had left: kNever without a Stop, and nothing if
-// the requests show no such person.
-std::optional<Time> find_predecessor_end(const AccountingEvidence& evidence,
-                                         const IdentityInterval& claim) {
-  std::optional<Time> end;
-  for (const AccountingRecord& request : evidence.requests) {
-    if (request.latest > claim.held_since || !request.addresses.contains(evidence.address) ||
-        is_same_person(request.identity, claim.identity)) {
-      continue;
-    }
-    end = request.kind == RequestKind::kStop ? request.latest : kNever;
+  // It includes the proofs within an unconfirmed claim, which give its `confirmed_until`.
+  std::span<const IdentityInterval> select_claims(TimeInterval interval) const {
+    const std::span<const IdentityInterval> overlapping = select_span(interval);
+    if (!overlapping.empty()) interval.start = std::min(interval.start, overlapping.front().start);
+    return select_span(interval);
   }
-  return end;
-}
 
-// A claim is about the time at which the subscriber sent a packet, and a query about the time at
-// which it left. So the claim starts once the packets of earlier holders have left.
-void restrict_to_departures(const AccountingEvidence& evidence, const PortHistory& history,
-                            const std::optional<PortLease>& lease, IdentityInterval& claim) {
-  const std::optional<Time> predecessor_end = find_predecessor_end(evidence, claim);
-  const bool is_proven = claim.evidence == Evidence::kProven;
-  if (claim.evidence == Evidence::kReported || (!is_proven && !predecessor_end)) return;
-  const Duration margin = is_proven ? kMaxUnreportedDelay : Duration{};
-  Time time = skip_delays(
-      history.edge_waits,
-      claim.held_since + (predecessor_end > claim.held_since - margin ? margin : Duration{}));
-  // A packet that had its stamp by then is in this lease only if the subscriber had the block.
-  const auto may_have_block = [&](const TimeInterval& delay) {
-    return !lease || lease->start < time || lease->previous_end >= delay.start;
-  };
-  std::vector<TimeInterval> delays;
-  std::ranges::copy_if(history.delays, std::back_inserter(delays), may_have_block);
-  std::ranges::copy_if(history.hairpin_delays, std::back_inserter(delays), may_have_block);
-  // A packet between two subscribers passes two partitions.
-  time = skip_delays(delays, skip_delays(delays, time + margin));
-  time = std::max(time, claim.start);
-  claim.start = time + find_clock_error(history, time);
-  claim.end -= find_clock_error(history, claim.end);
-}
+ private:
+  std::span<const IdentityInterval> select_span(const TimeInterval& interval) const {
+    const auto first =
+        claims_.begin() + (std::ranges::upper_bound(max_ends_, interval.start) - max_ends_.begin());
+    return {first,
+            std::ranges::upper_bound(first, claims_.end(), interval.end, {}, &TimeInterval::start)};
+  }
+
+  std::vector<IdentityInterval> claims_;
+  std::vector<Time> max_ends_;  // Of the claims up to each index.
+};
 
 std::vector<IdentityInterval> list_identities(const AccountingEvidence& evidence,
-                                              std::vector<IdentityInterval> claims,
-                                              const PortHistory& history,
-                                              const std::optional<PortLease>& lease) {
-  for (IdentityInterval& claim : claims) {
+                                              std::span<const IdentityInterval> claims,
+                                              const DepartureTimes& departures,
+                                              const PortLease* lease) {
+  std::vector<IdentityInterval> parts;
+  parts.reserve(claims.size());
+  for (IdentityInterval claim : claims) {
     claim.end = std::min(claim.end, evidence.end);
-    restrict_to_departures(evidence, history, lease, claim);
+    departures.append_departures(std::move(claim), lease, parts);
   }
-  return resolve_claims(claims);
+  return resolve_claims(parts);
 }
 
 // The lease of an archive without requests has its own reported identity.
@@ -113,28 +104,29 @@ std::vector<IdentityInterval> list_reported_claims(std::vector<AccountingRecord>
 }
 
 // `leases` have one subscriber and one set of clusters.
-void append_lease_holdings(const ArchiveCatalog& catalog, const PortHistory& history,
+void append_lease_holdings(LookupSource& source, const DepartureTimes& departures,
                            const std::vector<const PortLease*>& leases, const TimeInterval& range,
                            std::vector<Holding>& holdings) {
   const std::string& subscriber = leases.front()->subscriber;
   const TimeInterval hull{leases.front()->start,
                           std::ranges::max(leases, {}, &PortLease::end)->end};
-  AccountingEvidence evidence = read_accounting_evidence(
-      catalog, subscriber, intersect_intervals(hull, range), leases.front()->cluster_ids.get());
+  AccountingEvidence evidence =
+      source.read_evidence({subscriber}, hull.intersect(range), leases.front()->cluster_ids.get());
   std::erase_if(evidence.requests, [](const auto& request) { return request.is_reported; });
-  const std::vector<IdentityInterval> claims = list_identity_claims(evidence.requests, subscriber);
+  const ClaimTable claims(list_identity_claims(evidence.requests, subscriber));
   for (const PortLease* lease : leases) {
     // A clock offset can select a lease outside the range, and a lease can be empty.
-    TimeInterval selected = intersect_intervals(*lease, range);
+    TimeInterval selected = lease->intersect(range);
     if (selected.start >= selected.end) selected = {lease->start, lease->end + Duration{1}};
-    for (const IdentityInterval& interval : list_identities(
-             evidence,
-             lease->identity.empty() ? claims : list_reported_claims(evidence.requests, *lease),
-             history, *lease)) {
+    for (const IdentityInterval& interval :
+         lease->identity.empty()
+             ? list_identities(evidence, claims.select_claims(*lease), departures, lease)
+             : list_identities(evidence, list_reported_claims(evidence.requests, *lease),
+                               departures, lease)) {
       if (!interval.overlaps(selected)) continue;
       Holding holding{interval, subscriber, "", *lease,
                       lease->is_open && interval.end >= lease->end};
-      static_cast<TimeInterval&>(holding) = intersect_intervals(interval, *lease);
+      static_cast<TimeInterval&>(holding) = interval.intersect(*lease);
       holdings.push_back(std::move(holding));
     }
   }
@@ -156,72 +148,155 @@ std::vector<std::vector<const PortLease*>> group_leases(const std::vector<PortLe
   return groups;
 }
 
-LookupAnswer attribute_leases(const ArchiveCatalog& catalog, const PortQuery& query,
-                              PortHistory history) {
+LookupAnswer attribute_leases(LookupSource& source, const PortQuery& query, PortHistory history) {
   LookupAnswer answer{.unknown_intervals = std::move(history.unknown_intervals)};
   const auto groups = group_leases(history.leases);
   std::vector<std::vector<Holding>> group_holdings(groups.size());
+  const DepartureTimes departures(history);
   run_in_parallel(groups.size(), [&](std::size_t index) {
-    append_lease_holdings(catalog, history, groups[index], query.get_range(),
+    append_lease_holdings(source, departures, groups[index], query.get_range(),
                           group_holdings[index]);
   });
   for (std::vector<Holding>& holdings : group_holdings)
     std::ranges::move(holdings, std::back_inserter(answer.holdings));
   for (Holding& holding : answer.holdings) holding.public_address = to_string(query.public_address);
-  std::ranges::stable_sort(answer.holdings, {}, &TimeInterval::start);
+  sort_by_key(answer.holdings, &TimeInterval::start);
   return answer;
 }
 
 std::vector<Holding> list_sessions(const ArchiveCatalog& catalog,
-                                   const AccountingEvidence& evidence, const TimeInterval& range) {
+                                   const AccountingEvidence& evidence,
+                                   std::span<const IdentityInterval> claims,
+                                   const TimeInterval& range) {
   const std::string& subscriber = evidence.address;
   if (evidence.partitions.empty()) return {};
   const TimeInterval window{std::max(range.start - kSessionContext, Time{}),
                             std::min(range.end + kSessionContext, kNever)};
   const PortHistory history = find_partition_history(catalog, evidence.partitions, window);
+  const bool has_later_file = catalog.has_later_file(window);
   std::vector<Holding> sessions;
-  for (const IdentityInterval& interval : list_identities(
-           evidence, list_identity_claims(evidence.requests, subscriber), history, std::nullopt)) {
+  sessions.reserve(2 * claims.size());
+  for (const IdentityInterval& interval :
+       list_identities(evidence, claims, DepartureTimes(history), nullptr)) {
+    if (interval.evidence == Evidence::kNone || !interval.overlaps(range)) continue;
+    // A claim can span a stop of the partition, in which no packet leaves.
     for (const TimeInterval& lifetime : history.lifetimes) {
       Holding session{interval, subscriber};
-      static_cast<TimeInterval&>(session) = intersect_intervals(interval, lifetime);
-      session.is_open =
-          session.end == history.lifetimes.back().end && !catalog.has_later_file(window);
-      if (session.evidence != Evidence::kNone && session.start < session.end &&
-          session.overlaps(range)) {
-        sessions.push_back(std::move(session));
-      }
+      static_cast<TimeInterval&>(session) = interval.intersect(lifetime);
+      session.is_open = session.end == history.lifetimes.back().end && !has_later_file;
+      if (!session.is_empty() && session.overlaps(range)) sessions.push_back(std::move(session));
     }
   }
   return sessions;
 }
 
-bool has_imsi(const IdentityInterval& holding, const std::string& imsi) {
-  const auto found = holding.identity.find("imsi");
-  return found != holding.identity.end() && found->second == imsi;
+bool has_imsi(const AttributeMap& identity, const std::string& imsi) {
+  const auto found = identity.find("imsi");
+  return found != identity.end() && found->second == imsi;
 }
 
-// Returns, for each address of `imsi`, the time from its first request until its last Stop.
-std::map<std::string, TimeInterval> find_imsi_addresses(const ArchiveCatalog& catalog,
-                                                        const std::string& imsi) {
-  std::map<std::string, TimeInterval> addresses;
+bool has_imsi(const IdentityInterval& holding, const std::string& imsi) {
+  return holding.evidence != Evidence::kDisputed && has_imsi(holding.identity, imsi);
+}
+
+// Returns, for each address of `imsi`, the time from the start of its first session until its last
+// Stop.
+std::map<SubscriberPart, TimeInterval> find_imsi_addresses(const ArchiveCatalog& catalog,
+                                                           const std::string& imsi) {
+  std::map<SubscriberPart, TimeInterval> addresses;
   // By address and session ID: the stamp of the last record, and whether that is a Stop.
-  std::map<std::pair<std::string, std::string>, std::pair<Time, bool>> last_records;
-  const auto add_event = [&](std::string_view line, const Json& /*header*/) {
-    const std::optional<AccountingRecord> record = parse_accounting_record(Json::parse(line));
-    if (!record || record->addresses.empty()) return;
-    const std::string& address = *record->addresses.begin();
-    Time& start = addresses.try_emplace(address, kNever, Time{}).first->second.start;
-    start = std::clamp(record->stamp_time - record->delay, Time{}, start);
-    auto& last = last_records[{address, record->session_id}];
-    last = std::max(last, std::pair(record->stamp_time, record->kind == RequestKind::kStop));
+  std::map<std::pair<SubscriberPart, std::string>, std::pair<Time, bool>> last_records;
+  const auto add_part = [&](const AccountingRecord& record, const SubscriberPart& part) {
+    Time& start = addresses.try_emplace(part, kEmptyInterval).first->second.start;
+    start = std::clamp(
+        record.stamp_time - record.delay - record.session_time.value_or(Duration::zero()), Time{},
+        start);
+    auto& last = last_records[{part, record.session_id}];
+    last = std::max(last, std::pair(record.stamp_time, record.kind == RequestKind::kStop));
   };
-  visit_keyed_events(catalog, {{KeyField::kImsi, imsi}}, TimeInterval{}, add_event);
+  visit_accounting_records(catalog, {KeyField::kImsi, imsi}, [&](const AccountingRecord& record) {
+    if (record.addresses.empty()) return;
+    const std::string& subscriber = *record.addresses.begin();
+    if (record.reported_prefixes.empty()) add_part(record, {subscriber});
+    for (const Prefix& prefix : record.reported_prefixes) add_part(record, {subscriber, prefix});
+  });
   for (const auto& [session, last] : last_records) {
     Time& end = addresses.at(session.first).end;
     end = std::max(end, last.second ? last.first : kNever);
   }
   return addresses;
+}
+
+// Returns the unproven end of each session of `imsi` that is open at a gap or at the end of the
+// files. The request that proves it may be missing.
+std::vector<TimeInterval> list_open_sessions(const AccountingEvidence& evidence,
+                                             const std::string& imsi) {
+  std::vector<TimeInterval> intervals;
+  std::map<std::string_view, TimeInterval> open_sessions;  // By ID.
+  const auto finish_sessions = [&] {
+    for (const auto& [id, interval] : std::exchange(open_sessions, {}))
+      intervals.push_back(interval);
+  };
+  for (const AccountingRecord& request : evidence.requests) {
+    if (!open_sessions.empty() && request.stamp_time >= open_sessions.begin()->second.end)
+      finish_sessions();
+    const bool is_holder = request.shows_holder() && request.addresses.contains(evidence.address);
+    const bool is_of_person = has_imsi(request.identity, imsi);
+    if (is_holder && is_of_person) {
+      TimeInterval& unproven =
+          open_sessions.try_emplace(request.session_id, request.latest).first->second;
+      unproven = {std::max(unproven.start, request.earliest), request.complete.end};
+    } else if (is_holder || request.kind > RequestKind::kStop ||
+               (is_of_person && request.is_last_bearer)) {
+      open_sessions.clear();
+    } else {
+      open_sessions.erase(request.session_id);
+    }
+  }
+  finish_sessions();
+  return intervals;
+}
+
+// Returns the times, even outside the gaps, at which missing records hide a session of `imsi` on
+// the address or one of its leases.
+std::vector<TimeInterval> list_hidden_times(const AccountingEvidence& evidence,
+                                            std::span<const IdentityInterval> claims,
+                                            const std::string& imsi, const TimeInterval& searched) {
+  std::vector<TimeInterval> sessions = list_open_sessions(evidence, imsi);
+  std::vector<TimeInterval> lease_times;
+  std::set<std::pair<std::string_view, Time>> resumed_sessions;  // By ID and end of the gap.
+  bool has_gap = false;
+  for (const AccountingRecord& request : evidence.requests) {
+    if (!request.addresses.contains(evidence.address)) continue;
+    const TimeInterval& complete = request.complete;
+    has_gap |= complete.start != Time{} || complete.end < searched.end;
+    if (!has_imsi(request.identity, imsi) || complete.is_empty() || !request.session_time ||
+        request.latest - *request.session_time >= complete.start) {
+      continue;
+    }
+    if (resumed_sessions.emplace(request.session_id, complete.start).second)
+      sessions.push_back({complete.start, request.earliest});
+    // No record after the gap has to show a lease that began in it.
+    if (complete.end - complete.start < kMaxLeaseRecordInterval) {
+      lease_times.push_back(
+          {complete.start, request.kind == RequestKind::kStop ? request.latest : complete.end});
+    }
+  }
+  if (has_gap) {
+    std::vector<AccountingRecord> requests = evidence.requests;
+    for (AccountingRecord& request : requests) request.complete = {};
+    for (const IdentityInterval& claim : list_identity_claims(requests, evidence.address)) {
+      if (has_imsi(claim, imsi))
+        sessions.push_back({claim.start, std::min(claim.end, evidence.end)});
+    }
+  }
+  std::vector<TimeInterval> listed;
+  for (const IdentityInterval& claim : claims) {
+    if (has_imsi(claim, imsi)) listed.push_back(claim);
+  }
+  std::vector<TimeInterval> hidden = subtract_intervals(sessions, listed);
+  std::ranges::copy(lease_times, std::back_inserter(hidden));
+  return hidden;
 }
 
 // Returns the host's own name, and each larger prefix of it that the files have as a subscriber.
@@ -236,8 +311,9 @@ std::set<std::string> find_subscriber_names(const ArchiveCatalog& catalog,
   if (keys.empty()) return names;
   visit_keyed_events(catalog, keys, TimeInterval{},
                      [&](std::string_view line, const Json& /*header*/) {
-                       const std::string name = Json::parse(line).value("subscriber_ip", "");
-                       if (std::ranges::count(candidates, name) != 0) names.insert(name);
+                       for (const std::string& name : candidates) {
+                         if (contains_text(line, '"' + name + '"')) names.insert(name);
+                       }
                      });
   return names;
 }
@@ -245,9 +321,7 @@ std::set<std::string> find_subscriber_names(const ArchiveCatalog& catalog,
 // Returns the times whose changes a restore or a `recover` has undone.
 std::vector<TimeInterval> list_rollbacks(const ArchiveCatalog& catalog) {
   std::vector<TimeInterval> rollbacks;
-  const TimeInterval no_time{Time{}, Time{}};
-  for (const auto& [key, file] :
-       summarize_files(catalog, no_time, IpAddress{}, /*ports=*/{0}, no_time)) {
+  for (const auto& [key, file] : summarize_history(catalog, {Time{}, Time{}})) {
     Time save_time = kNever;
     for (const Json& saved : file.header.value("saved_partitions", Json::array()))
       save_time = std::min(save_time, parse_time_field(saved, "time"));
@@ -272,19 +346,31 @@ std::set<std::pair<std::string, std::uint16_t>> find_blocks(
   std::set<std::pair<std::string, std::uint16_t>> blocks;
   // Of each block's last event: its time, and whether it leaves the block allocated.
   std::map<std::pair<std::string, std::uint16_t>, std::pair<Time, bool>> last_events;
+  // Likewise of its first event after `range`, which can show a lease whose allocation is missing.
+  std::map<std::pair<std::string, std::uint16_t>, std::pair<Time, bool>> next_events;
   const auto add_event = [&](std::string_view line, const Json& /*header*/) {
     if (!peek_prefix(line)->event_type.ends_with(kBlockEvent)) return;
     const Json event = Json::parse(line);
+    if (!is_lease_event(event)) return;
     const std::pair<std::string, std::uint16_t> block{event.at("public_ip"),
                                                       event.at("first_port")};
     const Time time = parse_time_field(event, "timestamp");
+    if (time >= range.end) {
+      const std::pair next(time, event.value("action", "") != "allocate");
+      auto& first = next_events.try_emplace(block, next).first->second;
+      first = std::min(first, next);
+      return;
+    }
     const auto is_undone = [&](const TimeInterval& rollback) { return rollback.contains(time); };
     if (time >= range.start || std::ranges::any_of(rollbacks, is_undone)) blocks.insert(block);
     last_events[block] =
         std::max(last_events[block], std::pair(time, event.value("action", "") != "release"));
   };
-  visit_keyed_events(catalog, {{KeyField::kSubscriberIp, subscriber}}, {Time{}, range.end},
-                     add_event);
+  visit_keyed_events(catalog, {{KeyField::kSubscriberIp, subscriber}},
+                     {Time{}, range.widen(kMaxLeaseRecordInterval).end}, add_event);
+  for (const auto& [block, change] : next_events) {
+    if (change.second) blocks.insert(block);
+  }
   for (const auto& [block, change] : last_events) {
     if (change.second) blocks.insert(block);
   }
@@ -305,29 +391,75 @@ PortHistory join_leases(std::vector<PortHistory> histories, const std::string& s
   return joined;
 }
 
-void append_imsi_leases(const ArchiveCatalog& catalog, const std::vector<TimeInterval>& rollbacks,
+void append_imsi_leases(LookupSource& source, const std::vector<TimeInterval>& rollbacks,
                         const std::string& imsi, const std::string& subscriber,
                         const TimeInterval& range, LookupAnswer& answer) {
+  const ArchiveCatalog& catalog = source.catalog;
   std::map<std::string, std::vector<PortQuery>> queries;  // By public address.
   for (const auto& [public_address, port] : find_blocks(catalog, rollbacks, subscriber, range))
     queries[public_address].push_back({parse_address(public_address).value(), port, {}, range});
   for (const auto& [public_address, address_queries] : queries) {
     const PortQuery& query = address_queries.front();
     PortHistory history = join_leases(find_port_histories(catalog, address_queries), subscriber);
-    const LookupAnswer leases = attribute_leases(catalog, query, std::move(history));
+    const LookupAnswer leases = attribute_leases(source, query, std::move(history));
     std::ranges::copy_if(leases.holdings, std::back_inserter(answer.holdings),
                          [&](const Holding& holding) { return has_imsi(holding, imsi); });
     for (const UnknownInterval& unknown : leases.unknown_intervals)
-      answer.unknown_intervals.push_back({intersect_intervals(unknown, range), unknown.cause});
+      answer.unknown_intervals.push_back({unknown.intersect(range), unknown.cause});
   }
 }
 
-LookupAnswer run_lookup(const Directories& directories,
-                        const std::function<LookupAnswer(const ArchiveCatalog&)>& look_up) {
+void append_imsi_holdings(LookupSource& source, const std::vector<TimeInterval>& rollbacks,
+                          const std::string& imsi, const SubscriberPart& part,
+                          const TimeInterval& searched, const TimeInterval& range,
+                          LookupAnswer& answer) {
+  AccountingEvidence evidence = source.read_evidence(part, searched);
+  const std::vector<IdentityInterval> claims =
+      list_identity_claims(evidence.requests, part.subscriber);
+  for (const TimeInterval& hidden : list_hidden_times(evidence, claims, imsi, searched)) {
+    if (const TimeInterval unknown = hidden.intersect(searched); !unknown.is_empty())
+      answer.unknown_intervals.push_back({unknown, kSessionGapCause});
+  }
+  // A delay can withhold the name of a session, and not that of its lease.
+  TimeInterval claimed = kEmptyInterval;
+  for (const IdentityInterval& claim : claims) {
+    if (has_imsi(claim, imsi) && claim.overlaps(searched)) extend_interval(claimed, claim);
+  }
+  if (claimed.is_empty()) return;
+  if (!part.prefix)
+    append_imsi_leases(source, rollbacks, imsi, part.subscriber, claimed.intersect(range), answer);
+  for (Holding& session : list_sessions(source.catalog, evidence, claims, searched)) {
+    session.reported_prefix = part.prefix;
+    if (has_imsi(session, imsi)) answer.holdings.push_back(std::move(session));
+  }
+}
+
+LookupAnswer find_sessions(LookupSource& source, const IpAddress& address,
+                           const TimeInterval& range) {
+  LookupAnswer answer;
+  for (const std::string& subscriber : find_subscriber_names(source.catalog, address)) {
+    AccountingEvidence evidence = source.read_evidence({subscriber, Prefix{address, 128}}, range);
+    const ClaimTable claims(list_identity_claims(evidence.requests, subscriber));
+    std::vector<Holding> sessions = list_sessions(
+        source.catalog, evidence, claims.select_claims(range.widen(kSessionContext)), range);
+    std::ranges::move(answer.holdings, std::back_inserter(sessions));
+    answer.holdings = std::move(sessions);
+  }
+  sort_by_key(answer.holdings, &TimeInterval::start);
+  for (const TimeInterval& unknown :
+       subtract_intervals({range}, {answer.holdings.begin(), answer.holdings.end()})) {
+    answer.unknown_intervals.push_back({unknown, kNoSessionCause});
+  }
+  return answer;
+}
+
+LookupAnswer run_lookup(const Directories& directories, const TimeInterval& range,
+                        const std::function<LookupAnswer(LookupSource&)>& look_up) {
   const CpuShareLimit limit(kMaxLookupCpuCount);
   const ArchiveCatalog catalog(directories);
+  LookupSource source{catalog, {catalog, range}};
   try {
-    return look_up(catalog);
+    return look_up(source);
   } catch (const Json::exception& error) {
     throw InputError(fmt::format("an event file has a damaged line: {}", error.what()));
   }
@@ -336,60 +468,36 @@ LookupAnswer run_lookup(const Directories& directories,
 }  // namespace
 
 LookupAnswer look_up_port(const Directories& directories, const PortQuery& query) {
-  return run_lookup(directories, [&](const ArchiveCatalog& catalog) {
-    return attribute_leases(catalog, query, find_port_history(catalog, query));
+  return run_lookup(directories, query.get_range(), [&](LookupSource& source) {
+    PortHistory history = find_port_history(source.catalog, query);
+    if (!history.is_pool_address && history.leases.empty()) {
+      LookupAnswer sessions = find_sessions(source, query.public_address, query.get_range());
+      if (!sessions.holdings.empty()) return sessions;
+    }
+    return attribute_leases(source, query, std::move(history));
   });
 }
 
 LookupAnswer look_up_subscriber(const Directories& directories, const IpAddress& address,
                                 const TimeInterval& range) {
-  return run_lookup(directories, [&](const ArchiveCatalog& catalog) {
-    LookupAnswer answer;
-    for (const std::string& subscriber : find_subscriber_names(catalog, address)) {
-      const AccountingEvidence evidence =
-          read_accounting_evidence(catalog, subscriber, range, /*cluster_ids=*/nullptr);
-      std::ranges::move(list_sessions(catalog, evidence, range),
-                        std::back_inserter(answer.holdings));
-    }
-    std::ranges::stable_sort(answer.holdings, {}, &TimeInterval::start);
-    Time time = range.start;
-    const auto add_gap = [&](Time end) {
-      if (time < end)
-        answer.unknown_intervals.push_back({{time, end}, "they show no session then"});
-    };
-    for (const Holding& session : answer.holdings) {
-      add_gap(session.start);
-      time = std::max(time, session.end);
-    }
-    add_gap(range.end);
-    return answer;
-  });
+  return run_lookup(directories, range,
+                    [&](LookupSource& source) { return find_sessions(source, address, range); });
 }
 
 LookupAnswer look_up_imsi(const Directories& directories, const std::string& imsi,
                           const TimeInterval& range) {
-  return run_lookup(directories, [&](const ArchiveCatalog& catalog) {
+  // A gap of the previous day can hide a lease, and a record of the next day can show it.
+  const TimeInterval context = range.widen(kMaxLeaseRecordInterval);
+  return run_lookup(directories, context, [&](LookupSource& source) {
     LookupAnswer answer;
-    const std::vector<TimeInterval> rollbacks = list_rollbacks(catalog);
-    for (const auto& [subscriber, known] : find_imsi_addresses(catalog, imsi)) {
-      const TimeInterval searched = intersect_intervals(known, range);
-      if (searched.start >= searched.end) continue;
-      const AccountingEvidence evidence =
-          read_accounting_evidence(catalog, subscriber, searched, /*cluster_ids=*/nullptr);
-      // A delay can withhold the name of a session, and not that of its lease.
-      TimeInterval claimed{kNever, Time{}};
-      for (const IdentityInterval& claim : list_identity_claims(evidence.requests, subscriber)) {
-        if (has_imsi(claim, imsi) && claim.overlaps(searched))
-          claimed = {std::min(claimed.start, claim.start), std::max(claimed.end, claim.end)};
-      }
-      if (claimed.start >= claimed.end) continue;
-      append_imsi_leases(catalog, rollbacks, imsi, subscriber, intersect_intervals(claimed, range),
-                         answer);
-      std::ranges::copy_if(list_sessions(catalog, evidence, searched),
-                           std::back_inserter(answer.holdings),
-                           [&](const Holding& session) { return has_imsi(session, imsi); });
+    for (const TimeInterval& gap : source.completeness.get_intervals(range).list_gaps(range))
+      answer.unknown_intervals.push_back({gap, kIncompleteCause});
+    const std::vector<TimeInterval> rollbacks = list_rollbacks(source.catalog);
+    for (const auto& [part, known] : find_imsi_addresses(source.catalog, imsi)) {
+      if (const TimeInterval searched = known.intersect(range); !searched.is_empty())
+        append_imsi_holdings(source, rollbacks, imsi, part, searched, range, answer);
     }
-    std::ranges::stable_sort(answer.holdings, {}, &TimeInterval::start);
+    sort_by_key(answer.holdings, &TimeInterval::start);
     merge_overlaps(answer.unknown_intervals);
     return answer;
   });

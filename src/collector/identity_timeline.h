@@ -1,11 +1,8 @@
-// Who had a subscriber address, according to its archived requests.
-//
-// A person is proven only between two requests of one of their sessions. So the loss, the
-// repetition and the order of requests can withhold a name, but cannot create one.
+// Who had a subscriber address at each time, according to the claims of its requests.
 #pragma once
 
 #include <cstdint>
-#include <string>
+#include <optional>
 #include <vector>
 
 #include "collector/accounting_record.h"
@@ -19,6 +16,7 @@ enum class Evidence : std::uint8_t {
   kReported,     // The owner that an archive without requests has logged.
   kUnconfirmed,  // The last known holder. No request shows that they had left.
   kProven,
+  kDisputed,  // Only of a claim: the person may share the address, so nobody else is named.
 };
 
 struct IdentityInterval : TimeInterval {
@@ -27,13 +25,10 @@ struct IdentityInterval : TimeInterval {
   Time confirmed_until;  // Only for kUnconfirmed.
   // Only of a claim: the time of the request with which it begins, at most seconds before `start`.
   Time held_since;
+  // Only of a claim: when the last other person before it had left. It is kNever without a Stop,
+  // and empty if the requests show no such person.
+  std::optional<Time> predecessor_end;
 };
-
-// `requests` are a result of date_requests: those of `address`, the other ones of the same
-// sessions, and the clients' resets. Returns one interval for each uninterrupted time in which one
-// kind of evidence names one identity. They can overlap.
-std::vector<IdentityInterval> list_identity_claims(const std::vector<AccountingRecord>& requests,
-                                                   const std::string& address);
 
 // Returns sorted intervals that contain every time once. Each has the strongest evidence of
 // `claims`, or none if those claims name several people.

@@ -1,8 +1,8 @@
 #include "collector/keyed_events.h"
 
 #include <map>
-#include <set>
 
+#include <absl/container/flat_hash_map.h>
 #include <nlohmann/json.hpp>
 
 #include "collector/event_files.h"
@@ -24,9 +24,15 @@ struct KeyedLines {
 class KeyedSearch {
  public:
   KeyedSearch(const ArchiveCatalog& catalog, const std::vector<EventKey>& keys,
-              const TimeInterval& range)
+              const TimeInterval& range, std::span<const TimeInterval> key_ranges)
       : catalog_(catalog), keys_(keys), range_(range) {
-    for (const EventKey& key : keys) escaped_values_[key.field].insert(escape_key_value(key.value));
+    for (std::size_t index = 0; index < keys.size(); ++index) {
+      const std::string value = escape_key_value(keys[index].value);
+      const TimeInterval key_range =
+          key_ranges.empty() ? range : range.intersect(key_ranges[index]);
+      ranges_by_value_[keys[index].field][value] = key_range;
+      hashed_keys_.emplace_back(hash_event_key(keys[index].field, value), key_range);
+    }
   }
 
   KeyedLines search_file(const std::filesystem::path& path) const {
@@ -39,19 +45,29 @@ class KeyedSearch {
     if (keys_.size() == 1 && !contains_text(line, quoted_first_value_)) return false;
     bool has_key = false;
     visit_line_keys(line, [&](KeyField field, std::string_view value) {
-      const auto found = escaped_values_.find(field);
-      has_key = has_key || (found != escaped_values_.end() && found->second.contains(value));
+      const auto values = ranges_by_value_.find(field);
+      if (has_key || values == ranges_by_value_.end()) return;
+      const auto found = values->second.find(absl::string_view(value.data(), value.size()));
+      if (found == values->second.end()) return;
+      const std::optional<EventPrefix> prefix = peek_prefix(line);
+      has_key = prefix && found->second.contains(parse_time(prefix->timestamp));
     });
-    const std::optional<EventPrefix> prefix = has_key ? peek_prefix(line) : std::nullopt;
-    return prefix && range_.contains(parse_time(prefix->timestamp));
+    return has_key;
   }
 
   KeyedLines search_sealed_file(const std::filesystem::path& path) const {
     const SealedFile file(path);
     KeyedLines result;
     if (!file.has_events(range_)) return result;
+    TimeInterval file_range = kEmptyInterval;
+    for (const auto& [type, interval] : file.get_summary().type_intervals)
+      extend_interval(file_range, interval);
+    std::vector<std::uint32_t> hashes;
+    for (const auto& [hash, key_range] : hashed_keys_) {
+      if (key_range.overlaps(file_range)) hashes.push_back(hash);
+    }
     std::vector<IndexEntry> entries;
-    for (const EventKey& key : keys_) file.find_entries(key, entries);
+    file.find_hashed_entries(std::move(hashes), entries);
     file.visit_frame_lines(std::move(entries), [&](std::string_view line) {
       if (is_match(line)) result.lines.emplace_back(line);
     });
@@ -75,7 +91,8 @@ class KeyedSearch {
 
   const ArchiveCatalog& catalog_;
   const std::vector<EventKey>& keys_;
-  std::map<KeyField, std::set<std::string, std::less<>>> escaped_values_;
+  std::map<KeyField, absl::flat_hash_map<std::string, TimeInterval>> ranges_by_value_;  // Escaped.
+  std::vector<std::pair<std::uint32_t, TimeInterval>> hashed_keys_;
   TimeInterval range_;
   std::string quoted_first_value_ =
       keys_.empty() ? "" : '"' + escape_key_value(keys_[0].value) + '"';
@@ -84,8 +101,9 @@ class KeyedSearch {
 }  // namespace
 
 void visit_keyed_events(const ArchiveCatalog& catalog, const std::vector<EventKey>& keys,
-                        const TimeInterval& range, const KeyedEventVisitor& visit) {
-  const KeyedSearch search(catalog, keys, range);
+                        const TimeInterval& range, const KeyedEventVisitor& visit,
+                        std::span<const TimeInterval> key_ranges) {
+  const KeyedSearch search(catalog, keys, range, key_ranges);
   const bool needs_only_recoveries =
       keys == std::vector<EventKey>{{KeyField::kEventType, std::string(kPartitionRecoveredEvent)}};
   for (const FileSeries& series :

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -17,8 +18,9 @@ using KeyedEventVisitor = std::function<void(std::string_view line, const Json& 
 
 // Calls `visit` with each event that matches one of `keys` and has a timestamp in `range`, in the
 // order of each directory's files. An event that is in several files is visited for each. Throws
-// InputError for a damaged file.
+// InputError for a damaged file. If there are `key_ranges`, each key matches only within its own.
 void visit_keyed_events(const ArchiveCatalog& catalog, const std::vector<EventKey>& keys,
-                        const TimeInterval& range, const KeyedEventVisitor& visit);
+                        const TimeInterval& range, const KeyedEventVisitor& visit,
+                        std::span<const TimeInterval> key_ranges = {});
 
 }  // namespace chainkeeper

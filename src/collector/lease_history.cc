@@ -45,7 +45,7 @@ LeaseHistory::LeaseHistory(const GenerationLog& log, const SavedPartition& origi
   }
   for (const LogRun& run : log.runs) {
     if (&run != &log.runs.front()) handle_gap(run.gap_cause);
-    handle_run(run);
+    handle_run(run, &run != &log.runs.front() || !log.has_start);
   }
   // A recovery drops the packets in flight.
   for (TimeInterval& delay : delays_) {
@@ -57,7 +57,7 @@ LeaseHistory::LeaseHistory(const GenerationLog& log, const SavedPartition& origi
   intervals_.back().end = std::max(intervals_.back().start, position_.time + kTimestampResolution);
 }
 
-void LeaseHistory::handle_run(const LogRun& run) {
+void LeaseHistory::handle_run(const LogRun& run, bool follows_gap) {
   for (const Json& event : run.events) {
     const Json& type = event.at("event_type");
     if (type == kBlockEvent) {
@@ -73,10 +73,15 @@ void LeaseHistory::handle_run(const LogRun& run) {
       handle_delay(event, run.end.time);
     } else if (type == kClockOffsetEvent) {
       clock_offsets_.push_back(parse_clock_offset(event));
+      // The previous report may be in the gap.
+      Time& start = clock_offsets_.back().start;
+      if (follows_gap && start - run.start_time <= kClockOffsetInterval)
+        start = std::min(start, run.start_time);
     }
   }
   position_.next_sequence = std::max(position_.next_sequence, run.end.next_sequence);
   position_.time = std::max(position_.time, run.end.time);
+  lease_starts_.push_back({position_.time + kTimestampResolution});
 }
 
 void LeaseHistory::handle_block(const Json& event, Time run_start_time) {
@@ -96,6 +101,7 @@ void LeaseHistory::handle_block(const Json& event, Time run_start_time) {
   } else if (is_identity_added(named, position)) {
     lease_ends_.pop_back();
   }
+  if (!is_release) lease_starts_.push_back({position.time, named.subscriber, named.identity});
   apply_change({is_release ? ChangeKind::kRelease : ChangeKind::kAllocation, position,
                 is_release ? PortHolder{} : named},
                position.time);
@@ -172,7 +178,11 @@ void LeaseHistory::confirm_lease(const PortHolder& named) {
 void LeaseHistory::handle_delay(const Json& event, Time run_end_time) {
   TimeInterval delay{parse_time_field(event, "since"),
                      parse_time_field(event, "until") + kTimestampResolution};
-  if (event.value("before_stamp", false)) return edge_waits_.push_back(delay);
+  if (event.value("before_stamp", false)) {
+    const Time report_time =
+        std::min(parse_time_field(event, "timestamp"), delay.end - kDelayReportInterval);
+    return edge_waits_.push_back({delay, report_time - kMaxUnreportedDelay});
+  }
   // The delay may have continued, and the run then ends before the next report.
   if (delay.end + 2 * kDelayReportInterval > run_end_time) {
     delay.end = std::max(delay.end, run_end_time + kTimestampResolution);

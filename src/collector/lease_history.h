@@ -57,8 +57,9 @@ class LeaseHistory {
   const std::vector<HolderInterval>& get_intervals() const { return intervals_; }
   const std::vector<ClockOffsetInterval>& get_clock_offsets() const { return clock_offsets_; }
   const std::vector<TimeInterval>& get_delays() const { return delays_; }
-  const std::vector<TimeInterval>& get_edge_waits() const { return edge_waits_; }
+  const std::vector<EdgeWait>& get_edge_waits() const { return edge_waits_; }
   const std::vector<LeaseEnd>& get_lease_ends() const { return lease_ends_; }
+  const std::vector<LeaseEnd>& get_lease_starts() const { return lease_starts_; }
 
   // Returns the holder in the partition's state at `position`.
   PortHolder find_holder(const SavedPartition& position) const;
@@ -76,7 +77,7 @@ class LeaseHistory {
 
   static std::optional<bool> is_included(const Change& change, const SavedPartition& state);
 
-  void handle_run(const LogRun& run);
+  void handle_run(const LogRun& run, bool follows_gap);
   void handle_block(const Json& event, Time run_start_time);
   PortHolder parse_current_holder(const Json& event) const;
   void handle_held_block(const Json& event);
@@ -94,10 +95,11 @@ class LeaseHistory {
   std::vector<Change> changes_;
   std::vector<HolderInterval> intervals_;
   std::vector<ClockOffsetInterval> clock_offsets_;
-  // These three are as in PortHistory.
+  // These four are as in PortHistory.
   std::vector<LeaseEnd> lease_ends_;
+  std::vector<LeaseEnd> lease_starts_;
   std::vector<TimeInterval> delays_;
-  std::vector<TimeInterval> edge_waits_;
+  std::vector<EdgeWait> edge_waits_;
 };
 
 }  // namespace chainkeeper

@@ -58,8 +58,9 @@ Span start_span(const FileSummary& file, const LogSegment& segment, std::uint32_
             .start_position = segment.start,
             .first_time = segment.first_time,
             .stamp_time = segment.stamp_time};
-  const Json generations = file.header.value("generations", Json::array());
-  if (partition < generations.size()) span.generation = generations.at(partition);
+  const auto generations = file.header.find("generations");
+  if (generations != file.header.end() && partition < generations->size())
+    span.generation = generations->at(partition);
   if (segment.start) {
     span.generation = segment.start->generation;
     span.is_generation_start = *segment.start == EventPosition{};
@@ -180,7 +181,10 @@ class RunBuilder {
 
   void add_span(Span& span) {
     if (log_.runs.empty()) log_.has_start = span.is_generation_start;
-    if (!span.recovery.is_null()) log_.recovery = span.recovery;
+    if (!span.recovery.is_null()) {
+      log_.recovery = span.recovery;
+      log_.has_preceding_file |= !span.file->follows_missing_file;
+    }
     if (log_.runs.empty() || !continues_run(span)) {
       finish_run();
       log_.runs.push_back({*span.end, describe_gap(*span.file), span.first_time});

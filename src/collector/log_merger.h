@@ -23,6 +23,8 @@ struct LogRun {
 struct GenerationLog {
   bool has_start = false;        // Whether the first run begins with the generation's first batch.
   std::optional<Json> recovery;  // Its kPartitionRecoveredEvent.
+  // Whether a collector that has `recovery` also has its previous file.
+  bool has_preceding_file = false;
   // The earliest stamp time that the files prove, if any. An overdue timer's event can precede it.
   Time start_time = kNever;
   std::vector<LogRun> runs;

@@ -31,6 +31,19 @@ void mark_clock_conflict(Time time, PortHistory& history) {
   }
 }
 
+// Returns the lower bounds of the stamp time at the wall-clock `time`, each up to its best
+// estimate. An offset decreases by up to kMaxClockOffset between two reports.
+std::vector<TimeInterval> list_stamp_intervals(Time time,
+                                               const std::vector<ClockOffsetInterval>& offsets) {
+  std::vector<TimeInterval> intervals{make_instant(time)};
+  for (const ClockOffsetInterval& clock : offsets) {
+    const Time stamp_time = time + clock.offset;
+    if (clock.contains(time) || clock.contains(stamp_time))
+      intervals.push_back({stamp_time - kMaxClockOffset, stamp_time + Duration{1}});
+  }
+  return intervals;
+}
+
 // A packet that left in `range` may belong to a holder whose lease had ended by then.
 void mark_delayed_packets(const TimeInterval& range, const std::vector<TimeInterval>& delays,
                           bool includes_unknown_holders, PortHistory& history) {
@@ -98,17 +111,22 @@ void PortHistory::extend_open_delays(Duration edge_timeout) {
 
 std::vector<LeaseEnd> PortHistory::list_recent_lease_ends(Time time) const {
   std::vector<LeaseEnd> recent_ends;
-  const auto append_ends = [&](Time stamp_time) {
+  for (const TimeInterval& stamps : list_stamp_intervals(time, clock_offsets)) {
     std::ranges::copy_if(lease_ends, std::back_inserter(recent_ends), [&](const LeaseEnd& end) {
-      return end.time <= stamp_time && stamp_time - end.time <= kMaxUnreportedDelay;
+      return end.time < stamps.end && stamps.start - end.time <= kMaxUnreportedDelay;
     });
-  };
-  append_ends(time);
-  for (const ClockOffsetInterval& clock : clock_offsets) {
-    if (clock.contains(time) || clock.contains(time + clock.offset))
-      append_ends(time + clock.offset);
   }
   return recent_ends;
+}
+
+std::vector<LeaseEnd> PortHistory::list_imminent_lease_starts(Time time) const {
+  std::vector<LeaseEnd> starts;
+  for (const TimeInterval& stamps : list_stamp_intervals(time, clock_offsets)) {
+    std::ranges::copy_if(lease_starts, std::back_inserter(starts), [&](const LeaseEnd& start) {
+      return start.time >= stamps.end && start.time < stamps.end + kMaxClockOffset;
+    });
+  }
+  return starts;
 }
 
 // The range may be in wall-clock time, so it includes its stamp times under each clock offset.
@@ -136,6 +154,33 @@ void PortHistory::restrict_to_time(Time time) {
          "the clocks of several clusters covered this time, with different subscribers"});
   }
   if (!unknown_intervals.empty()) leases.clear();
+}
+
+std::vector<TimeInterval> merge_intervals(std::vector<TimeInterval> intervals) {
+  std::ranges::sort(intervals, {}, &TimeInterval::start);
+  std::vector<TimeInterval> merged;
+  for (const TimeInterval& interval : intervals) {
+    if (merged.empty() || !merged.back().overlaps(interval)) merged.push_back(interval);
+    merged.back().end = std::max(merged.back().end, interval.end);
+  }
+  return merged;
+}
+
+std::vector<TimeInterval> subtract_intervals(std::vector<TimeInterval> intervals,
+                                             std::vector<TimeInterval> removed) {
+  std::erase_if(intervals, std::mem_fn(&TimeInterval::is_empty));
+  std::erase_if(removed, std::mem_fn(&TimeInterval::is_empty));
+  removed = merge_intervals(std::move(removed));
+  std::vector<TimeInterval> remainder;
+  for (TimeInterval interval : merge_intervals(std::move(intervals))) {
+    for (auto cut = std::ranges::upper_bound(removed, interval.start, {}, &TimeInterval::end);
+         cut != removed.end() && cut->start < interval.end; ++cut) {
+      if (interval.start < cut->start) remainder.push_back({interval.start, cut->start});
+      interval.start = cut->end;
+    }
+    if (!interval.is_empty()) remainder.push_back(interval);
+  }
+  return remainder;
 }
 
 void merge_overlaps(std::vector<UnknownInterval>& intervals) {

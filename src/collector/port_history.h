@@ -24,9 +24,26 @@ struct TimeInterval {
 
   bool contains(Time time) const { return start <= time && time < end; }
   bool overlaps(const TimeInterval& other) const { return start < other.end && other.start < end; }
+  bool is_empty() const { return start >= end; }
+  TimeInterval intersect(const TimeInterval& other) const {
+    return {std::max(start, other.start), std::min(end, other.end)};
+  }
   TimeInterval widen(Duration margin) const {
     return {std::max(start - margin, Time{}), std::min(end + margin, kNever)};
   }
+
+  friend bool operator==(const TimeInterval&, const TimeInterval&) = default;
+};
+
+// Returns the union of `intervals`, in ascending order.
+std::vector<TimeInterval> merge_intervals(std::vector<TimeInterval> intervals);
+// Returns the times of `intervals` that are in none of `removed`, in ascending order.
+std::vector<TimeInterval> subtract_intervals(std::vector<TimeInterval> intervals,
+                                             std::vector<TimeInterval> removed);
+
+// Records that edges got in this interval may have been stamped in another order.
+struct EdgeWait : TimeInterval {
+  Time first_stamp_time;  // None of them left earlier.
 };
 
 // A time during which a subscriber had a block of public ports.
@@ -49,7 +66,8 @@ struct PortLease : TimeInterval {
   }
 };
 
-// The stamp time at which a lease ended, or may have. An unknown holder has no `subscriber`.
+// The stamp time at which a lease ended or began, or may have. An unknown holder has no
+// `subscriber`.
 struct LeaseEnd {
   Time time;
   std::string subscriber;
@@ -78,14 +96,17 @@ struct PortHistory {
   std::vector<TimeInterval> hairpin_delays;
   // Those of `hairpin_delays` that are known to include a second pass.
   std::vector<TimeInterval> second_pass_delays;
-  // The records that edges got in one of these may have been stamped in another order.
-  std::vector<TimeInterval> edge_waits;
+  std::vector<EdgeWait> edge_waits;
   // The times that the files have of each cluster and generation. One ends at each save.
   std::vector<TimeInterval> lifetimes;
   // By the end of a lifetime: the end of the delay that the following `recover` has reported.
   std::map<Time, Time> recovery_delay_ends;
   // Only of live clusters, whose packets leave after their stamps.
   std::vector<LeaseEnd> lease_ends;
+  std::vector<LeaseEnd> lease_starts;  // Likewise. One may follow the end of each run of the log.
+  // Whether the files show the address in a pool, and not among the subscribers' prefixes.
+  // Otherwise every time without a lease is unknown.
+  bool is_pool_address = false;
 
   // Nothing reports a delay after the end of its generation. One that may have lasted until then
   // continues for `edge_timeout`, after which a gateway sends none of that generation's packets.
@@ -94,6 +115,10 @@ struct PortHistory {
 
   // Returns the ends of the leases whose packets may have left at `time` without a reported delay.
   std::vector<LeaseEnd> list_recent_lease_ends(Time time) const;
+
+  // Returns the starts of the leases whose packets may have left at `time`, because stamp time can
+  // be ahead by kMaxClockOffset without a report.
+  std::vector<LeaseEnd> list_imminent_lease_starts(Time time) const;
 
   // Keeps what overlaps `range`. Leases keep their own start and end.
   void restrict_to_range(const TimeInterval& range);

@@ -42,23 +42,33 @@ void append_lease(const HolderInterval& interval, std::vector<PortLease>& leases
 }
 
 void append_holders(const ArchivedClusters& clusters, std::uint16_t port, PortHistory& history) {
-  std::uint32_t candidate_count = 1;
-  for (const auto& [id, cluster] : clusters) {
-    if (!cluster.address_partition) {
-      candidate_count = std::max(candidate_count, cluster.partition_count);
-    }
-  }
   // An address without events was unused only while the files cover every partition.
-  for (std::uint32_t partition = 0; partition < candidate_count; ++partition) {
-    const HolderTimeline timeline(clusters, partition, port);
-    if (partition == 0) timeline.append_time_errors(history);
+  std::size_t known_count = 1;
+  std::size_t candidate_count = 1;
+  for (const auto& [id, cluster] : clusters) {
+    const std::size_t count = cluster.address_partitions.size();
+    known_count = std::max(known_count, count);
+    candidate_count = std::max(candidate_count, count == 0 ? cluster.partition_count : count);
+  }
+  for (std::uint32_t index = 0; index < candidate_count; ++index) {
+    const HolderTimeline timeline(clusters, index, port);
+    if (index < known_count) timeline.append_time_errors(history);
+    std::vector<PortLease> leases;
     for (const HolderInterval& interval : timeline.list_intervals()) {
       if (!interval.holder.is_known()) {
         history.unknown_intervals.push_back({interval, interval.holder.unknown_cause});
-      } else if (partition == 0 && !interval.holder.subscriber.empty()) {
-        append_lease(interval, history.leases);
+      } else if (index < known_count && !interval.holder.subscriber.empty()) {
+        append_lease(interval, leases);
       }
     }
+    // A cluster with fewer candidates repeats its leases.
+    std::erase_if(leases, [&](const PortLease& lease) {
+      return index > 0 && std::ranges::any_of(history.leases, [&](const PortLease& other) {
+               return other.start == lease.start && other.end == lease.end &&
+                      other.is_same_holder(lease);
+             });
+    });
+    std::ranges::move(leases, std::back_inserter(history.leases));
   }
 }
 
@@ -87,17 +97,6 @@ std::set<std::uint16_t> list_range_starts(const FileSummaries& files) {
   return ports;
 }
 
-// Returns the union of `intervals`, in ascending order.
-std::vector<TimeInterval> merge_intervals(std::vector<TimeInterval> intervals) {
-  std::ranges::sort(intervals, {}, &TimeInterval::start);
-  std::vector<TimeInterval> merged;
-  for (const TimeInterval& interval : intervals) {
-    if (merged.empty() || !merged.back().overlaps(interval)) merged.push_back(interval);
-    merged.back().end = std::max(merged.back().end, interval.end);
-  }
-  return merged;
-}
-
 // A packet between two subscribers gets its public port in the sender's partition. It can then wait
 // in any partition, before and after its second stamp. With `includes_first_passes`, every
 // delay of the sender's partition counts.
@@ -123,7 +122,7 @@ std::vector<TimeInterval> list_hairpin_delays(const std::vector<ArchivedClusters
     for (const FileSummary* file : cluster.files) {
       for (const auto& [partition, segment] : file->segments) {
         for (const LogLine& line : segment.lines)
-          add_line(partition, partition == cluster.address_partition, line);
+          add_line(partition, cluster.address_partitions.contains(partition), line);
       }
     }
   }
@@ -154,6 +153,7 @@ struct AddressEvents {
   const ArchiveCatalog& catalog;
   TimeInterval range;
   FileSummaries files;
+  bool is_in_pool = false;
   HandoverCheck handovers{catalog, files, range};
   std::vector<ArchivedClusters> clusters = select_clusters(files);
   std::vector<TimeInterval> hairpin_delays =
@@ -164,10 +164,11 @@ struct AddressEvents {
 };
 
 PortHistory answer_query(AddressEvents& events, const PortQuery& query) {
-  auto& [catalog, range, files, handovers, clusters, hairpin_delays, second_pass_delays,
+  auto& [catalog, range, files, is_in_pool, handovers, clusters, hairpin_delays, second_pass_delays,
          edge_timeout] = events;
-  PortHistory answer;
+  PortHistory answer{.is_pool_address = is_in_pool};
   std::vector<LeaseEnd> recent_ends;
+  std::vector<LeaseEnd> imminent_starts;
   for (const std::uint16_t port : query.port ? std::set{*query.port} : list_range_starts(files)) {
     PortHistory history = make_port_history(clusters, port);
     history.hairpin_delays = hairpin_delays;
@@ -175,7 +176,17 @@ PortHistory answer_query(AddressEvents& events, const PortQuery& query) {
     history.extend_open_delays(edge_timeout);
     handovers.mark_handovers(history);
     std::ranges::move(history.list_recent_lease_ends(range.start), std::back_inserter(recent_ends));
+    std::vector<LeaseEnd> starts = history.list_imminent_lease_starts(range.end - Duration{1});
     query.time ? history.restrict_to_time(*query.time) : history.restrict_to_range(query.range);
+    // The end of the files casts doubt only on a port that is free, and on no unknown time.
+    const auto reaches_end = [&](const TimeInterval& interval) {
+      return interval.end >= range.end;
+    };
+    const bool is_free = std::ranges::none_of(history.leases, reaches_end) &&
+                         std::ranges::none_of(history.unknown_intervals, reaches_end);
+    std::ranges::copy_if(starts, std::back_inserter(imminent_starts), [&](const LeaseEnd& start) {
+      return is_free || !start.subscriber.empty();
+    });
     // After a change of port_block_size, a block can have several of these ports.
     std::ranges::copy_if(
         history.leases, std::back_inserter(answer.leases),
@@ -192,6 +203,22 @@ PortHistory answer_query(AddressEvents& events, const PortQuery& query) {
         {{range.start, std::min(range.end, range.start + kMaxUnreportedDelay)},
          "a lease may have ended at most 50 ms earlier, and its last packets left after that"});
     if (query.time && query.port) answer.leases.clear();
+  }
+  const auto is_omitted = [&](const LeaseEnd& start) {
+    return std::ranges::count(answer.leases, start.subscriber, &PortLease::subscriber) == 0;
+  };
+  if (std::ranges::any_of(imminent_starts, is_omitted)) {
+    answer.unknown_intervals.push_back(
+        {{std::max(range.start, range.end - kMaxClockOffset), range.end},
+         "a lease may have begun at most 50 ms later, and stamp time can be that far ahead"});
+    if (query.time && query.port) answer.leases.clear();
+  }
+  if (!is_in_pool && (answer.leases.empty() ? answer.unknown_intervals.empty() : !query.time)) {
+    for (const TimeInterval& interval :
+         subtract_intervals({range}, {answer.leases.begin(), answer.leases.end()})) {
+      answer.unknown_intervals.push_back(
+          {interval, "they do not show that the address was in a pool of the NAT then"});
+    }
   }
   std::ranges::stable_sort(answer.leases, {}, &TimeInterval::start);
   merge_overlaps(answer.unknown_intervals);
@@ -227,6 +254,7 @@ std::vector<PortHistory> answer_from_nearest_files(const ArchiveCatalog& catalog
     AddressEvents events{
         catalog, range,
         summarize_files(catalog, window, queries.front().public_address, ports, range)};
+    events.is_in_pool = is_pool_address(events.files, queries.front().public_address);
     for (const PortQuery& query : std::exchange(queries, {})) {
       PortHistory answer = answer_query(events, query);
       if (reads_all_files || !needs_more_files(catalog, window, answer)) {
@@ -249,7 +277,7 @@ PortHistory find_partition_history(const ArchiveCatalog& catalog,
   std::vector<ArchivedClusters> cluster_sets = select_clusters(files);
   for (auto& [id, cluster] : cluster_sets | std::views::join) {
     if (const auto found = partitions.find(cluster.partition_count); found != partitions.end())
-      cluster.address_partition = found->second;
+      cluster.address_partitions = {found->second};
   }
   PortHistory history;
   for (const ArchivedClusters& clusters : cluster_sets)

@@ -7,6 +7,7 @@
 #include <array>
 #include <cstring>
 #include <fstream>
+#include <set>
 
 #include <fmt/core.h>
 
@@ -109,10 +110,21 @@ bool SealedFile::has_events(const TimeInterval& range, std::string_view type) co
 }
 
 void SealedFile::find_entries(const EventKey& key, std::vector<IndexEntry>& entries) const {
-  const std::uint32_t hash = hash_event_key(key.field, escape_key_value(key.value));
-  std::ranges::copy_if(read_bucket(get_bucket_index(hash, summary_.bucket_count)),
-                       std::back_inserter(entries),
-                       [&](const IndexEntry& entry) { return entry.key_hash == hash; });
+  find_hashed_entries({hash_event_key(key.field, escape_key_value(key.value))}, entries);
+}
+
+void SealedFile::find_hashed_entries(std::vector<std::uint32_t> hashes,
+                                     std::vector<IndexEntry>& entries) const {
+  std::ranges::sort(hashes);
+  std::set<std::uint32_t> bucket_indexes;
+  for (const std::uint32_t hash : hashes)
+    bucket_indexes.insert(get_bucket_index(hash, summary_.bucket_count));
+  for (const std::uint32_t index : bucket_indexes) {
+    std::ranges::copy_if(read_bucket(index), std::back_inserter(entries),
+                         [&](const IndexEntry& entry) {
+                           return std::ranges::binary_search(hashes, entry.key_hash);
+                         });
+  }
 }
 
 void SealedFile::visit_frame_lines(std::vector<IndexEntry> entries,

@@ -29,6 +29,9 @@ class SealedFile {
 
   // Appends an entry for each line with `key`, and rarely for another line.
   void find_entries(const EventKey& key, std::vector<IndexEntry>& entries) const;
+  // The same for any of `hashes`, which are results of hash_event_key.
+  void find_hashed_entries(std::vector<std::uint32_t> hashes,
+                           std::vector<IndexEntry>& entries) const;
   // Calls `visit` with each line, without its hash, of the frames of `entries`, once and in order.
   // Any exception of `visit` but std::system_error becomes an InputError.
   void visit_frame_lines(std::vector<IndexEntry> entries,

@@ -72,14 +72,14 @@ bool is_unspecified(std::string_view address) {
 }
 
 // Returns nothing for other attributes, for a placeholder, and for a prefix of several subscribers.
-std::optional<IpAddress> find_framed_address(const Attribute& attribute, const AddressPlan& plan) {
+std::optional<Prefix> find_framed_prefix(const Attribute& attribute, const AddressPlan& plan) {
   unsigned length = 128;
   ByteView bytes = attribute.value;
   if (attribute.type == kFramedIpAddress) {
     AttributeList::check_value_size(attribute, 4, 4);
     const std::uint32_t address = load_big_endian32(bytes.data());
     if (address == 0 || address >= kNasSelectedAddress) return std::nullopt;
-    return IpAddress::from_ipv4(address);
+    return Prefix{IpAddress::from_ipv4(address), 128};
   }
   if (attribute.type == kFramedIpv6Prefix || attribute.type == kDelegatedIpv6Prefix) {
     AttributeList::check_value_size(attribute, 2, 18);  // A reserved byte, the length, the prefix.
@@ -90,11 +90,12 @@ std::optional<IpAddress> find_framed_address(const Attribute& attribute, const A
   } else {
     return std::nullopt;
   }
-  IpAddress network;
-  std::ranges::copy(bytes.first(std::min<std::size_t>(bytes.size(), 8)), network.bytes.begin());
-  const Prefix subscriber = plan.get_subscriber_prefix(network);
-  if (network == IpAddress{} || length < subscriber.length) return std::nullopt;
-  return subscriber.address;
+  IpAddress address;
+  std::ranges::copy(bytes, address.bytes.begin());
+  const IpAddress network = make_prefix(address, 64).address;
+  if (network == IpAddress{} || length < plan.get_subscriber_prefix(network).length)
+    return std::nullopt;
+  return make_prefix(address, std::min(length, 128U));
 }
 
 bool is_utf8(std::string_view text) {
@@ -166,18 +167,25 @@ std::vector<SessionReport> make_reports(const AttributeList& attributes,
   }
   report.identity = format_json_line(identity);
 
-  std::vector<IpAddress> addresses;
+  std::vector<Prefix> prefixes;
   for (const Attribute& attribute : attributes) {
-    const std::optional<IpAddress> address = find_framed_address(attribute, plan);
-    if (address && std::ranges::count(addresses, *address) == 0) addresses.push_back(*address);
+    const std::optional<Prefix> prefix = find_framed_prefix(attribute, plan);
+    if (prefix && std::ranges::count(prefixes, *prefix) == 0) prefixes.push_back(*prefix);
     if (attribute.type == static_cast<std::uint8_t>(plan_attribute)) {
       (report.plan.empty() ? report.plan : report.other_plans.emplace_back()) =
           get_text(attribute.value);
     }
   }
-  std::vector<SessionReport> reports(std::max<std::size_t>(addresses.size(), 1), report);
-  for (std::size_t index = 0; index < addresses.size(); ++index)
-    reports[index].subscriber = addresses[index];
+  if (prefixes.empty()) return {report};
+  std::vector<SessionReport> reports;
+  for (const Prefix& prefix : prefixes) {
+    const bool is_ipv4 = prefix.address.is_ipv4();
+    report.subscriber =
+        is_ipv4 ? prefix.address : plan.get_subscriber_prefix(prefix.address).address;
+    auto found = std::ranges::find(reports, report.subscriber, &SessionReport::subscriber);
+    if (found == reports.end()) found = reports.insert(found, report);
+    if (!is_ipv4) found->reported_prefixes.value.push_back(prefix);
+  }
   return reports;
 }
 

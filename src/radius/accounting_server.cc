@@ -66,7 +66,8 @@ void AccountingServer::submit_request(const SocketAddress& client, AccountingReq
       return finish_request({.client = client, .result = AccountingResult::kOverloaded});
     }
   }
-  for (const SessionReport& report : request.reports) {
+  for (SessionReport& report : request.reports) {
+    if (protocol_version_ < ReportedPrefixes::kAddedVersion) report.reported_prefixes = {};
     const std::uint32_t partition = select_partition(report);
     const SharedBytes body = encode_to_bytes(report);
     std::ranges::copy(

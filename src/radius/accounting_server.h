@@ -48,6 +48,9 @@ class AccountingServer {
   // not assigned to its range.
   void set_address_plan(AddressPlan plan) { plan_ = std::move(plan); }
 
+  // Takes ClusterLayout::protocol_version.
+  void set_protocol_version(ProtocolVersion version) { protocol_version_ = version; }
+
   // Requests from `client_ip` then need this secret instead of that of the options.
   void set_client_secret(std::uint32_t client_ip, std::string secret) {
     client_options_[client_ip] = {std::move(secret), options_.plan_attribute};
@@ -79,6 +82,7 @@ class AccountingServer {
 
   EdgeClient& edge_;
   AddressPlan plan_;
+  ProtocolVersion protocol_version_ = kBaseProtocolVersion;
   RadiusOptions options_;
   std::map<std::uint32_t, RadiusOptions> client_options_;  // By IP address.
   ResponseSender send_response_;

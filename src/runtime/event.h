@@ -27,9 +27,11 @@ inline constexpr std::string_view kChainChangedEvent = "chain_changed";
 inline constexpr std::string_view kBuildChangedEvent = "build_changed";
 
 // The event_type with which the store reports that stamp time and the hosts' wall clocks differ by
-// more than kMaxClockOffset. It is repeated at least every kClockOffsetInterval.
+// more than kMaxClockOffset, or by kMaxClockLag if it is behind, since that adds to an unreported
+// delay. It is repeated at least every kClockOffsetInterval.
 inline constexpr std::string_view kClockOffsetEvent = "clock_offset";
 inline constexpr Duration kMaxClockOffset = std::chrono::milliseconds(50);
+inline constexpr Duration kMaxClockLag = std::chrono::milliseconds(5);
 inline constexpr Duration kClockOffsetInterval = std::chrono::seconds(10);
 
 // The event_type with which protocol 6 reported that the next batches only ran overdue timers, and

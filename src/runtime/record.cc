@@ -46,7 +46,7 @@ CommandTexts split_command_body(ByteView body) {
 
 SessionReport decode_session_report(ByteView body) {
   ByteReader reader(body);
-  return decode<SessionReport>(reader);
+  return decode_whole<SessionReport>(reader);
 }
 
 std::optional<Chain> find_next_chain(ByteView body) {

@@ -113,6 +113,7 @@ void ReplaySession::drive_client(Duration max_wait) {
 void ReplaySession::replay_until(const std::function<bool()>& is_done) {
   while (true) {
     const MonotonicTime now = get_monotonic_time();
+    edge_.advance_time(now);  // It is the arrival time of the next packets.
     const MonotonicTime deadline = replayer_.poll(now);
     if (is_done()) return;
     drive_client(std::max(deadline - get_monotonic_time(), Duration::zero()));

@@ -83,6 +83,17 @@ class LiveClusterTest(ClusterTest):
         offsets = map(json.loads, self.run_command("events", "--type=clock_offset").splitlines())
         self.assertIn(40, {round(event["offset_seconds"] / 86_400) for event in offsets})
 
+    def test_replay_reports_no_wait_from_before_its_start(self) -> None:
+        self.start_cluster(Chain(has_live_clock=True),
+                           generate_mixed_traffic(SEED, 100, uses_timers=False))
+        start_time = datetime.now(UTC)
+        self.start_replay(5000, "--no-record")
+        self.assertEqual(self.replay.wait(), 0)
+        self.wait_for_events()
+        delays = map(json.loads, self.run_command("events", "--type=packets_delayed").splitlines())
+        self.assertEqual([delay for delay in delays if datetime.fromisoformat(delay["since"])
+                          < start_time - timedelta(seconds=10)], [])
+
     def test_lost_majority_restarts_only_by_recover(self) -> None:
         chain = Chain()
         self.start_cluster(chain, generate_mixed_traffic(SEED, 50_000))

@@ -142,6 +142,8 @@ void SessionTable::archive_request(const SessionReport& report, Context& context
       is_reset ? "client_reset" : kStatusNames.at(static_cast<std::size_t>(report.status));
   if (report.has_address())
     fields["subscriber_ip"] = config_.plan.format_subscriber(report.subscriber);
+  for (const Prefix& prefix : report.reported_prefixes.value)
+    fields["reported_prefixes"].push_back(to_string(prefix));
   fields["session_id"] = report.session_name;
   fields["client"] = Json::parse(report.client);
   fields["request_identity"] = Json::parse(report.identity);

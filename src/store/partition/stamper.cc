@@ -401,10 +401,10 @@ void Stamper::open_run(const RecordRun& run, std::size_t expected_byte_count) {
 
 void Stamper::report_clock_offset() {
   const Duration offset = context_.clock.get_wall_clock_offset();
-  if (abs(offset) <= kMaxClockOffset || (abs(offset - reported_clock_offset_) <= kMaxClockOffset &&
-                                         time_ - clock_report_time_ < kClockOffsetInterval)) {
-    return;
-  }
+  const bool is_reported = abs(offset - reported_clock_offset_) <= kMaxClockOffset &&
+                           (offset < 0s) == (reported_clock_offset_ < 0s) &&
+                           time_ - clock_report_time_ < kClockOffsetInterval;
+  if ((offset >= -kMaxClockLag && offset <= kMaxClockOffset) || is_reported) return;
   reported_clock_offset_ = offset;
   clock_report_time_ = time_;
   context_.propose(ClockOffsetEntry{offset});

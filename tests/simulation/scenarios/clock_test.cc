@@ -96,6 +96,17 @@ TEST_F(ClockTest, FollowsAForwardStepOfAllHostsOnlyIfItLasts) {
   cluster.finish();
 }
 
+// A look-up's margin after a lease is all needed for an unreported delay.
+TEST_F(ClockTest, ReportsASmallForwardStepOfAllHosts) {
+  Cluster& cluster = start_cluster();
+  cluster.run_for(2s);
+  EXPECT_EQ(count_events("clock_offset"), 0);
+  cluster.step_wall_clock(20ms);
+  cluster.run_for(3s);
+  EXPECT_GT(count_events("clock_offset"), 0);
+  cluster.finish();
+}
+
 TEST_F(ClockTest, SlewsAfterABackwardStepOfAllHosts) {
   Cluster& cluster = start_cluster();
   cluster.step_wall_clock(-100ms);

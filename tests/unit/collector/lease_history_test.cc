@@ -250,7 +250,8 @@ TEST(LeaseHistoryTest, AnswersForARangeOfTimesAndForEveryPort) {
     return holders + (history.unknown_intervals.empty() ? "" : kUnknown);
   };
   EXPECT_EQ(list_holders({.port = 1024, .range = {start, start + 4s}}), "first second ");
-  EXPECT_EQ(list_holders({.port = 1024, .range = {start + 1051ms, start + 3s}}), "");
+  EXPECT_EQ(list_holders({.port = 1024, .range = {start + 1051ms, start + 2950ms}}), "");
+  EXPECT_EQ(list_holders({.port = 1024, .range = {start + 1051ms, start + 3s}}), "unknown");
   EXPECT_EQ(list_holders({.range = {start, start + 4s}}), "first other second ");
   EXPECT_EQ(list_holders({.time = start + 3s}), "other second ");
   EXPECT_EQ(list_holders({.range = {start + 5s, start + 60s}}), "other third unknown");

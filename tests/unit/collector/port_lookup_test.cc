@@ -375,6 +375,57 @@ TEST_F(PortLookupTest, ReleaseOfAnotherOlderBlockShowsThatAChainChangeKeptTheNat
   EXPECT_EQ(find_holder(45), "unknown");
 }
 
+TEST_F(PortLookupTest, PacketMayLeaveJustBeforeTheStampOfItsLease) {
+  collect_lines("events", {make_cluster_start(1), make_position(20, 1)},
+                format_block(5, 0, "allocate", "alice"));
+  const auto is_unknown = [&](std::uint16_t port, Duration time) {
+    return !find_port_history(list_directories(), {*parse_address("198.18.0.1"), port, Time(time)})
+                .unknown_intervals.empty();
+  };
+  EXPECT_FALSE(is_unknown(1024, 4949ms));
+  EXPECT_TRUE(is_unknown(1024, 4950ms));
+  EXPECT_FALSE(is_unknown(1024, 19'990ms));
+  EXPECT_FALSE(is_unknown(2048, 4990ms));
+  EXPECT_TRUE(is_unknown(2048, 19'990ms));
+}
+
+TEST_F(PortLookupTest, ClockOffsetAfterAGapMayHaveLastedSinceTheGap) {
+  collect_lines("events", {make_position(100, 5), make_position(200, 9)},
+                format_block(101, 5, "allocate", "alice") +
+                    format_block(104, 6, "release", "alice") +
+                    format_line(109, "clock_offset", 7, {{"offset_seconds", 2.0}}));
+  EXPECT_EQ(find_holder(103), "unknown");
+}
+
+TEST_F(PortLookupTest, AddressThatChangedItsPartitionHasTheLeasesOfBoth) {
+  layout.partition_count = 2;
+  EventArchive archive(get_path("events"), layout, {});
+  std::string line = format_block(10, 0, "allocate", "bob");
+  line.replace(line.find(R"("partition":0)"), 13, R"("partition":1)");
+  archive.add_events(1, {make_cluster_start(1), make_position(20, 1)}, line, {});
+  archive.add_events(
+      0, {make_cluster_start(1), make_position(20, 2)},
+      format_block(3, 0, "allocate", "alice") + format_block(6, 1, "release", "alice"), {});
+  archive.commit_events({});
+  EXPECT_EQ(find_holder(5), "alice");
+  EXPECT_EQ(find_holder(8), "nobody");
+  EXPECT_EQ(find_holder(15), "bob");
+}
+
+TEST_F(PortLookupTest, UnusedAddressIsFreeOnlyIfTheFilesShowItInAPool) {
+  EventArchive archive(get_path("events"), layout, {});
+  archive.add_events(0, {make_cluster_start(1), make_position(20, 0)}, "", {});
+  archive.commit_events({});
+  EXPECT_EQ(find_holder(10), "unknown");
+  AddressPlan plan;
+  plan.public_prefixes = {*parse_prefix("198.18.0.0/24")};
+  archive.set_address_plan(plan, {});
+  EXPECT_EQ(find_holder(10), "nobody");
+  plan.subscriber_prefixes = PrefixSet(std::exchange(plan.public_prefixes, {}));
+  archive.set_address_plan(plan, {});
+  EXPECT_EQ(find_holder(10), "unknown");
+}
+
 // Alice's lease spans a chain change of commit 2b51db1 at second 10.
 class OldChainChangeTest : public PortLookupTest {
  protected:
@@ -926,9 +977,10 @@ TEST_F(PortLookupTest, RestoredClusterStartsAtItsFirstStamp) {
 
 TEST_F(PortLookupTest, OverdueReleaseDoesNotCoverTheTimeBeforeARestore) {
   restore_cluster({0, 1, Time(10s)}, /*is_outdated=*/true, 30);
-  collect_lines(
-      "events", {make_cluster_start(30), make_position(40, 2)},
-      format_block(12, 1, "release", "alice") + format_block(35, 1, "allocate", "carol", 2048));
+  collect_lines("events", {make_cluster_start(30), make_position(40, 3)},
+                format_block(12, 1, "release", "alice") +
+                    format_block(35, 1, "allocate", "carol", 2048) +
+                    format_block(36, 2, "allocate", "carol", 4096));
   fs::remove(get_path("events/coverage-00000001.json"));
   EXPECT_EQ(find_holder(20), "unknown");
   EXPECT_EQ(find_holder(35), "nobody");
@@ -939,6 +991,10 @@ TEST_F(PortLookupTest, UnconnectedClusterProvesNothingAboutAnotherPool) {
   layout.cluster_id = 2;
   collect_lines("second", {make_cluster_start(1), make_position(30, 1)},
                 format_block(5, 0, "allocate", "bob", 1024, "198.19.0.1"));
+  AddressPlan plan;
+  plan.public_prefixes = {*parse_prefix("198.18.0.1/32")};
+  EventArchive(get_path("first"), {.cluster_id = 1, .partition_count = 1}, {})
+      .set_address_plan(plan, {});
   EXPECT_EQ(find_holder(5), "nobody");
   EXPECT_EQ(find_holder(25), "unknown");
   layout.cluster_id = 1;

@@ -120,10 +120,11 @@ class AccessModel {
   void move_device(Device& device) {
     const TrueHolding previous = history_.holdings[device.holding];
     const std::optional<int> address = find_free_address([&](int candidate) {
-      return std::ranges::none_of(history_.holdings, [&](const TrueHolding& holding) {
-        return holding.user == previous.user && holding.address == candidate &&
-               holding.end > device.bearers.front().start - kMinReturnInterval;
-      });
+      return profile_.allows_returns ||
+             std::ranges::none_of(history_.holdings, [&](const TrueHolding& holding) {
+               return holding.user == previous.user && holding.address == candidate &&
+                      holding.end > device.bearers.front().start - kMinReturnInterval;
+             });
     });
     if (!address) return;
     end_holding(device.holding);

@@ -19,7 +19,8 @@ struct ClientProfile {
   double interim_interval = 300;  // 0 for none.
   double loss = 0.02;             // Of each request and each response.
   double outage_share = 0;
-  double move_share = 0.02;  // Of the Interim-Updates.
+  double move_share = 0.02;     // Of the Interim-Updates.
+  bool allows_returns = false;  // A session can move to an address that it has had.
   double bearer_share = 0.1;
   double clock_offset = 0;
   double clock_step = 0;  // Added at a random time.

@@ -42,7 +42,10 @@ Attributes make_attributes(const RequestFields& fields) {
     attributes.emplace_back(
         8, encode_integer(AccountingCluster::get_ipv4_address(*fields.address).to_ipv4()));
   }
-  if (fields.prefix) {
+  if (fields.host) {
+    const IpAddress address = AccountingCluster::get_ipv6_address(*fields.prefix, *fields.host);
+    attributes.emplace_back(168, std::string(address.bytes.begin(), address.bytes.end()));
+  } else if (fields.prefix) {
     attributes.emplace_back(
         97, std::string("\0\x40\xfd\0\0\0\0\0\0", 9) + static_cast<char>(*fields.prefix));
   }
@@ -72,8 +75,8 @@ IpAddress AccountingCluster::get_ipv4_address(int address) {
   return IpAddress::from_ipv4(0x64400000 + address);
 }
 
-IpAddress AccountingCluster::get_ipv6_address(int prefix) {
-  return parse_address(fmt::format("fd00:0:0:{:x}::1", prefix)).value();
+IpAddress AccountingCluster::get_ipv6_address(int prefix, int host) {
+  return parse_address(fmt::format("fd00:0:0:{:x}::{:x}", prefix, host)).value();
 }
 
 void AccountingCluster::apply_input(const Input& input) {
@@ -161,6 +164,16 @@ std::vector<std::filesystem::path> AccountingCluster::collect_events() {
                      std::exchange(lines_, {}), position.time);
   archive.commit_events(position.time);
   return {directory_.get_path()};
+}
+
+void AccountingCluster::skip_uncollected_events() {
+  collected_position_ = find_position();
+  lines_.clear();
+}
+
+void AccountingCluster::restore_saved_state(double seconds) {
+  restore_backup(seconds);
+  layout_.restore_point.is_outdated = false;
 }
 
 void AccountingCluster::save_state() {

@@ -6,6 +6,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "chainkeeper/harness.h"
@@ -31,6 +32,7 @@ struct RequestFields {
   std::optional<int> prefix;       // A /64 in fd00::/56.
   bool is_last_bearer = false;
   std::string user_name;
+  std::optional<int> host;  // Makes `prefix` a Framed-IPv6-Address with this last byte.
 };
 
 struct PublicEndpoint {
@@ -46,7 +48,7 @@ class AccountingCluster {
 
   static Time to_time(double seconds);
   static IpAddress get_ipv4_address(int address);
-  static IpAddress get_ipv6_address(int prefix);
+  static IpAddress get_ipv6_address(int prefix, int host = 1);
 
   void advance_to(double seconds);
   // Returns the effect on the first address. The listener's clock is `clock_error` seconds ahead.
@@ -66,7 +68,15 @@ class AccountingCluster {
     lines_.clear();
   }
 
+  // Returns the uncollected events, for a caller that writes its own archive.
+  std::string take_lines() { return std::exchange(lines_, {}); }
+  void add_line(const std::string& line) { lines_ += line + '\n'; }
+  // Ends the open file, and lets the next one begin after a gap until the present.
+  void skip_uncollected_events();
+
   void save_state();
+  // Restores the saved state after a planned stop. Nothing must have happened since the save.
+  void restore_saved_state(double seconds);
   // Both return to the saved state at `seconds`, and lose the events that were not collected.
   void restore_backup(double seconds);
   void recover_partition(double seconds);

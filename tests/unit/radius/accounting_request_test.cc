@@ -54,6 +54,16 @@ TEST(AccountingRequestTest, KeepsTheBytesOfAnIdentityThatIsNotUtf8) {
             R"({"user_name":"m\\xfcl","user_name_hex":"6dfc6c"})");
 }
 
+TEST(AccountingRequestTest, KeepsEachPrefixOfOneSubscriberAsItWasReported) {
+  const IpAddress host = *parse_address("2001::b");
+  const SessionReport report =
+      parse_report({{168, std::string(host.bytes.begin(), host.bytes.end())},
+                    {97, std::string{0, 80, 0x20, 1}}});
+  EXPECT_EQ(report.subscriber, *parse_address("2001::"));
+  EXPECT_EQ(report.reported_prefixes.value,
+            (std::vector{Prefix{host, 128}, *parse_prefix("2001::/80")}));
+}
+
 TEST(AccountingRequestTest, PadsAShortenedIpv6PrefixWithZeros) {
   EXPECT_EQ(parse_report({{97, std::string{0, 64, 0x20, 1}}}).subscriber, *parse_address("2001::"));
 }

@@ -1,6 +1,8 @@
 // Whom a look-up names for given requests.
 #include "collector/identity_lookup.h"
 
+#include <sstream>
+
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 #include <nlohmann/json.hpp>
@@ -47,6 +49,12 @@ class IdentityLookupTest : public testing::Test {
   }
 
   std::string find_name(double seconds) { return describe_answer(look_up(seconds)); }
+
+  std::string find_session(const IpAddress& address, double seconds) {
+    const Time time = AccountingCluster::to_time(seconds);
+    return describe_answer(
+        look_up_subscriber(cluster.collect_events(), address, {time, time + 1ns}));
+  }
 
   void add_delay(double since, double until, bool is_before_stamp) {
     cluster.add_store_event("packets_delayed",
@@ -133,13 +141,13 @@ TEST_F(IdentityLookupTest, EveryKindOfEndWithdrawsAnUnconfirmedName) {
     ended.send_request({kStart, "alice", 10});
     ended.advance_to(200);
     ended.send_request(ends[index]);
-    const auto find_session = [&](double seconds) {
+    const auto find_holder = [&](double seconds) {
       const Time time = AccountingCluster::to_time(seconds);
       return describe_answer(look_up_subscriber(
           ended.collect_events(), AccountingCluster::get_ipv4_address(7), {time, time + 1ns}));
     };
-    EXPECT_EQ(find_session(99), "alice?") << index;
-    EXPECT_EQ(find_session(100), "unknown") << index;
+    EXPECT_EQ(find_holder(99), "alice?") << index;
+    EXPECT_EQ(find_holder(100), "unknown") << index;
   }
 }
 
@@ -266,7 +274,11 @@ TEST_F(IdentityLookupTest, OutdatedRestoreDoesNotReviveTheBackupsHolder) {
   cluster.restore_backup(200);
   endpoint = cluster.send_packet();
   EXPECT_EQ(find_name(150), "unknown");
-  EXPECT_EQ(find_name(210), "bob?");
+  // The files do not show for how long the backup's cluster has run on.
+  EXPECT_EQ(find_name(210), "-");
+  send_at(300, {kInterim, "bob", 300, 190});
+  EXPECT_EQ(find_name(250), "-");
+  EXPECT_EQ(find_name(310), "bob?");
 }
 
 TEST_F(IdentityLookupTest, NamesTheHolderOfAnIpv6PrefixOnlyWithinTheFiles) {
@@ -309,12 +321,188 @@ TEST_F(IdentityLookupTest, ImsiLookupFindsALeaseWhoseReleaseWasUndone) {
     undone.advance_to(25);
     undone.collect_events();
     is_restore ? undone.restore_backup(30) : undone.recover_partition(30);
+    undone.advance_to(40);
+    undone.send_request({kInterim, "bob", 40, 20});
     undone.advance_to(100);
     undone.send_request({kInterim, "bob", 100, 80});
     const TimeInterval range{AccountingCluster::to_time(50), AccountingCluster::to_time(60)};
-    EXPECT_EQ(describe_answer(look_up_imsi(undone.collect_events(), "bob", range)), "bobbob")
-        << is_restore;
+    // A lease that began in the undone time need not have a record yet.
+    EXPECT_EQ(describe_answer(look_up_imsi(undone.collect_events(), "bob", range)),
+              is_restore ? "unknownbobbob" : "bobbob");
   }
+}
+
+TEST_F(IdentityLookupTest, GapEndsEveryClaim) {
+  const IpAddress address = AccountingCluster::get_ipv4_address(7);
+  start_alice();
+  cluster.advance_to(50);
+  cluster.collect_events();
+  send_at(100, {kInterim, "alice", 100, 90, {}, "", "", 8});
+  cluster.advance_to(150);
+  cluster.skip_uncollected_events();
+  send_at(200, {kInterim, "alice", 200, 190});
+  send_at(300, {kInterim, "alice", 300, 290});
+  EXPECT_EQ(find_session(address, 40), "alice?");
+  EXPECT_EQ(find_session(address, 120), "unknown");
+  EXPECT_EQ(find_session(address, 170), "unknown");
+  EXPECT_EQ(find_session(address, 250), "alice");
+}
+
+TEST_F(IdentityLookupTest, RequestThatIsDatedInAGapNamesNobody) {
+  cluster.collect_events();
+  send_at(110, {kStop, "alice", 110, 10});
+  cluster.advance_to(120);
+  cluster.skip_uncollected_events();
+  send_at(125, {kStart, "alice", 100});
+  cluster.advance_to(200);
+  EXPECT_EQ(find_session(AccountingCluster::get_ipv4_address(7), 150), "unknown");
+}
+
+TEST_F(IdentityLookupTest, ProofSpansAPlannedStopAndARecovery) {
+  start_alice();
+  cluster.advance_to(50);
+  cluster.save_state();
+  cluster.restore_saved_state(60);
+  cluster.advance_to(70);
+  cluster.save_state();
+  cluster.recover_partition(80);
+  send_at(100, {kInterim, "alice", 100, 90});
+  for (const double seconds : {30, 65, 90}) EXPECT_EQ(find_name(seconds), "alice") << seconds;
+}
+
+TEST_F(IdentityLookupTest, ImsiLookupReportsAGapThatHidesAWholeSession) {
+  cluster.collect_events();
+  start_alice();
+  send_at(20, {kStop, "alice", 20, 10});
+  cluster.advance_to(30);
+  cluster.skip_uncollected_events();
+  send_at(100, {kStart, "alice", 100, {}, {}, "second"});
+  cluster.advance_to(200);
+  const auto find_sessions = [&](double since) {
+    return describe_answer(
+        look_up_imsi(cluster.collect_events(), "alice",
+                     {AccountingCluster::to_time(since), AccountingCluster::to_time(150)}));
+  };
+  EXPECT_EQ(find_sessions(5), "unknownalice?");
+  EXPECT_EQ(find_sessions(50), "alice?");
+}
+
+TEST_F(IdentityLookupTest, StopOfAnotherPersonSeparatesTwoRequests) {
+  start_alice();
+  send_at(60, {kStop, "bob", 60, 55});
+  endpoint = cluster.send_packet();
+  send_at(100, {kInterim, "alice", 100, 90});
+  EXPECT_EQ(find_session(AccountingCluster::get_ipv4_address(7), 50), "unknown");
+}
+
+TEST_F(IdentityLookupTest, InterimUpdateWithoutAnAddressSeparatesTwoRequests) {
+  start_alice();
+  send_at(50, {kInterim, "alice", 50, 40, {}, "", "", std::nullopt});
+  send_at(100, {kInterim, "alice", 100, 90});
+  EXPECT_EQ(find_name(70), "-");
+}
+
+TEST_F(IdentityLookupTest, SessionTimeOrdersUndatedRequests) {
+  const auto make_update = [](int session_time, int address) {
+    return RequestFields{
+        .status = kInterim, .user = "alice", .session_time = session_time, .address = address};
+  };
+  // The move overtakes the last request before it.
+  send_at(10, {kStart, "alice"});
+  send_at(50.2, make_update(40, 8));
+  send_at(50.3, make_update(39, 7));
+  send_at(200, make_update(190, 7));
+  // The next holder's Start does.
+  send_at(211, {kStart, "bob"});
+  send_at(215, make_update(195, 7));
+  send_at(400, make_update(390, 7));
+  // The return overtakes the only request with the other address.
+  send_at(600, make_update(590, 7));
+  send_at(610, make_update(580, 8));
+  for (const double seconds : {100, 300, 500})
+    EXPECT_NE(find_session(AccountingCluster::get_ipv4_address(7), seconds), "alice") << seconds;
+}
+
+class SharedLinkLookupTest : public IdentityLookupTest {
+ protected:
+  SharedLinkLookupTest() {
+    send_for_host(10, kStart, "bob", 0xb, 0);
+    send_for_host(20, kStart, "alice", 0xa, 0);
+    send_for_host(60, kStop, "alice", 0xa, 40);
+    send_for_host(100, kInterim, "bob", 0xb, 90);
+  }
+
+  void send_for_host(int seconds, StatusType status, const char* user, int host, int age) {
+    send_at(seconds, {.status = status,
+                      .user = user,
+                      .timestamp = seconds,
+                      .session_time = age,
+                      .address = std::nullopt,
+                      .prefix = 1,
+                      .host = host});
+  }
+
+  std::string find_host(int host) {
+    return find_session(AccountingCluster::get_ipv6_address(1, host), 40);
+  }
+};
+
+TEST_F(SharedLinkLookupTest, NamesAPersonOnlyForTheReportedAddress) {
+  EXPECT_EQ(find_host(0xa), "alice");
+  EXPECT_EQ(find_host(0xb), "bob");
+  EXPECT_EQ(find_host(0xc), "unknown");
+  const LookupAnswer answer = look_up_imsi(cluster.collect_events(), "alice", {});
+  EXPECT_EQ(to_string(answer.holdings.at(0).reported_prefix.value()), "fd00:0:0:1::a/128");
+}
+
+TEST_F(SharedLinkLookupTest, RecordsWithoutThePrefixesNameNobodyWhileTwoSessionsOverlap) {
+  std::istringstream lines(cluster.take_lines());
+  for (std::string line; std::getline(lines, line);) {
+    const std::size_t start = line.find(R"("reported_prefixes")");
+    if (start != std::string::npos) line.erase(start, line.find(']', start) + 2 - start);
+    cluster.add_line(line);
+  }
+  EXPECT_EQ(find_host(0xb), "unknown");
+}
+
+TEST_F(IdentityLookupTest, UntranslatedAddressHasItsSessionsAndIsNeverProvenFree) {
+  start_alice();
+  send_at(100, {kInterim, "alice", 100, 90});
+  endpoint.address = AccountingCluster::get_ipv4_address(7);
+  EXPECT_EQ(find_name(50), "alice");
+  EXPECT_EQ(find_name(5), "unknown");
+  endpoint.address = AccountingCluster::get_ipv4_address(8);
+  EXPECT_EQ(find_name(50), "unknown");
+}
+
+// A replay of version 0.2.0 reported that its first packet had waited since the host's boot.
+TEST_F(IdentityLookupTest, WaitInAnEdgeWithholdsNoNameBeforeItsReport) {
+  start_alice();
+  send_at(100, {kInterim, "alice", 100, 90});
+  cluster.advance_to(150);
+  add_delay(-5000, 150.1, /*is_before_stamp=*/true);
+  send_at(200, {kInterim, "alice", 200, 190});
+  EXPECT_EQ(find_name(50), "alice");
+  EXPECT_EQ(find_name(150.05), "alice?");
+  EXPECT_EQ(find_name(160), "alice");
+}
+
+// Version 0.2.0 let any function emit these types.
+TEST_F(IdentityLookupTest, IgnoresEventsOfOtherFunctionsWithReservedTypes) {
+  start_alice();
+  cluster.advance_to(20);
+  const std::string subscriber = to_string(AccountingCluster::get_ipv4_address(7));
+  cluster.add_store_event("session", {{"subscriber_ip", subscriber}});
+  cluster.add_store_event("session", {{"subscriber_ip", subscriber}, {"identity", 5}});
+  cluster.add_store_event("accounting", {{"subscriber_ip", subscriber}, {"status", "stop"}});
+  cluster.add_store_event("accounting", {{"subscriber_ip", subscriber}, {"status", 1}});
+  cluster.add_store_event(
+      "nat_block", {{"subscriber_ip", subscriber}, {"public_ip", to_string(endpoint.address)}});
+  send_at(100, {kInterim, "alice", 100, 90});
+  EXPECT_EQ(find_name(50), "alice");
+  const Time time = AccountingCluster::to_time(50);
+  EXPECT_EQ(describe_answer(look_up_imsi(cluster.collect_events(), "alice", {time, time + 1s})),
+            "alicealice");
 }
 
 class UniqueIdLookupTest : public IdentityLookupTest {
