@@ -12,6 +12,7 @@
 #include "runtime/nat64_action.h"
 #include "runtime/operation.h"
 #include "runtime/payload_waiver.h"
+#include "runtime/reserved_events.h"
 #include "state/guarded_call.h"
 
 namespace chainkeeper {
@@ -33,8 +34,8 @@ void require_object(const Json& fields) {
 
 void CallbackContext::handle_exception(const std::exception& exception) {
   if (packet_ != nullptr) drop_packet(kExceptionReason, DropState::kRefused);
-  emit_event(kFunctionErrorEvent, {{"function_index", position_.function_id},
-                                   {"message", get_error_message(exception)}});
+  add_event(kFunctionErrorEvent,
+            {{"function_index", position_.function_id}, {"message", get_error_message(exception)}});
 }
 
 std::uint64_t CallbackContext::generate_random() {
@@ -52,8 +53,19 @@ std::uint64_t CallbackContext::generate_random() {
 }
 
 void CallbackContext::emit_event(std::string_view event_type, const Json& fields) {
-  if (is_in_command_) return emit_record(event_type, fields);
   require_object(fields);
+  check_function_event(event_type, fields, position_.owns_leases);
+  add_event(event_type, fields);
+}
+
+void CallbackContext::emit_record(std::string_view event_type, const Json& fields) {
+  require_object(fields);
+  check_function_event(event_type, fields, position_.owns_leases);
+  add_record(event_type, fields);
+}
+
+void CallbackContext::add_event(std::string_view event_type, const Json& fields) {
+  if (is_in_command_) return add_record(event_type, fields);
   // The notice follows the last event, so none is kept after the first that is discarded.
   if (discarded_event_count_ == 0) {
     std::string json = format_json(event_type, fields);
@@ -64,8 +76,7 @@ void CallbackContext::emit_event(std::string_view event_type, const Json& fields
   ++discarded_event_count_;
 }
 
-void CallbackContext::emit_record(std::string_view event_type, const Json& fields) {
-  require_object(fields);
+void CallbackContext::add_record(std::string_view event_type, const Json& fields) {
   std::string json = format_json(event_type, fields);
   if (returns_events_ && callback_.emitted_byte_count + json.size() <= kMaxEmittedBytes) {
     callback_.emitted_byte_count += json.size();

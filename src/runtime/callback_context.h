@@ -23,6 +23,7 @@ struct FunctionPosition {
   // If set, it runs after every few callbacks and events, and for each costly packet. It must not
   // affect any result.
   std::function<void()> report_progress;
+  bool owns_leases = false;  // FunctionExecutor takes it from FunctionType::owns_public_prefixes.
 };
 
 // The Context of one phase of one batch. It collects what the callbacks do in a FunctionOutput.
@@ -104,6 +105,9 @@ class CallbackContext final : public Context {
   void emit_event(std::string_view event_type, const Json& fields) override;
   std::uint32_t get_shard_count() const override { return position_.shard_count; }
   void emit_record(std::string_view event_type, const Json& fields) override;
+  // These two are for the runtime's own events, whose types are reserved.
+  void add_event(std::string_view event_type, const Json& fields);
+  void add_record(std::string_view event_type, const Json& fields);
   void defer() override;
   void translate(std::uint32_t address, std::uint16_t port) override;
   void translate_to_ipv4(std::uint8_t prefix_length) override;

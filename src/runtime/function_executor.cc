@@ -8,6 +8,7 @@
 #include "runtime/operation.h"
 #include "runtime/payload_waiver.h"
 #include "runtime/record_prefetch.h"
+#include "runtime/reserved_events.h"
 #include "state/guarded_call.h"
 
 namespace chainkeeper {
@@ -86,7 +87,7 @@ void process_command_record(const CommandTexts& texts, Function& function,
   run_for_sender(context, [&] {
     Json fields = Json::parse(texts.audit);
     if (error) fields["error"] = *error;
-    context.emit_record("audit", fields);
+    context.add_record(kAuditEvent, fields);
   });
 }
 
@@ -124,6 +125,7 @@ FunctionExecutor::FunctionExecutor(const FunctionType& type, const FunctionPosit
       position_(position),
       resolve_factory_(std::move(resolve_factory)),
       tables_(tracks_changes) {
+  position_.owns_leases = type.owns_public_prefixes;
   if (position.has_live_clock) tables_.enable_deferred_expiry();
   select_config(version);
 }

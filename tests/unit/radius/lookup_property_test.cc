@@ -272,5 +272,15 @@ TEST_P(LookupPropertyTest, NamesOnlyTheTrueHolder) {
 INSTANTIATE_TEST_SUITE_P(Clients, LookupPropertyTest, testing::ValuesIn(list_property_cases()),
                          [](const auto& info) { return info.param.profile.name; });
 
+// The counts are those of version 0.2.0, which checked no completeness.
+TEST(LookupAvailabilityTest, NamesAsManyPacketsWithoutFaultsAsVersion020) {
+  const ClientProfile profile{.loss = 0, .move_share = 0.1};
+  LookupCounts counts;
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) HistoryRun(profile, seed, counts).run_history();
+  ASSERT_EQ(counts.total, 8301);
+  EXPECT_GE(counts.proven, 7667);
+  EXPECT_GE(counts.proven + counts.unconfirmed, 8099);
+}
+
 }  // namespace
 }  // namespace chainkeeper
