@@ -7,6 +7,9 @@ An exhausted budget only raised a counter, any remote host could exhaust a subsc
 The sender pays: a subscriber has one bucket, whatever its prefix, and each remote host one per subscriber, within a shared bucket of four times that size.
 The buckets are read once and written once per packet. Skipped work raises `inspection.limit`, or takes `limit_action`.
 
+**Cost**, with the normalizer's fixes, on `mobile` with the public rules and `normalize = true`: 0.8% more instructions in the detector (1.921 and 1.936 billion for 300,000 packets, by callgrind).
+Five alternating runs on a loaded machine took 1.88 to 1.97 µs per packet before, and 1.95 to 2.15 after.
+
 **Rejected**, by reasoning alone:
 
 - *Continue a long run of held bytes with the next packet.* The receiver reads them as soon as the gap's segment passes, so that must be dropped until the work is done, at one slice per retransmission timeout.
@@ -15,4 +18,4 @@ The buckets are read once and written once per packet. Skipped work raises `insp
 - *No steps while the table is full.* That let other senders take a subscriber's budget. Such a packet now has its own limit, and the fair queue gets its cost.
 
 **Still open.** With `limit_action = "forward"`, a sender can have its own bytes skipped, with an anomaly. Four remote hosts can do that to a subscriber's other inbound traffic.
-No fuzzer has searched for time per step, and the TLS, SMTP, SMB and NFS parsers were not timed.
+The packets of several senders add up, since no budget depends on a batch. No fuzzer has searched for time per step, and the TLS, SMTP, SMB and NFS parsers were not timed.

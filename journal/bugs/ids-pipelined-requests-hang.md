@@ -10,4 +10,4 @@
 
 **Test.** `IdsStepBudgetTest.OnePacketCannotSpendItsSubscribersBurst`.
 
-**Cost.** A request behind 1,000 unanswered ones costs about 2,000 steps.
+**Cost.** A request behind 1,000 unanswered ones costs about 3,000 steps.

@@ -111,6 +111,7 @@ TEST(IdsStepBudgetTest, SegmentsPayForTheGapsOfTheirStream) {
   Detector detector(make_evil_rule(), kNormalizing);
   const Connection connection = open_connection(detector);
   std::vector<HarnessInput> segments;
+  segments.reserve(4000);
   for (int index = 0; index < 2000; ++index)
     segments.push_back(connection.make_segment(kOut, 100'000 + 2 * index, "."));
   for (int offset = 0; offset < 2000; ++offset)

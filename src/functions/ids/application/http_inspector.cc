@@ -15,7 +15,7 @@ constexpr std::uint32_t kUpgradeStreamId = 1;
 constexpr std::int64_t kStepsPerHttpHead = 100;
 constexpr std::int64_t kStepsPerStreamReset = 20;
 // Of the other direction's state, which is loaded, searched, encoded, compared and stored.
-constexpr std::int64_t kPeerStateBytesPerStep = 12;
+constexpr std::int64_t kPeerStateBytesPerStep = 8;
 
 }  // namespace
 
