@@ -79,7 +79,8 @@ class ApiRouter {
     if (!absl::StartsWithIgnoreCase(authorization, scheme)) {
       throw HttpError(401, "expected the header Authorization: Bearer TOKEN");
     }
-    const std::optional<Token> token = tokens_.find_token(authorization.substr(scheme.size()));
+    const std::optional<Token> token = tokens_.find_token(authorization.substr(scheme.size()),
+                                                          context_.edge.get_cluster()->api_tokens);
     if (!token) throw HttpError(401, "the token is unknown or revoked");
     if (std::chrono::system_clock::now() >= token->expiry_time) {
       throw HttpError(401, "the token expired at " + format_time(token->expiry_time));

@@ -150,6 +150,21 @@ HttpsResponse get_plans(ApiContext& context, const ApiRequest& /*request*/) {
   return make_response({{"plans", use_querier(context, list_plans)}});
 }
 
+// The process learns of a reload up to a second after its answer, so only a current chain may
+// refuse a change. A refused change has had no effect.
+HttpsResponse execute_change(ApiContext& context,
+                             const std::function<Json(RecordSender&)>& change) {
+  SharedEdge::Sender sender(context.edge, kApiTimeout);
+  try {
+    return make_response(change(sender));
+  } catch (const InputError&) {
+    context.edge.set_cluster(find_cluster(context.etcd));
+    SharedEdge::Sender current_sender(context.edge, kApiTimeout);
+    if (current_sender.get_cluster().config_version == sender.get_cluster().config_version) throw;
+    return make_response(change(current_sender));
+  }
+}
+
 HttpsResponse put_plan(ApiContext& context, const ApiRequest& request) {
   const Json body = parse_user_json(request.body);
   if (body.size() != 1 || !body.contains("plan") || !body["plan"].is_string()) {
@@ -157,23 +172,24 @@ HttpsResponse put_plan(ApiContext& context, const ApiRequest& request) {
   }
   Json audit = make_change_audit(request, "set_plan");
   audit["plan"] = body["plan"];
-  SharedEdge::Sender sender(context.edge, kApiTimeout);
-  return make_response(
-      assign_plan(sender, request.address, body["plan"], get_function_parameter(request), audit));
+  return execute_change(context, [&](RecordSender& sender) {
+    return assign_plan(sender, request.address, body["plan"], get_function_parameter(request),
+                       audit);
+  });
 }
 
 HttpsResponse post_release(ApiContext& context, const ApiRequest& request) {
-  SharedEdge::Sender sender(context.edge, kApiTimeout);
-  return make_response(
-      release_subscriber(sender, request.address, make_change_audit(request, "release")));
+  return execute_change(context, [&](RecordSender& sender) {
+    return release_subscriber(sender, request.address, make_change_audit(request, "release"));
+  });
 }
 
 HttpsResponse put_or_delete_block(ApiContext& context, const ApiRequest& request) {
   const std::string action = request.header.method == "PUT" ? "block" : "unblock";
-  SharedEdge::Sender sender(context.edge, kApiTimeout);
-  return make_response(change_block(sender, action, request.address,
-                                    get_function_parameter(request),
-                                    make_change_audit(request, action)));
+  return execute_change(context, [&](RecordSender& sender) {
+    return change_block(sender, action, request.address, get_function_parameter(request),
+                        make_change_audit(request, action));
+  });
 }
 
 void append_block(const std::string& function_name, const Json& address, Json block, Json& blocks) {

@@ -24,6 +24,7 @@
 #include "launcher/local_etcd.h"
 #include "launcher/memory_holder.h"
 #include "launcher/packet_thread.h"
+#include "management/tokens.h"
 #include "monitoring/background_writer.h"
 #include "monitoring/process_metrics.h"
 #include "store/store_node.h"
@@ -297,6 +298,7 @@ int run_controller(const ProcessOptions& options, const FunctionRegistry& regist
   controller_options.read_wall_clock = [] { return Time(std::chrono::system_clock::now()); };
   EtcdController controller(transport, etcd, controller_options);
   const InterruptCleanup cleanup([&] { controller.resign(); });
+  const std::jthread token_synchronization = start_token_synchronization(etcd);
   serve_forever(transport, controller.get_node(), metrics.get(), options.prints_json, [&] {
     return [&](MetricSet& samples) {
       add_cluster_metrics(fetch_status_json(etcd, registry), samples);

@@ -14,10 +14,7 @@ constexpr Duration kMaxSubmissionStall = 3s;
 }  // namespace
 
 SharedEdge::Sender::Sender(SharedEdge& edge, Duration timeout)
-    : RecordSender(timeout), edge_(edge) {
-  const std::lock_guard lock(edge.mutex_);
-  cluster_ = edge.cluster_;
-}
+    : RecordSender(timeout), edge_(edge), cluster_(edge.get_cluster()) {}
 
 RecordSender::Result SharedEdge::Sender::send_record(std::uint32_t partition,
                                                      const Record& record) {
@@ -45,7 +42,15 @@ SharedEdge::SharedEdge(ClusterSession& session)
 
 void SharedEdge::set_cluster(RunningCluster cluster) {
   const std::lock_guard lock(mutex_);
+  if (cluster_ && (cluster.access.layout.cluster_id != cluster_->access.layout.cluster_id ||
+                   cluster.revision < cluster_->revision))
+    return;
   cluster_ = std::make_shared<const RunningCluster>(std::move(cluster));
+}
+
+std::shared_ptr<const RunningCluster> SharedEdge::get_cluster() {
+  const std::lock_guard lock(mutex_);
+  return cluster_;
 }
 
 void SharedEdge::submit_records() {

@@ -26,9 +26,12 @@ class SharedEdge {
     std::shared_ptr<const RunningCluster> cluster_;
   };
 
-  // The thread that runs `session` calls these two.
+  // The thread that runs `session` calls this.
   explicit SharedEdge(ClusterSession& session);
+
+  // Ignores an older revision, and another cluster.
   void set_cluster(RunningCluster cluster);
+  std::shared_ptr<const RunningCluster> get_cluster();
 
  private:
   struct Submission {

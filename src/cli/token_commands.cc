@@ -19,7 +19,7 @@ struct TokenOptions : OperatorOptions {
 int run_token_creation(const TokenOptions& options) {
   const Role role = parse_role(options.role);
   if (options.lifetime <= 0s) throw InputError("--expires-in must be above 0");
-  EtcdClient etcd(get_etcd_endpoints(options.cluster));
+  const EtcdEndpoints etcd = get_etcd_endpoints(options.cluster);
   const Time now = std::chrono::system_clock::now();
   const std::string secret = create_token(etcd, options.name, role, now, options.lifetime);
   return print_result(options,
@@ -31,7 +31,7 @@ int run_token_creation(const TokenOptions& options) {
 }
 
 int run_token_listing(const TokenOptions& options) {
-  EtcdClient etcd(get_etcd_endpoints(options.cluster));
+  const EtcdEndpoints etcd = get_etcd_endpoints(options.cluster);
   TextTable rows{{"NAME", "ID", "ROLE", "EXPIRES"}};
   for (const Token& token : list_tokens(etcd)) {
     const bool has_expired = token.expiry_time <= std::chrono::system_clock::now();
@@ -51,7 +51,7 @@ int run_token_listing(const TokenOptions& options) {
 }
 
 int run_token_revocation(const TokenOptions& options) {
-  EtcdClient etcd(get_etcd_endpoints(options.cluster));
+  const EtcdEndpoints etcd = get_etcd_endpoints(options.cluster);
   revoke_token(etcd, options.name);
   return print_result(options, {{"name", options.name}, {"revoked", true}},
                       fmt::format("The token {} is revoked.", options.name));

@@ -63,6 +63,7 @@ void RunningCluster::apply_spec(const ClusterSpec& spec) {
   revision = spec.revision;
   chain = spec.config.chain;
   table_layouts = spec.table_layouts;
+  api_tokens = spec.api_tokens.value;
 }
 
 RunningCluster find_cluster(const EtcdEndpoints& etcd) {
@@ -85,7 +86,8 @@ RunningCluster read_cluster(const EtcdEndpoints& etcd, EtcdClient& client) {
           summary->config.plan,
           summary->revision,
           summary->config.chain,
-          summary->table_layouts};
+          summary->table_layouts,
+          summary->api_tokens.value};
 }
 
 bool can_find_cluster(const EtcdEndpoints& etcd, std::uint64_t cluster_id) {

@@ -20,6 +20,7 @@ struct RunningCluster {
   std::uint64_t revision = 0;  // Of the ClusterSpec.
   Chain chain;                 // Of `config_version`.
   TableLayouts table_layouts;
+  std::vector<Token> api_tokens;
   // No partition uses a newer plan before this time. Only a ClusterWatcher sets it.
   MonotonicTime plan_expiry = MonotonicTime::min();
   Confirmation confirmation = Confirmation::kNone;

@@ -9,7 +9,9 @@
 #include <string>
 #include <vector>
 
+#include "base/added_field.h"
 #include "config/address_plan_config.h"
+#include "control/api_tokens.h"
 #include "protocol/disk_report.h"
 #include "protocol/packed_bundle.h"
 #include "protocol/types.h"
@@ -108,6 +110,8 @@ struct ClusterSpec {
   // A pending one comes from `upgrade --finalize`; the others precede that.
   std::map<ConfigVersion, TableLayouts> bundle_layouts;
 
+  AddedField<8, std::vector<Token>> api_tokens;
+
   // Returns the layouts with which instances load `version`.
   TableLayouts get_table_layouts(ConfigVersion version) const;
   Generation get_generation(const GroupId& group) const;
@@ -135,6 +139,7 @@ struct ClusterSummary {
   ConfigRevision config;
   TableLayouts table_layouts;
   std::vector<SocketAddress> store_addresses;
+  AddedField<8, std::vector<Token>> api_tokens;
 };
 
 }  // namespace chainkeeper

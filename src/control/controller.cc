@@ -454,6 +454,7 @@ void Controller::reconcile(ClusterView& view, MonotonicTime now) {
 bool Controller::publish_spec(const ClusterView& view) {
   ClusterSummary summary{view.spec.revision, view.spec.layout, view.spec.config,
                          view.spec.table_layouts};
+  summary.api_tokens = view.spec.api_tokens;
   for (const KnownNode* store : view.stores) summary.store_addresses.push_back(store->id.address);
   const std::uint64_t hash = hash_bytes(encode_to_bytes(summary).get_view());
   if (!view.stores.empty() && std::exchange(summary_hash_, hash) != hash) {

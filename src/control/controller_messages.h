@@ -88,12 +88,18 @@ struct FinalizeRequest {
   ReloadRequest reload;
 };
 
+// From protocol 8 on. See merge_tokens.
+struct MergeTokensRequest {
+  std::vector<Token> tokens;
+  Time now;
+};
+
 // A file of a bundle that only gives it a new version, which instances have to load anew.
 inline constexpr const char* kStateVersionsPath = "//state versions";
 
 using OperatorRequest =
     std::variant<StatusRequest, InitRequest, ScaleRequest, MoveRequest, DrainRequest, ReloadRequest,
-                 RecoverRequest, PauseRequest, ResumeRequest, FinalizeRequest>;
+                 RecoverRequest, PauseRequest, ResumeRequest, FinalizeRequest, MergeTokensRequest>;
 
 struct ControlRequest {
   static constexpr MessageType kType = MessageType::kFirstControllerMessage;

@@ -111,6 +111,12 @@ class SpecEditor {
     }
   }
 
+  void operator()(const MergeTokensRequest& request) {
+    if (next_.layout.protocol_version < decltype(next_.api_tokens)::kAddedVersion)
+      throw InputError("the cluster stores tokens only after `upgrade --finalize`");
+    next_.api_tokens.value = merge_tokens(next_.api_tokens.value, request.tokens, request.now);
+  }
+
   void operator()(const FinalizeRequest& request) {
     const ReloadRequest& reload = request.reload;
     const ConfigVersion version = reload.config.version;

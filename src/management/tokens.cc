@@ -8,11 +8,15 @@
 #include <thread>
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 #include <nlohmann/json.hpp>
 
 #include "chainkeeper/config.h"
 #include "chainkeeper/table.h"
 #include "config/units.h"
+#include "control/controller_client.h"
+#include "control/etcd_schema.h"
+#include "control/store_lookup.h"
 
 namespace chainkeeper {
 namespace {
@@ -20,6 +24,9 @@ namespace {
 // JSON, and outside /chainkeeper/, so that tokens outlast upgrades and restores.
 constexpr const char* kTokensKey = "/chainkeeper-api/tokens";
 constexpr std::size_t kMaxTokenCount = 1000;
+constexpr std::size_t kMaxRevokedTokenCount = 2000;  // The ClusterSpec must hold them too.
+constexpr Duration kTokenPublicationTimeout = 30s;
+constexpr Duration kTokenSynchronizationInterval = 1s;
 constexpr std::size_t kMaxTokenNameBytes = 64;
 // A read costs etcd about 1 ms of CPU time, and any client can cause one.
 constexpr Duration kMinTokenReadInterval = 10ms;
@@ -34,13 +41,21 @@ std::string hash_secret(std::string_view secret) {
   return fmt::format("{:02x}", fmt::join(hash, ""));
 }
 
+// Version 0.2.0 has an array, and revokes a token by removing it, which a merge would undo. It
+// refuses the object that replaces the array once the cluster has a copy.
+bool has_revocations(const std::string& text) { return text.starts_with('{'); }
+
 std::vector<Token> parse_tokens(const std::string& text) {
   std::vector<Token> tokens;
   try {
-    for (const Json& entry : Json::parse(text)) {
+    const Json document = Json::parse(text);
+    for (const Json& entry : has_revocations(text) ? document.at("tokens") : document) {
+      const auto get_time = [&](const char* key) {
+        return parse_time(entry.at(key).get<std::string>());
+      };
       tokens.push_back({entry.at("name"), parse_role(entry.at("role").get<std::string>()),
-                        entry.at("sha256"), parse_time(entry.at("created").get<std::string>()),
-                        parse_time(entry.at("expires").get<std::string>())});
+                        entry.at("sha256"), get_time("created"), get_time("expires"),
+                        entry.contains("revoked") ? get_time("revoked") : kNever});
     }
   } catch (const std::exception& error) {
     throw EtcdError(fmt::format("{} in etcd is damaged: {}", kTokensKey, error.what()));
@@ -48,16 +63,18 @@ std::vector<Token> parse_tokens(const std::string& text) {
   return tokens;
 }
 
-std::string format_tokens(const std::vector<Token>& tokens) {
+std::string format_tokens(const std::vector<Token>& tokens, bool keeps_revocations) {
   Json entries = Json::array();
   for (const Token& token : tokens) {
+    if (token.is_revoked() && !keeps_revocations) continue;
     entries.push_back({{"name", token.name},
                        {"role", get_role_name(token.role)},
                        {"sha256", token.hash},
                        {"created", format_time(token.creation_time)},
                        {"expires", format_time(token.expiry_time)}});
+    if (token.is_revoked()) entries.back()["revoked"] = format_time(token.revocation_time);
   }
-  return entries.dump();
+  return (keeps_revocations ? Json{{"tokens", entries}} : entries).dump();
 }
 
 EtcdEntry read_token_entry(EtcdClient& etcd) {
@@ -66,16 +83,73 @@ EtcdEntry read_token_entry(EtcdClient& etcd) {
   return entry;
 }
 
-void change_tokens(EtcdClient& etcd, const std::function<void(std::vector<Token>&)>& change) {
-  while (true) {
+// Returns nothing before `init`.
+std::optional<RunningCluster> read_optional_cluster(const EtcdEndpoints& endpoints,
+                                                    EtcdClient& etcd) {
+  if (!read_from_any_endpoint(etcd, [&] { return etcd.read_key(kSummaryKey); }).value)
+    return std::nullopt;
+  return read_cluster(endpoints, etcd);
+}
+
+// etcd may have an old description of the cluster, together with its old tokens.
+std::optional<RunningCluster> find_optional_cluster(const EtcdEndpoints& endpoints,
+                                                    EtcdClient& etcd) {
+  const std::optional<RunningCluster> cluster = read_optional_cluster(endpoints, etcd);
+  return cluster ? std::optional(confirm_cluster(*cluster)) : std::nullopt;
+}
+
+bool stores_tokens(const std::optional<RunningCluster>& cluster) {
+  return cluster && cluster->access.layout.protocol_version >=
+                        decltype(ClusterSpec::api_tokens)::kAddedVersion;
+}
+
+using TokenChange = std::function<void(std::vector<Token>&)>;
+
+// Applies `change` to the union of both copies, and stores the result in both.
+void change_tokens(const EtcdEndpoints& endpoints, EtcdClient& etcd,
+                   const std::optional<RunningCluster>& cluster, const TokenChange& change) {
+  const Time now = std::chrono::system_clock::now();
+  const std::vector<Token> cluster_tokens = cluster ? cluster->api_tokens : std::vector<Token>();
+  std::string text;
+  for (bool is_stored = false; !is_stored;) {
     const EtcdEntry entry = read_token_entry(etcd);
-    std::vector<Token> tokens = parse_tokens(*entry.value);
+    std::vector<Token> tokens = merge_tokens(parse_tokens(*entry.value), cluster_tokens, now);
     change(tokens);
-    if (etcd.commit_transaction({.expected_mod_revisions = {{kTokensKey, entry.mod_revision}},
-                                 .puts = {{kTokensKey, format_tokens(tokens)}}})) {
-      return;
-    }
+    text = format_tokens(
+        tokens, !tokens.empty() && (stores_tokens(cluster) || has_revocations(*entry.value)));
+    is_stored =
+        text == *entry.value ||
+        etcd.commit_transaction({.expected_mod_revisions = {{kTokensKey, entry.mod_revision}},
+                                 .puts = {{kTokensKey, text}}});
   }
+  // The text has rounded the times.
+  const std::vector<Token> tokens = merge_tokens(parse_tokens(text), {}, now);
+  if (!stores_tokens(cluster) || tokens == cluster_tokens) return;
+  try {
+    ControllerClient controller(endpoints, kTokenPublicationTimeout);
+    controller.send_request(MergeTokensRequest{tokens, now});
+    controller.wait_for_status(&ClusterStatus::is_spec_published, "the store nodes had the tokens");
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(fmt::format(
+        "only etcd has the change so far, and a controller will copy it: {}", error.what()));
+  }
+}
+
+void change_tokens(const EtcdEndpoints& endpoints, const TokenChange& change) {
+  EtcdClient etcd(endpoints);
+  change_tokens(endpoints, etcd, find_optional_cluster(endpoints, etcd), change);
+}
+
+// Returns whether it has revoked any.
+bool revoke_tokens_if(std::vector<Token>& tokens,
+                      const std::function<bool(const Token&)>& is_selected) {
+  bool has_revoked = false;
+  for (Token& token : tokens) {
+    if (token.is_revoked() || !is_selected(token)) continue;
+    token.revocation_time = std::chrono::system_clock::now();
+    has_revoked = true;
+  }
+  return has_revoked;
 }
 
 void check_token_name(const std::string& name) {
@@ -100,40 +174,74 @@ Role parse_role(std::string_view name) {
       fmt::format("\"{}\" is no role; the roles are {}", name, fmt::join(kRoleNames, ", ")));
 }
 
-std::string create_token(EtcdClient& etcd, const std::string& name, Role role, Time now,
+std::string create_token(const EtcdEndpoints& etcd, const std::string& name, Role role, Time now,
                          Duration lifetime) {
   check_token_name(name);
   std::array<std::uint8_t, 32> bytes{};
   randombytes_buf(bytes.data(), bytes.size());
   std::string secret = fmt::format("ck_{:02x}", fmt::join(bytes, ""));
   change_tokens(etcd, [&](std::vector<Token>& tokens) {
-    std::erase_if(
+    revoke_tokens_if(
         tokens, [&](const Token& token) { return token.name == name && token.expiry_time <= now; });
-    if (std::ranges::count(tokens, name, &Token::name) != 0) {
+    if (std::ranges::any_of(tokens, [&](const Token& token) {
+          return token.name == name && !token.is_revoked();
+        })) {
       throw InputError(fmt::format("a token is named {} already; revoke it first", name));
     }
-    if (tokens.size() >= kMaxTokenCount) {
-      throw InputError(fmt::format("there are {} tokens, the limit; revoke some", tokens.size()));
+    const std::size_t revoked_count = std::ranges::count_if(tokens, &Token::is_revoked);
+    if (tokens.size() - revoked_count >= kMaxTokenCount) {
+      throw InputError(fmt::format("there are {} tokens, the limit; revoke some",
+                                   tokens.size() - revoked_count));
+    }
+    if (revoked_count >= kMaxRevokedTokenCount) {
+      throw InputError(fmt::format(
+          "there are {} revoked tokens, the limit; each counts until a week after its expiry",
+          revoked_count));
     }
     tokens.push_back({name, role, hash_secret(secret), now, now + lifetime});
   });
   return secret;
 }
 
-void revoke_token(EtcdClient& etcd, const std::string& name) {
+void revoke_token(const EtcdEndpoints& etcd, const std::string& name) {
   check_token_name(name);
   change_tokens(etcd, [&](std::vector<Token>& tokens) {
-    if (std::erase_if(tokens, [&](const Token& token) { return token.name == name; }) == 0) {
+    if (!revoke_tokens_if(tokens, [&](const Token& token) { return token.name == name; })) {
       throw InputError(fmt::format("no token is named {}; `token list` shows them", name));
     }
   });
 }
 
-std::vector<Token> list_tokens(EtcdClient& etcd) {
-  return parse_tokens(*read_token_entry(etcd).value);
+std::vector<Token> list_tokens(const EtcdEndpoints& etcd) {
+  EtcdClient client(etcd);
+  const std::optional<RunningCluster> cluster = find_optional_cluster(etcd, client);
+  std::vector<Token> tokens = merge_tokens(parse_tokens(*read_token_entry(client).value),
+                                           cluster ? cluster->api_tokens : std::vector<Token>(),
+                                           std::chrono::system_clock::now());
+  std::erase_if(tokens, std::mem_fn(&Token::is_revoked));
+  return tokens;
 }
 
-std::optional<Token> TokenChecker::find_token(std::string_view secret) {
+std::jthread start_token_synchronization(EtcdEndpoints etcd) {
+  return std::jthread([endpoints = std::move(etcd)](const std::stop_token& stop) {
+    std::optional<EtcdClient> client;
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    while (!std::condition_variable_any().wait_for(lock, stop, kTokenSynchronizationInterval,
+                                                   [&] { return stop.stop_requested(); })) {
+      try {
+        if (!client) client.emplace(endpoints);
+        change_tokens(endpoints, *client, read_optional_cluster(endpoints, *client), [](auto&) {});
+      } catch (const std::exception& error) {
+        client.reset();  // The certificate files may have changed.
+        spdlog::debug("cannot synchronize the API's tokens: {}", error.what());
+      }
+    }
+  });
+}
+
+std::optional<Token> TokenChecker::find_token(std::string_view secret,
+                                              const std::vector<Token>& cluster_tokens) {
   const std::string hash = hash_secret(secret);
   std::unique_lock lock(mutex_);
   for (const std::uint64_t needed_count = started_read_count_ + 1;
@@ -141,8 +249,14 @@ std::optional<Token> TokenChecker::find_token(std::string_view secret) {
     is_reading_ ? read_end_.wait(lock) : read_tokens(lock);
   }
   if (!error_.empty()) throw EtcdError("cannot check the token: " + error_);
-  const auto found = std::ranges::find(tokens_, hash, &Token::hash);
-  return found == tokens_.end() ? std::nullopt : std::optional(*found);
+  std::optional<Token> token;
+  for (const std::vector<Token>* copy : {&std::as_const(tokens_), &cluster_tokens}) {
+    const auto found = std::ranges::find(*copy, hash, &Token::hash);
+    if (found == copy->end()) continue;
+    if (found->is_revoked()) return std::nullopt;
+    token = *found;
+  }
+  return token;
 }
 
 void TokenChecker::read_tokens(std::unique_lock<std::mutex>& lock) {

@@ -1,4 +1,5 @@
-// The API's bearer tokens. etcd holds only their hashes, which do not depend on the cluster key.
+// Changes and checks the API's bearer tokens. Only their hashes are stored, which do not depend on
+// the cluster key.
 #pragma once
 
 #include <condition_variable>
@@ -7,36 +8,30 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <thread>
 #include <vector>
 
+#include "control/api_tokens.h"
 #include "control/etcd_client.h"
 
 namespace chainkeeper {
-
-enum class Role : std::uint8_t { kViewer, kProvisioning, kLegal, kAdmin };
 
 std::string_view get_role_name(Role role);
 // Throws InputError.
 Role parse_role(std::string_view name);
 
-struct Token {
-  std::string name;
-  Role role = Role::kViewer;
-  std::string hash;  // SHA-256 of the secret, in hexadecimal.
-  Time creation_time;
-  Time expiry_time;
-
-  // Distinguishes the tokens that have had one name.
-  std::string get_id() const { return hash.substr(0, 12); }
-};
-
-// These throw EtcdError, and InputError for a refused change.
+// These throw EtcdError, and InputError for a refused change. A change returns once etcd has it,
+// and with protocol 8 also the store nodes.
 
 // Returns the secret. It replaces an expired token of that name.
-std::string create_token(EtcdClient& etcd, const std::string& name, Role role, Time now,
+std::string create_token(const EtcdEndpoints& etcd, const std::string& name, Role role, Time now,
                          Duration lifetime);
-void revoke_token(EtcdClient& etcd, const std::string& name);
-std::vector<Token> list_tokens(EtcdClient& etcd);
+void revoke_token(const EtcdEndpoints& etcd, const std::string& name);
+std::vector<Token> list_tokens(const EtcdEndpoints& etcd);
+
+// Merges the two copies of the tokens every second, as is needed after an upgrade, a restore, or
+// the loss of etcd's disks.
+std::jthread start_token_synchronization(EtcdEndpoints etcd);
 
 // Any thread may call it. Each result comes from a read of etcd that began after the call did, so a
 // revocation applies at once. Concurrent calls share a read.
@@ -44,8 +39,10 @@ class TokenChecker {
  public:
   explicit TokenChecker(const EtcdEndpoints& endpoints) : etcd_(endpoints) {}
 
-  // The result may have expired. Throws EtcdError.
-  std::optional<Token> find_token(std::string_view secret);
+  // `cluster_tokens` is the copy in the ClusterSpec. The result may have expired, and is not
+  // revoked. Throws EtcdError.
+  std::optional<Token> find_token(std::string_view secret,
+                                  const std::vector<Token>& cluster_tokens);
 
  private:
   void read_tokens(std::unique_lock<std::mutex>& lock);

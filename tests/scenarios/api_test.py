@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import socket
 import ssl
 import subprocess
@@ -72,7 +73,8 @@ class ApiFixture(DeploymentTest):
     def setUp(self) -> None:
         super().setUp()
         self.config_path = self.initial_chain.write_config(self.directory)
-        self.start_etcd(self.reserve_etcd_urls())
+        self.etcd_urls = self.reserve_etcd_urls()
+        self.start_etcd(self.etcd_urls)
         self.initialize_cluster(self.config_path, 4)
         self.events_flag = f"--events-dir={self.directory / 'events'}"
         self.start_command("collector", "collector", self.events_flag)
@@ -390,6 +392,52 @@ class ApiTest(ApiFixture):
         self.assertEqual(self.get_json("/v1/config")["files"], ["chain.rules"])
         self.assertCountEqual([record["action"] for record in self.list_audit_records()],
                               ["reload", "set_plan", "reload"])
+
+    def test_change_may_use_a_prefix_of_the_reload_that_was_just_answered(self) -> None:
+        text = self.config_path.read_text()
+        for index in range(3):
+            text = text.replace("subscriber_prefixes = [",
+                                f'subscriber_prefixes = ["10.{index}.0.0/16", ')
+            self.config_path.write_text(text)
+            self.expect_status(200, "PUT", "/v1/config", "--data-binary", "@chain.toml",
+                               "-HIf-Match: *")
+            self.expect_status(200, "POST", f"/v1/subscribers/10.{index}.0.1/release")
+
+    def replace_etcd_disk(self, source_name: str | None) -> None:
+        self.send_signal(SIGKILL, "controller:0", "etcd-0")
+        time.sleep(0.5)
+        shutil.rmtree(self.directory / "etcd-0")
+        if source_name:
+            (self.directory / source_name).rename(self.directory / "etcd-0")
+        self.start_etcd(self.etcd_urls)
+        self.wait_for_log("etcd-0", "ready to serve client requests")
+
+    def test_tokens_and_revocations_outlast_an_old_or_empty_disk_of_etcd(self) -> None:
+        revoked_token = self.create_token("revoked", "admin")
+        time.sleep(0.5)  # etcd commits its database every 100 ms.
+        self.pause_processes("etcd-0")
+        shutil.copytree(self.directory / "etcd-0", self.directory / "etcd-copy")
+        self.send_signal(SIGCONT, "etcd-0")
+        self.run_command("token", "revoke", "revoked")
+        self.token = self.create_token("later", "admin")
+
+        def check_tokens(api_name: str) -> None:
+            self.port = self.start_api(api_name)
+            self.assertEqual(self.request("GET", "/v1/none", token=revoked_token).status, 401)
+            self.expect_status(404, "GET", "/v1/none")
+            tokens = parse_json_lines(self.run_command("token", "list", "--json"))
+            self.assertEqual([token["name"] for token in tokens], ["admin", "later"])
+
+        self.replace_etcd_disk("etcd-copy")
+        check_tokens("api-with-old-disk")
+        self.replace_etcd_disk(None)
+        self.start_node("controller:0")
+        check_tokens("api-with-empty-disk")
+
+        # The controller returns them to etcd, from which a restored cluster takes them.
+        wait_until(lambda: '"revoked":' in subprocess.check_output(
+            ["etcdctl", "--endpoints", self.etcd_urls[0], "get", "/chainkeeper-api/tokens"],
+            env=self.environment, text=True), "etcd had the revocation")
 
     def test_tokens_and_the_api_outlast_a_rotation_of_the_cluster_key(self) -> None:
         self.run_command("keygen", self.directory / "new.key")
