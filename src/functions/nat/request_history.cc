@@ -19,7 +19,7 @@ bool RequestHistory::equals_last_interim(const SessionReport& report) const {
 }
 
 void RequestHistory::add_request(const SessionReport& report) {
-  arrival_time_ = std::max(arrival_time_, report.arrival_time);
+  send_time_ = std::max(send_time_, get_first_send_time(report));
   const Interim interim = describe_interim(report);
   auto* replaced = std::ranges::find(interims_, interim.session_id, &Interim::session_id);
   if (report.status != SessionStatus::kInterim) {

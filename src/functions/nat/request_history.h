@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <chrono>
 #include <cstdint>
 
 #include "chainkeeper/session.h"
@@ -10,12 +11,12 @@ namespace chainkeeper::nat {
 
 // The requests that have changed one address.
 //
-// Invariant: a request that a listener received before the latest change, and that the client also
-// dated no later than that change, has no effect, however long it waited for its stamp.
+// Invariant: a request that was sent before the latest change, and that the client also dated no
+// later than that change, has no effect, however long it waited in the client or in a listener.
 class RequestHistory {
  public:
-  bool arrived_before_last_change(const SessionReport& report) const {
-    return report.arrival_time < arrival_time_;
+  bool precedes_last_change(const SessionReport& report) const {
+    return get_first_send_time(report) < send_time_;
   }
 
   // Returns whether the last Interim-Update of the session had the same attributes. A
@@ -33,9 +34,13 @@ class RequestHistory {
     bool operator==(const Interim&) const = default;
   };
 
+  // On the listener's clock, so a step of the client's clock does not change it.
+  static Time get_first_send_time(const SessionReport& report) {
+    return report.arrival_time - std::chrono::seconds(report.delay_seconds.value_or(0));
+  }
   static Interim describe_interim(const SessionReport& report);
 
-  Time arrival_time_;
+  Time send_time_;
   std::array<Interim, 5> interims_{};  // One for each bearer, the latest first.
 };
 

@@ -24,7 +24,7 @@ std::uint32_t subtract_seconds(std::uint32_t time, std::optional<std::uint32_t> 
 }  // namespace
 
 bool SessionOwner::Request::precedes_time(std::int64_t time) const {
-  return change_time < time && (arrived_earlier || time - change_time <= kMaxTimeErrorSeconds);
+  return change_time < time && (was_sent_earlier || time - change_time <= kMaxTimeErrorSeconds);
 }
 
 SessionOwner SessionOwner::import_session(std::uint64_t session_id, const Json& identity) {
@@ -51,7 +51,7 @@ SessionEffect SessionOwner::apply_report(const SessionReport& report, const Requ
   Request request{make_session(report.session_id, identity)};
   request.change_time = time;
   request.start_time = subtract_seconds(time, report.session_seconds);
-  request.arrived_earlier = history.arrived_before_last_change(report);
+  request.was_sent_earlier = history.precedes_last_change(report);
   request.is_late = request.precedes_time(request_time_) ||
                     (time == request_time_ && request.start_time < request_start_time_);
   request.is_bearer = identity.contains("imsi") && owner_identity.contains("imsi") &&
@@ -104,7 +104,7 @@ SessionEffect SessionOwner::apply_interim(const Request& request) {
   if (request.repeats_interim) return SessionEffect::kNone;
   if (request.is_known_as(State::kOpen)) {
     const bool is_older = request.precedes_time(request_time_) ||
-                          (request.change_time == request_time_ && request.arrived_earlier);
+                          (request.change_time == request_time_ && request.was_sent_earlier);
     return is_older ? SessionEffect::kNone : SessionEffect::kUpdate;
   }
   if (request.is_late || (request.is_known_as(State::kStopped) && request.may_repeat_change))
@@ -119,8 +119,12 @@ SessionEffect SessionOwner::apply_stop(const Request& request, bool is_last_bear
                                : request.is_known_as(State::kStopped) && request.may_repeat_change;
   if (is_repeated) return SessionEffect::kNone;
   store_session(request, State::kStopped);
-  if (is_last_bearer && (is_open || (request.is_bearer && !request.is_late)))
-    end_sessions(State::kStopped, request.change_time);
+  if (is_last_bearer && (is_open || (request.is_bearer && !request.is_late))) {
+    // The subscriber may have attached again before this Stop was delivered.
+    end_sessions(State::kStopped, request.change_time, [&](const Session& session) {
+      return !request.precedes_time(session.start_time);
+    });
+  }
   return has_owner() || (!is_open && request.is_late) ? SessionEffect::kNone
                                                       : SessionEffect::kHandover;
 }
@@ -153,9 +157,9 @@ void SessionOwner::stop_sessions(Time time) {
   identity_ = {};
 }
 
-void SessionOwner::end_sessions(State state, std::uint32_t time) {
+void SessionOwner::end_sessions(State state, std::uint32_t time, const SessionFilter& is_selected) {
   for (Session& session : sessions_) {
-    if (session.state != State::kOpen) continue;
+    if (session.state != State::kOpen || (is_selected && !is_selected(session))) continue;
     session.state = state;
     session.change_time = time;
   }

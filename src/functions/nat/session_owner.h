@@ -7,6 +7,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <string_view>
 
 #include "chainkeeper/session.h"
@@ -52,11 +53,11 @@ class SessionOwner {
     bool is_bearer = false;  // It has the owner's IMSI.
     Session* known = nullptr;
     bool may_repeat_change = false;  // `known` has changed within max_unstated_delay.
-    bool arrived_earlier = false;    // Than the last applied request, at its listener.
+    bool was_sent_earlier = false;   // Than the last applied request; see RequestHistory.
     bool repeats_interim = false;
 
     // It is false if the request is dated so much earlier that the client's clock may have been
-    // set back. That explains only a request that has arrived since.
+    // set back. That explains only a request that was sent since.
     bool precedes_time(std::int64_t time) const;
 
     bool is_known_as(State expected) const { return known != nullptr && known->state == expected; }
@@ -70,7 +71,8 @@ class SessionOwner {
   // Returns whether the request's session is of the owner. Otherwise it replaces the owner.
   bool open_session(const Request& request);
   void store_session(const Request& request, State state);
-  void end_sessions(State state, std::uint32_t time);
+  using SessionFilter = std::function<bool(const Session&)>;
+  void end_sessions(State state, std::uint32_t time, const SessionFilter& is_selected = nullptr);
 
   // The order key of the last applied request: its time, and its session's start.
   std::uint32_t request_time_ = 0;

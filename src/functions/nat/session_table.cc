@@ -57,7 +57,7 @@ SessionEffect SessionTable::admit_report(const SessionReport& report, Context& c
   const RequestHistory* stored_history = histories_.peek(subscriber);
   const RequestHistory history = stored_history != nullptr ? *stored_history : RequestHistory{};
   // The last change has ended the sessions, and their row has expired since.
-  if (stored == nullptr && history.arrived_before_last_change(bounded)) return SessionEffect::kNone;
+  if (stored == nullptr && history.precedes_last_change(bounded)) return SessionEffect::kNone;
   if (stored == nullptr && get_session_count() >= config_.max_sessions_per_partition) {
     throw InputError(
         fmt::format("the partition has {} sessions, the limit of max_sessions_per_partition",

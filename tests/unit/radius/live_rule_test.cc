@@ -232,6 +232,28 @@ TEST_F(LiveRuleTest, RepeatedInterimUpdateUndoesNoCommand) {
   }
 }
 
+TEST_F(LiveRuleTest, RequestsThatWaitedInTheClientChangeNothing) {
+  send_at(20, bob_start);
+  for (RequestFields request : {alice_start, RequestFields{kStop, "alice", 15, 5}}) {
+    send_at(400, {kInterim, "bob", 400, 380, {}, "", "basic"});
+    request.delay = 400 - *request.timestamp;
+    EXPECT_EQ(cluster.send_request(request), kNone);
+  }
+  EXPECT_EQ(describe_owner(), "bob basic");
+}
+
+TEST_F(LiveRuleTest, LateStopOfTheLastBearerSparesTheNextAttachment) {
+  send_at(10, alice_start);
+  send_at(23, {.user = "alice", .timestamp = 23, .session_id = "next", .plan = "basic"});
+  const PublicEndpoint endpoint = cluster.send_packet();
+  RequestFields stop = alice_stop;
+  stop.is_last_bearer = true;
+  EXPECT_EQ(send_at(25, stop), kNone);
+  EXPECT_EQ(describe_owner(), "alice basic");
+  EXPECT_EQ(cluster.send_packet(), endpoint);
+  EXPECT_EQ(send_at(30, {kStop, "alice", 30, 7, {}, "next"}), kHandover);
+}
+
 TEST_F(LiveRuleTest, StopOutlastsAPowerCut) {
   send_at(10, alice_start);
   send_at(20, alice_stop);
