@@ -1,6 +1,7 @@
 #include "control/config_reconciler.h"
 
 #include <set>
+#include <utility>
 
 #include "control/chain_change.h"
 #include "protocol/document_revision.h"
@@ -10,6 +11,9 @@ namespace {
 
 // Lets the leader's report show the effect of a record before another is submitted.
 constexpr Duration kResubmitDelay = 1s;
+
+// One death during a load can have another cause.
+constexpr std::size_t kMinFatalLoadCount = 2;
 
 bool contains_version(const std::vector<ConfigVersion>& versions, ConfigVersion version) {
   return std::ranges::find(versions, version) != versions.end();
@@ -32,6 +36,35 @@ std::set<NodeId> list_needed_instances(const ClusterView& view, const Placement&
     }
   }
   return ids;
+}
+
+bool has_loaded(const ClusterView& view, const NodeId& instance, ConfigVersion version) {
+  const KnownNode* node = view.registry.find_live_node(instance);
+  return node != nullptr && contains_version(node->report.loaded_versions, version);
+}
+
+bool has_loaded_segment(const ClusterView& view, const std::string& segment,
+                        ConfigVersion version) {
+  return std::ranges::any_of(view.instances, [&](const KnownNode* instance) {
+    return instance->report.segment == segment && has_loaded(view, instance->id, version);
+  });
+}
+
+// Only reports show that a configuration loads. So each of its segments needs one, and so does each
+// instance that a leader uses, whether or not this controller hears it.
+bool is_load_confirmed(const ClusterView& view, const ConfigRevision& config) {
+  return std::ranges::all_of(config.chain.segments, [&](const SegmentConfig& segment) {
+    const std::size_t index = *find_segment(view.spec.layout.segments, segment.name);
+    const auto is_ready = [&](const GroupView& group) {
+      const PartitionReport* report = group.find_partition_report();
+      return report == nullptr ||
+             std::ranges::all_of(report->segments[index].warm_instances, [&](const NodeId& id) {
+               return has_loaded(view, id, config.version);
+             });
+    };
+    return has_loaded_segment(view, segment.name, config.version) &&
+           std::ranges::all_of(view.groups, is_ready);
+  });
 }
 
 void unload_removed_segments(const ClusterView& view, CommandSender& sender) {
@@ -57,6 +90,7 @@ bool ConfigReconciler::reconcile_config(const ClusterView& view, const Placement
                                         bool is_spec_published, CommandSender& sender,
                                         MonotonicTime now) {
   observe_spec(view, now);
+  observe_loads(view);
   const bool is_replicated = replicator_.replicate_bundles(view, sender);
   clear_obsolete_errors(view, sender);
   if (is_spec_published) unload_removed_segments(view, sender);
@@ -96,13 +130,17 @@ std::optional<ClusterSpec> ConfigReconciler::advance_reload(const ClusterView& v
     return report.load_errors.contains(version) && !report.loaded_versions.empty() &&
            view.needs_version(instance->id, version);
   });
+  const bool is_loaded = is_loaded_ && is_load_confirmed(view, *spec.pending_config);
   std::string error;
   if (const std::optional<GroupId> shard = find_lost_pending_shard(view)) {
     error = spec.layout.format_group(*shard) + " lost its store nodes as it started";
-  } else if (!is_loaded_ && failed != view.instances.end()) {
+  } else if (!is_loaded && failed != view.instances.end()) {
     const NodeReport& report = (*failed)->report;
     error = fmt::format("{}: {}", report.name, report.load_errors.at(version));
-  } else if (!is_loaded_ || !is_pending_chain_ready(view)) {
+  } else if (const std::optional<std::string> segment = find_fatal_segment(view)) {
+    error = fmt::format("the instances of {} ended while they loaded it, as when they lack memory",
+                        *segment);
+  } else if (!is_loaded || !is_pending_chain_ready(view)) {
     return std::nullopt;
   }
   ClusterSpec next = spec;
@@ -122,6 +160,37 @@ std::optional<ClusterSpec> ConfigReconciler::advance_reload(const ClusterView& v
     if (has_pending_chain_change(spec)) reduce_layout(next);
   }
   return next;
+}
+
+// Returns a segment whose instances die of the pending configuration. Each successor would too.
+std::optional<std::string> ConfigReconciler::find_fatal_segment(const ClusterView& view) const {
+  // The registry forgets a dead node once another has its name.
+  const auto has_ended = [&](const NodeId& id) {
+    const auto node = view.registry.get_nodes().find(id);
+    return node == view.registry.get_nodes().end() || node->second.has_exited;
+  };
+  for (const auto& [segment, ids] : loading_instances_) {
+    if (std::cmp_greater_equal(std::ranges::count_if(ids, has_ended), kMinFatalLoadCount) &&
+        !has_loaded_segment(view, segment, *loading_version_)) {
+      return segment;
+    }
+  }
+  return std::nullopt;
+}
+
+void ConfigReconciler::observe_loads(const ClusterView& view) {
+  const auto& pending = view.spec.pending_config;
+  const auto version = pending ? std::optional(pending->version) : std::nullopt;
+  if (std::exchange(loading_version_, version) != version) loading_instances_.clear();
+  if (!version) return;
+  for (const KnownNode* instance : view.instances) {
+    const NodeReport& report = instance->report;
+    if (contains_version(report.loading_versions, *version)) {
+      loading_instances_[report.segment].insert(instance->id);
+    } else if (contains_version(report.loaded_versions, *version)) {
+      loading_instances_[report.segment].erase(instance->id);
+    }
+  }
 }
 
 void ConfigReconciler::observe_spec(const ClusterView& view, MonotonicTime now) {

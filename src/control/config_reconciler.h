@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -43,6 +44,8 @@ class ConfigReconciler {
 
  private:
   void observe_spec(const ClusterView& view, MonotonicTime now);
+  void observe_loads(const ClusterView& view);
+  std::optional<std::string> find_fatal_segment(const ClusterView& view) const;
   bool load_segments(const ClusterView& view, const Placement& placement, CommandSender& sender);
   const SharedBytes& get_load_message(const ClusterSpec& spec, ConfigVersion version,
                                       const PackedBundle& bundle, std::uint8_t segment_index);
@@ -53,6 +56,9 @@ class ConfigReconciler {
   std::map<std::pair<ConfigVersion, std::uint8_t>, SharedBytes> load_messages_;
   std::vector<ConfigVersion> needed_versions_;  // As in those messages.
   std::optional<std::uint64_t> plan_hash_;
+  std::optional<ConfigVersion> loading_version_;  // The pending one.
+  // By segment: those whose last report showed that they were loading it.
+  std::map<std::string, std::set<NodeId>> loading_instances_;
   MonotonicTime activation_time_;
   bool is_loaded_ = false;
   bool is_active_ = false;

@@ -49,6 +49,31 @@ void add_fallback_instances(const ClusterView& view, std::size_t partition,
   }
 }
 
+// The placement has only the instances that this controller hears. One that a leader uses works all
+// the same, so it keeps its partitions unless it is drained, or a spare has completed the segment.
+bool uses_unheard_instance(const ClusterView& view, const Placement& placement, std::size_t segment,
+                           const SegmentReport& report) {
+  return placement.segments[segment].instances.size() <
+             view.spec.segments[segment].instance_count &&
+         std::ranges::any_of(report.warm_instances, [&](const NodeId& id) {
+           return view.registry.find_live_node(id) == nullptr && !view.is_drained(id);
+         });
+}
+
+// Returns `plan` as far as it leaves the active instance, and then the standby, as they are.
+InstancePair keep_warm_instances(const ClusterView& view, const InstancePair& plan,
+                                 const SegmentReport& report) {
+  std::vector<NodeId> ids;
+  const auto append = [&](const NodeId& id) {
+    if (!id.is_empty() && !view.is_drained(id) && !contains_node(ids, id)) ids.push_back(id);
+  };
+  if (contains_node(report.warm_instances, report.active_instance)) append(report.active_instance);
+  std::ranges::for_each(report.warm_instances, append);
+  append(plan.active);
+  ids.resize(2);
+  return {ids[0], ids[1]};
+}
+
 BuildId get_build(const ClusterView& view, const NodeId& id) {
   const KnownNode* node = view.registry.find_live_node(id);
   return node == nullptr ? BuildId{} : node->report.version.build;
@@ -157,7 +182,9 @@ std::vector<std::set<std::uint16_t>> reconcile_assignments(const ClusterView& vi
         return known->report.segment == view.spec.layout.segments[segment].name &&
                !known->report.loaded_versions.empty();
       };
-      const InstancePair plan = adapt_to_leader(view, placement, segment, partition);
+      InstancePair plan = adapt_to_leader(view, placement, segment, partition);
+      if (uses_unheard_instance(view, placement, segment, segment_report))
+        plan = keep_warm_instances(view, plan, segment_report);
       next.push_back(get_next_assignment(plan, segment_report, is_usable));
       keep_instances_of_build(view, segment_report.build, current[segment], next.back());
       const NodeId standby = add_instances_of_builds(view, segments[segment], segment, partition,

@@ -495,6 +495,24 @@ TEST_F(ControllerTest, LoadErrorOfADrainedInstanceDoesNotAbortASlowReload) {
   EXPECT_EQ(status.config.version, next.version);
 }
 
+TEST_F(ControllerTest, ReloadOfWhichTheInstancesDieChangesNothing) {
+  start_cluster(3);
+  const LoadedChain next = load_test_chain(kPartitionCount, 2, "udp_timeout = '400s'");
+  cluster.edit_report = [&](const NodeId&, NodeReport& report) {
+    if (std::erase(report.loaded_versions, next.version) > 0)
+      report.loading_versions.push_back(next.version);
+  };
+  ASSERT_THAT(cluster.send_request(make_reload(next)), IsAccepted());
+  cluster.run_for(1s);
+  for (const NodeId& instance : instances) cluster.kill_node(instance);
+  cluster.run_for(5s);
+  cluster.add_instances(instances.size());
+
+  const ClusterStatus status = cluster.wait_until_converged();
+  EXPECT_THAT(status.reload_error, HasSubstr("ended while they loaded it"));
+  EXPECT_EQ(status.config.version, chain.version);
+}
+
 // CHAINKEEPER_TEST_NODES=1000 prints the figures in journal/placement.md.
 TEST(LargeClusterTest, BoundsTheReportsPerSecondAndStillNoticesADeath) {
   MemoryCluster cluster(20ms);
