@@ -8,7 +8,7 @@ lack of memory, the stop had no end, since the old file needed the fatal one's b
 **Cause.** The controller asked whether every instance of the placement had loaded it. That holds for no instance.
 
 **Fix.** Each segment needs a report of the version, and so does each instance that a leader has warm. A reload fails once two instances of a segment have
-ended during its load, and none has loaded it.
+been lost during its load, and none has loaded it.
 
 **Test.** `UnheardInstanceTest.ReloadWaitsForIt`; `ControllerTest.ReloadOfWhichTheInstancesDieChangesNothing`.
 

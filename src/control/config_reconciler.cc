@@ -138,8 +138,8 @@ std::optional<ClusterSpec> ConfigReconciler::advance_reload(const ClusterView& v
     const NodeReport& report = (*failed)->report;
     error = fmt::format("{}: {}", report.name, report.load_errors.at(version));
   } else if (const std::optional<std::string> segment = find_fatal_segment(view)) {
-    error = fmt::format("the instances of {} ended while they loaded it, as when they lack memory",
-                        *segment);
+    error = fmt::format(
+        "the instances of {} were lost while they loaded it, as when they lack memory", *segment);
   } else if (!is_loaded || !is_pending_chain_ready(view)) {
     return std::nullopt;
   }
@@ -164,10 +164,8 @@ std::optional<ClusterSpec> ConfigReconciler::advance_reload(const ClusterView& v
 
 // Returns a segment whose instances die of the pending configuration. Each successor would too.
 std::optional<std::string> ConfigReconciler::find_fatal_segment(const ClusterView& view) const {
-  // The registry forgets a dead node once another has its name.
   const auto has_ended = [&](const NodeId& id) {
-    const auto node = view.registry.get_nodes().find(id);
-    return node == view.registry.get_nodes().end() || node->second.has_exited;
+    return view.registry.find_live_node(id) == nullptr;
   };
   for (const auto& [segment, ids] : loading_instances_) {
     if (std::cmp_greater_equal(std::ranges::count_if(ids, has_ended), kMinFatalLoadCount) &&

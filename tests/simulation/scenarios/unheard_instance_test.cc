@@ -21,13 +21,13 @@ class UnheardInstanceTest : public Scenario {
 
   std::vector<NodeId> list_active_instances() {
     std::vector<NodeId> ids;
-    for (std::uint32_t partition = 0; partition < settings.partition_count; ++partition)
+    for (int partition = 0; partition < settings.partition_count; ++partition)
       ids.push_back(get_partition_report(partition).segments.at(0).active_instance);
     return ids;
   }
 
   void wait_for_commits_everywhere() {
-    for (std::uint32_t partition = 0; partition < settings.partition_count; ++partition)
+    for (int partition = 0; partition < settings.partition_count; ++partition)
       wait_for_commits(partition);
   }
 };

@@ -104,9 +104,10 @@ class UpgradeTest : public Scenario {
   static Process& start_new_store(Cluster& cluster, const FunctionRegistry& registry,
                                   int index = 0) {
     Process& store = cluster.get_network().add_process(fmt::format("store:new{}", index));
-    store.start<StoreNode>(
-        store, registry,
-        StoreOptions{.node = {.name = store.get_name()}, .read_wall_clock = [] { return Time(); }});
+    store.start<StoreNode>(store, registry,
+                           StoreOptions{.node = {.name = store.get_name(),
+                                                 .version = {.protocols = get_program_protocols()}},
+                                        .read_wall_clock = [] { return Time(); }});
     cluster.get_control_plane().register_node<StoreNode>(store);
     return store;
   }
@@ -326,7 +327,9 @@ TEST_F(UpgradeTest, RefusesNodesWithAnotherStateVersion) {
   Process& instance = cluster.get_network().add_process("instance:new");
   instance.start<InstanceNode>(
       instance, registry,
-      InstanceOptions{.node = {.name = instance.get_name()}, .loads_in_background = false});
+      InstanceOptions{
+          .node = {.name = instance.get_name(), .version = {.protocols = get_program_protocols()}},
+          .loads_in_background = false});
   cluster.get_control_plane().register_node<InstanceNode>(instance);
   cluster.call_controller(ScaleRequest{"digest_0", 3});
 
@@ -541,7 +544,9 @@ TEST_F(UpgradeTest, InstanceWithAnAddedOperationIsRefusedUntilEveryStoreNodeHasI
         fmt::format("instance:{}", cluster.get_network().get_processes().size()));
     const auto& node = instance.start<InstanceNode>(
         instance, registry,
-        InstanceOptions{.node = {.name = instance.get_name()}, .loads_in_background = false});
+        InstanceOptions{.node = {.name = instance.get_name(),
+                                 .version = {.protocols = get_program_protocols()}},
+                        .loads_in_background = false});
     cluster.get_control_plane().register_node<InstanceNode>(instance);
     cluster.call_controller(ScaleRequest{"incrementing_0", 3});
     cluster.run_for(2s);

@@ -509,7 +509,7 @@ TEST_F(ControllerTest, ReloadOfWhichTheInstancesDieChangesNothing) {
   cluster.add_instances(instances.size());
 
   const ClusterStatus status = cluster.wait_until_converged();
-  EXPECT_THAT(status.reload_error, HasSubstr("ended while they loaded it"));
+  EXPECT_THAT(status.reload_error, HasSubstr("were lost while they loaded it"));
   EXPECT_EQ(status.config.version, chain.version);
 }
 
