@@ -89,7 +89,8 @@ TEST(StoredFormatTest, DataDirectoryMatchesItsVersion) {
   format.add_encoding<disk::ImageHeader>("image header");
   format.add_encoding<disk::Update>("update");
   format.add_encoding<disk::StoredCluster>("cluster");
-  format.add_encoding<ClusterSpec>("description");
+  // Later fields follow its end, and only once the upgrade is final. The protocol's file has them.
+  format.add_encoding<ClusterSpec>("description", kBaseProtocolVersion);
   format.add_encoding<disk::StoredHolders>("holders");
   SampleBatch sample;
   for (const TableSet::Entry& entry : sample.executor.get_tables().get_entries()) {
