@@ -50,13 +50,18 @@ void drain_nodes(ControllerClient& client, const RestartLock& lock, const std::v
                          goal);
 }
 
+// The supervisor keeps its program, so it cannot read the status after a new protocol is final.
+bool can_supervisor_read(const LocalEndpoints& local, const ClusterStatus& status) {
+  return local.protocol_version >= status.layout->protocol_version;
+}
+
 // Returns false, and leaves `node` running, if the cluster has changed since its health check.
-bool try_restart_node(ControllerClient& client, const RestartLock& lock, const NodeId& supervisor,
-                      RestartProcess request, const NodeStatus& node,
+bool try_restart_node(ControllerClient& client, const RestartLock& lock,
+                      const LocalEndpoints& local, RestartProcess request, const NodeStatus& node,
                       const ClusterStatus& checked) {
   try {
     drain_nodes(client, lock, {node.id}, node.name + " was drained");
-    request.must_be_drained = true;
+    request.must_be_drained = can_supervisor_read(local, checked);
   } catch (const InputError&) {
     if (node.role == NodeRole::kStore && checked.replica_count == 1) {
       lock.write_drained_nodes({});
@@ -67,7 +72,7 @@ bool try_restart_node(ControllerClient& client, const RestartLock& lock, const N
     const ClusterStatus status = client.fetch_status();
     if (!is_healthy(status) || (checked.is_converged && !status.is_converged)) return false;
   }
-  const std::optional<NodeId> new_id = request_restart(supervisor, request);
+  const std::optional<NodeId> new_id = request_restart(local.supervisor, request);
   if (!new_id) return false;
   RestartGate gate;
   client.wait_for_status(
@@ -99,7 +104,7 @@ void restart_when_healthy(const RestartOptions& options, const LocalEndpoints& l
     const auto node = std::ranges::find(status.nodes, name, &NodeStatus::name);
     if (node == status.nodes.end()
             ? request_restart(local.supervisor, request).has_value()
-            : try_restart_node(client, lock, local.supervisor, request, *node, status)) {
+            : try_restart_node(client, lock, local, request, *node, status)) {
       return;
     }
     print_warnings({fmt::format("the cluster has changed, so {} keeps running for now", name)});
@@ -151,11 +156,19 @@ int run_restart(const RestartOptions& options, const FunctionRegistry& registry)
     throw InputError(
         "`restart` is for the cluster of `up`; docs/upgrades.md has the procedure for several "
         "hosts");
+  if (local->protocol_version < get_program_protocols().oldest) {
+    throw InputError(fmt::format(
+        "the supervisor has protocol {}, and this program {}; run `down` with the previous "
+        "program, and then `up`",
+        local->protocol_version, to_string(get_program_protocols())));
+  }
   const ClusterDirectory directory = get_cluster_directory(options.cluster);
   const RestartLock lock(directory);
   OperatorSession session(options);
+  // The supervisor answers only after any restart that an interrupted command has left it. If it
+  // cannot check the drain of that node, the drain must outlast the request.
+  if (!can_supervisor_read(*local, session.status)) request_ended_nodes(local->supervisor);
   cancel_drains(session.client, lock);
-  // The supervisor answers only after any restart that an interrupted command has left it.
   request_ended_nodes(local->supervisor);
   start_pending_segments(session.client, local->supervisor);
   // An interrupted `reload` leaves the instances of a removed segment running.

@@ -49,9 +49,13 @@ bool is_final(const ClusterStatus& status, const FinalizeRequest& request) {
          });
 }
 
-std::vector<std::string> list_older_processes(const ClusterSurvey& survey) {
-  return survey.list_unready_processes([](const ProcessReport& process) {
-    return process.protocols.contains(get_program_protocols().newest);
+// The supervisor of a local cluster only starts and stops processes, so it can keep its program.
+std::vector<std::string> list_older_processes(const UpgradeOptions& options,
+                                              const ClusterSurvey& survey) {
+  const std::optional<LocalEndpoints> local = find_local_endpoints(options.cluster);
+  return survey.list_unready_processes([&](const ProcessReport& process) {
+    return process.protocols.contains(get_program_protocols().newest) ||
+           (local && process.addresses.contains(local->supervisor.address));
   });
 }
 
@@ -70,7 +74,7 @@ int print_versions(const UpgradeOptions& options, const ClusterStatus& status, J
 int show_upgrade(const UpgradeOptions& options, const FunctionRegistry& registry) {
   const FinalizeRequest request = plan_finalization(OperatorSession(options), registry);
   const ClusterSurvey survey = survey_cluster(options);
-  std::vector<std::string> older = list_older_processes(survey);
+  std::vector<std::string> older = list_older_processes(options, survey);
   for (const NodeStatus& node : survey.status.nodes) {
     if (node.state == NodeState::kDead || node.version.build == request.program.build ||
         !node.version.protocols.contains(request.program.protocols.newest)) {
@@ -96,7 +100,7 @@ int finalize_upgrade(const UpgradeOptions& options, const FunctionRegistry& regi
   const auto refuse_older_processes = [&] {
     if (options.is_forced) return;
     const ClusterSurvey survey = survey_cluster(options);
-    const std::vector<std::string> older = list_older_processes(survey);
+    const std::vector<std::string> older = list_older_processes(options, survey);
     if (older.empty()) return;
     throw InputError(
         fmt::format("these processes may lack protocol {}; upgrade or stop them first: {}",
