@@ -8,7 +8,6 @@
   chain writes that event too. In older files, a lease is unknown after a change unless its release follows.
 - **Test:** `PortLookupTest.RemovalOfTheNatEndsItsLeases`,
   `ChainChangeWithoutRemovedTypesKeepsOnlyALeaseThatIsReleased`,
-  `PartitionEventsTest.RecoveryOntoAnotherChainNamesTheRemovedFunctions` and
-  `event_command_test.test_renamed_nat_ends_its_leases`.
+  `PartitionEventsTest.RecoveryOntoAnotherChainNamesTheRemovedFunctions`.
 - **Rerun:** The script that showed it passes on real processes.
-- **Cost:** One field. The blocks get no `release` of their own, and the new NAT may allocate them at once.
+- **Cost:** One field. `reload` now [refuses the rename](renamed-nat-skips-rest.md), so this serves the archives of 0.2.0.

@@ -42,7 +42,7 @@ void check_chain_change(const Chain& current, const Chain& next) {
       if (old_value == value) return;
       throw InputError(fmt::format(
           "the {} of function {} cannot change in a running chain: it is {}, and the new value is "
-          "{}. Under a new name, the function would start without state",
+          "{}. Under a new name, any function but the NAT would start without state",
           key, function.name, old_value, value));
     };
     check_key("type", current.functions[*old_index].type, function.type);

@@ -246,6 +246,14 @@ void check_reload(const ChainConfig& current, const ChainConfig& next) {
   check_unchanged("cluster.replicas", current.cluster.replica_count, next.cluster.replica_count);
   check_chain_change(current.get_chain(), next.get_chain());
   check_plan_change(current.plan, current.drained_prefixes, next.plan);
+  // Only the first function can own public prefixes.
+  const std::string& owner = current.functions.front().name;
+  if (!current.plan.public_prefixes.empty() && next.functions.front().name != owner) {
+    throw InputError(fmt::format(
+        "function {} cannot be renamed or removed: its leases and sessions would end without "
+        "events, and its port blocks would be reused without their rest",
+        owner));
+  }
 }
 
 void check_item_counts(const ConfigBundle& current, const LoadedChain& next,

@@ -66,11 +66,11 @@ class EventCommandTest(DeploymentTest):
         self.assertEqual(subprocess.call(self.make_arguments(time.time() + 2.9)), 3)
         self.assertLess(time.monotonic() - start_seconds, 5.8)
 
-    def test_renamed_nat_ends_its_leases(self) -> None:
+    def test_nat_cannot_be_renamed_and_keeps_its_leases(self) -> None:
         self.start_lease()
         self.config_path.write_text(f'{CONFIG}name = "cgnat"\n')
-        self.run_command("reload", "--config", self.config_path)
-        self.assertEqual(self.look_up_holder(time.time() + 1), (1, []))
+        self.run_command("reload", "--config", self.config_path, expected_status=2)
+        self.assertEqual(self.look_up_holder(time.time() + 1), (0, [SUBSCRIBER]))
 
     def test_each_collector_has_its_own_metrics_target(self) -> None:
         self.reserve_etcd_urls()
