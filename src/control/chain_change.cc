@@ -67,6 +67,11 @@ bool has_pending_chain_change(const ClusterSpec& spec) {
   return spec.pending_config && spec.pending_config->chain.functions != spec.config.chain.functions;
 }
 
+bool has_pending_addition(const ClusterSpec& spec) {
+  return has_pending_chain_change(spec) &&
+         spec.layout.functions.size() > spec.config.chain.functions.size();
+}
+
 void extend_layout(const ClusterView& view, const Placement& placement, TableLayouts table_layouts,
                    ClusterSpec& next) {
   Chain& chain = next.pending_config->chain;
@@ -90,8 +95,8 @@ void extend_layout(const ClusterView& view, const Placement& placement, TableLay
     function.id = allocate_function_id(next);
     add_to_layout(function, chain.get_segment_of(index), next);
     add_shard_origins(view, placement, function, next);
+    next.table_layouts.merge(select_table_layouts(table_layouts, {&function, 1}));
   }
-  next.table_layouts.merge(table_layouts);
 }
 
 // Each BootstrapGroup of one origin must have the same chain, so that cannot change while one
@@ -117,7 +122,18 @@ bool is_pending_chain_ready(const ClusterView& view) {
       return std::ranges::any_of(report->assignment[index], is_loaded);
     });
   };
-  return spec.origins.empty() && std::ranges::all_of(view.groups, is_ready);
+  const auto has_functions = [hash = hash_functions(spec.layout)](const KnownNode* store) {
+    return store->report.cluster_id == 0 || store->report.functions_hash == hash;
+  };
+  return spec.origins.empty() && std::ranges::all_of(view.groups, is_ready) &&
+         (!has_pending_addition(spec) || std::ranges::all_of(view.stores, has_functions));
+}
+
+const KnownNode* find_refusing_store(const ClusterView& view) {
+  if (!has_pending_addition(view.spec)) return nullptr;
+  const auto found = std::ranges::find_if(
+      view.stores, [](const KnownNode* store) { return !store->report.join_error.empty(); });
+  return found == view.stores.end() ? nullptr : *found;
 }
 
 std::optional<GroupId> find_lost_pending_shard(const ClusterView& view) {

@@ -1,5 +1,6 @@
 #include "control/cluster_view.h"
 
+#include "control/chain_change.h"
 #include "raft/membership.h"
 
 namespace chainkeeper {
@@ -108,8 +109,15 @@ bool ClusterView::is_drained(const NodeId& node) const {
 
 bool ClusterView::is_candidate(const NodeId& node) const {
   const KnownNode* known = registry.find_live_node(node);
-  return known != nullptr && known->is_member_of(get_cluster_id()) &&
-         known->report.join_error.empty() && known->repair_error.empty() && !is_drained(node);
+  if (known == nullptr) return false;
+  // A member that refuses the functions of a pending reload ends that, and is not replaced.
+  const NodeReport& report = known->report;
+  const bool accepts_layout =
+      report.join_error.empty() ||
+      (report.cluster_id != 0 &&
+       (has_pending_addition(spec) || report.functions_hash == hash_functions(spec.layout)));
+  return known->is_member_of(get_cluster_id()) && accepts_layout && known->repair_error.empty() &&
+         !is_drained(node);
 }
 
 bool ClusterView::has_failed_to_load(const NodeReport& instance) const {

@@ -134,6 +134,8 @@ std::optional<ClusterSpec> ConfigReconciler::advance_reload(const ClusterView& v
   std::string error;
   if (const std::optional<GroupId> shard = find_lost_pending_shard(view)) {
     error = spec.layout.format_group(*shard) + " lost its store nodes as it started";
+  } else if (const KnownNode* store = find_refusing_store(view)) {
+    error = fmt::format("{}: {}", store->report.name, store->report.join_error);
   } else if (!is_loaded && failed != view.instances.end()) {
     const NodeReport& report = (*failed)->report;
     error = fmt::format("{}: {}", report.name, report.load_errors.at(version));

@@ -113,7 +113,11 @@ bool publish_functions(const ClusterView& view, CommandSender& sender) {
   const std::uint64_t hash = hash_functions(view.spec.layout);
   bool is_published = true;
   for (const KnownNode* store : view.stores) {
-    if (store->report.cluster_id == 0 || store->report.functions_hash == hash) continue;
+    const NodeReport& report = store->report;
+    // Only an accepted update clears the error of a refused one.
+    if (report.cluster_id == 0 || (report.functions_hash == hash && report.join_error.empty())) {
+      continue;
+    }
     sender.send_command(store->id,
                         JoinCluster{view.spec.layout, view.spec.revision, view.spec.table_layouts});
     is_published = false;
@@ -135,6 +139,16 @@ bool has_paused_partition(const ClusterView& view) {
     return group.group.is_partition() && group.leader.report != nullptr &&
            is_paused(group.leader.report->pause_revision);
   });
+}
+
+// Sets `next` if the program of `node` has tables that it lacks, or without one the view's spec.
+void add_tables_of_node(const ClusterView& view, const KnownNode& node,
+                        std::optional<ClusterSpec>& next) {
+  const TableLayouts& running = (next ? *next : view.spec).table_layouts;
+  const TableLayouts extended = find_extended_layouts(running, node.report.extended_layouts);
+  if (extended.empty()) return;
+  if (!next) next = view.spec;
+  extend_table_layouts(next->table_layouts, extended);
 }
 
 PauseRevision get_latest_pause_revision(const ClusterView& view) {
@@ -481,12 +495,19 @@ bool Controller::publish_spec(const ClusterView& view) {
 // A published spec is on the disks of a quorum of the first partition, so with those this one is
 // the newest.
 void Controller::restart_groups(const ClusterView& view) {
-  if (unsaved_spec_ || is_spec_only_for_recovery_ ||
-      !(is_spec_confirmed_ || has_or_regains_quorum(view, view.groups.front()))) {
-    return;
+  if (unsaved_spec_ || is_spec_only_for_recovery_) return;
+  std::optional<ClusterSpec> next;
+  if (is_spec_confirmed_ || has_or_regains_quorum(view, view.groups.front())) {
+    next = restart_lost_groups(view, transport_.get_id().incarnation, sender_);
   }
-  std::optional<ClusterSpec> next =
-      restart_lost_groups(view, transport_.get_id().incarnation, sender_);
+  // A node of a newer build joins only once the spec has its tables. If a group starts on that
+  // node, the spec cannot be confirmed before then.
+  for (const auto& [group, origin] : view.spec.origins) {
+    for (const NodeId& id : origin.voters) {
+      const KnownNode* voter = registry_.find_live_node(id);
+      if (voter != nullptr && voter->report.cluster_id == 0) add_tables_of_node(view, *voter, next);
+    }
+  }
   if (!next) return;
   ++next->revision;
   save_spec(std::move(*next));
@@ -532,12 +553,7 @@ void Controller::advance_spec(const ClusterView& view, MonotonicTime now) {
     next->state_directories.clear();  // They belong to the earlier revision.
   }
   for (const auto& [id, node] : registry_.get_nodes()) {
-    if (!node.is_alive) continue;
-    const TableLayouts& running = (next ? *next : view.spec).table_layouts;
-    const TableLayouts extended = find_extended_layouts(running, node.report.extended_layouts);
-    if (extended.empty()) continue;
-    if (!next) next = view.spec;
-    extend_table_layouts(next->table_layouts, extended);
+    if (node.is_alive) add_tables_of_node(view, node, next);
   }
   if (TableLayouts operations = find_common_operations(view); !next && !operations.empty()) {
     next.emplace(view.spec).table_layouts.merge(operations);

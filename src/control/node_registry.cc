@@ -196,8 +196,9 @@ std::vector<const KnownNode*> NodeRegistry::list_members(std::uint64_t cluster_i
                                                          NodeRole role) const {
   std::vector<const KnownNode*> members;
   for (const auto& [id, node] : nodes_) {
+    // A member that has refused a later JoinCluster keeps its replicas.
     if (node.is_alive && node.report.role == role && node.is_member_of(cluster_id) &&
-        node.report.join_error.empty()) {
+        (node.report.cluster_id != 0 || node.report.join_error.empty())) {
       members.push_back(&node);
     }
   }

@@ -416,6 +416,27 @@ TEST_F(ControllerTest, ShardWithAReusedIdIgnoresTheReplicaOfANodeThatMissedItsRe
   EXPECT_TRUE(status.is_redundant());
 }
 
+TEST_F(ControllerTest, AdditionThatTheStoreNodesRefuseChangesNothing) {
+  const LoadedChain longer = chain;
+  ConfigBundle bundle = chain.bundle;
+  bundle.text.erase(bundle.text.rfind("[[function]]"));
+  const FunctionRegistry registry = get_builtin_functions();
+  chain = load_chain(bundle, registry);
+  const ClusterStatus before = start_cluster(3);
+  ReloadRequest request = make_reload(longer);
+  request.table_layouts.at("the shards of scan_detector").front() = "state version 99";
+  ASSERT_THAT(cluster.send_request(request), IsAccepted());
+
+  const ClusterStatus status = cluster.wait_until_converged();
+  EXPECT_THAT(status.reload_error, testing::ContainsRegex("store:.*state version 99"));
+  EXPECT_EQ(status.config.version, chain.version);
+  EXPECT_THAT(status.nodes, Each(Field(&NodeStatus::error, "")));
+  EXPECT_THAT(status.groups, has_health(GroupHealth::kRedundant));
+  EXPECT_EQ(status.groups[0].voters, before.groups[0].voters);
+  ASSERT_THAT(cluster.send_request(make_reload(longer)), IsAccepted());
+  EXPECT_EQ(cluster.wait_until_converged().config.version, longer.version);
+}
+
 TEST_F(ControllerTest, ReloadThatAnInstanceCannotLoadChangesNothing) {
   start_cluster(3);
   ASSERT_THAT(cluster.send_request(make_reload(make_unloadable_chain())), IsAccepted());
