@@ -1,10 +1,13 @@
 #include "cli/chain_reload.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
+#include "cli/program_version.h"
 #include "config/partition_count.h"
 #include "launcher/restart_lock.h"
 #include "launcher/supervisor.h"
+#include "runtime/rollback_layouts.h"
 
 namespace chainkeeper {
 namespace {
@@ -39,6 +42,43 @@ std::vector<std::string> list_ignored_changes(const ChainConfig& current, const 
                                    segment.name, segment.instance_count));
   }
   return warnings;
+}
+
+void copy_version_salt(const ConfigBundle& source, LoadedChain& chain) {
+  const auto file = source.files.find(kStateVersionsPath);
+  if (file == source.files.end()) return;
+  chain.bundle.files[kStateVersionsPath] = file->second;
+  chain.version = compute_config_version(chain.bundle);
+}
+
+// Instances keep loaded versions, bound to the table indexes and state versions of that time. An
+// added function gets new ones, so its reload needs a version that the cluster has never had.
+void assign_unused_version(const OperatorSession& session, LoadedChain& chain) {
+  if (const std::optional<ConfigVersion> pending = session.status.pending_version) {
+    try {
+      copy_version_salt(fetch_config_bundle(session.etcd, *pending), chain);
+    } catch (const EtcdError& error) {
+      spdlog::debug("the pending reload may have ended: {}", error.what());
+    }
+    if (chain.version == pending) return;  // The command is repeated.
+  }
+  chain.bundle.files[kStateVersionsPath] = format_revision(session.status.revision);
+  chain.version = compute_config_version(chain.bundle);
+}
+
+// Returns whether an upgrade to this program has yet to be finalized. `layouts` are its own.
+bool is_upgrade_open(const ClusterStatus& status, const TableLayouts& layouts) {
+  const ProgramVersion program = get_program_version();
+  const auto has_other_build = [&](const NodeStatus& node) {
+    return node.role != NodeRole::kGateway && node.state != NodeState::kDead &&
+           node.version.build != program.build &&
+           node.version.protocols.newest <= program.protocols.newest;
+  };
+  return status.layout->protocol_version < program.protocols.newest ||
+         std::ranges::any_of(status.nodes, has_other_build) ||
+         status.table_layouts !=
+             finalize_table_layouts(status.table_layouts,
+                                    select_table_layouts(layouts, status.config.chain.functions));
 }
 
 void start_new_segments(ControllerClient& client, const std::optional<LocalEndpoints>& local,
@@ -78,11 +118,7 @@ bool reload_chain(const OperatorOptions& operator_options, LoadedChain& chain,
   const ConfigBundle current_bundle = fetch_config_bundle(session.etcd, current_version);
   // Otherwise an instance could still have the same version, loaded with the earlier state
   // versions.
-  if (const auto file = current_bundle.files.find(kStateVersionsPath);
-      file != current_bundle.files.end()) {
-    chain.bundle.files.insert(*file);
-    chain.version = compute_config_version(chain.bundle);
-  }
+  copy_version_salt(current_bundle, chain);
   const ChainConfig current = parse_chain_config(current_bundle, registry);
   set_omitted_partition_count(chain, current.cluster.partition_count, registry);
   try {
@@ -92,6 +128,11 @@ bool reload_chain(const OperatorOptions& operator_options, LoadedChain& chain,
     throw InputError(fmt::format("{}: {}", chain.bundle.path, error.what()));
   }
   options.handle_warnings(list_ignored_changes(current, chain.config));
+  const bool adds_function =
+      std::ranges::any_of(chain.config.functions, [&](const FunctionConfig& function) {
+        return !find_function_index(current.functions, function.name);
+      });
+  if (adds_function) assign_unused_version(session, chain);
 
   const std::optional<LocalEndpoints> local = find_local_endpoints(operator_options.cluster);
   std::optional<ReloadLock> lock;
@@ -102,8 +143,12 @@ bool reload_chain(const OperatorOptions& operator_options, LoadedChain& chain,
       throw std::runtime_error(kReplacedReloadError);
   }
   options.prepare_request();
+  ReloadRequest request = make_reload_request(chain, current_version);
+  if (adds_function && is_upgrade_open(session.client.fetch_status(), request.table_layouts)) {
+    request.table_layouts = describe_provisional_layouts(chain);
+  }
   try {
-    session.client.send_request(make_reload_request(chain, current_version));
+    session.client.send_request(request);
   } catch (const InputError&) {
     if (options.expected_version) {
       check_expected_version(session.client.fetch_status().config.version, options);

@@ -5,6 +5,8 @@
 
 #include <fmt/core.h>
 
+#include "runtime/rollback_layouts.h"
+
 namespace chainkeeper {
 
 bool has_one_config(const ClusterStatus& status) {
@@ -38,6 +40,7 @@ Manifest make_manifest(const EtcdEndpoints& etcd, const ClusterStatus& status,
   Manifest manifest{id, *status.layout,
                     pack_bundle(fetch_config_bundle(etcd, status.config.version)),
                     status.table_layouts};
+  record_protocol_version(manifest.table_layouts, status.layout->protocol_version);
   for (const GroupStatus& group : status.groups) {
     if (group.generation > 0) manifest.generations[group.group] = group.generation;
   }

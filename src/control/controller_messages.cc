@@ -24,7 +24,8 @@ FinalizeRequest make_finalize_request(LoadedChain chain, const TableLayouts& run
   const ConfigVersion replaced_version = chain.version;
   const std::vector<std::string> versions = list_state_versions(describe_table_layouts(chain));
   if (versions != list_state_versions(running)) {
-    chain.bundle.files[kStateVersionsPath] = fmt::format("{}", fmt::join(versions, "\n"));
+    chain.bundle.files[kStateVersionsPath] = fmt::format(
+        "{:016x}\n{}", static_cast<std::uint64_t>(replaced_version), fmt::join(versions, "\n"));
     chain.version = compute_config_version(chain.bundle);
   }
   return {program, make_reload_request(chain, replaced_version)};

@@ -327,7 +327,11 @@ ClusterSpec make_initial_spec(const InitRequest& request, const NodeRegistry& re
     spec.segments.push_back({segment.instance_count});
   }
   // A new cluster starts with the newest version that all its nodes have.
-  spec.layout.protocol_version = protocols.newest;
+  // A restored one may stay behind, so that a planned stop does not finalize an upgrade.
+  spec.layout.protocol_version =
+      request.layout.restored_cluster_id == 0
+          ? protocols.newest
+          : std::clamp(request.layout.protocol_version, protocols.oldest, protocols.newest);
   for (const auto& [id, node] : registry.get_nodes()) {
     if (!node.is_live_server()) continue;
     spec.layout.protocol_version = std::clamp(node.report.version.protocols.newest,

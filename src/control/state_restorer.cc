@@ -15,6 +15,7 @@
 #include "control/restore_activation.h"
 #include "control/state_migration.h"
 #include "control/store_lookup.h"
+#include "runtime/rollback_layouts.h"
 
 namespace chainkeeper {
 namespace {
@@ -32,6 +33,27 @@ Time get_latest_time(const RestorePoint& point) {
   for (const SavedPartition& partition : point.partitions)
     latest = std::max(latest, partition.time);
   return latest;
+}
+
+// Returns the protocol of the saved cluster, if the set names it and this program has it. The
+// restore then keeps that protocol and the state versions, and only `upgrade --finalize` ends them.
+std::optional<ProtocolVersion> find_kept_protocol(const Manifest& manifest) {
+  const ProtocolRange protocols = get_program_protocols();
+  for (const ProtocolVersion version : {protocols.newest, protocols.oldest}) {
+    if (has_protocol_version(manifest.table_layouts, version)) return version;
+  }
+  return std::nullopt;
+}
+
+// Prevents the migration of each function that can run with its state version in `saved`.
+void keep_state_versions(const TableLayouts& saved, LoadedChain& chain) {
+  for (std::uint32_t index = 0; index < chain.types.size(); ++index) {
+    FunctionType& type = chain.types[index];
+    if (type.runs_previous_state_version &&
+        find_version_to_migrate(saved, chain, index) == type.state_version - 1) {
+      type.migrate_state = nullptr;
+    }
+  }
 }
 
 void set_config_version(Snapshot& snapshot, ConfigVersion version) {
@@ -87,6 +109,7 @@ StateRestorer::StateRestorer(StateDirectory directory, LoadedChain& chain,
   initial_config_ = make_config_revision(initial_chain_);
   manifest_.bundle = pack_bundle(initial_chain_.bundle);
   read_snapshots();
+  if (find_kept_protocol(manifest_)) keep_state_versions(manifest_.table_layouts, *saved_chain);
   try {
     migrate_snapshots(*saved_chain, manifest_.table_layouts, snapshots_,
                       get_latest_time(restore_point_));
@@ -265,6 +288,11 @@ void StateRestorer::initialize_cluster(InitRequest& request, const SocketAddress
         describe_set());
   }
   request.layout.segments = segments_;
+  const std::optional<ProtocolVersion> protocol = find_kept_protocol(manifest_);
+  request.layout.protocol_version = protocol.value_or(get_program_protocols().newest);
+  if (protocol) {
+    request.table_layouts = describe_restored_layouts(initial_chain_, manifest_.table_layouts);
+  }
   if (needs_immediate_reload(request.config.version, client, started)) {
     initial_config_ = request.config;
     for (auto& [group, snapshot] : snapshots_) {

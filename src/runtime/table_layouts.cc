@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include "runtime/function_executor.h"
+#include "runtime/rollback_layouts.h"
 #include "runtime/shard_executor.h"
 
 namespace chainkeeper {
@@ -29,6 +30,10 @@ std::string describe_partitions(const FunctionConfig& function) {
 
 std::string describe_shards(const FunctionConfig& function) {
   return "the shards of " + function.name;
+}
+
+std::string describe_protocol_owner(ProtocolVersion version) {
+  return fmt::format("protocol {}", version);
 }
 
 constexpr std::string_view kLibrariesPrefix = "the libraries of ";
@@ -216,6 +221,34 @@ TableLayouts describe_table_layouts(const LoadedChain& chain, const TableLayouts
     if (function.shard_count > 0) add_shard_layouts(function, type, version, layouts);
   }
   return layouts;
+}
+
+TableLayouts describe_provisional_layouts(LoadedChain chain) {
+  for (FunctionType& type : chain.types) {
+    if (type.runs_previous_state_version && type.state_version > 0) --type.state_version;
+  }
+  return describe_restored_layouts(chain, {});
+}
+
+TableLayouts describe_restored_layouts(const LoadedChain& chain, const TableLayouts& saved) {
+  TableLayouts layouts = describe_table_layouts(chain, saved);
+  TableLayouts provisional;
+  for (const auto& [owner, lines] : layouts) {
+    if (!has_tables(lines)) continue;
+    std::vector<std::string> tables(lines.begin() + 1, lines.end());
+    if (saved.contains(owner)) tables = subtract_lines(tables, list_final_lines(saved, owner));
+    if (!tables.empty()) provisional[describe_provisional_owner(owner)] = std::move(tables);
+  }
+  layouts.merge(provisional);
+  return layouts;
+}
+
+void record_protocol_version(TableLayouts& saved, ProtocolVersion version) {
+  saved.try_emplace(describe_protocol_owner(version));
+}
+
+bool has_protocol_version(const TableLayouts& saved, ProtocolVersion version) {
+  return saved.contains(describe_protocol_owner(version));
 }
 
 TableLayouts describe_libraries(std::span<const FunctionConfig> functions,

@@ -67,6 +67,7 @@ InitRequest Cluster::replace_processes(ConfigVersion version, const NodeId& sour
       make_init_request(*std::ranges::find(chains_, version, &LoadedChain::version),
                         settings_.clock_mode, layout_.cluster_id + 2, settings_.seed);
   init.layout.restored_cluster_id = layout_.cluster_id;
+  init.layout.protocol_version = get_program_protocols().newest;
   if (!source.is_empty()) init.snapshot_sources = {source};
   saved_history_ = get_history();
   for (Process* edge : edges_) network_.kill(*edge);
