@@ -13,6 +13,18 @@
 namespace chainkeeper {
 namespace {
 
+// `plan` is about to replace that of `spec`.
+void record_removed_ranges(const AddressPlan& plan, ClusterSpec& spec) {
+  std::vector<PublicRange>& removed = spec.removed_public_ranges;
+  check_public_owners(removed, plan);
+  const std::vector<PublicRange> kept = list_public_ranges(plan);
+  for (const PublicRange& range : list_public_ranges(spec.config.plan)) {
+    if (std::ranges::count(kept, range) + std::ranges::count(removed, range) == 0) {
+      removed.push_back(range);
+    }
+  }
+}
+
 class SpecEditor {
  public:
   SpecEditor(const ClusterView& view, const Placement& placement, ClusterSpec& next)
@@ -99,7 +111,7 @@ class SpecEditor {
                   [&](const auto& entry) { return !next_.bundles.contains(entry.first); });
     if (version == next_.config.version) return;
     check_config_revision(request.config);
-    record_removed_ranges(request.config.plan);
+    record_removed_ranges(request.config.plan, next_);
     next_.pending_config = request.config;
     extend_layout(view_, placement_, request.table_layouts, next_);
     next_.bundles[version] = request.bundle;
@@ -182,17 +194,6 @@ class SpecEditor {
       next_.origins[group.group] = {std::move(voters), /*has_survivor=*/false,
                                     request.config.version,
                                     select_snapshot_source(request, group.group)};
-    }
-  }
-
-  void record_removed_ranges(const AddressPlan& plan) {
-    std::vector<PublicRange>& removed = next_.removed_public_ranges;
-    check_public_owners(removed, plan);
-    const std::vector<PublicRange> kept = list_public_ranges(plan);
-    for (const PublicRange& range : list_public_ranges(next_.config.plan)) {
-      if (std::ranges::count(kept, range) + std::ranges::count(removed, range) == 0) {
-        removed.push_back(range);
-      }
     }
   }
 
@@ -344,6 +345,7 @@ ClusterSpec make_initial_spec(const InitRequest& request, const NodeRegistry& re
     spec.state_directories = {get_restored_set_location()};
   }
   check_spec(spec);
+  if (spec.pending_config) record_removed_ranges(spec.pending_config->plan, spec);
 
   const ClusterView view(spec, registry);
   if (view.stores.size() < spec.replica_count) {

@@ -128,6 +128,15 @@ class PoolManagementTest(DeploymentTest):
             self.assertIn(holders, (expected, None))
         self.assertTrue(any(holders for holders, _ in answers))
 
+    def test_prefix_that_a_restore_removes_returns_only_to_its_partitions(self) -> None:
+        self.start_cluster(self.write_pool([KEPT_PREFIX, OLD_PREFIX],
+                                           f"drained_prefixes = [{OLD_PREFIX}]\n"), [])
+        self.run_command("down")
+        self.write_pool([KEPT_PREFIX])
+        self.run_command("up", "--config", self.config_path)
+        self.assertIn(f"first_partitions.{OLD_PREFIX} = 1",
+                      self.try_reload([KEPT_PREFIX, NEW_PREFIX, OLD_PREFIX]))
+
 
 class DelegatedPrefixTest(DeploymentTest):
     def send_request(self, status: str, start_seconds: int) -> None:
