@@ -120,13 +120,17 @@ class GatewayLossTest(DeploymentTest):
 
     def test_scanner_is_blocked_during_a_flood_and_stays_blocked_during_its_own(self) -> None:
         self.start_chain(("nat", "scan_detector", "ids"), COSTLY_RULES)
+        config_path = self.directory / "chain.toml"
+        config_path.write_text(config_path.read_text().replace('attempt_timeout = "600s"', ""))
+        self.run_command("reload", "--config", config_path)
         scanner = ("100.64.0.7", 5000)
         # A block does not stop an older flow.
         self.forward_packet(Packet(UDP, scanner, SERVER))
         flood_count = 2.0
 
         def is_blocked() -> bool:
-            return scanner[0] in self.run_command("state", "--json", "--table=blocks")
+            return scanner[0] in self.run_command(
+                "state", "--json", "--function=scan_detector", "--table=blocks")
 
         def flood_until_shed(source: tuple[str, int], step_count: int) -> None:
             """The flood doubles every second until it overloads the partition, on any machine."""
