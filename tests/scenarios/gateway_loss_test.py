@@ -16,8 +16,9 @@ from .deployment import DeploymentTest
 
 SUBSCRIBER = ("100.64.0.1", 5000)
 SERVER = ("192.0.2.1", 4000)
-COSTLY_RULES = "".join(f'alert udp any any -> any any (content:"ab"; pcre:"/(ab)+c\\d{{{index}}}/"; '
-                       f"sid:{index};)\n" for index in range(2, 202))
+COSTLY_RULES = "".join(
+    f'alert udp any any -> any any (content:"ab"; pcre:"/(ab)+c\\d{{{index}}}/"; '
+    f"sid:{index};)\n" for index in range(2, 202))
 COSTLY_PAYLOAD = b"ab" * 198 + b" c1 "
 
 

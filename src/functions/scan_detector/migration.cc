@@ -167,6 +167,20 @@ void discard_outdated_state(const SavedFunctionState& state) {
   }
 }
 
+void repartition_state(const SavedFunctionState& saved, const SavedFunctionState& next) {
+  move_subscriber_rows(saved, next, "manual_blocks");
+  const auto open_table = [](SavedTables* partition) {
+    return ReloadTracker::PrefixChangeTable(*partition, ReloadTracker::kPrefixChangeTableName);
+  };
+  Time deadline;
+  for (SavedTables* partition : saved.partitions) {
+    if (const auto change = open_table(partition).find({}))
+      deadline = std::max(deadline, change.get_deadline());
+  }
+  if (deadline == Time{}) return;
+  for (SavedTables* partition : next.partitions) open_table(partition).insert({}, deadline);
+}
+
 std::vector<std::string> list_retired_tables() {
   return {"sources",
           "targets",

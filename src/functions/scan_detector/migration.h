@@ -15,6 +15,8 @@ void migrate_state(const SavedFunctionState& state);
 // started.
 void discard_outdated_state(const SavedFunctionState& state);
 
+void repartition_state(const SavedFunctionState& saved, const SavedFunctionState& next);
+
 // Returns the value of FunctionType::retired_tables.
 std::vector<std::string> list_retired_tables();
 

@@ -9,8 +9,8 @@ ReloadTracker::ReloadTracker(TableSetup& setup, const Settings& settings)
     : settings_(settings),
       window_change_(setup, "window_change"),
       start_time_(setup, kStartTableName),
-      plan_(setup, "plan_summary"),
-      prefix_change_(setup, "prefix_change"),
+      plan_(setup, "plan_summary", {.is_durable = true}),
+      prefix_change_(setup, kPrefixChangeTableName, {.is_durable = true}),
       fetched_subscribers_(setup, "fetched_subscribers",
                            {.max_row_count = settings.max_source_count}) {}
 
@@ -21,10 +21,14 @@ void ReloadTracker::record_partition_start() {
 }
 
 // Even a surviving replica can lack the last flows.
-void ReloadTracker::record_recovery(RecoveryScope scope) {
+void ReloadTracker::record_recovery(RecoveryScope scope, Context& context) {
   if (const auto start_time = start_time_.find({})) start_time.erase();
-  if (scope == RecoveryScope::kDurableTables) record_plan();
   open_window_change();
+  if (scope != RecoveryScope::kDurableTables) return;
+  record_plan();
+  context.defer_operation(RestoreBlocks{});
+  // The reload of a restart precedes its recovery, and so has seen no block.
+  if (prefix_change_.get_row_count() != 0) context.defer_operation(ExportBlocks{});
 }
 
 void ReloadTracker::record_reload(Context& context) {

@@ -17,12 +17,16 @@ class ReloadTracker {
   // zero if it never has.
   using StartTable = Table<bool, Time>;
   static constexpr const char* kStartTableName = "start_time";
+  // One row, until every block from before the last change of the prefixes has ended. It is
+  // durable, because the manual ones among them are.
+  using PrefixChangeTable = Table<bool, bool>;
+  static constexpr const char* kPrefixChangeTableName = "prefix_change";
 
   ReloadTracker(TableSetup& setup, const Settings& settings);
 
   void record_partition_start();
   void record_reload(Context& context);
-  void record_recovery(RecoveryScope scope);
+  void record_recovery(RecoveryScope scope, Context& context);
   void record_packet(Time now) {
     if (start_time_.get_row_count() == 0) [[unlikely]]
       *start_time_.insert({}) = now;
@@ -62,8 +66,7 @@ class ReloadTracker {
   Table<bool, WindowChange> window_change_;  // One row.
   StartTable start_time_;
   Table<bool, PlanSummary> plan_;  // One row.
-  // One row, until every block from before the last change of the prefixes has ended.
-  Table<bool, bool> prefix_change_;
+  PrefixChangeTable prefix_change_;
   Table<HostId, bool> fetched_subscribers_;  // Since that change.
 };
 

@@ -126,8 +126,7 @@ class ScanDetector final : public Function {
 
   // Progress::last_loss_time makes the attempts that were pending unknown.
   void process_recovery(RecoveryScope scope, Context& context) override {
-    reloads_.record_recovery(scope);
-    if (scope == RecoveryScope::kDurableTables) context.defer_operation(RestoreBlocks{});
+    reloads_.record_recovery(scope, context);
   }
 
   void process_release(const IpAddress& subscriber, Context& context) override {
@@ -209,10 +208,7 @@ FunctionType make_scan_detector_type() {
       .state_version = 4,
       .migrate_state = scan_detector::migrate_state,
       .discard_outdated_state = scan_detector::discard_outdated_state,
-      .repartition_state =
-          [](const SavedFunctionState& saved, const SavedFunctionState& next) {
-            move_subscriber_rows(saved, next, "manual_blocks");
-          },
+      .repartition_state = scan_detector::repartition_state,
       .retired_tables = scan_detector::list_retired_tables(),
       .runs_previous_state_version = true,
       .reads_loss_reports = true};

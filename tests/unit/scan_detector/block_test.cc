@@ -233,6 +233,16 @@ TEST(ScanBlockTest, BlockFollowsAnAddressThatEntersAndLeavesTheSubscriberPrefixe
   }
 }
 
+TEST(ScanBlockTest, BlockOfAFormerRemoteAddressSurvivesAPowerCut) {
+  ScanChain chain;
+  chain.run_command("block", "192.0.2.66");
+  chain.reload(make_config(kWiderPlan));
+  chain.cut_power();
+  EXPECT_EQ(chain.send_packet(Direction::kOutbound, make_segment(kRemoteScanner, kServer, kTcpSyn))
+                .drop_reason,
+            "source_blocked");
+}
+
 TEST(ScanBlockTest, UnblockAndReleaseLiftTheBlockOfAFormerRemoteAddress) {
   for (const bool is_release : {false, true}) {
     ScanChain chain;

@@ -1,6 +1,7 @@
 // A gateway names the packets that it sheds, so only lost replies to a source count in its favour.
 #include <gmock/gmock.h>
 
+#include "chainkeeper/program.h"
 #include "scan_chain.h"
 
 namespace chainkeeper::scan_detector {
@@ -203,6 +204,31 @@ TEST(ScanShedPortTest, LostAnswersExcuseEveryOwnerOfTheirPortRangeAndNoOther) {
         EXPECT_EQ(is_blocked, index % 2 == 1) << block_size << " " << index;
     }
   }
+}
+
+TEST(ScanPreviousVersionTest, LostAnswersAreAnOrdinaryLossUntilTheUpgradeIsFinal) {
+  FunctionRegistry registry = get_builtin_functions();
+  auto& load = std::ranges::find(registry, "scan_detector", &FunctionType::name)->load;
+  load = [load_current = load](ConfigReader& config, const AddressPlan& plan) -> FunctionFactory {
+    return [create = load_current(config, plan)](TableSetup& setup, std::uint32_t partition) {
+      setup.set_previous_state_version(true);
+      return create(setup, partition);
+    };
+  };
+  Harness harness(registry, make_config({.partition_count = 1}));
+  harness.use_live_clock();
+  std::vector<HarnessInput> answers;
+  for (int index = 0; index < 120; ++index) {
+    const Endpoint target = offset_endpoint(kSubscriber, index);
+    harness.send_packet(Direction::kInbound, make_segment(kServer, target, kTcpSyn));
+    answers.push_back(make_input(make_segment(target, kServer, kTcpSyn | kTcpAck)));
+  }
+  harness.advance_time(3400ms);
+  harness.shed_packets(answers);
+  harness.advance_time(5s);
+  EXPECT_EQ(harness.count_rows("scan_detector", "blocks"), 0U);
+  EXPECT_EQ(harness.count_rows("scan_detector", "lost_answers"), 0U);
+  EXPECT_EQ(harness.count_rows("scan_detector", "loss_history"), 1U);
 }
 
 class ScanHairpinSheddingTest : public testing::Test {
