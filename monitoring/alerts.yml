@@ -57,8 +57,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} lacks events, or its disk is nearly full or fails. `chainkeeper status` says which."
+      # Failing collectors take turns, and just after a handover the last samples of both can be 0.
       - alert: ChainkeeperExportLagging
-        expr: max by (destination) (chainkeeper_export_lag_seconds) > 60
+        expr: max by (destination) (max_over_time(chainkeeper_export_lag_seconds[1m])) > 60
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -128,7 +128,8 @@ class Collector {
                     retention, {archive_.get_open_file()}),
         watcher_(session_.cluster, [&] { return get_etcd_endpoints(options.cluster); }),
         export_follower_(options.cluster),
-        exporter_(directory_, maintainer_.get_file_server(), get_host_name()) {
+        exporter_(directory_, retention, maintainer_.get_file_server(), get_host_name()),
+        is_single_(options.is_single) {
     reader_.start(
         [this](std::uint32_t /*partition*/, const LoggedEvent& event) {
           if (const std::string* json = find_event_json(event)) {
@@ -137,12 +138,7 @@ class Collector {
           }
         },
         archive_.get_cursors());
-    reader_.set_collector({archive_.get_collector_id(), get_host_name() + ":" + directory_.string(),
-                           maintainer_.get_file_server(), options.is_single},
-                          [this](std::uint32_t partition, const EventRange& range) {
-                            archive_.add_events(partition, range, lines_, get_wall_time());
-                            lines_.clear();
-                          });
+    register_collector();
   }
 
   const CollectorCounters& get_counters() const { return counters_; }
@@ -162,6 +158,7 @@ class Collector {
     counters_.missed_batch_count = reader_.get_missed_count();
     counters_.active_partition_count = reader_.count_active_partitions();
     if (const auto update = watcher_.take_update()) {
+      protocol_version_ = update->access.layout.protocol_version;
       session_.apply_lookup(update->access);
       config_version_ = update->config_version;
       archive_.set_address_plan(update->plan, get_wall_time());
@@ -169,17 +166,37 @@ class Collector {
   }
 
  private:
+  void register_collector() {
+    reader_.set_collector({archive_.get_collector_id(), get_host_name() + ":" + directory_.string(),
+                           maintainer_.get_file_server(), is_single_},
+                          [this](std::uint32_t partition, const EventRange& range) {
+                            archive_.add_events(partition, range, lines_, get_wall_time());
+                            lines_.clear();
+                          });
+  }
+
   void exchange_with_maintainer() {
     const OpenFileState open_file = archive_.get_open_file();
     const std::vector<NodeId> peers = reader_.list_file_servers();
     update_exporter(open_file, peers);
-    const auto [needed_file_number, problem, export_reports] =
-        maintainer_.exchange_state({open_file, peers, exporter_.format_report()});
+    ExportHoles holes = exporter_.merge_holes();
+    const auto [needed_file_number, problem, export_reports, duplicate_id] =
+        maintainer_.exchange_state({open_file, peers, exporter_.format_report(protocol_version_),
+                                    std::move(holes.ranges),
+                                    protocol_version_ >= 8 ? archive_.get_collector_id() : 0});
     for (const auto& [peer, report] : export_reports) exporter_.handle_report(peer, report);
-    reader_.set_collector_problem(problem.empty() ? exporter_.find_problem() : problem);
+    const std::string export_problem = exporter_.find_problem();
+    reader_.set_collector_problem(
+        problem + (problem.empty() || export_problem.empty() ? "" : "; ") + export_problem);
     counters_.has_problem = !problem.empty();
-    if (needed_file_number == open_file.number ||
-        archive_.get_open_duration() >= max_open_duration_) {
+    if (duplicate_id == archive_.get_collector_id()) {
+      spdlog::warn("another collector has the ID {:016x}, so this one takes a new ID",
+                   duplicate_id);
+      archive_.replace_collector_id(get_wall_time());
+      register_collector();
+    } else if (needed_file_number == open_file.number ||
+               holes.damaged_open_number == open_file.number ||
+               archive_.get_open_duration() >= max_open_duration_) {
       archive_.close_file(get_wall_time());
     }
   }
@@ -204,6 +221,8 @@ class Collector {
   ConfigVersion config_version_ = session_.cluster.config_version;
   ExportConfigFollower export_follower_;
   Exporter exporter_;
+  bool is_single_;
+  ProtocolVersion protocol_version_ = session_.cluster.access.layout.protocol_version;
   std::string lines_;  // Of the chunk that is being read.
   CollectorCounters counters_;
 };

@@ -40,7 +40,8 @@ ArchiveMaintainer::ArchiveMaintainer(std::filesystem::path directory, const Sock
 ArchiveMaintainer::Output ArchiveMaintainer::exchange_state(Input input) {
   const std::lock_guard lock(mutex_);
   input_ = std::move(input);
-  return {output_.needed_file_number, output_.problem, std::exchange(output_.export_reports, {})};
+  return {output_.needed_file_number, output_.problem, std::exchange(output_.export_reports, {}),
+          output_.duplicate_id};
 }
 
 void ArchiveMaintainer::run_loop(const std::stop_token& stop_token) {
@@ -48,12 +49,14 @@ void ArchiveMaintainer::run_loop(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     const Input input = [&] {
       const std::lock_guard lock(mutex_);
-      return Input{input_.open_file, input_.peers, std::exchange(input_.export_report, {})};
+      Input copy = input_;
+      input_.export_report.clear();
+      return copy;
     }();
     record_error(error, [&] { run_step(input); });
     if (!error.empty()) std::this_thread::sleep_for(kMaintenanceInterval);
     Output output{exchange_.get_needed_file_number(), error.empty() ? find_problem() : error,
-                  exchange_.take_export_reports()};
+                  exchange_.take_export_reports(), exchange_.get_duplicate_id()};
     const std::lock_guard lock(mutex_);
     output.export_reports.merge(output_.export_reports);
     output_ = std::move(output);
@@ -76,6 +79,8 @@ void ArchiveMaintainer::run_step(const Input& input) {
   }
   const bool is_sealed = sealed_before_number_ == open_number;
   exchange_.update_state(input.open_file, is_sealed, input.peers);
+  exchange_.set_missing_ranges(input.missing_ranges);
+  exchange_.set_collector_id(input.collector_id);
   if (!input.export_report.empty()) exchange_.send_export_report(input.export_report);
   transport_.run_once(exchange_, is_sealed || !sealing_error_.empty() ? kMaintenanceInterval : 0s);
 }

@@ -21,14 +21,17 @@ class ArchiveMaintainer {
  public:
   struct Input {
     OpenFileState open_file;
-    std::vector<NodeId> peers;  // The other collectors' file servers.
-    std::string export_report;  // Sent to them once, unless it is empty.
+    std::vector<NodeId> peers;       // The other collectors' file servers.
+    std::string export_report;       // Sent to them once, unless it is empty.
+    CollectedRanges missing_ranges;  // See FileExchange::set_missing_ranges.
+    CollectorId collector_id = 0;    // See FileExchange::set_collector_id.
   };
 
   struct Output {
     std::uint32_t needed_file_number = 0;          // The caller closes this file if it is open.
     std::string problem;                           // For `status`; normally empty.
     std::map<NodeId, std::string> export_reports;  // New ones, by peer.
+    CollectorId duplicate_id = 0;                  // The caller replaces its ID if it is this one.
   };
 
   // `directory` is that of an open EventArchive. The file server listens on `address`. Without

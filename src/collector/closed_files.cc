@@ -94,6 +94,20 @@ void ClosedFiles::add_plain_file(const std::filesystem::path& path) {
     unsealable_files_[path] = "";
     return;
   }
+  if (coverage->byte_count < file_size(path)) {
+    // A backup of an open file can have later lines than its checkpoint. The plain file keeps them,
+    // and peers get a sealed copy of the covered ones.
+    std::string header;
+    std::getline(*open_event_stream(path), header);
+    if (!collected_.contains_ranges(Json::parse(header).at("cluster_id"), coverage->ranges)) {
+      const std::filesystem::path copy_path =
+          get_sealed_path(get_plain_path(get_download_path().parent_path(), 2));
+      write_sealed_file(path, *coverage, copy_path);
+      move_to_copies(copy_path);
+    }
+    unsealable_files_[path] = "";
+    return;
+  }
   seal_file(path, *coverage);
   record_ranges(get_cluster_id(SealedFile(get_sealed_path(path)).get_summary()), coverage->ranges);
 }
@@ -167,8 +181,7 @@ std::filesystem::path ClosedFiles::get_download_path() const {
   return get_sealed_path(get_plain_path(directory_ / kDownloadDirectory, 1));
 }
 
-void ClosedFiles::add_copy() {
-  const std::filesystem::path download_path = get_download_path();
+void ClosedFiles::move_to_copies(const std::filesystem::path& download_path) {
   const SealedFile file(download_path);
   file.check_integrity();
   const Coverage& coverage = file.get_summary().coverage;
@@ -184,7 +197,8 @@ void ClosedFiles::add_copy() {
   for (const auto& directory : {path.parent_path(), directory_ / kCopiesDirectory, directory_}) {
     sync_directory(directory);
   }
-  remove(download_path.parent_path());
+  std::error_code ignored;  // Another download may be in progress.
+  remove(download_path.parent_path(), ignored);
   record_ranges(get_cluster_id(file.get_summary()), coverage.ranges);
 }
 

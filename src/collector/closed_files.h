@@ -29,6 +29,7 @@ class ClosedFiles {
   // Returns every range that a closed file has had. It outlasts the files, so that those which an
   // operator has moved away, or which have expired, are not copied again.
   const CollectedRanges& get_collected_ranges() const { return collected_; }
+  void forget_ranges(const CollectedRanges& ranges) { collected_.remove_set(ranges); }
 
   // Seals the oldest plain file before `open_file_number` that can be sealed, and returns false if
   // there is none. It tries a damaged file only once.
@@ -47,11 +48,12 @@ class ClosedFiles {
   // Where to write a file of another collector before add_copy.
   std::filesystem::path get_download_path() const;
   // Checks the download, and moves it among the copies.
-  void add_copy();
+  void add_copy() { move_to_copies(get_download_path()); }
 
  private:
   void record_ranges(const std::string& cluster_id, const PartitionRanges& ranges);
   void add_plain_file(const std::filesystem::path& path);
+  void move_to_copies(const std::filesystem::path& download_path);
   Time find_end_time(const std::filesystem::path& path);
 
   std::filesystem::path directory_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <utility>
 
 namespace chainkeeper {
 namespace {
@@ -38,6 +39,21 @@ void CollectedRanges::add_ranges(const std::string& cluster_id, const PartitionR
 void CollectedRanges::add_set(const CollectedRanges& other) {
   for (const auto& [key, ranges] : other.logs) {
     for (const EventRange& range : ranges) join_range(range, logs[key]);
+  }
+}
+
+void CollectedRanges::remove_set(const CollectedRanges& other) {
+  for (const auto& [key, removed_ranges] : other.logs) {
+    const auto found = logs.find(key);
+    if (found == logs.end()) continue;
+    std::vector<EventRange>& ranges = found->second;
+    for (const EventRange& removed : removed_ranges) {
+      for (const auto& [start, end] : std::exchange(ranges, {})) {
+        if (start < removed.start) ranges.push_back({start, std::min(end, removed.start)});
+        if (removed.end < end) ranges.push_back({std::max(start, removed.end), end});
+      }
+    }
+    if (ranges.empty()) logs.erase(found);
   }
 }
 

@@ -25,6 +25,7 @@ struct CollectedRanges {
 
   void add_ranges(const std::string& cluster_id, const PartitionRanges& ranges);
   void add_set(const CollectedRanges& other);
+  void remove_set(const CollectedRanges& other);
   void add_rest_of_log(const std::string& cluster_id, std::uint32_t partition,
                        const EventPosition& start);
   bool contains_ranges(const std::string& cluster_id, const PartitionRanges& ranges) const;

@@ -99,6 +99,11 @@ EventArchive::EventArchive(std::filesystem::path directory, const ClusterLayout&
   write_files();
 }
 
+void EventArchive::replace_collector_id(Time now) {
+  progress_.collector_id = generate_collector_id();
+  close_file(now);
+}
+
 void EventArchive::add_events(std::uint32_t partition, const EventRange& range,
                               std::string_view lines, Time now) {
   // A live partition has no start time before its first batch.

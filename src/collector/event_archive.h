@@ -56,6 +56,9 @@ class EventArchive {
                const AddressPlan& plan = {});
 
   CollectorId get_collector_id() const { return progress_.collector_id; }
+  // Continues in a new file with a new ID, which a copy of another collector's directory needs. It
+  // requires that all added events are committed.
+  void replace_collector_id(Time now);
   // Of the committed events, by partition.
   const std::vector<EventReader::Cursor>& get_cursors() const { return progress_.cursors; }
 

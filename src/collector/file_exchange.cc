@@ -25,16 +25,26 @@ constexpr Duration kComparisonInterval = 60s;
 
 void FileExchange::update_state(OpenFileState open_file, bool is_sealed,
                                 const std::vector<NodeId>& peers) {
-  if (open_file.gap_count != open_file_.gap_count) {
-    peers_.clear();
-    if (transfer_ && transfer_->names.empty()) transfer_.reset();  // Its request lacks the gap.
-  }
+  if (open_file.gap_count != open_file_.gap_count) restart_comparison();
   open_file_ = std::move(open_file);
   is_sealed_ = is_sealed;
   std::erase_if(peers_,
                 [&](const auto& peer) { return std::ranges::count(peers, peer.first) == 0; });
   for (const NodeId& peer : peers) peers_.try_emplace(peer);
   if (transfer_ && !peers_.contains(transfer_->peer)) transfer_.reset();
+}
+
+void FileExchange::set_missing_ranges(const CollectedRanges& ranges) {
+  CollectedRanges new_ranges = ranges;
+  new_ranges.remove_set(std::exchange(missing_ranges_, ranges));
+  if (new_ranges.logs.empty()) return;
+  files_.forget_ranges(new_ranges);
+  restart_comparison();
+}
+
+void FileExchange::restart_comparison() {
+  for (Peer& peer : peers_ | std::views::values) peer = {};
+  if (transfer_ && transfer_->names.empty()) transfer_.reset();  // Its request lacks the gap.
 }
 
 bool FileExchange::is_catching_up() const {
@@ -64,6 +74,10 @@ void FileExchange::handle_message(const NodeId& from, ByteView message, Monotoni
 }
 
 void FileExchange::serve_list(const NodeId& from, const ListMissingFiles& request) {
+  // Both compare their file servers, so exactly one keeps the ID.
+  if (request.collector_id.value == collector_id_ && from < transport_.get_id()) {
+    duplicate_id_ = collector_id_;
+  }
   MissingFileList list{request.request_id, files_.list_missing_files(request.known), is_sealed_};
   if (list.names.empty() && is_sealed_ &&
       !request.known.contains_ranges(open_file_.cluster_id, open_file_.ranges)) {
@@ -105,7 +119,9 @@ MonotonicTime FileExchange::poll(MonotonicTime now) {
       peers_, {}, [](const auto& entry) { return entry.second.next_request_time; });
   if (now < peer.next_request_time) return peer.next_request_time;
   transfer_ = {id, now + kFileReplyTimeout};
-  transport_.send_message(id, ListMissingFiles{++request_id_, get_known_ranges()});
+  ListMissingFiles request{++request_id_, get_known_ranges()};
+  request.collector_id.value = collector_id_;
+  transport_.send_message(id, request);
   return transfer_->deadline;
 }
 

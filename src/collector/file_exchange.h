@@ -24,6 +24,14 @@ class FileExchange final : public Node {
   // `is_sealed` says whether every file before the open one is sealed, if it can be.
   void update_state(OpenFileState open_file, bool is_sealed, const std::vector<NodeId>& peers);
 
+  // `ranges` are in damaged or missing files. Each is copied again, once while it stays in the set.
+  void set_missing_ranges(const CollectedRanges& ranges);
+
+  // Sends `id` to the peers, unless it is 0.
+  void set_collector_id(CollectorId id) { collector_id_ = id; }
+  // Returns an ID that this collector must replace because a peer keeps it, or 0.
+  CollectorId get_duplicate_id() const { return duplicate_id_; }
+
   // Returns the number of a file that a peer needs, and that must be closed for that, or 0.
   std::uint32_t get_needed_file_number() const { return needed_file_number_; }
   // Returns whether a peer has, or may have, events that this directory lacks.
@@ -54,6 +62,7 @@ class FileExchange final : public Node {
     std::uint64_t offset = 0;  // In the first of them.
   };
 
+  void restart_comparison();
   void serve_list(const NodeId& from, const ListMissingFiles& request);
   void serve_part(const NodeId& from, const FetchFilePart& request);
   CollectedRanges get_known_ranges() const;
@@ -67,6 +76,9 @@ class FileExchange final : public Node {
   OpenFileState open_file_;
   bool is_sealed_ = false;
   std::uint32_t needed_file_number_ = 0;
+  CollectedRanges missing_ranges_;
+  CollectorId collector_id_ = 0;
+  CollectorId duplicate_id_ = 0;
   std::map<NodeId, Peer> peers_;
   std::optional<Transfer> transfer_;
   std::uint64_t request_id_ = 0;

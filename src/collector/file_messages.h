@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/added_field.h"
 #include "collector/closed_files.h"
 
 namespace chainkeeper {
@@ -14,6 +15,7 @@ struct ListMissingFiles {
   static constexpr std::uint8_t kType = 1;
   std::uint64_t request_id = 0;
   CollectedRanges known;
+  AddedField<8, CollectorId> collector_id;  // Of the sender.
 };
 
 struct MissingFileList {

@@ -58,6 +58,8 @@ class SealedFileBuilder {
     if (frame_lines_.size() >= kLineFrameBytes) finish_frame();
   }
 
+  bool has_covered_lines() const { return plain_byte_count_ >= summary_.coverage.byte_count; }
+
   ByteView finish_file() {
     if (plain_byte_count_ != summary_.coverage.byte_count) {
       throw InputError("the file does not end where its coverage does");
@@ -154,18 +156,23 @@ class SealedFileBuilder {
   ByteWriter content_;
 };
 
-void write_sealed_file(const std::filesystem::path& plain_path, Coverage coverage) {
+}  // namespace
+
+void write_sealed_file(const std::filesystem::path& plain_path, Coverage coverage,
+                       const std::filesystem::path& sealed_path) {
   SealedFileBuilder builder(std::move(coverage));
   const std::unique_ptr<std::istream> stream = open_event_stream(plain_path);
   std::size_t line_number = 1;
   ByteView content;
   try {
-    for (std::string line; std::getline(*stream, line); ++line_number) builder.add_line(line);
+    for (std::string line; !builder.has_covered_lines() && std::getline(*stream, line);
+         ++line_number) {
+      builder.add_line(line);
+    }
     content = builder.finish_file();
   } catch (const std::exception& error) {
     throw InputError(fmt::format("{}:{}: {}", plain_path.string(), line_number, error.what()));
   }
-  const std::filesystem::path sealed_path = get_sealed_path(plain_path);
   const std::filesystem::path partial_path = sealed_path.string() + ".partial";
   const absl::Cleanup free_space = [&] {
     std::error_code ignored;
@@ -178,13 +185,11 @@ void write_sealed_file(const std::filesystem::path& plain_path, Coverage coverag
   sync_directory(absolute(sealed_path).parent_path());
 }
 
-}  // namespace
-
 std::optional<Coverage> find_sealable_coverage(const std::filesystem::path& plain_path) {
   const std::filesystem::path coverage_path = get_coverage_path(plain_path);
   if (!exists(coverage_path) || !is_hashed_file(plain_path)) return std::nullopt;
   Coverage coverage = read_coverage(coverage_path);
-  if (coverage.byte_count != file_size(plain_path) ||
+  if (coverage.byte_count > file_size(plain_path) ||
       coverage.first_line_hash != hash_first_line(plain_path) ||
       coverage.tail_hash != hash_file_tail(plain_path, coverage.byte_count)) {
     return std::nullopt;
@@ -193,7 +198,10 @@ std::optional<Coverage> find_sealable_coverage(const std::filesystem::path& plai
 }
 
 void seal_file(const std::filesystem::path& plain_path, Coverage coverage) {
-  write_sealed_file(plain_path, std::move(coverage));
+  if (coverage.byte_count != file_size(plain_path)) {
+    throw InputError(plain_path.string() + ": the file does not end where its coverage does");
+  }
+  write_sealed_file(plain_path, std::move(coverage), get_sealed_path(plain_path));
   remove(plain_path);
   remove(get_coverage_path(plain_path));
 }

@@ -1,5 +1,7 @@
 #include "export/archive_tail.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -9,10 +11,14 @@
 #include "collector/event_query.h"
 #include "collector/line_hash.h"
 #include "collector/sealed_file.h"
-#include "runtime/event.h"
+#include "config/units.h"
 
 namespace chainkeeper {
 namespace {
+
+constexpr std::uint64_t kMinCommitPointBytes = std::uint64_t{64} << 10U;
+// Of all commit points of one destination. It takes about 7 MB.
+constexpr std::size_t kMaxCommitRangeCount = std::size_t{1} << 16U;
 
 std::string get_open_key(std::uint32_t number) { return get_plain_path({}, number); }
 
@@ -26,27 +32,33 @@ bool seek_offset(std::istream& stream, bool is_sealed, const ExportCursor::FileO
   return stream.read(bytes.data(), std::ssize(bytes)) && bytes == offset.last_bytes;
 }
 
-}  // namespace
-
-ArchiveTail::ArchiveTail(std::filesystem::path directory, ExportCursor confirmed, Time start_time)
-    : directory_(std::move(directory)),
-      start_timestamp_(format_time(start_time)),
-      confirmed_(std::move(confirmed)),
-      read_(confirmed_) {}
-
-void ArchiveTail::confirm_cursor(ExportCursor cursor) {
-  confirmed_.offsets = std::move(cursor.offsets);
-  confirm_ranges(cursor.ranges);
+// Returns 0 for a file that does not exist.
+Duration read_change_time(const std::filesystem::path& path) {
+  struct stat status {};
+  if (stat(path.c_str(), &status) != 0) return {};
+  return std::chrono::seconds(status.st_ctim.tv_sec) + Duration(status.st_ctim.tv_nsec);
 }
 
-void ArchiveTail::confirm_ranges(const CollectedRanges& ranges) {
-  confirmed_.ranges.add_set(ranges);
-  read_.ranges.add_set(ranges);
+}  // namespace
+
+ArchiveTail::ArchiveTail(std::filesystem::path directory, ExportProgress confirmed)
+    : directory_(std::move(directory)), progress_(std::move(confirmed)), read_(progress_.cursor) {}
+
+void ArchiveTail::confirm_cursor(ExportCursor cursor) {
+  progress_.cursor.offsets = std::move(cursor.offsets);
+  progress_.cursor.ranges.add_set(cursor.ranges);
   forget_confirmed_files();
 }
 
-void ArchiveTail::rewind() {
-  read_ = confirmed_;
+void ArchiveTail::add_delivery(ExportDelivery delivery) {
+  progress_.add_delivery(std::move(delivery));
+  read_.ranges.add_set(progress_.cursor.ranges);
+  forget_confirmed_files();
+}
+
+void ArchiveTail::rewind_to(const ExportCursor& cursor) {
+  read_ = cursor;
+  read_.ranges.add_set(progress_.cursor.ranges);
   stream_key_.clear();
 }
 
@@ -62,6 +74,33 @@ void ArchiveTail::update_files(const OpenFileState& open_file, bool lists_direct
   }
   const std::string key = get_open_key(open_number_);
   set_file(key, {directory_ / key, open_file.cluster_id, open_file.ranges, open_file.byte_count});
+  add_commit_point(key, open_file);
+}
+
+// Without a point, a takeover repeats more of the file.
+void ArchiveTail::add_commit_point(const std::string& key, const OpenFileState& open_file) {
+  std::deque<CommitPoint>& open_points = commit_points_[key];
+  if (open_file.byte_count <
+      (open_points.empty() ? 0 : open_points.back().byte_count) + kMinCommitPointBytes) {
+    return;
+  }
+  open_points.push_back({open_file.byte_count, open_file.ranges});
+  std::erase_if(commit_points_, [&](const auto& entry) { return !files_.contains(entry.first); });
+  std::size_t range_count = 0;
+  for (auto& [file_key, points] : commit_points_) {
+    while (points.size() > 1 && progress_.cursor.ranges.contains_ranges(
+                                    files_.at(file_key).cluster_id, points.front().ranges)) {
+      points.pop_front();
+    }
+    if (!points.empty()) range_count += points.size() * points.back().ranges.size();
+  }
+  if (range_count <= kMaxCommitRangeCount) return;
+  for (std::deque<CommitPoint>& points : commit_points_ | std::views::values) {
+    std::deque<CommitPoint> kept;
+    for (std::size_t index = 1; index < points.size(); index += 2)
+      kept.push_back(std::move(points[index]));
+    points = std::move(kept);
+  }
 }
 
 void ArchiveTail::list_closed_files() {
@@ -72,47 +111,65 @@ void ArchiveTail::list_closed_files() {
       const std::string key =
           get_plain_path(directory, get_file_number(path)).lexically_relative(directory_);
       keys.insert(key);
-      if (listed_keys_.contains(key)) continue;
-      read_unless_removed(path, [&](const auto& current) { add_closed_file(key, current); });
+      const auto error = errors_.find(key);
+      if (!listed_keys_.contains(key) ||
+          (error != errors_.end() && error->second.change_time != read_change_time(path))) {
+        add_closed_file(key, path);
+      }
     }
   }
   listed_keys_ = std::move(keys);
+  const std::string open_key = get_open_key(open_number_);
   const auto is_removed = [&](const auto& entry) {
-    return entry.first != get_open_key(open_number_) && !listed_keys_.contains(entry.first);
+    return entry.first != open_key && !listed_keys_.contains(entry.first);
   };
-  std::erase_if(files_, [&](const auto& entry) {
-    const auto& [key, file] = entry;
-    if (is_removed(entry) && !read_.ranges.contains_ranges(file.cluster_id, file.ranges)) {
-      spdlog::error("{} was removed before it was exported", file.path.string());
-    }
-    return is_removed(entry);
-  });
   std::erase_if(read_.offsets, is_removed);
+  forget_confirmed_files();
+  std::erase_if(errors_, [&](const auto& entry) {
+    return entry.first == open_key ? !entry.second.change_time
+                                   : is_removed(entry) && !files_.contains(entry.first);
+  });
+  for (const auto& entry : files_ | std::views::filter(is_removed)) {
+    set_error(entry.first, {entry.second.path.string() + " was removed before its confirmation"});
+  }
 }
 
 // A file without coverage has only a first line, or is from commit 8ec9552.
 void ArchiveTail::add_closed_file(const std::string& key, const std::filesystem::path& path) {
-  try {
-    if (!is_sealed_path(path) && !exists(get_coverage_path(path)) && exists(path)) return;
+  const auto read_file = [&](const std::filesystem::path& current) {
+    if (!is_sealed_path(current) && !exists(get_coverage_path(current)) && exists(current)) return;
     std::string header;
-    std::getline(*open_event_stream(path), header);
-    const Coverage coverage = is_sealed_path(path) ? SealedFile(path).get_summary().coverage
-                                                   : read_coverage(get_coverage_path(path));
+    Coverage coverage;
+    if (is_sealed_path(current)) {
+      const SealedFile file(current);
+      header = file.get_summary().header;
+      coverage = file.get_summary().coverage;
+    } else {
+      std::getline(*open_event_stream(current), header);
+      coverage = read_coverage(get_coverage_path(current));
+    }
     const std::string cluster_id = Json::parse(header).at("cluster_id");
-    set_file(key, {path, cluster_id, coverage.ranges, coverage.byte_count});
-    if (confirmed_.ranges.contains_ranges(cluster_id, coverage.ranges) ||
-        format_time(files_.at(key).end_time) < start_timestamp_) {
+    set_file(key, {current, cluster_id, coverage.ranges, coverage.byte_count});
+    if (progress_.cursor.ranges.contains_ranges(cluster_id, coverage.ranges) ||
+        files_.at(key).end_time + kTimestampResolution <= progress_.selection.start_time) {
       files_.erase(key);
       read_.offsets.erase(key);
     }
-  } catch (const std::system_error&) {
-    throw;
+  };
+  try {
+    read_unless_removed(path, read_file);
+    if (errors_.erase(key) != 0 && stream_key_ == key) stream_key_.clear();
+  } catch (const Json::exception& error) {
+    set_error(key, {fmt::format("{}: its first line is damaged: {}", path.string(), error.what())});
   } catch (const std::exception& error) {
-    if (!exists(path)) throw;
-    spdlog::error("cannot export {}: {}", path.string(), error.what());
-    files_.erase(key);
-    read_.offsets[key].has_damage = true;
+    set_error(key, {error.what()});
   }
+}
+
+void ArchiveTail::set_error(const std::string& key, FileError error) {
+  FileError& known = errors_[key];
+  if (known.text != error.text) spdlog::error("the export cannot read a file: {}", error.text);
+  known = std::move(error);
 }
 
 void ArchiveTail::set_file(const std::string& key, File file) {
@@ -126,12 +183,26 @@ void ArchiveTail::set_file(const std::string& key, File file) {
 void ArchiveTail::forget_confirmed_files() {
   std::erase_if(files_, [&](const auto& entry) {
     const auto& [key, file] = entry;
-    if (!listed_keys_.contains(key) ||
-        !confirmed_.ranges.contains_ranges(file.cluster_id, file.ranges)) {
+    if (key == get_open_key(open_number_) ||
+        !progress_.cursor.ranges.contains_ranges(file.cluster_id, file.ranges)) {
       return false;
     }
     read_.offsets.erase(key);
-    confirmed_.offsets.erase(key);
+    progress_.cursor.offsets.erase(key);
+    // The next listing reads the file's ranges again, which may have been incomplete.
+    if (errors_.erase(key) != 0) listed_keys_.erase(key);
+    return true;
+  });
+}
+
+void ArchiveTail::forget_expired_files(Time expiry_time) {
+  std::erase_if(files_, [&](const auto& entry) {
+    const auto& [key, file] = entry;
+    if (key == get_open_key(open_number_) || listed_keys_.contains(key) ||
+        file.end_time >= expiry_time) {
+      return false;
+    }
+    errors_.erase(key);
     return true;
   });
 }
@@ -142,11 +213,14 @@ ArchiveTail::Files::const_iterator ArchiveTail::find_pending_file(
   auto result = files_.end();
   for (auto entry = files_.begin(); entry != files_.end(); ++entry) {  // Copies come first.
     const auto& [key, file] = *entry;
-    const auto offset = cursor.offsets.find(key);
-    if (cursor.ranges.contains_ranges(file.cluster_id, file.ranges) ||
-        (offset != cursor.offsets.end() && offset->second.has_damage &&
-         offset->second.byte_count == file.byte_count)) {
-      continue;
+    if (cursor.ranges.contains_ranges(file.cluster_id, file.ranges)) continue;
+    if (const auto error = errors_.find(key); error != errors_.end()) {
+      const auto offset = cursor.offsets.find(key);
+      if (!error->second.change_time ||
+          (offset != cursor.offsets.end() && offset->second.has_damage &&
+           offset->second.byte_count == file.byte_count)) {
+        continue;
+      }
     }
     if (result == files_.end() || file.start_time < result->second.start_time) result = entry;
     if (!is_copy_key(key)) break;
@@ -170,6 +244,45 @@ std::optional<Time> ArchiveTail::find_pending_time(const ExportCursor& cursor) c
   return time;
 }
 
+ExportHoles ArchiveTail::find_holes(Time expiry_time) const {
+  const Time start_time = std::max(expiry_time, progress_.selection.start_time);
+  CollectedRanges available = read_.ranges;
+  for (const auto& [key, file] : files_) {
+    if (!errors_.contains(key)) available.add_ranges(file.cluster_id, file.ranges);
+  }
+  ExportHoles holes;
+  for (const auto& [key, error] : errors_) {
+    if (const auto found = files_.find(key); found != files_.end()) {
+      const File& file = found->second;
+      if (available.contains_ranges(file.cluster_id, file.ranges)) continue;
+      if (file.end_time < start_time) continue;
+      if (key != get_open_key(open_number_)) {
+        holes.ranges.add_ranges(file.cluster_id, file.ranges);
+      } else if (error.change_time) {
+        holes.damaged_open_number = open_number_;
+      }
+    }
+    if (holes.file_count++ == 0) holes.cause = error.text;
+  }
+  holes.ranges.remove_set(available);
+  // The log of one generation is contiguous. A range across a recovery has all that this kept.
+  for (auto& [log, ranges] : available.logs) {
+    std::ranges::sort(ranges, {}, &EventRange::start);
+    for (std::size_t index = 1; index < ranges.size() && !log.precedes_recovery; ++index) {
+      const EventRange gap{ranges[index - 1].end, ranges[index].start};
+      if (gap.start.generation != gap.end.generation || gap.end.time < start_time) continue;
+      const EventRange kept{gap.start, {.generation = gap.start.generation + 1}};
+      if (available.contains_ranges(log.cluster_id, {{log.partition, kept}})) continue;
+      holes.ranges.add_ranges(log.cluster_id, {{log.partition, gap}});
+      if (!holes.cause.empty()) continue;
+      holes.cause =
+          fmt::format("no file has the events of partition {} from {} to {}", log.partition,
+                      format_time(gap.start.time), format_time(gap.end.time));
+    }
+  }
+  return holes;
+}
+
 bool ArchiveTail::read_lines(std::size_t max_byte_count, const LineVisitor& visit) {
   const auto pending = find_pending_file(read_);
   if (pending == files_.end()) return false;
@@ -178,13 +291,25 @@ bool ArchiveTail::read_lines(std::size_t max_byte_count, const LineVisitor& visi
   try {
     if (stream_key_ != key) open_stream(key, file);
     if (stream_key_.empty()) return false;  // The next listing removes the file.
-    read_stream(file, max_byte_count, offset, visit);
+    read_stream(key, file, max_byte_count, visit);
   } catch (const InputError& error) {
-    spdlog::error("cannot export the rest of a file: {}", error.what());
+    set_error(key, {error.what(), read_change_time(file.path)});
     offset = {file.byte_count, "", file.end_time, /*has_damage=*/true};
     stream_key_.clear();
+  } catch (const std::system_error& error) {
+    set_error(key, {error.what()});
+    stream_key_.clear();
+    return true;
   }
-  if (offset.byte_count < file.byte_count) return true;
+  if (offset.byte_count < file.byte_count) {
+    const std::deque<CommitPoint>& points = commit_points_[key];
+    const auto next =
+        std::ranges::upper_bound(points, offset.byte_count, {}, &CommitPoint::byte_count);
+    if (next != points.begin() && !offset.has_damage) {
+      read_.ranges.add_ranges(file.cluster_id, std::prev(next)->ranges);
+    }
+    return true;
+  }
   offset.time = file.end_time;
   if (!offset.has_damage) read_.ranges.add_ranges(file.cluster_id, file.ranges);
   return true;
@@ -195,27 +320,20 @@ void ArchiveTail::open_stream(const std::string& key, const File& file) {
   ExportCursor::FileOffset& offset = read_.offsets[key];
   read_unless_removed(file.path, [&](const std::filesystem::path& path) {
     stream_ = open_event_stream(path);
-    if (offset.byte_count > file.byte_count ||
+    // Damage without an error may have been repaired.
+    if ((offset.has_damage && !errors_.contains(key)) || offset.byte_count > file.byte_count ||
         !seek_offset(*stream_, is_sealed_path(path), offset)) {
       offset = {};
       stream_ = open_event_stream(path);
     }
     stream_key_ = key;
   });
-  skipped_prefixes_.clear();
-  for (const auto& [partition, range] : file.ranges) {
-    const Generation generation = range.end.generation;
-    const auto end = read_.ranges.find_range_end(file.cluster_id, partition,
-                                                 std::max(range.start, {.generation = generation}));
-    if (!end) continue;
-    skipped_prefixes_[partition] = {end->next_sequence, range.start.generation == generation
-                                                            ? std::nullopt
-                                                            : std::optional(generation)};
-  }
+  filter_ = LineFilter(progress_, read_.ranges, file.cluster_id, file.ranges);
 }
 
-void ArchiveTail::read_stream(const File& file, std::size_t max_byte_count,
-                              ExportCursor::FileOffset& offset, const LineVisitor& visit) {
+void ArchiveTail::read_stream(const std::string& key, const File& file, std::size_t max_byte_count,
+                              const LineVisitor& visit) {
+  ExportCursor::FileOffset& offset = read_.offsets[key];
   const std::uint64_t end = std::min(file.byte_count, offset.byte_count + max_byte_count);
   bool has_read_time = false;
   for (std::string bytes; offset.byte_count < end;) {
@@ -231,7 +349,9 @@ void ArchiveTail::read_stream(const File& file, std::size_t max_byte_count,
       offset.is_hashed = has_line_hash(bytes);
     } else if (offset.is_hashed && !is_line_hash_valid(bytes, start)) {
       if (!std::exchange(offset.has_damage, true)) {
-        spdlog::error("cannot export a damaged line at offset {} of {}", start, file.path.string());
+        set_error(key,
+                  {fmt::format("{}: the line at offset {} is damaged", file.path.string(), start),
+                   read_change_time(file.path)});
       }
       continue;
     }
@@ -239,22 +359,8 @@ void ArchiveTail::read_stream(const File& file, std::size_t max_byte_count,
     const std::optional<EventPrefix> prefix = peek_prefix(line);
     if (!prefix) continue;
     if (!std::exchange(has_read_time, true)) offset.time = parse_time(prefix->timestamp);
-    if (!check_skipped(*prefix, line) && prefix->timestamp >= start_timestamp_)
-      visit(*prefix, line);
+    if (filter_.check_needed(*prefix, line)) visit(*prefix, line);
   }
-}
-
-// An event's sequence number is at least its batch's first. So one below the end of a range belongs
-// to a batch of that range. Those equal to the end, such as the events of timers, are repeated.
-bool ArchiveTail::check_skipped(const EventPrefix& prefix, std::string_view line) {
-  const auto found = skipped_prefixes_.find(prefix.partition);
-  if (found == skipped_prefixes_.end()) return false;
-  auto& [end_sequence, awaited_generation] = found->second;
-  if (awaited_generation && prefix.event_type == kPartitionRecoveredEvent &&
-      Json::parse(line).value("generation", Generation{0}) == *awaited_generation) {
-    awaited_generation.reset();
-  }
-  return !awaited_generation && prefix.sequence < end_sequence;
 }
 
 }  // namespace chainkeeper

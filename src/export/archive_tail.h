@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <filesystem>
 #include <functional>
 #include <istream>
@@ -11,55 +12,56 @@
 #include <set>
 #include <string>
 
-#include "collector/collected_ranges.h"
 #include "collector/event_archive.h"
-#include "collector/event_line.h"
+#include "export/export_progress.h"
+#include "export/line_filter.h"
 
 namespace chainkeeper {
 
-struct ExportCursor {
-  struct FileOffset {
-    std::uint64_t byte_count = 0;
-    std::string last_bytes;   // They show that the file has not been replaced.
-    Time time;                // How far its events have been read.
-    bool has_damage = false;  // Some lines were unreadable, so its ranges do not count.
-    bool is_hashed = true;    // Commit 2b51db1 wrote no line hashes.
-  };
-
-  // The parts of the logs. They mean the same to every collector.
+// The events that a destination needs, and that no readable file has.
+struct ExportHoles {
   CollectedRanges ranges;
-  // The files of this directory that are partly read, by their plain path within it.
-  std::map<std::string, FileOffset> offsets;
+  std::string cause;                      // Of one hole; empty if there is none.
+  std::size_t file_count = 0;             // Of the damaged, unreadable and removed files.
+  std::uint32_t damaged_open_number = 0;  // Of the open file if it is damaged, or 0.
 };
 
 // It has two cursors: what has been read, and the part of that which the destination has confirmed.
 //
-// Invariant: a line is skipped only if it precedes its file's offset, or its batch is in `ranges`.
-// Methods throw std::system_error.
+// Invariant: a selected line is skipped only if it precedes its file's offset, or its batch is in
+// the ranges of a selection that has it. A file that cannot be read delays no other.
+// update_files throws if it cannot list the directory.
 class ArchiveTail {
  public:
   using LineVisitor = std::function<void(const EventPrefix& prefix, std::string_view line)>;
 
-  // It leaves out the events before `start_time`.
-  ArchiveTail(std::filesystem::path directory, ExportCursor confirmed, Time start_time = {});
+  ArchiveTail(std::filesystem::path directory, ExportProgress confirmed);
 
   const ExportCursor& get_read_cursor() const { return read_; }
-  const ExportCursor& get_confirmed_cursor() const { return confirmed_; }
+  const ExportProgress& get_progress() const { return progress_; }
   // `cursor` is an earlier result of get_read_cursor.
   void confirm_cursor(ExportCursor cursor);
   // Adds what the destination has confirmed to another collector.
-  void confirm_ranges(const CollectedRanges& ranges);
+  void add_delivery(ExportDelivery delivery);
   // Continues from the confirmed cursor.
-  void rewind();
+  void rewind() { rewind_to(progress_.cursor); }
+  // Continues from an earlier result of get_read_cursor.
+  void rewind_to(const ExportCursor& cursor);
 
-  // With `lists_directory`, or after a new open file, it also looks for new closed files.
+  // With `lists_directory`, or after a new open file, it also looks for new closed files, and
+  // retries those with errors.
   void update_files(const OpenFileState& open_file, bool lists_directory);
 
-  // Visits the lines of about `max_byte_count` bytes. Returns false if none was left.
+  // Forgets the removed files whose events precede `expiry_time`.
+  void forget_expired_files(Time expiry_time);
+
+  // Visits the needed lines among about `max_byte_count` bytes. Returns false if none was left.
   bool read_lines(std::size_t max_byte_count, const LineVisitor& visit);
 
   // Returns about the time of the first event that `cursor` lacks, or nothing if it lacks none.
   std::optional<Time> find_pending_time(const ExportCursor& cursor) const;
+  // It leaves out the events before `expiry_time`.
+  ExportHoles find_holes(Time expiry_time) const;
 
  private:
   struct File {
@@ -72,32 +74,42 @@ class ArchiveTail {
   };
   using Files = std::map<std::string, File>;
 
-  // The lines of a partition that another file has delivered: those below `end_sequence`.
-  struct SkippedPrefix {
-    std::uint64_t end_sequence = 0;
-    std::optional<Generation> awaited_generation;  // Lines before its start have other numbers.
+  // An earlier state of an open file. It gives ranges to a cursor within that file.
+  struct CommitPoint {
+    std::uint64_t byte_count = 0;
+    PartitionRanges ranges;
+  };
+
+  struct FileError {
+    std::string text;
+    // Only for damaged lines: the file's ctime. Its other lines are sent, and it is read again once
+    // that changes. Any other error ends at the next listing.
+    std::optional<Duration> change_time;
   };
 
   void list_closed_files();
   void add_closed_file(const std::string& key, const std::filesystem::path& path);
   void set_file(const std::string& key, File file);
+  void add_commit_point(const std::string& key, const OpenFileState& open_file);
+  void set_error(const std::string& key, FileError error);
   void forget_confirmed_files();
   Files::const_iterator find_pending_file(const ExportCursor& cursor) const;
   void open_stream(const std::string& key, const File& file);
-  void read_stream(const File& file, std::size_t max_byte_count, ExportCursor::FileOffset& offset,
+  void read_stream(const std::string& key, const File& file, std::size_t max_byte_count,
                    const LineVisitor& visit);
-  bool check_skipped(const EventPrefix& prefix, std::string_view line);
 
   std::filesystem::path directory_;
-  std::string start_timestamp_;
-  ExportCursor confirmed_;
+  ExportProgress progress_;
   ExportCursor read_;
   std::uint32_t open_number_ = 0;
   Files files_;                        // The open one, and those that are not confirmed.
-  std::set<std::string> listed_keys_;  // Of the closed files whose coverage has been read.
-  std::string stream_key_;             // Empty without `stream_`.
+  std::set<std::string> listed_keys_;  // Of the closed files in the last listing.
+  // Also of the files whose ranges are unknown, which `files_` lacks.
+  std::map<std::string, FileError> errors_;
+  std::map<std::string, std::deque<CommitPoint>> commit_points_;  // That are not confirmed.
+  std::string stream_key_;                                        // Empty without `stream_`.
   std::unique_ptr<std::istream> stream_;
-  std::map<std::uint32_t, SkippedPrefix> skipped_prefixes_;  // Of `stream_`, by partition.
+  LineFilter filter_;  // Of `stream_`.
 };
 
 }  // namespace chainkeeper

@@ -112,7 +112,7 @@ void ExportConnection::start_tls(const ExportConfig& config) {
   call_tls([&] { return SSL_connect(tls_.get()); }, get_monotonic_time() + kExportConnectTimeout);
 }
 
-void ExportConnection::send_messages(const std::vector<std::string>& messages) {
+void ExportConnection::send_messages(std::span<const std::string> messages) {
   if (is_stream_ && max_bits_per_second_ == 0) return send_bytes(absl::StrJoin(messages, ""));
   for (const std::string& message : messages) {
     limit_rate(message.size());

@@ -5,8 +5,8 @@
 
 #include <functional>
 #include <memory>
+#include <span>
 #include <string>
-#include <vector>
 
 #include "base/monotonic_time.h"
 #include "config/export_config.h"
@@ -20,7 +20,9 @@ class ExportConnection {
   // `check_cancellation` runs during every wait, and throws to end it.
   ExportConnection(const ExportConfig& config, std::function<void()> check_cancellation);
 
-  void send_messages(const std::vector<std::string>& messages);
+  int get_socket() const { return socket_.get(); }
+
+  void send_messages(std::span<const std::string> messages);
 
   // Throws if the peer has closed the connection, or an ICMP error has arrived.
   void check_open();

@@ -7,6 +7,7 @@ namespace chainkeeper {
 
 void ExportElection::handle_vote(const NodeId& peer, const ExportVote& vote) {
   peers_[peer].vote = vote;
+  peers_[peer].expiry_time = MonotonicTime::max();
   claim_ = std::max(claim_, vote.claim);
 }
 
@@ -16,8 +17,9 @@ void ExportElection::update_state(const std::optional<std::vector<NodeId>>& peer
     std::erase_if(peers_,
                   [&](const auto& entry) { return std::ranges::count(*peers, entry.first) == 0; });
     for (const NodeId& id : *peers) {
-      MonotonicTime& deadline = peers_[id].deadline;
-      deadline = std::min(deadline, now + kVoteTimeout);
+      Peer& peer = peers_[id];
+      peer.deadline = std::min(peer.deadline, now + kVoteTimeout);
+      peer.expiry_time = std::min(peer.expiry_time, now + kVoteLifetime);
     }
     if (can_claim(now)) {
       claim_ = {claim_.term + 1, self_};
@@ -42,7 +44,7 @@ bool ExportElection::can_claim(MonotonicTime now) const {
     return false;
   }
   const auto owner = peers_.find(claim_.owner);
-  if (owner == peers_.end()) return true;
+  if (owner == peers_.end() || now >= owner->second.expiry_time) return true;
   const std::optional<ExportVote>& vote = owner->second.vote;
   return vote && vote->claim == claim_ && vote->has_resigned;
 }

@@ -33,6 +33,9 @@ class ExportElection {
   // An owner whose connections fail for this long lets another collector try.
   static constexpr Duration kFailureTimeout = 30s;
 
+  // An owner that sends no vote for this long may have failed or resigned.
+  static constexpr Duration kVoteLifetime = 30s;
+
   explicit ExportElection(const NodeId& self) : self_(self) {}
 
   void handle_vote(const NodeId& peer, const ExportVote& vote);
@@ -48,7 +51,8 @@ class ExportElection {
  private:
   struct Peer {
     std::optional<ExportVote> vote;
-    MonotonicTime deadline = MonotonicTime::max();  // For its first vote.
+    MonotonicTime deadline = MonotonicTime::max();     // For its first vote.
+    MonotonicTime expiry_time = MonotonicTime::max();  // Of its last vote.
   };
 
   bool can_claim(MonotonicTime now) const;

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "base/protocol_version.h"
 #include "export/destination_sender.h"
 #include "export/export_election.h"
 #include "monitoring/metric_set.h"
@@ -17,9 +18,13 @@ namespace chainkeeper {
 // The collector's main thread calls it. Collectors exchange reports with their votes and cursors.
 class Exporter {
  public:
-  // `self` is this collector's file server.
-  Exporter(std::filesystem::path directory, const NodeId& self, std::string host_name)
-      : directory_(std::move(directory)), self_(self), host_name_(std::move(host_name)) {}
+  // `self` is this collector's file server. The files of `directory` expire after `retention`.
+  Exporter(std::filesystem::path directory, std::optional<Duration> retention, const NodeId& self,
+           std::string host_name)
+      : directory_(std::move(directory)),
+        retention_(retention),
+        self_(self),
+        host_name_(std::move(host_name)) {}
 
   void set_configs(const std::vector<ExportConfig>& configs, const OpenFileState& open_file);
 
@@ -28,7 +33,11 @@ class Exporter {
   void update_state(const OpenFileState& open_file, const std::optional<std::vector<NodeId>>& peers,
                     MonotonicTime now);
   // Returns "" if there is no destination.
-  std::string format_report() const;
+  std::string format_report(ProtocolVersion version) const;
+
+  // Returns the `ranges` and `damaged_open_number` of all destinations that this collector sends
+  // to.
+  ExportHoles merge_holes() const;
 
   // Returns a text for `status`, which is normally empty.
   std::string find_problem() const;
@@ -43,9 +52,12 @@ class Exporter {
   Duration get_lag(const DestinationSender::Status& status) const;
 
   std::filesystem::path directory_;
+  std::optional<Duration> retention_;
   NodeId self_;
   std::string host_name_;
   Time archive_end_time_;
+  Time slowest_partition_time_;  // The archive lacks that partition's later events.
+  UdpHostTable udp_hosts_;
   std::map<std::string, Destination> destinations_;  // By name.
 };
 

@@ -87,3 +87,12 @@ tests:
       - expr: count(ALERTS{alertname="ChainkeeperFrequentFailovers", alertstate="firing"})
         eval_time: 19m
         exp_samples: [{labels: '{}', value: 1}]
+  # After each handover, the samples of both collectors are 0 at once.
+  - interval: 15s
+    input_series:
+      - {series: 'chainkeeper_export_lag_seconds{instance="a"}', values: 99+0x7 0+0x8 99+0x6 0+0x8}
+      - {series: 'chainkeeper_export_lag_seconds{instance="b"}', values: 0+0x8 99+0x6 0+0x8 99+0x7}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="ChainkeeperExportLagging", alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{labels: '{}', value: 1}]

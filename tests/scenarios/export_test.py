@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import shutil
 import socket
 import subprocess
 import threading
@@ -288,6 +289,36 @@ class ExportTest(DeploymentTest):
         for key, value in ("cflow.user_name", USER_NAME), ("cflow.selector_name", "a b"):
             self.assertEqual({record["cflow.srcaddr"] for record in records
                               if record.get(key) == value}, subscribers)
+
+    def test_copied_collector_takes_a_new_id_and_sends_what_a_reload_selects(self) -> None:
+        export = f'format = "syslog"\ndestinations = ["tcp://127.0.0.1:{self.tcp_port}"]'
+        self.write_config(export + '\nevents = ["alert"]')
+        self.start_rsyslog()
+        self.start_chain("first")
+        self.attach_subscribers()
+        events = self.wait_for_archive("first")
+        self.wait_for_syslog("tcp", [event for event in events if "alert" in event])
+        self.send_signal(SIGKILL, "first")
+        os.waitid(os.P_PID, self.pids["first"], os.WEXITED | os.WNOWAIT)
+        shutil.copytree(self.directory / "first", self.directory / "second")
+        for name in "first", "second":
+            self.start_collector(name)
+
+        def read_collector_id(name: str) -> str:
+            with suppress(OSError, ValueError):  # The collector is starting a file.
+                with max(self.directory.glob(f"{name}/events-*.jsonl")).open() as file:
+                    return str(json.loads(file.readline())["collector_id"])
+            return ""
+
+        wait_until(lambda: len({read_collector_id("first"), read_collector_id("second")} - {""})
+                   == 2, "the collectors had different IDs")
+        self.write_config(export)
+        self.run_command("reload", "--config", self.config_path)
+        self.wait_for_syslog("tcp", events)
+        self.wait_for_status(lambda status: not status["problems"], "`status` had no problem")
+        self.send_signal(SIGKILL, "second")
+        self.wait_for_status(lambda status: "second is down" in str(status["problems"]),
+                             "`status` named the stopped collector")
 
     def test_reload_adds_a_destination_and_a_restart_repeats_nothing_confirmed(self) -> None:
         self.write_config(self.format_tls_export("127.0.0.1"))

@@ -27,6 +27,12 @@ void CollectorSet::handle_request(const CollectorInfo& info, const EventPosition
                                   bool is_complete, MonotonicTime now) {
   const auto [found, is_new] = collectors_.try_emplace(info.id);
   Collector& collector = found->second;
+  if (!is_new && info.file_server != collector.info.file_server) {
+    if (info.file_server == collector.previous_file_server) {
+      collector.duplicate_deadline = now + kProgressTimeout;
+    }
+    collector.previous_file_server = collector.info.file_server;
+  }
   collector.info = info;
   // Requests alone are no progress: a collector with a full disk reads, fails and starts again.
   if (is_new || is_complete || acknowledged > collector.acknowledged) collector.progress_time = now;
@@ -80,6 +86,7 @@ std::vector<NodeId> CollectorSet::list_file_servers(MonotonicTime now) const {
   for (const Collector& collector : collectors_ | std::views::values) {
     if (collector.has_progress(now) && !collector.info.file_server.is_empty()) {
       servers.push_back(collector.info.file_server);
+      if (collector.has_duplicate(now)) servers.push_back(collector.previous_file_server);
     }
   }
   return servers;
@@ -102,6 +109,11 @@ std::vector<std::string> CollectorSet::list_problems(MonotonicTime now) const {
           working_count == 0 ? "no disk"
                              : "only one disk. Repair or replace it, or restart the other one "
                                "with --single"));
+    } else if (collector.has_duplicate(now)) {
+      problems.push_back(fmt::format(
+          "two collectors have the ID {:016x} and count as one, until they reach each other with "
+          "protocol 8",
+          info.id));
     } else if (!info.problem.empty()) {
       problems.push_back(fmt::format("collector {}: {}", info.name, info.problem));
     }

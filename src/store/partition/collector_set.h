@@ -50,8 +50,13 @@ class CollectorSet {
     MonotonicTime progress_time;
     bool is_lagging = false;
     std::optional<Backlog> backlog;
+    // Requests that alternate between two file servers come from two processes with one ID, as
+    // after a copy of a directory. Each must learn of the other, so that one replaces its ID.
+    NodeId previous_file_server;
+    MonotonicTime duplicate_deadline = MonotonicTime::min();
 
     bool has_progress(MonotonicTime now) const { return now - progress_time < kProgressTimeout; }
+    bool has_duplicate(MonotonicTime now) const { return now < duplicate_deadline; }
     bool is_working(MonotonicTime now) const { return !is_lagging && has_progress(now); }
   };
 

@@ -20,6 +20,8 @@ class ExchangeNetwork {
     collectors_.emplace_back(NodeId{collectors_.size() + 1}, messages_, directory, archive);
   }
 
+  FileExchange& get_exchange(std::size_t index) { return collectors_.at(index).exchange; }
+
   void run_until_caught_up(std::mt19937& random) {
     const MonotonicTime deadline = now_ + 3600s;
     bool is_caught_up = false;

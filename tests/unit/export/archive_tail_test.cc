@@ -4,17 +4,23 @@
 
 #include <fstream>
 #include <random>
+#include <thread>
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
+#include "../collector/exchange_network.h"
+#include "base/codec.h"
 #include "collector/closed_files.h"
+#include "collector/hashed_file.h"
 #include "collector/line_hash.h"
+#include "config/units.h"
 #include "launcher/interrupt.h"
 
 namespace chainkeeper {
 namespace {
 
 using testing::ElementsAre;
+using testing::HasSubstr;
 using testing::IsEmpty;
 
 constexpr std::uint32_t kPartitionCount = 3;
@@ -24,10 +30,17 @@ struct Batch {
   std::vector<std::string> lines;
 };
 
-std::string format_line(std::uint32_t partition, std::uint64_t sequence, Time time, int id) {
+std::string format_line(std::uint32_t partition, std::uint64_t sequence, Time time, int id,
+                        char event_type) {
   return fmt::format(
-      R"({{"timestamp":"{}","event_type":"a","partition":{},"sequence":{},"id":{}}})",
-      format_time(time), partition, sequence, id);
+      R"({{"timestamp":"{}","event_type":"{}","partition":{},"sequence":{},"id":{}}})",
+      format_time(time), event_type, partition, sequence, id);
+}
+
+void invert_byte(const std::filesystem::path& path, std::streamoff offset) {
+  std::fstream file(path);
+  const int value = file.seekg(offset).get();
+  file.seekp(offset).put(static_cast<char>(~value));
 }
 
 // A directory, with the tail of its export.
@@ -48,9 +61,8 @@ struct Collector {
   // Returns false if no line was left.
   bool read_part(std::size_t byte_count, std::vector<std::string>& lines) {
     tail.update_files(archive.get_open_file(), /*lists_directory=*/true);
-    return tail.read_lines(byte_count, [&](const EventPrefix& prefix, std::string_view line) {
-      if (prefix.event_type == "a") lines.emplace_back(line);
-    });
+    return tail.read_lines(
+        byte_count, [&](const EventPrefix&, std::string_view line) { lines.emplace_back(line); });
   }
 
   std::vector<std::string> read_rest() {
@@ -60,8 +72,24 @@ struct Collector {
     return lines;
   }
 
-  void restart_tail(Time start_time = {}) {
-    tail = ArchiveTail(directory.get_path(), tail.get_confirmed_cursor(), start_time);
+  void restart_tail(const ExportSelection& selection = {{"a"}}) {
+    const std::filesystem::path path = directory.get_path() / "cursor";
+    write_hashed_file(path, encode_export_progress(tail.get_progress()).get_view());
+    tail = ArchiveTail(directory.get_path(), load_export_progress(path, selection));
+  }
+
+  std::vector<std::string> deliver_rest() {
+    std::vector<std::string> lines = read_rest();
+    tail.confirm_cursor(tail.get_read_cursor());
+    return lines;
+  }
+
+  // Returns the path of the sealed file.
+  std::filesystem::path seal_open_file() {
+    const std::uint32_t number = archive.get_open_file().number;
+    archive.close_file({});
+    seal_files();
+    return get_sealed_path(get_plain_path(directory.get_path(), number));
   }
 
   TemporaryDirectory directory;
@@ -69,7 +97,7 @@ struct Collector {
                        {.cluster_id = 1, .partition_count = kPartitionCount},
                        {},
                        /*max_file_byte_count=*/2000};
-  ArchiveTail tail{directory.get_path(), {}};
+  ArchiveTail tail{directory.get_path(), {.selection = {{"a"}}}};
 };
 
 class ArchiveTailTest : public testing::Test {
@@ -80,7 +108,8 @@ class ArchiveTailTest : public testing::Test {
     Batch batch{
         {end, {end.generation, end.batch + 1, end.next_sequence + record_count, now_ += 1s}}};
     for (std::uint64_t index = 0; index < record_count + (has_timer ? 1 : 0); ++index) {
-      batch.lines.push_back(format_line(partition, end.next_sequence + index, now_, ++last_id_));
+      batch.lines.push_back(
+          format_line(partition, end.next_sequence + index, now_, ++last_id_, event_type_));
     }
     end = batch.range.end;
     return batch;
@@ -111,6 +140,7 @@ class ArchiveTailTest : public testing::Test {
   std::array<EventPosition, kPartitionCount> ends_{};
   Time now_;
   int last_id_ = 0;
+  char event_type_ = 'a';
 };
 
 TEST_F(ArchiveTailTest, RestartContinuesExactlyAtTheConfirmedLineOfASealedFile) {
@@ -131,8 +161,26 @@ TEST_F(ArchiveTailTest, TakeoverRepeatsOnlyTheTimersAfterTheLastConfirmedRecord)
   const std::vector<std::string> confirmed = add_batch(3, /*has_timer=*/true);
   first_.read_rest();
   const std::vector<std::string> later = add_batch(0, /*has_timer=*/true);
-  second_.tail.confirm_ranges(first_.tail.get_read_cursor().ranges);
+  second_.tail.add_delivery({{{"a"}}, first_.tail.get_read_cursor().ranges});
   EXPECT_THAT(second_.read_rest(), ElementsAre(confirmed.back(), later.front()));
+}
+
+TEST_F(ArchiveTailTest, TakeoverWithinABacklogRepeatsOnlyTheLinesAfterTheLastCommitPoint) {
+  const TemporaryDirectory directory;
+  EventArchive archive(directory.get_path(), {.cluster_id = 1, .partition_count = 1}, {});
+  ArchiveTail tail(directory.get_path(), {.selection = {{"a"}}});
+  std::vector<std::string> last_lines;
+  for (int count = 0; count < 3; ++count) {
+    const Batch batch = make_batch(0, 1000);
+    archive.add_events(0, batch.range, fmt::format("{}\n", fmt::join(batch.lines, "\n")), {});
+    archive.commit_events({});
+    tail.update_files(archive.get_open_file(), /*lists_directory=*/false);
+    second_.add_batch(0, batch);
+    last_lines = batch.lines;
+  }
+  tail.read_lines(archive.get_open_file().byte_count - 1000, [](const auto&, auto) {});
+  second_.tail.add_delivery({{{"a"}}, tail.get_read_cursor().ranges});
+  EXPECT_EQ(second_.read_rest(), last_lines);
 }
 
 TEST_F(ArchiveTailTest, ReplacedFileIsReadFromItsStart) {
@@ -140,7 +188,7 @@ TEST_F(ArchiveTailTest, ReplacedFileIsReadFromItsStart) {
   first_.read_rest();
   ExportCursor cursor{.offsets = first_.tail.get_read_cursor().offsets};
   cursor.offsets.begin()->second.last_bytes[15] ^= 1;
-  first_.tail = ArchiveTail(first_.directory.get_path(), cursor);
+  first_.tail = ArchiveTail(first_.directory.get_path(), {cursor, {{"a"}}});
   EXPECT_EQ(first_.read_rest().size(), 3);
 }
 
@@ -149,7 +197,7 @@ TEST_F(ArchiveTailTest, DamagedLineIsLeftToAnotherCollector) {
   const std::filesystem::path path = get_plain_path(first_.directory.get_path(), 1);
   std::fstream(path).seekp(static_cast<std::streamoff>(file_size(path) - kLineHashBytes - 2)) << 9;
   EXPECT_THAT(first_.read_rest(), ElementsAre(lines[0], lines[1]));
-  second_.tail.confirm_ranges(first_.tail.get_read_cursor().ranges);
+  second_.tail.add_delivery({{{"a"}}, first_.tail.get_read_cursor().ranges});
   EXPECT_EQ(second_.read_rest(), lines);
 }
 
@@ -157,7 +205,7 @@ TEST_F(ArchiveTailTest, LeavesOutEventsBeforeTheStartTime) {
   add_batch(30);
   add_batch(1);
   const std::vector<std::string> expected = add_batch(1);
-  first_.restart_tail(now_);
+  first_.restart_tail({{"a"}, now_});
   EXPECT_EQ(first_.read_rest(), expected);
 }
 
@@ -169,6 +217,118 @@ TEST_F(ArchiveTailTest, PendingTimeIsThatOfTheFirstUnreadBatch) {
   for (int count = 0; count < 40; ++count) add_batch(1);
   first_.tail.update_files(first_.archive.get_open_file(), /*lists_directory=*/false);
   EXPECT_EQ(first_.tail.find_pending_time(first_.tail.get_read_cursor()), expected);
+}
+
+TEST_F(ArchiveTailTest, WiderSelectionSendsOnlyTheLinesThatItAdds) {
+  const std::vector<std::string> earlier = add_batch(2);
+  event_type_ = 'b';
+  const std::vector<std::string> other_type = add_batch(2);
+  event_type_ = 'a';
+  const std::vector<std::string> later = add_batch(2);
+  first_.restart_tail({{"a"}, now_});
+  EXPECT_EQ(first_.deliver_rest(), later);
+  first_.restart_tail({{"a"}});
+  EXPECT_EQ(first_.deliver_rest(), earlier);
+  first_.restart_tail({{"a", "b"}});
+  EXPECT_EQ(first_.deliver_rest(), other_type);
+  first_.restart_tail({{"b"}});
+  EXPECT_THAT(first_.deliver_rest(), IsEmpty());
+}
+
+TEST_F(ArchiveTailTest, CursorWithoutSelectionCountsForTheCurrentOne) {
+  add_batch(2);
+  first_.deliver_rest();
+  const SharedBytes old_bytes = encode_to_bytes(std::pair(1U, first_.tail.get_read_cursor()));
+  // After a rollback, 0.2.0 reads the same bytes.
+  EXPECT_THAT(std::string(get_text(encode_export_progress(first_.tail.get_progress()).get_view())),
+              testing::StartsWith(std::string(get_text(old_bytes.get_view()))));
+  const std::filesystem::path path = first_.directory.get_path() / "cursor";
+  write_hashed_file(path, old_bytes.get_view());
+  first_.tail = ArchiveTail(first_.directory.get_path(), load_export_progress(path, {{"a"}}));
+  const std::vector<std::string> expected = add_batch(2);
+  EXPECT_EQ(first_.read_rest(), expected);
+}
+
+TEST_F(ArchiveTailTest, DamagedFileIsAHoleUntilThePeerHasSentItsCopy) {
+  const std::vector<std::string> expected = add_batch(3);
+  const std::filesystem::path path = first_.seal_open_file();
+  invert_byte(path, 20);
+  EXPECT_THAT(first_.deliver_rest(), IsEmpty());
+  const ExportHoles holes = first_.tail.find_holes({});
+  EXPECT_THAT(holes.cause, HasSubstr(path.string()));
+
+  ExchangeNetwork network;
+  for (Collector& collector : collectors_) {
+    network.add_collector(collector.directory.get_path(), collector.archive);
+  }
+  std::mt19937 random(1);
+  for (int count = 0; count < 2; ++count) {
+    network.get_exchange(0).set_missing_ranges(holes.ranges);
+    network.run_until_caught_up(random);
+  }
+  EXPECT_EQ(add_copy_directories({first_.directory.get_path()}).size(), 2);  // One copy.
+  EXPECT_EQ(first_.deliver_rest(), expected);
+  EXPECT_EQ(first_.tail.find_holes({}).cause, "");
+}
+
+TEST_F(ArchiveTailTest, RepairedFileIsReadAgain) {
+  const std::vector<std::string> expected = add_batch(3);
+  const std::filesystem::path path = first_.seal_open_file();
+  invert_byte(path, 20);
+  EXPECT_THAT(first_.deliver_rest(), IsEmpty());
+  first_.restart_tail();
+  EXPECT_THAT(first_.deliver_rest(), IsEmpty());
+  EXPECT_EQ(first_.tail.find_holes({}).file_count, 1);
+  std::this_thread::sleep_for(20ms);  // A ctime has the resolution of a timer tick.
+  invert_byte(path, 20);
+  EXPECT_EQ(first_.deliver_rest(), expected);
+}
+
+TEST_F(ArchiveTailTest, UnreadableFileDelaysNoOtherAndIsRetried) {
+  const std::vector<std::string> earlier = add_batch(2);
+  const std::filesystem::path path = first_.seal_open_file();
+  const std::filesystem::path volume = first_.directory.get_path() / "volume";
+  rename(path, first_.directory.get_path() / "unmounted");
+  create_symlink(volume, path);
+  const std::vector<std::string> later = add_batch(2);
+  EXPECT_EQ(first_.deliver_rest(), later);
+  EXPECT_THAT(first_.tail.find_holes({}).cause, HasSubstr(path.string()));
+  rename(first_.directory.get_path() / "unmounted", volume);
+  EXPECT_EQ(first_.deliver_rest(), earlier);
+  EXPECT_EQ(first_.tail.find_holes({}).cause, "");
+}
+
+TEST_F(ArchiveTailTest, RemovedFileIsAHoleAlsoAfterARestartUnlessItIsTooOld) {
+  add_batch(1);
+  first_.seal_open_file();
+  first_.deliver_rest();
+  add_batch(1);
+  const std::filesystem::path path = first_.seal_open_file();
+  first_.tail.update_files(first_.archive.get_open_file(), /*lists_directory=*/true);
+  remove(path);
+  const std::vector<std::string> later = add_batch(1);
+  EXPECT_EQ(first_.deliver_rest(), later);
+  EXPECT_THAT(first_.tail.find_holes({}).cause, HasSubstr("was removed"));
+  first_.restart_tail();
+  EXPECT_THAT(first_.read_rest(), IsEmpty());
+  EXPECT_THAT(first_.tail.find_holes({}).cause, HasSubstr("no file has the events of partition 0"));
+  EXPECT_EQ(first_.tail.find_holes(/*expiry_time=*/now_).cause, "");
+  first_.restart_tail({{"a"}, now_});
+  EXPECT_EQ(first_.tail.find_holes({}).cause, "");
+}
+
+TEST_F(ArchiveTailTest, GapWithinARangeAcrossARecoveryIsNoHole) {
+  add_batch(1);
+  const EventPosition gap_start = ends_[0];
+  make_batch(0, 1);
+  first_.add_batch(0, make_batch(0, 1));
+  first_.read_rest();
+  EXPECT_NE(first_.tail.find_holes({}).cause, "");
+  CollectedRanges peer_ranges;
+  peer_ranges.add_ranges(first_.archive.get_open_file().cluster_id,
+                         {{0, {gap_start, make_recovery(0).range.end}}});
+  first_.tail.add_delivery({{{"a"}}, peer_ranges});
+  EXPECT_EQ(first_.tail.find_holes({}).cause, "");
 }
 
 class ArchiveTailPropertyTest : public ArchiveTailTest, public testing::WithParamInterface<int> {};
@@ -205,7 +365,8 @@ TEST_P(ArchiveTailPropertyTest, DestinationGetsEveryLineThroughFailuresAndTakeov
     } else if (action < 17) {
       received.insert(unconfirmed.begin(), unconfirmed.end());
       collector.tail.confirm_cursor(collector.tail.get_read_cursor());
-      collectors_[1 - sender].tail.confirm_ranges(collector.tail.get_confirmed_cursor().ranges);
+      collectors_[1 - sender].tail.add_delivery(
+          {{{"a"}}, collector.tail.get_progress().cursor.ranges});
     } else if (action < 18) {
       collectors_[index].seal_files();
     } else {
@@ -228,6 +389,50 @@ TEST_P(ArchiveTailPropertyTest, DestinationGetsEveryLineThroughFailuresAndTakeov
   for (const std::string& line : collectors_[sender].read_rest()) received.insert(line);
   EXPECT_EQ(received, expected);
   EXPECT_THAT(collectors_[sender].read_rest(), IsEmpty());
+}
+
+// Each collector applies a reload at its own time. The oracle filters the generated lines.
+TEST_P(ArchiveTailPropertyTest, DestinationGetsExactlyTheSelectedLinesThroughReloads) {
+  std::mt19937 random(GetParam());
+  std::vector<std::string> generated;
+  std::set<std::string> received;
+  const auto is_selected = [](const ExportSelection& selection, const std::string& line) {
+    const EventPrefix prefix = peek_prefix(line).value_or(EventPrefix{});
+    return selection.event_types.contains(prefix.event_type) &&
+           parse_time(prefix.timestamp) >= selection.start_time;
+  };
+  for (int step = 0; step < 150; ++step) {
+    const std::size_t index = random() % 2;
+    Collector& collector = collectors_[index];
+    const ExportProgress progress = collector.tail.get_progress();
+    if (const int action = static_cast<int>(random() % 10); action < 3) {
+      event_type_ = static_cast<char>('a' + (random() % 3));
+      const std::uint32_t partition = random() % kPartitionCount;
+      const Batch batch = random() % 12 == 0 ? make_recovery(partition)
+                                             : make_batch(partition, random() % 4, random() % 2);
+      std::ranges::copy(batch.lines, std::back_inserter(generated));
+      for (Collector& each : collectors_) each.add_batch(partition, batch);
+    } else if (action < 5) {
+      ExportSelection selection{{}, Time{} + ((now_ - Time{}) / 1s * (random() % 4) / 3 * 1s)};
+      for (const char* type : {"a", "b", "c"}) {
+        if (random() % 3 != 0) selection.event_types.emplace(type);
+      }
+      collector.restart_tail(selection);
+    } else if (action < 7) {
+      collectors_[1 - index].tail.add_delivery({progress.selection, progress.cursor.ranges});
+    } else {
+      std::vector<std::string> lines;
+      action == 9 ? void(lines = collector.read_rest()) : void(collector.read_part(300, lines));
+      collector.tail.confirm_cursor(collector.tail.get_read_cursor());
+      for (const std::string& line : lines) ASSERT_TRUE(is_selected(progress.selection, line));
+      received.insert(lines.begin(), lines.end());
+      if (action != 9) continue;
+      for (const std::string& line : generated) {
+        ASSERT_TRUE(!is_selected(progress.selection, line) || received.contains(line)) << line;
+      }
+      ASSERT_EQ(collector.tail.find_holes({}).cause, "");
+    }
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ArchiveTailPropertyTest, testing::Range(0, 12));

@@ -78,6 +78,16 @@ TEST_F(ExportElectionTest, CollectorsThatCannotExchangeVotesBothSendUntilTheyCan
   EXPECT_THAT(run_for(60s), SizeIs(1));
 }
 
+TEST_F(ExportElectionTest, CollectorReplacesAnOwnerWhoseVotesHaveStopped) {
+  start_collector(1);
+  run_for(1s);
+  start_collector(2);
+  run_for(1s);
+  are_votes_lost_ = true;
+  EXPECT_THAT(run_for(ExportElection::kVoteLifetime), ElementsAre(1));
+  EXPECT_THAT(run_for(2 * ExportElection::kVoteTimeout), ElementsAre(1, 2));
+}
+
 TEST_F(ExportElectionTest, CollectorThatReachesNoPartitionDoesNotClaim) {
   ExportElection election(NodeId{1});
   election.update_state(std::nullopt, /*is_failing=*/false, now_ + 60s);

@@ -54,6 +54,22 @@ TEST_F(CollectorSetTest, OneCopySufficesAndIsReportedUntilTheOtherCollectorRetur
   EXPECT_THAT(collectors.list_problems(now), IsEmpty());
 }
 
+TEST_F(CollectorSetTest, TwoProcessesWithOneIdLearnOfEachOtherButARestartIsNoDuplicate) {
+  const auto send_request = [&](std::uint64_t incarnation) {
+    collectors.handle_request({.id = 1, .file_server = {incarnation}}, {}, /*is_complete=*/true,
+                              now);
+    return collectors.list_file_servers(now);
+  };
+  send_request(1);
+  EXPECT_THAT(send_request(2), ElementsAre(NodeId{2}));
+  EXPECT_THAT(collectors.list_problems(now), IsEmpty());
+  EXPECT_THAT(send_request(1), ElementsAre(NodeId{1}, NodeId{2}));
+  EXPECT_THAT(collectors.list_problems(now), ElementsAre(HasSubstr("two collectors have the ID")));
+  now += CollectorSet::kProgressTimeout;
+  EXPECT_THAT(send_request(1), ElementsAre(NodeId{1}));
+  EXPECT_THAT(collectors.list_problems(now), IsEmpty());
+}
+
 TEST_F(CollectorSetTest, OutageOfBothCollectorsEndsWithTwoCopies) {
   acknowledge_batch(1, 5);
   acknowledge_batch(2, 5);
