@@ -8,6 +8,7 @@
 #include "packet/family_translation.h"
 #include "packet/headers.h"
 #include "packet/parser.h"
+#include "runtime/expired_packet.h"
 
 namespace chainkeeper {
 namespace {
@@ -204,7 +205,7 @@ void Forwarder::handle_outcome(const Outcome& outcome) {
   } else if (outcome.verdict == Verdict::kForward) {
     const Side side = outcome.kind == RecordKind::kOutboundPacket ? Side::kOutside : Side::kInside;
     outcome.is_nat64 ? send_nat64_packet(side, outcome) : send_packet(side, outcome.packet);
-  } else if (outcome.verdict == Verdict::kDrop) {
+  } else if (outcome.verdict == Verdict::kDrop && !is_expired_packet(outcome)) {
     ++counters_.chain_drop_counts[{outcome.drop_stage, outcome.drop_reason}];
   } else {
     counters_.add_drops(GatewayDrop::kLostInCluster);

@@ -55,10 +55,12 @@ Translator::Translator(TableSetup& setup, const NatConfig& config, std::uint32_t
       refusal_reporter_(setup, config, aliases_, pool_.get_first_address()),
       reclaimer_(setup, config, flows_, deliveries_, timeouts_),
       restored_blocks_(setup, subscribers_),
-      drain_timers_(setup, config, pool_, subscribers_, flows_) {}
+      drain_timers_(setup, config, pool_, subscribers_, flows_),
+      release_times_(setup, "release_times", {.expiry = Expiry::kDeferred}) {}
 
 void Translator::process_packet(const Packet& packet, Context& context) {
   if (has_spoofed_source(packet)) return context.drop(DropReason::kSpoofedSource);
+  if (is_of_previous_holder(packet)) return context.drop(DropReason::kFiltered);
   clamp_mss(packet, !packet.is_ipv4(), context);
   if (packet.is_ipv4()) {
     if (!is_bypassed(packet)) translate_packet(packet, context);
@@ -180,6 +182,15 @@ bool Translator::has_spoofed_source(const Packet& packet) const {
          config_.public_addresses.contains(source.to_ipv4());
 }
 
+// A release overtakes the packets that wait at a gateway. An outbound one would open a flow whose
+// replies reach the next holder, and an untranslated inbound one would reach it itself.
+inline bool Translator::is_of_previous_holder(const Packet& packet) const {
+  if (release_times_.get_row_count() == 0) return false;
+  const Time* time =
+      release_times_.peek(get_subscriber_id(config_.plan, packet.flow.local_address));
+  return time != nullptr && packet.arrival_time < *time;
+}
+
 // RFC 6888 REQ-6. The replies of a listed destination are addressed to the subscriber itself.
 bool Translator::is_bypassed(const Packet& packet) const {
   return config_.bypass_addresses.contains(packet.flow.remote_address.to_ipv4()) &&
@@ -285,6 +296,9 @@ void Translator::process_release(const IpAddress& subscriber, Context& context) 
   }
   selector_.erase_plan(get_host_id(subscriber));
   sessions_.release_address(get_host_id(subscriber), context);
+  if (!context.has_live_clock()) return;
+  const auto release_time = release_times_.find_or_insert(get_host_id(subscriber));
+  release_time.set_deadline(*release_time = context.get_time());
 }
 
 // The next subscriber with this alias must inherit nothing.

@@ -45,6 +45,7 @@ class Translator final : public Function {
 
  private:
   bool has_spoofed_source(const Packet& packet) const;
+  bool is_of_previous_holder(const Packet& packet) const;
   bool is_bypassed(const Packet& packet) const;
   bool has_listed_local_end(const Packet& packet) const;
   void clamp_mss(const Packet& packet, bool is_ipv6_inside, Context& context) const;
@@ -78,6 +79,8 @@ class Translator final : public Function {
   FlowReclaimer reclaimer_;
   RestoredBlockLog restored_blocks_;
   DrainTimers drain_timers_;
+  // A row lasts until no earlier packet can follow, so the edge timeout bounds the table.
+  Table<HostId, Time> release_times_;
 };
 
 }  // namespace chainkeeper::nat

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/probe_queue.h"
+#include "runtime/expired_packet.h"
 #include "runtime/payload_waiver.h"
 
 namespace chainkeeper {
@@ -46,6 +47,7 @@ void EdgeServer::handle_datagram(const SocketAddress& from, const IngressHeader&
   Edge& edge = get_or_add_edge(header.edge_incarnation, from);
   edge.address = from;
   edge.sends_commands = header.sends_commands;
+  edge.has_interfaces = header.interface_hash != 0;
   edge.contact_time = now;
   // The first datagram may have waited, and would make arrival times late until the next one.
   if (edge.send_time == MonotonicTime{}) {
@@ -123,7 +125,7 @@ EdgeServer::Edge& EdgeServer::get_or_add_edge(EdgeId id, const SocketAddress& ad
 bool EdgeServer::accept_frame(Edge& edge, ByteView frame) {
   ByteReader reader(frame);
   const auto header = decode<IngressFrameHeader>(reader);
-  const ByteView records = reader.get_remaining();
+  ByteView records = reader.get_remaining();
   // P2: an earlier leader has stamped it.
   if (header.first != edge.accepted || records.empty()) return true;
   // A function would refuse its packets, whose second stamps would follow later ones of their flow.
@@ -138,6 +140,7 @@ bool EdgeServer::accept_frame(Edge& edge, ByteView frame) {
     return false;
   }
   RecordRun run{edge.id, edge.address, edge.accepted, edge.acknowledged};
+  std::vector<std::uint8_t> marked_records;
   if (context_.store.layout.clock_mode == ClockMode::kLive) {
     const MonotonicTime host_time = context_.store.host_now;
     run.arrivals.clock_offset = context_.clock.get_time(host_time).time_since_epoch() -
@@ -147,6 +150,12 @@ bool EdgeServer::accept_frame(Edge& edge, ByteView frame) {
     const Duration wait =
         edge.send_time - std::clamp(header.earliest_arrival_time, MonotonicTime{}, edge.send_time);
     delay_reporter_.record_edge_wait(wait + context_.store.input_delays.get_max_delay(), records);
+    const Duration timeout = context_.store.options.node.timeouts.edge_timeout;
+    if (edge.has_interfaces && wait > timeout) [[unlikely]] {
+      marked_records =
+          mark_expired_packets(records, Time{edge.send_time.time_since_epoch()} - timeout);
+      records = marked_records;
+    }
   }
   edge.accepted += stamper_.add_records(run, records, header.has_more, edge.sends_commands);
   edge.last_stamp_byte_count = stamper_.get_accepted_byte_count();

@@ -35,8 +35,9 @@ class EdgeServer {
     SocketAddress address;
     std::size_t max_datagram_byte_count = 0;  // 0 until the edge has addressed this leader.
     bool sends_commands = false;
-    MonotonicTime contact_time;  // Of its last datagram.
-    MonotonicTime send_time;     // The latest IngressHeader::send_time.
+    bool has_interfaces = false;  // It is a gateway of live traffic.
+    MonotonicTime contact_time;   // Of its last datagram.
+    MonotonicTime send_time;      // The latest IngressHeader::send_time.
     EdgeClock clock;
     DatagramStream stream;
 

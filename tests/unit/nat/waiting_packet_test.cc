@@ -76,6 +76,42 @@ TEST_F(NatWaitingPacketTest, PacketThatArrivedAfterTheTimeoutIsDropped) {
   EXPECT_EQ(get_verdict(send_outbound(fragments.at(1))), "unknown_fragment");
 }
 
+TEST_F(NatWaitingPacketTest, PacketThatArrivedBeforeAReleaseIsDropped) {
+  const Endpoint ipv6_client = make_endpoint("2001:db8::1", 40000);
+  const Endpoint ipv6_server = make_endpoint("2001:db9::1", 443);
+  const auto send_packets = [&](Duration wait) {
+    std::vector<std::string> verdicts;
+    for (const HarnessResult& result : harness_->send_batch(
+             {{Direction::kOutbound, build_packet({kClient, kServer}), false, wait},
+              {Direction::kInbound, build_packet({ipv6_server, ipv6_client}), false, wait},
+              {Direction::kOutbound, build_packet({kNeighbor, kServer}), false, wait}})) {
+      verdicts.push_back(get_verdict(result));
+    }
+    return verdicts;
+  };
+  wait_in_gateway(10s);
+  harness_->release_subscriber(kClient.address);
+  harness_->release_subscriber(ipv6_client.address);
+  advance_time(5s);
+  const std::string forwarded(kForwarded);
+  EXPECT_EQ(send_packets(6s), (std::vector<std::string>{"filtered", "filtered", forwarded}));
+  EXPECT_EQ(send_packets(4s), std::vector(3, forwarded));
+  end_wait();
+  advance_time(1s);
+  EXPECT_EQ(count_rows("release_times"), 0);
+}
+
+TEST_F(NatWaitingPacketTest, BlockRestsWhileAGatewayMayHoldAPacketForIt) {
+  restart_chain("block_reuse_delay = \"2s\"\nport_block_size = 64512");
+  open_flow(kUdp);
+  harness_->release_subscriber(kClient.address);
+  wait_in_gateway(20s);
+  EXPECT_EQ(send_outbound(kUdp, kNeighbor), "pool_exhausted");
+  end_wait();
+  advance_time(1s);
+  EXPECT_EQ(send_outbound(kUdp, kNeighbor), kForwarded);
+}
+
 TEST_F(NatWaitingPacketTest, NextHolderOfTheAddressGetsNoWaitingPacket) {
   const Endpoint public_end = open_flow(kUdp, kClient, resolver);
   const std::vector<PacketBytes> fragments =
