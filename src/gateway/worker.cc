@@ -9,6 +9,7 @@
 #include "gateway/batched_udp_socket.h"
 #include "gateway/flow_hash.h"
 #include "packet/parser.h"
+#include "runtime/expired_packet.h"
 
 namespace chainkeeper {
 namespace {
@@ -76,8 +77,12 @@ GatewayWorker::GatewayWorker(std::size_t index, std::deque<HandoffQueue>& queues
 
 void GatewayWorker::update_cluster(const ClusterAccess& access, const AddressPlan& plan,
                                    MonotonicTime plan_expiry) {
+  // It releases fragments, which the current plan steers to the current session.
+  advance_time();
   if (access.layout.cluster_id != session_->cluster_id) {
+    flush_handoffs();
     open_session(access);
+    get_edge().advance_time(now_);
   } else {
     session_->client.get_locator().set_seeds(access.store_addresses);
     get_edge().get_status_sender().set_store_addresses(access.store_addresses);
@@ -85,8 +90,7 @@ void GatewayWorker::update_cluster(const ClusterAccess& access, const AddressPla
   forget_removed_functions(access.layout.functions);
   protocol_version_ = access.layout.protocol_version;
   plan_version_ = access.plan_version;
-  advance_time();
-  if (is_receiving_) forwarder_.set_plan(plan, plan_expiry);
+  forwarder_.set_plan(plan, is_receiving_ ? plan_expiry : MonotonicTime::max());
   flush_handoffs();
 }
 
@@ -313,6 +317,7 @@ void GatewayWorker::open_session(const ClusterAccess& access) {
     }
   }
   session_ = std::move(session);
+  has_odd_session_count_ = !has_odd_session_count_;
 
   get_edge().set_outcome_handler(std::bind_front(&GatewayWorker::handle_outcome, this));
   get_edge().set_queue_handlers(
@@ -337,6 +342,8 @@ void GatewayWorker::handle_outcome(std::uint32_t partition, const Outcome& outco
     forwarder_.set_arrival_time(get_edge().get_arrival_time());
     forwarder_.deliver_generated_packets(outcome);
   }
+  if (is_expired_packet(outcome)) [[unlikely]]
+    get_edge().record_loss();
   progress.outcomes.add_outcome(get_edge().get_arrival_time(), outcome,
                                 [this](MonotonicTime arrival_time, const Outcome& ordered) {
                                   forwarder_.set_arrival_time(arrival_time);
@@ -409,10 +416,14 @@ void GatewayWorker::accept_handoff(const Record& record) {
   --handoff_balance_;
   ++load_packet_count_;
   forwarder_.set_arrival_time(MonotonicTime{record.time.time_since_epoch()});
-  if (record.kind == RecordKind::kHairpinPacket) {
+  if (record.kind != RecordKind::kHairpinPacket) {
+    forwarder_.accept_packet(get_ingress_side(get_direction(record.kind)), record.body);
+  } else if (record.is_replayed == has_odd_session_count_) {
     forwarder_.submit_second_pass(record.wait, record.body);
   } else {
-    forwarder_.accept_packet(get_ingress_side(get_direction(record.kind)), record.body);
+    // The threads change clusters one after the other, and this partition is of the other cluster.
+    counters_.add_drops(GatewayDrop::kLostInCluster);
+    get_edge().record_loss();
   }
 }
 
@@ -462,12 +473,14 @@ bool GatewayWorker::try_hand_off(std::uint32_t partition, const Record& record) 
       record.body, partition, forwarder_.get_plan().partition_count, handoffs_.size());
   const bool is_merged = merges_input_ && record.kind != RecordKind::kHairpinPacket;
   if ((index == index_ && !is_merged) || record.body.size() > kMaxPacketBytes) return false;
-  // Between threads, the time of a record is its arrival time, and its wait its partition.
+  // Between threads, the time of a record is its arrival time, its wait its partition, and
+  // `is_replayed` the sender's has_odd_session_count_.
   const MonotonicTime arrival_time = forwarder_.get_arrival_time();
   write_record(handoffs_[index].records, {.kind = record.kind,
                                           .time = Time{arrival_time.time_since_epoch()},
                                           .body = record.body,
-                                          .wait = static_cast<std::uint16_t>(partition)});
+                                          .wait = static_cast<std::uint16_t>(partition),
+                                          .is_replayed = has_odd_session_count_});
   if (record.kind != RecordKind::kHairpinPacket) {
     handed_off_.common.own.add_pending_packet(std::min(arrival_time, input_start_));
   } else {

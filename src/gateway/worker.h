@@ -145,6 +145,7 @@ class GatewayWorker {
   ArrivalMerger merger_;
   Forwarder forwarder_;
   std::unique_ptr<Session> session_;
+  bool has_odd_session_count_ = false;
   std::vector<FunctionConfig> functions_;
   ProtocolVersion protocol_version_;
   ConfigVersion plan_version_;

@@ -143,6 +143,76 @@ TEST(GatewayWorkerTest, EveryPacketThatIsReadAwaitsAnOutcomeOrIsReportedAsLost) 
   }
 }
 
+class GatewayRepartitionTest : public testing::Test {
+ protected:
+  static constexpr std::uint32_t kPartitionCount = 64;
+
+  GatewayRepartitionTest() {
+    queues.emplace_back(1U << 20U);
+    worker.emplace(0, queues, board_, *interfaces_, access_, plan_, WorkerOptions{});
+  }
+
+  void replace_cluster(std::uint32_t partition_count) {
+    ++access_.layout.cluster_id;
+    access_.layout.partition_count = plan_.partition_count = partition_count;
+    worker->update_cluster(access_, plan_, MonotonicTime::max());
+  }
+
+  std::uint64_t count_lost_packets() const {
+    return worker->get_counters().get_drop_count(GatewayDrop::kLostInCluster);
+  }
+
+  const Endpoint last_partition_end{IpAddress::from_ipv4(0xc612'0000 + kPartitionCount - 1), 2000};
+  std::vector<PacketBytes> input;
+  std::deque<HandoffQueue> queues;
+
+ private:
+  FileDescriptor leader_ = open_shared_datagram_socket({get_process_loopback_ip(), 0});
+  ClusterAccess access_{{.cluster_id = 1, .partition_count = kPartitionCount},
+                        {get_local_address(leader_)}};
+  AddressPlan plan_{
+      kPartitionCount, {*parse_prefix("100.64.0.0/10")}, {*parse_prefix("198.18.0.0/24")}};
+  std::unique_ptr<InterfaceSet> interfaces_ =
+      make_interface_set([this](const ThreadShare&, GatewayCounters&) {
+        return std::make_unique<ScriptedInterfaces>(input);
+      });
+  ProgressBoard board_{1, get_monotonic_time()};
+
+ protected:
+  std::optional<GatewayWorker> worker;
+};
+
+// Most of the time passes in update_cluster, so most timeouts fall into it.
+TEST_F(GatewayRepartitionTest, FragmentsThatTimeOutDuringTheChangeStayAccountedFor) {
+  constexpr std::uint16_t kFragmentCount = 200;
+  const std::string payload(100, 'x');
+  const PacketBytes packet = build_packet({kServer, last_partition_end, kUdp, payload});
+  const MonotonicTime deadline = get_monotonic_time() + 300s;
+  for (std::uint32_t index = 0; worker->get_fragment_counters().timeout_count < kFragmentCount;
+       ++index) {
+    ASSERT_LT(get_monotonic_time(), deadline);
+    if (index < kFragmentCount) input.push_back(fragment_packet(packet, 64, index).back());
+    worker->run_once(0s);
+    std::this_thread::sleep_for(1ms);
+    replace_cluster(index % 2 == 0 ? 1 : kPartitionCount);
+  }
+  EXPECT_EQ(count_lost_packets() + worker->count_unfinished_records(), kFragmentCount);
+}
+
+TEST_F(GatewayRepartitionTest, SecondPassFromAThreadOfThePreviousClusterIsLost) {
+  replace_cluster(1);
+  const PacketBytes packet = build_packet({kServer, last_partition_end});
+  ByteWriter records;
+  write_record(records, {.kind = RecordKind::kHairpinPacket,
+                         .body = packet,
+                         .wait = kPartitionCount - 1,
+                         .is_replayed = true});  // As a thread in its first session marks it.
+  ASSERT_TRUE(queues.front().push_buffer(records));
+  worker->run_once(0s);
+  EXPECT_EQ(count_lost_packets(), 1);
+  EXPECT_EQ(worker->get_client().get_edge().get_pending_count(), 0);
+}
+
 // A worker is paused while the test does not run it. Worker 0 sends to partition 0.
 class GatewayPauseTest : public testing::Test {
  protected:
