@@ -57,7 +57,7 @@ set(CPACK_DEBIAN_RUNTIME_PACKAGE_NAME chainkeeper)
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_RUNTIME_DESCRIPTION "The program, its systemd units and its manual.")
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_RUNTIME_PACKAGE_DEPENDS "openssl, systemd | systemd-sysusers")
+set(CPACK_DEBIAN_RUNTIME_PACKAGE_DEPENDS "nftables, openssl, systemd | systemd-sysusers")
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_RECOMMENDS etcd-client)
 # An installed etcd-server starts at once, and most hosts are no members.
 set(CPACK_DEBIAN_RUNTIME_PACKAGE_SUGGESTS "bird2, etcd-server")

@@ -6,7 +6,7 @@
 
 **Cause.** A successor needed the same name, even with the same host and interfaces.
 
-**Fix.** Either suffices.
+**Fix.** Either suffices, if the successor started after the last status (`gateway-identity.md`).
 
 **Test.** `ScanFaultTest.GatewayOnTheSameInterfacesReplacesOneWithAnotherName`.
 

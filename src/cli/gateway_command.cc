@@ -60,10 +60,12 @@ void check_gateway_options(const GatewayOptions& options) {
 
 std::uint64_t hash_interfaces(const InterfaceOptions& options) {
   const SideOptions& inside = options.sides.inside;
-  return hash_bytes(encode_to_bytes(std::vector<std::optional<std::string>>{
-                                        options.mode, options.listen_address, inside.device,
-                                        inside.network_namespace})
-                        .get_view());
+  std::vector<std::optional<std::string>> fields{options.mode, options.listen_address,
+                                                 inside.device, inside.network_namespace};
+  // With AF_XDP the peers select the devices, each of which has one gateway.
+  if (options.mode.starts_with("xdp"))
+    fields.insert(fields.end(), {inside.peer, options.sides.outside.peer});
+  return hash_bytes(encode_to_bytes(fields).get_view());
 }
 
 void require_live_clock(const ClusterAccess& access) {
@@ -86,6 +88,7 @@ int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry)
   const auto metrics = start_monitoring(options.monitoring, reserved.name);
   warn_about_small_socket_buffers();
   const std::unique_ptr<InterfaceSet> interfaces = open_interfaces();
+  interfaces->set_plan(cluster.plan);
   const std::size_t thread_count = options.thread_count.value_or(choose_gateway_thread_count(
       get_usable_cpu_count(), interfaces->get_max_thread_count(), cluster.plan.partition_count));
   const auto prepare_thread = [thread_count](std::size_t index) {
@@ -141,6 +144,7 @@ int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry)
       require_live_clock(update->access);
       const bool is_replaced = update->access.layout.cluster_id != gateway.get_layout().cluster_id;
       gateway.update_cluster(get_access(*update), update->plan, update->plan_expiry);
+      interfaces->set_plan(update->plan);
       if (readiness) readiness->set_public_prefixes(update->plan.public_prefixes);
       if (is_replaced) start_reporter(update->access);
     }

@@ -2,6 +2,7 @@
 
 #include <ifaddrs.h>
 #include <net/if_arp.h>
+#include <netinet/in.h>
 #include <sys/ioctl.h>
 
 #include <algorithm>
@@ -13,6 +14,9 @@
 #include <libmnl/libmnl.h>
 #include <linux/ethtool.h>
 #include <linux/fib_rules.h>
+#include <linux/netfilter.h>
+#include <linux/netfilter/nf_tables.h>
+#include <linux/netfilter/nfnetlink.h>
 #include <linux/rtnetlink.h>
 #include <linux/sockios.h>
 
@@ -22,11 +26,7 @@
 namespace chainkeeper {
 namespace {
 
-FileDescriptor open_control_socket() {
-  return FileDescriptor(check_system_call(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
-}
-
-// One rtnetlink request and its one reply.
+// One netlink request and its one reply.
 class RoutingRequest {
  public:
   template <typename Body>
@@ -40,9 +40,9 @@ class RoutingRequest {
   nlmsghdr* get_header() { return header_; }
 
   // Returns -1 and sets errno on failure.
-  int execute() {
+  int execute(int protocol = NETLINK_ROUTE) {
     const FileDescriptor channel(
-        check_system_call(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE), "socket"));
+        check_system_call(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, protocol), "socket"));
     if (send(channel.get(), header_, header_->nlmsg_len, 0) < 0) return -1;
     const ssize_t byte_count = recv(channel.get(), buffer_.data(), buffer_.size(), 0);
     return byte_count < 0 ? -1 : mnl_cb_run(buffer_.data(), byte_count, 0, 0, nullptr, nullptr);
@@ -85,6 +85,10 @@ void change_device_route(std::uint16_t type, std::uint16_t flags, const DeviceRo
 
 }  // namespace
 
+FileDescriptor open_control_socket() {
+  return FileDescriptor(check_system_call(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "socket"));
+}
+
 ifreq make_device_request(const std::string& device) {
   if (device.empty() || device.size() >= IFNAMSIZ) {
     throw InputError(fmt::format("device name \"{}\" has {} characters, expected 1 to {}", device,
@@ -123,8 +127,13 @@ bool is_link_detected(const std::string& device) {
 }
 
 std::size_t get_device_mtu(const std::string& device) {
+  return get_device_mtu(device, open_control_socket());
+}
+
+std::size_t get_device_mtu(const std::string& device, const FileDescriptor& control) {
   ifreq request = make_device_request(device);
-  control_device(SIOCGIFMTU, request, "read the MTU");
+  const std::string description = "cannot read the MTU of " + device;
+  check_system_call(ioctl(control.get(), SIOCGIFMTU, &request), description);
   return request.ifr_mtu;
 }
 
@@ -204,6 +213,16 @@ void forbid_forwarding(const std::string& device) {
     if (result < 0 && (errno == EEXIST || errno == EAFNOSUPPORT)) continue;
     check_system_call(result, "cannot add a routing rule, which needs CAP_NET_ADMIN");
   }
+}
+
+bool has_netfilter_table(const std::string& name) {
+  RoutingRequest request(NFNL_SUBSYS_NFTABLES << 8U | NFT_MSG_GETTABLE, 0,
+                         nfgenmsg{.nfgen_family = NFPROTO_INET, .version = NFNETLINK_V0});
+  mnl_attr_put_strz(request.get_header(), NFTA_TABLE_NAME, name.c_str());
+  const int result = request.execute(NETLINK_NETFILTER);
+  if (result < 0 && errno == ENOENT) return false;
+  check_system_call(result, "cannot read a table of nftables");
+  return true;
 }
 
 void add_device_route(const DeviceRoute& route) {

@@ -11,8 +11,12 @@
 #include <vector>
 
 #include "gateway/ethernet.h"
+#include "net/file_descriptor.h"
 
 namespace chainkeeper {
+
+// Returns a socket for device requests. It stays in the current network namespace.
+FileDescriptor open_control_socket();
 
 // Throws InputError unless `device` is a valid name.
 ifreq make_device_request(const std::string& device);
@@ -25,6 +29,8 @@ bool has_carrier(const std::string& device);
 // Unlike has_carrier, it does not lag by up to a second. Returns false if `device` does not exist.
 bool is_link_detected(const std::string& device);
 std::size_t get_device_mtu(const std::string& device);
+// For a device in the network namespace of the socket `control`.
+std::size_t get_device_mtu(const std::string& device, const FileDescriptor& control);
 std::size_t get_receive_queue_count(const std::string& device);
 
 // Returns nothing unless `device` is an Ethernet device.
@@ -45,6 +51,9 @@ std::optional<MacAddress> resolve_neighbor(const NextHop& next_hop);
 
 // Makes the kernel discard the packets from `device` that are not for this host, until it restarts.
 void forbid_forwarding(const std::string& device);
+
+// Returns whether nftables has the table `name` of the family inet.
+bool has_netfilter_table(const std::string& name);
 
 struct DeviceRoute {
   std::uint32_t table = 0;

@@ -15,6 +15,11 @@ namespace chainkeeper {
 // RFC 8200 section 5: the least that IPv6 requires of a link.
 inline constexpr std::size_t kMinMtu = 1280;
 
+// `configured_mtu` is that of the options, or 0 without one.
+constexpr std::size_t limit_mtu(std::size_t link_mtu, std::size_t configured_mtu) {
+  return configured_mtu != 0 && configured_mtu < link_mtu ? configured_mtu : link_mtu;
+}
+
 // A read loop ends once it has this many packets, so that it does not delay the other direction.
 inline constexpr std::size_t kMaxReceiveBatchPackets = 512;
 
@@ -38,7 +43,7 @@ class Interfaces {
   // Returns the size of the largest IP packet that `side` can send.
   virtual std::size_t get_mtu(Side side) const = 0;
 
-  // Follows a change of the host's routes or devices, up to the MTUs at the start.
+  // Follows a change of the host's routes or devices, up to the MTUs of the options.
   virtual void update_mtus() {}
 
   virtual std::vector<int> get_descriptors() const = 0;
@@ -92,6 +97,9 @@ class InterfaceSet {
   // Call it once for each thread.
   virtual std::unique_ptr<Interfaces> open_queues(const ThreadShare& share,
                                                   GatewayCounters& counters) = 0;
+
+  // Call it before the first packet, and with each later plan.
+  virtual void set_plan(const AddressPlan& /*plan*/) {}
 
   // Follows changes of the host's network. Returns false if a peer is known to be unreachable.
   virtual bool refresh_links() { return true; }

@@ -48,6 +48,8 @@ struct TunDevice {
   FileDescriptor send_queue;
   std::shared_ptr<ArrivalLog> arrival_log;  // Of the whole device.
   ArrivalLog::Cursor cursor = 0;
+  TunOptions options;
+  FileDescriptor control;  // A socket in the device's network namespace.
   std::size_t mtu = 0;
   bool has_udp_offload = false;
 };
@@ -144,7 +146,9 @@ std::vector<TunDevice> open_device(const TunOptions& options, std::size_t thread
       options.device, std::max<std::size_t>(2 * thread_count, 8) * kDeviceQueueLength);
   for (TunDevice& device : devices) {
     device.arrival_log = arrival_log;
-    device.mtu = get_device_mtu(options.device);
+    device.options = options;
+    device.control = open_control_socket();
+    device.mtu = get_device_mtu(options.device, device.control);
     device.has_udp_offload = has_udp_offload;
   }
   return devices;
@@ -177,6 +181,18 @@ class TunInterfaces final : public Interfaces {
   }
 
   std::size_t get_mtu(Side side) const override { return devices_[side].mtu; }
+
+  void update_mtus() override {
+    for (const Side side : kSides) {
+      TunDevice& device = devices_[side];
+      try {
+        device.mtu =
+            limit_mtu(get_device_mtu(device.options.device, device.control), device.options.mtu);
+      } catch (const std::system_error&) {
+        // A renamed device keeps its last MTU.
+      }
+    }
+  }
 
   std::vector<int> get_descriptors() const override { return descriptors_; }
 

@@ -41,22 +41,24 @@ std::size_t choose_mtu(const SocketAddress& address, Side side, const VxlanOptio
 }  // namespace
 
 VxlanFraming::VxlanFraming(const SocketAddress& address, const BySide<VxlanOptions>& options,
-                           GatewayCounters& counters)
-    : source_ip_(address.ip), options_(options), counters_(counters) {
+                           GatewayCounters& counters, std::size_t max_route_mtu)
+    : source_ip_(address.ip),
+      max_route_mtu_(max_route_mtu),
+      options_(options),
+      counters_(counters) {
   if (options.inside.vni == options.outside.vni) {
     throw InputError(fmt::format("the inside and the outside VNI are both {}", options.inside.vni));
   }
-  for (const Side side : kSides) {
-    mtus_[side] = options_[side].mtu = choose_mtu(address, side, options[side]);
-  }
+  for (const Side side : kSides) mtus_[side] = choose_mtu(address, side, options[side]);
 }
 
 void VxlanFraming::update_mtus() {
   for (const Side side : kSides) {
     try {
       const std::size_t route_mtu = find_route(source_ip_, options_[side].peer).mtu;
-      mtus_[side] = std::min(std::max(route_mtu, kMinMtu + kOverheadBytes) - kOverheadBytes,
-                             options_[side].mtu);
+      mtus_[side] = limit_mtu(
+          std::clamp(route_mtu, kMinMtu + kOverheadBytes, max_route_mtu_) - kOverheadBytes,
+          options_[side].mtu);
     } catch (const std::system_error&) {
       // Without a route no packet leaves, whatever its size.
     }

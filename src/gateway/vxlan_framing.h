@@ -25,13 +25,13 @@ struct VxlanOptions {
 class VxlanFraming : public Interfaces {
  public:
   std::size_t get_mtu(Side side) const final { return mtus_[side]; }
-  void update_mtus() final;
+  void update_mtus() override;
   void send_packet(Side side, ByteView packet) final;
 
  protected:
   // `address` is the tunnel endpoint. Throws InputError or std::system_error.
   VxlanFraming(const SocketAddress& address, const BySide<VxlanOptions>& options,
-               GatewayCounters& counters);
+               GatewayCounters& counters, std::size_t max_route_mtu = SIZE_MAX);
 
   const VxlanOptions& get_options(Side side) const { return options_[side]; }
 
@@ -46,7 +46,8 @@ class VxlanFraming : public Interfaces {
   void send_frame(Side side, std::uint16_t ether_type, ByteView payload, Ecn ecn, FlowHash flow);
 
   std::uint32_t source_ip_;
-  BySide<VxlanOptions> options_;  // With the MTUs at the start.
+  std::size_t max_route_mtu_;  // What the derived class can send.
+  BySide<VxlanOptions> options_;
   BySide<std::size_t> mtus_{};
   GatewayCounters& counters_;
 };

@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include "chainkeeper/config.h"
+#include "gateway/host_filter.h"
 #include "gateway/host_network.h"
 #include "gateway/xdp_links.h"
 #include "packet/checksum.h"
@@ -19,10 +20,15 @@ class XdpVxlanInterfaces final : public VxlanFraming {
  public:
   XdpVxlanInterfaces(const SocketAddress& address, const BySide<VxlanOptions>& options,
                      XdpLinks& links, const ThreadShare& share, GatewayCounters& counters)
-      : VxlanFraming(address, options, counters),
+      : VxlanFraming(address, options, counters, kMaxXdpMtu),
         address_(address),
         counters_(counters),
         queues_(links, share, counters) {}
+
+  void update_mtus() override {
+    VxlanFraming::update_mtus();
+    queues_.count_receive_drops();
+  }
 
   std::vector<int> get_descriptors() const override { return queues_.get_descriptors(); }
 
@@ -82,25 +88,24 @@ class XdpVxlanInterfaces final : public VxlanFraming {
 
 class XdpEthernetInterfaces final : public Interfaces {
  public:
-  XdpEthernetInterfaces(const BySide<std::size_t>& mtus, XdpLinks& links, const ThreadShare& share,
-                        GatewayCounters& counters)
-      : links_(links),
-        max_mtus_(mtus),
-        mtus_(mtus),
-        counters_(counters),
-        queues_(links, share, counters) {}
+  XdpEthernetInterfaces(const BySide<EthernetOptions>& options, XdpLinks& links,
+                        const ThreadShare& share, GatewayCounters& counters)
+      : links_(links), options_(options), counters_(counters), queues_(links, share, counters) {
+    update_mtus();
+  }
 
   std::size_t get_mtu(Side side) const override { return mtus_[side]; }
 
   void update_mtus() override {
     for (const Side side : kSides) {
       try {
-        mtus_[side] = std::min(std::max(get_device_mtu(links_.get_device_name(side)), kMinMtu),
-                               max_mtus_[side]);
+        const std::size_t device_mtu = get_device_mtu(links_.get_device_name(side));
+        mtus_[side] = limit_mtu(std::clamp(device_mtu, kMinMtu, kMaxXdpMtu), options_[side].mtu);
       } catch (const std::system_error&) {
         // XdpLinks reports a missing device.
       }
     }
+    queues_.count_receive_drops();
   }
 
   std::vector<int> get_descriptors() const override { return queues_.get_descriptors(); }
@@ -130,8 +135,8 @@ class XdpEthernetInterfaces final : public Interfaces {
 
  private:
   const XdpLinks& links_;
-  BySide<std::size_t> max_mtus_;
-  BySide<std::size_t> mtus_;
+  BySide<EthernetOptions> options_;
+  BySide<std::size_t> mtus_{kMinMtu, kMinMtu};
   GatewayCounters& counters_;
   XdpQueues queues_;
 };
@@ -155,16 +160,30 @@ class XdpVxlanSet final : public XdpLinks {
 
 class XdpEthernetSet final : public XdpLinks {
  public:
-  XdpEthernetSet(const BySide<std::uint32_t>& peer_ips, const BySide<std::size_t>& mtus)
-      : XdpLinks(/*tunnel_address=*/{}, peer_ips), mtus_(mtus) {}
+  explicit XdpEthernetSet(const BySide<EthernetOptions>& options)
+      : XdpLinks(/*tunnel_address=*/{}, {options.inside.peer_ip, options.outside.peer_ip}),
+        options_(options),
+        host_filter_({make_filtered_link(Side::kInside), make_filtered_link(Side::kOutside)}) {}
+
+  void set_plan(const AddressPlan& plan) override { host_filter_.set_plan(plan); }
+
+  bool refresh_links() override {
+    host_filter_.refresh_tables();
+    return XdpLinks::refresh_links();
+  }
 
   std::unique_ptr<Interfaces> open_queues(const ThreadShare& share,
                                           GatewayCounters& counters) override {
-    return std::make_unique<XdpEthernetInterfaces>(mtus_, *this, share, counters);
+    return std::make_unique<XdpEthernetInterfaces>(options_, *this, share, counters);
   }
 
  private:
-  BySide<std::size_t> mtus_;
+  FilteredLink make_filtered_link(Side side) const {
+    return {if_nametoindex(get_device_name(side).c_str()), options_[side].peer_ip};
+  }
+
+  BySide<EthernetOptions> options_;
+  HostFilter host_filter_;
 };
 
 }  // namespace
@@ -177,7 +196,6 @@ std::unique_ptr<InterfaceSet> open_xdp_vxlan_interfaces(const SocketAddress& add
 
 std::unique_ptr<InterfaceSet> open_xdp_ethernet_interfaces(const BySide<EthernetOptions>& options) {
   BySide<std::string> devices;
-  BySide<std::size_t> mtus{};
   for (const Side side : kSides) {
     const NextHop next_hop = find_next_hop(/*source_ip=*/0, options[side].peer_ip);
     if (next_hop.ip != options[side].peer_ip || !get_device_mac(next_hop.device)) {
@@ -187,10 +205,9 @@ std::unique_ptr<InterfaceSet> open_xdp_ethernet_interfaces(const BySide<Ethernet
     }
     devices[side] = next_hop.device;
     const std::size_t device_mtu = get_device_mtu(next_hop.device);
-    mtus[side] = options[side].mtu != 0 ? options[side].mtu : device_mtu;
-    if (mtus[side] > device_mtu) {
+    if (options[side].mtu > device_mtu) {
       throw InputError(fmt::format("the {} MTU is {}, but {} has an MTU of {}", get_name(side),
-                                   mtus[side], next_hop.device, device_mtu));
+                                   options[side].mtu, next_hop.device, device_mtu));
     }
   }
   if (devices.inside == devices.outside) {
@@ -198,8 +215,7 @@ std::unique_ptr<InterfaceSet> open_xdp_ethernet_interfaces(const BySide<Ethernet
   }
   // The filter ends with the process, and the kernel must not forward past the chain afterwards.
   for (const Side side : kSides) forbid_forwarding(devices[side]);
-  return std::make_unique<XdpEthernetSet>(
-      BySide<std::uint32_t>{options.inside.peer_ip, options.outside.peer_ip}, mtus);
+  return std::make_unique<XdpEthernetSet>(options);
 }
 
 }  // namespace chainkeeper

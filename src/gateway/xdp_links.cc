@@ -20,13 +20,11 @@ MacAddress require_device_mac(const std::string& device) {
   return *mac;
 }
 
-std::size_t require_xdp_mtu(const std::string& device) {
+// Returns an empty string if AF_XDP can carry the MTU of `device`.
+std::string find_mtu_fault(const std::string& device) {
   const std::size_t mtu = get_device_mtu(device);
-  if (mtu > kMaxXdpMtu) {
-    throw InputError(
-        fmt::format("{} has an MTU of {}, and AF_XDP allows at most {}", device, mtu, kMaxXdpMtu));
-  }
-  return mtu;
+  if (mtu <= kMaxXdpMtu) return {};
+  return fmt::format("{} has an MTU of {}, and AF_XDP allows at most {}", device, mtu, kMaxXdpMtu);
 }
 
 }  // namespace
@@ -34,7 +32,6 @@ std::size_t require_xdp_mtu(const std::string& device) {
 XdpLinks::Device::Device(const std::string& device_name, const SocketAddress& tunnel_address)
     : name(device_name),
       mac(require_device_mac(device_name)),
-      mtu(require_xdp_mtu(device_name)),
       queue_count(get_receive_queue_count(device_name)),
       filter(device_name, mac, tunnel_address) {}
 
@@ -42,6 +39,7 @@ XdpLinks::XdpLinks(const SocketAddress& tunnel_address, const BySide<std::uint32
     : source_ip_(tunnel_address.ip) {
   for (const Side side : kSides) {
     const std::string name = find_next_hop(source_ip_, peer_ips[side]).device;
+    if (const std::string fault = find_mtu_fault(name); !fault.empty()) throw InputError(fault);
     if (devices_.empty() || devices_.back().name != name)
       devices_.emplace_back(name, tunnel_address);
     Link& link = links_[side];
@@ -95,7 +93,7 @@ std::string XdpLinks::refresh_link(Link& link) {
     const std::optional<MacAddress> mac = resolve_neighbor(next_hop);
     if (!mac) return to_string(IpAddress::from_ipv4(next_hop.ip)) + " does not answer ARP";
     link.next_hop = {*mac, true};
-    return {};
+    return find_mtu_fault(device);
   } catch (const std::system_error& error) {
     return error.what();
   }
@@ -140,6 +138,11 @@ void XdpQueues::receive_payloads(int descriptor,
     if (!has_unread_frames_) return;
     counters_.add_drops(GatewayDrop::kReceiveBufferFull, queue.socket.take_receive_drop_count());
   }
+}
+
+void XdpQueues::count_receive_drops() {
+  for (Queue& queue : queues_)
+    counters_.add_drops(GatewayDrop::kReceiveBufferFull, queue.socket.take_receive_drop_count());
 }
 
 MutableByteView XdpQueues::append_payload(Side side, std::uint16_t ether_type,

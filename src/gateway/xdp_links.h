@@ -34,7 +34,6 @@ class XdpLinks : public InterfaceSet {
 
     std::string name;
     MacAddress mac;
-    std::size_t mtu;
     std::size_t queue_count;
     XdpFilter filter;
   };
@@ -71,6 +70,9 @@ class XdpQueues {
   void receive_payloads(int descriptor,
                         absl::FunctionRef<void(Side side, MutableByteView)> handle_payload);
 
+  // Counts the frames that the kernel has dropped for their size, which causes no full batch.
+  void count_receive_drops();
+
   // Of the frame being handled.
   MonotonicTime get_arrival_time() const { return arrival_time_; }
 
@@ -87,7 +89,7 @@ class XdpQueues {
  private:
   struct Queue {
     Queue(const XdpLinks::Device& device, std::uint32_t index, Side device_side)
-        : socket(device.name, index, device.mtu), side(device_side) {}
+        : socket(device.name, index), side(device_side) {}
 
     XdpSocket socket;
     Side side;

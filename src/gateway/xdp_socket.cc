@@ -14,6 +14,8 @@
 namespace chainkeeper {
 namespace {
 
+// The kernel drops a frame that exceeds its chunk, and the device's MTU can rise at any time.
+constexpr std::size_t kChunkBytes = 4096;
 // Each covers a stall of 8 ms at 1 Mpps.
 constexpr std::uint32_t kReceiveChunkCount = 8192;
 constexpr std::uint32_t kSendChunkCount = 8192;
@@ -30,19 +32,16 @@ std::shared_ptr<std::uint8_t> map_memory(std::size_t byte_count) {
 
 }  // namespace
 
-XdpSocket::XdpSocket(const std::string& device, std::uint32_t queue_index, std::size_t mtu)
-    : max_frame_byte_count_(sizeof(EthernetHeader) + mtu),
-      chunk_byte_count_(mtu <= 1600 ? 2048 : 4096),
-      memory_(map_memory((kReceiveChunkCount + kSendChunkCount) * chunk_byte_count_)) {
+XdpSocket::XdpSocket(const std::string& device, std::uint32_t queue_index)
+    : memory_(map_memory((kReceiveChunkCount + kSendChunkCount) * kChunkBytes)) {
   // The kernel releases the entries of the fill ring late, so that ring has twice the chunks'
   // count.
-  const xsk_umem_config umem_config{.fill_size = 2 * kReceiveChunkCount,
-                                    .comp_size = kSendChunkCount,
-                                    .frame_size = static_cast<std::uint32_t>(chunk_byte_count_)};
+  const xsk_umem_config umem_config{
+      .fill_size = 2 * kReceiveChunkCount, .comp_size = kSendChunkCount, .frame_size = kChunkBytes};
   xsk_umem* umem = nullptr;
-  errno = -xsk_umem__create(&umem, memory_.get(),
-                            (kReceiveChunkCount + kSendChunkCount) * chunk_byte_count_, &fill_ring_,
-                            &completion_ring_, &umem_config);
+  errno =
+      -xsk_umem__create(&umem, memory_.get(), (kReceiveChunkCount + kSendChunkCount) * kChunkBytes,
+                        &fill_ring_, &completion_ring_, &umem_config);
   check_system_call(-errno,
                     "cannot register AF_XDP buffers, which needs CAP_NET_RAW and CAP_IPC_LOCK");
   umem_.reset(umem);
@@ -50,11 +49,11 @@ XdpSocket::XdpSocket(const std::string& device, std::uint32_t queue_index, std::
   std::uint32_t first = 0;
   xsk_ring_prod__reserve(&fill_ring_, kReceiveChunkCount, &first);
   for (std::uint32_t index = 0; index < kReceiveChunkCount; ++index) {
-    *xsk_ring_prod__fill_addr(&fill_ring_, first + index) = index * chunk_byte_count_;
+    *xsk_ring_prod__fill_addr(&fill_ring_, first + index) = index * kChunkBytes;
   }
   xsk_ring_prod__submit(&fill_ring_, kReceiveChunkCount);
   for (std::uint32_t index = 0; index < kSendChunkCount; ++index) {
-    free_send_offsets_.push_back((kReceiveChunkCount + index) * chunk_byte_count_);
+    free_send_offsets_.push_back((kReceiveChunkCount + index) * kChunkBytes);
   }
 
   const xsk_socket_config config{.rx_size = kReceiveChunkCount,
@@ -105,7 +104,7 @@ std::size_t XdpSocket::receive_frames(std::size_t max_count,
 MutableByteView XdpSocket::append_frame(std::size_t byte_count) {
   if (unsubmitted_count_ == kMaxUnsubmittedCount || free_send_offsets_.empty()) flush();
   std::uint32_t index = 0;
-  if (byte_count > max_frame_byte_count_ || free_send_offsets_.empty() ||
+  if (byte_count > sizeof(EthernetHeader) + kMaxXdpMtu || free_send_offsets_.empty() ||
       xsk_ring_prod__reserve(&send_ring_, 1, &index) == 0) {
     ++send_failure_count_;
     return {};

@@ -21,7 +21,7 @@ inline constexpr std::size_t kMaxXdpMtu = 3498;
 class XdpSocket {
  public:
   // Throws std::system_error.
-  XdpSocket(const std::string& device, std::uint32_t queue_index, std::size_t mtu);
+  XdpSocket(const std::string& device, std::uint32_t queue_index);
   XdpSocket(const XdpSocket&) = delete;
   XdpSocket& operator=(const XdpSocket&) = delete;
 
@@ -32,7 +32,7 @@ class XdpSocket {
                              absl::FunctionRef<void(MutableByteView)> handle_frame);
 
   // Queues a frame and returns its bytes, which the caller fills at once. Returns an empty view,
-  // and counts a failure, if the frame exceeds the MTU or the device accepts no more.
+  // and counts a failure, if the frame exceeds kMaxXdpMtu or the device accepts no more.
   MutableByteView append_frame(std::size_t byte_count);
   void flush();
   bool has_unsent_frames() const { return has_unsent_frames_; }
@@ -44,8 +44,6 @@ class XdpSocket {
  private:
   void reclaim_sent_chunks();
 
-  std::size_t max_frame_byte_count_;
-  std::size_t chunk_byte_count_;
   std::shared_ptr<std::uint8_t> memory_;
   xsk_ring_prod fill_ring_{};
   xsk_ring_cons receive_ring_{};

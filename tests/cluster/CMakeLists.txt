@@ -14,6 +14,10 @@ foreach(mode tun vxlan xdp-vxlan xdp-ethernet)
     SKIP_RETURN_CODE 77 PROCESSORS 8 COST 100 TIMEOUT 900 LABELS exclusive)
 endforeach()
 
+add_test(NAME GatewayHost COMMAND ${PROJECT_SOURCE_DIR}/scripts/gateway-host-test)
+set_tests_properties(GatewayHost PROPERTIES ENVIRONMENT CHAINKEEPER=$<TARGET_FILE:chainkeeper>
+  SKIP_RETURN_CODE 77 PROCESSORS 4 TIMEOUT 900 LABELS cluster)
+
 add_test(NAME Nat64Demo COMMAND ${PROJECT_SOURCE_DIR}/scripts/nat64-demo)
 set_tests_properties(Nat64Demo PROPERTIES ENVIRONMENT CHAINKEEPER=$<TARGET_FILE:chainkeeper>
   SKIP_RETURN_CODE 77 PROCESSORS 8 COST 50 TIMEOUT 900 LABELS cluster)

@@ -17,12 +17,15 @@ def make_packet(source_port: int, payload: bytes) -> Packet:
     return Packet(UDP, ("100.64.0.1", source_port), ("192.0.2.1", 4000), payload=payload)
 
 
-class GatewayTest(DeploymentTest):
+class GatewayFixture(DeploymentTest):
+    edge_timeout_seconds = 30
+
     def setUp(self) -> None:
         super().setUp()
         chain = Chain(("nat", "rate_limiter"), partition_count=1, instance_count=1, window="1MiB")
         self.start_etcd(self.reserve_etcd_urls())
-        self.initialize_cluster(chain.write_config(self.directory), 2, "--edge-timeout=5s")
+        self.initialize_cluster(chain.write_config(self.directory), 2,
+                                f"--edge-timeout={self.edge_timeout_seconds}s")
         self.start_gateway()
 
     def read_counters(self) -> Json:
@@ -34,6 +37,10 @@ class GatewayTest(DeploymentTest):
         rows = parse_json_lines(self.run_command(
             "state", "--function=rate_limiter", "--table=subscribers", "--json"))
         return sum(row["value"]["passed_packets"] for row in rows)
+
+
+class GatewayTest(GatewayFixture):
+    edge_timeout_seconds = 5
 
     def wait_for_gateway_status(self, health: str, state: str, packet_count: int) -> Json:
         def list_gateways(status: Json) -> list[Json]:
@@ -122,6 +129,38 @@ class GatewayTest(DeploymentTest):
         self.gateway.terminate()
         self.assertEqual(self.gateway.wait(), 0)
         self.assertEqual(self.read_counters()["outside"]["sent"]["packets"], len(ports))
+
+    def test_packet_that_waited_for_the_edge_timeout_reaches_no_function(self) -> None:
+        self.forward_packet(make_packet(5000, b"first"))
+        self.pause_processes("gateway")
+        self.send_packet(make_packet(5000, b"expired"))
+        time.sleep(self.edge_timeout_seconds + 1)
+        self.send_signal(SIGCONT, "gateway")
+        self.assertEqual(self.forward_packet(make_packet(5000, b"recent")).payload, b"recent")
+        self.assertEqual(self.read_stored_packet_count(), 2)
+        self.gateway.terminate()
+        self.assertEqual(self.gateway.wait(), 0)
+        counters = self.read_counters()
+        self.assertEqual((counters["gateway_drops"]["lost_in_cluster"], counters["chain_drops"]),
+                         (1, {}))
+
+    def test_successor_on_the_same_interfaces_may_have_another_name(self) -> None:
+        self.forward_packet(make_packet(5000, b""))
+        self.gateway.terminate()
+        self.gateway.wait()
+        self.wait_for_status(lambda status: any(
+            "gateway forget" in problem for problem in status["problems"]), "it was silent")
+        assert isinstance(self.gateway.args, list)
+        self.start_process("successor", *self.gateway.args, "--name=renamed")
+        self.wait_for_status(lambda status: not any(
+            "gateway forget" in problem for problem in status["problems"]) and any(
+            node["name"] == "renamed" for node in status["nodes"]), "it had a successor")
+
+
+class GatewayOverloadTest(GatewayFixture):
+    """On a slow machine the queued packets wait for over 5 s, and must not expire."""
+
+    edge_timeout_seconds = 600
 
     def test_every_packet_of_an_overload_is_forwarded_or_counted(self) -> None:
         self.assertEqual(self.count_packets_of_overload(waits_for_input=True),

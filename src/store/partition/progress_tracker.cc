@@ -142,11 +142,11 @@ bool ProgressTracker::has_successor(EdgeId id, const GatewayRegistration& gatewa
     const bool has_same_traffic = identity.interface_hash == gateway.identity.interface_hash &&
                                   edge.address.ip == gateway.address.ip &&
                                   !edge.is_silent(context_.store.now);
-    if (entry.first == id) return false;
-    // A client has no interfaces.
-    if (identity.name != gateway.identity.name)
-      return has_same_traffic && identity.interface_hash != 0;
-    return has_same_traffic || to_group_time(edge, edge.status.start_time) > gateway.contact_time;
+    const bool is_later = to_group_time(edge, edge.status.start_time) > gateway.contact_time;
+    if (identity.name == gateway.identity.name)
+      return entry.first != id && (has_same_traffic || is_later);
+    // Gateways of two names can share interfaces, and a hung one then keeps its flows.
+    return identity.interface_hash != 0 && has_same_traffic && is_later;
   });
 }
 

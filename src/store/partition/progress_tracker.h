@@ -10,8 +10,8 @@ namespace chainkeeper {
 //
 // Only a gateway knows what it has received, so each registered one holds `complete_until` back
 // until it reports, for at most the edge timeout. It stays registered until it reports a stop, a
-// gateway of the same name starts after its last status or shares its interfaces, an operator
-// forgets it or, if it announces its routes, the edge timeout has passed.
+// gateway with its name or its interfaces starts after its last status, one with both runs, an
+// operator forgets it or, if it announces its routes, the edge timeout has passed.
 class ProgressTracker {
  public:
   explicit ProgressTracker(LeaderContext& context) : context_(context) {}

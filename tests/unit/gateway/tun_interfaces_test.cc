@@ -5,6 +5,7 @@
 #include <net/if.h>
 #include <netinet/in.h>
 #include <sched.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <chrono>
@@ -15,6 +16,7 @@
 
 #include <gtest/gtest.h>
 
+#include "gateway/host_network.h"
 #include "net/file_descriptor.h"
 #include "unit/packet/test_packets.h"
 
@@ -185,6 +187,31 @@ TEST(TunInterfacesTest, FlowKeepsItsThreadWhileTheOtherThreadsStart) {
   for (const auto& [packet, counts_by_thread] : *packet_counts) {
     ASSERT_EQ(counts_by_thread.size(), 1);
     EXPECT_EQ(counts_by_thread.begin()->second, kTunThreadCount);
+  }
+}
+
+// Returns null without the privileges.
+std::unique_ptr<Interfaces> open_devices_and_change_mtus(int mtu, GatewayCounters& counters) {
+  if (!enter_new_network_namespace()) return nullptr;
+  auto interfaces =
+      open_tun_interface_set({{"inside", "", 1450}, {"outside"}})->open_queues({}, counters);
+  for (const char* device : {"inside", "outside"}) {
+    ifreq request = make_device_request(device);
+    request.ifr_mtu = mtu;
+    control_device(SIOCSIFMTU, request, "set the MTU");
+  }
+  return interfaces;
+}
+
+TEST(TunInterfacesTest, FollowsTheMtusInTheNamespaceOfTheDevicesUpToThoseOfTheOptions) {
+  for (const int mtu : {1400, 9000}) {
+    GatewayCounters counters;
+    const std::unique_ptr<Interfaces> interfaces =
+        std::async(std::launch::async, open_devices_and_change_mtus, mtu, std::ref(counters)).get();
+    if (!interfaces) GTEST_SKIP() << "it needs CAP_SYS_ADMIN and /dev/net/tun";
+    interfaces->update_mtus();
+    EXPECT_EQ(interfaces->get_mtu(Side::kInside), std::min(mtu, 1450));
+    EXPECT_EQ(interfaces->get_mtu(Side::kOutside), mtu);
   }
 }
 

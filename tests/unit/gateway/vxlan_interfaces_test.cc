@@ -480,6 +480,18 @@ TEST_F(VxlanRouteTest, FollowsAFallingMtuAndLosesNoSmallPacketBesideLargeOnes) {
   EXPECT_EQ(interfaces_->get_mtu(Side::kInside), 1450);
 }
 
+TEST_F(VxlanRouteTest, FollowsARisingMtuUnlessTheOptionsSetOne) {
+  if (!has_namespace) GTEST_SKIP() << "needs CAP_SYS_ADMIN";
+  set_route_mtu(1500);
+  const auto set = open_vxlan_interface_set({peer_address_.ip, 0}, options_);
+  const std::unique_ptr<Interfaces> interfaces = set->open_queues({}, counters_);
+  EXPECT_EQ(interfaces->get_mtu(Side::kOutside), 1450);
+  set_route_mtu(9000);
+  interfaces->update_mtus();
+  EXPECT_EQ(interfaces->get_mtu(Side::kInside), 1450);
+  EXPECT_EQ(interfaces->get_mtu(Side::kOutside), 8950);
+}
+
 TEST(MacAddressTest, ParsesOnlyTheColonForm) {
   EXPECT_EQ(parse_mac_address("02:43:4B:00:00:00"), kGatewayMacAddress);
   for (const char* text : {"", "02-43-4b-00-00-00", "02:43:4b:00:00:0g", "2:43:4b:00:00:000"}) {

@@ -46,14 +46,15 @@ std::unique_ptr<InterfaceSet> open_veth_interfaces() {
 }
 
 // Returns whether a packet that the inside router sends to `mac` arrives.
-bool try_deliver_packet(Interfaces& interfaces, const MacAddress& mac) {
+bool try_deliver_packet(Interfaces& interfaces, const MacAddress& mac,
+                        const std::string& payload = "") {
   const FileDescriptor sender(socket(AF_PACKET, SOCK_DGRAM, 0));
   sockaddr_ll device{.sll_family = AF_PACKET,
                      .sll_protocol = htons(ETH_P_IP),
                      .sll_ifindex = static_cast<int>(if_nametoindex("router1")),
                      .sll_halen = ETH_ALEN};
   std::ranges::copy(mac, device.sll_addr);
-  const PacketBytes bytes = build_packet({kSubscriber, kServer});
+  const PacketBytes bytes = build_packet({kSubscriber, kServer, kUdp, payload});
   const MonotonicTime send_time = std::chrono::steady_clock::now();
   EXPECT_GT(sendto(sender.get(), bytes.data(), bytes.size(), 0,
                    reinterpret_cast<const sockaddr*>(&device), sizeof(device)),
@@ -82,12 +83,23 @@ bool check_device_changes() {
   EXPECT_TRUE(links->refresh_links());
   EXPECT_TRUE(try_deliver_packet(*interfaces, {2, 0, 0, 0, 0, 7}));
 
+  EXPECT_TRUE(run_shell_command("ip link set gateway1 mtu 3000 && ip link set router1 mtu 3000"));
+  interfaces->update_mtus();
+  EXPECT_EQ(interfaces->get_mtu(Side::kInside), 3000);
+  EXPECT_TRUE(try_deliver_packet(*interfaces, {2, 0, 0, 0, 0, 7}, std::string(2972, 'x')));
+  EXPECT_TRUE(run_shell_command("ip link set gateway1 mtu 9000"));
+  interfaces->update_mtus();
+  EXPECT_EQ(interfaces->get_mtu(Side::kInside), 3498);
+  EXPECT_FALSE(links->refresh_links());
+  EXPECT_TRUE(run_shell_command("ip link set gateway1 mtu 3000"));
+  EXPECT_TRUE(links->refresh_links());
+
   EXPECT_TRUE(run_shell_command("ethtool --set-channels gateway1 rx 2"));
   EXPECT_FALSE(links->refresh_links());
   return true;
 }
 
-TEST(XdpInterfacesTest, FollowsTheMacAddressAndReportsUnreadQueues) {
+TEST(XdpInterfacesTest, FollowsTheMacAddressAndMtuAndReportsUnreadQueues) {
   if (!std::async(std::launch::async, check_device_changes).get()) {
     GTEST_SKIP() << "it needs root, ip and ethtool";
   }
