@@ -22,9 +22,22 @@ void Connection::allow_large_messages() { max_message_byte_count_ = kMaxMessageB
 
 void Connection::queue_message(const MessageBuffer& message) {
   reported_byte_count_ = read_byte_count_;
-  writer_.queue(get_bytes(FrameHeader{static_cast<std::uint32_t>(message.size()),
-                                      writer_.lends_pages(), read_byte_count_}),
-                message);
+  FrameHeader header{static_cast<std::uint32_t>(message.size()), writer_.lends_pages(),
+                     read_byte_count_};
+  if (has_length_checks_) header.read_byte_count = header.compute_length_check();
+  writer_.queue(get_bytes(header), message);
+}
+
+// The odd factor makes it a bijection, and spreads a change of one bit over the word.
+std::uint32_t Connection::FrameHeader::compute_length_check() const {
+  return ~std::uint32_t{message_byte_count} * 0x9e37'79b1U;
+}
+
+// Only the handshake shows that the peer sends checks. A later count could equal one by chance.
+bool Connection::check_length(const FrameHeader& header) {
+  if (header.read_byte_count != header.compute_length_check()) return !peer_sends_length_checks_;
+  peer_sends_length_checks_ |= max_message_byte_count_ != kMaxMessageBytes;
+  return true;
 }
 
 bool Connection::is_acknowledgement_due() const {
@@ -74,12 +87,16 @@ bool Connection::handle_buffered_input(const MessageHandler& handle) {
   MutableByteView input(input_.data(), input_.size());
   while (input.size() >= sizeof(FrameHeader)) {
     const auto header = load_unaligned<FrameHeader>(input.data());
+    // Before the handshake the peer can be anyone, and must not be able to fill the log.
+    const spdlog::level::level_enum level =
+        max_message_byte_count_ == kMaxMessageBytes ? spdlog::level::err : spdlog::level::debug;
+    if (has_length_checks_ && !check_length(header)) {
+      spdlog::log(level, "closing a connection: the header of its next message is corrupt");
+      return false;
+    }
     if (header.message_byte_count > max_message_byte_count_) {
-      // Before the handshake the peer can be anyone, and must not be able to fill the log.
-      spdlog::log(
-          max_message_byte_count_ == kMaxMessageBytes ? spdlog::level::err : spdlog::level::debug,
-          "closing a connection: its next message has {} bytes, the limit is {}",
-          std::size_t{header.message_byte_count}, max_message_byte_count_);
+      spdlog::log(level, "closing a connection: its next message has {} bytes, the limit is {}",
+                  std::size_t{header.message_byte_count}, max_message_byte_count_);
       return false;
     }
     reads_lent_pages_ |= header.lends_pages;

@@ -22,6 +22,12 @@ class Connection {
 
   void disable_lending() { writer_.disable_lending(); }
 
+  // With length checks, a header has a check of its length instead of the count of read bytes, so
+  // the connection must lend no pages. A corrupted length then ends the connection. It would else
+  // swallow the following messages, since only a complete message can be authenticated. Both ends
+  // enable them before the first frame, and disable them at the same frame.
+  void set_length_checks(bool is_enabled) { has_length_checks_ = is_enabled; }
+
   // Returns true if the input may lie in memory of the peer.
   bool reads_lent_pages() const { return reads_lent_pages_; }
 
@@ -37,7 +43,7 @@ class Connection {
   bool flush() { return writer_.flush(); }
 
   // Reads a bounded amount, and calls `handle` for each complete message that is not empty. Returns
-  // false if the connection has ended, or if a message is too large.
+  // false if the connection has ended, or if a message's length is too large or corrupt.
   bool receive(const MessageHandler& handle);
 
   // Ends the output. Returns true if the object may now be destroyed. Otherwise the peer may still
@@ -52,15 +58,20 @@ class Connection {
   struct FrameHeader {
     std::uint32_t message_byte_count : 31 = 0;
     std::uint32_t lends_pages : 1 = 0;
-    std::uint32_t read_byte_count = 0;  // Modulo 2^32.
+    std::uint32_t read_byte_count = 0;  // Modulo 2^32. Or else the length check.
+
+    std::uint32_t compute_length_check() const;
   };
 
+  bool check_length(const FrameHeader& header);
   bool handle_buffered_input(const MessageHandler& handle);
 
   FileDescriptor socket_;
   StreamWriter writer_;
   std::size_t max_message_byte_count_ = 1024;
   bool reads_lent_pages_ = false;
+  bool has_length_checks_ = false;
+  bool peer_sends_length_checks_ = false;  // Protocol 7 sends none, and ignores them.
   std::uint32_t read_byte_count_ = 0;
   std::uint32_t reported_byte_count_ = 0;
 

@@ -284,6 +284,7 @@ SocketTransport::Link& SocketTransport::add_link(FileDescriptor socket, const No
                      Connection(std::move(socket), lends_pages_),
                      Handshake(id_, peer, keys_ ? &*keys_ : nullptr, packet_authentication_), peer,
                      get_monotonic_time()));
+  link.connection.set_length_checks(keys_.has_value());
   return link;
 }
 
@@ -356,6 +357,7 @@ void SocketTransport::continue_handshake(Link& link, ByteView message) {
   link.cipher = link.handshake.take_cipher();
   // A forged receipt would release lent pages early, and expose their next content.
   if (link.cipher) link.connection.disable_lending();
+  link.connection.set_length_checks(link.cipher != nullptr);
   link.connection.allow_large_messages();
   update_link_keys(link);
   if (link.is_closed) return;
