@@ -91,6 +91,7 @@ class ScanFaultTest : public Scenario {
                      const HeldPackets& held = {}) {
     Process& host = *cluster->get_edges()[0];
     EdgeStatus status{cluster->get_layout().cluster_id, incarnation, identity, EdgeRole::kGateway};
+    status.start_time = start_times_.try_emplace(incarnation, host.get_time()).first->second;
     status.progress.held_packets.value = held;
     for (; duration > 0s; duration -= kEdgeStatusInterval) {
       status.progress.common.own.complete_until = status.send_time = host.get_time();
@@ -106,6 +107,7 @@ class ScanFaultTest : public Scenario {
   std::string get_subscriber() const { return "100.64.9." + std::to_string(subscriber_index_); }
 
   int subscriber_index_ = 0;
+  std::map<std::uint64_t, MonotonicTime> start_times_;  // By incarnation.
 };
 
 TEST_F(ScanFaultTest, IdlePartitionBlocksAScanWithoutALaterPacket) {
@@ -170,6 +172,16 @@ TEST_F(ScanFaultTest, GatewayOnTheSameInterfacesReplacesOneWithAnotherName) {
   send_attempts();
   send_statuses(2, {"new", /*interface_hash=*/7}, 5s);
   EXPECT_EQ(get_report_after(0s), Report::kBlock);
+}
+
+TEST_F(ScanFaultTest, GatewayThatRanBesideASilentOneWithAnotherNameDoesNotReplaceIt) {
+  start_idle_cluster();
+  send_statuses(2, {"running", /*interface_hash=*/7}, kEdgeStatusInterval);
+  send_statuses(1, {"hung", /*interface_hash=*/7}, 1s);
+  send_statuses(2, {"running", /*interface_hash=*/7}, kWindow + 5s);
+  send_attempts();
+  send_statuses(2, {"running", /*interface_hash=*/7}, 5s);
+  EXPECT_NE(get_report_after(0s), Report::kBlock);
 }
 
 TEST_F(ScanFaultTest, PacketThatAwaitsAPlanDelaysOnlyAPartitionWithAnotherOne) {
