@@ -6,6 +6,7 @@
 
 #include "base/json_text.h"
 #include "base/parallel.h"
+#include "cli/cluster_cache.h"
 #include "cli/cluster_options.h"
 #include "cli/commands.h"
 #include "cli/gateway_forget_command.h"
@@ -82,8 +83,10 @@ Readiness probe_readiness(Gateway& gateway, ReadinessJudge& judge) {
 int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry) {
   check_gateway_options(options);
   const InterfaceOpener open_interfaces = make_interface_opener(options.interfaces);
-  const RunningCluster cluster = find_cluster(get_etcd_endpoints(options.cluster));
+  ClusterCache cache(options.cluster);
+  const RunningCluster cluster = cache.find_running_cluster();
   require_live_clock(cluster.access);
+  cache.save_access(cluster.access);
   const ReservedName reserved = reserve_node_name(options.monitoring, "gateway");
   const auto metrics = start_monitoring(options.monitoring, reserved.name);
   warn_about_small_socket_buffers();
@@ -145,6 +148,7 @@ int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry)
       const bool is_replaced = update->access.layout.cluster_id != gateway.get_layout().cluster_id;
       gateway.update_cluster(get_access(*update), update->plan, update->plan_expiry);
       interfaces->set_plan(update->plan);
+      cache.save_access(update->access);
       if (readiness) readiness->set_public_prefixes(update->plan.public_prefixes);
       if (is_replaced) start_reporter(update->access);
     }

@@ -3,7 +3,7 @@
 import json
 import socket
 import time
-from signal import SIGCONT
+from signal import SIGCONT, SIGKILL
 
 from ..blackbox.chain import Chain
 from ..blackbox.fixture import TIMEOUT_SECONDS, wait_until
@@ -143,6 +143,14 @@ class GatewayTest(GatewayFixture):
         counters = self.read_counters()
         self.assertEqual((counters["gateway_drops"]["lost_in_cluster"], counters["chain_drops"]),
                          (1, {}))
+
+    def test_gateway_restarts_while_etcd_is_down(self) -> None:
+        translated_packet = self.forward_packet(make_packet(5000, b""))
+        self.send_signal(SIGKILL, "etcd-0")
+        self.gateway.kill()
+        self.gateway.wait()
+        self.start_gateway()
+        self.assertEqual(self.forward_packet(make_packet(5000, b"")), translated_packet)
 
     def test_successor_on_the_same_interfaces_may_have_another_name(self) -> None:
         self.forward_packet(make_packet(5000, b""))
