@@ -321,6 +321,17 @@ SavedSetId save_state(const EtcdEndpoints& etcd, const StateDirectory& directory
   }
 }
 
+void end_interrupted_save(const EtcdEndpoints& etcd, const StateDirectory& directory) {
+  ControllerClient client(etcd, kControllerTimeout);
+  const ClusterStatus status = client.fetch_status();
+  if (status.state_directories.size() != 1) return;
+  const StateLocation& location = *status.state_directories.begin();
+  if (location.directory_id != directory.find_directory_id()) return;
+  const FileDescriptor lock = directory.acquire_lock();
+  release_directory(client, status, directory, location);
+  wait_until_resumed(client);
+}
+
 void add_save_commands(Command& program) {
   Command& save = program.add_subcommand("save", "Pause the cluster and write its state to files");
   Command& resume =

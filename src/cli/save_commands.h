@@ -12,4 +12,7 @@ namespace chainkeeper {
 SavedSetId save_state(const EtcdEndpoints& etcd, const StateDirectory& directory, Duration timeout,
                       bool expects_collector);
 
+// Resumes the cluster if it is paused only for a save to `directory`, which has no current set.
+void end_interrupted_save(const EtcdEndpoints& etcd, const StateDirectory& directory);
+
 }  // namespace chainkeeper

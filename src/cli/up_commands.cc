@@ -20,6 +20,7 @@
 #include "cli/program_version.h"
 #include "cli/save_commands.h"
 #include "control/etcd_schema.h"
+#include "launcher/local_credentials.h"
 #include "launcher/supervisor.h"
 #include "monitoring/background_log.h"
 #include "net/socket_transport.h"
@@ -109,6 +110,18 @@ bool restarts_from_disks(const UpOptions& options, const ClusterDirectory& direc
   return !set || (state.is_outdated(*set) && !options.accepts_outdated_state);
 }
 
+// A paused partition does not run its recovery, so no later `down` could save it.
+void resume_restarted_cluster(const ClusterDirectory& directory, const SocketAddress& etcd) {
+  try {
+    // ClusterDirectory::find_endpoints would close the lock file, and so release this process's
+    // lock.
+    end_interrupted_save({adopt_credentials(directory.get_credentials_directory(), etcd)},
+                         StateDirectory(directory.get_state_directory()));
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("the cluster may be paused until `resume` succeeds: {}", error.what());
+  }
+}
+
 int run_up(const UpOptions& options, const FunctionRegistry& registry) {
   if (options.controller_count == 0 || options.controller_count > 5) {
     throw InputError("--controllers must be from 1 to 5");
@@ -159,6 +172,7 @@ int run_up(const UpOptions& options, const FunctionRegistry& registry) {
       .instance_prefault_mebibytes = options.prefault_mebibytes,
       .restorer = restorer ? &*restorer : nullptr};
   run_supervisor(chain, directory, cluster, start_lock, [&](const SocketAddress& etcd) {
+    if (is_restart) resume_restarted_cluster(directory, etcd);
     char exit_status = kExitSuccess;
     try {
       print_ready(options, chain, directory, etcd, cluster);

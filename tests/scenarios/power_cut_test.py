@@ -263,6 +263,23 @@ class PowerCutTest(ConfirmationTest):
                                in problem for problem in status["problems"]), "the disks were back")
         self.assertEqual({partition["health"] for partition in status["partitions"]}, {"lost"})
 
+    def test_up_ends_the_pause_of_a_save_that_a_crash_interrupted(self) -> None:
+        result = json.loads(self.run_command("up", "--json", "--config", self.config_path))
+        self.addCleanup(self.run_command, "down", "--discard-state")
+        self.run_command("save")
+        (self.cluster_directory / "state" / "manifest").unlink()
+        children = read_pids(self.cluster_directory)
+        self.pids = {"up": result["pid"]}
+        self.kill_processes("up")
+        self.pids = children
+        with suppress(ProcessLookupError):
+            self.kill_processes(*children)
+
+        self.run_command("up", "--config", self.config_path)
+
+        self.assertFalse(json.loads(self.run_command("resume", "--json"))["resumed"])
+        self.run_command("down")
+
     def test_up_restarts_its_cluster_from_the_disks(self) -> None:
         self.run_command("up", "--config", self.config_path)
         self.addCleanup(self.run_command, "down", "--discard-state")
