@@ -133,6 +133,9 @@ class RestartJudge {
         has_working_disk(view_, origin_->voters.front())) {
       return;
     }
+    // An earlier origin that was abandoned has flushed after all, so the image is only large.
+    const KnownNode& voter = *view_.registry.find_live_node(origin_->voters.front());
+    if (!voter.report.disk.condition.has_failed && has_abandoned_image()) return;
     restart_from_disks();
     if (decision_.origin && !has_working_disk(view_, decision_.origin->voters.front()))
       decision_.origin.reset();

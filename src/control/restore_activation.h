@@ -8,7 +8,7 @@
 namespace chainkeeper {
 
 // Takes the next step of the restore that `init` has started, and returns whether it is complete.
-// The caller serves the snapshots meanwhile.
+// The caller serves the snapshots meanwhile. Throws std::runtime_error if too many disks fail.
 //
 // Invariant: the set is marked only while every group is on a quorum of disks, and the cluster
 // takes packets only once it is. So after a crash at any step, the set or the disks are current.

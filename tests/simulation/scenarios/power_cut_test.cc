@@ -5,6 +5,7 @@
 #include "control/disk_restart.h"
 #include "raft/membership.h"
 #include "simulation/durability_oracle.h"
+#include "simulation/planned_stop.h"
 #include "simulation/scenarios/scenario.h"
 #include "store/store_node.h"
 
@@ -318,6 +319,31 @@ TEST_F(PowerCutTest, AbandonsAnOriginWhoseDiskHangs) {
   oracle->wait_for_confirmations(20);
   get_disk(hung_index.value()).stall(0s);
   oracle->finish();
+}
+
+TEST_F(PowerCutTest, RestartsAlthoughEachFirstImageRaisesTheAlarmOfASlowDisk) {
+  start();
+  cut_all_power(*cluster, random);
+  start_processes({0, 1, 2});
+  std::set<Generation> generations;
+  observe<RecoverGroup>([&](const Envelope& envelope, const RecoverGroup& command) {
+    if (command.group == kFirstPartition && generations.insert(command.generation).second)
+      get_disk(get_store_index(*envelope.to)).stall(3s);
+  });
+  oracle->wait_for_confirmations(20);
+  EXPECT_LE(generations.size(), 3U);
+  oracle->finish();
+}
+
+TEST_F(PowerCutTest, RestoreFailsAtOnceIfAMajorityOfTheDisksIsFull) {
+  cluster = &start_cluster();
+  PlannedStop stop(*cluster);
+  ASSERT_TRUE(stop.finish_save());
+  cluster->run_for(200ms);
+  get_files(0).is_full = get_files(1).is_full = true;
+
+  EXPECT_THAT([&] { stop.restore(); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("disks of partition 0 has failed")));
 }
 
 TEST_F(PowerCutTest, RestartedNodeReplacesItsPredecessorWhileAnotherDiskIsFull) {
