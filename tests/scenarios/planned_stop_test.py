@@ -31,7 +31,8 @@ class PlannedStopTest(DeploymentTest):
 
     def test_up_keeps_the_partition_count_that_the_chain_file_omits(self) -> None:
         self.run_command("down")
-        text, count = re.subn(r"(?m)^(cluster\.)?partitions = 2\n", "", self.config_path.read_text())
+        text, count = re.subn(r"(?m)^(cluster\.)?partitions = 2\n", "",
+                              self.config_path.read_text())
         self.assertEqual(count, 1)
         self.config_path.write_text(text)
         self.assertIn("192.0.2.1", self.restore_blocks())
