@@ -56,6 +56,15 @@ void keep_state_versions(const TableLayouts& saved, LoadedChain& chain) {
   }
 }
 
+// Only the first voters read the pieces that protocol 8 has added, and they turn them into state of
+// protocol 7. So a cluster that keeps that protocol can have them too.
+bool can_stores_load_added_pieces(const ClusterStatus& status) {
+  return std::ranges::all_of(status.nodes, [](const NodeStatus& node) {
+    return node.role != NodeRole::kStore || node.state == NodeState::kDead ||
+           node.version.protocols.newest >= 8;
+  });
+}
+
 void set_config_version(Snapshot& snapshot, ConfigVersion version) {
   auto summary = decode_from_bytes<PartitionSummary>(snapshot.front().bytes);
   summary.config_version = version;
@@ -252,10 +261,7 @@ bool StateRestorer::needs_immediate_reload(ConfigVersion version, ControllerClie
                                            const ClusterStatus* started) const {
   if (!restore_point_.is_outdated || version == initial_config_.version) return false;
   if (started != nullptr) return started->layout->initial_config_version == version;
-  return std::ranges::all_of(client.fetch_status().nodes, [](const NodeStatus& node) {
-    return node.role != NodeRole::kStore || node.state == NodeState::kDead ||
-           node.version.protocols.newest >= 8;
-  });
+  return can_stores_load_added_pieces(client.fetch_status());
 }
 
 void StateRestorer::initialize_cluster(InitRequest& request, const SocketAddress& store_address,
@@ -319,7 +325,7 @@ void StateRestorer::initialize_cluster(InitRequest& request, const SocketAddress
   }
   client.send_request(request);
   const ClusterStatus status = client.fetch_status();
-  if (status.layout.value().protocol_version >= 8) {
+  if (can_stores_load_added_pieces(status)) {
     for (const SnapshotPiece& piece : describe_durable_tables(initial_chain_))
       append_to_partitions(piece);
   }
