@@ -1,5 +1,7 @@
 # One rule for overload
 
+[Credits and reserved shares](overload-credits.md) have replaced the window and the weights of this design.
+
 ## Problem
 
 Each gateway thread [guessed from delay](overload-detection.md) whether it saw a fault or load, with 31 constants and 1,300 lines. A wrong guess

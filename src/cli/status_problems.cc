@@ -8,6 +8,9 @@
 
 #include <fmt/format.h>
 
+#include <nlohmann/json.hpp>
+
+#include "base/json_text.h"
 #include "cli/operator_options.h"
 
 namespace chainkeeper {
@@ -230,7 +233,18 @@ class ProblemList {
         problems_.push_back(fmt::format("{}: packets are delayed by up to {} ms", node.name,
                                         node.gateway.max_delay / 1ms));
       }
+      if (!node.is_silent && node.state == NodeState::kInUse) add_queue_problem(node);
     }
+  }
+
+  void add_queue_problem(const NodeStatus& gateway) {
+    const Json counters = Json::parse(gateway.gateway.counters_json);
+    const std::chrono::milliseconds wait{counters.value("queue_wait_ms", 0)};
+    const bool is_shedding = counters.value("shedding", false);
+    if (wait < kMinReportedStallDuration && !is_shedding) return;
+    problems_.push_back(fmt::format("{}: packets wait in its queues for up to {} ms{}",
+                                    gateway.name, wait.count(),
+                                    is_shedding ? ", and it sheds packets" : ""));
   }
 
   void add_alarms() {

@@ -5,8 +5,9 @@
 #include <optional>
 #include <vector>
 
-#include "edge/credit_window.h"
-#include "edge/fair_queue.h"
+#include "edge/cost.h"
+#include "edge/packet_classifier.h"
+#include "edge/queued_packet.h"
 
 namespace chainkeeper {
 

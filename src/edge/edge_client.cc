@@ -32,14 +32,10 @@ EdgeClient::EdgeClient(Transport& transport, GroupLocator& locator, const Cluste
       status_(transport, layout.cluster_id, options.role, options.identity) {
   if (clock_mode_ != ClockMode::kLive) options_.role = EdgeRole::kClient;
   const std::uint64_t seed = transport.get_id().incarnation;
-  if (options.sheds_load && clock_mode_ == ClockMode::kLive) classifier_.emplace(seed);
+  if (options.sheds_load && clock_mode_ == ClockMode::kLive) create_schedulers(seed);
   for (std::size_t index = 0; index < streams_.size(); ++index) {
     streams_[index].partition = index;
     set_max_frame_size(streams_[index], kInitialPayloadBytes);
-    if (classifier_) {
-      streams_[index].scheduler =
-          std::make_unique<PacketScheduler>(*classifier_, options.target_delay, seed + index);
-    }
     if (options.ignores_payload_waivers) continue;
     streams_[index].waivers =
         WaiverTable(kMaxWaiverEntryCount / streams_.size(), seed, options.orders_refusals);
@@ -69,7 +65,7 @@ MutableByteView EdgeClient::append_record(Stream& stream, RecordKind kind, Time 
     stream.earliest_arrival_time =
         std::min({stream.earliest_arrival_time, origin.get_earliest_time(), input_start_});
     has_new_packets_ |= is_packet(kind);
-    if (stream.scheduler) stream.scheduler->get_window().record_sent_packet(body_byte_count);
+    if (stream.scheduler) stream.scheduler->get_credit().record_sent_packet(body_byte_count);
   }
   stream.queued_byte_count += byte_count;
   stream.retained_byte_count += byte_count;
@@ -130,7 +126,7 @@ MonotonicTime EdgeClient::poll(MonotonicTime now) {
   now_ = now;
   input_start_ = MonotonicTime::max();
   MonotonicTime deadline = report_status();
-  if (classifier_) deadline = std::min(deadline, poll_schedulers());
+  if (scheduler_context_) deadline = std::min(deadline, poll_schedulers());
   for (Stream& stream : streams_) {
     // A probe would replace this reply, and does not show the leader that its datagrams arrive.
     if (stream.link.is_report_due())
@@ -184,7 +180,7 @@ void EdgeClient::close_frame(Stream& stream) const {
       stream.frames.emplace_back(Frame{stream.closed, stream.appended, stream.block.slice(bytes)});
   frame.earliest_arrival_time = std::exchange(stream.earliest_arrival_time, MonotonicTime::max());
   frame.close_time = now_;
-  if (stream.scheduler) frame.mark = stream.scheduler->get_window().get_mark();
+  if (stream.scheduler) frame.mark = stream.scheduler->get_credit().get_mark();
   stream.open_frame_offset = stream.block_offset;
   stream.closed = stream.appended;
   stream.held_byte_count += bytes.size();
@@ -197,6 +193,7 @@ void EdgeClient::send_frames(Stream& stream) {
   if (!stream.leader || stream.is_window_full) return;
   if (stream.link.has_lost_segments()) {
     counters_.resent_record_count += stream.link.resend_lost_segments(prepare_output(stream));
+    if (stream.scheduler) stream.scheduler->get_credit().record_lost_segments();
   }
   const EdgeSequence next = std::max(stream.sent, stream.stamped);
   if (next >= stream.flushed || !stream.link.can_send_frame()) return;

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -63,6 +64,8 @@ class EdgeClient {
 
   void set_target_delay(Duration delay);                  // As in EdgeOptions.
   TurnBudget& get_turn_budget() { return turn_budget_; }  // It applies with `sheds_load`.
+  // It names the subscribers of the fair queues.
+  void set_address_plan(const AddressPlan& plan);
   void set_queue_handlers(QueueHandlers handlers) { queue_handlers_ = std::move(handlers); }
 
   // Appends `packet`, or queues or refuses it as PacketScheduler does. `order_key` replaces that of
@@ -73,7 +76,8 @@ class EdgeClient {
   // While this is true, append_record can replace offer_packet for a packet that is no fragment.
   bool is_bypassed(std::uint32_t partition) const {
     const Stream& stream = streams_[partition];
-    return has_capacity(partition) && (!stream.scheduler || stream.scheduler->is_bypassed());
+    return has_capacity(partition) &&
+           (!stream.scheduler || (stream.scheduler->is_bypassed() && stream.has_link_credit()));
   }
 
   // Returns whether a drop now is due to the partition's load, as opposed to a stall.
@@ -137,6 +141,8 @@ class EdgeClient {
   std::size_t get_queued_count(std::uint32_t partition) const {
     return streams_[partition].get_queued_count();
   }
+  // Returns how long the oldest of those has waited, of all partitions.
+  Duration get_longest_queue_wait() const;
 
   // Returns the number of appended records that are known to be stamped.
   std::uint64_t get_stamped_count(std::uint32_t partition) const {
@@ -165,6 +171,7 @@ class EdgeClient {
   std::optional<Time> get_live_time(Duration offset = {}) const;
 
   // In edge_admission.cc.
+  void create_schedulers(std::uint64_t seed);
   MonotonicTime poll_schedulers();
   void append_packet(Stream& stream, const QueuedPacket& packet, Duration expected_cost);
   void drop_queued_packet(Stream& stream, const QueuedPacket& packet);
@@ -195,10 +202,9 @@ class EdgeClient {
   DelayHandler handle_delays_ = [](MonotonicTime, const BatchDelays&) {};
   QueueHandlers queue_handlers_;
   std::size_t window_byte_count_;
-  std::optional<PacketClassifier> classifier_;  // With `sheds_load`.
-  std::vector<Stream> streams_;                 // By partition.
-  std::size_t backlog_count_ = 0;               // The streams with queued packets at the last poll.
-  std::size_t retained_byte_count_ = 0;         // The sum for all streams.
+  std::unique_ptr<SchedulerContext> scheduler_context_;  // With `sheds_load`.
+  std::vector<Stream> streams_;                          // By partition.
+  std::size_t retained_byte_count_ = 0;                  // The sum for all streams.
   TurnBudget turn_budget_;
   ProbeQueue probes_{{.turn_interval = 1ms}};
   StreamOutput output_;

@@ -36,7 +36,7 @@ struct EdgeOptions {
   // The sender reports the packets that are refused, or dropped from a queue; see LossLedger.
   bool reports_discards = false;
   // With `sheds_load`: the queueing inside the cluster that an overload may cause. See
-  // CreditWindow.
+  // ClusterCredit.
   Duration target_delay = kDefaultTargetDelay;
   EdgeRole role = EdgeRole::kClient;  // It has no effect in capture time.
   GatewayIdentity identity;           // An empty name selects the default.

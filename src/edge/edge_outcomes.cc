@@ -28,8 +28,7 @@ void EdgeClient::handle_datagram(const SocketAddress& from, ByteView datagram, M
   }
   Stream& stream = streams_[header.partition];
   if (!adopt_leader(stream, header.generation, header.term, from)) return;
-  if (std::max({header.stamped, header.accepted, header.base, header.withheld_end}) >
-      stream.transmitted) {
+  if (std::max({header.stamped, header.accepted, header.base}) > stream.transmitted) {
     throw DecodeError("an egress header acknowledges records that were not sent");
   }
   stream.record_stamped_frames(header.stamped);
@@ -43,7 +42,6 @@ void EdgeClient::handle_datagram(const SocketAddress& from, ByteView datagram, M
                                 if (!is_refused) receive_outcomes(stream, frame);
                                 return !is_refused;
                               });
-  if (stream.scheduler) stream.credit_withheld_frames(header.withheld_end);
   // The leader has discarded a frame that was corrupted, or has forgotten what it accepted.
   if (stream_header.feedback.received == stream.link.get_end_offset() &&
       header.accepted < stream.sent) {
@@ -109,12 +107,12 @@ void EdgeClient::retire_record(Stream& stream, Visitor visit) {
   stream.latency =
       smooth_delay(stream.latency, std::min(delay, kMaxSmoothedLatency), /*weight=*/16);
   if (stream.scheduler)
-    stream.scheduler->retire_frame(retired.mark, retired.close_time, stream.stamps.min_time, now_);
+    stream.scheduler->retire_frame(retired.mark, retired.close_time,
+                                   stream.get_frame_delays(retired), now_);
   stream.retained_byte_count -= retired.bytes.size() - kIngressFrameHeaderBytes;
   retained_byte_count_ -= retired.bytes.size() - kIngressFrameHeaderBytes;
   stream.frames.pop_front();
   --stream.stamped_frame_count;
-  if (stream.credited_frame_count > 0) --stream.credited_frame_count;
   stream.received_offset = kIngressFrameHeaderBytes;
   if (stream.received == stream.appended) stream.block = {};  // An idle stream holds no memory.
 }
@@ -130,8 +128,10 @@ void EdgeClient::receive_outcomes(Stream& stream, ByteView frame) {
     stream.waivers.waive_all();
   MergedActions merged_actions(reader.get_remaining());
   const EdgeSequence end = std::min(header.first + header.record_count, stream.stamped);
-  if (stream.received < end)
+  if (stream.received < end) {
+    stream.delays = header.delays;
     handle_delays_(stream.frames.front().time.value_or(now_), header.delays);
+  }
   for (EdgeSequence sequence = header.first; sequence < end; ++sequence) {
     if (sequence < stream.received) {
       ++counters_.repeated_outcome_count;

@@ -19,22 +19,19 @@ void EdgeStream::withdraw_waivers(const EgressHeader& header) {
   if (discarded != frames.end()) sent = std::min(sent, discarded->first);
 }
 
+FrameDelays EdgeStream::get_frame_delays(const EdgeFrame& frame) const {
+  // The leader's offset includes the shortest delay of the uplink, so only a queue remains.
+  const MonotonicTime stamp_time{stamps.max_time.time_since_epoch() - stamps.arrivals.clock_offset};
+  const MonotonicTime send_time = frame.time.value_or(stamp_time);
+  return {stamp_time - std::min(send_time, stamp_time), delays};
+}
+
 void EdgeStream::record_stamped_frames(EdgeSequence end) {
   stamped = std::max(stamped, end);
   for (; stamped_frame_count < frames.size(); ++stamped_frame_count) {
     const EdgeFrame& frame = frames[stamped_frame_count];
     if (frame.end > stamped) break;
     queued_byte_count -= frame.bytes.size() - kIngressFrameHeaderBytes;
-  }
-}
-
-// A wait for disks is no queue in the chain. If it counted against the window, each round trip
-// would measure a lower rate, and shrink the window further.
-void EdgeStream::credit_withheld_frames(EdgeSequence end) {
-  for (; credited_frame_count < frames.size(); ++credited_frame_count) {
-    const EdgeFrame& frame = frames[credited_frame_count];
-    if (frame.end > end) break;
-    scheduler->get_window().retire_frame(frame.mark, frame.close_time, stamps.min_time);
   }
 }
 

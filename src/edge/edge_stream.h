@@ -23,7 +23,7 @@ struct EdgeFrame {
   MonotonicTime earliest_arrival_time;              // As in IngressFrameHeader.
   std::uint64_t min_waiver_sequence = kNoOmission;  // Of `sent_bytes`; see IngressFrameHeader.
   MonotonicTime close_time;
-  CreditWindow::Mark mark;
+  ClusterCredit::Mark mark;
 };
 
 struct HairpinRecord {
@@ -34,15 +34,13 @@ struct HairpinRecord {
 struct EdgeStream {
   std::size_t get_queued_count() const { return scheduler ? scheduler->get_queued_count() : 0; }
 
-  // Returns when the oldest frame was sent that the chain has not finished, or else `now`.
-  MonotonicTime get_oldest_send_time(MonotonicTime now) const {
-    return credited_frame_count < frames.size() ? frames[credited_frame_count].close_time : now;
-  }
+  // The uplink's credit: a frame would leave at once.
+  bool has_link_credit() const { return !is_window_full && link.can_send_frame(); }
 
+  // Returns what the leader has reported on `frame`, whose last outcome has just arrived.
+  FrameDelays get_frame_delays(const EdgeFrame& frame) const;
   // The leader has stamped the records before `end`.
   void record_stamped_frames(EdgeSequence end);
-  // The outcomes of the records before `end` only wait for disks. Requires `scheduler`.
-  void credit_withheld_frames(EdgeSequence end);
   // Requires that `header` reports a new reload.
   void withdraw_waivers(const EgressHeader& header);
 
@@ -59,9 +57,8 @@ struct EdgeStream {
   MonotonicTime earliest_arrival_time = MonotonicTime::max();  // Of the open frame.
   std::deque<EdgeFrame> frames;  // Closed, until all their records have outcomes.
   std::size_t stamped_frame_count = 0;
-  std::size_t credited_frame_count = 0;  // Their outcomes only wait for disks.
-  std::size_t queued_byte_count = 0;     // Not yet stamped.
-  std::size_t retained_byte_count = 0;   // Of the records in the open frame and in `frames`.
+  std::size_t queued_byte_count = 0;    // Not yet stamped.
+  std::size_t retained_byte_count = 0;  // Of the records in the open frame and in `frames`.
   EdgeSequence appended = 0;
   EdgeSequence closed = 0;
   EdgeSequence flushed = 0;  // The closed frames from here on are held.
@@ -78,6 +75,7 @@ struct EdgeStream {
   EdgeSequence received = 0;
   std::size_t received_offset = kIngressFrameHeaderBytes;  // In the first frame.
   BatchStamps stamps;  // Advanced past the records of that batch that have outcomes.
+  BatchDelays delays;  // Of that batch.
   WaiverTable waivers;
   std::uint64_t reload_end_sequence = 0;
   std::optional<MonotonicTime> feedback_deadline;

@@ -3,47 +3,61 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/monotonic_time.h"
+#include "edge/cost.h"
 
 namespace chainkeeper {
 
-// A partition is *overloaded* if its backlog has formed while it delivered, and not in a stall.
-// That decides the order in which the backlog leaves, and never whether a packet is kept.
+// Tells an *overload* from the backlog of a stall, which shrinks by itself. It is one if the
+// offered load exceeds the earlier load, or if the backlog grows while the partition delivers. That
+// decides the order in which the backlog leaves. All amounts are costs.
 class OverloadDetector {
  public:
+  // A longer time without an outcome is a stall, whatever the load.
   static constexpr Duration kMaxDeliveryGap = 500ms;
 
-  // The partition has delivered `cost`, after `gap` with a frame in flight. `backlog` is the base
-  // cost in flight and in the queue, and `dropped_cost` that of all drops so far.
-  void add_delivery(Duration gap, Duration cost, Duration backlog, Duration dropped_cost,
-                    bool has_queue) {
-    const Duration previous = std::exchange(undelivered_cost_, backlog + dropped_cost);
-    if (gap - cost <= max_gap_) excess_cost_ += undelivered_cost_ - previous;
-    max_gap_ = std::clamp(kStallFactor * gap, kMinStallDuration, kMaxDeliveryGap);
-    excess_cost_ = std::clamp(excess_cost_, {}, backlog);
-    has_excess_ = excess_cost_ > backlog / kExcessDivisor;
-    has_queue_ = has_queue;
+  // Call it for each packet that must wait. `earlier_load` is a cost per time. The time of arrival
+  // counts, so a pause of the edge is no surge.
+  void add_waiting_packet(Duration cost, MonotonicTime arrival_time, double earlier_load) {
+    if (arrival_time > arrival_time_) {
+      const Duration elapsed = arrival_time - std::exchange(arrival_time_, arrival_time);
+      surplus_ -= std::min(surplus_, scale_duration(elapsed, kSurgeFactor * earlier_load));
+    }
+    surplus_ += cost;
   }
 
-  // `cost` has been offered late because the edge was paused.
-  void excuse_cost(Duration cost) { excess_cost_ -= cost; }
+  bool has_surge(Duration backlog) const { return surplus_ > get_margin(backlog); }
 
-  // `gap` has passed since the last delivery, with a frame in flight.
-  bool is_overloaded(Duration gap) const { return has_excess_ && (has_queue_ || gap <= max_gap_); }
+  // Outcomes have arrived after `gap`, and `backlog` remains. Returns whether that is an overload.
+  bool add_delivery(Duration gap, Duration backlog, MonotonicTime now) {
+    if (gap > kMaxDeliveryGap) {
+      // An overloaded link may cause one such gap after another, so only the first excuses a surge.
+      if (!std::exchange(has_stalled_, true)) surplus_ = {};
+      period_end_ = {};
+      period_backlog_ = min_backlog_ = Duration::max();
+    }
+    if (period_end_ == MonotonicTime{}) period_end_ = now + kPeriod;
+    // A link may deliver in bursts, so only the lowest backlog of each period counts.
+    period_backlog_ = std::min(period_backlog_, backlog);
+    if (now < period_end_) return has_surge(backlog);
+    period_end_ = now + kPeriod;
+    const Duration lowest = std::exchange(period_backlog_, Duration::max());
+    min_backlog_ = std::min(min_backlog_, lowest);
+    return has_surge(backlog) || lowest - min_backlog_ > get_margin(lowest);
+  }
 
  private:
-  // A shorter gap than kMaxDeliveryGap is a stall too, if it exceeds this and kStallFactor times
-  // the previous one.
-  static constexpr Duration kMinStallDuration = 50ms;
-  static constexpr int kStallFactor = 8;
-  static constexpr int kExcessDivisor = 8;  // Random growth stays below this part of a backlog.
+  static constexpr double kSurgeFactor = 1.25;
+  static constexpr Duration kPeriod = 125ms;
 
-  Duration max_gap_ = kMinStallDuration;
-  // The base cost by which the offered packets have exceeded the delivered ones, outside stalls.
-  Duration excess_cost_{};
-  Duration undelivered_cost_{};
-  bool has_excess_ = false;
-  bool has_queue_ = false;
+  // Random variation stays below it.
+  static Duration get_margin(Duration backlog) { return 1ms + backlog / 8; }
+
+  Duration surplus_{};  // What has arrived beyond kSurgeFactor times the earlier load.
+  MonotonicTime arrival_time_;
+  bool has_stalled_ = false;
+  MonotonicTime period_end_;
+  Duration period_backlog_ = Duration::max();
+  Duration min_backlog_ = Duration::max();  // Of the earlier periods.
 };
 
 }  // namespace chainkeeper

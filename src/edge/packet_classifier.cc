@@ -10,18 +10,18 @@ namespace chainkeeper {
 
 PacketClassifier::Classification PacketClassifier::classify_packet(const Packet& packet) const {
   const FlowKey& flow = packet.flow;
-  if (packet.is_outbound()) return {hash_account(AccountKind::kHost, flow.local_address)};
+  if (packet.is_outbound()) return {{hash_account(AccountKind::kSubscriber, flow.local_address)}};
   if (const FlowOwner* owner = find_owner(packet))
-    return {owner->account, owner->awaits_reply != 0};
+    return {{owner->account}, owner->awaits_reply != 0};
   const auto is_unwanted = [this](AccountKey account) {
     return drop_scores_[account % kDropScoreCount] >= kUnwantedScore;
   };
   const auto [pair_account, address_account] = hash_unwanted_accounts(flow);
-  if (is_unwanted(pair_account)) return {pair_account};
-  if (is_unwanted(address_account) && !port_reports_.was_open(packet)) return {address_account};
-  return {packet.is_ipv4() ? hash_account(AccountKind::kPortRange, flow.local_address,
-                                          flow.local_port / kPortRangeSize)
-                           : hash_account(AccountKind::kHost, flow.local_address),
+  if (is_unwanted(pair_account)) return {{pair_account, /*is_unowned=*/true}};
+  if (is_unwanted(address_account) && !port_reports_.was_open(packet))
+    return {{address_account, /*is_unowned=*/true}};
+  const std::uint16_t range = packet.is_ipv4() ? flow.local_port / kPortRangeSize : 0;
+  return {{hash_account(AccountKind::kPortRange, flow.local_address, range), /*is_unowned=*/true},
           /*may_be_reply=*/true};
 }
 
@@ -42,21 +42,22 @@ OrderKey PacketClassifier::assign_order_key(const Packet& packet) {
   return flow_key;
 }
 
-AccountKey PacketClassifier::record_outcome(const Packet& received, ByteView forwarded) {
+std::optional<AccountKey> PacketClassifier::record_outcome(const Packet& received,
+                                                           ByteView forwarded) {
   Packet translated;
-  const bool is_forwarded =
-      parse_packet(forwarded, received.direction, translated) == ParseError::kNone;
-  if (is_forwarded && received.has_ports) {
-    const auto& [inside, outside] = received.is_outbound()
-                                        ? std::pair(&received, &std::as_const(translated))
-                                        : std::pair(&std::as_const(translated), &received);
-    const std::uint64_t hash = hash_value(outside->flow, hash_seed_);
-    const AccountKey account = hash_account(AccountKind::kHost, inside->flow.local_address);
-    __builtin_prefetch(&flow_owners_[hash % kOwnerSetCount]);
-    learned_owners_.push_back({hash, account, received.is_outbound()});
-    return account;
+  if (!received.has_ports ||
+      parse_packet(forwarded, received.direction, translated) != ParseError::kNone) {
+    return std::nullopt;
   }
-  return classify_packet(received).account;
+  const auto& [inside, outside] = received.is_outbound()
+                                      ? std::pair(&received, &std::as_const(translated))
+                                      : std::pair(&std::as_const(translated), &received);
+  const std::uint64_t hash = hash_value(outside->flow, hash_seed_);
+  __builtin_prefetch(&flow_owners_[hash % kOwnerSetCount]);
+  learned_owners_.push_back({hash,
+                             hash_account(AccountKind::kSubscriber, inside->flow.local_address),
+                             received.is_outbound()});
+  return learned_owners_.back().account;
 }
 
 void PacketClassifier::commit_outcomes() {
@@ -72,7 +73,7 @@ void PacketClassifier::commit_outcomes() {
 
 AccountKey PacketClassifier::hash_account(AccountKind kind, const IpAddress& address,
                                           std::uint16_t port) const {
-  return hash_value(get_host_key(address),
+  return hash_value(plan_.get_subscriber_key(address),
                     mix_hash(hash_seed_, static_cast<std::uint64_t>(kind) << 16U | port));
 }
 

@@ -2,10 +2,12 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include <absl/container/flat_hash_map.h>
 
+#include "chainkeeper/address.h"
 #include "chainkeeper/packet.h"
 #include "edge/port_reports.h"
 
@@ -13,6 +15,20 @@ namespace chainkeeper {
 
 // A keyed hash that names who pays for a packet: a subscriber, or a source of unwanted traffic.
 using AccountKey = std::uint32_t;
+// Its rate is that of all inbound packets without a known owner.
+inline constexpr AccountKey kUnownedParentKey = 0;
+
+struct AccountId {
+  bool operator==(const AccountId&) const = default;
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const AccountId& id) {  // NOLINT(*-identifier-naming)
+    return Hash::combine(std::move(hash), id.key);
+  }
+
+  AccountKey key = 1;
+  bool is_unowned = false;  // It is for inbound packets without a known owner.
+};
+
 // A keyed hash that is equal for packets that must keep their order.
 using OrderKey = std::uint64_t;
 
@@ -21,13 +37,16 @@ using OrderKey = std::uint64_t;
 // Behind a NAT an inbound packet does not name its subscriber, so outcomes teach the owners of
 // forwarded flows. Any other inbound packet is charged to its pair of addresses if the chain drops
 // most such packets of that pair, else to its address if the same holds there and its port is not
-// known to be open, and else to its port range.
+// known to be open, and else to its port range or IPv6 subscriber. A delegated prefix is one
+// subscriber.
 class PacketClassifier {
  public:
   explicit PacketClassifier(std::uint64_t hash_seed) : hash_seed_(hash_seed) {}
 
+  void set_address_plan(AddressPlan plan) { plan_ = std::move(plan); }
+
   struct Classification {
-    AccountKey account = 0;
+    AccountId account;
     // It is the first inbound packet of its flow, as far as this edge knows, and not unwanted.
     bool may_be_reply = false;
   };
@@ -38,8 +57,8 @@ class PacketClassifier {
   OrderKey assign_order_key(const Packet& packet);
 
   // `received` is a packet as it arrived, and `forwarded` has its bytes after the chain, or none.
-  // Returns its account, by what was learned.
-  AccountKey record_outcome(const Packet& received, ByteView forwarded);
+  // Returns the account of the subscriber, if that shows it.
+  std::optional<AccountKey> record_outcome(const Packet& received, ByteView forwarded);
   // Applies the owners of the recorded outcomes. They wait so that the table's cache misses
   // overlap.
   void commit_outcomes();
@@ -61,7 +80,7 @@ class PacketClassifier {
     bool is_outbound = false;
   };
 
-  enum class AccountKind : std::uint8_t { kHost, kPortRange, kAddress };
+  enum class AccountKind : std::uint8_t { kSubscriber, kPortRange, kAddress };
 
   using OwnerSet = std::array<FlowOwner, 2>;  // The newer one is first.
 
@@ -77,6 +96,7 @@ class PacketClassifier {
   const FlowOwner* find_owner(const Packet& inbound) const;
 
   std::uint64_t hash_seed_;
+  AddressPlan plan_;
   // By the flow as the outside sees it.
   std::vector<OwnerSet> flow_owners_ = std::vector<OwnerSet>(kOwnerSetCount);
   // By AccountKey: the dropped packets of flows without an owner, less the forwarded ones.

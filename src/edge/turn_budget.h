@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/smoothed_delay.h"
-#include "edge/credit_window.h"
+#include "edge/cost.h"
 #include "edge/input_lag.h"
 
 namespace chainkeeper {

@@ -9,6 +9,8 @@
 namespace chainkeeper {
 namespace {
 
+constexpr Duration kReportedSheddingDuration = 2s;
+
 constexpr std::size_t kHandoffQueueBytes = std::size_t{32} << 20U;
 constexpr Duration kMaxWorkerWait = 50ms;
 // A gateway that has had no packet for this long before its stop is assumed to have no routes.
@@ -193,12 +195,16 @@ void Gateway::report_stop(bool has_lost_packets) {
 Json Gateway::build_report(const FunctionRegistry& registry) {
   std::vector<WorkerCounters> workers;
   Duration stall_duration{};
+  Duration queue_wait{};
+  bool is_shedding = false;
   visit_workers([&](GatewayWorker& worker) {
     for (const StalledGroup& stall :
          worker.get_client().get_locator().list_stalled_groups(get_monotonic_time())) {
       stall_duration = std::max(stall_duration, stall.duration);
     }
     const EdgeClient& edge = worker.get_client().get_edge();
+    queue_wait = std::max(queue_wait, edge.get_longest_queue_wait());
+    is_shedding |= worker.get_shed_time() >= get_monotonic_time() - kReportedSheddingDuration;
     workers.push_back({worker.get_counters(), worker.get_fragment_counters(), edge.get_counters(),
                        edge.get_pending_count()});
   });
@@ -206,6 +212,8 @@ Json Gateway::build_report(const FunctionRegistry& registry) {
   for (const WorkerCounters& worker : workers)
     add_report(report, to_json(worker, layout_, registry));
   report["stall_ms"] = stall_duration / 1ms;
+  report["queue_wait_ms"] = queue_wait / 1ms;
+  report["shedding"] = is_shedding;
   return report;
 }
 

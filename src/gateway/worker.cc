@@ -73,6 +73,7 @@ GatewayWorker::GatewayWorker(std::size_t index, std::deque<HandoffQueue>& queues
       [this](MonotonicTime time) { get_edge().record_input_delay(now_ - time, now_); });
   forwarder_.set_plan(plan, options.initial_plan_expiry);
   open_session(access);
+  get_edge().set_address_plan(plan);
 }
 
 void GatewayWorker::update_cluster(const ClusterAccess& access, const AddressPlan& plan,
@@ -90,6 +91,7 @@ void GatewayWorker::update_cluster(const ClusterAccess& access, const AddressPla
   forget_removed_functions(access.layout.functions);
   protocol_version_ = access.layout.protocol_version;
   plan_version_ = access.plan_version;
+  get_edge().set_address_plan(plan);
   forwarder_.set_plan(plan, is_receiving_ ? plan_expiry : MonotonicTime::max());
   flush_handoffs();
 }
@@ -450,6 +452,7 @@ GatewayDrop GatewayWorker::get_shed_reason(std::uint32_t partition) {
 void GatewayWorker::count_shed_packet(GatewayDrop reason, std::uint32_t partition,
                                       const Record& record, MonotonicTime arrival_time) {
   counters_.add_drops(reason);
+  shed_time_ = now_;
   if (protocol_version_ < 8)
     return get_edge().record_loss(partition, find_other_partition(partition, record));
   session_->losses.add_packet(forwarder_.get_plan(), partition, record,

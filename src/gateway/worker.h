@@ -71,6 +71,8 @@ class GatewayWorker {
   ClusterClient& get_client() { return session_->client; }
   const Interfaces& get_interfaces() const { return *interfaces_; }
   const GatewayCounters& get_counters() const { return counters_; }
+  // Returns when it last dropped a packet for lack of a credit or of memory.
+  MonotonicTime get_shed_time() const { return shed_time_; }
   const FragmentCounters& get_fragment_counters() const {
     return forwarder_.get_fragment_counters();
   }
@@ -159,6 +161,7 @@ class GatewayWorker {
   MonotonicTime polling_end_;            // Unless the load continues.
   MonotonicTime input_deadline_ = now_;  // By which an undisturbed thread reads its input.
   MonotonicTime receive_time_ = MonotonicTime::min();  // Of the last packet of the interfaces.
+  MonotonicTime shed_time_ = MonotonicTime::min();
   InputBacklog backlog_;
   MonotonicTime input_start_ = now_;  // No packet that is being read has arrived earlier.
   EdgeProgress handed_off_;           // The packets handed off since the last report to `board_`.

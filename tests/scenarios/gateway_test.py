@@ -207,6 +207,9 @@ class GatewayOverloadTest(GatewayFixture):
                        + counters["gateway_drops"]["receive_buffer_full"])
 
         wait_until(overflow_queue, "the gateway's queue was full")
+        self.wait_for_status(
+            lambda status: any("wait in its queues" in problem for problem in status["problems"]),
+            "it named the gateway's queues")
         if waits_for_input:
             wait_until(lambda: count_read_or_lost_packets() == sent_count, "the input was read")
         self.send_signal(SIGCONT, "instance:0")

@@ -66,6 +66,27 @@ TEST(StatusJsonTest, SilentGatewayIsAnOutageOnlyOfThePartitionsThatHaveNoOther) 
   EXPECT_EQ(make_status_json(status, {})["health"], "unavailable");
 }
 
+TEST(StatusJsonTest, GatewayWhosePacketsWaitOrAreShedIsAProblem) {
+  const auto list_gateway_problems = [](const std::string& counters) {
+    ClusterStatus status{.layout = ClusterLayout{.partition_count = 1}};
+    NodeStatus& gateway = status.nodes.emplace_back();
+    gateway.role = NodeRole::kGateway;
+    gateway.name = "edge";
+    gateway.state = NodeState::kInUse;
+    gateway.gateway.counters_json = counters;
+    std::vector<std::string> problems = list_problems(status);
+    std::erase_if(problems, [](const std::string& text) { return !text.starts_with("edge"); });
+    return problems;
+  };
+  using Problems = std::vector<std::string>;
+  EXPECT_EQ(list_gateway_problems("{}"), Problems{});  // Of an older release.
+  EXPECT_EQ(list_gateway_problems(R"({"queue_wait_ms": 20, "shedding": false})"), Problems{});
+  EXPECT_EQ(list_gateway_problems(R"({"queue_wait_ms": 400, "shedding": false})"),
+            Problems{"edge: packets wait in its queues for up to 400 ms"});
+  EXPECT_EQ(list_gateway_problems(R"({"queue_wait_ms": 20, "shedding": true})"),
+            Problems{"edge: packets wait in its queues for up to 20 ms, and it sheds packets"});
+}
+
 TEST(StatusJsonTest, SurvivesALossOnlyWithAConnectedMajorityOfWorkingDisks) {
   ClusterStatus intact{.layout = ClusterLayout{.partition_count = 1}, .groups = {{}}};
   for (std::uint32_t host = 1; host <= 3; ++host) {

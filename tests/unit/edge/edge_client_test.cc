@@ -87,38 +87,22 @@ TEST_F(EdgeClientTest, GatewayTakesNoOutcomeAfterItsLease) {
   EXPECT_EQ(edge.get_pending_count(0), 0);
 }
 
-TEST_F(EdgeClientTest, OutcomesThatWaitForDisksTakeNoCredit) {
+TEST_F(EdgeClientTest, PacketForAnUnknownLeaderWaitsInItsStreamSoThatTheLeaderIsSought) {
   ClusterClient shedding_client(
       transport,
       {{.cluster_id = 1, .clock_mode = ClockMode::kLive, .partition_count = 1},
        {get_local_address(leader)}},
       {.sheds_load = true});
   EdgeClient& shedding = shedding_client.get_edge();
-  announce_leader(shedding, leader, start);
-  MonotonicTime now = start;
-  const auto report_commits = [&](EdgeSequence committed, EdgeSequence withheld_end) {
-    ByteWriter datagram;
-    set_datagram_header(datagram, EgressHeader{.edge_incarnation = transport.get_id().incarnation,
-                                               .term = 1,
-                                               .stamped = committed,
-                                               .accepted = committed,
-                                               .withheld_end = withheld_end});
-    encode(datagram, StreamHeader{});
-    shedding.handle_datagram(get_local_address(leader), datagram.get_view(), now += 1ms);
-    shedding.poll(now);
-  };
   const std::array<std::uint8_t, 20> packet{};
+  shedding.advance_time(start);
   for (int count = 0; count < 2000; ++count)
-    shedding.offer_packet(0, {RecordKind::kOutboundPacket, packet, {now}});
+    shedding.offer_packet(0, {RecordKind::kOutboundPacket, packet, {start}});
   shedding.flush();
-  const std::uint64_t sent_count = shedding.get_in_flight_count(0);
-  ASSERT_GT(shedding.get_queued_count(0), 0);
+  shedding.poll(start + 400ms);
 
-  report_commits(sent_count, /*withheld_end=*/0);
-  EXPECT_EQ(shedding.get_in_flight_count(0), sent_count);
-
-  report_commits(sent_count, /*withheld_end=*/sent_count);
-  EXPECT_GT(shedding.get_in_flight_count(0), sent_count);
+  EXPECT_GT(shedding.get_in_flight_count(0), 0);
+  EXPECT_EQ(shedding.get_longest_queue_wait(), 400ms);
 }
 
 TEST_F(EdgeClientTest, StampedRecordsCountAgainstTheRetainedBytesUntilTheirOutcomes) {

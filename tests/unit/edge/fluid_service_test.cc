@@ -1,4 +1,4 @@
-// Compares each subscriber's service with a fluid model of weighted max-min fairness.
+// Compares each subscriber's service with a fluid model of max-min fairness.
 #include <numeric>
 
 #include <gtest/gtest.h>
@@ -14,35 +14,31 @@ constexpr std::size_t kFluidSubscriberCount = 12;
 // In seconds of cost.
 struct FluidSubscriber {
   Group* group = nullptr;
-  double weight = 1;
   double offered_cost = 0;
   double served_cost = 0;
   double fluid_cost = 0;  // Its service in the fluid model.
 };
 
-// Divides `cost` in proportion to the weights, and gives nobody more than it has offered.
+// Divides `cost` equally, and gives nobody more than it has offered.
 void serve_fluid(std::vector<FluidSubscriber>& subscribers, double cost) {
-  const auto get_level = [](const FluidSubscriber* subscriber) {
-    return (subscriber->offered_cost - subscriber->fluid_cost) / subscriber->weight;
+  const auto get_backlog = [](const FluidSubscriber* subscriber) {
+    return subscriber->offered_cost - subscriber->fluid_cost;
   };
   std::vector<FluidSubscriber*> order;
-  double total_weight = 0;
-  for (FluidSubscriber& subscriber : subscribers) {
-    order.push_back(&subscriber);
-    total_weight += subscriber.weight;
-  }
-  std::ranges::sort(order, {}, get_level);
+  for (FluidSubscriber& subscriber : subscribers) order.push_back(&subscriber);
+  std::ranges::sort(order, {}, get_backlog);
+  auto remaining_count = static_cast<double>(order.size());
   for (FluidSubscriber* subscriber : order) {
-    const double share = subscriber->weight * std::min(get_level(subscriber), cost / total_weight);
+    const double share = std::min(get_backlog(subscriber), cost / remaining_count--);
     subscriber->fluid_cost += share;
     cost -= share;
-    total_weight -= subscriber->weight;
   }
 }
 
 class FluidServiceTest : public testing::TestWithParam<std::uint64_t> {};
 
-// The first subscriber floods throughout, and the others change their rates at random.
+// None has an earlier rate. The first floods throughout, and the others change their rates at
+// random.
 TEST_P(FluidServiceTest, EachSubscriberGetsItsFluidServiceThroughFloodsAndStalls) {
   std::mt19937_64 random(GetParam());
   const auto generate_real = [&](double max) {
@@ -61,15 +57,12 @@ TEST_P(FluidServiceTest, EachSubscriberGetsItsFluidServiceThroughFloodsAndStalls
                                     .outbound_share = generate_real(1),
                                     .extra_cost = 20us * (1 + random() % 10),
                                     .flow_count = static_cast<std::uint16_t>(1 + random() % 4)});
-    set_load(group, generate_real(index % 4 == 0 ? 0.2 : 0.01));
     subscribers[index].group = &group;
   }
-  model.run_for(3s);
   set_load(*subscribers[0].group, 2);
   model.run_for(200ms);
-  double total_weight = 0;
-  for (FluidSubscriber& subscriber : subscribers)
-    total_weight += subscriber.weight = model.get_weight(*subscriber.group);
+  for (std::uint32_t index = 1; index < subscribers.size(); ++index)
+    set_load(*subscribers[index].group, generate_real(index % 4 == 0 ? 0.2 : 0.01));
 
   const Duration initial_busy_time = model.get_busy_time();
   double available_cost = 0;
@@ -95,14 +88,12 @@ TEST_P(FluidServiceTest, EachSubscriberGetsItsFluidServiceThroughFloodsAndStalls
     available_cost += model.speed * to_seconds(kFluidStep);
     serve_fluid(subscribers, cost);
     for (const FluidSubscriber& subscriber : subscribers) {
-      // A subscriber can be ahead by its burst credit, and behind by its share of the others'. The
-      // packets in flight are committed.
-      const double credit = to_seconds(FairQueue::kBurstCredit);
+      // The packets in flight are committed.
       const double window = 2 * to_seconds(kDefaultTargetDelay + 2 * (model.path_delay + 1ms));
       const double difference = subscriber.served_cost - subscriber.fluid_cost;
-      ASSERT_LE(difference, credit * subscriber.weight + window)
+      ASSERT_LE(difference, window)
           << "step " << step << ", subscriber " << subscriber.group->first_subscriber;
-      ASSERT_GE(difference, -credit * total_weight - window)
+      ASSERT_GE(difference, -window)
           << "step " << step << ", subscriber " << subscriber.group->first_subscriber;
     }
   }
@@ -111,7 +102,7 @@ TEST_P(FluidServiceTest, EachSubscriberGetsItsFluidServiceThroughFloodsAndStalls
 
 // The fluid model has only the earlier subscribers, and all of the capacity.
 TEST_P(FluidServiceTest, ThousandsOfReturningSubscribersTakeNoServiceFromEarlierOnes) {
-  constexpr Duration kMaxAddedDelay = 50ms;
+  constexpr Duration kMaxAddedDelay = 25ms;
   std::mt19937_64 random(GetParam());
   const auto generate_real = [&](double min, double max) {
     return std::uniform_real_distribution<double>(min, max)(random);

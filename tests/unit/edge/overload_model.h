@@ -77,12 +77,7 @@ class Model {
     for (const Edge& edge : edges_) count += edge.scheduler.get_queued_count();
     return count;
   }
-  double get_weight(const Group& group) const {
-    Packet packet;
-    packet.flow.local_address = IpAddress::from_ipv4(kFirstSubscriber + group.first_subscriber);
-    return edges_[0].scheduler.get_weights().get_weight(
-        edges_[0].classifier.classify_packet(packet).account);
-  }
+  bool is_overloaded() const { return edges_[0].scheduler.is_overloaded(now_); }
 
   void run_for(Duration duration) {
     for (const MonotonicTime end = now_ + duration; now_ < end; now_ += kTick) {
@@ -97,6 +92,7 @@ class Model {
 
   double speed = 1;  // Of the partition.
   Duration path_delay = 500us;
+  Duration cluster_delay{};  // It adds to that, and the leader reports it.
   std::size_t max_byte_count = std::size_t{80} << 20U;  // Of each edge's queue.
 
  private:
@@ -147,16 +143,18 @@ class Model {
 
   struct Frame {
     std::vector<ModelPacket> packets;
-    CreditWindow::Mark mark;
+    ClusterCredit::Mark mark;
     MonotonicTime time;
     std::optional<MonotonicTime> outcome_time;
+    MonotonicTime stamp_time;
+    BatchDelays delays;
   };
 
   struct Edge {
     explicit Edge(std::uint64_t seed)
-        : classifier(seed), scheduler(classifier, kDefaultTargetDelay, seed) {}
+        : context(seed), scheduler(context, kDefaultTargetDelay, seed) {}
 
-    PacketClassifier classifier;
+    SchedulerContext context;
     PacketScheduler scheduler;
     std::vector<ModelPacket> open_frame;
     std::deque<Frame> frames;
@@ -189,9 +187,11 @@ class Model {
       const Bytes bytes = packet.build_bytes(/*is_public=*/!packet.is_outbound);
       const QueuedPacket offered{packet.get_kind(), bytes, {now_}, next_tag_++};
       waiting_packets_[offered.tag] = packet;
-      if (!edge.scheduler.offer_packet(offered, /*order_key=*/{}, /*can_send=*/true, max_byte_count,
-                                       std::bind_front(&Model::send_packet, this, std::ref(edge)),
-                                       std::bind_front(&Model::drop_packet, this))) {
+      edge.context.max_partition_byte_count = max_byte_count;
+      if (edge.scheduler.is_bypassed()) {
+        send_packet(edge, offered, edge.scheduler.get_credit().get_mean_reported_cost());
+      } else if (!edge.scheduler.queue_packet(offered, /*order_key=*/{}, /*is_lagging=*/false,
+                                              std::bind_front(&Model::drop_packet, this))) {
         drop_packet(offered);
       }
     }
@@ -206,8 +206,8 @@ class Model {
     if (sent.tag < edge.last_sent_tag) ++packet.group->counters.overtaken_count;
     edge.last_sent_tag = std::max(edge.last_sent_tag, sent.tag);
     edge.open_frame.push_back(packet);
-    edge.scheduler.get_window().record_sent_packet(sent.bytes.size());
-    edge.scheduler.get_window().set_expected_cost(expected_cost);
+    edge.scheduler.get_credit().record_sent_packet(sent.bytes.size());
+    edge.scheduler.get_credit().set_expected_cost(expected_cost);
   }
 
   void drop_packet(const QueuedPacket& dropped) {
@@ -220,21 +220,22 @@ class Model {
          edge.frames.pop_front()) {
       const Frame& frame = edge.frames.front();
       for (const ModelPacket& packet : frame.packets) finish_packet(edge, packet);
-      edge.scheduler.retire_frame(frame.mark, frame.time, Time{now_.time_since_epoch()}, now_);
+      edge.scheduler.retire_frame(frame.mark, frame.time, {.batch = frame.delays}, now_);
     }
-    edge.scheduler.poll(edge.frames.empty() ? now_ : edge.frames.front().time, now_);
+    edge.scheduler.poll(now_, std::bind_front(&Model::drop_packet, this));
     while (edge.scheduler.release_packet(std::bind_front(&Model::send_packet, this, std::ref(edge)),
                                          std::bind_front(&Model::drop_packet, this))) {
     }
     if (edge.open_frame.empty()) return;
     edge.frames.push_back(
-        {std::exchange(edge.open_frame, {}), edge.scheduler.get_window().get_mark(), now_});
+        {std::exchange(edge.open_frame, {}), edge.scheduler.get_credit().get_mark(), now_});
     open_batch_.push_back(&edge.frames.back());
   }
 
   // As in BatchPacer, a batch has the frames of a third of the recent latency.
   void run_partition() {
     if (now_ >= next_batch_time_ && !open_batch_.empty()) {
+      for (Frame* frame : open_batch_) frame->stamp_time = now_;
       batches_.push_back(std::exchange(open_batch_, {}));
       next_batch_time_ = now_ + std::min<Duration>(latency_, 30ms) / 3;
     }
@@ -242,7 +243,9 @@ class Model {
         std::min(cpu_time_, Duration{}) + std::chrono::duration_cast<Duration>(speed * kTick);
     while (cpu_time_ > 0s) {
       for (Frame* frame : std::exchange(batch_, {})) {
-        frame->outcome_time = now_ + path_delay;
+        frame->outcome_time = now_ + path_delay + cluster_delay;
+        frame->delays.add_delay(BatchStep::kGather, frame->stamp_time - frame->time);
+        frame->delays.add_delay(BatchStep::kDispatch, now_ - frame->stamp_time + cluster_delay);
         latency_ = now_ - frame->time;
       }
       if (batches_.empty()) return;

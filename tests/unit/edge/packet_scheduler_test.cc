@@ -1,6 +1,5 @@
 #include "edge/packet_scheduler.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "overload_model.h"
@@ -327,13 +326,10 @@ TEST_F(PacketSchedulerTest, ReturnsThatSlowThePathSpareBystanders) {
   expect_protected_bystanders(/*max_delay=*/100ms, /*max_late_share=*/1);
 }
 
-using ReattachKnownIssueTest = PacketSchedulerTest;
-
-// The window takes that delay for a queue, although the partition has spare capacity.
-TEST_F(ReattachKnownIssueTest, ReturnsThatSlowThePathByUpTo61MillisecondsSpareBystanders) {
+TEST_F(PacketSchedulerTest, ReturnsThatSlowThePathByUpTo61MillisecondsSpareBystanders) {
   run_returns(/*delay_step=*/12ms);
 
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(downloaders.counters.max_delay, 100ms), "max_delay");
+  EXPECT_LT(downloaders.counters.max_delay, 100ms);
 }
 
 TEST_F(PacketSchedulerTest, FailoverDuringAFloodCostsBystandersNoPacket) {
@@ -511,14 +507,62 @@ TEST_F(PacketSchedulerTest, StallOfAnyDurationDrainsInTheOrderOfArrival) {
   EXPECT_LT(downloaders.counters.max_delay, 3100ms);
 }
 
-TEST_F(PacketSchedulerTest, BacklogThatShrinksIsNotQueued) {
+// A FairQueue would take the spare CPU time.
+TEST_F(PacketSchedulerTest, BacklogThatShrinksIsNotClassified) {
   browsers.packets_per_second = 0.73 * kCapacity;
   run_for(3s);
+  reset_counters();
   run_stall(45ms);
   for (int step = 0; step < 100; ++step) {
     run_for(10ms);
-    ASSERT_EQ(get_queued_count(), 0) << "step " << step;
+    ASSERT_FALSE(is_overloaded()) << "step " << step;
   }
+  EXPECT_EQ(get_queued_count(), 0);
+  EXPECT_LT(browsers.counters.max_delay, 60ms);
+}
+
+TEST_F(PacketSchedulerTest, StallThatFillsTheMemoryIsNotClassified) {
+  max_byte_count = 4U << 20U;
+  run_stall(2s);
+  run_for(3s);
+
+  EXPECT_GT(browsers.counters.dropped_count, 0);
+  EXPECT_EQ(browsers.counters.overtaken_count + downloaders.counters.overtaken_count, 0);
+  EXPECT_EQ(get_queued_count(), 0);
+}
+
+TEST_F(PacketSchedulerTest, FloodThatStartsInAStallLeavesMemoryForBystanders) {
+  max_byte_count = 8U << 20U;
+  causers.packets_per_second = 5 * kCapacity;
+  run_stall(600ms);
+
+  EXPECT_GT(causers.counters.dropped_count, 0);
+  EXPECT_EQ(browsers.counters.dropped_count + downloaders.counters.dropped_count, 0);
+}
+
+// It is no queue, although the leader reports it.
+TEST_F(PacketSchedulerTest, CreditOpensForAClusterThatBecomesSlow) {
+  for (const Duration delay : {9ms, 40ms, 150ms}) {
+    cluster_delay = delay;
+    run_for(8s);
+    expect_no_loss();
+  }
+}
+
+TEST_F(PacketSchedulerTest, PathThatBecomesSlowDelaysByAtMostTwiceItsDelay) {
+  path_delay = 150ms;
+  run_for(4s);
+
+  EXPECT_LT(std::max(browsers.counters.max_delay, downloaders.counters.max_delay), 2 * path_delay);
+}
+
+TEST_F(PacketSchedulerTest, NewSubscribersWhoseFirstPacketsOverloadThePartitionSpareBystanders) {
+  add_group({20'000, 1'000'000, 1.3 * kCapacity, /*outbound_share=*/1, {}, Pattern::kNewFlows});
+  max_byte_count = 4U << 20U;
+  run_for(3s);
+
+  expect_protected(downloaders);
+  EXPECT_LT(browsers.get_late_share(), 0.03);
 }
 
 TEST_F(PacketSchedulerTest, FloodThatStartsWhileAStallDrainsIsAnOverload) {
