@@ -24,6 +24,7 @@ extern "C" const char* const malloc_conf;
 const char* const malloc_conf =
     "thp:always,metadata_thp:auto,dirty_decay_ms:10000,tcache_max:524288,tcache_gc_incr_bytes:"
     "1048576";
+#include "net/process_report.h"
 
 namespace chainkeeper {
 namespace {
@@ -50,6 +51,7 @@ void reset_inherited_state() {
 
 int run_cli(int argc, const char* const* argv, const FunctionRegistry& registry) {
   reset_inherited_state();
+  set_reported_build(static_cast<std::uint64_t>(get_program_version().build));
   // Standard output is reserved for results.
   spdlog::set_default_logger(spdlog::stderr_logger_mt("chainkeeper"));
   spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%fZ %l %v", spdlog::pattern_time_type::utc);

@@ -54,7 +54,7 @@ std::vector<std::string> list_older_processes(const UpgradeOptions& options,
                                               const ClusterSurvey& survey) {
   const std::optional<LocalEndpoints> local = find_local_endpoints(options.cluster);
   return survey.list_unready_processes([&](const ProcessReport& process) {
-    return process.protocols.contains(get_program_protocols().newest) ||
+    return BuildId{process.build.value} == get_program_version().build ||
            (local && process.addresses.contains(local->supervisor.address));
   });
 }
@@ -74,14 +74,7 @@ int print_versions(const UpgradeOptions& options, const ClusterStatus& status, J
 int show_upgrade(const UpgradeOptions& options, const FunctionRegistry& registry) {
   const FinalizeRequest request = plan_finalization(OperatorSession(options), registry);
   const ClusterSurvey survey = survey_cluster(options);
-  std::vector<std::string> older = list_older_processes(options, survey);
-  for (const NodeStatus& node : survey.status.nodes) {
-    if (node.state == NodeState::kDead || node.version.build == request.program.build ||
-        !node.version.protocols.contains(request.program.protocols.newest)) {
-      continue;
-    }
-    older.push_back(fmt::format("{} at {}", node.name, to_string(node.id.address)));
-  }
+  const std::vector<std::string> older = list_older_processes(options, survey);
   const bool needs_finalization = !is_final(survey.status, request);
   return print_versions(
       options, survey.status, {{"other_builds", older}, {"final", !needs_finalization}},
@@ -102,9 +95,9 @@ int finalize_upgrade(const UpgradeOptions& options, const FunctionRegistry& regi
     const ClusterSurvey survey = survey_cluster(options);
     const std::vector<std::string> older = list_older_processes(options, survey);
     if (older.empty()) return;
-    throw InputError(
-        fmt::format("these processes may lack protocol {}; upgrade or stop them first: {}",
-                    request.program.protocols.newest, format_name_list(older)));
+    throw InputError(fmt::format(
+        "these processes may lack protocol {} or this build; upgrade or stop them first: {}",
+        request.program.protocols.newest, format_name_list(older)));
   };
   session.client.wait_for_status(
       [&](const ClusterStatus& status) {
@@ -140,7 +133,7 @@ void add_upgrade_command(Command& program, const FunctionRegistry& registry) {
                    "Make the cluster write this program's protocol and state versions. There is no "
                    "rollback afterwards");
   command.add_flag("--force", options.is_forced,
-                   "Finalize although processes are silent, or older collectors or listeners run");
+                   "Finalize although processes are silent, or are no nodes and run another build");
   add_operator_options(command, options, 300s, "Run it with the new program.");
   command.set_action([&] {
     if (options.prepares && options.finalizes) {

@@ -49,10 +49,20 @@ class Surveyor final : public Node {
     return survey;
   }
 
-  void handle_message(const NodeId& /*from*/, ByteView message, MonotonicTime now) override {
+  void handle_message(const NodeId& from, ByteView message, MonotonicTime now) override {
     dispatch(message, [&](ProcessReport report) {
       progress_time_ = now;
       add_addresses(report.peers);
+      // An older process could not decode the request for its build, so that is the second one.
+      const auto query = queries_.find(from.address);
+      if (query != queries_.end() && report.protocols.newest >= 8 &&
+          !std::exchange(query->second.request.includes_build.value, true)) {
+        query->second.send_time = now;
+        return;
+      }
+      if (report.build.has_default() && reports_.contains(report.process_id)) {
+        report.build = reports_.at(report.process_id).build;
+      }
       for (const SocketAddress& address : report.addresses) answered_addresses_.insert(address);
       reports_.insert_or_assign(report.process_id, std::move(report));
     });
@@ -72,7 +82,7 @@ class Surveyor final : public Node {
     for (auto& [address, query] : queries_) {
       if (now < query.send_time) continue;
       query.send_time = MonotonicTime::max();
-      transport_.send_message(NodeId{kAnyIncarnation, address}, RequestProcessReport{});
+      transport_.send_message(NodeId{kAnyIncarnation, address}, query.request);
     }
     std::erase_if(queries_, [&](auto& entry) {
       auto& [address, query] = entry;
@@ -86,6 +96,7 @@ class Surveyor final : public Node {
   struct Query {
     MonotonicTime send_time;
     std::optional<PortCheck> port_check;
+    RequestProcessReport request;
   };
 
   void add_addresses(const std::set<SocketAddress>& addresses) {

@@ -14,6 +14,7 @@ struct ReportedAddresses {
   std::mutex mutex;
   std::set<SocketAddress> addresses;
   std::optional<SocketAddress> metrics_address;
+  std::uint64_t build = 0;
 };
 
 // Other threads may still use their transports while the process exits.
@@ -46,7 +47,13 @@ void set_reported_metrics_address(const SocketAddress& address) {
   get_reported_addresses().metrics_address = address;
 }
 
-ProcessReport make_process_report(const KeyRing* keys, std::set<SocketAddress> peers) {
+void set_reported_build(std::uint64_t build) {
+  const std::scoped_lock lock(get_reported_addresses().mutex);
+  get_reported_addresses().build = build;
+}
+
+ProcessReport make_process_report(const KeyRing* keys, std::set<SocketAddress> peers,
+                                  const RequestProcessReport& request) {
   static const std::uint64_t process_id = generate_random_id();
   ProcessReport report{.process_id = process_id,
                        .command = read_first_argument(),
@@ -63,6 +70,7 @@ ProcessReport make_process_report(const KeyRing* keys, std::set<SocketAddress> p
   const std::scoped_lock lock(get_reported_addresses().mutex);
   report.addresses = get_reported_addresses().addresses;
   report.metrics_address = get_reported_addresses().metrics_address;
+  if (request.includes_build.value) report.build.value = get_reported_addresses().build;
   return report;
 }
 

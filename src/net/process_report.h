@@ -7,6 +7,7 @@
 #include <set>
 #include <string>
 
+#include "base/added_field.h"
 #include "base/monotonic_time.h"
 #include "base/node_id.h"
 #include "base/protocol_version.h"
@@ -22,6 +23,8 @@ inline constexpr Duration kPeerListDuration = 60s;
 
 struct RequestProcessReport {
   static constexpr std::uint8_t kType = 254;
+  // Only to a process whose report has shown protocol 8, whichever one the cluster writes.
+  AddedField<8, bool> includes_build;
 };
 
 struct ProcessReport {
@@ -40,8 +43,9 @@ struct ProcessReport {
   std::optional<KeyFingerprint> active_key;
   std::set<KeyFingerprint> accepted_keys;
   bool has_previous_key = false;
-  std::set<SocketAddress> addresses;  // Of all its transports. Some may have no running loop.
-  std::set<SocketAddress> peers;      // Of the one that answers.
+  std::set<SocketAddress> addresses;   // Of all its transports. Some may have no running loop.
+  std::set<SocketAddress> peers;       // Of the one that answers.
+  AddedField<8, std::uint64_t> build;  // Its BuildId. Only on request.
 };
 
 // Lists `address` in this process's reports while the object exists.
@@ -58,7 +62,10 @@ class ReportedAddress {
 
 void set_reported_metrics_address(const SocketAddress& address);
 
+void set_reported_build(std::uint64_t build);
+
 // `keys` may be null.
-ProcessReport make_process_report(const KeyRing* keys, std::set<SocketAddress> peers);
+ProcessReport make_process_report(const KeyRing* keys, std::set<SocketAddress> peers,
+                                  const RequestProcessReport& request = {});
 
 }  // namespace chainkeeper

@@ -507,9 +507,9 @@ void SocketTransport::handle_link_message(Link& link, MutableByteView frame, Nod
         link_keys->change_input_key(change, *keys_);
         if (link.cipher) link.cipher->set_input_secret(link_keys->get_secrets().input);
       },
-      [&](const RequestProcessReport& /*request*/) {
-        queue_transport_message(link,
-                                make_process_report(keys_ ? &*keys_ : nullptr, list_peers(now)));
+      [&](const RequestProcessReport& request) {
+        queue_transport_message(
+            link, make_process_report(keys_ ? &*keys_ : nullptr, list_peers(now), request));
       });
   if (!is_for_transport && !isolation_.blocks_input) node.handle_message(link.peer, message, now);
 }

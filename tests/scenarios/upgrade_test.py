@@ -1,5 +1,6 @@
 """A flow keeps its translation and every packet while functions are added, upgraded and removed."""
 
+import re
 from concurrent.futures import ThreadPoolExecutor
 from itertools import groupby
 from pathlib import Path
@@ -98,12 +99,30 @@ class UpgradeTest(DeploymentTest):
         self.check_flow([9, 1])
         self.check_sums()
 
+    def test_processes_of_another_build_are_listed_and_prevent_the_finalization(self) -> None:
+        def list_other_commands() -> list[str]:
+            report, = parse_json_lines(self.run_command("upgrade", "--json"))
+            return sorted(re.split(r"\W", name)[0] for name in report["other_builds"])
+
+        collector = self.start_command("standby", "collector", "--events-dir",
+                                       self.directory / "standby")
+        self.wait_for_log("standby", "collecting")
+        self.program = NEW_PROGRAM
+        self.run_with_traffic("restart", "--upgrade")
+        wait_until(lambda: list_other_commands() == ["collector", "gateway"], "both were listed")
+        for process in (self.gateway, collector):
+            self.run_command("upgrade", "--finalize", expected_status=2)
+            process.terminate()
+            process.wait()
+        wait_until(lambda: not list_other_commands(), "no process was listed")
+        self.run_command("upgrade", "--finalize")
+
     def test_table_that_an_upgrade_appended_is_checked_once_it_is_final(self) -> None:
         self.reload_chain(MARKER, LIMITER)
         for build in (3, 1, 3):
             self.program = OLD_PROGRAM.with_name(f"chainkeeper_marker_{build}")
             self.run_with_traffic("restart", "--upgrade")
-        self.run_with_traffic("upgrade", "--finalize")
+        self.run_with_traffic("upgrade", "--finalize", "--force")  # The gateway is old.
         self.check_flow([9, 1, 3, 1, 3])
         self.check_sums()
         self.program = OLD_PROGRAM
