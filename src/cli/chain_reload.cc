@@ -5,6 +5,7 @@
 
 #include "cli/program_version.h"
 #include "config/partition_count.h"
+#include "config/removed_prefixes.h"
 #include "launcher/restart_lock.h"
 #include "launcher/supervisor.h"
 #include "runtime/rollback_layouts.h"
@@ -123,6 +124,7 @@ bool reload_chain(const OperatorOptions& operator_options, LoadedChain& chain,
   set_omitted_partition_count(chain, current.cluster.partition_count, registry);
   try {
     check_reload(current, chain.config);
+    inherit_removed_prefixes(current_bundle, current.plan, chain, options.accepts_item_loss);
     if (!options.accepts_item_loss) check_item_counts(current_bundle, chain, registry);
   } catch (const InputError& error) {
     throw InputError(fmt::format("{}: {}", chain.bundle.path, error.what()));

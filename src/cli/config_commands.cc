@@ -210,7 +210,8 @@ void add_config_commands(Command& program, const FunctionRegistry& registry) {
       "reload", "Change rules, plans, the NAT pool or the list of functions");
   ConfigOptions& reload_options = add_config_option(reload);
   reload.add_flag("--force", reload_options.accepts_item_loss,
-                  "Reload even if over half of a function's rules are lost");
+                  "Reload even if over half of a function's rules are lost, or a removed "
+                  "prefix returns with subscribers of another size");
   add_operator_options(reload, reload_options, 300s,
                        "Each partition switches at one stamp. A bad file changes nothing.");
   reload.set_action([&] { return run_reload(reload_options, registry); });

@@ -5,13 +5,14 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/operator_options.h"
+#include "config/removed_prefixes.h"
 
 namespace chainkeeper {
 
 Json RunningConfig::to_json() const {
   Json paths = Json::array();
   for (const auto& [path, content] : bundle.files) {
-    if (path != kStateVersionsPath) paths.push_back(path);
+    if (path != kStateVersionsPath && path != kRemovedPrefixesPath) paths.push_back(path);
   }
   return {
       {"version", format_version(cluster.config_version)}, {"text", bundle.text}, {"files", paths}};

@@ -116,7 +116,7 @@ void read_nat64_settings(ConfigReader& reader, AddressPlan& plan) {
   plan.min_ipv6_mtu = reader.get_integer("min_ipv6_mtu", plan.min_ipv6_mtu, 1280, 65535);
 }
 
-void check_range_changes(const AddressPlan& plan, const AddressPlan& other) {
+std::optional<Prefix> find_dropped_range(const AddressPlan& plan, const AddressPlan& other) {
   for (const SubscriberRange& range : plan.subscriber_ranges) {
     const bool is_kept =
         range.subscriber_prefix_length == 64 ||
@@ -125,12 +125,9 @@ void check_range_changes(const AddressPlan& plan, const AddressPlan& other) {
                  candidate.prefix.length <= range.prefix.length &&
                  candidate.prefix.contains(range.prefix.address);
         });
-    if (is_kept || !find_overlap(range.prefix, other.subscriber_prefixes)) continue;
-    throw InputError(fmt::format(
-        "network.range: the size of the subscribers in {} cannot change in a running chain; add or "
-        "remove a range together with its prefix in network.subscriber_prefixes",
-        to_string(range.prefix)));
+    if (!is_kept && find_overlap(range.prefix, other.subscriber_prefixes)) return range.prefix;
   }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -152,10 +149,19 @@ void read_translator_keys(ConfigReader& function, AddressPlan& plan) {
   read_nat64_settings(function, plan);
 }
 
+std::optional<Prefix> find_resized_range(const AddressPlan& earlier, const AddressPlan& next) {
+  const std::optional<Prefix> dropped = find_dropped_range(earlier, next);
+  return dropped ? dropped : find_dropped_range(next, earlier);
+}
+
 void check_plan_change(const AddressPlan& current, const PrefixSet& drained_addresses,
                        const AddressPlan& next) {
-  check_range_changes(current, next);
-  check_range_changes(next, current);
+  if (const std::optional<Prefix> range = find_resized_range(current, next)) {
+    throw InputError(fmt::format(
+        "network.range: the size of the subscribers in {} cannot change in a running chain; add or "
+        "remove a range together with its prefix in network.subscriber_prefixes",
+        to_string(*range)));
+  }
   const PrefixSet next_addresses = next.public_prefixes;
   for (const Prefix& prefix : current.public_prefixes) {
     for (std::uint64_t offset = 0; offset < count_ipv4_addresses(prefix); ++offset) {

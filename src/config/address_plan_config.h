@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -10,6 +11,9 @@
 namespace chainkeeper {
 
 std::uint64_t count_ipv4_addresses(const Prefix& prefix);
+
+// Returns a range of one plan whose addresses are subscribers of another size in the other.
+std::optional<Prefix> find_resized_range(const AddressPlan& earlier, const AddressPlan& next);
 
 // The other functions throw InputError.
 

@@ -12,6 +12,7 @@
 
 #include "chainkeeper/recovery.h"
 #include "config/partition_count.h"
+#include "config/removed_prefixes.h"
 #include "control/restore_activation.h"
 #include "control/state_migration.h"
 #include "control/store_lookup.h"
@@ -104,6 +105,7 @@ StateRestorer::StateRestorer(StateDirectory directory, LoadedChain& chain,
   try {
     const LoadedChain& saved = saved_chain.emplace(load_saved_chain(chain, registry));
     check_saved_table_layouts(manifest_.table_layouts, saved);
+    inherit_removed_prefixes(saved.bundle, saved.config.plan, chain, /*accepts_resize=*/false);
   } catch (const DecodeError& error) {
     throw InputError(fmt::format("the manifest of {} is damaged: {}", name, error.what()));
   } catch (const InputError& error) {

@@ -1,0 +1,73 @@
+#include "config/removed_prefixes.h"
+
+#include <algorithm>
+
+#include <fmt/core.h>
+
+#include "base/codec.h"
+#include "config/address_plan_config.h"
+
+namespace chainkeeper {
+namespace {
+
+struct RemovedPrefix {
+  Prefix prefix;
+  std::vector<SubscriberRange> ranges;  // Those that overlapped it.
+};
+
+bool contains_prefix(const Prefix& outer, const Prefix& inner) {
+  return outer.length <= inner.length && outer.contains(inner.address);
+}
+
+std::vector<RemovedPrefix> read_removed_prefixes(const ConfigBundle& bundle) {
+  const auto file = bundle.files.find(kRemovedPrefixesPath);
+  if (file == bundle.files.end()) return {};
+  return decode_from_bytes<std::vector<RemovedPrefix>>(
+      SharedBytes::copy_from(get_text_bytes(file->second)));
+}
+
+void append_ipv6_prefixes(const AddressPlan& plan, std::vector<RemovedPrefix>& entries) {
+  for (const Prefix& prefix : plan.subscriber_prefixes) {
+    if (prefix.address.is_ipv4()) continue;
+    RemovedPrefix& entry = entries.emplace_back(RemovedPrefix{prefix});
+    for (const SubscriberRange& range : plan.subscriber_ranges) {
+      if (contains_prefix(prefix, range.prefix) || contains_prefix(range.prefix, prefix)) {
+        entry.ranges.push_back(range);
+      }
+    }
+  }
+}
+
+bool keeps_subscriber_size(const RemovedPrefix& entry, const AddressPlan& next) {
+  AddressPlan earlier;
+  earlier.subscriber_prefixes = {entry.prefix};
+  earlier.subscriber_ranges = entry.ranges;
+  return !find_resized_range(earlier, next);
+}
+
+}  // namespace
+
+void inherit_removed_prefixes(const ConfigBundle& current_bundle, const AddressPlan& current,
+                              LoadedChain& next, bool accepts_resize) {
+  const AddressPlan& plan = next.config.plan;
+  std::vector<RemovedPrefix> entries = read_removed_prefixes(current_bundle);
+  append_ipv6_prefixes(current, entries);
+  std::erase_if(entries, [&](const RemovedPrefix& entry) {
+    if (keeps_subscriber_size(entry, plan)) {
+      return std::ranges::any_of(plan.subscriber_prefixes, [&](const Prefix& prefix) {
+        return contains_prefix(prefix, entry.prefix);
+      });
+    }
+    if (accepts_resize) return true;
+    throw InputError(fmt::format(
+        "network.range: the subscribers in {} had another size, and their plans, owners and blocks "
+        "could never be removed. Add it with that size, release and unblock them, and remove it; "
+        "`reload --force` then accepts the new size",
+        to_string(entry.prefix)));
+  });
+  if (entries.empty()) return;
+  next.bundle.files[kRemovedPrefixesPath] = get_text(encode_to_bytes(entries).get_view());
+  next.version = compute_config_version(next.bundle);
+}
+
+}  // namespace chainkeeper
