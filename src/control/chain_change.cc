@@ -72,8 +72,8 @@ bool has_pending_addition(const ClusterSpec& spec) {
          spec.layout.functions.size() > spec.config.chain.functions.size();
 }
 
-void extend_layout(const ClusterView& view, const Placement& placement, TableLayouts table_layouts,
-                   ClusterSpec& next) {
+void extend_layout(const ClusterView& view, const Placement& placement,
+                   const TableLayouts& table_layouts, ClusterSpec& next) {
   Chain& chain = next.pending_config->chain;
   check_chain_change(next.config.chain, chain);
   copy_function_ids(next.config.chain.functions, chain.functions);

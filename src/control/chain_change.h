@@ -16,8 +16,8 @@ bool has_pending_addition(const ClusterSpec& spec);
 
 // Assigns the IDs of `next.pending_config`, and adds its new functions and segments to `next`.
 // `table_layouts` has those of the new functions. Throws InputError.
-void extend_layout(const ClusterView& view, const Placement& placement, TableLayouts table_layouts,
-                   ClusterSpec& next);
+void extend_layout(const ClusterView& view, const Placement& placement,
+                   const TableLayouts& table_layouts, ClusterSpec& next);
 
 // Returns whether every store node has accepted the new functions, every new shard has all its
 // replicas, and every partition has instances for each new segment.
