@@ -8,6 +8,6 @@
 
 **Fix.** Before it refuses a change, the process looks the cluster up, and tries again if the configuration has changed.
 
-**Test.** `api_test.test_change_may_use_a_prefix_of_the_reload_that_was_just_answered`.
+**Test.** `api_test.test_change_may_use_a_function_of_the_reload_that_was_just_answered`.
 
 **Cost.** One look-up per refused change.

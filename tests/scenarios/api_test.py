@@ -393,15 +393,15 @@ class ApiTest(ApiFixture):
         self.assertCountEqual([record["action"] for record in self.list_audit_records()],
                               ["reload", "set_plan", "reload"])
 
-    def test_change_may_use_a_prefix_of_the_reload_that_was_just_answered(self) -> None:
+    def test_change_may_use_a_function_of_the_reload_that_was_just_answered(self) -> None:
         text = self.config_path.read_text()
         for index in range(3):
-            text = text.replace("subscriber_prefixes = [",
-                                f'subscriber_prefixes = ["10.{index}.0.0/16", ')
+            text += f'[[function]]\ntype = "rate_limiter"\nname = "l{index}"\nsegment = "rest"\n'
             self.config_path.write_text(text)
             self.expect_status(200, "PUT", "/v1/config", "--data-binary", "@chain.toml",
                                "-HIf-Match: *")
-            self.expect_status(200, "POST", f"/v1/subscribers/10.{index}.0.1/release")
+            self.expect_status(200, "PUT", f"/v1/subscribers/100.64.0.7/plan?function=l{index}",
+                               '-d{"plan": "default"}')
 
     def replace_etcd_disk(self, source_name: str | None) -> None:
         self.send_signal(SIGKILL, "controller:0", "etcd-0")
