@@ -6,7 +6,7 @@
 
 **Cause.** The cursor confirmed the lines that the selection had left out, and its key was the destination alone.
 
-**Fix.** `ExportProgress` stores ranges with their selection, and collectors exchange both. Ranges count for each selection that theirs includes. Otherwise the export reads the files again, and `LineFilter` leaves out what another selection has delivered.
+**Fix.** `ExportProgress` stores ranges with their selection, and collectors exchange both. Ranges count for each selection that theirs includes. Otherwise the export reads the files again, and `ExportFilter` leaves out what another selection has delivered.
 Starting again from nothing was simpler, but one added type would have repeated months of leases.
 
 **Test.** `ArchiveTailTest.WiderSelectionSendsOnlyTheLinesThatItAdds`, `CursorWithoutSelectionCountsForTheCurrentOne`, and the property test `DestinationGetsExactlyTheSelectedLinesThroughReloads`.

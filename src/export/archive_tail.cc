@@ -328,7 +328,7 @@ void ArchiveTail::open_stream(const std::string& key, const File& file) {
     }
     stream_key_ = key;
   });
-  filter_ = LineFilter(progress_, read_.ranges, file.cluster_id, file.ranges);
+  filter_ = ExportFilter(progress_, read_.ranges, file.cluster_id, file.ranges);
 }
 
 void ArchiveTail::read_stream(const std::string& key, const File& file, std::size_t max_byte_count,

@@ -13,8 +13,8 @@
 #include <string>
 
 #include "collector/event_archive.h"
+#include "export/export_filter.h"
 #include "export/export_progress.h"
-#include "export/line_filter.h"
 
 namespace chainkeeper {
 
@@ -109,7 +109,7 @@ class ArchiveTail {
   std::map<std::string, std::deque<CommitPoint>> commit_points_;  // That are not confirmed.
   std::string stream_key_;                                        // Empty without `stream_`.
   std::unique_ptr<std::istream> stream_;
-  LineFilter filter_;  // Of `stream_`.
+  ExportFilter filter_;  // Of `stream_`.
 };
 
 }  // namespace chainkeeper

@@ -12,13 +12,13 @@
 
 namespace chainkeeper {
 
-class LineFilter {
+class ExportFilter {
  public:
-  LineFilter() = default;
+  ExportFilter() = default;
   // `file_ranges` are those of a file of the cluster `cluster_id`. `read_ranges` have been sent
   // with the selection of `progress`.
-  LineFilter(const ExportProgress& progress, const CollectedRanges& read_ranges,
-             const std::string& cluster_id, const PartitionRanges& file_ranges);
+  ExportFilter(const ExportProgress& progress, const CollectedRanges& read_ranges,
+               const std::string& cluster_id, const PartitionRanges& file_ranges);
 
   // Takes each line in the file's order. Returns true if it is selected and not delivered.
   bool check_needed(const EventPrefix& prefix, std::string_view line);

@@ -1,4 +1,4 @@
-#include "export/line_filter.h"
+#include "export/export_filter.h"
 
 #include <algorithm>
 
@@ -8,8 +8,8 @@
 
 namespace chainkeeper {
 
-LineFilter::LineFilter(const ExportProgress& progress, const CollectedRanges& read_ranges,
-                       const std::string& cluster_id, const PartitionRanges& file_ranges) {
+ExportFilter::ExportFilter(const ExportProgress& progress, const CollectedRanges& read_ranges,
+                           const std::string& cluster_id, const PartitionRanges& file_ranges) {
   const auto add_selection = [&](const ExportSelection& source, const CollectedRanges& delivered) {
     Selection& selection =
         selections_.emplace_back(Selection{source.event_types, format_time(source.start_time)});
@@ -29,19 +29,19 @@ LineFilter::LineFilter(const ExportProgress& progress, const CollectedRanges& re
   }
 }
 
-bool LineFilter::check_needed(const EventPrefix& prefix, std::string_view line) {
+bool ExportFilter::check_needed(const EventPrefix& prefix, std::string_view line) {
   bool is_delivered = false;
   for (Selection& selection : selections_) is_delivered |= selection.check_delivered(prefix, line);
   return !is_delivered && selections_.front().contains(prefix);
 }
 
-bool LineFilter::Selection::contains(const EventPrefix& prefix) const {
+bool ExportFilter::Selection::contains(const EventPrefix& prefix) const {
   return prefix.timestamp >= start_timestamp && event_types.contains(prefix.event_type);
 }
 
 // An event's sequence number is at least its batch's first. So one below the end of a range belongs
 // to a batch of that range. Those equal to the end, such as the events of timers, are repeated.
-bool LineFilter::Selection::check_delivered(const EventPrefix& prefix, std::string_view line) {
+bool ExportFilter::Selection::check_delivered(const EventPrefix& prefix, std::string_view line) {
   const auto found = delivered_prefixes.find(prefix.partition);
   if (found == delivered_prefixes.end()) return false;
   auto& [end_sequence, awaited_generation] = found->second;
