@@ -11,7 +11,6 @@ import ssl
 import struct
 import subprocess
 import sys
-import threading
 import time
 from pathlib import Path
 
@@ -180,32 +179,6 @@ class ApiClient:
             raise
 
 
-class SyslogReceiver:
-    """Reads octet-counted messages from TCP connections, and keeps each one's JSON text."""
-
-    def __init__(self, port):
-        self.messages = []
-        self.listener = socket.create_server(("127.0.0.1", port))
-        threading.Thread(target=self.accept_connections, daemon=True).start()
-
-    def accept_connections(self):
-        while True:
-            threading.Thread(
-                target=self.read_messages, args=[self.listener.accept()[0]], daemon=True
-            ).start()
-
-    def read_messages(self, connection):
-        with connection, connection.makefile("rb") as stream:
-            try:
-                while (line := stream.readline()).endswith(b"\n"):
-                    self.messages.append(line[line.index(b"{"):].decode().strip())
-            except OSError:
-                pass
-
-    def list_events(self):
-        return [json.loads(message) for message in list(self.messages)]
-
-
 class Cluster:
     """A cluster of `up`."""
 
@@ -327,18 +300,6 @@ class Cluster:
                 encode_request(next(self.counter), *arguments, **fields), ("127.0.0.1", port)
             )
             client.recv(4096)
-
-    def displace_retained_events(self):
-        """Writes over 1 MiB of records in each of up to two partitions, which keep that much for a
-        returning collector.
-        """
-        for index in range(1200):
-            self.report_session(
-                START,
-                f"filler-{next(self.counter)}",
-                f"100.64.200.{index % 16}",
-                user="\x01" * 250 + str(index % 3),
-            )
 
     def start_api(self, port=8443, *options):
         key_path, certificate_path = self.directory / "api.key", self.directory / "api.pem"
