@@ -14,6 +14,7 @@ namespace {
 
 // For the waiting packets of all partitions together.
 constexpr std::size_t kMaxBacklogBytes = std::size_t{256} << 20U;
+constexpr Duration kMinTargetDelay = 10us;  // ClusterCredit divides by it.
 constexpr Duration kDropCost{250};  // For the TurnBudget, since many packets can time out at once.
 
 }  // namespace
@@ -26,8 +27,8 @@ void EdgeClient::create_schedulers(std::uint64_t seed) {
       options_.max_queued_byte_count + window_byte_count_;
   scheduler_context_->max_byte_count = kMaxBacklogBytes;
   for (Stream& stream : streams_) {
-    stream.scheduler =
-        std::make_unique<PacketScheduler>(*scheduler_context_, options_.target_delay, seed++);
+    stream.scheduler = std::make_unique<PacketScheduler>(
+        *scheduler_context_, std::max(options_.target_delay, kMinTargetDelay), seed++);
   }
 }
 

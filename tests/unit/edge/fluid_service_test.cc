@@ -25,6 +25,7 @@ void serve_fluid(std::vector<FluidSubscriber>& subscribers, double cost) {
     return subscriber->offered_cost - subscriber->fluid_cost;
   };
   std::vector<FluidSubscriber*> order;
+  order.reserve(subscribers.size());
   for (FluidSubscriber& subscriber : subscribers) order.push_back(&subscriber);
   std::ranges::sort(order, {}, get_backlog);
   auto remaining_count = static_cast<double>(order.size());
