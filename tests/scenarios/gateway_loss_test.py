@@ -87,6 +87,10 @@ class GatewayLossTest(DeploymentTest):
         def has_bypass() -> bool:
             send_segment(b"trusted".ljust(100))
             self.receive_packet()
+            # A pass waives the payload only once the receiver has the bytes that matched.
+            reply = Packet(TCP, SERVER, SUBSCRIBER, ACK, 1, sequence)
+            self.router.sendto(OUTSIDE_HEADER + encode_packet(reply), self.gateway_address)
+            self.receive_packet()
             return bool(self.read_counters()["bypassed_packets"])
 
         wait_until(has_bypass, "a payload was omitted")

@@ -42,11 +42,9 @@ TEST_F(InstanceTrapTest, DetachedInstanceKeepsItsUncommittedResults) {
   observe<LoadState>([&](const Envelope& envelope, const LoadState&) {
     if (envelope.to == &instance) ++load_count;
   });
-  // The controller also gets no report from an instance that is in a long batch.
-  drop_if<NodeReport>([&](const Envelope& envelope, const NodeReport&) {
-    return envelope.from == &instance && detach_count == 0;
-  });
+  ASSERT_EQ(cluster.call_controller(DrainRequest{{instance.get_id()}}).code, ReplyCode::kAccepted);
   cluster.wait_until("its detachment", [&] { return detach_count > 0; });
+  cluster.call_controller(DrainRequest{{instance.get_id()}, /*is_cancelled=*/true});
   cluster.wait_until("its return", [&] {
     return contains_node(get_partition_report(0).segments[0].warm_instances, instance.get_id());
   });

@@ -203,14 +203,22 @@ TEST_F(ManyClientsTest, ProbesOfASilentShardStayWithinTheirBudget) {
   const Process* instance = &get_active_instance(find_distant_partition());
   const HostedReplica leader = wait_for_leader(kFirstShard);
   int query_count = 0;
+  // The probes begin only once a packet of that partition has waited, so the period starts there.
+  std::optional<Duration> first_time;
   observe<StreamLocateGroup>([&](const Envelope& envelope, const StreamLocateGroup& request) {
-    query_count += envelope.from == instance && envelope.to == leader.process &&
-                           request.query.group == kFirstShard
-                       ? 1
-                       : 0;
+    if (envelope.from != instance || envelope.to != leader.process ||
+        request.query.group != kFirstShard)
+      return;
+    const Duration now = cluster.get_scheduler().get_time();
+    first_time = first_time.value_or(now);
+    query_count += now <= *first_time + kDuration ? 1 : 0;
   });
-  for (Process* voter : find_processes(cluster, leader.report.voters)) voter->pause(kDuration);
-  measure_longest_wait(cluster, kDuration);
+  constexpr Duration kMaxFirstProbeDelay = 400ms;
+  const Duration start_time = cluster.get_scheduler().get_time();
+  for (Process* voter : find_processes(cluster, leader.report.voters))
+    voter->pause(kDuration + kMaxFirstProbeDelay);
+  measure_longest_wait(cluster, kDuration + kMaxFirstProbeDelay);
+  ASSERT_LE(first_time.value(), start_time + kMaxFirstProbeDelay);
   EXPECT_GE(query_count, ShardProber::kMaxProbeBurst);
   // A notice, every 4 s, has a query too.
   EXPECT_LE(query_count, ShardProber::kMaxProbeBurst + kDuration / 1s + 1);
