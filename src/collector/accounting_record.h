@@ -34,6 +34,7 @@ bool is_same_person(const AttributeMap& left, const AttributeMap& right);
 
 enum class RequestKind : std::uint8_t { kStart, kInterim, kStop, kClientReset, kRelease };
 
+// NOLINTNEXTLINE(bugprone-exception-escape): moving a flat_set with one allocator does not throw.
 struct AccountingRecord {
   RequestKind kind = RequestKind::kStart;
   boost::container::flat_set<std::string> addresses;

@@ -99,11 +99,21 @@ TEST_F(ClockTest, FollowsAForwardStepOfAllHostsOnlyIfItLasts) {
 // A look-up's margin after a lease is all needed for an unreported delay.
 TEST_F(ClockTest, ReportsASmallForwardStepOfAllHosts) {
   Cluster& cluster = start_cluster();
+  std::ptrdiff_t report_count = 0;
+  observe<RaftEnvelope>([&](const Envelope&, const RaftEnvelope& raft) {
+    const auto* append = std::get_if<AppendRequest>(&raft.message);
+    if (append == nullptr || !raft.group.is_partition()) return;
+    report_count += std::ranges::count_if(append->entries, [](const RaftEntry& entry) {
+      return entry.kind == RaftEntryKind::kCommand &&
+             std::holds_alternative<ClockOffsetEntry>(
+                 decode_from_bytes<PartitionEntry>(entry.data));
+    });
+  });
   cluster.run_for(2s);
-  EXPECT_EQ(count_events("clock_offset"), 0);
+  EXPECT_EQ(report_count, 0);
   cluster.step_wall_clock(20ms);
   cluster.run_for(3s);
-  EXPECT_GT(count_events("clock_offset"), 0);
+  EXPECT_GT(report_count, 0);
   cluster.finish();
 }
 

@@ -57,7 +57,7 @@ TEST_P(TcpEditTest, RemovesAPrefixAndKeepsTheFinTheOptionsAndTheUrgentByte) {
   constexpr std::uint8_t kFlags = kTcpAck | kTcpFin | kTcpUrg;
   const std::string options = "\xfe\x04\x12\x34";
   const std::string payload = "bytes";
-  for (std::uint16_t count = 1; count <= payload.size(); ++count) {
+  for (std::uint16_t count = 1; count <= static_cast<std::uint16_t>(payload.size()); ++count) {
     EXPECT_EQ(
         edit_segment(build_segment(kFlags, options, payload, 3, UINT32_MAX), kRemoveDataMask,
                      count),
