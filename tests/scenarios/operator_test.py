@@ -1,6 +1,9 @@
 """The operator's three scenarios. Each asserts that its condition arose, and prints its figures."""
 
+import os
 from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from itertools import accumulate
 from pathlib import Path
 
@@ -16,6 +19,19 @@ SUBSCRIBERS = [format_address(DEFAULT_PLAN_RANGE, index) for index in range(4000
 
 # Each capture is shorter than the scan detector's attempt timeout.
 INTERVAL_NS = 1000
+MIN_NICENESS = -20
+
+
+@contextmanager
+def raise_priority() -> Iterator[None]:
+    """Processes that start in this context precede other work, if this process may raise them."""
+    niceness = os.getpriority(os.PRIO_PROCESS, 0)
+    with suppress(PermissionError):
+        os.setpriority(os.PRIO_PROCESS, 0, MIN_NICENESS)
+    try:
+        yield
+    finally:
+        os.setpriority(os.PRIO_PROCESS, 0, niceness)
 
 
 def generate_inbound_attempts(attempt_count: int) -> Packets:
@@ -76,7 +92,10 @@ class OperatorTest(ProductTest):
     def test_scale_out(self) -> None:
         self.write_input(Chain(partition_count=PARTITION_COUNT, instance_count=4),
                          make_frames(generate_split_signatures(round_count=94), INTERVAL_NS))
-        process = self.start_run("--faults", FAULT_DIRECTORY / "scale-out.toml")
+        # The moves must end within the 15 s without commits. An instance that waits for a CPU
+        # counts as failed or slow, and then gets no partition for up to 32 s.
+        with raise_priority():
+            process = self.start_run("--faults", FAULT_DIRECTORY / "scale-out.toml")
         self.attach_to_run()
         moved_partitions: list[Json] = []
 

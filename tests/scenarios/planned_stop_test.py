@@ -138,19 +138,17 @@ class PlannedStopTest(DeploymentTest):
 
     def test_down_waits_for_a_save_that_starts_after_its_check(self) -> None:
         self.state_path.mkdir(exist_ok=True)
+        # A shared lock passes the check of `down`, and keeps it from taking the exclusive one.
+        descriptor = os.open(self.state_path, os.O_RDONLY)
+        fcntl.flock(descriptor, fcntl.LOCK_SH)
         self.pause_processes("etcd")
         down = self.start_command("down", "down")
         # Its first socket is for etcd, between the check and the lock.
         wait_until(lambda: any(os.path.realpath(path).rpartition("/")[2].startswith("socket:")
                                for path in Path(f"/proc/{down.pid}/fd").iterdir()),
                    "`down` was waiting for etcd")
-        descriptor = os.open(self.state_path, os.O_RDONLY)
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            self.skipTest("`down` took the lock before the test")
-        finally:
-            self.send_signal(signal.SIGCONT, "etcd")
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        self.send_signal(signal.SIGCONT, "etcd")
         wait_until(lambda: down.poll() is not None
                    or "waiting for another" in (self.directory / "down.log").read_text(),
                    "`down` had tried the lock")

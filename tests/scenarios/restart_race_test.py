@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import os
 import re
+import select
 import signal
 import subprocess
 from pathlib import Path
@@ -12,7 +13,8 @@ from ..blackbox.chain import Chain
 from ..blackbox.fixture import ClusterTest, read_pids, wait_until
 from ..blackbox.record import Json
 
-FIRST_LINE = b"Restarting controller\n"
+BLOCKED_LINE = b"Restarting store:0\n"
+PIPE_BYTES = 1 << 20
 
 
 def get_store_state(status: Json) -> str:
@@ -25,6 +27,15 @@ def has_queued_input(port: int) -> bool:
     return any(row[1].endswith(f":{port:04X}") and int(row[4].split(":")[1], 16) for row in rows)
 
 
+def read_blocked_error_output(pid: int) -> bytes:
+    """Returns the bytes of the write(2, ...) in which process `pid` sleeps, if it does."""
+    call = Path(f"/proc/{pid}/syscall").read_text().split()
+    if call[:2] != ["1", "0x2"]:
+        return b""
+    with open(f"/proc/{pid}/mem", "rb", buffering=0) as memory:
+        return os.pread(memory.fileno(), int(call[3], 16), int(call[2], 16))
+
+
 class RestartRaceTest(ClusterTest):
     def start_blocked_restart(self, replica_count: int) -> None:
         """A full pipe blocks the command in its line about store:0, after the health check."""
@@ -35,22 +46,29 @@ class RestartRaceTest(ClusterTest):
         self.run_command("block", "192.0.2.1")
         self.wait_for_status(lambda status: status["health"] == "healthy" and status["converged"],
                              "it was stable")
-        self.pipe, writer = os.pipe()
+        # In packet mode, a pipe of one page holds one write. So each read admits one more line.
+        self.pipe, writer = os.pipe2(os.O_DIRECT | os.O_CLOEXEC)
         self.addCleanup(os.close, self.pipe)
-        self.pipe_size = fcntl.fcntl(writer, fcntl.F_SETPIPE_SZ, 1)
-        os.write(writer, bytes(self.pipe_size - len(FIRST_LINE)))
+        fcntl.fcntl(writer, fcntl.F_SETPIPE_SZ, 1)
+        os.write(writer, b"\n")
         self.restart = subprocess.Popen([self.program, "restart"], env=self.environment,
                                         stdout=subprocess.DEVNULL, stderr=writer)
         self.addCleanup(self.restart.wait)
         self.addCleanup(self.restart.kill)
         os.close(writer)
-        # The call is write(2, ...).
-        call_path = Path(f"/proc/{self.restart.pid}/syscall")
-        wait_until(lambda: call_path.read_text().startswith("1 0x2 "), "the pipe was full")
+
+        def admit_earlier_line() -> bool:
+            is_full = select.select([self.pipe], [], [], 0)[0]
+            line = read_blocked_error_output(self.restart.pid) if is_full else b""
+            if line and line != BLOCKED_LINE:
+                os.read(self.pipe, PIPE_BYTES)
+            return line == BLOCKED_LINE
+
+        wait_until(admit_earlier_line, "`restart` was blocked in its line about store:0")
 
     def unblock_restart(self) -> None:
-        if not os.read(self.pipe, self.pipe_size).endswith(FIRST_LINE):
-            self.skipTest("a warning blocked `restart` before its health check")
+        fcntl.fcntl(self.pipe, fcntl.F_SETPIPE_SZ, PIPE_BYTES)
+        os.read(self.pipe, PIPE_BYTES)
 
     def expect_postponed_restart(self) -> None:
         output = b""
@@ -59,7 +77,7 @@ class RestartRaceTest(ClusterTest):
         def has_decided() -> bool:
             nonlocal output
             with contextlib.suppress(BlockingIOError):
-                output += os.read(self.pipe, self.pipe_size)
+                output += os.read(self.pipe, PIPE_BYTES)
             return (b"store:0 keeps running" in output
                     or read_pids(self.cluster_directory).get("store:0") != self.pids["store:0"])
 
