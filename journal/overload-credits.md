@@ -59,3 +59,5 @@ Single runs on eight CPUs of a busy machine. The earlier figures are the testers
 - A classified packet costs more than an unclassified one. A thread that is near its capacity may therefore stay overloaded once the detector has fired.
 - A thread reads before it forwards, so the start of a flood delays others until the longest queues are refused.
 - The dispatch window is still per partition. A gateway's credit sees the other partitions' work as delay, but `replay` has no credit.
+- `BottleneckTest` runs 15 seeds, and its bounds were set after measuring. Of seeds 0 to 44, two fail, both with 100,000 accounts. In seed 24 one packet of 75,053 is lost,
+  probably beyond its subscriber's estimated share. In seed 44 a saturated thread adds 115 ms, against 103.
