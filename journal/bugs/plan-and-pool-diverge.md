@@ -8,7 +8,7 @@ Filter-Id that names no plan, after a request with two plans, and after a reload
 **Cause.** `set-plan` took two stamps. The NAT knew only the plans that had a pool, and stored only those.
 
 **Fix.** The limiter's command is one record that the other functions observe (`Function::observe_command`). The NAT reads the limiters' plan names
-from the configuration (`ConfigReader::get_chain_plans`), takes the first value that names a plan, stores it, and finds the pool at each use.
+from the configuration (`ConfigReader::get_chain_plans`), stores the value that a limiter takes, and finds the pool at each use. A first version took the first known value, which an independent model-run test showed to lose the pool of a second limiter's plan, or of a value that names only a pool.
 
 Resolving the plan in the runtime was rejected. Two limiters may have different names, and each takes its own from one request.
 

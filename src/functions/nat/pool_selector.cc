@@ -24,15 +24,27 @@ const PoolConfig& PoolSelector::select_among_pools(HostId subscriber) const {
   return config_.pools.front();
 }
 
-// Returns the first value that names a plan. Without a rate limiter, any value may be one.
+// Each rate limiter takes the first value that it knows, and a value that none knows can name only
+// a pool. Returns the first of those that has a pool, or else the first limiter's. Without a
+// limiter, any value may be a plan.
 const std::string* PoolSelector::find_plan_name(const SessionReport& report) const {
-  const auto is_plan = [&](const std::string& name) {
-    const PlanHash plan = hash_plan_name(name);
-    return config_.chain_plan_hashes.contains(plan) || config_.pool_indexes_by_plan.contains(plan);
-  };
-  if (is_plan(report.plan)) return &report.plan;
-  const auto other = std::ranges::find_if(report.other_plans, is_plan);
-  if (other != report.other_plans.end()) return &*other;
+  std::vector<const std::string*> values{&report.plan};
+  for (const std::string& value : report.other_plans) values.push_back(&value);
+  std::vector<const std::string*> assigned_names;
+  for (const auto& [function_name, names] : config_.chain_plans) {
+    const auto found = std::ranges::find_first_of(
+        values, names, {}, [](const std::string* value) -> const std::string& { return *value; });
+    if (found != values.end()) assigned_names.push_back(*found);
+  }
+  for (const std::string* value : values) {
+    const PlanHash plan = hash_plan_name(*value);
+    if (config_.pool_indexes_by_plan.contains(plan) &&
+        (!config_.chain_plan_hashes.contains(plan) ||
+         std::ranges::count(assigned_names, value) != 0)) {
+      return value;
+    }
+  }
+  if (!assigned_names.empty()) return assigned_names.front();
   return config_.chain_plans.empty() && !report.plan.empty() ? &report.plan : nullptr;
 }
 

@@ -74,5 +74,19 @@ TEST_F(PlanPoolTest, PoolIsThatOfTheLimitersPlanAfterAnyChanges) {
   }
 }
 
+TEST_F(PlanPoolTest, LaterValueSelectsAPoolUnlessTheLimiterHasPassedItOver) {
+  const std::string second_limiter =
+      "[[function]]\ntype = 'rate_limiter'\nname = 'second'\nplan = [{name = 'business'}]\n";
+  for (const std::string& suffix : {std::string(), second_limiter}) {
+    harness_.emplace(FunctionRegistry{make_nat_type(), make_rate_limiter_type()},
+                     make_plan_config("business") + suffix);
+    harness_->report_session({.subscriber = kClient.address,
+                              .plan = "silver",
+                              .other_plans = {"business"},
+                              .session_name = "a"});
+    EXPECT_EQ(to_string(open_flow(kUdp).address), "198.19.0.0");
+  }
+}
+
 }  // namespace
 }  // namespace chainkeeper::nat_test
