@@ -8,6 +8,7 @@
 
 **Fix.** A revoked token stays in the list until a week after its expiry, so two copies merge without an order. The `ClusterSpec` has the second.
 The commands write both, the API accepts a token only if neither has revoked it, and each controller merges them every second.
+A restore first copies them from the disks' specs to etcd; an independent model-run test found that it lost them otherwise.
 
 The spec alone would not do: a restored cluster has a new one, and tokens can precede `init`.
 

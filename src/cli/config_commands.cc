@@ -10,6 +10,8 @@
 #include "config/partition_count.h"
 #include "control/convergence_tracker.h"
 #include "control/state_restorer.h"
+#include "control/store_lookup.h"
+#include "management/tokens.h"
 
 namespace chainkeeper {
 namespace {
@@ -137,7 +139,15 @@ int run_init(const ConfigOptions& options, const FunctionRegistry& registry) {
   request.uses_all_instances = options.uses_all_instances;
   if (restorer) {
     const bool is_repeated = is_repeated_restore(before, *restorer, chain);
-    if (!before.layout) restorer->mark_set_if_superseded(list_live_store_nodes(before));
+    if (!before.layout) {
+      const std::vector<ClusterSpec> specs = fetch_stored_specs(list_live_store_nodes(before));
+      restorer->mark_set_if_superseded(specs);
+      // The new cluster replaces these copies, and etcd may have lost a part of them.
+      for (const ClusterSpec& spec : specs) {
+        if (restorer->is_of_same_site(spec))
+          import_tokens(get_etcd_endpoints(options.cluster), spec.api_tokens.value);
+      }
+    }
     if (is_repeated && !before.is_prepared()) check_restored_state_kept(before);
     if (!is_repeated && !options.accepts_outdated_state) restorer->check_not_outdated();
     if (before.nodes.empty()) {

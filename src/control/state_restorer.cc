@@ -235,9 +235,8 @@ bool StateRestorer::has_run_past_set(const ClusterSpec& spec) const {
            get_latest_time(layout.restore_point) > get_latest_time(restore_point_)));
 }
 
-void StateRestorer::mark_set_if_superseded(const std::vector<NodeId>& stores) const {
+void StateRestorer::mark_set_if_superseded(const std::vector<ClusterSpec>& specs) const {
   if (directory_.is_outdated(manifest_.id)) return;
-  const std::vector<ClusterSpec> specs = fetch_stored_specs(stores);
   if (std::ranges::any_of(specs, std::bind_front(&StateRestorer::has_run_past_set, this)))
     mark_set_consumed();
 }

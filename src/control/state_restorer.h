@@ -17,9 +17,14 @@ class StateRestorer {
   // the count of the set.
   StateRestorer(StateDirectory directory, LoadedChain& chain, const FunctionRegistry& registry);
 
-  // Marks the set if the disk of one of `stores` shows a cluster that has run past it. That one can
-  // have started from a copy, or from another directory of the same pause.
-  void mark_set_if_superseded(const std::vector<NodeId>& stores) const;
+  // Marks the set if one of `specs`, from the disks, shows a cluster that has run past it. That one
+  // can have started from a copy, or from another directory of the same pause.
+  void mark_set_if_superseded(const std::vector<ClusterSpec>& specs) const;
+
+  // A restored cluster keeps the seed of its set.
+  bool is_of_same_site(const ClusterSpec& spec) const {
+    return spec.layout.random_seed == manifest_.layout.random_seed;
+  }
 
   // Throws InputError if the set is a backup, or consumed.
   void check_not_outdated() const;

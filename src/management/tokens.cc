@@ -105,25 +105,31 @@ bool stores_tokens(const std::optional<RunningCluster>& cluster) {
 
 using TokenChange = std::function<void(std::vector<Token>&)>;
 
-// Applies `change` to the union of both copies, and stores the result in both.
+// Applies `change` to the union of etcd's tokens and `cluster_tokens`. Stores and returns the
+// result.
+std::vector<Token> change_etcd_tokens(EtcdClient& etcd, const std::vector<Token>& cluster_tokens,
+                                      bool needs_revocations, Time now, const TokenChange& change) {
+  while (true) {
+    const EtcdEntry entry = read_token_entry(etcd);
+    std::vector<Token> tokens = merge_tokens(parse_tokens(*entry.value), cluster_tokens, now);
+    change(tokens);
+    const std::string text = format_tokens(
+        tokens, !tokens.empty() && (needs_revocations || has_revocations(*entry.value)));
+    if (text == *entry.value ||
+        etcd.commit_transaction({.expected_mod_revisions = {{kTokensKey, entry.mod_revision}},
+                                 .puts = {{kTokensKey, text}}})) {
+      return merge_tokens(parse_tokens(text), {}, now);  // The text has rounded the times.
+    }
+  }
+}
+
+// Likewise for both copies.
 void change_tokens(const EtcdEndpoints& endpoints, EtcdClient& etcd,
                    const std::optional<RunningCluster>& cluster, const TokenChange& change) {
   const Time now = std::chrono::system_clock::now();
   const std::vector<Token> cluster_tokens = cluster ? cluster->api_tokens : std::vector<Token>();
-  std::string text;
-  for (bool is_stored = false; !is_stored;) {
-    const EtcdEntry entry = read_token_entry(etcd);
-    std::vector<Token> tokens = merge_tokens(parse_tokens(*entry.value), cluster_tokens, now);
-    change(tokens);
-    text = format_tokens(
-        tokens, !tokens.empty() && (stores_tokens(cluster) || has_revocations(*entry.value)));
-    is_stored =
-        text == *entry.value ||
-        etcd.commit_transaction({.expected_mod_revisions = {{kTokensKey, entry.mod_revision}},
-                                 .puts = {{kTokensKey, text}}});
-  }
-  // The text has rounded the times.
-  const std::vector<Token> tokens = merge_tokens(parse_tokens(text), {}, now);
+  const std::vector<Token> tokens =
+      change_etcd_tokens(etcd, cluster_tokens, stores_tokens(cluster), now, change);
   if (!stores_tokens(cluster) || tokens == cluster_tokens) return;
   try {
     ControllerClient controller(endpoints, kTokenPublicationTimeout);
@@ -210,6 +216,13 @@ void revoke_token(const EtcdEndpoints& etcd, const std::string& name) {
       throw InputError(fmt::format("no token is named {}; `token list` shows them", name));
     }
   });
+}
+
+void import_tokens(const EtcdEndpoints& etcd, const std::vector<Token>& tokens) {
+  if (tokens.empty()) return;
+  EtcdClient client(etcd);
+  change_etcd_tokens(client, tokens, /*needs_revocations=*/true, std::chrono::system_clock::now(),
+                     [](auto&) {});
 }
 
 std::vector<Token> list_tokens(const EtcdEndpoints& etcd) {

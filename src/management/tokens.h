@@ -27,6 +27,8 @@ Role parse_role(std::string_view name);
 std::string create_token(const EtcdEndpoints& etcd, const std::string& name, Role role, Time now,
                          Duration lifetime);
 void revoke_token(const EtcdEndpoints& etcd, const std::string& name);
+// Merges the copy of a cluster that has stopped into etcd.
+void import_tokens(const EtcdEndpoints& etcd, const std::vector<Token>& tokens);
 std::vector<Token> list_tokens(const EtcdEndpoints& etcd);
 
 // Merges the two copies of the tokens every second, as is needed after an upgrade, a restore, or

@@ -439,6 +439,16 @@ class ApiTest(ApiFixture):
             ["etcdctl", "--endpoints", self.etcd_urls[0], "get", "/chainkeeper-api/tokens"],
             env=self.environment, text=True), "etcd had the revocation")
 
+    def test_restore_takes_the_tokens_that_etcd_has_lost_from_the_disks(self) -> None:
+        self.run_command("save", "--state-dir", self.directory / "saved")
+        self.send_signal(SIGKILL, *(name for name in self.pids if ":" in name), "api")
+        self.replace_etcd_disk(None)
+        self.start_nodes(4)
+        self.run_command("init", "--config", self.config_path,
+                         "--state-dir", self.directory / "saved")
+        self.port = self.start_api("restored-api")
+        self.expect_status(200, "GET", "/v1/status")
+
     def test_tokens_and_the_api_outlast_a_rotation_of_the_cluster_key(self) -> None:
         self.run_command("keygen", self.directory / "new.key")
         for step in ("add", str(self.directory / "new.key")), ("activate",), ("retire",):
