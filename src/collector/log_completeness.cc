@@ -67,6 +67,16 @@ std::vector<TimeInterval> intersect_interval_lists(const std::vector<TimeInterva
   return common;
 }
 
+// An interrupted restore loads the set again in a later generation.
+bool starts_cluster(const ArchivedCluster& cluster, std::uint32_t partition, Generation generation,
+                    const GenerationLog& log) {
+  if (generation == 0 || !log.has_start) return log.has_start;
+  const Json* header = cluster.start_event;
+  return log.recovery && header != nullptr && !cluster.get_restored_id().empty() &&
+         partition < header->at("saved_partitions").size() &&
+         get_kept_sequence(*log.recovery) == get_saved_partition(*header, partition).next_sequence;
+}
+
 ClusterLogs read_cluster_logs(const ArchivedCluster& cluster,
                               std::optional<std::uint32_t> selected_partition) {
   ClusterLogs result;
@@ -79,7 +89,8 @@ ClusterLogs read_cluster_logs(const ArchivedCluster& cluster,
     result.ends[partition] = logs.rbegin()->second.runs.back().end;
     start = std::min(start, intervals.front().start);
     // A partition has no record before its first batch. The ends are applied together, below.
-    if (logs.begin()->first == 0 && logs.begin()->second.has_start) intervals.front().start = {};
+    if (starts_cluster(cluster, partition, logs.begin()->first, logs.begin()->second))
+      intervals.front().start = {};
     intervals.back().end = kNever;
     result.intervals = intersect_interval_lists(result.intervals, intervals);
   }

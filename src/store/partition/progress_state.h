@@ -27,7 +27,9 @@ struct ProgressState {
 
   // `state_time` is that of the last batch that the recovery keeps.
   void record_recovery(Time state_time) {
-    const Time until = stamped.complete_until;
+    // A restored partition has no progress record at first, and no earlier packet.
+    const Time until = stamped.complete_until != Time{} ? stamped.complete_until
+                                                        : std::min(first_packet_time, state_time);
     first_lost_time = std::min(find_lost_stamp_time(), packet_time >= until ? until : state_time);
     if (gateways.empty()) first_lost_time = kNever;
     has_recovery_loss = true;
