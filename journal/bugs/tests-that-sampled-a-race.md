@@ -20,3 +20,4 @@ priority, and none of three at the highest. `run` can neither raise the failure 
 
 **`test_down_waits_for_a_save_that_starts_after_its_check`** skipped itself if `down` took the lock first. The test now holds a shared lock from the start, which passes
 the check of `down` and denies it the lock. Both tests passed with the lost race forced: by an unhealthy cluster, and by a sleep of 7 s.
+The second also failed once in CI, when a descriptor of `down` closed while the test listed them. It now ignores such a descriptor.

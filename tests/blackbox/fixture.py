@@ -43,6 +43,14 @@ def read_pids(directory: Path) -> dict[str, int]:
     return {process["name"]: process["pid"] for process in processes}
 
 
+def list_open_files(pid: int) -> set[str]:
+    names = set()
+    for path in Path(f"/proc/{pid}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            names.add(os.readlink(path))
+    return names
+
+
 class ProductTest(unittest.TestCase):
     """Has a directory with one chain, one input capture and one output."""
 

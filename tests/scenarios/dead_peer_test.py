@@ -1,12 +1,10 @@
 """Cuts a store node off from a peer for good, in a network namespace of its own."""
 
-import os
 import subprocess
 import sys
-from contextlib import suppress
 from pathlib import Path
 
-from ..blackbox.fixture import PROGRAM, Argument, ProductTest, wait_until
+from ..blackbox.fixture import PROGRAM, Argument, ProductTest, list_open_files, wait_until
 
 PORT = 7000
 START_SCRIPT = f"""
@@ -19,14 +17,6 @@ import signal, socket
 connection = socket.create_connection(("127.0.0.1", {PORT}))
 signal.pause()
 """
-
-
-def list_open_files(pid: int) -> set[str]:
-    names = set()
-    for path in Path(f"/proc/{pid}/fd").iterdir():
-        with suppress(FileNotFoundError):
-            names.add(os.readlink(path))
-    return names
 
 
 def list_accepted_sockets(pid: int) -> set[str]:

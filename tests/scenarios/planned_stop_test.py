@@ -12,7 +12,7 @@ from pathlib import Path
 from unittest.mock import patch
 
 from ..blackbox.chain import Chain
-from ..blackbox.fixture import Argument, wait_until
+from ..blackbox.fixture import Argument, list_open_files, wait_until
 from .deployment import DeploymentTest, list_groups
 
 
@@ -144,8 +144,7 @@ class PlannedStopTest(DeploymentTest):
         self.pause_processes("etcd")
         down = self.start_command("down", "down")
         # Its first socket is for etcd, between the check and the lock.
-        wait_until(lambda: any(os.path.realpath(path).rpartition("/")[2].startswith("socket:")
-                               for path in Path(f"/proc/{down.pid}/fd").iterdir()),
+        wait_until(lambda: any(name.startswith("socket:") for name in list_open_files(down.pid)),
                    "`down` was waiting for etcd")
         fcntl.flock(descriptor, fcntl.LOCK_EX)
         self.send_signal(signal.SIGCONT, "etcd")

@@ -292,15 +292,6 @@ class Cluster:
             *options,
         )
 
-    def report_session(self, *arguments, port=1813, **fields):
-        """Sends one accounting request, and returns once it is answered."""
-        with socket.socket(type=socket.SOCK_DGRAM) as client:
-            client.settimeout(10)
-            client.sendto(
-                encode_request(next(self.counter), *arguments, **fields), ("127.0.0.1", port)
-            )
-            client.recv(4096)
-
     def start_api(self, port=8443, *options):
         key_path, certificate_path = self.directory / "api.key", self.directory / "api.pem"
         if not key_path.exists():
@@ -391,12 +382,6 @@ class Deployment(Cluster):
         if role == "store":
             options += ["--data-dir", self.directory / f"data-{index}"]
         self.processes[name] = self.start_process(name, role, "--name", name, *options)
-
-    def kill_processes(self, *names):
-        for name in names:
-            self.processes[name].kill()
-        for name in names:
-            self.processes[name].wait()
 
     def start_cluster(self, config, *options):
         self.config_path.write_text(config)

@@ -43,12 +43,6 @@ def poll_until(is_done, timeout_seconds):
     return result
 
 
-def wait_until(is_done, description, timeout_seconds=40):
-    if not (result := poll_until(is_done, timeout_seconds)):
-        raise SetupError(f"waited {timeout_seconds} s until {description}")
-    return result
-
-
 def make_config(
     partition_count=2,
     replica_count=3,
@@ -273,9 +267,6 @@ class Cluster:
                 if error.errno == errno.ENOSPC:
                     return
         raise SetupError(f"disk {index} is not full after 1 GiB")
-
-    def free_disk(self, index):
-        (self.get_disk_path(index) / "filler").unlink()
 
     def start_store(self, index):
         port = 7100 if self.has_fixed_ports else 0

@@ -5,7 +5,6 @@ The root namespace is the switch, on which nftables drops packets, and both rout
 
 import json
 import os
-import signal
 import subprocess
 import threading
 import time
@@ -27,10 +26,6 @@ def wait_until(is_done, seconds, interval=0.1):
     while not (result := is_done()) and time.time() < deadline:
         time.sleep(interval)
     return result
-
-
-def parse_json_lines(text):
-    return [json.loads(line) for line in text.splitlines() if line.startswith("{")]
 
 
 @dataclass
@@ -146,24 +141,8 @@ class Testbed:
     def send_signal(self, name, number):
         self.processes[name].send_signal(number)
 
-    def kill_process(self, name, number=signal.SIGKILL):
-        self.processes[name].send_signal(number)
-        self.processes[name].wait()
-
     def read_log(self, name):
         return (self.directory / f"{name}.log").read_text(errors="replace")
-
-    def start_gateway(self, name, seconds=40):
-        """Starts gateway `name` again, and returns whether it forwards within `seconds`."""
-        count = self.read_log(name).count("is forwarding")
-        self.start_process(name)
-        wait_until(
-            lambda: self.read_log(name).count("is forwarding") > count
-            or self.processes[name].poll() is not None,
-            seconds,
-            0.02,
-        )
-        return self.read_log(name).count("is forwarding") > count
 
     def run_command(self, *arguments, timeout=150):
         try:
@@ -183,13 +162,6 @@ class Testbed:
         return json.loads(
             self.run_command("status", "--json", "--partitions", f"--timeout={timeout}").stdout
             or "{}"
-        )
-
-    def read_events(self, *arguments, collector="col0"):
-        return parse_json_lines(
-            self.run_command(
-                "events", "--events-dir", self.directory / collector, *arguments
-            ).stdout
         )
 
     def write_config(self):

@@ -58,14 +58,6 @@ def wait_until(predicate, description, timeout=30, interval=0.1):
     raise SetupError(f"timed out after {timeout} s before {description}")
 
 
-def find_test_program(name):
-    """The test suite's builds are beside the program."""
-    path = Path(PROGRAM).with_name(name)
-    if not path.exists():
-        raise SetupError(f"{name} is missing beside the program; build that target")
-    return str(path)
-
-
 def report_result(expected, actual, is_correct):
     print(f"expected {expected}, got {actual}")
     return 0 if is_correct else 1
@@ -315,12 +307,6 @@ class Site:
         output = self.run_command("status", "--json", f"--timeout={timeout}").stdout
         status = json.loads(output or "{}")
         return status if "health" in status else {}
-
-    def read_rows(self, function, table):
-        result = self.run_command("state", "--json", f"--function={function}", f"--table={table}")
-        if result.returncode != 0:
-            raise SetupError(f"state exited with {result.returncode}: {result.stderr}")
-        return {row["key"]: row["value"] for row in map(json.loads, result.stdout.splitlines())}
 
     def wait_for_nodes(self, node_count):
         wait_until(

@@ -1,11 +1,10 @@
-"""A cluster of `chainkeeper up` with a RADIUS listener."""
+"""A cluster of `chainkeeper up`."""
 
 import json
 import os
-import socket
 import subprocess
 
-from .servers import PROGRAM, SetupError, send_accounting_request, wait_until
+from .servers import PROGRAM, SetupError, wait_until
 
 CHAIN = """
 [cluster]
@@ -16,7 +15,6 @@ subscriber_prefixes = ["100.64.0.0/10"]
 type = "nat"
 public_prefixes = ["198.18.0.0/24"]
 """
-RADIUS_SECRET = b"secret-of-this-test"
 
 
 class LocalCluster:
@@ -42,15 +40,6 @@ class LocalCluster:
     def get_status(self):
         return json.loads(self.run_command("status", "--json", check=False).stdout)
 
-    def start_listener(self):
-        secret_path, log_path = self.directory / "radius-secret", self.directory / "radius.log"
-        secret_path.touch(0o600)
-        secret_path.write_bytes(RADIUS_SECRET)
-        subprocess.Popen(
-            [PROGRAM, "radius", "--secret-file", secret_path], stderr=log_path.open("w")
-        )
-        wait_until(lambda: "listening" in log_path.read_text(), "the RADIUS listener started")
-
     def start_gateway(self):
         """Its VXLAN peers are 127.0.0.2 (inside) and 127.0.0.3."""
         log_path = self.directory / "gateway.log"
@@ -69,14 +58,3 @@ class LocalCluster:
             stderr=log_path.open("w"),
         )
         wait_until(lambda: "forwarding" in log_path.read_text(), "the gateway started")
-
-    def start_session(self, index):
-        """The subscriber's User-Name is user-INDEX."""
-        attributes = [
-            (40, (1).to_bytes(4)),
-            (44, b"session-%d" % index),
-            (1, b"user-%d" % index),
-            (8, socket.inet_aton(f"100.64.{index // 250}.{index % 250 + 1}")),
-        ]
-        if not send_accounting_request("127.0.0.1", RADIUS_SECRET, attributes):
-            raise SetupError(f"the Start of session {index} got no response")

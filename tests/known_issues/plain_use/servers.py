@@ -4,14 +4,11 @@ The files of the package come from the checkout, and the program from $CHAINKEEP
 writes to overlays of /etc, /usr and /var. `systemctl` is a script that starts a unit's ExecStart.
 """
 
-import hashlib
 import json
 import os
 import re
 import shutil
 import signal
-import socket
-import struct
 import subprocess
 import sys
 import tempfile
@@ -303,17 +300,3 @@ class Site:
             ).returncode
             == 0
         )
-
-
-def send_accounting_request(address, secret, attributes, timeout=3):
-    """Returns the response of the listener at `address`, or None after `timeout` seconds."""
-    body = b"".join(bytes([kind, len(value) + 2]) + value for kind, value in attributes)
-    header = struct.pack("!BBH", 4, os.urandom(1)[0], 20 + len(body))
-    request = header + hashlib.md5(header + bytes(16) + body + secret).digest() + body
-    with socket.socket(type=socket.SOCK_DGRAM) as client:
-        client.settimeout(timeout)
-        client.sendto(request, (address, 1813))
-        try:
-            return client.recv(4096)
-        except TimeoutError:
-            return None
