@@ -21,6 +21,7 @@ class UnheardInstanceTest : public Scenario {
 
   std::vector<NodeId> list_active_instances() {
     std::vector<NodeId> ids;
+    ids.reserve(settings.partition_count);
     for (int partition = 0; partition < settings.partition_count; ++partition)
       ids.push_back(get_partition_report(partition).segments.at(0).active_instance);
     return ids;

@@ -1,4 +1,5 @@
 // The oracles are a run without the flood, and the fluid formula for a backlog.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "bottleneck_model.h"
@@ -6,7 +7,8 @@
 namespace chainkeeper::bottleneck_model {
 namespace {
 
-// As docs/guarantees.md promises: at the start of a flood, and as the mean once it has lasted.
+// What is reached, at the start of a flood and as the mean once it has lasted. docs/guarantees.md
+// promises less delay; see BottleneckKnownIssueTest.
 constexpr Duration kMaxAddedDelay = 50ms;
 constexpr Duration kMaxAddedDelayOfThread = 100ms;
 constexpr int kMaxAddedRoundTripCount = 4;
@@ -104,6 +106,8 @@ class BottleneckTest : public testing::TestWithParam<std::uint64_t> {
                                       settings.get_capacity());
   }
 
+  void check_service_in_flood() const;
+
   Scenario scenario = generate_scenario(GetParam());
   const Settings& settings = scenario.settings;
   bool is_thread = settings.bottleneck == Bottleneck::kThread;
@@ -112,7 +116,7 @@ class BottleneckTest : public testing::TestWithParam<std::uint64_t> {
       (is_thread ? kMaxAddedDelayOfThread : kMaxAddedDelay) + kMaxAddedRoundTripCount * round_trip;
 };
 
-TEST_P(BottleneckTest, EarlierSubscribersGetTheServiceOfARunWithoutTheFlood) {
+void BottleneckTest::check_service_in_flood() const {
   Site reference(scenario);
   Site site(scenario);
   site.flood.load = 3;
@@ -140,6 +144,10 @@ TEST_P(BottleneckTest, EarlierSubscribersGetTheServiceOfARunWithoutTheFlood) {
   EXPECT_LE(later_added_delays.get_mean(), kMeanAddedDelay + 2 * round_trip);
   // A thread also reads the flood, and queues what it forwards.
   EXPECT_GT(throughput, is_thread ? 0.4 : 0.8);
+}
+
+TEST_P(BottleneckTest, EarlierSubscribersGetTheServiceOfARunWithoutTheFlood) {
+  check_service_in_flood();
 }
 
 TEST_P(BottleneckTest, BacklogOfAStallDrainsAtTheSpareCapacity) {
@@ -182,6 +190,22 @@ TEST_P(BottleneckTest, BacklogsOfAStallInAFloodAndOfThatFloodDrainAtTheSpareCapa
 }
 
 INSTANTIATE_TEST_SUITE_P(, BottleneckTest, testing::Range<std::uint64_t>(0, 15));
+
+// Expected failures. Seed 24 loses a packet, seed 44 exceeds the bounds above, and seed 1 only the
+// promised 10 ms.
+using BottleneckKnownIssueTest = BottleneckTest;
+
+TEST_P(BottleneckKnownIssueTest, EarlierSubscribersLoseNothingAndWaitAboutTenMilliseconds) {
+  if (GetParam() == 1) added_delay = kMeanAddedDelay + 2 * round_trip;
+  testing::TestPartResultArray failures;
+  {
+    const testing::ScopedFakeTestPartResultReporter reporter(&failures);
+    check_service_in_flood();
+  }
+  EXPECT_GT(failures.size(), 0) << "the known issue is gone for this seed";
+}
+
+INSTANTIATE_TEST_SUITE_P(, BottleneckKnownIssueTest, testing::Values(1, 24, 44));
 
 }  // namespace
 }  // namespace chainkeeper::bottleneck_model
