@@ -14,6 +14,7 @@
 #include "cli/program_version.h"
 #include "cli/stand_in_processes.h"
 #include "cli/status_json.h"
+#include "cli/table_rebinder.h"
 #include "control/controller_client.h"
 #include "control/controller_watcher.h"
 #include "control/etcd_storage.h"
@@ -273,6 +274,7 @@ int run_instance(const ProcessOptions& options, const FunctionRegistry& registry
        .demote_thread = std::bind_front(demote_thread, list_usable_cpus()),
        .stand_in_runner = make_stand_in_runner(options, node_options, transport.get_id()),
        .stand_in_parent = parse_node_id(options.stand_in_parent).value_or(NodeId{})});
+  const std::jthread table_rebinder = start_table_rebinder(etcd);
   serve_node(transport, node, etcd, options);
 }
 
