@@ -76,6 +76,7 @@ TEST_F(DeferralTest, RecoveryFromTheDeferredFollowerDiscardsBatchesWithoutRecord
   });
   cluster.recover_lost_groups();
   ASSERT_GT(wait_for_leader(kFirstPartition).report.generation, 0);
+  ASSERT_EQ(count_recoveries(kFirstPartition), 1U);
   cluster.require_progress();
   cluster.wait_until("the event of the recovery", [&] { return is_reported; });
 }

@@ -63,6 +63,7 @@ TEST_P(PausedRecoveryTest, RecoveredPartitionStampsNothingUntilTheResume) {
   drop_if<SetPauseRevision>([](const Envelope&, const SetPauseRevision&) { return true; });
   cluster.recover_lost_groups();
   ASSERT_GT(wait_for_leader(kFirstPartition).report.generation, 0);
+  ASSERT_EQ(count_recoveries(kFirstPartition), 1U);
   const std::uint64_t stamped_count = get_partition_report(0).stamped_record_count;
   cluster.run_for(1s);
   EXPECT_EQ(get_partition_report(0).stamped_record_count, stamped_count);

@@ -139,6 +139,7 @@ TEST_F(PowerCutTest, WritesRecordsOfBatchesThatSurvivorHadOnlyStamped) {
   cluster->run_for(4s);
   ASSERT_GT(leader.process->get_node<StoreNode>().find_replica(kFirstPartition)->get_generation(),
             0U);
+  ASSERT_EQ(count_recoveries(kFirstPartition), 1U);
   cut_all_power(*cluster, random);
   oracle->finish();
 }

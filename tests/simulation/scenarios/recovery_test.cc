@@ -34,6 +34,7 @@ class ShardRecoveryTest : public Scenario {
   void recover_shard(Cluster& cluster, const GroupId& shard) {
     cluster.recover_lost_groups();
     ASSERT_GT(wait_for_leader(shard).report.generation, 0);
+    ASSERT_EQ(count_recoveries(shard), 1U);
   }
 
   void require_recovery(Cluster& cluster) {
@@ -107,6 +108,7 @@ TEST_F(ShardRecoveryTest, PartitionWithoutLeaderLearnsOfTheRecoveryWithoutContro
   });
   cluster.order_recovery();
   ASSERT_GT(wait_for_leader(kFirstShard).report.generation, 0);
+  ASSERT_EQ(count_recoveries(kFirstShard), 1U);
   cluster.get_network().kill(*cluster.get_control_plane().find_elected_controller());
   ASSERT_FALSE(cluster.find_leader(kFirstPartition));
 
@@ -143,6 +145,7 @@ TEST_P(IdleEdgeRecoveryTest, EdgeThatWasIdleLosesNoLaterPacket) {
   }
   cluster.recover_lost_groups();
   ASSERT_GT(wait_for_leader(kFirstPartition).report.generation, 0);
+  ASSERT_EQ(count_recoveries(kFirstPartition), 1U);
   cluster.run_for(1s);
 
   cluster.set_sending(true);

@@ -20,6 +20,12 @@ void submit_packet(Cluster& cluster, std::uint8_t protocol, std::uint16_t remote
 
 Cluster& Scenario::start_cluster() {
   cluster_.emplace(settings).start();
+  recovery_generations_.clear();
+  const auto record_generation = [this](const Envelope&, const auto& command) {
+    if (command.generation > 0) recovery_generations_[command.group].insert(command.generation);
+  };
+  observe<RecoverGroup>(record_generation);
+  observe<BootstrapGroup>(record_generation);  // For a group without a survivor.
   cluster_->run_for(100ms);
   return *cluster_;
 }

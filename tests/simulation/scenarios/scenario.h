@@ -1,7 +1,9 @@
 // What the scripted scenarios share.
 #pragma once
 
+#include <map>
 #include <optional>
+#include <set>
 
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
@@ -31,6 +33,8 @@ class Scenario : public testing::Test {
   Process& get_active_instance(std::uint32_t partition, std::size_t segment_index = 0);
   std::size_t get_store_index(const Process& store) const;
 
+  // Returns the number of generations that the controller has ordered `group` to start.
+  std::size_t count_recoveries(const GroupId& group) { return recovery_generations_[group].size(); }
   // Returns the sum of a counter over the live store nodes.
   std::uint64_t sum_counter(std::uint64_t NodeCounters::*counter) const;
   // Returns the number of packets of all partitions that the first function dropped for `reason`.
@@ -67,6 +71,7 @@ class Scenario : public testing::Test {
   Settings settings{.shard_count = 1};
 
  private:
+  std::map<GroupId, std::set<Generation>> recovery_generations_;
   std::optional<Cluster> cluster_;
 };
 

@@ -110,6 +110,7 @@ TEST_F(SimulatorTest, RecoveryOfIdleClusterFromOneReplicaLosesNothing) {
   ASSERT_FALSE(cluster.find_leader(kFirstPartition));
   cluster.recover_lost_groups();
   ASSERT_GT(wait_for_leader(kFirstPartition).report.generation, 0);
+  ASSERT_EQ(count_recoveries(kFirstPartition), 1U);
   cluster.get_edge(0).submit_record(0, RecordKind::kTick);
   cluster.finish();
 }

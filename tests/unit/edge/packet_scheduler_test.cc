@@ -517,7 +517,8 @@ TEST_F(PacketSchedulerTest, BacklogThatShrinksIsNotClassified) {
     run_for(10ms);
     ASSERT_FALSE(is_overloaded()) << "step " << step;
   }
-  EXPECT_EQ(get_queued_count(), 0);
+  expect_no_loss();
+  EXPECT_EQ(browsers.counters.overtaken_count + downloaders.counters.overtaken_count, 0);
   EXPECT_LT(browsers.counters.max_delay, 60ms);
 }
 

@@ -2,6 +2,7 @@
 // interoperate.
 #include <filesystem>
 #include <fstream>
+#include <map>
 
 #include <gmock/gmock.h>
 
@@ -93,6 +94,56 @@ TEST(ProtocolFormatTest, MatchesItsVersion) {
   format.add_bytes("delta", sample.output.deltas[0].get_view());
   format.add_bytes("operations", sample.output.operations[0][0].bytes.get_view());
   format.expect_golden("protocol", get_program_protocols().newest);
+}
+
+// Returns the length of the prefix of `text` that ends before one of `terminators` outside
+// brackets.
+std::size_t find_unnested_character(std::string_view text, std::string_view terminators) {
+  std::size_t index = 0;
+  for (int depth = 0; index < text.size(); ++index) {
+    if (depth == 0 && terminators.find(text[index]) != std::string_view::npos) break;
+    if (std::string_view("{[(").find(text[index]) != std::string_view::npos) ++depth;
+    if (std::string_view("}])").find(text[index]) != std::string_view::npos) --depth;
+  }
+  return index;
+}
+
+// Returns `line` without the fields of `version`, and without the variant alternatives that follow
+// the last one of `old_line`.
+std::string remove_additions(std::string line, std::string_view old_line, ProtocolVersion version) {
+  const std::string marker = fmt::format("+{}:", version);
+  for (std::size_t start = 0; (start = line.find(marker)) != std::string::npos;) {
+    std::size_t end = start + find_unnested_character(std::string_view(line).substr(start), " }");
+    if (line[start - 1] == ' ') {
+      --start;
+    } else if (line[end] == ' ') {
+      ++end;
+    }
+    line.erase(start, end - start);
+  }
+  for (std::size_t index = 0; index < std::min(line.size(), old_line.size()); ++index) {
+    if (old_line[index] == ')' && line.compare(index, 3, " | ") == 0)
+      line.erase(index, find_unnested_character(std::string_view(line).substr(index), ")"));
+  }
+  return line;
+}
+
+std::map<std::string, std::string> read_protocol_lines_by_label(ProtocolVersion version) {
+  std::ifstream file(
+      fmt::format(SOURCE_DIRECTORY "/tests/unit/format/golden/protocol-{}.txt", version));
+  std::map<std::string, std::string> lines;
+  for (std::string line; std::getline(file, line);) lines[line.substr(0, line.find(':'))] = line;
+  return lines;
+}
+
+// The newest file is rewritten until its release, so only this test ties the code to the oldest.
+TEST(ProtocolFormatTest, NewestVersionOnlyAddsToTheOldest) {
+  const ProtocolRange protocols = get_program_protocols();
+  const auto old_lines = read_protocol_lines_by_label(protocols.oldest);
+  auto new_lines = read_protocol_lines_by_label(protocols.newest);
+  ASSERT_FALSE(old_lines.empty());
+  for (const auto& [label, old_line] : old_lines)
+    EXPECT_EQ(remove_additions(new_lines[label], old_line, protocols.newest), old_line);
 }
 
 // The benchmark's generators always run one build, so their messages have no version.

@@ -278,7 +278,11 @@ TEST(IdsHttpTest, OnlyCostlyMessagesUseTheBudgetOfTheirSubscriber) {
     Connection connection = play_conversation(detector, {"", start});
     detector.advance_time(std::chrono::seconds(20));
     connection.write(detector, kIn, segment);
-    EXPECT_EQ(detector.has_step_debt(), is_charged) << start << segment;
+    // An inbound packet has the budgets of its remote host and of all the subscriber's remote
+    // hosts.
+    EXPECT_EQ(detector.count_rows("ids", "inbound_step_budgets"), is_charged ? 2 : 0)
+        << start << segment;
+    EXPECT_EQ(detector.count_rows("ids", "step_budgets"), 0) << start << segment;
   }
 }
 

@@ -403,7 +403,10 @@ TEST_F(IdsNormalizerTest, AnIdleFlowThatLosesItsCopiesRaisesAnAnomalyAtItsRetran
   // The segment has no DF flag, so its IP header gets another identification.
   const PacketBytes forwarded = limited.send(unacknowledged).bytes;
   ASSERT_EQ(forwarded.size(), unacknowledged.bytes.size());
-  EXPECT_EQ(get_text(forwarded).substr(12), get_text(unacknowledged.bytes).substr(12));
+  PacketBytes expected = unacknowledged.bytes;
+  // The bytes of the identification and of the header checksum.
+  for (const std::size_t offset : {4, 5, 10, 11}) expected[offset] = forwarded[offset];
+  EXPECT_EQ(forwarded, expected);
   EXPECT_EQ(take_anomalies(limited), Names{"stream.limit"});
 }
 

@@ -322,7 +322,7 @@ TEST_F(IdentityLookupTest, ImsiLookupFindsALeaseWhoseReleaseWasUndone) {
     undone.collect_events();
     is_restore ? undone.restore_backup(30) : undone.recover_partition(30);
     undone.advance_to(40);
-    undone.send_request({kInterim, "bob", 40, 20});
+    if (is_restore) undone.send_request({kInterim, "bob", 40, 20});  // A recovery is no gap.
     undone.advance_to(100);
     undone.send_request({kInterim, "bob", 100, 80});
     const TimeInterval range{AccountingCluster::to_time(50), AccountingCluster::to_time(60)};

@@ -70,8 +70,11 @@ TEST(ScanDetectionTest, ReloadOfTheWindowKeepsAnswersAndRestartsTargets) {
     chain.send_exchanges(kSubscriber, make_endpoint("192.0.2.0", 81), 1, kTcpSyn);
     chain.send_exchanges(kSubscriber, offset_endpoint(kServer, 60), 124, kTcpRst);
     EXPECT_THAT(chain.take_event_types(), testing::IsEmpty()) << window;
+    EXPECT_FALSE(chain.get_counters(kSubscriber).blocked) << window;
     chain.send_exchanges(kSubscriber, offset_endpoint(kServer, 184), 1, kTcpRst);
     EXPECT_THAT(chain.take_event_types(), testing::ElementsAre(expected_event)) << window;
+    EXPECT_EQ(static_cast<bool>(chain.get_counters(kSubscriber).blocked), expected_event == "scan")
+        << window;
   }
 }
 
