@@ -18,7 +18,7 @@ Unless a row names a run, its verdict comes from reading. *Set-up* means that th
 | `EachSubscriberGetsItsFluidService…` | Weaker | Set-up: the weights are gone | Its bounds are tighter, but no subscriber has an earlier rate, so the oracle no longer covers unequal shares in stalls |
 | `ProbesOfASilentShardStayWithinTheirBudget` | Weaker | Wrong: it depended on the traffic's phase | Eight probes take 3,811 ms, so it allowed the first 189 ms, and now 400 ms. It comes after 205 ms; the prober is unchanged. The budget is as strict |
 | `DurabilityOracle`, R2 | Weaker | Set-up: an origin can be abandoned | It exempts a generation that the replica itself reports as never opened. It gained uniqueness |
-| `port_record.py` on a tmpfs | Weaker | Wrong on a busy disk | No real flush is left, just as a durable change went from one flush to two, whose cost is unmeasured |
+| `port_record.py` on a tmpfs | Weaker, since undone | Wrong on a busy disk | No real flush is left, just as a durable change went from one flush to two, whose cost is unmeasured |
 | `DetachedInstanceKeepsItsUncommittedResults` drains | As strict | Set-up | It fails if `handle_detach` always discards |
 | `test_signature_across_refused_segments…` acknowledges | As strict | Set-up | |
 | `PlanSelectsThePoolUntilTheRelease` releases again | As strict | Set-up: every plan has a row | That table has lost its row limit |

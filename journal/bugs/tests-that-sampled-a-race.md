@@ -14,7 +14,7 @@ priority, and none of three at the highest. `run` can neither raise the failure 
 *Cause.* A slow disk. The first packet of each lease waits for a flush, and a look-up within that reported delay is undetermined. With the cluster's file system frozen for
 150 or 300 ms at a time, it got 130 to 33 and 159 to 42. With 14 busy loops on its one CPU it passed, at 172 to 6.
 
-*Fix.* Its files are on a tmpfs.
+*Open.* Files on a tmpfs made it pass, but the review found that weaker, so the test is unchanged. The product should hold only the packets that depend on a flush.
 
 **`restart_race_test`** skipped itself if a warning filled the pipe before the line about `store:0`. The pipe now admits one line at a time, up to that line.
 

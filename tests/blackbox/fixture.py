@@ -55,11 +55,10 @@ class ProductTest(unittest.TestCase):
     """Has a directory with one chain, one input capture and one output."""
 
     program = PROGRAM
-    parent_directory: Path | None = None  # None means that of `tempfile`.
 
     def run(self, result: unittest.TestResult | None = None) -> unittest.TestResult | None:
         result = result or self.defaultTestResult()
-        self.directory = Path(tempfile.mkdtemp("", "chainkeeper-check-", self.parent_directory))
+        self.directory = Path(tempfile.mkdtemp(prefix="chainkeeper-check-"))
         failure_count = len(result.failures) + len(result.errors)
         try:
             super().run(result)

@@ -2,7 +2,6 @@
 
 import itertools
 import json
-import shutil
 import subprocess
 import threading
 import time
@@ -28,8 +27,6 @@ MAX_DEPARTURE_LAG_SECONDS = 0.05
 PARTITION_COUNT = 2
 DELAY_REPORT_INTERVAL_SECONDS = 0.1
 UNKNOWN = "unknown"
-TMPFS_PATH = Path("/dev/shm")
-MIN_TMPFS_FREE_BYTES = 1 << 30  # `status` is degraded with under 512 MiB.
 
 # Each packet is from a new subscriber, so a free block gets another holder at once, and a wrong
 # time names a wrong subscriber.
@@ -79,11 +76,6 @@ class Answer(NamedTuple):
 
 
 class PortRecordTest(DeploymentTest):
-    # Every lease's first packet waits for a flush. On a busy disk that is a reported delay, and
-    # check_lookups allows few look-ups within one.
-    if shutil.disk_usage(TMPFS_PATH).free >= MIN_TMPFS_FREE_BYTES:
-        parent_directory = TMPFS_PATH
-
     def setUp(self) -> None:
         super().setUp()
         self.config_path = self.directory / "chain.toml"
