@@ -48,7 +48,7 @@ def run_in_sandbox(case: Case) -> Result:
     if result.failures:
         result.failures.append(f"logs in {directory}")
     else:
-        shutil.rmtree(directory)
+        shutil.rmtree(directory, ignore_errors=True)  # Running processes can create files.
     return result
 
 

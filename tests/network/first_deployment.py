@@ -136,7 +136,7 @@ def run_check() -> None:
     check_monitoring(first)
     check_client_secret(first)
     first.run_script("nft --check --file /usr/share/chainkeeper/gateway-filter.nft")
-    shutil.rmtree(directory)
+    shutil.rmtree(directory, ignore_errors=True)  # Running processes can create files.
 
 
 def main() -> int:

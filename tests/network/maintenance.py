@@ -40,7 +40,7 @@ def run_case(name: str) -> None:
     client.check_record()
     if is_upgrade:
         check_tally(hosts, client)
-    shutil.rmtree(directory)
+    shutil.rmtree(directory, ignore_errors=True)  # Running processes can create files.
 
 
 def main() -> int:

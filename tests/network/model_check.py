@@ -140,7 +140,7 @@ def run_check(arguments: argparse.Namespace) -> int:
     if violations := find_violations(cluster, router, arguments.faults):
         print("\n".join(violations))
         return 1
-    shutil.rmtree(directory)
+    shutil.rmtree(directory, ignore_errors=True)  # Running processes can create files.
     return 0
 
 
