@@ -8,6 +8,6 @@
 
 **Fix.** Without a progress record, the delay starts at the first packet or the state's time. A first generation that keeps exactly the saved position also starts the cluster.
 
-**Test.** `ProgressStateTest.RecoveryBeforeTheFirstProgressRecordLosesNothingEarlier`. The start of a cluster has only the script of the finder.
+**Test.** `ProgressStateTest.RecoveryBeforeTheFirstProgressRecordLosesNothingEarlier`. For the start of a cluster, `PortLookupTest.LogContinuesThroughARestoreOnlyIfItsFirstGenerationKeepsTheSavedPosition`.
 
 **Cost.** None.

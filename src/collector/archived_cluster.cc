@@ -4,6 +4,8 @@
 #include <set>
 
 #include "collector/event_archive.h"
+#include "collector/event_query.h"
+#include "collector/sort_by_key.h"
 
 namespace chainkeeper {
 namespace {
@@ -69,9 +71,15 @@ std::vector<ArchivedClusters> group_connected_clusters(ArchivedClusters clusters
   return groups;
 }
 
-}  // namespace
+// What one file shows of an address.
+struct AddressRole {
+  Time time;
+  bool is_in_pool = false;
+  bool is_subscriber = false;
+};
 
-bool is_pool_address(const FileSummaries& files, const IpAddress& address) {
+// Returns them in ascending order of their times, and omits the files that show neither role.
+std::vector<AddressRole> list_address_roles(const FileSummaries& files, const IpAddress& address) {
   const auto is_listed = [&](const FileSummary& file, const char* key) {
     const auto prefixes = file.header.find(key);
     return prefixes != file.header.end() &&
@@ -80,12 +88,45 @@ bool is_pool_address(const FileSummaries& files, const IpAddress& address) {
              return prefix && prefix->contains(address);
            });
   };
-  bool is_in_pool = false;
+  std::vector<AddressRole> roles;
+  bool are_times_comparable = true;
   for (const auto& [key, file] : files) {
-    if (is_listed(file, kSubscriberPrefixesKey)) return false;
-    is_in_pool |= !file.address_partitions.empty() || is_listed(file, kPublicPrefixesKey);
+    AddressRole role{Time{},
+                     !file.address_partitions.empty() || is_listed(file, kPublicPrefixesKey),
+                     is_listed(file, kSubscriberPrefixesKey)};
+    if (!role.is_in_pool && !role.is_subscriber) continue;
+    are_times_comparable &= file.header.at("clock") == "live";
+    if (!file.is_format_1()) role.time = parse_time_field(file.header, "timestamp");
+    roles.push_back(role);
+    role.time = std::max(role.time, file.last_header_time);
+    roles.push_back(role);
   }
-  return is_in_pool;
+  if (!are_times_comparable) {
+    return {{Time{}, std::ranges::any_of(roles, &AddressRole::is_in_pool),
+             std::ranges::any_of(roles, &AddressRole::is_subscriber)}};
+  }
+  sort_by_key(roles, &AddressRole::time);
+  return roles;
+}
+
+}  // namespace
+
+PoolIntervals find_pool_intervals(const FileSummaries& files, const IpAddress& address) {
+  const std::vector<AddressRole> roles = list_address_roles(files, address);
+  if (roles.empty()) return {};
+  PoolIntervals intervals;
+  AddressRole previous{Time{}, roles.front().is_in_pool, roles.front().is_subscriber};
+  const auto add_interval = [&](const AddressRole& next) {
+    const TimeInterval interval{previous.time, next.time};
+    if (!interval.is_empty() && (previous.is_in_pool || next.is_in_pool)) {
+      intervals.possible.push_back(interval);
+      if (!previous.is_subscriber && !next.is_subscriber) intervals.certain.push_back(interval);
+    }
+    previous = next;
+  };
+  for (const AddressRole& role : roles) add_interval(role);
+  add_interval({kNever, previous.is_in_pool, previous.is_subscriber});
+  return intervals;
 }
 
 std::set<std::string> list_network_clusters(const ArchivedClusters& clusters,

@@ -39,8 +39,15 @@ using ArchivedClusters = std::map<std::string, ArchivedCluster>;  // By ID.
 // with another pool, so their files prove nothing about an address of which they have no event.
 std::vector<ArchivedClusters> select_clusters(const FileSummaries& files);
 
-// Returns whether `files` show `address` in a pool of the NAT, and never as a subscriber's.
-bool is_pool_address(const FileSummaries& files, const IpAddress& address);
+// The wall-clock times at which an address was in a pool of the NAT, and not a subscriber's.
+struct PoolIntervals {
+  std::vector<TimeInterval> certain;
+  std::vector<TimeInterval> possible;  // These include `certain`.
+};
+
+// A header shows the prefixes at its timestamp, but a collector can miss a reload. So between two
+// headers that disagree, the address can have had either role.
+PoolIntervals find_pool_intervals(const FileSummaries& files, const IpAddress& address);
 
 // Returns the clusters in which a private address at a time means the same as in cluster `id`.
 // Another site can use that address too, and another replay that capture time.

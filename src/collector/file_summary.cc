@@ -395,6 +395,7 @@ void join_files(FileSummary& previous, FileSummary file) {
   }
   std::ranges::move(file.late_session_ends, std::back_inserter(previous.late_session_ends));
   previous.last_number = file.number;
+  previous.last_header_time = parse_time_field(file.header, "timestamp");
   previous.path = std::move(file.path);
   previous.byte_count = file.byte_count;
   previous.sealed_tail_hash = std::move(file.sealed_tail_hash);

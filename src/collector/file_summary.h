@@ -56,6 +56,7 @@ struct FileSummary {
   std::uint64_t byte_count = 0;                  // Of its whole lines.
   std::string sealed_tail_hash;                  // As in Coverage; empty for a plain file.
   std::map<std::uint32_t, LogSegment> segments;  // By partition.
+  Time last_header_time;                         // Only of a series.
   std::vector<LateSessionEnd> late_session_ends;
   std::set<std::uint32_t> address_partitions;  // Those with a block of the address.
   Duration edge_timeout{};                     // The longest of its kPacketsDelayedEvent lines.

@@ -104,8 +104,8 @@ struct PortHistory {
   // Only of live clusters, whose packets leave after their stamps.
   std::vector<LeaseEnd> lease_ends;
   std::vector<LeaseEnd> lease_starts;  // Likewise. One may follow the end of each run of the log.
-  // Whether the files show the address in a pool, and not among the subscribers' prefixes.
-  // Otherwise every time without a lease is unknown.
+  // Whether the files show that the address may have been in a pool at any queried time. Otherwise
+  // every time without a lease is unknown.
   bool is_pool_address = false;
 
   // Nothing reports a delay after the end of its generation. One that may have lasted until then

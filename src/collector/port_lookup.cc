@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <functional>
 #include <map>
 #include <ranges>
 #include <set>
@@ -153,7 +154,7 @@ struct AddressEvents {
   const ArchiveCatalog& catalog;
   TimeInterval range;
   FileSummaries files;
-  bool is_in_pool = false;
+  PoolIntervals pool;
   HandoverCheck handovers{catalog, files, range};
   std::vector<ArchivedClusters> clusters = select_clusters(files);
   std::vector<TimeInterval> hairpin_delays =
@@ -164,9 +165,10 @@ struct AddressEvents {
 };
 
 PortHistory answer_query(AddressEvents& events, const PortQuery& query) {
-  auto& [catalog, range, files, is_in_pool, handovers, clusters, hairpin_delays, second_pass_delays,
+  auto& [catalog, range, files, pool, handovers, clusters, hairpin_delays, second_pass_delays,
          edge_timeout] = events;
-  PortHistory answer{.is_pool_address = is_in_pool};
+  PortHistory answer{.is_pool_address = std::ranges::any_of(
+                         pool.possible, std::bind_front(&TimeInterval::overlaps, range))};
   std::vector<LeaseEnd> recent_ends;
   std::vector<LeaseEnd> imminent_starts;
   for (const std::uint16_t port : query.port ? std::set{*query.port} : list_range_starts(files)) {
@@ -213,9 +215,10 @@ PortHistory answer_query(AddressEvents& events, const PortQuery& query) {
          "a lease may have begun at most 50 ms later, and stamp time can be that far ahead"});
     if (query.time && query.port) answer.leases.clear();
   }
-  if (!is_in_pool && (answer.leases.empty() ? answer.unknown_intervals.empty() : !query.time)) {
+  if (answer.leases.empty() ? answer.unknown_intervals.empty() : !query.time) {
     for (const TimeInterval& interval :
-         subtract_intervals({range}, {answer.leases.begin(), answer.leases.end()})) {
+         subtract_intervals(subtract_intervals({range}, pool.certain),
+                            {answer.leases.begin(), answer.leases.end()})) {
       answer.unknown_intervals.push_back(
           {interval, "they do not show that the address was in a pool of the NAT then"});
     }
@@ -254,7 +257,7 @@ std::vector<PortHistory> answer_from_nearest_files(const ArchiveCatalog& catalog
     AddressEvents events{
         catalog, range,
         summarize_files(catalog, window, queries.front().public_address, ports, range)};
-    events.is_in_pool = is_pool_address(events.files, queries.front().public_address);
+    events.pool = find_pool_intervals(events.files, queries.front().public_address);
     for (const PortQuery& query : std::exchange(queries, {})) {
       PortHistory answer = answer_query(events, query);
       if (reads_all_files || !needs_more_files(catalog, window, answer)) {

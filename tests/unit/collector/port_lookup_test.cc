@@ -11,6 +11,7 @@
 #include "collector/event_archive.h"
 #include "collector/event_query.h"
 #include "collector/line_hash.h"
+#include "collector/log_completeness.h"
 #include "launcher/interrupt.h"
 
 namespace chainkeeper {
@@ -424,6 +425,56 @@ TEST_F(PortLookupTest, UnusedAddressIsFreeOnlyIfTheFilesShowItInAPool) {
   plan.subscriber_prefixes = PrefixSet(std::exchange(plan.public_prefixes, {}));
   archive.set_address_plan(plan, {});
   EXPECT_EQ(find_holder(10), "unknown");
+}
+
+// A look-up names sessions instead of leases only for an address that is no pool address.
+TEST_F(PortLookupTest, AddressThatMovesToAPoolHasTheRoleOfTheQueriedTime) {
+  AddressPlan plan;
+  plan.subscriber_prefixes = PrefixSet({*parse_prefix("198.18.0.0/24")});
+  EventArchive archive(get_path("events"), layout, Time(1s), EventArchive::kDefaultMaxFileBytes,
+                       plan);
+  const auto collect_range = [&](const EventRange& range) {
+    archive.add_events(0, range, "", range.end.time);
+    archive.commit_events(range.end.time);
+  };
+  collect_range({make_cluster_start(1), make_position(10, 0)});
+  archive.close_file(Time(10s));
+  collect_range({make_position(10, 0), make_position(20, 0)});
+  AddressPlan pool_plan;
+  pool_plan.public_prefixes = {*parse_prefix("198.18.0.0/24")};
+  archive.set_address_plan(pool_plan, Time(20s));
+  collect_range({make_position(20, 0), make_position(30, 0)});
+  const auto is_pool_address = [&](int second) {
+    return find_port_history(list_directories(),
+                             {*parse_address("198.18.0.1"), 1024, Time(second * 1s)})
+        .is_pool_address;
+  };
+  EXPECT_FALSE(is_pool_address(5));
+  EXPECT_EQ(find_holder(5), "unknown");
+  // The collector may have missed the reload for a while.
+  EXPECT_TRUE(is_pool_address(15));
+  EXPECT_EQ(find_holder(15), "unknown");
+  EXPECT_TRUE(is_pool_address(25));
+  EXPECT_EQ(find_holder(25), "nobody");
+}
+
+// An interrupted restore loads the set again, in a later generation.
+TEST_F(PortLookupTest, LogContinuesThroughARestoreOnlyIfItsFirstGenerationKeepsTheSavedPosition) {
+  constexpr Generation kGeneration = 7;
+  constexpr int kSavedSequence = 3;
+  for (const int kept_sequence : {kSavedSequence, kSavedSequence + 1}) {
+    const std::string name = std::to_string(kept_sequence);
+    layout = {.cluster_id = 1, .partition_count = 1};
+    collect_lines(name, {make_cluster_start(1), make_position(10, kSavedSequence)}, "");
+    restore_cluster({0, kSavedSequence, Time(10s)}, /*is_outdated=*/false, 20);
+    const EventPosition start{kGeneration, 0, static_cast<std::uint64_t>(kept_sequence), Time(20s)};
+    collect_lines(name, {start, make_position(30, kept_sequence, kGeneration)},
+                  format_line(20, "partition_recovered", kept_sequence,
+                              {{"generation", kGeneration}, {"kept_until", format_second(10)}}));
+    const CompleteIntervals intervals(ArchiveCatalog({get_path(name)}), TimeInterval{});
+    EXPECT_EQ(intervals.find_interval("0000000000000001", Time(5s)).contains(Time(25s)),
+              kept_sequence == kSavedSequence);
+  }
 }
 
 // Alice's lease spans a chain change of commit 2b51db1 at second 10.
