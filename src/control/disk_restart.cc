@@ -20,7 +20,8 @@ constexpr std::string_view kMissingCollectorObstacle =
     "30 s for that";
 constexpr std::string_view kMissingWitnessObstacle =
     "no collector has reported whether its data directories are outdated, and one of them is not "
-    "back; start a collector or that store node, or run `recover --accept-data-loss`";
+    "back; start that store node, or the collector that ran before on its earlier directory (a new "
+    "one cannot tell), or run `recover --accept-data-loss`";
 
 // Look-ups of the time by which the chosen image is behind the best one are undetermined.
 constexpr Duration kMaxImageLag = 1s;
@@ -210,15 +211,22 @@ class RestartJudge {
     if (is_behind_collector()) return kMissingDisksObstacle;
     const ImageReport& best = *best_->report;
     const std::uint64_t cluster_id = view_.get_cluster_id();
+    // A collector that still reports the saved cluster has collected nothing since the restore. One
+    // with an empty directory reports nothing, since it may have lost later positions.
+    const std::uint64_t restored_id = view_.spec.layout.restored_cluster_id;
+    const std::uint64_t saved_id = restored_id == 0 ? cluster_id : restored_id;
     const bool has_every_report = std::ranges::all_of(best.collector_ids, [&](std::uint64_t id) {
-      return view_.registry.has_collector_report(cluster_id, id);
+      return view_.registry.has_collector_report(cluster_id, id) ||
+             view_.registry.has_collector_report(saved_id, id);
     });
     const auto is_back = [&](const NodeId& id) { return has_returned(id, 0s); };
     const auto has_waited = [&](const NodeId& id) {
       return has_every_report || has_returned(id, kCollectorReportTimeout);
     };
-    if (view_.registry.has_any_collector_report(cluster_id))
+    if (view_.registry.has_any_collector_report(cluster_id) ||
+        view_.registry.has_any_collector_report(saved_id)) {
       return meets_every_majority(best.voters, has_waited) ? "" : kMissingCollectorObstacle;
+    }
     if (!std::ranges::all_of(best.voters, is_back)) return kMissingWitnessObstacle;
     return std::ranges::all_of(best.voters, has_waited) ? "" : kMissingCollectorObstacle;
   }

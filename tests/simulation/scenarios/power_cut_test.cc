@@ -347,6 +347,31 @@ TEST_F(PowerCutTest, RestoreFailsAtOnceIfAMajorityOfTheDisksIsFull) {
               ThrowsMessage<std::runtime_error>(HasSubstr("disks of partition 0 has failed")));
 }
 
+TEST_F(PowerCutTest, RestoredClusterRestartsAtTheReportOfTheSavedClustersCollector) {
+  cluster = &start_cluster();
+  const std::uint64_t saved_id = cluster->get_layout().cluster_id;
+  PlannedStop stop(*cluster);
+  ASSERT_TRUE(stop.finish_save());
+  cluster->run_for(200ms);
+  stop.restore();
+  cluster->wait_for_convergence();
+  cluster->record_data_loss();  // A power cut loses the tables that are not durable.
+  cut_all_power(*cluster, random);
+  start_processes({0, 1});
+  cluster->run_for(3s);
+  Process& collector = cluster->get_network().add_process("witness");
+  collector.start<ClusterClient>(collector, cluster->make_access());
+  const auto send_report = [&](std::uint64_t cluster_id) {
+    collector.send_message(cluster->get_control_plane().find_elected_controller()->get_id(),
+                           CollectorReport{cluster_id, {}, /*collector_id=*/1});
+  };
+  send_report(saved_id + 1);  // Of an unrelated cluster.
+  expect_no_restart("the collector that ran before on its earlier directory");
+  send_report(saved_id);
+  cluster->run_for(3s);
+  EXPECT_TRUE(cluster->find_leader(kFirstPartition).has_value());
+}
+
 TEST_F(PowerCutTest, RestartedNodeReplacesItsPredecessorWhileAnotherDiskIsFull) {
   start();
   get_files(0).is_full = true;
