@@ -69,10 +69,9 @@ void check_restored_state_kept(const ClusterStatus& status) {
     }
     if (group.generation == 0) continue;
     throw InputError(fmt::format(
-        "cluster {:016x} was restored from this set, but {} has lost its majority since. To load "
-        "the set again, stop all nodes, empty their data directories, run `etcdctl del --prefix "
-        "/chainkeeper/`, start them, and "
-        "run `init` with --accept-outdated-state; that discards all later changes",
+        "cluster {:016x} was restored from this set, so `init` is not needed again. {} has lost "
+        "its majority since, and has restarted. Keep the data directories: it has every confirmed "
+        "change, unless it was restarted by `recover --accept-data-loss`",
         status.layout->cluster_id, status.layout->format_group(group.group)));
   }
 }

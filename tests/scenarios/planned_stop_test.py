@@ -307,4 +307,5 @@ class PlannedStopTest(DeploymentTest):
                       (self.directory / "lost.log").read_text())
         self.run_command("recover", "--accept-data-loss")
         self.assertEqual(self.start_command("init", *arguments).wait(), 2)
-        self.assertIn("has lost its majority since", (self.directory / "init.log").read_text())
+        self.assertRegex((self.directory / "init.log").read_text(),
+                         "has lost its majority since.*Keep the data directories.*unless.*recover")
