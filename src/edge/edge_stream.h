@@ -34,8 +34,11 @@ struct HairpinRecord {
 struct EdgeStream {
   std::size_t get_queued_count() const { return scheduler ? scheduler->get_queued_count() : 0; }
 
-  // The uplink's credit: a frame would leave at once.
-  bool has_link_credit() const { return !is_window_full && link.can_send_frame(); }
+  // The uplink's credit: a frame would leave at once. Only a record without an outcome causes
+  // probes, and the leader's last report may be stale, so a stream without one always has credit.
+  bool has_link_credit() const {
+    return (!is_window_full && link.can_send_frame()) || appended == received;
+  }
 
   // Returns what the leader has reported on `frame`, whose last outcome has just arrived.
   FrameDelays get_frame_delays(const EdgeFrame& frame) const;

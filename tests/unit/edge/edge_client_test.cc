@@ -105,6 +105,36 @@ TEST_F(EdgeClientTest, PacketForAnUnknownLeaderWaitsInItsStreamSoThatTheLeaderIs
   EXPECT_EQ(shedding.get_longest_queue_wait(), 400ms);
 }
 
+TEST_F(EdgeClientTest, StaleReportOfAFullWindowDoesNotStopAnIdleStream) {
+  ClusterClient shedding_client(
+      transport,
+      {{.cluster_id = 1, .clock_mode = ClockMode::kLive, .partition_count = 1},
+       {get_local_address(leader)}},
+      {.sheds_load = true});
+  EdgeClient& shedding = shedding_client.get_edge();
+  announce_leader(shedding, leader, start);
+  const auto report_window = [&](bool is_full) {
+    ByteWriter report;
+    set_datagram_header(report, EgressHeader{.edge_incarnation = transport.get_id().incarnation,
+                                             .term = 1,
+                                             .is_window_full = is_full});
+    encode(report, StreamHeader{});
+    shedding.handle_datagram(get_local_address(leader), report.get_view(), start);
+  };
+  report_window(true);
+  const std::array<std::uint8_t, 20> packet{};
+  for (int count = 0; count < 3; ++count)
+    shedding.offer_packet(0, {RecordKind::kOutboundPacket, packet, {start}});
+  shedding.flush();
+  shedding.poll(start);
+  // A record in flight causes the probes whose reply corrects the report.
+  EXPECT_EQ(shedding.get_in_flight_count(0), 1);
+
+  report_window(false);
+  shedding.poll(start + 1ms);
+  EXPECT_EQ(shedding.get_in_flight_count(0), 3);
+}
+
 TEST_F(EdgeClientTest, StampedRecordsCountAgainstTheRetainedBytesUntilTheirOutcomes) {
   constexpr std::size_t kMaxByteCount = 200'000;
   ClusterClient bounded_client(
