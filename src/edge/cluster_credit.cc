@@ -21,6 +21,9 @@ constexpr Duration kUsualPeriod = 500ms;
 constexpr Duration kForeignDelayPeriod = 2s;
 constexpr Duration kMaxExcessDuration = 500ms;
 constexpr int kForeignDelayRoundCount = 4;
+// The usual delay stays within this of the lowest one. Else it would follow a queue that grows
+// gradually, and raise the limit without bound. Only detect_foreign_delay accepts a longer delay.
+constexpr Duration kMaxUsualDelayRise = 40ms;
 // A window that leaves at once forms one batch, and the chain's steps then idle in turn.
 constexpr int kPacingStepsPerLimit = 4;
 
@@ -165,8 +168,9 @@ void ClusterCredit::update_means(Duration elapsed, bool has_waiting_packets) {
   if (has_waiting_packets) return;
   const double weight = get_mean_weight(elapsed, kUsualPeriod);
   earlier_load_ = earlier_load_ * (1 - weight) + cost / to_seconds(elapsed + kUsualPeriod);
-  usual_delay_ +=
-      scale_duration(std::min(sent_.delays.get_total(), get_limit()) - usual_delay_, weight);
+  const Duration delay =
+      std::min({sent_.delays.get_total(), get_limit(), min_delay_ + kMaxUsualDelayRise});
+  usual_delay_ += scale_duration(delay - usual_delay_, weight);
 }
 
 // The rate is halved on purpose if it has not fallen so far by itself.

@@ -541,6 +541,18 @@ TEST_F(PacketSchedulerTest, FloodThatStartsInAStallLeavesMemoryForBystanders) {
   EXPECT_EQ(browsers.counters.dropped_count + downloaders.counters.dropped_count, 0);
 }
 
+// The queue then grows slowly enough for a mean of the delay to follow it.
+TEST_F(PacketSchedulerTest, FloodThatRisesGraduallyWaitsAtTheEdge) {
+  causers.packets_per_second = 0.25 * kCapacity;
+  for (int step = 0; step < 100; ++step) {
+    run_for(100ms);
+    causers.packets_per_second *= step < 60 ? 1.01 : 1.04;
+  }
+
+  // The flood has earned shares, so the highest ones, those of `downloaders`, are lowered.
+  expect_protected(browsers, /*max_delay=*/500ms, /*max_late_share=*/1);
+}
+
 // It is no queue, although the leader reports it.
 TEST_F(PacketSchedulerTest, CreditOpensForAClusterThatBecomesSlow) {
   for (const Duration delay : {9ms, 40ms, 150ms}) {
