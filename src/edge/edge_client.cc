@@ -16,6 +16,8 @@ constexpr std::size_t kMaxHeldFrameBytes = std::size_t{384} << 10U;  // The next
 constexpr std::size_t kMaxWaiverEntryCount = 2'000'000;
 // `flush` reads no clock, so it assumes this delay since the last poll.
 constexpr Duration kMaxWaiverClockLag = 100ms;
+// A link's full buffer loses several segments at once. Sparse random loss shows no bottleneck.
+constexpr std::size_t kMinOverflowSegmentCount = 3;
 
 }  // namespace
 
@@ -192,8 +194,10 @@ void EdgeClient::close_frame(Stream& stream) const {
 void EdgeClient::send_frames(Stream& stream) {
   if (!stream.leader || stream.is_window_full) return;
   if (stream.link.has_lost_segments()) {
-    counters_.resent_record_count += stream.link.resend_lost_segments(prepare_output(stream));
-    if (stream.scheduler) stream.scheduler->get_credit().record_lost_segments();
+    const std::size_t lost_count = stream.link.resend_lost_segments(prepare_output(stream));
+    counters_.resent_record_count += lost_count;
+    if (stream.scheduler && lost_count >= kMinOverflowSegmentCount)
+      stream.scheduler->get_credit().record_lost_segments();
   }
   const EdgeSequence next = std::max(stream.sent, stream.stamped);
   if (next >= stream.flushed || !stream.link.can_send_frame()) return;

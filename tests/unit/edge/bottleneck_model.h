@@ -64,6 +64,7 @@ struct Link final : Transport {
   void disconnect(const NodeId& /*peer*/) override {}
   void send_encoded_datagram(const SocketAddress& /*to*/, ByteView datagram) override {
     if (free_time - now > max_wait) return;
+    if (loss_interval != 0 && ++datagram_count % loss_interval == 0) return;
     free_time = std::max(free_time, now) + scale_duration(1s, seconds_per_byte * datagram.size());
     datagrams.push_back({free_time + delay, {datagram.begin(), datagram.end()}});
   }
@@ -73,6 +74,8 @@ struct Link final : Transport {
   double seconds_per_byte = 0;
   Duration max_wait = 1s;
   Duration delay{};
+  std::uint64_t loss_interval = 0;  // It loses one of this many datagrams, or none.
+  std::uint64_t datagram_count = 0;
   MonotonicTime free_time;
   std::deque<Datagram> datagrams;
 };
@@ -189,6 +192,11 @@ class Model {
   MonotonicTime get_time() const { return now_; }
   std::uint64_t get_pending_count() const { return edge_.get_pending_count(); }
   void stall_instance(Duration duration) { leader_.stall_instance(now_ + duration); }
+  // The leader keeps its clock offset, so it reports the added delay of the uplink as a wait.
+  void change_path(Duration path_delay, std::uint64_t loss_interval) {
+    uplink_.delay = downlink_.delay = path_delay / 2;
+    uplink_.loss_interval = loss_interval;
+  }
 
   // The turns are those of GatewayWorker::run_once.
   void run_for(Duration duration) {

@@ -191,6 +191,20 @@ TEST_P(BottleneckTest, BacklogsOfAStallInAFloodAndOfThatFloodDrainAtTheSpareCapa
 
 INSTANTIATE_TEST_SUITE_P(, BottleneckTest, testing::Range<std::uint64_t>(0, 15));
 
+TEST(LossyPathTest, SparseLossOnALongerPathDoesNotThrottleARisingLoad) {
+  Model model({});
+  Source& source = model.add_source(0x6440'0000, 200, 0.005);
+  model.run_for(2s);
+  model.change_path(30ms, /*loss_interval=*/100);
+  model.run_for(2s);
+  source.load = 0.04;
+  model.run_for(3s);
+  source.load = 0;
+  model.run_for(1s);
+
+  EXPECT_LT(std::ranges::max(source.delays), 1s);
+}
+
 // Expected failures. Seed 24 loses a packet, seed 44 exceeds the bounds above, and seed 1 only the
 // promised 10 ms.
 using BottleneckKnownIssueTest = BottleneckTest;
