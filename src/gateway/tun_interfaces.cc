@@ -131,7 +131,16 @@ std::vector<TunDevice> open_device(const TunOptions& options, std::size_t thread
     check_system_call(setns(file.get(), CLONE_NEWNET),
                       "cannot enter the network namespace " + options.network_namespace);
   }
+  // The log starts before a queue can get a packet, which would otherwise match the entry of an
+  // equal later one. It also has the packets of other gateways, and those that a full queue drops.
+  const auto open_arrival_log = [&] {
+    return std::make_shared<ArrivalLog>(
+        options.device, std::max<std::size_t>(2 * thread_count, 8) * kDeviceQueueLength);
+  };
+  std::shared_ptr<ArrivalLog> arrival_log;
+  if (if_nametoindex(options.device.c_str()) != 0) arrival_log = open_arrival_log();
   std::vector<TunDevice> devices = attach_queues(options.device, thread_count);
+  if (!arrival_log) arrival_log = open_arrival_log();  // A new device is down.
   const FileDescriptor& queue = devices.front().queue;
   check_system_call(ioctl(queue.get(), TUNSETOFFLOAD, kTcpOffloads),
                     "cannot enable offloads on " + options.device);
@@ -141,9 +150,6 @@ std::vector<TunDevice> open_device(const TunOptions& options, std::size_t thread
   request.ifr_mtu = static_cast<int>(options.mtu);
   if (options.mtu != 0) control_device(SIOCSIFMTU, request, "set the MTU");
   set_device_up(options.device, true);
-  // It also has the packets of other gateways, and those that a full queue drops.
-  const auto arrival_log = std::make_shared<ArrivalLog>(
-      options.device, std::max<std::size_t>(2 * thread_count, 8) * kDeviceQueueLength);
   for (TunDevice& device : devices) {
     device.arrival_log = arrival_log;
     device.options = options;

@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <chrono>
 #include <deque>
+#include <fstream>
 #include <future>
 #include <map>
 #include <set>
@@ -103,6 +104,8 @@ TEST(TunInterfacesTest, ReportsAnOverflowOfItsQueue) {
 // Returns false without the privileges.
 bool check_arrival_times() {
   if (!enter_new_network_namespace()) return false;
+  // A router solicitation from another CPU can have different positions in the log and the queue.
+  std::ofstream("/proc/sys/net/ipv6/conf/default/disable_ipv6") << 1;
   GatewayCounters counters;
   const std::unique_ptr<InterfaceSet> set = open_tun_interface_set({{"inside"}, {"outside"}});
   std::vector<std::unique_ptr<Interfaces>> threads;
@@ -144,6 +147,33 @@ bool check_arrival_times() {
 TEST(TunInterfacesTest, PacketHasTheArrivalTimeOfTheKernel) {
   if (!std::async(std::launch::async, check_arrival_times).get())
     GTEST_SKIP() << "it needs CAP_SYS_ADMIN and /dev/net/tun";
+}
+
+// Returns the number of packets without an arrival time, or nothing without the privileges. The
+// kernel solicits IPv6 routers at the moment when a device comes up.
+std::optional<int> count_unlogged_start_packets() {
+  if (!enter_new_network_namespace()) return std::nullopt;
+  GatewayCounters counters;
+  const auto interfaces =
+      open_tun_interface_set({{"inside"}, {"outside"}})->open_queues({}, counters);
+  send_to_inside_device(FileDescriptor(socket(AF_PACKET, SOCK_DGRAM, 0)),
+                        build_packet({kSubscriber, kServer}));
+  int received_count = 0;
+  int unlogged_count = 0;
+  for (const int descriptor : interfaces->get_descriptors()) {
+    interfaces->receive_packets(descriptor, [&](Side, ByteView) {
+      ++received_count;
+      if (!interfaces->get_arrival_time()) ++unlogged_count;
+    });
+  }
+  EXPECT_GT(received_count, 0);
+  return unlogged_count;
+}
+
+TEST(TunInterfacesTest, FirstPacketOfANewDeviceHasAnArrivalTime) {
+  const auto unlogged_count = std::async(std::launch::async, count_unlogged_start_packets).get();
+  if (!unlogged_count) GTEST_SKIP() << "it needs CAP_SYS_ADMIN and /dev/net/tun";
+  EXPECT_EQ(*unlogged_count, 0);
 }
 
 TEST(TunInterfacesTest, OneThreadReadsTheWholePacketsAndTheFragmentsOfAFlow) {
