@@ -75,6 +75,16 @@ void require_live_clock(const ClusterAccess& access) {
   }
 }
 
+std::vector<IpAddress> list_cluster_ips(const EtcdEndpoints& etcd, const ClusterAccess& access) {
+  std::vector<IpAddress> ips;
+  ips.reserve(etcd.size() + access.store_addresses.size());
+  for (const EtcdEndpoint& endpoint : etcd)
+    ips.push_back(IpAddress::from_ipv4(endpoint.address.ip));
+  for (const SocketAddress& address : access.store_addresses)
+    ips.push_back(IpAddress::from_ipv4(address.ip));
+  return ips;
+}
+
 Readiness probe_readiness(Gateway& gateway, ReadinessJudge& judge) {
   return judge.judge_answers(gateway.probe_partitions(kPartitionTimeout),
                              gateway.get_layout().partition_count, get_monotonic_time());
@@ -91,7 +101,8 @@ int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry)
   const auto metrics = start_monitoring(options.monitoring, reserved.name);
   warn_about_small_socket_buffers();
   const std::unique_ptr<InterfaceSet> interfaces = open_interfaces();
-  interfaces->set_plan(cluster.plan);
+  const EtcdEndpoints etcd_endpoints = get_etcd_endpoints(options.cluster);
+  interfaces->set_plan(cluster.plan, list_cluster_ips(etcd_endpoints, cluster.access));
   const std::size_t thread_count = options.thread_count.value_or(choose_gateway_thread_count(
       get_usable_cpu_count(), interfaces->get_max_thread_count(), cluster.plan.partition_count));
   const auto prepare_thread = [thread_count](std::size_t index) {
@@ -147,7 +158,7 @@ int run_gateway(const GatewayOptions& options, const FunctionRegistry& registry)
       require_live_clock(update->access);
       const bool is_replaced = update->access.layout.cluster_id != gateway.get_layout().cluster_id;
       gateway.update_cluster(get_access(*update), update->plan, update->plan_expiry);
-      interfaces->set_plan(update->plan);
+      interfaces->set_plan(update->plan, list_cluster_ips(etcd_endpoints, update->access));
       cache.save_access(update->access);
       if (readiness) readiness->set_public_prefixes(update->plan.public_prefixes);
       if (is_replaced) start_reporter(update->access);

@@ -29,14 +29,16 @@ delete table inet {table}
 table inet {table} {{
   set local4 {{ type ipv4_addr; flags interval; auto-merge; }}
   set local6 {{ type ipv6_addr; flags interval; auto-merge; }}
+  set exempt4 {{ type ipv4_addr; flags interval; auto-merge; }}
+  set exempt6 {{ type ipv6_addr; flags interval; auto-merge; }}
   chain prerouting {{
     type filter hook prerouting priority -450
     iif != {device_index} accept
     ip saddr {peer} accept
     ip6 saddr fe80::/10 accept
     icmpv6 type {{ nd-neighbor-solicit, nd-neighbor-advert }} ip6 hoplimit 255 accept
-    ip saddr @local4 counter drop
-    ip6 saddr @local6 counter drop
+    ip saddr @local4 ip saddr != @exempt4 counter drop
+    ip6 saddr @local6 ip6 saddr != @exempt6 counter drop
     fib saddr . iif oif missing counter drop
   }}
 }}
@@ -46,22 +48,34 @@ std::string format_table_name(const FilteredLink& link) {
   return fmt::format("chainkeeper_link_{}", link.device_index);
 }
 
-std::string format_table(const FilteredLink& link, const AddressPlan& plan) {
-  const std::string table = format_table_name(link);
-  std::string text = fmt::format(kTableTemplate, fmt::arg("table", table),
-                                 fmt::arg("device_index", link.device_index),
-                                 fmt::arg("peer", to_string(IpAddress::from_ipv4(link.peer_ip))));
-  std::vector<Prefix> prefixes = plan.public_prefixes;
-  std::ranges::copy(plan.subscriber_prefixes, std::back_inserter(prefixes));
+// Returns the commands that add `prefixes` to the sets `set_name`4 and `set_name`6.
+std::string format_set_elements(const std::string& table, std::string_view set_name,
+                                const std::vector<Prefix>& prefixes) {
+  std::string text;
   for (const bool is_ipv4 : {true, false}) {
     std::string elements;
     for (const Prefix& prefix : prefixes) {
       if (prefix.address.is_ipv4() == is_ipv4) elements += to_string(prefix) + ", ";
     }
     if (elements.empty()) continue;
-    text += fmt::format("add element inet {} local{} {{ {}}}\n", table, is_ipv4 ? 4 : 6, elements);
+    text += fmt::format("add element inet {} {}{} {{ {}}}\n", table, set_name, is_ipv4 ? 4 : 6,
+                        elements);
   }
   return text;
+}
+
+std::string format_table(const FilteredLink& link, const AddressPlan& plan,
+                         const std::vector<IpAddress>& cluster_ips) {
+  const std::string table = format_table_name(link);
+  std::vector<Prefix> prefixes = plan.public_prefixes;
+  std::ranges::copy(plan.subscriber_prefixes, std::back_inserter(prefixes));
+  const std::vector<Prefix> exempt_prefixes =
+      list_exempt_prefixes(plan, list_link_prefixes(link.device_index), cluster_ips);
+  return fmt::format(kTableTemplate, fmt::arg("table", table),
+                     fmt::arg("device_index", link.device_index),
+                     fmt::arg("peer", to_string(IpAddress::from_ipv4(link.peer_ip)))) +
+         format_set_elements(table, "local", prefixes) +
+         format_set_elements(table, "exempt", exempt_prefixes);
 }
 
 // Returns `ruleset`. The program's error messages go to this process's standard error.
@@ -88,10 +102,30 @@ std::string load_ruleset(std::string ruleset) {
 
 }  // namespace
 
-void HostFilter::set_plan(const AddressPlan& plan) {
+std::vector<Prefix> list_exempt_prefixes(const AddressPlan& plan, std::vector<Prefix> link_prefixes,
+                                         const std::vector<IpAddress>& cluster_ips) {
+  std::vector<Prefix> prefixes = std::move(link_prefixes);
+  for (const IpAddress& ip : cluster_ips) prefixes.push_back({ip, 128});
+  std::erase_if(prefixes, [&](const Prefix& prefix) {
+    const auto overlaps = [&](const Prefix& other) {
+      return other.contains(prefix.address) || prefix.contains(other.address);
+    };
+    const auto is_subset = [&](const Prefix& other) {
+      return other.length >= prefix.length && overlaps(other);
+    };
+    return std::ranges::none_of(plan.subscriber_prefixes, overlaps) ||
+           std::ranges::any_of(plan.subscriber_prefixes, is_subset) ||
+           std::ranges::any_of(plan.public_prefixes, overlaps);
+  });
+  std::ranges::sort(prefixes);
+  prefixes.erase(std::unique(prefixes.begin(), prefixes.end()), prefixes.end());
+  return prefixes;
+}
+
+void HostFilter::set_plan(const AddressPlan& plan, const std::vector<IpAddress>& cluster_ips) {
   const bool is_first_plan = ruleset_.empty();
   ruleset_.clear();
-  for (const FilteredLink& link : links_) ruleset_ += format_table(link, plan);
+  for (const FilteredLink& link : links_) ruleset_ += format_table(link, plan, cluster_ips);
   if (is_first_plan) loaded_ruleset_ = load_ruleset(ruleset_);
 }
 

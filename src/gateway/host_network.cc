@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <functional>
 #include <memory>
 
 #include <fmt/core.h>
@@ -83,6 +84,27 @@ void change_device_route(std::uint16_t type, std::uint16_t flags, const DeviceRo
   check_system_call(result, description);
 }
 
+// The family of `address` is AF_INET or AF_INET6.
+IpAddress read_ip_address(const sockaddr* address) {
+  if (address->sa_family == AF_INET) {
+    return IpAddress::from_ipv4(from_sockaddr(*reinterpret_cast<const sockaddr_in*>(address)).ip);
+  }
+  return load_unaligned<IpAddress>(
+      reinterpret_cast<const sockaddr_in6*>(address)->sin6_addr.s6_addr);
+}
+
+// Calls `visit` with each IPv4 and IPv6 address of the host.
+void visit_host_addresses(const std::function<void(const ifaddrs&)>& visit) {
+  ifaddrs* first = nullptr;
+  check_system_call(getifaddrs(&first), "cannot list the addresses of the host");
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> list(first, freeifaddrs);
+  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
+    if (entry->ifa_addr == nullptr) continue;
+    const sa_family_t family = entry->ifa_addr->sa_family;
+    if (family == AF_INET || family == AF_INET6) visit(*entry);
+  }
+}
+
 }  // namespace
 
 FileDescriptor open_control_socket() {
@@ -154,22 +176,27 @@ std::optional<MacAddress> get_device_mac(const std::string& device) {
 }
 
 std::vector<IpAddress> list_host_addresses() {
-  ifaddrs* first = nullptr;
-  check_system_call(getifaddrs(&first), "cannot list the addresses of the host");
-  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> list(first, freeifaddrs);
   std::vector<IpAddress> addresses;
-  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
-    const sockaddr* address = entry->ifa_addr;
-    if (address == nullptr) continue;
-    if (address->sa_family == AF_INET) {
-      addresses.push_back(
-          IpAddress::from_ipv4(from_sockaddr(*reinterpret_cast<const sockaddr_in*>(address)).ip));
-    } else if (address->sa_family == AF_INET6) {
-      addresses.push_back(load_unaligned<IpAddress>(
-          reinterpret_cast<const sockaddr_in6*>(address)->sin6_addr.s6_addr));
-    }
-  }
+  visit_host_addresses(
+      [&](const ifaddrs& entry) { addresses.push_back(read_ip_address(entry.ifa_addr)); });
   return addresses;
+}
+
+std::vector<Prefix> list_link_prefixes(std::uint32_t device_index) {
+  std::vector<Prefix> prefixes;
+  visit_host_addresses([&](const ifaddrs& entry) {
+    if (entry.ifa_netmask == nullptr || if_nametoindex(entry.ifa_name) != device_index) return;
+    const IpAddress mask = read_ip_address(entry.ifa_netmask);
+    Prefix prefix{read_ip_address(entry.ifa_addr)};
+    // The IPv4-mapped form of a mask lacks the first 80 bits.
+    if (entry.ifa_addr->sa_family == AF_INET) prefix.length = 80;
+    for (std::size_t index = 0; index < mask.bytes.size(); ++index) {
+      prefix.address.bytes[index] &= mask.bytes[index];
+      prefix.length += std::popcount(mask.bytes[index]);
+    }
+    prefixes.push_back(prefix);
+  });
+  return prefixes;
 }
 
 NextHop find_next_hop(std::uint32_t source_ip, std::uint32_t destination_ip) {

@@ -37,6 +37,8 @@ std::size_t get_receive_queue_count(const std::string& device);
 std::optional<MacAddress> get_device_mac(const std::string& device);
 
 std::vector<IpAddress> list_host_addresses();
+// Returns the subnets of the addresses of a device.
+std::vector<Prefix> list_link_prefixes(std::uint32_t device_index);
 
 struct NextHop {
   std::string device;

@@ -98,8 +98,10 @@ class InterfaceSet {
   virtual std::unique_ptr<Interfaces> open_queues(const ThreadShare& share,
                                                   GatewayCounters& counters) = 0;
 
-  // Call it before the first packet, and with each later plan.
-  virtual void set_plan(const AddressPlan& /*plan*/) {}
+  // Call it before the first packet, and with each later plan. `cluster_ips` are the addresses of
+  // etcd and the store nodes.
+  virtual void set_plan(const AddressPlan& /*plan*/,
+                        const std::vector<IpAddress>& /*cluster_ips*/) {}
 
   // Follows changes of the host's network. Returns false if a peer is known to be unreachable.
   virtual bool refresh_links() { return true; }

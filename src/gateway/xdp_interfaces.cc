@@ -165,7 +165,9 @@ class XdpEthernetSet final : public XdpLinks {
         options_(options),
         host_filter_({make_filtered_link(Side::kInside), make_filtered_link(Side::kOutside)}) {}
 
-  void set_plan(const AddressPlan& plan) override { host_filter_.set_plan(plan); }
+  void set_plan(const AddressPlan& plan, const std::vector<IpAddress>& cluster_ips) override {
+    host_filter_.set_plan(plan, cluster_ips);
+  }
 
   bool refresh_links() override {
     host_filter_.refresh_tables();
