@@ -268,6 +268,13 @@ ExportHoles ArchiveTail::find_holes(Time expiry_time) const {
   // The log of one generation is contiguous. A range across a recovery has all that this kept.
   for (auto& [log, ranges] : available.logs) {
     std::ranges::sort(ranges, {}, &EventRange::start);
+    // A peer may have the start of the log. It gets no `cause`, because the archive may have begun
+    // later than the log.
+    const EventPosition& first = ranges.front().start;
+    if (!log.precedes_recovery && first.time >= start_time) {
+      holes.ranges.add_ranges(log.cluster_id,
+                              {{log.partition, {{.generation = first.generation}, first}}});
+    }
     for (std::size_t index = 1; index < ranges.size() && !log.precedes_recovery; ++index) {
       const EventRange gap{ranges[index - 1].end, ranges[index].start};
       if (gap.start.generation != gap.end.generation || gap.end.time < start_time) continue;

@@ -317,6 +317,25 @@ TEST_F(ArchiveTailTest, RemovedFileIsAHoleAlsoAfterARestartUnlessItIsTooOld) {
   EXPECT_EQ(first_.tail.find_holes({}).cause, "");
 }
 
+TEST_F(ArchiveTailTest, RemovedOldestFileIsCopiedFromThePeerUnlessItIsTooOld) {
+  const std::vector<std::string> earlier = add_batch(3);
+  const std::filesystem::path path = first_.seal_open_file();
+  collectors_.back().seal_open_file();
+  const std::vector<std::string> later = add_batch(2);
+  ExchangeNetwork network;
+  for (Collector& collector : collectors_) {
+    network.add_collector(collector.directory.get_path(), collector.archive);
+  }
+  remove(path);
+  EXPECT_EQ(first_.deliver_rest(), later);
+  EXPECT_THAT(first_.tail.find_holes(/*expiry_time=*/now_).ranges.logs, IsEmpty());
+  network.get_exchange(0).set_missing_ranges(first_.tail.find_holes({}).ranges);
+  std::mt19937 random(1);
+  network.run_until_caught_up(random);
+  EXPECT_EQ(first_.deliver_rest(), earlier);
+  EXPECT_THAT(first_.tail.find_holes({}).ranges.logs, IsEmpty());
+}
+
 TEST_F(ArchiveTailTest, GapWithinARangeAcrossARecoveryIsNoHole) {
   add_batch(1);
   const EventPosition gap_start = ends_[0];
