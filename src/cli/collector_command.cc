@@ -185,7 +185,7 @@ class Collector {
                                     std::move(holes.ranges),
                                     protocol_version_ >= 8 ? archive_.get_collector_id() : 0});
     for (const auto& [peer, report] : export_reports) exporter_.handle_report(peer, report);
-    const std::string export_problem = exporter_.find_problem();
+    const std::string export_problem = exporter_.find_problem(protocol_version_);
     reader_.set_collector_problem(
         problem + (problem.empty() || export_problem.empty() ? "" : "; ") + export_problem);
     counters_.has_problem = !problem.empty();

@@ -21,10 +21,6 @@ struct RestartOptions : OperatorOptions {
   bool upgrades = false;
 };
 
-bool is_healthy(const ClusterStatus& status) {
-  return get_cluster_health(status) == ClusterHealth::kHealthy;
-}
-
 // Until the controller has noticed a process's end, its last report counts as a replica.
 ClusterStatus wait_until_healthy(ControllerClient& client, const NodeId& supervisor,
                                  std::string_view goal) {
@@ -35,7 +31,7 @@ ClusterStatus wait_until_healthy(ControllerClient& client, const NodeId& supervi
           const NodeStatus* node = status.find_node(id);
           return node != nullptr && node->state != NodeState::kDead;
         };
-        return gate.record_status(status, get_monotonic_time()) && is_healthy(status) &&
+        return gate.record_status(status, get_monotonic_time()) && is_healthy_for_restart(status) &&
                std::ranges::none_of(request_ended_nodes(supervisor), seems_alive);
       },
       goal);
@@ -70,7 +66,8 @@ bool try_restart_node(ControllerClient& client, const RestartLock& lock,
     }
     // The supervisor does not notice a node that is paused, or that it has not started.
     const ClusterStatus status = client.fetch_status();
-    if (!is_healthy(status) || (checked.is_converged && !status.is_converged)) return false;
+    if (!is_healthy_for_restart(status) || (checked.is_converged && !status.is_converged))
+      return false;
   }
   const std::optional<NodeId> new_id = request_restart(local.supervisor, request);
   if (!new_id) return false;
@@ -78,7 +75,7 @@ bool try_restart_node(ControllerClient& client, const RestartLock& lock,
   client.wait_for_status(
       [&](const ClusterStatus& status) {
         return status.find_node(node.id) == nullptr && status.find_node(*new_id) != nullptr &&
-               gate.record_status(status, get_monotonic_time()) && is_healthy(status);
+               gate.record_status(status, get_monotonic_time()) && is_healthy_for_restart(status);
       },
       fmt::format("the cluster was healthy after the restart of {}; see `status`", node.name));
   return true;
@@ -187,7 +184,7 @@ int run_restart(const RestartOptions& options, const FunctionRegistry& registry)
       if (node.role == NodeRole::kInstance) std::erase(names, node.name);
     }
   }
-  if (!is_healthy(session.status)) {
+  if (!is_healthy_for_restart(session.status)) {
     print_warnings({"waiting until the cluster is healthy; `status` shows why it is not"});
   }
   for (const std::string& name : names) {

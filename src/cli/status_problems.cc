@@ -331,6 +331,19 @@ ClusterHealth get_cluster_health(const ClusterStatus& status) {
   return list_problems(status).empty() ? ClusterHealth::kHealthy : ClusterHealth::kDegraded;
 }
 
+bool is_healthy_for_restart(ClusterStatus status) {
+  // Matches "collector NAME: " and the text of Exporter::find_problem, without another problem.
+  const auto is_export_hole = [](std::string_view problem) {
+    const std::size_t offset = problem.find(": the export to ");
+    return offset != std::string_view::npos && offset == problem.find(": ") &&
+           problem.find(" may lack events: ") != std::string_view::npos;
+  };
+  for (GroupStatus& group : status.groups) {
+    if (group.partition) std::erase_if(group.partition->collector_problems, is_export_hole);
+  }
+  return get_cluster_health(status) == ClusterHealth::kHealthy;
+}
+
 std::vector<std::string> list_public_addresses(const AddressPlan& plan, std::uint32_t partition) {
   std::vector<std::string> addresses;
   for (const std::uint32_t address : plan.get_public_addresses(partition)) {

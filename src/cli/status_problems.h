@@ -25,6 +25,10 @@ enum class ClusterHealth : std::uint8_t {
 
 ClusterHealth get_cluster_health(const ClusterStatus& status);
 
+// Returns whether the cluster is healthy except for holes in an export, which a restart neither
+// ends nor enlarges.
+bool is_healthy_for_restart(ClusterStatus status);
+
 std::vector<std::string> list_public_addresses(const AddressPlan& plan, std::uint32_t partition);
 
 // Returns "0-3, 7" for a sorted list.

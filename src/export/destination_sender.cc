@@ -137,6 +137,8 @@ void DestinationSender::publish_holes(bool is_sender) {
   tail_.forget_expired_files(expiry_time);
   auto holes =
       std::make_shared<ExportHoles>(is_sender ? tail_.find_holes(expiry_time) : ExportHoles{});
+  if (!holes->cause.empty() && holes->cause != get_holes()->cause)
+    spdlog::warn("the export to {} may lack events: {}", config_.name, holes->cause);
   const std::lock_guard lock(mutex_);
   holes_ = std::move(holes);
 }

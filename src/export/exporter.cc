@@ -95,14 +95,11 @@ ExportHoles Exporter::merge_holes() const {
   return merged;
 }
 
-std::string Exporter::find_problem() const {
+std::string Exporter::find_problem(ProtocolVersion version) const {
   for (const auto& [name, destination] : destinations_) {
     const DestinationSender::Status status = destination.sender->get_status();
     if (!destination.election.is_sender()) continue;
     if (!status.error.empty()) return fmt::format("the export to {} fails: {}", name, status.error);
-    if (const auto holes = destination.sender->get_holes(); !holes->cause.empty()) {
-      return fmt::format("the export to {} may lack events: {}", name, holes->cause);
-    }
     if (status.is_host_down) {
       return fmt::format(
           "the export to {} confirms nothing, since its host has stopped answering TCP on that "
@@ -111,6 +108,14 @@ std::string Exporter::find_problem() const {
     }
     if (get_lag(status) > kMaxHealthyExportLag) {
       return fmt::format("the export to {} is over {} s behind", name, kMaxHealthyExportLag / 1s);
+    }
+  }
+  // It comes last, because `restart` ignores it (is_healthy_for_restart).
+  for (const auto& [name, destination] : destinations_) {
+    const auto holes = destination.sender->get_holes();
+    if (destination.election.is_sender() && !holes->cause.empty() &&
+        (version >= 8 || holes->file_count > 0)) {
+      return fmt::format("the export to {} may lack events: {}", name, holes->cause);
     }
   }
   return "";

@@ -39,8 +39,9 @@ class Exporter {
   // to.
   ExportHoles merge_holes() const;
 
-  // Returns a text for `status`, which is normally empty.
-  std::string find_problem() const;
+  // Returns a text for `status`, which is normally empty. Before protocol 8 it omits a gap between
+  // files, because `restart` of 0.2.0 would wait for that to end and could not roll back.
+  std::string find_problem(ProtocolVersion version) const;
   void add_metrics(MetricSet& metrics) const;
 
  private:

@@ -48,6 +48,24 @@ TEST(StatusJsonTest, PartitionWithoutAReportedLeaderIsUnavailableOnlyAfterASecon
   EXPECT_EQ(get_health(1s), "unavailable");
 }
 
+TEST(StatusJsonTest, ExportHoleIsTheOnlyCollectorProblemThatAllowsARestart) {
+  const auto allows_restart = [](const std::string& problem) {
+    const ClusterStatus status{
+        .layout = ClusterLayout{.partition_count = 1},
+        .config = {.plan = {.partition_count = 1}},
+        .groups = {{.group = GroupId::for_partition(0),
+                    .health = GroupHealth::kRedundant,
+                    .partition = PartitionReport{
+                        .collector_problems = {"collector host:/events: " + problem}}}}};
+    EXPECT_EQ(get_cluster_health(status), ClusterHealth::kDegraded);
+    return is_healthy_for_restart(status);
+  };
+  const std::string hole = "the export to tcp://siem:514 may lack events: no file has the events";
+  EXPECT_TRUE(allows_restart(hole));
+  EXPECT_FALSE(allows_restart("its disk has under 512 MiB free; " + hole));
+  EXPECT_FALSE(allows_restart("the export to tcp://siem:514 fails: Connection refused"));
+}
+
 TEST(StatusJsonTest, SilentGatewayIsAnOutageOnlyOfThePartitionsThatHaveNoOther) {
   ClusterStatus status{.layout = ClusterLayout{.partition_count = 2},
                        .config = {.plan = {.partition_count = 2}}};

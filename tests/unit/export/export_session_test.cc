@@ -143,7 +143,23 @@ TEST_F(ExportSessionTest, SenderThatLacksOnePartitionReportsALag) {
   Exporter exporter(directory_.get_path(), std::nullopt, NodeId{1}, host_name_);
   exporter.set_configs({config_}, open_file);
   exporter.update_state(open_file, std::vector<NodeId>{}, now_);
-  EXPECT_EQ(exporter.find_problem(), "the export to receiver is over 60 s behind");
+  EXPECT_EQ(exporter.find_problem(/*version=*/8), "the export to receiver is over 60 s behind");
+}
+
+TEST_F(ExportSessionTest, GapBetweenFilesIsAProblemOnlyAfterTheFinalization) {
+  start_session(ExportTransport::kUdp);
+  config_.name = "receiver";
+  add_record();
+  archive_.close_file({});
+  ++end_.batch;
+  add_record();
+  Exporter exporter(directory_.get_path(), std::nullopt, NodeId{1}, host_name_);
+  exporter.set_configs({config_}, archive_.get_open_file());
+  exporter.update_state(archive_.get_open_file(), std::vector<NodeId>{}, now_);
+  ASSERT_TRUE(run_until([&] { return !exporter.merge_holes().ranges.logs.empty(); }));
+  EXPECT_EQ(exporter.find_problem(/*version=*/7), "");
+  EXPECT_THAT(exporter.find_problem(/*version=*/8),
+              testing::StartsWith("the export to receiver may lack events: no file has"));
 }
 
 TEST(UdpHostTest, HostThatNeverAnswersIsNotDown) {
