@@ -13,3 +13,5 @@ Rejected: exempting each more specific route, because a router may announce the 
 **Limit.** Any other host behind a router needs an address outside `subscriber_prefixes`. The gateway resolves etcd's names for the filter only at its start.
 
 **Test.** `HostFilterTest`, and `check_link_within_prefix` in `scripts/gateway-host-test`.
+
+That script also had a race: it could kill the first gateway within one status interval (100 ms) of the second's start, which makes the second a successor by its name. It now checks the filter with both running before the kill.
