@@ -19,4 +19,4 @@ A gateway that the partition does not wait for, because it is new or forgotten, 
 
 **Test.** `gateway_test.test_packet_that_waited_for_the_edge_timeout_reaches_no_function`, and in `NatWaitingPacketTest`: `PacketThatArrivedBeforeAReleaseIsDropped` and `BlockRestsWhileAGatewayMayHoldAPacketForIt`.
 
-**Cost.** After a stall of over 30 s, the older queued packets are lost. A block rests under a second longer, or the edge timeout while a gateway is silent. Shortly after a release, the partition's packets take one more look-up.
+**Cost.** After a gateway's stall of over 30 s, the older queued packets are lost. A block rests under a second longer, or the edge timeout while a gateway is silent. Shortly after a release, the partition's packets take one more look-up.

@@ -67,6 +67,8 @@ void ClusterCache::save_access(const ClusterAccess& access) {
     const std::filesystem::path path = get_cache_path(options_);
     std::filesystem::create_directories(path.parent_path());
     write_file_atomically(path, content);
+    std::filesystem::permissions(
+        path, std::filesystem::perms::owner_read | std::filesystem::perms::owner_write);
   } catch (const std::runtime_error& error) {
     spdlog::warn("a restart of this gateway will need etcd: {}", error.what());
   }

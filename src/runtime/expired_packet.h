@@ -1,5 +1,5 @@
-// A gateway's packet *expires* once it has waited for its stamp for the edge timeout. Progress has
-// then counted it as lost, and its address or port may have another holder, so no function may see
+// A gateway's packet *expires* once it has waited for its stamp for the edge timeout and progress
+// has counted it as lost. Its address or port may then have another holder, so no function may see
 // it. It still takes its stamp, because a gateway numbers its records itself, but with an IP
 // version that the parser refuses. A gateway submits no such packet.
 #pragma once

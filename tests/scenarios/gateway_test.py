@@ -144,8 +144,22 @@ class GatewayTest(GatewayFixture):
         self.assertEqual((counters["gateway_drops"]["lost_in_cluster"], counters["chain_drops"]),
                          (1, {}))
 
+    def test_packet_that_waited_for_a_leader_does_not_expire(self) -> None:
+        self.forward_packet(make_packet(5000, b"first"))
+        partition = self.wait_for_status(lambda status: status["redundant"],
+                                         "it was redundant")["partitions"][0]
+        followers = [name for name in partition["voters"] if name != partition["leader"]]
+        self.pause_processes(*followers)
+        time.sleep(2)  # The leader steps down.
+        self.send_packet(make_packet(5000, b"waiting"))
+        time.sleep(self.edge_timeout_seconds + 1)
+        self.send_signal(SIGCONT, *followers)
+        self.assertEqual(decode_packet(self.router.recv(65536)[len(INSIDE_HEADER):]).payload,
+                         b"waiting")
+
     def test_gateway_restarts_while_etcd_is_down(self) -> None:
         translated_packet = self.forward_packet(make_packet(5000, b""))
+        self.assertEqual((self.cluster_directory / "gateway-cluster").stat().st_mode & 0o077, 0)
         self.send_signal(SIGKILL, "etcd-0")
         self.gateway.kill()
         self.gateway.wait()

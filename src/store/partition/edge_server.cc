@@ -152,8 +152,9 @@ bool EdgeServer::accept_frame(Edge& edge, ByteView frame) {
     delay_reporter_.record_edge_wait(wait + context_.store.input_delays.get_max_delay(), records);
     const Duration timeout = context_.store.options.node.timeouts.edge_timeout;
     if (edge.has_interfaces && wait > timeout) [[unlikely]] {
-      marked_records =
-          mark_expired_packets(records, Time{edge.send_time.time_since_epoch()} - timeout);
+      marked_records = mark_expired_packets(
+          records, std::min(Time{edge.send_time.time_since_epoch()} - timeout,
+                            stamper_.get_expiry_time() - run.arrivals.clock_offset));
       records = marked_records;
     }
   }

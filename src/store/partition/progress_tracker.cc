@@ -11,13 +11,19 @@ constexpr Duration kSilentClientTimeout = 2s;
 // `status` reports a gateway whose `complete_until` is this old, or that receives nothing for as
 // long.
 constexpr Duration kLateGatewayTimeout = 2s;
+// A longer interval without a computation is an outage of the partition.
+constexpr Duration kMinOutageDuration = 3s;
+// A running gateway finds the leader and sends its waiting packets within this time.
+constexpr Duration kResubmissionTimeout = 2s;
 
 }  // namespace
 
 Progress ProgressTracker::compute_progress(const Progress& previous) {
   const StoreContext& store = context_.store;
   const std::map<EdgeId, ReportedEdge>& edges = store.edges.get_edges();
-  now_ = context_.clock.get_time(store.host_now);
+  const Time previous_time = std::exchange(now_, context_.clock.get_time(store.host_now));
+  if (previous_time != Time{} && now_ - previous_time > kMinOutageDuration)
+    resubmission_deadline_ = store.now + kResubmissionTimeout;
   std::erase_if(converted_losses_, [&](const auto& entry) { return !edges.contains(entry.first); });
   for (const auto& [id, edge] : edges) {
     record_losses(id, edge);
@@ -54,13 +60,14 @@ Progress ProgressTracker::compute_progress(const Progress& previous) {
     }
   }
 
-  const Time timeout_time = now_ - store.options.node.timeouts.edge_timeout;
-  if (previous.complete_until < timeout_time) {
-    if (own_until < timeout_time) loss_time_ = std::max(loss_time_, timeout_time);
-    if (hairpin_until < timeout_time)
-      hairpin_loss_time_ = std::max(hairpin_loss_time_, timeout_time);
+  if (store.now >= resubmission_deadline_)
+    timeout_time_ = now_ - store.options.node.timeouts.edge_timeout;
+  if (previous.complete_until < timeout_time_) {
+    if (own_until < timeout_time_) loss_time_ = std::max(loss_time_, timeout_time_);
+    if (hairpin_until < timeout_time_)
+      hairpin_loss_time_ = std::max(hairpin_loss_time_, timeout_time_);
   }
-  return {std::max({previous.complete_until, timeout_time, std::min(own_until, hairpin_until)}),
+  return {std::max({previous.complete_until, timeout_time_, std::min(own_until, hairpin_until)}),
           std::max(previous.last_loss_time, loss_time_),
           std::max(previous.last_hairpin_loss_time, hairpin_loss_time_)};
 }

@@ -12,12 +12,18 @@ namespace chainkeeper {
 // until it reports, for at most the edge timeout. It stays registered until it reports a stop, a
 // gateway with its name or its interfaces starts after its last status, one with both runs, an
 // operator forgets it or, if it announces its routes, the edge timeout has passed.
+//
+// After an outage of the partition, the edge timeout is suspended until the gateways have had time
+// to send the packets that waited for a leader.
 class ProgressTracker {
  public:
   explicit ProgressTracker(LeaderContext& context) : context_(context) {}
 
   // Returns a record that may follow `previous`, and proposes the changes of the gateways.
   Progress compute_progress(const Progress& previous);
+
+  // Returns the time before which the last computation stopped waiting for packets.
+  Time get_timeout_time() const { return timeout_time_; }
 
   // As of the last computation. `delivery_time` is when an edge last acknowledged a packet.
   void fill_report(PartitionReport& report, MonotonicTime delivery_time) const;
@@ -32,7 +38,9 @@ class ProgressTracker {
 
   LeaderContext& context_;
   MonotonicTime start_time_ = context_.store.now;
-  Time now_;  // Of the current computation.
+  Time now_ = context_.state.get_time();  // Of the current computation.
+  MonotonicTime resubmission_deadline_;
+  Time timeout_time_;
   // With the proposed changes.
   std::map<EdgeId, GatewayRegistration> gateways_ = context_.state.get_progress().gateways;
   Time loss_time_ = context_.state.get_progress().gateway_loss_time;

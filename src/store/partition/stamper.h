@@ -28,6 +28,11 @@ class Stamper {
 
   const ProgressTracker& get_progress_tracker() const { return progress_tracker_; }
 
+  // Progress has counted no waiting packet as lost that arrived at or after the result.
+  Time get_expiry_time() const {
+    return std::max(progress_.complete_until, progress_tracker_.get_timeout_time());
+  }
+
   // PartitionState::get_stamped_byte_count reaches this once all records added so far are stamped.
   std::uint64_t get_accepted_byte_count() const { return accepted_byte_count_; }
 

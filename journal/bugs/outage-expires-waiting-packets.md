@@ -1,0 +1,14 @@
+# An outage of the store nodes makes waiting packets expire
+
+**Found by** the regression case `long_store_pause_discards_outcomes.py`, after the fix of [queued packets](queued-packets-reach-next-holder.md).
+
+**Symptom.** After a pause of two store nodes for 33 s, 72 of 10,357 packets were dropped, although the gateway ran throughout.
+
+**Cause.** The leader marked every packet as expired that had waited for the edge timeout. But no port changes hands while the partition has no leader.
+
+**Fix.** A packet expires only if progress has also counted it as lost (`Stamper::get_expiry_time`).
+After an outage of over 3 s, `ProgressTracker` suspends the edge timeout for 2 s, in which the gateways send what waited.
+
+**Test.** `gateway_test.test_packet_that_waited_for_a_leader_does_not_expire`.
+
+**Cost.** After such an outage, deferred timers wait up to 2 s longer for a silent gateway. A backlog that takes over 2 s to stamp still loses its packets that are older than the edge timeout.
