@@ -38,6 +38,13 @@ constexpr Duration kSampleIntervalPeriod = 20ms;
 // Beside the samples, the classifier learns from one outcome per interval, at most.
 constexpr Duration kLearningInterval = 20us;
 constexpr std::int64_t kMaxLearningBudget = 1024;
+// On a slow link an overload takes seconds to detect, and its flood must earn no rates meanwhile.
+constexpr Duration kMaxWaitForSamples = 50ms;
+
+bool has_standing_backlog(const ArrivalQueue& queue, MonotonicTime now) {
+  return queue.get_packet_count() > 0 &&
+         now - queue.get_first_entry().packet.origin.arrival_time > kMaxWaitForSamples;
+}
 
 }  // namespace
 
@@ -186,7 +193,7 @@ void PacketScheduler::retire_frame(const ClusterCredit::Mark& mark, MonotonicTim
   const Duration stall = std::min(gap, now - send_time);
   gap_ = std::max(gap_.value_or(0s), stall);
   learning_budget_ = std::min(learning_budget_ + elapsed / kLearningInterval, kMaxLearningBudget);
-  if (!is_overloaded_) rates_.advance_time(elapsed);
+  if (!is_overloaded_ && !has_standing_backlog(arrivals_, now_)) rates_.advance_time(elapsed);
   if (queued_count_ == 0) {
     catch_up_duration_ = {};
     return;
@@ -259,7 +266,7 @@ void PacketScheduler::learn_from_outcome(const Outcome& outcome) {
       classifier.get_port_reports().add_report(
           received_.flow, load_unaligned<PortBitmap>(outcome.open_ports), retired_send_time_);
     }
-  } else if (is_sample_) {
+  } else if (is_sample_ && !has_standing_backlog(arrivals_, now_)) {
     const auto add_sample = [&](AccountKey key) {
       rates_.add_sample(key, sample_interval_, get_base_cost(received_.bytes.size()),
                         outcome.reported_cost);

@@ -165,10 +165,7 @@ class Model {
       : settings_(settings),
         forward_duration_(settings.get_packet_duration(Bottleneck::kThread) - kReadDuration) {
     uplink_.delay = downlink_.delay = settings.path_delay / 2;
-    if (settings.bottleneck == Bottleneck::kUplink) {
-      uplink_.seconds_per_byte = to_seconds(settings.get_packet_duration()) / kUplinkBytesPerPacket;
-      uplink_.max_wait = settings.uplink_queue;
-    }
+    if (settings.bottleneck == Bottleneck::kUplink) limit_uplink(settings.get_packet_duration());
     edge_.set_outcome_handler([this](std::uint32_t, const Outcome& outcome) {
       now_ += forward_duration_;
       finish_packet(load_unaligned<Label>(&outcome.packet[kLabelOffset]));
@@ -192,6 +189,10 @@ class Model {
   MonotonicTime get_time() const { return now_; }
   std::uint64_t get_pending_count() const { return edge_.get_pending_count(); }
   void stall_instance(Duration duration) { leader_.stall_instance(now_ + duration); }
+  void limit_uplink(Duration packet_duration) {
+    uplink_.seconds_per_byte = to_seconds(packet_duration) / kUplinkBytesPerPacket;
+    uplink_.max_wait = settings_.uplink_queue;
+  }
   // The leader keeps its clock offset, so it reports the added delay of the uplink as a wait.
   void change_path(Duration path_delay, std::uint64_t loss_interval) {
     uplink_.delay = downlink_.delay = path_delay / 2;

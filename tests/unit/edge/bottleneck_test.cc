@@ -205,6 +205,20 @@ TEST(LossyPathTest, SparseLossOnALongerPathDoesNotThrottleARisingLoad) {
   EXPECT_LT(std::ranges::max(source.delays), 1s);
 }
 
+// One of many partitions has such a part of an uplink, and needs long to detect an overload.
+TEST(SlowUplinkTest, FloodEarnsNoSharesBeforeItIsDetected) {
+  Model model({.uplink_queue = 30ms});
+  model.limit_uplink(/*packet_duration=*/2ms);
+  Source& earlier = model.add_source(0x6440'0000, 6, 0.0012);
+  model.run_for(6s);
+  model.add_source(0x6450'0000, 60, 0.012);
+  model.run_for(8s);
+  earlier.load = 0;
+  model.run_for(1s);
+
+  EXPECT_LT(std::ranges::max(earlier.delays), 1s);
+}
+
 // Expected failures. Seed 24 loses a packet, seed 44 exceeds the bounds above, and seed 1 only the
 // promised 10 ms.
 using BottleneckKnownIssueTest = BottleneckTest;
