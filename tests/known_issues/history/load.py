@@ -11,9 +11,16 @@ SUBSCRIBER_COUNT = 250
 
 
 class Load:
-    def __init__(self, prober: Prober, packets_per_second: int, payload_bytes: int = 200):
+    def __init__(
+        self,
+        prober: Prober,
+        packets_per_second: int,
+        payload_bytes: int = 200,
+        subscriber_count: int = SUBSCRIBER_COUNT,
+    ):
         """Starts to send. Half of `packets_per_second` are replies."""
         self.prober = prober
+        self.subscriber_count = subscriber_count
         self.payload = bytes(payload_bytes)
         self.interval_seconds = 2 / packets_per_second
         self.probes: list[dict] = []
@@ -23,7 +30,7 @@ class Load:
 
     def send_requests(self) -> None:
         due_time = time.monotonic()
-        for index in itertools.cycle(range(1, SUBSCRIBER_COUNT + 1)):
+        for index in itertools.cycle(range(1, self.subscriber_count + 1)):
             # A pause of this process causes no burst.
             due_time = max(due_time + self.interval_seconds, time.monotonic() - 0.01)
             if self.stop_event.wait(max(0, due_time - time.monotonic())):
