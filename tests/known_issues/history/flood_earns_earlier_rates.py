@@ -1,8 +1,7 @@
 """A flood that is spread over 32 partitions delays the earlier subscribers by seconds.
 
 50 subscribers exchange 20 small packets/s each. 500 new ones then offer 2.4 times the rate of the
-gateway's uplink. With --control the cluster has 1 partition, which detects the overload before the
-flood's samples count as earlier rates.
+gateway's uplink. With --control the cluster has 1 partition.
 """
 
 import subprocess
