@@ -13,4 +13,4 @@
 **Cost.** A subscriber that starts while a stall's backlog drains has no share until it has drained.
 
 **Open.** With 32 partitions on 50 Mbit/s, earlier subscribers still wait up to 4 s. Probably each partition's minimum credit, a second of its part of the link, admits the flood before any packet waits.
-`KnownIssue.flood_earns_earlier_rates` expects that failure, and measures 7 to 11 s with all four functions and the gateway's default threads.
+`KnownIssue.flood_earns_earlier_rates` expects that failure, and measures 5 to 11 s with all four functions and the gateway's default threads.
