@@ -59,3 +59,21 @@ Unless a row names a run, its verdict comes from reading. *Set-up* means that th
 - `ids.md`: in passive and midstream flows, the order of segments can change a verdict with `pass`. Whole packets reuse identifications early.
 - `scan_detector.md`: a flood that overflows the receive buffer, or sheds about 500 flows in 100 ms, still spares scanners.
 - `gateway.md`: the gateways of one host need different names, and nothing filters before the first start.
+
+## Later changes to tests
+
+An independent model-run review read the changes from 76aa55b7 to 504f9940, and a few earlier ones that had no row. It ran nothing.
+
+| Change | Verdict | Old test | Note |
+| --- | --- | --- | --- |
+| `PacketHasTheArrivalTimeOfTheKernel` disables IPv6 | Weaker | Right: it found a bug | Same assertions, without the kernel's own packets. `FirstPacketOfANewDevice…` covers the fix. If two CPUs order packets differently in the log and the queue, `ArrivalLog` skips entries, and a packet gets no time or that of an equal later one. That has no fix, expected failure or known issue |
+| `scripts/gateway-host-test` kills the first gateway seconds later | Weaker | Set-up: its gateways share a name, against `gateway.md` | A crash within 100 ms of the second gateway's start is no longer tried, and `status` can miss it. Different names would keep the timing. The filter has two more checks |
+| `ReportsASmallForwardStepOfAllHosts` counts log entries | Weaker | | It no longer checks that the report becomes a `clock_offset` event. Same step and timing |
+| Four network tests use `rmtree(ignore_errors=True)` | As strict | Wrong: the cleanup raced with running processes | It follows every check. In `network/__main__.py` the sandbox has already ended, so no race needs it there |
+| `bottleneck_test` has `check_service_in_flood`; its model has `limit_uplink` and loss | As strict | Right | Same bounds and seeds 0 to 14; loss is off by default. An expected failure accepts any failed assertion |
+| `SenderThatLacksOnePartitionReportsALag` passes protocol 8 | As strict | Set-up: a new parameter | Same exact message. A lag now precedes a hole, so the message no longer excludes a hole |
+| `test_repeated_init_fails_after_the_restored_state_was_lost` | Stricter | Right | It also checks the advice to keep the data directories |
+| `test_gateway_restarts_while_etcd_is_down` | Stricter | Right | It also checks that only the owner can access the cache |
+| `port_record.py` on a real disk | Stricter | | The file equals that of 290a17b4 |
+| Eight scripts of fixed known issues deleted | Not compared | Set-up: they expected the bugs | This review did not compare them with the fixes' tests |
+| `known_issues/history/load.py`, `blackbox/fixture.py` | Mechanical | | Same defaults |
