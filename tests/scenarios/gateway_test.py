@@ -157,6 +157,15 @@ class GatewayTest(GatewayFixture):
         self.assertEqual(decode_packet(self.router.recv(65536)[len(INSIDE_HEADER):]).payload,
                          b"waiting")
 
+    def test_packet_expires_after_an_outage_of_over_a_minute(self) -> None:
+        self.forward_packet(make_packet(5000, b"first"))
+        names = ("store:0", "store:1", "store:2", "gateway")
+        self.pause_processes(*names)
+        self.send_packet(make_packet(5000, b"expired"))
+        time.sleep(62)
+        self.send_signal(SIGCONT, *names)
+        self.assertEqual(self.forward_packet(make_packet(5000, b"recent")).payload, b"recent")
+
     def test_gateway_restarts_while_etcd_is_down(self) -> None:
         translated_packet = self.forward_packet(make_packet(5000, b""))
         self.assertEqual((self.cluster_directory / "gateway-cluster").stat().st_mode & 0o077, 0)

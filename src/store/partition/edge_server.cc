@@ -16,6 +16,8 @@ constexpr Duration kFeedbackDelay = 3ms;
 constexpr Duration kAcknowledgeDelay = 5ms;
 // A new leader announces itself to the edges that were active within this time.
 constexpr Duration kRecentSessionAge = 10s;
+// With a margin below the 65.535 s of a WaitCode.
+constexpr Duration kMaxOutageWait = 60s;
 constexpr std::size_t kMaxEdgeCount = 4096;
 
 // One frame must hold the actions of the parser and of all functions for one record.
@@ -152,9 +154,17 @@ bool EdgeServer::accept_frame(Edge& edge, ByteView frame) {
     delay_reporter_.record_edge_wait(wait + context_.store.input_delays.get_max_delay(), records);
     const Duration timeout = context_.store.options.node.timeouts.edge_timeout;
     if (edge.has_interfaces && wait > timeout) [[unlikely]] {
-      marked_records = mark_expired_packets(
-          records, std::min(Time{edge.send_time.time_since_epoch()} - timeout,
-                            stamper_.get_expiry_time() - run.arrivals.clock_offset));
+      // A packet may outlast the timeout only if the functions can still tell that it preceded a
+      // release: its wait fits a WaitCode, and no recovery has lost the releases' times.
+      const Time send_time{edge.send_time.time_since_epoch()};
+      const ProgressState& progress = context_.state.get_progress();
+      const Time expiry_time =
+          progress.has_recovery_loss || context_.state.is_recovering()
+              ? send_time
+              : std::max(send_time - kMaxOutageWait,
+                         std::max(stamper_.get_expiry_time(), progress.recovery_time) -
+                             run.arrivals.clock_offset);
+      marked_records = mark_expired_packets(records, std::min(send_time - timeout, expiry_time));
       records = marked_records;
     }
   }
