@@ -11,7 +11,7 @@
 namespace chainkeeper::bench {
 namespace {
 
-constexpr std::uint64_t kTagCount = 1U << 16U;
+constexpr std::uint32_t kDscpMask = 0x3f;
 constexpr std::size_t kIpv6TagOffset = 2;
 constexpr std::size_t kTransportOffset = ipv4::kMinHeaderBytes;
 
@@ -24,6 +24,21 @@ bool starts_with_ipv4(ByteView packet) { return packet[0] >> 4U == 4; }
 
 std::size_t get_tag_offset(ByteView packet) {
   return starts_with_ipv4(packet) ? ipv4::kIdOffset : kIpv6TagOffset;
+}
+
+// Of the DSCP in the packet's first 16 bits.
+unsigned get_dscp_shift(ByteView packet) { return starts_with_ipv4(packet) ? 2 : 6; }
+
+void write_packet_tag(MutableByteView packet, std::uint64_t index) {
+  const std::uint32_t dscp = index >> 16U & kDscpMask;
+  store_big_endian16(packet.data(),
+                     load_big_endian16(packet.data()) | dscp << get_dscp_shift(packet));
+  store_big_endian16(&packet[get_tag_offset(packet)], static_cast<std::uint16_t>(index));
+}
+
+std::uint32_t read_packet_tag(ByteView packet) {
+  const std::uint32_t dscp = load_big_endian16(packet.data()) >> get_dscp_shift(packet) & kDscpMask;
+  return dscp << 16U | load_big_endian16(&packet[get_tag_offset(packet)]);
 }
 
 // A right translation keeps the one's complement sum of each checksum and the fields that change.
@@ -68,25 +83,28 @@ ForwardingCounts& ForwardingCounts::operator+=(const ForwardingCounts& other) {
   return *this;
 }
 
-ForwardingChecker::ForwardingChecker(const AddressPlan& plan, std::size_t flow_count)
-    : plan_(plan), packets_(kCapacity), last_arrivals_(kTagCount) {
+ForwardingChecker::ForwardingChecker(const AddressPlan& plan, std::size_t flow_count,
+                                     std::uint64_t capacity)
+    : plan_(plan), packets_(capacity), last_arrivals_(capacity / 4) {
   private_endpoints_.reserve(2 * flow_count);
 }
 
 void ForwardingChecker::record_sent_packet(MutableByteView packet, Direction direction,
-                                           bool opens_flow, MonotonicTime due_time) {
-  SentPacket& sent = packets_[sent_count_ % kCapacity];
-  if (sent_count_ >= kCapacity) {
+                                           bool opens_flow, const PacketContext& context) {
+  SentPacket& sent = packets_[get_slot(sent_count_)];
+  if (sent_count_ >= get_capacity()) {
     prefetch_later_packets();
-    retire_packet(sent_count_ - kCapacity);
+    retire_packet(sent_count_ - get_capacity());
   }
-  store_big_endian16(&packet[get_tag_offset(packet)], sent_count_++ % kTagCount);
+  write_packet_tag(packet, sent_count_++);
   const bool is_ipv4 = starts_with_ipv4(packet);
   if (is_ipv4) set_ipv4_checksum(packet.first(ipv4::kMinHeaderBytes));
   const PacketIdentity identity = identify_packet(packet, direction);
   sent.arrival_number.store(0, std::memory_order_relaxed);
   sent.sent_endpoint = identity.local_endpoint;
-  sent.due_time = due_time;
+  sent.due_time = context.due_time;
+  sent.acknowledged_connection = context.acknowledged_connection;
+  sent.is_drop_expected = context.is_drop_expected;
   sent.direction = direction;
   sent.ipv4_protocol = is_ipv4 ? packet[ipv4::kProtocolOffset] : 0;
   // The ports follow the addresses.
@@ -98,25 +116,22 @@ void ForwardingChecker::record_sent_packet(MutableByteView packet, Direction dir
   sent.digest.store(identity.digest, std::memory_order_release);
 }
 
-std::optional<MonotonicTime> ForwardingChecker::match_received_packet(
+std::optional<PacketContext> ForwardingChecker::match_received_packet(
     ByteView packet, Direction direction, std::uint64_t arrival_number) {
   if (packet.size() < kTransportOffset + udp::kHeaderBytes) return std::nullopt;
-  const std::uint64_t tag = load_big_endian16(&packet[get_tag_offset(packet)]);
-  for (std::uint64_t index = tag; index < kCapacity; index += kTagCount) {
-    __builtin_prefetch(&packets_[index]);
-  }
+  SentPacket& sent = packets_[get_slot(read_packet_tag(packet))];
+  __builtin_prefetch(&sent);
   const PacketIdentity identity = identify_packet(packet, direction);
-  for (std::uint64_t index = tag; index < kCapacity; index += kTagCount) {
-    SentPacket& sent = packets_[index];
-    std::uint64_t digest = sent.digest;
-    if (digest != identity.digest || !sent.digest.compare_exchange_strong(digest, 0)) continue;
-    const std::optional due_time = sent.record_arrival(direction, identity.local_endpoint);
+  if (std::uint64_t digest = identity.digest; sent.digest.compare_exchange_strong(digest, 0)) {
+    const std::optional context = sent.record_arrival(direction, identity.local_endpoint);
     sent.arrival_number.store(arrival_number, std::memory_order_release);
-    return due_time;
+    return context;
   }
   const std::scoped_lock lock(overdue_mutex_);
-  const auto found = overdue_packets_.lower_bound(identity.digest);
-  if (found == overdue_packets_.end() || found->first != identity.digest) return std::nullopt;
+  // Equal packets are 2^22 indexes apart, so all but the newest have long been dropped.
+  auto [first, found] = overdue_packets_.equal_range(identity.digest);
+  if (first == found) return std::nullopt;
+  --found;
   OverduePacket& overdue = overdue_arrivals_.emplace_back(overdue_packets_.extract(found).mapped());
   overdue.arrival_number = arrival_number;
   has_overdue_arrivals_ = true;
@@ -124,14 +139,14 @@ std::optional<MonotonicTime> ForwardingChecker::match_received_packet(
 }
 
 std::optional<Translation> ForwardingChecker::find_arrival(std::uint64_t index) const {
-  const SentPacket& sent = packets_[index % kCapacity];
+  const SentPacket& sent = packets_[get_slot(index)];
   if (sent.arrival_number == 0) return std::nullopt;
   return sent.received_endpoint;
 }
 
 ForwardingCounts ForwardingChecker::finish_checks() {
-  for (std::uint64_t index = sent_count_ - std::min(sent_count_, kCapacity); index < sent_count_;
-       ++index) {
+  for (std::uint64_t index = sent_count_ - std::min(sent_count_, get_capacity());
+       index < sent_count_; ++index) {
     retire_packet(index);
   }
   counts_.missing_count = overdue_packets_.size();
@@ -141,16 +156,16 @@ ForwardingCounts ForwardingChecker::finish_checks() {
 // Loads what retire_packet will need. A packet that has arrived no longer changes.
 void ForwardingChecker::prefetch_later_packets() const {
   constexpr std::uint64_t kDistance = 8;
-  __builtin_prefetch(&packets_[(sent_count_ + 2 * kDistance) % kCapacity]);
-  const SentPacket& packet = packets_[(sent_count_ + kDistance) % kCapacity];
+  __builtin_prefetch(&packets_[get_slot(sent_count_ + 2 * kDistance)]);
+  const SentPacket& packet = packets_[get_slot(sent_count_ + kDistance)];
   if (packet.arrival_number == 0) return;
-  __builtin_prefetch(&last_arrivals_[packet.flow_hash % kTagCount]);
+  __builtin_prefetch(&last_arrivals_[get_flow_slot(packet)]);
   private_endpoints_.prefetch(pack_endpoint(packet.ipv4_protocol, packet.get_public_endpoint()));
 }
 
 void ForwardingChecker::retire_packet(std::uint64_t index) {
   if (has_overdue_arrivals_) check_overdue_arrivals();
-  SentPacket& packet = packets_[index % kCapacity];
+  SentPacket& packet = packets_[get_slot(index)];
   if (packet.arrival_number == 0) {
     // A receiver that no longer finds the digest in `packets_` must find it in `overdue_packets_`.
     const std::scoped_lock lock(overdue_mutex_);
@@ -176,7 +191,7 @@ void ForwardingChecker::check_arrival(const PacketFields& packet, std::uint64_t 
                                       std::uint64_t arrival_number) {
   ++counts_.forwarded_count;
   if (packet.ipv4_protocol != 0 && !check_translation(packet)) ++counts_.mistranslated_count;
-  FlowArrival& last = last_arrivals_[packet.flow_hash % kTagCount];
+  FlowArrival& last = last_arrivals_[get_flow_slot(packet)];
   const bool is_same_flow = last.flow_hash == packet.flow_hash;
   if (is_same_flow && (last.index < index) != (last.arrival_number < arrival_number))
     ++counts_.reordered_count;

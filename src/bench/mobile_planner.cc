@@ -8,7 +8,6 @@
 namespace chainkeeper::bench {
 namespace {
 
-constexpr std::uint32_t kFlowsPerBulkFlowPair = 2000;
 constexpr std::uint32_t kFlowsPerTransfer = 2000;
 constexpr std::uint32_t kMinTransferCount = 4;
 constexpr std::uint32_t kResolverCount = 4;

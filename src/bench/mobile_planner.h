@@ -14,6 +14,8 @@
 
 namespace chainkeeper::bench {
 
+inline constexpr std::uint32_t kFlowsPerBulkFlowPair = 2000;
+
 // Returns an estimate of the share of all bytes that the fastest flow has.
 double estimate_top_bulk_flow_share(std::uint64_t flow_count, std::uint32_t partition_count);
 

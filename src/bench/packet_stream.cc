@@ -137,6 +137,19 @@ void PacketStream::set_interval(Time start, double partition_packets_per_second)
   next_connection_position_ = 0;
 }
 
+std::optional<Time> PacketStream::take_next(Time end) {
+  if (next_time_ >= end || (train_.is_empty() && !plan_next_train(end))) return std::nullopt;
+  const Time time = next_time_;
+  count_packet(train_.take_packet());
+  advance_time();
+  return time;
+}
+
+bool PacketStream::is_drop_expected() const {
+  return accounting_.last_packet_counter == &counters_.probe_count ||
+         (accounting_.inbound_bucket != nullptr && get_written_packet().direction == kInbound);
+}
+
 std::uint64_t PacketStream::count_due_packets(Time end) const {
   if (next_time_ >= end) return 0;
   return static_cast<std::uint64_t>(std::ceil((end - next_time_).count() / interval_ns_));
@@ -170,17 +183,18 @@ bool PacketStream::plan_next_train(Time end) {
 // Returns false, and changes nothing, if a translation is missing.
 bool PacketStream::plan_train() {
   const Workload workload = model_.options.workload;
+  const bool is_handshake_due = !successors_.empty() && successors_.front().due_time <= next_time_;
+  const bool lacks_translation = is_handshake_due && needs_translation(successors_.front().flow) &&
+                                 used_translation_count_ == translations_.size();
   // New connections come first, or they would bunch up behind the handshakes.
   if (workload == Workload::kConnections && !is_opening_ &&
       position_ >= next_connection_position_) {
     next_connection_position_ += kPacketsPerConnection;
     plan_new_flow(choose_flow_index());
-  } else if (!successors_.empty() && successors_.front().due_time <= next_time_) {
-    if (needs_translation(successors_.front().flow) &&
-        used_translation_count_ == translations_.size()) {
-      return false;
-    }
+  } else if (is_handshake_due && !lacks_translation) {
     plan_handshake();
+  } else if (lacks_translation && (is_opening_ || !defers_handshakes_)) {
+    return false;
   } else if (outbound_probe_credit_ >= 1) {
     plan_outbound_probe();
   } else if (inbound_probe_credit_ >= 1) {

@@ -84,6 +84,14 @@ class PacketStream {
     return true;
   }
 
+  // Like write_next, but only returns the packet's time. get_written_packet describes it.
+  std::optional<Time> take_next(Time end);
+  // Returns whether that packet is a probe or a part of a throttled download.
+  bool is_drop_expected() const;
+  // After the opening, a missing translation then delays only the handshakes. The packets are no
+  // longer a function of the translations alone, so no verifier can generate them again.
+  void defer_untranslated_handshakes() { defers_handshakes_ = true; }
+
   const PacketSpec& get_written_packet() const { return train_.get_taken_packet(); }
   // A TCP segment that was written for the host with `remote_address` is never sent.
   void record_gap(std::uint64_t remote_address);
@@ -187,6 +195,7 @@ class PacketStream {
   std::int64_t position_ = 0;  // Counts the intervals since rate_start_.
   std::int64_t next_connection_position_ = 0;
   bool is_opening_ = true;
+  bool defers_handshakes_ = false;
 
   std::vector<Flow> flows_;  // Those of the throttled subscribers come last.
   std::array<std::uint32_t, 8> upcoming_indexes_{};  // Their flows are being prefetched.

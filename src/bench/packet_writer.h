@@ -27,6 +27,7 @@ struct PacketSpec {
   bool is_ipv6 = false;
   Direction direction = Direction::kOutbound;
   bool is_nat64 = false;  // With is_ipv6: the remote address is IPv4, in kWellKnownNat64Prefix.
+  std::uint64_t local_endpoint_id = 0;  // Equal in both directions of a flow, also behind a NAT.
 };
 
 // Returns the size of the IP and transport headers without options.

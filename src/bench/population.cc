@@ -118,12 +118,14 @@ std::uint32_t get_scanner_partition_count(const TrafficOptions& options) {
   return std::max<std::uint64_t>(options.flow_count / kFlowsPerScannerPartition, 1);
 }
 
-Population::Population(const TrafficOptions& options, const AddressPlan& plan)
+Population::Population(const TrafficOptions& options, const AddressPlan& plan,
+                       std::optional<StreamLayout> layout)
     : options_(options),
       plan_(plan),
+      layout_(layout.value_or(StreamLayout{1, plan.partition_count})),
       remote_ipv4_base_(choose_remote_ipv4_base(plan)),
       address_offset_(Random(options.seed, kPopulationStream).generate()),
-      partitions_(plan.partition_count) {
+      partitions_(layout_.get_stream_count()) {
   for (const Prefix& prefix : plan.subscriber_prefixes) {
     std::optional<Prefix>& first = prefix.address.is_ipv4() ? ipv4_prefix_ : ipv6_prefix_;
     if (!first) first = prefix;
@@ -177,7 +179,10 @@ Subscriber Population::take_subscriber(AddressRange& range) const {
 
 PartitionHosts& Population::get_owner(const Subscriber& subscriber) {
   const Prefix& prefix = subscriber.is_ipv6 ? *ipv6_prefix_ : *ipv4_prefix_;
-  return partitions_[plan_.get_partition(get_indexed_address(prefix, subscriber.index))];
+  const std::uint32_t router =
+      Random(subscriber.index, kPopulationStream).generate_below(layout_.router_count);
+  return partitions_[layout_.get_stream(
+      router, plan_.get_partition(get_indexed_address(prefix, subscriber.index)))];
 }
 
 // Every flow gets the same number of trains on average, so a subscriber's load is its flow count.
@@ -270,9 +275,14 @@ void Population::add_scanners() {
     }
     owner.scanners.push_back(scanner);
   }
-  for (std::uint32_t partition = 0; partition < partitions_.size(); ++partition) {
-    PartitionHosts& hosts = partitions_[partition];
-    hosts.public_addresses = plan_.get_public_addresses(partition);
+  for (std::uint32_t partition = 0; partition < plan_.partition_count; ++partition) {
+    const std::vector<std::uint32_t> addresses = plan_.get_public_addresses(partition);
+    for (std::uint32_t router = 0; router < layout_.router_count; ++router) {
+      auto& owned = partitions_[layout_.get_stream(router, partition)].public_addresses;
+      owned.insert(owned.end(), addresses.begin(), addresses.end());
+    }
+  }
+  for (PartitionHosts& hosts : partitions_) {
     if (!hosts.public_addresses.empty()) hosts.inbound_probe_ratio = inbound_ratio;
     if (hosts.scanners.empty()) continue;
     hosts.outbound_probe_ratio = (kProbeRatio - inbound_ratio) / owner_count *

@@ -62,11 +62,26 @@ double get_top_subscriber_share(const TrafficOptions& options);
 // Returns the number of partitions that have a scanning subscriber, if there are that many.
 std::uint32_t get_scanner_partition_count(const TrafficOptions& options);
 
+// Divides the subscribers among the streams of several routers. Each router has subscribers of all
+// partitions, and each of its streams those of the partitions with one remainder.
+struct StreamLayout {
+  std::uint32_t router_count = 1;
+  std::uint32_t streams_per_router = 1;
+
+  std::uint32_t get_stream_count() const { return router_count * streams_per_router; }
+  std::uint32_t get_stream(std::uint32_t router, std::uint32_t partition) const {
+    return router * streams_per_router + partition % streams_per_router;
+  }
+};
+
 class Population {
  public:
   // Uses the first subscriber prefix of each IP version. Throws InputError if one is too small.
-  Population(const TrafficOptions& options, const AddressPlan& plan);
+  // With `layout`, its streams replace the partitions as the owners of the hosts.
+  Population(const TrafficOptions& options, const AddressPlan& plan,
+             std::optional<StreamLayout> layout = std::nullopt);
 
+  const StreamLayout& get_layout() const { return layout_; }
   const AddressPlan& get_plan() const { return plan_; }
   const PartitionHosts& get_hosts(std::uint32_t partition) const { return partitions_[partition]; }
 
@@ -103,6 +118,7 @@ class Population {
 
   TrafficOptions options_;
   AddressPlan plan_;
+  StreamLayout layout_;
   std::optional<Prefix> ipv4_prefix_;
   std::optional<Prefix> ipv6_prefix_;
   std::uint32_t ipv4_base_ = 0;

@@ -38,7 +38,7 @@ class SendWindow {
     }
     std::erase_if(overtaken_packets_, [&](const OvertakenPacket& packet) {
       return !counts_overtaken_packets || now >= packet.deadline ||
-             sent_count > packet.index + ForwardingChecker::kCapacity ||
+             sent_count > packet.index + checker.get_capacity() ||
              checker.find_arrival(packet.index);
     });
     return packet_count_ -

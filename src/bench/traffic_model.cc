@@ -24,10 +24,11 @@ constexpr std::size_t kOverloadDownloadBytes = 250'000;
 
 }  // namespace
 
-TrafficModel::TrafficModel(const TrafficOptions& traffic_options, const AddressPlan& plan)
+TrafficModel::TrafficModel(const TrafficOptions& traffic_options, const AddressPlan& plan,
+                           std::optional<StreamLayout> layout)
     : options(traffic_options),
       partition_count(plan.partition_count),
-      population(options, plan),
+      population(options, plan, layout),
       payloads(options.seed) {
   if (options.workload == Workload::kMobile) {
     mobile_content = std::make_unique<MobileContent>(options.seed, payloads);

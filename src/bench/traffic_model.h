@@ -21,7 +21,8 @@ struct PacketShape {
 // What the streams of all partitions share. Immutable, so any thread may use it.
 struct TrafficModel {
   // Throws InputError.
-  TrafficModel(const TrafficOptions& traffic_options, const AddressPlan& plan);
+  TrafficModel(const TrafficOptions& traffic_options, const AddressPlan& plan,
+               std::optional<StreamLayout> layout = std::nullopt);
 
   TrafficOptions options;
   std::uint32_t partition_count;

@@ -132,6 +132,7 @@ inline void Train::add_packet(Flow& flow, Direction direction, std::uint8_t tcp_
   packet.tcp_flags = tcp_flags;
   packet.is_tcp = flow.is_tcp;
   packet.direction = direction;
+  packet.local_endpoint_id = std::uint64_t{flow.subscriber_index} << 16U | flow.local_port;
   flow.next_sequences[sender] += payload_byte_count + ((tcp_flags & (kTcpSyn | kTcpFin)) != 0);
 }
 

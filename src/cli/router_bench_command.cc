@@ -1,4 +1,5 @@
 #include <ctime>
+#include <iostream>
 
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
@@ -25,6 +26,10 @@ struct RouterFlags {
   std::uint32_t window_packet_count = 4096;
   std::uint32_t thread_count = 1;
   Duration duration = 20s;
+  Duration poll_interval = 50us;
+  bench::RouterShare share;
+  bool reads_start_time = false;
+  bool reports_seconds = false;
   std::vector<std::uint32_t> pids;
 };
 
@@ -37,6 +42,24 @@ double read_process_cpu_seconds(pid_t pid) {
   return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
 }
 
+double get_unix_seconds() {
+  return to_seconds(std::chrono::system_clock::now().time_since_epoch());
+}
+
+MonotonicTime read_start_time() {
+  print_json({{"opened", true}});
+  flush_standard_output();
+  double unix_seconds = 0;
+  if (!(std::cin >> unix_seconds))
+    throw InputError("--read-start-time: expected a Unix time in seconds on standard input");
+  const double delay_seconds = unix_seconds - get_unix_seconds();
+  if (delay_seconds < 0 || delay_seconds > 3600) {
+    throw InputError(fmt::format("--read-start-time: the time is in {:.3f} s, expected 0 to 3600",
+                                 delay_seconds));
+  }
+  return get_monotonic_time() + Duration{std::llround(delay_seconds * 1e9)};
+}
+
 bench::RouterOptions make_router_options(const RouterFlags& flags) {
   if (flags.interfaces.mode == "tun") {
     throw InputError("--mode: expected vxlan, xdp-vxlan or xdp-ethernet");
@@ -45,20 +68,39 @@ bench::RouterOptions make_router_options(const RouterFlags& flags) {
     throw InputError("--duration: expected 10ms to 24h");
   }
   for (const double rate : flags.rates) check_range("--rate", rate, 1, 1e9);
-  check_range("--window", flags.window_packet_count, 1, bench::ForwardingChecker::kCapacity / 2.0);
+  check_range("--window", flags.window_packet_count, 1,
+              bench::ForwardingChecker::kMaxCapacity / 2.0);
   check_range("--threads", flags.thread_count, 1, 64);
   check_range("--packet-size", flags.packet_byte_count.value_or(bench::kFullPacketBytes),
               bench::kSmallPacketBytes, bench::kFullPacketBytes);
-  return {flags.thread_count, flags.rates, flags.window_packet_count, flags.duration};
+  if (flags.poll_interval > 100ms) throw InputError("--poll-interval: expected at most 100ms");
+  check_range("--router-count", flags.share.count, 1, 4096);
+  check_range("--router-index", flags.share.index, 0, flags.share.count - 1);
+  return {flags.thread_count,
+          flags.rates,
+          flags.window_packet_count,
+          flags.duration,
+          flags.poll_interval,
+          flags.reports_seconds,
+          flags.reads_start_time ? read_start_time : get_monotonic_time};
+}
+
+template <unsigned PrecisionBits>
+Json summarize_router_interval(const bench::RouterInterval<PrecisionBits>& interval) {
+  return {{"sent", interval.sent_count},
+          {"lost", interval.lost_count},
+          {"max_send_lag_us", interval.max_send_lag / 1us},
+          {"latency_us",
+           {{"p50", interval.latencies.get_quantile(0.5) / 1us},
+            {"p99", interval.latencies.get_quantile(0.99) / 1us},
+            {"max", interval.latencies.get_max() / 1us}}}};
 }
 
 Json summarize_router_trial(const bench::RouterTrial& trial, Duration duration) {
-  return {{"packets_per_second", trial.traffic.packet_count / to_seconds(duration)},
-          {"gigabits_per_second", trial.traffic.byte_count * 8e-9 / to_seconds(duration)},
-          {"latency_us",
-           {{"p50", trial.latencies.get_quantile(0.5) / 1us},
-            {"p99", trial.latencies.get_quantile(0.99) / 1us},
-            {"max", trial.latencies.get_max() / 1us}}}};
+  Json summary = summarize_router_interval(trial);
+  summary["packets_per_second"] = trial.traffic.packet_count / to_seconds(duration);
+  summary["gigabits_per_second"] = trial.traffic.byte_count * 8e-9 / to_seconds(duration);
+  return summary;
 }
 
 Json summarize_router_report(const bench::RouterReport& report) {
@@ -92,14 +134,11 @@ int run_router_bench(const RouterFlags& flags, const FunctionRegistry& registry)
     bench::ChainOptions chain = bench::get_default_chain_options(workload, get_usable_cpu_count(),
                                                                  bench::Layout::kCombined);
     if (flags.partition_count) {
-      chain.partition_count = check_range("--partitions", *flags.partition_count, 1, 255);
+      chain.partition_count = check_range("--partitions", *flags.partition_count, 1, 4096);
       chain.store_node_count = (chain.partition_count + 2) / 3 * 3;
       apply_instance_count(std::to_string(std::max(chain.partition_count, 4U)), chain);
     }
     chain.rules_path = choose_rules_path(flags.workload);
-    // The routers send a reply without awaiting the packet that it answers, so it can reach the
-    // gateway first. The normalizer would drop it, and nothing is retransmitted.
-    chain.normalize = false;
     // A saturated gateway delays or sheds a handshake. With a short timeout its mapping would
     // expire, and the flow's next port would count as a wrong translation.
     chain.tcp_transitory_timeout = std::chrono::seconds{240};  // The NAT's default.
@@ -110,12 +149,15 @@ int run_router_bench(const RouterFlags& flags, const FunctionRegistry& registry)
   bench::RouterOptions options = make_router_options(flags);
   const InterfaceOpener open_interfaces = make_interface_opener(flags.interfaces);
   const AddressPlan plan = load_chain_file(flags.config_path, registry).config.plan;
+  const bench::StreamLayout layout = bench::choose_stream_layout(
+      traffic_options.flow_count, plan.partition_count, flags.share.count);
   std::optional<bench::TrafficModel> model;
   bench::RouterTraffic traffic =
       flags.packet_byte_count
           ? bench::make_uniform_traffic(traffic_options, plan, *flags.packet_byte_count,
-                                        options.thread_count)
-          : bench::make_workload_traffic(model.emplace(traffic_options, plan), plan);
+                                        flags.share, options.thread_count)
+          : bench::make_workload_traffic(model.emplace(traffic_options, plan, layout), plan,
+                                         flags.share.index);
   std::vector cpu_seconds(options.count_trials(), std::vector<double>(flags.pids.size()));
   options.take_sample = [&](std::size_t trial_index) {  // The second call leaves the differences.
     for (std::size_t index = 0; index < flags.pids.size(); ++index) {
@@ -130,6 +172,9 @@ int run_router_bench(const RouterFlags& flags, const FunctionRegistry& registry)
         summarize_router_trial(report.trials[index], flags.duration);
     trial["cpu_seconds"] = cpu_seconds[index];
   }
+  summary["start_time"] = get_unix_seconds() - to_seconds(get_monotonic_time() - report.start_time);
+  for (const bench::RouterSecond& second : report.seconds)
+    summary["seconds"].push_back(summarize_router_interval(second));
   print_json(summary);
   return summary["checked"] == true ? kExitSuccess : kExitFailure;
 }
@@ -155,6 +200,15 @@ void add_router_bench_command(Command& program, const FunctionRegistry& registry
                      "Packets in flight while the flows open, and without --rate; default 4096");
   command.add_option("--duration TIME", flags.duration, "Timed length of each trial; default 20s");
   command.add_option("--threads N", flags.thread_count, "Default 1");
+  command.add_option("--poll-interval TIME", flags.poll_interval,
+                     "How long a thread without work sleeps; default 50us");
+  command.add_option("--router-count N", flags.share.count,
+                     "This many processes divide the subscribers, --flows and --rate; default 1");
+  command.add_option("--router-index N", flags.share.index, "Of this process, from 0");
+  command.add_flag("--read-start-time", flags.reads_start_time,
+                   "Print a line once the flows are open, and read the Unix time of the first "
+                   "trial from standard input");
+  command.add_flag("--per-second", flags.reports_seconds, "Also report each second");
   command.add_option("--watch-pid PID", flags.pids,
                      "Report the CPU time of this process in each trial; may be repeated");
   add_interface_options(command, flags.interfaces);

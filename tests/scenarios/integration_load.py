@@ -55,7 +55,7 @@ class BenchmarkLoad(DeploymentTest):
     def read_builtin_chain(self, flow_count: int) -> str:
         self.run_command("bench-routers", "--workload=mobile", "--flows", flow_count,
                          "--write-config", self.config_path)
-        return self.config_path.read_text().replace("normalize = false\n", "")
+        return self.config_path.read_text()
 
     def find_etcd(self) -> str | None:
         for pid in list_children(self.benchmark.pid):

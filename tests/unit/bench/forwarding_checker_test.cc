@@ -40,7 +40,7 @@ class ForwardingCheckerTest : public testing::Test {
     checker_.record_sent_packet(sent, direction, /*opens_flow=*/index == 0, {});
     if (is_ipv6_) return sent;
     Bytes forwarded = make_packet(after, direction);
-    store_big_endian16(&forwarded[ipv4::kIdOffset], index);
+    std::copy_n(sent.begin(), ipv4::kIdOffset + 2, forwarded.begin());  // With the tag.
     set_ipv4_checksum(MutableByteView(forwarded).first(ipv4::kMinHeaderBytes));
     return forwarded;
   }
@@ -96,12 +96,23 @@ TEST_F(ForwardingCheckerTest, CountsMissingAndReorderedPacketsBeyondItsCapacity)
   send_packet(kPrivate, kPublic, kOutbound);
   ASSERT_TRUE(receive_packet(send_packet(kPrivate, kPublic, kOutbound), kOutbound));
   ASSERT_TRUE(receive_packet(first, kOutbound));
-  for (std::uint64_t count = 0; count < ForwardingChecker::kCapacity; ++count) {
+  for (std::uint64_t count = 0; count < ForwardingChecker::kMaxCapacity; ++count) {
     ASSERT_TRUE(receive_packet(send_packet(kPublic, kPrivate, kInbound), kInbound));
   }
   EXPECT_THAT(checker_.finish_checks(),
-              testing::FieldsAre(ForwardingChecker::kCapacity + 2,
+              testing::FieldsAre(ForwardingChecker::kMaxCapacity + 2,
                                  /*missing*/ 1, 0, 0, /*reordered*/ 1, 0));
+}
+
+TEST_F(ForwardingCheckerTest, TellsADroppedPacketFromALaterOneWithEqualContent) {
+  constexpr std::uint64_t kDistance = 1U << 16U;
+  send_packet(kPrivate, kPublic, kOutbound);
+  for (std::uint64_t count = 0; count < kDistance; ++count) {
+    ASSERT_TRUE(receive_packet(send_packet(kPrivate, kPublic, kOutbound), kOutbound));
+  }
+  EXPECT_FALSE(checker_.find_arrival(0));
+  EXPECT_TRUE(checker_.find_arrival(kDistance));
+  EXPECT_EQ(checker_.finish_checks().reordered_count, 0);
 }
 
 // A fair queue holds a heavy flow for seconds while it forwards the others.
@@ -111,7 +122,7 @@ TEST_F(ForwardingCheckerTest, ChecksOverduePacketsLikeAnyOther) {
   std::vector<Bytes> overdue_packets;
   for (const Endpoint& after : {kPublic, kOtherPort, kPublic, kPublic, kPublic})
     overdue_packets.push_back(send_packet(kPrivate, after, kOutbound));
-  for (std::uint64_t count = 0; count < ForwardingChecker::kCapacity; ++count) {
+  for (std::uint64_t count = 0; count < ForwardingChecker::kMaxCapacity; ++count) {
     ASSERT_TRUE(receive_packet(send_packet(kPublic, kPrivate, kInbound), kInbound));
   }
 
@@ -119,7 +130,7 @@ TEST_F(ForwardingCheckerTest, ChecksOverduePacketsLikeAnyOther) {
     EXPECT_TRUE(receive_packet(overdue_packets[index], kOutbound)) << index;
   EXPECT_FALSE(receive_packet(overdue_packets[0], kOutbound));
   EXPECT_THAT(checker_.finish_checks(),
-              testing::FieldsAre(ForwardingChecker::kCapacity + 5, /*missing*/ 1, 0,
+              testing::FieldsAre(ForwardingChecker::kMaxCapacity + 5, /*missing*/ 1, 0,
                                  /*mistranslated*/ 1, /*reordered*/ 1, /*overdue*/ 4));
 }
 

@@ -19,7 +19,7 @@ class SendWindowTest : public testing::Test {
     for (; count > 0; --count) {
       std::vector<std::uint8_t>& packet = packets_.emplace_back(spec.ip_byte_count);
       write_packet(spec, payloads_, packet.data());
-      checker_.record_sent_packet(packet, Direction::kOutbound, /*opens_flow=*/false, now_);
+      checker_.record_sent_packet(packet, Direction::kOutbound, /*opens_flow=*/false, {now_});
     }
   }
 
