@@ -55,15 +55,34 @@ void detect_checksum_offload(Flow& flow, const Packet& packet) {
                                   peer.starts_at(packet.tcp_acknowledgement);
 }
 
+bool has_one_service_port(const FlowKey& key) {
+  return (key.local_port < kFirstUnprivilegedPort) != (key.remote_port < kFirstUnprivilegedPort);
+}
+
+// The protocol parsers need one client, so the first bytes of a stream overrule the order of the
+// SYNs if only the other role sends such bytes.
+void correct_ambiguous_roles(const Inspection& inspection) {
+  const Packet& packet = inspection.packet;
+  Flow& flow = inspection.flow;
+  const Stream& stream = inspection.get_stream();
+  const std::string_view bytes = get_text(packet.payload);
+  if (!flow.is_opening && !inspection.is_payload_discarded &&
+      stream.get_next_position() == kOrigin && stream.starts_at(packet.tcp_sequence) &&
+      (flow.application == Application::kUnknown || flow.application == Application::kFailed) &&
+      matches_protocol_signature(packet, !inspection.is_to_server(), bytes) &&
+      !matches_protocol_signature(packet, inspection.is_to_server(), bytes)) {
+    flow.client_direction = reverse_direction(flow.client_direction);
+  }
+}
+
 // Both endpoints have sent a SYN, and either may have forged what else the row has seen. So the
 // ports decide if they can. Otherwise the sender of the first SYN, or the previous client, keeps
 // its role.
 Direction choose_split_client(const Inspection& inspection) {
   const Flow& flow = inspection.flow;
   const FlowKey& key = inspection.packet.flow;
-  const bool has_local_service = key.local_port < kFirstUnprivilegedPort;
-  if (flow.is_normalized && has_local_service != (key.remote_port < kFirstUnprivilegedPort))
-    return has_local_service ? Direction::kInbound : Direction::kOutbound;
+  if (flow.is_normalized && has_one_service_port(key))
+    return key.local_port < kFirstUnprivilegedPort ? Direction::kInbound : Direction::kOutbound;
   return flow.is_opening || flow.is_normalized ? flow.client_direction : Direction::kOutbound;
 }
 
@@ -197,7 +216,11 @@ Membership ConnectionTracker::apply_syn_ack(Inspection& inspection, Handshake& h
                      is_proposed ? proposal.begin : packet.tcp_acknowledgement);
     flow.is_normalized &= is_proposed && proposal.begin == packet.tcp_acknowledgement;
   }
-  if (is_split) flow.client_direction = split_client;
+  if (is_split) {
+    flow.client_direction = split_client;
+    flow.has_ambiguous_roles = flow.is_normalized && !has_one_service_port(packet.flow) &&
+                               !settings_.has_previous_state_version;
+  }
   handshake.add_answer(origin_sequence);
   if (!flow.has_server_syn && !stream.starts_at(origin_sequence))
     flows_.restart_stream(flow, packet.flow, packet.direction, origin_sequence);
@@ -303,6 +326,8 @@ void ConnectionTracker::record_packet(Inspection& inspection) {
   flow.is_established |= has_tcp_flags(packet, kTcpAck) || !packet.payload.empty();
   if (packet.payload.empty()) return;
   flow.is_reset = false;  // An endpoint that still sends data has not accepted the RST.
+  if (flow.has_ambiguous_roles) [[unlikely]]
+    correct_ambiguous_roles(inspection);
   if (stream.get_next_position() == 0) [[unlikely]] {
     join_stream(inspection);
   }

@@ -120,7 +120,8 @@ struct Flow {
   std::uint8_t is_one_directional : 1 = 0;  // An anomaly has reported that.
   // A payload rule has matched in this or an earlier connection of the row.
   std::uint8_t has_payload_match : 1 = 0;
-  std::uint8_t reserved : 1 = 0;
+  // Both ends have sent a SYN, and the ports do not tell which one is the client.
+  std::uint8_t has_ambiguous_roles : 1 = 0;
 
   Stream& get_stream(Direction direction) { return streams[static_cast<int>(direction)]; }
   const Stream& get_stream(Direction direction) const {
@@ -238,6 +239,8 @@ struct Inspection {
   bool has_skipped_work = false;  // Because of the limit of steps, or one of a protocol parser.
   // The payload does not reach the receiver, so only packet rules see it.
   bool is_payload_discarded = false;
+  // The segment is held, and has or follows the match of a pass that an earlier gap still delays.
+  bool has_held_pass = false;
   std::uint16_t removed_byte_count = 0;  // The acknowledged bytes at the start of the payload.
 
   // Returns the inspection of `segment`, which stands for earlier bytes of the same flow.

@@ -45,7 +45,7 @@ FlowInspector::FlowInspector(TableSetup& setup, const Settings& settings, const 
       matcher_(matcher),
       reporter_(reporter),
       connections_(setup, settings, buffers, flows),
-      applications_(setup, settings, rules, quotas, buffers, matcher),
+      applications_(setup, settings, rules, quotas, buffers, flows, matcher),
       reassembler_(settings, buffers, matcher, applications_),
       actions_(settings, rules, buffers, reporter),
       blocks_(setup, rules, matcher),

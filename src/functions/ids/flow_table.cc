@@ -104,6 +104,12 @@ void FlowTable::visit_undecided_flows(const std::function<void(const FlowKey&, F
                            [&](const TcpRow& row) { visit(row.get_key(), *row); });
 }
 
+void FlowTable::visit_tcp_flows(const IpAddress& subscriber,
+                                const std::function<void(const FlowKey&, const Flow&)>& visit) {
+  tcp_flows_.visit_subscriber_rows(subscriber,
+                                   [&](const TcpRow& row) { visit(row.get_key(), *row); });
+}
+
 void FlowTable::visit_buffered_flows(const IpAddress& subscriber, Time now,
                                      const BufferedFlowVisitor& visit) {
   tcp_flows_.visit_subscriber_rows(subscriber, [&](const TcpRow& row) {

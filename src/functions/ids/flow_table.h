@@ -63,6 +63,10 @@ class FlowTable {
   // Calls `visit` for each flow that may match at its expiry. Reads the whole table.
   void visit_undecided_flows(const std::function<void(const FlowKey&, Flow&)>& visit);
 
+  // Calls `visit` for each TCP flow of `subscriber`.
+  void visit_tcp_flows(const IpAddress& subscriber,
+                       const std::function<void(const FlowKey&, const Flow&)>& visit);
+
   // The next two call `visit` for the TCP flows that have reclaimable buffers.
   void visit_buffered_flows(const IpAddress& subscriber, Time now,
                             const BufferedFlowVisitor& visit);

@@ -106,6 +106,8 @@ void Matcher::classify_endpoints() {
   has_http_rules_ = may_be_http(*inspection_);
   group_ =
       &rules_.get_payload_group(protocol_, has_http_rules_, inspection_->is_to_server(), networks_);
+  if (inspection_->flow.has_ambiguous_roles && protocol_ == RuleProtocol::kTcp) [[unlikely]]
+    group_ = &rules_.get_undirected_group(networks_);
   group_->select_ports(source_port_, destination_port_, ports_);
 }
 

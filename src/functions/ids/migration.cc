@@ -91,7 +91,7 @@ class PartitionMigration {
       flow.is_passed = flags[1] != 0;
       flow.may_be_blocked = flags[2] != 0;
       flow.is_normalized = flow.has_left_invariant = flow.has_handshake_row = false;
-      flow.is_one_directional = flow.reserved = 0;
+      flow.is_one_directional = flow.has_ambiguous_roles = 0;
       for (Stream& stream : flow.streams) stream.reserved_bit = stream.reserved_bits = 0;
     });
   }

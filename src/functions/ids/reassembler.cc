@@ -105,11 +105,12 @@ void Reassembler::match_packet_rules(const Window& segment) {
 }
 
 // A rule's verdict on a single packet must hold for the retransmission too.
-void Reassembler::inspect_retransmission(const Inspection& inspection, const Window& segment) {
+void Reassembler::inspect_retransmission(Inspection& inspection, const Window& segment) {
   match_packet_rules(segment);
   // The receiver may lack the inspected bytes, and would then accept other ones.
-  const bool is_deferred =
-      defers_segments(inspection) && segment.begin > inspection.get_stream().get_next_position();
+  const bool is_held = segment.begin > inspection.get_stream().get_next_position();
+  inspection.has_held_pass = is_held && find_held_pass() <= segment.begin;
+  const bool is_deferred = inspection.has_held_pass || (is_held && defers_segments(inspection));
   if (inspection.flow.has_dropped_packet && !is_deferred) {
     if (inspection.has_overlap_conflict) inspection.drop_packet(DropReason::kDropRule);
     Window window = segment;
@@ -169,19 +170,21 @@ bool Reassembler::inspect_unordered(Inspection& inspection, const Window& segmen
   inspect_late_bytes(segment, first_undelivered);
   const std::size_t first_match_index = matcher_.get_matches().size();
   const bool is_held = segment.begin > stream.get_next_position();
-  const bool is_deferred = is_held && defers_segments(inspection);
+  inspection.has_held_pass = is_held && find_held_pass() <= segment.begin;
+  const bool is_deferred = inspection.has_held_pass || (is_held && defers_segments(inspection));
   if (is_deferred) {
-    if (deferred_segments_.size() < kMaxDeferredSegmentCount)
-      deferred_segments_.push_back(get_range(segment));
-    inspection.get_stream().has_deferred_rules = true;
+    defer_segment(inspection, segment);
   } else if (is_held) {
     inspect_held(inspection, segment);
   } else if (segment.get_end() > stream.get_next_position()) {
     deliver_run(inspection, segment);
   }
   // inspect_held has selected the rules of a window that has these bytes, unless they conflict.
-  if (!is_held || is_deferred || inspection.has_overlap_conflict) matcher_.select_rules(segment);
+  if (!is_held || is_deferred || inspection.has_overlap_conflict ||
+      find_held_pass() < segment.get_end())
+    matcher_.select_rules(segment);
   matcher_.match_payload(segment, is_deferred ? Range{} : new_range);
+  if (is_held && !is_deferred) defer_pass_match(inspection, segment, first_match_index);
   remove_reported_matches(inspection, first_match_index, !is_held);
   inspection.counters.inspected_bytes += new_bytes_.count_values();
   skip_acknowledged_gaps(inspection, kAcknowledgedGapBytes);
@@ -264,10 +267,49 @@ bool Reassembler::defers_segments(const Inspection& inspection) const {
          !settings_.has_previous_state_version;
 }
 
+Position Reassembler::find_held_pass() const {
+  Position position = kUnbounded;
+  for (const ReportedMatch& report : reported_) {
+    if (report.rule_hash == kHeldPassHash) position = std::min(position, report.range.begin);
+  }
+  return position;
+}
+
+void Reassembler::defer_segment(const Inspection& inspection, const Window& segment) {
+  if (deferred_segments_.size() < kMaxDeferredSegmentCount)
+    deferred_segments_.push_back(get_range(segment));
+  inspection.get_stream().has_deferred_rules = true;
+}
+
+// A pass in the held `segment` must not exempt the gap before it. If the matches from `first_index`
+// on have one, all stream rules see the segment again at its delivery.
+void Reassembler::defer_pass_match(Inspection& inspection, const Window& segment,
+                                   std::size_t first_index) {
+  if (!settings_.has_payload_pass_rules || settings_.has_previous_state_version) return;
+  std::vector<Match>& matches = matcher_.get_matches();
+  const auto first = matches.begin() + static_cast<std::ptrdiff_t>(first_index);
+  variables_.load(buffers_, inspection);
+  const auto is_stream_match = [&](const Match& match) {
+    return matcher_.get_rule(match).matches_streams();
+  };
+  if (std::none_of(first, matches.end(), [&](const Match& match) {
+        const Rule& rule = matcher_.get_rule(match);
+        return rule.action == Action::kPass && is_stream_match(match) &&
+               variables_.passes_tests(rule);
+      })) {
+    return;
+  }
+  matches.erase(std::remove_if(first, matches.end(), is_stream_match), matches.end());
+  defer_segment(inspection, segment);
+  reported_.push_back({get_range(segment), kHeldPassHash});
+  inspection.has_held_pass = true;
+}
+
 void Reassembler::inspect_held(const Inspection& inspection, const Window& segment) {
   const Range run = *held_.find(segment.begin);
-  const Range range = run.intersect(
-      {segment.begin - settings_.match_span, segment.get_end() + settings_.match_span});
+  const Range range =
+      run.intersect({segment.begin - settings_.match_span,
+                     std::min(segment.get_end() + settings_.match_span, find_held_pass())});
   run_bytes_.resize(range.get_size());
   buffers_.copy_held(inspection.get_owner(), held_, range, run_bytes_.data());
   // A run at or before kOrigin starts a stream that was joined midway, and follows no known gap.

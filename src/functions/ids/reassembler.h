@@ -6,7 +6,8 @@
 //
 // With a pass rule on payload, every verdict depends on earlier bytes. The receiver of a normalized
 // flow cannot read past a gap, so there the segment is *deferred*: it is inspected only at its
-// delivery, with the bounds that it had.
+// delivery, with the bounds that it had. In other flows the receiver may have the gap's bytes, so
+// only a segment that matches a pass rule is deferred, and those after it.
 #pragma once
 
 #include <string>
@@ -62,9 +63,12 @@ class Reassembler {
     std::uint64_t rule_hash = 0;  // In the stored list, 0 marks a deferred segment.
   };
 
+  // As a rule_hash, marks a segment that is deferred for the match of a pass rule.
+  static constexpr std::uint64_t kHeldPassHash = 1;
+
   void inspect_alone(Inspection& inspection);
   void match_packet_rules(const Window& segment);
-  void inspect_retransmission(const Inspection& inspection, const Window& segment);
+  void inspect_retransmission(Inspection& inspection, const Window& segment);
   bool inspect_unordered(Inspection& inspection, const Window& segment);
   bool is_keepalive(const Inspection& inspection, const Window& segment);
   bool ends_acknowledged_bytes(const Inspection& inspection, Position position);
@@ -73,6 +77,9 @@ class Reassembler {
   bool try_to_hold(Inspection& inspection, const Window& segment);
   void inspect_late_bytes(const Window& segment, Position first_undelivered);
   bool defers_segments(const Inspection& inspection) const;
+  Position find_held_pass() const;  // Returns kUnbounded if there is none.
+  void defer_segment(const Inspection& inspection, const Window& segment);
+  void defer_pass_match(Inspection& inspection, const Window& segment, std::size_t first_index);
   void inspect_held(const Inspection& inspection, const Window& segment);
   void deliver_run(Inspection& inspection, const Window& segment);
   void deliver_segments(Inspection& inspection, Range run, bool starts_with_payload);

@@ -129,6 +129,7 @@ void RuleActions::collect_runs() {
 // later ones if it acts on the flow.
 void RuleActions::apply_pass_rules(const Inspection& inspection) {
   passed_segments_.clear();
+  if (inspection.has_held_pass) passed_segments_.push_back(0);
   std::uint16_t last_inspected_segment = UINT16_MAX;
   for (const Match* match : selected_) {
     const Rule& rule = rules_.get_rule(match->rule_index);

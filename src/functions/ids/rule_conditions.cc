@@ -166,6 +166,14 @@ bool matches_application(ApplicationSet applications, const Inspection& inspecti
          has_application(applications, inspection.get_application());
 }
 
+// With ambiguous roles, a sender may have chosen its own. So a direction hides no rule, and earns a
+// pass only through a parsed message.
+bool matches_direction(const Rule& rule, const Inspection& inspection) {
+  if (inspection.flow.has_ambiguous_roles && rule.sections.empty()) [[unlikely]]
+    return !rule.is_to_server || rule.action != Action::kPass;
+  return rule.is_to_server != !inspection.is_to_server();
+}
+
 }  // namespace
 
 bool passes_tests(const std::vector<NumberTest>& tests, std::int64_t value) {
@@ -175,7 +183,7 @@ bool passes_tests(const std::vector<NumberTest>& tests, std::int64_t value) {
 
 bool matches_conditions(const Rule& rule, const Inspection& inspection) {
   const Packet& packet = inspection.packet;
-  return rule.is_to_server != !inspection.is_to_server() && matches_flow_state(rule, inspection) &&
+  return matches_direction(rule, inspection) && matches_flow_state(rule, inspection) &&
          sees_packet(rule, inspection) && matches_application(rule.applications, inspection) &&
          passes_tests(rule.payload_size_tests, packet.payload.size()) &&
          passes_tests(rule.icmp_type_tests, packet.icmp_type) &&

@@ -56,6 +56,9 @@ RuleSet::RuleSet(std::vector<Rule> rules, const std::vector<Prefix>& subscriber_
   for (auto& by_role : payload_groups_) {
     for (NetworkGroups& groups : by_role) compile_groups(groups);
   }
+  for (std::uint32_t index = 0; index < rules_.size(); ++index)
+    add_payload_rule(index, RuleProtocol::kTcp, undirected_groups_);
+  compile_groups(undirected_groups_);
   buffer_index_.compile();
 }
 

@@ -82,6 +82,11 @@ class RuleSet {
     return payload_groups_[get_group_index(protocol, has_http_rules)][is_to_server][networks];
   }
 
+  // Returns the TCP rules of both directions, for Flow::has_ambiguous_roles.
+  const RuleGroup& get_undirected_group(NetworkPair networks) const {
+    return undirected_groups_[networks];
+  }
+
   // Returns false only if no rule without payload keywords applies to these ports.
   bool may_have_header_rules(RuleProtocol protocol, std::uint16_t source_port,
                              std::uint16_t destination_port) const {
@@ -134,6 +139,7 @@ class RuleSet {
   std::array<std::array<NetworkGroups, 2>, 5>
       payload_groups_;                           // By get_group_index and is_to_server.
   std::array<PortFilter, 4> header_rule_ports_;  // By RuleProtocol.
+  NetworkGroups undirected_groups_;
   BufferIndex buffer_index_;
   KeyIndex stream_rule_indexes_;
   KeyIndex polled_stages_;

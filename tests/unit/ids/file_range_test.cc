@@ -563,13 +563,37 @@ TEST(IdsFileRangeTest, RefusesAQuotaThatCannotHoldOneFileAndJoinsAtTheSmallestOt
   }
 }
 
-TEST(IdsFileRangeLimitTest, AWholeResponseNeverJoins) {
+TEST(IdsFileRangeTest, AResumptionJoinsAWholeResponseHoweverThatHasStopped) {
+  for (const std::string_view ending : {"silence", "client reset", "server FIN", "expiry"}) {
+    for (std::size_t cut = 1; cut < 18; ++cut) {
+      Detector detector(make_rule("http", R"(file.data; content:"."; depth:1;)", 2) +
+                        kRangeDropRule);
+      RangeClient client{detector};
+      Connection connection = client.start_response(kRangeFile, cut);
+      EXPECT_EQ(detector.take_alerts().size(), 1U);
+      EXPECT_EQ(detector.count_rows("ids", "partial_files"), 0);
+      if (ending == "server FIN") {
+        detector.send(connection.make_next_segment(kIn, "", kTcpFin | kTcpAck));
+      } else if (ending != "silence") {
+        detector.send(connection.make_next_segment(kOut, "", kTcpRst | kTcpAck));
+      }
+      if (ending == "expiry") detector.advance_time(std::chrono::minutes(5));
+      detector.fail_over();
+      EXPECT_FALSE(client.fetch_range(kRangeFile, cut, 22)) << ending << " at " << cut;
+      // The range's own body can start with a dot too.
+      EXPECT_EQ(detector.take_alerts().size(), kRangeFile[cut] == '.' ? 2U : 1U) << ending;
+    }
+  }
+}
+
+TEST(IdsFileRangeTest, AWholeResponseJoinsNoOtherFileAndEndsWithItsSubscriber) {
   Detector detector(kRangeDropRule);
   RangeClient client{detector};
   client.start_response(kRangeFile, 10);
-  client.interrupt_response(kRangeFile, 10);
-  EXPECT_EQ(detector.count_rows("ids", "partial_files"), 0);
+  client.headers = "ETag: \"2\"\r\n";
   EXPECT_TRUE(client.fetch_range(kRangeFile, 10, 22));
+  detector.release_subscriber(kClient.address);
+  EXPECT_EQ(detector.count_rows("ids", "partial_files"), 0);
 }
 
 TEST(IdsFileRangeLimitTest, APassMatchStaysInItsFlow) {

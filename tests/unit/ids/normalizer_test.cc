@@ -204,6 +204,28 @@ TEST_F(IdsNormalizerTest, NoDecoyMakesTheServerTheClientOfASplitHandshake) {
   }
 }
 
+// The packets equal those of a split handshake in the other direction.
+TEST_F(IdsNormalizerTest, ADecoySynBetweenHighPortsHidesNoRuleAndEarnsNoPass) {
+  const std::string rules =
+      make_rule("tcp", R"(flow:to_client; content:"evil";)") +
+      make_rule("http", R"(flow:to_client; file.data; content:"malware";)", 2) +
+      R"(pass tcp any any -> any any (flow:to_server; content:"exempt"; sid:3;))";
+  for (const Direction client : {kOut, kIn}) {
+    const Direction server = client == kOut ? kIn : kOut;
+    for (const std::string body : {"evil...", "malware"}) {
+      Detector directed(rules, kNormalizing);
+      Connection split{.remote = {kServer.address, 8080}};
+      directed.send(split.make_segment(server, -1, "", kTcpSyn));
+      split.open(directed, client);
+      const bool is_http = body == "malware";
+      split.write(directed, client, is_http ? "GET / HTTP/1.1\r\n\r\n" : "request");
+      split.write(directed, server,
+                  is_http ? "HTTP/1.1 200 OK\r\nContent-Length: 7\r\n\r\n" : "exempt");
+      EXPECT_EQ(trace_packets(directed, {split.make_next_segment(server, body)}), "a") << body;
+    }
+  }
+}
+
 TEST_F(IdsNormalizerTest, AServerThatRefusedAConnectionCanBeTheNextClient) {
   Detector directed(make_rule("tcp", R"(flow:to_server; content:"evil";)"), kNormalizing);
   directed.send(connection.make_segment(kOut, -1, "", kTcpSyn));

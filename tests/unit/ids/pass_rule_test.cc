@@ -131,5 +131,26 @@ TEST(IdsPassRuleTest, TheOrderOfSegmentsChangesNoVerdict) {
   EXPECT_LT(delivered_count, 300);
 }
 
+// The receiver may have the bytes of a gap, so a signature that overtakes a pass is still dropped.
+TEST(IdsPassRuleTest, AHeldPassExemptsOnlyLaterBytesOfAPassiveOrMidstreamFlow) {
+  for (const bool is_midstream : {false, true}) {
+    for (const std::string gap : {"attack", "benign"}) {
+      Detector detector =
+          is_midstream ? Detector(kPassAndDropRules, kNormalizing) : Detector(kPassAndDropRules);
+      Connection connection = is_midstream ? Connection{} : open_connection(detector);
+      connection.write(detector, kOut, "request");
+      connection.write(detector, kIn, "response");
+      const HarnessInput first = connection.make_next_segment(kOut, gap);
+      const HarnessInput second = connection.make_next_segment(kOut, "attack allowed");
+      const HarnessInput third = connection.make_next_segment(kOut, "attack");
+      EXPECT_EQ(trace_packets(detector, {second, third, second, third}), "....");
+      detector.fail_over();
+      const bool is_benign = gap == "benign";
+      EXPECT_EQ(detector.send(first).is_forwarded, is_benign) << is_midstream;
+      EXPECT_EQ(detector.send(connection.make_next_segment(kIn, "attack")).is_forwarded, is_benign);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace chainkeeper::ids_testing

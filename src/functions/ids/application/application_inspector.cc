@@ -76,7 +76,7 @@ Parser get_parser_for(Application application) {
 
 struct ApplicationInspector::Parsers {
   Parsers(TableSetup& setup, const Settings& settings, const RuleSet& rules, QuotaTable& quotas,
-          BufferStore& buffers, Matcher& matcher)
+          BufferStore& buffers, FlowTable& flows, Matcher& matcher)
       : matcher(matcher),
         counters(setup),
         transactions(rules, matcher),
@@ -87,7 +87,7 @@ struct ApplicationInspector::Parsers {
         smtp(settings, stream, transactions),
         smb(Application::kSmb, settings, matcher, stream, transactions),
         nfs(Application::kNfs, settings, matcher, stream, transactions),
-        ranges(setup, settings, rules, quotas, buffers, matcher, counters) {
+        ranges(setup, settings, rules, quotas, buffers, flows, matcher, counters) {
     http_inspector.set_range_handler(ranges);
   }
 
@@ -125,8 +125,9 @@ struct ApplicationInspector::Parsers {
 
 ApplicationInspector::ApplicationInspector(TableSetup& setup, const Settings& settings,
                                            const RuleSet& rules, QuotaTable& quotas,
-                                           BufferStore& buffers, Matcher& matcher)
-    : parsers_(std::make_unique<Parsers>(setup, settings, rules, quotas, buffers, matcher)) {}
+                                           BufferStore& buffers, FlowTable& flows, Matcher& matcher)
+    : parsers_(std::make_unique<Parsers>(setup, settings, rules, quotas, buffers, flows, matcher)) {
+}
 
 ApplicationInspector::~ApplicationInspector() = default;
 

@@ -9,11 +9,14 @@
 
 namespace chainkeeper::ids {
 
+class FlowTable;
+
 // Each method applies to the stream of the inspected packet, which the Matcher has started.
 class ApplicationInspector {
  public:
   ApplicationInspector(TableSetup& setup, const Settings& settings, const RuleSet& rules,
-                       QuotaTable& quotas, BufferStore& buffers, Matcher& matcher);
+                       QuotaTable& quotas, BufferStore& buffers, FlowTable& flows,
+                       Matcher& matcher);
   ~ApplicationInspector();
 
   void release_subscriber(const HostRange& hosts);

@@ -94,6 +94,9 @@ Range BodyInspector::get_stored_range() const {
 }
 
 void BodyInspector::inspect_part(BodyPart part) {
+  // The last part of a complete body with a length has bytes.
+  if (part.is_last && part.bytes.empty() && range_handler_ != nullptr && !stream_.is_to_server())
+    range_handler_->join_ended_response(stream_, *body_, part.range);
   const std::size_t first_match_index = matcher_.get_matches().size();
   if (!body_->is_decided && !match_part(part)) return;
   if (range_handler_ != nullptr && !body_->is_raw && !stream_.is_to_server()) {

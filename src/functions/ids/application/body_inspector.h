@@ -42,6 +42,9 @@ class RangeHandler {
 
   // For each part of a partial response, and for those of other responses that have a match.
   virtual void inspect_part(const RangePart& part) = 0;
+
+  // For a response of `stream` that is not partial, and may end before its announced length.
+  virtual void join_ended_response(ParserStream& stream, const BodyState& body, Range range) = 0;
 };
 
 // Offsets count in the *text* of a message: its head, followed by its decoded body. If an HTTP/1

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <span>
+#include <utility>
 
 #include <fmt/format.h>
 
@@ -15,6 +16,8 @@ namespace {
 
 constexpr std::uint32_t kFileStreamId = 1U << 31U;  // No stream of HTTP/2 has it.
 constexpr std::int64_t kStepsPerFileRange = 2;
+constexpr std::int64_t kStepsPerSearchedFlow = 2;
+constexpr std::int64_t kStepsPerLoadedFlow = 50;
 
 // The server's address is left out, since a host may have several.
 std::uint64_t hash_file(const Packet& packet, const HttpMessage& response, Position file_size) {
@@ -45,16 +48,18 @@ void check_file_quota(const ConfigReader& config, const Settings& settings, cons
 }
 
 RangeInspector::RangeInspector(TableSetup& setup, const Settings& settings, const RuleSet& rules,
-                               QuotaTable& quotas, BufferStore& buffers, Matcher& matcher,
-                               ProtocolCounters& counters)
+                               QuotaTable& quotas, BufferStore& buffers, FlowTable& flows,
+                               Matcher& matcher, ProtocolCounters& counters)
     : settings_(settings),
       rules_(rules),
       buffers_(buffers),
+      flows_(flows),
       matcher_(matcher),
       files_(setup, quotas, buffers),
       transactions_(rules, matcher),
       stream_(buffers, matcher, counters),
-      bodies_(settings, rules, matcher, transactions_, stream_) {}
+      bodies_(settings, rules, matcher, transactions_, stream_),
+      other_stream_(buffers, matcher, counters) {}
 
 void RangeInspector::inspect_part(const RangePart& part) {
   Inspection& inspection = matcher_.get_inspection();
@@ -75,12 +80,112 @@ void RangeInspector::inspect_part(const RangePart& part) {
   // The dropped response may have been a 200 without a length.
   if (dropping_rule == nullptr && part.is_partial && !repeat_drop(file_hash, part) &&
       !repeat_drop(hash_with_size(kUnbounded), part)) {
+    join_open_responses(file_hash, part);
     join_part(file_hash, part);
     dropping_rule = find_dropping_rule(part.first_match_index);
   }
   if (dropping_rule != nullptr) mark_file(file_hash, *dropping_rule);
   // The response is still inspected by itself at a file's limit, so `limit_action` does not apply.
   inspection.is_over_limit = was_over_limit || inspection.has_skipped_work;
+}
+
+void RangeInspector::join_ended_response(ParserStream& stream, const BodyState& body, Range range) {
+  Inspection& inspection = matcher_.get_inspection();
+  if (!inspection.has_row() || settings_.has_previous_state_version) return;
+  const std::optional<ContentRange> content = load_incomplete_response(stream, body);
+  if (!content) return;
+  const std::uint64_t file_hash = hash_file(inspection.packet, response_, content->file_size);
+  const Row file = files_.find_file(inspection, file_hash);
+  if (file && file->dropping_rule_hash != 0) return;
+  const bool was_over_limit = inspection.is_over_limit;
+  stream_.load_empty_state(inspection);
+  join_stored_bytes(file_hash, stream, body, *content, settings_.body_depth, range);
+  inspection.is_over_limit = was_over_limit || inspection.has_skipped_work;
+}
+
+// A client can resume a response whose connection is silent, or which only the client has closed.
+void RangeInspector::join_open_responses(std::uint64_t file_hash, const RangePart& part) {
+  const Inspection& inspection = matcher_.get_inspection();
+  const Packet& packet = inspection.packet;
+  if (part.offset != part.content.range.begin || part.offset == 0 || part.bytes.empty() ||
+      part.offset >= settings_.body_depth || settings_.has_previous_state_version ||
+      part.response.has_byteranges() || has_file_prefix(file_hash, part.offset)) {
+    return;
+  }
+  std::vector<std::pair<FlowKey, Flow>> candidates;
+  flows_.visit_tcp_flows(get_subscriber(packet), [&](const FlowKey& key, const Flow& flow) {
+    matcher_.add_parser_steps(kStepsPerSearchedFlow);
+    const std::uint16_t server_port = packet.is_outbound() ? key.local_port : key.remote_port;
+    if (flow.get_stream(packet.direction).has_partial_message && !flow.is_blocked &&
+        flow.client_direction != packet.direction && server_port == packet.get_source_port() &&
+        flow.allocation.id != inspection.flow.allocation.id) {
+      candidates.emplace_back(key, flow);
+    }
+  });
+  // The latest response joins last, and so replaces another version.
+  std::ranges::sort(candidates, {}, [](const auto& item) { return +item.second.allocation.id; });
+  for (auto& [key, flow] : candidates) {
+    const Packet other_packet{.flow = key};
+    Inspection other{other_packet, inspection.context,       inspection.counters, flow,
+                     {},           inspection.may_be_dropped};
+    other_stream_.load_state(other, packet.direction);
+    if (!stream_.charge_steps(kStepsPerLoadedFlow) ||
+        !stream_.charge_copied_bytes(other_stream_.get_loaded_byte_count())) {
+      return;
+    }
+    for (const BodyState& body : other_stream_.bodies) {
+      const std::optional<ContentRange> content = load_incomplete_response(other_stream_, body);
+      if (content && hash_file(packet, response_, content->file_size) == file_hash)
+        join_stored_bytes(file_hash, other_stream_, body, *content, part.offset, part.stream_range);
+    }
+  }
+}
+
+bool RangeInspector::has_file_prefix(std::uint64_t file_hash, Position end) {
+  const Row file = files_.find_file(matcher_.get_inspection(), file_hash);
+  if (!file) return false;
+  const FlowKey quota_key = file->make_quota_key();
+  buffers_.load(file->get_owner(quota_key), BlobKind::kHeldRanges, held_.intervals);
+  const Range* prefix = held_.find(0);
+  return prefix != nullptr && prefix->end >= end;
+}
+
+// Sets response_. Returns nothing unless `body` has some, but not all, bytes of a 200 response.
+std::optional<ContentRange> RangeInspector::load_incomplete_response(ParserStream& stream,
+                                                                     const BodyState& body) {
+  if (body.is_partial || body.is_raw || body.log.size <= body.head_size) return std::nullopt;
+  response_head_.clear();
+  if (!stream.read_log(body.log, {0, body.head_size}, response_head_) ||
+      !stream.charge_steps(count_mime_steps(response_head_))) {
+    return std::nullopt;
+  }
+  response_.parse_head(response_head_, /*is_request=*/false);
+  response_.set_request_details(RequestList(stream.requests).find_details(body.stream_id));
+  const std::optional<ContentRange> content = response_.find_content_range();
+  const bool is_incomplete = content && content->file_size != kUnbounded &&
+                             Position{body.log.size} - body.head_size < content->file_size;
+  if (!is_incomplete || hash_request_url(response_.get_request_details()) == 0) return std::nullopt;
+  return content;
+}
+
+// Joins at most `max_size` bytes of response_, which `body` describes.
+void RangeInspector::join_stored_bytes(std::uint64_t file_hash, ParserStream& stream,
+                                       const BodyState& body, const ContentRange& content,
+                                       Position max_size, Range stream_range) {
+  response_bytes_.clear();
+  const Range stored{body.head_size, std::min<Position>(body.log.size, body.head_size + max_size)};
+  if (!stream.read_log(body.log, stored, response_bytes_)) return;
+  // A decided rule has had its alert, or these bytes rule it out. A drop has marked the file.
+  for (const PendingRule& pending : stream.pending_rules) {
+    if (pending.log_index != body.log.index || pending.status != PendingRule::kDecided) continue;
+    const auto rule_index = rules_.find_stream_rule(pending.rule_key);
+    if (!rule_index || drops_each_match(rules_.get_rule(*rule_index))) continue;
+    response_matches_.push_back(
+        {rules_.get_rule(*rule_index).text_hash, stream.get_inspection().flow.allocation.id});
+  }
+  join_part(file_hash,
+            {response_, content, 0, response_bytes_, stream_range, matcher_.get_matches().size()});
+  response_matches_.clear();
 }
 
 bool RangeInspector::is_effective(const Match& match) {
@@ -167,11 +272,13 @@ bool RangeInspector::store_part(const Row& file, const BufferOwner& owner, const
   }
   buffers_.load(owner, BlobKind::kReportedMatches, part_matches_);
   const std::uint64_t flow_id = matcher_.get_inspection().flow.allocation.id;
-  for (const Match& match : std::span(matcher_.get_matches()).subspan(part.first_match_index)) {
-    const PartMatch added{matcher_.get_rule(match).text_hash, flow_id};
-    if (!is_effective(match)) continue;
+  const auto add_match = [&](const PartMatch& added) {
     const auto found = std::ranges::find(part_matches_, added.rule_hash, &PartMatch::rule_hash);
     (found == part_matches_.end() ? part_matches_.emplace_back() : *found) = added;
+  };
+  std::ranges::for_each(response_matches_, add_match);
+  for (const Match& match : std::span(matcher_.get_matches()).subspan(part.first_match_index)) {
+    if (is_effective(match)) add_match({matcher_.get_rule(match).text_hash, flow_id});
   }
   return files_.reclaim_bytes(file, std::ssize(part.bytes)) &&
          buffers_.store(owner, BlobKind::kReportedMatches, part_matches_) &&

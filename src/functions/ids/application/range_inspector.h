@@ -2,12 +2,17 @@
 //
 // A file is identified by its subscriber, host, port, URL, length and ETag, and its result depends
 // only on the parts with that key. Each response is also a body of its own.
+//
+// Most 200 responses complete, so the stored bytes of one join their file only once it has ended
+// early, or a range resumes it.
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "../flow_table.h"
 #include "body_inspector.h"
 #include "partial_files.h"
 
@@ -19,10 +24,11 @@ void check_file_quota(const ConfigReader& config, const Settings& settings, cons
 class RangeInspector : public RangeHandler {
  public:
   RangeInspector(TableSetup& setup, const Settings& settings, const RuleSet& rules,
-                 QuotaTable& quotas, BufferStore& buffers, Matcher& matcher,
+                 QuotaTable& quotas, BufferStore& buffers, FlowTable& flows, Matcher& matcher,
                  ProtocolCounters& counters);
 
   void inspect_part(const RangePart& part) override;
+  void join_ended_response(ParserStream& stream, const BodyState& body, Range range) override;
   void release_subscriber(const HostRange& hosts) { files_.release_subscriber(hosts); }
 
  private:
@@ -39,18 +45,31 @@ class RangeInspector : public RangeHandler {
   void mark_file(std::uint64_t file_hash, const Rule& rule);
   bool repeat_drop(std::uint64_t file_hash, const RangePart& part);
   void join_part(std::uint64_t file_hash, RangePart part);
+  void join_open_responses(std::uint64_t file_hash, const RangePart& part);
+  bool has_file_prefix(std::uint64_t file_hash, Position end);
+  std::optional<ContentRange> load_incomplete_response(ParserStream& stream, const BodyState& body);
+  void join_stored_bytes(std::uint64_t file_hash, ParserStream& stream, const BodyState& body,
+                         const ContentRange& content, Position max_size, Range stream_range);
   bool store_part(const Row& file, const BufferOwner& owner, const RangePart& part);
   void match_file(const RangePart& part);
 
   const Settings& settings_;
   const RuleSet& rules_;
   BufferStore& buffers_;
+  FlowTable& flows_;
   Matcher& matcher_;
   PartialFiles files_;
   TransactionMatcher transactions_;
   ParserStream stream_;  // Is never stored.
   BodyInspector bodies_;
   HttpMessage message_;
+
+  // These describe an incomplete 200 response.
+  ParserStream other_stream_;  // Of another flow. Is never stored.
+  std::string response_head_;
+  HttpMessage response_;
+  std::string response_bytes_;
+  std::vector<PartMatch> response_matches_;  // Empty except while it joins.
 
   // These describe the current file.
   RangeSet held_;
