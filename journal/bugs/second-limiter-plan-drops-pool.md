@@ -6,6 +6,8 @@
 
 **Cause.** `PoolSelector` stores one plan per subscriber.
 
-**Fix.** None yet.
+**Fix.** With several limiters it also stores each one's plan, in the durable table `limiter_plans`. The latest assignment still wins if both have a pool. An older assignment is copied there at the next one.
 
-**Test.** `tests/known_issues/connectors/second_limiter_plan_drops_pool.py`.
+**Test.** `PlanPoolTest.PoolIsThatOfEitherLimitersPlanAfterAnyChanges`.
+
+**Cost.** With several limiters, a durable row per assignment.

@@ -13,6 +13,9 @@ constexpr Duration kMaxRetransmissionDelay = std::chrono::seconds(270);
 
 constexpr std::uint32_t kMaxTcpHeaderBytes = 60;
 
+// Forged data can raise the unacknowledged count, so it widens the range of a RST only this far.
+constexpr std::uint32_t kMaxResetLead = 1U << 20U;
+
 // Returns 0 unless `sequence` follows `base`.
 std::uint32_t get_sequence_lead(std::uint32_t sequence, std::uint32_t base) {
   return std::max(static_cast<std::int32_t>(sequence - base), 0);
@@ -45,7 +48,8 @@ void DeliveryTable::Stream::add_acknowledgement(std::uint32_t sequence) {
 void DeliveryTable::add_segment(const PublicFlowKey& key, const Packet& packet) {
   const std::uint8_t flags = packet.tcp_flags & (kTcpSyn | kTcpRst | kTcpAck);
   // A new connection on the same ports has other sequence numbers.
-  if (flags == kTcpSyn) erase_connection(key);
+  if (flags == kTcpSyn || (flags == (kTcpSyn | kTcpAck) && packet.is_outbound()))
+    erase_connection(key);
   if ((flags & ~kTcpSyn) != kTcpAck) return;
 
   const auto sender = static_cast<std::size_t>(packet.direction);
@@ -60,6 +64,16 @@ void DeliveryTable::add_segment(const PublicFlowKey& key, const Packet& packet) 
       std::chrono::floor<std::chrono::seconds>(packet.time) + std::chrono::seconds(1);
   if (length != 0) row->streams[sender].add_data(packet.tcp_sequence + length);
   row->streams[1 - sender].add_acknowledgement(packet.tcp_acknowledgement);
+}
+
+// RFC 5961 section 3.2: the receiver answers any other RST in its window with an ACK, to which a
+// real sender replies with a RST at the acknowledged sequence number.
+bool DeliveryTable::accepts_reset(const PublicFlowKey& key, const Packet& packet) const {
+  const Connection* connection = connections_.peek(key);
+  if (connection == nullptr) return true;
+  const Stream& stream = connection->streams[static_cast<std::size_t>(packet.direction)];
+  return packet.tcp_sequence - stream.acknowledged_sequence <=
+         std::min<std::uint32_t>(stream.unacknowledged_count, kMaxResetLead);
 }
 
 std::optional<IdlePeriod> DeliveryTable::get_idle_period(const PublicFlowKey& key) const {

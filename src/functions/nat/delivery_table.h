@@ -22,6 +22,9 @@ class DeliveryTable {
   // `packet` is a TCP segment of the existing flow `key`.
   void add_segment(const PublicFlowKey& key, const Packet& packet);
 
+  // Returns whether the sequence number of the RST `packet` can be the next one of its stream.
+  bool accepts_reset(const PublicFlowKey& key, const Packet& packet) const;
+
   // Returns nothing if the connection has no unacknowledged data.
   std::optional<IdlePeriod> get_idle_period(const PublicFlowKey& key) const;
 

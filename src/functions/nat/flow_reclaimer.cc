@@ -77,6 +77,9 @@ std::optional<IdlePeriod> FlowReclaimer::get_idle_period(const FlowTable::FlowRo
   const std::uint8_t protocol = key.public_end.protocol;
   const std::optional<Duration> idle_time = flow->state.get_reclaim_idle_time(protocol);
   if (!idle_time) return protocol == kTcp ? deliveries_.get_idle_period(key) : std::nullopt;
+  if (protocol == kTcp && flow->state.is_closed_without_reset()) {
+    if (const std::optional<IdlePeriod> period = deliveries_.get_idle_period(key)) return period;
+  }
   const Duration timeout =
       flow->state.get_timeout(protocol, timeouts_.get_timeouts(flow->timeout_generation));
   return IdlePeriod{*idle_time, get_refresh_time(flow.get_deadline(), timeout)};

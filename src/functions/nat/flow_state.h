@@ -68,6 +68,14 @@ class FlowState {
     return timeouts.icmp;
   }
 
+  // An ACK from each side ends every kind of handshake, and picks up a connection in mid-stream.
+  bool is_established() const { return has_all(kOutboundAck | kInboundAck) && !is_closed(); }
+
+  // Both FINs have passed, but either may still be retransmitted with data.
+  bool is_closed_without_reset() const {
+    return is_closed() && !has_any(kOutboundReset | kInboundReset);
+  }
+
   std::string_view get_tcp_state_name() const {
     if (is_closed()) return "closed";
     return is_established() ? "established" : "opening";
@@ -92,9 +100,6 @@ class FlowState {
   bool is_closed() const {
     return has_all(kOutboundFin | kInboundFin) || has_any(kOutboundReset | kInboundReset);
   }
-
-  // An ACK from each side ends every kind of handshake, and picks up a connection in mid-stream.
-  bool is_established() const { return has_all(kOutboundAck | kInboundAck) && !is_closed(); }
 
   // On an open connection, a SYN is a late duplicate or forged, and must not shorten the timeout.
   bool allows_new_connection(bool is_outbound) const {

@@ -107,6 +107,11 @@ PublicFlowKey FlowTable::make_outbound_key(const Packet& packet, const Mapping& 
 }
 
 Translation FlowTable::translate_outbound(const Packet& packet, Context& context) {
+  // The error must quote the public end to which the remote host has sent.
+  if (packet.is_icmp_error && !has_flow(packet)) [[unlikely]] {
+    if (const FlowRow flow = find_predecessor(packet))
+      return {flow.get_key().public_end.address, flow.get_key().public_end.port};
+  }
   // RFC 4787 REQ-1: the key has no destination, so the mapping is endpoint-independent.
   const Mapping* existing_mapping = mappings_.peek(get_local_end(packet));
   if (existing_mapping == nullptr) return create_mapping(packet, context);
@@ -261,9 +266,19 @@ inline void FlowTable::count_flow_in_peer(const PublicFlowKey& key, Flow& flow) 
 }
 
 void FlowTable::refresh_flow(const FlowRow& flow, const Packet& packet) const {
+  if (packet.protocol == kTcp && (packet.tcp_flags & (kTcpSyn | kTcpRst)) != 0 &&
+      !packet.is_outbound() && flow->state.is_established()) [[unlikely]] {
+    // RFC 5961 sections 3.2 and 4.2: the subscriber keeps its connection after a blind RST or SYN.
+    if (!has_tcp_flag(packet, kTcpRst | kTcpAck)) return refresh_timeout(flow, packet);
+    if (has_tcp_flag(packet, kTcpRst) && !deliveries_.accepts_reset(flow.get_key(), packet)) return;
+  }
   flow->state.add_packet(packet);
-  const Duration timeout = flow->state.get_timeout(packet.protocol, config_.timeouts);
   if (packet.protocol == kTcp) deliveries_.add_segment(flow.get_key(), packet);
+  refresh_timeout(flow, packet);
+}
+
+inline void FlowTable::refresh_timeout(const FlowRow& flow, const Packet& packet) const {
+  const Duration timeout = flow->state.get_timeout(packet.protocol, config_.timeouts);
   if (has_tcp_flag(packet, kTcpRst)) {
     // RFC 7857 section 2.2: a RST only shortens the timer.
     const Time deadline = get_idle_deadline(packet.time, timeout);

@@ -103,6 +103,7 @@ class FlowTable {
                    bool is_dns_only);
   void count_flow_in_peer(const PublicFlowKey& key, Flow& flow);
   void refresh_flow(const FlowRow& flow, const Packet& packet) const;
+  void refresh_timeout(const FlowRow& flow, const Packet& packet) const;
   void prefetch_for_expiry(const PublicFlowKey& key, const Flow& flow);
   void expire_flow(const FlowRow& flow, Context& context);
   void set_describers();

@@ -50,7 +50,8 @@ FunctionType make_nat_type() {
   type.repartition_state = [](const SavedFunctionState& saved, const SavedFunctionState& next) {
     for (const std::string_view name :
          {nat::SessionTable::kOwnerTableName, nat::SessionTable::kVacancyTableName,
-          nat::SessionTable::kHistoryTableName, nat::PoolSelector::kPlanTableName}) {
+          nat::SessionTable::kHistoryTableName, nat::PoolSelector::kPlanTableName,
+          nat::PoolSelector::kLimiterPlanTableName}) {
       move_subscriber_rows(saved, next, name);
     }
     nat::LeaseTable::repartition_leases(saved, next);

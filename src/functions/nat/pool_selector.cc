@@ -2,20 +2,52 @@
 
 #include <algorithm>
 #include <string>
+#include <vector>
 
 #include <nlohmann/json.hpp>
 
 #include "chainkeeper/plan_command.h"
 
 namespace chainkeeper::nat {
+namespace {
+
+std::vector<const std::string*> list_plan_values(const SessionReport& report) {
+  std::vector<const std::string*> values{&report.plan};
+  for (const std::string& value : report.other_plans) values.push_back(&value);
+  return values;
+}
+
+// Returns the value that a limiter with the plans `names` assigns, or null.
+const std::string* find_known_value(const std::vector<const std::string*>& values,
+                                    const std::vector<std::string>& names) {
+  const auto found = std::ranges::find_first_of(
+      values, names, {}, [](const std::string* value) -> const std::string& { return *value; });
+  return found == values.end() ? nullptr : *found;
+}
+
+}  // namespace
 
 PoolSelector::PoolSelector(TableSetup& setup, const NatConfig& config, const AliasTable& aliases)
-    : config_(config), aliases_(aliases), plans_(setup, kPlanTableName, {.is_durable = true}) {}
+    : config_(config),
+      aliases_(aliases),
+      plans_(setup, kPlanTableName, {.is_durable = true}),
+      limiter_plans_(setup, kLimiterPlanTableName, {.is_durable = true}) {
+  limiter_plans_.set_group_function([](const LimiterPlanKey& key) { return key.subscriber; });
+}
+
+const PoolConfig* PoolSelector::find_plan_pool(const PlanHash* plan) const {
+  if (plan == nullptr) return nullptr;
+  const auto found = config_.pool_indexes_by_plan.find(*plan);
+  return found == config_.pool_indexes_by_plan.end() ? nullptr : &config_.pools[found->second];
+}
 
 const PoolConfig& PoolSelector::select_among_pools(HostId subscriber) const {
-  if (const PlanHash* plan = plans_.peek(subscriber)) {
-    const auto found = config_.pool_indexes_by_plan.find(*plan);
-    if (found != config_.pool_indexes_by_plan.end()) return config_.pools[found->second];
+  if (const PoolConfig* pool = find_plan_pool(plans_.peek(subscriber))) return *pool;
+  if (limiter_plans_.get_row_count() != 0) {
+    for (const auto& [limiter_name, names] : config_.chain_plans) {
+      const PlanHash* plan = limiter_plans_.peek({subscriber, hash_plan_name(limiter_name)});
+      if (const PoolConfig* pool = find_plan_pool(plan)) return *pool;
+    }
   }
   const IpAddress address = get_host_key(subscriber);
   for (const auto& [prefix, index] : config_.pool_indexes_by_prefix) {
@@ -28,13 +60,10 @@ const PoolConfig& PoolSelector::select_among_pools(HostId subscriber) const {
 // a pool. Returns the first of those that has a pool, or else the first limiter's. Without a
 // limiter, any value may be a plan.
 const std::string* PoolSelector::find_plan_name(const SessionReport& report) const {
-  std::vector<const std::string*> values{&report.plan};
-  for (const std::string& value : report.other_plans) values.push_back(&value);
+  const std::vector<const std::string*> values = list_plan_values(report);
   std::vector<const std::string*> assigned_names;
   for (const auto& [function_name, names] : config_.chain_plans) {
-    const auto found = std::ranges::find_first_of(
-        values, names, {}, [](const std::string* value) -> const std::string& { return *value; });
-    if (found != values.end()) assigned_names.push_back(*found);
+    if (const std::string* name = find_known_value(values, names)) assigned_names.push_back(name);
   }
   for (const std::string* value : values) {
     const PlanHash plan = hash_plan_name(*value);
@@ -52,11 +81,36 @@ const std::string* PoolSelector::find_plan_name(const SessionReport& report) con
 void PoolSelector::apply_report(const SessionReport& report) {
   if (report.status == SessionStatus::kStop) return;
   const HostId subscriber = get_host_id(report.subscriber);
-  if (const std::string* name = find_plan_name(report)) {
-    *plans_.find_or_insert(subscriber) = hash_plan_name(*name);
-  } else if (report.has_new_owner) {
-    erase_plan(subscriber);
+  if (report.has_new_owner) erase_plan(subscriber);
+  const std::string* plan_name = find_plan_name(report);
+  if (plan_name == nullptr) return;
+  for (const auto& [limiter_name, names] : config_.chain_plans) {
+    if (const std::string* name = find_known_value(list_plan_values(report), names))
+      record_limiter_plan(subscriber, limiter_name, *name);
   }
+  *plans_.find_or_insert(subscriber) = hash_plan_name(*plan_name);
+}
+
+// Must precede the change of the subscriber's row in plans_.
+void PoolSelector::record_limiter_plan(HostId subscriber, std::string_view limiter_name,
+                                       std::string_view plan_name) {
+  const LimiterPlanKey key{subscriber, hash_plan_name(limiter_name)};
+  if (config_.chain_plans.size() < 2 && limiter_plans_.peek(key) == nullptr) return;
+  // An assignment from before the chain had several limiters is only in plans_.
+  if (const auto earlier_plan = plans_.find(subscriber)) {
+    for (const auto& [other_name, names] : config_.chain_plans) {
+      if (std::ranges::count(names, *earlier_plan, hash_plan_name) == 0) continue;
+      const LimiterPlanKey other_key{subscriber, hash_plan_name(other_name)};
+      if (!has_limiter_plans(subscriber)) *limiter_plans_.insert(other_key) = *earlier_plan;
+    }
+  }
+  *limiter_plans_.find_or_insert(key) = hash_plan_name(plan_name);
+}
+
+bool PoolSelector::has_limiter_plans(HostId subscriber) {
+  bool has_row = false;
+  limiter_plans_.visit_group(subscriber, [&](const auto& /*row*/) { has_row = true; });
+  return has_row;
 }
 
 HostId PoolSelector::execute_command(const Json& command, std::uint32_t partition) {
@@ -72,11 +126,14 @@ std::optional<HostId> PoolSelector::observe_command(const Json& command, std::ui
       std::ranges::count(plans->second, get_command_field(command, "plan")) == 0) {
     return std::nullopt;
   }
+  const auto [subscriber, plan_name] = parse_plan_command(command, config_.plan, partition);
+  record_limiter_plan(subscriber, plans->first, plan_name);
   return execute_command(command, partition);
 }
 
 void PoolSelector::erase_plan(HostId subscriber) {
   if (const auto row = plans_.find(subscriber)) row.erase();
+  limiter_plans_.visit_group(subscriber, [](const auto& row) { row.erase(); });
 }
 
 }  // namespace chainkeeper::nat

@@ -14,9 +14,11 @@ namespace chainkeeper::nat {
 
 // Invariant: a subscriber's row has the plan that the rate limiter has assigned to it, whether or
 // not a pool lists that plan. Both change it at one stamp, and the pool is found at each use.
+// With several limiters that row has the latest assignment, and each limiter's plan has a row too.
 class PoolSelector {
  public:
   static constexpr std::string_view kPlanTableName = "subscriber_plans";
+  static constexpr std::string_view kLimiterPlanTableName = "limiter_plans";
 
   PoolSelector(TableSetup& setup, const NatConfig& config, const AliasTable& aliases);
 
@@ -35,12 +37,22 @@ class PoolSelector {
   void erase_plan(HostId subscriber);
 
  private:
+  struct LimiterPlanKey {
+    HostId subscriber{};  // First, for move_subscriber_rows.
+    PlanHash limiter_name_hash{};
+  };
+
+  const PoolConfig* find_plan_pool(const PlanHash* plan) const;
+  bool has_limiter_plans(HostId subscriber);
+  void record_limiter_plan(HostId subscriber, std::string_view limiter_name,
+                           std::string_view plan_name);
   const PoolConfig& select_among_pools(HostId subscriber) const;
   const std::string* find_plan_name(const SessionReport& report) const;
 
   const NatConfig& config_;
   const AliasTable& aliases_;
   Table<HostId, PlanHash> plans_;  // A row needs a session, or an operator's command.
+  Table<LimiterPlanKey, PlanHash> limiter_plans_;
 };
 
 }  // namespace chainkeeper::nat

@@ -10,9 +10,6 @@
 namespace chainkeeper::nat {
 namespace {
 
-// A subscriber may create the mappings of this interval at once.
-constexpr Duration kMappingBurstInterval = std::chrono::seconds(1);
-
 // A lease can outlast the retention of its allocation's record.
 constexpr Duration kBlockConfirmationInterval = std::chrono::hours(24);
 constexpr std::string_view kConfirmationTableName = "block_confirmations";
@@ -37,7 +34,8 @@ SubscriberTable::SubscriberTable(TableSetup& setup, const NatConfig& config,
       ports_(setup, "port_bitmaps"),
       leases_(setup, std::bind_front(&SubscriberTable::recover_block, this)),
       confirmations_(setup, kConfirmationTableName, kConfirmationOptions),
-      block_drains_(setup, "block_drains", {.expiry = Expiry::kDeferred}) {
+      block_drains_(setup, "block_drains", {.expiry = Expiry::kDeferred}),
+      mapping_rates_(setup) {
   confirmations_.set_expiry_handler(std::bind_front(&SubscriberTable::confirm_block, this));
   blocks_.set_group_function([](const PortBlock& block) { return block.address; });
   blocks_.set_expiry_handler(
@@ -73,14 +71,12 @@ Translation SubscriberTable::allocate_port(const TransportAddress& inside, Time 
     return Translation::from_drop(DropReason::kRestoreQuarantine);
 
   const PoolConfig& pool = selector_.select_pool(subscriber_address);
-  Time mapping_rate_time;
+  std::optional<MappingRateLimiter::Schedule> schedule;
   if (pool.max_mappings_per_second != 0) {
-    mapping_rate_time =
-        std::max(arrival_time, subscriber ? subscriber->mapping_rate_time : Time{}) +
-        kMappingBurstInterval / pool.max_mappings_per_second;
-    if (mapping_rate_time > arrival_time + kMappingBurstInterval) {
-      return Translation::from_drop(DropReason::kMappingRate);
-    }
+    schedule = mapping_rates_.schedule_mapping(subscriber_address,
+                                               subscriber ? subscriber->mapping_rate_time : Time{},
+                                               arrival_time, pool.max_mappings_per_second);
+    if (!schedule) return Translation::from_drop(DropReason::kMappingRate);
   }
 
   // RFC 6888 REQ-2: all mappings use one address. Only a drain or another pool changes it.
@@ -93,7 +89,10 @@ Translation SubscriberTable::allocate_port(const TransportAddress& inside, Time 
   }
 
   const Translation translation = allocate_from_blocks(*subscriber, pool, inside, context);
-  if (!translation.is_dropped()) subscriber->mapping_rate_time = mapping_rate_time;
+  if (schedule && !translation.is_dropped()) {
+    subscriber->mapping_rate_time = schedule->rate_time;
+    mapping_rates_.commit_schedule(subscriber_address, *schedule);
+  }
   return translation;
 }
 
@@ -257,7 +256,9 @@ void SubscriberTable::return_block_to_pool(const BlockRow& row, Context& context
   while (*link && *link != block) link = &blocks_.find(*link)->next_block;
   if (!*link) return;  // The block is that of an earlier holder of the address.
   *link = row->next_block;
-  if (!subscriber->first_block) subscriber.erase();
+  if (subscriber->first_block) return;
+  mapping_rates_.erase_subscriber(subscriber.get_key());
+  subscriber.erase();
 }
 
 std::vector<PortBlock> SubscriberTable::list_blocks(std::uint32_t subscriber_address) const {
@@ -332,6 +333,7 @@ void SubscriberTable::release_subscriber(std::uint32_t subscriber_address) {
     leases_.set_lease(block, aliases_.get_subscriber_id(subscriber_address), LeaseState::kOrphaned);
   }
   if (const auto subscriber = subscribers_.find(subscriber_address)) subscriber.erase();
+  mapping_rates_.erase_subscriber(subscriber_address);
 }
 
 std::uint32_t SubscriberTable::get_unused_flow_quota(std::uint32_t inside_address) const {

@@ -12,6 +12,7 @@
 #include "chainkeeper/subscriber_scan.h"
 #include "index_allocator.h"
 #include "lease_table.h"
+#include "mapping_rate_limiter.h"
 #include "nat_config.h"
 #include "pool_selector.h"
 #include "restore_quarantine.h"
@@ -137,6 +138,7 @@ class SubscriberTable {
   ConfirmationTable confirmations_;  // A timer for each active block, with a live clock.
   // For each active block outside its subscriber's pool: the time of that change of the pool.
   Table<PortBlock, Time> block_drains_;
+  MappingRateLimiter mapping_rates_;
 };
 
 }  // namespace chainkeeper::nat

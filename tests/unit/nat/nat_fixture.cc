@@ -27,13 +27,14 @@ Endpoint replace_port(Endpoint endpoint, std::uint16_t port) {
 PacketBytes build_message(Direction direction, std::uint8_t protocol, const Endpoint& local,
                           const Endpoint& remote, std::uint8_t tcp_flags) {
   const bool is_outbound = direction == Direction::kOutbound;
+  // The peer's ACK of 0 covers the payload, and a RST has that next sequence number.
+  const std::uint32_t sequence = (tcp_flags & kTcpRst) != 0 ? 0 : 0U - 100;
   return build_packet({.source = is_outbound ? local : remote,
                        .destination = is_outbound ? remote : local,
                        .protocol = protocol,
                        .payload = "data",
                        .tcp_flags = tcp_flags,
-                       .tcp_sequence = 0U - 100,  // The peer's ACK of 0 covers the payload.
-
+                       .tcp_sequence = sequence,
                        .icmp_type = static_cast<std::uint8_t>(is_outbound ? 8 : 0),
                        .icmp_rest = std::uint32_t{local.port} << 16U});
 }

@@ -88,5 +88,51 @@ TEST_F(PlanPoolTest, LaterValueSelectsAPoolUnlessTheLimiterHasPassedItOver) {
   }
 }
 
+TEST_F(PlanPoolTest, PoolIsThatOfEitherLimitersPlanAfterAnyChanges) {
+  const std::string second_limiter =
+      "[[function]]\ntype = 'rate_limiter'\nname = 'second'\n"
+      "plan = [{name = 'business'}, {name = 'home'}]\n";
+  std::string pool_plan = "gold";
+  harness_.emplace(FunctionRegistry{make_nat_type(), make_rate_limiter_type()},
+                   make_plan_config(pool_plan) + second_limiter);
+  const std::array<std::string, 2> limiter_names{"rate_limiter", "second"};
+  const std::array<std::string, 4> plan_names{"gold", "business", "silver", "home"};
+  std::array<std::string, 2> expected_plans{"gold", ""};
+  harness_->report_session({.subscriber = kClient.address, .session_name = "a"});
+  // Leaves the row that an assignment in a chain with one limiter has.
+  harness_->send_command("nat",
+                         {{"action", "set_plan"}, {"address", "100.64.0.1"}, {"plan", "gold"}});
+  std::mt19937 random(1);
+  for (std::uint16_t step = 1; step <= 500; ++step) {
+    const unsigned plan_index = step == 1 ? 3 : random() % 4;
+    const std::string& limiter_name = limiter_names[plan_index % 2];
+    const unsigned choice = step == 1 ? 0 : random() % 8;
+    if (choice < 3) {
+      harness_->send_command(limiter_name, {{"action", "set_plan"},
+                                            {"address", "100.64.0.1"},
+                                            {"plan", plan_names[plan_index]},
+                                            {"function", limiter_name}});
+    } else if (choice < 6) {
+      harness_->report_session({.subscriber = kClient.address,
+                                .status = SessionStatus::kInterim,
+                                .plan = plan_names[plan_index],
+                                .session_name = "a",
+                                .arrival_time = harness_->get_time()});
+    } else if (choice == 6) {
+      pool_plan = plan_names[plan_index];
+      harness_->reload(make_plan_config(pool_plan) + second_limiter);
+    } else {
+      harness_->cut_power();
+    }
+    if (choice < 6) expected_plans[plan_index % 2] = plan_names[plan_index];
+    ASSERT_EQ(to_string(open_flow(kUdp, replace_port(kClient, step)).address),
+              std::ranges::count(expected_plans, pool_plan) != 0 ? "198.19.0.0" : "198.18.0.0")
+        << "step " << step;
+    advance_time(40s);
+  }
+  harness_->release_subscriber(kClient.address);
+  EXPECT_EQ(count_rows("limiter_plans"), 0U);
+}
+
 }  // namespace
 }  // namespace chainkeeper::nat_test

@@ -232,6 +232,20 @@ TEST_F(NatDrainTest, N15KeepsAMappingOnADrainedAddressIfNoOtherHasABlock) {
   EXPECT_EQ(open_flow(kUdp, make_subscriber(127)).address, public_end.address);
 }
 
+TEST_F(NatDrainTest, AnIcmpErrorQuotesThePublicEndOfItsFlow) {
+  const Endpoint old_end = open_flow(kUdp, kClient, kOtherServer);
+  drain_address(old_end.address);
+  const Endpoint new_end = open_flow(kUdp);
+  ASSERT_NE(new_end, old_end);
+  for (const auto& [server, public_end] : {std::pair(kServer, new_end), {kOtherServer, old_end}}) {
+    const auto build_error = [&server = server](const Endpoint& local) {
+      return build_icmp_error(local, server, 3, 3,
+                              build_message(Direction::kInbound, kUdp, local, server));
+    };
+    EXPECT_EQ(send_outbound(build_error(kClient)).bytes, build_error(public_end));
+  }
+}
+
 TEST_F(NatDrainTest, CountsAMovedFlowOnce) {
   const auto send_to_peers = [this] {
     Endpoint public_end;

@@ -201,5 +201,43 @@ TEST_F(NatReclaimTest, RefusesASynOnlyIfEveryPortHasALiveConnection) {
   expect_empty_tables();
 }
 
+TEST_F(NatReclaimTest, KeepsAClosedDownloadUntilItsEndIsAcknowledged) {
+  for (const bool is_acknowledged : {false, true}) {
+    start_chain({kOnePortKeys});
+    public_end_ = open_connection();
+    send_segment(Direction::kOutbound, 0, 0, 10, kTcpAck | kTcpFin);
+    send_segment(Direction::kInbound, 0, 11, 1000, kTcpAck | kTcpFin);
+    if (is_acknowledged) {
+      send_segment(Direction::kOutbound, 11, 1001, 0);
+      EXPECT_EQ(send_new_syn(), kForwarded);
+    } else {
+      advance_time(1s);
+      expect_port_after(30s);
+    }
+  }
+}
+
+TEST_F(NatReclaimTest, IgnoresAResetOutsideTheUnacknowledgedBytes) {
+  for (const std::uint32_t sequence : {999U, 1000U, 1500U, 1501U, 1U << 30U}) {
+    for (const bool has_blind_syn : {false, true}) {
+      start_chain({kOnePortKeys});
+      public_end_ = open_connection();
+      send_segment(Direction::kInbound, 0, 0, 1500);
+      send_segment(Direction::kOutbound, 0, 1000, 0);
+      if (has_blind_syn) send_segment(Direction::kInbound, sequence - 1, 0, 0, kTcpSyn);
+      send_segment(Direction::kInbound, sequence, 0, 0, kTcpRst);
+      advance_time(600s);
+      EXPECT_EQ(count_rows("flows"), sequence >= 1000 && sequence <= 1500 ? 0U : 1U) << sequence;
+    }
+  }
+}
+
+TEST_F(NatReclaimTest, ForgedDataMakesNoBlindResetAcceptable) {
+  public_end_ = open_connection();
+  send_segment(Direction::kInbound, 1U << 30U, 0, 1);
+  send_segment(Direction::kInbound, (1U << 30U) + 1, 0, 0, kTcpRst);
+  expect_expiry_after(7440s, kTcp, public_end_);
+}
+
 }  // namespace
 }  // namespace chainkeeper::nat_test

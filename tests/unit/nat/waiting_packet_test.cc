@@ -162,6 +162,29 @@ TEST_F(NatWaitingPacketTest, BacklogOfNewFlowsKeepsToTheMappingRateOfItsArrivals
   }
 }
 
+TEST_F(NatWaitingPacketTest, MappingRateRefusesAnOvertakenBacklogOnlyAboveTheLimit) {
+  for (const int current_rate : {5, 20}) {
+    restart_chain("max_mappings_per_second = 10");
+    harness_->hold_progress(harness_->get_time());
+    std::uint16_t port = 0;
+    for (int index = 0; index < 10 * current_rate; ++index) {
+      advance_time(1000ms / current_rate);
+      send_outbound(kUdp, replace_port(kClient, ++port));
+    }
+    // The other gateway has received 5 packets per second during these 10 s.
+    int forwarded_count = 0;
+    for (int index = 0; index < 45; ++index) {
+      const HarnessInput input{.bytes = build_packet({replace_port(kClient, ++port), kServer}),
+                               .wait = 10s - index * 200ms};
+      forwarded_count += harness_->send_batch({input}).at(0).is_forwarded ? 1 : 0;
+    }
+    EXPECT_EQ(forwarded_count, current_rate == 5 ? 45 : 0);
+    end_wait();
+    advance_time(3h);
+    EXPECT_EQ(count_rows("mapping_arrivals"), 0U);
+  }
+}
+
 // Two gateways stall at random. The model sees each packet when it arrives.
 TEST_F(NatWaitingPacketTest, DelaysLoseNoMappingOfAModelOnArrivalTimes) {
   constexpr Duration kTimeout = 15s;
