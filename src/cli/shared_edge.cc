@@ -4,12 +4,23 @@
 
 #include <fmt/core.h>
 
+#include "runtime/expired_command.h"
+
 namespace chainkeeper {
 namespace {
 
 // A partition that has stalled for longer takes no more records, so that it cannot occupy every
-// thread, and few changes apply long after their timeouts.
+// thread.
 constexpr Duration kMaxSubmissionStall = 3s;
+
+// A later outcome may be that of an expired record. The margin is for the leader's estimate of this
+// host's clock.
+constexpr Duration kMaxOutcomeWait = kMaxCommandWait - 200ms;
+
+std::runtime_error make_timeout_error(std::uint32_t partition) {
+  return std::runtime_error(fmt::format(
+      "timed out before partition {} confirmed the request; it may still take effect", partition));
+}
 
 }  // namespace
 
@@ -27,8 +38,7 @@ RecordSender::Result SharedEdge::Sender::send_record(std::uint32_t partition,
   }
   eventfd_write(edge_.wakeup_.get(), 1);
   if (result.wait_for(get_timeout()) == std::future_status::ready) return result.get();
-  throw std::runtime_error(fmt::format(
-      "timed out before partition {} confirmed the request; it may still take effect", partition));
+  throw make_timeout_error(partition);
 }
 
 SharedEdge::SharedEdge(ClusterSession& session)
@@ -62,8 +72,8 @@ void SharedEdge::submit_records() {
   for (Submission& submission : submissions) {
     auto& queue = pending_.at(submission.partition);
     if ((queue.empty() || submission.time - queue.front().time < kMaxSubmissionStall) &&
-        edge_.submit_record(submission.partition,
-                            {submission.kind, {}, submission.body.get_view()})) {
+        edge_.submit_record(submission.partition, {submission.kind, {}, submission.body.get_view()},
+                            {submission.time})) {
       queue.push_back(std::move(submission));
       continue;
     }
@@ -79,7 +89,11 @@ void SharedEdge::handle_outcome(std::uint32_t partition, const Outcome& outcome)
   std::vector<Json> events;
   visit_generated_packets(
       outcome, [&](Direction, ByteView event) { events.push_back(Json::parse(get_text(event))); });
-  queue.front().result.set_value({outcome, std::move(events)});
+  if (get_monotonic_time() - queue.front().time < kMaxOutcomeWait) {
+    queue.front().result.set_value({outcome, std::move(events)});
+  } else {
+    queue.front().result.set_exception(std::make_exception_ptr(make_timeout_error(partition)));
+  }
   queue.pop_front();
 }
 

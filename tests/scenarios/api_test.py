@@ -360,6 +360,19 @@ class ApiTest(ApiFixture):
 
         wait_until(is_answered, "the API answered")
 
+    def test_change_that_timed_out_has_no_later_effect(self) -> None:
+        path = "/v1/blocks/100.64.0.7"
+        store_names = [f"store:{index}" for index in range(3)]
+        self.expect_status(200, "PUT", "/v1/subscribers/100.64.0.7/plan", '-d{"plan": "slow"}')
+        self.send_signal(SIGSTOP, *store_names)
+        self.expect_status(503, "PUT", path)
+        self.send_signal(SIGCONT, *store_names)
+        # This record follows the block's in their partition.
+        wait_until(lambda: self.request("PUT", "/v1/subscribers/100.64.0.7/plan",
+                                        '-d{"plan": "slow"}').status == 200, "the API answered")
+        self.assertFalse(
+            self.get_json("/v1/subscribers/100.64.0.7")["functions"]["scan_detector"]["blocked"])
+
     def test_block_of_a_remote_address_has_a_record_before_its_command(self) -> None:
         answer = self.expect_status(200, "PUT", "/v1/blocks/203.0.113.9")
         first, second = sorted(self.list_audit_records(), key=itemgetter("sequence"))

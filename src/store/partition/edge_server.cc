@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/probe_queue.h"
+#include "runtime/expired_command.h"
 #include "runtime/expired_packet.h"
 #include "runtime/payload_waiver.h"
 
@@ -166,6 +167,10 @@ bool EdgeServer::accept_frame(Edge& edge, ByteView frame) {
                              run.arrivals.clock_offset);
       marked_records = mark_expired_packets(records, std::min(send_time - timeout, expiry_time));
       records = marked_records;
+    } else if (edge.sends_commands && header.earliest_arrival_time != MonotonicTime{}) {
+      marked_records = mark_expired_commands(
+          records, Time{(host_time - edge.clock.get_offset()).time_since_epoch()});
+      if (!marked_records.empty()) records = marked_records;
     }
   }
   edge.accepted += stamper_.add_records(run, records, header.has_more, edge.sends_commands);

@@ -1,0 +1,38 @@
+// A command or release *expires* once it has waited for its stamp for kMaxCommandWait. Its sender
+// has reported a timeout by then, and its client may have made later changes through another edge.
+// It still takes its stamp, but as a command that no function can read. A sender asks for this by
+// giving the record its PacketOrigin::arrival_time.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <vector>
+
+#include "config/segment_config.h"
+#include "runtime/record.h"
+
+namespace chainkeeper {
+
+inline constexpr Duration kMaxCommandWait = std::chrono::seconds(10);
+
+// Returns a copy of `records` without the effect of the commands that have expired at `now`, which
+// is on the edge's clock. Returns no bytes if none has. Throws DecodeError.
+inline std::vector<std::uint8_t> mark_expired_commands(ByteView records, Time now) {
+  std::vector<std::uint8_t> copy;
+  for (ByteReader reader(records); !reader.is_at_end();) {
+    const Record record = read_record(reader);
+    if ((record.kind != RecordKind::kCommand && record.kind != RecordKind::kRelease) ||
+        record.time == Time{} || record.time > now - kMaxCommandWait || record.body.size() < 2) {
+      continue;
+    }
+    if (copy.empty()) copy.assign(records.begin(), records.end());
+    std::uint8_t* const header = &copy[record.body.data() - records.data() - kRecordHeaderBytes];
+    const MutableByteView body =
+        write_record_header(header, RecordKind::kCommand, record.time, record.body.size());
+    body[0] = kNoFunctionId;
+    body[1] = 0;  // The command's text is empty.
+  }
+  return copy;
+}
+
+}  // namespace chainkeeper
