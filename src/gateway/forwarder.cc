@@ -39,7 +39,8 @@ bool has_icmp_error_type(const Packet& packet) {
 
 // RFC 1191 section 4 and RFC 4443 section 3.2. The gateway has no address, so the error comes from
 // the destination of `packet`, which also satisfies the sender's reverse-path filter.
-PacketBytes build_too_big_error(const Packet& packet, std::size_t mtu) {
+PacketBytes build_too_big_error(const Packet& packet, std::size_t mtu,
+                                std::uint8_t ttl = PacketSpec{}.ttl) {
   constexpr std::size_t kMaxIpv4QuoteBytes = 548;
   constexpr std::size_t kMaxIpv6QuoteBytes = 1232;
   const bool is_ipv4 = packet.is_ipv4();
@@ -52,6 +53,7 @@ PacketBytes build_too_big_error(const Packet& packet, std::size_t mtu) {
        .icmp_type = static_cast<std::uint8_t>(is_ipv4 ? 3 : 2),
        .icmp_code = static_cast<std::uint8_t>(is_ipv4 ? 4 : 0),
        .icmp_rest = static_cast<std::uint32_t>(mtu),
+       .ttl = ttl,
        .has_dont_fragment = true});
 }
 
@@ -294,7 +296,9 @@ void Forwarder::send_nat64_packet(Side side, const Outcome& outcome) {
   parse_packet(outcome.packet, get_direction(outcome.kind), packet);
   if (!admit_too_big_error(packet)) return;
   const MonotonicTime arrival_time = std::exchange(arrival_time_, MonotonicTime{now_});
-  submit_packet(get_record_kind(get_ingress_direction(side)), build_too_big_error(packet, mtu));
+  // RFC 5082: no routed packet has this TTL, so the rate limiter knows that no subscriber sent it.
+  submit_packet(get_record_kind(get_ingress_direction(side)),
+                build_too_big_error(packet, mtu, /*ttl=*/UINT8_MAX));
   arrival_time_ = arrival_time;
 }
 

@@ -18,6 +18,12 @@ inline constexpr std::uint64_t kMtuByteCount = 1500;  // The smallest burst.
 // Below this share of its burst, the shard fills every reserve to the same fraction.
 inline constexpr std::uint64_t kRationingDivisor = 8;
 
+// The reserves and the level of rationing are shares of at most 1 s of the rate, since rationing
+// lasts until they have refilled.
+inline std::uint64_t get_rationed_burst(const RateLimit& limit) {
+  return std::min(limit.burst_byte_count, limit.bits_per_second / 8);
+}
+
 // Arrivals lose nothing while the shard does not ration. In 32nds of the burst, the reserves take 7
 // from the shard's bucket, and let the requests run ahead of the packets by 7. Rationing starts at
 // 4 or less, `max_lateness` costs 2, and the ledger's slots cost 2. That leaves 10 for the
@@ -25,9 +31,9 @@ inline constexpr std::uint64_t kRationingDivisor = 8;
 struct Aggregate {
   Aggregate(const RateLimit& limit, std::uint32_t partition_count)
       : shard_limit(limit), max_lateness(get_refill_duration(limit) / 16) {
-    if (limit.burst_byte_count < get_min_windowed_burst(partition_count)) return;
-    const std::uint64_t reserve =
-        limit.burst_byte_count / 32 * 7 / get_reserve_count(partition_count);
+    const std::uint64_t burst = get_rationed_burst(limit);
+    if (burst < get_min_windowed_burst(partition_count)) return;
+    const std::uint64_t reserve = burst / 32 * 7 / get_reserve_count(partition_count);
     max_packet_byte_count = std::max(kMtuByteCount, reserve / 8);
     window_byte_count = reserve - max_packet_byte_count;
     shard_limit.burst_byte_count -= reserve * partition_count;

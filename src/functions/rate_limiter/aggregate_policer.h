@@ -42,6 +42,12 @@ class AggregatePolicer {
     window->balance = std::min(balance, window->max_balance);
   }
 
+  // Complete phase. Returns whether the shard has not rationed the current window.
+  bool has_full_grant(const PlanKey& key) const {
+    const GrantedWindow* window = granted_windows_.peek(key);
+    return window != nullptr && window->grant.token_count == window->byte_count;
+  }
+
  private:
   struct RequestedWindow {
     std::uint64_t byte_count = 0;

@@ -11,10 +11,19 @@
 
 namespace chainkeeper::rate_limiter {
 
-// Such an error, as from a router on the inside, arrives in the partition of the quoted subscriber.
-// It must not take that subscriber's tokens, and its sender's bucket is in another partition. So
-// the sender has a bucket in each partition, with that partition's share of its plan. Only a
-// shard knows the sender's assigned plan, so the buckets belong to the complete phase.
+// A gateway sends its NAT64 Packet Too Big errors from the subscriber's address, and limits their
+// rate itself. No packet from behind a router has their hop limit (RFC 5082).
+inline bool is_gateway_error(const Packet& packet) {
+  constexpr std::uint8_t kUnreachableType = 3;
+  constexpr std::uint8_t kFragmentationNeededCode = 4;
+  return packet.ttl == UINT8_MAX && packet.is_outbound() && packet.is_nat64() &&
+         packet.icmp_type == kUnreachableType && packet.icmp_code == kFragmentationNeededCode;
+}
+
+// An error about another host, as from an inside router, arrives in the partition of the quoted
+// subscriber. It must not take that subscriber's tokens, and its sender's bucket is in another
+// partition. So the sender has a bucket in each partition, with that partition's share of its plan.
+// Only a shard knows the sender's assigned plan, so the buckets belong to the complete phase.
 class ErrorPolicer {
  public:
   static constexpr std::string_view kTableName = "error_buckets";

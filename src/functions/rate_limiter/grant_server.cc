@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <chrono>
 
+#include "aggregate.h"
+
 namespace chainkeeper::rate_limiter {
 namespace {
 
@@ -22,6 +24,14 @@ constexpr Duration kMaxStepSum = Duration::max() / 5;
 
 Time clamp_to_valid_time(Time time) { return std::clamp(time, Time{}, kNever); }
 
+// Replicas of the previous state version must compute the same level.
+std::uint64_t get_rationing_level(const AggregateOperation& request) {
+  const std::uint64_t burst = request.burst_change == BurstChange::kUntracked
+                                  ? request.shard_limit.burst_byte_count
+                                  : get_rationed_burst(request.shard_limit);
+  return std::max<std::uint64_t>(burst / kRationingDivisor, 1);
+}
+
 }  // namespace
 
 GrantServer::GrantServer(SharedSetup& setup)
@@ -31,7 +41,9 @@ GrantServer::GrantServer(SharedSetup& setup)
       followed_buckets_(setup, "followed_buckets",
                         {.max_row_count = kMaxGrantRowCount, .expiry = Expiry::kDeferred}),
       clock_offsets_(setup, "clock_offsets", {.max_row_count = kMaxGrantRowCount}),
-      step_sum_(setup, "clock_step_sum") {
+      step_sum_(setup, "clock_step_sum"),
+      packet_balances_(setup, "packet_balances",
+                       {.max_row_count = kMaxGrantRowCount, .expiry = Expiry::kDeferred}) {
   setup.add_operation<RequestGrant>(
       [this](const RequestGrant& request, Time now) { return grant_window(request, now); });
   setup.add_operation<RequestPacketTokens>(
@@ -99,7 +111,7 @@ Grant GrantServer::grant_window(const RequestGrant& request, Time now) {
 
   // Excess packets may leave their tokens unused, so they get them only from a half-full bucket.
   const std::uint64_t burst = request.shard_limit.burst_byte_count;
-  const std::uint64_t rationing_level = std::max<std::uint64_t>(burst / kRationingDivisor, 1);
+  const std::uint64_t rationing_level = get_rationing_level(request);
   const Time arrival_time = clamp_to_valid_time(request.arrival_time);
   const bool may_cover_excess = arrival_time < window.excess_end_time;
   const std::uint64_t sufficient_level = may_cover_excess ? burst / 2 : rationing_level;
@@ -143,6 +155,18 @@ GrantServer::BucketTable::Row GrantServer::find_followed_bucket(
   return bucket;
 }
 
+// Adds `earned_count` to the partition's balance, and takes the packet's bytes if that covers them.
+bool GrantServer::spend_ration(const RequestPacketTokens& request, std::uint64_t earned_count,
+                               Time now) {
+  const auto balance = packet_balances_.find_or_insert({request.key, request.partition});
+  if (!balance) return false;
+  balance.set_deadline(now + kWindowRetention);
+  *balance += earned_count;
+  if (*balance < request.byte_count) return false;
+  *balance -= request.byte_count;
+  return true;
+}
+
 bool GrantServer::grant_packet(const RequestPacketTokens& request, Time now) {
   auto bucket = find_followed_bucket(request);
   const Time deadline = add_saturating(now, request.subscriber_refill_duration);
@@ -151,8 +175,14 @@ bool GrantServer::grant_packet(const RequestPacketTokens& request, Time now) {
              : request.is_excess != 0) {
     return false;
   }
-  const Offer offer = make_offer(request, request.byte_count, now);
-  if (offer.token_count == request.byte_count) {
+  // A packet that is too large for a window must lose the same fraction as the windows.
+  const bool is_rationed =
+      request.burst_change == BurstChange::kAddsIncrease && request.byte_count > kMtuByteCount;
+  const std::uint64_t level = is_rationed ? get_rationing_level(request) : 0;
+  const Offer offer = make_offer(request, std::max<std::uint64_t>(request.byte_count, level), now);
+  if (offer.token_count >= request.byte_count &&
+      (offer.token_count >= level ||
+       spend_ration(request, __uint128_t{request.byte_count} * offer.token_count / level, now))) {
     ledger_.take_tokens(offer.account, offer.time, request.byte_count, offer.slot_deadline);
     if (bucket) bucket->try_take(request.byte_count, request.arrival_time);
     return true;

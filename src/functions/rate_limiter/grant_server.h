@@ -45,6 +45,7 @@ class GrantServer {
 
   Grant grant_window(const RequestGrant& request, Time now);
   bool grant_packet(const RequestPacketTokens& request, Time now);
+  bool spend_ration(const RequestPacketTokens& request, std::uint64_t earned_count, Time now);
   BucketTable::Row find_followed_bucket(const RequestPacketTokens& request);
   Offer make_offer(const AggregateOperation& request, std::uint64_t max_count, Time now);
   Time convert_arrival_time(const AggregateOperation& request, Time now);
@@ -56,6 +57,7 @@ class GrantServer {
   BucketTable followed_buckets_;
   Table<std::uint32_t, ClockOffset> clock_offsets_;  // By partition.
   Table<bool, Duration> step_sum_;  // The ledger's time is the shard's time less this.
+  Table<WindowKey, std::uint64_t> packet_balances_;  // See spend_ration.
 };
 
 }  // namespace chainkeeper::rate_limiter

@@ -88,8 +88,10 @@ class RateLimiter final : public Function {
   }
 
   void process_packet(const Packet& packet, Context& context) override {
-    if (error_policer_.applies_to(packet)) [[unlikely]] {
-      return context.call(FindAssignment{settings_.get_subscriber(packet.icmp_error_source)});
+    if (packet.is_icmp_error) [[unlikely]] {
+      if (is_gateway_error(packet)) return;
+      if (error_policer_.applies_to(packet))
+        return context.call(FindAssignment{settings_.get_subscriber(packet.icmp_error_source)});
     }
     const Time now = context.get_time();
     const SubscriberKey key = get_subscriber_key(settings_, packet);
@@ -287,10 +289,14 @@ class RateLimiter final : public Function {
     const bool has_own_tokens = verdict.value_or(operation.is_excess == 0);
     const bool has_passed = has_own_tokens && has_aggregate_tokens;
     plan_row.counters.add_packet(packet, has_passed);
-    if (!has_passed)
-      context.drop(has_own_tokens ? DropReason::kOverAggregateRate
-                                  : DropReason::kOverSubscriberRate);
-    return has_passed;
+    if (has_passed) return true;
+    // An excess packet has tokens only from an earlier overload, which may have ended.
+    const bool is_own_excess = operation.is_excess != 0 &&
+                               operation.source == PolicePacket::Source::kWindow &&
+                               aggregates_.has_full_grant({operation.plan, packet.direction});
+    context.drop(has_own_tokens && !is_own_excess ? DropReason::kOverAggregateRate
+                                                  : DropReason::kOverSubscriberRate);
+    return false;
   }
 
   [[gnu::noinline]] void police_foreign_error(const Packet& packet, PlanTag assigned_plan,

@@ -71,7 +71,8 @@ std::optional<Aggregate> read_aggregate(ConfigReader& config, const RateLimit& p
       partition_count);
   if (aggregate.window_byte_count == 0) {
     config.inform("aggregate_burst",
-                  fmt::format("below {} bytes, each packet of the plan waits for a shard",
+                  fmt::format("below {} bytes, or as many per second, each packet of the plan "
+                              "waits for a shard",
                               Aggregate::get_min_windowed_burst(partition_count)));
   }
   return aggregate;

@@ -203,6 +203,7 @@ TEST_F(ForwarderTest, ReportsANat64PacketThatOutgrewTheMtuThroughTheChain) {
   const Packet error = parse_valid(submitted_[0].bytes);
   EXPECT_TRUE(error.is_icmp_error && error.icmp_type == 2 && has_valid_checksum(error));
   EXPECT_EQ(load_big_endian32(error.payload.data() - 4), 1400);
+  EXPECT_EQ(error.ttl, 255);
 }
 
 TEST_F(ForwarderTest, AddsAMissingUdpChecksumBeforeItFragments) {

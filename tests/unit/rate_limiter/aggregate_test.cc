@@ -132,6 +132,45 @@ TEST(AggregateTest, DropsEndWithinOneWindowOfAnOverload) {
   EXPECT_EQ(count_drops(packets), 0U);
 }
 
+TEST(AggregateTest, DropsEndWithinASecondOfAnOverloadWhateverTheBurst) {
+  for (const std::int64_t bytes_per_ms : {125, 1000}) {
+    std::vector<ModelPacket> packets;
+    add_steady_traffic(packets, 0, 15'000, 3 * bytes_per_ms, 0, 200);
+    add_steady_traffic(packets, 15'000, 25'000, bytes_per_ms * 8 / 10, 0, 200);
+    LimiterChain chain = make_aggregate_chain({bytes_per_ms, 8000 * bytes_per_ms});
+    deliver_packets(chain, packets, /*has_live_clock=*/false);
+    EXPECT_GT(count_drops(packets), 0U);
+    std::erase_if(packets, [](const ModelPacket& packet) { return packet.arrival_ms < 16'000; });
+    EXPECT_EQ(count_drops(packets), 0U) << bytes_per_ms;
+  }
+}
+
+TEST(AggregateTest, PacketsThatFitNoWindowLoseTheSameFraction) {
+  std::vector<ModelPacket> packets;
+  for (std::int64_t time_ms = 0; time_ms < 15'000; time_ms += 3)
+    packets.push_back({time_ms, 3000, 0});
+  add_steady_traffic(packets, 0, 15'000, 1000, 1, 7);
+  LimiterChain chain = make_aggregate_chain(kWindowedLimit);
+  deliver_packets(chain, packets, /*has_live_clock=*/false);
+  const std::int64_t total_byte_count = count_passed_bytes(packets);
+  EXPECT_GE(total_byte_count, 15'000 * kWindowedLimit.bytes_per_ms);
+  std::erase_if(packets, [](const ModelPacket& packet) { return packet.subscriber_index != 0; });
+  EXPECT_NEAR(100 * count_passed_bytes(packets) / total_byte_count, 50, 3);
+}
+
+TEST(AggregateTest, AfterAnOverloadASubscribersExcessHasItsOwnReason) {
+  std::vector<ModelPacket> packets;
+  add_steady_traffic(packets, 0, 20'000, 800, 0, 4);
+  add_steady_traffic(packets, 0, 10'000, 3200, 4, 16);
+  LimiterChain chain =
+      make_aggregate_chain({625, 625'000}, 16, ModelLimit{125, 125'000}.format_keys());
+  deliver_packets(chain, packets, /*has_live_clock=*/false);
+  EXPECT_GT(std::ranges::count(packets, "over_aggregate_rate", &ModelPacket::drop_reason), 0);
+  std::erase_if(packets, [](const ModelPacket& packet) { return packet.arrival_ms < 12'000; });
+  EXPECT_GT(count_drops(packets), 0U);
+  EXPECT_EQ(std::ranges::count(packets, "over_aggregate_rate", &ModelPacket::drop_reason), 0);
+}
+
 // The subscriber's shadow bucket is empty after the first second.
 TEST(AggregateTest, R3DroppedPacketsLeaveTheirTokensForLaterOnes) {
   for (const ModelLimit& limit : {kWindowedLimit, ModelLimit{1000, 100'000}}) {

@@ -302,5 +302,27 @@ TEST(RateLimiterTest, InboundSweepLeavesRowsForSubscribersThatSend) {
   EXPECT_EQ(chain.drain_tokens(kSubscriber, Direction::kInbound), 2000U);
 }
 
+TEST(GatewayErrorTest, OnlyTheGatewaysNat64ErrorsTakeNoTokens) {
+  for (const std::uint8_t ttl : {254, 255}) {
+    LimiterChain chain(kSlowLimit,
+                       "[[function]]\ntype = 'nat'\npublic_prefixes = ['198.18.0.0/30']\n"
+                       "nat64_prefixes = ['64:ff9b::/96']");
+    const Endpoint subscriber = make_endpoint("2001:db8::1", 5000);
+    const Endpoint server = make_endpoint("64:ff9b::203.0.113.1", 443);
+    const PacketBytes upload = build_packet({subscriber, server, kUdp, std::string(900, 'x')});
+    const PacketBytes quote = build_packet({server, subscriber, kUdp, std::string(900, 'x')});
+    const PacketBytes error = build_packet({.source = subscriber,
+                                            .destination = server,
+                                            .protocol = kIcmpV6,
+                                            .payload = get_text(quote),
+                                            .icmp_type = 2,
+                                            .icmp_rest = 1400,
+                                            .ttl = ttl});
+    EXPECT_TRUE(chain.send_packet(Direction::kOutbound, upload).is_forwarded);
+    EXPECT_TRUE(chain.send_packet(Direction::kOutbound, error).is_forwarded);
+    EXPECT_EQ(chain.send_packet(Direction::kOutbound, upload).is_forwarded, ttl == 255);
+  }
+}
+
 }  // namespace
 }  // namespace chainkeeper::rate_limiter
