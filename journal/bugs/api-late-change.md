@@ -6,9 +6,9 @@
 
 **Cause.** The edge resends a record without a limit.
 
-**Fix.** The API gives each record its time of submission. After 10 s the leader stamps it as a command that no function reads, as it does with an expired packet. The API reports no outcome that late as a success.
-Withdrawing the record at the edge was rejected: it can already wait in a paused leader's socket.
+**Fix.** The API gives each record its time of submission. After 9.5 s the leader stamps it as a command that no function reads, as it does with an expired packet. The API reports no outcome that late as a success.
+Withdrawing the record at the edge was rejected: it can already wait in a paused leader's socket. A limit of exactly 10 s failed the test, since the estimate of the edge's clock drifts by milliseconds.
 
 **Test.** `ExpiredCommandTest`, and `api_test.test_change_that_timed_out_has_no_later_effect`.
 
-**Cost.** A change, or an audit record alone, is lost in an outage of over 10 s; its client had status 503 anyway. The wire format is unchanged.
+**Cost.** A change, or an audit record alone, is lost in an outage of over 9.5 s; its client had status 503 anyway. The wire format is unchanged.

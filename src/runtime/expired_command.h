@@ -13,7 +13,8 @@
 
 namespace chainkeeper {
 
-inline constexpr Duration kMaxCommandWait = std::chrono::seconds(10);
+// Below the 10 s after which the API reports a timeout, by more than the error of an EdgeClock.
+inline constexpr Duration kMaxCommandWait = std::chrono::milliseconds(9500);
 
 // Returns a copy of `records` without the effect of the commands that have expired at `now`, which
 // is on the edge's clock. Returns no bytes if none has. Throws DecodeError.
