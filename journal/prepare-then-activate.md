@@ -27,7 +27,7 @@ So a restart also needs as many running store nodes as a confirmation does. With
 ## What was not built
 
 The full rule keeps the source's image beside the prepared one, until a quorum of the whole membership has flushed. The stored origin would have to name that membership, and a controller of protocol 7 would restart the group on each of its nodes.
-Two gaps remain without it, both found by reading:
+Two gaps remained without it, both found by reading. A [later fix](bugs/old-nodes-restart-earlier-history.md) closed the second:
 
 - From the first flush of the one voter until the others vote, its disk is indispensable. If it then fails, the group waits, and loses nothing.
 - With more store nodes than replicas, a restarted group can move to other nodes. If etcd is lost before their old images are removed, and only the old nodes return, they restart the earlier history unless a collector has seen the later one.

@@ -45,15 +45,15 @@ std::string describe_loss(const GroupStatus& group, bool accepts_outdated_state)
            "twice";
   }
   if (!group.has_survivor) return describe_empty_restart(group);
+  if (group.is_survivor_replaced && !accepts_outdated_state) {
+    return fmt::format("{}. With --accept-outdated-state it restarts instead from {}",
+                       describe_empty_restart(group), describe_survivor(group));
+  }
   if (group.is_survivor_on_disk) {
     return fmt::format(
         "restarts from the durable tables of {}, on the most advanced disk that is back. Its "
         "connections break, and every later change is undone, also a confirmed one",
         format_time(std::chrono::floor<std::chrono::seconds>(group.survivor_time)));
-  }
-  if (group.is_survivor_replaced && !accepts_outdated_state) {
-    return fmt::format("{}. With --accept-outdated-state it restarts instead from {}",
-                       describe_empty_restart(group), describe_survivor(group));
   }
   return fmt::format(
       "restarts from {}. Every later change is undone, also those of operators' commands{}",

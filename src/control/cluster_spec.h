@@ -85,8 +85,8 @@ struct ClusterSpec {
   // The revision that drained each. It applies to every node that joined earlier, also to one that
   // the controller did not know then.
   std::map<std::string, std::uint64_t> drained_domains;
-  // Store nodes that their groups replaced while they were silent. Their replicas can be of any
-  // age.
+  // Store nodes that their groups replaced while they were silent. Their replicas and images can be
+  // of any age.
   std::vector<NodeId> replaced_stores;
 
   std::map<GroupId, Generation> generations;  // Only those above 0.
@@ -111,6 +111,8 @@ struct ClusterSpec {
   std::map<ConfigVersion, TableLayouts> bundle_layouts;
 
   AddedField<8, std::vector<Token>> api_tokens;
+  // For each group that restarts from its disks, the voters of the source. See restart_source.h.
+  AddedField<8, std::map<GroupId, std::vector<NodeId>>> restart_sources;
 
   // Returns the layouts with which instances load `version`.
   TableLayouts get_table_layouts(ConfigVersion version) const;

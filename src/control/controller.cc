@@ -7,6 +7,7 @@
 #include "control/finalization.h"
 #include "control/instance_reconciler.h"
 #include "control/replica_reconciler.h"
+#include "control/restart_source.h"
 #include "control/spec_changes.h"
 #include "control/status_builder.h"
 #include "protocol/clock_messages.h"
@@ -544,6 +545,10 @@ void Controller::advance_spec(const ClusterView& view, MonotonicTime now) {
       replaced != view.spec.replaced_stores) {
     if (!next) next = view.spec;
     next->replaced_stores = std::move(replaced);
+  }
+  if (are_restart_sources_obsolete(view)) {
+    if (!next) next = view.spec;
+    next->restart_sources = {};
   }
   if (const PauseRevision revision = get_latest_pause_revision(view);
       revision > view.spec.pause_revision) {

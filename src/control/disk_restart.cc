@@ -5,6 +5,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "control/restart_source.h"
 #include "raft/membership.h"
 
 namespace chainkeeper {
@@ -22,6 +23,10 @@ constexpr std::string_view kMissingWitnessObstacle =
     "no collector has reported whether its data directories are outdated, and one of them is not "
     "back; start that store node, or the collector that ran before on its earlier directory (a new "
     "one cannot tell), or run `recover --accept-data-loss`";
+constexpr std::string_view kMissingSourceObstacle =
+    "it has begun to restart, and a majority of its earlier data directories is missing or cannot "
+    "be written; start those store nodes again, or empty their directories and run `recover "
+    "--accept-data-loss`";
 
 // Look-ups of the time by which the chosen image is behind the best one are undetermined.
 constexpr Duration kMaxImageLag = 1s;
@@ -283,6 +288,7 @@ class RestartJudge {
                (meets_every_majority(voters, has_final_disk) || are_all_members_known())) {
       // A live member's disk can still grow, and complete the quorum of a leader that is cut off.
       decision_.origin = choose_origin();
+      decision_.source_voters = voters;
     } else {
       decision_.obstacle = kMayRunObstacle;
     }
@@ -358,6 +364,7 @@ std::map<GroupId, ImagePosition> list_flushed_shard_positions(const ClusterView&
 }
 
 RestartDecision decide_restart(const ClusterView& view, const GroupView& group) {
+  if (lacks_source_voters(view, group)) return {.obstacle = kMissingSourceObstacle};
   const bool is_running = group.leader.report != nullptr || group.has_quorum();
   if (is_running && !view.spec.origins.contains(group.group)) return {};
   return RestartJudge(view, group).decide();
@@ -433,6 +440,7 @@ std::optional<ClusterSpec> restart_lost_groups(const ClusterView& view, std::uin
     if (!next) next = view.spec;
     next->generations[group->group] = choose_next_generation(view, *group);
     next->origins[group->group] = std::move(*decision.origin);
+    record_restart_source(view, *group, decision.source_voters, *next);
   }
   return next;
 }

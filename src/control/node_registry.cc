@@ -180,14 +180,19 @@ const KnownNode* NodeRegistry::find_live_node(const NodeId& id) const {
 }
 
 void NodeRegistry::erase_ended_nodes(std::vector<NodeId>& ids) const {
-  constexpr std::ptrdiff_t kMaxSilentNodeCount = 4096;
   std::set<SocketAddress> live_addresses;
   for (const auto& [id, node] : nodes_) {
     if (node.is_alive) live_addresses.insert(id.address);
   }
+  std::erase_if(ids, [&](const NodeId& id) {
+    return find_live_node(id) == nullptr && live_addresses.contains(id.address);
+  });
+  limit_silent_nodes(ids);
+}
+
+void NodeRegistry::limit_silent_nodes(std::vector<NodeId>& ids) const {
+  constexpr std::ptrdiff_t kMaxSilentNodeCount = 4096;
   const auto is_silent = [&](const NodeId& id) { return find_live_node(id) == nullptr; };
-  std::erase_if(
-      ids, [&](const NodeId& id) { return is_silent(id) && live_addresses.contains(id.address); });
   std::ptrdiff_t surplus = std::ranges::count_if(ids, is_silent) - kMaxSilentNodeCount;
   std::erase_if(ids, [&](const NodeId& id) { return is_silent(id) && surplus-- > 0; });
 }

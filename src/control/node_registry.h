@@ -124,6 +124,8 @@ class NodeRegistry {
   // Erases the nodes whose address has a later process. One that is only silent or unknown can
   // return, so those go only to bound the list, from its start.
   void erase_ended_nodes(std::vector<NodeId>& ids) const;
+  // Erases the first silent nodes of `ids` beyond a fixed number.
+  void limit_silent_nodes(std::vector<NodeId>& ids) const;
 
   // Returns the live members of a cluster that have `role`, ordered by name. A node that has
   // refused to join is no member.

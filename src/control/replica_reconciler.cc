@@ -7,6 +7,7 @@
 #include "control/bundle_replicator.h"
 #include "control/disk_restart.h"
 #include "control/failure_risk.h"
+#include "control/restart_source.h"
 #include "raft/membership.h"
 
 namespace chainkeeper {
@@ -288,6 +289,11 @@ std::set<std::uint16_t> reconcile_replicas(const ClusterView& view,
     std::vector<NodeId> planned = get_planned_members(view, placement, position);
     if (origin != view.spec.origins.end() || group.leader.report == nullptr) {
       unconverged.insert(position);
+      continue;
+    }
+    if (std::optional<std::vector<NodeId>> voters = choose_source_voters(view, group)) {
+      unconverged.insert(position);
+      if (!voters->empty()) changes.push_back({&group, std::move(*voters)});
       continue;
     }
     if (std::vector<NodeId> required = add_required_voters(view, group, planned);

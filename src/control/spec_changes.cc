@@ -159,6 +159,7 @@ class SpecEditor {
       next_.generations[group.group] = choose_next_generation(view_, group);
       next_.origins[group.group] =
           make_recovery_origin(position, request.accepts_replaced_replicas);
+      next_.restart_sources.value.erase(group.group);
     }
   }
 
@@ -249,7 +250,8 @@ class SpecEditor {
     const GroupView& group = view_.groups[position];
     if (group.leader.report != nullptr) return {{group.leader.node}, /*has_survivor=*/true};
     const std::optional<ReplicaView> survivor = find_survivor(view_, group, accepts_replaced);
-    if (const auto image = find_better_image(group, survivor))
+    const auto image = find_better_image(group, survivor);
+    if (image && (accepts_replaced || !has_only_replaced_state(view_, group)))
       return make_image_origin(view_, group, *image->report);
     if (survivor) return {{survivor->node}, /*has_survivor=*/true};
     // If its own set has no member left, the group starts on another, and is placed afterwards.

@@ -5,6 +5,7 @@
 
 #include "control/build_reserves.h"
 #include "control/disk_restart.h"
+#include "control/restart_source.h"
 #include "control/survivors.h"
 #include "raft/membership.h"
 
@@ -68,7 +69,7 @@ void describe_disks(const ClusterView& view, const GroupView& group, GroupStatus
       find_better_image(group, find_survivor(view, group, /*accepts_replaced=*/false));
   if (!image) return;
   status.has_survivor = status.is_survivor_on_disk = true;
-  status.is_survivor_replaced = false;
+  status.is_survivor_replaced = has_only_replaced_state(view, group);
   status.survivor_time = image->report->time;
 }
 
@@ -247,6 +248,7 @@ const NodeStatus* ClusterStatus::find_node(const NodeId& id) const {
 
 GroupHealth get_group_health(const ClusterView& view, const GroupView& group) {
   const auto origin = view.spec.origins.find(group.group);
+  if (lacks_source_voters(view, group)) return GroupHealth::kLost;
   if (group.leader.report != nullptr) {
     // `init` must not mark the set before the disks of a quorum have replaced it.
     if (origin != view.spec.origins.end() && !origin->second.snapshot_source.is_empty() &&

@@ -12,12 +12,37 @@ bool has_outdated_replica(const ClusterView& view, const NodeId& store) {
   return std::ranges::any_of(view.groups, [&](const GroupView& group) {
     const bool is_current = group.leader.report != nullptr &&
                             contains_node(group.leader.report->caught_up_voters, store);
-    return (group.has_replica_on(store) && !is_current) ||
+    const bool has_state = group.has_replica_on(store) ||
+                           std::ranges::count(group.images, store, &ImageView::node) > 0;
+    return (has_state && !is_current) ||
            std::ranges::count(group.obsolete_replicas, store, &ReplicaView::node) > 0;
   });
 }
 
+bool is_written_by(const ImageReport& image, const NodeId& store) {
+  return !image.writers.empty() && image.writers.front() == store;
+}
+
+// The images of an ended node last until the next holder of its directory has none of them.
+bool has_left_no_image(const KnownNode& successor, const NodeId& store) {
+  const DiskReport& disk = successor.report.disk;
+  if (!disk.is_present) return successor.is_successor_of(store);
+  return successor.holds_directory_of(store) &&
+         std::ranges::none_of(
+             disk.images, [&](const ImageReport& image) { return is_written_by(image, store); });
+}
+
 }  // namespace
+
+bool has_only_replaced_state(const ClusterView& view, const GroupView& group) {
+  return !find_survivor(view, group, /*accepts_replaced=*/false) &&
+         std::ranges::all_of(group.images, [&](const ImageView& image) {
+           return !image.report->is_complete ||
+                  std::ranges::any_of(view.spec.replaced_stores, [&](const NodeId& store) {
+                    return is_written_by(*image.report, store);
+                  });
+         });
+}
 
 std::optional<ReplicaView> find_survivor(const ClusterView& view, const GroupView& group,
                                          bool accepts_replaced) {
@@ -63,7 +88,13 @@ std::vector<NodeId> ReplacementTracker::list_replaced_stores(const ClusterView& 
       former_voters_.insert(store);  // It can fall silent before it frees that.
     }
   }
-  if (replaced != view.spec.replaced_stores) view.registry.erase_ended_nodes(replaced);
+  if (replaced == view.spec.replaced_stores) return replaced;
+  std::erase_if(replaced, [&](const NodeId& store) {
+    return std::ranges::any_of(view.stores, [&](const KnownNode* successor) {
+      return has_left_no_image(*successor, store);
+    });
+  });
+  view.registry.limit_silent_nodes(replaced);
   return replaced;
 }
 

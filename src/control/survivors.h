@@ -18,6 +18,9 @@ std::optional<ReplicaView> find_survivor(const ClusterView& view, const GroupVie
 // has seen it.
 Duration estimate_lag(const ClusterView& view, const GroupView& group, const ReplicaView& survivor);
 
+// Returns whether every replica and every complete image of `group` is that of a replaced node.
+bool has_only_replaced_state(const ClusterView& view, const GroupView& group);
+
 // Maintains ClusterSpec::replaced_stores. A replaced replica cannot know that it is one, and those
 // that know may all be dead when it matters.
 class ReplacementTracker {

@@ -82,6 +82,30 @@ class PowerCutTest : public Scenario {
     cluster->run_for(3s);
   }
 
+  // Cuts the power, and again that of the other two voters once the partition has restarted on one.
+  // Two spare nodes run. Returns the indexes of those voters, of which only the last can have
+  // restarted the shard.
+  std::vector<std::size_t> lose_source_voters_during_restart() {
+    settings.store_count = 5;
+    start();
+    oracle->withhold_collector_reports();
+    std::vector<std::size_t> indexes = list_voter_indexes();
+    cut_all_power(*cluster, random);
+    drop_if<SetVoters>([](const Envelope&, const SetVoters&) { return true; });
+    start_processes({0, 1, 2, 3, 4});
+    std::erase(indexes, get_store_index(*wait_for_leader(kFirstPartition).process));
+    const std::size_t shard_index = get_store_index(*wait_for_leader(kFirstShard).process);
+    std::ranges::stable_partition(indexes, [&](std::size_t index) { return index != shard_index; });
+    for (const std::size_t index : indexes) cut_power(*cluster, get_store(index), random);
+    cluster->get_network().heal();
+    cluster->run_for(15s);
+    return indexes;
+  }
+
+  GroupStatus get_partition_status() {
+    return cluster->call_controller(StatusRequest{}).status->groups.front();
+  }
+
   Cluster* cluster = nullptr;
   std::optional<DurabilityOracle> oracle;
   Random random{1};
@@ -430,6 +454,81 @@ TEST_F(PowerCutTest, RestartsNoGroupOnOneNode) {
   EXPECT_EQ(cluster->call_controller(StatusRequest{}).status->groups.front().generation,
             generation);
   oracle->finish();
+}
+
+TEST_F(PowerCutTest, RestartConfirmsNothingThatItsSourceVotersCouldUndo) {
+  const std::vector<std::size_t> source_indexes = lose_source_voters_during_restart();
+  const GroupStatus status = get_partition_status();
+  EXPECT_EQ(status.voters.size(), 1U);
+  EXPECT_THAT(status.restart_obstacle, HasSubstr("earlier data directories"));
+
+  cut_all_power(*cluster, random);
+  cluster->get_control_plane().roll_back_etcd(0);
+  oracle->resume_collector_reports();
+  start_processes(source_indexes);
+  oracle->wait_for_confirmations(20);
+  oracle->finish();
+}
+
+TEST_F(PowerCutTest, RestartContinuesOnceASourceVoterReturns) {
+  const std::size_t index = lose_source_voters_during_restart().back();
+  cluster->start_store(index);
+  oracle->wait_for_confirmations(20);
+  oracle->finish();
+}
+
+TEST_F(PowerCutTest, SecondRestartFromTheSingleVoterStillNeedsTheSourceVoters) {
+  const std::vector<std::size_t> source_indexes = lose_source_voters_during_restart();
+  const Generation generation = get_partition_status().generation;
+  std::vector<std::size_t> other_indexes{0, 1, 2, 3, 4};
+  for (const std::size_t index : source_indexes) std::erase(other_indexes, index);
+  cut_all_power(*cluster, random);
+  start_processes(other_indexes);
+  cluster->run_for(15s);
+
+  const GroupStatus status = get_partition_status();
+  EXPECT_GT(status.generation, generation);
+  EXPECT_EQ(status.voters.size(), 1U);
+  oracle->finish();
+}
+
+TEST_F(PowerCutTest, RecoverEndsTheWaitForSourceVoters) {
+  lose_source_voters_during_restart();
+  oracle->skip_disk_checks();  // `recover` confirms on one disk.
+  cluster->recover_lost_groups();
+  oracle->wait_for_confirmations(20);
+}
+
+TEST_F(PowerCutTest, DiskOfAReplacedNodeCountsAsOutdatedForRecover) {
+  settings.store_count = 4;
+  start();
+  const std::size_t replaced_index = list_voter_indexes().back();
+  cut_power(*cluster, get_store(replaced_index), random);
+  cluster->wait_until(
+      "the replacement",
+      [&] { return std::ranges::count(list_voter_indexes(), replaced_index) == 0; }, 100ms);
+  cluster->run_for(2s);
+  oracle->wait_for_confirmations(20);
+  oracle->set_sending(false);
+  oracle->skip_disk_checks();
+  cut_all_power(*cluster, random);
+  for (std::size_t index = 0; index < 4; ++index) {
+    if (index != replaced_index) get_files(index) = SimulatedFiles(100 + index);
+  }
+  start_processes({0, 1, 2, 3});
+  cluster->run_for(3s);
+  const GroupStatus status = get_partition_status();
+  EXPECT_TRUE(status.is_survivor_on_disk);
+  EXPECT_TRUE(status.is_survivor_replaced);
+
+  std::size_t image_recovery_count = 0;
+  observe<RecoverGroup>([&](const Envelope&, const RecoverGroup& command) {
+    image_recovery_count += command.group == kFirstPartition ? 1 : 0;
+  });
+  cluster->record_data_loss();
+  cluster->call_controller(RecoverRequest{.lost_generations = {{kFirstPartition, 0}}});
+  wait_for_leader(kFirstPartition);
+  EXPECT_EQ(image_recovery_count, 0U);
 }
 
 TEST_F(PowerCutTest, OneWrongClockAtARestartHasNoEffect) {
