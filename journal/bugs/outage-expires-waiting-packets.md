@@ -12,7 +12,7 @@ After an outage of over 3 s, `ProgressTracker` suspends the edge timeout for 2 s
 An independent model-run test of this fix then delivered such a packet to its address's next holder, after a wait of over 65 s or a restart from the disks.
 The functions can then no longer tell that it preceded a release. The exception therefore ends at 60 s and at a recovery.
 
-**Open.** A restart from the disks forgets the NAT's `release_times_`, so a packet that has waited for less than the edge timeout can still reach the next holder (`tests/known_issues/history/power_cut_forgets_release.py`).
+A [later fix](power-cut-forgets-release.md) covers a packet that has waited for less than the edge timeout at such a restart.
 
 **Test.** `gateway_test.test_packet_that_waited_for_a_leader_does_not_expire`, and `test_packet_expires_after_an_outage_of_over_a_minute`. The bound at a recovery has no test in CI.
 

@@ -56,7 +56,7 @@ Translator::Translator(TableSetup& setup, const NatConfig& config, std::uint32_t
       reclaimer_(setup, config, flows_, deliveries_, timeouts_),
       restored_blocks_(setup, subscribers_),
       drain_timers_(setup, config, pool_, subscribers_, flows_),
-      release_times_(setup, "release_times", {.expiry = Expiry::kDeferred}) {}
+      release_times_(setup, "release_times", {.expiry = Expiry::kDeferred, .is_durable = true}) {}
 
 void Translator::process_packet(const Packet& packet, Context& context) {
   if (has_spoofed_source(packet)) return context.drop(DropReason::kSpoofedSource);

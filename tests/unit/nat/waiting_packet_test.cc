@@ -101,6 +101,21 @@ TEST_F(NatWaitingPacketTest, PacketThatArrivedBeforeAReleaseIsDropped) {
   EXPECT_EQ(count_rows("release_times"), 0);
 }
 
+TEST_F(NatWaitingPacketTest, PacketThatArrivedBeforeAReleaseIsDroppedAfterAPowerCut) {
+  const auto send_packet = [&](Duration wait) {
+    return get_verdict(
+        harness_->send_batch({{.bytes = build_packet({kClient, kServer}), .wait = wait}}).at(0));
+  };
+  wait_in_gateway(10s);
+  harness_->release_subscriber(kClient.address);
+  harness_->cut_power(5s);
+  EXPECT_EQ(send_packet(6s), "filtered");
+  EXPECT_EQ(send_packet(4s), kForwarded);
+  end_wait();
+  advance_time(1s);
+  EXPECT_EQ(count_rows("release_times"), 0);
+}
+
 TEST_F(NatWaitingPacketTest, BlockRestsWhileAGatewayMayHoldAPacketForIt) {
   restart_chain("block_reuse_delay = \"2s\"\nport_block_size = 64512");
   open_flow(kUdp);
