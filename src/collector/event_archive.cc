@@ -4,9 +4,11 @@
 #include <sys/file.h>
 
 #include <algorithm>
+#include <fstream>
 #include <random>
 
 #include <fmt/format.h>
+#include <nlohmann/json.hpp>
 
 #include "collector/event_line.h"
 #include "collector/file_fingerprint.h"
@@ -59,6 +61,19 @@ std::string format_plan_fields(const AddressPlan& plan) {
          format_field(kSubscriberPrefixesKey, plan.subscriber_prefixes);
 }
 
+// Returns whether the first line of the plain file at `path` has exactly these `plan_fields`.
+bool has_plan_fields(const std::filesystem::path& path, const std::string& plan_fields) {
+  std::string line;
+  std::getline(std::ifstream(path), line);
+  const Json header = Json::parse(line, nullptr, /*allow_exceptions=*/false);
+  const Json expected = Json::parse(R"({"file":0)" + plan_fields + "}");
+  return std::ranges::all_of(std::array{kPublicPrefixesKey, kSubscriberPrefixesKey},
+                             [&](const char* key) {
+                               return (header.is_object() ? header.value(key, Json()) : Json()) ==
+                                      expected.value(key, Json());
+                             });
+}
+
 }  // namespace
 
 Time OpenFileState::get_end_time() const {
@@ -87,7 +102,11 @@ EventArchive::EventArchive(std::filesystem::path directory, const ClusterLayout&
   }
   progress_.cursors.resize(layout.partition_count);
   const std::uint64_t previous_id = std::exchange(checkpoint_.cluster_id, layout.cluster_id);
-  if (previous_id == layout.cluster_id) return;
+  if (previous_id == layout.cluster_id) {
+    // A look-up takes an address's role from the header, so no later event may follow an old one.
+    if (!has_plan_fields(get_file_path(), plan_fields_)) close_file(now);
+    return;
+  }
   start_next_file();
   checkpoint_.clock_mode = layout.clock_mode;
   progress_.cursors.assign(layout.partition_count, std::nullopt);

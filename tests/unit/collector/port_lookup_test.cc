@@ -458,6 +458,30 @@ TEST_F(PortLookupTest, AddressThatMovesToAPoolHasTheRoleOfTheQueriedTime) {
   EXPECT_EQ(find_holder(25), "nobody");
 }
 
+TEST_F(PortLookupTest, AddressThatMovesToAPoolWhileTheCollectorIsDownIsNoSubscribers) {
+  const auto collect_range = [&](const AddressPlan& plan, const EventRange& range) {
+    EventArchive archive(get_path("events"), layout, range.end.time,
+                         EventArchive::kDefaultMaxFileBytes, plan);
+    archive.add_events(0, range, "", range.end.time);
+    archive.commit_events(range.end.time);
+    return archive.get_open_file().number;
+  };
+  AddressPlan subscriber_plan;
+  subscriber_plan.subscriber_prefixes = PrefixSet({*parse_prefix("198.18.0.0/24")});
+  AddressPlan pool_plan;
+  pool_plan.public_prefixes = {*parse_prefix("198.18.0.0/24")};
+  collect_range(subscriber_plan, {make_cluster_start(1), make_position(10, 0)});
+  const std::uint32_t file_number =
+      collect_range(pool_plan, {make_position(10, 0), make_position(20, 0)});
+  EXPECT_EQ(collect_range(pool_plan, {make_position(20, 0), make_position(30, 0)}), file_number);
+
+  for (const Time time : {Time(15s), Time(25s)}) {
+    EXPECT_TRUE(find_port_history(list_directories(), {*parse_address("198.18.0.1"), 1024, time})
+                    .is_pool_address);
+  }
+  EXPECT_EQ(find_holder(25), "nobody");
+}
+
 // An interrupted restore loads the set again, in a later generation.
 TEST_F(PortLookupTest, LogContinuesThroughARestoreOnlyIfItsFirstGenerationKeepsTheSavedPosition) {
   constexpr Generation kGeneration = 7;
