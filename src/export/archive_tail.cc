@@ -12,6 +12,8 @@
 #include "collector/line_hash.h"
 #include "collector/sealed_file.h"
 #include "config/units.h"
+#include "export/file_description.h"
+#include "runtime/event.h"
 
 namespace chainkeeper {
 namespace {
@@ -134,21 +136,12 @@ void ArchiveTail::list_closed_files() {
   }
 }
 
-// A file without coverage has only a first line, or is from commit 8ec9552.
 void ArchiveTail::add_closed_file(const std::string& key, const std::filesystem::path& path) {
   const auto read_file = [&](const std::filesystem::path& current) {
-    if (!is_sealed_path(current) && !exists(get_coverage_path(current)) && exists(current)) return;
-    std::string header;
-    Coverage coverage;
-    if (is_sealed_path(current)) {
-      const SealedFile file(current);
-      header = file.get_summary().header;
-      coverage = file.get_summary().coverage;
-    } else {
-      std::getline(*open_event_stream(current), header);
-      coverage = read_coverage(get_coverage_path(current));
-    }
-    const std::string cluster_id = Json::parse(header).at("cluster_id");
+    const FileDescription description = read_file_description(current);
+    if (!description.coverage) return;
+    const Coverage& coverage = *description.coverage;
+    const std::string cluster_id = Json::parse(description.header).at("cluster_id");
     set_file(key, {current, cluster_id, coverage.ranges, coverage.byte_count});
     if (progress_.cursor.ranges.contains_ranges(cluster_id, coverage.ranges) ||
         files_.at(key).end_time + kTimestampResolution <= progress_.selection.start_time) {
@@ -292,7 +285,10 @@ ExportHoles ArchiveTail::find_holes(Time expiry_time) const {
 
 bool ArchiveTail::read_lines(std::size_t max_byte_count, const LineVisitor& visit) {
   const auto pending = find_pending_file(read_);
-  if (pending == files_.end()) return false;
+  if (pending == files_.end()) {
+    lost_leases_.clear_cache();
+    return false;
+  }
   const auto& [key, file] = *pending;
   ExportCursor::FileOffset& offset = read_.offsets[key];
   try {
@@ -354,6 +350,7 @@ void ArchiveTail::read_stream(const std::string& key, const File& file, std::siz
     offset.last_bytes.push_back('\n');
     if (start == 0) {
       offset.is_hashed = has_line_hash(bytes);
+      visit_restore_releases(file.cluster_id, visit);
     } else if (offset.is_hashed && !is_line_hash_valid(bytes, start)) {
       if (!std::exchange(offset.has_damage, true)) {
         set_error(key,
@@ -367,7 +364,30 @@ void ArchiveTail::read_stream(const std::string& key, const File& file, std::siz
     if (!prefix) continue;
     if (!std::exchange(has_read_time, true)) offset.time = parse_time(prefix->timestamp);
     if (filter_.check_needed(*prefix, line)) visit(*prefix, line);
+    if (prefix->event_type == kPartitionRecoveredEvent)
+      visit_releases(parse_recovery(file.cluster_id, line), visit);
   }
+}
+
+// They precede the cluster's first events, whichever file has those.
+void ArchiveTail::visit_restore_releases(const std::string& cluster_id, const LineVisitor& visit) {
+  const auto log = read_.ranges.logs.lower_bound({cluster_id});
+  if ((log != read_.ranges.logs.end() && log->first.cluster_id == cluster_id) ||
+      !progress_.selection.event_types.contains(kBlockEvent)) {
+    return;
+  }
+  for (const Rollback& restore : lost_leases_.list_restores(cluster_id))
+    visit_releases(restore, visit);
+}
+
+void ArchiveTail::visit_releases(const Rollback& rollback, const LineVisitor& visit) {
+  if (!filter_.check_needed(
+          {rollback.timestamp, kBlockEvent, rollback.partition, rollback.sequence},
+          /*line=*/{})) {
+    return;
+  }
+  for (const std::string& line : lost_leases_.find_releases(rollback))
+    visit(*peek_prefix(line), line);
 }
 
 }  // namespace chainkeeper

@@ -15,6 +15,7 @@
 #include "collector/event_archive.h"
 #include "export/export_filter.h"
 #include "export/export_progress.h"
+#include "export/lost_leases.h"
 
 namespace chainkeeper {
 
@@ -56,6 +57,7 @@ class ArchiveTail {
   void forget_expired_files(Time expiry_time);
 
   // Visits the needed lines among about `max_byte_count` bytes. Returns false if none was left.
+  // After a `recover` or a restore it also visits the releases of LostLeases.
   bool read_lines(std::size_t max_byte_count, const LineVisitor& visit);
 
   // Returns about the time of the first event that `cursor` lacks, or nothing if it lacks none.
@@ -97,8 +99,11 @@ class ArchiveTail {
   void open_stream(const std::string& key, const File& file);
   void read_stream(const std::string& key, const File& file, std::size_t max_byte_count,
                    const LineVisitor& visit);
+  void visit_restore_releases(const std::string& cluster_id, const LineVisitor& visit);
+  void visit_releases(const Rollback& rollback, const LineVisitor& visit);
 
   std::filesystem::path directory_;
+  LostLeases lost_leases_{directory_};
   ExportProgress progress_;
   ExportCursor read_;
   std::uint32_t open_number_ = 0;

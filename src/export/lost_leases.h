@@ -1,0 +1,56 @@
+// The releases of the leases that a `recover` or an outdated restore has undone. No function emits
+// them, because the new state does not have these leases.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <string>
+#include <string_view>
+#include <tuple>
+#include <vector>
+
+#include "protocol/event_messages.h"
+
+namespace chainkeeper {
+
+// The start of a partition's log from an earlier state.
+struct Rollback {
+  std::string cluster_id;
+  std::uint32_t partition = 0;  // After a restore, of the saved cluster.
+  Generation generation = 0;    // 0 for a restore.
+  std::uint64_t sequence = 0;   // The first record that the state lacks; 0 for an empty state.
+  std::string timestamp;
+  // Where the state comes from.
+  std::string kept_cluster_id;
+  Generation kept_generation = 0;
+  Time kept_time;
+
+  auto get_key() const { return std::tuple(cluster_id, partition, generation); }
+};
+
+// Takes a line of kPartitionRecoveredEvent. Throws InputError and Json::exception.
+Rollback parse_recovery(const std::string& cluster_id, std::string_view line);
+
+// Reads a collector's files and its copies, and skips those that are unreadable. The results depend
+// only on the events, so every collector with the same events sends the same lines.
+class LostLeases {
+ public:
+  explicit LostLeases(std::filesystem::path directory) : directory_(std::move(directory)) {}
+
+  // Returns one rollback for each saved partition if the cluster began with an outdated set.
+  std::vector<Rollback> list_restores(const std::string& cluster_id) const;
+
+  // Returns a nat_block line for each lease that was open before `rollback`, and that its state
+  // lacks. One pass over the files also serves the other partitions' rollbacks of that minute.
+  const std::vector<std::string>& find_releases(const Rollback& rollback);
+
+  void clear_cache() { releases_.clear(); }
+
+ private:
+  std::filesystem::path directory_;
+  std::map<decltype(Rollback().get_key()), std::vector<std::string>> releases_;
+};
+
+}  // namespace chainkeeper
