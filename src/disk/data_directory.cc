@@ -2,7 +2,12 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/un.h>
+
+#include <optional>
+#include <thread>
 
 #include <fmt/core.h>
 
@@ -12,6 +17,23 @@ namespace chainkeeper::disk {
 namespace {
 
 constexpr mode_t kFileMode = 0600;  // The files hold subscribers' identities.
+// A process that exits can release its lock before its socket.
+constexpr int kHolderCheckCount = 20;
+constexpr std::chrono::milliseconds kHolderCheckInterval{50};
+
+// Returns nothing if the name is taken. An abstract socket has the scope of the holder's IP
+// address, a network namespace, and ends with its process. Nothing can connect to this one.
+std::optional<FileDescriptor> try_bind_holder_socket(std::uint64_t incarnation) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  fmt::format_to(address.sun_path + 1, "chainkeeper/holder/{:016x}", incarnation);
+  FileDescriptor descriptor(
+      check_system_call(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
+  const int result =
+      bind(descriptor.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address));
+  if (result != 0 && errno == EADDRINUSE) return std::nullopt;
+  check_system_call(result, "cannot bind the socket of a data directory's holder");
+  return descriptor;
+}
 
 struct stat get_file_status(const FileDescriptor& file) {
   struct stat status {};
@@ -44,6 +66,19 @@ std::unique_ptr<DataDirectory> DataDirectory::try_lock(const std::filesystem::pa
 
 // The number of a device can change in a reboot.
 std::uint64_t DataDirectory::get_directory_id() const { return get_file_status(lock_).st_ino; }
+
+void DataDirectory::announce_holder(std::uint64_t incarnation) {
+  if (auto descriptor = try_bind_holder_socket(incarnation))
+    holder_socket_ = std::move(*descriptor);
+}
+
+bool DataDirectory::is_holder_running(std::uint64_t incarnation) const {
+  for (int check_count = 0; check_count < kHolderCheckCount; ++check_count) {
+    if (try_bind_holder_socket(incarnation)) return false;
+    std::this_thread::sleep_for(kHolderCheckInterval);
+  }
+  return true;
+}
 
 std::vector<std::string> DataDirectory::list_files() const {
   std::vector<std::string> names;

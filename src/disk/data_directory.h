@@ -21,6 +21,8 @@ class DataDirectory final : public FileSystem {
       : path_(std::move(path)), directory_(std::move(directory)), lock_(std::move(lock)) {}
 
   std::uint64_t get_directory_id() const override;
+  void announce_holder(std::uint64_t incarnation) override;
+  bool is_holder_running(std::uint64_t incarnation) const override;
   std::string get_path() const override { return path_; }
   std::vector<std::string> list_files() const override;
   SharedBytes read_file(const std::string& name) const override;
@@ -38,6 +40,7 @@ class DataDirectory final : public FileSystem {
   std::filesystem::path path_;
   FileDescriptor directory_;
   FileDescriptor lock_;
+  FileDescriptor holder_socket_;
   // Each has been open since the first write after its last flush. Linux can evict the inode of a
   // closed file, and then forgets an error of its writeback.
   std::map<std::string, FileDescriptor> unflushed_files_;

@@ -18,8 +18,12 @@ class FileSystem {
 
   virtual ~FileSystem() = default;
 
-  // A copy of the directory has another ID.
+  // A copy of the files has another ID. A copy of the block device has the same.
   virtual std::uint64_t get_directory_id() const = 0;
+  // Shows on this host that `incarnation` runs, for as long as this object exists.
+  virtual void announce_holder(std::uint64_t incarnation) = 0;
+  // Returns whether such an object exists, for any directory. Blocks for a moment if so.
+  virtual bool is_holder_running(std::uint64_t incarnation) const = 0;
   virtual std::string get_path() const = 0;
 
   // These two may run beside a call of any other method.

@@ -21,6 +21,8 @@ class SimulatedFiles final : public disk::FileSystem {
   explicit SimulatedFiles(std::uint64_t directory_id) : directory_id_(directory_id) {}
 
   std::uint64_t get_directory_id() const override { return directory_id_; }
+  void announce_holder(std::uint64_t /*incarnation*/) override {}
+  bool is_holder_running(std::uint64_t /*incarnation*/) const override { return false; }
   std::string get_path() const override { return "/data"; }
   std::vector<std::string> list_files() const override;
   SharedBytes read_file(const std::string& name) const override;

@@ -118,10 +118,13 @@ void NodeDisk::read_images() {
 void NodeDisk::register_holder(const NodeId& self, bool trusts_predecessors) {
   disk::FileSystem& files = disk_->get_files();
   holders_ = {files.get_directory_id(), self.address.ip};
+  files.announce_holder(self.incarnation);
   try {
     const auto stored = read_single_frame<disk::StoredHolders>(files, kHoldersFileName);
     if (stored && trusts_predecessors && stored->directory_id == holders_.directory_id &&
-        stored->host_ip == holders_.host_ip) {
+        stored->host_ip == holders_.host_ip && !stored->incarnations.empty()) {
+      if (files.is_holder_running(stored->incarnations.back()))
+        throw std::runtime_error("its last holder still runs, so the directory is a copy");
       predecessors_ = stored->incarnations;
     }
   } catch (const std::runtime_error& error) {

@@ -42,6 +42,26 @@ TEST(NodeDiskTest, CountsAsFailedUntilItHasRegisteredItsHolder) {
   EXPECT_TRUE(node_disk.make_report().condition.is_working());
 }
 
+TEST(NodeDiskTest, BlockLevelCopyProvesNoEndOfARunningHolder) {
+  for (const bool is_original_running : {false, true}) {
+    const NodeId original_id{generate_random_id()};
+    auto original = std::make_unique<ManualDisk>();
+    NodeDisk(original.get(), original_id);
+    // Such a copy has the directory ID that its file `holders` names.
+    ManualDisk copy;
+    auto holders = decode_from_bytes<disk::StoredHolders>(
+        disk::read_frames(original->get_files().read_file("holders")).at(0));
+    holders.directory_id = copy.get_files().get_directory_id();
+    const disk::WriteRequest request{
+        "holders", disk::WriteKind::kReplace, {encode_to_bytes(holders)}};
+    disk::FrameWriter(copy.get_files()).execute_requests({&request, 1});
+    if (!is_original_running) original.reset();
+
+    EXPECT_EQ(NodeDisk(&copy, NodeId{generate_random_id()}).has_predecessor(original_id),
+              !is_original_running);
+  }
+}
+
 TEST(NodeDiskTest, OnlyPendingAppendsStopFurtherAppends) {
   ManualDisk manual_disk;
   NodeDisk node_disk(&manual_disk, NodeId{1});
