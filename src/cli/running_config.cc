@@ -12,7 +12,9 @@ namespace chainkeeper {
 Json RunningConfig::to_json() const {
   Json paths = Json::array();
   for (const auto& [path, content] : bundle.files) {
-    if (path != kStateVersionsPath && path != kRemovedPrefixesPath) paths.push_back(path);
+    if (path != kStateVersionsPath && path != kRemovedPrefixesPath &&
+        path != kRemovedPublicRangesPath)
+      paths.push_back(path);
   }
   return {
       {"version", format_version(cluster.config_version)}, {"text", bundle.text}, {"files", paths}};

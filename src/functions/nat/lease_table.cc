@@ -54,7 +54,10 @@ void LeaseTable::repartition_leases(const SavedFunctionState& saved,
   for (SavedTables* partition : saved.partitions) {
     partition->visit_rows(kLeaseTableName, [&](ByteView key, ByteView value) {
       const auto block = load_unaligned<PortBlock>(key.data());
-      *tables.at(next.plan.get_partition(IpAddress::from_ipv4(block.address))).insert(block) = {
+      // A removed prefix can return only to the partitions of this rule.
+      const std::uint32_t pool_index =
+          next.plan.find_public_index(IpAddress::from_ipv4(block.address)).value_or(block.address);
+      *tables.at(pool_index % next.plan.partition_count).insert(block) = {
           load_unaligned<Lease>(value.data()).subscriber_address, LeaseState::kOrphaned};
     });
   }

@@ -58,5 +58,46 @@ TEST_F(RemovedPrefixesTest, ForcedResizeNeedsNoFurtherForce) {
   EXPECT_NO_THROW(reload_prefix("2001:db8:110::/44", 56));
 }
 
+// Each step has only the previous bundle, as a reload after a planned stop does.
+class RemovedPublicPrefixesTest : public testing::Test {
+ protected:
+  void apply_prefixes(const std::vector<std::string>& prefixes, std::uint32_t partition_count = 4) {
+    LoadedChain next;
+    next.config.plan.partition_count = partition_count;
+    for (const std::string& prefix : prefixes)
+      next.config.plan.public_prefixes.push_back(*parse_prefix(prefix));
+    inherit_removed_prefixes(chain_.bundle, chain_.config.plan, next, /*accepts_resize=*/true);
+    chain_ = std::move(next);
+  }
+
+  LoadedChain chain_;
+};
+
+TEST_F(RemovedPublicPrefixesTest, PrefixReturnsOnlyToItsPartitions) {
+  apply_prefixes({"198.18.0.0/28", "198.19.0.0/28"});
+  apply_prefixes({"198.18.0.0/28"});
+  const ConfigVersion version = chain_.version;
+  apply_prefixes({"198.18.0.0/28"});
+  EXPECT_EQ(chain_.version, version);
+
+  const auto return_behind_new_prefix = [&] {
+    apply_prefixes({"198.18.0.0/28", "198.18.1.0/31", "198.19.0.0/28"});
+  };
+  EXPECT_THAT(return_behind_new_prefix, testing::ThrowsMessage<InputError>(testing::HasSubstr(
+                                            R"(first_partitions."198.19.0.0/28" = 0)")));
+  apply_prefixes({"198.18.0.0/28", "198.19.0.0/28", "198.18.1.0/31"});
+  EXPECT_TRUE(chain_.bundle.files.empty());
+}
+
+TEST_F(RemovedPublicPrefixesTest, RepartitionAssignsThePartitionsByAddress) {
+  apply_prefixes({"198.18.0.0/28", "198.19.0.0/28"});
+  apply_prefixes({"198.18.0.0/28"});
+  apply_prefixes({"198.18.0.0/28"}, /*partition_count=*/5);
+
+  const auto return_prefix = [&] { apply_prefixes({"198.18.0.0/28", "198.19.0.0/28"}, 5); };
+  EXPECT_THAT(return_prefix, testing::ThrowsMessage<InputError>(testing::HasSubstr(fmt::format(
+                                 R"(first_partitions."198.19.0.0/28" = {})", 0xc6130000U % 5))));
+}
+
 }  // namespace
 }  // namespace chainkeeper

@@ -73,6 +73,44 @@ TEST_F(RepartitionTest, EachRowIsOnlyInThePartitionOfItsSubscribersPackets) {
   }
 }
 
+TEST_F(RepartitionTest, LeaseOfARemovedPrefixIsInThePartitionOfItsReturn) {
+  // The NAT's key and value. A key starts with the public address.
+  using LeaseRows = Table<std::array<std::uint32_t, 2>, std::array<std::uint32_t, 2>>;
+  const auto load_nat_chain = [](std::uint32_t partition_count) {
+    return load_chain({"chain.toml", fmt::format(R"(cluster.partitions = {}
+        network.subscriber_prefixes = ["100.64.0.0/10"]
+        function = [{{type = "nat", public_prefixes = ["198.18.0.0/24"]}}])",
+                                                 partition_count)},
+                      get_builtin_functions());
+  };
+  constexpr std::uint32_t kAddressCount = 16;
+  const std::uint32_t first_address = parse_address("198.19.0.0")->to_ipv4();
+  const LoadedChain saved = load_nat_chain(2);
+  const LoadedChain next = load_nat_chain(5);
+  save_plans(saved, {});
+  access_tables(saved, [&](const SavedFunctionState& state) {
+    for (std::uint32_t offset = 0; offset < kAddressCount; ++offset)
+      LeaseRows(*state.partitions[0], "leases").insert({first_address + offset, 0});
+  });
+
+  repartition_snapshots(saved, next, snapshots);
+
+  AddressPlan returned = next.config.plan;
+  returned.public_prefixes = {*parse_prefix("198.19.0.0/28")};
+  returned.first_partitions = {first_address % returned.partition_count};
+  std::uint32_t lease_count = 0;
+  access_tables(next, [&](const SavedFunctionState& state) {
+    for (std::uint32_t index = 0; index < state.partitions.size(); ++index) {
+      state.partitions[index]->visit_rows("leases", [&](ByteView key, ByteView /*value*/) {
+        const auto address = IpAddress::from_ipv4(load_unaligned<std::uint32_t>(key.data()));
+        EXPECT_EQ(returned.get_partition(address), index);
+        ++lease_count;
+      });
+    }
+  });
+  EXPECT_EQ(lease_count, kAddressCount);
+}
+
 TEST_F(RepartitionTest, RefusesOnlyDurableRowsThatTheFunctionCannotMove) {
   const LoadedChain saved = load_limiter_chain(2);
   LoadedChain next = load_limiter_chain(3);
