@@ -75,7 +75,8 @@ void add_radius_metrics(const AccountingCounters& counters, std::uint64_t incomp
 }
 
 // The arrival time is the kernel's, so a stall of this process does not make a request look newer.
-void receive_requests(const FileDescriptor& socket, AccountingServer& server) {
+void receive_requests(const FileDescriptor& socket, AccountingServer& server,
+                      MonotonicTime plan_expiry) {
   std::array<std::uint8_t, kMaxRadiusPacketBytes> buffer;
   for (std::size_t count = 0; count < kMaxRequestsPerFlush; ++count) {
     sockaddr_in client{};
@@ -96,7 +97,8 @@ void receive_requests(const FileDescriptor& socket, AccountingServer& server) {
       arrival_time =
           Time(std::chrono::seconds(time.tv_sec) + std::chrono::microseconds(time.tv_usec));
     }
-    server.handle_request(from_sockaddr(client), ByteView(buffer).first(byte_count), arrival_time);
+    server.handle_request(from_sockaddr(client), ByteView(buffer).first(byte_count), arrival_time,
+                          /*is_plan_current=*/get_monotonic_time() < plan_expiry);
   }
 }
 
@@ -122,8 +124,9 @@ int run_radius(const RadiusCommandOptions& options) {
   server.set_protocol_version(session.cluster.access.layout.protocol_version);
   for (const auto& [ip, secret] : client_secrets) server.set_client_secret(ip, secret);
   ClusterWatcher watcher(session.cluster, [&] { return get_etcd_endpoints(options.cluster); });
+  MonotonicTime plan_expiry = session.cluster.plan_expiry;
   session.transport.watch_descriptor(socket.get(), [&] {
-    receive_requests(socket, server);
+    receive_requests(socket, server, plan_expiry);
     edge.flush();
   });
   spdlog::info("listening on {}", to_string(get_local_address(socket)));
@@ -136,6 +139,7 @@ int run_radius(const RadiusCommandOptions& options) {
     if (const auto update = watcher.take_update()) {
       session.apply_lookup(update->access);
       server.set_address_plan(update->plan);
+      plan_expiry = update->plan_expiry;
       server.set_protocol_version(update->access.layout.protocol_version);
     }
   }

@@ -71,8 +71,8 @@ bool is_unspecified(std::string_view address) {
   return address.find_first_not_of('\0') == std::string_view::npos;
 }
 
-// Returns nothing for other attributes, for a placeholder, and for a prefix of several subscribers.
-std::optional<Prefix> find_framed_prefix(const Attribute& attribute, const AddressPlan& plan) {
+// Returns nothing for other attributes, and for a placeholder.
+std::optional<Prefix> find_framed_prefix(const Attribute& attribute) {
   unsigned length = 128;
   ByteView bytes = attribute.value;
   if (attribute.type == kFramedIpAddress) {
@@ -92,10 +92,12 @@ std::optional<Prefix> find_framed_prefix(const Attribute& attribute, const Addre
   }
   IpAddress address;
   std::ranges::copy(bytes, address.bytes.begin());
-  const IpAddress network = make_prefix(address, 64).address;
-  if (network == IpAddress{} || length < plan.get_subscriber_prefix(network).length)
-    return std::nullopt;
+  if (make_prefix(address, 64).address == IpAddress{}) return std::nullopt;
   return make_prefix(address, std::min(length, 128U));
+}
+
+bool has_several_subscribers(const Prefix& prefix, const AddressPlan& plan) {
+  return prefix.length < plan.get_subscriber_prefix(prefix.address).length;
 }
 
 bool is_utf8(std::string_view text) {
@@ -138,7 +140,7 @@ std::string format_client(const AttributeList& attributes) {
 
 std::vector<SessionReport> make_reports(const AttributeList& attributes,
                                         PlanAttribute plan_attribute, Time arrival_time,
-                                        const AddressPlan& plan) {
+                                        const AddressPlan& plan, bool& has_ignored_prefix) {
   constexpr std::array kStatuses{SessionStatus::kStart, SessionStatus::kStop,
                                  SessionStatus::kInterim};
   const std::optional<std::uint32_t> status_type = attributes.find_integer(kAcctStatusType);
@@ -169,8 +171,12 @@ std::vector<SessionReport> make_reports(const AttributeList& attributes,
 
   std::vector<Prefix> prefixes;
   for (const Attribute& attribute : attributes) {
-    const std::optional<Prefix> prefix = find_framed_prefix(attribute, plan);
-    if (prefix && std::ranges::count(prefixes, *prefix) == 0) prefixes.push_back(*prefix);
+    const std::optional<Prefix> prefix = find_framed_prefix(attribute);
+    if (prefix && has_several_subscribers(*prefix, plan)) {
+      has_ignored_prefix = true;
+    } else if (prefix && std::ranges::count(prefixes, *prefix) == 0) {
+      prefixes.push_back(*prefix);
+    }
     if (attribute.type == static_cast<std::uint8_t>(plan_attribute)) {
       (report.plan.empty() ? report.plan : report.other_plans.emplace_back()) =
           get_text(attribute.value);
@@ -228,8 +234,10 @@ std::optional<AccountingRequest> parse_accounting_request(ByteView datagram,
   const ByteView packet = datagram.first(length);
   if (!is_authentic(packet, options.secret)) return std::nullopt;
   const AttributeList attributes(packet.subspan(kHeaderBytes));
-  return AccountingRequest{make_reports(attributes, options.plan_attribute, arrival_time, plan),
-                           make_response(header, attributes, options.secret)};
+  AccountingRequest request{.response = make_response(header, attributes, options.secret)};
+  request.reports = make_reports(attributes, options.plan_attribute, arrival_time, plan,
+                                 request.has_ignored_prefix);
+  return request;
 }
 
 void sign_radius_packet(MutableByteView packet, std::string_view secret) {

@@ -41,11 +41,16 @@ AccountingServer::AccountingServer(EdgeClient& edge, AddressPlan plan, RadiusOpt
 }
 
 void AccountingServer::handle_request(const SocketAddress& client, ByteView datagram,
-                                      Time arrival_time) {
+                                      Time arrival_time, bool is_plan_current) {
   try {
     const auto own = client_options_.find(client.ip);
     auto request = parse_accounting_request(
         datagram, own == client_options_.end() ? options_ : own->second, arrival_time, plan_);
+    // The NAT does not see an ignored prefix, and so cannot refuse it.
+    if (request && request->has_ignored_prefix && !is_plan_current) {
+      return finish_request({.client = client, .result = AccountingResult::kFailed},
+                            "its prefix may be in a range that this listener does not yet know");
+    }
     request ? submit_request(client, std::move(*request))
             : finish_request({.client = client, .result = AccountingResult::kBadSecret});
   } catch (const DecodeError& error) {

@@ -57,7 +57,9 @@ class AccountingServer {
   }
 
   // The caller flushes the edge after a group of calls. `arrival_time` is the wall clock.
-  void handle_request(const SocketAddress& client, ByteView datagram, Time arrival_time);
+  // `is_plan_current` is false if a reload may have replaced the plan by now.
+  void handle_request(const SocketAddress& client, ByteView datagram, Time arrival_time,
+                      bool is_plan_current = true);
 
   // For a caller that replaces the outcome handler of `edge`.
   void handle_outcome(std::uint32_t partition, const Outcome& outcome);

@@ -11,6 +11,7 @@ import subprocess
 import time
 from collections.abc import Callable, Iterator
 from ipaddress import IPv4Address
+from select import select
 from signal import SIGCONT, SIGKILL, SIGSTOP
 from socket import SOCK_DGRAM, socket
 from threading import Timer
@@ -166,6 +167,30 @@ class LocalListenerTest(ClusterTest):
         self.send_start("carol", address=FIRST_ADDRESS + 1)
         self.client.recv(4096)
         self.assertEqual(self.get_user_name(), "bob")
+
+    def test_listener_that_missed_a_reload_answers_only_after_recording_the_owner(self) -> None:
+        self.listeners[0].send_signal(SIGSTOP)
+        os.waitid(os.P_PID, self.listeners[0].pid, os.WSTOPPED)
+        prefix = "2001:db8:100::/40"
+        self.config_path.write_text(
+            self.config_path.read_text().replace('"100.64.0.0/10"', f'"100.64.0.0/10", "{prefix}"')
+            + f'[[network.range]]\nprefixes = ["{prefix}"]\nsubscriber_prefix_length = 56\n')
+        self.run_command("reload", "--config", self.config_path)
+        delegated_prefix = bytes.fromhex("0038 20010db8010007")
+        request = encode_attributes(
+            [(40, START.to_bytes(4)), (44, b"alice"), (1, b"alice"), (123, delegated_prefix)], 0)
+        self.client.sendto(request, self.addresses[0])
+        self.listeners[0].send_signal(SIGCONT)
+
+        def repeat_request() -> bool:
+            if select([self.client], [], [], 1)[0]:
+                return True
+            self.client.sendto(request, self.addresses[0])
+            return False
+
+        wait_until(repeat_request, "the listener answered")
+        rows = parse_json_lines(self.run_command("state", "--json", "--table=sessions"))
+        self.assertEqual([row["key"] for row in rows], ["2001:db8:100:700::/56"])
 
     def test_listener_exits_after_down_and_up(self) -> None:
         self.run_command("down")
