@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <optional>
 
 #include "net/slowdown.h"
@@ -12,11 +13,14 @@ namespace chainkeeper {
 class DeschedulingMeter {
  public:
   // With one CPU, a host's nodes and its kernel deschedule each other whenever they are busy, and
-  // the work would only move on from host to host (journal/slow-nodes.md). Such a machine counts
-  // only the time that its hypervisor withholds, which `steal_meter` measures. Other machines add
-  // that share of the time in which the loop waited, since their wake-ups are as late.
+  // the work would only move on from host to host (journal/slow-nodes.md). Such a machine
+  // does not count the wait in the run queue, which `schedstat_path` has. It counts the time that
+  // its hypervisor withholds, which `steal_meter` measures, or that in which the thread is stopped.
+  // Other machines add the withheld share of the time in which the loop waited, since their
+  // wake-ups are as late.
   DeschedulingMeter();
-  DeschedulingMeter(StealMeter steal_meter, bool has_one_cpu);
+  DeschedulingMeter(StealMeter steal_meter, bool has_one_cpu,
+                    std::filesystem::path schedstat_path = "/proc/thread-self/schedstat");
 
   // `wait_time` is for how long the iteration waited for input, before its deadline. This takes at
   // most one sample per millisecond.
@@ -27,11 +31,13 @@ class DeschedulingMeter {
 
   StealMeter steal_meter_;
   bool has_one_cpu_;
+  std::filesystem::path schedstat_path_;
   double stolen_share_ = 0;
   MonotonicTime steal_sample_time_;
   std::optional<MonotonicTime> sample_time_;
-  Duration cpu_time_{};   // At `sample_time_`.
-  Duration wait_time_{};  // Since then.
+  Duration cpu_time_{};        // At `sample_time_`.
+  Duration run_queue_time_{};  // Likewise, and only with one CPU.
+  Duration wait_time_{};       // Since then.
 };
 
 }  // namespace chainkeeper

@@ -1,8 +1,20 @@
 #include "net/slowdown.h"
 
+#include <algorithm>
+
 #include "base/invariant.h"
 
 namespace chainkeeper {
+
+// The share of one node varies about as much as the usual share is high, so the margin grows with
+// that. It ends at the point where `other` runs for twice as much of the time as this node.
+bool Slowdown::should_yield_to(const Slowdown& other, int usual_percent) const {
+  const int expected_percent = std::max<int>(
+      {other.descheduled_percent, usual_percent, other.has_penalty ? kSlowPercent : 0});
+  const int margin_percent =
+      std::clamp((100 - expected_percent) / 2, kSlowPercent, kSlowPercent + 2 * expected_percent);
+  return descheduled_percent >= expected_percent + margin_percent;
+}
 
 void SlowdownTracker::record_interval(Duration interval, Duration descheduled_time,
                                       MonotonicTime now) {

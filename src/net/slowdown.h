@@ -16,16 +16,12 @@ struct Slowdown {
   std::uint8_t descheduled_percent = 0;  // Of the last few hundred milliseconds.
   bool has_penalty = false;              // It is slow, or was so recently.
 
-  // Returns whether work should leave this node for `other`. If all are slow, nothing moves.
-  bool should_yield_to(const Slowdown& other) const {
-    return is_much_slower_than(other) && !other.has_penalty;
-  }
+  // Returns whether work should leave this node for `other`, among nodes that are usually
+  // descheduled for `usual_percent` of the time. If all are slow, nothing moves.
+  bool should_yield_to(const Slowdown& other, int usual_percent) const;
   // Returns whether `other` may have work back from this node.
   bool may_return_work_to(const Slowdown& other) const {
     return !other.has_penalty || (has_penalty && other.descheduled_percent <= descheduled_percent);
-  }
-  bool is_much_slower_than(const Slowdown& other) const {
-    return descheduled_percent >= other.descheduled_percent + kSlowPercent;
   }
 };
 

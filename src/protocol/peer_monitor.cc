@@ -219,6 +219,7 @@ MonotonicTime PeerMonitor::poll(MonotonicTime now) {
   deadline_ = next_heartbeat_time_;
   heartbeat_time_ = now;
   ++heartbeat_count_;
+  update_usual_descheduled_percent();
   std::erase_if(peers_, [&](const auto& entry) {
     const Peer& peer = entry.second;
     return now - local_stall - peer.last_use >
@@ -290,6 +291,20 @@ void PeerMonitor::set_min_ping_interval(Peer& peer, Duration interval) const {
 
 Duration PeerMonitor::get_period() const {
   return std::max(timeouts_.heartbeat_interval, next_heartbeat_time_ - heartbeat_time_);
+}
+
+// No node counts for more than kSlowPercent, so a single slow one changes the mean little.
+void PeerMonitor::update_usual_descheduled_percent() {
+  constexpr Duration kSmoothingTime = 2s;
+  int percent_sum = std::min<int>(transport_.get_slowdown().descheduled_percent, kSlowPercent);
+  int node_count = 1;
+  for (const auto& [incarnation, peer] : peers_) {
+    if (!peer.stream || peer.is_silent || peer.answer_count == 0) continue;
+    percent_sum += std::min<int>(peer.slowdown.descheduled_percent, kSlowPercent);
+    ++node_count;
+  }
+  usual_descheduled_percent_ += (1.0 * percent_sum / node_count - usual_descheduled_percent_) *
+                                get_period() / (kSmoothingTime + get_period());
 }
 
 void PeerMonitor::record_gap(Duration gap, MonotonicTime now) {

@@ -45,6 +45,8 @@ class PeerMonitor {
 
   // Returns what the last answer of `peer` said.
   Slowdown get_slowdown(const NodeId& peer) { return use_peer({peer}).slowdown; }
+  // Returns the mean descheduled share of this node and the peers of its streams, over seconds.
+  int get_usual_descheduled_percent() const { return static_cast<int>(usual_descheduled_percent_); }
 
   // Returns the factor of all timeouts for `peer`. It grows with the link's QueueingDelay.
   int get_stride(const NodeId& peer) { return use_peer({peer}).stride; }
@@ -124,6 +126,7 @@ class PeerMonitor {
   void record_answer(Peer& peer, std::uint64_t heartbeat, MonotonicTime now) const;
   void set_min_ping_interval(Peer& peer, Duration interval) const;
   bool has_recent_loss(const Peer& peer) const;
+  void update_usual_descheduled_percent();
   void record_gap(Duration gap, MonotonicTime now);
   Duration get_jitter_timeout() const;
   Duration get_period() const;
@@ -139,6 +142,7 @@ class PeerMonitor {
   Duration longest_gap_{};  // Between two pongs of any one peer.
   MonotonicTime longest_gap_time_;
   Duration round_trip_time_{};
+  double usual_descheduled_percent_ = 0;
   bool has_distant_peer_ = false;
   MonotonicTime now_;
   MonotonicTime heartbeat_time_;

@@ -21,10 +21,13 @@ void SlowdownHistory::record_sample(const NodeId& node, const Slowdown& slowdown
       return entry.first == node || now - entry.second.time >= kMeasurementRetention;
     });
   }
+  const std::uint8_t percent = slowdown.descheduled_percent;
+  Measurement& measurement = measurements_[node];
+  measurement.last_descheduled_percent = percent;
+  measurement.time = now;
   if (now - *start_time_ < kSettlingTime) return;
-  Measurement& measurement =
-      measurements_.try_emplace(node, Measurement{slowdown.descheduled_percent}).first->second;
-  measurement = {std::min(measurement.min_descheduled_percent, slowdown.descheduled_percent), now};
+  measurement.min_descheduled_percent =
+      std::min(measurement.min_descheduled_percent.value_or(percent), percent);
 }
 
 bool SlowdownHistory::may_return_work(const Slowdown& source, const Slowdown& target,
@@ -36,11 +39,15 @@ bool SlowdownHistory::may_return_work(const Slowdown& source, const Slowdown& ta
 Slowdown SlowdownHistory::predict_slowdown(const NodeId& node, Slowdown slowdown,
                                            MonotonicTime now) const {
   const auto found = measurements_.find(node);
-  if (found != measurements_.end() && now - found->second.time < kMeasurementRetention &&
-      found->second.min_descheduled_percent >= kSlowPercent) {
-    slowdown.descheduled_percent =
-        std::max(slowdown.descheduled_percent, found->second.min_descheduled_percent);
-  }
+  if (found == measurements_.end() || now - found->second.time >= kMeasurementRetention)
+    return slowdown;
+  const Measurement& measurement = found->second;
+  const std::uint8_t last_percent = measurement.last_descheduled_percent;
+  const std::uint8_t percent = slowdown.has_penalty
+                                   ? last_percent
+                                   : measurement.min_descheduled_percent.value_or(last_percent);
+  if (percent >= kSlowPercent)
+    slowdown.descheduled_percent = std::max(slowdown.descheduled_percent, percent);
   return slowdown;
 }
 

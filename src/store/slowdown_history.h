@@ -25,7 +25,9 @@ class SlowdownHistory {
 
  private:
   struct Measurement {
-    std::uint8_t min_descheduled_percent = 0;  // The minimum, so that one pause has no effect.
+    // The minimum, so that one pause has no effect. Absent if the node had the role only briefly.
+    std::optional<std::uint8_t> min_descheduled_percent;
+    std::uint8_t last_descheduled_percent = 0;
     MonotonicTime time;
   };
 

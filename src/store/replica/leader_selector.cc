@@ -27,6 +27,8 @@ constexpr Duration kHandoverDelay = 100ms;
 constexpr Duration kSlowReaderTimeout = 1s;
 // Added to the usual timeout, since a slow leader may pause between any two steps of a transfer.
 constexpr Duration kSlowTransferTimeout = 400ms;
+// Within this time, both followers of a slow leader find out whether they lack a link.
+constexpr Duration kFailedHandoverInterval = 3s;
 
 }  // namespace
 
@@ -47,7 +49,8 @@ void LeaderSelector::request_transfer(const NodeId& target) {
 
 void LeaderSelector::set_transfer_request(const NodeId& target) {
   constexpr Duration kRequestLifetime = 400ms;
-  if (!transfer_request_ || transfer_request_->target != target) transfer_request_ = {target};
+  if (!transfer_request_ || transfer_request_->target != target)
+    transfer_request_ = {target, store_.peers.get_heartbeat_count() - 1};
   transfer_request_->deadline = store_.now + kRequestLifetime;
 }
 
@@ -66,6 +69,8 @@ void LeaderSelector::poll(PartitionLeader* leader) {
   if (std::exchange(term_, raft_.get_term()) != raft_.get_term()) {
     best_time_ = now;
     transfer_request_.reset();
+    has_work_returned_ =
+        slow_handover_time_ && now - *slow_handover_time_ < kFailedHandoverInterval;
   } else if (heartbeat_count_ == heartbeat_count) {
     return;
   }
@@ -84,8 +89,18 @@ void LeaderSelector::poll(PartitionLeader* leader) {
     best_time_ = now;
     const std::optional<NodeId> faster_voter = find_faster_leader();
     if (faster_voter) set_transfer_request(*faster_voter);
-    if (!transfer_request_ || !verify_transfer(partition, *transfer_request_)) return;
+    if (!transfer_request_) return;
+    // A slow node needs seconds for a verification, whose parts expire meanwhile. A successor that
+    // lacks a link hands the leadership back instead.
+    const bool skips_verification = faster_voter && !has_work_returned_;
+    // An earlier answer may precede a pause that both nodes have had.
+    if (skips_verification
+            ? !store_.peers.has_answered_after(*faster_voter, transfer_request_->heartbeat_count)
+            : !verify_transfer(partition, *transfer_request_)) {
+      return;
+    }
     if (faster_voter) {
+      slow_handover_time_ = now;
       ++store_.counters.slow_node_switch_count;
       spdlog::warn("handing {} over to {}, because this node is descheduled {}% of the time",
                    store_.layout.format_group(group_), to_string(*faster_voter),
@@ -248,9 +263,10 @@ std::optional<NodeId> LeaderSelector::find_faster_leader() const {
   const Slowdown& slowdown = store_.transport.get_slowdown();
   if (!slowdown.has_penalty || !raft_.can_propose()) return std::nullopt;
   for (const NodeId& voter : raft_.get_caught_up_voters()) {
-    if (voter != store_.transport.get_id() &&
+    if (voter != store_.transport.get_id() && !store_.slow_links.has_penalty(voter, store_.now) &&
         slowdown.should_yield_to(
-            slowdowns_.predict_slowdown(voter, store_.peers.get_slowdown(voter), store_.now))) {
+            slowdowns_.predict_slowdown(voter, store_.peers.get_slowdown(voter), store_.now),
+            store_.peers.get_usual_descheduled_percent())) {
       return voter;
     }
   }

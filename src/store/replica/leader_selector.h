@@ -18,7 +18,8 @@ namespace chainkeeper {
 // and instances of a partition, or the instances that use a shard. Raft itself ensures only that
 // the leader reaches a quorum. A leader hands over to a follower that reaches more of them, and
 // obeys the controller only if the target reaches all that it does, so leadership does not
-// oscillate. A slow leader hands over on the same condition, and is no target for a while.
+// oscillate. A slow leader hands over at once, but on that condition if the leadership came back
+// after its last attempt. It is no target for a while.
 class LeaderSelector {
  public:
   LeaderSelector(StoreContext& store, const GroupId& group, Raft& raft)
@@ -54,6 +55,7 @@ class LeaderSelector {
 
   struct TransferRequest {
     NodeId target;
+    std::uint64_t heartbeat_count = 0;  // Of those sent before the request's poll.
     MonotonicTime deadline;
     std::optional<PeerLink> unverified_link;  // While it stays so, no other is queried.
   };
@@ -85,6 +87,8 @@ class LeaderSelector {
   MonotonicTime best_time_;  // When no follower was last better.
   std::optional<TransferRequest> transfer_request_;
   SlowdownHistory slowdowns_;
+  std::optional<MonotonicTime> slow_handover_time_;
+  bool has_work_returned_ = false;  // This term began soon after slow_handover_time_.
 };
 
 }  // namespace chainkeeper

@@ -1,5 +1,6 @@
 // Packets do not wait for a node that runs only part of the time, or for TCP on a lossy link.
 #include <algorithm>
+#include <array>
 #include <functional>
 
 #include "simulation/scenarios/scenario.h"
@@ -236,6 +237,89 @@ TEST_F(DelayTest, OnePauseOfTheStandbyKeepsNoWorkOnASlowInstance) {
   get_active_instance(0).pause(300ms);
   cluster.run_for(3s);
   EXPECT_NE(&get_active_instance(0), &slow);
+  cluster.finish();
+}
+
+// Six hosts, each with a store node and an instance on a CPU that its hypervisor withholds.
+class StolenTimeTest : public DelayTest, public testing::WithParamInterface<int> {
+ protected:
+  Cluster& start_hosts(Duration duration) {
+    settings.seed = GetParam();
+    settings.store_count = settings.instance_count = settings.partition_count = 6;
+    settings.shares_hosts = true;
+    settings.network.latency = 1500us;
+    settings.mean_burst_interval = 10ms;
+    Cluster& cluster = start_cluster();
+    Random random(settings.seed);
+    for (int host = 0; host < settings.store_count; ++host)
+      schedule_stolen_time(cluster, host, duration, random);
+    cluster.run_for(3s);
+    return cluster;
+  }
+
+  // The share has a mean of 18%, and keeps each value of up to 55% for up to 800 ms.
+  static void schedule_stolen_time(Cluster& cluster, int host, Duration duration, Random& random) {
+    constexpr std::array kStolenPercents{2, 4, 6, 8, 10, 14, 18, 25, 38, 55};
+    for (Duration time{}; time < duration;) {
+      const int percent = kStolenPercents[random.draw_between(0, 9)];
+      for (const Duration end = time + random.draw_between(100ms, 800ms); time < end;) {
+        const Duration period = random.draw_between(10ms, 30ms);
+        for (Process* node : {cluster.get_stores()[host], cluster.get_instances()[host]})
+          cluster.get_scheduler().schedule_after(time,
+                                                 [=] { node->pause(period * percent / 100); });
+        time += period;
+      }
+    }
+  }
+};
+
+TEST_P(StolenTimeTest, BurstsOnAllHostsMoveNoWork) {
+  Cluster& cluster = start_hosts(23s);
+  const auto count_moves = [&] {
+    return sum_counter(&NodeCounters::slow_node_switch_count) + count_failovers();
+  };
+  const std::uint64_t move_count = count_moves();
+  cluster.run_for(20s);
+  EXPECT_EQ(count_moves() - move_count, 0);
+  cluster.finish();
+}
+
+TEST_P(StolenTimeTest, MuchSlowerHostLosesItsWorkWithinOneSecond) {
+  Cluster& cluster = start_hosts(10s);
+  cluster.run_for(5s);
+  Process& leader = *wait_for_leader(kFirstPartition).process;
+  Process& instance = get_active_instance(0);
+  for (Process* node : {&leader, &instance}) node->throttle(45ms, 50ms, 60s);
+  cluster.run_for(1s);
+  EXPECT_NE(wait_for_leader(kFirstPartition).process, &leader);
+  EXPECT_NE(&get_active_instance(0), &instance);
+  cluster.finish();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, StolenTimeTest, testing::Values(1, 2, 3));
+
+// A loaded node needs many of its turns for each exchange, and a verification expires meanwhile.
+TEST_F(DelayTest, SlowLeaderHandsOverWithoutVerifyingItsSuccessorsLinks) {
+  Cluster& cluster = start_cluster();
+  Process& leader = *wait_for_leader(kFirstPartition).process;
+  drop_if<LinkAnswer>([](const Envelope&, const LinkAnswer&) { return true; });
+  leader.throttle(36ms, 40ms, 60s);
+  cluster.run_for(350ms);
+  EXPECT_NE(wait_for_leader(kFirstPartition).process, &leader);
+  EXPECT_EQ(count_failovers(), 0);
+  cluster.finish();
+}
+
+TEST_F(DelayTest, SlowLeaderThatAloneReachesTheEdgeHandsOverOnlyOnce) {
+  Cluster& cluster = start_cluster();
+  const HostedReplica leader = wait_for_leader(kFirstPartition);
+  for (const Process* store : cluster.get_stores()) {
+    if (store != leader.process) cluster.get_network().cut(*store, *cluster.get_edges()[0], 60s);
+  }
+  leader.process->throttle(25ms, 50ms, 60s);
+  EXPECT_LT(measure_longest_delay(cluster, 8s), 1s);
+  EXPECT_EQ(wait_for_leader(kFirstPartition).process, leader.process);
+  EXPECT_LE(wait_for_leader(kFirstPartition).report.term, leader.report.term + 2);
   cluster.finish();
 }
 

@@ -31,11 +31,15 @@ class SlowdownTest : public testing::Test {
 };
 
 TEST_F(SlowdownTest, WorkLeavesOnlyForAMuchFasterNode) {
-  EXPECT_FALSE(run_for(10s, 20).should_yield_to({}));
+  EXPECT_FALSE(run_for(10s, 20).should_yield_to({}, /*usual_percent=*/0));
   const Slowdown slowdown = run_for(2s, 50);
-  EXPECT_TRUE(slowdown.should_yield_to({20}));
-  EXPECT_FALSE(slowdown.should_yield_to({30}));
-  EXPECT_FALSE(slowdown.should_yield_to({0, /*has_penalty=*/true}));
+  EXPECT_TRUE(slowdown.should_yield_to({5}, /*usual_percent=*/0));
+  EXPECT_FALSE(slowdown.should_yield_to({20}, /*usual_percent=*/0));
+  EXPECT_FALSE(slowdown.should_yield_to({}, /*usual_percent=*/18));
+  EXPECT_FALSE(slowdown.should_yield_to({0, /*has_penalty=*/true}, /*usual_percent=*/0));
+  const Slowdown severe_slowdown = run_for(2s, 90);
+  EXPECT_TRUE(severe_slowdown.should_yield_to({50, /*has_penalty=*/true}, kSlowPercent));
+  EXPECT_FALSE(severe_slowdown.should_yield_to({70}, /*usual_percent=*/0));
 }
 
 // A node with a CPU quota is slow only while it has work.
@@ -63,9 +67,22 @@ TEST_F(SlowdownTest, MeterCountsASleepOnlyIfTheLoopDidNotAskForIt) {
   EXPECT_GT(tracker.get_descheduled_time(), 50ms);
 }
 
-TEST_F(SlowdownTest, MeterOfOneCpuCountsOnlyStolenTime) {
+TEST_F(SlowdownTest, MeterOfOneCpuCountsAStopButNoWaitInTheRunQueue) {
+  std::ofstream(path) << "1 0 1\n";
+  DeschedulingMeter meter(StealMeter("/dev/null"), /*has_one_cpu=*/true, path);
+  meter.record_iteration({}, now, tracker);
+  std::ofstream(path) << "1 100000000000 1\n";
+  meter.record_iteration({}, now + 100s, tracker);
+  EXPECT_EQ(tracker.get_descheduled_time(), 0s);
+  std::ofstream(path) << "1 110000000000 1\n";
+  meter.record_iteration({}, now + 200s, tracker);
+  std::filesystem::remove(path);
+  EXPECT_NEAR(tracker.get_descheduled_time() / 1.0s, 90, 1);
+}
+
+TEST_F(SlowdownTest, MeterOfOneCpuWithoutSchedulerStatisticsCountsOnlyStolenTime) {
   std::ofstream(path) << "cpu  100 2 30 800 4 5 6 53 70 1\ncpu0 1 1 1 1 1 1 1 1 1 1\n";
-  DeschedulingMeter meter(StealMeter(path), /*has_one_cpu=*/true);
+  DeschedulingMeter meter(StealMeter(path), /*has_one_cpu=*/true, "/dev/null");
   meter.record_iteration({}, now, tracker);
   std::ofstream(path) << "cpu  160 2 70 800 4 5 6 53 70 1\n";
   meter.record_iteration({}, now + 1s, tracker);
@@ -90,7 +107,7 @@ TEST_F(SlowdownTest, MeterOfManyCpusCountsTheStolenShareOfAWait) {
   std::filesystem::remove(path);
   // The CPU time of this thread explains a part.
   EXPECT_NEAR(tracker.get_descheduled_time() / 1.0s, 50, 1);
-  EXPECT_TRUE(tracker.get_slowdown().should_yield_to({}));
+  EXPECT_TRUE(tracker.get_slowdown().should_yield_to({}, /*usual_percent=*/0));
 }
 
 }  // namespace
