@@ -6,6 +6,7 @@
 #include <stdexcept>
 #include <string_view>
 
+#include "chainkeeper/host_id.h"
 #include "chainkeeper/packet.h"
 #include "chainkeeper/progress.h"
 #include "chainkeeper/session.h"
@@ -39,6 +40,11 @@ class Context {
   // Like emit_event, for an event that must never be lost. The partition stops instead, when 64 MiB
   // of its records are uncollected.
   virtual void emit_record(std::string_view event_type, const Json& fields) = 0;
+
+  // With FunctionType::names_dependent_hosts: the packets of `hosts`, from this batch on, leave
+  // only once the durable changes and the records so far are on disk. A packet's host is its source
+  // if it is outbound, and otherwise its destination before or after any translation.
+  virtual void add_dependent_hosts(const HostRange& /*hosts*/) {}
 
   // Executes `operation` exactly once and passes the result to complete_packet or complete_timer.
   // Allowed only in the process phase.

@@ -210,6 +210,11 @@ struct FunctionType {
   // Function::process_loss gets the packets that a gateway can name, and the loss times of Progress
   // cover only the others. Without it, each report arrives as a progress record with a loss.
   bool reads_loss_reports = false;
+
+  // The function calls Context::add_dependent_hosts with each durable change or record that a
+  // packet may depend on. Without it, all later packets of the partition wait for the disks. They
+  // do so after a reload or a recovery in any case, and events and answers to commands always wait.
+  bool names_dependent_hosts = false;
 };
 
 // The function types that a program offers.

@@ -46,6 +46,8 @@ Sender::Sender(const ClusterAccess& access, const SenderOptions& options,
   client_.get_edge().set_outcome_handler([this](std::uint32_t partition, const Outcome& outcome) {
     handle_outcome(partition, outcome);
   });
+  if (access.layout.protocol_version >= 8)
+    client_.get_edge().hold_unflushed_packets(std::bind_front(&Sender::handle_release, this));
   client_.get_edge().set_delay_handler([this](MonotonicTime send_time, const BatchDelays& delays) {
     frame_delays_ = {send_time, delays};
   });
@@ -141,7 +143,23 @@ void Sender::handle_outcome(std::uint32_t partition, const Outcome& outcome) {
   outcome_time_ = datagram_time_;
   PartitionTraffic& traffic = *partitions_by_index_[partition];
   const bool is_added = traffic.awaits_added_packet();
-  const Time due_time = traffic.handle_outcome(outcome);
+  const PendingPacket packet{.due_time = traffic.handle_outcome(outcome), .is_added = is_added};
+  if (!outcome.is_held) [[likely]]
+    return count_outcome(partition, outcome, packet);
+  held_packets_[{partition, outcome.sequence}] = packet;
+}
+
+void Sender::handle_release(std::uint32_t partition, const Outcome& outcome) {
+  outcome_time_ = datagram_time_;
+  count_outcome(partition, outcome,
+                held_packets_.extract(std::pair(partition, outcome.sequence)).mapped());
+}
+
+// A packet's delay lasts until it may leave.
+void Sender::count_outcome(std::uint32_t partition, const Outcome& outcome,
+                           const PendingPacket& packet) {
+  const Time due_time = packet.due_time;
+  const bool is_added = packet.is_added;
   const Duration latency = (datagram_time_ - control_->wall_start) - (due_time - control_->start);
   if (observers_.handle_outcome) observers_.handle_outcome(partition, outcome, latency);
   if (control_->overload) [[unlikely]] {

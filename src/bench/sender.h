@@ -97,6 +97,8 @@ class Sender final : private Node {
   MonotonicTime poll(MonotonicTime now) override;
 
   void handle_outcome(std::uint32_t partition, const Outcome& outcome);
+  void handle_release(std::uint32_t partition, const Outcome& outcome);
+  void count_outcome(std::uint32_t partition, const Outcome& outcome, const PendingPacket& packet);
   StreamCounters sum_counters() const;
   void begin_trial(TrialControl& control);
   MonotonicTime send_due_packets(MonotonicTime now);
@@ -120,6 +122,9 @@ class Sender final : private Node {
   ClusterClient client_;
   std::vector<PartitionTraffic*> partitions_;
   std::vector<PartitionTraffic*> partitions_by_index_;  // Null for those of other senders.
+
+  // Those that wait for a disk flush, by partition and sequence.
+  absl::flat_hash_map<std::pair<std::uint32_t, std::uint64_t>, PendingPacket> held_packets_;
 
   SenderObservers observers_;
   TrialControl* control_ = nullptr;

@@ -139,8 +139,9 @@ MonotonicTime EdgeClient::poll(MonotonicTime now) {
         if (frame->end <= stream.flushed) frame->time = now;
       }
       send_frames(stream);
-      deadline = std::min(deadline, probe_waiting_stream(stream));
     }
+    if (stream.flushed > stream.received || stream.unflushed.get_packet_count() > 0)
+      deadline = std::min(deadline, probe_waiting_stream(stream));
     const bool awaits_flush = options_.holds_full_frames && stream.flushed < stream.appended &&
                               stream.flushed == stream.received;
     if (stream.feedback_deadline && !awaits_flush) {
@@ -249,8 +250,9 @@ StreamOutput& EdgeClient::prepare_output(Stream& stream) {
       output_.header,
       IngressHeader{cluster_id_, incarnation, stream.partition, stream.generation, stream.term,
                     static_cast<std::uint16_t>(stream.link.get_max_payload_bytes()), stream.stamped,
-                    stream.received, options_.sends_commands, now_,
-                    options_.identity.interface_hash});
+                    stream.unflushed.get_first_sequence(stream.received), options_.sends_commands,
+                    now_, options_.identity.interface_hash});
+  if (handle_release_) store_unaligned(output_.header.data(), HoldingIngress::kType);
   set_datagram_header(output_.continuation_header,
                       IngressContinuation{incarnation, stream.partition});
   stream.feedback_deadline.reset();

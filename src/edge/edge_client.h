@@ -52,6 +52,13 @@ class EdgeClient {
   void set_outcome_handler(OutcomeHandler handler) { handle_outcome_ = std::move(handler); }
   void set_delay_handler(DelayHandler handler) { handle_delays_ = std::move(handler); }
 
+  // From now on, a disk flush delays only the packets that depend on it. The OutcomeHandler gets
+  // those with Outcome::is_held, and must not send them. `handler` gets each once more when it may
+  // leave, or with Verdict::kLost. A refused packet is resubmitted the first time. Requires
+  // protocol
+  // 8. It has no effect with EdgeOptions::sends_commands.
+  void hold_unflushed_packets(OutcomeHandler handler) { handle_release_ = std::move(handler); }
+
   // Half of EdgeOptions::max_retained_byte_count is for any partition, and half is divided equally,
   // so that stalled partitions stop no other.
   bool has_capacity(std::uint32_t partition) const {
@@ -116,7 +123,7 @@ class EdgeClient {
   }
   bool submit_record(std::uint32_t partition, const Record& record, const PacketOrigin& origin);
 
-  // Of the record whose outcome is being handled. Only the OutcomeHandler may call it.
+  // Of the record whose outcome is being handled. Only an OutcomeHandler may call it.
   MonotonicTime get_arrival_time() const { return outcome_origin_.arrival_time; }
 
   // Queues the packet of an outcome with `refused` again, even without capacity. Only the
@@ -127,10 +134,11 @@ class EdgeClient {
   void flush();
   void flush_partition(std::uint32_t partition);
 
-  // Returns the number of records without an outcome, in one partition or in all.
+  // Returns the number of records that have no outcome or are held, in one partition or in all.
   std::uint64_t get_pending_count(std::uint32_t partition) const {
     const Stream& stream = streams_[partition];
-    return stream.appended - stream.received + stream.get_queued_count();
+    return stream.appended - stream.received + stream.get_queued_count() +
+           stream.unflushed.get_packet_count();
   }
   std::uint64_t get_pending_count() const;
   // Of the records that have been flushed, and have no outcome.
@@ -184,6 +192,12 @@ class EdgeClient {
   void retire_record(Stream& stream, Visitor visit);
   void report_lost_records(Stream& stream, EdgeSequence end);
 
+  // In edge_holding.cc.
+  bool try_hold_packet(Stream& stream, const Outcome& outcome, BatchIndex awaited_batch);
+  void apply_flush_notice(Stream& stream, const FlushNotice& notice);
+  void discard_held_packets(Stream& stream);
+  void count_held_bytes(Stream& stream, std::size_t previous_byte_count);
+
   // In edge_progress.cc.
   void record_discard(std::uint32_t partition, std::optional<std::uint16_t> other_partition);
   MonotonicTime report_status();
@@ -199,6 +213,7 @@ class EdgeClient {
   ClockMode clock_mode_;
   EdgeOptions options_;
   OutcomeHandler handle_outcome_ = [](std::uint32_t, const Outcome&) {};
+  OutcomeHandler handle_release_;  // Empty unless the client holds packets.
   DelayHandler handle_delays_ = [](MonotonicTime, const BatchDelays&) {};
   QueueHandlers queue_handlers_;
   std::size_t window_byte_count_;

@@ -32,6 +32,7 @@ void EdgeClient::handle_datagram(const SocketAddress& from, ByteView datagram, M
     throw DecodeError("an egress header acknowledges records that were not sent");
   }
   stream.record_stamped_frames(header.stamped);
+  if (header.base > stream.unflushed.get_first_sequence(header.base)) discard_held_packets(stream);
   report_lost_records(stream, header.base);
   stream.is_window_full = header.is_window_full;
   if (header.reload_end_sequence > stream.reload_end_sequence) stream.withdraw_waivers(header);
@@ -76,6 +77,8 @@ bool EdgeClient::adopt_leader(Stream& stream, Generation generation, std::uint64
     stream.stamps = {};
     stream.reload_end_sequence = 0;
     stream.waivers.withdraw_all();
+    discard_held_packets(stream);
+    stream.unflushed.forget_changes();
     report_lost_records(stream, stream.transmitted);
   }
   return true;
@@ -119,12 +122,17 @@ void EdgeClient::retire_record(Stream& stream, Visitor visit) {
 
 void EdgeClient::receive_outcomes(Stream& stream, ByteView frame) {
   ByteReader reader(frame);
-  const auto header = decode<EgressFrameHeader>(reader);
+  auto header = decode<EgressFrameHeader>(reader);
+  if ((header.record_count & kFlushNoticeFlag) != 0) {
+    header.record_count ^= kFlushNoticeFlag;
+    apply_flush_notice(stream, decode<FlushNotice>(reader));
+  }
   if (header.first > stream.received) {
     throw DecodeError(fmt::format("an egress frame starts at record {}, expected at most {}",
                                   header.first, stream.received));
   }
-  if (header.payload_stage_mask == 0 && header.stamps.first_sequence >= stream.reload_end_sequence)
+  if (header.record_count != 0 && header.payload_stage_mask == 0 &&
+      header.stamps.first_sequence >= stream.reload_end_sequence)
     stream.waivers.waive_all();
   MergedActions merged_actions(reader.get_remaining());
   const EdgeSequence end = std::min(header.first + header.record_count, stream.stamped);
@@ -152,6 +160,13 @@ void EdgeClient::receive_outcomes(Stream& stream, ByteView frame) {
         outcome.wait = stamps.arrivals.get_wait(outcome.time, record.time);
       stamps.first_sequence += record.kind == RecordKind::kTick ? 0 : 1;
       if (stream.scheduler) stream.scheduler->begin_outcome(record);
+      const bool may_wait = !stream.unflushed.is_idle() && is_packet(record.kind);
+      BatchIndex awaited_batch = 0;
+      if (may_wait) {
+        merged_actions.visit_next_hosts(body, get_direction(record.kind), [&](const auto& host) {
+          awaited_batch = std::max(awaited_batch, stream.unflushed.find_awaited_batch(host));
+        });
+      }
       merged_actions.apply_next(body, outcome, generated_packets_);
       if (stream.scheduler) stream.scheduler->end_outcome(outcome);
       if (outcome.waiver != nullptr && outcome.sequence >= stream.reload_end_sequence) {
@@ -163,6 +178,7 @@ void EdgeClient::receive_outcomes(Stream& stream, ByteView frame) {
         stream.waivers.add_resubmission(outcome.refused->bytes, get_direction(outcome.kind),
                                         stream.appended);
       }
+      outcome.is_held = may_wait && try_hold_packet(stream, outcome, awaited_batch);
       handle_outcome_(stream.partition, outcome);
     });
   }

@@ -13,9 +13,11 @@ constexpr Duration kLongWaitCheckInterval = 32ms;
 
 }  // namespace
 
-// For a stream with closed frames that lack outcomes. Returns the next deadline.
+// For a stream with closed frames that lack outcomes, or with held packets. Returns the next
+// deadline.
 MonotonicTime EdgeClient::probe_waiting_stream(Stream& stream) {
-  stream.progress_time = std::max(stream.progress_time, *stream.frames.front().time);
+  if (stream.flushed > stream.received)
+    stream.progress_time = std::max(stream.progress_time, *stream.frames.front().time);
   const Duration wait = now_ - stream.progress_time;
   const Duration interval = std::max(kProbeInterval, 2 * stream.latency);
   // Hundreds of waiting streams would else take the CPU time that their backlog needs.

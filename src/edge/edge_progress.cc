@@ -34,6 +34,10 @@ EdgeProgress EdgeClient::collect_progress() const {
     for (const Frame& frame : stream.frames)
       own.own.add_pending_packet(frame.earliest_arrival_time);
     for (const HairpinRecord& record : stream.hairpins) add_hairpin_packet(record.origin);
+    stream.unflushed.visit_origins([&](const PacketOrigin& origin) {
+      own.own.add_pending_packet(origin.get_earliest_time());
+      add_hairpin_packet(origin);
+    });
     if (stream.scheduler) {
       stream.scheduler->visit_origins([&](const PacketOrigin& origin) {
         own.own.add_pending_packet(origin.arrival_time);

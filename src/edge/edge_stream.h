@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "edge/flush_buffer.h"
 #include "edge/packet_scheduler.h"
 #include "protocol/datagram_stream.h"
 #include "protocol/edge_frames.h"
@@ -77,8 +78,9 @@ struct EdgeStream {
 
   EdgeSequence received = 0;
   std::size_t received_offset = kIngressFrameHeaderBytes;  // In the first frame.
-  BatchStamps stamps;  // Advanced past the records of that batch that have outcomes.
-  BatchDelays delays;  // Of that batch.
+  BatchStamps stamps;     // Advanced past the records of that batch that have outcomes.
+  BatchDelays delays;     // Of that batch.
+  FlushBuffer unflushed;  // The packets that have outcomes, and wait for disks.
   WaiverTable waivers;
   std::uint64_t reload_end_sequence = 0;
   std::optional<MonotonicTime> feedback_deadline;

@@ -73,6 +73,7 @@ GatewayWorker::GatewayWorker(std::size_t index, std::deque<HandoffQueue>& queues
       [this](MonotonicTime time) { get_edge().record_input_delay(now_ - time, now_); });
   forwarder_.set_plan(plan, options.initial_plan_expiry);
   open_session(access);
+  enable_packet_holding();
   get_edge().set_address_plan(plan);
 }
 
@@ -90,6 +91,7 @@ void GatewayWorker::update_cluster(const ClusterAccess& access, const AddressPla
   }
   forget_removed_functions(access.layout.functions);
   protocol_version_ = access.layout.protocol_version;
+  enable_packet_holding();
   plan_version_ = access.plan_version;
   get_edge().set_address_plan(plan);
   forwarder_.set_plan(plan, is_receiving_ ? plan_expiry : MonotonicTime::max());
@@ -341,16 +343,28 @@ void GatewayWorker::handle_outcome(std::uint32_t partition, const Outcome& outco
   if (outcome.refused != nullptr) [[unlikely]] {
     get_edge().resubmit_packet(partition, outcome);
     session_->flushes.add_record(partition);
+  }
+  if (!outcome.is_held) deliver_outcome(partition, outcome);
+}
+
+void GatewayWorker::enable_packet_holding() {
+  if (protocol_version_ >= 8)
+    get_edge().hold_unflushed_packets(std::bind_front(&GatewayWorker::deliver_outcome, this));
+}
+
+void GatewayWorker::deliver_outcome(std::uint32_t partition, const Outcome& outcome) {
+  if (outcome.refused != nullptr) [[unlikely]] {
     forwarder_.set_arrival_time(get_edge().get_arrival_time());
     forwarder_.deliver_generated_packets(outcome);
   }
   if (is_expired_packet(outcome)) [[unlikely]]
     get_edge().record_loss();
-  progress.outcomes.add_outcome(get_edge().get_arrival_time(), outcome,
-                                [this](MonotonicTime arrival_time, const Outcome& ordered) {
-                                  forwarder_.set_arrival_time(arrival_time);
-                                  forwarder_.handle_outcome(ordered);
-                                });
+  session_->partitions[partition].outcomes.add_outcome(
+      get_edge().get_arrival_time(), outcome,
+      [this](MonotonicTime arrival_time, const Outcome& ordered) {
+        forwarder_.set_arrival_time(arrival_time);
+        forwarder_.handle_outcome(ordered);
+      });
 }
 
 // With merges_input_, `descriptors` are all of the thread.

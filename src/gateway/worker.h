@@ -113,6 +113,8 @@ class GatewayWorker {
   void forget_removed_functions(const std::vector<FunctionConfig>& functions);
   EdgeClient& get_edge() { return session_->client.get_edge(); }
   void handle_outcome(std::uint32_t partition, const Outcome& outcome);
+  void enable_packet_holding();
+  void deliver_outcome(std::uint32_t partition, const Outcome& outcome);
   Duration get_min_poll_interval() const;
   Duration get_max_poll_interval() const;
   Duration wait_for_poll() const;

@@ -282,12 +282,14 @@ SharedBytes FunctionPipeline::encode_result(OpenBatch& batch) const {
                request.reply->errors, function_.id, request.shard, batch.parsed.get_end_time(),
                partition_, batch.parsed.get_next_sequence())}});
   }
-  const FunctionResult result{
+  FunctionResult result{
       get_action_bytes(output.actions), output.emitted_bytes.get_view(),
       output.events.get_view(),         {output.deltas[0].get_view(), output.deltas[1].get_view()},
       durable_tables_.get_view(),       output.deferred_deadline,
       output.deferred_table_mask};
-  return encode_to_bytes(result, 32 + result.actions.size() + result.emitted_bytes.size() +
+  if (executor_.get_type().names_dependent_hosts && batch.protocol_version >= 8)
+    result.dependent_hosts.value = output.dependent_hosts;
+  return encode_to_bytes(result, 64 + result.actions.size() + result.emitted_bytes.size() +
                                      result.events.size() + result.deltas[0].size() +
                                      result.deltas[1].size() + durable_tables_.size());
 }

@@ -40,8 +40,9 @@ struct FunctionBatch {
 // A batch that has entered the segment, and whose result is not yet sent.
 struct OpenBatch {
   BatchIndex index = 0;
-  ConfigVersion config_version{};  // At the start of the batch.
-  bool enters_chain = false;       // This segment is the first.
+  ConfigVersion config_version{};                           // At the start of the batch.
+  bool enters_chain = false;                                // This segment is the first.
+  ProtocolVersion protocol_version = kBaseProtocolVersion;  // As in LeaderHeader.
   SharedBytes input;
   ParsedBatch parsed;  // Shows the actions of each function that has completed it.
   std::vector<FunctionBatch> functions;  // By function of the segment.

@@ -71,6 +71,7 @@ void SegmentPipeline::process_batch(ProcessBatch& message) {
   processed_version_ = reloaded_versions.empty() ? batch.config_version : reloaded_versions.back();
   open_batches_.push_back(std::move(new_batch));
   batch.index = message.batch;
+  batch.protocol_version = message.header.protocol_version;
   batch.enters_chain = message.earlier_actions.empty();
   batch.input = std::move(message.input);
   batch.functions.resize(functions_.size());

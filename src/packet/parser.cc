@@ -364,27 +364,32 @@ ParseError parse_headers(ByteView bytes, Direction direction, Packet& packet) {
   return ParseError::kNone;
 }
 
-std::uint32_t steer_packet(const AddressPlan& plan, ByteView bytes, Direction direction) {
+std::optional<IpAddress> read_local_address(ByteView bytes, Direction direction) {
   const bool is_outbound = direction == Direction::kOutbound;
   // Only an outbound error can have a local host other than that of its outer header.
-  const auto steer_by_parsing = [&] {
+  const auto parse_address = [&] {
     Packet packet;
     parse_packet(bytes, direction, packet);
-    return plan.get_partition(packet.flow.local_address);
+    return packet.flow.local_address;
   };
   if (bytes.size() >= ipv4::kMinHeaderBytes && bytes[0] >> 4U == 4) {
     if (is_outbound && bytes[ipv4::kProtocolOffset] == kIcmp) [[unlikely]]
-      return steer_by_parsing();
-    return plan.get_partition(IpAddress::from_ipv4(
-        load_big_endian32(&bytes[is_outbound ? ipv4::kSourceOffset : ipv4::kDestinationOffset])));
+      return parse_address();
+    return IpAddress::from_ipv4(
+        load_big_endian32(&bytes[is_outbound ? ipv4::kSourceOffset : ipv4::kDestinationOffset]));
   }
-  if (bytes.size() < ipv6::kHeaderBytes || bytes[0] >> 4U != 6) return 0;
+  if (bytes.size() < ipv6::kHeaderBytes || bytes[0] >> 4U != 6) return std::nullopt;
   if (const std::uint8_t protocol = bytes[ipv6::kNextHeaderOffset];
       is_outbound && protocol != kTcp && protocol != kUdp) [[unlikely]] {
-    return steer_by_parsing();
+    return parse_address();
   }
-  return plan.get_partition(load_unaligned<IpAddress>(
-      &bytes[is_outbound ? ipv6::kSourceOffset : ipv6::kDestinationOffset]));
+  return load_unaligned<IpAddress>(
+      &bytes[is_outbound ? ipv6::kSourceOffset : ipv6::kDestinationOffset]);
+}
+
+std::uint32_t steer_packet(const AddressPlan& plan, ByteView bytes, Direction direction) {
+  const std::optional<IpAddress> address = read_local_address(bytes, direction);
+  return address ? plan.get_partition(*address) : 0;
 }
 
 std::optional<Packet> parse_reassembled(const Packet& first_fragment, ByteView data) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string_view>
 
 #include "chainkeeper/packet.h"
@@ -32,6 +33,10 @@ ParseError parse_headers(ByteView bytes, Direction direction, Packet& packet);
 
 // Returns the transport header and payload of a parsed packet that is not a fragment.
 ByteView find_transport_message(const Packet& packet);
+
+// Returns the parsed `flow.local_address` of a packet, or nothing if it has no complete IP header.
+// Safe on any bytes.
+std::optional<IpAddress> read_local_address(ByteView bytes, Direction direction);
 
 // Returns the partition of a packet as it arrives: that of its parsed `flow.local_address`. Safe on
 // any bytes; a packet without a complete IP header belongs to partition 0.

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/shared_bytes.h"
+#include "chainkeeper/host_id.h"
 #include "protocol/snapshot.h"
 #include "protocol/types.h"
 #include "runtime/action.h"
@@ -90,6 +91,8 @@ struct FunctionResult {
   // Both as in FunctionOutput.
   Time deferred_deadline = kNever;
   std::uint64_t deferred_table_mask = 0;
+  // Without a value, every later packet depends on the result's durable changes and records.
+  AddedField<8, std::optional<std::vector<HostRange>>> dependent_hosts;
 
   ActionList get_action_list() const { return {actions, emitted_bytes}; }
 };

@@ -30,10 +30,10 @@ struct IngressHeader {
   std::uint64_t term = 0;                     // Of the leader that the edge addresses.
   std::uint16_t max_datagram_byte_count = 0;  // For the egress.
   EdgeSequence stamped = 0;                   // The edge sends no record before this one again.
-  EdgeSequence received = 0;                  // It has the outcomes before this one.
-  bool sends_commands = false;                // Only then may its frames hold commands.
-  MonotonicTime send_time;                    // On the edge's clock.
-  std::uint64_t interface_hash = 0;           // Of its GatewayIdentity.
+  EdgeSequence received = 0;         // It has the outcomes before this one, and holds none.
+  bool sends_commands = false;       // Only then may its frames hold commands.
+  MonotonicTime send_time;           // On the edge's clock.
+  std::uint64_t interface_hash = 0;  // Of its GatewayIdentity.
 };
 
 // Followed by a SegmentHeader.

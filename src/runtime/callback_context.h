@@ -105,6 +105,10 @@ class CallbackContext final : public Context {
   void emit_event(std::string_view event_type, const Json& fields) override;
   std::uint32_t get_shard_count() const override { return position_.shard_count; }
   void emit_record(std::string_view event_type, const Json& fields) override;
+  void add_dependent_hosts(const HostRange& hosts) override {
+    std::vector<HostRange>& ranges = output_.dependent_hosts;
+    if (ranges.empty() || ranges.back() != hosts) ranges.push_back(hosts);
+  }
   // These two are for the runtime's own events, whose types are reserved.
   void add_event(std::string_view event_type, const Json& fields);
   void add_record(std::string_view event_type, const Json& fields);

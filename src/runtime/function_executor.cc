@@ -268,6 +268,7 @@ void FunctionExecutor::reset_output(FunctionOutput& output) const {
   output.actions.clear();
   output.emitted_bytes.clear();
   output.events.clear();
+  output.dependent_hosts.clear();
   output.deferred_operations.clear();
   output.calls.clear();
   output.completions.clear();

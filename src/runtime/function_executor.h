@@ -37,6 +37,7 @@ class FunctionExecutor : private TableSetup {
                       FunctionOutput& output);
 
   void describe_rows(Time now, const RowVisitor& visit, std::string_view table_name = {}) const;
+  const FunctionType& get_type() const { return type_; }
   ResultLimiter& get_limiter(Phase phase) { return limiters_[to_index(phase)]; }
   TableSet& get_tables() { return tables_; }
   const TableSet& get_tables() const { return tables_; }

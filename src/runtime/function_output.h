@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/byte_writer.h"
+#include "chainkeeper/host_id.h"
 #include "runtime/action.h"
 #include "state/table_set.h"
 
@@ -34,7 +35,8 @@ struct FunctionOutput {
   std::array<ByteWriter, kPhaseCount> deltas;
   std::vector<Action> actions;
   ByteWriter emitted_bytes;
-  ByteWriter events;  // Encoded LoggedEvent values.
+  ByteWriter events;                       // Encoded LoggedEvent values.
+  std::vector<HostRange> dependent_hosts;  // See Context::add_dependent_hosts.
 
   // The first deadline of a deferred timer, if it is at or before the batch's end time.
   Time deferred_deadline = kNever;

@@ -262,6 +262,22 @@ void MergedActions::read_waiver(ByteView body, Outcome& outcome) {
   }
 }
 
+void MergedActions::visit_next_hosts(ByteView body, Direction direction,
+                                     absl::FunctionRef<void(const IpAddress&)> visit) const {
+  if (const std::optional<IpAddress> address = read_local_address(body, direction)) visit(*address);
+  if (direction == Direction::kOutbound) return;
+  Ipv6ActionCodec codec;
+  visit_actions([&](const Action& action, ByteView /*emitted_packet*/) {
+    if (action.kind == ActionKind::kTranslate) {
+      visit(IpAddress::from_ipv4(action.address));
+    } else if (action.kind == ActionKind::kAddressPart) {
+      codec.add_part(action);
+    } else if (action.kind == ActionKind::kTranslateToIpv6) {
+      visit(codec.take_addresses(action).local_address);
+    }
+  });
+}
+
 void MergedActions::skip_next() {
   bytes_ = visit_actions([](const Action& /*action*/, ByteView /*emitted_packet*/) {});
   ++record_index_;

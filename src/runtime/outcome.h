@@ -40,6 +40,7 @@ struct Outcome {
   // effect, so a history marks only these records, and the verifier executes the others whole.
   bool is_omission_refused = false;
   bool is_resumed = false;  // The record had a Resumption.
+  bool is_held = false;     // It must not leave yet; see EdgeClient::hold_unflushed_packets.
   // NAT64 has changed the size of `packet`. The other two are then from its IPv4 header.
   bool is_nat64 = false;
   bool has_dont_fragment = false;
@@ -98,6 +99,11 @@ class MergedActions {
   // has translated, replace the content of `generated`.
   void apply_next(MutableByteView body, Outcome& outcome, ByteWriter& generated);
   void skip_next();
+
+  // Calls `visit` for the addresses of the next record's host, as Context::add_dependent_hosts
+  // defines them. `body` is that packet as it arrived.
+  void visit_next_hosts(ByteView body, Direction direction,
+                        absl::FunctionRef<void(const IpAddress&)> visit) const;
 
  private:
   // Calls `visit(Action, ByteView emitted_packet)` for the current record, and returns the rest.

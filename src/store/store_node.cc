@@ -83,11 +83,12 @@ void StoreNode::handle_datagram(const SocketAddress& from, ByteView datagram, Mo
     }
     return;
   }
-  if (type == IngressHeader::kType) {
+  if (type == IngressHeader::kType || type == HoldingIngress::kType) {
     const auto header = decode<IngressHeader>(reader);
     PartitionLeader* leader = find_leader(header.partition);
     if (leader != nullptr && is_own_cluster(header.cluster_id)) {
-      leader->get_edge_server().handle_datagram(from, header, reader, datagram.size());
+      leader->get_edge_server().handle_datagram(from, header, type == HoldingIngress::kType, reader,
+                                                datagram.size());
     }
     return;
   }

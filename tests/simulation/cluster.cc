@@ -251,6 +251,7 @@ Process& Cluster::start_store(std::size_t index) {
               },
           .max_retained_log_byte_count = settings_.max_retained_log_byte_count,
           .disk = settings_.has_disks ? &disks_.attach_process(index, process) : nullptr});
+  if (settings_.has_disks) disks_.get_disk(index).max_latency = settings_.max_disk_latency;
   control_plane_.register_node<StoreNode>(process);
   return process;
 }

@@ -148,22 +148,14 @@ std::vector<GroupId> DurabilityOracle::list_groups(std::uint64_t id) const {
 }
 
 void DurabilityOracle::check_disks(std::uint64_t id) {
-  const Settings& settings = cluster_.get_settings();
   for (const GroupId& group : list_groups(id)) {
-    int disk_count = 0;
-    int voter_count = settings.replica_count;
-    for (std::size_t index = 0; index < cluster_.get_stores().size(); ++index) {
-      const SimulatedFiles files = cluster_.get_disks().get_files(index).copy_flushed_files();
-      for (const std::string& name : files.list_files()) {
-        if (!name.ends_with(get_file_suffix(group))) continue;
-        const disk::Image image = disk::decode_image(disk::read_frames(files.read_file(name)));
-        disk_count += list_ledger_ids(image, ledger_.id).contains(id) ? 1 : 0;
-        // A restarted group runs as soon as it has a majority of its replicas.
-        if (image.header.generation > 0) voter_count = settings.replica_count / 2 + 1;
-      }
-    }
-    require(2 * disk_count > voter_count, "R1: entry {} is confirmed, and {} has it on {} disks",
-            id, cluster_.get_layout().format_group(group), disk_count);
+    const FlushedImages flushed = read_flushed_images(cluster_, group);
+    const auto disk_count = std::ranges::count_if(flushed.images, [&](const disk::Image& image) {
+      return list_ledger_ids(image, ledger_.id).contains(id);
+    });
+    require(std::cmp_greater_equal(disk_count, flushed.quorum_size),
+            "R1: entry {} is confirmed, and {} has it on {} disks", id,
+            cluster_.get_layout().format_group(group), disk_count);
   }
 }
 
@@ -210,6 +202,7 @@ void DurabilityOracle::finish() {
     return true;
   });
   check_records();
+  leases_.check_packets();
 }
 
 // It reads the pages of a snapshot, so it does not depend on the code that writes images.
@@ -262,6 +255,23 @@ void DurabilityOracle::check_records() {
   for (const std::uint64_t id : confirmed_insertions_) {
     require(recorded_ids.contains(id), "R3: the record of the confirmed entry {} is lost", id);
   }
+}
+
+FlushedImages read_flushed_images(Cluster& cluster, const GroupId& group) {
+  FlushedImages flushed;
+  const int replica_count = cluster.get_settings().replica_count;
+  int voter_count = replica_count;
+  for (std::size_t index = 0; index < cluster.get_stores().size(); ++index) {
+    const SimulatedFiles files = cluster.get_disks().get_files(index).copy_flushed_files();
+    for (const std::string& name : files.list_files()) {
+      if (!name.ends_with(get_file_suffix(group))) continue;
+      flushed.images.push_back(disk::decode_image(disk::read_frames(files.read_file(name))));
+      // A restarted group runs as soon as it has a majority of its replicas.
+      if (flushed.images.back().header.generation > 0) voter_count = replica_count / 2 + 1;
+    }
+  }
+  flushed.quorum_size = voter_count / 2 + 1;
+  return flushed;
 }
 
 void cut_power(Cluster& cluster, Process& process, Random& random) {

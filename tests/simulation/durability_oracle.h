@@ -7,6 +7,7 @@
 
 #include "disk/image.h"
 #include "simulation/cluster.h"
+#include "simulation/lease_oracle.h"
 
 namespace chainkeeper::simulation {
 
@@ -18,6 +19,7 @@ namespace chainkeeper::simulation {
 //     histories share a number.
 // R3: the tables and the collected records have every confirmed change, and no port block has two
 //     holders.
+// Its LeaseOracle checks the packets.
 class DurabilityOracle {
  public:
   // The cluster must have started, and must not run after this object's end.
@@ -25,7 +27,10 @@ class DurabilityOracle {
 
   void set_sending(bool is_sending) { is_sending_ = is_sending; }
   // Leaves R1 unchecked, to show that R3 fails by itself, or because a disk was replaced.
-  void skip_disk_checks() { checks_disks_ = false; }
+  void skip_disk_checks() {
+    checks_disks_ = false;
+    leases_.skip_disk_checks();
+  }
   // From now on no new controller learns what the collector has seen.
   void withhold_collector_reports() { sends_collector_reports_ = false; }
   void resume_collector_reports() { sends_collector_reports_ = true; }
@@ -57,6 +62,7 @@ class DurabilityOracle {
   void check_records();
 
   Cluster& cluster_;
+  LeaseOracle leases_{cluster_};
   Process& process_;
   Random random_;
   FunctionConfig ledger_;
@@ -72,6 +78,14 @@ class DurabilityOracle {
   bool checks_disks_ = true;
   bool sends_collector_reports_ = true;
 };
+
+struct FlushedImages {
+  std::vector<disk::Image> images;
+  std::size_t quorum_size = 0;  // The least that a confirmation needs.
+};
+
+// Returns what all disks would have of `group` after a power cut.
+FlushedImages read_flushed_images(Cluster& cluster, const GroupId& group);
 
 // Kills `process`, without notice to its peers. A store node's disk loses what it has not flushed.
 void cut_power(Cluster& cluster, Process& process, Random& random);

@@ -12,6 +12,8 @@
 
 #include "net/datagram_bundler.h"
 #include "net/node.h"
+#include "protocol/edge_frames.h"
+#include "protocol/flush_notice.h"
 #include "protocol/message_tunnels.h"
 #include "protocol/types.h"
 #include "simulation/cpu_pool.h"
@@ -51,6 +53,13 @@ struct Envelope {
   void visit(const Handler& handler) const {
     constexpr bool kIsMessage = std::is_same_v<decltype(Type::kType), const MessageType>;
     if (kind != (kIsMessage ? InputKind::kMessage : InputKind::kDatagram)) return;
+    if constexpr (std::is_same_v<Type, IngressHeader>) {
+      ByteReader reader(bytes.get_view());
+      if (!reader.is_at_end() && reader.read<DatagramType>() == HoldingIngress::kType) {
+        handler(decode<IngressHeader>(reader));
+        return;
+      }
+    }
     dispatch(bytes.get_view(), [&](const Type& decoded) { handler(decoded); });
   }
 };

@@ -23,6 +23,12 @@ Settings draw_power_cut_settings(std::uint64_t seed, Random& random) {
   settings.mean_burst_interval = 20ms;
   settings.sends_commands = false;
   settings.has_disks = true;
+  if (seed < kFirstSlowDiskSeed) return settings;
+  settings.max_disk_latency = random.draw_element<Duration>({5ms, 20ms, 60ms});
+  settings.mean_burst_interval = 8ms;
+  settings.edge_count = random.draw_between(1, 2);
+  settings.edge_role = random.draw_element({EdgeRole::kClient, EdgeRole::kGateway});
+  settings.network.datagram_loss_probability = random.draw_element({0.0, 0.0, 0.01});
   return settings;
 }
 

@@ -20,6 +20,8 @@ inline constexpr std::uint64_t kFirstDiskSeed = 400'000'000;
 inline constexpr std::uint64_t kFirstLimitedLinkSeed = 450'000'000;
 // From this seed on, runs are those of run_power_cut_seed.
 inline constexpr std::uint64_t kFirstPowerCutSeed = 500'000'000;
+// From this seed on, their disks are slow, so that edges often hold packets.
+inline constexpr std::uint64_t kFirstSlowDiskSeed = 600'000'000;
 
 struct RunResult {
   std::optional<std::string> violation;

@@ -43,6 +43,7 @@ drop udp any any -> any any (msg:"datagram"; content:"{0} signature"; sid:2;)
 )";
 
 std::string format_function_keys(const Settings& settings, std::string_view type, int revision) {
+  if (type == "nat" && !settings.nat_keys.empty()) return settings.nat_keys + "\n";
   if (type == "nat") return fmt::format(kNatKeys, 150 + 10 * revision);
   if (type == "scan_detector") {
     if (!settings.scan_detector_keys.empty()) return settings.scan_detector_keys;

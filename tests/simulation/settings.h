@@ -51,6 +51,7 @@ struct Settings {
   bool builds_change_operations = false;  // As in DigestBuild.
   bool waits_for_convergence = true;      // Before the traffic starts.
   bool has_disks = false;
+  Duration max_disk_latency = 1ms;
   ProtocolRange protocols = get_program_protocols();  // Of the first nodes.
   bool has_link_limits = false;                       // Random faults also limit packet rates.
   bool allows_lost_outcomes = false;                  // For runs in which edges expire.
@@ -61,6 +62,7 @@ struct Settings {
   bool sends_commands = true;
   EdgeRole edge_role = EdgeRole::kClient;
   bool uses_default_scan_timeouts = false;
+  std::string nat_keys;                // If not empty, this TOML replaces the default keys.
   std::string scan_detector_keys;      // If not empty, this TOML replaces the default keys.
   std::string rate_limiter_keys;       // If not empty, this TOML replaces the default keys.
   Duration mean_burst_interval = 5ms;  // Of each edge.

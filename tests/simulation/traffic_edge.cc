@@ -24,6 +24,8 @@ TrafficEdge::TrafficEdge(Process& process, const ClusterAccess& access, const Ad
   get_client().set_outcome_handler([this](std::uint32_t partition, const Outcome& outcome) {
     handle_outcome(partition, outcome);
   });
+  if (access.layout.protocol_version >= 8 && !settings.sends_commands)
+    get_client().hold_unflushed_packets(std::bind_front(&TrafficEdge::handle_release, this));
 }
 
 void TrafficEdge::submit_record(std::uint32_t partition, RecordKind kind, ByteView body) {
@@ -54,6 +56,8 @@ Duration TrafficEdge::get_longest_wait() const {
   for (const std::deque<PendingRecord>& records : pending_records_) {
     if (!records.empty()) wait = std::max(wait, read_capture_clock_() - records.front().time);
   }
+  for (const auto& [key, record] : held_records_)
+    wait = std::max(wait, read_capture_clock_() - record.time);
   return wait;
 }
 
@@ -102,9 +106,24 @@ void TrafficEdge::handle_outcome(std::uint32_t partition, const Outcome& outcome
   }
   if (observe_outcome_) observe_outcome_(partition, outcome);
   oracle_.add_outcome(partition, {pending.kind, pending.time, pending.body.get_view()}, outcome);
-  if (outcome.kind == RecordKind::kOutboundPacket && outcome.verdict == Verdict::kForward) {
-    source_.handle_forwarded_packet(outcome.packet);
-  }
+  if (!outcome.is_held) return send_packet(partition, pending, outcome);
+  held_records_[{partition, outcome.sequence}] = pending;
+}
+
+void TrafficEdge::handle_release(std::uint32_t partition, const Outcome& outcome) {
+  const auto held = held_records_.extract({partition, outcome.sequence});
+  require(!held.empty(), "partition {}: packet {} is released, and not held", partition,
+          outcome.sequence);
+  require(outcome.verdict != Verdict::kLost || settings_.allows_lost_outcomes,
+          "partition {}: a held packet is lost", partition);
+  send_packet(partition, held.mapped(), outcome);
+}
+
+void TrafficEdge::send_packet(std::uint32_t partition, const PendingRecord& record,
+                              const Outcome& outcome) {
+  if (!is_packet(outcome.kind) || outcome.verdict != Verdict::kForward) return;
+  if (observe_departure_) observe_departure_(partition, record.body.get_view(), outcome);
+  if (outcome.kind == RecordKind::kOutboundPacket) source_.handle_forwarded_packet(outcome.packet);
 }
 
 }  // namespace chainkeeper::simulation

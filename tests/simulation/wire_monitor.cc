@@ -52,6 +52,7 @@ void WireMonitor::check_frame(const Envelope& envelope, const EgressHeader& egre
   ByteReader reader(segment.bytes);
   stream_end = segment.header.segment.offset + reader.read<FrameSize>();
   const auto header = decode<EgressFrameHeader>(reader);
+  if (header.record_count == kFlushNoticeFlag) return;
   const Partition& partition = partitions_[egress.partition];
   require(header.stamps.batch <= partition.replicated_batch,
           "P1: {} released batch {} of partition {} before a majority had its commit entry",

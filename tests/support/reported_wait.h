@@ -9,6 +9,7 @@
 
 #include "edge/edge_client.h"
 #include "net/sockets.h"
+#include "protocol/flush_notice.h"
 
 namespace chainkeeper {
 
@@ -38,7 +39,8 @@ inline ByteWriter build_outcome_datagram(const NodeId& edge, std::uint16_t recor
 inline std::optional<std::vector<std::uint8_t>> receive_ingress(const FileDescriptor& leader) {
   std::array<std::uint8_t, 2048> datagram{};
   pollfd request{leader.get(), POLLIN};
-  while (datagram[0] != static_cast<std::uint8_t>(IngressHeader::kType)) {
+  while (datagram[0] != static_cast<std::uint8_t>(IngressHeader::kType) &&
+         datagram[0] != static_cast<std::uint8_t>(HoldingIngress::kType)) {
     if (poll(&request, 1, /*timeout=*/10'000) != 1) return std::nullopt;
     recv(leader.get(), datagram.data(), datagram.size(), 0);
   }

@@ -28,6 +28,7 @@ FunctionType make_nat_type() {
   type.create_shared_state = [](SharedSetup& setup) {
     return std::make_unique<nat::SharedPoolUsage>(setup);
   };
+  type.names_dependent_hosts = true;
   type.state_version = 3;
   type.retired_tables.assign(nat::kRetiredSessionTables.begin(), nat::kRetiredSessionTables.end());
   for (const std::string name : {"queries", "datagrams", "flows", "mappings", "filters"}) {

@@ -136,8 +136,10 @@ Translation SubscriberTable::allocate_from_blocks(Subscriber& subscriber, const 
 
 void SubscriberTable::activate_block(const BlockRow& row, Context& context) {
   row.set_deadline(kNever);
-  leases_.set_lease(row.get_key(), aliases_.get_subscriber_id(row->subscriber_address),
-                    LeaseState::kOpen);
+  const HostId subscriber = aliases_.get_subscriber_id(row->subscriber_address);
+  leases_.set_lease(row.get_key(), subscriber, LeaseState::kOpen);
+  // R1. No packet depends on the end of a lease: a disk that has the block's next lease has it too.
+  context.add_dependent_hosts(get_subscriber_hosts(config_.plan, get_host_key(subscriber)));
   emit_block_event("allocate", row.get_key(), row->subscriber_address, context);
   if (context.has_live_clock())
     confirmations_.insert(row.get_key(), context.get_time() + kBlockConfirmationInterval);

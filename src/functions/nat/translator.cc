@@ -245,12 +245,17 @@ void Translator::complete_timer(std::span<const OperationResult> results, Contex
 }
 
 void Translator::process_command(const Json& command, Context& context) {
-  update_block_drains(selector_.execute_command(command, partition_), context.get_time());
+  apply_plan_change(selector_.execute_command(command, partition_), context);
 }
 
 void Translator::observe_command(const Json& command, Context& context) {
   if (const auto subscriber = selector_.observe_command(command, partition_))
-    update_block_drains(*subscriber, context.get_time());
+    apply_plan_change(*subscriber, context);
+}
+
+void Translator::apply_plan_change(HostId subscriber, Context& context) {
+  context.add_dependent_hosts(get_subscriber_hosts(config_.plan, get_host_key(subscriber)));
+  update_block_drains(subscriber, context.get_time());
 }
 
 void Translator::update_block_drains(HostId subscriber, Time now) {
@@ -291,6 +296,7 @@ void Translator::process_recovery(RecoveryScope scope, Context& context) {
 }
 
 void Translator::process_release(const IpAddress& subscriber, Context& context) {
+  context.add_dependent_hosts(get_subscriber_hosts(config_.plan, subscriber));
   if (const auto address = aliases_.find_subscriber_address(get_host_id(subscriber))) {
     release_translations(*address, context);
   }
@@ -317,6 +323,8 @@ void Translator::release_translations(std::uint32_t address, Context& context) {
 }
 
 SessionEffect Translator::admit_session(const SessionReport& report, Context& context) {
+  if (report.has_address())
+    context.add_dependent_hosts(get_subscriber_hosts(config_.plan, report.subscriber));
   return sessions_.admit_report(report, context);
 }
 

@@ -58,6 +58,7 @@ class Translator final : public Function {
   bool try_release_alias(std::uint32_t alias, Context& context);
   Translation translate_flow(const Packet& packet, Context& context);
   Translation find_translation(const Packet& packet, Context& context);
+  void apply_plan_change(HostId subscriber, Context& context);
   void update_block_drains(HostId subscriber, Time now);
   void release_translations(std::uint32_t address, Context& context);
 

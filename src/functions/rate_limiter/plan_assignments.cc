@@ -51,7 +51,7 @@ void PlanAssignments::assign_plan(HostId subscriber, const std::string& plan_nam
   }
   if (*row == get_plan_tag(plan->id)) return;
   *row = get_plan_tag(plan->id);
-  context.post(PublishAssignment{subscriber, *row});
+  publish_change(subscriber, *row, context);
 }
 
 PlanTag PlanAssignments::get_plan(HostId subscriber) const {
@@ -63,7 +63,13 @@ void PlanAssignments::erase_assignment(HostId subscriber, Context& context) {
   const auto row = plans_.find(subscriber);
   if (!row) return;
   row.erase();
-  context.post(PublishAssignment{subscriber, PlanTag::kNone});
+  publish_change(subscriber, PlanTag::kNone, context);
+}
+
+void PlanAssignments::publish_change(HostId subscriber, PlanTag plan, Context& context) const {
+  context.add_dependent_hosts(
+      get_subscriber_hosts(settings_.address_plan, get_host_key(subscriber)));
+  context.post(PublishAssignment{subscriber, plan});
 }
 
 }  // namespace chainkeeper::rate_limiter

@@ -33,6 +33,8 @@ class PlanAssignments {
   void erase_assignment(HostId subscriber, Context& context);
 
  private:
+  void publish_change(HostId subscriber, PlanTag plan, Context& context) const;
+
   const Settings& settings_;
   std::uint32_t partition_;
   Table<HostId, PlanTag> plans_;

@@ -438,7 +438,8 @@ FunctionType make_rate_limiter_type() {
           },
       .retired_tables = rate_limiter::list_retired_tables(),
       .runs_previous_state_version = true,
-      .list_plans = rate_limiter::list_plan_names};
+      .list_plans = rate_limiter::list_plan_names,
+      .names_dependent_hosts = true};
 }
 
 }  // namespace chainkeeper

@@ -116,6 +116,9 @@ std::optional<BatchIndex> InstanceLink::get_next_batch() const {
 
 void InstanceLink::dispatch(ProcessBatch& message, std::size_t record_count) {
   message.header = cache_.make_header();
+  // The result's format depends on it, and must be the same in each attempt.
+  message.header.protocol_version =
+      context_.state.get_pending_batch(message.batch).protocol_version;
   const BatchIndex finished_batch = cache_.get_finished_batch();
   if (window_.is_empty() && message.batch > finished_batch) work_start_time_ = context_.store.now;
   window_.add_batch(message.batch, message.input.size(), record_count, finished_batch,

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <vector>
 
+#include "chainkeeper/host_id.h"
 #include "config/chain_config.h"
 #include "disk/image.h"
 #include "state/durable_tables.h"
@@ -17,6 +19,8 @@ struct DurableChanges {
   // No output may leave before they are on disk. That holds for rows and for the records of
   // functions. The store's own events are exempt, or a report of a delay would cause the next one.
   bool must_precede_output = false;
+  // Of one commit entry: only the packets of these hosts must wait. Without a value, all must.
+  std::optional<std::vector<HostRange>> dependent_hosts;
   bool needs_new_image = false;  // They are no update of the previous one.
 
   // Adds the sections of a valid `delta` whose tables are in `table_mask`.

@@ -1,5 +1,6 @@
 // The methods of PartitionState that write and read its image.
 #include <algorithm>
+#include <bitset>
 
 #include <fmt/core.h>
 
@@ -19,11 +20,14 @@ EventPosition to_event_position(const disk::StoredPosition& position) {
   return {position.generation, position.batch, position.next_sequence, position.time};
 }
 
-// Returns whether `batch` has a record of a function.
-bool append_stored_records(const LoggedBatch& batch, std::vector<disk::RecordBatch>& batches) {
-  if (batch.record_byte_count == 0) return false;
+using FunctionSet = std::bitset<UINT8_MAX + 1>;  // By FunctionId.
+
+// Returns the functions that have a record in `batch`.
+FunctionSet append_stored_records(const LoggedBatch& batch,
+                                  std::vector<disk::RecordBatch>& batches) {
+  if (batch.record_byte_count == 0) return {};
   std::vector<disk::StoredRecord> records;
-  bool has_function_record = false;
+  FunctionSet functions;
   try {
     visit_logged_events(batch.events.get_view(), [&](LoggedEvent event) {
       if (auto* own = std::get_if<StoreEvent>(&event)) {
@@ -31,7 +35,7 @@ bool append_stored_records(const LoggedBatch& batch, std::vector<disk::RecordBat
       }
       auto* record = std::get_if<FunctionEvent>(&event);
       if (record == nullptr || record->kind != EventKind::kRecord) return;
-      has_function_record = true;
+      functions.set(record->function_id);
       records.push_back({record->phase == Phase::kProcess ? RecordOrigin::kProcessPhase
                                                           : RecordOrigin::kCompletePhase,
                          record->function_id, std::move(record->json)});
@@ -41,7 +45,24 @@ bool append_stored_records(const LoggedBatch& batch, std::vector<disk::RecordBat
     // verifier's entries can be damaged.
   }
   if (!records.empty()) batches.push_back({to_stored_position(batch.position), std::move(records)});
-  return has_function_record;
+  return functions;
+}
+
+// Returns nothing if one of `changed_functions` has not named the hosts.
+std::optional<std::vector<HostRange>> list_dependent_hosts(const Chain& chain,
+                                                           std::span<const FunctionResult> results,
+                                                           FunctionSet changed_functions) {
+  std::vector<HostRange> hosts;
+  for (std::size_t index = 0; index < results.size(); ++index) {
+    const std::optional<std::vector<HostRange>>& named = results[index].dependent_hosts.value;
+    if (!named) continue;
+    changed_functions.reset(chain.functions[index].id);
+    hosts.insert(hosts.end(), named->begin(), named->end());
+  }
+  if (changed_functions.any()) return std::nullopt;
+  std::ranges::sort(hosts);
+  hosts.erase(std::unique(hosts.begin(), hosts.end()), hosts.end());
+  return hosts;
 }
 
 LoggedEvent to_logged_event(disk::StoredRecord record) {
@@ -58,6 +79,7 @@ LoggedEvent to_logged_event(disk::StoredRecord record) {
 void PartitionState::record_durable_changes(std::span<const FunctionResult> results,
                                             const StampEntry& stamp) {
   DurableChanges& changes = get_durable_changes();
+  FunctionSet changed_functions;
   for (std::size_t index = 0; index < results.size(); ++index) {
     const FunctionId id = get_chain().functions[index].id;
     const FunctionResult& result = results[index];
@@ -66,22 +88,30 @@ void PartitionState::record_durable_changes(std::span<const FunctionResult> resu
       known->second = get_text(result.durable_tables);
       changes.needs_new_image = true;
     }
+    const std::size_t earlier_count = changes.tables.size();
     for (const ByteView delta : result.deltas) {
       changes.add_delta(id, get_durable_mask(result.durable_tables), delta);
     }
+    changed_functions[id] = changes.tables.size() > earlier_count;
   }
   const std::deque<LoggedBatch>& batches = core_.event_log.batches;
   // During a recovery get_event_position lags behind the checkpoint.
   if (!batches.empty() &&
       batches.back().position ==
           EventPosition{core_.notices.checkpoint_generation, checkpoint_.batch}) {
-    changes.must_precede_output |= append_stored_records(batches.back(), changes.batches);
+    changed_functions |= append_stored_records(batches.back(), changes.batches);
   }
+  changes.must_precede_output |= changed_functions.any();
   // The first batch of a generation takes over the events of earlier batches.
   changes.needs_new_image |=
       core_.deployment.chain_end == checkpoint_.batch ||
       std::exchange(image_generation_, core_.notices.checkpoint_generation) !=
           core_.notices.checkpoint_generation;
+  // A reload or a recovery may concern any packet.
+  if (changed_functions.any() && !changes.needs_new_image && !is_recovering() &&
+      !core_.notices.kept_position && stamp.reloaded_version == ConfigVersion{}) {
+    changes.dependent_hosts = list_dependent_hosts(get_chain(), results, changed_functions);
+  }
   if (stamp.has_recovery &&
       std::exchange(core_.due_recovery, std::nullopt) == RecoveryScope::kDurableTables) {
     core_.recovery_end = checkpoint_.time + kRecoveryStepCount * kRecoveryStep;

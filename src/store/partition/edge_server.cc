@@ -22,7 +22,8 @@ constexpr Duration kMaxOutageWait = 60s;
 constexpr std::size_t kMaxEdgeCount = 4096;
 
 // One frame must hold the actions of the parser and of all functions for one record.
-static_assert(kEgressFrameHeaderBytes + (kMaxFunctionCount + 1) * kMaxRecordActionBytes <=
+static_assert(kEgressFrameHeaderBytes + FlushAnnouncer::kMaxNoticeBytes +
+                  (kMaxFunctionCount + 1) * kMaxRecordActionBytes <=
               kMaxFrameBytes);
 
 }  // namespace
@@ -39,7 +40,8 @@ EdgeServer::EdgeServer(LeaderContext& context)
 }
 
 void EdgeServer::handle_datagram(const SocketAddress& from, const IngressHeader& header,
-                                 ByteReader& reader, std::size_t datagram_byte_count) {
+                                 bool holds_packets, ByteReader& reader,
+                                 std::size_t datagram_byte_count) {
   const auto stream_header = decode<StreamHeader>(reader);
   if (header.edge_incarnation == 0 ||
       (edges_.size() >= kMaxEdgeCount && !edges_.contains(header.edge_incarnation) &&
@@ -50,6 +52,7 @@ void EdgeServer::handle_datagram(const SocketAddress& from, const IngressHeader&
   Edge& edge = get_or_add_edge(header.edge_incarnation, from);
   edge.address = from;
   edge.sends_commands = header.sends_commands;
+  if (holds_packets && !edge.flushes) edge.flushes.emplace(context_.state.get_checkpoint().batch);
   edge.has_interfaces = header.interface_hash != 0;
   edge.contact_time = now;
   // The first datagram may have waited, and would make arrival times late until the next one.
@@ -184,12 +187,13 @@ MonotonicTime EdgeServer::poll_edge(Edge& edge) {
   const MonotonicTime now = context_.store.now;
   const EdgeSession& session = get_session(edge.id);
   release_frames(edge, session);
-  MonotonicTime deadline = MonotonicTime::max();
+  MonotonicTime deadline = report_flush(edge);
 
   if (edge.reported_stamped < session.stamped && !edge.feedback_deadline) {
     edge.feedback_deadline = now + std::max(kFeedbackDelay, 2 * stamper_.get_latency());
   }
-  if (!edge.sends_commands && get_withheld_end(session) > edge.reported_withheld_end)
+  if (!edge.sends_commands && !edge.flushes &&
+      get_withheld_end(session) > edge.reported_withheld_end)
     edge.feedback_deadline = now;
   if (edge.is_window_full && stamper_.has_capacity(edge.id)) {
     edge.is_window_full = false;
@@ -230,9 +234,14 @@ void EdgeServer::release_frames(Edge& edge, const EdgeSession& session) {
   if (edge.stream.has_lost_segments()) edge.stream.resend_lost_segments(prepare_output(edge));
   edge.released = std::max({edge.released, edge.acknowledged, session.acknowledged});
   if (session.frames.empty() || session.frames.back().end <= edge.released) return;
+  // R1: the answer to a command always waits here.
+  const auto is_admitted = [&](BatchIndex batch) {
+    return context_.gate.admits_batch(batch) || (edge.flushes && !edge.sends_commands &&
+                                                 edge.flushes->admits_frame(context_.gate, batch));
+  };
   for (auto frame = std::ranges::upper_bound(session.frames, edge.released, {}, &OutcomeFrame::end);
        frame != session.frames.end() && edge.stream.can_send_frame() &&
-       context_.gate.admits_batch(frame->stamps.batch);
+       is_admitted(frame->stamps.batch);
        ++frame) {
     release_frame(edge, *frame);
   }
@@ -247,13 +256,45 @@ void EdgeServer::release_frame(Edge& edge, const OutcomeFrame& outcomes) {
   if (context_.store.layout.clock_mode == ClockMode::kLive) {
     header.stamps.min_time = header.stamps.max_time;
   }
-  ByteWriter frame(kEgressFrameHeaderBytes + outcomes.actions.size());
+  send_frame(edge, header, outcomes.actions.get_view());
+  edge.released = outcomes.end;
+}
+
+// The next outcomes carry the end of a flush, unless they are late. Returns the next deadline.
+MonotonicTime EdgeServer::report_flush(Edge& edge) {
+  // An edge acknowledges no packet that it holds.
+  if (!edge.flushes || edge.acknowledged >= edge.released ||
+      !edge.flushes->has_unreported_flush(context_.gate, context_.state.get_checkpoint().batch)) {
+    edge.flush_notice_deadline.reset();
+    return MonotonicTime::max();
+  }
+  const MonotonicTime now = context_.store.now;
+  if (!edge.flush_notice_deadline) {
+    edge.flush_notice_deadline =
+        now +
+        (edge.released < edge.accepted ? std::max(kFeedbackDelay, 2 * stamper_.get_latency()) : 0s);
+  }
+  if (now < *edge.flush_notice_deadline) return *edge.flush_notice_deadline;
+  if (edge.max_datagram_byte_count != 0 && edge.stream.can_send_frame()) send_frame(edge, {}, {});
+  return MonotonicTime::max();
+}
+
+void EdgeServer::send_frame(Edge& edge, EgressFrameHeader header, ByteView actions) {
+  std::optional<FlushNotice> notice;
+  if (edge.flushes) {
+    notice = edge.flushes->take_notice(context_.gate, context_.state.get_checkpoint().batch,
+                                       header.stamps.batch);
+    edge.flush_notice_deadline.reset();
+  }
+  if (notice) header.record_count |= kFlushNoticeFlag;
+  ByteWriter frame(kEgressFrameHeaderBytes + actions.size() +
+                   (notice ? sizeof(UnflushedChange) * (notice->changes.size() + 1) : 0));
   frame.write(FrameSize{});
   encode(frame, header);
   CHECK_INVARIANT(frame.size() == kEgressFrameHeaderBytes, "header has {} bytes", frame.size());
-  frame.write_bytes(outcomes.actions.get_view());
+  if (notice) encode(frame, *notice);
+  frame.write_bytes(actions);
   edge.stream.send_frame(frame.release(), context_.store.now, prepare_output(edge));
-  edge.released = outcomes.end;
 }
 
 EdgeSequence EdgeServer::get_withheld_end(const EdgeSession& session) const {

@@ -7,6 +7,7 @@
 #include "protocol/edge_frames.h"
 #include "store/edge_clock.h"
 #include "store/partition/delay_reporter.h"
+#include "store/partition/flush_announcer.h"
 #include "store/partition/stamper.h"
 
 namespace chainkeeper {
@@ -17,9 +18,10 @@ class EdgeServer {
  public:
   explicit EdgeServer(LeaderContext& context);
 
-  // `reader` has what follows `header`. Both throw DecodeError.
-  void handle_datagram(const SocketAddress& from, const IngressHeader& header, ByteReader& reader,
-                       std::size_t datagram_byte_count);
+  // `reader` has what follows `header`, and `holds_packets` means a HoldingIngress. Both throw
+  // DecodeError.
+  void handle_datagram(const SocketAddress& from, const IngressHeader& header, bool holds_packets,
+                       ByteReader& reader, std::size_t datagram_byte_count);
   void handle_continuation(const IngressContinuation& header, ByteReader& reader,
                            std::size_t datagram_byte_count);
 
@@ -53,6 +55,9 @@ class EdgeServer {
     EdgeSequence proposed_acknowledged = 0;
     std::optional<MonotonicTime> acknowledge_deadline;
     MonotonicTime last_send_time;
+
+    std::optional<FlushAnnouncer> flushes;  // If the edge holds packets itself.
+    std::optional<MonotonicTime> flush_notice_deadline;
   };
 
   const EdgeSession& get_session(EdgeId id) const;
@@ -61,6 +66,8 @@ class EdgeServer {
   MonotonicTime poll_edge(Edge& edge);
   void release_frames(Edge& edge, const EdgeSession& session);
   void release_frame(Edge& edge, const OutcomeFrame& outcomes);
+  MonotonicTime report_flush(Edge& edge);
+  void send_frame(Edge& edge, EgressFrameHeader header, ByteView actions);
   EdgeSequence get_withheld_end(const EdgeSession& session) const;
   StreamOutput& prepare_output(Edge& edge);
   void send_report(Edge& edge, bool is_probe);

@@ -317,8 +317,9 @@ std::optional<EntryReplacement> Replica::apply_entry(LogIndex index, const Share
   }
   std::optional<EntryReplacement> replacement = state_->apply_entry(index, data);
   check_protocol_version(*state_);
+  const auto dependent_hosts = std::exchange(state_->get_durable_changes().dependent_hosts, {});
   if (image_writer_.record_entry(index, *state_) && is_leader) {
-    gate_.add_barrier(index, previous_position, store_.now);
+    gate_.add_barrier(index, previous_position, dependent_hosts, store_.now);
   }
   if (auto reply = std::exchange(shard_reply_, std::nullopt); reply && is_leader) {
     gate_.send_reply(store_.transport, reply->first, std::move(reply->second));
@@ -326,7 +327,8 @@ std::optional<EntryReplacement> Replica::apply_entry(LogIndex index, const Share
   return replacement;
 }
 
-// R1: output leaves only once the durable changes before it are on the disks of a quorum.
+// R1: output leaves only once the durable changes that it may depend on are on the disks of a
+// quorum.
 void Replica::update_gate() {
   if (!raft_.is_leader()) return;
   gate_.begin_term(raft_.get_term(), image_writer_.get_change_index(), store_.now);

@@ -65,7 +65,7 @@ using AllMessages = MessageList<
     TunnelHeader, LinkQuery, LinkAnswer, FetchPieces, Pieces, RequestSnapshot, SnapshotOffer,
     ClockQuery, ClockReply, QueryDocumentRevision, DocumentRevision, HangNotice, StateDigest,
     DivergenceVerdict, RaftEnvelope, GatewayHeartbeat, RaftSnapshotOffer, RelayedHangNotice,
-    CollectorReport>;
+    CollectorReport, HoldingIngress>;
 
 TEST(ProtocolFormatTest, MatchesItsVersion) {
   FormatDescription format;
@@ -73,6 +73,7 @@ TEST(ProtocolFormatTest, MatchesItsVersion) {
   format.add_encoding<StreamHeader>("stream header");
   format.add_encoding<IngressFrameHeader>("ingress frame");
   format.add_encoding<EgressFrameHeader>("egress frame");
+  format.add_encoding<FlushNotice>("flush notice");
   format.add_encoding<ConditionalReload>("reload");
   format.add_encoding<FunctionResult>("result");
   format.add_encoding<LoggedEvent>("event");
