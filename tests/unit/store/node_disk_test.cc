@@ -46,7 +46,7 @@ TEST(NodeDiskTest, BlockLevelCopyProvesNoEndOfARunningHolder) {
   for (const bool is_original_running : {false, true}) {
     const NodeId original_id{generate_random_id()};
     auto original = std::make_unique<ManualDisk>();
-    NodeDisk(original.get(), original_id);
+    EXPECT_TRUE(NodeDisk(original.get(), original_id).make_report().condition.is_working());
     // Such a copy has the directory ID that its file `holders` names.
     ManualDisk copy;
     auto holders = decode_from_bytes<disk::StoredHolders>(
