@@ -67,12 +67,31 @@ void LossLedger::add_packet(const AddressPlan& plan, std::uint32_t partition, co
 }
 
 void LossLedger::submit_reports(ReportSink submit) {
-  std::erase_if(partitions_, [&](const auto& partition) {
-    const std::vector<LostReplies> entries = list_entries(partition.second);
-    const ByteView body{reinterpret_cast<const std::uint8_t*>(entries.data()),
-                        std::span(entries).size_bytes()};
-    return submit(partition.first, body, partition.second.start_time);
+  for (auto& [partition, losses] : partitions_) submit_report(partition, losses, submit);
+  std::erase_if(partitions_, [](const auto& partition) {
+    return partition.second.backlog.empty() && partition.second.start_time == MonotonicTime::max();
   });
+}
+
+void LossLedger::submit_report(std::uint32_t partition, PartitionLosses& losses,
+                               ReportSink submit) {
+  // Removes the report's entries from `entries` if it is taken.
+  const auto submit_entries = [&](std::vector<LostReplies>& entries, MonotonicTime start_time) {
+    const auto report = std::span(entries).last(std::min(entries.size(), kMaxEntriesPerReport));
+    const ByteView body{reinterpret_cast<const std::uint8_t*>(report.data()), report.size_bytes()};
+    if (!submit(partition, body, start_time)) return false;
+    entries.resize(entries.size() - report.size());
+    return true;
+  };
+  entry_count_ -= losses.backlog.size();
+  if (!losses.backlog.empty()) {
+    submit_entries(losses.backlog, losses.backlog_start_time);
+  } else if (auto entries = list_entries(losses); submit_entries(entries, losses.start_time)) {
+    for (const TypeLosses& type : losses.types) entry_count_ -= type.entries.size();
+    losses = {.backlog = std::move(entries), .backlog_start_time = losses.start_time};
+  }
+  entry_count_ += losses.backlog.size();
+  if (losses.backlog.empty()) losses.backlog_start_time = MonotonicTime::max();
 }
 
 LossLedger::PartitionLosses& LossLedger::open_partition(std::uint32_t partition,
@@ -88,10 +107,15 @@ void LossLedger::add_entry(PartitionLosses& losses, const LostReplies& entry) {
   if (found == losses.types.end()) found = losses.types.insert(found, {type});
   auto& entries = found->entries;
   if (found->is_saturated || entries.contains(entry)) return;
+  entry_count_ -= entries.size();
   std::size_t& flow_count = entries[widen_scope(entry, LossScope::kReceiver)];
   flow_count += entry.scope == LossScope::kFlow ? 1 : kMaxFlowsPerReceiver + 1;
   if (flow_count <= kMaxFlowsPerReceiver) entries.emplace(entry, 0);
-  found->is_saturated = entries.size() > kMaxEntriesPerType;
+  found->is_saturated =
+      entries.size() >
+      (entry_count_ < kMaxTotalEntryCount ? kMaxEntriesPerType : kMaxEntriesPerReport);
+  if (found->is_saturated) entries = {};
+  entry_count_ += entries.size();
 }
 
 // The result is sorted, so that it does not depend on the seed of the hash.
@@ -109,7 +133,7 @@ std::vector<LostReplies> LossLedger::list_entries(const PartitionLosses& losses)
   std::ranges::stable_sort(entries_by_type, {}, &std::vector<LostReplies>::size);
   std::vector<LostReplies> result;
   for (const std::vector<LostReplies>& entries : entries_by_type) {
-    if (result.size() + entries.size() + entries_by_type.size() <= kMaxEntriesPerReport) {
+    if (result.size() + entries.size() + entries_by_type.size() <= kMaxEntriesPerList) {
       result.insert(result.end(), entries.begin(), entries.end());
     } else {
       result.push_back(widen_scope(entries.front(), LossScope::kPartition));

@@ -1,6 +1,7 @@
 // Turns the packets that an edge sheds into the bodies of RecordKind::kLoss.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <map>
@@ -18,11 +19,19 @@ namespace chainkeeper {
 // Invariant: a report covers each added packet that may be a reply. At a bound the scope widens,
 // first for the busiest receivers, and then only for packets of the flood's own type. So the size
 // of a report and the cost of a packet are independent of the number of flows.
+//
+// A list that exceeds one report becomes a backlog for the next ones. Further losses meanwhile join
+// a new list, which has each flow once, so a steady flood needs no more reports than a small one.
 class LossLedger {
  public:
   static constexpr std::size_t kMaxFlowsPerReceiver = 32;
-  static constexpr std::size_t kMaxEntriesPerType = 512;
   static constexpr std::size_t kMaxEntriesPerReport = 512;
+  // A loss can wait for two such lists, and holds the progress of its partition back meanwhile.
+  static constexpr std::size_t kMaxEntriesPerList = 8 * kMaxEntriesPerReport;
+  // A flow can need a second entry, for its receiver.
+  static constexpr std::size_t kMaxEntriesPerType = 2 * kMaxEntriesPerList;
+  // Above this many in all partitions, a type may have only kMaxEntriesPerReport.
+  static constexpr std::size_t kMaxTotalEntryCount = 1U << 17U;
 
   // Returns false if it cannot take the report now.
   using ReportSink =
@@ -32,7 +41,7 @@ class LossLedger {
   void add_packet(const AddressPlan& plan, std::uint32_t partition, const Record& record,
                   MonotonicTime start_time);
 
-  // Forgets the losses of each partition whose report `submit` takes.
+  // Offers one report for each partition, and forgets its losses if `submit` takes it.
   void submit_reports(ReportSink submit);
 
   std::size_t get_report_count() const { return partitions_.size(); }
@@ -40,7 +49,8 @@ class LossLedger {
   // Calls `void(std::uint32_t partition, MonotonicTime start_time)` for each unsent report.
   template <typename Visitor>
   void visit_start_times(Visitor visit) const {
-    for (const auto& [partition, losses] : partitions_) visit(partition, losses.start_time);
+    for (const auto& [partition, losses] : partitions_)
+      visit(partition, std::min(losses.start_time, losses.backlog_start_time));
   }
 
  private:
@@ -62,13 +72,17 @@ class LossLedger {
   struct PartitionLosses {
     MonotonicTime start_time = MonotonicTime::max();
     std::vector<TypeLosses> types;
+    std::vector<LostReplies> backlog;
+    MonotonicTime backlog_start_time = MonotonicTime::max();
   };
 
   PartitionLosses& open_partition(std::uint32_t partition, MonotonicTime start_time);
-  static void add_entry(PartitionLosses& losses, const LostReplies& entry);
+  void submit_report(std::uint32_t partition, PartitionLosses& losses, ReportSink submit);
+  void add_entry(PartitionLosses& losses, const LostReplies& entry);
   static std::vector<LostReplies> list_entries(const PartitionLosses& losses);
 
   std::map<std::uint32_t, PartitionLosses> partitions_;
+  std::size_t entry_count_ = 0;  // Of all types and backlogs.
 };
 
 // Throws DecodeError.

@@ -335,10 +335,12 @@ void Harness::shed_packets(const std::vector<HarnessInput>& packets) {
     ledger.add_packet(plan, steer_packet(plan, input.bytes, input.direction),
                       {kind, {}, input.bytes}, {});
   }
-  ledger.submit_reports([this](std::uint32_t partition, ByteView body, MonotonicTime) {
-    implementation_->run_control_record(partition, RecordKind::kLoss, body);
-    return true;
-  });
+  while (ledger.get_report_count() != 0) {
+    ledger.submit_reports([this](std::uint32_t partition, ByteView body, MonotonicTime) {
+      implementation_->run_control_record(partition, RecordKind::kLoss, body);
+      return true;
+    });
+  }
 }
 
 void Harness::set_payload_bypass(bool is_enabled) {

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <array>
+#include <chrono>
 #include <cstdint>
 
 #include "chainkeeper/table.h"
@@ -44,7 +45,10 @@ class LostReplyTable {
   }
 
   void add_loss(const Key& key, bool has_answer, Time now) {
-    const Time deadline = now + 2 * Duration{settings_.attempt_timeout} + kMaxNormalProgressLag;
+    // In an overload, an attempt from before the loss can stay pending for the edge timeout, by
+    // default 30 s. The row must not excuse all sources meanwhile.
+    constexpr Duration kMaxOverloadDelay = std::chrono::seconds{30};
+    const Time deadline = now + 2 * Duration{settings_.attempt_timeout} + kMaxOverloadDelay;
     const auto row = key.source == kAllSources ? Table<Key, LossTimes>::Row{}
                                                : rows_.find_or_insert(key, deadline);
     if (row) row.set_deadline(deadline);

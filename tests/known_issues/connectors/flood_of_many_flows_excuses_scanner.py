@@ -1,4 +1,4 @@
-"""While a gateway sheds a UDP flood to 2,000 subscribers, another subscriber's UDP scan is not
+"""While a gateway sheds a UDP flood to 20,000 subscribers, another subscriber's UDP scan is not
 blocked, although none of its packets is lost.
 
 With --control the same flood goes to 20 subscribers.
@@ -15,7 +15,7 @@ from .harness import (
     GATEWAY_ADDRESS, IS_CONTROL, Cluster, SetupError, encode_udp, run_case, wait_until)
 
 SCANNER, FLOOD_SOURCE = "100.64.200.1", ("203.0.113.1", 7000)
-RECEIVER_COUNT = 20 if IS_CONTROL else 2000
+RECEIVER_COUNT = 20 if IS_CONTROL else 20_000
 PACKETS_PER_SECOND, BURST_PACKETS, FLOOD_SECONDS = 20_000, 20, 10
 OUTSIDE_HEADER = bytes.fromhex("08000000 00000200 02434b000000 020000000001 0800")
 CONFIG = f"""cluster.partitions = 1

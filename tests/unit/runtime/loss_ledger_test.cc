@@ -1,5 +1,7 @@
 #include "runtime/loss_ledger.h"
 
+#include <iterator>
+#include <map>
 #include <random>
 
 #include <gmock/gmock.h>
@@ -33,10 +35,12 @@ class LossLedgerTest : public testing::Test {
 
   std::vector<LostReplies> take_report() {
     std::vector<LostReplies> entries;
-    ledger.submit_reports([&](std::uint32_t, ByteView body, MonotonicTime) {
-      entries = decode_lost_replies(body);
-      return true;
-    });
+    while (ledger.get_report_count() != 0) {
+      ledger.submit_reports([&](std::uint32_t, ByteView body, MonotonicTime) {
+        std::ranges::copy(decode_lost_replies(body), std::back_inserter(entries));
+        return true;
+      });
+    }
     return entries;
   }
 
@@ -111,6 +115,35 @@ TEST_F(LossLedgerTest, FloodWidensOnlyItsOwnReceiverOrType) {
                     testing::Field(&LostReplies::scope, has_one_receiver ? LossScope::kReceiver
                                                                          : LossScope::kPartition)));
   }
+}
+
+// The model has the time of each flow's earliest loss that no report has named.
+TEST_F(LossLedgerTest, SteadyFloodOfThousandsOfFlowsIsNamedExactlyAndHoldsItsStartTimeBack) {
+  constexpr std::uint32_t kFlowCount = 4000;
+  std::map<IpAddress, std::vector<MonotonicTime>> loss_times;
+  std::mt19937 random(1);
+  for (int round = 0; round < 80; ++round) {
+    const MonotonicTime now{round * kProgressInterval};
+    for (std::uint32_t count = 0; round < 50 && count < 2000; ++count) {
+      const Endpoint local = make_local(random() % kFlowCount, 0);
+      add_packet({local, make_remote(0), Direction::kInbound}, now);
+      loss_times[local.address].push_back(now);
+    }
+    ledger.submit_reports([&](std::uint32_t, ByteView body, MonotonicTime start_time) {
+      EXPECT_LE(now - start_time, 17 * kProgressInterval);
+      for (const LostReplies& entry : decode_lost_replies(body)) {
+        EXPECT_EQ(entry.scope, LossScope::kFlow);
+        std::erase_if(loss_times[entry.flow.local_address],
+                      [&](MonotonicTime time) { return time >= start_time; });
+      }
+      return true;
+    });
+    MonotonicTime held_time = MonotonicTime::max();
+    ledger.visit_start_times([&](std::uint32_t, MonotonicTime time) { held_time = time; });
+    for (const auto& [address, times] : loss_times)
+      ASSERT_TRUE(times.empty() || times.front() >= held_time) << round;
+  }
+  EXPECT_EQ(ledger.get_report_count(), 0U);
 }
 
 TEST_F(LossLedgerTest, KeepsAReportAndItsStartTimeUntilItIsTaken) {

@@ -103,6 +103,18 @@ TEST_P(ScanSheddingTest, ScannerIsBlockedDuringFloodsAndStaysBlocked) {
   }
 }
 
+TEST_P(ScanSheddingTest, AnotherFlowsLostAnswerExcusesNoAttemptThatAnOverloadDelays) {
+  const std::vector<HarnessInput> replies = send_attempts(1);
+  chain.advance_time(10s);
+  chain.hold_progress(chain.get_time());
+  send_attempts(100);
+  shed_packets(replies);
+  chain.advance_time(10s);
+  chain.hold_progress(kNever);
+  chain.advance_time(5s);
+  EXPECT_THAT(chain.take_event_types(), ElementsAre("scan"));
+}
+
 TEST_P(ScanSheddingTest, RejectionsBlockAtOnceInAStallAndALoss) {
   chain.hold_progress(chain.get_time());
   send_attempts(24);
