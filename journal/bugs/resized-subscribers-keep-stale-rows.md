@@ -15,5 +15,9 @@ silently.
 
 **Test.** `RemovedPrefixesTest`, and `subscriber_size_test.test_removed_prefix_cannot_return_with_larger_subscribers`.
 
-**Cost.** A resize needs `reload --force`, after the operator has released the earlier subscribers. Rows that are left
-then still stay.
+**Cost.** A resize needs `reload --force`, after the operator has released the earlier subscribers. Rows that were left
+then stayed at first.
+
+**Later.** A reload that changes the ranges now erases each plan, owner and block whose key is no subscriber's first address.
+That reads those tables once, in one step. An erased owner gets no `session` record, which could only name the larger subscriber.
+`SubscriberRangeTest.PrefixThatReturnsWithARangeLosesTheRowsOfItsFormerSubscribers` shows it.

@@ -96,7 +96,7 @@ void inherit_removed_prefixes(const ConfigBundle& current_bundle, const AddressP
     if (accepts_resize) return true;
     throw InputError(fmt::format(
         "network.range: the subscribers in {} had another size, and their plans, owners and blocks "
-        "could never be removed. Add it with that size, release and unblock them, and remove it; "
+        "would be lost. Add it with that size, release and unblock them, and remove it; "
         "`reload --force` then accepts the new size",
         to_string(entry.prefix)));
   });

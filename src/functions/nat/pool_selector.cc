@@ -131,6 +131,10 @@ std::optional<HostId> PoolSelector::observe_command(const Json& command, std::ui
   return execute_command(command, partition);
 }
 
+void PoolSelector::erase_former_subscribers(const detail::RangeTracker& ranges) {
+  for (const HostId host : ranges.list_former_subscribers(plans_)) erase_plan(host);
+}
+
 void PoolSelector::erase_plan(HostId subscriber) {
   if (const auto row = plans_.find(subscriber)) row.erase();
   limiter_plans_.visit_group(subscriber, [](const auto& row) { row.erase(); });

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "alias_table.h"
+#include "chainkeeper/detail/range_tracker.h"
 #include "chainkeeper/session.h"
 #include "nat_config.h"
 
@@ -35,6 +36,7 @@ class PoolSelector {
   // function has the plan.
   std::optional<HostId> observe_command(const Json& command, std::uint32_t partition);
   void erase_plan(HostId subscriber);
+  void erase_former_subscribers(const detail::RangeTracker& ranges);
 
  private:
   struct LimiterPlanKey {

@@ -99,6 +99,10 @@ void SessionTable::release_address(HostId subscriber, Context& context) {
   }
 }
 
+void SessionTable::erase_former_subscribers(const detail::RangeTracker& ranges) {
+  for (const HostId host : ranges.list_former_subscribers(owners_)) owners_.find(host).erase();
+}
+
 void SessionTable::add_identity(HostId subscriber, Json& fields) const {
   if (const SessionOwner* row = owners_.peek(subscriber))
     fields["reported_identity"] = row->get_identity();

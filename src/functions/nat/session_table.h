@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "chainkeeper/context.h"
+#include "chainkeeper/detail/range_tracker.h"
 #include "chainkeeper/host_id.h"
 #include "chainkeeper/session.h"
 #include "chainkeeper/subscriber_scan.h"
@@ -32,6 +33,9 @@ class SessionTable {
 
   // Ends the sessions for `subscriber release`. It does nothing between those two calls.
   void release_address(HostId subscriber, Context& context);
+
+  // Writes no record, since that would name the larger subscriber.
+  void erase_former_subscribers(const detail::RangeTracker& ranges);
 
   std::size_t get_active_count() const { return owners_.get_row_count(); }
   std::size_t get_session_count() const { return get_active_count() + vacancies_.get_row_count(); }

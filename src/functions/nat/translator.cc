@@ -56,7 +56,8 @@ Translator::Translator(TableSetup& setup, const NatConfig& config, std::uint32_t
       reclaimer_(setup, config, flows_, deliveries_, timeouts_),
       restored_blocks_(setup, subscribers_),
       drain_timers_(setup, config, pool_, subscribers_, flows_),
-      release_times_(setup, "release_times", {.expiry = Expiry::kDeferred, .is_durable = true}) {}
+      release_times_(setup, "release_times", {.expiry = Expiry::kDeferred, .is_durable = true}),
+      ranges_(setup, config.plan) {}
 
 void Translator::process_packet(const Packet& packet, Context& context) {
   if (has_spoofed_source(packet)) return context.drop(DropReason::kSpoofedSource);
@@ -280,6 +281,10 @@ std::optional<std::uint32_t> Translator::scan_subscribers(
 }
 
 void Translator::process_reload(Context& context) {
+  if (ranges_.record_ranges()) {
+    sessions_.erase_former_subscribers(ranges_);
+    selector_.erase_former_subscribers(ranges_);
+  }
   drain_timers_.process_reload(context.get_time());
   subscribers_.update_block_drains(context.get_time());
   timeouts_.record_timeouts();

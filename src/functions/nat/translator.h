@@ -82,6 +82,7 @@ class Translator final : public Function {
   DrainTimers drain_timers_;
   // A row lasts until no earlier packet can follow, so the edge timeout bounds the table.
   Table<HostId, Time> release_times_;
+  detail::RangeTracker ranges_;
 };
 
 }  // namespace chainkeeper::nat

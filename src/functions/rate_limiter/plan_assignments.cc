@@ -16,7 +16,8 @@ PlanAssignments::PlanAssignments(TableSetup& setup, const Settings& settings,
                                  std::uint32_t partition)
     : settings_(settings),
       partition_(partition),
-      plans_(setup, kTableName, {.max_row_count = settings.max_bucket_count, .is_durable = true}) {
+      plans_(setup, kTableName, {.max_row_count = settings.max_bucket_count, .is_durable = true}),
+      ranges_(setup, settings.address_plan) {
   plans_.set_describer([this](HostId subscriber, PlanTag plan, Time, Json& key, Json& value) {
     key = format_subscriber(settings_.address_plan, subscriber);
     value = {{"plan", settings_.get_plan(subscriber, plan).name}};
@@ -70,6 +71,11 @@ void PlanAssignments::publish_change(HostId subscriber, PlanTag plan, Context& c
   context.add_dependent_hosts(
       get_subscriber_hosts(settings_.address_plan, get_host_key(subscriber)));
   context.post(PublishAssignment{subscriber, plan});
+}
+
+void PlanAssignments::erase_former_subscribers(Context& context) {
+  if (!ranges_.record_ranges()) return;
+  for (const HostId host : ranges_.list_former_subscribers(plans_)) erase_assignment(host, context);
 }
 
 }  // namespace chainkeeper::rate_limiter

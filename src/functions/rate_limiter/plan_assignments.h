@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "chainkeeper/context.h"
+#include "chainkeeper/detail/range_tracker.h"
 #include "chainkeeper/session.h"
 #include "chainkeeper/table.h"
 #include "settings.h"
@@ -31,6 +32,8 @@ class PlanAssignments {
   std::size_t get_assignment_count() const { return plans_.get_row_count(); }
   PlanTag get_plan(HostId subscriber) const;
   void erase_assignment(HostId subscriber, Context& context);
+  // For process_reload.
+  void erase_former_subscribers(Context& context);
 
  private:
   void publish_change(HostId subscriber, PlanTag plan, Context& context) const;
@@ -38,6 +41,7 @@ class PlanAssignments {
   const Settings& settings_;
   std::uint32_t partition_;
   Table<HostId, PlanTag> plans_;
+  detail::RangeTracker ranges_;
 };
 
 }  // namespace chainkeeper::rate_limiter

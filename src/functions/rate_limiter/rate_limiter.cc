@@ -145,6 +145,7 @@ class RateLimiter final : public Function {
 
   void process_reload(Context& context) override {
     const Time now = context.get_time();
+    assignments_.erase_former_subscribers(context);
     const std::uint32_t generation = history_.record_reload(settings_, context);
     for (const Plan& plan : settings_.plans) {
       for (const Direction direction : kDirections) {

@@ -318,7 +318,7 @@ struct RecordLostAnswers {
   std::uint64_t get_shard_key() const { return source == kAllSources ? shard : hash_value(source); }
 };
 
-// The next three move blocks after a change of the subscriber prefixes.
+// The next four move blocks after a change of the subscriber prefixes.
 
 // Continues a block, unless the source has one that takes precedence.
 struct ImportBlock : SourceOperation {
@@ -346,6 +346,19 @@ struct ExportBlocks {
   std::uint8_t reserved = 0;
 
   static std::uint64_t get_shard_key() { return 0; }
+};
+
+// Ends a shard's blocks of those `hosts` that are not the first of a subscriber. They are those of
+// former, smaller subscribers.
+struct EndFormerBlocks {
+  static constexpr std::uint8_t kCode = 19;
+  using Result = bool;  // Never returned.
+
+  HostRange hosts;
+  std::uint64_t hosts_per_subscriber = 1;  // A power of two.
+  std::uint64_t shard = 0;
+
+  std::uint64_t get_shard_key() const { return shard; }
 };
 
 // Rebuilds a partition's manual blocks from their durable table. It is always deferred.

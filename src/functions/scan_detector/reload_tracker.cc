@@ -5,8 +5,9 @@
 
 namespace chainkeeper::scan_detector {
 
-ReloadTracker::ReloadTracker(TableSetup& setup, const Settings& settings)
+ReloadTracker::ReloadTracker(TableSetup& setup, const Settings& settings, std::uint32_t partition)
     : settings_(settings),
+      partition_(partition),
       window_change_(setup, "window_change"),
       start_time_(setup, kStartTableName),
       plan_(setup, "plan_summary", {.is_durable = true}),
@@ -39,6 +40,16 @@ void ReloadTracker::record_reload(Context& context) {
   fetched_subscribers_.visit_rows_if([](bool) { return true; },
                                      [](const auto& row) { row.erase(); });
   context.defer_operation(ExportBlocks{});
+  if (partition_ == 0 && settings_.is_version_4) end_former_blocks(context);
+}
+
+// A range is added only together with its prefix, whose blocks are in the shards by then.
+void ReloadTracker::end_former_blocks(Context& context) const {
+  for (const SubscriberRange& range : settings_.plan.subscriber_ranges) {
+    EndFormerBlocks operation{get_host_range(range.prefix),
+                              std::uint64_t{1} << (64U - range.subscriber_prefix_length)};
+    for (; operation.shard < context.get_shard_count(); ++operation.shard) context.post(operation);
+  }
 }
 
 bool ReloadTracker::may_be_older_flow(const FlowKey& flow, Time attempt_time) const {

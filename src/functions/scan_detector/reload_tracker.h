@@ -22,7 +22,7 @@ class ReloadTracker {
   using PrefixChangeTable = Table<bool, bool>;
   static constexpr const char* kPrefixChangeTableName = "prefix_change";
 
-  ReloadTracker(TableSetup& setup, const Settings& settings);
+  ReloadTracker(TableSetup& setup, const Settings& settings, std::uint32_t partition);
 
   void record_partition_start();
   void record_reload(Context& context);
@@ -61,8 +61,10 @@ class ReloadTracker {
   bool record_plan();
   WindowChange& open_window_change();
   void record_window(Context& context);
+  void end_former_blocks(Context& context) const;
 
   const Settings& settings_;
+  std::uint32_t partition_;
   Table<bool, WindowChange> window_change_;  // One row.
   StartTable start_time_;
   Table<bool, PlanSummary> plan_;  // One row.

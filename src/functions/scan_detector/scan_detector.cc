@@ -22,7 +22,7 @@ class ScanDetector final : public Function {
   ScanDetector(TableSetup& setup, const Settings& settings, std::uint32_t partition)
       : settings_(settings),
         partition_(partition),
-        reloads_(setup, settings),
+        reloads_(setup, settings, partition),
         port_owners_(setup, settings),
         lost_replies_(setup, settings),
         losses_(setup, settings, port_owners_, lost_replies_),

@@ -37,6 +37,7 @@ SharedTables::SharedTables(SharedSetup& setup)
   setup.add_operation<RecordLoss>(execute);
   setup.add_operation<RecordLostAnswers>(execute);
   setup.add_operation<RecordLongerWindow>(execute);
+  setup.add_operation<EndFormerBlocks>(execute);
   setup.add_operation<ReportOutcomes>(
       [this](const ReportOutcomes& report, Time) { return add_outcomes(report); });
 }

@@ -236,6 +236,16 @@ std::optional<ImportBlock> SourceTracker::execute(const TakeBlock& operation, Ti
   return is_proven ? std::optional(result) : std::nullopt;
 }
 
+std::optional<bool> SourceTracker::execute(const EndFormerBlocks& operation, Time now) {
+  visit_blocked_sources([&](HostId host) {
+    if (operation.hosts.contains(host) &&
+        (static_cast<std::uint64_t>(host) & (operation.hosts_per_subscriber - 1)) != 0) {
+      lift_block(host, now);
+    }
+  });
+  return std::nullopt;
+}
+
 void SourceTracker::forget_source(HostId host, Time now) {
   if (const DetectionRow recent = recent_detections_.find(host)) recent.erase();
   if (const auto samples = samples_.find(host)) samples.erase();

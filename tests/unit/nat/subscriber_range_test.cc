@@ -1,4 +1,6 @@
 // A home router with a delegated /56 is one subscriber in all four functions.
+#include <map>
+
 #include <gmock/gmock.h>
 
 #include <fmt/format.h>
@@ -166,6 +168,33 @@ TEST_F(SubscriberRangeTest, ReleaseEndsTheCountsOfEveryNetworkWithOneSharedRow) 
   }
   EXPECT_EQ(harness_->count_rows("ids", "released_hosts"), 0U);
   EXPECT_EQ(harness_->count_rows("ids", "released_ranges"), 1U);
+}
+
+TEST_F(SubscriberRangeTest, PrefixThatReturnsWithARangeLosesTheRowsOfItsFormerSubscribers) {
+  const auto add_prefix = [](std::string config) {
+    return config.insert(config.find("\"100.64.0.0/10\""), "\"3fff::/20\", ");
+  };
+  start_with_network("");
+  harness_->reload(add_prefix(make_range_config("")), files_);
+  // Only the second one becomes a part of a larger subscriber.
+  for (const std::string address : {"100.64.0.1", "3fff:0:0:705::1", "3fff:1:0:705::1"}) {
+    harness_->report_session({.subscriber = get_host_key(*parse_address(address)),
+                              .plan = "gold",
+                              .identity = R"({"imsi":"1"})",
+                              .session_name = address});
+    harness_->send_command("scan_detector", {{"action", "block"}, {"address", address}},
+                           AddressPlan{16}.get_partition(*parse_address(address)));
+  }
+  harness_->reload(make_range_config(""), files_);
+  harness_->reload(
+      add_prefix(make_range_config(
+          "[[network.range]]\nprefixes = ['3fff::/32']\nsubscriber_prefix_length = 56\n")),
+      files_);
+  std::map<std::string, int> row_counts;
+  for (const Json& row : harness_->get_state()) ++row_counts[row.at("table")];
+  for (const char* table : {"sessions", "assigned_plans", "blocks"})
+    EXPECT_EQ(row_counts[table], 2) << table;
+  EXPECT_EQ(count_rows("subscriber_plans"), 2U);
 }
 
 }  // namespace
