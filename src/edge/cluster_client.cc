@@ -30,7 +30,8 @@ void ClusterClient::handle_message(const NodeId& from, ByteView message, Monoton
 
 void ClusterClient::handle_datagram(const SocketAddress& from, ByteView datagram,
                                     MonotonicTime now) {
-  if (ByteReader(datagram).read<DatagramType>() == EgressHeader::kType) {
+  if (const auto type = ByteReader(datagram).read<DatagramType>();
+      type == EgressHeader::kType || type == SpacedEgress::kType) {
     edge_.handle_datagram(from, datagram, now);
     return;
   }

@@ -44,6 +44,8 @@ class ClusterCredit {
   explicit ClusterCredit(Duration target_delay) : target_delay_(target_delay) {}
 
   void set_target_delay(Duration delay) { target_delay_ = delay; }
+  // Records wait for up to `spacing` in their frame. A shorter delay is no sign of a queue.
+  void set_frame_spacing(Duration spacing) { frame_spacing_ = spacing; }
 
   bool has_credit() const { return sent_.charged_cost < std::min(window_end_, paced_end_); }
 
@@ -104,10 +106,10 @@ class ClusterCredit {
   };
 
   Duration get_limit() const {
-    return 2 * std::max(usual_delay_, min_delay_) + foreign_delay_ + target_delay_;
+    return 2 * std::max(usual_delay_, min_delay_) + foreign_delay_ + target_delay_ + frame_spacing_;
   }
   bool is_testing_excess() const;
-  Duration get_horizon() const { return 2 * path_delay_.get_value() + target_delay_; }
+  Duration get_horizon() const { return 2 * path_delay_.get_value() + target_delay_ + frame_spacing_; }
   // `excess` is a delay less its limit.
   bool has_queue(Duration excess) const { return excess > -target_delay_ / 2; }
   bool is_uplink_full() const;
@@ -128,6 +130,7 @@ class ClusterCredit {
   Mark retired_;
   std::optional<MonotonicTime> retired_send_time_;  // Until the next poll.
   Duration target_delay_;
+  Duration frame_spacing_{};
   MonotonicTime now_;
   MonotonicTime saturation_time_ = MonotonicTime::min();
   MonotonicTime full_uplink_time_ = MonotonicTime::min();

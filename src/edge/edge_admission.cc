@@ -113,7 +113,7 @@ MonotonicTime EdgeClient::poll_schedulers() {
     const EdgeSequence appended = stream.appended;
     while (cost < share && can_send() && scheduler.release_packet(send_packet, drop_packet)) {
     }
-    if (stream.appended != appended) flush_partition(stream.partition);
+    if (stream.appended != appended) request_flush(stream.partition);
     turn_budget_.charge(cost);
     if (stream.get_queued_count() == 0) continue;
     if (!stream.link.can_send_frame()) scheduler.get_credit().record_full_uplink();

@@ -30,6 +30,7 @@ EdgeClient::EdgeClient(Transport& transport, GroupLocator& locator, const Cluste
       options_(options),
       window_byte_count_(layout.window_byte_count),
       streams_(layout.partition_count),
+      poll_times_(layout.partition_count, MonotonicTime::min()),
       output_{.transport = transport},
       status_(transport, layout.cluster_id, options.role, options.identity) {
   if (clock_mode_ != ClockMode::kLive) options_.role = EdgeRole::kClient;
@@ -111,11 +112,37 @@ void EdgeClient::flush() {
 
 void EdgeClient::flush_partition(std::uint32_t partition) {
   Stream& stream = streams_[partition];
+  stream.is_flush_requested = false;
   if (stream.flushed == stream.appended) return;
   close_frame(stream);
   stream.flushed = stream.closed;
   stream.held_byte_count = 0;
+  *stream.burst_time = now_;
+  request_poll(stream);
   send_frames(stream);
+}
+
+void EdgeClient::flush_partitions(std::span<std::uint32_t> partitions) {
+  std::ranges::sort(partitions, {}, [this](std::uint32_t partition) {
+    return std::pair(streams_[partition].leader, partition);
+  });
+  for (const std::uint32_t partition : partitions) flush_partition(partition);
+}
+
+void EdgeClient::request_flush(std::uint32_t partition) {
+  Stream& stream = streams_[partition];
+  if (stream.flushed == stream.appended || now_ >= get_next_flush_time(partition))
+    return flush_partition(partition);
+  stream.is_flush_requested = true;
+  request_poll(stream);
+}
+
+std::shared_ptr<MonotonicTime> EdgeClient::find_burst_time(const SocketAddress& leader) {
+  if (burst_times_.size() > 2 * streams_.size())
+    std::erase_if(burst_times_, [](const auto& entry) { return entry.second.expired(); });
+  std::shared_ptr<MonotonicTime> time = burst_times_[leader].lock();
+  if (!time) burst_times_[leader] = time = std::make_shared<MonotonicTime>();
+  return time;
 }
 
 std::uint64_t EdgeClient::get_pending_count() const {
@@ -127,39 +154,50 @@ std::uint64_t EdgeClient::get_pending_count() const {
 MonotonicTime EdgeClient::poll(MonotonicTime now) {
   now_ = now;
   input_start_ = MonotonicTime::max();
+  spacer_.update_spacing(transport_.get_send_cost(), latency_, now);
   MonotonicTime deadline = report_status();
   if (scheduler_context_) deadline = std::min(deadline, poll_schedulers());
-  for (Stream& stream : streams_) {
-    // A probe would replace this reply, and does not show the leader that its datagrams arrive.
-    if (stream.link.is_report_due())
-      stream.link.send_report(/*is_probe=*/false, prepare_output(stream));
-    if (stream.flushed > stream.received) {
-      for (auto frame = stream.frames.rbegin(); frame != stream.frames.rend() && !frame->time;
-           ++frame) {
-        if (frame->end <= stream.flushed) frame->time = now;
-      }
-      send_frames(stream);
-    }
-    if (stream.flushed > stream.received || stream.unflushed.get_packet_count() > 0)
-      deadline = std::min(deadline, probe_waiting_stream(stream));
-    const bool awaits_flush = options_.holds_full_frames && stream.flushed < stream.appended &&
-                              stream.flushed == stream.received;
-    if (stream.feedback_deadline && !awaits_flush) {
-      if (now >= *stream.feedback_deadline) {
-        stream.link.send_report(/*is_probe=*/false, prepare_output(stream));
-      } else {
-        deadline = std::min(deadline, *stream.feedback_deadline);
-      }
-    }
-    // `flush` reads no clock, and must know that this time has passed.
-    if (const MonotonicTime end = stream.contact_time + kMaxContactAge; now < end)
-      deadline = std::min(deadline, end);
-    if (const auto time = get_live_time(); time && stream.waivers.get_entry_count() > 0) {
-      stream.waivers.advance_time(*time);
-      deadline = std::min(deadline, now + kMaxWaiverClockLag);
-    }
+  for (std::size_t index = 0; index < poll_times_.size(); ++index) {
+    if (now >= poll_times_[index]) poll_times_[index] = poll_stream(streams_[index]);
+    deadline = std::min(deadline, poll_times_[index]);
   }
   return std::min(deadline, send_probes());
+}
+
+// Returns the next deadline.
+MonotonicTime EdgeClient::poll_stream(Stream& stream) {
+  if (stream.is_flush_requested) request_flush(stream.partition);
+  MonotonicTime deadline =
+      stream.is_flush_requested ? get_next_flush_time(stream.partition) : MonotonicTime::max();
+  // A probe would replace this reply, and does not show the leader that its datagrams arrive.
+  if (stream.link.is_report_due())
+    stream.link.send_report(/*is_probe=*/false, prepare_output(stream));
+  if (stream.flushed > stream.received) {
+    for (auto frame = stream.frames.rbegin(); frame != stream.frames.rend() && !frame->time;
+         ++frame) {
+      if (frame->end <= stream.flushed) frame->time = now_;
+    }
+    send_frames(stream);
+  }
+  if (stream.flushed > stream.received || stream.unflushed.get_packet_count() > 0)
+    deadline = std::min(deadline, probe_waiting_stream(stream));
+  const bool awaits_flush = options_.holds_full_frames && stream.flushed < stream.appended &&
+                            stream.flushed == stream.received;
+  if (stream.feedback_deadline && !awaits_flush) {
+    if (now_ >= *stream.feedback_deadline) {
+      stream.link.send_report(/*is_probe=*/false, prepare_output(stream));
+    } else {
+      deadline = std::min(deadline, *stream.feedback_deadline);
+    }
+  }
+  // `flush` reads no clock, and must know that this time has passed.
+  if (const MonotonicTime end = stream.contact_time + kMaxContactAge; now_ < end)
+    deadline = std::min(deadline, end);
+  if (const auto time = get_live_time(); time && stream.waivers.get_entry_count() > 0) {
+    stream.waivers.advance_time(*time);
+    deadline = std::min(deadline, get_next_multiple(now_, kMaxWaiverClockLag));
+  }
+  return deadline;
 }
 
 // A full frame fills the datagrams that one system call can send.
@@ -175,8 +213,9 @@ void EdgeClient::set_max_frame_size(Stream& stream, std::size_t path_payload_byt
       (kIngressHeaderBytes - kIngressContinuationBytes);
 }
 
-void EdgeClient::close_frame(Stream& stream) const {
+void EdgeClient::close_frame(Stream& stream) {
   if (stream.closed == stream.appended) return;
+  request_poll(stream);
   const ByteView bytes =
       stream.block.get_view().first(stream.block_offset).subspan(stream.open_frame_offset);
   Frame& frame =

@@ -2,8 +2,10 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -12,6 +14,7 @@
 #include "edge/edge_stream.h"
 #include "edge/status_sender.h"
 #include "edge/turn_budget.h"
+#include "protocol/frame_spacer.h"
 #include "protocol/group_locator.h"
 #include "protocol/probe_queue.h"
 #include "runtime/outcome.h"
@@ -133,6 +136,15 @@ class EdgeClient {
   // Sends the partly filled frames. Nothing else does, so the caller chooses the batch size.
   void flush();
   void flush_partition(std::uint32_t partition);
+  // The frames for one store node leave consecutively, so that they can share packets and system
+  // calls. It reorders `partitions`.
+  void flush_partitions(std::span<std::uint32_t> partitions);
+  void request_flush(std::uint32_t partition);  // It takes place at get_next_flush_time.
+  // Returns the earliest time of the next flush by the frame spacing; see FrameSpacer.
+  MonotonicTime get_next_flush_time(std::uint32_t partition) const {
+    const Stream& stream = streams_[partition];
+    return *stream.burst_time == now_ ? now_ : *stream.burst_time + get_spacing(stream);
+  }
 
   // Returns the number of records that have no outcome or are held, in one partition or in all.
   std::uint64_t get_pending_count(std::uint32_t partition) const {
@@ -169,10 +181,16 @@ class EdgeClient {
   using Frame = EdgeFrame;
   using Stream = EdgeStream;
 
+  Duration get_spacing(const Stream& stream) const {
+    return std::max(stream.leader_spacing, spacer_.get_spacing());
+  }
+  std::shared_ptr<MonotonicTime> find_burst_time(const SocketAddress& leader);
+  void request_poll(const Stream& stream) { poll_times_[stream.partition] = MonotonicTime::min(); }
+  MonotonicTime poll_stream(Stream& stream);
   void set_max_frame_size(Stream& stream, std::size_t path_payload_byte_count) const;
   MutableByteView append_record(Stream& stream, RecordKind kind, Time time,
                                 std::size_t body_byte_count, const PacketOrigin& origin);
-  void close_frame(Stream& stream) const;
+  void close_frame(Stream& stream);
   void send_frames(Stream& stream);
   void send_frame(Stream& stream, Frame& frame);
   StreamOutput& prepare_output(Stream& stream);
@@ -219,6 +237,11 @@ class EdgeClient {
   std::size_t window_byte_count_;
   std::unique_ptr<SchedulerContext> scheduler_context_;  // With `sheds_load`.
   std::vector<Stream> streams_;                          // By partition.
+  // By partition. Invariant: poll_stream has no work earlier, so a poll reads no other stream.
+  std::vector<MonotonicTime> poll_times_;
+  std::map<SocketAddress, std::weak_ptr<MonotonicTime>> burst_times_;  // Those of the streams.
+  FrameSpacer spacer_;
+  Duration latency_{};  // As in EdgeStream, for all of them.
   std::size_t retained_byte_count_ = 0;                  // The sum for all streams.
   TurnBudget turn_budget_;
   ProbeQueue probes_{{.turn_interval = 1ms}};

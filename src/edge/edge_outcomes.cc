@@ -19,7 +19,10 @@ constexpr Duration kMaxSmoothedLatency = 40ms;
 
 void EdgeClient::handle_datagram(const SocketAddress& from, ByteView datagram, MonotonicTime now) {
   now_ = now;
-  ByteReader reader(datagram.subspan(1));
+  ByteReader reader(datagram);
+  const SpacedEgress spaced = reader.read<DatagramType>() == SpacedEgress::kType
+                                  ? decode<SpacedEgress>(reader)
+                                  : SpacedEgress{};
   const auto header = decode<EgressHeader>(reader);
   const auto stream_header = decode<StreamHeader>(reader);
   if (header.edge_incarnation != transport_.get_id().incarnation ||
@@ -31,6 +34,7 @@ void EdgeClient::handle_datagram(const SocketAddress& from, ByteView datagram, M
   if (std::max({header.stamped, header.accepted, header.base}) > stream.transmitted) {
     throw DecodeError("an egress header acknowledges records that were not sent");
   }
+  stream.leader_spacing = std::min<Duration>(spaced.spacing_microseconds * 1us, FrameSpacer::kMaxSpacing);
   stream.record_stamped_frames(header.stamped);
   if (header.base > stream.unflushed.get_first_sequence(header.base)) discard_held_packets(stream);
   report_lost_records(stream, header.base);
@@ -63,11 +67,13 @@ bool EdgeClient::adopt_leader(Stream& stream, Generation generation, std::uint64
                               const SocketAddress& leader) {
   const auto order = std::tie(generation, term) <=> std::tie(stream.generation, stream.term);
   if (std::is_gteq(order)) stream.contact_time = now_;
+  request_poll(stream);
   if (std::is_lteq(order)) return std::is_eq(order) && stream.leader;
   const bool was_recovered = generation != stream.generation;
   stream.generation = generation;
   stream.term = term;
   stream.leader = leader;
+  stream.burst_time = find_burst_time(leader);
   stream.link.reset_peer();
   stream.is_window_full = false;
   // After a recovery nobody knows which records were stamped, so none may be sent again.
@@ -107,8 +113,10 @@ void EdgeClient::retire_record(Stream& stream, Visitor visit) {
   const Frame& retired = stream.frames.front();
   const Duration delay = now_ - retired.time.value_or(now_);
   delays_.add_delay(delay, retired.end - retired.first);
-  stream.latency =
-      smooth_delay(stream.latency, std::min(delay, kMaxSmoothedLatency), /*weight=*/16);
+  const Duration sample = std::min(delay, kMaxSmoothedLatency);
+  stream.latency = smooth_delay(stream.latency, sample, /*weight=*/16);
+  latency_ = smooth_delay(latency_, sample, /*weight=*/64);
+  if (stream.scheduler) stream.scheduler->get_credit().set_frame_spacing(get_spacing(stream));
   if (stream.scheduler)
     stream.scheduler->retire_frame(retired.mark, retired.close_time,
                                    stream.get_frame_delays(retired), now_);
@@ -185,7 +193,7 @@ void EdgeClient::receive_outcomes(Stream& stream, ByteView frame) {
   if (!stream.feedback_deadline) {
     // With a full window, no frame can follow until the leader has this feedback.
     stream.feedback_deadline =
-        now_ + std::max(kFeedbackDelay, stream.is_window_full ? 0s : stream.latency);
+        now_ + std::max(kFeedbackDelay, stream.is_window_full ? 0s : stream.latency + 2 * get_spacing(stream));
   }
 }
 

@@ -9,6 +9,7 @@ namespace chainkeeper {
 namespace {
 
 constexpr Duration kProbeInterval = 8ms;
+constexpr Duration kWaitCheckInterval = kProbeInterval / 4;
 constexpr Duration kLongWaitCheckInterval = 32ms;
 
 }  // namespace
@@ -19,20 +20,24 @@ MonotonicTime EdgeClient::probe_waiting_stream(Stream& stream) {
   if (stream.flushed > stream.received)
     stream.progress_time = std::max(stream.progress_time, *stream.frames.front().time);
   const Duration wait = now_ - stream.progress_time;
-  const Duration interval = std::max(kProbeInterval, 2 * stream.latency);
+  const Duration spacing = get_spacing(stream);
+  const Duration interval = std::max(kProbeInterval, 2 * (stream.latency + spacing));
+  if (stream.leader && wait < interval)
+    return get_next_multiple(stream.progress_time + interval - Duration{1}, kWaitCheckInterval);
   // Hundreds of waiting streams would else take the CPU time that their backlog needs.
   const Duration check_interval = wait < 8 * kLongWaitCheckInterval ? 0s : kLongWaitCheckInterval;
   if (now_ < stream.wait_check_time + check_interval)
     return stream.wait_check_time + check_interval;
-  if (!stream.leader || wait >= interval) {
-    stream.wait_check_time =
-        get_next_multiple(now_, kLongWaitCheckInterval) - kLongWaitCheckInterval;
-    const GroupId group = GroupId::for_partition(stream.partition);
-    locator_.record_wait(group, Channel::kDatagrams, stream.progress_time, now_);
+  stream.wait_check_time = get_next_multiple(now_, kLongWaitCheckInterval) - kLongWaitCheckInterval;
+  const GroupId group = GroupId::for_partition(stream.partition);
+  locator_.record_wait(group, Channel::kDatagrams, stream.progress_time, now_);
+  // Queries are messages too, so they keep the spacing.
+  if (now_ - stream.query_time >= spacing) {
+    stream.query_time = now_;
     locator_.refresh(group, now_);
-    request_probe(stream, get_probe_interval(interval, wait));
   }
-  return now_ + kProbeInterval / 4;
+  request_probe(stream, get_probe_interval(interval, wait));
+  return now_ + std::clamp(spacing, kWaitCheckInterval, kLongWaitCheckInterval);
 }
 
 // It has no effect within `interval`, or within kProbeInterval, of the previous request.

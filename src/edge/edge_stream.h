@@ -53,6 +53,10 @@ struct EdgeStream {
   std::uint64_t term = 0;
   std::optional<SocketAddress> leader;
   std::size_t max_frame_byte_count = 0;
+  Duration leader_spacing{};  // As in FrameSpacer.
+  // Of the last flush to that store node, which the streams with the same leader share.
+  std::shared_ptr<MonotonicTime> burst_time = std::make_shared<MonotonicTime>();
+  bool is_flush_requested = false;
 
   // Consecutive frames share a block, so that small ones are written and read sequentially.
   SharedBytes block;
@@ -87,6 +91,7 @@ struct EdgeStream {
   MonotonicTime progress_time;
   MonotonicTime wait_check_time;  // Rounded down, so that all streams share their deadlines.
   MonotonicTime probe_time;
+  MonotonicTime query_time;
   MonotonicTime contact_time;  // When the leader last confirmed `generation`.
   Duration latency{};          // Smoothed, from the closing of a frame to its last outcome.
 };

@@ -15,8 +15,7 @@ namespace chainkeeper {
 // A small frame delays the next by only its part of that spacing, so packets wait only at a rate at
 // which the wait collects a large frame.
 //
-// Two flushes are always at least one interval apart. A small frame also waits for the outcomes of
-// the previous one, as in Nagle's algorithm (RFC 896). See journal/gateway-light-load.md.
+// Two flushes are always at least one interval apart, and keep the edge's frame spacing. A small frame also waits for the outcomes of the previous one, as in Nagle's algorithm (RFC 896). See journal/gateway-light-load.md.
 class FlushSchedule {
  public:
   static constexpr std::uint32_t kMinLargeFrameRecordCount = 32;
@@ -28,7 +27,7 @@ class FlushSchedule {
 
   void add_record(std::uint32_t partition) {
     if (frames_[partition].record_count++ > 0) return;
-    open_partitions_.push_back(partition);
+    open_partitions_.push_back({partition});
     deadline_ = {};
   }
 
@@ -47,36 +46,23 @@ class FlushSchedule {
   // Returns the time of the next call of flush_due_partitions, unless a record or an outcome comes.
   MonotonicTime get_deadline() const { return deadline_; }
 
-  // `Edge` has the get_in_flight_count and flush_partition of EdgeClient.
+  // `Edge` has the get_in_flight_count, get_next_flush_time and flush_partitions of EdgeClient.
   template <typename Edge>
   void flush_due_partitions(MonotonicTime now, Edge& edge) {
     deadline_ = MonotonicTime::max();
-    std::erase_if(open_partitions_, [&](std::uint32_t partition) {
-      OpenFrame& frame = frames_[partition];
-      const std::uint64_t earlier_count = edge.get_in_flight_count(partition);
-      const bool awaits_outcomes =
-          frame.record_count < kMinLargeFrameRecordCount && earlier_count > 0;
-      const MonotonicTime due_time = std::max(
-          frame.paced_time, frame.previous_flush_time +
-                                interval_ * (awaits_outcomes ? kMaxSmallFrameIntervalCount : 1));
+    due_partitions_.clear();
+    std::erase_if(open_partitions_, [&](OpenPartition& open) {
+      const MonotonicTime due_time =
+          now < open.earliest_time ? open.earliest_time : find_due_time(open, edge);
       if (now < due_time) {
         deadline_ = std::min(deadline_, due_time);
         return false;
       }
-      edge.flush_partition(partition);
-      if (earlier_count == 0 || frame.sample_outcome_count == 0) {
-        frame.sample_outcome_count = earlier_count + 1;
-        frame.sample_time = now;
-      }
-      const Duration spacing =
-          std::max(latency_target_ - 2 * frame.round_trip_time, Duration::zero());
-      frame.paced_time = std::max(frame.paced_time, now - (kMaxUnpacedFlushCount - 1) * spacing) +
-                         spacing * std::min(frame.record_count, kMinLargeFrameRecordCount) /
-                             kMinLargeFrameRecordCount;
-      frame.previous_flush_time = now;
-      frame.record_count = 0;
+      record_flush(frames_[open.partition], edge.get_in_flight_count(open.partition), now);
+      due_partitions_.push_back(open.partition);
       return true;
     });
+    edge.flush_partitions(due_partitions_);
   }
 
  private:
@@ -90,10 +76,43 @@ class FlushSchedule {
     Duration round_trip_time{};  // Smoothed.
   };
 
+  struct OpenPartition {
+    std::uint32_t partition = 0;
+    MonotonicTime earliest_time;  // No record or outcome makes it due before.
+  };
+
+  template <typename Edge>
+  MonotonicTime find_due_time(OpenPartition& open, const Edge& edge) const {
+    const OpenFrame& frame = frames_[open.partition];
+    open.earliest_time = std::max({frame.paced_time, frame.previous_flush_time + interval_,
+                                   edge.get_next_flush_time(open.partition)});
+    const bool awaits_outcomes = frame.record_count < kMinLargeFrameRecordCount &&
+                                 edge.get_in_flight_count(open.partition) > 0;
+    if (!awaits_outcomes) return open.earliest_time;
+    return std::max(open.earliest_time,
+                    frame.previous_flush_time + interval_ * kMaxSmallFrameIntervalCount);
+  }
+
+  // `earlier_count` records of the partition are in flight.
+  void record_flush(OpenFrame& frame, std::uint64_t earlier_count, MonotonicTime now) const {
+    if (earlier_count == 0 || frame.sample_outcome_count == 0) {
+      frame.sample_outcome_count = earlier_count + 1;
+      frame.sample_time = now;
+    }
+    const Duration spacing =
+        std::max(latency_target_ - 2 * frame.round_trip_time, Duration::zero());
+    frame.paced_time = std::max(frame.paced_time, now - (kMaxUnpacedFlushCount - 1) * spacing) +
+                       spacing * std::min(frame.record_count, kMinLargeFrameRecordCount) /
+                           kMinLargeFrameRecordCount;
+    frame.previous_flush_time = now;
+    frame.record_count = 0;
+  }
+
   Duration interval_;
   Duration latency_target_;
   std::vector<OpenFrame> frames_;               // By partition.
-  std::vector<std::uint32_t> open_partitions_;  // Those whose frame has a record.
+  std::vector<OpenPartition> open_partitions_;  // Those whose frame has a record.
+  std::vector<std::uint32_t> due_partitions_;
   MonotonicTime deadline_ = MonotonicTime::max();
 };
 

@@ -28,7 +28,8 @@ void DatagramBundler::add_datagram(const SocketAddress& to, const BulkDatagram& 
       open_bundles, [&](const Bundle& open) { return open.peer == to && open.type == type; });
   Bundle* bundle = found == open_bundles.end() ? nullptr : &*found;
   const std::size_t byte_count = sizeof(BundledSize) + datagram.size();
-  if (!datagram.may_share_packet || sizeof(type) + byte_count > kBaseDatagramBytes) {
+  const std::size_t max_byte_count = std::max(datagram.max_padded_byte_count, kBaseDatagramBytes);
+  if (!datagram.may_share_packet || sizeof(type) + byte_count > max_byte_count) {
     if (bundle != nullptr && is_bulk) send_bundle(*bundle);
     return send_(to, datagram);
   }
@@ -39,11 +40,16 @@ void DatagramBundler::add_datagram(const SocketAddress& to, const BulkDatagram& 
     bundle->peer = to;
     bundle->type = type;
   }
-  if (bundle->bytes.size() + byte_count > kBaseDatagramBytes) send_bundle(*bundle);
+  if (bundle->bytes.size() + byte_count >
+      std::clamp(bundle->max_padded_byte_count, kBaseDatagramBytes, max_byte_count)) {
+    send_bundle(*bundle);
+  }
   if (bundle->datagram_count++ == 0) {
     bundle->bytes.write(type);
-    bundle->max_padded_byte_count = datagram.max_padded_byte_count;
+    bundle->max_padded_byte_count = kMaxDatagramBytes;
   }
+  bundle->max_padded_byte_count =
+      std::min(bundle->max_padded_byte_count, datagram.max_padded_byte_count);
   bundle->bytes.write(static_cast<BundledSize>(datagram.size()));
   bundle->bytes.write_bytes(datagram.header);
   bundle->bytes.write_bytes(datagram.body);

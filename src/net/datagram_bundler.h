@@ -11,8 +11,8 @@
 namespace chainkeeper {
 
 // Joins the datagrams with `may_share_packet` that one iteration sends to one peer, so that the
-// queries, probes and answers of many groups cost one packet. A bundle is its type, and then a
-// 16-bit size and the bytes of each datagram. A single datagram is sent unchanged. The bulk
+// small frames, queries, probes and answers of many groups cost one packet. A bundle is its type, and then a
+// 16-bit size and the bytes of each datagram. It exceeds kBaseDatagramBytes only if each datagram may be padded to its size. A single datagram is sent unchanged. The bulk
 // datagrams to one peer keep their order, and so do the bundled control datagrams.
 class DatagramBundler {
  public:
@@ -32,7 +32,7 @@ class DatagramBundler {
     std::uint8_t type = 0;
     ByteWriter bytes;
     std::size_t datagram_count = 0;
-    std::size_t max_padded_byte_count = 0;  // Of the first datagram.
+    std::size_t max_padded_byte_count = 0;  // The least of its datagrams.
   };
 
   void add_datagram(const SocketAddress& to, const BulkDatagram& datagram);

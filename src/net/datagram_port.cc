@@ -179,7 +179,10 @@ bool DatagramPort::send_parts(const SocketAddress& to, std::span<iovec> parts,
   const bool is_bulk =
       *static_cast<const std::uint8_t*>(parts[0].iov_base) >= kFirstBulkDatagramType;
   const int descriptor = (is_bulk ? sockets_.bulk_datagrams : sockets_.control_datagrams).get();
-  if (sendmsg(descriptor, &header, 0) >= 0 || errno == EAGAIN) return true;
+  const MonotonicTime start_time = std::chrono::steady_clock::now();
+  const ssize_t byte_count = sendmsg(descriptor, &header, 0);
+  if (is_bulk && byte_count >= 0) send_cost_meter_.record_send(start_time, byte_count);
+  if (byte_count >= 0 || errno == EAGAIN) return true;
   // An ICMP error has lowered the route's MTU.
   if (errno == EMSGSIZE) max_payload_byte_counts_.erase(to.ip);
   return false;

@@ -15,6 +15,7 @@
 #include "net/datagram_encryptor.h"
 #include "net/key_ring.h"
 #include "net/node.h"
+#include "net/send_cost_meter.h"
 #include "net/sockets.h"
 
 namespace chainkeeper {
@@ -60,6 +61,7 @@ class DatagramPort {
   void receive(int descriptor, MutableByteView scratch, const Handler& handle);
   // Returns a time that was read after the latest datagram.
   MonotonicTime get_receive_time() const { return receive_time_; }
+  Duration get_send_cost() const { return send_cost_meter_.get_cost(); }  // Of bulk datagrams.
   // Handles one UDP payload, and decrypts it in place.
   void receive_segment(const SocketAddress& from, MutableByteView segment, const Handler& handle);
 
@@ -80,6 +82,7 @@ class DatagramPort {
   std::set<SocketAddress> notice_recipients_;
   std::optional<SessionId> challenged_session_;  // The last one, during a call of receive.
   MonotonicTime receive_time_;
+  SendCostMeter send_cost_meter_;
   ByteWriter single_datagram_;
   std::map<std::uint32_t, std::size_t> max_payload_byte_counts_;  // By IP address.
 

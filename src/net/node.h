@@ -89,6 +89,9 @@ class Transport {
   // Waiting does not count, whether the loop sleeps or polls.
   virtual Duration get_busy_time() const { return {}; }
 
+  // Returns the total of a SendCostMeter.
+  virtual Duration get_send_cost() const { return {}; }
+
   // Returns the time within a handler. It is only for measurements: in a simulation it stands
   // still.
   virtual MonotonicTime read_stopwatch() const { return {}; }

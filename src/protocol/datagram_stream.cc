@@ -9,6 +9,9 @@ namespace {
 
 // It leaves room for the header of a frame after the longest header of a datagram.
 constexpr std::size_t kMinStreamPayloadBytes = 210 + kDatagramTrailerBytes;
+// After a loss this many frames share no packet. The path may drop large ones, which PathMtu cannot
+// learn from the sizes of their parts.
+constexpr int kUnsharedFrameCount = 1024;
 
 }  // namespace
 
@@ -26,6 +29,7 @@ void DatagramStream::send_frame(SharedBytes frame, MonotonicTime now, StreamOutp
       std::move(frame), [&](std::uint64_t offset, std::uint32_t serial, ByteView bytes) {
         return send_segment({offset, serial}, bytes, /*is_first=*/offset == frame_offset, output);
       });
+  if (unshared_frame_count_ > 0) --unshared_frame_count_;
   for (const std::size_t byte_count : mtu_.take_probe_sizes(now)) {
     send_padded_report({}, /*is_probe=*/true, byte_count, output);
   }
@@ -34,6 +38,7 @@ void DatagramStream::send_frame(SharedBytes frame, MonotonicTime now, StreamOutp
 
 std::size_t DatagramStream::resend_lost_segments(StreamOutput& output) {
   std::size_t count = 0;
+  unshared_frame_count_ = kUnsharedFrameCount;
   window_.resend_lost_segments([&](std::uint64_t offset, std::uint32_t serial, ByteView bytes) {
     ++count;
     return send_segment({offset, serial}, bytes, /*is_first=*/false, output);
@@ -53,8 +58,11 @@ SendWindow::SentSegment DatagramStream::send_segment(const SegmentHeader& header
   encode(writer, header);
   const std::size_t max_byte_count = mtu_.get_max_datagram_bytes();
   const ByteView segment = bytes.first(std::min(bytes.size(), max_byte_count - writer.size()));
-  output.transport.send_bulk_datagram(output.peer, {writer.get_view(), segment, max_byte_count});
   const auto datagram_byte_count = static_cast<std::uint16_t>(writer.size() + segment.size());
+  const bool may_share_packet =
+      is_first && unshared_frame_count_ == 0 && datagram_byte_count <= max_byte_count / 2;
+  output.transport.send_bulk_datagram(
+      output.peer, {writer.get_view(), segment, max_byte_count, may_share_packet});
   writer.truncate(owner_byte_count);
   return {segment.size(), datagram_byte_count};
 }

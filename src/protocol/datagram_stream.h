@@ -64,6 +64,7 @@ class DatagramStream {
   std::uint32_t last_serial_ = 0;
   std::uint16_t largest_datagram_byte_count_ = 0;
   bool is_report_due_ = false;
+  int unshared_frame_count_ = 0;
 };
 
 }  // namespace chainkeeper

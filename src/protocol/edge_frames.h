@@ -98,6 +98,13 @@ struct EgressHeader {
   EdgeSequence withheld_end = 0;
 };
 
+// Since protocol 8. It precedes an EgressHeader, and replaces its type, while the leader's
+// FrameSpacer has a spacing.
+struct SpacedEgress {
+  static constexpr DatagramType kType = DatagramType::kSpacedEgress;
+  std::uint32_t spacing_microseconds = 0;
+};
+
 // Follows the FrameSize, and is followed by the merged actions of committed records of one run.
 struct EgressFrameHeader {
   EdgeSequence first = 0;

@@ -247,6 +247,7 @@ enum class DatagramType : std::uint8_t {
   kIngress = 128,
   kEgress,
   kTunnel,
+  kSpacedEgress,
   kHoldingIngress = 160,  // Added in protocol 8.
   kIngressContinuation = 255,
 };

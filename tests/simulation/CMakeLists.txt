@@ -22,10 +22,12 @@ add_test(NAME simulation_limited_link_seeds
   COMMAND chainkeeper_simulate --first-seed 450000000 --seed-count ${topology_seed_count} --jobs 2)
 add_test(NAME simulation_power_cut_seeds
   COMMAND chainkeeper_simulate --first-seed 500000000 --seed-count ${topology_seed_count} --jobs 2)
+add_test(NAME simulation_spaced_seeds
+  COMMAND chainkeeper_simulate --first-seed 425000000 --seed-count ${topology_seed_count} --jobs 2)
 add_test(NAME simulation_slow_disk_seeds
   COMMAND chainkeeper_simulate --first-seed 600000000 --seed-count ${topology_seed_count} --jobs 2)
 set_tests_properties(simulation_disk_seeds simulation_limited_link_seeds simulation_power_cut_seeds
-  simulation_slow_disk_seeds
+  simulation_slow_disk_seeds simulation_spaced_seeds
   simulation_seeds simulation_topology_seeds simulation_combined_seeds
   PROPERTIES TIMEOUT 1800 PROCESSORS 4 COST 100 LABELS simulation)
 

@@ -72,6 +72,8 @@ struct NetworkConditions {
   double duplicate_probability = 0;
   double reorder_probability = 0;
   Duration max_reorder_delay = 20ms;
+  // What a process measures for each message or packet of traffic that it sends. It takes no time.
+  Duration send_cost{};
 };
 
 // One incarnation of a node, with its own monotonic clock.
@@ -87,6 +89,7 @@ class Process final : public Transport {
     send_observed_datagram(to, datagram);
   }
   StreamStatus get_stream_status(const NodeId& peer) const override;
+  Duration get_send_cost() const override { return send_cost_; }
   void disconnect(const NodeId& peer) override;
   void set_hang_notices(const std::vector<TaggedDatagram>& notices) override {
     hang_notices_ = notices;
@@ -177,6 +180,7 @@ class Process final : public Transport {
   std::size_t link_queue_packet_count_ = 0;
   Duration link_free_time_{};
   Duration input_cost_{};
+  Duration send_cost_{};
   Duration busy_end_time_{};
   Duration cpu_wait_{};  // Since the last iteration.
   bool awaits_cpu_ = false;

@@ -77,6 +77,8 @@ Settings draw_settings(std::uint64_t seed, int time_scale, Random& random) {
     if (segment_random.draw_chance(0.6)) settings.joined_functions.insert(index);
   }
   settings.shares_hosts = seed % 2 == 0;
+  if (seed % (2 * kSpacedSeedOffset) >= kSpacedSeedOffset)
+    settings.network.send_cost = segment_random.draw_between(10us, 100us);
   settings.has_disks = seed >= kFirstDiskSeed;
   settings.has_link_limits = seed >= kFirstLimitedLinkSeed;
   if (seed >= kFirstTopologySeed && seed < kFirstCombinedSeed)

@@ -22,6 +22,8 @@ inline constexpr std::uint64_t kFirstLimitedLinkSeed = 450'000'000;
 inline constexpr std::uint64_t kFirstPowerCutSeed = 500'000'000;
 // From this seed on, their disks are slow, so that edges often hold packets.
 inline constexpr std::uint64_t kFirstSlowDiskSeed = 600'000'000;
+// In each of these ranges, sends are costly from this offset on, so that frames are spaced.
+inline constexpr std::uint64_t kSpacedSeedOffset = 25'000'000;
 
 struct RunResult {
   std::optional<std::string> violation;

@@ -66,7 +66,8 @@ MonotonicTime TrafficEdge::poll(MonotonicTime now) {
     next_burst_time_ = now + random_.draw_between(1us, 2 * settings_.mean_burst_interval);
     send_burst();
   }
-  get_client().flush();
+  for (std::uint32_t partition = 0; partition < pending_records_.size(); ++partition)
+    get_client().request_flush(partition);
   if (reports_.try_start_report(now)) {
     process_.send_message(
         reports_.get_controller(),

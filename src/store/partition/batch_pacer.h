@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/smoothed_delay.h"
+#include "protocol/frame_spacer.h"
 
 namespace chainkeeper {
 
@@ -14,7 +15,8 @@ namespace chainkeeper {
 // latency.
 //
 // One edge spaces its frames itself. Those of several edges arrive at any time, so the leader
-// spaces their batches as widely, and more for each run, which costs it two datagrams.
+// spaces their batches as widely, and more for each run, which costs it two datagrams. It closes
+// at most two batches per frame spacing.
 class BatchPacer {
  public:
   explicit BatchPacer(std::size_t function_count) : step_count_(function_count + 2) {}
@@ -25,7 +27,14 @@ class BatchPacer {
             ? Duration::zero()
             : std::min(kMinSharedInterval + edge_change_count_ * kIntervalPerRun,
                        kMaxSharedInterval);
-    return batch_time_ + std::max(2 * latency_ / step_count_, shared_interval);
+    return batch_time_ +
+           std::max({2 * latency_ / step_count_, shared_interval, get_frame_spacing() / 2});
+  }
+
+  Duration get_frame_spacing() const { return spacer_.get_spacing(); }
+  // An edge's round trip adds a third to the two of the stamp and the commit.
+  void update_frame_spacing(Duration send_cost, MonotonicTime now) {
+    spacer_.update_spacing(send_cost, latency_ * 3 / 2, now);
   }
 
   // Returns whether only a full batch may follow before an earlier one commits, as in RFC 896. The
@@ -75,6 +84,7 @@ class BatchPacer {
   std::optional<Sample> sample_;
   Duration latency_{};  // Smoothed, from the proposal of a batch to its commit.
   Duration last_latency_{};
+  FrameSpacer spacer_;
 };
 
 }  // namespace chainkeeper

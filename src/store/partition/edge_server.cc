@@ -11,8 +11,8 @@ namespace chainkeeper {
 namespace {
 
 // Feedback and acknowledgements wait this long for a frame or an entry that can carry them.
-// These two are minimums. Each grows with the chain's latency, which sets the interval of
-// batches.
+// These two are minimums. Each grows with the chain's latency and with the frame spacing, which set
+// the interval of batches.
 constexpr Duration kFeedbackDelay = 3ms;
 constexpr Duration kAcknowledgeDelay = 5ms;
 // A new leader announces itself to the edges that were active within this time.
@@ -188,12 +188,12 @@ MonotonicTime EdgeServer::poll_edge(Edge& edge) {
   const EdgeSession& session = get_session(edge.id);
   release_frames(edge, session);
   MonotonicTime deadline = report_flush(edge);
+  const Duration spacing = stamper_.get_frame_spacing();
+  const Duration round_duration = stamper_.get_latency() + spacing;
 
-  if (edge.reported_stamped < session.stamped && !edge.feedback_deadline) {
-    edge.feedback_deadline = now + std::max(kFeedbackDelay, 2 * stamper_.get_latency());
-  }
-  if (!edge.sends_commands && !edge.flushes &&
-      get_withheld_end(session) > edge.reported_withheld_end)
+  if (edge.reported_stamped < session.stamped && !edge.feedback_deadline)
+    edge.feedback_deadline = now + std::max(kFeedbackDelay, 2 * round_duration);
+  if (!edge.sends_commands && !edge.flushes && get_withheld_end(session) > edge.reported_withheld_end)
     edge.feedback_deadline = now;
   if (edge.is_window_full && stamper_.has_capacity(edge.id)) {
     edge.is_window_full = false;
@@ -209,7 +209,7 @@ MonotonicTime EdgeServer::poll_edge(Edge& edge) {
   if (!session.frames.empty() && session.frames.back().end > edge.acknowledged) {
     const Duration interval =
         std::max({get_edge_probe_interval(context_.store.layout.partition_count),
-                  4 * stamper_.get_latency(), (now - edge.contact_time) / 8});
+                  4 * round_duration, (now - edge.contact_time) / 8});
     if (now - edge.last_send_time >= interval) send_report(edge, /*is_probe=*/true);
     deadline = std::min(deadline, edge.last_send_time + interval);
   }
@@ -217,10 +217,14 @@ MonotonicTime EdgeServer::poll_edge(Edge& edge) {
   if (edge.proposed_acknowledged < edge.acknowledged) {
     if (!edge.acknowledge_deadline) {
       // With a full window, no stamp entry can come before this one has freed a part of it.
-      const Duration batch_delay = stamper_.has_capacity(edge.id) ? 2 * stamper_.get_latency() : 0s;
+      const Duration batch_delay = stamper_.has_capacity(edge.id) ? 2 * round_duration : 0s;
       edge.acknowledge_deadline = now + std::max(kAcknowledgeDelay, batch_delay);
     }
-    if (now < *edge.acknowledge_deadline) return std::min(deadline, *edge.acknowledge_deadline);
+    // The entries of many edges share the messages of another proposal.
+    const bool joins_proposal =
+        !context_.proposals.empty() && now >= *edge.acknowledge_deadline - spacing;
+    if (now < *edge.acknowledge_deadline && !joins_proposal)
+      return std::min(deadline, *edge.acknowledge_deadline);
     context_.propose(AcknowledgeEntry{edge.id, edge.acknowledged});
     edge.proposed_acknowledged = edge.acknowledged;
     edge.acknowledge_deadline.reset();
@@ -271,7 +275,7 @@ MonotonicTime EdgeServer::report_flush(Edge& edge) {
   const MonotonicTime now = context_.store.now;
   if (!edge.flush_notice_deadline) {
     edge.flush_notice_deadline =
-        now +
+        now + stamper_.get_frame_spacing() +
         (edge.released < edge.accepted ? std::max(kFeedbackDelay, 2 * stamper_.get_latency()) : 0s);
   }
   if (now < *edge.flush_notice_deadline) return *edge.flush_notice_deadline;
@@ -308,7 +312,14 @@ StreamOutput& EdgeServer::prepare_output(Edge& edge) {
   const EdgeSession& session = get_session(edge.id);
   output_.peer = edge.address;
   edge.reported_withheld_end = get_withheld_end(session);
-  set_datagram_header(
+  const Duration spacing = stamper_.get_frame_spacing();
+  output_.header.clear();
+  if (spacing > 0s && context_.store.layout.protocol_version >= 8) {
+    set_datagram_header(output_.header, SpacedEgress{static_cast<std::uint32_t>(spacing / 1us)});
+  } else {
+    output_.header.write(EgressHeader::kType);
+  }
+  encode(
       output_.header,
       EgressHeader{edge.id, context_.partition, context_.generation, context_.term,
                    session.acknowledged, session.stamped, edge.accepted, edge.is_window_full,

@@ -328,6 +328,7 @@ MonotonicTime Stamper::poll() {
   const MonotonicTime now = context_.store.now;
   pacer_.record_checkpoint(context_.state.get_checkpoint().next_sequence, now,
                            context_.store.host_now);
+  pacer_.update_frame_spacing(context_.store.transport.get_send_cost(), context_.store.host_now);
   if (is_reload_due_ && has_capacity()) add_due_reload();
   context_.steady_lead.poll(context_.store.host_now);
   add_clock_step(/*has_records=*/false);

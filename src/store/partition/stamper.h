@@ -41,6 +41,7 @@ class Stamper {
 
   // Returns the smoothed time from the proposal of a batch to its commit.
   Duration get_latency() const { return pacer_.get_latency(); }
+  Duration get_frame_spacing() const { return pacer_.get_frame_spacing(); }
 
   // Proposes `revision` if it is new. No record follows the entry of a pause.
   void set_pause_revision(PauseRevision revision);

@@ -58,7 +58,7 @@ using AllMessages = MessageList<
     WithholdCommits, ProbeInstance, InstancePosition, LoadState, FollowBatch, ProcessBatch,
     BatchResult, DetachInstance, HaltPartition, ShardRecovered, ShardRequest, ShardReply,
     PartitionQuery, PartitionAnswer, FunctionQuery, FunctionAnswer, IngressHeader,
-    IngressContinuation, EgressHeader, EdgeStatus, EdgeStatusReply, ForgetGateway, ReadEvents,
+    IngressContinuation, EgressHeader, SpacedEgress, EdgeStatus, EdgeStatusReply, ForgetGateway, ReadEvents,
     EventReply, ListMissingFiles, MissingFileList, FetchFilePart, FilePart, ExportReportMessage,
     LocateGroup, GroupLocation, StreamLocateGroup, StreamGroupLocation, ClientWaiting,
     RelayedClientWaiting, Ping, Pong, StreamPing, StreamPong, StreamQuery, StreamReport,

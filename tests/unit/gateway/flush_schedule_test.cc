@@ -20,9 +20,12 @@ class FlushScheduleTest : public testing::Test {
   std::uint64_t get_in_flight_count(std::uint32_t partition) const {
     return in_flight_counts_[partition];
   }
-  void flush_partition(std::uint32_t partition) {
-    in_flight_counts_[partition] += std::exchange(open_counts_[partition], 0);
-    flushed_partitions_.push_back(partition);
+  MonotonicTime get_next_flush_time(std::uint32_t /*partition*/) const { return next_flush_time_; }
+  void flush_partitions(std::span<const std::uint32_t> partitions) {
+    for (const std::uint32_t partition : partitions) {
+      in_flight_counts_[partition] += std::exchange(open_counts_[partition], 0);
+      flushed_partitions_.push_back(partition);
+    }
   }
 
  protected:
@@ -64,6 +67,7 @@ class FlushScheduleTest : public testing::Test {
   }
 
   Duration get_deadline_offset() const { return schedule_.get_deadline() - kStart; }
+  void set_next_flush_offset(Duration offset) { next_flush_time_ = kStart + offset; }
 
  private:
   static constexpr MonotonicTime kStart{1s};
@@ -72,6 +76,7 @@ class FlushScheduleTest : public testing::Test {
   std::array<std::uint64_t, 2> open_counts_{};
   std::array<std::uint64_t, 2> in_flight_counts_{};
   Duration offset_{};
+  MonotonicTime next_flush_time_;
   std::vector<std::uint32_t> flushed_partitions_;
 };
 
@@ -90,6 +95,14 @@ TEST_F(FlushScheduleTest, SmallFrameWaitsForThePreviousOutcomes) {
   EXPECT_THAT(flush_at(700us), IsEmpty());
   receive_outcome(0);
   EXPECT_THAT(flush_at(700us), ElementsAre(0));
+}
+
+TEST_F(FlushScheduleTest, LargeFrameKeepsTheFrameSpacing) {
+  set_next_flush_offset(20ms);
+  add_records(0, 100);
+  EXPECT_THAT(flush_at(19ms), IsEmpty());
+  EXPECT_EQ(get_deadline_offset(), 20ms);
+  EXPECT_THAT(flush_at(20ms), ElementsAre(0));
 }
 
 TEST_F(FlushScheduleTest, SmallFrameWaitsAtMostFourIntervals) {

@@ -50,6 +50,18 @@ TEST(DatagramBundlerTest, SendsOnePacketPerPeerAndReceiveQueue) {
   EXPECT_EQ(bulk_flags, (std::vector{false, true}));
 }
 
+TEST(DatagramBundlerTest, BundleFitsThePathOfEachOfItsDatagrams) {
+  std::vector<std::size_t> packet_sizes;
+  DatagramBundler bundler([&](const SocketAddress&, const BulkDatagram& packet) {
+    packet_sizes.push_back(packet.size());
+  });
+  const DatagramBytes bytes(398, kFirstBulkDatagramType);
+  for (const std::size_t max_byte_count : {1400, 1400, 1400, 1400, 900, 1400, 1400, 600})
+    bundler.send({1, 1}, {bytes, {}, max_byte_count, /*may_share_packet=*/true});
+  bundler.flush();
+  EXPECT_EQ(packet_sizes, (std::vector<std::size_t>{1201, 801, 801, 398}));
+}
+
 TEST(DatagramBundlerTest, RejectsATruncatedOrEmptyDatagram) {
   for (const DatagramBytes& packet : {DatagramBytes{127, 2, 0, 3}, DatagramBytes{254, 0, 0}})
     EXPECT_THROW(visit_bundled_datagrams(packet, [](ByteView) { FAIL(); }), DecodeError);
