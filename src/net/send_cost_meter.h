@@ -7,7 +7,7 @@
 
 namespace chainkeeper {
 
-// Sums the time of the system calls that send traffic, less the part that their bytes explain.
+// Sums the time of the system calls that send bulk datagrams, less the part that their bytes explain.
 // Fewer and larger messages would save that time. It is elapsed time, so it includes a tunnel or a
 // receiver that preempts the sender.
 class SendCostMeter {

@@ -265,13 +265,10 @@ void SocketTransport::flush() {
   for (const int descriptor : unflushed_descriptors_) {
     Link& link = *links_.at(descriptor);
     if (link.is_closed) continue;
-    const MonotonicTime start_time = get_monotonic_time();
-    const std::size_t byte_count = link.connection.get_queued_byte_count();
     if (!link.connection.flush()) {
       close_link(link, true);
       continue;
     }
-    stream_cost_meter_.record_send(start_time, byte_count);
     const bool has_backlog = link.connection.get_queued_byte_count() > 0;
     if (std::exchange(link.awaits_writability, has_backlog) != has_backlog) {
       set_interest(EPOLL_CTL_MOD, descriptor, has_backlog ? EPOLLIN | EPOLLOUT : EPOLLIN);

@@ -58,9 +58,7 @@ class SocketTransport final : public Transport {
   }
   const SharedBytes* get_input_owner() const override { return input_owner_; }
   Duration get_busy_time() const override { return busy_time_; }
-  Duration get_send_cost() const override {
-    return datagrams_.get_send_cost() + stream_cost_meter_.get_cost();
-  }
+  Duration get_send_cost() const override { return datagrams_.get_send_cost(); }
   MonotonicTime read_stopwatch() const override { return std::chrono::steady_clock::now(); }
   // Returns the time that run_once has spent asleep or polling.
   Duration get_wait_time() const { return wait_time_; }
@@ -186,7 +184,6 @@ class SocketTransport final : public Transport {
   std::vector<std::uint8_t> scratch_;
   MessageBuffer ciphertext_;  // Empty between calls; it only keeps its memory.
   InjectIsolation isolation_{.blocks_input = false, .blocks_output = false};
-  SendCostMeter stream_cost_meter_;
   Duration busy_time_{};
   Duration wait_time_{};
   DeschedulingMeter descheduling_meter_;

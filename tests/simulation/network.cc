@@ -39,7 +39,6 @@ SharedBytes join_parts(const BulkDatagram& datagram) {
 void Process::send_encoded_message(const NodeId& to, const MessageBuffer& message) {
   Process* receiver = network_.find_process(to);
   if (receiver == nullptr) return;
-  send_cost_ += network_.conditions_.send_cost;
   network_.transmit({InputKind::kMessage, this, receiver, join_parts(message)});
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <optional>
+#include <utility>
 
 #include "base/smoothed_delay.h"
 #include "protocol/frame_spacer.h"
@@ -32,9 +33,13 @@ class BatchPacer {
   }
 
   Duration get_frame_spacing() const { return spacer_.get_spacing(); }
-  // An edge's round trip adds a third to the two of the stamp and the commit.
+  // `send_cost` is that of the store node's frames. The messages of batches are estimated from it,
+  // because a connection also carries much that no spacing would save.
   void update_frame_spacing(Duration send_cost, MonotonicTime now) {
-    spacer_.update_spacing(send_cost, latency_ * 3 / 2, now);
+    const Duration frame_cost = send_cost - std::exchange(frame_send_cost_, send_cost);
+    send_cost_ += std::chrono::duration_cast<Duration>(frame_cost * (1 + kSendsPerBatch / mean_run_count_));
+    // An edge's round trip adds a third to the two of the stamp and the commit.
+    spacer_.update_spacing(send_cost_, latency_ * 3 / 2, now);
   }
 
   // Returns whether only a full batch may follow before an earlier one commits, as in RFC 896. The
@@ -53,7 +58,7 @@ class BatchPacer {
   // `end_sequence` follows the last record of the batch.
   void record_batch(std::uint64_t end_sequence, MonotonicTime now, MonotonicTime host_now) {
     batch_time_ = now;
-    edge_change_count_ = 0;
+    mean_run_count_ += (std::exchange(edge_change_count_, 0) + 1 - mean_run_count_) / 8;
     if (!sample_) sample_ = {end_sequence, now, host_now};
   }
 
@@ -65,6 +70,8 @@ class BatchPacer {
   }
 
  private:
+  // To the followers and the standby, and as the follower of other partitions.
+  static constexpr double kSendsPerBatch = 6;
   static constexpr Duration kMaxLatency = 30ms;
   static constexpr Duration kMaxPipelinedLatency = 1s;
   static constexpr Duration kMinSharedInterval = 500us;
@@ -85,6 +92,9 @@ class BatchPacer {
   Duration latency_{};  // Smoothed, from the proposal of a batch to its commit.
   Duration last_latency_{};
   FrameSpacer spacer_;
+  double mean_run_count_ = 1;  // Of a batch.
+  Duration frame_send_cost_{};
+  Duration send_cost_{};  // With the estimate for batches.
 };
 
 }  // namespace chainkeeper

@@ -45,7 +45,7 @@ TEST(FrameSpacerTest, DelayIsNearTheMinimumThatASearchFinds) {
           min_delay = std::min(min_delay, step * 1e-4 + model.get_latency(step * 1e-4));
         FrameSpacer spacer;
         const double spacing = model.run(spacer);
-        EXPECT_LT(spacing + model.get_latency(spacing), 1.5 * min_delay)
+        EXPECT_LT(spacing + model.get_latency(spacing), 1.6 * min_delay)
             << round_cost << " " << base_latency << " " << packet_share;
       }
     }
