@@ -112,9 +112,13 @@ ProgressResult check_progress(Cluster& cluster, const PartialFault& fault, bool 
   ProgressOracle oracle(cluster, fault);
   oracle.apply_fault(first_duration + kSettledDuration);
   oracle.run_for(first_duration, is_avoidable ? max_delay : Duration::max(), "during the fault");
+  // With costly sends, a record waits for its frame and for its batch.
+  const Duration spacing_delay = cluster.get_network().get_conditions().send_cost > 0s
+                                     ? FrameSpacer::kMaxSpacing * 3 / 2
+                                     : 0s;
   // A link may carry its first large message at any time.
   const Duration settled_delay =
-      fault.packets == PacketClass::kLarge ? max_delay : kMaxSettledDelay;
+      fault.packets == PacketClass::kLarge ? max_delay : kMaxSettledDelay + spacing_delay;
   oracle.run_for(kSettledDuration - 200ms, is_avoidable ? settled_delay : Duration::max(),
                  "after the failover");
   if (!kills_controllers) oracle.check_status();

@@ -327,7 +327,9 @@ TEST_F(ControlPlaneTest, PlannedTransfersShowNoOutage) {
       EXPECT_NE(group.health, GroupHealth::kLost);
     }
   });
-  for (const Process* store : cluster.get_stores()) {
+  // Not every transfer is visible in a status, so the drains continue until one was.
+  for (std::size_t index = 0; index < 4 || (gap_count == 0 && index < 40); ++index) {
+    const Process* store = cluster.get_stores()[index % 4];
     cluster.call_controller(DrainRequest{{store->get_id()}});
     cluster.wait_until("the drain",
                        [&] { return fetch_status(cluster).are_drained({store->get_id()}); });

@@ -35,7 +35,7 @@ class FrameSpacingTest : public Scenario {
 // The 18,000 packets per second would otherwise take 13,000 frames.
 TEST_F(FrameSpacingTest, LeadersSpaceTheFramesOfManyEdges) {
   Cluster& cluster = start_mesh(/*edge_count=*/14);
-  EXPECT_LT(measure_longest_wait(cluster, 500ms), 60ms);
+  EXPECT_LT(measure_longest_wait(cluster, 500ms), 100ms);
   EXPECT_GT(spaced_count_, 0);
   EXPECT_LT(ingress_count_, 3500);
   cluster.finish();

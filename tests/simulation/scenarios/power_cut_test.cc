@@ -58,7 +58,7 @@ class PowerCutTest : public Scenario {
   }
 
   // Tells the groups to move to three other nodes while the disks of their first voters stall.
-  // Then it cuts the power, and starts two of the first voters long before the others.
+  // Then it cuts the power, and starts the first voters long before the others.
   void move_with_stalled_disks(bool reports_success) {
     settings.store_count = 6;
     start();
@@ -79,6 +79,9 @@ class PowerCutTest : public Scenario {
     cluster->run_for(500ms);
     cut_all_power(*cluster, random);
     start_processes({first_indexes[0], first_indexes[1]});
+    cluster->run_for(3s);
+    // Without a collector's report, a restart needs the disks of all voters.
+    cluster->start_store(first_indexes[2]);
     cluster->run_for(3s);
   }
 
