@@ -109,7 +109,9 @@ class ClusterCredit {
     return 2 * std::max(usual_delay_, min_delay_) + foreign_delay_ + target_delay_ + frame_spacing_;
   }
   bool is_testing_excess() const;
-  Duration get_horizon() const { return 2 * path_delay_.get_value() + target_delay_ + frame_spacing_; }
+  Duration get_horizon() const {
+    return 2 * path_delay_.get_value() + target_delay_ + frame_spacing_;
+  }
   // `excess` is a delay less its limit.
   bool has_queue(Duration excess) const { return excess > -target_delay_ / 2; }
   bool is_uplink_full() const;

@@ -241,8 +241,8 @@ class EdgeClient {
   std::vector<MonotonicTime> poll_times_;
   std::map<SocketAddress, std::weak_ptr<MonotonicTime>> burst_times_;  // Those of the streams.
   FrameSpacer spacer_;
-  Duration latency_{};  // As in EdgeStream, for all of them.
-  std::size_t retained_byte_count_ = 0;                  // The sum for all streams.
+  Duration latency_{};                   // As in EdgeStream, for all of them.
+  std::size_t retained_byte_count_ = 0;  // The sum for all streams.
   TurnBudget turn_budget_;
   ProbeQueue probes_{{.turn_interval = 1ms}};
   StreamOutput output_;

@@ -34,7 +34,8 @@ void EdgeClient::handle_datagram(const SocketAddress& from, ByteView datagram, M
   if (std::max({header.stamped, header.accepted, header.base}) > stream.transmitted) {
     throw DecodeError("an egress header acknowledges records that were not sent");
   }
-  stream.leader_spacing = std::min<Duration>(spaced.spacing_microseconds * 1us, FrameSpacer::kMaxSpacing);
+  stream.leader_spacing =
+      std::min<Duration>(spaced.spacing_microseconds * 1us, FrameSpacer::kMaxSpacing);
   stream.record_stamped_frames(header.stamped);
   if (header.base > stream.unflushed.get_first_sequence(header.base)) discard_held_packets(stream);
   report_lost_records(stream, header.base);
@@ -193,7 +194,8 @@ void EdgeClient::receive_outcomes(Stream& stream, ByteView frame) {
   if (!stream.feedback_deadline) {
     // With a full window, no frame can follow until the leader has this feedback.
     stream.feedback_deadline =
-        now_ + std::max(kFeedbackDelay, stream.is_window_full ? 0s : stream.latency + 2 * get_spacing(stream));
+        now_ + std::max(kFeedbackDelay,
+                        stream.is_window_full ? 0s : stream.latency + 2 * get_spacing(stream));
   }
 }
 

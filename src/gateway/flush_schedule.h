@@ -15,7 +15,9 @@ namespace chainkeeper {
 // A small frame delays the next by only its part of that spacing, so packets wait only at a rate at
 // which the wait collects a large frame.
 //
-// Two flushes are always at least one interval apart, and keep the edge's frame spacing. A small frame also waits for the outcomes of the previous one, as in Nagle's algorithm (RFC 896). See journal/gateway-light-load.md.
+// Two flushes are always at least one interval apart, and keep the edge's frame spacing. A small
+// frame also waits for the outcomes of the previous one, as in Nagle's algorithm (RFC 896). See
+// journal/gateway-light-load.md.
 class FlushSchedule {
  public:
   static constexpr std::uint32_t kMinLargeFrameRecordCount = 32;

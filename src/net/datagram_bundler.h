@@ -11,9 +11,10 @@
 namespace chainkeeper {
 
 // Joins the datagrams with `may_share_packet` that one iteration sends to one peer, so that the
-// small frames, queries, probes and answers of many groups cost one packet. A bundle is its type, and then a
-// 16-bit size and the bytes of each datagram. It exceeds kBaseDatagramBytes only if each datagram may be padded to its size. A single datagram is sent unchanged. The bulk
-// datagrams to one peer keep their order, and so do the bundled control datagrams.
+// small frames, queries, probes and answers of many groups cost one packet. A bundle is its type,
+// and then a 16-bit size and the bytes of each datagram. It exceeds kBaseDatagramBytes only if each
+// datagram may be padded to its size. A single datagram is sent unchanged. The bulk datagrams to
+// one peer keep their order, and so do the bundled control datagrams.
 class DatagramBundler {
  public:
   using Sender = std::function<void(const SocketAddress& to, const BulkDatagram& datagram)>;

@@ -176,12 +176,13 @@ bool DatagramPort::send_parts(const SocketAddress& to, std::span<iovec> parts,
   msghdr header{&address, sizeof(address), parts.data(), parts.size(), &control};
   if (segment_byte_count != 0)
     append_ancillary_value<std::uint16_t>(header, SOL_UDP, UDP_SEGMENT, segment_byte_count);
-  const bool is_bulk =
-      *static_cast<const std::uint8_t*>(parts[0].iov_base) >= kFirstBulkDatagramType;
+  const std::uint8_t type = *static_cast<const std::uint8_t*>(parts[0].iov_base);
+  const bool is_bulk = type >= kFirstBulkDatagramType;
   const int descriptor = (is_bulk ? sockets_.bulk_datagrams : sockets_.control_datagrams).get();
   const MonotonicTime start_time = std::chrono::steady_clock::now();
   const ssize_t byte_count = sendmsg(descriptor, &header, 0);
-  if (is_bulk && byte_count >= 0) send_cost_meter_.record_send(start_time, byte_count);
+  if (is_edge_datagram_type(type) && byte_count >= 0)
+    send_cost_meter_.record_send(start_time, byte_count);
   if (byte_count >= 0 || errno == EAGAIN) return true;
   // An ICMP error has lowered the route's MTU.
   if (errno == EMSGSIZE) max_payload_byte_counts_.erase(to.ip);

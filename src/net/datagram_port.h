@@ -61,7 +61,7 @@ class DatagramPort {
   void receive(int descriptor, MutableByteView scratch, const Handler& handle);
   // Returns a time that was read after the latest datagram.
   MonotonicTime get_receive_time() const { return receive_time_; }
-  Duration get_send_cost() const { return send_cost_meter_.get_cost(); }  // Of bulk datagrams.
+  Duration get_send_cost() const { return send_cost_meter_.get_cost(); }
   // Handles one UDP payload, and decrypts it in place.
   void receive_segment(const SocketAddress& from, MutableByteView segment, const Handler& handle);
 

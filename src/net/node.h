@@ -28,6 +28,12 @@ inline constexpr std::size_t kMaxMessageBytes = std::size_t{256} << 20U;
 // Datagrams whose first byte is at least this carry traffic. They have their own receive queue, so
 // that heartbeats never wait behind them.
 inline constexpr std::uint8_t kFirstBulkDatagramType = 128;
+// This type carries the messages of a blocked connection. The other bulk types are those of edges.
+inline constexpr std::uint8_t kTunnelDatagramType = 130;
+
+constexpr bool is_edge_datagram_type(std::uint8_t type) {
+  return type >= kFirstBulkDatagramType && type != kTunnelDatagramType;
+}
 
 struct TaggedDatagram {
   SocketAddress recipient;

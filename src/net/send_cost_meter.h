@@ -7,9 +7,9 @@
 
 namespace chainkeeper {
 
-// Sums the time of the system calls that send bulk datagrams, less the part that their bytes explain.
-// Fewer and larger messages would save that time. It is elapsed time, so it includes a tunnel or a
-// receiver that preempts the sender.
+// Sums the time of the system calls that send the datagrams of edges and leaders, less the part
+// that their bytes explain. Fewer and larger messages would save that time. It is elapsed time, so
+// it includes a tunnel or a receiver that preempts the sender.
 class SendCostMeter {
  public:
   // Call it after the system call, which began at `start_time`.
@@ -21,7 +21,7 @@ class SendCostMeter {
   Duration get_cost() const { return cost_; }
 
  private:
-  static constexpr Duration kMaxDuration = 250us;  // The rest of a longer call is a pause.
+  static constexpr Duration kMaxDuration = 250us;          // The rest of a longer call is a pause.
   static constexpr Duration::rep kCallCostBytes = 16'384;  // These take as long as an empty call.
 
   Duration cost_{};

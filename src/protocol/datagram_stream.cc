@@ -59,8 +59,9 @@ SendWindow::SentSegment DatagramStream::send_segment(const SegmentHeader& header
   const std::size_t max_byte_count = mtu_.get_max_datagram_bytes();
   const ByteView segment = bytes.first(std::min(bytes.size(), max_byte_count - writer.size()));
   const auto datagram_byte_count = static_cast<std::uint16_t>(writer.size() + segment.size());
-  const bool may_share_packet =
-      is_first && unshared_frame_count_ == 0 && datagram_byte_count <= max_byte_count / 2;
+  const bool may_share_packet = is_first && is_edge_datagram_type(writer.data()[0]) &&
+                                unshared_frame_count_ == 0 &&
+                                datagram_byte_count <= max_byte_count / 2;
   output.transport.send_bulk_datagram(
       output.peer, {writer.get_view(), segment, max_byte_count, may_share_packet});
   writer.truncate(owner_byte_count);

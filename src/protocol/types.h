@@ -246,7 +246,7 @@ enum class DatagramType : std::uint8_t {
 
   kIngress = 128,
   kEgress,
-  kTunnel,
+  kTunnel = 130,  // kTunnelDatagramType
   kSpacedEgress,
   kHoldingIngress = 160,  // Added in protocol 8.
   kIngressContinuation = 255,

@@ -68,7 +68,7 @@ void Process::send_observed_datagram(const SocketAddress& to, const BulkDatagram
 }
 
 void Process::send_packet(const SocketAddress& to, const BulkDatagram& packet) {
-  if (packet.header[0] >= kFirstBulkDatagramType) send_cost_ += network_.conditions_.send_cost;
+  if (is_edge_datagram_type(packet.header[0])) send_cost_ += network_.conditions_.send_cost;
   network_.transmit_admitted(
       {InputKind::kDatagram, this, network_.find_process(to), join_parts(packet)});
 }
@@ -327,7 +327,9 @@ void Network::reset_connection(Process& first, Process& second) {
 void Network::heal() {
   heal_time_ = scheduler_.get_time();
   filter_ = nullptr;
-  conditions_ = {.latency = conditions_.latency, .jitter = conditions_.jitter, .send_cost = conditions_.send_cost};
+  conditions_ = {.latency = conditions_.latency,
+                 .jitter = conditions_.jitter,
+                 .send_cost = conditions_.send_cost};
   for (std::vector<Link>& row : links_) {
     for (Link& link : row) {
       link.cut_end = link.hold_end = {};

@@ -72,7 +72,7 @@ struct NetworkConditions {
   double duplicate_probability = 0;
   double reorder_probability = 0;
   Duration max_reorder_delay = 20ms;
-  // What a process measures for each packet of bulk datagrams that it sends. It takes no time.
+  // What a process measures for each packet between an edge and a leader. It takes no time.
   Duration send_cost{};
 };
 

@@ -113,9 +113,8 @@ ProgressResult check_progress(Cluster& cluster, const PartialFault& fault, bool 
   oracle.apply_fault(first_duration + kSettledDuration);
   oracle.run_for(first_duration, is_avoidable ? max_delay : Duration::max(), "during the fault");
   // With costly sends, a record waits for its frame and for its batch.
-  const Duration spacing_delay = cluster.get_network().get_conditions().send_cost > 0s
-                                     ? FrameSpacer::kMaxSpacing * 3 / 2
-                                     : 0s;
+  const Duration spacing_delay =
+      cluster.get_network().get_conditions().send_cost > 0s ? FrameSpacer::kMaxSpacing * 3 / 2 : 0s;
   // A link may carry its first large message at any time.
   const Duration settled_delay =
       fault.packets == PacketClass::kLarge ? max_delay : kMaxSettledDelay + spacing_delay;

@@ -37,7 +37,8 @@ class BatchPacer {
   // because a connection also carries much that no spacing would save.
   void update_frame_spacing(Duration send_cost, MonotonicTime now) {
     const Duration frame_cost = send_cost - std::exchange(frame_send_cost_, send_cost);
-    send_cost_ += std::chrono::duration_cast<Duration>(frame_cost * (1 + kSendsPerBatch / mean_run_count_));
+    send_cost_ +=
+        std::chrono::duration_cast<Duration>(frame_cost * (1 + kSendsPerBatch / mean_run_count_));
     // An edge's round trip adds a third to the two of the stamp and the commit.
     spacer_.update_spacing(send_cost_, latency_ * 3 / 2, now);
   }

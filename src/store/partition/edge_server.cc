@@ -319,13 +319,12 @@ StreamOutput& EdgeServer::prepare_output(Edge& edge) {
   } else {
     output_.header.write(EgressHeader::kType);
   }
-  encode(
-      output_.header,
-      EgressHeader{edge.id, context_.partition, context_.generation, context_.term,
-                   session.acknowledged, session.stamped, edge.accepted, edge.is_window_full,
-                   stamper_.get_reload_end_sequence(),
-                   edge.send_time + context_.store.options.node.timeouts.edge_timeout,
-                   edge.reported_withheld_end});
+  encode(output_.header,
+         EgressHeader{edge.id, context_.partition, context_.generation, context_.term,
+                      session.acknowledged, session.stamped, edge.accepted, edge.is_window_full,
+                      stamper_.get_reload_end_sequence(),
+                      edge.send_time + context_.store.options.node.timeouts.edge_timeout,
+                      edge.reported_withheld_end});
   edge.stream.set_max_payload_bytes(std::min(
       edge.max_datagram_byte_count, output_.transport.get_max_payload_bytes(edge.address)));
   edge.reported_stamped = session.stamped;

@@ -20,7 +20,8 @@ struct MessageModel {
     double spacing = min_spacing;
     for (const MonotonicTime end = now + 10s; now < end; now += 1ms) {
       spacing = std::max(to_seconds(spacer.get_spacing()), min_spacing);
-      send_cost += Duration{static_cast<Duration::rep>(1e6 * std::min(round_cost / spacing, 1.0) / 3)};
+      send_cost +=
+          Duration{static_cast<Duration::rep>(1e6 * std::min(round_cost / spacing, 1.0) / 3)};
       const double latency = std::min(get_latency(spacing), 0.045);
       spacer.update_spacing(send_cost, Duration{static_cast<Duration::rep>(1e9 * latency)}, now);
     }
