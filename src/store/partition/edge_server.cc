@@ -193,7 +193,8 @@ MonotonicTime EdgeServer::poll_edge(Edge& edge) {
 
   if (edge.reported_stamped < session.stamped && !edge.feedback_deadline)
     edge.feedback_deadline = now + std::max(kFeedbackDelay, 2 * round_duration);
-  if (!edge.sends_commands && !edge.flushes && get_withheld_end(session) > edge.reported_withheld_end)
+  if (!edge.sends_commands && !edge.flushes &&
+      get_withheld_end(session) > edge.reported_withheld_end)
     edge.feedback_deadline = now;
   if (edge.is_window_full && stamper_.has_capacity(edge.id)) {
     edge.is_window_full = false;

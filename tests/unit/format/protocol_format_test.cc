@@ -58,14 +58,14 @@ using AllMessages = MessageList<
     WithholdCommits, ProbeInstance, InstancePosition, LoadState, FollowBatch, ProcessBatch,
     BatchResult, DetachInstance, HaltPartition, ShardRecovered, ShardRequest, ShardReply,
     PartitionQuery, PartitionAnswer, FunctionQuery, FunctionAnswer, IngressHeader,
-    IngressContinuation, EgressHeader, SpacedEgress, EdgeStatus, EdgeStatusReply, ForgetGateway, ReadEvents,
-    EventReply, ListMissingFiles, MissingFileList, FetchFilePart, FilePart, ExportReportMessage,
-    LocateGroup, GroupLocation, StreamLocateGroup, StreamGroupLocation, ClientWaiting,
-    RelayedClientWaiting, Ping, Pong, StreamPing, StreamPong, StreamQuery, StreamReport,
-    TunnelHeader, LinkQuery, LinkAnswer, FetchPieces, Pieces, RequestSnapshot, SnapshotOffer,
-    ClockQuery, ClockReply, QueryDocumentRevision, DocumentRevision, HangNotice, StateDigest,
-    DivergenceVerdict, RaftEnvelope, GatewayHeartbeat, RaftSnapshotOffer, RelayedHangNotice,
-    CollectorReport, HoldingIngress>;
+    IngressContinuation, EgressHeader, SpacedEgress, EdgeStatus, EdgeStatusReply, ForgetGateway,
+    ReadEvents, EventReply, ListMissingFiles, MissingFileList, FetchFilePart, FilePart,
+    ExportReportMessage, LocateGroup, GroupLocation, StreamLocateGroup, StreamGroupLocation,
+    ClientWaiting, RelayedClientWaiting, Ping, Pong, StreamPing, StreamPong, StreamQuery,
+    StreamReport, TunnelHeader, LinkQuery, LinkAnswer, FetchPieces, Pieces, RequestSnapshot,
+    SnapshotOffer, ClockQuery, ClockReply, QueryDocumentRevision, DocumentRevision, HangNotice,
+    StateDigest, DivergenceVerdict, RaftEnvelope, GatewayHeartbeat, RaftSnapshotOffer,
+    RelayedHangNotice, CollectorReport, HoldingIngress>;
 
 TEST(ProtocolFormatTest, MatchesItsVersion) {
   FormatDescription format;
