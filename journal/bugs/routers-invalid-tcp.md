@@ -16,4 +16,5 @@ Nothing is retransmitted, so after a real loss the IDS drops the rest of that co
 
 **Tests.** `RouterTrafficTest.AcknowledgesOnlyWhatHasArrivedAndSendsEveryPacket`, and `GatewayLoad.mobile`, which fails on any drop of the IDS.
 
-**Cost.** Data and its acknowledgement are now in different batches, as on a real network. The generators of `bench` often have both in one.
+**Cost.** Data and its acknowledgement are now in different batches, as on a real network. The generators of `bench` nearly always have both in one, which
+[hides half of the bytes between hosts](../time-breakdown-through-gateways.md#bytes).

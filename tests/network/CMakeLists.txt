@@ -27,6 +27,14 @@ if(NOT CHAINKEEPER_SANITIZE)
     chainkeeper_add_rehearsal(${faults} --hosts 6 --partitions 6 --generators 2 --duration 8
       --steady-trials 0)
   endforeach()
+  # Each router has fewer streams than partitions, as in a large cluster.
+  add_test(NAME GatewayRehearsal COMMAND env -u CHAINKEEPER_CAPTURES
+    ${PROJECT_SOURCE_DIR}/scripts/gateway-rehearsal --program $<TARGET_FILE:chainkeeper>
+    --routers-program $<TARGET_FILE:chainkeeper> --emulator $<TARGET_FILE:link_emulator>
+    --hosts 3 --partitions 6 --edges 2 --flows 2000 --window 256 --rate 2000 --duration 1
+    --start-delay 10 --udp-timeout 1h)
+  set_tests_properties(GatewayRehearsal PROPERTIES SKIP_RETURN_CODE 77 PROCESSORS 4 TIMEOUT 900
+    LABELS cluster)
 
   chainkeeper_add_fault_cases(7 all-all-fragments gateway-stores-large gateway-leader-full
     gateway-stores-full leader-function-tcp shard_leader-function-full rack_a-rack_b-full)

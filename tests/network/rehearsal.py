@@ -294,18 +294,25 @@ def parse_options() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def main() -> int:
-    options = parse_options()
+def enter_sandbox(module: str) -> bool:
+    """Runs `module` again in new namespaces, unless this is that run. False if it cannot."""
     if os.getpid() != 1 or "REHEARSAL_SANDBOX" not in os.environ:
         if not can_create_sandbox():
             print("skipped: cannot create namespaces", file=sys.stderr)
-            return EXIT_SKIPPED
-        os.execvpe(SANDBOX_COMMAND[0], [*SANDBOX_COMMAND, sys.executable, "-m",
-                                        "tests.network.rehearsal", *sys.argv[1:]],
+            return False
+        os.execvpe(SANDBOX_COMMAND[0],
+                   [*SANDBOX_COMMAND, sys.executable, "-m", module, *sys.argv[1:]],
                    {**os.environ, "REHEARSAL_SANDBOX": "1"})
     # The first process of a PID namespace ignores each signal for which it has no handler.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    return True
+
+
+def main() -> int:
+    options = parse_options()
+    if not enter_sandbox("tests.network.rehearsal"):
+        return EXIT_SKIPPED
     keeps_logs = options.output_directory is not None
     if keeps_logs:
         options.output_directory.mkdir(parents=True)
