@@ -21,6 +21,7 @@ struct OverloadPlan {
   Duration end{};
   // Only for `reattach`, which has no rate: the idle time after which a returning flow ends.
   std::optional<Duration> flow_lifetime;
+  bool ends_trial = false;  // The trial does not await the end of those flows.
 
   // The recovery is the second after the end.
   OverloadPhase get_phase(Duration offset) const {
@@ -37,6 +38,7 @@ struct OverloadPlan {
   // Returns the length of a trial of `reattach`. The scan detector forgets a flow up to a quarter
   // of its timeout late, and the IDS keeps a closed one for 10 s.
   Duration get_reattach_duration() const {
+    if (ends_trial) return end;
     return end + *flow_lifetime * 5 / 4 + std::min<Duration>(*flow_lifetime, 10s);
   }
 };

@@ -220,14 +220,19 @@ void Population::add_subscribers() {
 }
 
 void Population::add_returning_subscribers(AddressRange& range) {
-  const std::uint32_t count = options_.returning_subscriber_count;
-  if (count != 0 && (range.is_ipv6 || range.size - range.used_count < count)) {
-    throw InputError(fmt::format(
-        "the first IPv4 subscriber prefix is too small for --reattach-subscribers {}", count));
+  const std::uint64_t count = options_.returning_subscriber_count;
+  const std::uint64_t idle_count = options_.idle_subscriber_count;
+  if (count != 0 && (range.is_ipv6 || range.size - range.used_count < count + idle_count)) {
+    throw InputError(
+        fmt::format("the first IPv4 subscriber prefix is too small for {} further subscribers",
+                    count + idle_count));
   }
-  for (std::uint32_t rank = 0; rank < count; ++rank) {
+  for (std::uint32_t rank = 0, idle_rank = 0; rank < count || idle_rank < idle_count;) {
+    const bool is_idle = rank == count || idle_rank * count < rank * idle_count;
     const Subscriber subscriber = take_subscriber(range);
-    get_owner(subscriber).returning_subscribers.push_back({subscriber.index, rank});
+    const ReturningSubscriber returning{subscriber.index, is_idle ? idle_rank++ : rank++, is_idle};
+    get_owner(subscriber).starting_subscribers.push_back(returning);
+    if (!is_idle) get_owner(subscriber).returning_subscribers.push_back(returning);
   }
 }
 

@@ -35,6 +35,7 @@ struct Subscriber {
 struct ReturningSubscriber {
   std::uint32_t index = 0;  // As in Subscriber. Each has IPv4, and so needs a port block.
   std::uint32_t rank = 0;   // In the order of the returns of all partitions.
+  bool is_idle = false;     // It opens no flow. The idle subscribers have ranks of their own.
 };
 
 struct PartitionHosts {
@@ -43,6 +44,7 @@ struct PartitionHosts {
   std::vector<Subscriber> scanners;                 // Empty in most partitions.
   std::vector<Subscriber> overloading_subscribers;  // They have no flows of the workload.
   std::vector<ReturningSubscriber> returning_subscribers;  // Likewise.
+  std::vector<ReturningSubscriber> starting_subscribers;   // Those and the idle ones, in order.
   std::vector<std::uint32_t> public_addresses;
   std::uint64_t flow_count = 0;
   // The probes that scanners send for each other attempt of this partition.

@@ -258,6 +258,7 @@ Json make_report_summary(const LoadedChain& chain, const TrafficOptions& traffic
                               report.verification.value_or(VerificationResult{}));
   const bool is_reattach = traffic.returning_subscriber_count != 0;
   summary["workload"] = is_reattach ? kReattachName : get_name(traffic.workload);
+  if (traffic.idle_subscriber_count != 0) summary["workload"] = kSessionsName;
   summary["seed"] = traffic.seed;
   if (traffic.nat64_percent != 0) summary["nat64_percent"] = traffic.nat64_percent;
   summary["subscribers"] = get_subscriber_count(traffic);

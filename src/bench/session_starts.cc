@@ -14,8 +14,7 @@ constexpr std::string_view kRadiusSecret = "benchmark";
 }  // namespace
 
 SessionStarts::SessionStarts(const TrafficModel& model, std::uint32_t partition)
-    : population_(model.population),
-      subscribers_(model.population.get_hosts(partition).returning_subscribers) {}
+    : model_(model), subscribers_(model.population.get_hosts(partition).starting_subscribers) {}
 
 const ReturningSubscriber* SessionStarts::find_next_subscriber() const {
   return starts_.size() < subscribers_.size() ? &subscribers_[starts_.size()] : nullptr;
@@ -27,31 +26,36 @@ std::vector<std::uint8_t> SessionStarts::take_request(Time arrival_time) {
 }
 
 std::vector<std::uint8_t> SessionStarts::make_request(std::size_t index) const {
-  const auto [address_index, rank] = subscribers_[index];
+  const ReturningSubscriber& subscriber = subscribers_[index];
+  const std::uint32_t rank =
+      subscriber.rank + (subscriber.is_idle ? model_.options.returning_subscriber_count : 0);
   const std::string imsi = fmt::format("00101{:010}", rank);
   const std::string imsi_attribute =
       static_cast<char>(radius::k3gppImsi) + (static_cast<char>(imsi.size() + 2) + imsi);
-  return write_accounting_request(
-      {{radius::kAcctStatusType, encode_radius_integer(radius::kStart)},
-       {radius::kAcctSessionId, fmt::format("{:016x}", rank)},
-       {radius::kFramedIpAddress,
-        encode_radius_integer(population_.get_subscriber_ipv4(address_index))},
-       {radius::kNasIdentifier, "packet-gateway-1"},
-       {radius::kCallingStationId, fmt::format("1555{:07}", rank)},
-       {radius::kVendorSpecific, encode_radius_integer(radius::k3gppVendorId) + imsi_attribute},
-       {radius::kEventTimestamp,
-        encode_radius_integer(starts_[index].arrival_time.time_since_epoch() / 1s)},
-       {radius::kAcctDelayTime, encode_radius_integer(0)}},
-      static_cast<std::uint8_t>(rank), kRadiusSecret);
+  RadiusAttributes attributes{
+      {radius::kAcctStatusType, encode_radius_integer(radius::kStart)},
+      {radius::kAcctSessionId, fmt::format("{:016x}", rank)},
+      {radius::kFramedIpAddress,
+       encode_radius_integer(model_.population.get_subscriber_ipv4(subscriber.index))},
+      {radius::kNasIdentifier, "packet-gateway-1"},
+      {radius::kCallingStationId, fmt::format("1555{:07}", rank)},
+      {radius::kVendorSpecific, encode_radius_integer(radius::k3gppVendorId) + imsi_attribute},
+      {radius::kEventTimestamp,
+       encode_radius_integer(starts_[index].arrival_time.time_since_epoch() / 1s)},
+      {radius::kAcctDelayTime, encode_radius_integer(0)}};
+  if (subscriber.is_idle && !model_.options.idle_plan.empty())
+    attributes.emplace_back(static_cast<std::uint8_t>(PlanAttribute::kFilterId),
+                            model_.options.idle_plan);
+  return write_accounting_request(attributes, static_cast<std::uint8_t>(rank), kRadiusSecret);
 }
 
 const ReturningSubscriber& SessionStarts::add_outcome(const Outcome& outcome) {
-  const std::size_t index = get_answered_count();
+  const std::size_t index = outcome_count_++;
   starts_[index] = {
       starts_[index].arrival_time, outcome.time, outcome.sequence, outcome.wait, outcome.verdict,
       outcome.session_effect};
   position_.advance(outcome);
-  answered_count_.store(index + 1, std::memory_order_relaxed);
+  if (!subscribers_[index].is_idle) answered_count_.fetch_add(1, std::memory_order_relaxed);
   return subscribers_[index];
 }
 
@@ -80,7 +84,7 @@ StartSender::StartSender(EdgeClient& edge, const TrafficModel& model,
                          std::vector<SessionStarts*> partitions, const OverloadPlan& plan,
                          MonotonicTime trial_start)
     : edge_(edge),
-      subscriber_count_(model.options.returning_subscriber_count),
+      options_(model.options),
       partitions_(std::move(partitions)),
       plan_(plan),
       trial_start_(trial_start),
@@ -99,7 +103,9 @@ StartSender::~StartSender() {
 }
 
 Duration StartSender::get_due_offset(const ReturningSubscriber& subscriber) const {
-  return plan_.get_return_offset(subscriber.rank, subscriber_count_);
+  return plan_.get_return_offset(subscriber.rank, subscriber.is_idle
+                                                      ? options_.idle_subscriber_count
+                                                      : options_.returning_subscriber_count);
 }
 
 bool StartSender::send_due_requests() {

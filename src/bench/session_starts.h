@@ -1,4 +1,4 @@
-// The RADIUS Starts of the `reattach` workload.
+// The RADIUS Starts of the workloads `reattach` and `sessions`.
 #pragma once
 
 #include <atomic>
@@ -16,7 +16,8 @@ class SessionStarts {
  public:
   SessionStarts(const TrafficModel& model, std::uint32_t partition);
 
-  // Returns the number of Starts that have a response. Any thread may call it.
+  // Returns the number of Starts that have a response, without those of idle subscribers. Any
+  // thread may call it.
   std::size_t get_answered_count() const { return answered_count_.load(std::memory_order_relaxed); }
 
   // Returns null after the last one.
@@ -25,7 +26,7 @@ class SessionStarts {
   std::vector<std::uint8_t> take_request(Time arrival_time);
   // Returns the subscriber whose request has this outcome.
   const ReturningSubscriber& add_outcome(const Outcome& outcome);
-  bool has_pending_requests() const { return get_answered_count() < starts_.size(); }
+  bool has_pending_requests() const { return outcome_count_ < starts_.size(); }
   // Returns the position after the last Start.
   const StampPosition& get_position() const { return position_; }
 
@@ -46,10 +47,11 @@ class SessionStarts {
 
   std::vector<std::uint8_t> make_request(std::size_t index) const;
 
-  const Population& population_;
+  const TrafficModel& model_;
   const std::vector<ReturningSubscriber>& subscribers_;
   std::vector<Start> starts_;
   std::atomic<std::size_t> answered_count_ = 0;
+  std::size_t outcome_count_ = 0;
   StampPosition position_;
   std::size_t read_count_ = 0;
   std::size_t checked_count_ = 0;
@@ -75,7 +77,7 @@ class StartSender {
   Duration get_due_offset(const ReturningSubscriber& subscriber) const;
 
   EdgeClient& edge_;
-  std::uint32_t subscriber_count_;
+  const TrafficOptions& options_;
   std::vector<SessionStarts*> partitions_;
   OverloadPlan plan_;
   MonotonicTime trial_start_;

@@ -27,7 +27,8 @@ std::size_t find_name_index(std::string_view flag, std::string_view name,
 }  // namespace
 
 Workload parse_workload(std::string_view name) {
-  if (name == kReattachName) throw InputError("--workload: only `bench` runs reattach");
+  if (name == kReattachName || name == kSessionsName)
+    throw InputError(fmt::format("--workload: only `bench` runs {}", name));
   return static_cast<Workload>(find_name_index("--workload", name, kNames));
 }
 

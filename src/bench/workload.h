@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <string_view>
 
 #include "chainkeeper/token_bucket.h"
@@ -51,6 +52,7 @@ inline constexpr double kHttpByteShare = 0.07;
 inline constexpr double kBulkByteShare = 0.70;  // Beyond a flow's first MiB.
 
 inline constexpr std::string_view kReattachName = "reattach";
+inline constexpr std::string_view kSessionsName = "sessions";
 inline constexpr std::uint32_t kFlowsPerReturningSubscriber = 30;
 
 // The plan of the subscribers whose downloads exceed their limit. It is so low that they exceed it
@@ -70,6 +72,10 @@ struct TrafficOptions {
   std::uint8_t nat64_percent = 0;
   // `reattach` is `mobile` with these further subscribers.
   std::uint32_t returning_subscriber_count = 0;
+  // `sessions` also has these, which send only a RADIUS Start. It names `idle_plan`, if that is
+  // set.
+  std::uint32_t idle_subscriber_count = 0;
+  std::string idle_plan;
 };
 
 }  // namespace chainkeeper::bench

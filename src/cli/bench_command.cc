@@ -30,6 +30,9 @@ constexpr Duration kBusyPollDuration = 2ms;
 constexpr std::uint32_t kReturningSubscriberCount = 300'000;
 constexpr Duration kReturnDuration = 60s;
 constexpr Duration kReturningFlowLifetime = 300s;
+// The RADIUS Starts per second of `sessions`, with and without a new lease.
+constexpr double kLeaseRate = 300;
+constexpr double kIdleStartRate = 1700;
 
 struct BenchFlags {
   WorkloadFlags workload;
@@ -50,6 +53,8 @@ struct BenchFlags {
   std::optional<std::uint32_t> returning_subscriber_count;
   std::optional<Duration> return_duration;
   std::optional<Duration> returning_flow_lifetime;
+  std::uint32_t idle_subscriber_count = 0;
+  std::string session_plan;
 
   std::optional<std::uint32_t> partition_count;
   std::optional<std::uint32_t> store_node_count;
@@ -193,17 +198,33 @@ void plan_overload(const BenchFlags& flags, bench::TrafficOptions& traffic,
                       start + duration};
 }
 
-// Replaces the workload `reattach` in `flags` by `mobile`, and returns the plan of the returns.
+bench::OverloadPlan plan_sessions(BenchFlags& flags) {
+  const Duration duration = parse_trial_duration(flags.duration);
+  if (duration > kReturningFlowLifetime)
+    throw InputError("--duration: expected at most 300s for --workload sessions");
+  flags.returning_subscriber_count = static_cast<std::uint32_t>(kLeaseRate * to_seconds(duration));
+  flags.idle_subscriber_count = static_cast<std::uint32_t>(kIdleStartRate * to_seconds(duration));
+  return {.end = duration, .flow_lifetime = kReturningFlowLifetime, .ends_trial = true};
+}
+
+// Replaces the workload `reattach` or `sessions` in `flags` by `mobile`, and returns the plan of
+// the returns.
 std::optional<bench::OverloadPlan> plan_reattach(BenchFlags& flags) {
-  if (flags.workload.name != bench::kReattachName) {
-    if (flags.returning_subscriber_count || flags.return_duration || flags.returning_flow_lifetime)
-      throw InputError("the --reattach-* options need --workload reattach");
-    return std::nullopt;
+  const bool is_reattach = flags.workload.name == bench::kReattachName;
+  const bool is_sessions = flags.workload.name == bench::kSessionsName;
+  if (!is_reattach && (flags.returning_subscriber_count || flags.return_duration ||
+                       flags.returning_flow_lifetime)) {
+    throw InputError("the --reattach-* options need --workload reattach");
   }
+  if (!is_sessions && !flags.session_plan.empty())
+    throw InputError("--session-plan needs --workload sessions");
+  if (!is_reattach && !is_sessions) return std::nullopt;
   if (flags.runs_in_process || !flags.overload_kind.empty()) {
-    throw InputError("--workload reattach excludes --in-process and --overload");
+    throw InputError(
+        fmt::format("--workload {} excludes --in-process and --overload", flags.workload.name));
   }
   flags.workload.name = bench::get_name(bench::Workload::kMobile);
+  if (is_sessions) return plan_sessions(flags);
   flags.returning_subscriber_count = check_range(
       "--reattach-subscribers",
       flags.returning_subscriber_count.value_or(kReturningSubscriberCount), 1, 1'000'000);
@@ -278,6 +299,8 @@ int run_bench(BenchFlags flags, const FunctionRegistry& registry) {
   bench::TrafficOptions traffic =
       make_traffic_options(flags.workload, bench::get_default_flow_count(workload));
   traffic.returning_subscriber_count = flags.returning_subscriber_count.value_or(0);
+  traffic.idle_subscriber_count = flags.idle_subscriber_count;
+  traffic.idle_plan = flags.session_plan;
   const std::uint32_t core_count = list_usable_cpus().size();
   const LoadedChain chain = load_bench_chain(flags, traffic, core_count, registry);
   bench::BenchmarkOptions options = make_benchmark_options(flags, chain.config, core_count);
@@ -339,6 +362,8 @@ void add_overload_options(Command& command, BenchFlags& flags) {
   command.add_option("--reattach-lifetime TIME", flags.returning_flow_lifetime,
                      "The idle time after which their flows end, and the built-in chain's "
                      "udp_timeout; default 300s");
+  command.add_option("--session-plan NAME", flags.session_plan,
+                     "With --workload sessions: the plan in the Starts of the idle subscribers");
 }
 
 void add_tuning_options(Command& command, BenchFlags& flags) {

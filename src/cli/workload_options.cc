@@ -41,9 +41,9 @@ std::filesystem::path choose_unused_path(const std::filesystem::path& path,
 }  // namespace
 
 void add_workload_options(Command& command, WorkloadFlags& flags, std::string_view default_flows) {
-  command.add_option(
-      "--workload NAME", flags.name,
-      "operator (default), mobile, small, connections or shared; for `bench` also reattach");
+  command.add_option("--workload NAME", flags.name,
+                     "operator (default), mobile, small, connections or shared; for `bench` also "
+                     "reattach or sessions");
   command.add_option("--flows N", flags.flow_count,
                      fmt::format("Live flows; default {}", default_flows));
   command.add_option("--seed N", flags.seed,

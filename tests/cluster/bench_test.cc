@@ -96,6 +96,16 @@ TEST_F(BenchTest, VerifiesReturningSubscribersThroughTheLossOfAHost) {
   EXPECT_GT(reattach["others"]["expiry"]["offered"], 0);
 }
 
+TEST_F(BenchTest, VerifiesSessionsOfIdleAndActiveSubscribers) {
+  const Json summary = run_verified_bench({"--workload", "sessions", "--rate", "2000", "--duration",
+                                           "100ms", "--session-plan", "throttled"});
+
+  EXPECT_EQ(summary["workload"], "sessions");
+  EXPECT_EQ(summary["reattach"]["radius_starts"]["offered"], 200);
+  EXPECT_EQ(summary["whole_run"]["events"]["session"], 200);
+  EXPECT_EQ(summary["reattach"]["flows"], 30 * 30);
+}
+
 TEST_F(BenchTest, SoakInjectsRandomFaultsAndSamplesTheMemory) {
   const Json summary =
       run_bench({"--soak", "--rate", "2000", "--duration", "12s", "--seed", "101"});
