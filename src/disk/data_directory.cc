@@ -9,7 +9,11 @@
 #include <optional>
 #include <thread>
 
+#include <latch>
+
 #include <fmt/core.h>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
 
 #include "net/durable_file.h"
 
@@ -17,6 +21,7 @@ namespace chainkeeper::disk {
 namespace {
 
 constexpr mode_t kFileMode = 0600;  // The files hold subscribers' identities.
+constexpr std::size_t kFlushThreadCount = 16;
 // A process that exits can release its lock before its socket.
 constexpr int kHolderCheckCount = 20;
 constexpr std::chrono::milliseconds kHolderCheckInterval{50};
@@ -63,6 +68,12 @@ std::unique_ptr<DataDirectory> DataDirectory::try_lock(const std::filesystem::pa
   return std::make_unique<DataDirectory>(std::filesystem::canonical(path), std::move(directory),
                                          std::move(lock));
 }
+
+DataDirectory::DataDirectory(std::filesystem::path path, FileDescriptor directory,
+                             FileDescriptor lock)
+    : path_(std::move(path)), directory_(std::move(directory)), lock_(std::move(lock)) {}
+
+DataDirectory::~DataDirectory() = default;
 
 // The number of a device can change in a reboot.
 std::uint64_t DataDirectory::get_directory_id() const { return get_file_status(lock_).st_ino; }
@@ -117,6 +128,34 @@ void DataDirectory::flush_file(const std::string& name) {
   const std::string description = describe_failure("flush", name);
   const auto file = unflushed_files_.extract(name);
   if (file) check_system_call(fdatasync(file.mapped().get()), description);
+}
+
+// A flush mostly waits for the device, and the file system combines concurrent ones.
+std::map<std::string, std::string> DataDirectory::flush_files(
+    const std::vector<std::string>& names) {
+  if (names.size() < 2) return FileSystem::flush_files(names);
+  if (!flush_threads_)
+    flush_threads_ = std::make_unique<boost::asio::thread_pool>(kFlushThreadCount);
+  std::vector<int> error_numbers(names.size());
+  std::latch pending_flushes(std::ssize(names));
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    boost::asio::post(*flush_threads_, [&, index] {
+      const auto file = unflushed_files_.find(names[index]);
+      if (file != unflushed_files_.end() && fdatasync(file->second.get()) != 0)
+        error_numbers[index] = errno;
+      pending_flushes.count_down();
+    });
+  }
+  pending_flushes.wait();
+  std::map<std::string, std::string> errors;
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    unflushed_files_.erase(names[index]);
+    if (error_numbers[index] == 0) continue;
+    errors[names[index]] = std::system_error(error_numbers[index], std::generic_category(),
+                                             describe_failure("flush", names[index]))
+                               .what();
+  }
+  return errors;
 }
 
 void DataDirectory::rename_file(const std::string& name, const std::string& new_name) {

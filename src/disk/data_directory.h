@@ -7,6 +7,10 @@
 #include "disk/file_system.h"
 #include "net/file_descriptor.h"
 
+namespace boost::asio {
+class thread_pool;
+}
+
 namespace chainkeeper::disk {
 
 // A directory of the operating system. This object holds its lock, and follows it through a rename.
@@ -17,8 +21,8 @@ class DataDirectory final : public FileSystem {
   // std::system_error.
   static std::unique_ptr<DataDirectory> try_lock(const std::filesystem::path& path);
 
-  DataDirectory(std::filesystem::path path, FileDescriptor directory, FileDescriptor lock)
-      : path_(std::move(path)), directory_(std::move(directory)), lock_(std::move(lock)) {}
+  DataDirectory(std::filesystem::path path, FileDescriptor directory, FileDescriptor lock);
+  ~DataDirectory() override;
 
   std::uint64_t get_directory_id() const override;
   void announce_holder(std::uint64_t incarnation) override;
@@ -29,6 +33,7 @@ class DataDirectory final : public FileSystem {
   void create_file(const std::string& name) override;
   void write_file(const std::string& name, std::uint64_t offset, ByteView bytes) override;
   void flush_file(const std::string& name) override;
+  std::map<std::string, std::string> flush_files(const std::vector<std::string>& names) override;
   void rename_file(const std::string& name, const std::string& new_name) override;
   void remove_file(const std::string& name) override;
   void flush_directory() override;
@@ -44,6 +49,7 @@ class DataDirectory final : public FileSystem {
   // Each has been open since the first write after its last flush. Linux can evict the inode of a
   // closed file, and then forgets an error of its writeback.
   std::map<std::string, FileDescriptor> unflushed_files_;
+  std::unique_ptr<boost::asio::thread_pool> flush_threads_;  // From their first use.
 };
 
 }  // namespace chainkeeper::disk

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
+#include <system_error>
 #include <vector>
 
 #include "base/shared_bytes.h"
@@ -34,6 +36,19 @@ class FileSystem {
   virtual void create_file(const std::string& name) = 0;
   virtual void write_file(const std::string& name, std::uint64_t offset, ByteView bytes) = 0;
   virtual void flush_file(const std::string& name) = 0;
+  // As flush_file for each, in any order or at once. Returns the error messages by name, and throws
+  // none.
+  virtual std::map<std::string, std::string> flush_files(const std::vector<std::string>& names) {
+    std::map<std::string, std::string> errors;
+    for (const std::string& name : names) {
+      try {
+        flush_file(name);
+      } catch (const std::system_error& error) {
+        errors[name] = error.what();
+      }
+    }
+    return errors;
+  }
   virtual void rename_file(const std::string& name, const std::string& new_name) = 0;
   // Does nothing if there is no such file.
   virtual void remove_file(const std::string& name) = 0;

@@ -80,7 +80,6 @@ std::vector<WriteResult> FrameWriter::execute_requests(std::span<const WriteRequ
       if (!errors.contains(name)) step();
     } catch (const std::system_error& error) {
       errors[name] = error.what();
-      file_sizes_.erase(name);
     }
   };
   std::map<std::string, bool> needs_flush;
@@ -90,9 +89,24 @@ std::vector<WriteResult> FrameWriter::execute_requests(std::span<const WriteRequ
       needs_flush[request.file_name] = request.kind == WriteKind::kFlushedAppend;
     }
   }
-  for (const auto& entry : needs_flush) {
-    if (entry.second) run_guarded(entry.first, [&] { flush_file(entry.first); });
+  // Invariant: the header on the disk covers every frame whose flush has been reported, and no
+  // frame that a power cut can tear. So it needs a flush of its own, after that of the frames.
+  std::vector<std::string> names;
+  for (const auto& [name, is_needed] : needs_flush) {
+    if (is_needed) names.push_back(name);
   }
+  const auto flush_files = [&] {
+    std::erase_if(names, [&](const std::string& name) { return errors.contains(name); });
+    errors.merge(files_.flush_files(names));
+  };
+  flush_files();
+  for (const std::string& name : names) {
+    run_guarded(name, [&] {
+      files_.write_file(name, 0, get_bytes(make_file_header(get_file_size(name))));
+    });
+  }
+  flush_files();
+  for (const auto& [name, error] : errors) file_sizes_.erase(name);
   std::vector<WriteResult> results;
   results.reserve(requests.size());
   for (const WriteRequest& request : requests) results.push_back({errors[request.file_name]});
@@ -120,14 +134,6 @@ void FrameWriter::replace_file(const WriteRequest& request) {
   files_.rename_file(partial_name, request.file_name);
   files_.flush_directory();
   file_sizes_[request.file_name] = byte_count;
-}
-
-// Invariant: the header on the disk covers every frame whose flush has been reported, and no frame
-// that a power cut can tear. So it needs a flush of its own, after that of the frames.
-void FrameWriter::flush_file(const std::string& name) {
-  files_.flush_file(name);
-  files_.write_file(name, 0, get_bytes(make_file_header(get_file_size(name))));
-  files_.flush_file(name);
 }
 
 std::uint64_t FrameWriter::get_file_size(const std::string& name) const {

@@ -41,14 +41,13 @@ class FrameWriter {
   explicit FrameWriter(FileSystem& files) : files_(files) {}
 
   // Blocks until all `requests` are done, and returns their results in order. Appends to one file
-  // share one flush. An append fails unless this writer has replaced the file, and no request for
-  // it has failed since.
+  // share one flush, and the files are flushed together. An append fails unless this writer has
+  // replaced the file, and no request for it has failed since.
   std::vector<WriteResult> execute_requests(std::span<const WriteRequest> requests);
 
  private:
   void execute_request(const WriteRequest& request);
   void replace_file(const WriteRequest& request);
-  void flush_file(const std::string& name);
   std::uint64_t get_file_size(const std::string& name) const;
   // Returns the offset after the frames.
   std::uint64_t write_frames(const std::string& name, std::uint64_t offset,

@@ -91,6 +91,27 @@ TEST_F(FrameFileTest, KeepsAFileOpenFromAWriteToTheNextFlush) {
   EXPECT_EQ(count_descriptors(), 0);
 }
 
+TEST_F(FrameFileTest, FailedFlushAmongConcurrentOnesFailsOnlyItsFile) {
+  const auto write_files = [&](WriteKind kind, std::string_view text) {
+    std::vector<WriteRequest> requests;
+    for (const char* name : {"first", "failing", "last"})
+      requests.emplace_back(make_request(kind, text)).file_name = name;
+    return writer.execute_requests(requests);
+  };
+  write_files(WriteKind::kReplace, "base");
+  std::filesystem::remove(path / "failing");
+  std::filesystem::create_symlink("/dev/null", path / "failing");  // It takes writes, and no flush.
+
+  const std::vector<WriteResult> results = write_files(WriteKind::kFlushedAppend, "update");
+
+  EXPECT_THAT(results[1].error, HasSubstr("cannot flush"));
+  EXPECT_EQ(results[0].error + results[2].error, "");
+  const SharedBytes file = files->read_file("last");
+  EXPECT_THAT(read_texts(file), ElementsAre("base", "update"));
+  EXPECT_THROW(read_frames(file.slice(file.get_view().first(file.size() - 1))), DecodeError);
+  EXPECT_THAT(write_files(WriteKind::kAppend, "later")[1].error, HasSubstr("an earlier write"));
+}
+
 TEST_F(FrameFileTest, HasOneHolderAndCopyHasAnotherId) {
   EXPECT_EQ(DataDirectory::try_lock(path), nullptr);
   std::filesystem::copy(path, path.parent_path() / "copy");
