@@ -1,5 +1,7 @@
 #include "store/durable/release_gate.h"
 
+#include <algorithm>
+
 namespace chainkeeper {
 namespace {
 
@@ -29,9 +31,18 @@ void ReleaseGate::add_barrier(LogIndex index, const EventPosition& limit,
   for (const HostRange& hosts : *dependent_hosts) changes_.push_back({limit.batch + 1, hosts});
 }
 
+void ReleaseGate::add_shard_barrier(LogIndex index, std::uint16_t partition, MonotonicTime now) {
+  barriers_.push_back({index, {}, now});
+  last_shard_barriers_[partition] = index;
+}
+
 void ReleaseGate::send_reply(Transport& transport, const NodeId& to, ShardReply reply) {
   if (barriers_.empty()) return transport.send_message(to, reply);
-  std::vector<std::pair<NodeId, ShardReply>>& replies = barriers_.back().replies;
+  const LogIndex index = std::max(last_shard_barriers_[reply.id.partition],
+                                  packet_barriers_.empty() ? 0 : packet_barriers_.back().index);
+  if (index < barriers_.front().index) return transport.send_message(to, reply);
+  std::vector<std::pair<NodeId, ShardReply>>& replies =
+      std::ranges::lower_bound(barriers_, index, {}, &Barrier::index)->replies;
   if (replies.size() < kMaxReplyCount) replies.emplace_back(to, std::move(reply));
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 #include <ranges>
 #include <utility>
@@ -31,6 +32,9 @@ class ReleaseGate {
   void add_barrier(LogIndex index, const EventPosition& limit,
                    const std::optional<std::vector<HostRange>>& dependent_hosts, MonotonicTime now);
 
+  // For a shard's entry on whose changes only the replies to `partition` depend.
+  void add_shard_barrier(LogIndex index, std::uint16_t partition, MonotonicTime now);
+
   // Returns an index that the disks of a quorum have reached, or 0.
   LogIndex get_flushed_index() const { return flushed_index_; }
 
@@ -56,7 +60,8 @@ class ReleaseGate {
                                                                  {}, &UnflushedChange::batch));
   }
 
-  // Sends a shard's reply once all barriers so far are removed.
+  // Sends a shard's reply once the barriers so far that concern its partition are removed. So the
+  // replies to one partition stay in order, and a repeated request waits like the first.
   void send_reply(Transport& transport, const NodeId& to, ShardReply reply);
 
   void remove_barriers(Transport& transport, LogIndex durable_index);
@@ -70,7 +75,7 @@ class ReleaseGate {
     std::vector<std::pair<NodeId, ShardReply>> replies;
   };
 
-  // A barrier that stops all packets.
+  // A barrier that stops all packets, or all replies of a shard.
   struct PacketBarrier {
     LogIndex index = 0;
     BatchIndex last_batch = 0;
@@ -81,6 +86,7 @@ class ReleaseGate {
   std::deque<Barrier> barriers_;
   std::deque<PacketBarrier> packet_barriers_;
   std::deque<UnflushedChange> changes_;
+  std::map<std::uint16_t, LogIndex> last_shard_barriers_;  // By partition.
 };
 
 }  // namespace chainkeeper

@@ -319,7 +319,12 @@ std::optional<EntryReplacement> Replica::apply_entry(LogIndex index, const Share
   check_protocol_version(*state_);
   const auto dependent_hosts = std::exchange(state_->get_durable_changes().dependent_hosts, {});
   if (image_writer_.record_entry(index, *state_) && is_leader) {
-    gate_.add_barrier(index, previous_position, dependent_hosts, store_.now);
+    const auto function = find_function_index(store_.layout.functions, group_.function_id);
+    if (shard_reply_ && function && store_.function_types[*function].names_dependent_hosts) {
+      gate_.add_shard_barrier(index, shard_reply_->second.id.partition, store_.now);
+    } else {
+      gate_.add_barrier(index, previous_position, dependent_hosts, store_.now);
+    }
   }
   if (auto reply = std::exchange(shard_reply_, std::nullopt); reply && is_leader) {
     gate_.send_reply(store_.transport, reply->first, std::move(reply->second));

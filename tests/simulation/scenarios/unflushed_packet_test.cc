@@ -195,6 +195,42 @@ TEST_F(UnflushedPacketTest, ExpiredEdgeSendsNoHeldPacket) {
   EXPECT_EQ(get_client().get_pending_count(), 0);
 }
 
+TEST_F(UnflushedPacketTest, PlanInAShardDelaysOnlyTheRepliesToItsPartition) {
+  settings.function_types = {"rate_limiter"};
+  settings.rate_limiter_keys = R"(rate = "1Gbit/s"
+burst = "1MB"
+[[function.plan]]
+name = "gold"
+prefixes = ["100.64.0.0/24"]
+rate = "1Gbit/s"
+burst = "1MB"
+aggregate_rate = "1Gbit/s"
+aggregate_burst = "1MB"
+)";
+  settings.partition_count = 2;
+  start_with_stalled_disks();
+  const AddressPlan plan =
+      load_chain(make_config_bundle(settings, 0), settings.registry).config.plan;
+  std::uint32_t address = 0x6440'0101;
+  while (plan.get_partition(IpAddress::from_ipv4(address)) != 0) ++address;
+  send_command(0, {{"action", "set_plan"},
+                   {"address", to_string(IpAddress::from_ipv4(address))},
+                   {"plan", "gold"}});
+  std::array<int, 2> reply_counts{};
+  observe<ShardReply>(
+      [&](const Envelope&, const ShardReply& reply) { ++reply_counts.at(reply.id.partition); });
+
+  cluster->set_sending(true);
+  cluster->run_for(1s);  // The first partition's instance repeats its request meanwhile.
+
+  EXPECT_EQ(reply_counts[0], 0);
+  EXPECT_GT(reply_counts[1], 0);
+  EXPECT_EQ(answer_count, 0);
+  stall_disks(0s);
+  cluster->run_for(100ms);
+  EXPECT_EQ(answer_count, 1);
+}
+
 TEST_F(UnflushedPacketTest, OracleNoticesAPacketThatLeavesBeforeItsFlush) {
   settings.nat_keys.clear();
   settings.max_disk_latency = 30ms;
