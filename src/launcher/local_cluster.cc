@@ -312,6 +312,7 @@ void LocalCluster::initialize_cluster(const LoadedChain& chain, std::uint32_t no
   }
   const ClusterStatus status = client.wait_for_status(is_cluster_ready, "the cluster was ready");
   initial_access_.layout = request.layout;
+  initial_access_.layout.protocol_version = status.layout->protocol_version;
   for (const GroupStatus& group : status.groups) {
     initial_access_.routes.push_back({group.group, group.voters});
   }

@@ -269,6 +269,8 @@ class ApiLoad(BenchmarkLoad):
             "plans": lambda: asyncio.run(
                 self.offer_requests(PLANS_PER_SECOND, CONNECTION_COUNT, self.set_plan))}
         for name, job in jobs.items():
+            if name not in ("no request", os.environ.get("JOBS", name)):
+                continue
             first_index = len(self.list_trials())
             print_figure(name, job())
             self.wait_for_trial_end()
