@@ -2,6 +2,8 @@
 
 #include <sys/eventfd.h>
 
+#include <algorithm>
+
 #include <fmt/core.h>
 
 #include "runtime/expired_command.h"
@@ -12,6 +14,7 @@ namespace {
 // A partition that has stalled for longer takes no more records, so that it cannot occupy every
 // thread.
 constexpr Duration kMaxSubmissionStall = 3s;
+static_assert(kMaxSubmissionStall + kMinExpiringFrameWait < kMaxCommandWait);
 
 // A later outcome may be that of an expired record. The margin is for the leader's estimate of this
 // host's clock.
@@ -71,9 +74,15 @@ void SharedEdge::submit_records() {
   lock.unlock();
   for (Submission& submission : submissions) {
     auto& queue = pending_.at(submission.partition);
-    if ((queue.empty() || submission.time - queue.front().time < kMaxSubmissionStall) &&
-        edge_.submit_record(submission.partition, {submission.kind, {}, submission.body.get_view()},
-                            {submission.time})) {
+    const MonotonicTime first_time = queue.empty() ? submission.time : queue.front().time;
+    if (get_monotonic_time() - first_time < kMaxSubmissionStall &&
+        edge_.has_capacity(submission.partition)) {
+      const ByteView bytes = submission.body.get_view();
+      const MutableByteView body =
+          edge_.append_record(submission.partition, submission.kind, {}, bytes.size());
+      std::ranges::copy(bytes, body.begin());
+      if (get_cluster()->access.layout.clock_mode == ClockMode::kLive)
+        start_command_expiry(body.data(), Time{submission.time.time_since_epoch()});
       queue.push_back(std::move(submission));
       continue;
     }

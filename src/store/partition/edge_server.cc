@@ -170,7 +170,9 @@ bool EdgeServer::accept_frame(Edge& edge, ByteView frame) {
                              run.arrivals.clock_offset);
       marked_records = mark_expired_packets(records, std::min(send_time - timeout, expiry_time));
       records = marked_records;
-    } else if (edge.sends_commands && header.earliest_arrival_time != MonotonicTime{}) {
+    } else if (edge.sends_commands &&
+               host_time - edge.clock.to_host_time(header.earliest_arrival_time) >=
+                   kMinExpiringFrameWait) [[unlikely]] {
       marked_records = mark_expired_commands(
           records, Time{(host_time - edge.clock.get_offset()).time_since_epoch()});
       if (!marked_records.empty()) records = marked_records;

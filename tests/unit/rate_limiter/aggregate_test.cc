@@ -155,7 +155,7 @@ TEST(AggregateTest, PacketsThatFitNoWindowLoseTheSameFraction) {
   const std::int64_t total_byte_count = count_passed_bytes(packets);
   EXPECT_GE(total_byte_count, 15'000 * kWindowedLimit.bytes_per_ms);
   std::erase_if(packets, [](const ModelPacket& packet) { return packet.subscriber_index != 0; });
-  EXPECT_NEAR(100 * count_passed_bytes(packets) / total_byte_count, 50, 3);
+  EXPECT_NEAR(count_passed_bytes(packets), total_byte_count * 0.5, total_byte_count * 0.03);
 }
 
 TEST(AggregateTest, AfterAnOverloadASubscribersExcessHasItsOwnReason) {

@@ -7,15 +7,20 @@
 namespace chainkeeper {
 namespace {
 
-TEST(ExpiredCommandTest, OnlyACommandOrReleaseWithAnOldArrivalLosesItsEffect) {
+TEST(ExpiredCommandTest, OnlyAnOldCommandOrReleaseWhoseSenderAskedForItLosesItsEffect) {
   const Time now{std::chrono::hours(1)};
   const std::vector<std::uint8_t> body = make_command_body(1, R"({"action": "a"})");
   ASSERT_EQ(body.size(), sizeof(IpAddress));
   for (const RecordKind kind :
        {RecordKind::kCommand, RecordKind::kRelease, RecordKind::kOutboundPacket}) {
     ByteWriter records;
-    for (const Time time : {Time{}, now - kMaxCommandWait + Duration{1}, now - kMaxCommandWait})
-      std::ranges::copy(body, append_record(records, kind, time, body.size()).begin());
+    std::ranges::copy(body,
+                      append_record(records, kind, now - 2 * kMaxCommandWait, body.size()).begin());
+    for (const Time time : {now - kMaxCommandWait + Duration{1}, now - kMaxCommandWait}) {
+      const MutableByteView copy = append_record(records, kind, now, body.size());
+      std::ranges::copy(body, copy.begin());
+      start_command_expiry(copy.data(), time);
+    }
     EXPECT_TRUE(mark_expired_commands(records.get_view(), now - Duration{1}).empty());
     const std::vector<std::uint8_t> marked = mark_expired_commands(records.get_view(), now);
     ASSERT_EQ(marked.empty(), is_packet(kind));
