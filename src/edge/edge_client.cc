@@ -60,6 +60,7 @@ MutableByteView EdgeClient::append_record(Stream& stream, RecordKind kind, Time 
     stream.open_frame_offset = stream.block_offset = 0;
   }
   if (stream.closed == stream.appended) stream.block_offset += kIngressFrameHeaderBytes;
+  if (stream.flushed == stream.appended) stream.flush_time = *stream.burst_time;
   if (origin.other_partition) [[unlikely]]
     stream.hairpins.push_back({stream.appended, origin});
   ++stream.appended;
@@ -117,7 +118,7 @@ void EdgeClient::flush_partition(std::uint32_t partition) {
   close_frame(stream);
   stream.flushed = stream.closed;
   stream.held_byte_count = 0;
-  *stream.burst_time = now_;
+  if (now_ >= *stream.burst_time) *stream.burst_time = now_ + get_spacing(stream);
   request_poll(stream);
   send_frames(stream);
 }

@@ -140,10 +140,10 @@ class EdgeClient {
   // calls. It reorders `partitions`.
   void flush_partitions(std::span<std::uint32_t> partitions);
   void request_flush(std::uint32_t partition);  // It takes place at get_next_flush_time.
-  // Returns the earliest time of the next flush by the frame spacing; see FrameSpacer.
+  // Returns the earliest time of the next flush by the frame spacing; see FrameSpacer. It is at
+  // most one spacing after the first record that awaits the flush.
   MonotonicTime get_next_flush_time(std::uint32_t partition) const {
-    const Stream& stream = streams_[partition];
-    return *stream.burst_time == now_ ? now_ : *stream.burst_time + get_spacing(stream);
+    return streams_[partition].flush_time;
   }
 
   // Returns the number of records that have no outcome or are held, in one partition or in all.

@@ -54,8 +54,9 @@ struct EdgeStream {
   std::optional<SocketAddress> leader;
   std::size_t max_frame_byte_count = 0;
   Duration leader_spacing{};  // As in FrameSpacer.
-  // Of the last flush to that store node, which the streams with the same leader share.
+  // The earliest time of the next flushes to that store node. Its streams share the value.
   std::shared_ptr<MonotonicTime> burst_time = std::make_shared<MonotonicTime>();
+  MonotonicTime flush_time;  // That value when the first record after a flush was appended.
   bool is_flush_requested = false;
 
   // Consecutive frames share a block, so that small ones are written and read sequentially.

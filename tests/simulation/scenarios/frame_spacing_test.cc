@@ -1,4 +1,7 @@
 // Many edges and partitions on machines whose messages are costly.
+#include <set>
+#include <tuple>
+
 #include "simulation/scenarios/scenario.h"
 
 namespace chainkeeper::simulation {
@@ -6,8 +9,9 @@ namespace {
 
 class FrameSpacingTest : public Scenario {
  protected:
-  Cluster& start_mesh(int edge_count) {
-    settings.partition_count = settings.store_count = 6;
+  Cluster& start_mesh(int edge_count, int partition_count = 6) {
+    settings.partition_count = partition_count;
+    settings.store_count = 6;
     settings.edge_count = edge_count;
     settings.mean_burst_interval = 250us * edge_count;
     settings.network = {.latency = 1ms, .jitter = 1ms, .send_cost = 60us};
@@ -38,6 +42,17 @@ TEST_F(FrameSpacingTest, LeadersSpaceTheFramesOfManyEdges) {
   EXPECT_LT(measure_longest_wait(cluster, 500ms), 100ms);
   EXPECT_GT(spaced_count_, 0);
   EXPECT_LT(ingress_count_, 3500);
+  cluster.finish();
+}
+
+TEST_F(FrameSpacingTest, PartitionsOfOneStoreNodeShareTheirBursts) {
+  Cluster& cluster = start_mesh(/*edge_count=*/8, /*partition_count=*/24);
+  std::set<std::tuple<const Process*, const Process*, MonotonicTime>> bursts;
+  observe<IngressHeader>([&](const Envelope& envelope, const IngressHeader& header) {
+    bursts.emplace(envelope.from, envelope.to, header.send_time);
+  });
+  EXPECT_LT(measure_longest_wait(cluster, 500ms), 150ms);
+  EXPECT_GT(ingress_count_, 2 * std::ssize(bursts));
   cluster.finish();
 }
 
