@@ -13,6 +13,7 @@ constexpr double kMaxGain = 2;
 constexpr Duration kSaturationHoldDuration = 1s;
 constexpr Duration kMinCostOnFullUplink = 10us;
 constexpr double kRateWeight = 4;
+constexpr Duration kMinUnsmoothedRoundTrip = 20ms;  // A shorter path starts fast enough.
 constexpr int kMaxDelayPerCost = 4;
 constexpr Duration kMaximumPeriod = 250ms;
 // The time constants of the means.
@@ -20,6 +21,9 @@ constexpr Duration kCostPeriod = 100ms;
 constexpr Duration kUsualPeriod = 500ms;
 constexpr Duration kForeignDelayPeriod = 2s;
 constexpr Duration kMaxExcessDuration = 500ms;
+// On a long path, the rate needs longer than those two to remove a queue and to recover.
+constexpr int kHorizonsPerPeriod = 2;
+constexpr int kHorizonsPerExcess = 4;
 constexpr int kForeignDelayRoundCount = 4;
 // The usual delay stays within this of the lowest one. Else it would follow a queue that grows
 // gradually, and raise the limit without bound. Only detect_foreign_delay accepts a longer delay.
@@ -52,7 +56,7 @@ void ClusterCredit::retire_frame(const Mark& mark, MonotonicTime send_time,
 }
 
 void ClusterCredit::poll(bool has_waiting_packets, MonotonicTime now) {
-  const Duration elapsed = now - std::exchange(now_, now);
+  const MonotonicTime previous_time = std::exchange(now_, now);
   if (retired_send_time_) {
     measure_frame(*std::exchange(retired_send_time_, std::nullopt), has_waiting_packets);
     rate_ = compute_rate(has_waiting_packets);
@@ -62,7 +66,14 @@ void ClusterCredit::poll(bool has_waiting_packets, MonotonicTime now) {
     paced_end_ = Duration::max();
     return;
   }
-  // Only a backlog can fill the window at once.
+  // Only a backlog can fill the window at once. Its credit comes in whole steps: with a part at
+  // each poll, it would leave in small batches, which lower the capacity that it needs to drain.
+  if (paced_end_ == Duration::max()) {
+    pacing_time_ = previous_time;
+  } else if (now < pacing_time_ + get_pacing_step()) {
+    return;
+  }
+  const Duration elapsed = now - std::exchange(pacing_time_, now);
   const Duration horizon = get_horizon();
   const double rate = rate_ + to_seconds(get_min_cost()) / to_seconds(horizon);
   paced_end_ = std::min(paced_end_, sent_.charged_cost + scale_duration(get_pacing_step(), rate)) +
@@ -114,7 +125,7 @@ double ClusterCredit::compute_gain(Duration excess) const {
 
 void ClusterCredit::measure_frame(MonotonicTime send_time, bool has_waiting_packets) {
   const Duration round_trip = std::max<Duration>(now_ - send_time, 1us);
-  if (send_time >= period_start_ + kMaximumPeriod) {
+  if (send_time >= period_start_ + std::max(kMaximumPeriod, kHorizonsPerPeriod * get_horizon())) {
     period_start_ = now_;
     max_frame_rate_.start_period();
     max_mean_rate_.start_period();
@@ -122,7 +133,10 @@ void ClusterCredit::measure_frame(MonotonicTime send_time, bool has_waiting_pack
   }
   const double rate =
       to_seconds(sent_.delivered_cost - retired_.delivered_cost) / to_seconds(round_trip);
-  frame_rate_ += (rate - frame_rate_) / kRateWeight;
+  // Without a bottleneck, a mean over several frames would keep a backlog's rate from doubling.
+  const bool is_starting = has_waiting_packets && round_trip >= kMinUnsmoothedRoundTrip &&
+                           now_ >= saturation_time_ + kSaturationHoldDuration;
+  frame_rate_ += (rate - frame_rate_) / (is_starting ? 1 : kRateWeight);
   max_frame_rate_.add_value(frame_rate_);
   if (now_ - interval_start_ >= get_horizon()) {
     const Duration previous = std::exchange(interval_delivered_cost_, sent_.delivered_cost);
@@ -137,7 +151,9 @@ void ClusterCredit::measure_frame(MonotonicTime send_time, bool has_waiting_pack
   update_means(elapsed, has_waiting_packets);
   detect_foreign_delay(send_time, has_waiting_packets);
   if (has_queue(get_excess())) saturation_time_ = now_;
-  if (standing_.uplink > std::max(standing_.cluster, target_delay_)) record_full_uplink();
+  // A descheduled leader also reports a wait.
+  if (standing_.uplink > std::max(standing_.cluster, target_delay_ + frame_spacing_))
+    record_full_uplink();
   // A leader gathers its batches for longer while they queue.
   const Duration queue_delay =
       gather_delay_ + sent_.delays.get_total() - (get_limit() - target_delay_);
@@ -175,7 +191,8 @@ void ClusterCredit::update_means(Duration elapsed, bool has_waiting_packets) {
 
 // The rate is halved on purpose if it has not fallen so far by itself.
 bool ClusterCredit::is_testing_excess() const {
-  return excess_ && now_ - excess_->start >= kMaxExcessDuration;
+  return excess_ &&
+         now_ - excess_->start >= std::max(kMaxExcessDuration, kHorizonsPerExcess * get_horizon());
 }
 
 // A delay that outlasts several round trips at half the rate is no queue of this edge. If it

@@ -79,7 +79,8 @@ class ClusterCredit {
   bool is_poll_due() const { return retired_send_time_ || paced_end_ != Duration::max(); }
   // Returns when a waiting packet may have credit without a further outcome.
   MonotonicTime get_pacing_deadline() const {
-    return sent_.charged_cost < window_end_ ? now_ + get_pacing_step() : MonotonicTime::max();
+    return sent_.charged_cost < window_end_ ? pacing_time_ + get_pacing_step()
+                                            : MonotonicTime::max();
   }
 
  private:
@@ -128,6 +129,7 @@ class ClusterCredit {
   Mark sent_;
   Duration window_end_ = kMinCost;  // Both are values of `sent_.charged_cost`.
   Duration paced_end_ = Duration::max();
+  MonotonicTime pacing_time_;  // When `paced_end_` was last raised.
   Duration mean_reported_cost_{};
   Mark retired_;
   std::optional<MonotonicTime> retired_send_time_;  // Until the next poll.

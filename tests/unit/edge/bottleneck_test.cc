@@ -190,6 +190,7 @@ TEST_P(BottleneckTest, BacklogsOfAStallInAFloodAndOfThatFloodDrainAtTheSpareCapa
 }
 
 INSTANTIATE_TEST_SUITE_P(, BottleneckTest, testing::Range<std::uint64_t>(0, 15));
+INSTANTIATE_TEST_SUITE_P(FormerLoss, BottleneckTest, testing::Values(24));
 
 TEST(LossyPathTest, SparseLossOnALongerPathDoesNotThrottleARisingLoad) {
   Model model({});
@@ -219,8 +220,7 @@ TEST(SlowUplinkTest, FloodEarnsNoSharesBeforeItIsDetected) {
   EXPECT_LT(std::ranges::max(earlier.delays), 1s);
 }
 
-// Expected failures. Seed 24 loses a packet, seed 44 exceeds the bounds above, and seed 1 only the
-// promised 10 ms.
+// Expected failures. Seed 44 exceeds the bounds above, and seed 1 only the promised 10 ms.
 using BottleneckKnownIssueTest = BottleneckTest;
 
 TEST_P(BottleneckKnownIssueTest, EarlierSubscribersLoseNothingAndWaitAboutTenMilliseconds) {
@@ -233,7 +233,7 @@ TEST_P(BottleneckKnownIssueTest, EarlierSubscribersLoseNothingAndWaitAboutTenMil
   EXPECT_GT(failures.size(), 0) << "the known issue is gone for this seed";
 }
 
-INSTANTIATE_TEST_SUITE_P(, BottleneckKnownIssueTest, testing::Values(1, 24, 44));
+INSTANTIATE_TEST_SUITE_P(, BottleneckKnownIssueTest, testing::Values(1, 44));
 
 }  // namespace
 }  // namespace chainkeeper::bottleneck_model
