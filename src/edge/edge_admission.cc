@@ -26,9 +26,9 @@ void EdgeClient::create_schedulers(std::uint64_t seed) {
   scheduler_context_->max_partition_byte_count =
       options_.max_queued_byte_count + window_byte_count_;
   scheduler_context_->max_byte_count = kMaxBacklogBytes;
-  for (Stream& stream : streams_) {
-    stream.scheduler = std::make_unique<PacketScheduler>(
-        *scheduler_context_, std::max(options_.target_delay, kMinTargetDelay), seed++);
+  for (std::uint32_t partition = 0; partition < streams_.size(); ++partition) {
+    streams_[partition].scheduler = std::make_unique<PacketScheduler>(
+        *scheduler_context_, std::max(options_.target_delay, kMinTargetDelay), seed++, partition);
   }
 }
 
@@ -87,14 +87,14 @@ Duration EdgeClient::get_longest_queue_wait() const {
 MonotonicTime EdgeClient::poll_schedulers() {
   MonotonicTime deadline = MonotonicTime::max();
   // A partition that waits for another credit needs none of the thread's.
-  const std::size_t ready_count = std::ranges::count_if(streams_, [this](const Stream& stream) {
-    return stream.get_queued_count() > 0 && has_capacity(stream.partition) &&
-           stream.has_link_credit();
+  std::vector<std::uint32_t>& partitions = scheduler_context_->active_partitions;
+  const std::size_t ready_count = std::ranges::count_if(partitions, [this](std::uint32_t index) {
+    return get_queued_count(index) > 0 && has_capacity(index) && streams_[index].has_link_credit();
   });
   const Duration share = turn_budget_.get_share(std::max<std::size_t>(ready_count, 1));
-  for (Stream& stream : streams_) {
+  for (const std::uint32_t partition : partitions) {
+    Stream& stream = streams_[partition];
     PacketScheduler& scheduler = *stream.scheduler;
-    if (!scheduler.is_poll_due()) continue;
     Duration cost{};
     const auto send_packet = [&](const QueuedPacket& sent, Duration expected_cost) {
       append_packet(stream, sent, expected_cost);
@@ -121,6 +121,9 @@ MonotonicTime EdgeClient::poll_schedulers() {
     deadline =
         std::min(deadline, cost >= share ? now_ : scheduler.get_credit().get_pacing_deadline());
   }
+  std::erase_if(partitions, [this](std::uint32_t index) {
+    return streams_[index].scheduler->try_deactivate();
+  });
   return deadline;
 }
 

@@ -50,6 +50,7 @@ bool has_standing_backlog(const ArrivalQueue& queue, MonotonicTime now) {
 
 bool PacketScheduler::queue_packet(const QueuedPacket& packet, std::optional<OrderKey> order_key,
                                    bool is_lagging, FairQueue::DropHandler drop_packet) {
+  activate();
   const ArrivalQueue::Entry entry{packet, order_key, service_time_};
   if (!is_overloaded_) {
     detector_.add_waiting_packet(
@@ -184,6 +185,7 @@ void PacketScheduler::release_first_packet(ArrivalQueue& queue, PacketSender sen
 
 void PacketScheduler::retire_frame(const ClusterCredit::Mark& mark, MonotonicTime send_time,
                                    const FrameDelays& delays, MonotonicTime now) {
+  activate();
   context_.classifier.commit_outcomes();
   credit_.retire_frame(mark, send_time, delays);
   outcome_count_ = mark.record_count;  // Lost records have no end_outcome.

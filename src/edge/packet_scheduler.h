@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
+#include <utility>
+#include <vector>
 
 #include <absl/container/flat_hash_set.h>
 
@@ -25,6 +27,8 @@ struct SchedulerContext {
   std::size_t max_partition_byte_count = SIZE_MAX / 256;
   std::size_t max_byte_count = SIZE_MAX / 256;
   std::size_t byte_count = 0;
+  // Invariant: it has each partition whose scheduler needs a poll, once.
+  std::vector<std::uint32_t> active_partitions;
 };
 
 // The packets of one edge and one partition that lack a credit. They wait in an ArrivalQueue, and
@@ -38,8 +42,9 @@ class PacketScheduler {
   using PacketSender = absl::FunctionRef<void(const QueuedPacket&, Duration expected_cost)>;
 
   // `context` must outlive the scheduler.
-  PacketScheduler(SchedulerContext& context, Duration target_delay, std::uint64_t seed)
-      : context_(context), credit_(target_delay), random_state_(seed) {}
+  PacketScheduler(SchedulerContext& context, Duration target_delay, std::uint64_t seed,
+                  std::uint32_t partition = 0)
+      : context_(context), credit_(target_delay), partition_(partition), random_state_(seed) {}
 
   ClusterCredit& get_credit() { return credit_; }
   std::size_t get_queued_count() const { return queued_count_; }
@@ -85,7 +90,12 @@ class PacketScheduler {
   void retire_frame(const ClusterCredit::Mark& mark, MonotonicTime send_time,
                     const FrameDelays& delays, MonotonicTime now);
   void poll(MonotonicTime now, FairQueue::DropHandler drop_packet);
-  bool is_poll_due() const { return queued_count_ > 0 || is_overloaded_ || credit_.is_poll_due(); }
+  // Returns true if no poll is needed until the next packet or frame. The caller must then remove
+  // the partition from SchedulerContext::active_partitions.
+  bool try_deactivate() {
+    is_active_ = queued_count_ > 0 || is_overloaded_ || credit_.is_poll_due();
+    return !is_active_;
+  }
 
   // It is false in a stall.
   bool is_overloaded(MonotonicTime now) const {
@@ -103,6 +113,9 @@ class PacketScheduler {
     FairQueue::Charge charge;
   };
 
+  void activate() {
+    if (!std::exchange(is_active_, true)) context_.active_partitions.push_back(partition_);
+  }
   Classification classify_packet(const QueuedPacket& packet, std::optional<OrderKey> order_key);
   std::size_t get_free_byte_count() const;
   Duration get_backlog() const;
@@ -129,6 +142,8 @@ class PacketScheduler {
   bool is_overloaded_ = false;  // It is true while `replies_` or `queue_` has a packet.
   bool is_parsed_ = false;
   bool is_sample_ = false;
+  bool is_active_ = false;
+  std::uint32_t partition_;
   std::deque<PendingCharge> charges_;
   Packet received_;  // If is_parsed_.
   std::uint64_t random_state_;
