@@ -169,6 +169,8 @@ class EdgeClient {
     return streams_[partition].stamped;
   }
 
+  // Returns the smoothed time from a frame's flush to its last outcome, up to 40 ms.
+  Duration get_latency() const { return latency_; }
   const EdgeCounters& get_counters() const { return counters_; }
   // Returns the delays since the previous call.
   DelaySummary take_delays() { return std::exchange(delays_, {}); }

@@ -19,8 +19,10 @@ class TurnBudget {
   static constexpr int kMaxQuantumCount = 7;  // The credit for a burst.
 
   // Without this call there is no bound. The previous turn has waited for `idle_duration`, and
-  // taken `forward_duration` for all but its reads.
-  void start_turn(Duration idle_duration, Duration forward_duration) {
+  // taken `forward_duration` for all but its reads. `unfinished_read_duration` is the time of those
+  // if they have left input unread, and else 0.
+  void start_turn(Duration idle_duration, Duration forward_duration,
+                  Duration unfinished_read_duration = {}) {
     if (std::exchange(is_exhausted_, false)) {
       mean_cost_ = smooth_delay(mean_cost_, turn_cost_, kMeanWeight);
       mean_duration_ =
@@ -35,6 +37,8 @@ class TurnBudget {
     credit_ = std::min(std::clamp(credit_, {}, max_credit) + quantum + kIdleFactor * idle_duration,
                        max_credit);
     is_unsaturated_ = !std::exchange(has_old_input_, false) && credit_ == max_credit;
+    update_suspension(unfinished_read_duration > 0s ? unfinished_read_duration + forward_duration
+                                                    : 0s);
   }
 
   // Returns whether a packet has waited in the kernel because the thread was paused, and not
@@ -74,7 +78,22 @@ class TurnBudget {
   static constexpr double kMaxSlowdown = 8;
   static constexpr Duration kMaxTurnDuration = 5ms;  // The rest of a longer one was a pause.
   static constexpr int kMeanWeight = 16;
+  static constexpr Duration kMaxCatchUpDuration = 400ms;
+  static constexpr Duration kMaxLagPerTurn = 50ms;  // The rest of a longer one was a pause.
+  static constexpr Duration kSuspensionDuration = 4s;
+  static constexpr Duration kSuspendedCredit = 20ms;  // More than the cost of a turn's input.
 
+  // If the reads do not catch up although they have priority, the kernel drops any subscriber's
+  // packets, and the bound only causes a receive livelock. It is then suspended, until the input is
+  // empty or the reads have their next attempt. `turn_duration` is 0 if no input has remained.
+  void update_suspension(Duration turn_duration) {
+    lag_duration_ =
+        turn_duration > 0s ? lag_duration_ + std::min(turn_duration, kMaxLagPerTurn) : 0s;
+    if (lag_duration_ >= kMaxCatchUpDuration + kSuspensionDuration) lag_duration_ = {};
+    if (lag_duration_ >= kMaxCatchUpDuration) credit_ = kSuspendedCredit;
+  }
+
+  Duration lag_duration_{};
   Duration credit_ = Duration::max();
   Duration turn_cost_{};
   bool is_exhausted_ = false;  // In this turn.

@@ -27,6 +27,7 @@ constexpr Duration kMaxUnnoticedInputDelay = 2s;
 constexpr Duration kRetryInterval = 100us;  // For a busy device, and for another thread's input.
 constexpr int kPollsPerFlushInterval = 4;
 constexpr Duration kMaxSleepDuration = 250us;
+constexpr int kLatencyPerSleep = 8;
 constexpr Duration kMaxPollInterval = 1250us;  // A receive queue must hold a sudden burst.
 constexpr std::int64_t kPacketsPerPoll = 256;
 // A poll should empty the kernel's queues; see TurnBudget. This bound leaves some time to forward.
@@ -125,9 +126,11 @@ void GatewayWorker::run_once(Duration max_wait) {
   const MonotonicTime wake_time = get_monotonic_time();
   const Duration total_wait = session_->transport.get_wait_time();
   const Duration wait = total_wait - std::exchange(session_->wait_time, total_wait);
+  const Duration read_duration = std::exchange(read_duration_, {});
   get_edge().get_turn_budget().start_turn(
-      wake_time - start_time + wait, start_time - std::exchange(turn_start_, wake_time) - wait -
-                                         std::exchange(read_duration_, {}));
+      wake_time - start_time + wait,
+      start_time - std::exchange(turn_start_, wake_time) - wait - read_duration,
+      std::exchange(has_unread_input_, false) ? read_duration : 0s);
   max_wait =
       std::min(max_wait, std::min(session_->flushes.get_deadline(), next_report_time_) - wake_time);
   if (interfaces_->has_unsent_packets() || (merger_.has_records() && !is_polling_))
@@ -165,9 +168,11 @@ Duration GatewayWorker::get_max_poll_interval() const {
 }
 
 // Returns how much longer the thread may wait for the cluster. Between frequent polls it sleeps
-// instead, so that no leader pays for waking it.
-Duration GatewayWorker::wait_for_poll() const {
-  if (poll_interval_ > kMaxSleepDuration) return poll_time_ + poll_interval_ - get_monotonic_time();
+// instead, so that no leader pays for waking it. It also does if that adds little to the latency,
+// because the outcomes of many leaders then share the system calls of one turn.
+Duration GatewayWorker::wait_for_poll() {
+  if (poll_interval_ > std::max(kMaxSleepDuration, get_edge().get_latency() / kLatencyPerSleep))
+    return poll_time_ + poll_interval_ - get_monotonic_time();
   std::this_thread::sleep_until(poll_time_ + poll_interval_);
   return 0s;
 }
@@ -374,9 +379,12 @@ void GatewayWorker::read_descriptors(std::span<const int> descriptors) {
   watermarks.set_waiting(index_, false);
   MonotonicTime watermark = get_monotonic_time();
   for (const int descriptor : descriptors) {
-    for (int count = 0; count < kMaxBatchesPerPoll; ++count) {
-      if (receive_packets(descriptor) < kMaxReceiveBatchPackets || !is_polling_) break;
+    int count = 0;
+    while (count < kMaxBatchesPerPoll && receive_packets(descriptor) >= kMaxReceiveBatchPackets &&
+           is_polling_) {
+      ++count;
     }
+    has_unread_input_ |= count == kMaxBatchesPerPoll;
     if (interfaces_->has_unread_packets())
       watermark = std::min(watermark, interfaces_->get_arrival_time().value_or(watermark));
   }

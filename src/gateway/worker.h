@@ -117,7 +117,7 @@ class GatewayWorker {
   void deliver_outcome(std::uint32_t partition, const Outcome& outcome);
   Duration get_min_poll_interval() const;
   Duration get_max_poll_interval() const;
-  Duration wait_for_poll() const;
+  Duration wait_for_poll();
   void choose_input_mode();
   void submit_loss_records();
   void report_losses();
@@ -173,6 +173,7 @@ class GatewayWorker {
   MonotonicTime load_period_start_ = now_;
   std::int64_t load_packet_count_ = 0;  // Received or handed over since load_period_start_.
   bool has_refused_flows_ = false;      // At the start of the batch that is being read.
+  bool has_unread_input_ = false;       // The current turn's poll has ended at its limit.
   bool is_polling_ = false;
   bool is_receiving_ = true;
 };

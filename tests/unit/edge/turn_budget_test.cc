@@ -72,13 +72,14 @@ class TurnBudgetTest : public testing::Test {
       const bool is_idle = edge_.get_pending_count() == 0 && kernel_queue_.empty();
       const Duration idle_duration = is_idle ? 125us : 0us;
       now_ += idle_duration;
-      edge_.get_turn_budget().start_turn(idle_duration, turn_duration_);
+      edge_.get_turn_budget().start_turn(idle_duration, turn_duration_, unfinished_read_duration_);
       const MonotonicTime start_time = now_;
       edge_.poll(now_);
       deliver_outcomes();
       turn_duration_ = now_ - start_time;
-      for (std::size_t count = 0; count < kMaxReadCount && read_packet(); ++count) {
-      }
+      std::size_t count = 0;
+      while (count < kMaxReadCount && read_packet()) ++count;
+      unfinished_read_duration_ = count == kMaxReadCount ? now_ - start_time - turn_duration_ : 0s;
       edge_.flush();
       now_ += 10us;
     }
@@ -154,6 +155,7 @@ class TurnBudgetTest : public testing::Test {
   MonotonicTime next_bystander_time_ = now_;
   MonotonicTime last_arrival_;
   Duration turn_duration_{};  // Of the last one, without its reads.
+  Duration unfinished_read_duration_{};
   std::deque<std::pair<std::uint32_t, MonotonicTime>> kernel_queue_;
   EdgeSequence outcome_count_ = 0;
 };
@@ -179,6 +181,34 @@ TEST_F(TurnBudgetTest, FloodThatIsFasterThanQueueingSparesBystanders) {
   bystander_interval = 60s;
   run_for(50ms);
 
+  EXPECT_EQ(bystanders.forwarded_count, bystanders.offered_count);
+}
+
+TEST_F(TurnBudgetTest, InputThatIsFasterThanReadingLeavesTheGoodputNearTheCapacity) {
+  forward_duration = 3 * kReadDuration;
+  run_for(999ms);
+  flood_interval = kReadDuration * 9 / 10;
+  run_for(700ms);
+  flooders = {};
+  run_for(200ms);
+  EXPECT_GT(flooders.forwarded_count, 0.8 * (200ms / (forward_duration + kReadDuration)));
+}
+
+TEST_F(TurnBudgetTest, BystandersAreSparedAgainOnceTheFloodCanBeRead) {
+  run_for(999ms);
+  flood_interval = kReadDuration * 9 / 10;
+  run_for(600ms);
+  flood_interval = kForwardDuration / 3;
+  run_for(4500ms);
+  const Duration interval = std::exchange(bystander_interval, 100ms);
+  run_for(50ms);
+  bystanders = {};
+  bystander_interval = interval;
+  run_for(300ms);
+  bystander_interval = 60s;
+  run_for(50ms);
+
+  EXPECT_GT(bystanders.offered_count, 1000);
   EXPECT_EQ(bystanders.forwarded_count, bystanders.offered_count);
 }
 
