@@ -7,7 +7,6 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
-#include "assignment_directory.h"
 #include "chainkeeper/plan_command.h"
 
 namespace chainkeeper::rate_limiter {
@@ -17,7 +16,8 @@ PlanAssignments::PlanAssignments(TableSetup& setup, const Settings& settings,
     : settings_(settings),
       partition_(partition),
       plans_(setup, kTableName, {.max_row_count = settings.max_bucket_count, .is_durable = true}),
-      ranges_(setup, settings.address_plan) {
+      ranges_(setup, settings.address_plan),
+      publisher_(setup, settings) {
   plans_.set_describer([this](HostId subscriber, PlanTag plan, Time, Json& key, Json& value) {
     key = format_subscriber(settings_.address_plan, subscriber);
     value = {{"plan", settings_.get_plan(subscriber, plan).name}};
@@ -67,10 +67,10 @@ void PlanAssignments::erase_assignment(HostId subscriber, Context& context) {
   publish_change(subscriber, PlanTag::kNone, context);
 }
 
-void PlanAssignments::publish_change(HostId subscriber, PlanTag plan, Context& context) const {
+void PlanAssignments::publish_change(HostId subscriber, PlanTag plan, Context& context) {
   context.add_dependent_hosts(
       get_subscriber_hosts(settings_.address_plan, get_host_key(subscriber)));
-  context.post(PublishAssignment{subscriber, plan});
+  publisher_.publish_plan(subscriber, plan, context);
 }
 
 void PlanAssignments::erase_former_subscribers(Context& context) {

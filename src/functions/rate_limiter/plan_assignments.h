@@ -3,6 +3,7 @@
 
 #include <string_view>
 
+#include "assignment_publisher.h"
 #include "chainkeeper/context.h"
 #include "chainkeeper/detail/range_tracker.h"
 #include "chainkeeper/session.h"
@@ -34,14 +35,16 @@ class PlanAssignments {
   void erase_assignment(HostId subscriber, Context& context);
   // For process_reload.
   void erase_former_subscribers(Context& context);
+  void process_recovery(Context& context) { publisher_.process_recovery(context); }
 
  private:
-  void publish_change(HostId subscriber, PlanTag plan, Context& context) const;
+  void publish_change(HostId subscriber, PlanTag plan, Context& context);
 
   const Settings& settings_;
   std::uint32_t partition_;
   Table<HostId, PlanTag> plans_;
   detail::RangeTracker ranges_;
+  AssignmentPublisher publisher_;
 };
 
 }  // namespace chainkeeper::rate_limiter

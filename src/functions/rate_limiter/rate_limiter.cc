@@ -155,6 +155,10 @@ class RateLimiter final : public Function {
     }
   }
 
+  void process_recovery(RecoveryScope /*scope*/, Context& context) override {
+    assignments_.process_recovery(context);
+  }
+
   void process_command(const Json& command, Context& context) override {
     apply_assignment(assignments_.execute_command(command, context), context);
   }
@@ -431,11 +435,12 @@ FunctionType make_rate_limiter_type() {
       .load = rate_limiter::load_limiter,
       .create_shared_state =
           [](SharedSetup& setup) { return std::make_unique<rate_limiter::LimiterShard>(setup); },
-      .state_version = 3,  // It adds AggregateOperation::burst_change, and changes no row.
+      .state_version = 3,  // It adds operations and tables, and changes no row.
       .migrate_state = rate_limiter::migrate_saved_state,
       .repartition_state =
           [](const SavedFunctionState& saved, const SavedFunctionState& next) {
             move_subscriber_rows(saved, next, rate_limiter::PlanAssignments::kTableName);
+            move_subscriber_rows(saved, next, rate_limiter::AssignmentPublisher::kTableName);
           },
       .retired_tables = rate_limiter::list_retired_tables(),
       .runs_previous_state_version = true,

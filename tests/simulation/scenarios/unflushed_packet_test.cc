@@ -195,7 +195,17 @@ TEST_F(UnflushedPacketTest, ExpiredEdgeSendsNoHeldPacket) {
   EXPECT_EQ(get_client().get_pending_count(), 0);
 }
 
+TEST_F(UnflushedPacketTest, LimitersPlanDelaysOnlyItsSubscriberAndItsAnswer) {
+  settings.function_types = {"nat", "rate_limiter"};
+  settings.rate_limiter_keys = "plan = [{name = 'gold', rate = '1Gbit/s', burst = '1MB'}]\n";
+  start_with_stalled_disks(/*gives_both_leases=*/true);
+  send_command(1, {{"action", "set_plan"}, {"address", kChanged}, {"plan", "gold"}});
+  expect_hold_until_flush();
+  EXPECT_EQ(answer_count, 1);
+}
+
 TEST_F(UnflushedPacketTest, PlanInAShardDelaysOnlyTheRepliesToItsPartition) {
+  settings.clock_mode = ClockMode::kCapture;  // The limiter then writes the shard's disk at once.
   settings.function_types = {"rate_limiter"};
   settings.rate_limiter_keys = R"(rate = "1Gbit/s"
 burst = "1MB"

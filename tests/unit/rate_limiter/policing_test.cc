@@ -1,4 +1,6 @@
 // The buckets of subscribers and aggregates under one configuration.
+#include <random>
+
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
@@ -102,6 +104,42 @@ TEST(RateLimiterTest, AnErrorThatQuotesAnotherSubscriberHasItsSendersAssignedPla
   chain.advance_time(10s);
   EXPECT_EQ(count_passed_errors(chain), 100);
   EXPECT_EQ(chain.count_rows("rate_limiter", "published_plans"), 0U);
+}
+
+// The model is the last assignment.
+TEST(RateLimiterTest, DirectoryHasTheLastPlanThroughPowerCutsAndPublishesOncePerInterval) {
+  const IpAddress sender = make_endpoint("100.64.9.10").address;
+  LimiterChain chain("shards = 3\nplan = [{name = 'slow', rate = '8kbit/s', burst = 1500}]");
+  chain.use_live_clock();
+  const auto count_slow_drops = [&] {
+    return chain.sum_counter("aggregate_plans", "slow outbound", "dropped_packets");
+  };
+  std::mt19937 random(1);
+  bool is_slow = false;
+  for (int step = 0; step < 200; ++step) {
+    if (random() % 2 == 0) {
+      const std::size_t durable_count = chain.count_rows("rate_limiter", "published_plans");
+      is_slow = !is_slow;
+      if (is_slow) {
+        chain.send_command("rate_limiter",
+                           {{"action", "set_plan"}, {"address", "100.64.9.10"}, {"plan", "slow"}},
+                           AddressPlan{4}.get_partition(sender));
+      } else {
+        chain.release_subscriber(sender);
+      }
+      ASSERT_EQ(chain.count_rows("rate_limiter", "published_plans"), durable_count) << step;
+    }
+    if (random() % 4 == 0) chain.cut_power();
+    if (random() % 4 == 0) chain.fail_over();
+    chain.advance_time(2s);
+    const std::uint64_t drop_count = count_slow_drops();
+    count_passed_errors(chain);
+    ASSERT_EQ(count_slow_drops() > drop_count, is_slow) << step;
+  }
+  chain.advance_time(10s);
+  EXPECT_EQ(chain.count_rows("rate_limiter", "published_plans"), is_slow ? 1U : 0U);
+  EXPECT_EQ(chain.count_rows("rate_limiter", "pending_plans"), 0U);
+  EXPECT_EQ(chain.count_rows("rate_limiter", "provisional_plans"), 0U);
 }
 
 TEST(RateLimiterTest, R2OverloadReachesTheRateAndNeverExceedsIt) {

@@ -1,0 +1,38 @@
+#include "assignment_publisher.h"
+
+#include "assignment_directory.h"
+
+namespace chainkeeper::rate_limiter {
+
+AssignmentPublisher::AssignmentPublisher(TableSetup& setup, const Settings& settings)
+    : pending_plans_(setup, kTableName,
+                     {.max_row_count = settings.max_bucket_count, .is_durable = true}),
+      has_previous_state_version_(setup.has_previous_state_version()) {
+  pending_plans_.set_expiry_handler([](const auto& row, Context& context) {
+    context.post(PublishAssignment{row.get_key(), *row});
+  });
+}
+
+// In capture time, no timer may follow.
+void AssignmentPublisher::publish_plan(HostId subscriber, PlanTag plan, Context& context) {
+  auto row = pending_plans_.find(subscriber);
+  if (!row && !pending_plans_.is_full() && context.has_live_clock() &&
+      !has_previous_state_version_) {
+    const Time now = context.get_time();
+    row = pending_plans_.insert(subscriber, now - now.time_since_epoch() % kInterval + kInterval);
+  }
+  if (!row) return context.post(PublishAssignment{subscriber, plan});
+  *row = plan;
+  context.post(PreviewAssignment{subscriber, plan});
+}
+
+// The shard may have lost its provisional rows too.
+void AssignmentPublisher::process_recovery(Context& context) {
+  pending_plans_.visit_rows_if([](PlanTag) { return true; },
+                               [&](const auto& row) {
+                                 context.post(PublishAssignment{row.get_key(), *row});
+                                 row.erase();
+                               });
+}
+
+}  // namespace chainkeeper::rate_limiter
