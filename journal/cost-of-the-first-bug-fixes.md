@@ -38,7 +38,7 @@ Every run of the third command was verified and lost no packet.
 | Wall time of the whole run, s | 158 (without `reattach`); 162; 164 | 178; 172; 181 | |
 
 The busy time was higher in every pair, by 13, 19 and 9%, although the medians differ by less than the range of 290a17b4.
-290a17b4 held 4.5 Mpps in two of three trials, and a408cd7e in none. No profile was taken, so the cause is unknown.
+290a17b4 held 4.5 Mpps in two of three trials, and a408cd7e in none. No profile was taken. [Simultaneous runs](compute-after-the-bug-fixes.md) later found at most 2%.
 
 ## The gateway
 
