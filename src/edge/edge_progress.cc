@@ -68,8 +68,9 @@ MonotonicTime EdgeClient::report_status() {
     status_.report_stop(now_);
   }
   for (const Stream& stream : streams_) {
-    if (stream.leader && now_ - stream.contact_time < kEdgeSilenceTimeout)
-      status_.add_recipient(*stream.leader, now_);
+    if (!stream.leader || now_ - stream.contact_time >= kEdgeSilenceTimeout) continue;
+    status_.add_recipient(*stream.leader, now_);
+    status_.record_contact(*stream.leader, stream.contact_time);
   }
   status_.send_status(options_.get_progress ? options_.get_progress() : collect_progress(), now_);
   return status_.get_send_time();

@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kMinReadInterval = 25ms;
 // Bounds the requests of one reader, whatever the size of the cluster.
 constexpr Duration kReadIntervalPerPartition = 800us;
+// A request costs each leader three packets, so a medium cluster is read less often too.
+constexpr Duration kReadIntervalPerLeader = 4ms;
+constexpr Duration kMaxLeaderReadInterval = 200ms;
 constexpr int kReplyTimeoutFactor = 4;
 constexpr Duration kLeaderTimeout = 2s;
 
@@ -110,7 +113,9 @@ MonotonicTime EventReader::poll(MonotonicTime now) {
   if (!handle_event_) return MonotonicTime::max();
   if (now < next_poll_time_) return next_poll_time_;
   const Duration interval =
-      std::max(kMinReadInterval, static_cast<int>(logs_.size()) * kReadIntervalPerPartition);
+      std::max(std::clamp(static_cast<int>(peers_.size()) * kReadIntervalPerLeader,
+                          kMinReadInterval, kMaxLeaderReadInterval),
+               static_cast<int>(logs_.size()) * kReadIntervalPerPartition);
   next_poll_time_ = now + interval;
   const Duration reply_timeout = kReplyTimeoutFactor * interval;
   assign_partitions(interval, now);

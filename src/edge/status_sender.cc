@@ -11,7 +11,7 @@ constexpr Duration kReplyLifetime = kEdgeSilenceTimeout / 2;
 constexpr Duration kStopRetryInterval = 20ms;
 constexpr Duration kStopTimeout = 1s;
 // With many store nodes the interval grows, up to a third of kEdgeSilenceTimeout.
-constexpr Duration kStatusIntervalPerRecipient = 1ms;
+constexpr Duration kStatusIntervalPerRecipient = 5ms;
 
 }  // namespace
 
@@ -25,6 +25,11 @@ StatusSender::StatusSender(Transport& transport, std::uint64_t cluster_id, EdgeR
 
 void StatusSender::add_recipient(const SocketAddress& address, MonotonicTime now) {
   added_recipients_[address] = now + kAddedRecipientLifetime;
+}
+
+void StatusSender::record_contact(const SocketAddress& address, MonotonicTime contact_time) {
+  MonotonicTime& expiry_time = reply_expiry_times_[address];
+  expiry_time = std::max(expiry_time, contact_time + kReplyLifetime);
 }
 
 void StatusSender::send_status(EdgeProgress progress, MonotonicTime now) {
@@ -73,7 +78,7 @@ void StatusSender::resume_reports() {
 void StatusSender::handle_reply(const SocketAddress& from, const EdgeStatusReply& reply,
                                 MonotonicTime now) {
   if (reply.incarnation != status_.incarnation) return;
-  reply_expiry_times_[from] = now + kReplyLifetime;
+  record_contact(from, now);
   if (!reply.has_stopped) return add_recipient(from, now);
   if (is_stopped()) stop_confirmations_.insert(from);
 }

@@ -21,6 +21,8 @@ class StatusSender {
   }
   // For a store node that may be missing among those. It gets the status for a minute.
   void add_recipient(const SocketAddress& address, MonotonicTime now);
+  // A datagram of the store node arrived at `contact_time`, so it need not reply to the status.
+  void record_contact(const SocketAddress& address, MonotonicTime contact_time);
 
   MonotonicTime get_send_time() const { return send_time_; }
   void send_status(EdgeProgress progress, MonotonicTime now);

@@ -106,7 +106,8 @@ bool PeerMonitor::verify(const PeerLink& link) {
 }
 
 bool PeerMonitor::has_answered_after(const NodeId& peer_id, std::uint64_t heartbeat_count) {
-  const Peer& peer = use_peer({peer_id});
+  Peer& peer = use_peer({peer_id});
+  peer.has_response = false;
   return !peer.is_silent && peer.answered_heartbeat > heartbeat_count;
 }
 
@@ -193,6 +194,14 @@ void PeerMonitor::handle_disconnect(const NodeId& peer_id) {
   // A connection that fails again says nothing new about the process.
   peer->is_silent |= !peer->stream->is_blocked();
   peer->stream->handle_disconnect();
+}
+
+void PeerMonitor::record_response(const NodeId& peer_id, MonotonicTime now) {
+  if (!has_distant_peer_) return;
+  Peer* peer = find_peer(peer_id.incarnation);
+  if (peer == nullptr || peer->get_fault()) return;
+  peer->last_answer = now;
+  peer->has_response = true;
 }
 
 MonotonicTime PeerMonitor::poll(MonotonicTime now) {
@@ -332,13 +341,24 @@ void PeerMonitor::poll_peer(Peer& peer, Duration local_stall) {
   peer.max_silence = peer.stride * timeout;
   check_silence(peer);
   if (!peer.get_fault()) peer.healthy_time = now_;
-  if (heartbeat_count_ < peer.pinged_heartbeat + peer.stride) return;
+  const bool omits_heartbeat = can_omit_heartbeat(peer);
+  peer.has_response = false;
+  if (omits_heartbeat || heartbeat_count_ < peer.pinged_heartbeat + peer.stride) return;
   peer.pinged_heartbeat = heartbeat_count_;
   if (peer.unanswered_heartbeats.size() < kMaxCountedPingCount)
     peer.unanswered_heartbeats.push_back(heartbeat_count_);
   send_ping(peer);
   peer.queueing.record_heartbeat(heartbeat_count_, now_);
   if (peer.stream) poll_stream(peer);
+}
+
+// A link in any doubt gets every heartbeat, and every link gets those that probe its connection.
+// If the responses end, the next two heartbeats must have time for their round trips.
+bool PeerMonitor::can_omit_heartbeat(const Peer& peer) const {
+  return peer.has_response && heartbeat_count_ % kDistantProbeDivisor != 0 && peer.stride == 1 &&
+         peer.shortest_round_trip < timeouts_.heartbeat_interval && !peer.get_fault() &&
+         peer.lost_share < kLosslessShare && peer.unanswered_heartbeats.empty() && peer.stream &&
+         peer.stream->is_idle();
 }
 
 // An answer arrives just after a heartbeat, so its timeout ends just after a later one. A timeout

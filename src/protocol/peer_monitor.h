@@ -75,6 +75,9 @@ class PeerMonitor {
   bool handle_message(const NodeId& from, ByteView message, MonotonicTime now);
   void handle_pong(const Pong& pong, MonotonicTime now);
   void handle_disconnect(const NodeId& peer);
+  // For a message of `peer` that answers one of this node, and so proves a round trip. Where
+  // heartbeats are costly, it replaces the next one.
+  void record_response(const NodeId& peer, MonotonicTime now);
 
   // Returns the time of the next heartbeat or timeout.
   MonotonicTime poll(MonotonicTime now);
@@ -87,6 +90,7 @@ class PeerMonitor {
     bool are_datagrams_blocked = false;
     bool awaits_extra_answer = false;
     bool is_lossy = false;
+    bool has_response = false;  // Since the last heartbeat.
     int stride = 1;  // It gets one heartbeat in this many, and its timeouts are that much longer.
     int min_stride = 1;  // From the interval that it has named.
     std::uint64_t last_lost_heartbeat = 0;
@@ -131,6 +135,7 @@ class PeerMonitor {
   Duration get_jitter_timeout() const;
   Duration get_period() const;
   void poll_peer(Peer& peer, Duration local_stall);
+  bool can_omit_heartbeat(const Peer& peer) const;
   void check_silence(Peer& peer);
   void send_ping(const Peer& peer);
   void poll_stream(Peer& peer);

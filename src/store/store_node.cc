@@ -194,9 +194,12 @@ bool StoreNode::handle_data_message(const NodeId& from, ByteView message) {
                                : find_replica(envelope.group, envelope.generation);
         if (replica == nullptr) return;
         store_.admit_revision(envelope.spec_revision);
+        if (std::holds_alternative<AppendResponse>(envelope.message))
+          store_.peers.record_response(from, store_.now);
         replica->handle_raft_message(from, std::move(envelope));
       },
       [&](BatchResult result) {
+        store_.peers.record_response(from, store_.now);
         if (Dispatcher* dispatcher = find_dispatcher(result.partition, result.generation)) {
           dispatcher->handle_result(from, result);
         }
@@ -210,6 +213,7 @@ bool StoreNode::handle_data_message(const NodeId& from, ByteView message) {
           store_.transport.send_message(*reply.id.relayed_client, reply);
       },
       [&](const InstancePosition& position) {
+        store_.peers.record_response(from, store_.now);
         if (Dispatcher* dispatcher = find_dispatcher(position.partition, position.generation)) {
           dispatcher->handle_position(from, position);
         }

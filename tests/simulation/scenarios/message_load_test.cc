@@ -95,6 +95,41 @@ TEST_F(MessageLoadTest, SlowNetworkAddsNoQueriesOrEmptyAppendsToSteadyTraffic) {
   cluster.finish();
 }
 
+TEST_F(MessageLoadTest, TrafficReplacesHeartbeatsAndStatusRepliesOnASlowNetwork) {
+  constexpr int kHostCount = 30;
+  constexpr int kGatewayCount = 4;
+  constexpr int kSecondCount = 2;
+  settings.store_count = settings.instance_count = settings.partition_count = kHostCount;
+  settings.shares_hosts = true;
+  settings.edge_count = kGatewayCount;
+  settings.edge_role = EdgeRole::kGateway;
+  settings.network.latency = 1500us;
+  settings.mean_burst_interval = 1ms;
+  settings.max_burst_packet_count = 1;
+  Cluster& cluster = start_cluster();
+  cluster.run_for(2s);
+  int ping_count = 0;
+  int status_count = 0;
+  int reply_count = 0;
+  int read_count = 0;
+  observe<Ping>([&](const Envelope&, const Ping&) { ++ping_count; });
+  observe<EdgeStatus>([&](const Envelope&, const EdgeStatus&) { ++status_count; });
+  observe<EdgeStatusReply>([&](const Envelope&, const EdgeStatusReply&) { ++reply_count; });
+  observe<ReadEvents>([&](const Envelope&, const ReadEvents&) { ++read_count; });
+  cluster.run_for(kSecondCount * 1s);
+
+  // Every heartbeat to two store nodes and two instances would be 133 per second.
+  EXPECT_LE(ping_count, 80 * kHostCount * kSecondCount);
+  EXPECT_LE(status_count, 220 * kGatewayCount * kSecondCount);
+  EXPECT_LE(reply_count, status_count / 20);
+  EXPECT_LE(read_count, 270 * kSecondCount);
+
+  for (Process* node : {cluster.get_stores()[0], cluster.get_instances()[0]})
+    cluster.get_network().kill(*node, /*is_silent=*/true);
+  cluster.run_for(170ms);
+  EXPECT_EQ(sum_counter(&NodeCounters::leader_failover_count), 1);
+}
+
 TEST_F(MessageLoadTest, ManyIdlePartitionsAllGetTicksAtABoundedTotalRate) {
   settings.partition_count = 300;
   settings.mean_burst_interval = 500us;
