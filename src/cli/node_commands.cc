@@ -212,6 +212,7 @@ int run_store(const ProcessOptions& options, const FunctionRegistry& registry) {
                      options.allows_fault_injection,
                      [] { return Time(std::chrono::system_clock::now()); }};
   store.read_monotonic_clock = get_monotonic_time;
+  if (has_one_cpu()) store.read_host_idle_time = [] { return read_idle_time(); };
   store.holds_only_shards = options.holds_only_shards;
   if (!options.crash_directory.empty()) {
     store.save_suspended_batch = [&options, writer = std::make_shared<BackgroundWriter>(

@@ -1,6 +1,7 @@
 #include "control/cluster_view.h"
 
 #include "control/chain_change.h"
+#include "net/slowdown.h"
 #include "raft/membership.h"
 
 namespace chainkeeper {
@@ -86,6 +87,9 @@ ClusterView::ClusterView(const ClusterSpec& cluster_spec, const NodeRegistry& no
     }
   }
   for (GroupView& group : groups) find_leader(group);
+  for (const KnownNode* store : stores)
+    usual_descheduled_percent += std::min(store->descheduled_percent, kSlowPercent);
+  usual_descheduled_percent /= std::max(static_cast<int>(stores.size()), 1);
   for (const auto& [id, node] : registry.get_nodes()) {
     if (node.report.cluster_id != get_cluster_id()) continue;
     const auto drain = spec.drained_domains.find(node.report.failure_domain);
@@ -127,7 +131,9 @@ bool ClusterView::has_failed_to_load(const NodeReport& instance) const {
 
 bool ClusterView::is_slow(const NodeId& node) const {
   const KnownNode* known = registry.find_live_node(node);
-  return known != nullptr && known->is_slow;
+  return known != nullptr &&
+         known->descheduled_percent >=
+             std::max(kSlowPercent, get_tolerated_percent(usual_descheduled_percent));
 }
 
 bool ClusterView::is_cut_off(const NodeId& instance, std::size_t segment_index,

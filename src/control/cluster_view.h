@@ -72,6 +72,7 @@ struct ClusterView {
   bool is_candidate(const NodeId& node) const;
   // Returns whether an instance has failed to load the current configuration, or its only one.
   bool has_failed_to_load(const NodeReport& instance) const;
+  // Returns whether the peers of `node` may have taken its work, and refuse to return it.
   bool is_slow(const NodeId& node) const;
   // Returns whether `instance` is cut off from the leader of `partition`, or from that of a shard.
   bool is_cut_off(const NodeId& instance, std::size_t segment_index, std::size_t partition) const;
@@ -90,8 +91,9 @@ struct ClusterView {
   std::vector<NodeId> drained_nodes = spec.drained_nodes;  // With those of spec.drained_domains.
   // Set by the controller; see select_reserve_instances. Each has the index of its segment.
   std::vector<std::pair<std::size_t, const KnownNode*>> reserve_instances;
-  std::vector<GroupView> groups;  // In the order of ClusterLayout::list_groups.
-  Time wall_time;                 // Set by the controller, if it has a clock.
+  std::vector<GroupView> groups;      // In the order of ClusterLayout::list_groups.
+  int usual_descheduled_percent = 0;  // Of the store nodes, as in PeerMonitor.
+  Time wall_time;                     // Set by the controller, if it has a clock.
 };
 
 }  // namespace chainkeeper

@@ -55,12 +55,21 @@ bool LoadBalancer::balance_leaders(const ClusterView& view, const StoreTopology&
               return view.groups[partition].leader.node;
             })};
   if (topology.store_counts.size() > 1) add_local_instances(view, role.distribution);
+  // A node whose partitions are led elsewhere only looks idle, and will get them back.
+  std::vector<bool> lacks_partition(nodes.size());
+  for (std::size_t partition = 0; partition < partition_count; ++partition) {
+    if (slots[partition] != kUnplaced &&
+        nodes[slots[partition]] != view.groups[partition].leader.node)
+      lacks_partition[slots[partition]] = true;
+  }
   role.get_move_cost = [&](std::uint32_t partition, std::uint32_t slot) {
     // Every partition waits for the shards, so a node that leads only those stays so.
     const bool is_reserved = view.registry.find_live_node(nodes[slot])->report.holds_only_shards ||
                              (std::ranges::count(slots.subspan(partition_count), slot) > 0 &&
                               std::ranges::count(slots.first(partition_count), slot) == 0);
-    return is_reserved ? std::nullopt : std::optional(placement.get_move_cost(partition, slot));
+    return is_reserved || lacks_partition[slot]
+               ? std::nullopt
+               : std::optional(placement.get_move_cost(partition, slot));
   };
   role.set_size = view.spec.replica_count;
   role.move_partition = std::bind_front(&ReplicaPlacement::move_leader, &placement);

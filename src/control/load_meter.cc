@@ -81,6 +81,8 @@ LoadMeter::Sample LoadMeter::take_sample(const ClusterView& view) const {
     if (node == nullptr) continue;
     sample.busy_seconds[id] = {static_cast<double>(node->report.busy_time / 1.0s),
                                node->report_time};
+    if (const auto& idle_time = node->report.host_idle_time; !idle_time.has_default())
+      sample.idle_seconds[id] = {static_cast<double>(idle_time.value / 1.0s), node->report_time};
   }
   return sample;
 }
@@ -93,6 +95,8 @@ void LoadMeter::add_window(const Sample& start, const Sample& end, MonotonicTime
     window.rates.push_back(compute_rate(first, end.packet_counts[partition]));
   }
   const auto compute_utilization = [&](const NodeId& id) {
+    if (start.idle_seconds.contains(id) && end.idle_seconds.contains(id))
+      return std::max(1 - compute_rate(start.idle_seconds.at(id), end.idle_seconds.at(id)), 0.0);
     const bool has_readings = start.busy_seconds.contains(id) && end.busy_seconds.contains(id);
     return has_readings ? compute_rate(start.busy_seconds.at(id), end.busy_seconds.at(id)) : 0;
   };

@@ -51,6 +51,7 @@ class LoadMeter {
   struct Sample {
     std::vector<Reading> packet_counts;      // By partition; zero without a leader.
     std::map<NodeId, Reading> busy_seconds;  // Of the live nodes and dependent nodes.
+    std::map<NodeId, Reading> idle_seconds;  // Of their hosts, if those have one CPU.
   };
 
   void update_distribution(const ClusterView& view, LoadDistribution distribution);

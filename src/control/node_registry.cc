@@ -5,7 +5,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "net/slowdown.h"
 #include "protocol/report_schedule.h"
 
 namespace chainkeeper {
@@ -26,7 +25,8 @@ void update_rate(KnownNode& node, MonotonicTime now) {
   node.load = std::min(1.0, (node.report.busy_time - node.sampled_busy_time) / elapsed);
   node.sampled_busy_time = node.report.busy_time;
   const Duration descheduled_time = node.report.descheduled_time - node.sampled_descheduled_time;
-  node.is_slow = 100 * (descheduled_time / elapsed) >= kSlowPercent;
+  node.descheduled_percent =
+      static_cast<int>(std::clamp(100 * (descheduled_time / elapsed), 0.0, 100.0));
   node.sampled_descheduled_time = node.report.descheduled_time;
   node.records_per_second = (count - node.sampled_record_count) / elapsed.count();
   node.sampled_record_count = count;

@@ -39,8 +39,7 @@ struct KnownNode {
   std::uint64_t sampled_record_count = 0;
   double load = 0;  // The busy share of its event loop, from 0 to 1.
   Duration sampled_busy_time{};
-  // It is descheduled so often that its peers may have taken its work, and refuse to return it.
-  bool is_slow = false;
+  int descheduled_percent = 0;
   Duration sampled_descheduled_time{};
   MonotonicTime sample_time;
 

@@ -1,7 +1,5 @@
 #include "net/descheduling_meter.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <ctime>
 #include <fstream>
@@ -9,8 +7,7 @@
 
 namespace chainkeeper {
 
-DeschedulingMeter::DeschedulingMeter()
-    : DeschedulingMeter(StealMeter(), sysconf(_SC_NPROCESSORS_ONLN) == 1) {}
+DeschedulingMeter::DeschedulingMeter() : DeschedulingMeter(StealMeter(), has_one_cpu()) {}
 
 DeschedulingMeter::DeschedulingMeter(StealMeter steal_meter, bool has_one_cpu,
                                      std::filesystem::path schedstat_path)

@@ -6,6 +6,8 @@
 
 namespace chainkeeper {
 
+int get_tolerated_percent(int usual_percent) { return std::min(5 * usual_percent / 2, 45); }
+
 // The share of one node varies about as much as the usual share is high, so the margin grows with
 // that. It ends at the point where `other` runs for twice as much of the time as this node.
 bool Slowdown::should_yield_to(const Slowdown& other, int usual_percent) const {

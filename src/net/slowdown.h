@@ -11,6 +11,11 @@ namespace chainkeeper {
 // A node is slow if it is descheduled for this share of the time.
 inline constexpr int kSlowPercent = 25;
 
+// Among nodes that are usually descheduled for `usual_percent` of the time, one with a lower share
+// than this does better with its own work than a neighbor with that of both. Work leaves a node
+// only at a share that is at least 10 points higher.
+int get_tolerated_percent(int usual_percent);
+
 // What a node tells its peers about itself.
 struct Slowdown {
   std::uint8_t descheduled_percent = 0;  // Of the last few hundred milliseconds.

@@ -1,11 +1,26 @@
 #include "net/steal_meter.h"
 
+#include <unistd.h>
+
 #include <algorithm>
+#include <array>
 #include <fstream>
 #include <string>
 #include <utility>
 
 namespace chainkeeper {
+
+bool has_one_cpu() { return sysconf(_SC_NPROCESSORS_ONLN) == 1; }
+
+// proc(5): the fourth column is the idle time, and the fifth that with pending I/O.
+Duration read_idle_time(const std::filesystem::path& path) {
+  std::ifstream input(path);
+  std::string label;
+  input >> label;
+  std::array<std::int64_t, 5> ticks{};
+  for (std::int64_t& count : ticks) input >> count;
+  return Duration{1s} / sysconf(_SC_CLK_TCK) * (ticks[3] + ticks[4]);
+}
 
 StealMeter::StealMeter(std::filesystem::path path)
     : path_(std::move(path)), start_(read_cpu_ticks()) {}

@@ -3,7 +3,15 @@
 #include <cstdint>
 #include <filesystem>
 
+#include "base/monotonic_time.h"
+
 namespace chainkeeper {
+
+bool has_one_cpu();  // Of this machine.
+
+// Returns for how long this machine's CPUs have been idle together, or zero if `path`, which is in
+// the format of /proc/stat, cannot be read.
+Duration read_idle_time(const std::filesystem::path& path = "/proc/stat");
 
 // Measures the share of this virtual machine's CPU time that its host has withheld.
 class StealMeter {

@@ -13,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "base/added_field.h"
 #include "base/codec.h"
 #include "base/shared_bytes.h"
 #include "protocol/disk_report.h"
@@ -214,6 +215,8 @@ struct NodeReport {
   DiskReport disk;
   TableLayouts added_operations;  // The shared operations that it has, and JoinCluster lacked.
   std::uint64_t nonce = 0;        // The last one that a RequestReport had.
+  AddedField<8, Duration>
+      host_idle_time;  // From StoreOptions::read_host_idle_time, if it has that.
 };
 
 struct RequestReport {

@@ -302,16 +302,25 @@ Duration PeerMonitor::get_period() const {
   return std::max(timeouts_.heartbeat_interval, next_heartbeat_time_ - heartbeat_time_);
 }
 
-// No node counts for more than kSlowPercent, so a single slow one changes the mean little.
+// No node counts for more than kSlowPercent above the best one, so a single slow node changes the
+// mean little, and an overload of all nodes shows in full.
 void PeerMonitor::update_usual_descheduled_percent() {
   constexpr Duration kSmoothingTime = 2s;
-  int percent_sum = std::min<int>(transport_.get_slowdown().descheduled_percent, kSlowPercent);
-  int node_count = 1;
-  for (const auto& [incarnation, peer] : peers_) {
-    if (!peer.stream || peer.is_silent || peer.answer_count == 0) continue;
-    percent_sum += std::min<int>(peer.slowdown.descheduled_percent, kSlowPercent);
+  const auto visit_percents = [&](const auto& visit) {
+    visit(transport_.get_slowdown().descheduled_percent);
+    for (const auto& [incarnation, peer] : peers_) {
+      if (peer.stream && !peer.is_silent && peer.answer_count > 0)
+        visit(peer.slowdown.descheduled_percent);
+    }
+  };
+  int min_percent = 100;
+  visit_percents([&](int percent) { min_percent = std::min(min_percent, percent); });
+  int percent_sum = 0;
+  int node_count = 0;
+  visit_percents([&](int percent) {
+    percent_sum += std::min(percent, min_percent + kSlowPercent);
     ++node_count;
-  }
+  });
   usual_descheduled_percent_ += (1.0 * percent_sum / node_count - usual_descheduled_percent_) *
                                 get_period() / (kSmoothingTime + get_period());
 }

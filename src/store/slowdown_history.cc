@@ -30,10 +30,15 @@ void SlowdownHistory::record_sample(const NodeId& node, const Slowdown& slowdown
       std::min(measurement.min_descheduled_percent.value_or(percent), percent);
 }
 
-bool SlowdownHistory::may_return_work(const Slowdown& source, const Slowdown& target,
+bool SlowdownHistory::may_return_work(const Slowdown& source, const NodeId& target_node,
+                                      const Slowdown& target, int usual_percent,
                                       MonotonicTime now) const {
-  const bool is_measuring = start_time_ && now - *start_time_ < kMinMeasurementDuration;
-  return source.may_return_work_to(target) && !(target.has_penalty && is_measuring);
+  if (!target.has_penalty) return true;
+  if (start_time_ && now - *start_time_ < kMinMeasurementDuration) return false;
+  const Slowdown predicted = predict_slowdown(target_node, target, now);
+  return source.may_return_work_to(predicted) ||
+         std::max<int>(predicted.descheduled_percent, kSlowPercent) <
+             get_tolerated_percent(usual_percent);
 }
 
 Slowdown SlowdownHistory::predict_slowdown(const NodeId& node, Slowdown slowdown,

@@ -16,9 +16,10 @@ class SlowdownHistory {
   // `node` has the role at `now`, and reports `slowdown`.
   void record_sample(const NodeId& node, const Slowdown& slowdown, MonotonicTime now);
 
-  // As Slowdown::may_return_work_to, but a `target` with a penalty waits until `source` is
-  // measured.
-  bool may_return_work(const Slowdown& source, const Slowdown& target, MonotonicTime now) const;
+  // As Slowdown::may_return_work_to, for what `target_node` would report with the role. A penalty
+  // for a tolerated share does not count, but each one waits until `source` is measured.
+  bool may_return_work(const Slowdown& source, const NodeId& target_node, const Slowdown& target,
+                       int usual_percent, MonotonicTime now) const;
 
   // Returns what `node`, which reports `slowdown`, would report if it had the role.
   Slowdown predict_slowdown(const NodeId& node, Slowdown slowdown, MonotonicTime now) const;

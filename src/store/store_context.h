@@ -36,6 +36,8 @@ struct StoreOptions {
   // Of the applied entries that all replicas together keep for lagging ones on other nodes.
   std::uint64_t max_retained_log_byte_count = 256 << 20;
   std::function<MonotonicTime()> read_monotonic_clock;  // Optional; see HostClocks.
+  // Only on a host with one CPU, whose instance and kernel leave this node a part of its time.
+  std::function<Duration()> read_host_idle_time;
   disk::Disk* disk = nullptr;  // It must outlive the node. Without one, a power cut loses all.
 };
 
@@ -53,6 +55,14 @@ struct StoreContext {
   bool admit_revision(std::uint64_t revision) {
     spec_revision = std::max(spec_revision, revision);
     return revision == spec_revision;
+  }
+
+  // With one CPU, a successor has only half of its time for a further leadership. So the factor of
+  // two in Slowdown::should_yield_to applies there even if no node is usually descheduled.
+  int get_usual_descheduled_percent() const {
+    constexpr int kMinOneCpuPercent = 10;
+    return std::max(peers.get_usual_descheduled_percent(),
+                    options.read_host_idle_time ? kMinOneCpuPercent : 0);
   }
 
   // Call it for each failover. One failure causes those of many groups at about the same time.

@@ -56,6 +56,9 @@ NodeReport StoreNode::make_report() const {
   report.added_operations = added_operations_;
   report.disk = store_.disk.make_report();
   report.nonce = nonce_;
+  if (store_.options.read_host_idle_time &&
+      store_.layout.protocol_version >= report.host_idle_time.kAddedVersion)
+    report.host_idle_time.value = store_.options.read_host_idle_time();
   replicas_.visit_replicas([&](const Replica& replica) {
     report.replicas.push_back(replica.make_report());
     const Duration clock_offset = replica.get_clock_offset();

@@ -162,12 +162,16 @@ void SegmentRouter::switch_to_better_link() {
     if (!is_preferred && !is_stalled && !slowdown.has_penalty) return;
     if (link.get() == active_ || !link->is_ready_to_take_over()) continue;
     const Slowdown other_slowdown = context_.store.peers.get_slowdown(link->get_id());
-    const int usual_percent = context_.store.peers.get_usual_descheduled_percent();
+    const int usual_percent = context_.store.get_usual_descheduled_percent();
     const bool may_move = link->has_lost_work()
-                              ? slowdowns_.may_return_work(slowdown, other_slowdown, now)
+                              ? slowdowns_.may_return_work(slowdown, link->get_id(), other_slowdown,
+                                                           usual_percent, now)
                               : !other_slowdown.should_yield_to(slowdown, usual_percent);
+    // Batches pass this node too, so no instance gains more than it has, and a remote one adds to
+    // its load.
     const bool is_slower = slowdown.should_yield_to(
-        slowdowns_.predict_slowdown(link->get_id(), other_slowdown, now), usual_percent);
+        slowdowns_.predict_slowdown(link->get_id(), other_slowdown, now),
+        std::max<int>(usual_percent, context_.store.transport.get_slowdown().descheduled_percent));
     if (!is_stalled && !is_slower && !(is_preferred && (may_move || !is_assigned))) continue;
     awaits_build_change_ = !builds_.can_activate(*link, dispatched_batch_);
     if (awaits_build_change_) continue;

@@ -266,7 +266,7 @@ std::optional<NodeId> LeaderSelector::find_faster_leader() const {
     if (voter != store_.transport.get_id() && !store_.slow_links.has_penalty(voter, store_.now) &&
         slowdown.should_yield_to(
             slowdowns_.predict_slowdown(voter, store_.peers.get_slowdown(voter), store_.now),
-            store_.peers.get_usual_descheduled_percent())) {
+            store_.get_usual_descheduled_percent())) {
       return voter;
     }
   }
@@ -275,8 +275,9 @@ std::optional<NodeId> LeaderSelector::find_faster_leader() const {
 
 bool LeaderSelector::verify_transfer(const PartitionState* partition, TransferRequest& request) {
   if (store_.slow_links.has_penalty(request.target, store_.now) ||
-      !slowdowns_.may_return_work(store_.transport.get_slowdown(),
-                                  store_.peers.get_slowdown(request.target), store_.now)) {
+      !slowdowns_.may_return_work(store_.transport.get_slowdown(), request.target,
+                                  store_.peers.get_slowdown(request.target),
+                                  store_.get_usual_descheduled_percent(), store_.now)) {
     return false;
   }
   const auto is_kept = [&](const PeerLink& link) {

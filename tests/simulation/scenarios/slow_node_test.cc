@@ -296,6 +296,61 @@ TEST_P(StolenTimeTest, MuchSlowerHostLosesItsWorkWithinOneSecond) {
   cluster.finish();
 }
 
+// The shares are those of real machines, on which they grow with the load.
+class SteadyStolenTimeTest : public DelayTest {
+ protected:
+  // Returns how often the first partition changes its leader or its instance. The host of its first
+  // leader loses the given shares, and every other one 17%.
+  int count_moves(int leader_percent, int follower_percent, Duration duration) {
+    int move_count = 0;
+    for (Duration elapsed{}; elapsed < duration; elapsed += 20ms) {
+      const Process* leader = wait_for_leader(kFirstPartition).process;
+      const Process* instance = &get_active_instance(0);
+      for (std::size_t host = 0; host < cluster->get_stores().size(); ++host) {
+        Process* store = cluster->get_stores()[host];
+        const int percent =
+            store != first_leader ? 17 : (store == leader ? leader_percent : follower_percent);
+        for (Process* node : {store, cluster->get_instances()[host]}) node->pause(percent * 200us);
+      }
+      cluster->run_for(20ms);
+      move_count += (wait_for_leader(kFirstPartition).process != leader ? 1 : 0) +
+                    (&get_active_instance(0) != instance ? 1 : 0);
+    }
+    return move_count;
+  }
+
+  void SetUp() override {
+    settings.instance_count = settings.partition_count = 3;
+    settings.shares_hosts = true;
+    settings.network.latency = 1500us;
+    settings.mean_burst_interval = 10ms;
+    cluster = &start_cluster();
+    first_leader = wait_for_leader(kFirstPartition).process;
+    ASSERT_EQ(count_moves(17, 17, 5s), 0);
+  }
+
+  Cluster* cluster = nullptr;
+  Process* first_leader = nullptr;
+};
+
+TEST_F(SteadyStolenTimeTest, SomewhatSlowerHostGetsItsWorkBackAfterAFailover) {
+  EXPECT_EQ(count_moves(35, 30, 3s), 0);
+  first_leader->pause(300ms);
+  cluster->run_for(300ms);
+  ASSERT_NE(wait_for_leader(kFirstPartition).process, first_leader);
+  count_moves(35, 30, 5s);
+  EXPECT_EQ(wait_for_leader(kFirstPartition).process, first_leader);
+  cluster->finish();
+}
+
+TEST_F(SteadyStolenTimeTest, MuchSlowerHostLosesItsWorkOnlyOnce) {
+  EXPECT_LE(count_moves(70, 30, 30s), 2);
+  EXPECT_NE(wait_for_leader(kFirstPartition).process, first_leader);
+  EXPECT_EQ(get_active_instance(0).get_id().get_host(),
+            wait_for_leader(kFirstPartition).process->get_id().get_host());
+  cluster->finish();
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, StolenTimeTest, testing::Values(1, 2, 3));
 
 // A loaded node needs many of its turns for each exchange, and a verification expires meanwhile.

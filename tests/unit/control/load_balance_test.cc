@@ -278,6 +278,17 @@ TEST_F(BalancedClusterTest, RelievesSlowMachinesUntilTheClusterIsIdle) {
   EXPECT_THAT(measure_slow_machines(), testing::Pair(testing::Ge(2), 6));
 }
 
+TEST_F(BalancedClusterTest, GivesNoPartitionToAnIdleNodeWhoseOnlyCpuIsBusy) {
+  start_slow_machines();
+  // Each node gets 15% of its host's time, and other processes leave only as much idle.
+  cluster.edit_report = [&](const NodeId& node, NodeReport& report) {
+    if (report.role != NodeRole::kStore) return;
+    report.host_idle_time.value = 1s + (node == first_leader ? 0s : report.busy_time);
+  };
+  cluster.run_for(30s);
+  EXPECT_EQ(measure_slow_machines().first, 3);
+}
+
 TEST_F(BalancedClusterTest, RelievesALeaderWhileAnInstanceKeepsFailing) {
   start_traffic(1);
   set_packet_costs(1ms);
@@ -311,6 +322,21 @@ TEST_F(BalancedClusterTest, RelievesOnlyUndisturbedNodesWhileSomePartitionAlways
   NodeRates rates = measure_rates();
   EXPECT_LT(rates.leaders[first_leader], 3);
   EXPECT_EQ(rates.leaders[disturbed_leader], partitions.size());
+}
+
+TEST_F(BalancedClusterTest, GivesNoPartitionToANodeThatAwaitsItsOwn) {
+  start_traffic(1);
+  set_packet_costs(3ms);
+  for (const GroupStatus& group : std::span(initial_status.groups).first(kPartitionCount)) {
+    if (!contains_node(group.voters, first_leader)) cluster.set_packet_cost(group.leader, 6ms);
+  }
+  cluster.dropped_command = MessageType::kTransferLeadership;
+  cluster.set_paused(first_leader, true);
+  cluster.run_for(400ms);
+  cluster.set_paused(first_leader, false);
+  cluster.run_for(20s);
+  cluster.dropped_command.reset();
+  EXPECT_EQ(measure_rates().leaders[first_leader], 3);
 }
 
 TEST_F(BalancedClusterTest, ANewControllerDoesNotKeepTheCountsOfAFailover) {

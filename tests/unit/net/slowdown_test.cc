@@ -96,6 +96,13 @@ TEST_F(SlowdownTest, MeterOfOneCpuWithoutSchedulerStatisticsCountsOnlyStolenTime
   EXPECT_TRUE(tracker.get_slowdown().has_penalty);
 }
 
+TEST_F(SlowdownTest, IdleTimeIncludesWaitsForInputAndOutputButNoStolenTime) {
+  std::ofstream(path) << "cpu  100 2 30 800 4 5 6 53 70 1\n";
+  EXPECT_EQ(read_idle_time(path), 8040ms);
+  std::filesystem::remove(path);
+  EXPECT_EQ(read_idle_time(path), 0s);
+}
+
 TEST_F(SlowdownTest, MeterOfManyCpusCountsTheStolenShareOfAWait) {
   std::ofstream(path) << "cpu  100 0 0 800 0 0 0 0\n";
   DeschedulingMeter meter(StealMeter(path), /*has_one_cpu=*/false);
