@@ -341,6 +341,7 @@ ParseError parse_packet(ByteView bytes, Direction direction, Packet& packet) {
 ParseError parse_headers(ByteView bytes, Direction direction, Packet& packet) {
   reset_packet(direction, packet);
   const bool is_ipv4 = !bytes.empty() && bytes[0] >> 4U == 4;
+  if (!is_ipv4 && !bytes.empty() && bytes[0] >> 4U != 6) return ParseError::kBadIpVersion;
   if (!read_quoted_ip_header(bytes, is_ipv4, packet)) return ParseError::kTruncatedIpHeader;
   if (packet.is_fragment()) return ParseError::kBadFragment;
   if (packet.protocol == kUdp && packet.payload.size() >= udp::kHeaderBytes) {
