@@ -50,6 +50,7 @@ void EdgeServer::handle_datagram(const SocketAddress& from, const IngressHeader&
   }
   const MonotonicTime now = context_.store.now;
   Edge& edge = get_or_add_edge(header.edge_incarnation, from);
+  edge.deadline = MonotonicTime::min();
   edge.address = from;
   edge.sends_commands = header.sends_commands;
   if (holds_packets && !edge.flushes) edge.flushes.emplace(context_.state.get_checkpoint().batch);
@@ -85,11 +86,17 @@ void EdgeServer::handle_continuation(const IngressContinuation& header, ByteRead
   // Only the base in a full header excludes the segments that were meant for an earlier leader.
   if (found == edges_.end() || found->second.max_datagram_byte_count == 0) return;
   Edge& edge = found->second;
+  edge.deadline = MonotonicTime::min();
   edge.stream.handle_segment(segment_header, reader.get_remaining(), datagram_byte_count,
                              [&](ByteView frame) { return accept_frame(edge, frame); });
 }
 
 MonotonicTime EdgeServer::poll() {
+  const std::tuple position(context_.raft.get_applied_index(), context_.gate.get_flushed_index(),
+                            context_.gate.find_limit() == nullptr);
+  if (std::exchange(log_position_, position) != position) {
+    for (auto& [id, edge] : edges_) edge.deadline = MonotonicTime::min();
+  }
   report_delay();
   MonotonicTime deadline = stamper_.poll();
   for (auto entry = edges_.begin(); entry != edges_.end();) {
@@ -98,7 +105,9 @@ MonotonicTime EdgeServer::poll() {
       close_edge(edge);
       entry = edges_.erase(entry);
     } else {
-      deadline = std::min(deadline, poll_edge(edge));
+      if (context_.store.now >= edge.deadline || edge.is_window_full || !context_.proposals.empty())
+        edge.deadline = poll_edge(edge);
+      deadline = std::min(deadline, edge.deadline);
       ++entry;
     }
   }
@@ -354,16 +363,22 @@ void EdgeServer::report_delay() {
   const Time lost_time = state.get_progress().find_lost_stamp_time();
   oldest_time = std::min(oldest_time, lost_time);
   bool has_second_pass = lost_time != kNever;
-  for (const auto& [id, edge] : edges_) {
-    const EdgeSession& session = get_session(id);
-    has_second_pass |= edge.acknowledged < session.second_pass_end;
-    // Only the session shows a new leader that an edge which has exited sent commands.
-    if (edge.sends_commands || !session.has_packets) continue;
-    const std::deque<OutcomeFrame>& frames = session.frames;
-    const auto frame = std::ranges::upper_bound(frames, edge.acknowledged, {}, &OutcomeFrame::end);
-    if (frame != frames.end()) oldest_time = std::min(oldest_time, frame->stamps.max_time);
+  for (auto& [id, edge] : edges_) {
+    if (edge.deadline == MonotonicTime::min()) find_unacknowledged_packets(edge);
+    oldest_time = std::min(oldest_time, edge.oldest_stamp_time);
+    has_second_pass |= edge.has_second_pass;
   }
   delay_reporter_.record_oldest_stamp(oldest_time, has_second_pass);
+}
+
+void EdgeServer::find_unacknowledged_packets(Edge& edge) const {
+  const EdgeSession& session = get_session(edge.id);
+  edge.has_second_pass = edge.acknowledged < session.second_pass_end;
+  const std::deque<OutcomeFrame>& frames = session.frames;
+  const auto frame = std::ranges::upper_bound(frames, edge.acknowledged, {}, &OutcomeFrame::end);
+  // Only the session shows a new leader that an edge which has exited sent commands.
+  const bool has_packets = !edge.sends_commands && session.has_packets && frame != frames.end();
+  edge.oldest_stamp_time = has_packets ? frame->stamps.max_time : kNever;
 }
 
 // The caller erases `edge`. It forfeits the outcomes that it lacks.

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <tuple>
 
 #include "protocol/datagram_stream.h"
 #include "protocol/edge_frames.h"
@@ -56,6 +57,12 @@ class EdgeServer {
     std::optional<MonotonicTime> acknowledge_deadline;
     MonotonicTime last_send_time;
 
+    // Invariant: these three stay valid until a datagram of the edge, a change of `log_position_`,
+    // a proposal, or `deadline`. So a datagram costs little for each other edge.
+    MonotonicTime deadline = MonotonicTime::min();  // Of poll_edge.
+    Time oldest_stamp_time = kNever;                // Of its packets that may not have left.
+    bool has_second_pass = false;                   // Among those.
+
     std::optional<FlushAnnouncer> flushes;  // If the edge holds packets itself.
     std::optional<MonotonicTime> flush_notice_deadline;
   };
@@ -72,6 +79,7 @@ class EdgeServer {
   StreamOutput& prepare_output(Edge& edge);
   void send_report(Edge& edge, bool is_probe);
   void report_delay();
+  void find_unacknowledged_packets(Edge& edge) const;
   void close_edge(Edge& edge);
   bool evict_idle_edge();
   bool has_expired(const Edge& edge) const;
@@ -80,6 +88,8 @@ class EdgeServer {
   Stamper stamper_;
   DelayReporter delay_reporter_{context_};
   std::map<EdgeId, Edge> edges_;
+  // At the last poll: the applied index, the flushed one, and whether the gate was open.
+  std::tuple<LogIndex, LogIndex, bool> log_position_;
   StreamOutput output_;
   // Above every offset of an expired edge's stream, which that edge may still remember.
   std::uint64_t first_stream_offset_ = 0;
