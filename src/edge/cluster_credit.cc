@@ -10,6 +10,7 @@ namespace {
 constexpr double kMinGain = 1.0 / 8;
 constexpr double kProbeGain = 1.25;
 constexpr double kMaxGain = 2;
+constexpr double kLossGain = 0.7;
 constexpr Duration kSaturationHoldDuration = 1s;
 constexpr Duration kMinCostOnFullUplink = 10us;
 constexpr double kRateWeight = 4;
@@ -109,7 +110,9 @@ double ClusterCredit::compute_rate(bool has_waiting_packets) const {
   if (is_testing_excess()) return max_mean_rate_.get_value() / 2;
   const double rate = (has_waiting_packets ? max_mean_rate_ : max_frame_rate_).get_value();
   // On a full uplink the highest rate is that of a moment when other partitions sent less.
-  const double shared_rate = is_uplink_full() && get_excess() > 0s ? mean_rate_ : rate;
+  // A buffer that is short against the horizon overflows before its delay lowers the gain enough.
+  const double loss_gain = now_ < loss_time_ + get_horizon() ? kLossGain : 1;
+  const double shared_rate = is_uplink_full() && get_excess() > 0s ? loss_gain * mean_rate_ : rate;
   // The earlier load yields only at twice the limit, so a flood through one edge takes nothing from
   // the other edges. It ignores the uplink, whose delay may be that of a new path.
   return std::max(

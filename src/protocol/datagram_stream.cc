@@ -12,6 +12,9 @@ constexpr std::size_t kMinStreamPayloadBytes = 210 + kDatagramTrailerBytes;
 // After a loss this many frames share no packet. The path may drop large ones, which PathMtu cannot
 // learn from the sizes of their parts.
 constexpr int kUnsharedFrameCount = 1024;
+// A queue drops the datagrams of one system call (UDP_SEGMENT) together, so a long run may never
+// fit one that other streams keep filled. A short datagram after this many ends the run.
+constexpr std::size_t kMaxResentRunLength = 8;
 
 }  // namespace
 
@@ -40,8 +43,10 @@ std::size_t DatagramStream::resend_lost_segments(StreamOutput& output) {
   std::size_t count = 0;
   unshared_frame_count_ = kUnsharedFrameCount;
   window_.resend_lost_segments([&](std::uint64_t offset, std::uint32_t serial, ByteView bytes) {
-    ++count;
-    return send_segment({offset, serial}, bytes, /*is_first=*/false, output);
+    const SendWindow::SentSegment sent =
+        send_segment({offset, serial}, bytes, /*is_first=*/false, output);
+    if (++count % kMaxResentRunLength == 0) send_report(/*is_probe=*/false, output);
+    return sent;
   });
   // This small datagram reveals a repeated loss after one round trip.
   send_report(/*is_probe=*/true, output);

@@ -73,5 +73,32 @@ TEST(CostlyBatchTest, BacklogLeavesInLargeBatches) {
   EXPECT_GT(model.run_for(1s, 1.4).size(), 0.9 * model.get_capacity());
 }
 
+// Returns the packets that a backlog sends in 0.9 s with a round trip of 20 ms, once its uplink
+// has a wait of 12 ms. That overflows once, or all the time.
+std::uint64_t count_sent_packets(bool repeats_overflow) {
+  ClusterCredit credit(kDefaultTargetDelay);
+  MonotonicTime now{1000s};
+  std::deque<std::pair<MonotonicTime, ClusterCredit::Mark>> frames;
+  std::uint64_t first_count = 0;
+  for (int tick = 0; tick < 1100; ++tick, now += 1ms) {
+    FrameDelays delays{.uplink = tick < 200 ? 0ms : 12ms};
+    delays.batch.add_delay(BatchStep::kCommit, 5ms);
+    for (; !frames.empty() && frames.front().first + 20ms <= now; frames.pop_front())
+      credit.retire_frame(frames.front().second, frames.front().first, delays);
+    credit.poll(/*has_waiting_packets=*/true, now);
+    if (tick == 200) first_count = credit.get_mark().record_count;
+    if (tick == 200 || (tick > 200 && repeats_overflow)) credit.record_lost_segments();
+    int count = 0;
+    for (; count < 100 && credit.has_credit(); ++count) credit.record_sent_packet(1000);
+    if (count > 0) frames.emplace_back(now, credit.get_mark());
+  }
+  return credit.get_mark().record_count - first_count;
+}
+
+TEST(ShortBufferTest, RepeatedOverflowLowersTheRateFurtherThanItsDelay) {
+  EXPECT_LT(count_sent_packets(/*repeats_overflow=*/true),
+            0.9 * static_cast<double>(count_sent_packets(/*repeats_overflow=*/false)));
+}
+
 }  // namespace
 }  // namespace chainkeeper::shared_host_model

@@ -33,6 +33,8 @@ class StreamEnd final : public Transport {
     sent_byte_count += byte_count;
     if (datagram[0] == 1)
       largest_segment_byte_count = std::max(largest_segment_byte_count, byte_count);
+    if (datagram[0] == 0 && run_length_ > max_run_length) path_.resize(path_.size() - run_length_);
+    run_length_ = datagram[0] == 0 ? 0 : run_length_ + 1;
     if (byte_count > path_byte_count || draw_chance(loss_percent)) return;
     for (int count = draw_chance(reorder_percent) ? 2 : 1; count > 0; --count) {
       path_.emplace(draw_chance(reorder_percent) ? path_.begin() : path_.end(), datagram.begin(),
@@ -61,6 +63,8 @@ class StreamEnd final : public Transport {
 
   DatagramStream stream;
   std::size_t path_byte_count = kMaxDatagramBytes;
+  // The path drops a longer run of continuations as a whole. It requires that no other is lost.
+  std::size_t max_run_length = SIZE_MAX;
   unsigned loss_percent = 0;
   unsigned reorder_percent = 0;  // As many are duplicated.
   unsigned refusal_percent = 0;
@@ -93,6 +97,7 @@ class StreamEnd final : public Transport {
   std::mt19937 random_;
   StreamOutput output_{*this};
   MonotonicTime now_;
+  std::size_t run_length_ = 0;
   std::deque<Bytes> path_;
   std::deque<Bytes> expected_frames_;
 };
@@ -136,6 +141,13 @@ TEST(DatagramStreamTest, ResendsOnlyWhatWasLost) {
   const int round_count = exchange_frames(first, second, 500);
   EXPECT_LT(first.sent_byte_count, first.frame_byte_count * 111 / 100);
   EXPECT_GT(first.frame_byte_count / round_count, 64'000);
+}
+
+TEST(DatagramStreamTest, ResentSegmentsPassAQueueThatDropsLongRuns) {
+  StreamEnd first(1);
+  StreamEnd second(2);
+  first.max_run_length = second.max_run_length = 10;
+  EXPECT_LT(exchange_frames(first, second, 20), 200);
 }
 
 TEST(DatagramStreamTest, FollowsABlackHoleInEachDirectionAndItsEnd) {
