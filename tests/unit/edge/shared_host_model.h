@@ -138,7 +138,8 @@ class Model {
         if (step == kInstanceStep) {
           const Duration work = std::min(cpu_time, batch.remaining_work);
           cpu_time -= work;
-          if ((batch.remaining_work -= work) > 0s) break;
+          batch.remaining_work -= work;
+          if (batch.remaining_work > 0s) break;
         }
         batch.arrival_time = now_ + hop_delay;
         if (step + 1 < steps_.size()) {
