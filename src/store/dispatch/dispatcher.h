@@ -25,6 +25,8 @@ class Dispatcher {
   void handle_hang(const NodeId& instance, const HangNotice& notice);
   MonotonicTime poll();
 
+  // Returns the last batch whose commit entry is proposed.
+  BatchIndex get_proposed_batch() const { return proposed_batch_; }
   // Returns why the partition is halted or suspended, if it is.
   std::optional<AlarmEntry> find_alarm() const;
   InstanceAssignment list_eligible_instances() const;

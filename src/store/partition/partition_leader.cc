@@ -82,8 +82,10 @@ MonotonicTime PartitionLeader::poll() {
     dispatcher_.emplace(context_);
   }
   const MonotonicTime dispatch_deadline = get_dispatcher().poll();
+  const MonotonicTime close_time =
+      edges_.get_stamper().record_proposed_commit(dispatcher_->get_proposed_batch());
   log_alarm();
-  return std::min(edge_deadline, dispatch_deadline);
+  return std::min({edge_deadline, dispatch_deadline, close_time});
 }
 
 void PartitionLeader::log_alarm() {

@@ -12,6 +12,10 @@ namespace {
 constexpr std::size_t kMaxBatchBytes = std::size_t{504} << 10U;
 // A batch waits this long for the remaining frames of a burst.
 constexpr Duration kMaxBurstDuration = 300us;
+// A batch leaves with the first commit within these multiples of the pacer's interval. See
+// journal/shared-appends.md.
+constexpr double kMinIntervalFactor = 0.5;
+constexpr double kMaxIntervalFactor = 2;
 // An idle partition gets a tick in one of every few slots of this length, so that a cluster with
 // many partitions has not many more ticks. The slots start at Raft's heartbeats.
 constexpr Duration kTickSlotDuration = 100ms;
@@ -334,9 +338,7 @@ MonotonicTime Stamper::poll() {
   add_clock_step(/*has_records=*/false);
   add_due_progress();
   if (!open_entry_.empty()) {
-    if (pacer_.awaits_commit()) return MonotonicTime::max();
-    const MonotonicTime close_time = std::max(pacer_.get_next_batch_time(), open_time_) +
-                                     (awaits_more_ ? kMaxBurstDuration : 0s);
+    const MonotonicTime close_time = get_latest_close_time();
     if (now < close_time) return close_time;
   }
   const bool is_idle = open_entry_.empty() &&
@@ -357,6 +359,28 @@ MonotonicTime Stamper::poll() {
     open_run({.end_time = time_}, 0);
   close_batch();
   return MonotonicTime::max();
+}
+
+MonotonicTime Stamper::record_proposed_commit(BatchIndex batch) {
+  if (std::exchange(last_commit_batch_, batch) >= batch || open_entry_.empty())
+    return MonotonicTime::max();
+  if (context_.store.now < get_close_time(kMinIntervalFactor)) return get_latest_close_time();
+  close_batch();
+  return MonotonicTime::max();
+}
+
+// Returns when the open batch is due, if the pacer's interval is scaled by `interval_factor`.
+MonotonicTime Stamper::get_close_time(double interval_factor) const {
+  if (pacer_.awaits_commit()) return MonotonicTime::max();
+  const auto interval = std::chrono::duration_cast<Duration>(
+      (pacer_.get_next_batch_time() - last_batch_time_) * interval_factor);
+  return std::max(last_batch_time_ + interval, open_time_) +
+         (awaits_more_ ? kMaxBurstDuration : 0s);
+}
+
+MonotonicTime Stamper::get_latest_close_time() const {
+  const bool expects_commit = last_commit_batch_ < last_batch_;
+  return get_close_time(expects_commit ? kMaxIntervalFactor : 1);
 }
 
 MonotonicTime Stamper::get_tick_time() const {

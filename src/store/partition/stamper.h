@@ -49,6 +49,11 @@ class Stamper {
   // Proposes the open batch, or a tick if the partition is idle. Returns the next deadline.
   MonotonicTime poll();
 
+  // `batch` is the last one whose commit is proposed. If that is new, an open batch that is nearly
+  // due is proposed too, so that both entries share their append and its acknowledgement.
+  // Returns the next deadline.
+  MonotonicTime record_proposed_commit(BatchIndex batch);
+
  private:
   bool has_open_window(EdgeId edge) const;
   bool is_live() const { return context_.store.layout.clock_mode == ClockMode::kLive; }
@@ -58,6 +63,8 @@ class Stamper {
   Time find_step_end() const;
   bool has_exact_backlog() const;
   bool needs_new_run(const RecordRun& run) const;
+  MonotonicTime get_close_time(double interval_factor) const;
+  MonotonicTime get_latest_close_time() const;
   void add_due_progress();
   void add_clock_step(bool has_records);
   void add_progress(const Progress& progress);
@@ -96,7 +103,8 @@ class Stamper {
   Duration reported_clock_offset_{};
   std::uint64_t accepted_byte_count_;
   MonotonicTime last_batch_time_;
-  BatchIndex last_batch_;  // Proposed.
+  BatchIndex last_batch_;                                                 // Proposed.
+  BatchIndex last_commit_batch_ = context_.state.get_checkpoint().batch;  // Likewise.
   // These three include the records that are accepted and not yet stamped.
   std::uint64_t next_sequence_;
   std::uint64_t reload_end_sequence_;

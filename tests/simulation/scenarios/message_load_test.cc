@@ -130,6 +130,44 @@ TEST_F(MessageLoadTest, TrafficReplacesHeartbeatsAndStatusRepliesOnASlowNetwork)
   EXPECT_EQ(sum_counter(&NodeCounters::leader_failover_count), 1);
 }
 
+TEST_F(MessageLoadTest, PipelinedStampsShareTheirAppendsWithCommits) {
+  settings.partition_count = 1;
+  settings.function_types = {"nat"};
+  settings.network.latency = 2ms;
+  settings.mean_burst_interval = 500us;
+  Cluster& cluster = start_cluster();
+  cluster.run_for(1s);
+  std::size_t batch_count = 0;
+  std::size_t response_count = 0;
+  observe<ProcessBatch>([&](const Envelope&, const ProcessBatch&) { ++batch_count; });
+  observe<RaftEnvelope>([&](const Envelope&, const RaftEnvelope& raft) {
+    if (raft.group == kFirstPartition && std::holds_alternative<AppendResponse>(raft.message))
+      ++response_count;
+  });
+  cluster.run_for(3s);
+
+  ASSERT_GT(batch_count, 100);
+  EXPECT_LT(response_count, batch_count * 7 / 4);  // Separate appends need over two each.
+  cluster.finish();
+}
+
+TEST_F(MessageLoadTest, StampsDoNotWaitForACommitThatIsWithheld) {
+  settings.partition_count = 1;
+  settings.network.latency = 2ms;
+  settings.mean_burst_interval = 500us;
+  Cluster& cluster = start_cluster();
+  cluster.run_for(1s);
+  withhold_commits(300ms);
+  cluster.run_for(100ms);
+  const PartitionReport before = get_partition_report(0);
+  cluster.run_for(100ms);
+  const PartitionReport after = get_partition_report(0);
+
+  ASSERT_EQ(after.committed_record_count, before.committed_record_count);
+  EXPECT_GT(after.stamped_record_count, before.stamped_record_count);
+  cluster.finish();
+}
+
 TEST_F(MessageLoadTest, ManyIdlePartitionsAllGetTicksAtABoundedTotalRate) {
   settings.partition_count = 300;
   settings.mean_burst_interval = 500us;
