@@ -9,11 +9,11 @@ namespace {
 
 class FrameSpacingTest : public Scenario {
  protected:
-  Cluster& start_mesh(int edge_count, int partition_count = 6) {
+  Cluster& start_mesh(int edge_count, int partition_count = 6, Duration burst_interval = 250us) {
     settings.partition_count = partition_count;
     settings.store_count = 6;
     settings.edge_count = edge_count;
-    settings.mean_burst_interval = 250us * edge_count;
+    settings.mean_burst_interval = burst_interval * edge_count;
     settings.network = {.latency = 1ms, .jitter = 1ms, .send_cost = 60us};
     Cluster& cluster = start_cluster();
     observe<IngressHeader>([this](const Envelope&, const IngressHeader&) { ++ingress_count_; });
@@ -46,7 +46,8 @@ TEST_F(FrameSpacingTest, LeadersSpaceTheFramesOfManyEdges) {
 }
 
 TEST_F(FrameSpacingTest, PartitionsOfOneStoreNodeShareTheirBursts) {
-  Cluster& cluster = start_mesh(/*edge_count=*/8, /*partition_count=*/24);
+  // At this load most streams have a packet for each burst.
+  Cluster& cluster = start_mesh(/*edge_count=*/8, /*partition_count=*/24, /*burst_interval=*/125us);
   std::set<std::tuple<const Process*, const Process*, MonotonicTime>> bursts;
   observe<IngressHeader>([&](const Envelope& envelope, const IngressHeader& header) {
     bursts.emplace(envelope.from, envelope.to, header.send_time);

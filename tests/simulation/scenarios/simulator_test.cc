@@ -30,8 +30,7 @@ class AlteredPacketTest : public Scenario {
     Cluster& cluster = start_cluster();
     cluster.get_network().add_observer([this, get_offset](const Envelope& envelope) {
       envelope.visit<IngressHeader>([&](const IngressHeader&) {
-        if (read_edge_segment<IngressHeader>(envelope).bytes.size() <
-                kIngressFrameHeaderBytes + 50 ||
+        if (!has_only_packets(read_edge_segment<IngressHeader>(envelope).bytes) ||
             std::exchange(is_altered_, true))
           return;
         envelope.bytes.get_mutable_data()[get_offset(envelope.bytes.size())] ^= 1U;
@@ -43,6 +42,15 @@ class AlteredPacketTest : public Scenario {
   }
 
  private:
+  // The last byte of a tick is its kind, and a changed kind causes another violation.
+  static bool has_only_packets(ByteView frame) {
+    if (frame.size() < kIngressFrameHeaderBytes + 50) return false;
+    for (ByteReader reader(frame.subspan(kIngressFrameHeaderBytes)); !reader.is_at_end();) {
+      if (!is_packet(read_record(reader).kind)) return false;
+    }
+    return true;
+  }
+
   bool is_altered_ = false;
 };
 
