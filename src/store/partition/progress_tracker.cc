@@ -15,6 +15,8 @@ constexpr Duration kLateGatewayTimeout = 2s;
 constexpr Duration kMinOutageDuration = 3s;
 // A running gateway finds the leader and sends its waiting packets within this time.
 constexpr Duration kResubmissionTimeout = 2s;
+// Without a suspension, a failover leaves the logged progress at most this far behind the timeout.
+constexpr Duration kMaxProgressLag = 5 * kProgressInterval;
 
 }  // namespace
 
@@ -22,7 +24,11 @@ Progress ProgressTracker::compute_progress(const Progress& previous) {
   const StoreContext& store = context_.store;
   const std::map<EdgeId, ReportedEdge>& edges = store.edges.get_edges();
   const Time previous_time = std::exchange(now_, context_.clock.get_time(store.host_now));
-  if (previous_time != Time{} && now_ - previous_time > kMinOutageDuration)
+  // The previous leader may have been replaced while it had suspended the timeout.
+  const bool inherits_suspension =
+      timeout_time_ == Time{} && resubmission_deadline_ == MonotonicTime{} &&
+      now_ - previous.complete_until > store.options.node.timeouts.edge_timeout + kMaxProgressLag;
+  if (previous_time != Time{} && (now_ - previous_time > kMinOutageDuration || inherits_suspension))
     resubmission_deadline_ = store.now + kResubmissionTimeout;
   std::erase_if(converted_losses_, [&](const auto& entry) { return !edges.contains(entry.first); });
   for (const auto& [id, edge] : edges) {
