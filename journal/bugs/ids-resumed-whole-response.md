@@ -7,6 +7,7 @@
 **Cause.** Only `206` responses [joined a file](../ids-file-ranges.md).
 
 **Fix.** The bytes that the body's log already has join the file when the response ends early. The client can resume before that, so a range whose file lacks the bytes before it also searches its subscriber's flows.
+Two faults of this fix: [eviction](ids-interrupted-downloads-evict-ranges.md) and [a missing mark](ids-ended-response-sets-no-mark.md).
 Joining each `200` as it arrives was rejected, because every download would be replicated twice. A response without a length still has another key than its ranges.
 
 **Test.** `IdsFileRangeTest.AResumptionJoinsAWholeResponseHoweverThatHasStopped` replaces `IdsFileRangeLimitTest.AWholeResponseNeverJoins`, which asserted the miss.

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "application/application_inspector.h"
+#include "application/protocol_detection.h"
 
 namespace chainkeeper::ids {
 namespace {
@@ -59,18 +60,27 @@ bool has_one_service_port(const FlowKey& key) {
   return (key.local_port < kFirstUnprivilegedPort) != (key.remote_port < kFirstUnprivilegedPort);
 }
 
-// The protocol parsers need one client, so the first bytes of a stream overrule the order of the
-// SYNs if only the other role sends such bytes.
+// Returns whether the segment has the first bytes of its stream, and they start no message of its
+// sender's role.
+bool starts_stream_outside_role(const Inspection& inspection) {
+  const Packet& packet = inspection.packet;
+  const Stream& stream = inspection.get_stream();
+  return !inspection.flow.is_opening && !inspection.is_payload_discarded &&
+         !packet.payload.empty() && stream.get_next_position() == kOrigin &&
+         stream.starts_at(packet.tcp_sequence) &&
+         !matches_protocol_signature(packet, inspection.is_to_server(), get_text(packet.payload));
+}
+
+bool has_detected_application(const Flow& flow) {
+  return flow.application != Application::kUnknown && flow.application != Application::kFailed;
+}
+
+// The protocol parsers need one client, so the first message overrules the order of the SYNs.
 void correct_ambiguous_roles(const Inspection& inspection) {
   const Packet& packet = inspection.packet;
   Flow& flow = inspection.flow;
-  const Stream& stream = inspection.get_stream();
-  const std::string_view bytes = get_text(packet.payload);
-  if (!flow.is_opening && !inspection.is_payload_discarded &&
-      stream.get_next_position() == kOrigin && stream.starts_at(packet.tcp_sequence) &&
-      (flow.application == Application::kUnknown || flow.application == Application::kFailed) &&
-      matches_protocol_signature(packet, !inspection.is_to_server(), bytes) &&
-      !matches_protocol_signature(packet, inspection.is_to_server(), bytes)) {
+  if (!has_detected_application(flow) && starts_stream_outside_role(inspection) &&
+      matches_protocol_signature(packet, !inspection.is_to_server(), get_text(packet.payload))) {
     flow.client_direction = reverse_direction(flow.client_direction);
   }
 }
@@ -302,6 +312,17 @@ void ConnectionTracker::store_handshake(const Inspection& inspection, const Hand
 void ConnectionTracker::erase_row(const FlowKey& key, Flow& flow) {
   if (flow.has_handshake_row) handshakes_.find(key).erase();
   flow.has_handshake_row = false;
+}
+
+bool ConnectionTracker::contradicts_roles(const Inspection& inspection) {
+  const Flow& flow = inspection.flow;
+  if (!has_detected_application(flow) || !starts_stream_outside_role(inspection)) return false;
+  // A possible prefix counts too, because the peer's window can cut the first segment.
+  return detect_application({.bytes = get_text(inspection.packet.payload),
+                             .is_to_server = !inspection.is_to_server(),
+                             .is_midway = true,
+                             .accepts_any_method = flow.application == Application::kHttp}) !=
+         Application::kFailed;
 }
 
 void ConnectionTracker::record_packet(Inspection& inspection) {

@@ -37,6 +37,10 @@ class ConnectionTracker {
   // Applies a packet of any protocol to its flow, before its payload is inspected.
   void record_packet(Inspection& inspection);
 
+  // For a flow with ambiguous roles. Returns whether both streams start as the same role, so that
+  // the parsers would miss this one's messages.
+  static bool contradicts_roles(const Inspection& inspection);
+
   // Applies the FIN or RST of a member, after its payload has been inspected.
   static void record_close(const Inspection& inspection);
 

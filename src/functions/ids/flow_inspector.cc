@@ -70,8 +70,11 @@ bool FlowInspector::inspect_packet(Inspection& inspection) {
   const bool is_editable = normalizer_.edit_segment(inspection);
   const Membership membership =
       is_editable ? connections_.apply_handshake(inspection) : Membership::kInvalid;
-  const std::optional<DropReason> drop_reason =
+  std::optional<DropReason> drop_reason =
       is_editable ? normalizer_.check_segment(inspection, membership) : DropReason::kInvalidSegment;
+  if (flow.has_ambiguous_roles && !drop_reason && ConnectionTracker::contradicts_roles(inspection))
+      [[unlikely]]
+    drop_reason = DropReason::kInvalidSegment;
   if (drop_reason || membership != Membership::kMember) [[unlikely]] {
     if (!drop_reason && membership == Membership::kInvalid)
       reporter_.report_anomaly(packet, inspection.context, "stream.unexpected_syn_ack");

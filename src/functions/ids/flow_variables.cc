@@ -5,9 +5,15 @@
 #include "stage_search.h"
 
 namespace chainkeeper::ids {
+namespace {
+
+std::uint64_t make_uncertainty_mark(std::uint64_t name_hash) { return ~name_hash; }
+
+}  // namespace
 
 void FlowVariables::load(const BufferStore& buffers, const Inspection& inspection) {
   buffers.load(inspection.get_owner(Direction::kOutbound), BlobKind::kFlowbits, words_);
+  has_ambiguous_roles_ = inspection.flow.has_ambiguous_roles;
 }
 
 void FlowVariables::store(BufferStore& buffers, Inspection& inspection) const {
@@ -18,12 +24,16 @@ void FlowVariables::store(BufferStore& buffers, Inspection& inspection) const {
 }
 
 bool FlowVariables::passes_tests(const Rule& rule) const {
-  const auto passes = [&](const auto& option) { return !option.is_test() || passes_test(option); };
+  const auto passes = [&](const auto& option) {
+    return !option.is_test() ||
+           (is_uncertain(option) ? rule.action != Action::kPass : passes_test(option));
+  };
   return std::ranges::all_of(rule.flowbits, passes) &&
          std::ranges::all_of(rule.flow_integers, passes);
 }
 
 void FlowVariables::apply_changes(const Rule& rule) {
+  if (has_ambiguous_roles_) mark_uncertain_changes(rule);
   for (const Flowbit& bit : rule.flowbits) {
     if (bit.is_test()) continue;
     for (const std::uint64_t name_hash : bit.name_hashes) {
@@ -37,6 +47,38 @@ void FlowVariables::apply_changes(const Rule& rule) {
   }
   for (const FlowInteger& integer : rule.flow_integers) {
     if (!integer.is_test()) change_integer(integer);
+  }
+}
+
+bool FlowVariables::is_uncertain(const Flowbit& bit) const {
+  return std::ranges::any_of(
+      bit.name_hashes, [&](std::uint64_t name_hash) { return has_uncertainty_mark(name_hash); });
+}
+
+bool FlowVariables::is_uncertain(const FlowInteger& integer) const {
+  return has_uncertainty_mark(integer.name_hash) ||
+         (integer.is_operand_variable && has_uncertainty_mark(integer.operand));
+}
+
+bool FlowVariables::has_uncertainty_mark(std::uint64_t name_hash) const {
+  return has_ambiguous_roles_ && std::ranges::count(words_, make_uncertainty_mark(name_hash)) > 0;
+}
+
+// A rule that uses an uncertain variable makes its other changes uncertain too.
+void FlowVariables::mark_uncertain_changes(const Rule& rule) {
+  const auto is_uncertain_option = [&](const auto& option) { return is_uncertain(option); };
+  if (!rule.depends_on_roles() && std::ranges::none_of(rule.flowbits, is_uncertain_option) &&
+      std::ranges::none_of(rule.flow_integers, is_uncertain_option)) {
+    return;
+  }
+  const auto add_mark = [&](std::uint64_t name_hash) {
+    if (!has_uncertainty_mark(name_hash)) words_.push_back(make_uncertainty_mark(name_hash));
+  };
+  for (const Flowbit& bit : rule.flowbits) {
+    if (!bit.is_test()) std::ranges::for_each(bit.name_hashes, add_mark);
+  }
+  for (const FlowInteger& integer : rule.flow_integers) {
+    if (!integer.is_test()) add_mark(integer.name_hash);
   }
 }
 

@@ -264,6 +264,21 @@ class IntrusionDetector : public Function {
   PacketNumberer numberer_;
 };
 
+// An alert rule that tests a bit and also changes it only avoids repeating itself.
+void add_exempting_host_bits(const Rule& rule, Settings& settings) {
+  for (const HostBit& bit : rule.host_bits) {
+    const auto changes_bit = [&](const HostBit& other) {
+      return !other.is_test() && other.name_hash == bit.name_hash;
+    };
+    if (!bit.is_test() ||
+        (rule.action == Action::kAlert && std::ranges::any_of(rule.host_bits, changes_bit))) {
+      continue;
+    }
+    settings.exempting_host_bits.emplace(
+        bit.name_hash, (bit.operation == BitOperation::kIsSet) == (rule.action == Action::kPass));
+  }
+}
+
 // Other rules' payload keywords may set the variables that the rule tests.
 bool depends_on_stream(const Rule& rule) {
   return rule.tests_host_bits() ||
@@ -285,6 +300,7 @@ FunctionFactory load_detector(ConfigReader& config, const AddressPlan& plan) {
       settings.has_payload_drop_rules |= rule.action == Action::kDrop;
       settings.has_payload_pass_rules |= rule.action == Action::kPass;
     }
+    add_exempting_host_bits(rule, settings);
     settings.host_state_seconds = std::max(settings.host_state_seconds, rule.get_state_seconds());
   }
   const auto rules =

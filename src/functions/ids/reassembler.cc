@@ -1,7 +1,10 @@
 #include "reassembler.h"
 
 #include <algorithm>
+#include <span>
 #include <tuple>
+
+#include "rule_actions.h"
 
 namespace chainkeeper::ids {
 namespace {
@@ -275,30 +278,55 @@ Position Reassembler::find_held_pass() const {
   return position;
 }
 
-void Reassembler::defer_segment(const Inspection& inspection, const Window& segment) {
+void Reassembler::record_segment_bounds(const Window& segment) {
   if (deferred_segments_.size() < kMaxDeferredSegmentCount)
     deferred_segments_.push_back(get_range(segment));
+}
+
+void Reassembler::defer_segment(const Inspection& inspection, const Window& segment) {
+  record_segment_bounds(segment);
   inspection.get_stream().has_deferred_rules = true;
 }
 
-// A pass in the held `segment` must not exempt the gap before it. If the matches from `first_index`
-// on have one, all stream rules see the segment again at its delivery.
+// Returns whether a stream rule's pass among the matches from `first_index` on passes its tests of
+// flow variables, after the changes of the packet's other matches.
+bool Reassembler::has_effective_pass(const Inspection& inspection, std::size_t first_index) {
+  std::vector<Match>& matches = matcher_.get_matches();
+  const std::size_t match_count = matches.size();
+  const auto is_stream_pass = [&](const Match& match) {
+    const Rule& rule = matcher_.get_rule(match);
+    return rule.action == Action::kPass && rule.matches_streams();
+  };
+  if (std::ranges::none_of(std::span(matches).subspan(first_index), is_stream_pass)) return false;
+  matcher_.match_headers(/*has_new_payload=*/true);
+  ordered_matches_.clear();
+  for (const Match& match : matches) ordered_matches_.push_back(&match);
+  std::ranges::sort(ordered_matches_, {}, [&](const Match* match) {
+    return std::tuple(make_order_key(matcher_.get_rule(*match), *match), match);
+  });
+  variables_.load(buffers_, inspection);
+  bool has_pass = false;
+  for (const Match* match : ordered_matches_) {
+    const Rule& rule = matcher_.get_rule(*match);
+    if (!variables_.passes_tests(rule)) continue;
+    variables_.apply_changes(rule);
+    has_pass |= match >= &matches[first_index] && is_stream_pass(*match);
+  }
+  matches.resize(match_count);  // FlowInspector matches the headers afterwards.
+  return has_pass;
+}
+
+// A pass that ends in the held `segment` must not exempt the gap before it, so the segment keeps
+// its bounds. If the matches from `first_index` on already have one, all stream rules wait.
 void Reassembler::defer_pass_match(Inspection& inspection, const Window& segment,
                                    std::size_t first_index) {
   if (!settings_.has_payload_pass_rules || settings_.has_previous_state_version) return;
+  if (!has_effective_pass(inspection, first_index)) return record_segment_bounds(segment);
   std::vector<Match>& matches = matcher_.get_matches();
   const auto first = matches.begin() + static_cast<std::ptrdiff_t>(first_index);
-  variables_.load(buffers_, inspection);
   const auto is_stream_match = [&](const Match& match) {
     return matcher_.get_rule(match).matches_streams();
   };
-  if (std::none_of(first, matches.end(), [&](const Match& match) {
-        const Rule& rule = matcher_.get_rule(match);
-        return rule.action == Action::kPass && is_stream_match(match) &&
-               variables_.passes_tests(rule);
-      })) {
-    return;
-  }
   matches.erase(std::remove_if(first, matches.end(), is_stream_match), matches.end());
   defer_segment(inspection, segment);
   reported_.push_back({get_range(segment), kHeldPassHash});

@@ -7,7 +7,8 @@
 // With a pass rule on payload, every verdict depends on earlier bytes. The receiver of a normalized
 // flow cannot read past a gap, so there the segment is *deferred*: it is inspected only at its
 // delivery, with the bounds that it had. In other flows the receiver may have the gap's bytes, so
-// only a segment that matches a pass rule is deferred, and those after it.
+// only a segment that matches a pass rule is deferred, and those after it. The others are inspected
+// at once, and are also delivered with their bounds.
 #pragma once
 
 #include <string>
@@ -78,6 +79,8 @@ class Reassembler {
   void inspect_late_bytes(const Window& segment, Position first_undelivered);
   bool defers_segments(const Inspection& inspection) const;
   Position find_held_pass() const;  // Returns kUnbounded if there is none.
+  void record_segment_bounds(const Window& segment);
+  bool has_effective_pass(const Inspection& inspection, std::size_t first_index);
   void defer_segment(const Inspection& inspection, const Window& segment);
   void defer_pass_match(Inspection& inspection, const Window& segment, std::size_t first_index);
   void inspect_held(const Inspection& inspection, const Window& segment);
@@ -105,6 +108,7 @@ class Reassembler {
   std::vector<Range> deferred_segments_;
 
   std::vector<ReportedMatch> new_reports_;
+  std::vector<const Match*> ordered_matches_;
   std::vector<Position> segment_ends_;
   RangeSet new_bytes_;
   RangeSet peer_held_;

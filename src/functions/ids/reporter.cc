@@ -37,6 +37,13 @@ bool is_suppressed(const Rule& rule, const Packet& packet) {
   });
 }
 
+bool may_exempt_host(const HostBit& bit, const Settings& settings) {
+  const auto& values = settings.exempting_host_bits;
+  return !bit.is_test() &&
+         ((bit.operation != BitOperation::kUnset && values.contains({bit.name_hash, true})) ||
+          (bit.operation != BitOperation::kSet && values.contains({bit.name_hash, false})));
+}
+
 // Is equal on both passes of a packet, which see the same public endpoints.
 std::uint64_t hash_hairpin_match(const Rule& rule, const Packet& packet) {
   const bool has_ports = packet.protocol == kTcp || packet.protocol == kUdp;
@@ -154,10 +161,14 @@ bool Reporter::call_shared_state(const Inspection& inspection, const RuleMatches
       .threshold = threshold,
       .match_count = matches.count,
       .flow_seconds = get_flow_seconds(),
-      .host_bit_count = static_cast<std::uint16_t>(rule.host_bits.size()),
       .decides_verdict = decides_verdict,
       .blocks_flow = decides_verdict && matches.acts_on_flow && inspection.has_row()};
-  std::ranges::copy(rule.host_bits, operation.host_bits.begin());
+  // The rule may have matched the wrong endpoint, which must earn no exemption in other flows.
+  const bool is_uncertain = inspection.flow.has_ambiguous_roles && rule.depends_on_roles();
+  for (const HostBit& bit : rule.host_bits) {
+    if (!is_uncertain || !may_exempt_host(bit, settings_))
+      operation.host_bits[operation.host_bit_count++] = bit;
+  }
   inspection.flow.may_be_blocked |= operation.blocks_flow != 0;
   inspection.context.call(operation);
   return true;

@@ -94,6 +94,9 @@ struct Rule {
 
   bool inspects_payload() const { return !payload_plan.chains.empty() || !sections.empty(); }
 
+  // Returns whether it matters to the rule which endpoint is the client.
+  bool depends_on_roles() const { return is_to_server || !sections.empty(); }
+
   bool uses_flow_variables() const { return !flowbits.empty() || !flow_integers.empty(); }
   bool tests_flow_variables() const { return has_test(flowbits) || has_test(flow_integers); }
   bool changes_flow_variables() const { return has_change(flowbits) || has_change(flow_integers); }

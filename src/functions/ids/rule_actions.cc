@@ -68,8 +68,7 @@ const Rule* RuleActions::apply_matches(Inspection& inspection, std::vector<Match
 // other match comes first or last: within its part of a transaction, or else within the packet.
 // Within one position the order is Suricata's: by action, then writers of variables before their
 // readers, then by priority.
-RuleActions::OrderKey RuleActions::get_order_key(const Match& match) const {
-  const Rule& rule = rules_.get_rule(match.rule_index);
+MatchOrderKey make_order_key(const Rule& rule, const Match& match) {
   const bool is_reader = rule.tests_flow_variables() || rule.tests_host_bits();
   const bool is_writer = rule.changes_flow_variables() || rule.changes_host_bits();
   Position position = match.range.end;

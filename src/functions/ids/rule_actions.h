@@ -12,6 +12,10 @@
 
 namespace chainkeeper::ids {
 
+// A packet's matches test and change the flow's variables in the order of these keys.
+using MatchOrderKey = std::tuple<Position, int, int, std::uint32_t, std::uint32_t>;
+MatchOrderKey make_order_key(const Rule& rule, const Match& match);
+
 class RuleActions {
  public:
   RuleActions(const Settings& settings, const RuleSet& rules, BufferStore& buffers,
@@ -29,9 +33,10 @@ class RuleActions {
     std::uint32_t count = 0;
   };
 
-  using OrderKey = std::tuple<Position, int, int, std::uint32_t, std::uint32_t>;
+  MatchOrderKey get_order_key(const Match& match) const {
+    return make_order_key(rules_.get_rule(match.rule_index), match);
+  }
 
-  OrderKey get_order_key(const Match& match) const;
   void select_matches(Inspection& inspection, std::vector<Match>& matches);
   void apply_pass_rules(const Inspection& inspection);
   void collect_runs();

@@ -166,11 +166,13 @@ bool matches_application(ApplicationSet applications, const Inspection& inspecti
          has_application(applications, inspection.get_application());
 }
 
-// With ambiguous roles, a sender may have chosen its own. So a direction hides no rule, and earns a
-// pass only through a parsed message.
+// With ambiguous roles, a sender may have chosen its own. So a role earns no pass, and hides only
+// the rules on another role's parsed messages.
 bool matches_direction(const Rule& rule, const Inspection& inspection) {
-  if (inspection.flow.has_ambiguous_roles && rule.sections.empty()) [[unlikely]]
-    return !rule.is_to_server || rule.action != Action::kPass;
+  if (inspection.flow.has_ambiguous_roles && rule.depends_on_roles()) [[unlikely]] {
+    if (rule.action == Action::kPass) return false;
+    if (rule.sections.empty()) return true;
+  }
   return rule.is_to_server != !inspection.is_to_server();
 }
 

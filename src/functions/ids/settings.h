@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
+#include <utility>
 
 #include "chainkeeper/config.h"
 #include "chainkeeper/context.h"
@@ -58,6 +60,8 @@ struct Settings {
   bool has_payload_pass_rules = false;   // Likewise a pass.
   Position copied_depth = 0;             // stream_depth, or 0 if no rule reads a TCP stream.
   std::uint32_t host_state_seconds = 0;  // The greatest Rule::get_state_seconds.
+  // The name hashes and values of host bits that enable a pass rule, or disable another rule.
+  std::set<std::pair<std::uint64_t, bool>> exempting_host_bits;
   std::shared_ptr<const NumberSet> subscribers;
   std::shared_ptr<const NumberSet> public_addresses;
 

@@ -586,6 +586,74 @@ TEST(IdsFileRangeTest, AResumptionJoinsAWholeResponseHoweverThatHasStopped) {
   }
 }
 
+TEST(IdsFileRangeTest, AWholeResponseThatCompletesASignatureIsDroppedAndMarksItsFile) {
+  for (const bool is_range_first : {true, false}) {
+    Detector detector(kRangeDropRule);
+    RangeClient client{detector};
+    EXPECT_TRUE(!is_range_first || client.fetch_range(kRangeFile, 10, 22));
+    Connection connection = client.start_response(kRangeFile, 2);
+    EXPECT_TRUE(is_range_first || client.fetch_range(kRangeFile, 10, 22));
+    const HarnessInput segment = connection.make_next_segment(kIn, kRangeFile.substr(2, 8));
+    EXPECT_EQ(detector.send(segment).drop_reason, "drop_rule");
+    EXPECT_FALSE(client.fetch_range(kRangeFile, 0, 10));
+  }
+}
+
+// The range uses `multipart/byteranges`, which searches no open response.
+TEST(IdsFileRangeTest, AnEndedResponseThatCompletesASignatureMarksItsFile) {
+  Detector detector(kRangeDropRule);
+  RangeClient client{detector};
+  Connection connection = client.start_response(kRangeFile, 10);
+  const std::string body =
+      "--b\r\nContent-Range: bytes 10-21/22\r\n\r\n" + kRangeFile.substr(10) + "\r\n--b--\r\n";
+  client.send_request().write(
+      detector, kIn,
+      fmt::format("HTTP/1.1 206 Partial Content\r\n{}Content-Length: {}\r\n"
+                  "Content-Type: multipart/byteranges; boundary=b\r\n\r\n{}",
+                  client.headers, body.size(), body));
+  detector.send(connection.make_next_segment(kIn, "", kTcpFin | kTcpAck));
+  EXPECT_EQ(detector.take_alerts(), kOneAlert);
+  EXPECT_FALSE(client.fetch_range(kRangeFile, 0, 10));
+}
+
+TEST(IdsFileRangeTest, InterruptedResponsesEvictNoFileOfRanges) {
+  for (const char* key : {"max_buffer_bytes_per_host", "max_buffer_bytes"}) {
+    Detector detector(
+        kRangeDropRule,
+        {.settings = fmt::format("body_depth = '4KiB'\n{} = '256KiB'", key), .partition_count = 1});
+    RangeClient client{detector};
+    EXPECT_TRUE(client.fetch_range(kRangeFile, 0, 10));
+    for (int index = 0; index < 200; ++index) {
+      client.url = fmt::format("/{}", index);
+      detector.send(client.start_response(std::string(9000, '.'), 3000)
+                        .make_next_segment(kIn, "", kTcpFin | kTcpAck));
+    }
+    EXPECT_LT(detector.count_rows("ids", "partial_files"), 200) << key;
+    client.url = "/file";
+    EXPECT_FALSE(client.fetch_range(kRangeFile, 10, 22)) << key;
+  }
+}
+
+TEST(IdsFileRangeTest, InterruptedResponsesOfOtherSubscribersLeaveAShareForRanges) {
+  Detector detector(kRangeDropRule,
+                    {.settings = "max_buffer_bytes = '16MiB'", .partition_count = 1});
+  const std::string file = kRangeFile + std::string(50'000, '.');
+  RangeClient other{detector};
+  for (std::uint32_t index = 1; index <= 400; ++index) {
+    other.address = IpAddress::from_ipv4(kClient.address.to_ipv4() + index);
+    other.select_address(index);
+    detector.send(other.start_response(std::string(60'000, '.'), 50'000)
+                      .make_next_segment(kIn, "", kTcpFin | kTcpAck));
+  }
+  RangeClient client{detector};
+  for (int index = 5; index >= 0; --index) {
+    client.url = fmt::format("/{}", index);
+    EXPECT_TRUE(client.fetch_range(file, 10, file.size()));
+  }
+  client.url = "/5";
+  EXPECT_FALSE(client.fetch_range(file, 0, 10));
+}
+
 TEST(IdsFileRangeTest, AWholeResponseJoinsNoOtherFileAndEndsWithItsSubscriber) {
   Detector detector(kRangeDropRule);
   RangeClient client{detector};

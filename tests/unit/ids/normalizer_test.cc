@@ -226,6 +226,58 @@ TEST_F(IdsNormalizerTest, ADecoySynBetweenHighPortsHidesNoRuleAndEarnsNoPass) {
   }
 }
 
+// Returns a connection with ambiguous roles, whose server has sent `greeting`.
+Connection open_ambiguous_connection(Detector& detector, const std::string& greeting) {
+  Connection split{.remote = {kServer.address, 8080}};
+  detector.send(split.make_segment(kOut, -1, "", kTcpSyn));
+  split.open(detector, kIn);
+  split.write(detector, kIn, greeting);
+  return split;
+}
+
+TEST_F(IdsNormalizerTest, AServerThatSendsARequestFirstHidesNoRequestOfTheClient) {
+  for (const std::string start : {"GET /evil HTTP/1.1\r\n\r\n", "PROPFIND /evil HTTP/1.1\r\n\r\n",
+                                  "G", "HTTP/1.1 200 OK\r\n\r\n"}) {
+    Detector directed(make_rule("http", R"(flow:to_server; http.uri; content:"/evil";)"),
+                      kNormalizing);
+    Connection split = open_ambiguous_connection(directed, "GET / HTTP/1.1\r\n\r\n");
+    const HarnessInput segment = split.make_next_segment(kOut, start);
+    EXPECT_EQ(trace_packets(directed, {segment, segment}), start.starts_with("HTTP/") ? ".." : "dd")
+        << start;
+  }
+}
+
+TEST_F(IdsNormalizerTest, AnAmbiguousRoleEarnsNoExemption) {
+  const auto make_tcp_rule = [](const std::string& action, const std::string& options, int id) {
+    return fmt::format("{} tcp any any -> any any ({} sid:{};)\n", action, options, id);
+  };
+  const auto make_writer = [&](const std::string& change) {
+    return make_tcp_rule("alert", R"(flow:to_server; content:"trusted"; noalert; )" + change, 1);
+  };
+  const auto make_drop = [&](const std::string& test) {
+    return make_tcp_rule("drop", R"(flow:to_client; content:"evil"; )" + test, 2);
+  };
+  for (const std::string& rules :
+       {make_tcp_rule("pass", R"(flow:to_server; http.host; content:"trusted";)", 1) +
+            make_drop(""),
+        make_tcp_rule("pass", R"(http.host; content:"trusted";)", 1) + make_drop(""),
+        make_writer("flowbits:set,a;") + make_drop("flowbits:isnotset,a;"),
+        make_writer("xbits:set,a,track ip_src;") + make_drop("xbits:isnotset,a,track ip_src;"),
+        make_writer("xbits:set,a,track ip_src;") + make_drop("xbits:isset,a,track ip_src;"),
+        make_writer("flowint:a,=,1;") + make_drop("flowint:a,notset;"),
+        make_writer("flowbits:set,a;") + make_drop("") +
+            make_tcp_rule("pass", R"(content:"evil"; flowbits:isset,a;)", 3),
+        make_writer("flowbits:set,a;") + make_drop("flowbits:isnotset,b;") +
+            make_tcp_rule("alert", R"(content:"end"; flowbits:isset,a; flowbits:set,b;)", 3)}) {
+    Detector directed(rules, kNormalizing);
+    Connection split =
+        open_ambiguous_connection(directed, "GET / HTTP/1.1\r\nHost: trusted\r\nA: end\r\n\r\n");
+    directed.fail_over();
+    EXPECT_EQ(directed.send(split.make_next_segment(kIn, "evil")).drop_reason, "drop_rule")
+        << rules;
+  }
+}
+
 TEST_F(IdsNormalizerTest, AServerThatRefusedAConnectionCanBeTheNextClient) {
   Detector directed(make_rule("tcp", R"(flow:to_server; content:"evil";)"), kNormalizing);
   directed.send(connection.make_segment(kOut, -1, "", kTcpSyn));

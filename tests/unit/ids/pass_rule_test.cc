@@ -152,5 +152,31 @@ TEST(IdsPassRuleTest, AHeldPassExemptsOnlyLaterBytesOfAPassiveOrMidstreamFlow) {
   }
 }
 
+TEST(IdsPassRuleTest, APassThatEndsInAHeldSegmentDoesNotExemptTheGap) {
+  for (const std::string gap : {"attack", "benign"}) {
+    Detector detector(kPassAndDropRules);
+    Connection connection = open_connection(detector);
+    const HarnessInput first = connection.make_next_segment(kOut, gap + " all");
+    EXPECT_TRUE(detector.send(connection.make_next_segment(kOut, "owed")).is_forwarded);
+    detector.fail_over();
+    const bool is_benign = gap == "benign";
+    EXPECT_EQ(detector.send(first).is_forwarded, is_benign);
+    EXPECT_EQ(detector.send(connection.make_next_segment(kOut, "attack")).is_forwarded, is_benign);
+  }
+}
+
+TEST(IdsPassRuleTest, APassWhoseOwnSegmentFailsItsFlowbitTestDefersNothing) {
+  for (const std::string condition : {R"(content:"untrusted";)", "dsize:16;"}) {
+    Detector detector("alert tcp any any -> any any (" + condition + R"( flowbits:set,a; sid:1;)
+pass tcp any any -> any any (content:"marker"; flowbits:isnotset,a; sid:2;)
+drop tcp any any -> any any (content:"attack"; sid:3;))",
+                      kNormalizing);
+    Connection connection;
+    connection.write(detector, kOut, "untrusted marker");
+    EXPECT_EQ(detector.send(connection.make_next_segment(kOut, "attack")).drop_reason, "drop_rule")
+        << condition;
+  }
+}
+
 }  // namespace
 }  // namespace chainkeeper::ids_testing

@@ -13,6 +13,13 @@ constexpr std::int64_t kFileRowBytes = 104;
 // Allows for a file's row, its list of ranges and its matches.
 constexpr std::int64_t kFileOverheadBytes = 4096;
 constexpr std::uint32_t kHighFileUsageEighths = 7;
+// A subscriber's quota is a share of what its partition has left, so these files leave more.
+constexpr std::uint32_t kHighInterruptedUsageEighths = 4;
+
+bool may_evict_file(const PartialFiles::Row& row, const PartialFiles::Row& other) {
+  return other->allocation.id != row->allocation.id &&
+         (row->is_interrupted_download == 0 || other->is_interrupted_download != 0);
+}
 
 void sort_by_deadline(std::vector<PartialFiles::Row>& rows) {
   std::ranges::sort(rows, {}, [](const PartialFiles::Row& row) {
@@ -36,17 +43,27 @@ PartialFiles::PartialFiles(TableSetup& setup, QuotaTable& quotas, BufferStore& b
   files_.set_expiry_handler([this](Row row, Context& /*context*/) { erase_file(row); });
 }
 
+bool PartialFiles::has_files(const Inspection& inspection) const {
+  const auto accounts = QuotaTable::make_keys(
+      inspection.packet.flow, inspection.flow.allocation.get_pool(), Resource::kFileBytes);
+  return quotas_.exceeds_eighths(accounts[static_cast<std::size_t>(QuotaTable::Scope::kSubscriber)],
+                                 Resource::kFileBytes, 0);
+}
+
 PartialFiles::Row PartialFiles::find_or_create_file(const Inspection& inspection,
-                                                    std::uint64_t file_hash) {
+                                                    std::uint64_t file_hash,
+                                                    bool is_interrupted_download) {
   const FlowKey& flow = inspection.packet.flow;
   const Key key{get_host_id(flow.local_address), file_hash};
   if (const Row row = files_.find(key)) {
+    if (!is_interrupted_download) row->is_interrupted_download = 0;
     restart_timeout(inspection, row);
     return row;
   }
   const Direction pool = inspection.flow.allocation.get_pool();
   const Row row = files_.insert(key, inspection.packet.time + kPartialFileTimeout);
   *row = {buffers_.create_allocation(pool), flow.local_address, flow.remote_address};
+  row->is_interrupted_download = is_interrupted_download ? 1 : 0;
   if (reclaim_bytes(row, 0) && quotas_.charge(flow, pool, Resource::kFileBytes, kFileRowBytes)) {
     requeue_file(row);
     return row;
@@ -64,17 +81,22 @@ void PartialFiles::restart_timeout(const Inspection& inspection, const Row& row)
 void PartialFiles::requeue_file(const Row& row) {
   const auto accounts = row->make_accounts();
   queues_.remove_owner(accounts, row->allocation.id);
-  queues_.append_owner(accounts, row->allocation.id, row.get_key(), /*is_evicted_first=*/true);
+  queues_.append_owner(accounts, row->allocation.id, row.get_key(),
+                       /*is_evicted_first=*/row->is_interrupted_download != 0);
 }
 
 void PartialFiles::reclaim_shared_account(const Row& row, QuotaTable::Scope scope) {
   const QuotaTable::AccountKey account = row->make_accounts()[static_cast<std::size_t>(scope)];
+  const std::uint32_t eighth_count =
+      row->is_interrupted_download != 0 && scope == QuotaTable::Scope::kPartition
+          ? kHighInterruptedUsageEighths
+          : kHighFileUsageEighths;
   for (int count = 0; count < kMaxEvictedOwnerCount &&
-                      quotas_.exceeds_eighths(account, Resource::kFileBytes, kHighFileUsageEighths);
+                      quotas_.exceeds_eighths(account, Resource::kFileBytes, eighth_count);
        ++count) {
     if (count == 0) requeue_file(row);
     const Row other = files_.find(queues_.find_first_owner(account).value_or(row.get_key()));
-    if (other->allocation.id == row->allocation.id) return;
+    if (!may_evict_file(row, other)) return;
     erase_file(other);
   }
 }
@@ -92,13 +114,16 @@ bool PartialFiles::reclaim_bytes(const Row& row, std::int64_t byte_count) {
   if (has_room()) return true;
   std::vector<Row> others;
   files_.visit_group(row.get_key().subscriber, [&](const Row& other) {
-    if (other->allocation.id != row->allocation.id && other->allocation.get_pool() == pool) {
+    if (may_evict_file(row, other) && other->allocation.get_pool() == pool) {
       others.push_back(other);
     }
   });
   sort_by_deadline(others);
-  return evict_halves(std::span(others), std::bind_front(&PartialFiles::erase_file, this),
-                      has_room);
+  const auto range_files = std::ranges::stable_partition(
+      others, [](const Row& other) { return other->is_interrupted_download != 0; });
+  const auto erase = std::bind_front(&PartialFiles::erase_file, this);
+  return evict_halves(std::span(others.begin(), range_files.begin()), erase, has_room) ||
+         evict_halves(std::span(range_files), erase, has_room);
 }
 
 void PartialFiles::erase_bytes(const Row& row) {

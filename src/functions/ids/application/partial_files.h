@@ -16,7 +16,10 @@ struct PartialFile {
   IpAddress remote_address;
   std::uint64_t dropping_rule_hash =
       0;  // If set, the file has no bytes and its ranges are dropped.
-  std::array<std::uint64_t, 2> reserved{};
+  // If not 0, it has only bytes of 200 responses, which are rarely resumed. Invariant: such a file
+  // is evicted first, and evicts no other kind.
+  std::uint64_t is_interrupted_download = 0;
+  std::uint64_t reserved = 0;
 
   FlowKey make_quota_key() const {
     return {.local_address = local_address, .remote_address = remote_address};
@@ -46,8 +49,12 @@ class PartialFiles {
     return files_.find({get_host_id(inspection.packet.flow.local_address), file_hash});
   }
 
+  // Returns whether the subscriber has a file in the pool of the inspected flow.
+  bool has_files(const Inspection& inspection) const;
+
   // Restarts the file's timeout. Returns no row if the quota has no room.
-  Row find_or_create_file(const Inspection& inspection, std::uint64_t file_hash);
+  Row find_or_create_file(const Inspection& inspection, std::uint64_t file_hash,
+                          bool is_interrupted_download = false);
 
   // Erases other files, the longest idle first, until the quotas have room for
   // `byte_count` more bytes of `row`. Returns false if they never do.

@@ -78,8 +78,10 @@ void RangeInspector::inspect_part(const RangePart& part) {
   const bool was_over_limit = inspection.is_over_limit;
   const Rule* dropping_rule = find_dropping_rule(part.first_match_index);
   // The dropped response may have been a 200 without a length.
-  if (dropping_rule == nullptr && part.is_partial && !repeat_drop(file_hash, part) &&
-      !repeat_drop(hash_with_size(kUnbounded), part)) {
+  if (dropping_rule == nullptr &&
+      (part.is_partial
+           ? !repeat_drop(file_hash, part) && !repeat_drop(hash_with_size(kUnbounded), part)
+           : has_ranges(file_hash))) {
     join_open_responses(file_hash, part);
     join_part(file_hash, part);
     dropping_rule = find_dropping_rule(part.first_match_index);
@@ -99,7 +101,10 @@ void RangeInspector::join_ended_response(ParserStream& stream, const BodyState& 
   if (file && file->dropping_rule_hash != 0) return;
   const bool was_over_limit = inspection.is_over_limit;
   stream_.load_empty_state(inspection);
-  join_stored_bytes(file_hash, stream, body, *content, settings_.body_depth, range);
+  const std::size_t first_match_index = matcher_.get_matches().size();
+  join_stored_bytes(file_hash, stream, body, *content, settings_.body_depth, range,
+                    /*is_resumed=*/false);
+  if (const Rule* rule = find_dropping_rule(first_match_index)) mark_file(file_hash, *rule);
   inspection.is_over_limit = was_over_limit || inspection.has_skipped_work;
 }
 
@@ -136,9 +141,16 @@ void RangeInspector::join_open_responses(std::uint64_t file_hash, const RangePar
     for (const BodyState& body : other_stream_.bodies) {
       const std::optional<ContentRange> content = load_incomplete_response(other_stream_, body);
       if (content && hash_file(packet, response_, content->file_size) == file_hash)
-        join_stored_bytes(file_hash, other_stream_, body, *content, part.offset, part.stream_range);
+        join_stored_bytes(file_hash, other_stream_, body, *content, part.offset, part.stream_range,
+                          /*is_resumed=*/true);
     }
   }
+}
+
+bool RangeInspector::has_ranges(std::uint64_t file_hash) {
+  const Row file = files_.find_file(matcher_.get_inspection(), file_hash);
+  return file && file->dropping_rule_hash == 0 && file->is_interrupted_download == 0 &&
+         !settings_.has_previous_state_version;
 }
 
 bool RangeInspector::has_file_prefix(std::uint64_t file_hash, Position end) {
@@ -171,7 +183,7 @@ std::optional<ContentRange> RangeInspector::load_incomplete_response(ParserStrea
 // Joins at most `max_size` bytes of response_, which `body` describes.
 void RangeInspector::join_stored_bytes(std::uint64_t file_hash, ParserStream& stream,
                                        const BodyState& body, const ContentRange& content,
-                                       Position max_size, Range stream_range) {
+                                       Position max_size, Range stream_range, bool is_resumed) {
   response_bytes_.clear();
   const Range stored{body.head_size, std::min<Position>(body.log.size, body.head_size + max_size)};
   if (!stream.read_log(body.log, stored, response_bytes_)) return;
@@ -183,8 +195,8 @@ void RangeInspector::join_stored_bytes(std::uint64_t file_hash, ParserStream& st
     response_matches_.push_back(
         {rules_.get_rule(*rule_index).text_hash, stream.get_inspection().flow.allocation.id});
   }
-  join_part(file_hash,
-            {response_, content, 0, response_bytes_, stream_range, matcher_.get_matches().size()});
+  join_part(file_hash, {response_, content, 0, response_bytes_, stream_range,
+                        matcher_.get_matches().size(), /*is_partial=*/is_resumed});
   response_matches_.clear();
 }
 
@@ -246,7 +258,8 @@ void RangeInspector::join_part(std::uint64_t file_hash, RangePart part) {
     if (const Row file = files_.find_file(inspection, file_hash)) files_.erase_file(file);
     return;
   }
-  const Row file = files_.find_or_create_file(inspection, file_hash);
+  const Row file = files_.find_or_create_file(inspection, file_hash,
+                                              /*is_interrupted_download=*/!part.is_partial);
   if (!file) return inspection.record_limit(&Counters::buffer_limit_hits);
   const FlowKey quota_key = file->make_quota_key();
   const BufferOwner owner = file->get_owner(quota_key);
