@@ -31,8 +31,10 @@ MonotonicTime EdgeClient::probe_waiting_stream(Stream& stream) {
   stream.wait_check_time = get_next_multiple(now_, kLongWaitCheckInterval) - kLongWaitCheckInterval;
   const GroupId group = GroupId::for_partition(stream.partition);
   locator_.record_wait(group, Channel::kDatagrams, stream.progress_time, now_);
-  // Queries are messages too, so they keep the spacing.
-  if (now_ - stream.query_time >= spacing) {
+  // Queries are messages too, so they keep the spacing. A new leader announces itself, so the known
+  // one may first answer a probe.
+  const bool is_leader_silent = wait >= 2 * interval && now_ - stream.contact_time >= interval;
+  if ((!stream.leader || is_leader_silent) && now_ - stream.query_time >= spacing) {
     stream.query_time = now_;
     locator_.refresh(group, now_);
   }
@@ -50,12 +52,18 @@ void EdgeClient::request_probe(Stream& stream, Duration interval) {
 
 // Returns the next deadline.
 MonotonicTime EdgeClient::send_probes() {
-  return probes_.poll(now_, [&](const SocketAddress& peer, std::span<const GroupId> groups) {
+  // With hundreds of leaders, the probes of ended waits would else delay the others by a round.
+  const auto is_needed = [&](const GroupId& group) {
+    const Stream& stream = streams_[group.index];
+    return std::min(stream.contact_time, stream.progress_time) <= stream.probe_time;
+  };
+  const auto send = [&](const SocketAddress& peer, std::span<const GroupId> groups) {
     for (const GroupId& group : groups) {
       Stream& stream = streams_[group.index];
       if (stream.leader == peer) stream.link.send_report(/*is_probe=*/true, prepare_output(stream));
     }
-  });
+  };
+  return probes_.poll(now_, send, is_needed);
 }
 
 }  // namespace chainkeeper

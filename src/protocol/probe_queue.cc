@@ -11,17 +11,18 @@ void ProbeQueue::request_probe(const SocketAddress& peer, const GroupId& group) 
   groups.push_back(group);
 }
 
-MonotonicTime ProbeQueue::poll(MonotonicTime now, Sender send) {
+MonotonicTime ProbeQueue::poll(MonotonicTime now, Sender send,
+                               absl::FunctionRef<bool(const GroupId&)> is_needed) {
   if (peers_.empty()) return MonotonicTime::max();
   next_turn_time_ =
       std::max(next_turn_time_, now - (budget_.burst_turn_count - 1) * budget_.turn_interval);
-  for (; !peers_.empty() && next_turn_time_ <= now; next_turn_time_ += budget_.turn_interval) {
+  while (!peers_.empty() && next_turn_time_ <= now) {
     const SocketAddress peer = peers_.front();
     peers_.pop_front();
     std::deque<GroupId>& groups = groups_by_peer_.at(peer);
     turn_groups_.clear();
     for (; !groups.empty() && turn_groups_.size() < budget_.groups_per_turn; groups.pop_front()) {
-      turn_groups_.push_back(groups.front());
+      if (is_needed(groups.front())) turn_groups_.push_back(groups.front());
       requests_.erase({peer, groups.front()});
     }
     if (groups.empty()) {
@@ -29,6 +30,8 @@ MonotonicTime ProbeQueue::poll(MonotonicTime now, Sender send) {
     } else {
       peers_.push_back(peer);
     }
+    if (turn_groups_.empty()) continue;
+    next_turn_time_ += budget_.turn_interval;
     send(peer, turn_groups_);
   }
   return peers_.empty() ? MonotonicTime::max() : next_turn_time_;

@@ -52,8 +52,11 @@ class ProbeQueue {
   void request_probe(const SocketAddress& peer, const GroupId& group);
 
   // Calls `send` for each turn that the budget allows. `send` must skip a group that no longer
-  // needs its probe, and may add requests. Returns the next deadline.
-  MonotonicTime poll(MonotonicTime now, Sender send);
+  // needs its probe, and may add requests. A request for which `is_needed` is false takes no turn.
+  // Returns the next deadline.
+  MonotonicTime poll(
+      MonotonicTime now, Sender send,
+      absl::FunctionRef<bool(const GroupId&)> is_needed = [](const GroupId&) { return true; });
 
  private:
   ProbeBudget budget_;

@@ -28,6 +28,20 @@ TEST(ProbeQueueTest, SendsRequestsOfOnePeerInOneTurnAndEachOnce) {
   EXPECT_EQ(deadline, MonotonicTime::max());
 }
 
+TEST(ProbeQueueTest, RequestsThatAreNoLongerNeededTakeNoTurn) {
+  ProbeQueue queue({.turn_interval = 1ms, .burst_turn_count = 1});
+  for (std::uint32_t peer = 0; peer < 800; ++peer)
+    queue.request_probe({peer, 1}, GroupId::for_partition(peer));
+
+  std::vector<std::uint32_t> peers;
+  queue.poll(
+      MonotonicTime{},
+      [&](const SocketAddress& peer, std::span<const GroupId>) { peers.push_back(peer.ip); },
+      [](const GroupId& group) { return group.index >= 798; });
+
+  EXPECT_EQ(peers, std::vector<std::uint32_t>{798});
+}
+
 TEST(ProbeQueueTest, BoundsRateAndWaitForRandomRequests) {
   constexpr ProbeBudget kBudget{.turn_interval = 1ms, .burst_turn_count = 16, .groups_per_turn = 4};
   for (int seed = 0; seed < 20; ++seed) {
