@@ -17,6 +17,8 @@ that work, lost under 2.5 times the usual share and under 45%. An instance must 
 
 The usual share first counted no node for over 25%. With 303 nodes on three CPUs, that allowed about 20 handovers a second, so the bound is now 25 points above the best node.
 
-**Test.** `BalancedClusterTest.GivesNoPartitionToAnIdleNodeWhoseOnlyCpuIsBusy` and `GivesNoPartitionToANodeThatAwaitsItsOwn`; `SteadyStolenTimeTest`.
+A later run showed one more cause. A saturated host stamped a sixth of its partition's packets, so the partition looked light, and moved to a host that was 67% busy. A target must now have room for a typical partition's rate.
+
+**Test.** `BalancedClusterTest.GivesNoPartitionToAnIdleNodeWhoseOnlyCpuIsBusy` and `GivesNoPartitionToANodeThatAwaitsItsOwn`; `SteadyStolenTimeTest`; `ChooseExchangesTest.DoesNotTakeTheRateOfASaturatedBinForTheDemandOfItsItem`.
 
 **Cost.** With one partition per one-core host, the balancer hardly ever relieves a slow one. An idle host of that kind can be over 10% busy, and then keeps the balancer's uneven counts.

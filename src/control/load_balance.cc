@@ -17,6 +17,26 @@ constexpr double kMinSwapGain = 0.15;
 constexpr double kMinCoarseGain = 0.2;
 constexpr std::size_t kMaxCoarseItemCount = 2;
 constexpr std::size_t kBinsPerExchange = 4;
+constexpr double kSaturatedUtilization = 0.95;
+
+// The rates of a saturated bin are what it can handle, so its items may be offered as much as
+// typical ones. Returns, by bin, the factor by which their rates can rise in another bin.
+std::vector<double> compute_demand_factors(const LoadWindow& window) {
+  std::vector<double> sorted_rates = window.rates;
+  std::ranges::sort(sorted_rates);
+  std::vector<double> rate_sums(window.utilizations.size());
+  std::vector<double> typical_rate_sums(rate_sums.size());
+  for (std::size_t item = 0; item < window.bins.size(); ++item) {
+    rate_sums[window.bins[item]] += window.rates[item];
+    typical_rate_sums[window.bins[item]] += sorted_rates[(sorted_rates.size() - 1) / 2];
+  }
+  std::vector<double> factors(rate_sums.size(), 1);
+  for (std::size_t bin = 0; bin < factors.size(); ++bin) {
+    if (window.utilizations[bin] >= kSaturatedUtilization && rate_sums[bin] > 0)
+      factors[bin] = std::max(1.0, typical_rate_sums[bin] / rate_sums[bin]);
+  }
+  return factors;
+}
 
 class ExchangeFinder {
  public:
@@ -31,8 +51,8 @@ class ExchangeFinder {
     for (const LoadWindow& window : windows) {
       const std::vector<double>& values = window.utilizations;
       const double mean = std::reduce(values.begin(), values.end()) / values.size();
-      forecasts_.push_back({model.compute_item_loads(window), values,
-                            std::max(kMinSheddingUtilization, (1 + kMinGain) * mean)});
+      forecasts_.push_back({model.compute_item_loads(window), compute_demand_factors(window),
+                            values, std::max(kMinSheddingUtilization, (1 + kMinGain) * mean)});
     }
   }
 
@@ -63,6 +83,7 @@ class ExchangeFinder {
  private:
   struct Forecast {
     std::vector<double> item_loads;
+    std::vector<double> demand_factors;  // By bin.
     std::vector<double> utilizations;
     double max_utilization = 0;  // A busier bin is overloaded.
 
@@ -91,8 +112,10 @@ class ExchangeFinder {
       const double load = forecast.get_moved_load(exchange);
       const double source = forecast.utilizations[exchange.source_bin];
       const double target = forecast.utilizations[exchange.target_bin];
+      const double unserved_load =
+          forecast.item_loads[exchange.item] * (forecast.demand_factors[exchange.source_bin] - 1);
       double peak = std::max(source - load * slownesses_[exchange.source_bin],
-                             target + load * slownesses_[exchange.target_bin]);
+                             target + (load + unserved_load) * slownesses_[exchange.target_bin]);
       if (const std::size_t set = exchange.target_bin / set_size_;
           set != exchange.source_bin / set_size_) {
         const auto members = std::span(forecast.utilizations).subspan(set * set_size_, set_size_);

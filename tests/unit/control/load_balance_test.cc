@@ -103,6 +103,14 @@ TEST(ChooseExchangesTest, DoublesTheRateOfABinOnlyToRelieveOneThatIsSeveralTimes
   EXPECT_EQ(rebalance(0.25), (Bins{1, 1, 2}));
 }
 
+TEST(ChooseExchangesTest, DoesNotTakeTheRateOfASaturatedBinForTheDemandOfItsItem) {
+  const auto rebalance = [](double target_utilization) {
+    return Machines{{0, 1, 2}, {0.125, 1, 1}, {8, target_utilization, 0.7}}.rebalance();
+  };
+  EXPECT_EQ(rebalance(0.6), (Bins{0, 1, 2}));
+  EXPECT_EQ(rebalance(0.2), (Bins{1, 1, 2}));
+}
+
 TEST(ChooseExchangesTest, GivesABinAThirdItemOnlyForALargeGain) {
   Machines machines{{0, 0, 1, 1, 2, 2}, Values(6, 6)};
   machines.costs[0] *= 1.72;  // 83% against 48%, and 72% after a move.
