@@ -35,3 +35,25 @@ Every fifth heartbeat is still sent, and so is each one after a loss, a late ans
 - **A heartbeat every 50 ms** would save as much and help idle hosts too, but lengthens the timeout.
 - **Statuses still grow with gateways times store nodes:** 600 per second and host with 200 gateways, sent by each gateway in bursts of one per store node. They could share packets with frames, which go to another socket.
 - **The instance's timer of 5 ms** adds at most one wake-up per batch, and its measure of slowdown depends on it.
+
+## Probes of ended waits
+
+The simulator had 801 hosts and 20 gateways, with four packets a second in each stream. Waits that were only a little long filled each gateway's budgets of probes and queries, and those requests were still sent after the wait had ended.
+A probe that a packet needed then took up to a round of 0.8 s. Now such a request takes no turn, and an edge asks for another leader only after twice the interval of probes, if the known one is silent. The two were not measured apart.
+
+| Longest wait, one run each | Before | Now |
+| --- | --- | --- |
+| Without a fault | 598 ms | 64 ms |
+| Through a domain's cut of 4 s, and its heal | 1,043 ms | 186 ms |
+
+Before this change a new gateway took about 8 s to serve all 801 partitions promptly. That was not measured again.
+
+## A domain's cut
+
+On 60 machines at 0.56 Mpps, the elections ended 0.3 to 0.65 s after the cut, one after 1.1 s, and packets then waited 1.1 to 1.8 s for as long as it lasted. The late ones had waited in every step between hosts.
+With one partition per host, a third of the hosts then lead two, and no group has a second follower to cover a slow one. That is the likely cause, and is open.
+
+## 303 nodes with default timeouts
+
+`scripts/scale-rehearsal` on four CPUs passed its fault schedule with 75 nodes and 256 partitions (longest delay 372 ms), and with 153 and 512 (243 ms). Both have at least as many nodes per CPU as the run that was never ready.
+With 303 nodes and 1,024 partitions on those CPUs, the cluster was ready after 22 s, but etcd then starved and the run ended without a controller. None of these had the public rules.
