@@ -210,26 +210,34 @@ class RollbackScanner {
     });
   }
 
-  UndoneLog* find_undone_log(std::uint32_t partition, const HistoryPosition& position) {
+  // A timer's event has the sequence number of the next record, so only `time` shows whether a
+  // state that ends before that record has it.
+  UndoneLog* find_undone_log(std::uint32_t partition, const HistoryPosition& position, Time time,
+                             bool is_release) {
     for (auto entry = logs_.upper_bound({partition, position});
          entry != logs_.end() && entry->first.first == partition; ++entry) {
-      if (entry->second.start <= position) return &entry->second;
+      UndoneLog& log = entry->second;
+      const bool is_kept_release =
+          is_release && log.rollback.sequence != 0 && time <= log.rollback.kept_time;
+      if (is_kept_release ? log.start < position : log.start <= position) return &log;
     }
     return nullptr;
   }
 
   void add_lease_event(const HistoryPosition& position, const EventPrefix& prefix,
                        std::string_view line) {
-    UndoneLog* log = find_undone_log(prefix.partition, position);
-    // Any state but an empty one can have a lease whose daily confirmation is undone.
-    if (log == nullptr || (prefix.event_type == kHeldBlockEvent && log->rollback.sequence != 0))
-      return;
+    const Time time = parse_time(prefix.timestamp);
+    // Most events are not undone, and need no parsing.
+    if (find_undone_log(prefix.partition, position, time, /*is_release=*/false) == nullptr) return;
     const Json event = Json::parse(line);
     if (!is_lease_event(event)) return;
     const bool is_open = event.value("action", "") != "release";
-    const LeaseChange change{{position, parse_time(prefix.timestamp), is_open},
-                             event.at("subscriber_ip"),
-                             is_open ? std::string(line) : ""};
+    UndoneLog* log = find_undone_log(prefix.partition, position, time, !is_open);
+    // Any state but an empty one can have a lease whose daily confirmation is undone.
+    if (log == nullptr || (prefix.event_type == kHeldBlockEvent && log->rollback.sequence != 0))
+      return;
+    const LeaseChange change{
+        {position, time, is_open}, event.at("subscriber_ip"), is_open ? std::string(line) : ""};
     auto& [first, last] =
         log->blocks.try_emplace({event.at("public_ip"), event.at("first_port")}, change, change)
             .first->second;

@@ -28,7 +28,8 @@ class LostLeasesTest : public testing::Test {
   }
 
   // An empty `action` adds the daily confirmation of the lease.
-  void add_lease(const std::string& action, int host, int port, std::uint32_t partition = 0) {
+  void add_lease(const std::string& action, int host, int port, std::uint32_t partition = 0,
+                 std::uint64_t record_count = 1) {
     Json fields{{"subscriber_ip", fmt::format("100.64.0.{}", host)},
                 {"public_ip", fmt::format("198.18.0.{}", partition)},
                 {"first_port", port},
@@ -38,7 +39,7 @@ class LostLeasesTest : public testing::Test {
     add_line(partition,
              format_event(now_, action.empty() ? kHeldBlockEvent : kBlockEvent, partition,
                           start.next_sequence, fields),
-             start, /*record_count=*/1);
+             start, record_count);
   }
 
   // `kept` is the position of the state, or zeros for an empty one.
@@ -165,6 +166,20 @@ TEST_F(LostLeasesTest, OutdatedRestoreEndsTheLeasesSinceItsSet) {
   seal_files();
   add_lease("allocate", 6, 1006);
   expect_export({"allocate 6 1006"});
+}
+
+TEST_F(LostLeasesTest, TimersReleaseBeforeAPowerCutStaysTheOnlyRelease) {
+  add_lease("allocate", 1, 1001);
+  add_lease("allocate", 2, 1002);
+  add_lease("release", 1, 1001, /*partition=*/0, /*record_count=*/0);
+  const EventPosition kept = ends_[0];
+  add_lease("release", 2, 1002, /*partition=*/0, /*record_count=*/0);
+  read_export();
+
+  add_recovery(kept);
+  expect_export({});
+  add_recovery({});
+  expect_export({"release 2 1002"});
 }
 
 }  // namespace
