@@ -8,6 +8,8 @@
 
 **Fix.** The reserves and the level of rationing are shares of at most 1 s of the rate. An excess packet in a window with a full grant counts as `over_subscriber_rate`. A large packet earns the windows' fraction.
 
-**Test.** `AggregateTest.DropsEndWithinASecondOfAnOverloadWhateverTheBurst`, `AfterAnOverloadASubscribersExcessHasItsOwnReason` and `PacketsThatFitNoWindowLoseTheSameFraction`.
+A second model-run test still saw drops for 1.43 s at 88% load: a window that began near the end of the refill kept its ration for 1 s. A window now lasts 125 ms. At 90% load the model's last drop was after 1,578 ms with windows of 1 s, 1,039 ms with 250 ms, and 910 ms with 125 ms.
 
-**Cost.** Below 21 kB per second and partition, or 336 kB per second, each packet waits for the shard.
+**Test.** `AggregateTest.DropsEndWithinASecondOfAnOverloadWhateverTheBurst`, `DropsEndWithinASecondAtTheHighestLosslessLoad`, `AfterAnOverloadASubscribersExcessHasItsOwnReason` and `PacketsThatFitNoWindowLoseTheSameFraction`.
+
+**Cost.** Below 21 kB per second and partition, or 336 kB per second, each packet waits for the shard. At light load a partition sends up to 8 requests per second, plan and direction, instead of 1.

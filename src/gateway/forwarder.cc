@@ -32,6 +32,16 @@ constexpr int kErrorBurstCount = 100;
 constexpr std::size_t kMaxHeldBytes = std::size_t{16} << 20U;
 constexpr std::size_t kHeldPacketOverheadBytes = 64;
 
+// The rate limiter takes no tokens for an outbound NAT64 Packet Too Big error with this hop limit.
+// Invariant: no received error enters the chain with it.
+constexpr std::uint8_t kOwnErrorHopLimit = 255;
+
+bool resembles_own_error(const Packet& packet) {
+  constexpr std::uint8_t kPacketTooBigType = 2;
+  return packet.protocol == kIcmpV6 && packet.icmp_type == kPacketTooBigType &&
+         packet.ttl == kOwnErrorHopLimit && packet.is_outbound() && !packet.is_ipv4();
+}
+
 bool has_icmp_error_type(const Packet& packet) {
   return (packet.protocol == kIcmp || packet.protocol == kIcmpV6) &&
          icmp::is_error(packet.protocol, packet.icmp_type);
@@ -141,6 +151,10 @@ void Forwarder::accept_packet(Side side, ByteView bytes) {
     counters_.add_drops(GatewayDrop::kMalformed);
   } else if (const std::optional<GatewayDrop> reason = check_addresses(packet)) {
     refuse_packet(side, packet.bytes, *reason);
+  } else if (resembles_own_error(packet) && !plan_.nat64_prefixes.empty()) {
+    PacketBytes copy(packet.bytes.begin(), packet.bytes.end());
+    --copy[ipv6::kHopLimitOffset];
+    accept_packet(side, copy);
   } else if (const std::size_t mtu = get_egress_mtu(packet); packet.bytes.size() > mtu) {
     handle_oversized_packet(side, packet, mtu);
   } else if (packet.is_fragment()) {
@@ -296,9 +310,8 @@ void Forwarder::send_nat64_packet(Side side, const Outcome& outcome) {
   parse_packet(outcome.packet, get_direction(outcome.kind), packet);
   if (!admit_too_big_error(packet)) return;
   const MonotonicTime arrival_time = std::exchange(arrival_time_, MonotonicTime{now_});
-  // RFC 5082: no routed packet has this TTL, so the rate limiter knows that no subscriber sent it.
   submit_packet(get_record_kind(get_ingress_direction(side)),
-                build_too_big_error(packet, mtu, /*ttl=*/UINT8_MAX));
+                build_too_big_error(packet, mtu, kOwnErrorHopLimit));
   arrival_time_ = arrival_time;
 }
 

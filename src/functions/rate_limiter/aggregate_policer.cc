@@ -68,7 +68,8 @@ bool AggregatePolicer::add_to_window(const Packet& packet, const Plan& plan, boo
   window->latest_arrival = time;
 
   const bool has_grant = window->byte_count == aggregate.window_byte_count;
-  if (!has_grant || time - window->start_time >= kMaxWindowDuration ||
+  const Duration duration = has_previous_state_version_ ? kMaxWindowDuration : kWindowDuration;
+  if (!has_grant || time - window->start_time >= duration ||
       window->regular_byte_count + window->excess_byte_count + packet.ip_byte_count >
           aggregate.window_byte_count) {
     context.call(RequestGrant{make_operation(plan, packet.direction, time, context),

@@ -12,12 +12,13 @@
 namespace chainkeeper::rate_limiter {
 
 // A gateway sends its NAT64 Packet Too Big errors from the subscriber's address, and limits their
-// rate itself. No packet from behind a router has their hop limit (RFC 5082).
-inline bool is_gateway_error(const Packet& packet) {
+// rate itself. It lowers the hop limit of a received one below theirs. Capture time has no gateway.
+inline bool is_gateway_error(const Packet& packet, const Context& context) {
   constexpr std::uint8_t kUnreachableType = 3;
   constexpr std::uint8_t kFragmentationNeededCode = 4;
-  return packet.ttl == UINT8_MAX && packet.is_outbound() && packet.is_nat64() &&
-         packet.icmp_type == kUnreachableType && packet.icmp_code == kFragmentationNeededCode;
+  return context.has_live_clock() && packet.ttl == UINT8_MAX && packet.is_outbound() &&
+         packet.is_nat64() && packet.icmp_type == kUnreachableType &&
+         packet.icmp_code == kFragmentationNeededCode;
 }
 
 // An error about another host, as from an inside router, arrives in the partition of the quoted

@@ -89,7 +89,7 @@ class RateLimiter final : public Function {
 
   void process_packet(const Packet& packet, Context& context) override {
     if (packet.is_icmp_error) [[unlikely]] {
-      if (is_gateway_error(packet)) return;
+      if (is_gateway_error(packet, context)) return;
       if (error_policer_.applies_to(packet))
         return context.call(FindAssignment{settings_.get_subscriber(packet.icmp_error_source)});
     }

@@ -15,7 +15,9 @@
 namespace chainkeeper::rate_limiter {
 
 // A window ends after this time even if it is not full, so that rationing ends with the overload.
-inline constexpr std::chrono::seconds kMaxWindowDuration{1};
+// The shard's bucket and the reserves need the rest of a second to refill.
+inline constexpr std::chrono::milliseconds kWindowDuration{125};
+inline constexpr std::chrono::seconds kMaxWindowDuration{1};  // Of the previous state version.
 
 // What a change to the request's burst does to the shard's tokens; see GrantLedger::open_account.
 enum class BurstChange : std::uint16_t {

@@ -206,6 +206,22 @@ TEST_F(ForwarderTest, ReportsANat64PacketThatOutgrewTheMtuThroughTheChain) {
   EXPECT_EQ(error.ttl, 255);
 }
 
+TEST_F(ForwarderTest, OnlyItsOwnTooBigErrorsKeepTheHopLimit255) {
+  const PacketBytes quote = build_packet({kNat64Server, kSubscriberV6});
+  for (const std::uint8_t icmp_type : {1, 2}) {
+    PacketSpec error{.source = kSubscriberV6,
+                     .destination = kNat64Server,
+                     .protocol = kIcmpV6,
+                     .payload = get_text(quote),
+                     .icmp_type = icmp_type,
+                     .ttl = 255};
+    receive(Side::kInside, error);
+    if (icmp_type == 2) error.ttl = 254;
+    EXPECT_THAT(std::exchange(submitted_, {}),
+                ElementsAre(FieldsAre(testing::_, kOutboundPacket, build_packet(error))));
+  }
+}
+
 TEST_F(ForwarderTest, AddsAMissingUdpChecksumBeforeItFragments) {
   constexpr std::size_t kChecksumOffset = 26;
   const PacketBytes expected = build_packet({kServer, kPublic, kUdp, large_payload_});

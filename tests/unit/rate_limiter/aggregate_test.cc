@@ -224,5 +224,25 @@ TEST(AggregateReloadTest, AlternatingBurstsAddTheIncreaseOnce) {
   EXPECT_LE(passed_count * 1000, large.burst + 6000 * large.bytes_per_ms);
 }
 
+TEST(AggregateTest, DropsEndWithinASecondAtTheHighestLosslessLoad) {
+  for (const std::int64_t bytes_per_ms : {340, 5000}) {
+    for (const std::uint32_t subscriber_count : {1, 200}) {
+      for (const std::int64_t end_ms : {8000, 8600}) {
+        std::vector<ModelPacket> packets;
+        add_steady_traffic(packets, 0, end_ms, 5 * bytes_per_ms, 0, 200);
+        add_steady_traffic(packets, end_ms, 12'000, bytes_per_ms * 7 / 10, 0, subscriber_count);
+        add_steady_traffic(packets, end_ms, 12'000, bytes_per_ms * 2 / 10, 0, 200);
+        LimiterChain chain = make_aggregate_chain({bytes_per_ms, 10'000 * bytes_per_ms});
+        deliver_packets(chain, packets, /*has_live_clock=*/false);
+        std::erase_if(packets,
+                      [](const ModelPacket& packet) { return packet.drop_reason.empty(); });
+        ASSERT_FALSE(packets.empty());
+        EXPECT_LT(packets.back().arrival_ms - end_ms, 1000)
+            << bytes_per_ms << " " << subscriber_count << " " << end_ms;
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace chainkeeper::rate_limiter

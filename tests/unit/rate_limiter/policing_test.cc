@@ -341,10 +341,12 @@ TEST(RateLimiterTest, InboundSweepLeavesRowsForSubscribersThatSend) {
 }
 
 TEST(GatewayErrorTest, OnlyTheGatewaysNat64ErrorsTakeNoTokens) {
-  for (const std::uint8_t ttl : {254, 255}) {
+  for (const auto& [ttl, has_live_clock] :
+       {std::pair<std::uint8_t, bool>(254, true), {255, true}, {255, false}}) {
     LimiterChain chain(kSlowLimit,
                        "[[function]]\ntype = 'nat'\npublic_prefixes = ['198.18.0.0/30']\n"
                        "nat64_prefixes = ['64:ff9b::/96']");
+    if (has_live_clock) chain.use_live_clock();
     const Endpoint subscriber = make_endpoint("2001:db8::1", 5000);
     const Endpoint server = make_endpoint("64:ff9b::203.0.113.1", 443);
     const PacketBytes upload = build_packet({subscriber, server, kUdp, std::string(900, 'x')});
@@ -358,7 +360,8 @@ TEST(GatewayErrorTest, OnlyTheGatewaysNat64ErrorsTakeNoTokens) {
                                             .ttl = ttl});
     EXPECT_TRUE(chain.send_packet(Direction::kOutbound, upload).is_forwarded);
     EXPECT_TRUE(chain.send_packet(Direction::kOutbound, error).is_forwarded);
-    EXPECT_EQ(chain.send_packet(Direction::kOutbound, upload).is_forwarded, ttl == 255);
+    EXPECT_EQ(chain.send_packet(Direction::kOutbound, upload).is_forwarded,
+              ttl == 255 && has_live_clock);
   }
 }
 
