@@ -6,8 +6,14 @@
 
 **Cause.** `PoolSelector` stores one plan per subscriber.
 
-**Fix.** With several limiters it also stores each one's plan, in the durable table `limiter_plans`. The latest assignment still wins if both have a pool. An older assignment is copied there at the next one.
+**Fix.** With several limiters or pools it also stores each limiter's plan, in the durable table `limiter_plans`. The latest assignment still wins if both have a pool.
 
-**Test.** `PlanPoolTest.PoolIsThatOfEitherLimitersPlanAfterAnyChanges`.
+A second model-run test broke the first version twice. It guessed the limiter of an assignment from before a reload by the plan's name, which two limiters can share. And it used rows that 0.2.0 had not updated during a rollback.
+Now one limiter's assignment has its row too, and a row is valid only while `subscriber_plans` has the value that the row names. An assignment without a row gets one at the next change, unless the changing limiter has that name too.
 
-**Cost.** With several limiters, a durable row per assignment.
+**Test.** `PlanPoolTest.PoolIsThatOfEitherLimitersPlanAfterAnyChanges` and `TwoLimiterPoolTest`.
+
+**Cost.** With several limiters or pools, a durable row per assignment. A change during a rollback leaves only its own plan, as in 0.2.0.
+
+**Open.** An assignment of 0.2.0, or of a chain with one limiter and one pool, has no row. Its pool is lost if another limiter with that plan name assigns a plan: `tests/known_issues/connectors/shared_plan_name_drops_pool.py`.
+A rollback that ends with the same value in `subscriber_plans` keeps the rows, even for a new owner.

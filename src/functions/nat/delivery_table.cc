@@ -13,7 +13,8 @@ constexpr Duration kMaxRetransmissionDelay = std::chrono::seconds(270);
 
 constexpr std::uint32_t kMaxTcpHeaderBytes = 60;
 
-// Forged data can raise the unacknowledged count, so it widens the range of a RST only this far.
+// Reordering lowers the unacknowledged count, and forged data raises it. So while it is nonzero, a
+// RST may be this far ahead of the acknowledgement, whatever the count.
 constexpr std::uint32_t kMaxResetLead = 1U << 20U;
 
 // Returns 0 unless `sequence` follows `base`.
@@ -68,12 +69,15 @@ void DeliveryTable::add_segment(const PublicFlowKey& key, const Packet& packet) 
 
 // RFC 5961 section 3.2: the receiver answers any other RST in its window with an ACK, to which a
 // real sender replies with a RST at the acknowledged sequence number.
-bool DeliveryTable::accepts_reset(const PublicFlowKey& key, const Packet& packet) const {
+bool DeliveryTable::accepts_reset(const PublicFlowKey& key, const Packet& packet,
+                                  bool has_fin) const {
   const Connection* connection = connections_.peek(key);
   if (connection == nullptr) return true;
   const Stream& stream = connection->streams[static_cast<std::size_t>(packet.direction)];
+  // Some stacks send a RST with the sequence number of their FIN.
+  if (has_fin && packet.tcp_sequence + 1 == stream.acknowledged_sequence) return true;
   return packet.tcp_sequence - stream.acknowledged_sequence <=
-         std::min<std::uint32_t>(stream.unacknowledged_count, kMaxResetLead);
+         (stream.unacknowledged_count == 0 ? 0 : kMaxResetLead);
 }
 
 std::optional<IdlePeriod> DeliveryTable::get_idle_period(const PublicFlowKey& key) const {

@@ -23,7 +23,8 @@ class DeliveryTable {
   void add_segment(const PublicFlowKey& key, const Packet& packet);
 
   // Returns whether the sequence number of the RST `packet` can be the next one of its stream.
-  bool accepts_reset(const PublicFlowKey& key, const Packet& packet) const;
+  // `has_fin` is whether that stream has had a FIN.
+  bool accepts_reset(const PublicFlowKey& key, const Packet& packet, bool has_fin) const;
 
   // Returns nothing if the connection has no unacknowledged data.
   std::optional<IdlePeriod> get_idle_period(const PublicFlowKey& key) const;

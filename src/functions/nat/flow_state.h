@@ -71,6 +71,8 @@ class FlowState {
   // An ACK from each side ends every kind of handshake, and picks up a connection in mid-stream.
   bool is_established() const { return has_all(kOutboundAck | kInboundAck) && !is_closed(); }
 
+  bool has_inbound_fin() const { return has_any(kInboundFin); }
+
   // Both FINs have passed, but either may still be retransmitted with data.
   bool is_closed_without_reset() const {
     return is_closed() && !has_any(kOutboundReset | kInboundReset);

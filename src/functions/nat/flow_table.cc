@@ -270,7 +270,10 @@ void FlowTable::refresh_flow(const FlowRow& flow, const Packet& packet) const {
       !packet.is_outbound() && flow->state.is_established()) [[unlikely]] {
     // RFC 5961 sections 3.2 and 4.2: the subscriber keeps its connection after a blind RST or SYN.
     if (!has_tcp_flag(packet, kTcpRst | kTcpAck)) return refresh_timeout(flow, packet);
-    if (has_tcp_flag(packet, kTcpRst) && !deliveries_.accepts_reset(flow.get_key(), packet)) return;
+    if (has_tcp_flag(packet, kTcpRst) &&
+        !deliveries_.accepts_reset(flow.get_key(), packet, flow->state.has_inbound_fin())) {
+      return;
+    }
   }
   flow->state.add_packet(packet);
   if (packet.protocol == kTcp) deliveries_.add_segment(flow.get_key(), packet);

@@ -42,11 +42,13 @@ const PoolConfig* PoolSelector::find_plan_pool(const PlanHash* plan) const {
 }
 
 const PoolConfig& PoolSelector::select_among_pools(HostId subscriber) const {
-  if (const PoolConfig* pool = find_plan_pool(plans_.peek(subscriber))) return *pool;
-  if (limiter_plans_.get_row_count() != 0) {
+  const PlanHash* latest_plan = plans_.peek(subscriber);
+  if (const PoolConfig* pool = find_plan_pool(latest_plan)) return *pool;
+  if (latest_plan != nullptr) {
     for (const auto& [limiter_name, names] : config_.chain_plans) {
-      const PlanHash* plan = limiter_plans_.peek({subscriber, hash_plan_name(limiter_name)});
-      if (const PoolConfig* pool = find_plan_pool(plan)) return *pool;
+      const LimiterPlan* row = limiter_plans_.peek({subscriber, hash_plan_name(limiter_name)});
+      if (row == nullptr || row->latest_plan != *latest_plan) continue;
+      if (const PoolConfig* pool = find_plan_pool(&row->plan)) return *pool;
     }
   }
   const IpAddress address = get_host_key(subscriber);
@@ -84,37 +86,62 @@ void PoolSelector::apply_report(const SessionReport& report) {
   if (report.has_new_owner) erase_plan(subscriber);
   const std::string* plan_name = find_plan_name(report);
   if (plan_name == nullptr) return;
+  std::vector<Assignment> assignments;
   for (const auto& [limiter_name, names] : config_.chain_plans) {
     if (const std::string* name = find_known_value(list_plan_values(report), names))
-      record_limiter_plan(subscriber, limiter_name, *name);
+      assignments.push_back({limiter_name, *name});
   }
-  *plans_.find_or_insert(subscriber) = hash_plan_name(*plan_name);
+  assign_plans(subscriber, assignments, *plan_name);
 }
 
-// Must precede the change of the subscriber's row in plans_.
-void PoolSelector::record_limiter_plan(HostId subscriber, std::string_view limiter_name,
-                                       std::string_view plan_name) {
-  const LimiterPlanKey key{subscriber, hash_plan_name(limiter_name)};
-  if (config_.chain_plans.size() < 2 && limiter_plans_.peek(key) == nullptr) return;
-  // An assignment from before the chain had several limiters is only in plans_.
-  if (const auto earlier_plan = plans_.find(subscriber)) {
-    for (const auto& [other_name, names] : config_.chain_plans) {
-      if (std::ranges::count(names, *earlier_plan, hash_plan_name) == 0) continue;
-      const LimiterPlanKey other_key{subscriber, hash_plan_name(other_name)};
-      if (!has_limiter_plans(subscriber)) *limiter_plans_.insert(other_key) = *earlier_plan;
+void PoolSelector::assign_plans(HostId subscriber, const std::vector<Assignment>& assignments,
+                                std::string_view latest_plan_name) {
+  const PlanHash latest_plan = hash_plan_name(latest_plan_name);
+  const bool has_limiter_plans = erase_stale_limiter_plans(subscriber);
+  // A reload can add a limiter, so one limiter's assignment needs its row too.
+  if (has_limiter_plans || config_.chain_plans.size() > 1 || config_.pools.size() > 1) {
+    if (!has_limiter_plans) attribute_earlier_plan(subscriber, assignments);
+    for (const auto& [limiter_name, plan_name] : assignments) {
+      limiter_plans_.find_or_insert({subscriber, hash_plan_name(limiter_name)})->plan =
+          hash_plan_name(plan_name);
     }
+    limiter_plans_.visit_group(subscriber,
+                               [&](const auto& row) { row->latest_plan = latest_plan; });
   }
-  *limiter_plans_.find_or_insert(key) = hash_plan_name(plan_name);
+  *plans_.find_or_insert(subscriber) = latest_plan;
 }
 
-bool PoolSelector::has_limiter_plans(HostId subscriber) {
-  bool has_row = false;
-  limiter_plans_.visit_group(subscriber, [&](const auto& /*row*/) { has_row = true; });
-  return has_row;
+// Returns whether `subscriber` has a valid row in limiter_plans_.
+bool PoolSelector::erase_stale_limiter_plans(HostId subscriber) {
+  const PlanHash* latest_plan = plans_.peek(subscriber);
+  bool has_valid_row = false;
+  limiter_plans_.visit_group(subscriber, [&](const auto& row) {
+    if (latest_plan == nullptr || row->latest_plan != *latest_plan) return row.erase();
+    has_valid_row = true;
+  });
+  return has_valid_row;
 }
 
+// Adds the limiter's row for a plan that is only in plans_. If a limiter of `assignments` has that
+// plan's name, it may be replacing that plan, which therefore gets no row.
+void PoolSelector::attribute_earlier_plan(HostId subscriber,
+                                          const std::vector<Assignment>& assignments) {
+  const PlanHash* earlier_plan = plans_.peek(subscriber);
+  if (earlier_plan == nullptr) return;
+  const std::string* owner_name = nullptr;
+  for (const auto& [limiter_name, names] : config_.chain_plans) {
+    if (std::ranges::count(names, *earlier_plan, hash_plan_name) == 0) continue;
+    if (std::ranges::count(assignments, limiter_name, &Assignment::limiter_name) != 0) return;
+    if (owner_name == nullptr) owner_name = &limiter_name;
+  }
+  if (owner_name != nullptr)
+    limiter_plans_.insert({subscriber, hash_plan_name(*owner_name)})->plan = *earlier_plan;
+}
+
+// The command names no limiter. If it repeats an observed one, the limiters' rows stay valid.
 HostId PoolSelector::execute_command(const Json& command, std::uint32_t partition) {
   const auto [subscriber, plan_name] = parse_plan_command(command, config_.plan, partition);
+  erase_stale_limiter_plans(subscriber);
   *plans_.find_or_insert(subscriber) = hash_plan_name(plan_name);
   return subscriber;
 }
@@ -127,8 +154,8 @@ std::optional<HostId> PoolSelector::observe_command(const Json& command, std::ui
     return std::nullopt;
   }
   const auto [subscriber, plan_name] = parse_plan_command(command, config_.plan, partition);
-  record_limiter_plan(subscriber, plans->first, plan_name);
-  return execute_command(command, partition);
+  assign_plans(subscriber, {{plans->first, plan_name}}, plan_name);
+  return subscriber;
 }
 
 void PoolSelector::erase_former_subscribers(const detail::RangeTracker& ranges) {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "alias_table.h"
 #include "chainkeeper/detail/range_tracker.h"
@@ -15,7 +16,8 @@ namespace chainkeeper::nat {
 
 // Invariant: a subscriber's row has the plan that the rate limiter has assigned to it, whether or
 // not a pool lists that plan. Both change it at one stamp, and the pool is found at each use.
-// With several limiters that row has the latest assignment, and each limiter's plan has a row too.
+// That row has the latest assignment. With several limiters or pools, each limiter's plan has a row
+// too, which is valid only with the latest assignment that it names.
 class PoolSelector {
  public:
   static constexpr std::string_view kPlanTableName = "subscriber_plans";
@@ -44,17 +46,28 @@ class PoolSelector {
     PlanHash limiter_name_hash{};
   };
 
+  struct LimiterPlan {
+    PlanHash plan{};
+    PlanHash latest_plan{};  // During a rollback, version 0.2.0 changes only plans_.
+  };
+
+  struct Assignment {
+    std::string_view limiter_name;
+    std::string_view plan_name;
+  };
+
   const PoolConfig* find_plan_pool(const PlanHash* plan) const;
-  bool has_limiter_plans(HostId subscriber);
-  void record_limiter_plan(HostId subscriber, std::string_view limiter_name,
-                           std::string_view plan_name);
+  void assign_plans(HostId subscriber, const std::vector<Assignment>& assignments,
+                    std::string_view latest_plan_name);
+  bool erase_stale_limiter_plans(HostId subscriber);
+  void attribute_earlier_plan(HostId subscriber, const std::vector<Assignment>& assignments);
   const PoolConfig& select_among_pools(HostId subscriber) const;
   const std::string* find_plan_name(const SessionReport& report) const;
 
   const NatConfig& config_;
   const AliasTable& aliases_;
   Table<HostId, PlanHash> plans_;  // A row needs a session, or an operator's command.
-  Table<LimiterPlanKey, PlanHash> limiter_plans_;
+  Table<LimiterPlanKey, LimiterPlan> limiter_plans_;
 };
 
 }  // namespace chainkeeper::nat

@@ -134,5 +134,59 @@ TEST_F(PlanPoolTest, PoolIsThatOfEitherLimitersPlanAfterAnyChanges) {
   EXPECT_EQ(count_rows("limiter_plans"), 0U);
 }
 
+class TwoLimiterPoolTest : public NatTest {
+ protected:
+  // The limiter `second` has the same plan names as `rate_limiter`.
+  static std::string make_two_limiter_config() {
+    return make_plan_config("gold") +
+           "[[function]]\ntype = 'rate_limiter'\nname = 'second'\n"
+           "plan = [{name = 'gold'}, {name = 'silver'}]\n";
+  }
+
+  void start_limiters(const std::string& config) {
+    harness_.emplace(FunctionRegistry{make_nat_type(), make_rate_limiter_type()}, config);
+  }
+
+  void set_plan(const std::string& function_name, const std::string& plan_name) {
+    Json command{{"action", "set_plan"}, {"address", "100.64.0.1"}, {"plan", plan_name}};
+    if (function_name != "nat") command["function"] = function_name;
+    harness_->send_command(function_name, command);
+  }
+
+  bool has_gold_pool() { return to_string(open_flow(kUdp).address) == "198.19.0.0"; }
+};
+
+TEST_F(TwoLimiterPoolTest, AssignmentRecordsItsLimiterBeforeAReloadCanAddAnother) {
+  start_limiters(make_plan_config("gold"));
+  set_plan("rate_limiter", "gold");
+  EXPECT_EQ(count_rows("limiter_plans"), 1U);
+}
+
+TEST_F(TwoLimiterPoolTest, RepeatOfACommandForTheNatKeepsTheLimitersPlans) {
+  start_limiters(make_two_limiter_config());
+  set_plan("second", "gold");
+  set_plan("rate_limiter", "silver");
+  set_plan("nat", "silver");
+  EXPECT_TRUE(has_gold_pool());
+}
+
+// A command to the NAT changes only `subscriber_plans`, as version 0.2.0 does.
+TEST_F(TwoLimiterPoolTest, PlanOfAnUnknownLimiterEndsIfTheChangingLimiterHasItsName) {
+  start_limiters(make_two_limiter_config());
+  set_plan("nat", "gold");
+  set_plan("second", "silver");
+  EXPECT_FALSE(has_gold_pool());
+}
+
+TEST_F(TwoLimiterPoolTest, ChangeOfOnlyTheLatestPlanDiscardsTheLimitersPlans) {
+  for (const bool has_later_assignment : {false, true}) {
+    start_limiters(make_two_limiter_config());
+    set_plan("second", "gold");
+    set_plan("nat", "silver");
+    if (has_later_assignment) set_plan("rate_limiter", "silver");
+    EXPECT_FALSE(has_gold_pool()) << has_later_assignment;
+  }
+}
+
 }  // namespace
 }  // namespace chainkeeper::nat_test

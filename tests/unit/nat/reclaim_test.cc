@@ -217,8 +217,9 @@ TEST_F(NatReclaimTest, KeepsAClosedDownloadUntilItsEndIsAcknowledged) {
   }
 }
 
-TEST_F(NatReclaimTest, IgnoresAResetOutsideTheUnacknowledgedBytes) {
-  for (const std::uint32_t sequence : {999U, 1000U, 1500U, 1501U, 1U << 30U}) {
+TEST_F(NatReclaimTest, IgnoresAResetFarFromTheUnacknowledgedBytes) {
+  constexpr std::uint32_t kLastSequence = 1000 + (1U << 20U);
+  for (const std::uint32_t sequence : {999U, 1000U, kLastSequence, kLastSequence + 1, 1U << 30U}) {
     for (const bool has_blind_syn : {false, true}) {
       start_chain({kOnePortKeys});
       public_end_ = open_connection();
@@ -227,7 +228,8 @@ TEST_F(NatReclaimTest, IgnoresAResetOutsideTheUnacknowledgedBytes) {
       if (has_blind_syn) send_segment(Direction::kInbound, sequence - 1, 0, 0, kTcpSyn);
       send_segment(Direction::kInbound, sequence, 0, 0, kTcpRst);
       advance_time(600s);
-      EXPECT_EQ(count_rows("flows"), sequence >= 1000 && sequence <= 1500 ? 0U : 1U) << sequence;
+      EXPECT_EQ(count_rows("flows"), sequence >= 1000 && sequence <= kLastSequence ? 0U : 1U)
+          << sequence;
     }
   }
 }
@@ -237,6 +239,34 @@ TEST_F(NatReclaimTest, ForgedDataMakesNoBlindResetAcceptable) {
   send_segment(Direction::kInbound, 1U << 30U, 0, 1);
   send_segment(Direction::kInbound, (1U << 30U) + 1, 0, 0, kTcpRst);
   expect_expiry_after(7440s, kTcp, public_end_);
+}
+
+TEST_F(NatReclaimTest, AcceptsAResetAfterReorderedSegments) {
+  public_end_ = open_connection();
+  send_segment(Direction::kInbound, 2000, 0, 1000);
+  send_segment(Direction::kInbound, 0, 0, 1000);
+  send_segment(Direction::kOutbound, 0, 1000, 0);
+  send_segment(Direction::kInbound, 1000, 0, 1000);
+  send_segment(Direction::kInbound, 3000, 0, 0, kTcpRst);
+  advance_time(600s);
+  EXPECT_EQ(count_rows("flows"), 0U);
+}
+
+TEST_F(NatReclaimTest, AcceptsOnlyTheNextSequenceNumberOrTheFinsOnceAllIsAcknowledged) {
+  for (const std::uint32_t sequence : {998U, 999U, 1000U, 1001U}) {
+    for (const bool has_fin : {false, true}) {
+      start_chain({kOnePortKeys});
+      public_end_ = open_connection();
+      send_segment(Direction::kInbound, 0, 0, 999);
+      send_segment(Direction::kInbound, 999, 0, has_fin ? 0 : 1,
+                   has_fin ? kTcpAck | kTcpFin : kTcpAck);
+      send_segment(Direction::kOutbound, 0, 1000, 0);
+      send_segment(Direction::kInbound, sequence, 0, 0, kTcpRst);
+      advance_time(600s);
+      EXPECT_EQ(count_rows("flows"), sequence == 1000 || (has_fin && sequence == 999) ? 0U : 1U)
+          << sequence;
+    }
+  }
 }
 
 }  // namespace
