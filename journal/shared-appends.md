@@ -38,7 +38,7 @@ Three pairs of the first kind then ran at the same time, with seeds 1 to 3, on a
 | p99, ms | 29; 25; 27 | 33; 28; 28 |
 
 That is 30 to 35% fewer packets, for up to 4 ms of the p99. The rehearsal's hosts are not short of CPU time, so it shows the whole cost in delay and none of the gain. **It was not measured by itself on separate machines.**
-During a stall, batches close half as often.
+During a stall, batches close half as often. With a host's power loss, two pairs had longest delays of 155 and 161 ms against 153 and 149, and lost nothing.
 
 On one machine, a loaded generator's frames are further apart than 2*T*, so nothing changes: at 0.5 Mpps on three leaders both builds had 10,806 batches. At 60,000 packets/s the p99 was 0.72 and 0.78 ms against 0.86 and 0.90.
 [An earlier attempt](thrifty-replication.md#tried-with-it) lost there at 5.2 Mpps. This one has not run at that rate.
