@@ -23,3 +23,10 @@ They include steady loads of 50 to 90% on hosts that lose 20% of their time, and
 
 **What remains.** The gateway sheds an overload only after 10 s or at 256 MiB, so such a backlog still needs its time: 6 s of work take 10 s at 40% load.
 An earlier timeout would lose the packets of a slow node that is about to be replaced. Edges get unequal rates in an overload, so one can still be 1.6 s behind when the sum should have drained (1.2 s before).
+
+On real processes with an instance that limited the rate, one pair of runs offered 110,000 and 130,000 packets/s for 10 s each, and then 36,000. With these fixes and frame spacing, the overload forwarded
+about 78,000 packets/s, and its backlog had drained after 20 s. Before, it forwarded 64,000, and after 20 s over 400,000 packets still waited. Waits reached 20 s, because gaps of over 0.5 s count as stalls.
+
+Unequal rates also show while a partition runs at 98% after a stall: the worst of 14 edges waits 1.7 to 2.6 s longer than without credit. On 60 machines, one gateway reached 5.5 s where the median one had 1.8.
+Protecting the earlier load from the two ways of lowering the rate gained nothing. Adding a quarter of an edge's own wait to its limit gave 0.5 to 1.0 s, but a flood would then queue for seconds inside the cluster.
+A credit that the leader divides would do both.
