@@ -286,6 +286,14 @@ TEST(ReplayerTest, UsesTheNewMappingOfASegmentAfterItsConnectionEnded) {
     for (const std::uint16_t port : {2000, 2001}) {
       add_exchange(port, kTcpSyn, kTcpSyn | kTcpAck);
       add_exchange(port, end_flags == kTcpRst ? kTcpAck : end_flags, end_flags);
+      // The NAT keeps a connection until both FINs, with the sequence number 0, are acknowledged.
+      if (end_flags != kTcpRst) {
+        PacketSpec ack{make_subscriber(0, port), make_server(), kTcp, "", kTcpAck};
+        ack.tcp_sequence = ack.tcp_acknowledgement = 1;
+        fixture.add_packet(offset += 1ms, build_packet(ack));
+        std::swap(ack.source, ack.destination);
+        fixture.add_packet(offset += 1ms, build_packet(ack));
+      }
       offset += 3s;
     }
     add_exchange(2000, kTcpAck, kTcpAck);
