@@ -22,7 +22,7 @@ Within that design:
 - **The instance says which tables are durable,** in each result. The description in etcd could, but it reaches store nodes and instances at
   different times, and in between a confirmed row would be on no disk. The list costs about 30 bytes per function and batch.
 - **One gate for everything.** Any durable change closes it for all later output of the group. A first plan let commands delay only their own
-  edge, but nearly every command emits a record, and so closes the gate anyway.
+  edge, but nearly every command emits a record, and so closes the gate anyway. Packets now [wait only for their subscriber](dependent-packets.md).
 - **The deferred follower's disk is a hedge.** It gets the entries early after 1.5 ms, or at once if one of the other two disks missed the previous flush.
 - **A failed disk does not end its node.** With `up` three nodes share one disk, and a full one would have ended every flow.
 - **The lock of the directory proves a death,** beside the reuse of an address. The systemd units and `up` use free ports.

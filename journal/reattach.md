@@ -97,6 +97,6 @@ It is flat: the cipher has 3%, and no other function over 2.5%. In a profile und
 | The same with 90%, only while 32 accounts wait, and with the new rule | Built as b17aba6b. Light subscribers waited 4.4 s in `LastingLossOfCapacitySparesLightSubscribers`. Three runs on a very busy machine showed no gain |
 | Cheaper flushes | An append with `fdatasync` and its header takes 69 µs of CPU time. Preallocated files take 73, and `O_DIRECT` 47. Not built |
 | At most one flush per 2 ms and file | It would add delay on hosts with spare CPUs. A starved writer already batches. Not built |
-| A gate per subscriber | Bystanders would never wait for a disk. Edges would have to hold packets, and delay their acknowledgements and progress for those. It is the next step if disks are slow |
+| A gate per subscriber | Bystanders would never wait for a disk. Edges would have to hold packets, and delay their acknowledgements and progress for those. [Built later](dependent-packets.md) |
 
 Without batching, a returning subscriber costs six flushes: a Start and a lease on each of three replicas.
