@@ -13,9 +13,9 @@ namespace chainkeeper {
 
 enum class SessionStatus : std::uint8_t { kStart, kInterim, kStop };
 
-// What a request has named of an IPv6 subscriber's prefix: all of it, or parts such as one address.
+// IPv6 prefixes of a request.
 struct ReportedPrefixes {
-  // Protocol 8 has added it to SessionReport.
+  // Protocol 8 has added them to SessionReport.
   static constexpr std::uint8_t kAddedVersion = 8;
   using Value = std::vector<Prefix>;
 
@@ -45,7 +45,11 @@ struct SessionReport {
   std::optional<std::uint32_t> delay_seconds;    // Acct-Delay-Time.
   std::optional<std::uint32_t> session_seconds;  // Acct-Session-Time.
   bool is_last_bearer = false;                   // 3GPP-Session-Stop-Indicator.
+  // What the request has named of the subscriber's prefix: all of it, or parts such as one address.
   ReportedPrefixes reported_prefixes;
+  // Those that a listener has left out, because each has several subscribers by a plan that may be
+  // outdated. The NAT refuses the report unless its own plan agrees.
+  ReportedPrefixes ignored_prefixes;
 
   bool has_address() const { return subscriber != IpAddress{}; }
 };

@@ -10,4 +10,4 @@
 
 **Test.** `radius_test.test_listener_that_missed_a_reload_answers_only_after_recording_the_owner`.
 
-**Cost.** While partition 0 has no majority, requests with a prefix larger than a subscriber get no answer in any partition.
+**Cost.** While partition 0 has no majority, requests with a prefix larger than a subscriber got no answer in any partition, until [the NAT checked them](partition-zero-stops-dual-stack-radius.md).

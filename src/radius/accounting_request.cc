@@ -140,7 +140,8 @@ std::string format_client(const AttributeList& attributes) {
 
 std::vector<SessionReport> make_reports(const AttributeList& attributes,
                                         PlanAttribute plan_attribute, Time arrival_time,
-                                        const AddressPlan& plan, bool& has_ignored_prefix) {
+                                        const AddressPlan& plan,
+                                        std::vector<Prefix>& ignored_prefixes) {
   constexpr std::array kStatuses{SessionStatus::kStart, SessionStatus::kStop,
                                  SessionStatus::kInterim};
   const std::optional<std::uint32_t> status_type = attributes.find_integer(kAcctStatusType);
@@ -173,7 +174,7 @@ std::vector<SessionReport> make_reports(const AttributeList& attributes,
   for (const Attribute& attribute : attributes) {
     const std::optional<Prefix> prefix = find_framed_prefix(attribute);
     if (prefix && has_several_subscribers(*prefix, plan)) {
-      has_ignored_prefix = true;
+      ignored_prefixes.push_back(*prefix);
     } else if (prefix && std::ranges::count(prefixes, *prefix) == 0) {
       prefixes.push_back(*prefix);
     }
@@ -236,7 +237,7 @@ std::optional<AccountingRequest> parse_accounting_request(ByteView datagram,
   const AttributeList attributes(packet.subspan(kHeaderBytes));
   AccountingRequest request{.response = make_response(header, attributes, options.secret)};
   request.reports = make_reports(attributes, options.plan_attribute, arrival_time, plan,
-                                 request.has_ignored_prefix);
+                                 request.ignored_prefixes);
   return request;
 }
 

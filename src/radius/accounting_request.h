@@ -25,7 +25,7 @@ struct AccountingRequest {
   // that concerns no session.
   std::vector<SessionReport> reports;
   std::vector<std::uint8_t> response;
-  bool has_ignored_prefix = false;  // By the plan, that prefix has several subscribers.
+  std::vector<Prefix> ignored_prefixes;  // By the plan, each has several subscribers.
 };
 
 // Returns nothing if the Request Authenticator is not that of `options.secret`. `arrival_time` is

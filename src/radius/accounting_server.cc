@@ -46,11 +46,7 @@ void AccountingServer::handle_request(const SocketAddress& client, ByteView data
     const auto own = client_options_.find(client.ip);
     auto request = parse_accounting_request(
         datagram, own == client_options_.end() ? options_ : own->second, arrival_time, plan_);
-    // The NAT does not see an ignored prefix, and so cannot refuse it.
-    if (request && request->has_ignored_prefix && !is_plan_current) {
-      return finish_request({.client = client, .result = AccountingResult::kFailed},
-                            "its prefix may be in a range that this listener does not yet know");
-    }
+    if (request && is_plan_current) request->ignored_prefixes.clear();
     request ? submit_request(client, std::move(*request))
             : finish_request({.client = client, .result = AccountingResult::kBadSecret});
   } catch (const DecodeError& error) {
@@ -70,6 +66,14 @@ void AccountingServer::submit_request(const SocketAddress& client, AccountingReq
         !edge_.has_capacity(partition)) {
       return finish_request({.client = client, .result = AccountingResult::kOverloaded});
     }
+  }
+  // A prefix may be in a range that this listener does not yet know. If no NAT can tell, the
+  // request takes effect for its other addresses, and its client must repeat it.
+  if (protocol_version_ >= ReportedPrefixes::kAddedVersion && !plan_.public_prefixes.empty()) {
+    request.reports.back().ignored_prefixes.value = std::move(request.ignored_prefixes);
+  } else if (!request.ignored_prefixes.empty()) {
+    pending->result = AccountingResult::kFailed;
+    pending->cause = "its prefix may be in a range that this listener does not yet know";
   }
   for (SessionReport& report : request.reports) {
     if (protocol_version_ < ReportedPrefixes::kAddedVersion) report.reported_prefixes = {};
@@ -97,11 +101,8 @@ void AccountingServer::handle_outcome(std::uint32_t partition, const Outcome& ou
   if (result != AccountingResult::kUnchanged || request->has_subscriber) {
     request->result = std::max(request->result, result);
   }
-  if (--request->record_count == 0) {
-    finish_request(*request, outcome.verdict == Verdict::kLost
-                                 ? "its outcome was lost"
-                                 : "see `events --type function_error`");
-  }
+  if (outcome.verdict == Verdict::kLost) request->cause = "its outcome was lost";
+  if (--request->record_count == 0) finish_request(*request, request->cause);
 }
 
 void AccountingServer::finish_request(const PendingRequest& request, std::string_view cause) {

@@ -76,6 +76,7 @@ class AccountingServer {
     std::size_t record_count = 0;  // Without an outcome.
     AccountingResult result = AccountingResult::kNoSubscriber;
     bool has_subscriber = false;  // One of its addresses is in subscriber_prefixes.
+    std::string_view cause = "see `events --type function_error`";  // Of a failure.
   };
 
   void submit_request(const SocketAddress& client, AccountingRequest request);

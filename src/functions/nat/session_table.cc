@@ -43,6 +43,11 @@ SessionEffect SessionTable::admit_report(const SessionReport& report, Context& c
     throw InputError(fmt::format("the listener does not yet know the range of {}",
                                  to_string(report.subscriber)));
   }
+  for (const Prefix& prefix : report.ignored_prefixes.value) {
+    if (prefix.length < config_.plan.get_subscriber_prefix(prefix.address).length) continue;
+    throw InputError(
+        fmt::format("the listener does not yet know the range of {}", to_string(prefix)));
+  }
   archive_request(report, context);
   const HostId subscriber = get_host_id(report.subscriber);
   const SessionOwner* stored = peek_row(subscriber);
