@@ -23,6 +23,8 @@ and the longer applies. Probes, queries, feedback and acknowledgement entries wa
 | The leader names each batch's closing time | Not built. By arithmetic it saves 15 to 25% of the messages at equal delay, and nothing with 60 edges. A late gateway would need a second batch |
 | A factor of 6 instead of 3 | On 60 machines at 0.56 Mpps, with half as many flows, the median host went from 62 to 55% of its core, and the median delay from 26 to 38 ms. At 1.4 Mpps nothing changed, since bytes then dominate |
 
+On 500 machines a saturated leader still named 14 to 45 ms, while each of its steps took 100 to 400 ms, because its latency was clamped at 30 ms. The spacer's now goes up to 400 ms. That was not measured by itself.
+
 **My mistake.** The streams to one store node shared the time of their last flush, and each added its own spacing. The stream with the shortest spacing then starved the others for seconds. A model-run test of the gateway's credit
 found it. A frame's time is now fixed when it opens.
 
@@ -57,7 +59,7 @@ A leader also polls only the edges that have input or a deadline. With 14 simula
 
 ## Cost
 
-The spacing is 0 at light load, and a packet after a pause leaves at once. Under load on costly machines, a packet waits for up to 1.5 spacings, and a lost datagram is probed for two spacings later.
+The spacing is 0 at light load, and a packet after a pause leaves at once. Under load on costly machines, a packet waits for up to two spacings, and a lost datagram is probed for two spacings later.
 
 ## What stands in the way
 

@@ -16,8 +16,8 @@ namespace chainkeeper {
 // latency.
 //
 // One edge spaces its frames itself. Those of several edges arrive at any time, so the leader
-// spaces their batches as widely, and more for each run, which costs it two datagrams. It closes
-// at most two batches per frame spacing.
+// spaces their batches as widely, and more for each run, which costs it two datagrams. The interval
+// is at least half the frame spacing.
 class BatchPacer {
  public:
   explicit BatchPacer(std::size_t function_count) : step_count_(function_count + 2) {}
@@ -40,7 +40,7 @@ class BatchPacer {
     send_cost_ +=
         std::chrono::duration_cast<Duration>(frame_cost * (1 + kSendsPerBatch / mean_run_count_));
     // An edge's round trip adds a third to the two of the stamp and the commit.
-    spacer_.update_spacing(send_cost_, latency_ * 3 / 2, now);
+    spacer_.update_spacing(send_cost_, loaded_latency_ * 3 / 2, now);
   }
 
   // Returns whether only a full batch may follow before an earlier one commits, as in RFC 896. The
@@ -67,6 +67,8 @@ class BatchPacer {
     if (!sample_ || next_sequence < sample_->end_sequence) return;
     last_latency_ = host_now - sample_->host_time;
     latency_ = smooth_delay(latency_, std::min(now - sample_->time, kMaxLatency), /*weight=*/4);
+    loaded_latency_ = smooth_delay(loaded_latency_,
+                                   std::min(now - sample_->time, kMaxLoadedLatency), /*weight=*/4);
     sample_.reset();
   }
 
@@ -74,6 +76,7 @@ class BatchPacer {
   // To the followers and the standby, and as the follower of other partitions.
   static constexpr double kSendsPerBatch = 6;
   static constexpr Duration kMaxLatency = 30ms;
+  static constexpr Duration kMaxLoadedLatency = 400ms;
   static constexpr Duration kMaxPipelinedLatency = 1s;
   static constexpr Duration kMinSharedInterval = 500us;
   static constexpr Duration kIntervalPerRun = 25us;
@@ -90,7 +93,8 @@ class BatchPacer {
   std::optional<std::uint64_t> last_edge_;
   int edge_change_count_ = 0;  // Since batch_time_.
   std::optional<Sample> sample_;
-  Duration latency_{};  // Smoothed, from the proposal of a batch to its commit.
+  Duration latency_{};         // Smoothed, from the proposal of a batch to its commit.
+  Duration loaded_latency_{};  // Likewise, but it also shows the queues of a saturated host.
   Duration last_latency_{};
   FrameSpacer spacer_;
   double mean_run_count_ = 1;  // Of a batch.

@@ -78,5 +78,21 @@ TEST_F(BatchPacerTest, SmallBatchesWaitForACommitOnlyAfterASlowOne) {
 
 TEST_F(BatchPacerTest, IntervalIsBounded) { EXPECT_NEAR(commit_batches(2s) / 1us, 10'000, 1); }
 
+// A saturated host sends no more than before, so only its latency shows the saturation.
+TEST(BatchPacerSpacingTest, FrameSpacingGrowsWithTheLatencyOfASaturatedHost) {
+  const auto find_spacing = [](Duration latency) {
+    BatchPacer pacer(/*function_count=*/4);
+    MonotonicTime now{1s};
+    for (int batch = 1; batch <= 100; ++batch) {
+      pacer.record_batch(batch, now, now);
+      now += latency;
+      pacer.record_checkpoint(batch, now, now);
+      pacer.update_frame_spacing(batch * latency / 400, now);
+    }
+    return pacer.get_frame_spacing();
+  };
+  EXPECT_GT(find_spacing(200ms), 3 * find_spacing(30ms));
+}
+
 }  // namespace
 }  // namespace chainkeeper
