@@ -40,7 +40,7 @@ class UnflushedPacketTest : public Scenario {
     cluster->run_for(500ms);
     cluster->get_edge(0).set_departure_observer(
         [this](std::uint32_t, ByteView original, const Outcome&) {
-          departed_ports.push_back(load_big_endian16(&original[22]));
+          if (original.size() >= 24) departed_ports.push_back(load_big_endian16(&original[22]));
         });
     stall_disks(60s);
   }
