@@ -2,6 +2,7 @@
 
 #include <array>
 #include <deque>
+#include <span>
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
