@@ -25,6 +25,8 @@ and the longer applies. Probes, queries, feedback and acknowledgement entries wa
 
 On 500 machines a saturated leader still named 14 to 45 ms, while each of its steps took 100 to 400 ms, because its latency was clamped at 30 ms. The spacer's now goes up to 400 ms. That was not measured by itself.
 
+At first the spacing also delayed the batches of a single edge. That raised the benchmark's median delay at 1 Mpps from 0.8 to 1.4 ms, since its generator keeps its own interval. Now only batches of several edges wait.
+
 **My mistake.** The streams to one store node shared the time of their last flush, and each added its own spacing. The stream with the shortest spacing then starved the others for seconds. A model-run test of the gateway's credit
 found it. A frame's time is now fixed when it opens.
 

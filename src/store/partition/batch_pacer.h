@@ -26,10 +26,10 @@ class BatchPacer {
     const Duration shared_interval =
         edge_change_count_ == 0
             ? Duration::zero()
-            : std::min(kMinSharedInterval + edge_change_count_ * kIntervalPerRun,
-                       kMaxSharedInterval);
-    return batch_time_ +
-           std::max({2 * latency_ / step_count_, shared_interval, get_frame_spacing() / 2});
+            : std::max(std::min(kMinSharedInterval + edge_change_count_ * kIntervalPerRun,
+                                kMaxSharedInterval),
+                       get_frame_spacing() / 2);
+    return batch_time_ + std::max(2 * latency_ / step_count_, shared_interval);
   }
 
   Duration get_frame_spacing() const { return spacer_.get_spacing(); }

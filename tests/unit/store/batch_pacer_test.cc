@@ -78,6 +78,23 @@ TEST_F(BatchPacerTest, SmallBatchesWaitForACommitOnlyAfterASlowOne) {
 
 TEST_F(BatchPacerTest, IntervalIsBounded) { EXPECT_NEAR(commit_batches(2s) / 1us, 10'000, 1); }
 
+TEST(BatchPacerSpacingTest, OnlyBatchesOfSeveralEdgesWaitForTheFrameSpacing) {
+  BatchPacer pacer(/*function_count=*/4);
+  MonotonicTime now{1s};
+  for (int batch = 1; batch <= 1000; ++batch) {
+    pacer.record_run(/*edge=*/1);
+    pacer.record_batch(batch, now, now);
+    now += 1ms;
+    pacer.record_checkpoint(batch, now, now);
+    pacer.update_frame_spacing(batch * 40us, now);
+  }
+  ASSERT_GT(pacer.get_frame_spacing(), 10ms);
+  pacer.record_run(/*edge=*/1);
+  EXPECT_LT(pacer.get_next_batch_time(), now);
+  pacer.record_run(/*edge=*/2);
+  EXPECT_GT(pacer.get_next_batch_time(), now + 4ms);
+}
+
 // A saturated host sends no more than before, so only its latency shows the saturation.
 TEST(BatchPacerSpacingTest, FrameSpacingGrowsWithTheLatencyOfASaturatedHost) {
   const auto find_spacing = [](Duration latency) {
