@@ -275,5 +275,10 @@ class ApiLoad(BenchmarkLoad):
             print_figure(name, job())
             self.wait_for_trial_end()
             print_figure("  traffic", "; ".join(self.list_trials()[first_index:]))
-        audit_records = self.run_command("events", self.events_flag, "--type=audit").splitlines()
-        self.assertEqual(len(audit_records), len(self.changed_numbers))
+
+        def count_audit_records() -> int:
+            return len(self.run_command("events", self.events_flag, "--type=audit").splitlines())
+
+        wait_until(lambda: count_audit_records() >= len(self.changed_numbers),
+                   "the collector had the audit record of each change")
+        self.assertEqual(count_audit_records(), len(self.changed_numbers))
