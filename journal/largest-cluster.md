@@ -176,3 +176,13 @@ Each trial lasted 10 s, and all six runs were verified. The table has the median
 
 af29a0e met 100 ms at none of these rates, and its p99 does not fall with the rate, so this gives no ratio. If it holds any lower rate, the new build's 1.0 Mpps is over twice that.
 Capacity has changed far less than delay: at 1.8 Mpps the median host was 18 to 26% idle before, and is 33 to 36% idle now.
+
+## Through gateways
+
+### The questions
+
+Every run above used generators with partitions of their own. One machine has neither a tunnel's cost per packet nor the cores for 40 Gbit/s through gateways, and 60 machines hold a tenth of that rate. So, on the largest cluster that is lent:
+
+1. Does 40 Gbit/s pass real gateways with default flags, now that frames are spaced? Which spacing results from tens of thousands of streams, and does it leave a p99 of 100 ms?
+2. Do ten power losses, a 20% move and a domain's cut lose a packet, or delay one by over 1 s?
+3. What fails first above that rate?

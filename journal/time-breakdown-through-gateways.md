@@ -125,3 +125,9 @@ If all return, an edge will be nearly full. The longest lag of a sender was 9 to
 | Sorting a poll's packets by size, for longer GSO runs | Not built: an estimated 4% of an edge, and it would flatter the gateway's receive path |
 
 The same machines cannot switch builds within a minute: the opening of 4 million flows takes 500 round trips of each stream, which was 94 to 118 s.
+
+## After frame spacing
+
+### The questions
+
+On the same 60 machines, in alternating runs: which rate do 290a17b4 and the new build hold at a p99 of 100 ms, and how long do a host's power loss and a domain's cut delay packets at 70% of the new build's rate?
