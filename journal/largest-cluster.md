@@ -186,3 +186,100 @@ Every run above used generators with partitions of their own. One machine has ne
 1. Does 40 Gbit/s pass real gateways with default flags, now that frames are spaced? Which spacing results from tens of thousands of streams, and does it leave a p99 of 100 ms?
 2. Do ten power losses, a 20% move and a domain's cut lose a packet, or delay one by over 1 s?
 3. What fails first above that rate?
+
+### Layout
+
+A request for 1,000 machines was refused again, and **500 were lent.** They were 441 one-core hosts with 432 partitions, 55 edges, three shard hosts and the control machine; those 59 had 8 cores. Each edge ran a
+gateway with its default two threads, which divide the partitions, and `bench-routers`. Few large edges keep a leader's 2G / T datagrams per second low: 2,750 with 55 gateways and a spacing of 40 ms, and 5,750 with 115.
+
+The job is `mobile` with 4 million flows, the public rules, the normalizer, encrypted links, the disk log and default flags, except for a `udp_timeout` of 1 h. The builds came from `scripts/build`, with a probe that logs the phases of sampled packets.
+The routers check each forwarded packet, but no final state. **No forwarded packet was wrong in any of the six runs,** which sent 3.4 billion.
+
+### Every run
+
+Trials follow each other directly, so each inherits the previous backlog. Delays are in ms, for the median gateway and then the worst. *Lost* includes the segments that the IDS dropped after an earlier loss.
+The faults are ten power losses 3 s apart, a move of 20% of the partitions, and a cut of one domain for 20 s, which took 5 s to reach all machines. The last power losses share their trial with the move.
+
+| Build | Mpps | Trial | Median | p99 | Longest | Lost |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5be4cb41, 15 s | 1.5 | | 40 | 147; 8,657 | 1,050; 11,406 | 0.01% |
+| | 3 | | 48 | 202; 7,885 | 1,669; 12,509 | 271 |
+| | 4.5 | | 51 | 348; 7,885 | 2,241; 11,592 | 0.04% |
+| | 6.25 | | 57 | 2,298; 22,549 | 17,483; 29,589 | 0.2% |
+| | 6.25 | | 64 | 6,275; 14,764 | 16,154; 20,727 | 0.2% |
+| 5be4cb41, 20 s | 3 | | 34 | 130; 3,943 | 872; 6,162 | 0 |
+| | 3 | Power losses | 33 | 242; 5,335 | 6,959; 25,410 | 1 |
+| | 3 | Move | 34 | 132; 18,388 | 2,201; 23,610 | 0.07% |
+| | 3 | Cut | 40 | 1,887; 14,496 | 17,075; 32,039 | 0.07% |
+| | 3 | Return | 45 | 8,925; 20,401 | 19,943; 30,154 | 760 |
+| 5be4cb41, 20 s | 6.25 | | 48 | 1,242; 29,528 | 6,134; 33,433 | 0.7% |
+| | 6.25 | Power losses | 58 | 566; 41,339 | 6,203; 60,922 | 0.6% |
+| | 6.25 | Move | 61 | 902; 48,587 | 4,925; 66,742 | 0.6% |
+| | 6.25 | Cut | 84 | 7,583; 59,324 | 33,811; 64,071 | 1.2% |
+| | 6.25 | Return | 88 | 21,206; 52,613 | 33,508; 59,677 | 3.1% |
+| | 9.4 | | 91 | 19,059; 36,776 | 30,423; 39,840 | 3.9% |
+| An experiment on fc2bc162, 15 s | 1.5 | | 30 | 170; 12,885 | 1,244; 19,072 | 0 |
+| | 3 | | 32 | 175; 11,006 | 1,265; 15,834 | 0.03% |
+| | 4.5 | | 36 | 321; 8,120 | 9,340; 30,722 | 133 |
+| | 6.25 | | 105 | 6,442; 27,649 | 16,160; 31,137 | 0.7% |
+| | 6.25 | | 51 | 3,372; 21,206 | 15,822; 25,474 | 0.9% |
+| **3470d45a,** 20 s | 3 | | 55 | 503; 5,704 | 1,666; 9,477 | 0 |
+| | 3 | Power losses | 35 | 127; 367 | 1,309; 1,404 | 0 |
+| | 3 | Move | 34 | 123; 549 | 1,473; 1,545 | 0 |
+| | 3 | Cut | 61 | 747; 1,694 | 2,780; 29,178 | 24 |
+| | 3 | Return | 81 | 839; 16,844 | 2,943; 29,023 | 7 |
+| | 6.25 | | 99 | 738; 4,060 | 4,542; 11,629 | 288 |
+| **3470d45a,** 20 s | 6.25 | | 98 | 6,040; 26,038 | 14,693; 31,625 | 0.5% |
+| | 6.25 | Power losses | 69 | 468; 22,012 | 3,886; 61,116 | 0.4% |
+| | 6.25 | Move | 147 | 910; 11,006 | 9,216; 57,019 | 0.4% |
+| | 6.25 | Cut | 181 | 3,607; 11,140 | 30,375; 52,859 | 0.6% |
+| | 6.25 | Return | 107 | 16,643; 26,172 | 30,636; 38,252 | 1.0% |
+| | 9.4 | | 192 | 14,630; 21,475 | 25,474; 33,658 | 2.4% |
+
+**The target is missed on all three counts.** No rate held a p99 of 100 ms, and 40 Gbit/s loses packets even without faults. The experiment waited 2 s instead of 100 ms before a handover for a failed link, and capped the steady clock's lead at 2 ms.
+In the last run, the move reported only 25 partitions instead of 86, which was not examined. One host also disappeared as its last trial began; it was either withdrawn or out of memory, and its log went with it.
+In the five runs that lost more than 26 packets, up to 1% of the planted signatures raised no alert. They were not matched with the lost packets.
+
+### Where the time goes
+
+The limit of the delay is 6 ms, as [before](time-breakdown-through-gateways.md#time-and-limit). That of the rate is 11.7 Mpps, at which the routers' one thread is full, at 4.7 µs per packet.
+These are the trials of 3470d45a with the power losses, in ms. *Late* is the mean of the packets above 100 ms, which were 4.5% and 28%.
+
+| Phase | 3 Mpps: median | p90 | p99 | Late | 6.25 Mpps: median | p90 | p99 | Late |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| In the gateway | 12.1 | 27 | 49 | 34 | 19.7 | 51 | 2,146 | **425** |
+| The edge's link, both ways | 1.3 | 20 | 81 | **52** | 0.8 | 39 | 178 | 40 |
+| Gather | 9.5 | 20 | 36 | 21 | 18.8 | 34 | 66 | 28 |
+| Stamp | 2.5 | 6 | 21 | 14 | 4.7 | 15 | 84 | 19 |
+| Dispatch | 0.6 | 2 | 10 | 8 | 1.4 | 6 | 56 | 9 |
+| Process | 0.6 | 2 | 7 | 3 | 1.7 | 7 | 40 | 8 |
+| Shards | 0 | 4 | 10 | 4 | 0 | 16 | 76 | 14 |
+| Commit | 3.2 | 17 | 39 | 18 | 10.6 | 38 | 85 | 27 |
+| Release, with the disk | 0 | 0.1 | 0.2 | 0.2 | 0 | 0.1 | 0.8 | 0.2 |
+| Whole | 36.0 | 78 | 162 | 154 | 73.6 | 182 | 2,372 | 569 |
+| Packets in the frame | 14 | 34 | 62 | | 35 | 69 | 84 | |
+
+At 3 Mpps, half of the gateways had a p99 of at most 127 ms, 90% of 207, and the last of 367. At 6.25 those figures were 468, 5,838 and 22,012.
+The median spacing was 17 to 32 ms at the leaders, and 14 to 25 ms at the gateways, over all runs that were examined. So it grows slowly with the mesh: on 60 machines it is 16 and 12 ms.
+
+| Median machine, percent of one core | Store node or gateway | Instance or routers | Tunnel | Rest | Disk | Withheld | Idle | IP packets/s in; out |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Host at 6.25 Mpps | 13 | 9 | 18 | 18 | 0 | 7 | 33 | 2,430; 2,280 |
+| Edge, of 800 | 101 | 54 | 44 | 61 | 0 | 100 | 410 | 9,880; 11,090 |
+| Shard host, of 800 | 25 | | 38 | 88 | 0 | 50 | 566 | 8,770; 5,910 |
+
+### What stands in the way
+
+The median machine mostly waits, for the next frame. The last ones are slower machines, and the cluster spreads their delay instead of containing it.
+
+| Cause | Measurement | Record |
+| --- | --- | --- |
+| Slow gateways | In every trial, some edge lost 47 to 64% of its eight cores. At 1.5 Mpps the three with the most had a p99 of 4 to 9 s, against the median's 147 ms | [slow-gateway-backlog](bugs/slow-gateway-backlog.md) |
+| Those make leaders hand over | 300 to 1,800 leader changes per minute; 200 to 440 in the experiment | [slow-gateway-handovers](bugs/slow-gateway-handovers.md) |
+| Each leader change delays later commits | The commit's p90 is 37 ms at 3 Mpps, and 6.4 in the experiment | [commit-delay-after-leader-change](bugs/commit-delay-after-leader-change.md) |
+| Saturated leaders | At 6.25 Mpps a few hosts have no idle time, with 24 to 33% withheld, while the median is 33% idle. Their partitions fall up to 30 s behind | [saturated-leader-backlog](bugs/saturated-leader-backlog.md) |
+| A slow shard host | The shards' p90 rose from 4 ms to between 108 and 245 in some trials, for all partitions | [slow-shard-host](bugs/slow-shard-host.md) |
+| A gradual cut | 101 to 155 partitions left their instance only at the stall timeout | [gradual-cut-stall](bugs/gradual-cut-stall.md) |
+
+**My wrong guesses.** I expected spacings near 50 ms, and that eight cores would give an edge slack. But the large machines lost more of their time than the one-core hosts: 9 to 26% at the median, against 3 to 14%.
+I also expected the experiment to repair the p99. It repaired only the median. Edges with four cores were not tried.
