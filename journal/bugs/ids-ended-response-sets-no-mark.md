@@ -6,8 +6,11 @@
 
 **Cause.** The `200` joined only at its end, and that path erased the complete file without marking it.
 
-**Fix.** That path marks the file. If the file already has a range, a `200`'s bytes join as they arrive, so the completing segment is dropped.
+**Fix.** That path marks the file. The `200`'s own bytes still pass, with an alert at its end; that is open.
 
-**Test.** `IdsFileRangeTest.AWholeResponseThatCompletesASignatureIsDroppedAndMarksItsFile` and `AnEndedResponseThatCompletesASignatureMarksItsFile`.
+Joining a `200`'s bytes as they arrive, if its file has a range, was built and undone. While the subscriber had any file, each segment of every `200` paid for its whole head, so a long head exhausted the steps and hid
+an ordinary signature. A second `200` also delivered the dropped bytes. A fix needs the file's hash in `BodyState`, and the mark must apply to `200` responses.
 
-**Cost.** One quota lookup for each inspected part of a `200`. While its subscriber has a file, each part also parses the head, as a range does.
+**Test.** `IdsFileRangeTest.AnEndedResponseThatCompletesASignatureMarksItsFile` and `AnotherFileCostsAWholeResponseNoSteps`. `IdsFileRangeKnownIssueTest` is an expected failure.
+
+**Cost.** None.

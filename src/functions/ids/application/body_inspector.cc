@@ -157,8 +157,7 @@ bool BodyInspector::match_part(BodyPart& part) {
 }
 
 void BodyInspector::report_range(const BodyPart& part, std::size_t first_match_index) {
-  if ((!body_->is_partial && matcher_.get_matches().size() == first_match_index &&
-       !range_handler_->has_files()) ||
+  if ((!body_->is_partial && matcher_.get_matches().size() == first_match_index) ||
       !stream_.get_inspection().has_packet || load_message() == nullptr) {
     return;
   }

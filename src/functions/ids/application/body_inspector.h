@@ -40,11 +40,7 @@ class RangeHandler {
  public:
   virtual ~RangeHandler() = default;
 
-  // Returns whether the current packet's subscriber has any incomplete or marked file.
-  virtual bool has_files() = 0;
-
-  // For each part of a partial response, and for those of other responses that have a match or
-  // while has_files() holds.
+  // For each part of a partial response, and for those of other responses that have a match.
   virtual void inspect_part(const RangePart& part) = 0;
 
   // For a response of `stream` that is not partial, and may end before its announced length.

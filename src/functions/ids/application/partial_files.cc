@@ -43,13 +43,6 @@ PartialFiles::PartialFiles(TableSetup& setup, QuotaTable& quotas, BufferStore& b
   files_.set_expiry_handler([this](Row row, Context& /*context*/) { erase_file(row); });
 }
 
-bool PartialFiles::has_files(const Inspection& inspection) const {
-  const auto accounts = QuotaTable::make_keys(
-      inspection.packet.flow, inspection.flow.allocation.get_pool(), Resource::kFileBytes);
-  return quotas_.exceeds_eighths(accounts[static_cast<std::size_t>(QuotaTable::Scope::kSubscriber)],
-                                 Resource::kFileBytes, 0);
-}
-
 PartialFiles::Row PartialFiles::find_or_create_file(const Inspection& inspection,
                                                     std::uint64_t file_hash,
                                                     bool is_interrupted_download) {

@@ -49,9 +49,6 @@ class PartialFiles {
     return files_.find({get_host_id(inspection.packet.flow.local_address), file_hash});
   }
 
-  // Returns whether the subscriber has a file in the pool of the inspected flow.
-  bool has_files(const Inspection& inspection) const;
-
   // Restarts the file's timeout. Returns no row if the quota has no room.
   Row find_or_create_file(const Inspection& inspection, std::uint64_t file_hash,
                           bool is_interrupted_download = false);

@@ -78,10 +78,8 @@ void RangeInspector::inspect_part(const RangePart& part) {
   const bool was_over_limit = inspection.is_over_limit;
   const Rule* dropping_rule = find_dropping_rule(part.first_match_index);
   // The dropped response may have been a 200 without a length.
-  if (dropping_rule == nullptr &&
-      (part.is_partial
-           ? !repeat_drop(file_hash, part) && !repeat_drop(hash_with_size(kUnbounded), part)
-           : has_ranges(file_hash))) {
+  if (dropping_rule == nullptr && part.is_partial && !repeat_drop(file_hash, part) &&
+      !repeat_drop(hash_with_size(kUnbounded), part)) {
     join_open_responses(file_hash, part);
     join_part(file_hash, part);
     dropping_rule = find_dropping_rule(part.first_match_index);
@@ -145,12 +143,6 @@ void RangeInspector::join_open_responses(std::uint64_t file_hash, const RangePar
                           /*is_resumed=*/true);
     }
   }
-}
-
-bool RangeInspector::has_ranges(std::uint64_t file_hash) {
-  const Row file = files_.find_file(matcher_.get_inspection(), file_hash);
-  return file && file->dropping_rule_hash == 0 && file->is_interrupted_download == 0 &&
-         !settings_.has_previous_state_version;
 }
 
 bool RangeInspector::has_file_prefix(std::uint64_t file_hash, Position end) {

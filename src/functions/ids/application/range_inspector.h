@@ -4,7 +4,7 @@
 // only on the parts with that key. Each response is also a body of its own.
 //
 // Most 200 responses complete, so the stored bytes of one join their file only once it has ended
-// early, or a range resumes it. Its new bytes join at once if the file already has a range.
+// early, or a range resumes it.
 #pragma once
 
 #include <cstdint>
@@ -27,7 +27,6 @@ class RangeInspector : public RangeHandler {
                  QuotaTable& quotas, BufferStore& buffers, FlowTable& flows, Matcher& matcher,
                  ProtocolCounters& counters);
 
-  bool has_files() override { return files_.has_files(matcher_.get_inspection()); }
   void inspect_part(const RangePart& part) override;
   void join_ended_response(ParserStream& stream, const BodyState& body, Range range) override;
   void release_subscriber(const HostRange& hosts) { files_.release_subscriber(hosts); }
@@ -47,7 +46,6 @@ class RangeInspector : public RangeHandler {
   bool repeat_drop(std::uint64_t file_hash, const RangePart& part);
   void join_part(std::uint64_t file_hash, RangePart part);
   void join_open_responses(std::uint64_t file_hash, const RangePart& part);
-  bool has_ranges(std::uint64_t file_hash);
   bool has_file_prefix(std::uint64_t file_hash, Position end);
   std::optional<ContentRange> load_incomplete_response(ParserStream& stream, const BodyState& body);
   void join_stored_bytes(std::uint64_t file_hash, ParserStream& stream, const BodyState& body,
