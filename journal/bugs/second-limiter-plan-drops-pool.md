@@ -17,3 +17,5 @@ Now one limiter's assignment has its row too, and a row is valid only while `sub
 
 **Open.** An assignment of 0.2.0, or of a chain with one limiter and one pool, has no row. Its pool is lost if another limiter with that plan name assigns a plan: `tests/known_issues/connectors/shared_plan_name_drops_pool.py`.
 A rollback that ends with the same value in `subscriber_plans` keeps the rows, even for a new owner.
+
+A later model-run test found that an assignment also renewed the row of a limiter that a reload had removed, so its pool returned with it. Such rows are now erased (`pool_management_test.test_plan_of_a_removed_limiter_selects_no_pool_once_the_limiter_returns`).

@@ -139,28 +139,29 @@ class PoolManagementTest(DeploymentTest):
 
 
 class DelegatedPrefixTest(DeploymentTest):
-    def send_request(self, status: str, start_seconds: int) -> None:
+    def send_request(self, status: str, start_seconds: int, plan: str = "gold") -> None:
         now = int(time.time())
         subprocess.run(
             ["radclient", "-r30", "-t2", "{}:{}".format(*self.listener), "acct", SECRET.decode()],
             input=f'Acct-Status-Type={status},Acct-Session-Id="1",3GPP-IMSI="001010000000007",'
                   f"Event-Timestamp={now},Acct-Session-Time={now - start_seconds},"
-                  'Delegated-IPv6-Prefix=fd00:1:0:700::/56,Filter-Id="gold"',
+                  f'Delegated-IPv6-Prefix=fd00:1:0:700::/56,Filter-Id="{plan}"',
             text=True, capture_output=True, check=True)
 
     def list_rows(self, table: str) -> list[Json]:
         return parse_json_lines(self.run_command("state", f"--table={table}", "--json",
                                                  "--address=fd00:1:0:7ff::1"))
 
-    def test_request_sets_the_plan_the_pool_and_the_identity_of_every_network(self) -> None:
-        self.start_cluster(Chain(
+    def start_with_plan_pool(self) -> Chain:
+        chain = Chain(
             ("nat", "rate_limiter"), partition_count=4, instance_count=1, has_live_clock=True,
             has_ipv6=True, settings={
                 "nat": f'public_prefixes = [{OLD_PREFIX}]\nnat64_prefixes = ["64:ff9b::/96"]\n'
                        f'[[function.pool]]\nname = "gold"\npublic_prefixes = [{NEW_PREFIX}]\n'
                        'plans = ["gold"]\n',
                 "rate_limiter": '[[function.plan]]\nname = "gold"\n[[network.range]]\n'
-                                'prefixes = ["fd00:1::/32"]\nsubscriber_prefix_length = 56\n'}), [])
+                                'prefixes = ["fd00:1::/32"]\nsubscriber_prefix_length = 56\n'})
+        self.start_cluster(chain, [])
         secret_path = self.directory / "secret"
         secret_path.touch(mode=0o600)
         secret_path.write_bytes(SECRET)
@@ -168,6 +169,24 @@ class DelegatedPrefixTest(DeploymentTest):
         self.start_command("radius", "radius", "--listen={}:{}".format(*self.listener),
                            "--secret-file", secret_path)
         self.start_gateway()
+        return chain
+
+    def test_plan_of_a_removed_limiter_selects_no_pool_once_the_limiter_returns(self) -> None:
+        chain = self.start_with_plan_pool()
+        start_seconds = int(time.time())
+        self.send_request("Start", start_seconds)
+        range_table = chain.settings["rate_limiter"].split("\n", 2)[2]
+        nat_chain = replace(chain, functions=("nat",),
+                            settings={"nat": chain.settings["nat"] + range_table})
+        self.run_command("reload", "--config", nat_chain.write_config(self.directory))
+        self.send_request("Interim-Update", start_seconds, plan="basic")
+        self.run_command("reload", "--config", chain.write_config(self.directory))
+
+        packet = Packet(UDP, ("fd00:1:0:700::1", 5000), ("64:ff9b::c000:201", 9))
+        self.assertRegex(self.forward_packet(packet).source[0], r"^198\.18\.0\.")
+
+    def test_request_sets_the_plan_the_pool_and_the_identity_of_every_network(self) -> None:
+        self.start_with_plan_pool()
         start_seconds = int(time.time())
         self.send_request("Start", start_seconds)
 

@@ -116,7 +116,11 @@ bool PoolSelector::erase_stale_limiter_plans(HostId subscriber) {
   const PlanHash* latest_plan = plans_.peek(subscriber);
   bool has_valid_row = false;
   limiter_plans_.visit_group(subscriber, [&](const auto& row) {
-    if (latest_plan == nullptr || row->latest_plan != *latest_plan) return row.erase();
+    const bool has_limiter = std::ranges::any_of(config_.chain_plans, [&](const auto& limiter) {
+      return hash_plan_name(limiter.first) == row.get_key().limiter_name_hash;
+    });
+    if (!has_limiter || latest_plan == nullptr || row->latest_plan != *latest_plan)
+      return row.erase();
     has_valid_row = true;
   });
   return has_valid_row;
