@@ -6,7 +6,7 @@
 
 **Cause.** Only that leader saw the gap in the log, and [suspended the edge timeout](outage-expires-waiting-packets.md). Its first batch closed the gap.
 
-**Fix.** A new leader also suspends the timeout if the logged progress is more than 0.5 s behind it.
+**Fix.** A new leader also suspends the timeout if the logged progress is more than 0.5 s behind it. The overdue packets still count as a loss: without that, attempts that had waited inside the cluster blocked their source, as `ScanFaultTest.AttemptsThatOutlastTheEdgeTimeoutInsideTheClusterBlockNobody` showed.
 
 **Test.** That test, which then passed 11 of 11 times. It does not force the handover.
 

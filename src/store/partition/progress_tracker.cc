@@ -28,7 +28,8 @@ Progress ProgressTracker::compute_progress(const Progress& previous) {
   const bool inherits_suspension =
       timeout_time_ == Time{} && resubmission_deadline_ == MonotonicTime{} &&
       now_ - previous.complete_until > store.options.node.timeouts.edge_timeout + kMaxProgressLag;
-  if (previous_time != Time{} && (now_ - previous_time > kMinOutageDuration || inherits_suspension))
+  const bool follows_outage = now_ - previous_time > kMinOutageDuration;
+  if (previous_time != Time{} && (follows_outage || inherits_suspension))
     resubmission_deadline_ = store.now + kResubmissionTimeout;
   std::erase_if(converted_losses_, [&](const auto& entry) { return !edges.contains(entry.first); });
   for (const auto& [id, edge] : edges) {
@@ -66,12 +67,14 @@ Progress ProgressTracker::compute_progress(const Progress& previous) {
     }
   }
 
-  if (store.now >= resubmission_deadline_)
-    timeout_time_ = now_ - store.options.node.timeouts.edge_timeout;
-  if (previous.complete_until < timeout_time_) {
-    if (own_until < timeout_time_) loss_time_ = std::max(loss_time_, timeout_time_);
-    if (hairpin_until < timeout_time_)
-      hairpin_loss_time_ = std::max(hairpin_loss_time_, timeout_time_);
+  const Time overdue_time = now_ - store.options.node.timeouts.edge_timeout;
+  if (store.now >= resubmission_deadline_) timeout_time_ = overdue_time;
+  // The previous leader may instead have counted a loss that it could not log. So an inherited
+  // suspension expires no packet, but the overdue ones count as a loss.
+  const Time loss_time = inherits_suspension && !follows_outage ? overdue_time : timeout_time_;
+  if (previous.complete_until < loss_time) {
+    if (own_until < loss_time) loss_time_ = std::max(loss_time_, loss_time);
+    if (hairpin_until < loss_time) hairpin_loss_time_ = std::max(hairpin_loss_time_, loss_time);
   }
   return {std::max({previous.complete_until, timeout_time_, std::min(own_until, hairpin_until)}),
           std::max(previous.last_loss_time, loss_time_),
