@@ -61,7 +61,7 @@ The traffic was 1 Mpps, on 26 CPUs, and is not verified. The host withheld at mo
 | a95f0179, 3 | 1,876 | 266, 333, 355 | 1.6, 2.8, 45.4 | 1.43, 2.49, 4.2 |
 
 The traffic's p99 meets its 5 ms, and the rate misses 2,000. **Without requests, the p99 is 1 ms higher than that of 290a17b4.**
-The third run of a95f0179 **failed an assertion** after it had printed these figures. The message was not kept; the only assertion at that point compares the audit records with the changes, without waiting for the collector.
+The third run of a95f0179 **failed an assertion** after it had printed these figures. The message was not kept; the only assertion at that point compares the audit records with the changes, and did not yet wait for the collector.
 
 ### `reattach`, at 1 Mpps with a host of nine killed
 
@@ -76,3 +76,76 @@ Every run was verified, lost no packet, established all returning flows and aler
 | a95f0179, 3 | 3.1, 28, **591** | 5.4, 79, 591 | 71, 220, 1,278 | 86, 164, 476 | 518,818 | 0.01 |
 
 **The target of 100 ms is missed** in all three.
+The functions' unintended drops are 0.9% of the packets in both commits. A small run of 290a17b4 without a fault had 0.7%, as `nat.no_mapping`. I infer that the shortened `udp_timeout` of 20 s ends flows of `mobile`.
+
+## The main job
+
+290a17b4 and 254f192e were both built by `scripts/optimize`. The seeds were 91 to 93, and each run was:
+
+```sh
+echo 'fault = [{at = 0.15, action = "restart", target = "store:1", duration = "1s"},
+  {at = 0.6, action = "restart", target = "ids:2", duration = "1s"}]' >faults.toml
+chainkeeper bench --json --seed SEED --workload mobile --faults faults.toml
+```
+
+Every run was verified, had encrypted links and alerted on every planted signature. No trial with the kills lost a packet.
+
+| Commit, seed | Highest rate, Mpps | Saturation, Mpps | Busy ns per packet at 3.2 Mpps | Kills at 70% | Store bytes per flow and replica |
+| --- | --- | --- | --- | --- | --- |
+| 290a17b4, 91 | 4.554 | 5.04 | 4,959 | 2.2, 3.8, 18.9 | 461 |
+| 254f192e, 91 | **1.678** | 4.87 | 5,260 | 1.3, 3.5, 8.7 | 460 |
+| 290a17b4, 92 | 4.346 | 5.47 | 4,743 | 2.0, 3.5, 13.0 | 473 |
+| 254f192e, 92 | **1.548** | 5.11 | 4,128 | 1.3, 4.0, 11.7 | 459 |
+| 290a17b4, 93 | 4.802 | 5.48 | 4,734 | 1.9, 3.4, 13.2 | 470 |
+| 254f192e, 93 | **2.587** | 5.13 | 4,069 | 1.1, 5.3, 27.8 | 478 |
+
+**254f192e held 0.36 to 0.54 times the rate of 290a17b4.** Its short probes held up to 4.94 Mpps. But after a few failed ones, every trial failed with a p99 of 8 to 17 ms, down to 1.6 Mpps, until a lower rate ended that state.
+13 to 17 trials per search were late in the phase *gather*, and none of 290a17b4. In that commit a leader closed at most two batches per [frame spacing](frame-spacing.md), so I infer that an overload left the spacing high.
+Commit 0ca72181 removes that wait for a partition with one edge. The search with seed 93 also counted 4 failovers before the kills.
+
+These are all trials before the kills, in order: Mpps, p99 in ms, and the time withheld if it was 0.1% or more. Those in bold held.
+
+| Commit, seed | Probes of up to 2 s | Trials of up to 20 s | Saturation trials of 2 s |
+| --- | --- | --- | --- |
+| 290a17b4, 91 | **3.20: 3.44** (0.1%); **0.80: 1.09** (0.1%); **1.60: 1.72**; **3.20: 3.34**; 6.40: 10.81; 6.40: 13.89; 4.53: 5.34; **4.53: 3.80**; 5.38: 7.47 (0.2%); 5.38: 5.31; **4.94: 4.98**; 5.15: 6.16; 5.15: 5.11; 5.04: 6.39 (0.1%); **5.04: 4.95** | 5.04: 6.46; 4.85: 6.26; **4.55: 4.62** (0.1%); 4.70: 6.32 (0.2%) | 5.01: 28.97 (0.2%); 5.76: 299.89 (0.1%) |
+| 254f192e, 91 | **3.20: 3.54** (0.4%); **0.80: 1.97** (0.2%); **1.60: 2.56** (0.1%); **3.20: 3.52** (0.1%); 6.40: 12.32; 6.40: 13.96; 4.53: 5.44 (0.1%); 4.53: 14.55; 3.81: 14.55; 3.81: 14.22; 3.49: 13.70; 3.49: 13.30 (0.2%); 3.34: 12.65 (0.2%); 3.34: 12.65 (0.2%); 3.27: 10.29; 3.27: 8.26 | 3.20: 12.98; 3.08: 13.24; 2.89: 12.78; 2.61: 10.62; 2.23: 9.76; 1.72: 9.83; **1.14: 2.18**; **1.40: 2.46**; **1.55: 2.64**; **1.64: 2.62**; **1.68: 2.79** | **1.85: 2.83**; **2.12: 2.31**; **2.55: 2.82**; **3.18: 3.44**; 4.14: 5.21; 5.59: 369.10 |
+| 290a17b4, 92 | **3.20: 3.36**; **0.80: 1.13**; **1.60: 1.69**; **3.20: 3.36**; 6.40: 12.58; 6.40: 13.24; **4.53: 3.98**; 5.38: 8.91; 5.38: 8.65; **4.94: 4.59**; 5.15: 7.50; 5.15: 8.98; 5.04: 13.89; 5.04: 11.14 | 4.94: 11.47; 4.75: 186.65; 4.46: 18.87; **4.03: 4.49**; **4.24: 4.55**; **4.35: 4.23** | **4.78: 4.59**; 5.50: 15.07; 6.60: 553.65 |
+| 254f192e, 92 | **3.20: 3.16**; **0.80: 1.63**; **1.60: 2.08**; **3.20: 3.21**; 6.40: 11.34; 6.40: 12.19 (0.5%); 6.40: 14.02; **4.53: 3.77**; 5.38: 8.09; 5.38: 8.22; 4.94: 10.09; 4.94: 10.88; 4.73: 14.22; 4.73: 14.35; 4.62: 14.75; 4.62: 13.37 | 4.53: 16.58; 4.35: 17.17; 4.09: 16.52; 3.70: 17.04; 3.15: 15.20 (0.1%); 2.43: 13.30; 1.61: 10.62; **0.84: 2.88**; **1.16: 2.33**; **1.37: 2.54**; **1.49: 2.51**; **1.55: 2.54** | **1.70: 2.75**; **1.96: 2.85**; **2.35: 2.64**; **2.94: 3.28**; **3.82: 3.62**; 5.16: 26.61; 7.22: 952.11 |
+| 290a17b4, 93 | **3.20: 3.39**; **0.80: 1.14**; **1.60: 1.64**; **3.20: 3.31**; 6.40: 11.21; 6.40: 13.30; 4.53: 6.91; **4.53: 3.67**; 5.38: 5.96; 5.38: 5.14; **4.94: 3.93**; **5.15: 4.55**; 5.27: 14.16; 5.27: 7.47 | 5.15: 7.83; 4.96: 5.37; **4.65: 4.33**; **4.80: 4.49** | 5.28: 5.14; 6.07: 262.14 |
+| 254f192e, 93 | **3.20: 3.19**; **0.80: 1.66**; **1.60: 2.15**; **3.20: 3.13**; 6.40: 14.35; 6.40: 13.37; **4.53: 3.60**; 5.38: 5.31; 5.38: 5.37; **4.94: 4.98**; 5.15: 6.16; 5.15: 11.99; 5.04: 13.04; 5.04: 11.60 | 4.94: 15.93; 4.75: 16.71; 4.46: 16.71; 4.03: 16.91; 3.43: 14.61; 2.65: 10.75; **1.76: 3.26**; **2.16: 2.04**; **2.40: 2.34**; **2.52: 2.77**; **2.59: 2.80** | **2.85: 3.11**; **3.27: 3.39**; 3.93: 8.00; 4.91: 17.83; 6.38: 624.95 |
+
+### Where the time goes
+
+Each column is one verified run of `bench --workload mobile --rate RATE --rate RATE --duration 5s` at the result of seed 91, or of `scripts/flush-bench sessions --duration 10s` with the optimized build. The host withheld under 0.1%.
+The phases are those of each batch's oldest packet, in µs: median, p90, p99, longest, and the mean in the batches above 5 ms. No profile was taken, so the busy time is not split into computing and sending.
+
+| | 290a17b4, 4.55 Mpps | 254f192e, 1.68 Mpps | 254f192e, `sessions` at 3 Mpps |
+| --- | --- | --- | --- |
+| Busy ns per packet: instances + store nodes + generator; [the limit](roofline.md) is 690 + 590 + 350 | 2,407 + 1,465 + 844 | 2,903 + 2,996 + 1,077 | 2,502 + 1,740 + 838 |
+| Instances busy: mean, most | 73, 91% | 32, 38% | 50, 77% |
+| Store nodes busy | 37, 50% | 28, 37% | 29, 38% |
+| Batches above 5 ms | 0.6% | None | 4.4% |
+| At the edge | 2,228; 2,359; 2,490; 7,763; 2,260 | 1,179; 1,179; 1,310; 2,070 | 2,097; 2,228; 2,359; 6,434; 2,106 |
+| Gather | 45; 86; 163; 891; 80 | 5; 589; 1,179; 1,385 | 22; 110; 9,961; 18,779; 7,618 |
+| Stamp | 204; 360; 557; 2,017; 342 | 69; 122; 196; 820 | 114; 245; 655; 2,019; 408 |
+| Dispatch, with the instance's queue | 229; 458; 1,114; 6,106; 1,346 | 59; 106; 262; 993 | 94; 237; 2,621; 14,188; 1,711 |
+| Process | 589; 786; 1,048; 3,386; 882 | 118; 212; 360; 1,050 | 360; 589; 4,456; 16,627; 3,313 |
+| Shards | 0; 0; 237; 4,949; 247 | 0; 0; 147; 776 | 0; 0; 1,507; 15,375; 1,139 |
+| Commit | 245; 425; 655; 1,976; 421 | 61; 122; 212; 910 | 94; 278; 655; 2,496; 433 |
+| Release, with the disk | 0; 0; 1; 6,365; 177 | 0; 0; 1; 66 | 0; 1; 7; 275; 5 |
+| The edge's link | 106; 204; 311; 4,128; 190 | 59; 102; 196; 943 | 77; 155; 278; 5,895; -3,040 |
+| Whole | 3,670; 4,063; 4,980; 12,639; 5,950 | 1,572; 2,228; 2,883; 4,101 | 3,014; 3,670; 17,825; 55,427; 13,695 |
+
+The late batches of 290a17b4 waited for a busy instance. Those of `sessions` waited mostly in *gather*; the disk's phase took 5 µs. That run lost no packet, and its delays were 2.0, 15.9, 136.
+
+### Other workloads
+
+Each is one verified run of `bench --workload NAME --rate RATE --rate RATE --duration 3s`, without loss, and with under 0.1% withheld. Cells are the busy ns per packet and the delays.
+
+| Workload, Mpps | 290a17b4 | 254f192e |
+| --- | --- | --- |
+| `operator`, 3.5 | 3,951; 1.8, 3.0, 8.5 | 3,901; 1.8, 3.0, 8.9 |
+| `small`, 8 | 1,563; 1.7, 2.8, 5.2 | 1,539; 1.7, 2.9, 6.5 |
+| `connections`, 3.5 | 3,144; 1.6, 2.8, 5.2 | 2,760; 1.6, 2.6, 3.5 |
+| `shared`, 6 | 1,631; 1.5, 2.4, 3.1 | 1,642; 1.6, 2.6, 3.4 |
+| `mobile --flows 1000000`, 1 | 9,851; 0.6, 1.0, 4.0 | 9,226; 0.9, 1.7, 2.8 |
