@@ -238,7 +238,7 @@ The faults are ten power losses 3 s apart, a move of 20% of the partitions, and 
 
 **The target is missed on all three counts.** No rate held a p99 of 100 ms, and 40 Gbit/s loses packets even without faults. The experiment waited 2 s instead of 100 ms before a handover for a failed link, and capped the steady clock's lead at 2 ms.
 In the last run, the move reported only 25 partitions instead of 86, which was not examined. One host also disappeared as its last trial began; it was either withdrawn or out of memory, and its log went with it.
-In the five runs that lost more than 26 packets, up to 1% of the planted signatures raised no alert. They were not matched with the lost packets.
+In the five runs that lost more than 26 packets, up to 1.1% of the planted signatures raised no alert. They were not matched with the lost packets.
 
 ### Where the time goes
 

@@ -131,3 +131,84 @@ The same machines cannot switch builds within a minute: the opening of 4 million
 ### The questions
 
 On the same 60 machines, in alternating runs: which rate do 290a17b4 and the new build hold at a p99 of 100 ms, and how long do a host's power loss and a domain's cut delay packets at 70% of the new build's rate?
+
+### Method
+
+The layout and the job are as above, on newly lent machines, with a `udp_timeout` of 1 h. The new build is 0ca72181. Both came from `scripts/build`, without the probe. They alternated, old first, and each pair had a new seed.
+Trials lasted 20 s. No forwarded packet was wrong, and every planted signature alerted in the four runs that lost under 6,000 packets. **These machines were slow, and became slower:** the median edge lost 7 to 34% of its two cores, and several edges about half.
+A run with `normalize = false` did not fit; [frame-spacing.md](frame-spacing.md#on-60-machines) has one from other machines.
+
+### Every run
+
+Cells are the p99 in ms of the median gateway and of the worst, and then the percent of the worst one's machine that was withheld. A number in bold counts lost packets.
+
+| Mpps | Old, 1 | New, 1 | Old, 2 | New, 2 | Old, 3 | New, 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.03 | 48; 149; 50 | | 58; 130; 57 | | 74; 141; 50 | |
+| 0.06 | 55; 202; 60 | | | | | |
+| 0.1 | 63; 177; 54 | | 67; 135; 59 | | 151; 256; 53 | |
+| 0.14 | 87; 319; 59 | | 86; 237; 51 | 112; 159; 52 | 177; 249; 51 | 110; 204; 47 |
+| 0.2 | | | 380; 428; 56 | | 200; 331; 51 | |
+| 0.28 | | 91; 170; 57 | | 109; 210; 37 | | 112; 165; 43 |
+| 0.39 | 272; 1,141; 46 | | 2,919; 5,033; 51 | 178; 407; 63 | 1,028; 2,902; 49; **1** | 158; 340; 50 |
+| 0.56 | | 132; 348; 50 | | 152; 2,819; 57; **2,586** | | 117; 671; 40 |
+| 0.7 | | 203; 1,267; 52 | | 231; 10,268; 53; **328,697** | | 329; 5,335; 43; **3,993** |
+| 0.8 | | 187; 8,422; 50; **79,273** | | 159; 8,556; 43; **21,167** | | |
+| 1.0 | | 463; 9,127; 31; **3.9%** | | | | |
+| 1.4 | | 12,751; 25,099; 34; **10.5%** | | | | |
+
+The second new run's 0.8 Mpps, and the third one's 0.56 and 0.7, followed the faults. Higher rates were dropped from the later runs, since the limit was already bracketed.
+
+- **The target of 1.4 Mpps is missed.** Judged by the worst gateway, neither build held 100 ms at any rate that it was offered, so there is no ratio.
+- Judged by the median gateway, the old build held 0.14, 0.14 and 0.03 Mpps. The new one held 0.28 once, and twice missed even 0.14 by about 10 ms. It was not offered less.
+- The new build's p99 hardly grows up to 0.56 Mpps, while the old one's is 0.3 to 2.9 s at 0.39. But the spacing costs delay at a light load: the median at 0.14 Mpps was 32 and 33 ms, against 23, 23 and 31.
+- On faster machines, 5be4cb41 had 76 and 102 ms at 0.56 Mpps. To exclude a regression since then, 3470d45a ran once here: 81, 185 and 159 ms at the median gateway for 0.28, 0.56 and 0.7 Mpps, with one gateway shedding from 0.56 on. So the machines explain most of the difference.
+
+### Faults
+
+They ran at 0.39 Mpps, which is 70% of what the faster machines nearly held, and above what these held. Cells are the trial's longest delay in seconds, at the median gateway and the worst, and its lost packets.
+
+| Run | Without a fault | A host's power loss | A domain's cut |
+| --- | --- | --- | --- |
+| Old, 1 | 1.6; 3.2 | 2.6; 3.4 | 13.3; 13.4; **5,652** |
+| New, 1 | 1.1; 1.1; **53,313** | 0.8; 0.9; **33,423** | 13.8; 20.3; **28,627** |
+| Old, 2 | 8.9; 11.2 | 4.6; 8.4; **317** | 5.5; 13.4; **1,036** |
+| New, 2 | 0.6; 0.8 | 0.5; 1.0; **4,181** | 1.0; 15.3; **39,190** |
+| Old, 3 | 6.9; 11.2; **1** | 7.9; 12.4; **560** | 9.7; 13.5; **216** |
+| New, 3 | 0.5; 0.6 | 0.8; 2.5 | 1.4; 3.8 |
+
+**The target of 1 s is missed.** In the first pair, a cut of 12 s came 16 s after the host's restart, and [stopped that host's groups](bugs/cut-after-restart.md). The later pairs had a cut of 10 s first, so their trial with the power loss includes the domain's return.
+The first two new runs are also marred by my order of trials: an overload preceded the faults. Gateways still had its backlog, and the routers never resend, so the IDS drops the later segments of a flow that has lost one. Only the third new run measures the faults alone.
+
+### Where the time goes
+
+The limits are still 6 ms and about 2.5 Mpps. The phases are from the run of 3470d45a on these machines, in ms. *Late* is the mean of the packets above 100 ms, which were 1.9% and 13%.
+
+| Phase | 0.28 Mpps: median | p90 | p99 | Late | 0.56 Mpps: median | p90 | p99 | Late |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| In the gateway | 11.2 | 24 | 54 | **51** | 13.8 | 52 | 4,018 | **826** |
+| The edge's link, both ways | 1.4 | 13 | 48 | **46** | 1.5 | 22 | 78 | 31 |
+| Gather | 6.9 | 12 | 21 | 13 | 8.3 | 17 | 35 | 14 |
+| Stamp | 2.7 | 7 | 16 | 10 | 3.3 | 9 | 31 | 10 |
+| Dispatch | 0.4 | 1 | 6 | 4 | 0.6 | 2 | 24 | 6 |
+| Process | 0.5 | 1 | 6 | 4 | 1.0 | 3 | 25 | 7 |
+| Shards | 0 | 4 | 8 | 3 | 0 | 10 | 39 | 10 |
+| Commit | 2.7 | 6 | 16 | 9 | 3.4 | 9 | 32 | 10 |
+| Release, with the disk | 0 | 0 | 0.1 | 0.2 | 0 | 0 | 0.1 | 0.1 |
+| Whole | 29.0 | 57 | 124 | 139 | 38.3 | 136 | 4,081 | 914 |
+| Packets in the frame | 12 | 22 | 36 | | 24 | 47 | 77 | |
+
+At 0.28 Mpps, half of the gateways had a p99 of at most 81 ms, 90% of 171, and the last of 255. At 0.56 those figures were 185, 604 and 9,999. The shares are from the third pair at 0.39 Mpps.
+
+| Median machine, percent of one core | Store node or gateway | Instance or routers | Tunnel | Rest | Disk | Withheld | Idle |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Host, old | 14 | 9 | 21 | 22 | 0 | 22 | 16 |
+| Host, new | 12 | 9 | 16 | 13 | 0 | 10 | 38 |
+| Edge, old, of 200 | 38 | 21 | 31 | 17 | 0 | 50 | 43 |
+| Edge, new, of 200 | 28 | 22 | 16 | 10 | 0 | 53 | 61 |
+
+### What stands in the way
+
+**The last ones are now the slow edges, and no longer the hosts.** In the first new run no host was under 5% idle up to 1.0 Mpps; they mostly wait for the next frame. A late packet spends 70 to 94% of its time in its gateway or on that link.
+An edge that loses half of its time [falls behind and sheds](bugs/slow-gateway-backlog.md) from 40,000 to 57,000 packets/s on, and the routers give each gateway the same share whatever its speed. They also run on that machine: the longest lag of a sender was 22 to 47 ms on the median edge,
+and is part of every delay. At 1.4 Mpps the hosts saturate too, from [the normalizer's copies](frame-spacing.md#what-stands-in-the-way).

@@ -10,3 +10,4 @@ and each lost 40 to 60% of its machine's time. The partitions then moved back. E
 **Experiment.** With a delay of 2 s, at most a few such handovers remained per trial, and 200 to 440 changes per minute. That is no fix, since it delays the avoidance of a link that has really failed. The timeout should follow the gateway's round trip.
 
 **To reproduce,** run [this command](slow-gateway-backlog.md), and read `leader changes per minute` in the summary.
+It did not reproduce in `scripts/gateway-rehearsal --hosts 9 --edges 3 --rate 20000 20000` with one gateway stopped for 200 ms of every 400.
