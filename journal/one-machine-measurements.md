@@ -1,6 +1,6 @@
 # The measurements on one machine after the speed work
 
-Each series alternated with 290a17b4 (0.2.0) three times, 290a17b4 first, on an otherwise idle virtual machine with 32 vCPUs (AMD EPYC) and 128 GiB on a shared host.
+Each series but the last alternated with 290a17b4 (0.2.0) three times, 290a17b4 first, on an otherwise idle virtual machine with 32 vCPUs (AMD EPYC) and 128 GiB on a shared host.
 `$CHAINKEEPER_CAPTURES` had the public rules. Delays are p50, p99 and the longest, in ms. *Withheld* is the share of the CPU time that the host did not give to the machine.
 
 ## Gateway, flushes and plan changes
@@ -149,3 +149,23 @@ Each is one verified run of `bench --workload NAME --rate RATE --rate RATE --dur
 | `connections`, 3.5 | 3,144; 1.6, 2.8, 5.2 | 2,760; 1.6, 2.6, 3.5 |
 | `shared`, 6 | 1,631; 1.5, 2.4, 3.1 | 1,642; 1.6, 2.6, 3.4 |
 | `mobile --flows 1000000`, 1 | 9,851; 0.6, 1.0, 4.0 | 9,226; 0.9, 1.7, 2.8 |
+
+## The main job after the change to the batching
+
+Commit 5635563f, which contains 0ca72181, ran the same command with `--duration 12s`, built by `scripts/optimize`. **It ran on another machine, whose host disturbed every search, and 290a17b4 did not run there.** So these figures give no ratio.
+Every run was verified and alerted on every planted signature, and no trial with the kills lost a packet.
+
+| Seed | Highest rate, Mpps | Saturation, Mpps | Busy ns per packet at 3.2 Mpps | Kills at 70%; withheld, % | Failovers before the kills | Store bytes per flow and replica |
+| --- | --- | --- | --- | --- | --- | --- |
+| 91 | No result | 4.60 | 5,595 | At 2.24 Mpps: 1.8, 8.0, 30.3; 2.6 | 4 | 440 |
+| 92 | 3.860 | 4.24 | 5,315 | 2.1, 4.1, 21.5; 0.4 | 0 | 462 |
+| 93 | 3.287 | 4.36 | 5,292 | 1.8, 25.6, 129.6; 2.6 | 4 | 451 |
+
+The lasting state did not appear. Of 74 failed trials, none was late in *gather* and 69 in *dispatch*, and two searches held a probe at 4.73 Mpps after failed ones at 4.94.
+Whether this commit is as fast as 290a17b4 remains unknown; nothing suggests 1.4 times its rate. The gateway and the flushes were not measured again.
+
+| Seed | Probes of up to 2 s | Trials of up to 12 s | Saturation trials of 2 s |
+| --- | --- | --- | --- |
+| 91 | **3.20: 4.52** (0.9%); **0.80: 1.47** (1.1%); **1.60: 1.93** (0.7%); **3.20: 3.88** (0.8%); 6.40: 12.26 (0.7%); 6.40: 12.52 (0.8%); 6.40: 16.45 (1.6%); 6.40: 16.38 (3.1%); 4.53: 7.01 (1.4%); 4.53: 7.37 (1.1%); 4.53: 10.55 (1.8%); 4.53: 7.31 (1.2%); 3.81: 5.24 (0.9%); 3.81: 6.95 (2.4%); 3.81: 7.08 (2.4%); 3.81: 27.53 (9.9%); 3.49: 31.33 (13.2%); 3.49: 27.79 (15.9%); 3.49: 21.36 (8.3%); 3.49: 8.52 (3.5%); 3.34: 22.68 (8.5%); 3.34: 16.78 (6.2%); 3.34: 8.00 (2.8%); 3.34: 24.51 (14.1%); 3.27: 29.36 (12.7%); 3.27: 29.75 (10.1%); 3.27: 8.91 (3.7%); 3.27: 6.46 (2.9%) | 3.20: 60.82 (2.3%); 3.20: 71.30 (9.9%); 3.20: 15.14 (2.8%); 3.20: 21.50 (6.4%); 3.20: 34.60 (4.7%) | 3.52: 20.58 (3.5%); 4.05: 62.39 (4.5%); 4.86: 175.11 (3.1%) |
+| 92 | **3.20: 3.56**; **0.80: 1.31** (0.2%); **1.60: 1.88** (0.2%); **3.20: 3.62** (0.3%); 6.40: 14.55; 6.40: 15.47; 4.53: 6.82 (0.1%); **4.53: 4.55** (0.2%); 5.38: 9.44 (0.7%); 5.38: 7.41; 5.38: 10.88; 4.94: 7.50; 4.94: 5.93 (0.1%); **4.73: 4.75** (0.1%); 4.83: 5.41 (0.1%); 4.83: 6.09 (0.1%) | 4.73: 5.37 (0.1%); 4.54: 6.03 (0.3%); 4.27: 6.98 (0.4%); **3.86: 4.69** (0.3%); 4.06: 16.32 (0.5%); 4.06: 7.08 (0.7%); 4.06: 11.53 (1.5%); 4.06: 8.72 (0.8%) | 4.25: 15.73 (0.5%); 4.88: 400.56 (0.8%) |
+| 93 | **3.20: 3.57** (0.3%); **0.80: 1.39** (0.2%); **1.60: 1.83** (0.1%); **3.20: 3.57** (0.2%); 6.40: 15.07; 6.40: 13.83 (0.9%); 6.40: 12.39; 4.53: 5.34 (0.1%); **4.53: 4.46** (0.1%); 5.38: 8.85; 5.38: 9.11; 4.94: 7.70; 4.94: 5.54; **4.73: 4.72**; 4.83: 6.62; 4.83: 5.54 (0.1%) | 4.73: 22.15; 4.54: 9.83 (0.3%); 4.27: 8.16 (0.3%); 3.86: 8.13 (0.4%); **3.29: 4.13** (0.3%); 3.56: 5.24 (0.5%); 3.56: 117.44 (15%); 3.56: 67.63 (13.7%); 3.56: 88.60 (14.9%) | 3.62: 9.37 (1.8%); 4.16: 6.03 (0.3%); 4.99: 278.92 (0.3%) |
