@@ -169,3 +169,14 @@ Whether this commit is as fast as 290a17b4 remains unknown; nothing suggests 1.4
 | 91 | **3.20: 4.52** (0.9%); **0.80: 1.47** (1.1%); **1.60: 1.93** (0.7%); **3.20: 3.88** (0.8%); 6.40: 12.26 (0.7%); 6.40: 12.52 (0.8%); 6.40: 16.45 (1.6%); 6.40: 16.38 (3.1%); 4.53: 7.01 (1.4%); 4.53: 7.37 (1.1%); 4.53: 10.55 (1.8%); 4.53: 7.31 (1.2%); 3.81: 5.24 (0.9%); 3.81: 6.95 (2.4%); 3.81: 7.08 (2.4%); 3.81: 27.53 (9.9%); 3.49: 31.33 (13.2%); 3.49: 27.79 (15.9%); 3.49: 21.36 (8.3%); 3.49: 8.52 (3.5%); 3.34: 22.68 (8.5%); 3.34: 16.78 (6.2%); 3.34: 8.00 (2.8%); 3.34: 24.51 (14.1%); 3.27: 29.36 (12.7%); 3.27: 29.75 (10.1%); 3.27: 8.91 (3.7%); 3.27: 6.46 (2.9%) | 3.20: 60.82 (2.3%); 3.20: 71.30 (9.9%); 3.20: 15.14 (2.8%); 3.20: 21.50 (6.4%); 3.20: 34.60 (4.7%) | 3.52: 20.58 (3.5%); 4.05: 62.39 (4.5%); 4.86: 175.11 (3.1%) |
 | 92 | **3.20: 3.56**; **0.80: 1.31** (0.2%); **1.60: 1.88** (0.2%); **3.20: 3.62** (0.3%); 6.40: 14.55; 6.40: 15.47; 4.53: 6.82 (0.1%); **4.53: 4.55** (0.2%); 5.38: 9.44 (0.7%); 5.38: 7.41; 5.38: 10.88; 4.94: 7.50; 4.94: 5.93 (0.1%); **4.73: 4.75** (0.1%); 4.83: 5.41 (0.1%); 4.83: 6.09 (0.1%) | 4.73: 5.37 (0.1%); 4.54: 6.03 (0.3%); 4.27: 6.98 (0.4%); **3.86: 4.69** (0.3%); 4.06: 16.32 (0.5%); 4.06: 7.08 (0.7%); 4.06: 11.53 (1.5%); 4.06: 8.72 (0.8%) | 4.25: 15.73 (0.5%); 4.88: 400.56 (0.8%) |
 | 93 | **3.20: 3.57** (0.3%); **0.80: 1.39** (0.2%); **1.60: 1.83** (0.1%); **3.20: 3.57** (0.2%); 6.40: 15.07; 6.40: 13.83 (0.9%); 6.40: 12.39; 4.53: 5.34 (0.1%); **4.53: 4.46** (0.1%); 5.38: 8.85; 5.38: 9.11; 4.94: 7.70; 4.94: 5.54; **4.73: 4.72**; 4.83: 6.62; 4.83: 5.54 (0.1%) | 4.73: 22.15; 4.54: 9.83 (0.3%); 4.27: 8.16 (0.3%); 3.86: 8.13 (0.4%); **3.29: 4.13** (0.3%); 3.56: 5.24 (0.5%); 3.56: 117.44 (15%); 3.56: 67.63 (13.7%); 3.56: 88.60 (14.9%) | 3.62: 9.37 (1.8%); 4.16: 6.03 (0.3%); 4.99: 278.92 (0.3%) |
+
+## After an overload, alternating
+
+Release builds of 290a17b4 and 9a4403f6 ran `bench --workload mobile --flows 1000000 --seed 77 --rate 6400000 --rate 4000000 --duration 4s`. The host was disturbed, so this gives no ratio either.
+Cells are the second trial's p99, with the time withheld. Each finished run was verified.
+
+| 290a17b4 | 9a4403f6 |
+| --- | --- |
+| Timed out after 45 s | 3.9 ms (0.04%) |
+| 9.6 ms (1.5%) | 1,468 ms (23%) |
+| 587 ms (14%) | 31 ms (2.7%) |
