@@ -332,6 +332,10 @@ bool Sender::send_returning_packets(PartitionTraffic& traffic, Duration offset) 
   for (std::uint32_t count = 0; count < kMaxBurstPacketCount; ++count) {
     const auto due = stream.choose_step(*control_->overload, offset, started_count);
     if (!due) return false;
+    // Another thread counts the responses, possibly after this one has read the clock. The NAT
+    // drops a packet whose arrival time precedes its subscriber's Start.
+    if (due->step == ReattachStream::Step::kOpen)
+      client_.get_edge().advance_time(get_monotonic_time());
     const Record record = stream.write_step(due->step, offered_packet_);
     const PacketSpec& spec = stream.get_written_packet();
     const Admission admission = offer_record(traffic, record, spec, /*is_added=*/true);

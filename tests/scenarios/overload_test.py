@@ -26,13 +26,24 @@ def count_refused_packets(status: Json) -> int:
     return sum(node.get("refused_packets", 0) for node in status["nodes"])
 
 
+def list_terms(status: Json) -> list[int]:
+    return [partition["term"] for partition in status["partitions"]]
+
+
 class OverloadTest(ClusterTest):
     def test_full_windows_bound_memory_until_the_chain_recovers(self) -> None:
+        self.check_full_windows([])
+
+    def test_leader_changes_with_full_windows_bound_memory(self) -> None:
+        self.check_full_windows(2 * ["store:0", "store:1", "store:2"])
+
+    def check_full_windows(self, paused_stores: list[str]) -> None:
         # The quarantine of freed blocks, 256 MiB by default, would count as resident growth.
         self.add_sanitizer_option("quarantine_size_mb=1")
         # A paused function is an overload on any machine: 140 MB wait for 8 windows of 1 MiB.
         chain = Chain(partition_count=8, instance_count=1, window="1MiB", has_live_clock=True)
         self.start_cluster(chain, make_frames(generate_uploads(100_000), 1000))
+        initial_terms = list_terms(self.wait_for_partition_leaders())
         initial_byte_counts = self.read_peak_memory()
         self.start_replay(30_000)
         self.wait_for_egress()
@@ -42,10 +53,23 @@ class OverloadTest(ClusterTest):
                 partition.get("window_bytes", 0) >= MEBIBYTE for partition in status["partitions"]),
             "every window was full")
         time.sleep(3)  # The rest of the capture becomes due.
-        for partition in self.wait_for_partition_leaders()["partitions"]:
+        for name in paused_stores:
+            self.pause_processes(name)
+            self.wait_for_status(
+                lambda status: all(partition.get("leader") not in (None, name)
+                                   for partition in status["partitions"]),
+                f"{name} led no partition")
+            self.send_signal(SIGCONT, name)
+        byte_counts = self.read_peak_memory()
+        status = self.wait_for_partition_leaders()
+        for partition in status["partitions"]:
             self.assertLess(partition["window_bytes"], 1.1 * MEBIBYTE)
-        for name, byte_count in self.read_peak_memory().items():
-            self.assertLess(byte_count - initial_byte_counts[name], 40 * MEBIBYTE, name)
+        # A store node needs about 2.5 MiB more for each partition that it leads. That is at most 3
+        # of them without an election, and up to all 8 with elections.
+        has_same_leaders = list_terms(status) == initial_terms
+        for name, byte_count in byte_counts.items():
+            max_mebibytes = 40 if has_same_leaders or not name.startswith("store:") else 56
+            self.assertLess(byte_count - initial_byte_counts[name], max_mebibytes * MEBIBYTE, name)
 
         self.send_signal(SIGCONT, "ids:0")
         self.finish_replay()
