@@ -20,5 +20,5 @@ Its packets therefore had an arrival time before their subscriber's Start, and t
 With random pauses of the store nodes, the peak was 28 to 44.5 MiB, and 26 to 44.1 MiB in 0.2.0. It is bounded: from the 5th to the 30th forced election it stayed at 38.4 MiB.
 A failure timeout of 10 s did not remove the cause, because a descheduled leader also hands over (38.5 MiB).
 
-**Fix.** The test was wrong. It keeps 40 MiB for the instances, and for the store nodes if no term has changed. Otherwise a store node may grow by 56 MiB, of the 140 MB that wait.
+**Fix.** The test was wrong. It keeps 40 MiB for the instances, and for the store nodes unless one has replayed packets or leads more than three partitions. Otherwise a store node may grow by 56 MiB, of the 140 MB that wait.
 `test_leader_changes_with_full_windows_bound_memory` forces six rounds of elections.

@@ -26,8 +26,11 @@ def count_refused_packets(status: Json) -> int:
     return sum(node.get("refused_packets", 0) for node in status["nodes"])
 
 
-def list_terms(status: Json) -> list[int]:
-    return [partition["term"] for partition in status["partitions"]]
+def has_changed_leaders(status: Json) -> bool:
+    """A leader that takes over a full window replays it. Otherwise 3 nodes lead 8 partitions."""
+    leaders = [partition["leader"] for partition in status["partitions"]]
+    return any(node["replayed_packets"] > 0 or leaders.count(node["name"]) > 3
+               for node in status["nodes"] if node["role"] == "store")
 
 
 class OverloadTest(ClusterTest):
@@ -43,7 +46,6 @@ class OverloadTest(ClusterTest):
         # A paused function is an overload on any machine: 140 MB wait for 8 windows of 1 MiB.
         chain = Chain(partition_count=8, instance_count=1, window="1MiB", has_live_clock=True)
         self.start_cluster(chain, make_frames(generate_uploads(100_000), 1000))
-        initial_terms = list_terms(self.wait_for_partition_leaders())
         initial_byte_counts = self.read_peak_memory()
         self.start_replay(30_000)
         self.wait_for_egress()
@@ -66,9 +68,8 @@ class OverloadTest(ClusterTest):
             self.assertLess(partition["window_bytes"], 1.1 * MEBIBYTE)
         # A store node needs about 2.5 MiB more for each partition that it leads. That is at most 3
         # of them without an election, and up to all 8 with elections.
-        has_same_leaders = list_terms(status) == initial_terms
         for name, byte_count in byte_counts.items():
-            max_mebibytes = 40 if has_same_leaders or not name.startswith("store:") else 56
+            max_mebibytes = 56 if name.startswith("store:") and has_changed_leaders(status) else 40
             self.assertLess(byte_count - initial_byte_counts[name], max_mebibytes * MEBIBYTE, name)
 
         self.send_signal(SIGCONT, "ids:0")
