@@ -1,11 +1,14 @@
 # A stall of the instances expires the packets at the gateways
 
-**Open.** Found by the whole fault matrix: `scripts/fault-matrix 'stores-function-.*'`.
+**Found by** the whole fault matrix: `scripts/fault-matrix 'stores-function-.*'`.
 
-**Symptom.** With the instances cut off for 40 s, 96 to 351 packets were lost in five cases. 4a32e421 loses as many, and 290a17b4 lost none in the two cases that were run.
+**Symptom.** With the instances cut off for 40 s, 96 to 351 packets were lost in five cases. 290a17b4 lost none in the two cases that were run.
 
-**Cause,** by reading. The gateway's credit now keeps packets unstamped during a stall. The leader still runs, so its edge timeout is not [suspended](outage-expires-waiting-packets.md), and it expires those that have waited for 30 s.
+**Cause.** The gateway's credit keeps packets unstamped during a stall. The leader still runs, so its edge timeout was not [suspended](outage-expires-waiting-packets.md), and it expired those that had waited for 30 s.
 
-**Fix.** Not attempted. A time without commits must suspend the timeout too, and still count as a loss for the scan detector.
+**Fix.** A wait of 1 s for a commit or a flush also suspends the timeout (`ProgressTracker::extend_suspension`). `complete_until` stays behind the waiting packets, so the functions still see them in time, and nothing counts as lost.
+The suspension also lasts while the gateways send their backlog, which was limited to 2 s before. No packet waits for over 60 s, because its `WaitCode` could then no longer show that it preceded a release.
 
-**Test.** `KnownIssue.long_stall_expires_packets` is an expected failure.
+**Test.** `gateway_test.test_packets_that_waited_for_a_stalled_instance_do_not_expire` fails on 8d3b8617. It replaces the expected failure, which took 40 s.
+
+**Cost.** While a partition is stalled, a silent gateway holds its deferred timers back for up to 60 s instead of 30.

@@ -16,4 +16,4 @@ A [later fix](power-cut-forgets-release.md) covers a packet that has waited for 
 
 **Test.** `gateway_test.test_packet_that_waited_for_a_leader_does_not_expire`, and `test_packet_expires_after_an_outage_of_over_a_minute`. The bound at a recovery has no test in CI.
 
-**Cost.** After such an outage, deferred timers wait up to 2 s longer for a silent gateway. A backlog that takes over 2 s to stamp still loses its packets that are older than the edge timeout.
+**Cost.** After such an outage, deferred timers wait up to 2 s longer for a silent gateway.

@@ -42,13 +42,6 @@ if(NOT CHAINKEEPER_SANITIZE)
   chainkeeper_add_fault_cases(15 controller-all-full collector-all-full leader-controller-large
     leader-slow_uplink)
 
-  # An expected failure, which is skipped if the packets are not lost.
-  add_test(NAME KnownIssue.long_stall_expires_packets COMMAND sh -c
-    "\"$0\" stores-function-full --program \"$1\" | grep 'packets were lost' || exit 77"
-    ${PROJECT_SOURCE_DIR}/scripts/fault-matrix $<TARGET_FILE:chainkeeper>)
-  set_tests_properties(KnownIssue.long_stall_expires_packets PROPERTIES SKIP_RETURN_CODE 77
-    PROCESSORS 2 COST 100 TIMEOUT 900 LABELS cluster)
-
   foreach(case rotate_key rotate_key_with_crashes cut_off_old_key upgrade_and_roll_back
       upgrade_with_host_deaths)
     add_test(NAME Maintenance.${case} WORKING_DIRECTORY ${PROJECT_SOURCE_DIR}

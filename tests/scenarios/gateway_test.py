@@ -9,7 +9,7 @@ from ..blackbox.chain import Chain
 from ..blackbox.fixture import TIMEOUT_SECONDS, wait_until
 from ..blackbox.packets import UDP, Packet, decode_packet, encode_fragment
 from ..blackbox.record import Json, parse_json_lines
-from ..blackbox.router import INSIDE_HEADER
+from ..blackbox.router import INSIDE_HEADER, SO_RCVBUFFORCE
 from .deployment import DeploymentTest
 
 
@@ -156,6 +156,23 @@ class GatewayTest(GatewayFixture):
         self.send_signal(SIGCONT, *followers)
         self.assertEqual(decode_packet(self.router.recv(65536)[len(INSIDE_HEADER):]).payload,
                          b"waiting")
+
+    def test_packets_that_waited_for_a_stalled_instance_do_not_expire(self) -> None:
+        self.forward_packet(make_packet(5000, b"first"))
+        instances = [node["name"] for node in self.wait_for_partition_leaders()["nodes"]
+                     if node["role"] == "instance"]
+        self.pause_processes(*instances)
+        # Most of them exceed the gateway's credit, and so get no stamp during the stall.
+        payloads = [b"%04d" % index + bytes(500) for index in range(3000)]
+        for payload in payloads:
+            self.send_packet(make_packet(5000, payload))
+            time.sleep(0.0002)
+        time.sleep(self.edge_timeout_seconds + 1)
+        self.router.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 2**25)
+        self.send_signal(SIGCONT, *instances)
+        for payload in payloads:
+            self.assertEqual(decode_packet(self.router.recv(65536)[len(INSIDE_HEADER):]).payload,
+                             payload)
 
     def test_packet_expires_after_an_outage_of_over_a_minute(self) -> None:
         self.forward_packet(make_packet(5000, b"first"))

@@ -17,8 +17,6 @@ constexpr Duration kFeedbackDelay = 3ms;
 constexpr Duration kAcknowledgeDelay = 5ms;
 // A new leader announces itself to the edges that were active within this time.
 constexpr Duration kRecentSessionAge = 10s;
-// With a margin below the 65.535 s of a WaitCode.
-constexpr Duration kMaxOutageWait = 60s;
 constexpr std::size_t kMaxEdgeCount = 4096;
 
 // One frame must hold the actions of the parser and of all functions for one record.

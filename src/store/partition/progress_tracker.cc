@@ -13,6 +13,8 @@ constexpr Duration kSilentClientTimeout = 2s;
 constexpr Duration kLateGatewayTimeout = 2s;
 // A longer interval without a computation is an outage of the partition.
 constexpr Duration kMinOutageDuration = 3s;
+// A longer wait for a commit or a flush leaves the gateways without credit.
+constexpr Duration kMinStallDuration = 1s;
 // A running gateway finds the leader and sends its waiting packets within this time.
 constexpr Duration kResubmissionTimeout = 2s;
 // Without a suspension, a failover leaves the logged progress at most this far behind the timeout.
@@ -67,6 +69,7 @@ Progress ProgressTracker::compute_progress(const Progress& previous) {
     }
   }
 
+  extend_suspension(std::min(own_until, hairpin_until));
   const Time overdue_time = now_ - store.options.node.timeouts.edge_timeout;
   if (store.now >= resubmission_deadline_) timeout_time_ = overdue_time;
   // The previous leader may instead have counted a loss that it could not log. So an inherited
@@ -79,6 +82,21 @@ Progress ProgressTracker::compute_progress(const Progress& previous) {
   return {std::max({previous.complete_until, timeout_time_, std::min(own_until, hairpin_until)}),
           std::max(previous.last_loss_time, loss_time_),
           std::max(previous.last_hairpin_loss_time, hairpin_loss_time_)};
+}
+
+// `pending_time` is the arrival time of the oldest packet that a gateway still has.
+void ProgressTracker::extend_suspension(Time pending_time) {
+  const MonotonicTime now = context_.store.now;
+  const Duration edge_timeout = context_.store.options.node.timeouts.edge_timeout;
+  const Duration stall_duration =
+      std::max(now - context_.stall_start.value_or(now), context_.gate.get_wait(now));
+  // The gateways send their backlog faster than it ages.
+  const bool is_draining = now < resubmission_deadline_ && now_ - pending_time > edge_timeout &&
+                           pending_time - drained_time_ > kResubmissionTimeout;
+  if (stall_duration < kMinStallDuration && !is_draining) return;
+  drained_time_ = pending_time;
+  resubmission_deadline_ = now + kResubmissionTimeout;
+  timeout_time_ = std::max(timeout_time_, now_ - std::max(edge_timeout, kMaxOutageWait));
 }
 
 PartitionProgress ProgressTracker::get_progress(const ReportedEdge& edge) const {

@@ -6,6 +6,10 @@
 
 namespace chainkeeper {
 
+// No packet outlasts the edge timeout beyond this wait, which has a margin below the 65.535 s of a
+// WaitCode.
+inline constexpr Duration kMaxOutageWait = 60s;
+
 // Computes a partition's Progress from the statuses of the edges, and keeps its list of gateways.
 //
 // Only a gateway knows what it has received, so each registered one holds `complete_until` back
@@ -13,8 +17,8 @@ namespace chainkeeper {
 // gateway with its name or its interfaces starts after its last status, one with both runs, an
 // operator forgets it or, if it announces its routes, the edge timeout has passed.
 //
-// After an outage of the partition, the edge timeout is suspended until the gateways have had time
-// to send the packets that waited for a leader.
+// While the partition has no leader or is stalled, the gateways cannot send their packets. The edge
+// timeout is then suspended until they have had time to.
 class ProgressTracker {
  public:
   explicit ProgressTracker(LeaderContext& context) : context_(context) {}
@@ -29,6 +33,7 @@ class ProgressTracker {
   void fill_report(PartitionReport& report, MonotonicTime delivery_time) const;
 
  private:
+  void extend_suspension(Time pending_time);
   PartitionProgress get_progress(const ReportedEdge& edge) const;
   Time to_group_time(const ReportedEdge& edge, MonotonicTime time) const;
   void record_losses(EdgeId id, const ReportedEdge& edge);
@@ -40,6 +45,7 @@ class ProgressTracker {
   MonotonicTime start_time_ = context_.store.now;
   Time now_ = context_.state.get_time();  // Of the current computation.
   MonotonicTime resubmission_deadline_;
+  Time drained_time_;  // The oldest waiting packet's arrival time at the last extension.
   Time timeout_time_;
   // With the proposed changes.
   std::map<EdgeId, GatewayRegistration> gateways_ = context_.state.get_progress().gateways;
