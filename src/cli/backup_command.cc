@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <future>
 #include <optional>
 
 #include <fmt/core.h>
@@ -32,8 +33,7 @@ struct BackupOptions : OperatorOptions {
 
 // It differs from `previous`, whose files must stay until the new set is complete.
 SavedSetId make_backup_id(std::uint64_t cluster_id, const std::optional<SavedSetId>& previous) {
-  const auto now = std::chrono::system_clock::now().time_since_epoch();
-  SavedSetId id{cluster_id, 2 * static_cast<std::uint64_t>(now / std::chrono::milliseconds{1})};
+  SavedSetId id = SavedSetId::for_backup(cluster_id, std::chrono::system_clock::now());
   if (id == previous) id.pause_revision += 2;
   return id;
 }
@@ -42,6 +42,8 @@ class BackupWriter {
  public:
   BackupWriter(const EtcdEndpoints& etcd, const ClusterStatus& status, MonotonicTime deadline)
       : etcd_(etcd), status_(status), deadline_(deadline), session_(etcd) {}
+
+  ~BackupWriter() { stop_.set_value(); }
 
   void write_set(const StateDirectory& directory, const Manifest& manifest) {
     for (const GroupStatus& group : status_.groups) {
@@ -52,7 +54,9 @@ class BackupWriter {
       if (group.group.is_partition())
         directory.write_snapshot(manifest, group.group, fetch_partition(group.group));
     }
-    check_cluster_unchanged();
+    check_cluster_unchanged(
+        ControllerClient(etcd_, deadline_ - get_monotonic_time(), throw_if_interrupted)
+            .fetch_status());
     directory.write_manifest(manifest);
   }
 
@@ -78,7 +82,7 @@ class BackupWriter {
 
   Snapshot fetch_group(const GroupId& group) {
     return fetch_snapshot(session_, group, status_.pause_revision, deadline_,
-                          [this] { watch_cluster(); });
+                          [this] { throw_if_aborted(); });
   }
 
   // Returns the sequence number of a new command that no function receives. Its batch follows all
@@ -93,7 +97,7 @@ class BackupWriter {
       edge.submit_record(partition, {RecordKind::kCommand, {}, body});
       edge.flush();
       const auto is_done = [&] {
-        watch_cluster();
+        throw_if_aborted();
         return outcome.has_value();
       };
       session_.run_until(is_done, deadline_ - get_monotonic_time(),
@@ -103,17 +107,26 @@ class BackupWriter {
     return outcome->sequence;
   }
 
-  // A paused partition or a removed shard never answers, so a wait must notice them.
-  void watch_cluster() {
+  void throw_if_aborted() {
     throw_if_interrupted();
-    if (get_monotonic_time() < next_watch_time_) return;
-    check_cluster_unchanged();
-    next_watch_time_ = get_monotonic_time() + kBackupWatchInterval;
+    if (watcher_.wait_for(0s) == std::future_status::ready) watcher_.get();
   }
 
-  void check_cluster_unchanged() const {
-    const ClusterStatus current =
-        ControllerClient(etcd_, kBackupControllerTimeout, throw_if_interrupted).fetch_status();
+  // A paused partition or a removed shard never answers, so a wait must notice them. This has its
+  // own thread, because a leader abandons a snapshot whose reader waits for etcd or the controller.
+  // It ends only by an exception.
+  void watch_cluster() const {
+    ControllerClient client(etcd_, deadline_ - get_monotonic_time(), [this] {
+      if (stop_request_.wait_for(0s) == std::future_status::ready)
+        throw std::runtime_error("the backup has ended");
+    });
+    while (true) {
+      stop_request_.wait_for(kBackupWatchInterval);
+      check_cluster_unchanged(client.fetch_status());
+    }
+  }
+
+  void check_cluster_unchanged(const ClusterStatus& current) const {
     if (!current.layout || current.layout->cluster_id != status_.layout->cluster_id)
       throw_concurrent_change("an `init`");
     if (is_paused(current.pause_revision)) throw_concurrent_change("a `save`");
@@ -133,8 +146,10 @@ class BackupWriter {
   const EtcdEndpoints& etcd_;
   const ClusterStatus& status_;
   MonotonicTime deadline_;
-  MonotonicTime next_watch_time_ = get_monotonic_time() + kBackupWatchInterval;
   ClusterSession session_;
+  std::promise<void> stop_;
+  std::future<void> stop_request_ = stop_.get_future();
+  std::future<void> watcher_ = std::async(std::launch::async, [this] { watch_cluster(); });
 };
 
 SavedSetId write_backup(const EtcdEndpoints& etcd, const StateDirectory& directory,

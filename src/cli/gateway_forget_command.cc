@@ -33,12 +33,19 @@ std::set<std::uint64_t> list_silent_incarnations(const ClusterStatus& status,
   return incarnations;
 }
 
+// A set that was saved in this pause has the gateway, and its restore would register it again.
+void check_not_paused(const ClusterStatus& status) {
+  if (!is_paused(status.pause_revision)) return;
+  throw InputError("the cluster is paused; forget the gateway after `resume` or the restore");
+}
+
 int run_gateway_forget(const ForgetOptions& options) {
   OperatorSession session(options);
   std::set<std::uint64_t> incarnations;
   const MonotonicTime deadline = get_monotonic_time() + kSilenceReportTimeout;
   const ClusterStatus first_status = session.client.wait_for_status(
       [&](const ClusterStatus& status) {
+        check_not_paused(status);
         incarnations = list_silent_incarnations(status, options.name);
         return !incarnations.empty() || get_monotonic_time() >= deadline;
       },
@@ -54,6 +61,7 @@ int run_gateway_forget(const ForgetOptions& options) {
   const MonotonicTime min_end_time = get_monotonic_time() + kEdgeSilenceTimeout;
   session.client.wait_for_status(
       [&](const ClusterStatus& status) {
+        check_not_paused(status);
         const std::set<std::uint64_t> remaining = list_silent_incarnations(status, options.name);
         incarnations.insert(remaining.begin(), remaining.end());
         bool has_all_reports = true;

@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/cluster_survey.h"
+#include "cli/key_step_lock.h"
 #include "cli/output.h"
 #include "net/process_keys.h"
 
@@ -19,6 +20,7 @@ constexpr Duration kKeySurveyInterval = 100ms;
 
 struct KeyOptions {
   OperatorOptions common;
+  std::string step_name;
   std::filesystem::path new_key_path;
   bool is_forced = false;
 };
@@ -120,17 +122,30 @@ ClusterSurvey wait_for_own_processes(const KeyRing& keys, const OperatorOptions&
   }
 }
 
+void check_step_is_safe(const KeyStep& step, const KeyRing& current, const KeyOptions& options,
+                        std::optional<KeyStepLock>& lock) {
+  const std::string added_key = step.keys.next ? to_string(step.keys.next->get_fingerprint()) : "";
+  lock.emplace(get_etcd_endpoints(options.common.cluster), options.step_name + added_key,
+               options.common.get_timeout());
+  reload_process_keys();
+  if (const KeyRing keys = get_process_keys().value(); keys != current && keys != step.keys)
+    throw InputError("another step has changed the key file meanwhile; see `key status`");
+  const std::vector<std::string> unready =
+      survey_cluster(options.common).list_unready_processes(step.is_ready);
+  if (!unready.empty()) {
+    throw InputError(fmt::format("{}, or cut them off with --force: {}", step.obstacle,
+                                 format_name_list(unready)));
+  }
+  if (!lock->renew_lease())
+    throw std::runtime_error("the survey outlasted the step's lock in etcd; repeat the command");
+}
+
 int run_key_step(KeyStep (*plan_step)(KeyRing, const KeyOptions&), const KeyOptions& options) {
   const KeyRing current = load_cluster_keys(options);
   const KeyStep step = plan_step(current, options);
+  std::optional<KeyStepLock> lock;  // Until this host's processes have read the file.
   if (step.keys != current) {
-    const std::vector<std::string> unready =
-        options.is_forced ? std::vector<std::string>()
-                          : survey_cluster(options.common).list_unready_processes(step.is_ready);
-    if (!unready.empty()) {
-      throw InputError(fmt::format("{}, or cut them off with --force: {}", step.obstacle,
-                                   format_name_list(unready)));
-    }
+    if (!options.is_forced) check_step_is_safe(step, current, options, lock);
     replace_key_file(get_key_file_location().path, step.keys);
     reload_process_keys();
   }
@@ -197,6 +212,7 @@ void add_key_step(Command& parent, const std::string& name, const std::string& d
                   KeyStep (*plan_step)(KeyRing, const KeyOptions&)) {
   Command& command = parent.add_subcommand(name, description);
   auto& options = command.create_options<KeyOptions>();
+  options.step_name = name;
   if (plan_step == plan_addition) {
     command.add_required_option("FILE", options.new_key_path, "A new key from `keygen`");
   }

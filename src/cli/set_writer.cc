@@ -8,6 +8,19 @@
 #include "runtime/rollback_layouts.h"
 
 namespace chainkeeper {
+namespace {
+
+// A restore inherits the random seed. A backup with that seed from after the restore belongs to
+// another branch, such as the cluster of which this one is a test copy.
+bool is_backup_of_ancestor(const Manifest& manifest, const ClusterLayout& layout) {
+  if (!manifest.id.is_backup() || layout.restored_cluster_id == 0) return false;
+  const SavedSetId at_restore = SavedSetId::for_backup(0, layout.restore_point.wall_time);
+  return manifest.id.cluster_id == layout.restored_cluster_id ||
+         (manifest.layout.random_seed == layout.random_seed &&
+          manifest.id.pause_revision < at_restore.pause_revision);
+}
+
+}  // namespace
 
 bool has_one_config(const ClusterStatus& status) {
   return !status.pending_version && status.layout->functions == status.config.chain.functions &&
@@ -19,14 +32,15 @@ void check_can_write_set(const ClusterStatus& status, const StateDirectory& dire
     throw std::runtime_error("a group has lost its majority; see `status`");
   }
   if (!directory.has_manifest()) return;
-  SavedSetId id;
+  Manifest manifest;
   try {
-    id = directory.read_manifest().id;
+    manifest = directory.read_manifest();
   } catch (const InputError& error) {
     throw InputError(fmt::format("{}; move that file away to save here", error.what()));
   }
+  const SavedSetId& id = manifest.id;
   if (id.cluster_id == status.layout->cluster_id || directory.is_consumed(id) ||
-      (id.is_backup() && id.cluster_id == status.layout->restored_cluster_id)) {
+      is_backup_of_ancestor(manifest, *status.layout)) {
     return;
   }
   throw InputError(

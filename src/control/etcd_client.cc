@@ -3,6 +3,8 @@
 #include <netinet/tcp.h>
 
 #include <charconv>
+#include <mutex>
+#include <set>
 
 #include <absl/strings/escaping.h>
 #include <fmt/core.h>
@@ -119,6 +121,38 @@ std::unique_ptr<httplib::Client> make_connection(const EtcdEndpoint& endpoint) {
   return connection;
 }
 
+// The members whose last request from this process failed. A new client starts with another, so a
+// hung member costs a process one timeout, and not one for each client.
+class FailedMembers {
+ public:
+  // Other threads may still make requests while the process exits.
+  static FailedMembers& get_instance() {
+    static auto* const members = new FailedMembers;
+    return *members;
+  }
+
+  void record_result(const SocketAddress& address, bool has_failed) {
+    const std::scoped_lock lock(mutex_);
+    if (has_failed) {
+      addresses_.insert(address);
+    } else {
+      addresses_.erase(address);
+    }
+  }
+
+  std::size_t choose_first_index(const EtcdEndpoints& endpoints) {
+    const std::scoped_lock lock(mutex_);
+    const auto found = std::ranges::find_if(endpoints, [&](const EtcdEndpoint& endpoint) {
+      return !addresses_.contains(endpoint.address);
+    });
+    return found == endpoints.end() ? 0 : found - endpoints.begin();
+  }
+
+ private:
+  std::mutex mutex_;
+  std::set<SocketAddress> addresses_;
+};
+
 }  // namespace
 
 struct EtcdClient::State {
@@ -132,6 +166,7 @@ struct EtcdClient::State {
   template <typename Error = EtcdError>
   [[noreturn]] void fail(std::string_view cause) {
     const std::size_t failed_index = index;
+    FailedMembers::get_instance().record_result(endpoints[index].address, /*has_failed=*/true);
     select_next_endpoint();
     throw Error(fmt::format("etcd at {}: {}", to_string(endpoints[failed_index].address), cause));
   }
@@ -153,6 +188,7 @@ struct EtcdClient::State {
     if (response.status != 200 || !reply.is_object() || !reply.contains("header")) {
       fail(describe_refusal(response, reply));
     }
+    FailedMembers::get_instance().record_result(endpoints[index].address, /*has_failed=*/false);
     return reply;
   }
 
@@ -164,6 +200,7 @@ struct EtcdClient::State {
 EtcdClient::EtcdClient(const EtcdEndpoints& endpoints) : state_(std::make_unique<State>()) {
   CHECK_INVARIANT(!endpoints.empty(), "endpoints is empty");
   state_->endpoints = endpoints;
+  state_->index = FailedMembers::get_instance().choose_first_index(endpoints);
   for (const EtcdEndpoint& endpoint : endpoints) {
     auto& connection = state_->connections.emplace_back(make_connection(endpoint));
     connection->set_keep_alive(true);

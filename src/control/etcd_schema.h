@@ -22,6 +22,8 @@ inline constexpr const char* kSpecKey = "/chainkeeper/spec";
 inline constexpr const char* kSummaryKey = "/chainkeeper/summary";
 // Followed by "VERSION/INDEX": the parts of a PackedBundle, which can exceed etcd's request limit.
 inline constexpr std::string_view kBundlePrefix = "/chainkeeper/bundles/";
+// Followed by "STEP/LEASE", without a value. See KeyStepLock.
+inline constexpr std::string_view kKeyStepPrefix = "/chainkeeper/key_steps/";
 
 inline std::string get_bundle_prefix(ConfigVersion version) {
   return fmt::format("{}{:016x}/", kBundlePrefix, static_cast<std::uint64_t>(version));

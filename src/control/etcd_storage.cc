@@ -102,7 +102,7 @@ void EtcdStorage::maintain_election() {
   if (holder.value != encode_etcd_value(id_)) {
     // A rotation of the key must find the standby controllers too.
     if (const auto elected = decode_etcd_value<NodeId>(holder)) {
-      tasks_.post_task([this, elected] { transport_.announce_address(elected->address); });
+      tasks_.post_task([this, elected] { transport_.announce_address(*elected); });
     }
     if (std::exchange(election_mod_revision_, 0) == 0) return;
     spdlog::warn("another controller has been elected");

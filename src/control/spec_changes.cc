@@ -45,11 +45,14 @@ class SpecEditor {
     throw InputError(fmt::format(
         "cluster {:016x} is already initialized; `reload` changes its configuration, "
         "`recover` restarts groups that have lost their state, and a new cluster needs new nodes "
-        "with empty data directories, and `etcdctl del --prefix /chainkeeper/`",
+        "with empty data directories, and the `etcdctl del` of a planned stop (saved-state.md)",
         view_.get_cluster_id()));
   }
 
   void operator()(const ScaleRequest& request) {
+    // The set of this pause has the instance counts, so its restore would undo the change.
+    if (is_paused(next_.pause_revision) && !next_.is_prepared())
+      throw InputError("the cluster is paused; run `resume` first");
     next_.segments[get_segment_index(next_.layout, request.segment)] = {.instance_count =
                                                                             request.instance_count};
     check_scale_request(request, next_.layout, next_.config);

@@ -36,7 +36,11 @@ inline constexpr std::uint32_t kMinSavedStateFormatVersion = 2;
 // One pause of one cluster, or one backup of it.
 struct SavedSetId {
   std::uint64_t cluster_id = 0;
-  PauseRevision pause_revision = 0;  // Of a backup: any even number.
+  PauseRevision pause_revision = 0;  // Of a backup: twice its Unix time in milliseconds.
+
+  static SavedSetId for_backup(std::uint64_t cluster_id, Time time) {
+    return {cluster_id, 2 * static_cast<std::uint64_t>(time.time_since_epoch() / 1ms)};
+  }
 
   bool is_backup() const { return !is_paused(pause_revision); }
 

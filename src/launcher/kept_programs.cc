@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/sendfile.h>
 
 #include <charconv>
 
@@ -13,6 +14,21 @@ namespace {
 
 // The running one, the next, and those of a rollback.
 constexpr std::size_t kMaxKeptProgramCount = 4;
+
+// With std::filesystem::copy_file, a child that another thread starts would inherit the descriptor.
+// A file that is open for writing cannot be executed (ETXTBSY).
+void copy_running_program(const std::filesystem::path& path, const std::string& description) {
+  constexpr std::size_t kCopyChunkBytes = std::size_t{1} << 30U;
+  const FileDescriptor source(
+      check_system_call(open("/proc/self/exe", O_RDONLY | O_CLOEXEC), description));
+  const FileDescriptor target(check_system_call(
+      open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0700), description));
+  while (check_system_call(sendfile(target.get(), source.get(), nullptr, kCopyChunkBytes),
+                           description) > 0) {
+  }
+  std::filesystem::permissions(path, std::filesystem::status("/proc/self/exe").permissions());
+  check_system_call(fdatasync(target.get()), description);
+}
 
 }  // namespace
 
@@ -27,10 +43,7 @@ void keep_running_program(const std::filesystem::path& directory, BuildId build)
   if (!std::filesystem::exists(path)) {
     const std::filesystem::path partial = directory / "partial";
     std::filesystem::remove(partial);
-    std::filesystem::copy_file("/proc/self/exe", partial);
-    const FileDescriptor file(
-        check_system_call(open(partial.c_str(), O_RDONLY | O_CLOEXEC), description));
-    check_system_call(fdatasync(file.get()), description);
+    copy_running_program(partial, description);
     std::filesystem::rename(partial, path);
     sync_directory(directory);
   }

@@ -50,10 +50,6 @@ std::set<SocketAddress> DatagramPort::list_senders() const {
   return decryptor_ ? decryptor_->list_senders() : std::set<SocketAddress>();
 }
 
-void DatagramPort::probe_peer(const SocketAddress& peer) {
-  if (encryptor_) unprobed_peers_.insert(peer);
-}
-
 std::size_t DatagramPort::get_max_payload_bytes(const SocketAddress& to) {
   const auto [found, is_new] = max_payload_byte_counts_.try_emplace(to.ip);
   if (is_new) found->second = std::min(get_route_mtu(to) - kIpAndUdpHeaderBytes, kMaxDatagramBytes);

@@ -35,9 +35,8 @@ class DatagramPort {
   // Requires a port with keys.
   void set_keys(const KeyRing& keys);
 
-  // With keys, these list the peers that have a session here, and open this port's one at `peer`.
+  // With keys, lists the peers that have a session here.
   std::set<SocketAddress> list_senders() const;
-  void probe_peer(const SocketAddress& peer);
 
   // Returns the largest UDP payload that the route to `to` allows.
   std::size_t get_max_payload_bytes(const SocketAddress& to);

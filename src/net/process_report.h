@@ -18,8 +18,9 @@ namespace chainkeeper {
 // A connection to this incarnation reaches whichever process has the address.
 inline constexpr std::uint64_t kAnyIncarnation = ~std::uint64_t{0};
 
-// A peer is listed for at least this long after its last input.
-inline constexpr Duration kPeerListDuration = 60s;
+// A peer that has not closed its connection may be paused or cut off, so it is listed for this long
+// after its last input. Silence cannot tell it from a host that will never return.
+inline constexpr Duration kPeerListDuration = std::chrono::hours{24};
 
 struct RequestProcessReport {
   static constexpr std::uint8_t kType = 254;

@@ -19,6 +19,7 @@
 namespace chainkeeper {
 namespace {
 
+constexpr std::size_t kMaxLostPeerCount = 4096;
 constexpr std::size_t kScratchBytes = std::size_t{64} << 10U;
 constexpr std::size_t kMaxQueuedBytes = 2 * kMaxMessageBytes;
 constexpr std::size_t kMaxHeldMessageCount = 65'536;
@@ -120,7 +121,9 @@ StreamStatus SocketTransport::get_stream_status(const NodeId& peer) const {
 
 void SocketTransport::disconnect(const NodeId& peer) {
   for (const auto& [descriptor, link] : links_) {
-    if (link->peer == peer) abort_link(*link);
+    if (link->peer != peer) continue;
+    record_lost_peer(*link);
+    abort_link(*link);
   }
 }
 
@@ -133,7 +136,9 @@ void SocketTransport::set_hang_notices(const std::vector<TaggedDatagram>& notice
 }
 
 void SocketTransport::set_keys(const KeyRing& keys) {
-  keys_.value() = keys;
+  // A silent peer cannot return with a key that has been retired meanwhile.
+  if (keys.retired != keys_.value().retired) lost_peers_.clear();
+  keys_ = keys;
   datagrams_.set_keys(keys);
   for (const auto& [descriptor, link] : links_) update_link_keys(*link);
 }
@@ -169,7 +174,22 @@ std::set<SocketAddress> SocketTransport::list_peers(MonotonicTime now) const {
       peers.insert(link->peer.address);
     }
   }
+  for (const auto& [address, input_time] : lost_peers_) {
+    if (now < input_time + kPeerListDuration) peers.insert(address);
+  }
   return peers;
+}
+
+void SocketTransport::record_lost_peer(const Link& link) {
+  if (!link.handshake.is_complete() || link.is_closed) return;
+  lost_peers_[link.peer.address] = link.input_time;
+  if (lost_peers_.size() <= kMaxLostPeerCount) return;
+  lost_peers_.erase(
+      std::ranges::min_element(lost_peers_, {}, [](const auto& entry) { return entry.second; }));
+}
+
+void SocketTransport::announce_address(const NodeId& peer) {
+  if (!links_by_peer_.contains(peer)) connect_to(peer);
 }
 
 void SocketTransport::run_once(Node& node, Duration max_wait) {
@@ -343,6 +363,7 @@ void SocketTransport::queue_message(Link& link, const MessageBuffer& message) {
   if (link.connection.get_queued_byte_count() > kMaxQueuedBytes) {
     spdlog::warn("closing the connection to {}: more than {} bytes wait to be sent",
                  to_string(link.handshake.get_peer()), kMaxQueuedBytes);
+    record_lost_peer(link);
     close_link(link, true);
   }
 }
@@ -361,6 +382,7 @@ void SocketTransport::continue_handshake(Link& link, ByteView message) {
   link.connection.allow_large_messages();
   update_link_keys(link);
   if (link.is_closed) return;
+  lost_peers_.erase(link.peer.address);
   // The peer has abandoned the older connection, whose close a cut may hide for many seconds.
   if (const auto old = links_by_peer_.find(link.peer);
       old != links_by_peer_.end() &&
@@ -384,6 +406,7 @@ void SocketTransport::abort_stalled_links(MonotonicTime now) {
     if (get_backoff_silence(descriptor, link->acknowledged_byte_count) <= backoff) {
       link->backoff_time.reset();
     } else if (backoff >= kMaxBackoffDuration) {
+      record_lost_peer(*link);
       abort_link(*link);
     } else {
       link->backoff_time = now - backoff;

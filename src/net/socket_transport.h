@@ -76,7 +76,9 @@ class SocketTransport final : public Transport {
   void set_keys(const KeyRing& keys);
 
   // Makes `peer` list this transport in its ProcessReport.
-  void announce_address(const SocketAddress& peer) { datagrams_.probe_peer(peer); }
+  void announce_address(const NodeId& peer);
+  // Returns ProcessReport::peers.
+  std::set<SocketAddress> list_peers(MonotonicTime now) const;
 
   // Without this, set_hang_notices has no effect. The caller must be the event loop's thread.
   void enable_hang_notices() { hang_notifier_.emplace(datagrams_); }
@@ -146,7 +148,7 @@ class SocketTransport final : public Transport {
   void update_link_keys(Link& link);
   template <typename Message>
   void queue_transport_message(Link& link, const Message& message);
-  std::set<SocketAddress> list_peers(MonotonicTime now) const;
+  void record_lost_peer(const Link& link);
   void destroy_closed_links();
   void quarantine_pages(Connection& connection, MonotonicTime now);
   void close_links_after_pause(MonotonicTime now);
@@ -175,6 +177,8 @@ class SocketTransport final : public Transport {
   absl::flat_hash_map<NodeId, Link*> links_by_peer_;       // The link that is used for sending.
   absl::flat_hash_map<int, std::unique_ptr<Link>> draining_links_;  // Closed, with lent pages.
   std::deque<QuarantinedPages> quarantine_;
+  // The time of the last input from each peer whose connection this side has given up.
+  std::map<SocketAddress, MonotonicTime> lost_peers_;
   Duration max_pause_ = 60s;
   MonotonicTime last_active_time_ = std::chrono::steady_clock::now();
   std::vector<int> unflushed_descriptors_;

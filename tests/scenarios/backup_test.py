@@ -140,6 +140,35 @@ class SavedSetTest(PortRecordTest):
 
 
 class BackupTest(SavedSetTest):
+    def test_directory_belongs_to_the_descendants_of_its_cluster(self) -> None:
+        self.write_config()
+        self.start_local_cluster()
+        first_set = self.write_backup()
+        for _ in range(2):
+            self.run_command("down")
+            self.start_local_cluster()
+        self.assertNotEqual(self.write_backup(), first_set)
+        self.run_command("down", "--discard-state")
+        self.start_local_cluster()
+        self.assertIn("of another cluster", self.run_for_errors(
+            "backup", "--state-dir", self.backup_directory, expected_status=2))
+
+    def test_groups_are_read_while_the_controller_hangs(self) -> None:
+        self.write_config()
+        self.start_local_cluster()
+        # The backup then waits for a commit, after it has read the shards.
+        self.pause_processes("nat:0")
+        backup = self.start_command("backup", "backup", "--state-dir", self.backup_directory)
+        wait_until(lambda: any(self.backup_directory.glob("*shard*")), "a shard was read")
+        self.pause_processes("controller")
+        self.wait_for_log("backup", "still trying")
+        self.send_signal(SIGCONT, "nat:0")
+        wait_until(lambda: any(self.backup_directory.glob("*partition-1*"))
+                   or backup.poll() is not None, "the last partition was read")
+        self.assertIsNone(backup.poll())
+        self.send_signal(SIGCONT, "controller")
+        self.assertEqual(backup.wait(), 0)
+
     def test_recent_backup_continues_its_flows_and_starts_no_lease(self) -> None:
         self.write_config(reuse_delay_seconds=3600)
         self.start_local_cluster()

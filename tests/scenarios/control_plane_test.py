@@ -1,5 +1,7 @@
 """What operators' commands say while nodes are silent and etcd is partly unreachable."""
 
+import shutil
+import time
 from signal import SIGCONT, SIGKILL
 
 from ..blackbox.chain import Chain
@@ -19,8 +21,8 @@ class ControlPlaneTest(DeploymentTest):
         self.config_path = Chain(("nat",), partition_count=2,
                                  instance_count=1).write_config(self.directory)
 
-    def start_spare_store(self, name: str, domain: str) -> None:
-        self.start_node(name, "--failure-domain", domain)
+    def start_spare_store(self, name: str, domain: str, *flags: str) -> None:
+        self.start_node(name, "--failure-domain", domain, *flags)
         self.wait_for_status(lambda status: get_state(status, name), f"{name} registered")
 
     def test_cancelled_drain_fails(self) -> None:
@@ -51,6 +53,22 @@ class ControlPlaneTest(DeploymentTest):
         self.run_command("drain", "--cancel", "2")
         self.wait_for_status(lambda status: get_state(status, "store:2") != "drained",
                              "the drain was undone")
+
+    def test_one_of_two_opposite_key_steps_is_refused(self) -> None:
+        self.initialize_cluster(self.config_path, 1)
+        other_flag = f"--key-file={self.directory / 'other.key'}"
+        shutil.copy(self.directory / "cluster.key", self.directory / "other.key")
+        self.start_spare_store("store:3", "3", other_flag)
+        self.run_command("keygen", self.directory / "new.key")
+        for flags in ([], [other_flag]):
+            self.run_command("key", "add", self.directory / "new.key", *flags)
+        # Without the lock, both surveys would start when the controller continues.
+        self.pause_processes("controller:0")
+        steps = [self.start_command("activate", "key", "activate", "--timeout=100s"),
+                 self.start_command("cancel", "key", "cancel", "--timeout=100s", other_flag)]
+        time.sleep(1)
+        self.send_signal(SIGCONT, "controller:0")
+        self.assertCountEqual([step.wait() for step in steps], [0, 2])
 
     def test_etcd_name_that_does_not_resolve_is_skipped(self) -> None:
         # A label of over 63 characters fails without a query to any name server.

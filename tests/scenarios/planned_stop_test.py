@@ -13,6 +13,7 @@ from unittest.mock import patch
 
 from ..blackbox.chain import Chain
 from ..blackbox.fixture import Argument, list_open_files, wait_until
+from ..blackbox.packets import UDP, Packet
 from .deployment import DeploymentTest, list_groups
 
 
@@ -37,6 +38,18 @@ class PlannedStopTest(DeploymentTest):
         self.config_path.write_text(text)
         self.assertIn("192.0.2.1", self.restore_blocks())
         self.assertEqual(len(json.loads(self.run_command("status", "--json"))["partitions"]), 2)
+
+    def test_changes_that_the_restore_would_undo_are_refused_during_the_pause(self) -> None:
+        self.start_gateway("--name=edge")
+        self.wait_for_status(lambda status: "edge" in str(status["nodes"]), "the gateway reported")
+        self.forward_packet(Packet(UDP, ("100.64.0.1", 5000), ("192.0.2.9", 4000)))
+        self.gateway.kill()
+        self.wait_for_status(lambda status: "edge is silent" in str(status), "it was silent")
+        self.run_command("save", "--state-dir", self.backup_path)
+        for expected_status in (2, 0):
+            self.run_command("gateway", "forget", "edge", expected_status=expected_status)
+            self.run_command("scale", "nat", 2, expected_status=expected_status)
+            self.run_command("resume")
 
     def test_down_replaces_a_copy_of_an_earlier_set(self) -> None:
         self.run_command("save", "--state-dir", self.backup_path)

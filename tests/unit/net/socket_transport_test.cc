@@ -87,6 +87,28 @@ class SocketTransportTest : public testing::Test {
   RecordingNode receiver;
 };
 
+TEST_F(SocketTransportTest, SilentPeerIsListedUntilItClosesItsConnection) {
+  const NodeId peer = sender.transport->get_id();
+  const auto is_listed_after = [&](Duration silence) {
+    return receiver.transport->list_peers(get_monotonic_time() + silence).contains(peer.address);
+  };
+  sender.transport->announce_address(receiver.transport->get_id());
+  ASSERT_TRUE(run_until([&] { return is_listed_after(0s); }));
+  EXPECT_TRUE(is_listed_after(kPeerListDuration / 2));
+  EXPECT_TRUE(is_listed_after(3600s));
+
+  // As after a cut, the receiver gives the connection up.
+  receiver.transport->disconnect(peer);
+  ASSERT_TRUE(run_until([&] { return !sender.disconnected.empty(); }));
+  EXPECT_TRUE(is_listed_after(3600s));
+  EXPECT_FALSE(is_listed_after(kPeerListDuration));
+
+  sender.transport->send_message(receiver.transport->get_id(), make_payload("returned"));
+  ASSERT_TRUE(run_until([&] { return !receiver.messages.empty(); }));
+  sender.transport.reset();
+  EXPECT_TRUE(run_until([&] { return !is_listed_after(0s); }));
+}
+
 // An earlier time would make a store node's estimate of the sender's clock too early.
 TEST_F(SocketTransportTest, TimeOfADatagramFollowsItsSending) {
   MonotonicTime send_time;
