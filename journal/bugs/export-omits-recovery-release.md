@@ -15,4 +15,3 @@ The lines depend only on the archive, so the cursor keeps no new state, and a re
 **Cost.** The export of a destination pauses while it reads those files twice, also the last file after a power cut. One pass serves the partitions that have recovered by then. The time for a large archive is not measured.
 
 **Open.** The release has the time of the recovery, which is later than the lease's last packet. The sender does not know an allocation that only another collector's uncopied file has.
-A lease that the lost history released, and that the state revives, gets no second allocation.

@@ -10,5 +10,11 @@
 
 **Test.** `LostLeasesTest.TimersReleaseBeforeAPowerCutStaysTheOnlyRelease`.
 
-**Open.** A `recover` from outdated directories revives a released lease, which then gets a second release and no second allocation: `tests/known_issues/durability/export_releases_revived_lease.py`.
-An allocation at the time of the `recover` would leave the lease open for ever whenever the collector marks the second release as a repeat, which is not exported.
+## A revived lease
+
+A `recover` from outdated directories revived a released lease, which then got a second release and no second allocation. If the state kept it, the receiver had no holder for ports in use.
+
+The sender now inverts every undone change: such a lease gets an allocation at the time of the `recover`. The collector can mark its second release as a repeat, which would leave it open for ever, so a `repeated_nat_block` is exported as a `nat_block`.
+That line either follows an inversion, or comes from a stamp that the survivor executed again, and then equals its original.
+
+Tests: `LostLeasesTest.RevivedLeaseIsAllocatedAgainAfterTheReleaseOfItsSuccessor` and `RepeatedReleaseEndsARevivedLease`. They replace the expected failure, whose script passes. The test above now expects the allocation of its revived lease.

@@ -364,9 +364,19 @@ void ArchiveTail::read_stream(const std::string& key, const File& file, std::siz
     if (!prefix) continue;
     if (!std::exchange(has_read_time, true)) offset.time = parse_time(prefix->timestamp);
     if (filter_.check_needed(*prefix, line)) visit(*prefix, line);
+    if (prefix->is_repeated_block()) visit_repeated_block(*prefix, line, visit);
     if (prefix->event_type == kPartitionRecoveredEvent)
       visit_releases(parse_recovery(file.cluster_id, line), visit);
   }
+}
+
+// Either LostLeases has inverted the original, or the line equals it.
+void ArchiveTail::visit_repeated_block(const EventPrefix& prefix, std::string_view line,
+                                       const LineVisitor& visit) {
+  const std::string block_line =
+      std::string(line).erase(prefix.event_type.data() - line.data(), kRepeatPrefix.size());
+  const EventPrefix block_prefix = *peek_prefix(block_line);
+  if (filter_.check_needed(block_prefix, block_line)) visit(block_prefix, block_line);
 }
 
 // They precede the cluster's first events, whichever file has those.

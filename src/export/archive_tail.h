@@ -99,6 +99,8 @@ class ArchiveTail {
   void open_stream(const std::string& key, const File& file);
   void read_stream(const std::string& key, const File& file, std::size_t max_byte_count,
                    const LineVisitor& visit);
+  void visit_repeated_block(const EventPrefix& prefix, std::string_view line,
+                            const LineVisitor& visit);
   void visit_restore_releases(const std::string& cluster_id, const LineVisitor& visit);
   void visit_releases(const Rollback& rollback, const LineVisitor& visit);
 

@@ -36,7 +36,9 @@ struct LeaseChange {
   // A timer's release has the sequence number of the next packet, which can allocate the block.
   std::tuple<HistoryPosition, Time, bool> order;
   std::string subscriber;
-  std::string open_line;  // Empty for a release.
+  std::string line;
+
+  bool is_open() const { return std::get<bool>(order); }
 };
 
 // The events that one rollback has undone.
@@ -75,23 +77,30 @@ std::vector<ArchivedFile> list_archived_files(const std::filesystem::path& root)
 
 std::vector<Rollback> parse_restores(const ArchivedFile& file) {
   std::vector<Rollback> restores;
-  if (!file.header.value("outdated", false)) return restores;
-  for (const Json& saved : file.header.at("saved_partitions")) {
-    restores.push_back({.cluster_id = file.cluster_id,
-                        .partition = static_cast<std::uint32_t>(restores.size()),
-                        .sequence = saved.at("next_sequence"),
-                        .timestamp = file.header.at("restored_at"),
-                        .kept_cluster_id = file.header.at("restored_from"),
-                        .kept_generation = saved.at("generation"),
-                        .kept_time = parse_time_field(saved, "time")});
+  if (!file.header.contains("saved_partitions")) return restores;
+  const Json& partitions = file.header.at("saved_partitions");
+  // Another number of partitions ends every lease, and the NAT emits no release for it.
+  const bool is_repartition =
+      partitions.size() != file.header.value("partitions", partitions.size());
+  if (!is_repartition && !file.header.value("outdated", false)) return restores;
+  for (const Json& saved : partitions) {
+    restores.push_back(
+        {.cluster_id = file.cluster_id,
+         .partition = static_cast<std::uint32_t>(restores.size()),
+         .sequence = is_repartition ? 0 : saved.at("next_sequence").get<std::uint64_t>(),
+         .timestamp = file.header.at("restored_at"),
+         .kept_cluster_id = file.header.at("restored_from"),
+         .kept_generation = saved.at("generation"),
+         .kept_time = parse_time_field(saved, "time")});
   }
   return restores;
 }
 
-std::string format_release(const Rollback& rollback, const std::string& open_line) {
-  Json fields = Json::parse(open_line);
+// Returns the opposite of `change`, at the time of `rollback`.
+std::string format_inverse(const Rollback& rollback, const LeaseChange& change) {
+  Json fields = Json::parse(change.line);
   for (const char* key : {"timestamp", "event_type", "partition", "sequence"}) fields.erase(key);
-  fields["action"] = "release";
+  fields["action"] = change.is_open() ? "release" : "allocate";
   fields["undone"] = true;
   return format_event(parse_time(rollback.timestamp), kBlockEvent, rollback.partition,
                       rollback.sequence, fields);
@@ -127,10 +136,11 @@ class RollbackScanner {
       std::vector<std::string> lines;
       for (const auto& [block, changes] : log.blocks) {
         const auto& [first, last] = changes;
-        const bool is_kept = log.rollback.sequence != 0 && first.open_line.empty() &&
-                             first.subscriber == last.subscriber;
-        if (!last.open_line.empty() && !is_kept)
-          lines.push_back(format_release(log.rollback, last.open_line));
+        // The state has the lease that `first` has ended. The receiver has that of `last`.
+        const bool has_lease = log.rollback.sequence != 0 && !first.is_open();
+        if (has_lease && last.is_open() && first.subscriber == last.subscriber) continue;
+        if (last.is_open()) lines.push_back(format_inverse(log.rollback, last));
+        if (has_lease) lines.push_back(format_inverse(log.rollback, first));
       }
       visit(log.rollback, std::move(lines));
     }
@@ -237,7 +247,7 @@ class RollbackScanner {
     if (log == nullptr || (prefix.event_type == kHeldBlockEvent && log->rollback.sequence != 0))
       return;
     const LeaseChange change{
-        {position, time, is_open}, event.at("subscriber_ip"), is_open ? std::string(line) : ""};
+        {position, time, is_open}, event.at("subscriber_ip"), std::string(line)};
     auto& [first, last] =
         log->blocks.try_emplace({event.at("public_ip"), event.at("first_port")}, change, change)
             .first->second;

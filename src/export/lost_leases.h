@@ -1,5 +1,6 @@
-// The releases of the leases that a `recover` or an outdated restore has undone. No function emits
-// them, because the new state does not have these leases.
+// The records that bring a receiver's leases to the state after a `recover`, an outdated restore or
+// a change of the number of partitions. No function emits them, because that state lacks the
+// events.
 #pragma once
 
 #include <compare>
@@ -39,11 +40,13 @@ class LostLeases {
  public:
   explicit LostLeases(std::filesystem::path directory) : directory_(std::move(directory)) {}
 
-  // Returns one rollback for each saved partition if the cluster began with an outdated set.
+  // Returns one rollback for each saved partition if the cluster began with an outdated set, or
+  // with one of another number of partitions.
   std::vector<Rollback> list_restores(const std::string& cluster_id) const;
 
-  // Returns a nat_block line for each lease that was open before `rollback`, and that its state
-  // lacks. One pass over the files also serves the other partitions' rollbacks of that minute.
+  // Returns a release for each lease that was open before `rollback` and that its state lacks, and
+  // an allocation for each ended one that it has. One pass over the files also serves the other
+  // partitions' rollbacks of that minute.
   const std::vector<std::string>& find_releases(const Rollback& rollback);
 
   void clear_cache() { releases_.clear(); }

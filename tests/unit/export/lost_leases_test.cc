@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "collector/closed_files.h"
+#include "config/text_file.h"
 #include "export/archive_tail.h"
 #include "launcher/interrupt.h"
 #include "runtime/event.h"
@@ -59,7 +60,7 @@ class LostLeasesTest : public testing::Test {
     add_line(partition, format_store_notice(event), EventPosition(end), /*record_count=*/0);
   }
 
-  void restore_cluster(const std::array<EventPosition, 2>& saved, bool is_outdated) {
+  void restore_cluster(const std::vector<EventPosition>& saved, bool is_outdated) {
     layout_.restored_cluster_id = layout_.cluster_id++;
     layout_.restore_point = {};
     layout_.restore_point.wall_time = now_;
@@ -100,7 +101,7 @@ class LostLeasesTest : public testing::Test {
   TemporaryDirectory directory_;
   ClusterLayout layout_{.cluster_id = 1, .partition_count = 2};
   Time now_{std::chrono::days(20'000)};
-  std::array<EventPosition, 2> ends_{};
+  std::vector<EventPosition> ends_ = std::vector<EventPosition>(2);
   std::optional<EventArchive> archive_;
   ArchiveTail tail_{directory_.get_path(), {.selection = {{std::string(kBlockEvent)}}}};
 };
@@ -149,7 +150,7 @@ TEST_F(LostLeasesTest, OutdatedRestoreEndsTheLeasesSinceItsSet) {
   add_lease("allocate", 1, 1001);
   restore_cluster(ends_, /*is_outdated=*/false);
   add_lease("allocate", 2, 1002);
-  const std::array<EventPosition, 2> saved = ends_;
+  const std::vector<EventPosition> saved = ends_;
   add_lease("allocate", 3, 1003);
   add_lease("allocate", 4, 1004, /*partition=*/1);
   expect_export({"allocate 1 1001", "allocate 2 1002", "allocate 3 1003", "allocate 4 1004"});
@@ -177,9 +178,59 @@ TEST_F(LostLeasesTest, TimersReleaseBeforeAPowerCutStaysTheOnlyRelease) {
   read_export();
 
   add_recovery(kept);
-  expect_export({});
+  expect_export({"allocate 2 1002"});
   add_recovery({});
   expect_export({"release 2 1002"});
+}
+
+TEST_F(LostLeasesTest, RevivedLeaseIsAllocatedAgainAfterTheReleaseOfItsSuccessor) {
+  add_lease("allocate", 1, 1001);
+  add_lease("allocate", 2, 1002);
+  const EventPosition kept = ends_[0];
+  add_lease("release", 1, 1001);
+  add_lease("release", 2, 1002);
+  add_lease("allocate", 3, 1002);
+  read_export();
+
+  add_recovery(kept);
+  add_lease("release", 1, 1001);
+  expect_export({"allocate 1 1001", "release 3 1002", "allocate 2 1002", "release 1 1001"});
+}
+
+TEST_F(LostLeasesTest, RepeatedReleaseEndsARevivedLease) {
+  add_lease("allocate", 1, 1001);
+  const EventPosition kept = ends_[0];
+  const Time release_time = now_;
+  add_lease("release", 1, 1001);
+  read_export();
+
+  add_recovery(kept);
+  const Time later_time = std::exchange(now_, release_time);
+  add_lease("release", 1, 1001);  // The collector marks it as a repeat.
+  now_ = later_time;
+  expect_export({"allocate 1 1001", "release 1 1001"});
+  EXPECT_THAT(
+      read_text_file(get_plain_path(directory_.get_path(), archive_->get_open_file().number),
+                     /*max_byte_count=*/65'536),
+      testing::HasSubstr("repeated_nat_block"));
+}
+
+TEST_F(LostLeasesTest, AnotherNumberOfPartitionsEndsEveryLeaseOnce) {
+  add_lease("allocate", 1, 1001);
+  add_lease("allocate", 2, 1002, /*partition=*/1);
+  add_lease("allocate", 3, 1003, /*partition=*/1);
+  add_lease("release", 3, 1003, /*partition=*/1);
+  read_export();
+
+  layout_.partition_count = 1;
+  restore_cluster(ends_, /*is_outdated=*/false);
+  add_lease("allocate", 4, 1001);
+  expect_export({"release 1 1001", "release 2 1002", "allocate 4 1001"});
+
+  layout_.partition_count = 2;
+  restore_cluster({ends_[0]}, /*is_outdated=*/false);
+  add_lease("allocate", 5, 1002, /*partition=*/1);
+  expect_export({"release 4 1001", "allocate 5 1002"});
 }
 
 }  // namespace
