@@ -546,9 +546,9 @@ void Controller::advance_spec(const ClusterView& view, MonotonicTime now) {
     if (!next) next = view.spec;
     next->replaced_stores = std::move(replaced);
   }
-  if (are_restart_sources_obsolete(view)) {
+  for (const GroupId& group : list_obsolete_restart_sources(view)) {
     if (!next) next = view.spec;
-    next->restart_sources = {};
+    next->restart_sources.value.erase(group);
   }
   if (const PauseRevision revision = get_latest_pause_revision(view);
       revision > view.spec.pause_revision) {

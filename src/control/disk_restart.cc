@@ -266,6 +266,20 @@ class RestartJudge {
            best_->report->generation < group_.generation;
   }
 
+  bool has_enough_disks(const std::vector<NodeId>& source_voters) {
+    // One node could confirm nothing, and its image can be that of a generation that never had a
+    // second voter. The next node's disk shows whether another history has replaced that.
+    if (view_.stores.size() < get_min_voter_count(view_.spec)) return false;
+    const std::vector<NodeId>& voters = best_->report->voters;
+    const auto is_back = [&](const NodeId& id) { return has_disk(id); };
+    if (has_majority(voters, is_back)) return true;
+    // Half of the disks have every confirmed change, but the other half could restart too.
+    return meets_every_majority(voters, is_back) &&
+           (!has_restart_sources(view_.spec) ||
+            (source_voters.size() > voters.size() &&
+             has_source_images(view_, group_, source_voters)));
+  }
+
   void restart_from_disks() {
     const std::vector<NodeId>& voters = best_->report->voters;
     const auto has_final_disk = [&](const NodeId& id) {
@@ -275,11 +289,10 @@ class RestartJudge {
         has_abandoned_image() ||
         meets_every_majority(voters, [&](const NodeId& id) { return has_ended(id); }) ||
         are_live_replicas_blocked();
-    // One node could confirm nothing, and its image can be that of a generation that never had a
-    // second voter. The next node's disk shows whether another history has replaced that.
-    if (has_stopped &&
-        (view_.stores.size() < get_min_voter_count(view_.spec) ||
-         !meets_every_majority(voters, [&](const NodeId& id) { return has_disk(id); }))) {
+    const auto source_voters = find_source_voters(view_, group_, *best_->report);
+    if (has_stopped && !source_voters) {
+      decision_.obstacle = kMissingSourceObstacle;
+    } else if (has_stopped && !has_enough_disks(*source_voters)) {
       decision_.obstacle = kMissingDisksObstacle;
     } else if (has_stopped && !find_witness_obstacle().empty()) {
       decision_.may_have_outdated_disks = true;
@@ -288,7 +301,7 @@ class RestartJudge {
                (meets_every_majority(voters, has_final_disk) || are_all_members_known())) {
       // A live member's disk can still grow, and complete the quorum of a leader that is cut off.
       decision_.origin = choose_origin();
-      decision_.source_voters = voters;
+      decision_.source_voters = *source_voters;
     } else {
       decision_.obstacle = kMayRunObstacle;
     }
@@ -440,7 +453,7 @@ std::optional<ClusterSpec> restart_lost_groups(const ClusterView& view, std::uin
     if (!next) next = view.spec;
     next->generations[group->group] = choose_next_generation(view, *group);
     next->origins[group->group] = std::move(*decision.origin);
-    record_restart_source(view, *group, decision.source_voters, *next);
+    record_restart_source(*group, decision.source_voters, *next);
   }
   return next;
 }

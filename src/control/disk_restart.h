@@ -33,7 +33,7 @@ struct RestartDecision {
   std::vector<NodeId> members;
   // Enough disks are back, but a collector has shown that they are outdated, or can still do so.
   bool may_have_outdated_disks = false;
-  std::vector<NodeId> source_voters;  // With an origin from the disks: those of the best image.
+  std::vector<NodeId> source_voters;  // With an origin from the disks; see restart_source.h.
 };
 
 // A group restarts if a majority of its last voters has provably ended, and the disks of a majority

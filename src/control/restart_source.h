@@ -1,7 +1,11 @@
 // A restarted group first replaces the images of the generation that it has restarted from.
 //
 // Invariant: before it confirms a change, a majority of the source's voters has flushed the new
-// generation. So no set of directories can restart the source again, even without etcd.
+// generation, and a restart needs the images of such a majority. So no set of directories can
+// restart the source again, even without etcd.
+//
+// A group that restarts on two of three directories has two voters, and each has all its changes.
+// Until it grows, the three directories remain its source voters.
 #pragma once
 
 #include <optional>
@@ -11,10 +15,22 @@
 
 namespace chainkeeper {
 
-// Records in `next` that `group` restarts from an image with these `voters`. Without a majority of
-// several voters it keeps the earlier record, because that image may have confirmed nothing.
-void record_restart_source(const ClusterView& view, const GroupView& group,
-                           const std::vector<NodeId>& voters, ClusterSpec& next);
+// Returns whether the cluster's protocol can store the source voters.
+bool has_restart_sources(const ClusterSpec& spec);
+
+// Returns the source voters for a restart of `group` from `best`, its most advanced image. The list
+// is empty if the restart needs none, and absent if nothing that is back names them.
+std::optional<std::vector<NodeId>> find_source_voters(const ClusterView& view,
+                                                      const GroupView& group,
+                                                      const ImageReport& best);
+
+// Returns whether a majority of the directories of `voters` is back, with an image of any age.
+bool has_source_images(const ClusterView& view, const GroupView& group,
+                       const std::vector<NodeId>& voters);
+
+// Records in `next` that `group` restarts with these source `voters`.
+void record_restart_source(const GroupView& group, const std::vector<NodeId>& voters,
+                           ClusterSpec& next);
 
 // Returns nothing unless `group` has restarted and still has its single voter. Otherwise returns
 // its next voters, which is an empty list while too few of the source's directories are usable.
@@ -23,7 +39,8 @@ std::optional<std::vector<NodeId>> choose_source_voters(const ClusterView& view,
 
 bool lacks_source_voters(const ClusterView& view, const GroupView& group);
 
-// Returns whether ClusterSpec::restart_sources has entries, and no group needs its entry any more.
-bool are_restart_sources_obsolete(const ClusterView& view);
+// Returns the groups that no longer need their entry in ClusterSpec::restart_sources. It returns
+// none while any group restarts, so that one write covers all.
+std::vector<GroupId> list_obsolete_restart_sources(const ClusterView& view);
 
 }  // namespace chainkeeper

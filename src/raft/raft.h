@@ -83,6 +83,9 @@ class RaftHost {
   // Returns the members that have ended, and whose disk this host has taken over. After a power
   // cut, what it has flushed counts for them.
   virtual std::vector<NodeId> list_replaced_members() const { return {}; }
+  // Returns how many of the next voters must have flushed before they vote, if that is more than
+  // their majority.
+  virtual std::size_t get_min_flushed_voter_count() const { return 0; }
 
   // The node-pair failure detector. A wrong answer costs only time. `peer` is never this node.
   virtual bool is_peer_alive(const NodeId& peer) const = 0;

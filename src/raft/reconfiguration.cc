@@ -104,8 +104,10 @@ void Raft::approach_target_voters() {
   const auto has_image = [&](const NodeId& id) {
     return get_durable_index(id) >= membership.index;
   };
+  const std::size_t image_count = std::ranges::count_if(target, has_image);
   if (std::ranges::all_of(learners, can_vote) && has_majority(target, can_vote) &&
-      has_majority(target, has_image)) {
+      has_majority(target, has_image) &&
+      image_count >= std::min(target.size(), host_.get_min_flushed_voter_count())) {
     append_membership({.voters = target, .outgoing_voters = membership.voters});
   }
 }

@@ -109,6 +109,8 @@ class Replica final : private RaftHost {
   std::vector<NodeId> list_replaced_members() const override {
     return image_writer_.list_replaced_members();
   }
+  // A restarted group must replace a majority of its earlier images; see restart_source.h.
+  std::size_t get_min_flushed_voter_count() const override { return min_voter_count_; }
   bool is_peer_alive(const NodeId& peer) const override {
     return store_.peers.is_alive(peer) &&
            (raft_.is_leader() ||
