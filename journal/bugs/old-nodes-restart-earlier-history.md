@@ -20,5 +20,4 @@ They replace the first script, whose set-up needed the confirmation that is now 
 
 **Cost.** If a majority of the directories fails during a restart, spares no longer help: the group is `lost` until one returns, or until `recover`. A restart writes the description once more, and a group whose plan has other nodes moves twice.
 
-**Open,** by reading. The rule needs protocol 8. It does not apply to a restart from one of two voters. With five replicas of which exactly three are back, two flushes confirm, so the third directory can keep its old image if its node fails at that moment.
-A second restart from the single voter's image lacks the record if etcd is lost before any disk has it.
+The rule needs protocol 8. A [later fix](half-of-the-disks-restart.md) extended it to two voters, five replicas and a lost record.

@@ -94,6 +94,8 @@ struct ClusterView {
   std::vector<GroupView> groups;      // In the order of ClusterLayout::list_groups.
   int usual_descheduled_percent = 0;  // Of the store nodes, as in PeerMonitor.
   Time wall_time;                     // Set by the controller, if it has a clock.
+  // Set by the controller: the disks of the first partition are missing, and may have a newer spec.
+  bool is_spec_provisional = false;
 };
 
 }  // namespace chainkeeper

@@ -78,7 +78,10 @@ void unload_removed_segments(const ClusterView& view, CommandSender& sender) {
 void clear_obsolete_errors(const ClusterView& view, CommandSender& sender) {
   for (const KnownNode* instance : view.instances) {
     for (const auto& [version, error] : instance->report.load_errors) {
-      if (view.needs_version(instance->id, version)) continue;
+      if (view.needs_version(instance->id, version) &&
+          !refuses_former_libraries(view.spec.table_layouts, error)) {
+        continue;
+      }
       sender.send_command(instance->id, ClearLoadError{view.get_cluster_id(), version});
     }
   }

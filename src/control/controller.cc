@@ -202,6 +202,7 @@ void Controller::reset_election_state() {
   summary_hash_ = 0;
   group_histories_.clear();
   replacement_tracker_ = {};
+  library_adoption_ = {};
   autoscaler_ = {};
   repair_monitor_ = {};
   unsaved_spec_.reset();
@@ -310,10 +311,12 @@ void Controller::run_round(MonotonicTime now) {
     is_spec_confirmed_ = false;
     sender_.suspend_round();
   }
+  view.is_spec_provisional =
+      !is_spec_confirmed_ && !has_or_regains_quorum(view, view.groups.front());
   reconcile(view, now);
   repair_monitor_.check_repairs(view, planner_->get_placement().replicas, registry_, now);
   registry_.record_flushed_shards(view.get_cluster_id(), list_flushed_shard_positions(view));
-  restart_groups(view);
+  restart_groups(view, now);
   if (is_spec_confirmed_) advance_spec(view, now);
   answer_requests(&view, is_ready);
 }
@@ -494,13 +497,19 @@ bool Controller::publish_spec(const ClusterView& view) {
 }
 
 // A published spec is on the disks of a quorum of the first partition, so with those this one is
-// the newest.
-void Controller::restart_groups(const ClusterView& view) {
+// the newest. Without them, the other groups restart after a timeout, and the spec keeps its
+// revision: it then never hides a newer one, and the groups' disks show their new generations.
+void Controller::restart_groups(const ClusterView& view, MonotonicTime now) {
   if (unsaved_spec_ || is_spec_only_for_recovery_) return;
+  const bool restarts_provisionally =
+      view.is_spec_provisional && confirmation_deadline_ && now >= *confirmation_deadline_ &&
+      view.spec.layout.protocol_version >=
+          decltype(RecoverGroup::requires_stored_config)::kAddedVersion;
   std::optional<ClusterSpec> next;
-  if (is_spec_confirmed_ || has_or_regains_quorum(view, view.groups.front())) {
+  if (!view.is_spec_provisional || restarts_provisionally) {
     next = restart_lost_groups(view, transport_.get_id().incarnation, sender_);
   }
+  if (restarts_provisionally && !next) erase_started_origins(view, now, next);
   // A node of a newer build joins only once the spec has its tables. If a group starts on that
   // node, the spec cannot be confirmed before then.
   for (const auto& [group, origin] : view.spec.origins) {
@@ -510,13 +519,13 @@ void Controller::restart_groups(const ClusterView& view) {
     }
   }
   if (!next) return;
-  ++next->revision;
+  if (!restarts_provisionally) ++next->revision;
   save_spec(std::move(*next));
 }
 
-// Makes the changes of the spec that follow from progress, and not from a request.
-void Controller::advance_spec(const ClusterView& view, MonotonicTime now) {
-  if (unsaved_spec_) return;
+// Sets `next` if groups have started, or without one the view's spec.
+void Controller::erase_started_origins(const ClusterView& view, MonotonicTime now,
+                                       std::optional<ClusterSpec>& next) {
   std::vector<GroupId> started_groups;
   bool is_starting = false;
   for (const GroupView& group : view.groups) {
@@ -526,13 +535,19 @@ void Controller::advance_spec(const ClusterView& view, MonotonicTime now) {
     is_starting |= group.leader.report != nullptr && !group.leader.report->is_membership_durable;
     is_starting |= get_group_health(view, group) == GroupHealth::kLeaderless;
   }
-  std::optional<ClusterSpec> next = config_reconciler_->advance_reload(view);
   // One write covers all the groups that start together.
   if (!started_groups.empty() && (!is_starting || now >= origin_deadline_)) {
     if (!next) next = view.spec;
     for (const GroupId& group : started_groups) next->origins.erase(group);
   }
   if (started_groups.empty()) origin_deadline_ = now + kMaxOriginDelay;
+}
+
+// Makes the changes of the spec that follow from progress, and not from a request.
+void Controller::advance_spec(const ClusterView& view, MonotonicTime now) {
+  if (unsaved_spec_) return;
+  std::optional<ClusterSpec> next = config_reconciler_->advance_reload(view);
+  erase_started_origins(view, now, next);
   // The autoscaler names segments by their index in the view, which a reload's step can change.
   if (!next) {
     for (const auto& [segment, count] :
@@ -560,6 +575,7 @@ void Controller::advance_spec(const ClusterView& view, MonotonicTime now) {
   for (const auto& [id, node] : registry_.get_nodes()) {
     if (node.is_alive) add_tables_of_node(view, node, next);
   }
+  library_adoption_.erase_refused_libraries(view, now, next);
   if (TableLayouts operations = find_common_operations(view); !next && !operations.empty()) {
     next.emplace(view.spec).table_layouts.merge(operations);
   }

@@ -12,6 +12,7 @@
 #include "control/config_reconciler.h"
 #include "control/controller_messages.h"
 #include "control/fallback_replicas.h"
+#include "control/library_adoption.h"
 #include "control/planner.h"
 #include "control/repair_monitor.h"
 #include "control/route_publisher.h"
@@ -92,7 +93,9 @@ class Controller final : public Node {
   bool confirm_spec(const ClusterView& view, MonotonicTime now);
   void reconcile(ClusterView& view, MonotonicTime now);
   bool publish_spec(const ClusterView& view);
-  void restart_groups(const ClusterView& view);
+  void restart_groups(const ClusterView& view, MonotonicTime now);
+  void erase_started_origins(const ClusterView& view, MonotonicTime now,
+                             std::optional<ClusterSpec>& next);
   void advance_spec(const ClusterView& view, MonotonicTime now);
   void save_spec(ClusterSpec spec);
   void set_spec(ClusterSpec spec);
@@ -133,6 +136,7 @@ class Controller final : public Node {
   RepairMonitor repair_monitor_;
   FallbackReplicas fallback_replicas_{transport_};
   ReplacementTracker replacement_tracker_;
+  LibraryAdoption library_adoption_;
   std::map<GroupId, GroupHistory> group_histories_;
   Convergence convergence_;
 

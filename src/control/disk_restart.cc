@@ -275,9 +275,8 @@ class RestartJudge {
     if (has_majority(voters, is_back)) return true;
     // Half of the disks have every confirmed change, but the other half could restart too.
     return meets_every_majority(voters, is_back) &&
-           (!has_restart_sources(view_.spec) ||
-            (source_voters.size() > voters.size() &&
-             has_source_images(view_, group_, source_voters)));
+           (!has_restart_sources(view_.spec) || (source_voters.size() > voters.size() &&
+                                                 has_source_images(view_, group_, source_voters)));
   }
 
   void restart_from_disks() {

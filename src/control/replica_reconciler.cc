@@ -59,6 +59,9 @@ void start_group(const ClusterView& view, const GroupView& group, const GroupOri
       // A group with one replica would keep their last measurements after their end.
       if (view.spec.layout.protocol_version >= 8 && view.spec.replica_count > 1)
         command.clock_witnesses.value = choose_clock_witnesses(view, voter);
+      command.requires_stored_config.value = view.spec.layout.protocol_version >= 8 &&
+                                             view.is_spec_provisional && origin.is_automatic &&
+                                             group.group.is_partition();
       sender.send_command(voter, command);
     } else {
       sender.send_command(voter, BootstrapGroup{view.get_cluster_id(), group.group, generation,

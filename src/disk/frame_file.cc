@@ -2,8 +2,10 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
 #include <array>
 #include <optional>
+#include <random>
 #include <system_error>
 
 #include "base/byte_reader.h"
@@ -13,6 +15,10 @@ namespace chainkeeper::disk {
 namespace {
 
 constexpr std::array<char, 12> kMagic{'c', 'h', 'a', 'i', 'n', 'k', 'e', 'e', 'p', 'e', 'r', '\n'};
+
+// All files share one partial name, so failures leave at most one partial file.
+constexpr const char* kPartialName = "partial";
+constexpr std::size_t kProbeChunkBytes = std::size_t{1} << 20U;
 
 struct FileHeader {
   std::array<char, 12> magic = kMagic;
@@ -116,6 +122,7 @@ std::vector<WriteResult> FrameWriter::execute_requests(std::span<const WriteRequ
 void FrameWriter::execute_request(const WriteRequest& request) {
   const std::string& name = request.file_name;
   if (request.kind == WriteKind::kReplace) return replace_file(request);
+  if (request.kind == WriteKind::kProbe) return write_probe(request.probe_byte_count);
   if (request.kind == WriteKind::kRemove) {
     file_sizes_.erase(name);
     return files_.remove_file(name);
@@ -124,16 +131,26 @@ void FrameWriter::execute_request(const WriteRequest& request) {
   file_sizes_[name] = end_offset;
 }
 
-// All files share one partial name, so failures leave at most one partial file.
 void FrameWriter::replace_file(const WriteRequest& request) {
-  const std::string partial_name = "partial";
-  files_.create_file(partial_name);
-  const std::uint64_t byte_count = write_frames(partial_name, sizeof(FileHeader), request.frames);
-  files_.write_file(partial_name, 0, get_bytes(make_file_header(byte_count)));
-  files_.flush_file(partial_name);
-  files_.rename_file(partial_name, request.file_name);
+  files_.create_file(kPartialName);
+  const std::uint64_t byte_count = write_frames(kPartialName, sizeof(FileHeader), request.frames);
+  files_.write_file(kPartialName, 0, get_bytes(make_file_header(byte_count)));
+  files_.flush_file(kPartialName);
+  files_.rename_file(kPartialName, request.file_name);
   files_.flush_directory();
   file_sizes_[request.file_name] = byte_count;
+}
+
+void FrameWriter::write_probe(std::uint64_t byte_count) {
+  // A file system that compresses would store equal bytes in no space.
+  std::vector<std::uint64_t> words(std::min<std::uint64_t>(byte_count, kProbeChunkBytes) / 8 + 1);
+  std::ranges::generate(words, std::mt19937_64(byte_count));
+  const ByteView chunk(reinterpret_cast<const std::uint8_t*>(words.data()), 8 * words.size());
+  files_.create_file(kPartialName);
+  for (std::uint64_t offset = 0; offset <= byte_count; offset += chunk.size())
+    files_.write_file(kPartialName, offset, chunk);
+  files_.flush_file(kPartialName);
+  files_.remove_file(kPartialName);
 }
 
 std::uint64_t FrameWriter::get_file_size(const std::string& name) const {

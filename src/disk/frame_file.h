@@ -24,12 +24,14 @@ enum class WriteKind : std::uint8_t {
   kAppend,
   kFlushedAppend,
   kRemove,
+  kProbe,  // Fails unless a kReplace of `probe_byte_count` bytes fits. It changes no file.
 };
 
 struct WriteRequest {
   std::string file_name;
   WriteKind kind = WriteKind::kAppend;
   std::vector<SharedBytes> frames;  // No other object may refer to their buffers.
+  std::uint64_t probe_byte_count = 0;
 };
 
 struct WriteResult {
@@ -48,6 +50,7 @@ class FrameWriter {
  private:
   void execute_request(const WriteRequest& request);
   void replace_file(const WriteRequest& request);
+  void write_probe(std::uint64_t byte_count);
   std::uint64_t get_file_size(const std::string& name) const;
   // Returns the offset after the frames.
   std::uint64_t write_frames(const std::string& name, std::uint64_t offset,

@@ -335,6 +335,9 @@ struct RecoverGroup {
   std::uint32_t min_voter_count = 0;  // No output leaves before the group has this many.
   // Store nodes on other hosts. With `image`, their clocks vote until the group has other voters.
   AddedField<8, std::vector<NodeId>> clock_witnesses;
+  // The node ignores the command unless its image has `config_version`. The controller's spec can
+  // be outdated, and its chain would then erase the tables of a function that was added later.
+  AddedField<8, bool> requires_stored_config;
 };
 
 // To the leader of a partition, which replicates the assignment.

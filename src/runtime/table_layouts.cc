@@ -42,6 +42,12 @@ std::string describe_library_owner(const FunctionConfig& function) {
   return std::string(kLibrariesPrefix) + function.name;
 }
 
+// The start of the error of an instance with other libraries. That of 0.2.0 is the same.
+std::string describe_running_libraries(const std::string& owner,
+                                       const std::vector<std::string>& lines) {
+  return fmt::format("{} are {} in the cluster", owner, fmt::join(lines, ""));
+}
+
 constexpr std::string_view kOperationPrefix = "shared operation ";
 
 std::string describe_operation_owner(const FunctionConfig& function, std::size_t code) {
@@ -399,15 +405,30 @@ void check_running_table_layouts(TableLayouts running, const TableLayouts& curre
           owner, fmt::join(lines, ""), fmt::join(current.at(owner), "")));
     }
     if (!owner.starts_with(kLibrariesPrefix)) continue;
-    throw InputError(fmt::format(
-        "{} are {} in the cluster, and {} on this host; install the same, or use a planned stop",
-        owner, fmt::join(lines, ""), fmt::join(current.at(owner), "")));
+    throw InputError(fmt::format("{}, and {} on this host; install the same, or use a planned stop",
+                                 describe_running_libraries(owner, lines),
+                                 fmt::join(current.at(owner), "")));
   }
   try {
     check_table_layouts(running, current);
   } catch (const InputError& error) {
     throw InputError(fmt::format("this build needs a planned stop: {}", error.what()));
   }
+}
+
+std::optional<std::string> find_refused_libraries(const TableLayouts& running,
+                                                  std::string_view error) {
+  for (const auto& [owner, lines] : running) {
+    if (owner.starts_with(kLibrariesPrefix) &&
+        error.starts_with(describe_running_libraries(owner, lines))) {
+      return owner;
+    }
+  }
+  return std::nullopt;
+}
+
+bool refuses_former_libraries(const TableLayouts& running, std::string_view error) {
+  return error.starts_with(kLibrariesPrefix) && !find_refused_libraries(running, error);
 }
 
 TableLayouts describe_shard_layouts(std::span<const FunctionConfig> functions,

@@ -87,6 +87,12 @@ TableLayouts select_table_layouts(TableLayouts layouts, std::span<const Function
 // Their libraries and operations must be equal too.
 void check_running_table_layouts(TableLayouts running, const TableLayouts& current);
 
+// Returns the owner of the libraries in `running` for which that check has thrown `error`.
+std::optional<std::string> find_refused_libraries(const TableLayouts& running,
+                                                  std::string_view error);
+// Returns whether that check has thrown `error` for libraries that `running` no longer has.
+bool refuses_former_libraries(const TableLayouts& running, std::string_view error);
+
 // `running` is as for describe_table_layouts.
 TableLayouts describe_shard_layouts(std::span<const FunctionConfig> functions,
                                     const FunctionRegistry& registry,

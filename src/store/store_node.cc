@@ -345,6 +345,10 @@ void StoreNode::handle_control_message(const NodeId& from, ByteView message) {
         if (Replica* replica = find_or_add_target(command)) replica->remove(command);
       },
       [&](const RecoverGroup& command) {
+        if (command.requires_stored_config.value &&
+            !store_.disk.has_config_version(command.group, command.config_version)) {
+          return;
+        }
         if (command.image && is_current(command)) return recover_from_image(command);
         if (Replica* replica = find_target(command)) replica->recover(command);
       },

@@ -1,5 +1,7 @@
 """Hosts whose versions of a function's library differ from each other, or change."""
 
+import os
+import signal
 from pathlib import Path
 
 from ..blackbox.fixture import PROGRAM, read_pids
@@ -43,6 +45,25 @@ class LibraryVersionTest(DeploymentTest):
         self.run_command("up", "--config", self.config_path)
         self.select_host("operator", "1.0")
         self.run_command("restart")
+
+    def test_adopts_new_libraries_once_no_instance_has_the_earlier_ones(self) -> None:
+        self.start_etcd(self.reserve_etcd_urls())
+        self.start_nodes(instance_count=2)
+        self.run_command("init", "--config", self.config_path, "--timeout=30s")
+        self.wait_for_status(lambda status: status["health"] == "healthy", "it was healthy")
+
+        self.select_host("nodes", "1.1")
+        for name in "instance:0", "instance:1":
+            os.kill(self.pids[name], signal.SIGKILL)
+        for name in "instance:2", "instance:3":
+            self.start_node(name)
+        self.wait_for_log("instance:2", "1.0 in the cluster, and 1.1 on this host")
+        self.wait_for_log("controller:0", "adopting those of the next one")
+        self.wait_for_status(lambda status: status["health"] == "healthy", "it was healthy again")
+
+        self.run_command("instance", "--check-libraries")
+        self.select_host("operator", "1.0")
+        self.run_command("instance", "--check-libraries", expected_status=2)
 
     def test_init_uses_the_libraries_of_the_instances(self) -> None:
         self.start_etcd(self.reserve_etcd_urls())

@@ -59,6 +59,7 @@ void ImageWriter::poll(StateMachine& state) {
       (append_budget_ < 0 && !state.has_deferred_deltas()) || !store_.disk.can_append(group_);
   if (needs_new_image_) {
     update_ = {};
+    store_.disk.probe_failed_file(group_);
     needs_new_image_ = !try_replace_image(state);
   } else if (std::max(change_index_, raft_.get_flush_index()) > flush_index_) {
     append_update(state, disk::WriteKind::kFlushedAppend);

@@ -20,6 +20,9 @@ constexpr std::size_t kMaxPredecessorCount = 16;
 // Of one file. A replica whose disk is further behind writes a new image once it has caught up.
 constexpr std::size_t kMaxPendingBytes = std::size_t{128} << 20U;
 constexpr Duration kWriteRetryInterval = 1s;
+// A failed image delays the next by one more interval for each of these. That bounds the share of
+// time for encoding images, also if the probes succeed.
+constexpr std::size_t kRetryBytes = std::size_t{16} << 20U;
 constexpr Duration kSlowWriteDuration = 2s;
 
 std::string get_file_prefix(std::uint64_t cluster_id) {
@@ -109,6 +112,7 @@ void NodeDisk::read_images() {
     if (const std::optional<disk::Image> image = read_image(group)) {
       files_[group].flushed = files_[group].latest =
           describe_image(group, image->header, image->mark);
+      files_[group].config_version = ConfigVersion{image->mark.config_version};
     }
   }
 }
@@ -207,6 +211,11 @@ const ImageReport* NodeDisk::find_latest_image(const GroupId& group) const {
   return file != nullptr && file->latest ? &*file->latest : nullptr;
 }
 
+bool NodeDisk::has_config_version(const GroupId& group, ConfigVersion version) const {
+  const File* file = find_file(group);
+  return file != nullptr && file->config_version == version;
+}
+
 std::optional<disk::Image> NodeDisk::read_image(const GroupId& group) {
   try {
     return disk::decode_image(
@@ -234,20 +243,34 @@ bool NodeDisk::can_append(const GroupId& group) const {
 
 bool NodeDisk::can_replace(const GroupId& group) const {
   const File* file = find_file(group);
-  return file == nullptr ||
-         (file->pending_byte_count < kMaxPendingBytes && now_ >= file->retry_time &&
-          (file->error.empty() || file->pending_byte_count == 0));
+  return file == nullptr || (file->pending_byte_count < kMaxPendingBytes && !file->needs_probe &&
+                             (file->error.empty() || file->pending_byte_count == 0));
+}
+
+void NodeDisk::probe_failed_file(const GroupId& group) {
+  const auto found = files_.find(group);
+  if (found == files_.end()) return;
+  File& file = found->second;
+  if (!file.needs_probe || now_ < file.retry_time || file.pending_byte_count > 0) return;
+  file.retry_time = MonotonicTime::max();
+  disk_->submit_request({get_file_name(group), WriteKind::kProbe, {}, file.image_byte_count});
+  pending_writes_.push_back({.kind = WriteKind::kProbe, .time = now_, .image = file.latest});
 }
 
 std::size_t NodeDisk::write_image(const GroupId& group, WriteKind kind,
                                   const disk::ImageHeader& header, const disk::Update& update) {
   File& file = files_[group];
   file.latest = describe_image(group, header, update.mark);
+  file.config_version = ConfigVersion{update.mark.config_version};
   const std::size_t byte_count = submit_write(
       get_file_name(group), {.kind = kind, .image = file.latest},
       kind == WriteKind::kReplace ? encode_frames(header, update) : encode_frames(update));
   file.pending_byte_count += byte_count;
-  if (kind != WriteKind::kReplace) file.pending_append_byte_count += byte_count;
+  if (kind == WriteKind::kReplace) {
+    file.image_byte_count = byte_count;
+  } else {
+    file.pending_append_byte_count += byte_count;
+  }
   return byte_count;
 }
 
@@ -307,10 +330,18 @@ void NodeDisk::handle_result(const PendingWrite& write, const disk::WriteResult&
     if (file.error.empty()) spdlog::error("{}", result.error);
     if (file.error.empty() || write.kind == WriteKind::kReplace) file.error = result.error;
     file.is_damaged = false;
-    file.retry_time = now_ + kWriteRetryInterval;
+    file.needs_probe = true;
+    const auto pause_count =
+        static_cast<int>(write.kind == WriteKind::kReplace ? write.byte_count / kRetryBytes : 0);
+    file.retry_time = now_ + (1 + pause_count) * kWriteRetryInterval;
+  } else if (write.kind == WriteKind::kProbe) {
+    file.needs_probe = false;
   } else if (write.kind != WriteKind::kAppend) {
     ++flush_count_;
-    if (write.kind == WriteKind::kReplace) file.error.clear();
+    if (write.kind == WriteKind::kReplace) {
+      file.error.clear();
+      file.needs_probe = false;
+    }
     file.flushed = write.image;
     flushed_revision_ = std::max(flushed_revision_, write.document_revision);
   }

@@ -37,6 +37,8 @@ class NodeDisk {
   // These return null if there is none. The second includes the writes that are not flushed.
   const ImageReport* find_flushed_image(const GroupId& group) const;
   const ImageReport* find_latest_image(const GroupId& group) const;
+  // Returns whether the latest image of a partition has `version`.
+  bool has_config_version(const GroupId& group, ConfigVersion version) const;
   // Blocks. Returns nothing, and marks the file as damaged, if it cannot be read.
   std::optional<disk::Image> read_image(const GroupId& group);
   void mark_damaged(const GroupId& group, std::string_view cause);
@@ -44,8 +46,10 @@ class NodeDisk {
   // Returns false if an earlier write has failed, or if too many appended bytes wait. The size of
   // a pending image does not count, because a false result makes the caller write another.
   bool can_append(const GroupId& group) const;
-  // Returns false while too many bytes wait, and for a while after a failure.
+  // Returns false while too many bytes wait, and after a failure until a probe has succeeded.
   bool can_replace(const GroupId& group) const;
+  // Starts that probe if it is due. Encoding an image stops the event loop, and a probe does not.
+  void probe_failed_file(const GroupId& group);
   // Requires one of those. `header` is that of the file, which only WriteKind::kReplace writes.
   // Returns the number of bytes.
   std::size_t write_image(const GroupId& group, disk::WriteKind kind,
@@ -61,10 +65,13 @@ class NodeDisk {
   struct File {
     std::optional<ImageReport> flushed;
     std::optional<ImageReport> latest;
+    ConfigVersion config_version{};  // Of `latest`.
     std::size_t pending_byte_count = 0;
     std::size_t pending_append_byte_count = 0;  // A part of the former.
     std::string error;                          // Until it is replaced.
     bool is_damaged = false;
+    bool needs_probe = false;
+    std::size_t image_byte_count = 0;  // Of the last WriteKind::kReplace.
     MonotonicTime retry_time;
   };
 

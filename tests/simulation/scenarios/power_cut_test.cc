@@ -105,6 +105,32 @@ class PowerCutTest : public Scenario {
     return indexes;
   }
 
+  // Cuts all power, and starts the store nodes of `indexes`. The only collector that reports has
+  // seen no change, like one that was down.
+  void restart_without_witness(const std::vector<std::size_t>& indexes,
+                               EtcdDisk etcd_disk = EtcdDisk::kIntact) {
+    oracle->withhold_collector_reports();
+    cut_all_power(*cluster, random);
+    if (etcd_disk == EtcdDisk::kEmpty) cluster->get_control_plane().roll_back_etcd(0);
+    start_processes(indexes);
+    const ControlPlane& control_plane = cluster->get_control_plane();
+    cluster->wait_until("an election", [&] {
+      const Process* controller = control_plane.find_elected_controller();
+      return controller != nullptr && controller->is_alive();
+    });
+    cluster->send_command(*control_plane.find_elected_controller(),
+                          CollectorReport{cluster->get_layout().cluster_id});
+  }
+
+  // Returns the indexes of the partition's voters, and then those of the other store nodes.
+  std::vector<std::size_t> list_voters_and_spares() {
+    std::vector<std::size_t> indexes = list_voter_indexes();
+    for (std::size_t index = 0; index < cluster->get_stores().size(); ++index) {
+      if (std::ranges::count(indexes, index) == 0) indexes.push_back(index);
+    }
+    return indexes;
+  }
+
   GroupStatus get_partition_status() {
     return cluster->call_controller(StatusRequest{}).status->groups.front();
   }
@@ -492,6 +518,176 @@ TEST_F(PowerCutTest, SecondRestartFromTheSingleVoterStillNeedsTheSourceVoters) {
   const GroupStatus status = get_partition_status();
   EXPECT_GT(status.generation, generation);
   EXPECT_EQ(status.voters.size(), 1U);
+  oracle->finish();
+}
+
+TEST_F(PowerCutTest, OneOfTwoVotersConfirmsNothingThatTheOtherCouldUndo) {
+  settings.store_count = 5;
+  start();
+  const std::vector<std::size_t> nodes = list_voters_and_spares();
+  restart_without_witness({nodes[0], nodes[1]});
+  oracle->wait_for_confirmations(20);
+  cluster->run_for(1s);
+  ASSERT_EQ(list_voter_indexes().size(), 2U);
+
+  restart_without_witness({nodes[0], nodes[3], nodes[4]});
+  cluster->run_for(3s);
+  EXPECT_THAT(get_partition_status().restart_obstacle, HasSubstr("fewer than a majority"));
+
+  restart_without_witness({nodes[1], nodes[2]}, EtcdDisk::kEmpty);
+  oracle->wait_for_confirmations(20);
+  oracle->resume_collector_reports();
+  oracle->finish();
+}
+
+// There are more restarts than a directory remembers holders.
+TEST_F(PowerCutTest, AnyTwoOfThreeDirectoriesRestartAGroupOfTwoVoters) {
+  start();
+  for (std::size_t round = 0; round < 27; ++round) {
+    restart_without_witness({round % 3, (round + 1) % 3},
+                            round % 2 == 0 ? EtcdDisk::kIntact : EtcdDisk::kEmpty);
+    oracle->wait_for_confirmations(10);
+  }
+  oracle->resume_collector_reports();
+  oracle->finish();
+}
+
+TEST_F(PowerCutTest, ThreeOfFiveVotersConfirmOnlyOnceAllHaveReplacedTheirImages) {
+  settings.store_count = settings.replica_count = 5;
+  start();
+  oracle->skip_disk_checks();
+  restart_without_witness({0, 1, 2});
+  std::vector<std::size_t> indexes{0, 1, 2};
+  for (const GroupId& group : {kFirstPartition, kFirstShard})
+    std::erase(indexes, get_store_index(*wait_for_leader(group).process));
+  get_disk(indexes.front()).stall(60s);
+  cluster->run_for(1500ms);
+
+  restart_without_witness({indexes.front(), 3, 4}, EtcdDisk::kEmpty);
+  cluster->run_for(3s);
+  oracle->resume_collector_reports();
+  oracle->finish();
+}
+
+TEST_F(PowerCutTest, SingleVoterNeedsTheSourceVotersAlsoWithoutEtcd) {
+  settings.store_count = 5;
+  start();
+  std::vector<std::size_t> nodes = list_voters_and_spares();
+  drop_if<ClusterDocument>([](const Envelope& envelope, const ClusterDocument&) {
+    return envelope.from->get_name().starts_with("controller");
+  });
+  restart_without_witness({nodes[0], nodes[1], nodes[2]});
+  const std::size_t voter_index = get_store_index(*wait_for_leader(kFirstPartition).process);
+  cluster->wait_until("the first flush", [&] {
+    return cluster->find_leader(kFirstPartition)->report.is_membership_durable;
+  });
+  std::erase(nodes, voter_index);
+
+  restart_without_witness({voter_index, nodes[2], nodes[3]}, EtcdDisk::kEmpty);
+  cluster->get_network().heal();
+  cluster->run_for(5s);
+  EXPECT_THAT(get_partition_status().restart_obstacle, HasSubstr("earlier data directories"));
+  oracle->resume_collector_reports();
+  oracle->finish();
+}
+
+class MissingFirstPartitionTest : public PowerCutTest {
+ protected:
+  void start_two_replica_sets() {
+    settings.partition_count = 6;
+    settings.store_count = 6;
+    start();
+    other_indexes = list_voters_and_spares();
+    other_indexes.erase(other_indexes.begin(), other_indexes.begin() + 3);
+    while (std::ranges::count(other_indexes,
+                              get_store_index(*wait_for_leader(other_partition).process)) == 0) {
+      ++other_partition.index;
+    }
+  }
+
+  void restart_other_replica_set() {
+    cut_all_power(*cluster, random);
+    if (etcd_write_count) cluster->get_control_plane().roll_back_etcd(*etcd_write_count);
+    start_processes(other_indexes);
+    cluster->run_for(5s);
+  }
+
+  // Makes the next restart use today's etcd. With restore_descriptions, the other replica set also
+  // lacks the later descriptions, as in a cluster with more sets than keep a copy.
+  void back_up_etcd() {
+    cluster->run_for(1s);
+    etcd_write_count = cluster->get_control_plane().get_etcd_write_count();
+    for (const std::size_t index : other_indexes)
+      descriptions[index] = get_files(index).read_file("cluster");
+  }
+
+  void restore_descriptions() {
+    cluster->run_for(1s);
+    for (const auto& [index, bytes] : descriptions) {
+      get_files(index).create_file("cluster");
+      get_files(index).write_file("cluster", 0, bytes.get_view());
+      get_files(index).flush_file("cluster");
+    }
+  }
+
+  std::vector<std::size_t> other_indexes;     // Of the replica set without the first partition.
+  GroupId other_partition = kFirstPartition;  // One of that set.
+  std::optional<std::size_t> etcd_write_count;
+  std::map<std::size_t, SharedBytes> descriptions;
+};
+
+TEST_F(MissingFirstPartitionTest, OtherGroupsRestart) {
+  start_two_replica_sets();
+  restart_other_replica_set();
+
+  const ClusterStatus status = *cluster->call_controller(StatusRequest{}).status;
+  EXPECT_EQ(status.groups[0].health, GroupHealth::kLost);
+  EXPECT_EQ(status.groups[other_partition.index].health, GroupHealth::kRedundant);
+  oracle->finish();
+}
+
+TEST_F(MissingFirstPartitionTest, TheirRestartHidesNoNewerDescription) {
+  start_two_replica_sets();
+  back_up_etcd();
+  cluster->call_controller(ScaleRequest{"ledger_0", 1});
+  restore_descriptions();
+  restart_other_replica_set();
+  ASSERT_TRUE(cluster->find_leader(other_partition).has_value());
+
+  oracle->finish();
+  EXPECT_EQ(cluster->call_controller(StatusRequest{}).status->segments.front().instance_count, 1U);
+}
+
+TEST_F(MissingFirstPartitionTest, OldDescriptionErasesNoFunctionThatWasAddedLater) {
+  settings.function_types = {"ledger", "digest"};
+  settings.absent_functions = {{1}, {}};
+  start_two_replica_sets();
+  back_up_etcd();
+  const ConfigVersion version = start_reload();
+  cluster->wait_for_convergence();
+  restore_descriptions();
+  restart_other_replica_set();
+  EXPECT_FALSE(cluster->find_leader(other_partition).has_value());
+
+  oracle->finish();
+  EXPECT_EQ(cluster->call_controller(StatusRequest{}).status->config.version, version);
+}
+
+TEST_F(PowerCutTest, FullDiskGetsNoImageUntilAProbeFits) {
+  start();
+  get_files(0).is_full = true;
+  cluster->run_for(500ms);
+  const auto get_condition = [&] {
+    return cluster->call_controller(StatusRequest{}).status->find_node(get_store(0).get_id())->disk;
+  };
+  const std::uint64_t encoded_byte_count = get_condition().written_byte_count;
+  cluster->run_for(5s);
+  EXPECT_EQ(get_condition().written_byte_count, encoded_byte_count);
+  EXPECT_TRUE(get_condition().has_failed);
+
+  get_files(0).is_full = false;
+  cluster->run_for(1500ms);
+  EXPECT_TRUE(get_condition().is_working());
   oracle->finish();
 }
 
