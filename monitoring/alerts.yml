@@ -25,6 +25,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: etcd or every controller is down. That alone stops no traffic, but nothing is repaired.
+      - alert: ChainkeeperEtcdMemberDown
+        expr: max(chainkeeper_cluster_failed_etcd_members) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: An etcd member is down. `chainkeeper status` names it; restart or replace it.
       - alert: ChainkeeperProcessDown
         expr: up{job="chainkeeper"} == 0
         for: 2m
@@ -111,6 +117,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A partition of {{ $labels.function }} uses {{ $value | humanizePercentage }} of its {{ $labels.resource }}."
+      - alert: ChainkeeperNatPoolExhausted
+        expr: |
+          max by (function) (rate(chainkeeper_function_dropped_packets_total{
+            reason="pool_exhausted"}[2m])) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.function }} has no port block for some subscribers. Its `nat_pool` events name the pool."
       - alert: ChainkeeperRulesLost
         expr: |
           max by (function) (chainkeeper_function_usage{resource="rules"})

@@ -21,6 +21,7 @@ target_link_libraries(ids_test PRIVATE chainkeeper_traffic)
 target_compile_definitions(ids_test PRIVATE
   SUITE_EXCEPTIONS_PATH="${CMAKE_CURRENT_SOURCE_DIR}/unit/ids/suite_exceptions.txt")
 target_link_libraries(monitoring_test PRIVATE PkgConfig::httplib)
+target_link_libraries(cli_test PRIVATE PkgConfig::httplib)
 target_link_libraries(scan_detector_test PRIVATE chainkeeper_traffic)
 target_link_libraries(radius_test PRIVATE chainkeeper_collector chainkeeper_launcher)
 target_link_libraries(export_test PRIVATE chainkeeper_launcher)

@@ -14,5 +14,8 @@ the supervisor's queue before it cancels drains.
 
 **Test.** `protocol_upgrade_test.test_old_supervisor_restarts_scales_and_saves_a_finalized_cluster`.
 
-**Cost.** Still open: a program two protocols later cannot connect to that supervisor. `restart` then says to run
+**Later programs.** A program two protocols later could not connect to the supervisor, because the handshake refuses it. From protocol 8 on the supervisor accepts any version, and its messages are frozen
+(`AuthenticationTest.RefusesAMuchLaterProtocolUnlessItAcceptsAny`; no such program exists for a test on processes).
+
+**Cost.** The released supervisor of 0.2.0 still refuses a program without protocol 7, whose `restart` then says to run
 `down` and `up`.

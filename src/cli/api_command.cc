@@ -1,7 +1,4 @@
 // `api` serves the HTTPS API: it authorizes each request, and passes it to its endpoint.
-#include <semaphore>
-
-#include <absl/cleanup/cleanup.h>
 #include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
@@ -14,7 +11,6 @@ namespace chainkeeper {
 namespace {
 
 constexpr std::ptrdiff_t kMaxCostlyRequestCount = 4;  // For each endpoint.
-constexpr Duration kCostlyRequestQueueTimeout = 5s;
 
 struct ApiOptions {
   ClusterOptions cluster;
@@ -102,26 +98,22 @@ class ApiRouter {
                                    fmt::join(endpoint.parameter_names, ", ")));
     }
     return {
-        endpoint.max_body_byte_count, [this, &endpoint, request](const std::string& body) {
+        endpoint.max_body_byte_count, [this, &endpoint, request](const HttpsBody& body) {
           return convert_errors<HttpsResponse>([&] { return respond(endpoint, request, body); });
         }};
   }
 
-  HttpsResponse respond(const ApiEndpoint& endpoint, ApiRequest request, std::string_view body) {
-    request.body = body;
+  HttpsResponse respond(const ApiEndpoint& endpoint, ApiRequest request, const HttpsBody& body) {
+    request.body = body.text;
+    request.arrival_time = body.arrival_time;
     if (!endpoint.is_costly) return endpoint.respond(context_, request);
-    std::counting_semaphore<>& slots = costly_slots_.at(&endpoint);
-    if (!slots.try_acquire_for(kCostlyRequestQueueTimeout)) {
-      throw HttpError(429, fmt::format("{} such requests are running; repeat this one later",
-                                       kMaxCostlyRequestCount));
-    }
-    const absl::Cleanup release = [&] { slots.release(); };
+    const RequestLimit::Slot slot = costly_slots_.at(&endpoint).acquire_slot();
     return endpoint.respond(context_, request);
   }
 
   ApiContext& context_;
   TokenChecker tokens_;
-  std::map<const ApiEndpoint*, std::counting_semaphore<>> costly_slots_;
+  std::map<const ApiEndpoint*, RequestLimit> costly_slots_;
 };
 
 // By the first digit of the status.

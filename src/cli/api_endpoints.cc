@@ -20,6 +20,7 @@ namespace chainkeeper {
 namespace {
 
 constexpr Duration kApiTimeout = 10s;
+constexpr Duration kRequestSlotTimeout = 5s;
 constexpr Duration kApiReloadTimeout = 300s;
 // Any partition can hold the audit record of a look-up, so a stopped one must not prevent that.
 constexpr Duration kAuditAttemptTimeout = 3s;
@@ -90,6 +91,7 @@ void write_audit_anywhere(ApiContext& context, const Json& fields) {
 
 // A querier keeps its connections for later requests.
 Json use_querier(ApiContext& context, const std::function<Json(FunctionQuerier&)>& query) {
+  const RequestLimit::Slot slot = context.querier_limit.acquire_slot();
   std::unique_ptr<FunctionQuerier> querier;
   if (const std::lock_guard lock(context.mutex); !context.idle_queriers.empty()) {
     querier = std::move(context.idle_queriers.back());
@@ -152,14 +154,16 @@ HttpsResponse get_plans(ApiContext& context, const ApiRequest& /*request*/) {
 
 // The process learns of a reload up to a second after its answer, so only a current chain may
 // refuse a change. A refused change has had no effect.
-HttpsResponse execute_change(ApiContext& context,
+HttpsResponse execute_change(ApiContext& context, const ApiRequest& request,
                              const std::function<Json(RecordSender&)>& change) {
-  SharedEdge::Sender sender(context.edge, kApiTimeout);
+  if (request.arrival_time == MonotonicTime::min())
+    throw std::runtime_error("the client has closed its connection, so nothing was changed");
+  SharedEdge::Sender sender(context.edge, kApiTimeout, request.arrival_time);
   try {
     return make_response(change(sender));
   } catch (const InputError&) {
     context.edge.set_cluster(find_cluster(context.etcd));
-    SharedEdge::Sender current_sender(context.edge, kApiTimeout);
+    SharedEdge::Sender current_sender(context.edge, kApiTimeout, request.arrival_time);
     if (current_sender.get_cluster().config_version == sender.get_cluster().config_version) throw;
     return make_response(change(current_sender));
   }
@@ -172,21 +176,21 @@ HttpsResponse put_plan(ApiContext& context, const ApiRequest& request) {
   }
   Json audit = make_change_audit(request, "set_plan");
   audit["plan"] = body["plan"];
-  return execute_change(context, [&](RecordSender& sender) {
+  return execute_change(context, request, [&](RecordSender& sender) {
     return assign_plan(sender, request.address, body["plan"], get_function_parameter(request),
                        audit);
   });
 }
 
 HttpsResponse post_release(ApiContext& context, const ApiRequest& request) {
-  return execute_change(context, [&](RecordSender& sender) {
+  return execute_change(context, request, [&](RecordSender& sender) {
     return release_subscriber(sender, request.address, make_change_audit(request, "release"));
   });
 }
 
 HttpsResponse put_or_delete_block(ApiContext& context, const ApiRequest& request) {
   const std::string action = request.header.method == "PUT" ? "block" : "unblock";
-  return execute_change(context, [&](RecordSender& sender) {
+  return execute_change(context, request, [&](RecordSender& sender) {
     return change_block(sender, action, request.address, get_function_parameter(request),
                         make_change_audit(request, action));
   });
@@ -358,6 +362,12 @@ HttpsResponse put_config(ApiContext& context, const ApiRequest& request) {
 }
 
 }  // namespace
+
+RequestLimit::Slot RequestLimit::acquire_slot() {
+  if (slots_.try_acquire_for(kRequestSlotTimeout)) return Slot(&slots_);
+  throw HttpError(429,
+                  fmt::format("{} such requests are running; repeat this one later", max_count_));
+}
 
 std::span<const ApiEndpoint> list_endpoints() {
   constexpr bool kCostly = true;

@@ -3,7 +3,9 @@
 
 #include <atomic>
 #include <filesystem>
+#include <memory>
 #include <mutex>
+#include <semaphore>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -29,6 +31,24 @@ class HttpError : public std::runtime_error {
   unsigned status_;
 };
 
+// Bounds the number of concurrent requests of one kind.
+class RequestLimit {
+ public:
+  struct SlotReleaser {
+    void operator()(std::counting_semaphore<>* slots) const { slots->release(); }
+  };
+  using Slot = std::unique_ptr<std::counting_semaphore<>, SlotReleaser>;
+
+  explicit RequestLimit(std::ptrdiff_t max_count) : max_count_(max_count), slots_(max_count) {}
+
+  // Throws HttpError if none becomes free soon.
+  Slot acquire_slot();
+
+ private:
+  std::ptrdiff_t max_count_;
+  std::counting_semaphore<> slots_;
+};
+
 // What the requests share. None of it outlasts the process.
 struct ApiContext {
   void poll_idle_queriers() {
@@ -41,7 +61,8 @@ struct ApiContext {
   EtcdEndpoints etcd;
   std::vector<std::filesystem::path> event_directories;
   SharedEdge& edge;
-  StatusCache statuses{etcd, 6s};
+  StatusCache statuses{etcd, 6s, [this] { return edge.get_cluster(); }};
+  RequestLimit querier_limit{128};  // Each querier has its own sockets.
   std::atomic<std::uint32_t> next_audit_partition = 0;
   std::mutex mutex;  // For the next.
   std::vector<std::unique_ptr<FunctionQuerier>> idle_queriers;
@@ -53,6 +74,7 @@ struct ApiRequest {
   std::map<std::string, std::string> parameters;  // Only those of ApiEndpoint::parameter_names.
   std::string address;                            // From the path.
   std::string_view body;
+  MonotonicTime arrival_time;  // As in HttpsBody.
 };
 
 struct ApiEndpoint {

@@ -17,6 +17,7 @@
 #include "control/cluster_watcher.h"
 #include "control/controller_client.h"
 #include "export/exporter.h"
+#include "launcher/descriptor_path.h"
 #include "launcher/host_nodes.h"
 
 namespace chainkeeper {
@@ -167,12 +168,13 @@ class Collector {
 
  private:
   void register_collector() {
-    reader_.set_collector({archive_.get_collector_id(), get_host_name() + ":" + directory_.string(),
-                           maintainer_.get_file_server(), is_single_},
-                          [this](std::uint32_t partition, const EventRange& range) {
-                            archive_.add_events(partition, range, lines_, get_wall_time());
-                            lines_.clear();
-                          });
+    reader_.set_collector(
+        {archive_.get_collector_id(), get_host_name() + ":" + resolve_path(directory_).string(),
+         maintainer_.get_file_server(), is_single_},
+        [this](std::uint32_t partition, const EventRange& range) {
+          archive_.add_events(partition, range, lines_, get_wall_time());
+          lines_.clear();
+        });
   }
 
   void exchange_with_maintainer() {

@@ -13,6 +13,7 @@ namespace chainkeeper {
 namespace {
 
 constexpr Duration kReportedDelayWindow = 1s;
+constexpr Duration kMaxReportedStoreSilence = 2s;
 
 }  // namespace
 
@@ -61,7 +62,13 @@ NodeReport GatewayReporter::make_report() {
     new_delays.add_summary(client.get_edge().take_delays());
     std::ranges::copy(client.get_locator().list_stalled_groups(now),
                       std::back_inserter(report.stalled_groups));
+    for (const auto& [address, time] : client.get_edge().get_status_sender().list_contact_times())
+      store_contact_times_[address] = std::max(store_contact_times_[address], time);
   });
+  std::erase_if(store_contact_times_,
+                [&](const auto& entry) { return now - entry.second > kMaxReportedStoreSilence; });
+  for (const auto& [address, time] : store_contact_times_)
+    report.peer_silences[{kAnyIncarnation, address}] = std::max<Duration>(now - time, 0s);
   while (recent_delays_.front().first < now - kReportedDelayWindow) recent_delays_.pop_front();
   DelaySummary delays;
   for (const auto& [time, summary] : recent_delays_) delays.add_summary(summary);

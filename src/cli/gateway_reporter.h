@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <string>
 #include <utility>
 
@@ -28,6 +29,7 @@ class GatewayReporter {
   Gateway& gateway_;
   const FunctionRegistry& registry_;
   std::string name_;
+  std::map<SocketAddress, MonotonicTime> store_contact_times_;
   ReportSchedule reports_{NodeOptions().report_interval};
   std::deque<std::pair<MonotonicTime, DelaySummary>> recent_delays_;
   SocketTransport transport_;

@@ -17,6 +17,7 @@
 #include "cli/table_rebinder.h"
 #include "control/controller_client.h"
 #include "control/controller_watcher.h"
+#include "control/etcd_monitor.h"
 #include "control/etcd_storage.h"
 #include "disk/threaded_disk.h"
 #include "instance/instance_node.h"
@@ -299,6 +300,8 @@ int run_controller(const ProcessOptions& options, const FunctionRegistry& regist
   ControllerOptions controller_options = options.controller;
   controller_options.balances_load = !options.keeps_even_counts;
   controller_options.read_wall_clock = [] { return Time(std::chrono::system_clock::now()); };
+  const EtcdMonitor etcd_monitor(etcd);
+  controller_options.list_failed_etcd_members = [&] { return etcd_monitor.list_failed_members(); };
   EtcdController controller(transport, etcd, controller_options);
   const InterruptCleanup cleanup([&] { controller.resign(); });
   const std::jthread token_synchronization = start_token_synchronization(etcd);

@@ -159,14 +159,20 @@ std::string check_cluster(const PreflightOptions& options, const FunctionRegistr
     return "is not initialized yet";
   }
   const ClusterSurvey survey = survey_cluster(options);
-  const auto silent = survey.list_silent_processes();
-  if (!silent.empty()) {
-    throw InputError("a firewall or a failure hides " + format_name_list(silent));
-  }
+  const std::string silent = format_name_list(survey.list_silent_processes());
+  const auto has_live_node = [&](const SocketAddress& address) {
+    return std::ranges::any_of(survey.status.nodes, [&](const NodeStatus& node) {
+      return node.id.address.ip == address.ip && node.state != NodeState::kDead;
+    });
+  };
+  if (std::ranges::any_of(survey.silent_addresses, has_live_node))
+    throw InputError("a firewall or a failure hides " + silent);
   const TableLayouts& running = survey.status.table_layouts;
   const LoadedChain chain = load_chain(fetch_running_config(endpoints).bundle, registry);
   check_running_table_layouts(running, describe_libraries(chain.config.functions, registry));
   check_running_table_layouts(running, describe_table_layouts(chain, running));
+  // This host may be about to replace a failed one.
+  if (!silent.empty()) throw PreflightWarning("a failed host or a firewall hides " + silent);
   return fmt::format("all {} processes answer, and this program can run the chain",
                      survey.processes.size());
 }

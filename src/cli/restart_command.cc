@@ -153,7 +153,8 @@ int run_restart(const RestartOptions& options, const FunctionRegistry& registry)
     throw InputError(
         "`restart` is for the cluster of `up`; docs/upgrades.md has the procedure for several "
         "hosts");
-  if (local->protocol_version < get_program_protocols().oldest) {
+  if (local->protocol_version < get_program_protocols().oldest &&
+      !local->is_supervisor_compatible()) {
     throw InputError(fmt::format(
         "the supervisor has protocol {}, and this program {}; run `down` with the previous "
         "program, and then `up`",

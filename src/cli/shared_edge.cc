@@ -12,7 +12,7 @@ namespace chainkeeper {
 namespace {
 
 // A partition that has stalled for longer takes no more records, so that it cannot occupy every
-// thread.
+// connection. Nor is an older request submitted, whose frame a leader would not check for expiry.
 constexpr Duration kMaxSubmissionStall = 3s;
 static_assert(kMaxSubmissionStall + kMinExpiringFrameWait < kMaxCommandWait);
 
@@ -27,20 +27,24 @@ std::runtime_error make_timeout_error(std::uint32_t partition) {
 
 }  // namespace
 
-SharedEdge::Sender::Sender(SharedEdge& edge, Duration timeout)
-    : RecordSender(timeout), edge_(edge), cluster_(edge.get_cluster()) {}
+SharedEdge::Sender::Sender(SharedEdge& edge, Duration timeout,
+                           std::optional<MonotonicTime> request_time)
+    : RecordSender(timeout),
+      edge_(edge),
+      request_time_(request_time),
+      cluster_(edge.get_cluster()) {}
 
 RecordSender::Result SharedEdge::Sender::send_record(std::uint32_t partition,
                                                      const Record& record) {
-  Submission submission{partition, record.kind, SharedBytes::copy_from(record.body),
-                        get_monotonic_time()};
+  const MonotonicTime time = request_time_.value_or(get_monotonic_time());
+  Submission submission{partition, record.kind, SharedBytes::copy_from(record.body), time};
   std::future<Result> result = submission.result.get_future();
   {
     const std::lock_guard lock(edge_.mutex_);
     edge_.new_submissions_.push_back(std::move(submission));
   }
   eventfd_write(edge_.wakeup_.get(), 1);
-  if (result.wait_for(get_timeout()) == std::future_status::ready) return result.get();
+  if (result.wait_until(time + get_timeout()) == std::future_status::ready) return result.get();
   throw make_timeout_error(partition);
 }
 
@@ -74,8 +78,9 @@ void SharedEdge::submit_records() {
   lock.unlock();
   for (Submission& submission : submissions) {
     auto& queue = pending_.at(submission.partition);
-    const MonotonicTime first_time = queue.empty() ? submission.time : queue.front().time;
-    if (get_monotonic_time() - first_time < kMaxSubmissionStall &&
+    const MonotonicTime min_time = get_monotonic_time() - kMaxSubmissionStall;
+    const bool is_late = submission.time <= min_time;
+    if (!is_late && (queue.empty() || queue.front().time > min_time) &&
         edge_.has_capacity(submission.partition)) {
       const ByteView bytes = submission.body.get_view();
       const MutableByteView body =
@@ -87,7 +92,9 @@ void SharedEdge::submit_records() {
       continue;
     }
     submission.result.set_exception(std::make_exception_ptr(std::runtime_error(
-        fmt::format("partition {} does not answer; see `status`", submission.partition))));
+        is_late
+            ? "the request has waited too long in this process; repeat it"
+            : fmt::format("partition {} does not answer; see `status`", submission.partition))));
   }
   edge_.flush();
 }

@@ -16,13 +16,15 @@ class SharedEdge {
   // For one request. The events of a record are those of its outcome; see CommandTexts::audit.
   class Sender final : public RecordSender {
    public:
-    Sender(SharedEdge& edge, Duration timeout);
+    // `timeout` and the expiry of each record count from `request_time`, or else from its sending.
+    Sender(SharedEdge& edge, Duration timeout, std::optional<MonotonicTime> request_time = {});
 
     const RunningCluster& get_cluster() const override { return *cluster_; }
     Result send_record(std::uint32_t partition, const Record& record) override;
 
    private:
     SharedEdge& edge_;
+    std::optional<MonotonicTime> request_time_;
     std::shared_ptr<const RunningCluster> cluster_;
   };
 

@@ -6,6 +6,16 @@
 #include <vector>
 
 namespace chainkeeper {
+namespace {
+
+double compute_group_load_percent(const NodeStatus& primary, const GroupId& group) {
+  const auto& shares = primary.partition_shares.value;
+  const auto share = group.is_partition() ? shares.find(group.index) : shares.end();
+  return primary.load_percent * (share != shares.end() ? share->second / 1000.0
+                                                       : 1.0 / std::max(primary.primary_count, 1U));
+}
+
+}  // namespace
 
 FailureLoad predict_failure_load(const ClusterStatus& status, const SiteGetter& get_site) {
   std::map<NodeId, std::pair<const NodeStatus*, std::string>> live_nodes;  // With their sites.
@@ -14,7 +24,8 @@ FailureLoad predict_failure_load(const ClusterStatus& status, const SiteGetter& 
   }
   std::map<std::pair<std::string, NodeId>, double> gains;  // By lost site and surviving node.
   // `alternatives` are in the order in which they take over.
-  const auto add_takeover = [&](const NodeId& primary_id, const std::vector<NodeId>& alternatives) {
+  const auto add_takeover = [&](const GroupId& group, const NodeId& primary_id,
+                                const std::vector<NodeId>& alternatives) {
     if (!live_nodes.contains(primary_id)) return;
     const NodeStatus& primary = *live_nodes.at(primary_id).first;
     const std::string& site = live_nodes.at(primary_id).second;
@@ -22,13 +33,13 @@ FailureLoad predict_failure_load(const ClusterStatus& status, const SiteGetter& 
       return live_nodes.contains(id) && live_nodes.at(id).second != site;
     });
     if (survivor == alternatives.end()) return;
-    gains[{site, *survivor}] += 1.0 * primary.load_percent / std::max(primary.primary_count, 1U);
+    gains[{site, *survivor}] += compute_group_load_percent(primary, group);
   };
   for (const GroupStatus& group : status.groups) {
-    add_takeover(group.leader, group.voters);
+    add_takeover(group.group, group.leader, group.voters);
     if (!group.partition) continue;
     for (const SegmentReport& segment : group.partition->segments) {
-      add_takeover(segment.active_instance, segment.warm_instances);
+      add_takeover(group.group, segment.active_instance, segment.warm_instances);
     }
   }
   FailureLoad highest;

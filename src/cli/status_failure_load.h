@@ -18,8 +18,9 @@ struct FailureLoad {
 };
 
 // Returns the highest load of a node that takes over work, for the loss of any one site. A lost
-// node's load is divided evenly among its groups, and goes to their successors or standbys. That is
-// an upper bound, because a busier node has larger and cheaper batches.
+// node's load is divided among its groups by their measured shares, or else evenly, and goes to
+// their successors or standbys. That is an upper bound, because a busier node has larger and
+// cheaper batches.
 FailureLoad predict_failure_load(const ClusterStatus& status, const SiteGetter& get_site);
 
 }  // namespace chainkeeper

@@ -211,6 +211,9 @@ Json make_status_json(const ClusterStatus& status, const FunctionRegistry& regis
     }
   }
   add_groups(status, json);
+  json["failed_etcd_members"] = Json::array();
+  for (const SocketAddress& member : status.failed_etcd_members.value)
+    json["failed_etcd_members"].push_back(to_string(member));
   json["failed_links"] = Json::array();
   for (const LinkStatus& link : status.failed_links) {
     json["failed_links"].push_back(

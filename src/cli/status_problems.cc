@@ -70,6 +70,11 @@ class ProblemList {
       problems_.emplace_back(
           "the controller is cut off from etcd, and no other is elected; changes must wait");
     }
+    for (const SocketAddress& member : status_.failed_etcd_members.value) {
+      problems_.push_back(fmt::format(
+          "etcd at {} does not answer the controller; changes need a majority of the members",
+          to_string(member)));
+    }
     add_gateway_problems();
     add_group_problem([](auto& group) { return group.health == GroupHealth::kDegraded; },
                       fmt::format("fewer than {} replicas. A spare or restarted store node "
@@ -105,7 +110,7 @@ class ProblemList {
     for (const BuildId build : builds) {
       problems_.push_back(fmt::format(
           "the instances of build {} stay idle until a second failure domain has that program; "
-          "install it there, and run `upgrade --prepare`",
+          "install it there, and run `upgrade --prepare` with the nodes' --program-dir",
           to_string(build)));
     }
   }
@@ -202,7 +207,11 @@ class ProblemList {
   }
 
   void add_unreported_nodes() {
-    if (status_.unreported_nodes.empty()) return;
+    if (status_.unreported_nodes.empty()) {
+      return add_group_problem(
+          [](auto& group) { return group.health == GroupHealth::kUnreported; },
+          "the controller is cut off from the leader, which other nodes reach");
+    }
     problems_.push_back(fmt::format("the controller is cut off from {}, which other nodes reach",
                                     format_nodes(status_.unreported_nodes)));
   }
@@ -233,12 +242,17 @@ class ProblemList {
         problems_.push_back(fmt::format("{}: packets are delayed by up to {} ms", node.name,
                                         node.gateway.max_delay / 1ms));
       }
-      if (!node.is_silent && node.state == NodeState::kInUse) add_queue_problem(node);
+      if (!node.is_silent && node.state == NodeState::kInUse) add_wait_problems(node);
     }
   }
 
-  void add_queue_problem(const NodeStatus& gateway) {
+  void add_wait_problems(const NodeStatus& gateway) {
     const Json counters = Json::parse(gateway.gateway.counters_json);
+    if (const std::chrono::milliseconds wait{counters.value("flush_wait_ms", 0)};
+        wait >= kMinReportedStallDuration) {
+      problems_.push_back(fmt::format("{}: packets wait for the store nodes' disks for up to {} ms",
+                                      gateway.name, wait.count()));
+    }
     const std::chrono::milliseconds wait{counters.value("queue_wait_ms", 0)};
     const bool is_shedding = counters.value("shedding", false);
     if (wait < kMinReportedStallDuration && !is_shedding) return;

@@ -6,6 +6,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -59,6 +60,11 @@ std::optional<std::string> find_group_obstacle(const ClusterStatus& status,
   return std::nullopt;
 }
 
+bool is_usable_instance(const NodeStatus& node) {
+  return node.role == NodeRole::kInstance && node.state <= NodeState::kInUse &&
+         (node.state == NodeState::kInUse || node.error.empty());
+}
+
 // Each segment whose instances are all at the lost site needs a spare from elsewhere.
 std::optional<std::string> find_segment_obstacle(const ClusterStatus& status,
                                                  const SiteGetter& get_site) {
@@ -66,8 +72,7 @@ std::optional<std::string> find_segment_obstacle(const ClusterStatus& status,
   std::map<std::string, std::size_t> spare_counts;
   std::size_t spare_count = 0;
   for (const NodeStatus& node : status.nodes) {
-    if (node.role != NodeRole::kInstance || node.state > NodeState::kInUse) continue;
-    if (node.state != NodeState::kInUse && !node.error.empty()) continue;
+    if (!is_usable_instance(node)) continue;
     if (!node.segment_index) {
       ++spare_counts[get_site(node)];
       ++spare_count;
@@ -85,10 +90,53 @@ std::optional<std::string> find_segment_obstacle(const ClusterStatus& status,
   return std::nullopt;
 }
 
+// After the loss of a site, each group needs a link from a voter to an instance of each segment
+// that uses the group, or to a spare.
+std::optional<std::string> find_link_obstacle(const ClusterStatus& status,
+                                              const SiteGetter& get_site) {
+  std::set<std::pair<NodeId, NodeId>> cut_links;
+  for (const LinkStatus& link : status.failed_links) {
+    if (link.is_cut()) cut_links.insert({{link.node, link.peer}, {link.peer, link.node}});
+  }
+  if (cut_links.empty()) return std::nullopt;
+  std::map<NodeId, std::string> sites;  // Of the live nodes.
+  for (const NodeStatus& node : status.nodes) {
+    if (node.state != NodeState::kDead) sites[node.id] = get_site(node);
+  }
+  // Returns the sites without which no such link remains, or nothing if there is none now.
+  const auto list_needed_sites = [&](const GroupStatus& group, std::size_t segment) {
+    std::optional<std::set<std::string>> needed;
+    for (const NodeStatus& node : status.nodes) {
+      if (needed && needed->empty()) break;
+      if (!is_usable_instance(node) || node.segment_index.value_or(segment) != segment) continue;
+      for (const NodeId& voter : group.voters) {
+        if (!sites.contains(voter) || cut_links.contains({voter, node.id})) continue;
+        const std::set<std::string> ends{sites.at(voter), sites.at(node.id)};
+        if (!needed) needed = ends;
+        std::erase_if(*needed, [&](const std::string& site) { return !ends.contains(site); });
+      }
+    }
+    return needed;
+  };
+  for (std::size_t index = 0; index < status.segments.size(); ++index) {
+    const SegmentConfig& segment = status.layout->segments.at(index);
+    const std::vector<GroupId> shards = status.layout->list_shards(segment);
+    for (const GroupStatus& group : status.groups) {
+      if (!group.group.is_partition() && std::ranges::count(shards, group.group) == 0) continue;
+      const auto needed = list_needed_sites(group, index);
+      if (needed && needed->empty()) continue;
+      return fmt::format("{} reaches {} {}", status.layout->format_group(group.group), segment.name,
+                         needed ? "only with " + *needed->begin() : "on no link");
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<std::string> find_site_obstacle(const ClusterStatus& status,
                                               const SiteGetter& get_site, const FailureLoad& load) {
   if (auto obstacle = find_group_obstacle(status, get_site)) return obstacle;
   if (auto obstacle = find_segment_obstacle(status, get_site)) return obstacle;
+  if (auto obstacle = find_link_obstacle(status, get_site)) return obstacle;
   if (load.percent < 100) return std::nullopt;
   return fmt::format("without {}, {} would need {:.0f}% of a CPU", load.lost_site, load.node_name,
                      load.percent);

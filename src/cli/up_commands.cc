@@ -214,7 +214,7 @@ std::string make_save_advice(const StateDirectory& state, pid_t supervisor) {
 std::optional<FileDescriptor> try_save_local_state(const ClusterDirectory& directory,
                                                    pid_t supervisor, Duration timeout) {
   const std::optional<LocalEndpoints> endpoints = directory.find_endpoints();
-  if (endpoints && !get_program_protocols().contains(endpoints->protocol_version)) {
+  if (endpoints && !endpoints->is_supervisor_compatible()) {
     throw InputError(fmt::format(
         "the cluster uses another version of the Chainkeeper protocol than this program's {}, and "
         "is still up; run `down` of the program that started it, or `kill -TERM {}`, which does "
@@ -304,7 +304,8 @@ bool try_stop_cluster(const UpOptions& options, MonotonicTime wait_deadline) {
                directory.get_path().string());
   } else {
     fmt::print("No local cluster is running in {}.\n", directory.get_path().string());
-    if (options.discards_state && StateDirectory(directory.get_state_directory()).has_files()) {
+    if (options.discards_state && (directory.has_interrupted_cluster() ||
+                                   StateDirectory(directory.get_state_directory()).has_files())) {
       fmt::print("Its saved state remains; `up --discard-state` deletes it.\n");
     }
   }
@@ -341,8 +342,9 @@ void add_up_and_down_commands(Command& program, const FunctionRegistry& registry
   up.set_action([&] { return run_up(options, registry); });
 
   Command& down = program.add_subcommand("down", "Stop the cluster that `up` started");
-  down.add_flag("--discard-state", options.discards_state,
-                "Save nothing, and delete any earlier set, so that the next `up` starts empty");
+  down.add_flag(
+      "--discard-state", options.discards_state,
+      "Save nothing, and delete the running cluster's earlier set, so that `up` starts empty");
   down.add_option("--timeout TIME", options.save_timeout,
                   "How long saving may take (default: 120s)");
   down.set_footer(

@@ -113,7 +113,7 @@ int finalize_upgrade(const UpgradeOptions& options, const FunctionRegistry& regi
         if (is_final(current, request)) return true;
         if (current.pending_version == version || current.config.version == version) return false;
         throw std::runtime_error(fmt::format(
-            "the state versions are unchanged; repeat the command: {}",
+            "the protocol is final, but the state versions are unchanged; repeat the command: {}",
             current.reload_error.empty() ? "a reload has replaced it" : current.reload_error));
       },
       "every group had switched; the change continues");

@@ -45,6 +45,8 @@ struct NodeStatus {
   DiskCondition disk;
   bool is_stand_in = false;
   bool lacks_second_domain = false;  // See list_placeable_instances.
+  // KnownNode::partition_shares, in thousandths.
+  AddedField<8, std::map<std::uint16_t, std::uint16_t>> partition_shares;
 };
 
 enum class GroupHealth : std::uint8_t {
@@ -120,6 +122,7 @@ struct ClusterStatus {
   bool has_elected_controller = true;  // Otherwise the one that answers has lost its lease.
   std::vector<LinkStatus> failed_links;
   std::set<NodeId> unreported_nodes;  // Dead to the controller, but heard by other nodes.
+  AddedField<8, std::vector<SocketAddress>> failed_etcd_members;
 
   // Returns whether every group has all its replicas.
   bool is_redundant() const;

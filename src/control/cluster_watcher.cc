@@ -94,6 +94,8 @@ void ClusterWatcher::follow_document(const RunningCluster& cluster, const std::s
     if (expiry <= current_.plan_expiry) continue;
     current_.plan_expiry = expiry;
     has_update_ = true;
+    // The voters then list this process for a key rotation, also after it has fallen silent.
+    for (const NodeId& voter : follower.get_voters()) transport.announce_address(voter);
     // A rolling restart may replace every store node while etcd is unreachable.
     if (get_monotonic_time() - lookup_time_ < kMaxStoreListAge) continue;
     addresses.clear();

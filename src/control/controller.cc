@@ -682,6 +682,10 @@ ClusterStatus Controller::describe_cluster(const ClusterView* view) const {
   if (view == nullptr) return build_status(registry_);
   ClusterStatus status = build_status(*view, planner_->get_placement());
   status.controller_version = options_.version;
+  if (options_.list_failed_etcd_members &&
+      view->spec.layout.protocol_version >= status.failed_etcd_members.kAddedVersion) {
+    status.failed_etcd_members.value = options_.list_failed_etcd_members();
+  }
   status.is_spec_published = is_spec_published_;
   status.is_config_settled =
       is_spec_published_ && config_reconciler_->is_settled(status.config.version);

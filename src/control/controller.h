@@ -52,6 +52,7 @@ struct ControllerOptions {
   // If set, it decides between store nodes whose clocks disagree as a group starts, and gives
   // the numbers of new generations.
   std::function<Time()> read_wall_clock;
+  std::function<std::vector<SocketAddress>()> list_failed_etcd_members;  // Optional.
 };
 
 class Controller final : public Node {

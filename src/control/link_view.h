@@ -32,12 +32,16 @@ class LinkView {
   // Returns whether `node` sends the controller no reports, although another node hears it.
   bool is_unreported(const NodeId& node) const { return unreported_nodes_.contains(node); }
   const std::set<NodeId>& get_unreported_nodes() const { return unreported_nodes_; }
+  // Returns whether a gateway hears a store node at an address that the controller does not know.
+  bool has_unknown_store() const { return has_unknown_store_; }
 
  private:
+  void add_stores_of_gateways(const NodeRegistry& registry);
   void add_unreported_nodes(const NodeRegistry& registry, const KnownNode& witness);
 
   std::map<std::pair<NodeId, NodeId>, LinkStatus> failed_links_;  // The lower ID comes first.
   std::set<NodeId> unreported_nodes_;
+  bool has_unknown_store_ = false;
 };
 
 }  // namespace chainkeeper

@@ -16,6 +16,32 @@ constexpr Duration kDeadNodeRetention = 3600s;
 constexpr Duration kDeadGatewayRetention = 300s;
 constexpr Duration kRateInterval = 1s;
 
+// An instance measures its time for each partition. A store node's work grows with the packets.
+std::map<std::uint16_t, std::uint64_t> list_partition_costs(const NodeReport& report) {
+  std::map<std::uint16_t, std::uint64_t> costs;
+  for (const auto& [partition, time] : report.partition_busy_times.value)
+    costs[partition] = time.count();
+  for (const ReplicaReport& replica : report.replicas) {
+    if (replica.is_leader && replica.partition)
+      costs[replica.group.index] = replica.partition->stamped_record_count;
+  }
+  return costs;
+}
+
+void update_partition_shares(KnownNode& node) {
+  const auto previous_costs =
+      std::exchange(node.sampled_partition_costs, list_partition_costs(node.report));
+  node.partition_shares.clear();
+  double total_cost = 0;
+  for (const auto& [partition, cost] : node.sampled_partition_costs) {
+    const auto previous = previous_costs.find(partition);
+    if (previous == previous_costs.end() || cost < previous->second) continue;
+    total_cost += node.partition_shares[partition] = static_cast<double>(cost - previous->second);
+  }
+  if (total_cost == 0) node.partition_shares.clear();
+  for (auto& [partition, share] : node.partition_shares) share /= total_cost;
+}
+
 void update_rate(KnownNode& node, MonotonicTime now) {
   const std::chrono::duration<double> elapsed = now - node.sample_time;
   if (elapsed < kRateInterval) return;
@@ -30,6 +56,7 @@ void update_rate(KnownNode& node, MonotonicTime now) {
   node.sampled_descheduled_time = node.report.descheduled_time;
   node.records_per_second = (count - node.sampled_record_count) / elapsed.count();
   node.sampled_record_count = count;
+  update_partition_shares(node);
   node.sample_time = now;
 }
 

@@ -39,6 +39,9 @@ struct KnownNode {
   std::uint64_t sampled_record_count = 0;
   double load = 0;  // The busy share of its event loop, from 0 to 1.
   Duration sampled_busy_time{};
+  // The part of `load` that each partition causes. It omits those without a measurement.
+  std::map<std::uint16_t, double> partition_shares;
+  std::map<std::uint16_t, std::uint64_t> sampled_partition_costs;
   int descheduled_percent = 0;
   Duration sampled_descheduled_time{};
   MonotonicTime sample_time;

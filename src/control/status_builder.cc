@@ -1,5 +1,6 @@
 #include "control/status_builder.h"
 
+#include <cmath>
 #include <map>
 #include <set>
 
@@ -198,6 +199,10 @@ void describe_node_usage(const ClusterView& view, const Placement& placement,
     node.lacks_second_domain = node.role == NodeRole::kInstance &&
                                node.state == NodeState::kSpare && node.error.empty() &&
                                !node.is_stand_in && std::ranges::count(placeable, &known) == 0;
+    if (view.spec.layout.protocol_version >= node.partition_shares.kAddedVersion) {
+      for (const auto& [partition, share] : known.partition_shares)
+        node.partition_shares.value[partition] = std::lround(1000 * share);
+    }
     node.segment_index = view.get_segment_index(known.report);
     if (node.segment_index.value_or(0) >= view.spec.segments.size()) {
       node.segment_index.reset();
@@ -259,8 +264,10 @@ GroupHealth get_group_health(const ClusterView& view, const GroupView& group) {
                               count_replicas(view, group) >= view.spec.replica_count;
     return is_redundant ? GroupHealth::kRedundant : GroupHealth::kDegraded;
   }
-  if (runs_unreported(view, group) || follows_unreported_leader(view, group))
+  if (runs_unreported(view, group) || follows_unreported_leader(view, group) ||
+      (view.stores.empty() && view.links.has_unknown_store())) {
     return GroupHealth::kUnreported;
+  }
   const auto is_alive = [&](const NodeId& id) {
     return view.registry.find_live_node(id) != nullptr;
   };

@@ -163,6 +163,8 @@ class EdgeClient {
   }
   // Returns how long the oldest of those has waited, of all partitions.
   Duration get_longest_queue_wait() const;
+  // The same for the packets that are held for a disk flush, since their arrival.
+  Duration get_longest_flush_wait() const;
 
   // Returns the number of appended records that are known to be stamped.
   std::uint64_t get_stamped_count(std::uint32_t partition) const {

@@ -38,6 +38,16 @@ void EdgeClient::discard_held_packets(Stream& stream) {
   count_held_bytes(stream, byte_count);
 }
 
+Duration EdgeClient::get_longest_flush_wait() const {
+  MonotonicTime earliest_time = now_;
+  for (const Stream& stream : streams_) {
+    stream.unflushed.visit_origins([&](const PacketOrigin& origin) {
+      earliest_time = std::min(earliest_time, origin.arrival_time);
+    });
+  }
+  return now_ - earliest_time;
+}
+
 void EdgeClient::count_held_bytes(Stream& stream, std::size_t previous_byte_count) {
   const std::size_t change = stream.unflushed.get_byte_count() - previous_byte_count;  // It wraps.
   stream.retained_byte_count += change;

@@ -10,7 +10,6 @@ constexpr Duration kAddedRecipientLifetime = 60s;
 constexpr Duration kReplyLifetime = kEdgeSilenceTimeout / 2;
 constexpr Duration kStopRetryInterval = 20ms;
 constexpr Duration kStopTimeout = 1s;
-// With many store nodes the interval grows, up to a third of kEdgeSilenceTimeout.
 constexpr Duration kStatusIntervalPerRecipient = 5ms;
 
 }  // namespace
@@ -30,6 +29,12 @@ void StatusSender::add_recipient(const SocketAddress& address, MonotonicTime now
 void StatusSender::record_contact(const SocketAddress& address, MonotonicTime contact_time) {
   MonotonicTime& expiry_time = reply_expiry_times_[address];
   expiry_time = std::max(expiry_time, contact_time + kReplyLifetime);
+}
+
+std::map<SocketAddress, MonotonicTime> StatusSender::list_contact_times() const {
+  std::map<SocketAddress, MonotonicTime> times = reply_expiry_times_;
+  for (auto& [address, time] : times) time -= kReplyLifetime;
+  return times;
 }
 
 void StatusSender::send_status(EdgeProgress progress, MonotonicTime now) {
@@ -59,7 +64,7 @@ void StatusSender::send_status(EdgeProgress progress, MonotonicTime now) {
   } else {
     send_time_ = get_next_multiple(
         now, std::clamp<Duration>(std::ssize(recipients) * kStatusIntervalPerRecipient,
-                                  kEdgeStatusInterval, kEdgeSilenceTimeout / 3));
+                                  kEdgeStatusInterval, kMaxEdgeStatusInterval));
   }
 }
 

@@ -23,6 +23,8 @@ class StatusSender {
   void add_recipient(const SocketAddress& address, MonotonicTime now);
   // A datagram of the store node arrived at `contact_time`, so it need not reply to the status.
   void record_contact(const SocketAddress& address, MonotonicTime contact_time);
+  // Returns the time of the last such datagram or reply, for the store nodes with a recent one.
+  std::map<SocketAddress, MonotonicTime> list_contact_times() const;
 
   MonotonicTime get_send_time() const { return send_time_; }
   void send_status(EdgeProgress progress, MonotonicTime now);

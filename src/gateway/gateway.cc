@@ -196,6 +196,7 @@ Json Gateway::build_report(const FunctionRegistry& registry) {
   std::vector<WorkerCounters> workers;
   Duration stall_duration{};
   Duration queue_wait{};
+  Duration flush_wait{};
   bool is_shedding = false;
   visit_workers([&](GatewayWorker& worker) {
     for (const StalledGroup& stall :
@@ -204,6 +205,7 @@ Json Gateway::build_report(const FunctionRegistry& registry) {
     }
     const EdgeClient& edge = worker.get_client().get_edge();
     queue_wait = std::max(queue_wait, edge.get_longest_queue_wait());
+    flush_wait = std::max(flush_wait, edge.get_longest_flush_wait());
     is_shedding |= worker.get_shed_time() >= get_monotonic_time() - kReportedSheddingDuration;
     workers.push_back({worker.get_counters(), worker.get_fragment_counters(), edge.get_counters(),
                        edge.get_pending_count()});
@@ -213,6 +215,7 @@ Json Gateway::build_report(const FunctionRegistry& registry) {
     add_report(report, to_json(worker, layout_, registry));
   report["stall_ms"] = stall_duration / 1ms;
   report["queue_wait_ms"] = queue_wait / 1ms;
+  report["flush_wait_ms"] = flush_wait / 1ms;
   report["shedding"] = is_shedding;
   return report;
 }

@@ -45,6 +45,8 @@ NodeReport InstanceNode::make_report() const {
                     .min_report_interval = reports_.get_min_interval(),
                     .requested_segment = options_.requested_segment};
   report.busy_time = context_.transport.get_busy_time();
+  if (protocol_version_ >= report.partition_busy_times.kAddedVersion)
+    report.partition_busy_times.value = partition_busy_times_;
   report.descheduled_time = context_.transport.get_descheduled_time();
   report.heap_byte_count = options_.node.get_heap_byte_count();
   report.failed_links = context_.peers.list_failed_links();
@@ -156,6 +158,14 @@ MonotonicTime InstanceNode::poll(MonotonicTime now) {
 }
 
 template <typename Handler>
+void InstanceNode::run_on_partition(std::uint16_t partition, PartitionCache& cache,
+                                    Handler handle) {
+  const MonotonicTime start_time = context_.transport.read_stopwatch();
+  run_on_cache(cache, handle);
+  partition_busy_times_[partition] += context_.transport.read_stopwatch() - start_time;
+}
+
+template <typename Handler>
 void InstanceNode::handle_leader_message(const NodeId& from, const LeaderHeader& header,
                                          Handler handle) {
   if (header.partition >= context_.layout.partition_count) return;
@@ -165,7 +175,8 @@ void InstanceNode::handle_leader_message(const NodeId& from, const LeaderHeader&
   PartitionCache& cache =
       caches_.try_emplace(header.partition, context_, header.partition).first->second;
   has_leader_input_ = true;
-  if (cache.accept_header(from, header)) run_on_cache(cache, handle);
+  protocol_version_ = std::max(protocol_version_, header.protocol_version);
+  if (cache.accept_header(from, header)) run_on_partition(header.partition, cache, handle);
 }
 
 bool InstanceNode::handle_data_message(const NodeId& from, ByteView message) {
@@ -184,7 +195,8 @@ bool InstanceNode::handle_data_message(const NodeId& from, ByteView message) {
         const auto found = caches_.find(reply.id.partition);
         if (found == caches_.end()) return;
         context_.shard_links->get_prober(reply.id.shard).handle_reply(context_.now);
-        run_on_cache(found->second, [&](PartitionCache& cache) { cache.handle_reply(reply); });
+        run_on_partition(found->first, found->second,
+                         [&](PartitionCache& cache) { cache.handle_reply(reply); });
       },
       [&](const ProbeInstance& probe) {
         handle_leader_message(from, probe.header, [&](PartitionCache& cache) {

@@ -50,6 +50,8 @@ class InstanceNode final : public Node {
   // Runs `handle` on the cache of the header's partition, unless the header is outdated.
   template <typename Handler>
   void handle_leader_message(const NodeId& from, const LeaderHeader& header, Handler handle);
+  template <typename Handler>
+  void run_on_partition(std::uint16_t partition, PartitionCache& cache, Handler handle);
 
   const FunctionRegistry& registry_;
   InstanceOptions options_;
@@ -58,6 +60,8 @@ class InstanceNode final : public Node {
   ReportSchedule reports_;
   std::map<std::uint16_t, PartitionCache> caches_;  // By partition.
   std::vector<GroupId> shards_;                     // Of its segment, as the last routes list them.
+  std::map<std::uint16_t, Duration> partition_busy_times_;
+  ProtocolVersion protocol_version_ = kBaseProtocolVersion;  // The newest that a leader has used.
   std::uint64_t routes_revision_ = 0;
   std::uint64_t join_revision_ = 0;
   std::string join_error_;

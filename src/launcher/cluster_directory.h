@@ -19,6 +19,13 @@ struct LocalEndpoints {
   NodeId supervisor;  // Receives the requests of supervisor.h.
   // The newest of the supervisor; 0 for any version before 3.
   std::uint16_t protocol_version = get_program_protocols().newest;
+
+  // From protocol 8 on, a supervisor accepts every later program.
+  bool is_supervisor_compatible() const {
+    const ProtocolRange protocols = get_program_protocols();
+    return protocol_version <= protocols.newest &&
+           (protocol_version >= 8 || protocol_version >= protocols.oldest);
+  }
 };
 
 // The files of the long-running local cluster that `up` starts.

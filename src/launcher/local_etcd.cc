@@ -38,8 +38,9 @@ ProcessSpec LocalEtcd::make_process_spec(const std::filesystem::path& data_direc
           {"etcd", "--name=local", "--data-dir=" + data_directory.string(),
            "--listen-client-urls=" + client_url, "--advertise-client-urls=" + client_url,
            "--listen-peer-urls=" + peer_url, "--initial-advertise-peer-urls=" + peer_url,
-           "--initial-cluster=local=" + peer_url, "--logger=zap", "--log-level=warn",
-           "--auto-compaction-retention=1h",
+           "--initial-cluster=local=" + peer_url, "--auto-compaction-retention=1h",
+           // With client certificates, each request to the JSON gateway causes a warning.
+           "--logger=zap", "--log-level=error",
            // A single member needs the timeout only for its first election.
            "--heartbeat-interval=10", "--election-timeout=50",
            // After a power cut, `up` starts an empty etcd, which adopts the store nodes' copy.

@@ -261,6 +261,7 @@ void run_supervisor(const LoadedChain& chain, const ClusterDirectory& initial_di
   };
   LocalCluster cluster(chain, options);
   SocketTransport transport(kAnyLoopbackPort);
+  transport.accept_any_protocol();  // This process keeps its program through every upgrade.
   DownProcess down(options.executable, directory);
   take_over_interrupts([](int) { is_down_requested = true; });
   std::signal(kStopSignal, [](int) { is_stop_requested = true; });

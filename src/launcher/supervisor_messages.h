@@ -1,5 +1,5 @@
 // Requests to the supervisor of a local cluster. It has a transport of its own, so these can reuse
-// the types of other messages.
+// the types of other messages. Every later program may send them, so none may change.
 #pragma once
 
 #include "control/controller_messages.h"

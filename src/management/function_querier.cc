@@ -45,8 +45,24 @@ NodeId find_active_instance(const ClusterLayout& layout, const PartitionAnswer& 
 
 }  // namespace
 
-// Other threads use the old status during a refresh.
 std::shared_ptr<const ClusterStatus> StatusCache::get_status() {
+  std::shared_ptr<const ClusterStatus> status = get_controller_status();
+  const std::shared_ptr<const RunningCluster> cluster = get_cluster_ ? get_cluster_() : nullptr;
+  if (!cluster || cluster->access.layout.cluster_id != status->layout->cluster_id ||
+      cluster->revision <= status->revision) {
+    return status;
+  }
+  auto updated = std::make_shared<ClusterStatus>(*status);
+  updated->revision = cluster->revision;
+  updated->layout = cluster->access.layout;
+  updated->config = {cluster->config_version, cluster->plan, cluster->chain};
+  const std::lock_guard lock(mutex_);
+  if (status_ == status) status_ = updated;
+  return updated;
+}
+
+// Other threads use the old status during a refresh.
+std::shared_ptr<const ClusterStatus> StatusCache::get_controller_status() {
   std::unique_lock lock(mutex_);
   if (status_ && get_monotonic_time() < refresh_time_) return status_;
   std::shared_ptr<const ClusterStatus> previous = status_;

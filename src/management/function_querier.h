@@ -8,6 +8,7 @@
 #include <mutex>
 #include <vector>
 
+#include "control/cluster_lookup.h"
 #include "control/cluster_status.h"
 #include "control/etcd_client.h"
 #include "net/socket_transport.h"
@@ -18,18 +19,25 @@ namespace chainkeeper {
 // The controller's status, which names the partitions' voters. Any thread may use it.
 class StatusCache {
  public:
-  // `timeout` is for the first status.
-  StatusCache(EtcdEndpoints etcd, Duration timeout) : etcd_(std::move(etcd)), timeout_(timeout) {}
+  using ClusterGetter = std::function<std::shared_ptr<const RunningCluster>()>;
+
+  // `timeout` is for the first status. `get_cluster` must need no controller.
+  StatusCache(EtcdEndpoints etcd, Duration timeout, ClusterGetter get_cluster = {})
+      : etcd_(std::move(etcd)), timeout_(timeout), get_cluster_(std::move(get_cluster)) {}
 
   // Returns one of an initialized cluster that is at most a second old, or the last one while no
-  // controller answers. Throws std::runtime_error if there is none.
+  // controller answers. Its layout and configuration are never older than those of `get_cluster`.
+  // Throws std::runtime_error if there is none.
   std::shared_ptr<const ClusterStatus> get_status();
   // The next call of get_status asks the controller.
   void expire_status();
 
  private:
+  std::shared_ptr<const ClusterStatus> get_controller_status();
+
   EtcdEndpoints etcd_;
   Duration timeout_;
+  ClusterGetter get_cluster_;
   std::mutex mutex_;
   std::shared_ptr<const ClusterStatus> status_;
   MonotonicTime refresh_time_;

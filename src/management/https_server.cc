@@ -1,5 +1,7 @@
 #include "management/https_server.h"
 
+#include <netinet/tcp.h>
+
 #include <list>
 #include <thread>
 #include <utility>
@@ -28,8 +30,8 @@ using asio::awaitable;
 using asio::use_awaitable;
 
 constexpr std::size_t kMaxHttpsConnectionCount = 512;
-// A change blocks its thread until the disks have it, so this bounds their rate too.
-constexpr std::size_t kHandlerThreadCount = 128;
+// A connection runs one handler at a time, so no request waits for the threads of blocked ones.
+constexpr std::size_t kHandlerThreadCount = kMaxHttpsConnectionCount;
 constexpr std::size_t kMaxHeaderBytes = 8 << 10;
 // For the handshake with the first header, for each later header, and for a small body.
 constexpr Duration kTransferTimeout = 5s;
@@ -84,6 +86,15 @@ HttpsResponse describe_parse_error(const beast::error_code& error) {
                                "the header has over " + std::to_string(kMaxHeaderBytes) + " bytes");
   }
   return make_error_response(400, "the request is not valid HTTP: " + error.message());
+}
+
+MonotonicTime get_arrival_time(int socket) {
+  const MonotonicTime now = std::chrono::steady_clock::now();
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  check_system_call(getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size), "TCP_INFO");
+  return info.tcpi_state == TCP_ESTABLISHED ? now - info.tcpi_last_data_recv * 1ms
+                                            : MonotonicTime::min();
 }
 
 // A close with unread input resets the connection, and the client could lose the response.
@@ -214,7 +225,9 @@ class HttpsServer::State {
       co_return make_error_response(413, "the body has over " + std::to_string(limit) + " bytes");
     }
     if (error) co_return describe_parse_error(error);
-    co_return co_await call_handler([&] { return admission.respond(header.body()); });
+    const HttpsBody body{header.body(),
+                         get_arrival_time(connection.get_tcp_stream().socket().native_handle())};
+    co_return co_await call_handler([&] { return admission.respond(body); });
   }
 
   static awaitable<beast::error_code> read_body(HttpsConnection& connection, RequestParser& parser,

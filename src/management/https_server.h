@@ -8,6 +8,7 @@
 #include <string>
 #include <variant>
 
+#include "base/monotonic_time.h"
 #include "base/node_id.h"
 
 namespace chainkeeper {
@@ -29,10 +30,17 @@ struct HttpsResponse {
 // Its body is {"error": message}.
 HttpsResponse make_error_response(unsigned status, std::string_view message);
 
+struct HttpsBody {
+  std::string_view text;
+  // When the kernel received the request's last byte, however long this process then took. It is
+  // the minimum if the client has closed the connection, which hides that time.
+  MonotonicTime arrival_time;
+};
+
 // The request may send its body.
 struct HttpsAdmission {
   std::size_t max_body_byte_count = 0;
-  std::function<HttpsResponse(const std::string& body)> respond;
+  std::function<HttpsResponse(const HttpsBody& body)> respond;
 };
 
 // A client that is not admitted gets a bounded number of bytes, seconds and descriptors.

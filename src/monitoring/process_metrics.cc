@@ -154,6 +154,8 @@ void add_cluster_metrics(const Json& status, MetricSet& metrics) {
                      status.at("affected").size());
   metrics.add_sample("cluster_converged", "1 if the controller has nothing left to do.",
                      status.at("converged").get<bool>());
+  metrics.add_sample("cluster_failed_etcd_members", "Members that do not answer the controller.",
+                     status.value("failed_etcd_members", Json::array()).size());
   const Json& survival = status.at("survives");
   for (const std::string failure : {"any_host", "any_domain"}) {
     metrics.add_sample("cluster_survives_failure",

@@ -23,7 +23,8 @@ MessageBuffer Handshake::start() {
 std::optional<MessageBuffer> Handshake::handle_message(ByteView message) {
   ByteReader reader(message);
   if (state_ == State::kAwaitsHello) {
-    check_protocol_magic(ByteReader(message).read<std::uint64_t>(), "the peer");
+    if (!accepts_any_protocol_)
+      check_protocol_magic(ByteReader(message).read<std::uint64_t>(), "the peer");
     handle_hello(decode<Hello>(reader));
   }
   if (state_ != State::kAwaitsTls) return std::nullopt;

@@ -32,6 +32,9 @@ class Handshake {
   Handshake(const NodeId& self, const NodeId& peer, const KeyRing* keys,
             std::optional<PacketAuthentication> setting = std::nullopt);
 
+  // For an acceptor whose messages are the same in every protocol version.
+  void accept_any_protocol() { accepts_any_protocol_ = true; }
+
   // Returns the initiator's first message.
   MessageBuffer start();
 
@@ -71,6 +74,7 @@ class Handshake {
   NodeId peer_;
   const KeyRing* keys_;
   std::optional<PacketAuthentication> setting_;
+  bool accepts_any_protocol_ = false;
   State state_ = State::kAwaitsHello;
   std::unique_ptr<TlsSession> tls_;
   KeyFingerprint key_{};  // That `tls_` uses.

@@ -305,6 +305,7 @@ SocketTransport::Link& SocketTransport::add_link(FileDescriptor socket, const No
                      Handshake(id_, peer, keys_ ? &*keys_ : nullptr, packet_authentication_), peer,
                      get_monotonic_time()));
   link.connection.set_length_checks(keys_.has_value());
+  if (accepts_any_protocol_) link.handshake.accept_any_protocol();
   return link;
 }
 

@@ -108,6 +108,9 @@ class SocketTransport final : public Transport {
   // nothing.
   void keep_stalled_links() { link_check_time_ = MonotonicTime::max(); }
 
+  // As in Handshake, for the connections that it accepts from now on.
+  void accept_any_protocol() { accepts_any_protocol_ = true; }
+
   // Calls `on_readable` from run_once whenever `descriptor` is readable.
   void watch_descriptor(int descriptor, std::function<void()> on_readable);
   // Not from within run_once.
@@ -200,6 +203,7 @@ class SocketTransport final : public Transport {
   NonceHistory greeting_nonces_;
   MonotonicTime accept_retry_time_ = MonotonicTime::max();  // Until then the listener is ignored.
   bool lends_pages_ = false;
+  bool accepts_any_protocol_ = false;
   std::optional<PacketAuthentication> packet_authentication_;
   const SharedBytes* input_owner_ = nullptr;
   Duration busy_poll_duration_{};

@@ -217,6 +217,8 @@ struct NodeReport {
   std::uint64_t nonce = 0;        // The last one that a RequestReport had.
   AddedField<8, Duration>
       host_idle_time;  // From StoreOptions::read_host_idle_time, if it has that.
+  // Only from an instance: the part of `busy_time` that it has spent on each partition.
+  AddedField<8, std::map<std::uint16_t, Duration>> partition_busy_times;
 };
 
 struct RequestReport {

@@ -70,6 +70,8 @@ struct EdgeProgress {
 inline constexpr Duration kEdgeStatusInterval = 100ms;
 // An edge whose status is this old is silent.
 inline constexpr Duration kEdgeSilenceTimeout = 1s;
+// With many store nodes, the interval of the statuses grows up to this.
+inline constexpr Duration kMaxEdgeStatusInterval = kEdgeSilenceTimeout / 3;
 
 inline constexpr std::size_t kMaxGatewayNameBytes = 200;
 

@@ -9,6 +9,7 @@ tests:
       - {series: 'chainkeeper_cluster_groups{health="redundant"}', values: 16+0x10 12+0x30}
       - {series: 'chainkeeper_cluster_status_available{instance="a"}', values: 1+0x10 0+0x30}
       - {series: 'chainkeeper_cluster_status_available{instance="b"}', values: 0+0x40}
+      - {series: chainkeeper_cluster_failed_etcd_members, values: 0+0x10 1+0x30}
       - {series: 'up{job="chainkeeper",instance="a"}', values: 1+0x10 0+0x30}
       - {series: 'up{job="other"}', values: 0+0x40}
       - {series: 'chainkeeper_function_requested_instances{function="nat"}', values: 4+0x40}
@@ -32,6 +33,7 @@ tests:
       - {series: 'chainkeeper_function_limit{resource="port_blocks"}', values: 100+0x40}
       - {series: 'chainkeeper_function_usage{function="a",resource="rules"}', values: 100-0.5x10 60+0x30}
       - {series: 'chainkeeper_function_dropped_packets_total{reason="one_directional"}', values: 0+30x10 400+100x30}
+      - {series: 'chainkeeper_function_dropped_packets_total{reason="pool_exhausted"}', values: 7+0x10 8+1x30}
       - {series: 'chainkeeper_radius_requests_total{result="unchanged"}', values: 0+9x40}
       - {series: 'chainkeeper_radius_requests_total{result="bad_secret"}', values: 0+0x10 9+9x30}
     promql_expr_test:
@@ -44,6 +46,7 @@ tests:
           - {labels: '{alertname="ChainkeeperReplicasDiverged"}', value: 1}
           - {labels: '{alertname="ChainkeeperStoreDiskFailing"}', value: 1}
           - {labels: '{alertname="ChainkeeperControlPlaneDown"}', value: 1}
+          - {labels: '{alertname="ChainkeeperEtcdMemberDown"}', value: 1}
           - {labels: '{alertname="ChainkeeperProcessDown"}', value: 1}
           - {labels: '{alertname="ChainkeeperInstancesMissing"}', value: 1}
           - {labels: '{alertname="ChainkeeperNodeOverloaded"}', value: 2}
@@ -56,6 +59,7 @@ tests:
           - {labels: '{alertname="ChainkeeperGatewayLosingPackets"}', value: 1}
           - {labels: '{alertname="ChainkeeperFrequentFailovers"}', value: 1}
           - {labels: '{alertname="ChainkeeperResourceNearLimit"}', value: 1}
+          - {labels: '{alertname="ChainkeeperNatPoolExhausted"}', value: 1}
           - {labels: '{alertname="ChainkeeperRulesLost"}', value: 1}
           - {labels: '{alertname="ChainkeeperOneDirectionalTraffic"}', value: 1}
           - {labels: '{alertname="ChainkeeperRadiusRequestsFailing"}', value: 1}

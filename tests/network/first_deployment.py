@@ -8,11 +8,13 @@ import json
 import os
 import re
 import shutil
+import signal
 import socket
 import subprocess
 import sys
 import tempfile
 import urllib.request
+from contextlib import suppress
 from pathlib import Path
 
 from ..blackbox.fixture import PROGRAM, ROOT_DIRECTORY, wait_until
@@ -117,6 +119,40 @@ def check_client_secret(server: Server) -> None:
                "the other client was refused")
 
 
+def list_blocks(page_name: str) -> list[str]:
+    page = (ROOT_DIRECTORY / "docs" / page_name).read_text()
+    return re.findall(r"```sh\n((?s:.*?))```", page)
+
+
+def check_replacement(first: Server, directory: Path, package: Path) -> None:
+    """Follows docs/deployment.md for the last server."""
+    def has_problem(text: str) -> bool:
+        return text in first.run_script("chainkeeper status || true")
+
+    address = ADDRESSES[2]
+    while pids := subprocess.check_output(["ip", "netns", "pids", address]).split():
+        for pid in pids:
+            with suppress(ProcessLookupError):
+                os.kill(int(pid), signal.SIGKILL)
+    wait_until(lambda: has_problem(f"etcd at {address}:2379"), "the server was missed")
+    (directory / address).rename(directory / "lost")
+    on_other, on_new = list_blocks("deployment.md")[1:3]
+    steps = list_blocks("first-deployment.md")
+    first.run_script(on_other)
+    server = Server(address, directory, package)
+    shutil.copy(first.directory / f"site/{address}.tar", server.directory / "host.tar")
+    for script in (steps[0], on_new, steps[3],
+                   "systemctl enable --now chainkeeper-collector chainkeeper-radius"):
+        server.run_script(script)
+    wait_until(lambda: not has_problem("\n! ") and has_problem("healthy"), "it was replaced")
+
+
+def check_planned_stop_commands(server: Server) -> None:
+    commands = re.findall(r"^# stop.*\n((?s:.*?))^# start", list_blocks("saved-state.md")[0],
+                          re.MULTILINE)[0]
+    assert int(server.run_script(commands)) > 0
+
+
 def run_check() -> None:
     directory = Path(tempfile.mkdtemp(prefix="chainkeeper-first-deployment-"))
     directory.chmod(0o755)
@@ -136,6 +172,8 @@ def run_check() -> None:
     check_monitoring(first)
     check_client_secret(first)
     first.run_script("nft --check --file /usr/share/chainkeeper/gateway-filter.nft")
+    check_replacement(first, directory, package)
+    check_planned_stop_commands(servers[ADDRESSES[1]])
     shutil.rmtree(directory, ignore_errors=True)  # Running processes can create files.
 
 

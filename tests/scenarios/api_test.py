@@ -272,6 +272,7 @@ class ApiTest(ApiFixture):
             while not stop_event.wait(0.02):
                 for address, size in ("100.64.0.7", 900), ("100.64.1.1", 9), ("100.64.1.2", 900):
                     self.send_packet(Packet(UDP, (address, 5000), SERVER, payload=bytes(size)))
+                self.send_packet(Packet(UDP, ("100.64.0.8", 5000), SERVER), copy_count=4)
 
         sender = threading.Thread(target=send_traffic)
         sender.start()
@@ -292,9 +293,10 @@ class ApiTest(ApiFixture):
 
         first, second = rank_subscribers("bytes")
         self.assertEqual((first["address"], second["address"]), ("100.64.1.2", "100.64.1.1"))
-        self.assertEqual([entry["address"] for entry in rank_subscribers("drops")], ["100.64.0.7"])
+        self.assertEqual([entry["address"] for entry in rank_subscribers("drops")],
+                         ["100.64.0.8", "100.64.0.7"])
         self.assertEqual(rank_subscribers("flows"), [])
-        self.assertEqual([entry["port_blocks"] for entry in rank_subscribers("blocks")], [1] * 4)
+        self.assertEqual([entry["port_blocks"] for entry in rank_subscribers("blocks")], [1] * 5)
 
         # The answer follows a failover, and then needs no controller.
         expected = self.get_json("/v1/subscribers/100.64.0.9")
@@ -372,6 +374,36 @@ class ApiTest(ApiFixture):
                                         '-d{"plan": "slow"}').status == 200, "the API answered")
         self.assertFalse(
             self.get_json("/v1/subscribers/100.64.0.7")["functions"]["scan_detector"]["blocked"])
+
+    def send_request(self, connection: ssl.SSLSocket, method: str, path: str) -> None:
+        connection.sendall(
+            f"{method} {path} HTTP/1.1\r\nAuthorization: Bearer {self.token}\r\n\r\n".encode())
+
+    def test_change_that_waited_in_a_paused_process_has_no_effect(self) -> None:
+        waiting, closed = self.connect(), self.connect()
+        for connection in waiting, closed:  # A new connection would time out.
+            self.send_request(connection, "GET", "/v1/plans")
+            self.assertIn(b" 200 ", connection.recv(65536))
+        self.pause_processes("api")
+        self.send_request(waiting, "PUT", "/v1/blocks/100.64.0.7")
+        time.sleep(3.5)
+        self.send_request(closed, "PUT", "/v1/blocks/100.64.0.8")
+        closed.close()
+        self.send_signal(SIGCONT, "api")
+        self.assertIn(b" 503 ", waiting.recv(65536))
+        self.expect_status(200, "PUT", "/v1/blocks/100.64.0.9")
+        self.assertEqual([block["address"] for block in self.get_json("/v1/blocks")["blocks"]],
+                         ["100.64.0.9"])
+
+    def test_read_without_a_controller_follows_the_last_reload(self) -> None:
+        self.get_json("/v1/subscribers/100.64.0.7")
+        self.config_path.write_text(self.config_path.read_text() + (
+            '[[function]]\ntype = "rate_limiter"\nname = "added"\nsegment = "rest"\n'))
+        self.run_command("reload", "--config", self.config_path)
+        self.send_signal(SIGKILL, "controller:0")
+        self.expect_status(200, "PUT", "/v1/subscribers/100.64.0.7/plan?function=added",
+                           '-d{"plan": "default"}')
+        self.assertIn("added", self.get_json("/v1/subscribers/100.64.0.7")["functions"])
 
     def test_block_of_a_remote_address_has_a_record_before_its_command(self) -> None:
         answer = self.expect_status(200, "PUT", "/v1/blocks/203.0.113.9")

@@ -52,6 +52,26 @@ class CheckCommandTest(ClusterTest):
             self.assertEqual(result.returncode, 2)
             self.assertIn(cause, result.stderr)
 
+    def test_feed_archive_loads_as_its_extracted_files(self) -> None:
+        output = io.BytesIO()
+        with tarfile.open(fileobj=output, mode="w") as archive:
+            for name, sids in (("rules/a.rules", [1, 2, 3]), ("v2/b.txt", [4, 5]), ("c.txt", [6]),
+                               ("./rules/a.rules", [1])):
+                content = "".join(f'alert tcp any any -> any any (content:"evil"; sid:{sid};)\n'
+                                  for sid in sids).encode()
+                member = tarfile.TarInfo(name)
+                member.size = len(content)
+                archive.addfile(member, io.BytesIO(content))
+            for name, link_type, target in (
+                    ("b", tarfile.SYMTYPE, "../v2/b.txt"), ("c", tarfile.LNKTYPE, "c.txt"),
+                    ("alias", tarfile.SYMTYPE, "a.rules"), ("loop", tarfile.SYMTYPE, "loop.rules")):
+                member = tarfile.TarInfo(f"rules/{name}.rules")
+                member.type, member.linkname = link_type, target
+                archive.addfile(member)
+        result = self.check_rules("feed.tar", output.getvalue())
+        self.assertIn("4 rules loaded, 0 skipped", result.stdout, result.stderr)
+        self.assertIn("loop.rules) is a link to no file", result.stdout)
+
     def test_empty_rule_file_is_named(self) -> None:
         self.assertIn("local.rules is empty", self.check_rules("local.rules", b"# none\n").stdout)
 

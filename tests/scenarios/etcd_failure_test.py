@@ -68,4 +68,9 @@ class EtcdFailureTest(DeploymentTest):
         self.start_command("collector", "collector")
         self.wait_for_status(lambda status: is_redundant_without(status, "store:0"),
                              "the replicas of store:0 were replaced")
+        status = self.wait_for_status(lambda status: status["failed_etcd_members"],
+                                      "the controller missed the member")
+        address = urls[leader_index].removeprefix("http://")
+        self.assertEqual(status["failed_etcd_members"], [address])
+        self.assertIn(f"etcd at {address} does not answer", str(status["problems"]))
         self.check_collected_events()

@@ -11,6 +11,6 @@ namespace chainkeeper::ids {
 // Returns the `*.rules` members of `file`, or nothing if it is no tar archive. Rejects the key
 // `rules` if the archive is damaged or has no such member.
 std::optional<std::vector<ConfigFile>> extract_rule_files(const ConfigFile& file,
-                                                          const ConfigReader& config);
+                                                          ConfigReader& config);
 
 }  // namespace chainkeeper::ids

@@ -5,6 +5,7 @@
 #include "attempt_tracker.h"
 #include "block_filter.h"
 #include "completion_handler.h"
+#include "drop_counter.h"
 #include "events.h"
 #include "fragment_filter.h"
 #include "loss_reporter.h"
@@ -44,7 +45,8 @@ class ScanDetector final : public Function {
             {remote_reporter_, late_replies_, remote_senders_, local_senders_, untracked_hosts_}),
         block_filter_(setup, settings),
         fragment_filter_(setup, settings),
-        completion_handler_(setup, settings, block_filter_) {}
+        completion_handler_(setup, settings, block_filter_),
+        drop_counter_(setup, settings) {}
 
   bool prefetch_rows(const Packet& packet, int /*round*/) override {
     const PacketKind kind = classify_packet(packet);
@@ -96,7 +98,7 @@ class ScanDetector final : public Function {
   void complete_packet(const Packet& packet, std::span<const OperationResult> results,
                        Context& context) override {
     if (packet.fragment_offset != 0) {
-      if (fragment_filter_.filter_fragment(packet)) context.drop(DropReason::kBlocked);
+      if (fragment_filter_.filter_fragment(packet)) drop_packet(packet, context);
       return;
     }
     if (results.size() > 1) complete_timer(results.first(results.size() - 1), context);
@@ -104,7 +106,7 @@ class ScanDetector final : public Function {
         results.empty() ? block_filter_.filter_packet(packet, context.get_time())
                         : completion_handler_.complete_packet(packet, results.back(), context);
     if (packet.has_more_fragments) fragment_filter_.record_verdict(packet, is_refused);
-    if (is_refused) context.drop(DropReason::kBlocked);
+    if (is_refused) drop_packet(packet, context);
   }
 
   void complete_timer(std::span<const OperationResult> results, Context& context) override {
@@ -149,10 +151,17 @@ class ScanDetector final : public Function {
 
   std::optional<std::uint32_t> scan_subscribers(
       const SubscriberScan& scan, Time now, std::vector<SubscriberCount>& counts) const override {
+    if (scan.subject == ScanSubject::kDroppedPackets)
+      return drop_counter_.scan_counts(scan, counts);
     return completion_handler_.get_subscribers().scan_sources(scan, now, counts);
   }
 
  private:
+  void drop_packet(const Packet& packet, Context& context) {
+    drop_counter_.count_packet(packet);
+    context.drop(DropReason::kBlocked);
+  }
+
   // A release can overtake the packets that wait at a gateway.
   bool is_from_previous_holder(const Packet& packet) const {
     if (release_times_.get_row_count() == 0 || !packet.is_outbound()) return false;
@@ -180,6 +189,7 @@ class ScanDetector final : public Function {
   BlockFilter block_filter_;
   FragmentFilter fragment_filter_;
   CompletionHandler completion_handler_;
+  DropCounter drop_counter_;
 };
 
 FunctionFactory load_detector(ConfigReader& config, const AddressPlan& plan) {

@@ -69,13 +69,12 @@ std::optional<std::uint32_t> SourceTracker::scan_sources(
                                 if (is_listed(host, block, now)) counts.push_back({host, 1});
                               });
   }
-  const bool counts_flows = scan.subject == ScanSubject::kNewFlows;
-  if (!counts_flows && scan.subject != ScanSubject::kDroppedPackets) return std::nullopt;
-  return sources_.scan_slots(
-      scan.first_slot, scan.slot_count, [&](HostId host, const Source& source, Time) {
-        const std::uint64_t count = counts_flows ? source.attempt_count : source.refused_count;
-        if (count != 0 && !source.is_forgotten(now)) counts.push_back({host, count});
-      });
+  if (scan.subject != ScanSubject::kNewFlows) return std::nullopt;
+  return sources_.scan_slots(scan.first_slot, scan.slot_count,
+                             [&](HostId host, const Source& source, Time) {
+                               if (source.attempt_count != 0 && !source.is_forgotten(now))
+                                 counts.push_back({host, source.attempt_count});
+                             });
 }
 
 }  // namespace chainkeeper::scan_detector

@@ -176,11 +176,12 @@ bool ProgressTracker::has_successor(EdgeId id, const GatewayRegistration& gatewa
     const bool has_same_traffic = identity.interface_hash == gateway.identity.interface_hash &&
                                   edge.address.ip == gateway.address.ip &&
                                   !edge.is_silent(context_.store.now);
-    const bool is_later = to_group_time(edge, edge.status.start_time) > gateway.contact_time;
+    const Duration start_delay = to_group_time(edge, edge.status.start_time) - gateway.contact_time;
+    // Until its next status was due, the silent one may have run beside this one.
     if (identity.name == gateway.identity.name)
-      return entry.first != id && (has_same_traffic || is_later);
+      return entry.first != id && (has_same_traffic || start_delay > kMaxEdgeStatusInterval);
     // Gateways of two names can share interfaces, and a hung one then keeps its flows.
-    return identity.interface_hash != 0 && has_same_traffic && is_later;
+    return identity.interface_hash != 0 && has_same_traffic && start_delay > 0s;
   });
 }
 

@@ -184,6 +184,15 @@ TEST_F(ScanFaultTest, GatewayThatRanBesideASilentOneWithAnotherNameDoesNotReplac
   EXPECT_NE(get_report_after(0s), Report::kBlock);
 }
 
+TEST_F(ScanFaultTest, NamesakeThatStartedBeforeTheNextStatusWasDueDoesNotReplaceAGateway) {
+  start_idle_cluster();
+  send_statuses(1, {"edge", /*interface_hash=*/7}, 1s);
+  send_statuses(2, {"edge", /*interface_hash=*/8}, kWindow + 5s);
+  send_attempts();
+  send_statuses(2, {"edge", /*interface_hash=*/8}, 5s);
+  EXPECT_NE(get_report_after(0s), Report::kBlock);
+}
+
 TEST_F(ScanFaultTest, PacketThatAwaitsAPlanDelaysOnlyAPartitionWithAnotherOne) {
   start_idle_cluster();
   const ConfigVersion version = cluster->get_layout().initial_config_version;

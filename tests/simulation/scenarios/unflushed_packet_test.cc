@@ -76,8 +76,10 @@ class UnflushedPacketTest : public Scenario {
     EXPECT_THAT(departed_ports, ElementsAre(11, 13));
     EXPECT_EQ(answer_count, 0);
     EXPECT_EQ(get_client().get_pending_count(), 2);
+    EXPECT_GE(get_client().get_longest_flush_wait(), 60ms);
     stall_disks(0s);
     cluster->run_for(50ms);
+    EXPECT_EQ(get_client().get_longest_flush_wait(), 0s);
     EXPECT_THAT(departed_ports, ElementsAre(11, 13, 10, 12));
     EXPECT_EQ(get_client().get_pending_count(), 0);
   }

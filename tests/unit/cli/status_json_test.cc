@@ -99,6 +99,8 @@ TEST(StatusJsonTest, GatewayWhosePacketsWaitOrAreShedIsAProblem) {
   using Problems = std::vector<std::string>;
   EXPECT_EQ(list_gateway_problems("{}"), Problems{});  // Of an older release.
   EXPECT_EQ(list_gateway_problems(R"({"queue_wait_ms": 20, "shedding": false})"), Problems{});
+  EXPECT_EQ(list_gateway_problems(R"({"flush_wait_ms": 400})"),
+            Problems{"edge: packets wait for the store nodes' disks for up to 400 ms"});
   EXPECT_EQ(list_gateway_problems(R"({"queue_wait_ms": 400, "shedding": false})"),
             Problems{"edge: packets wait in its queues for up to 400 ms"});
   EXPECT_EQ(list_gateway_problems(R"({"queue_wait_ms": 20, "shedding": true})"),
@@ -130,9 +132,32 @@ TEST(StatusJsonTest, SurvivesALossOnlyWithAConnectedMajorityOfWorkingDisks) {
   EXPECT_EQ(make_survival_json(hung)["power_cut"], false);
 }
 
+TEST(StatusJsonTest, SurvivesALossOnlyWithALinkToARemainingInstance) {
+  ClusterStatus status{.layout = ClusterLayout{.partition_count = 1, .segments = {{"nat"}}},
+                       .groups = {{}},
+                       .segments = {{}}};
+  for (std::uint32_t host = 1; host <= 5; ++host) {
+    NodeStatus& node = status.nodes.emplace_back(
+        NodeStatus{.id = {host, {host, 1}}, .failure_domain = std::to_string(host)});
+    if (host <= 3) {
+      status.groups[0].voters.push_back(node.id);
+    } else {
+      node.role = NodeRole::kInstance;
+      node.segment_index = 0;
+    }
+  }
+  for (const NodeId& voter : status.groups[0].voters) {
+    EXPECT_EQ(make_survival_json(status)["any_domain"], true);
+    status.failed_links.push_back({voter, status.nodes[4].id});
+  }
+  EXPECT_EQ(make_survival_json(status)["obstacles"].value("any_domain", ""),
+            "partition 0 reaches nat only with domain 4");
+}
+
 TEST(StatusJsonTest, SurvivesALossOnlyIfNoStandbyNeedsMoreThanItsCpu) {
   // Three hosts in three domains. Instance 0 has two partitions, and is 60% busy like the others.
-  const auto get_survival = [](std::uint32_t second_standby_host) {
+  const auto get_survival = [](std::uint32_t second_standby_host,
+                               const std::map<std::uint16_t, std::uint16_t>& shares = {}) {
     const auto make_id = [](std::uint32_t host, NodeRole role) {
       return NodeId{1 + 2 * host + (role == NodeRole::kStore ? 0U : 1U), {host + 1, 1}};
     };
@@ -150,11 +175,13 @@ TEST(StatusJsonTest, SurvivesALossOnlyIfNoStandbyNeedsMoreThanItsCpu) {
                               .segment_index = 0,
                               .primary_count = 2,
                               .load_percent = 60});
+      status.nodes.back().partition_shares.value = shares;
     }
     const NodeId active = make_id(0, NodeRole::kInstance);
     for (const std::uint32_t host : {1U, second_standby_host}) {
       status.groups.push_back(
-          {.leader = voters[0],
+          {.group = GroupId::for_partition(status.groups.size()),
+           .leader = voters[0],
            .voters = voters,
            .partition = PartitionReport{
                .segments = {{active, {active, make_id(host, NodeRole::kInstance)}}}}});
@@ -165,6 +192,10 @@ TEST(StatusJsonTest, SurvivesALossOnlyIfNoStandbyNeedsMoreThanItsCpu) {
   EXPECT_EQ(spread["any_host"], true);
   EXPECT_EQ(spread["any_domain"], true);
   EXPECT_EQ(spread["load_percent"]["any_host"], 90);
+
+  const Json uneven = get_survival(2, {{0, 100}, {1, 900}});
+  EXPECT_EQ(uneven["any_host"], false);
+  EXPECT_EQ(uneven["load_percent"]["any_host"], 114);
 
   const Json concentrated = get_survival(1);
   EXPECT_EQ(concentrated["any_host"], false);

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "net/process_report.h"
+
 namespace chainkeeper {
 namespace {
 
@@ -35,6 +37,24 @@ TEST_F(LinkViewTest, ALinkToAWorkerIsOneToItsGateway) {
   registry.record_report(peer, {.role = NodeRole::kGateway, .gateway = {.worker_ids = {worker}}},
                          now);
   EXPECT_TRUE(make_view({worker, LinkFault::kSilent, 1s}).is_cut(store, peer));
+}
+
+TEST_F(LinkViewTest, AStoreNodeThatOnlyAGatewayHearsIsUnreported) {
+  const NodeId replaced{3, store.address};
+  registry.record_report(replaced, {.name = "replaced"}, now - 20s);
+  registry.record_report(store, {.name = "store"}, now - 10s);
+  const auto report_silence = [&](const SocketAddress& address, Duration silence) {
+    registry.record_report(
+        peer,
+        {.role = NodeRole::kGateway, .peer_silences = {{{kAnyIncarnation, address}, silence}}},
+        now);
+    registry.expire_nodes(now);
+    return LinkView(registry);
+  };
+  EXPECT_EQ(report_silence(store.address, 100ms).get_unreported_nodes(), std::set{store});
+  EXPECT_FALSE(report_silence(store.address, 10s).is_unreported(store));
+  EXPECT_FALSE(report_silence(store.address, 100ms).has_unknown_store());
+  EXPECT_TRUE(report_silence({9, 9}, 100ms).has_unknown_store());
 }
 
 }  // namespace

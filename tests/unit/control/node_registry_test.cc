@@ -73,5 +73,18 @@ TEST(NodeRegistryTest, KeepsASilentGatewayBeyondFiveMinutesUntilAnotherRuns) {
   EXPECT_FALSE(registry.get_nodes().contains(silent));
 }
 
+TEST(NodeRegistryLoadTest, DividesANodesLoadByTheRecentCostOfItsPartitions) {
+  NodeRegistry registry(2s);
+  const NodeId instance{1, {1, 1}};
+  MonotonicTime now{100s};
+  for (const auto& [first, second] : {std::pair(0ms, 0ms), {900ms, 0ms}, {1000ms, 300ms}}) {
+    NodeReport report{.role = NodeRole::kInstance};
+    report.partition_busy_times.value = {{0, first}, {5, second}};
+    registry.record_report(instance, report, now += 1s);
+  }
+  EXPECT_EQ(registry.find_live_node(instance)->partition_shares,
+            (std::map<std::uint16_t, double>{{0, 0.25}, {5, 0.75}}));
+}
+
 }  // namespace
 }  // namespace chainkeeper

@@ -80,6 +80,16 @@ TEST_F(AuthenticationTest, RefusesAHelloWithAnAlteredSender) {
   EXPECT_THROW(Handshake({2}, {}, &keys).handle_message(hello), DecodeError);
 }
 
+TEST_F(AuthenticationTest, RefusesAMuchLaterProtocolUnlessItAcceptsAny) {
+  Bytes hello = flatten_message(Handshake({1}, {2}, nullptr).start());
+  hello.at(6) += 2;  // The newest version in the magic.
+  EXPECT_THROW(Handshake({2}, {}, nullptr).handle_message(hello), DecodeError);
+  Handshake acceptor({2}, {}, nullptr);
+  acceptor.accept_any_protocol();
+  acceptor.handle_message(hello);
+  EXPECT_TRUE(acceptor.is_complete());
+}
+
 TEST_F(AuthenticationTest, RefusesAMessageWithAnyAlteredByte) {
   complete_handshake();
   const std::size_t byte_count = encrypt_text("block").size();
