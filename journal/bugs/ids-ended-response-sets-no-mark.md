@@ -6,11 +6,12 @@
 
 **Cause.** The `200` joined only at its end, and that path erased the complete file without marking it.
 
-**Fix.** That path marks the file. The `200`'s own bytes still pass, with an alert at its end; that is open.
+**Fix.** That path marks the file, and a `200` joins as it arrives if its file has a range. The parser's state keeps the file's hash, so a segment of any other `200` costs two lookups and no step.
+The mark also drops `200` responses, unless the client has had no range. A rule that matches in the joined file is decided in the completing response, which would otherwise alert again on its own bytes.
 
-Joining a `200`'s bytes as they arrive, if its file has a range, was built and undone. While the subscriber had any file, each segment of every `200` paid for its whole head, so a long head exhausted the steps and hid
-an ordinary signature. A second `200` also delivered the dropped bytes. A fix needs the file's hash in `BodyState`, and the mark must apply to `200` responses.
+A first version of the join was undone. It parsed the head at each segment while the subscriber had any file, so a long head exhausted the steps and hid an ordinary signature. A second `200` also delivered the dropped bytes.
 
-**Test.** `IdsFileRangeTest.AnEndedResponseThatCompletesASignatureMarksItsFile` and `AnotherFileCostsAWholeResponseNoSteps`. `IdsFileRangeKnownIssueTest` is an expected failure.
+**Test.** In `IdsFileRangeTest`: `AWholeResponseThatCompletesASignatureIsDropped`, `AResponseThatCompletesAFileAndContinuesAlertsOnce`, `AnotherFileCostsAWholeResponseNoSteps`,
+and `NoMixOfWholeAndPartialResponsesDeliversABlockedFile`, which interleaves five kinds of response at random.
 
-**Cost.** None.
+**Cost.** 28 bytes in the parser state of an open `200`. After a blocked range, a new version with the same length and ETag is dropped as long as the mark lasts.

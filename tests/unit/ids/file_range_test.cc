@@ -4,7 +4,6 @@
 #include <random>
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "protocol_expectations.h"
 
@@ -587,14 +586,93 @@ TEST(IdsFileRangeTest, AResumptionJoinsAWholeResponseHoweverThatHasStopped) {
   }
 }
 
-TEST(IdsFileRangeKnownIssueTest, AWholeResponseThatCompletesASignatureIsDropped) {
+TEST(IdsFileRangeTest, AWholeResponseThatCompletesASignatureIsDropped) {
   Detector detector(kRangeDropRule);
   RangeClient client{detector};
   EXPECT_TRUE(client.fetch_range(kRangeFile, 10, 22));
-  Connection connection = client.start_response(kRangeFile, 2);
-  const std::string drop_reason{
-      detector.send(connection.make_next_segment(kIn, kRangeFile.substr(2, 8))).drop_reason};
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(drop_reason, "drop_rule"), "drop_reason");
+  for (const std::size_t first_size : {2, 0}) {
+    Connection connection = client.start_response(kRangeFile, first_size);
+    detector.fail_over();
+    const std::string rest = kRangeFile.substr(first_size, 10 - first_size);
+    EXPECT_EQ(detector.send(connection.make_next_segment(kIn, rest)).drop_reason, "drop_rule");
+  }
+}
+
+TEST(IdsFileRangeTest, AResponseThatCompletesAFileAndContinuesAlertsOnce) {
+  for (const bool is_partial : {false, true}) {
+    Detector detector(make_rule("http", kRangeOptions));
+    RangeClient client{detector};
+    EXPECT_TRUE(client.fetch_range(kRangeFile, 10, 22));
+    client.send_request().write(
+        detector, kIn,
+        is_partial ? client.make_response(kRangeFile, 0, 22) : kWholeFileHead + kRangeFile,
+        /*segment_size=*/1);
+    EXPECT_EQ(detector.take_alerts(), kOneAlert) << is_partial;
+    EXPECT_EQ(detector.count_rows("ids", "partial_files"), 0);
+  }
+}
+
+TEST(IdsFileRangeTest, ACompleteChunkedResponseLeavesNoFile) {
+  Detector detector(kRangeDropRule);
+  Connection connection = RangeClient{detector}.send_request();
+  connection.write(detector, kIn, make_http_message("HTTP/1.1 200 OK\r\n", "harmless", 4), 3);
+  detector.send(connection.make_next_segment(kIn, "", kTcpFin | kTcpAck));
+  EXPECT_EQ(detector.count_rows("ids", "partial_files"), 0);
+}
+
+// An open response, of which the client has the bytes before `offset`.
+struct OpenResponse {
+  Connection connection;
+  std::size_t offset = 0;
+  std::size_t end = 0;
+  bool is_chunked = false;
+};
+
+OpenResponse start_random_response(RangeClient& client, std::size_t missing_offset,
+                                   std::mt19937& random) {
+  OpenResponse response{client.send_request(), 0, kRangeFile.size()};
+  const std::uint32_t kind = random() % 6;
+  std::string head = kind == 0 ? kWholeFileHead : "HTTP/1.1 200 OK\r\n\r\n";
+  if (kind == 2) {
+    head = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n";
+    response.is_chunked = true;
+  } else if (kind > 2) {
+    response.offset = random() % 2 == 0 ? missing_offset : random() % response.end;
+    const std::string range = fmt::format("Content-Range: bytes {}-21/22\r\n", response.offset);
+    head = fmt::format("HTTP/1.1 206 Partial Content\r\n{}{}\r\n",
+                       kind == 3 ? "Content-Type: multipart/byteranges\r\n\r\n--B\r\n" : "", range);
+  }
+  response.connection.write(client.detector, kIn, head);
+  return response;
+}
+
+TEST(IdsFileRangeTest, NoMixOfWholeAndPartialResponsesDeliversABlockedFile) {
+  Detector detector(kRangeDropRule);
+  std::mt19937 random(1);
+  for (std::uint32_t round = 0; round < 1500; ++round) {
+    RangeClient client{.detector = detector, .address = IpAddress::from_ipv4(0x64400100 + round)};
+    std::string received(kRangeFile.size(), '?');
+    std::vector<OpenResponse> responses;
+    for (int step = 0; step < 40; ++step) {
+      if (responses.empty() || random() % 3 == 0)
+        responses.push_back(start_random_response(client, received.find('?'), random));
+      const auto response = responses.begin() + static_cast<int>(random() % responses.size());
+      const std::string part = kRangeFile.substr(response->offset, 1 + random() % 10);
+      const std::string bytes =
+          response->is_chunked ? fmt::format("{:x}\r\n{}\r\n", part.size(), part) : part;
+      const bool is_forwarded =
+          detector.send(response->connection.make_next_segment(kIn, bytes)).is_forwarded;
+      if (is_forwarded) received.replace(response->offset, part.size(), part);
+      ASSERT_NE(received, kRangeFile) << "round " << round << ", step " << step;
+      response->offset += part.size();
+      if (is_forwarded && response->offset < response->end && random() % 3 != 0) continue;
+      if (random() % 2 == 0)
+        detector.send(response->connection.make_next_segment(kIn, "", kTcpFin | kTcpAck));
+      responses.erase(response);
+    }
+  }
+  detector.advance_time(std::chrono::hours(3));
+  EXPECT_EQ(detector.count_expiring_rows(), 0);
 }
 
 TEST(IdsFileRangeTest, AnotherFileCostsAWholeResponseNoSteps) {

@@ -118,8 +118,8 @@ class Detector : public Harness {
   std::size_t count_expiring_rows() const {
     return count_buffer_rows() + count_rows("ids", "flows") + count_rows("ids", "datagrams") +
            count_quota_rows() + count_rows("ids", "partial_file_queues") +
-           count_rows("ids", "handshakes") + count_rows("ids", "identifications") +
-           count_rows("ids", "packet_identifications") +
+           count_rows("ids", "sized_files") + count_rows("ids", "handshakes") +
+           count_rows("ids", "identifications") + count_rows("ids", "packet_identifications") +
            count_rows("ids", "original_packet_identifications");
   }
 };

@@ -84,7 +84,7 @@ void BodyInspector::inspect_texts(std::uint32_t stream_id, HttpMessage* message,
     body_ = find_body(stream_id, is_raw);
     if (body_ == nullptr || (message == nullptr && bytes.empty() && !part.is_last)) continue;
     message_ = message;
-    inspect_part({bytes, part.is_last, part.range});
+    inspect_part({bytes, part.is_last, part.range, {}, part.is_interrupted});
   }
 }
 
@@ -96,7 +96,7 @@ Range BodyInspector::get_stored_range() const {
 void BodyInspector::inspect_part(BodyPart part) {
   // The last part of a complete body with a length has bytes.
   if (part.is_last && part.bytes.empty() && range_handler_ != nullptr && !stream_.is_to_server())
-    range_handler_->join_ended_response(stream_, *body_, part.range);
+    range_handler_->join_ended_response(stream_, *body_, part);
   const std::size_t first_match_index = matcher_.get_matches().size();
   if (!body_->is_decided && !match_part(part)) return;
   if (range_handler_ != nullptr && !body_->is_raw && !stream_.is_to_server()) {
@@ -112,6 +112,9 @@ void BodyInspector::inspect_part(BodyPart part) {
     if (!body_->is_raw) {
       std::erase_if(stream_.byterange_cursors, [&](const ByterangeCursor& cursor) {
         return cursor.stream_id == body_->stream_id;
+      });
+      std::erase_if(stream_.whole_responses, [&](const WholeResponse& response) {
+        return response.stream_id == body_->stream_id;
       });
     }
     stream_.erase_log(body_->log);
@@ -156,14 +159,29 @@ bool BodyInspector::match_part(BodyPart& part) {
   return true;
 }
 
+// Returns whether `part` of a 200 response may complete ranges. A body that has all inspected bytes
+// in its first part needs none.
+bool BodyInspector::continues_ranges(const BodyPart& part) {
+  std::vector<WholeResponse>& responses = stream_.whole_responses;
+  if (body_->log.size == 0 && !body_->is_decided) {
+    if (const std::uint64_t file_hash = range_handler_->hash_whole_response(*message_))
+      responses.push_back({body_->stream_id, file_hash});
+  }
+  const auto response = std::ranges::find(responses, body_->stream_id, &WholeResponse::stream_id);
+  return response != responses.end() && !part.bytes.empty() &&
+         range_handler_->has_ranges(response->file_hash);
+}
+
 void BodyInspector::report_range(const BodyPart& part, std::size_t first_match_index) {
-  if ((!body_->is_partial && matcher_.get_matches().size() == first_match_index) ||
+  if ((!body_->is_partial && !continues_ranges(part) &&
+       matcher_.get_matches().size() == first_match_index) ||
       !stream_.get_inspection().has_packet || load_message() == nullptr) {
     return;
   }
   if (message_->has_byteranges()) return report_byteranges(part, first_match_index);
   if (const std::optional<ContentRange> content = message_->find_content_range()) {
     range_handler_->inspect_part(
+        stream_, *body_,
         {*message_, *content, content->range.begin + get_stored_range().get_size(), part.bytes,
          part.range, first_match_index, body_->is_partial != 0, content->range.begin == 0});
   }
@@ -186,7 +204,8 @@ void BodyInspector::report_byteranges(const BodyPart& part, std::size_t first_ma
                                                                        : kStepsPerByterangeLine)) {
     if (cursor->is_in_data != 0) {
       const std::string_view data = take_bytes(rest, cursor->range.end - cursor->file_offset);
-      range_handler_->inspect_part({*message_,
+      range_handler_->inspect_part(stream_, *body_,
+                                   {*message_,
                                     {cursor->range, cursor->file_size},
                                     cursor->file_offset,
                                     data,
@@ -211,16 +230,8 @@ void BodyInspector::report_byteranges(const BodyPart& part, std::size_t first_ma
 
 // A rule alerts once per message.
 void BodyInspector::skip_in_other_text(const PendingRule& matched) {
-  const BodyState* other = find_body(body_->stream_id, !body_->is_raw);
-  if (other == nullptr) return;
-  std::vector<PendingRule>& list = stream_.pending_rules;
-  auto pending = std::ranges::find_if(list, [&](const PendingRule& listed) {
-    return listed.rule_key == matched.rule_key && listed.log_index == other->log.index;
-  });
-  if (pending == list.end()) {
-    pending = list.insert(pending, {.rule_key = matched.rule_key, .log_index = other->log.index});
-  }
-  pending->status = PendingRule::kDecided;
+  if (const BodyState* other = find_body(body_->stream_id, !body_->is_raw))
+    stream_.decide_rule(matched.rule_key, *other);
 }
 
 // Extends the text, and sets text_suffix_. The body ends early at its limit or a decoding error.

@@ -20,9 +20,14 @@ namespace chainkeeper::ids {
 struct BodyPart {
   std::string_view bytes;  // Without the transfer coding.
   bool is_last = false;
-  Range range;                 // Its stream positions.
-  std::string_view raw_bytes;  // In HTTP/1: those at `range`.
+  Range range;                  // Its stream positions.
+  std::string_view raw_bytes;   // In HTTP/1: those at `range`.
+  bool is_interrupted = false;  // A close or a reset makes it the last part.
 };
+
+inline BodyPart make_interrupted_part(Range range) {
+  return {.is_last = true, .range = range, .is_interrupted = true};
+}
 
 // Bytes of a response, as a part of its file.
 struct RangePart {
@@ -40,11 +45,19 @@ class RangeHandler {
  public:
   virtual ~RangeHandler() = default;
 
-  // For each part of a partial response, and for those of other responses that have a match.
-  virtual void inspect_part(const RangePart& part) = 0;
+  // Returns 0 unless `response` has status 200, and ranges can join it.
+  virtual std::uint64_t hash_whole_response(const HttpMessage& response) = 0;
 
-  // For a response of `stream` that is not partial, and may end before its announced length.
-  virtual void join_ended_response(ParserStream& stream, const BodyState& body, Range range) = 0;
+  // Returns whether the client may have ranges of the file with that hash.
+  virtual bool has_ranges(std::uint64_t file_hash) = 0;
+
+  // For each part of a partial response, and for those of other responses that have a match or
+  // ranges. `body`, which is in `stream`, has the earlier parts.
+  virtual void inspect_part(ParserStream& stream, const BodyState& body, RangePart part) = 0;
+
+  // For the last part of a response that is not partial, and may end before its file does.
+  virtual void join_ended_response(ParserStream& stream, const BodyState& body,
+                                   const BodyPart& part) = 0;
 };
 
 // Offsets count in the *text* of a message: its head, followed by its decoded body. If an HTTP/1
@@ -73,6 +86,7 @@ class BodyInspector {
   void inspect_texts(std::uint32_t stream_id, HttpMessage* message, const BodyPart& part);
   void inspect_part(BodyPart part);
   bool match_part(BodyPart& part);
+  bool continues_ranges(const BodyPart& part);
   void report_range(const BodyPart& part, std::size_t first_match_index);
   void report_byteranges(const BodyPart& part, std::size_t first_match_index);
   Range get_stored_range() const;

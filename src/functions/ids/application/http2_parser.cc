@@ -45,8 +45,7 @@ void Http2Parser::parse_bytes(std::string_view& bytes) {
 void Http2Parser::finish_stream() {
   const Position end = stream_.get_position({});
   while (!stream_.bodies.empty() && !stream_.has_failed()) {
-    inspector_.continue_body(stream_.bodies.front().stream_id,
-                             {.is_last = true, .range = {end, end}});
+    inspector_.continue_body(stream_.bodies.front().stream_id, make_interrupted_part({end, end}));
   }
 }
 
@@ -78,7 +77,7 @@ void Http2Parser::parse_payload(std::string_view& bytes) {
   const std::string_view payload = take_bytes(bytes, range.get_size());
   if (type == kDataFrame) parse_data(payload, range);
   if (type == kResetFrame) {
-    inspector_.continue_body(state_.number, {.is_last = true, .range = range});
+    inspector_.continue_body(state_.number, make_interrupted_part(range));
     if (range.end == state_.end_position) inspector_.cancel_peer_stream(state_.number);
   }
 }

@@ -94,7 +94,7 @@ void HttpInspector::finish_cancelled_streams(std::uint32_t stream_id, Position p
         stream_.bodies.size() >= Log::kIndexCount - kFirstBodyLogIndex &&
         std::ranges::count(stream_.bodies, cancelled.stream_id, &BodyState::stream_id) != 0;
     if (!has_ended && !is_evicted) return false;
-    continue_body(cancelled.stream_id, {.is_last = true, .range = {position, position}});
+    continue_body(cancelled.stream_id, make_interrupted_part({position, position}));
     return true;
   });
 }

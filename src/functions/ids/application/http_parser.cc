@@ -72,7 +72,7 @@ void HttpParser::finish_stream() {
   std::string_view no_bytes;
   const Position end = stream_.get_position(no_bytes);
   if (state_.input.size == 0) {
-    inspector_.continue_body(0, {.is_last = true, .range = {end, end}});
+    inspector_.continue_body(0, make_interrupted_part({end, end}));
   } else if (const auto head = stream_.collect_bytes(state_.input, no_bytes, state_.input.size)) {
     start_message(*head, no_bytes, /*is_closed=*/true);
   }

@@ -100,6 +100,7 @@ void ParserStream::decode_state() {
   decode_state_list(reader, pending_rules);
   decode_state_list(reader, byterange_cursors);
   decode_state_list(reader, cancelled_streams);
+  decode_state_list(reader, whole_responses);
 }
 
 void ParserStream::encode_state() {
@@ -114,9 +115,10 @@ void ParserStream::encode_state() {
   encode_state_list(requests, new_blob_);
   encode_state_list(pending_rules, new_blob_);
   // A missing list is decoded as an empty one.
-  if (byterange_cursors.empty() && cancelled_streams.empty()) return;
+  if (byterange_cursors.empty() && cancelled_streams.empty() && whole_responses.empty()) return;
   encode_state_list(byterange_cursors, new_blob_);
   encode_state_list(cancelled_streams, new_blob_);
+  if (!whole_responses.empty()) encode_state_list(whole_responses, new_blob_);
 }
 
 bool ParserStream::passes_flow_tests(const Rule& rule, Position end) {
@@ -133,6 +135,15 @@ bool ParserStream::passes_flow_tests(const Rule& rule, Position end) {
   return variables_.passes_tests(rule);
 }
 
+void ParserStream::decide_rule(std::uint64_t rule_key, const BodyState& body) {
+  auto pending = std::ranges::find_if(pending_rules, [&](const PendingRule& listed) {
+    return listed.rule_key == rule_key && listed.log_index == body.log.index;
+  });
+  if (pending == pending_rules.end())
+    pending = pending_rules.insert(pending, {.rule_key = rule_key, .log_index = body.log.index});
+  pending->status = PendingRule::kDecided;
+}
+
 void ParserStream::start_parser(Parser parser) {
   erase_log(state.input);
   erase_log(state.message);
@@ -141,6 +152,7 @@ void ParserStream::start_parser(Parser parser) {
   bodies.clear();
   pending_rules.clear();
   byterange_cursors.clear();
+  whole_responses.clear();
   saved_bytes.clear();
   if (parser != Parser::kDetection && parser != Parser::kHttp && parser != Parser::kHttp2) {
     requests.clear();

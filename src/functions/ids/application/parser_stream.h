@@ -84,6 +84,12 @@ struct ByterangeCursor {
   Position file_size = 0;
 };
 
+// The file of a 200 response whose body is being inspected, so that no part needs its head.
+struct WholeResponse {
+  std::uint64_t stream_id = 0;
+  std::uint64_t file_hash = 0;
+};
+
 // An HTTP/2 stream that the receiver has reset. Its sender continues until it has read that frame.
 struct CancelledStream {
   std::uint32_t stream_id = 0;
@@ -136,6 +142,9 @@ class ParserStream {
   // Tests the flow's variables with the changes of the packet's matches up to the position `end`.
   bool passes_flow_tests(const Rule& rule, Position end);
 
+  // Keeps a rule from matching in the rest of `body`.
+  void decide_rule(std::uint64_t rule_key, const BodyState& body);
+
   // Discards the state of the previous parser. Parser::kNone leaves only raw inspection.
   void start_parser(Parser parser);
   void stop_dns_parser();
@@ -171,6 +180,7 @@ class ParserStream {
   std::vector<PendingRule> pending_rules;
   std::vector<ByterangeCursor> byterange_cursors;
   std::vector<CancelledStream> cancelled_streams;
+  std::vector<WholeResponse> whole_responses;
   std::string requests;     // In a server's stream: see request_list.h.
   std::string saved_bytes;  // The bytes that detection has seen, or an HPACK dynamic table.
 

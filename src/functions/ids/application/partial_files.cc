@@ -38,18 +38,20 @@ PartialFiles::PartialFiles(TableSetup& setup, QuotaTable& quotas, BufferStore& b
     : quotas_(quotas),
       buffers_(buffers),
       files_(setup, "partial_files"),
-      queues_(setup, "partial_file_queues") {
+      queues_(setup, "partial_file_queues"),
+      sized_files_(setup, "sized_files"),
+      has_previous_state_version_(setup.has_previous_state_version()) {
   files_.set_group_function([](const Key& key) { return key.subscriber; });
   files_.set_expiry_handler([this](Row row, Context& /*context*/) { erase_file(row); });
 }
 
-PartialFiles::Row PartialFiles::find_or_create_file(const Inspection& inspection,
-                                                    std::uint64_t file_hash,
+PartialFiles::Row PartialFiles::find_or_create_file(const Inspection& inspection, const FileId& id,
                                                     bool is_interrupted_download) {
   const FlowKey& flow = inspection.packet.flow;
-  const Key key{get_host_id(flow.local_address), file_hash};
+  const Key key{get_host_id(flow.local_address), id.hash};
   if (const Row row = files_.find(key)) {
     if (!is_interrupted_download) row->is_interrupted_download = 0;
+    index_file(row, id);
     restart_timeout(inspection, row);
     return row;
   }
@@ -58,12 +60,22 @@ PartialFiles::Row PartialFiles::find_or_create_file(const Inspection& inspection
   *row = {buffers_.create_allocation(pool), flow.local_address, flow.remote_address};
   row->is_interrupted_download = is_interrupted_download ? 1 : 0;
   if (reclaim_bytes(row, 0) && quotas_.charge(flow, pool, Resource::kFileBytes, kFileRowBytes)) {
+    index_file(row, id);
     requeue_file(row);
     return row;
   }
   queues_.remove_owner(row->make_accounts(), row->allocation.id);
   row.erase();
   return {};
+}
+
+void PartialFiles::index_file(const Row& row, const FileId& id) {
+  if (row->is_interrupted_download != 0 || row->unsized_hash != 0 || id.size == kUnbounded ||
+      has_previous_state_version_) {
+    return;
+  }
+  row->unsized_hash = id.unsized_hash;
+  *sized_files_.find_or_insert({row.get_key().subscriber, id.unsized_hash}) = id;
 }
 
 void PartialFiles::restart_timeout(const Inspection& inspection, const Row& row) {
@@ -125,6 +137,11 @@ void PartialFiles::erase_bytes(const Row& row) {
 }
 
 void PartialFiles::erase_file(const Row& row) {
+  const Key key = row.get_key();
+  if (const auto sized_file = sized_files_.find({key.subscriber, row->unsized_hash});
+      sized_file && sized_file->hash == key.file_hash) {
+    sized_file.erase();
+  }
   queues_.remove_owner(row->make_accounts(), row->allocation.id);
   erase_bytes(row);
   quotas_.charge(row->make_quota_key(), row->allocation.get_pool(), Resource::kFileBytes,

@@ -9,6 +9,12 @@
 
 namespace chainkeeper::ids {
 
+struct FileId {
+  std::uint64_t hash = 0;
+  std::uint64_t unsized_hash = 0;  // The hash of a response that announces no length.
+  Position size = 0;
+};
+
 // The held bytes of the file's owner have their file offsets as positions.
 struct PartialFile {
   Allocation allocation;
@@ -18,8 +24,12 @@ struct PartialFile {
       0;  // If set, the file has no bytes and its ranges are dropped.
   // If not 0, it has only bytes of 200 responses, which are rarely resumed. Invariant: such a file
   // is evicted first, and evicts no other kind.
-  std::uint64_t is_interrupted_download = 0;
-  std::uint64_t reserved = 0;
+  std::uint32_t is_interrupted_download = 0;
+  // If not 0, the client has only a prefix, so the mark need not drop a 200 response.
+  std::uint32_t is_marked_without_ranges = 0;
+  std::uint64_t unsized_hash = 0;  // Set once the file is indexed by it.
+
+  bool has_ranges() const { return is_interrupted_download == 0 && is_marked_without_ranges == 0; }
 
   FlowKey make_quota_key() const {
     return {.local_address = local_address, .remote_address = remote_address};
@@ -49,8 +59,13 @@ class PartialFiles {
     return files_.find({get_host_id(inspection.packet.flow.local_address), file_hash});
   }
 
+  // Returns the latest file of ranges with this FileId::unsized_hash, or null.
+  const FileId* find_sized_file(const Inspection& inspection, std::uint64_t unsized_hash) const {
+    return sized_files_.peek({get_host_id(inspection.packet.flow.local_address), unsized_hash});
+  }
+
   // Restarts the file's timeout. Returns no row if the quota has no room.
-  Row find_or_create_file(const Inspection& inspection, std::uint64_t file_hash,
+  Row find_or_create_file(const Inspection& inspection, const FileId& id,
                           bool is_interrupted_download = false);
 
   // Erases other files, the longest idle first, until the quotas have room for
@@ -63,6 +78,7 @@ class PartialFiles {
   void release_subscriber(const HostRange& hosts);
 
  private:
+  void index_file(const Row& row, const FileId& id);
   void requeue_file(const Row& row);
   void reclaim_shared_account(const Row& row, QuotaTable::Scope scope);
 
@@ -70,6 +86,8 @@ class PartialFiles {
   BufferStore& buffers_;
   Table<Key, PartialFile> files_;
   EvictionQueues<Key> queues_;
+  Table<Key, FileId> sized_files_;   // Each row names one of files_.
+  bool has_previous_state_version_;  // Its programs would erase a file without that row.
 };
 
 }  // namespace chainkeeper::ids

@@ -19,15 +19,6 @@ constexpr std::int64_t kStepsPerFileRange = 2;
 constexpr std::int64_t kStepsPerSearchedFlow = 2;
 constexpr std::int64_t kStepsPerLoadedFlow = 50;
 
-// The server's address is left out, since a host may have several.
-std::uint64_t hash_file(const Packet& packet, const HttpMessage& response, Position file_size) {
-  const std::string_view etag = response.get_headers().find_value("etag").value_or("");
-  const std::array<std::uint64_t, 4> fields{
-      hash_request_url(response.get_request_details()), packet.get_source_port(),
-      static_cast<std::uint64_t>(packet.direction), static_cast<std::uint64_t>(file_size)};
-  return XXH3_64bits_withSeed(etag.data(), etag.size(), XXH3_64bits(fields.data(), sizeof(fields)));
-}
-
 bool drops_each_match(const Rule& rule) {
   return rule.action == Action::kDrop && !rule.has_shared_condition();
 }
@@ -61,7 +52,38 @@ RangeInspector::RangeInspector(TableSetup& setup, const Settings& settings, cons
       bodies_(settings, rules, matcher, transactions_, stream_),
       other_stream_(buffers, matcher, counters) {}
 
-void RangeInspector::inspect_part(const RangePart& part) {
+// The server's address is left out, since a host may have several.
+FileId RangeInspector::identify_file(const HttpMessage& response, Position file_size) const {
+  const Packet& packet = matcher_.get_inspection().packet;
+  const std::string_view etag = response.get_headers().find_value("etag").value_or("");
+  const std::uint64_t url_hash = hash_request_url(response.get_request_details());
+  const auto hash_file = [&](Position size) {
+    const std::array<std::uint64_t, 4> fields{url_hash, packet.get_source_port(),
+                                              static_cast<std::uint64_t>(packet.direction),
+                                              static_cast<std::uint64_t>(size)};
+    return XXH3_64bits_withSeed(etag.data(), etag.size(),
+                                XXH3_64bits(fields.data(), sizeof(fields)));
+  };
+  return {hash_file(file_size), hash_file(kUnbounded), file_size};
+}
+
+std::uint64_t RangeInspector::hash_whole_response(const HttpMessage& response) {
+  const std::optional<ContentRange> content = response.find_content_range();
+  if (!content || settings_.has_previous_state_version ||
+      hash_request_url(response.get_request_details()) == 0) {
+    return 0;
+  }
+  return identify_file(response, content->file_size).hash;
+}
+
+bool RangeInspector::has_ranges(std::uint64_t file_hash) {
+  const Inspection& inspection = matcher_.get_inspection();
+  const FileId* sized_file = files_.find_sized_file(inspection, file_hash);
+  const Row file = files_.find_file(inspection, sized_file ? sized_file->hash : file_hash);
+  return file && file->has_ranges() && !settings_.has_previous_state_version;
+}
+
+void RangeInspector::inspect_part(ParserStream& stream, const BodyState& body, RangePart part) {
   Inspection& inspection = matcher_.get_inspection();
   if (!inspection.has_row() || hash_request_url(part.response.get_request_details()) == 0) return;
   stream_.load_empty_state(inspection);
@@ -71,50 +93,93 @@ void RangeInspector::inspect_part(const RangePart& part) {
       !stream_.charge_copied_bytes(std::ssize(part.response.get_head()))) {
     return;
   }
-  const auto hash_with_size = [&](Position file_size) {
-    return hash_file(inspection.packet, part.response, file_size);
-  };
-  const std::uint64_t file_hash = hash_with_size(part.content.file_size);
+  FileId id = identify_file(part.response, part.content.file_size);
+  if (const FileId* sized_file = files_.find_sized_file(inspection, id.hash);
+      sized_file != nullptr && !part.is_partial) {
+    id = *sized_file;
+    part.content.file_size = id.size;
+  }
   const bool was_over_limit = inspection.is_over_limit;
+  const bool is_joined = part.is_partial || has_ranges(id.hash);
   const Rule* dropping_rule = find_dropping_rule(part.first_match_index);
+  joined_rule_hashes_.clear();
   // The dropped response may have been a 200 without a length.
-  if (dropping_rule == nullptr && part.is_partial && !repeat_drop(file_hash, part) &&
-      !repeat_drop(hash_with_size(kUnbounded), part)) {
-    join_open_responses(file_hash, part);
-    join_part(file_hash, part);
+  if (dropping_rule == nullptr && is_joined && !repeat_drop(id.hash, part) &&
+      !(part.is_partial && repeat_drop(id.unsized_hash, part))) {
+    if (part.is_partial) {
+      join_earlier_responses(id, part);
+      join_part(id, part);
+    } else {
+      join_whole_part(id, stream, body, part);
+    }
     dropping_rule = find_dropping_rule(part.first_match_index);
   }
-  if (dropping_rule != nullptr) mark_file(file_hash, *dropping_rule);
+  // The rest of the response may have the same occurrence.
+  for (const std::uint64_t rule_hash : joined_rule_hashes_)
+    stream.decide_rule(rule_hash & kRuleKeyMask, body);
+  if (dropping_rule != nullptr) mark_file(id, *dropping_rule, is_joined);
   // The response is still inspected by itself at a file's limit, so `limit_action` does not apply.
   inspection.is_over_limit = was_over_limit || inspection.has_skipped_work;
 }
 
-void RangeInspector::join_ended_response(ParserStream& stream, const BodyState& body, Range range) {
+void RangeInspector::join_whole_part(const FileId& id, ParserStream& stream, const BodyState& body,
+                                     RangePart part) {
+  const Row file = files_.find_file(matcher_.get_inspection(), id.hash);
+  if (!file) return;
+  if (load_prefix_size(file) < part.offset) {
+    if (!load_stored_bytes(stream, body, part.offset)) return;
+    part.bytes = response_bytes_.append(part.bytes);
+    part.offset = 0;
+  }
+  join_part(id, part);
+  response_matches_.clear();
+}
+
+void RangeInspector::join_ended_response(ParserStream& stream, const BodyState& body,
+                                         const BodyPart& part) {
   Inspection& inspection = matcher_.get_inspection();
   if (!inspection.has_row() || settings_.has_previous_state_version) return;
   const std::optional<ContentRange> content = load_incomplete_response(stream, body);
-  if (!content) return;
-  const std::uint64_t file_hash = hash_file(inspection.packet, response_, content->file_size);
-  const Row file = files_.find_file(inspection, file_hash);
+  if (!content || (content->file_size == kUnbounded && !part.is_interrupted)) return;
+  const FileId id = identify_file(response_, content->file_size);
+  const Row file = files_.find_file(inspection, id.hash);
   if (file && file->dropping_rule_hash != 0) return;
   const bool was_over_limit = inspection.is_over_limit;
   stream_.load_empty_state(inspection);
   const std::size_t first_match_index = matcher_.get_matches().size();
-  join_stored_bytes(file_hash, stream, body, *content, settings_.body_depth, range,
-                    /*is_resumed=*/false);
-  if (const Rule* rule = find_dropping_rule(first_match_index)) mark_file(file_hash, *rule);
+  if (load_stored_bytes(stream, body, settings_.body_depth))
+    join_prefix(id, response_, part.range, /*is_resumed=*/false);
+  if (const Rule* rule = find_dropping_rule(first_match_index))
+    mark_file(id, *rule, /*has_ranges=*/true);
   inspection.is_over_limit = was_over_limit || inspection.has_skipped_work;
 }
 
-// A client can resume a response whose connection is silent, or which only the client has closed.
-void RangeInspector::join_open_responses(std::uint64_t file_hash, const RangePart& part) {
-  const Inspection& inspection = matcher_.get_inspection();
-  const Packet& packet = inspection.packet;
-  if (part.offset != part.content.range.begin || part.offset == 0 || part.bytes.empty() ||
+// At the start of a range, joins the bytes before it that only 200 responses have.
+void RangeInspector::join_earlier_responses(const FileId& id, const RangePart& part) {
+  if (part.offset != part.content.range.begin || part.bytes.empty() ||
       part.offset >= settings_.body_depth || settings_.has_previous_state_version ||
-      part.response.has_byteranges() || has_file_prefix(file_hash, part.offset)) {
+      load_prefix_size(files_.find_file(matcher_.get_inspection(), id.hash)) >= part.offset) {
     return;
   }
+  if (id.size != kUnbounded) join_unsized_file(id, part);
+  join_open_responses(id, part);
+}
+
+void RangeInspector::join_unsized_file(const FileId& id, const RangePart& part) {
+  const Row file = files_.find_file(matcher_.get_inspection(), id.unsized_hash);
+  const Position size = std::min(load_prefix_size(file), part.offset);
+  if (size == 0 || !stream_.charge_copied_bytes(size)) return;
+  const FlowKey quota_key = file->make_quota_key();
+  response_bytes_.resize(size);
+  buffers_.copy_held(file->get_owner(quota_key), held_, {0, size}, response_bytes_.data());
+  buffers_.load(file->get_owner(quota_key), BlobKind::kReportedMatches, response_matches_);
+  join_prefix(id, part.response, part.stream_range, /*is_resumed=*/true);
+}
+
+// A client can resume a response whose connection is silent, or which only the client has closed.
+void RangeInspector::join_open_responses(const FileId& id, const RangePart& part) {
+  const Inspection& inspection = matcher_.get_inspection();
+  const Packet& packet = inspection.packet;
   std::vector<std::pair<FlowKey, Flow>> candidates;
   flows_.visit_tcp_flows(get_subscriber(packet), [&](const FlowKey& key, const Flow& flow) {
     matcher_.add_parser_steps(kStepsPerSearchedFlow);
@@ -138,20 +203,23 @@ void RangeInspector::join_open_responses(std::uint64_t file_hash, const RangePar
     }
     for (const BodyState& body : other_stream_.bodies) {
       const std::optional<ContentRange> content = load_incomplete_response(other_stream_, body);
-      if (content && hash_file(packet, response_, content->file_size) == file_hash)
-        join_stored_bytes(file_hash, other_stream_, body, *content, part.offset, part.stream_range,
-                          /*is_resumed=*/true);
+      if (!content) continue;
+      const std::uint64_t hash = identify_file(response_, content->file_size).hash;
+      if ((hash == id.hash || hash == id.unsized_hash) &&
+          load_stored_bytes(other_stream_, body, part.offset)) {
+        join_prefix(id, response_, part.stream_range, /*is_resumed=*/true);
+      }
     }
   }
 }
 
-bool RangeInspector::has_file_prefix(std::uint64_t file_hash, Position end) {
-  const Row file = files_.find_file(matcher_.get_inspection(), file_hash);
-  if (!file) return false;
+// Sets held_, if there is a `file`.
+Position RangeInspector::load_prefix_size(const Row& file) {
+  if (!file) return 0;
   const FlowKey quota_key = file->make_quota_key();
   buffers_.load(file->get_owner(quota_key), BlobKind::kHeldRanges, held_.intervals);
   const Range* prefix = held_.find(0);
-  return prefix != nullptr && prefix->end >= end;
+  return prefix != nullptr ? prefix->end : 0;
 }
 
 // Sets response_. Returns nothing unless `body` has some, but not all, bytes of a 200 response.
@@ -166,19 +234,18 @@ std::optional<ContentRange> RangeInspector::load_incomplete_response(ParserStrea
   response_.parse_head(response_head_, /*is_request=*/false);
   response_.set_request_details(RequestList(stream.requests).find_details(body.stream_id));
   const std::optional<ContentRange> content = response_.find_content_range();
-  const bool is_incomplete = content && content->file_size != kUnbounded &&
-                             Position{body.log.size} - body.head_size < content->file_size;
+  const bool is_incomplete =
+      content && Position{body.log.size} - body.head_size < content->file_size;
   if (!is_incomplete || hash_request_url(response_.get_request_details()) == 0) return std::nullopt;
   return content;
 }
 
-// Joins at most `max_size` bytes of response_, which `body` describes.
-void RangeInspector::join_stored_bytes(std::uint64_t file_hash, ParserStream& stream,
-                                       const BodyState& body, const ContentRange& content,
-                                       Position max_size, Range stream_range, bool is_resumed) {
+// Sets response_bytes_ to at most `max_size` bytes of `body`, and sets response_matches_.
+bool RangeInspector::load_stored_bytes(ParserStream& stream, const BodyState& body,
+                                       Position max_size) {
   response_bytes_.clear();
   const Range stored{body.head_size, std::min<Position>(body.log.size, body.head_size + max_size)};
-  if (!stream.read_log(body.log, stored, response_bytes_)) return;
+  if (!stream.read_log(body.log, stored, response_bytes_)) return false;
   // A decided rule has had its alert, or these bytes rule it out. A drop has marked the file.
   for (const PendingRule& pending : stream.pending_rules) {
     if (pending.log_index != body.log.index || pending.status != PendingRule::kDecided) continue;
@@ -187,8 +254,19 @@ void RangeInspector::join_stored_bytes(std::uint64_t file_hash, ParserStream& st
     response_matches_.push_back(
         {rules_.get_rule(*rule_index).text_hash, stream.get_inspection().flow.allocation.id});
   }
-  join_part(file_hash, {response_, content, 0, response_bytes_, stream_range,
-                        matcher_.get_matches().size(), /*is_partial=*/is_resumed});
+  return true;
+}
+
+// Joins response_bytes_.
+void RangeInspector::join_prefix(const FileId& id, HttpMessage& response, Range stream_range,
+                                 bool is_resumed) {
+  join_part(id, {response,
+                 {{0, id.size}, id.size},
+                 0,
+                 response_bytes_,
+                 stream_range,
+                 matcher_.get_matches().size(),
+                 /*is_partial=*/is_resumed});
   response_matches_.clear();
 }
 
@@ -210,11 +288,12 @@ const Rule* RangeInspector::find_dropping_rule(std::size_t first_match_index) {
   return dropping_rule;
 }
 
-void RangeInspector::mark_file(std::uint64_t file_hash, const Rule& rule) {
+void RangeInspector::mark_file(const FileId& id, const Rule& rule, bool has_ranges) {
   Inspection& inspection = matcher_.get_inspection();
-  const Row file = files_.find_or_create_file(inspection, file_hash);
+  const Row file = files_.find_or_create_file(inspection, id);
   if (!file) return inspection.record_limit(&Counters::buffer_limit_hits);
   files_.erase_bytes(file);
+  if (file->dropping_rule_hash == 0) file->is_marked_without_ranges = has_ranges ? 0 : 1;
   file->dropping_rule_hash = rule.text_hash;
 }
 
@@ -240,17 +319,17 @@ bool RangeInspector::repeat_drop(std::uint64_t file_hash, const RangePart& part)
   return true;
 }
 
-void RangeInspector::join_part(std::uint64_t file_hash, RangePart part) {
+void RangeInspector::join_part(const FileId& id, RangePart part) {
   Inspection& inspection = matcher_.get_inspection();
   const Position limit = std::min(part.content.file_size, settings_.body_depth);
   if (part.offset >= limit || part.bytes.empty()) return;
   part.bytes = part.bytes.substr(0, limit - part.offset);
   // A response that has delivered all inspected bytes has had the file's matches.
   if (part.is_body_prefix && part.offset + std::ssize(part.bytes) == limit) {
-    if (const Row file = files_.find_file(inspection, file_hash)) files_.erase_file(file);
+    if (const Row file = files_.find_file(inspection, id.hash)) files_.erase_file(file);
     return;
   }
-  const Row file = files_.find_or_create_file(inspection, file_hash,
+  const Row file = files_.find_or_create_file(inspection, id,
                                               /*is_interrupted_download=*/!part.is_partial);
   if (!file) return inspection.record_limit(&Counters::buffer_limit_hits);
   const FlowKey quota_key = file->make_quota_key();
@@ -318,6 +397,7 @@ void RangeInspector::match_file(const RangePart& part) {
     const Rule& rule = matcher_.get_rule(matches[index]);
     const auto earlier = std::ranges::find(part_matches_, rule.text_hash, &PartMatch::rule_hash);
     if (earlier == part_matches_.end()) {
+      if (is_effective(matches[index])) joined_rule_hashes_.push_back(rule.text_hash);
       ++index;
     } else if (earlier->flow_id != flow_id && rule.action != Action::kDrop) {
       matches[index++].repetition = Repetition::kReported;

@@ -3,8 +3,8 @@
 // A file is identified by its subscriber, host, port, URL, length and ETag, and its result depends
 // only on the parts with that key. Each response is also a body of its own.
 //
-// Most 200 responses complete, so the stored bytes of one join their file only once it has ended
-// early, or a range resumes it.
+// Most 200 responses complete, so the bytes of one join their file only once it has ended early, or
+// the file has a range. One without a length joins the files of any length.
 #pragma once
 
 #include <cstdint>
@@ -27,8 +27,11 @@ class RangeInspector : public RangeHandler {
                  QuotaTable& quotas, BufferStore& buffers, FlowTable& flows, Matcher& matcher,
                  ProtocolCounters& counters);
 
-  void inspect_part(const RangePart& part) override;
-  void join_ended_response(ParserStream& stream, const BodyState& body, Range range) override;
+  std::uint64_t hash_whole_response(const HttpMessage& response) override;
+  bool has_ranges(std::uint64_t file_hash) override;
+  void inspect_part(ParserStream& stream, const BodyState& body, RangePart part) override;
+  void join_ended_response(ParserStream& stream, const BodyState& body,
+                           const BodyPart& part) override;
   void release_subscriber(const HostRange& hosts) { files_.release_subscriber(hosts); }
 
  private:
@@ -42,15 +45,19 @@ class RangeInspector : public RangeHandler {
 
   bool is_effective(const Match& match);
   const Rule* find_dropping_rule(std::size_t first_match_index);
-  void mark_file(std::uint64_t file_hash, const Rule& rule);
+  FileId identify_file(const HttpMessage& response, Position file_size) const;
+  void mark_file(const FileId& id, const Rule& rule, bool has_ranges);
   bool repeat_drop(std::uint64_t file_hash, const RangePart& part);
-  void join_part(std::uint64_t file_hash, RangePart part);
-  void join_open_responses(std::uint64_t file_hash, const RangePart& part);
-  bool has_file_prefix(std::uint64_t file_hash, Position end);
+  void join_part(const FileId& id, RangePart part);
+  void join_whole_part(const FileId& id, ParserStream& stream, const BodyState& body,
+                       RangePart part);
+  void join_earlier_responses(const FileId& id, const RangePart& part);
+  void join_unsized_file(const FileId& id, const RangePart& part);
+  void join_open_responses(const FileId& id, const RangePart& part);
+  Position load_prefix_size(const Row& file);
   std::optional<ContentRange> load_incomplete_response(ParserStream& stream, const BodyState& body);
-  void join_stored_bytes(std::uint64_t file_hash, ParserStream& stream, const BodyState& body,
-                         const ContentRange& content, Position max_size, Range stream_range,
-                         bool is_resumed);
+  bool load_stored_bytes(ParserStream& stream, const BodyState& body, Position max_size);
+  void join_prefix(const FileId& id, HttpMessage& response, Range stream_range, bool is_resumed);
   bool store_part(const Row& file, const BufferOwner& owner, const RangePart& part);
   void match_file(const RangePart& part);
 
@@ -76,6 +83,7 @@ class RangeInspector : public RangeHandler {
   RangeSet held_;
   std::vector<PartMatch> part_matches_;
   std::string bytes_;
+  std::vector<std::uint64_t> joined_rule_hashes_;  // Of the matches that only the file has had.
 };
 
 }  // namespace chainkeeper::ids
