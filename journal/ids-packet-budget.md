@@ -17,5 +17,5 @@ Five alternating runs on a loaded machine took 1.88 to 1.97 µs per packet befor
 - *`stream.limit` for skipped steps.* It ends the flow's normalization, which the sender would gain.
 - *No steps while the table is full.* That let other senders take a subscriber's budget. Such a packet now has its own limit, and the fair queue gets its cost.
 
-**Still open.** With `limit_action = "forward"`, a sender can have its own bytes skipped, with an anomaly. Four remote hosts can do that to a subscriber's other inbound traffic.
+**Still open.** With `limit_action = "forward"`, a sender can have its own bytes skipped, with an anomaly; in a normalized flow [only by the limit of one packet or search](bugs/ids-loss-ends-normalization.md). Four remote hosts can do that to a subscriber's other inbound traffic.
 The packets of several senders add up, since no budget depends on a batch. No fuzzer has searched for time per step, and the TLS, SMTP, SMB and NFS parsers were not timed.

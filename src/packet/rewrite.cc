@@ -72,17 +72,29 @@ SumChange sum_segment(ByteView segment) {
   return sum_words(segment) + __builtin_bswap16(segment.size());
 }
 
-// RFC 7413 section 4.1.1, and its experimental form (RFC 6994). The option becomes padding.
-void remove_fast_open_option(MutableByteView options) {
+void replace_with_padding(MutableByteView option) {
   constexpr std::uint8_t kNoOperation = 1;
+  std::ranges::fill(option, kNoOperation);
+}
+
+// RFC 7413 section 4.1.1, and its experimental form (RFC 6994).
+void remove_fast_open_option(MutableByteView options) {
   constexpr std::uint8_t kFastOpen = 34;
   constexpr std::uint8_t kExperiment = 254;
   constexpr std::uint16_t kFastOpenExperimentId = 0xf989;
   visit_options(options, [&](MutableByteView option) {
     if (option[0] == kFastOpen || (option[0] == kExperiment && option.size() >= 4 &&
                                    load_big_endian16(&option[2]) == kFastOpenExperimentId)) {
-      std::ranges::fill(option, kNoOperation);
+      replace_with_padding(option);
     }
+  });
+}
+
+// RFC 8684 section 3.
+void remove_multipath_options(MutableByteView options) {
+  constexpr std::uint8_t kMultipath = 30;
+  visit_options(options, [&](MutableByteView option) {
+    if (option[0] == kMultipath) replace_with_padding(option);
   });
 }
 
@@ -168,6 +180,10 @@ MutableByteView rewrite_tcp_segment(MutableByteView bytes, unsigned edit_mask,
   if (has_tcp_edit(edit_mask, TcpEdit::kClearUrgent)) {
     segment[tcp::kFlagsOffset] &= ~kTcpUrg;
     store_big_endian16(&segment[kUrgentPointerOffset], 0);
+  }
+  if (has_tcp_edit(edit_mask, TcpEdit::kRemoveMultipath)) {
+    remove_multipath_options(
+        segment.first(segment.size() - packet.payload.size()).subspan(tcp::kMinHeaderBytes));
   }
   if (has_tcp_edit(edit_mask, TcpEdit::kRemoveData)) {
     if (prefix_byte_count != 0 && prefix_byte_count <= packet.payload.size()) {

@@ -16,8 +16,14 @@ constexpr std::uint32_t kLowUsageEighths = 6;
 constexpr std::uint32_t kSlotsPerSearch = 256;
 constexpr std::size_t kMaxEvictionsPerSearch = 8;  // Of a clock hand.
 constexpr Duration kMinEvictedIdleTime = std::chrono::seconds(1);
+constexpr Duration kMinAbandonedIdleTime = std::chrono::seconds(10);
 constexpr Duration kRevolutionDelay = std::chrono::seconds(1);
 constexpr Duration kHandTimeout = std::chrono::minutes(10);
+
+QuotaTable::AccountKey make_subscriber_account(const Inspection& inspection, Resource resource) {
+  return QuotaTable::make_keys(inspection.packet.flow, inspection.flow.allocation.get_pool(),
+                               resource)[static_cast<std::size_t>(QuotaTable::Scope::kSubscriber)];
+}
 
 }  // namespace
 
@@ -27,21 +33,37 @@ void BufferReclaimer::reclaim_buffers(const Inspection& inspection, Resource res
   if (!quotas_.has_account_above(inspection.packet.flow, pool, resource, kHighUsageEighths)) return;
   for (const auto& account : QuotaTable::make_keys(inspection.packet.flow, pool, resource)) {
     if (skips_subscriber && account.scope == QuotaTable::Scope::kSubscriber) continue;
-    if (!quotas_.exceeds_eighths(account, resource, kHighUsageEighths)) continue;
-    const Hand* hand = hands_.peek(account);
-    if (hand == nullptr || hand->is_moving)
-      search_flows(inspection, account, resource,
-                   hand != nullptr ? *hand : Hand{.is_moving = true});
+    if (quotas_.exceeds_eighths(account, resource, kHighUsageEighths))
+      search_flows(inspection, account, resource, kMinEvictedIdleTime);
   }
+}
+
+bool BufferReclaimer::is_nearly_full(const Inspection& inspection, Resource resource) const {
+  return quotas_.exceeds_eighths(make_subscriber_account(inspection, resource), resource,
+                                 kHighUsageEighths);
+}
+
+bool BufferReclaimer::is_near_eviction(const Inspection& inspection, Resource resource) const {
+  return quotas_.exceeds_eighths(make_subscriber_account(inspection, resource), resource,
+                                 kLowUsageEighths);
+}
+
+bool BufferReclaimer::reclaim_abandoned_buffers(const Inspection& inspection, Resource resource) {
+  search_flows(inspection, make_subscriber_account(inspection, resource), resource,
+               kMinAbandonedIdleTime);
+  return !is_nearly_full(inspection, resource);
 }
 
 void BufferReclaimer::search_flows(const Inspection& inspection,
                                    const QuotaTable::AccountKey& account, Resource resource,
-                                   Hand hand) {
+                                   Duration min_idle_time) {
+  const Hand* stored_hand = hands_.peek(account);
+  Hand hand = stored_hand != nullptr ? *stored_hand : Hand{.is_moving = true};
+  if (!hand.is_moving) return;
   const Packet& packet = inspection.packet;
   const auto add_candidate = [&](const FlowKey& key, const Flow& flow, Duration idle_time) {
     const auto accounts = QuotaTable::make_keys(key, flow.allocation.get_pool(), resource);
-    if (idle_time >= kMinEvictedIdleTime && flow.has_reclaimable_buffers(resource) &&
+    if (idle_time >= min_idle_time && flow.has_reclaimable_buffers(resource) &&
         accounts[static_cast<std::size_t>(account.scope)] == account && key != packet.flow) {
       candidates_.push_back({flow.has_large_buffers(), idle_time, key});
     }

@@ -24,6 +24,18 @@ class BufferReclaimer {
   void reclaim_buffers(const Inspection& inspection, Resource resource,
                        bool skips_subscriber = false);
 
+  // The next three apply to the account of the inspected flow's subscriber.
+
+  // Returns whether reclaim_buffers would evict flows.
+  bool is_nearly_full(const Inspection& inspection, Resource resource) const;
+
+  // Returns whether one more eighth of the limit would make it so.
+  bool is_near_eviction(const Inspection& inspection, Resource resource) const;
+
+  // Evicts only flows that have been idle for longer than an ordinary retransmission takes. Returns
+  // whether the account is no longer nearly full.
+  bool reclaim_abandoned_buffers(const Inspection& inspection, Resource resource);
+
  private:
   struct Candidate {
     bool has_large_buffers = false;
@@ -40,7 +52,7 @@ class BufferReclaimer {
   };
 
   void search_flows(const Inspection& inspection, const QuotaTable::AccountKey& account,
-                    Resource resource, Hand hand);
+                    Resource resource, Duration min_idle_time);
 
   QuotaTable& quotas_;
   FlowTable& flows_;

@@ -71,20 +71,6 @@ bool starts_stream_outside_role(const Inspection& inspection) {
          !matches_protocol_signature(packet, inspection.is_to_server(), get_text(packet.payload));
 }
 
-bool has_detected_application(const Flow& flow) {
-  return flow.application != Application::kUnknown && flow.application != Application::kFailed;
-}
-
-// The protocol parsers need one client, so the first message overrules the order of the SYNs.
-void correct_ambiguous_roles(const Inspection& inspection) {
-  const Packet& packet = inspection.packet;
-  Flow& flow = inspection.flow;
-  if (!has_detected_application(flow) && starts_stream_outside_role(inspection) &&
-      matches_protocol_signature(packet, !inspection.is_to_server(), get_text(packet.payload))) {
-    flow.client_direction = reverse_direction(flow.client_direction);
-  }
-}
-
 // Both endpoints have sent a SYN, and either may have forged what else the row has seen. So the
 // ports decide if they can. Otherwise the sender of the first SYN, or the previous client, keeps
 // its role.
@@ -316,7 +302,9 @@ void ConnectionTracker::erase_row(const FlowKey& key, Flow& flow) {
 
 bool ConnectionTracker::contradicts_roles(const Inspection& inspection) {
   const Flow& flow = inspection.flow;
-  if (!has_detected_application(flow) || !starts_stream_outside_role(inspection)) return false;
+  if (!flow.has_detected_application()) return false;
+  if (inspection.get_stream().has_undecided_role) return !inspection.packet.payload.empty();
+  if (!starts_stream_outside_role(inspection)) return false;
   // A possible prefix counts too, because the peer's window can cut the first segment.
   return detect_application({.bytes = get_text(inspection.packet.payload),
                              .is_to_server = !inspection.is_to_server(),
@@ -347,8 +335,6 @@ void ConnectionTracker::record_packet(Inspection& inspection) {
   flow.is_established |= has_tcp_flags(packet, kTcpAck) || !packet.payload.empty();
   if (packet.payload.empty()) return;
   flow.is_reset = false;  // An endpoint that still sends data has not accepted the RST.
-  if (flow.has_ambiguous_roles) [[unlikely]]
-    correct_ambiguous_roles(inspection);
   if (stream.get_next_position() == 0) [[unlikely]] {
     join_stream(inspection);
   }
@@ -384,7 +370,9 @@ void ConnectionTracker::record_close(const Inspection& inspection) {
   const Packet& packet = inspection.packet;
   if (has_tcp_flags(packet, kTcpRst)) {
     inspection.flow.is_reset |= is_valid_reset(inspection.flow, packet);
-  } else if (!inspection.is_payload_discarded && is_valid_fin(inspection.get_stream(), packet)) {
+  } else if (!inspection.is_payload_discarded &&
+             (inspection.flow.is_normalized || is_valid_fin(inspection.get_stream(), packet))) {
+    // A receiver that lacks the later bytes of a normalized stream accepts an early FIN.
     inspection.get_stream().has_fin = true;
   }
 }

@@ -27,7 +27,8 @@ struct ConnectionlessFlow {
   std::uint64_t is_passed : 1 = 0;
   std::uint64_t has_passed_packet : 1 = 0;
   std::uint64_t is_nfs : 1 = 0;
-  std::uint64_t reserved : 5 = 0;
+  std::uint64_t is_passed_by_hello : 1 = 0;
+  std::uint64_t reserved : 4 = 0;
   std::uint64_t is_quic : 1 = 0;
   std::uint64_t has_parser_state : 1 = 0;
   std::array<std::uint32_t, 2> quic_byte_counts{};  // By Direction, up to stream_depth.
@@ -45,6 +46,7 @@ struct ConnectionlessFlow {
         .is_passed = flow.is_passed,
         .has_passed_packet = flow.has_passed_packet,
         .is_nfs = flow.application == Application::kNfs,
+        .is_passed_by_hello = flow.is_passed_by_hello,
         .is_quic = flow.application == Application::kQuic,
         .has_parser_state = (flow.allocation.blob_mask >> kParserSlot) & 1U,
         .quic_byte_counts = {flow.streams[0].next_position_low, flow.streams[1].next_position_low}};
@@ -64,6 +66,7 @@ struct ConnectionlessFlow {
               .is_blocked = is_blocked != 0,
               .is_passed = is_passed != 0,
               .may_be_blocked = may_be_blocked != 0,
+              .is_passed_by_hello = is_passed_by_hello != 0,
               .application = get_application(),
               .has_passed_packet = has_passed_packet != 0};
     flow.streams[0].next_position_low = quic_byte_counts[0];

@@ -38,7 +38,8 @@ EditCounterTable::EditCounterTable(TableSetup& setup) : table_(setup, "edit_coun
     key = "total";
     value = {{"shortened_segments", counters.shortened_segments},
              {"cleared_urgent_flags", counters.cleared_urgent_flags},
-             {"renumbered_packets", counters.renumbered_packets}};
+             {"renumbered_packets", counters.renumbered_packets},
+             {"removed_multipath_options", counters.removed_multipath_options}};
   });
 }
 

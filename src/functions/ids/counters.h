@@ -49,6 +49,7 @@ struct EditCounters {
   std::uint64_t shortened_segments = 0;
   std::uint64_t cleared_urgent_flags = 0;
   std::uint64_t renumbered_packets = 0;
+  std::uint64_t removed_multipath_options = 0;
 };
 
 class EditCounterTable {

@@ -125,8 +125,8 @@ bool Defragmenter::check_overlap(const Arrival& arrival, const BufferOwner& owne
         !is_contradiction && enclosing != nullptr && enclosing->end >= range.end;
     // RFC 5722 section 4. RFC 8200 section 4.5 exempts a duplicate.
     datagram.is_void = !fragment.is_ipv4() && !is_duplicate;
-    if (is_contradiction || datagram.is_void) {
-      arrival.counters.overlap_conflicts += fragment.is_hairpin ? 0 : 1;
+    if ((is_contradiction || datagram.is_void) && !fragment.is_hairpin) {
+      ++arrival.counters.overlap_conflicts;
       report_anomaly_(fragment, arrival.context, "fragment.overlap");
     }
     if (datagram.is_void) buffers_.erase_all(owner);

@@ -43,7 +43,8 @@ struct Stream {
   // The partial matches must be examined on the next segment even if it contains no trigger.
   std::uint16_t needs_polling : 1 = 0;
   std::uint16_t is_unparsed : 1 = 0;  // No protocol parser reads the next bytes.
-  std::uint16_t reserved_bit : 1 = 0;
+  // With Flow::has_ambiguous_roles: its first bytes may yet start a message of the other role.
+  std::uint16_t has_undecided_role : 1 = 0;
   // The stream was joined midway, and delivery began at once with the first segment seen.
   std::uint16_t has_unseen_start : 1 = 0;
   // A rule may match if the sender's message ends with the bytes that have arrived.
@@ -100,7 +101,11 @@ struct Flow {
   bool is_blocked : 1 = false;
   bool is_passed : 1 = false;
   bool may_be_blocked : 1 = false;  // The shared state knows whether a drop rule has applied.
-  std::uint8_t reserved_bits : 4 = 0;
+  bool has_seen_reset : 1 =
+      false;  // One that may have ended the connection. Unlike is_reset, it lasts.
+  bool may_be_reopened : 1 = false;     // By a shifted SYN cookie.
+  bool is_server_signing : 1 = false;   // Its SYN-ACK had a signature option.
+  bool is_passed_by_hello : 1 = false;  // With QUIC. The pass then exempts no later ClientHello.
   std::uint8_t is_reset : 1 = 0;
   std::uint8_t is_opening : 1 = 0;  // The client has sent its SYN, and acknowledged no answer.
   std::uint8_t has_server_syn : 1 = 0;
@@ -128,9 +133,12 @@ struct Flow {
     return streams[static_cast<int>(direction)];
   }
   bool is_answered() const { return streams[0].has_sent && streams[1].has_sent; }
+  bool has_detected_application() const {
+    return application != Application::kUnknown && application != Application::kFailed;
+  }
   bool awaits_server_syn() const { return is_opening && !has_server_syn; }
   // A passed flow keeps its copies until their acknowledgement: the bytes that matched must arrive.
-  bool is_exempt() const { return is_passed && unacknowledged_mask == 0; }
+  bool is_exempt() const { return is_passed && unacknowledged_mask == 0 && !is_passed_by_hello; }
   bool is_closed() const { return is_reset || (streams[0].has_fin && streams[1].has_fin); }
 
   // Held bytes count too, since the protocol parsers have not read them.
@@ -241,6 +249,8 @@ struct Inspection {
   bool is_payload_discarded = false;
   // The segment is held, and has or follows the match of a pass that an earlier gap still delays.
   bool has_held_pass = false;
+  bool has_identified_greeting = false;  // The client's command has told SMTP from FTP.
+  bool completes_quic_hello = false;
   std::uint16_t removed_byte_count = 0;  // The acknowledged bytes at the start of the payload.
 
   // Returns the inspection of `segment`, which stands for earlier bytes of the same flow.
@@ -263,9 +273,7 @@ struct Inspection {
   bool is_dns() const { return is_dns_flow(packet.flow) && !packet.is_icmp_error; }
 
   Application get_application() const {
-    const bool is_detected =
-        flow.application != Application::kUnknown && flow.application != Application::kFailed;
-    return !is_detected && is_dns() ? Application::kDns : flow.application;
+    return !flow.has_detected_application() && is_dns() ? Application::kDns : flow.application;
   }
 
   Stream& get_stream() const { return flow.get_stream(packet.direction); }

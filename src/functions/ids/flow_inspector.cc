@@ -65,6 +65,8 @@ bool FlowInspector::inspect_packet(Inspection& inspection) {
   }
   if (packet.protocol != kTcp) {
     inspect_member(inspection);
+    if (flow.is_blocked) [[unlikely]]
+      buffers_.erase(inspection.get_owner(Direction::kOutbound), BlobKind::kParserState);
     return true;
   }
   const bool is_editable = normalizer_.edit_segment(inspection);
@@ -105,11 +107,13 @@ bool FlowInspector::inspect_packet(Inspection& inspection) {
   if (reporter_.enforce_block(packet, flow, inspection.context)) return;
   const bool has_stream_data = packet.protocol == kTcp && !packet.payload.empty() &&
                                !has_tcp_flags(packet, kTcpRst) && !inspection.is_payload_discarded;
-  if (flow.is_passed) {
+  if (flow.is_passed_by_hello) [[unlikely]] {
+    inspect_later_hello(inspection);
+  } else if (flow.is_passed) {
     skip_passed_payload(inspection, has_stream_data);
   } else if (!has_stream_data || !inspection.has_row() || accept_payload(inspection)) {
     match_packet(inspection);
-    if (flow.is_passed) [[unlikely]]
+    if (flow.is_passed && !flow.is_passed_by_hello) [[unlikely]]
       skip_passed_payload(inspection, /*has_stream_data=*/false);
   }
   if (inspection.removed_byte_count != 0 && inspection.headers.is_reassembled) [[unlikely]]
@@ -135,6 +139,25 @@ void FlowInspector::skip_passed_payload(Inspection& inspection, bool has_stream_
     }
   }
   flows_.skip_payload(flow, inspection.packet, keeps_copies);
+}
+
+// The hello that earned the pass may be lost behind the detector, and connections may share a flow.
+// So each ClientHello must earn it again.
+void FlowInspector::inspect_later_hello(Inspection& inspection) {
+  Flow& flow = inspection.flow;
+  Stream& stream = inspection.get_stream();
+  if (stream.get_next_position() >= settings_.stream_depth) return;
+  stream.set_next_position(std::min<Position>(
+      stream.get_next_position() + std::ssize(inspection.packet.payload), UINT32_MAX));
+  matcher_.start_packet(inspection);
+  applications_.inspect_datagram(inspection);
+  if (inspection.has_overlap_conflict) reporter_.report_overlap(inspection);
+  if (inspection.completes_quic_hello || inspection.is_over_limit) {
+    flow.is_passed = flow.is_passed_by_hello = false;
+    matcher_.match_headers(/*has_new_payload=*/true);
+    apply_matches(inspection);
+  }
+  if (inspection.is_over_limit && settings_.drops_at_limit) drop_at_limit(inspection);
 }
 
 // A rule for a flow's first packets matches when the segment's connection replaces the row's.
@@ -224,9 +247,11 @@ void FlowInspector::inspect_alone(const Inspection& inspection, Flow temporary_f
     inspect_alone(inspection, flow);
     return false;
   }
-  // Each segment rewrites the lists of held and copied ranges. The sender can retransmit this one.
-  if (inspection.get_owner().has_blob(BlobKind::kHeldRanges) && settings_.normalizes(inspection) &&
-      !matcher_.charge_held_ranges(buffers_.count_held_ranges(inspection.get_owner())))
+  // The sender can retransmit this segment once it has steps again. Each one also rewrites the
+  // lists of held and copied ranges.
+  if ((flow.is_normalized && !matcher_.get_budget().admit_packet()) ||
+      (inspection.get_owner().has_blob(BlobKind::kHeldRanges) && settings_.normalizes(inspection) &&
+       !matcher_.charge_held_ranges(buffers_.count_held_ranges(inspection.get_owner()))))
       [[unlikely]] {
     ++inspection.counters.step_limit_hits;
     inspection.drop_packet(DropReason::kInspectionLimit);
@@ -269,6 +294,8 @@ void FlowInspector::drop_conflicting_segment(const Inspection& inspection) {
     reporter_.report_overlap(inspection);
   }
   apply_matches(inspection);
+  if (inspection.has_identified_greeting) [[unlikely]]
+    match_greeting(inspection);
   if (inspection.flow.is_undecided(packet.direction)) [[unlikely]] {
     if (closes_stream(packet)) {
       // Data may follow a RST that has overtaken it or is lost behind the detector. The parser
@@ -318,11 +345,24 @@ std::size_t FlowInspector::count_quic_bytes(const Inspection& inspection) const 
 void FlowInspector::apply_matches(Inspection& inspection) {
   if (inspection.has_skipped_work && !(settings_.drops_at_limit && inspection.has_packet))
       [[unlikely]]
-    reporter_.report_skipped_work(inspection);
+    reporter_.report_state_anomaly(inspection.packet, inspection.context, "inspection.limit");
   if (matcher_.get_matches().empty()) return;
   if (const Rule* rule = actions_.apply_matches(inspection, matcher_.get_matches())) {
     blocks_.record_block(inspection, *rule);
   }
+}
+
+// The server may never send again.
+void FlowInspector::match_greeting(Inspection& cause) {
+  const Direction direction = reverse_direction(cause.packet.direction);
+  const Stream& stream = cause.flow.get_stream(direction);
+  if (cause.flow.is_passed || static_cast<Parser>(stream.parser) != Parser::kDetection) return;
+  const Packet segment = make_empty_segment(cause.packet, direction, stream.get_next_sequence());
+  Inspection inspection = cause.derive(segment);
+  matcher_.start_packet(inspection);
+  applications_.match_greeting(inspection);
+  apply_matches(inspection);
+  cause.is_over_limit |= inspection.is_over_limit;
 }
 
 // A reply ends the peer's message, whose matches therefore precede those of the reply.

@@ -63,12 +63,14 @@ class FlowInspector {
   void inspect_member(Inspection& inspection);
   void inspect_foreign_segment(Inspection& inspection);
   void skip_passed_payload(Inspection& inspection, bool has_stream_data);
+  void inspect_later_hello(Inspection& inspection);
   bool accept_payload(Inspection& inspection);
   void drop_conflicting_segment(const Inspection& inspection);
   void match_packet(Inspection& inspection);
   bool inspect_payload(Inspection& inspection);
   std::size_t count_quic_bytes(const Inspection& inspection) const;
   void apply_matches(Inspection& inspection);
+  void match_greeting(Inspection& cause);
   void inspect_acknowledgement(Inspection& inspection);
   void finish_message(Inspection& cause, Direction direction, std::uint32_t sequence,
                       bool is_closed);

@@ -45,7 +45,7 @@ class IntrusionDetector : public Function {
         flows_(setup, settings_, quotas_, buffers_,
                std::bind_front(&IntrusionDetector::finish_flow, this)),
         defragmenter_(setup, settings_, quotas_, buffers_, counters_,
-                      std::bind_front(&Reporter::report_anomaly, &reporter_)),
+                      std::bind_front(&Reporter::report_state_anomaly, &reporter_)),
         matcher_(setup, rules, plan),
         reporter_(setup, settings_, rules, owners_),
         inspector_(setup, settings_, rules, quotas_, buffers_, flows_, matcher_, reporter_,
@@ -121,7 +121,7 @@ class IntrusionDetector : public Function {
     ++edit_counters_.get_counters().renumbered_packets;
     if (numberer_.number_packet(packet, context)) return;
     ++counters.identification_limit_hits;
-    reporter_.report_anomaly(packet, context, "fragment.limit");
+    reporter_.report_state_anomaly(packet, context, "fragment.limit");
   }
 
   [[gnu::noinline]] void inspect_packet(const Packet& packet, Context& context,

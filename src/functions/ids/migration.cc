@@ -92,7 +92,7 @@ class PartitionMigration {
       flow.may_be_blocked = flags[2] != 0;
       flow.is_normalized = flow.has_left_invariant = flow.has_handshake_row = false;
       flow.is_one_directional = flow.has_ambiguous_roles = 0;
-      for (Stream& stream : flow.streams) stream.reserved_bit = stream.reserved_bits = 0;
+      for (Stream& stream : flow.streams) stream.has_undecided_role = stream.reserved_bits = 0;
     });
   }
 

@@ -9,7 +9,8 @@
 
 namespace chainkeeper::ids {
 
-// Version 2 adds ReleaseHostRange, deferred segments and Context::remove_tcp_prefix.
+// Version 2 adds ReleaseHostRange, deferred segments, Context::remove_tcp_prefix and
+// TcpEdit::kRemoveMultipath.
 inline constexpr std::uint32_t kStateVersion = 2;
 
 // Version 0 has no normalizer. Its flows continue as midstream ones, each with the connection of

@@ -1,6 +1,7 @@
 #include "normalizer.h"
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "reassembler.h"
 #include "rejection.h"
@@ -10,6 +11,37 @@ namespace {
 
 // RFC 7323 section 2.3.
 constexpr Position kMaxWindowBytes = Position{1} << 30U;
+
+// A SYN cookie of Linux before 7.3 is the sum of a hash, the client's sequence number and an index
+// up to this. So it stays valid if both numbers of an ACK move equally, to within this distance.
+constexpr Position kMaxCookieShift = 3;
+
+// A stream with fewer unacknowledged bytes may use the last eighth of its subscriber's quota.
+constexpr Position kSmallFlightBytes = 16 << 10;
+
+// Returns whether a segment without SYN may complete its server's handshake.
+bool may_complete_handshake(const Inspection& inspection) {
+  const Stream& stream = inspection.get_stream();
+  return inspection.is_to_server() && stream.has_origin &&
+         stream.get_position(inspection.packet.tcp_sequence) <= kOrigin + kMaxCookieShift;
+}
+
+// For a RST. Linux accepts that of a client at the end of selectively acknowledged bytes too.
+bool may_end_connection(const Inspection& inspection) {
+  constexpr Position kMaxLostBytes = 64 << 10;  // Before the detector.
+  const Stream& stream = inspection.get_stream();
+  const Position position = stream.get_position(inspection.packet.tcp_sequence);
+  const Position distance = position - stream.get_next_position();
+  if (inspection.is_to_server()) return position >= kOrigin && distance <= kMaxUnseenBytes;
+  // A server with SYN cookies answers so to a segment that overtakes the first one.
+  const bool precedes_connection =
+      position == kOrigin && !has_tcp_flags(inspection.packet, kTcpAck) && !stream.has_fin;
+  return position >= kOrigin && distance <= kMaxLostBytes && !precedes_connection;
+}
+
+bool may_be_forgotten(const Flow& flow) {
+  return flow.has_seen_reset || (flow.streams[0].has_fin && flow.streams[1].has_fin);
+}
 
 // Returns whether data or a FIN follows the first `byte_count` sequence numbers.
 bool has_rest(const Packet& packet, Position byte_count) {
@@ -31,8 +63,10 @@ inline bool Normalizer::must_demote(const Inspection& inspection) const {
 bool Normalizer::accepts_without_change(const Inspection& inspection) {
   const Flow& flow = inspection.flow;
   if (inspection.counters.normalized_end != get_normalized_end(inspection.context)) return false;
-  if (flow.is_normalized)
-    return !must_demote(inspection) && !flow.has_lost_buffers && fits_streams(inspection);
+  if (flow.is_normalized) {
+    return !must_demote(inspection) && !flow.has_lost_buffers &&
+           !may_complete_handshake(inspection) && fits_streams(inspection);
+  }
   return inspection.packet.payload_byte_count == 0 || flow.has_left_invariant ||
          !settings_.normalizes(inspection);
 }
@@ -51,7 +85,9 @@ bool Normalizer::edit_segment(Inspection& inspection) {
   const Packet& packet = inspection.packet;
   Flow& flow = inspection.flow;
   if (flow.is_normalized && must_demote(inspection)) flow.is_normalized = false;
-  if ((packet.tcp_flags & (kTcpSyn | kTcpUrg)) == 0 || has_tcp_flags(packet, kTcpRst) ||
+  const bool may_open =
+      has_tcp_flags(packet, kTcpSyn) || (flow.is_normalized && may_complete_handshake(inspection));
+  if ((!may_open && !has_tcp_flags(packet, kTcpUrg)) || has_tcp_flags(packet, kTcpRst) ||
       !settings_.normalizes(inspection)) [[likely]] {
     return true;
   }
@@ -59,7 +95,15 @@ bool Normalizer::edit_segment(Inspection& inspection) {
   const bool is_urgent = has_tcp_flags(packet, kTcpUrg) && !flow.is_exempt();
   inspection.is_payload_discarded = has_syn;
   const bool has_syn_data = has_syn && (!packet.payload.empty() || has_tcp_flags(packet, kTcpFin));
-  if (inspection.headers.is_reassembled) return !has_syn_data && !is_urgent;
+  // Subflows would split the stream. With a SYN cookie, the option of the ACK is enough for them.
+  const bool is_multipath = may_open && settings_.copied_depth != 0 &&
+                            !settings_.has_previous_state_version &&
+                            has_multipath_handshake_option(inspection.headers.transport);
+  if (inspection.headers.is_reassembled) return !has_syn_data && !is_urgent && !is_multipath;
+  if (is_multipath) {
+    inspection.context.edit_tcp_segment(TcpEdit::kRemoveMultipath);
+    ++edits_.get_counters().removed_multipath_options;
+  }
   // Without a cookie, a client sends no data in its next SYN.
   if (has_syn_data || (has_syn && has_fast_open_option(inspection.headers.transport))) {
     inspection.context.edit_tcp_segment(TcpEdit::kRemoveData);
@@ -75,10 +119,14 @@ bool Normalizer::edit_segment(Inspection& inspection) {
 std::optional<DropReason> Normalizer::check_segment(const Inspection& inspection,
                                                     Membership membership) {
   const Packet& packet = inspection.packet;
-  const Flow& flow = inspection.flow;
-  if (!settings_.normalizes(inspection) || has_tcp_flags(packet, kTcpRst) || flow.is_blocked) {
+  Flow& flow = inspection.flow;
+  if (!settings_.normalizes(inspection) || flow.is_blocked) return std::nullopt;
+  if (has_tcp_flags(packet, kTcpRst)) {
+    flow.has_seen_reset |= flow.is_normalized && !flow.is_opening && may_end_connection(inspection);
     return std::nullopt;
   }
+  if (flow.is_opening && has_tcp_flags(packet, kTcpSyn | kTcpAck) && !inspection.is_to_server())
+    flow.is_server_signing = has_signature_option(inspection.headers.transport);
   // A pass that payload has earned covers no other connection on these ports.
   const bool needs_check = has_tcp_flags(packet, kTcpSyn) || flow.unacknowledged_mask != 0 ||
                            ((flow.streams[0].tail_size != 0 || flow.streams[1].tail_size != 0) &&
@@ -121,9 +169,37 @@ bool Normalizer::fits_streams(const Inspection& inspection) {
   const Position end = begin + packet.payload_byte_count;
   // A keepalive has the sequence number before the next one.
   if (begin < kOrigin - 1 || end > stream.get_next_position() + kMaxUnseenBytes) return false;
+  if (inspection.is_to_server() &&
+      (may_be_forgotten(inspection.flow) || begin <= kOrigin + kMaxCookieShift) &&
+      may_shift_cookie(inspection, begin, acknowledged)) [[unlikely]] {
+    return false;
+  }
   // The sequence numbers must not wrap around to bytes that the receiver still lacks.
   return end <= kOrigin + kMaxWindowBytes || end == begin ||
          copies_.count_bytes_in_flight(inspection) <= kMaxWindowBytes;
+}
+
+// Returns whether a server that lacks the connection could accept this segment of its client as a
+// SYN cookie, or has accepted an earlier one, and would then read from a position after the origin.
+bool Normalizer::may_shift_cookie(const Inspection& inspection, Position begin,
+                                  Position acknowledged) {
+  const Packet& packet = inspection.packet;
+  Flow& flow = inspection.flow;
+  if (std::max(begin, kOrigin) >= kOrigin + settings_.copied_depth) return false;
+  const auto is_shifted = [&](Position position) {
+    return position > kOrigin && std::abs(acknowledged - position) <= kMaxCookieShift;
+  };
+  if (!may_be_forgotten(flow)) {
+    // The sender retransmits the segment once the server has answered its first bytes.
+    const Stream& server = flow.get_stream(reverse_direction(packet.direction));
+    return is_shifted(begin) && server.get_next_position() == kOrigin && !server.has_fin &&
+           get_acknowledged_end(inspection) == kOrigin;
+  }
+  // The last ACK of an echo is shifted too. It must pass, so no later payload may.
+  flow.may_be_reopened |= is_shifted(begin);
+  if (packet.payload_byte_count == 0) return false;
+  flow.may_be_reopened |= is_shifted(std::max(begin, get_acknowledged_end(inspection)));
+  return flow.may_be_reopened;
 }
 
 // Returns whether the sender continues a handshake of which no packet of its peer has passed here.
@@ -172,22 +248,49 @@ bool Normalizer::copy_payload(Inspection& inspection) {
     leave_invariant(inspection, "stream.bad_checksum");
     return true;
   }
-  // A flow that loses its copies leaves the invariant, so a subscriber's search waits until its
-  // quota is full. A clock hand must start sooner, since it may need several packets.
-  reclaimer_.reclaim_buffers(inspection, Resource::kUnacknowledgedBytes, /*skips_subscriber=*/true);
-  if (copies_.add_segment(inspection, range)) [[likely]] {
-    return true;
+  if (!must_yield_quota(inspection, begin)) [[likely]] {
+    // A flow that loses its copies leaves the invariant, so a subscriber's search waits until its
+    // quota is full. A clock hand must start sooner, since it may need several packets.
+    reclaimer_.reclaim_buffers(inspection, Resource::kUnacknowledgedBytes,
+                               /*skips_subscriber=*/true);
+    if (copies_.add_segment(inspection, range)) [[likely]] {
+      return true;
+    }
+    reclaimer_.reclaim_buffers(inspection, Resource::kUnacknowledgedBytes);
+    if (copies_.add_segment(inspection, range)) return true;
+    if (!settings_.drops_at_limit && !follows_unacknowledged(inspection, begin, 1)) {
+      ++inspection.counters.buffer_limit_hits;
+      report_limit(inspection);
+      return true;
+    }
   }
-  reclaimer_.reclaim_buffers(inspection, Resource::kUnacknowledgedBytes);
-  if (copies_.add_segment(inspection, range)) return true;
   ++inspection.counters.buffer_limit_hits;
-  if (!settings_.drops_at_limit) {
-    report_limit(inspection);
-    return true;
-  }
   // The stream is unchanged and will inspect the retransmission, so the flow is not blocked.
   inspection.drop_packet(DropReason::kInspectionLimit);
   return false;
+}
+
+// Returns whether the segment at `begin` follows a gap, or that many unacknowledged bytes of a
+// normalized stream. A drop then cannot stall the stream: the retransmission of its first
+// unacknowledged byte never has this result.
+bool Normalizer::follows_unacknowledged(const Inspection& inspection, Position begin,
+                                        Position min_byte_count) {
+  const Position next = inspection.get_stream().get_next_position();
+  return inspection.flow.is_normalized &&
+         (begin > next ||
+          (begin == next && copies_.count_bytes_in_flight(inspection) >= min_byte_count));
+}
+
+// Leaves the end of the subscriber's quotas to the segments that cannot wait, and to the state of
+// its other flows.
+bool Normalizer::must_yield_quota(const Inspection& inspection, Position begin) {
+  if (begin > inspection.get_stream().get_next_position() && inspection.flow.is_normalized &&
+      reclaimer_.is_near_eviction(inspection, Resource::kBufferBytes)) {
+    return true;
+  }
+  return reclaimer_.is_nearly_full(inspection, Resource::kUnacknowledgedBytes) &&
+         follows_unacknowledged(inspection, begin, kSmallFlightBytes) &&
+         !reclaimer_.reclaim_abandoned_buffers(inspection, Resource::kUnacknowledgedBytes);
 }
 
 // A server with SYN cookies would accept another first byte as the start of a new connection, which
@@ -215,6 +318,7 @@ Position Normalizer::get_acknowledged_end(const Inspection& inspection) {
 void Normalizer::remove_prefix(Inspection& inspection, Position byte_count) {
   const Packet& packet = inspection.packet;
   inspection.removed_byte_count = std::min<Position>(byte_count, packet.payload_byte_count);
+  if (keeps_signature(inspection)) return;
   ++edits_.get_counters().shortened_segments;
   if (inspection.headers.is_reassembled) return;
   if (has_rest(packet, byte_count) && !settings_.has_previous_state_version) {
@@ -224,12 +328,24 @@ void Normalizer::remove_prefix(Inspection& inspection, Position byte_count) {
   }
 }
 
+// An edit would invalidate each retransmission. A receiver that has the connection ignores the
+// acknowledged bytes.
+bool Normalizer::keeps_signature(const Inspection& inspection) {
+  const Flow& flow = inspection.flow;
+  return flow.is_server_signing &&
+         (!inspection.is_to_server() ||
+          (!may_be_forgotten(flow) &&
+           inspection.get_stream().get_position(inspection.packet.tcp_sequence) >= kOrigin)) &&
+         has_signature_option(inspection.headers.transport);
+}
+
 // The earlier fragments have left, so the last one is dropped, and a new segment has the start of
 // the rest. No verdict of the complete phase could stop that one, and no router fragments it.
 void Normalizer::replace_fragments(const Inspection& inspection) {
   constexpr std::size_t kMaxPayloadBytes = 536;
   const Packet& packet = inspection.packet;
   const Flow& flow = inspection.flow;
+  if (keeps_signature(inspection)) return;
   const bool is_dropped = inspection.may_be_dropped;
   inspection.drop_packet(DropReason::kInvalidSegment);
   if (is_dropped) return;
@@ -256,7 +372,7 @@ void Normalizer::leave_invariant(const Inspection& inspection, std::string_view 
   if (flow.has_left_invariant || !settings_.normalizes(inspection)) return;
   flow.is_normalized = false;
   flow.has_left_invariant = true;
-  reporter_.report_anomaly(inspection.packet, inspection.context, event_name);
+  reporter_.report_state_anomaly(inspection.packet, inspection.context, event_name);
 }
 
 }  // namespace chainkeeper::ids

@@ -34,14 +34,14 @@ class Normalizer {
   // Precedes the lookup of a TCP flow.
   void apply_settings(const Context& context, Counters& counters) const;
 
-  // Returns whether apply_settings, edit_segment and check_segment would do nothing. Requires a
-  // member of an established flow without a verdict, whose only control flag is ACK.
+  // Returns whether apply_settings, edit_segment and check_segment would only record the segment.
+  // Requires a member of an established flow without a verdict, whose only control flag is ACK.
   bool accepts_without_change(const Inspection& inspection);
 
   // The next methods apply to the inspected segment, in this order.
 
-  // Removes the data of a SYN and the urgent pointer. Returns false if the segment needs such an
-  // edit, and has been forwarded in fragments.
+  // Removes the data of a SYN, the urgent pointer, and the offer of Multipath TCP. Returns false if
+  // the segment needs such an edit, and has been forwarded in fragments.
   bool edit_segment(Inspection& inspection);
 
   // Returns the reason to drop the segment, if there is one.
@@ -72,6 +72,11 @@ class Normalizer {
   Position get_normalized_end(const Context& context) const;
   bool must_demote(const Inspection& inspection) const;
   bool fits_streams(const Inspection& inspection);
+  bool may_shift_cookie(const Inspection& inspection, Position begin, Position acknowledged);
+  bool follows_unacknowledged(const Inspection& inspection, Position begin,
+                              Position min_byte_count);
+  bool must_yield_quota(const Inspection& inspection, Position begin);
+  static bool keeps_signature(const Inspection& inspection);
   bool report_one_direction(const Inspection& inspection);
   void leave_invariant(const Inspection& inspection, std::string_view event_name);
   Position get_acknowledged_end(const Inspection& inspection);

@@ -57,6 +57,26 @@ bool has_fast_open_option(ByteView tcp_header) {
   return has_option;
 }
 
+bool has_multipath_handshake_option(ByteView tcp_header) {
+  constexpr std::uint8_t kMultipath = 30;
+  constexpr unsigned kJoinSubtype = 1;
+  bool has_option = false;
+  visit_header_options(tcp_header, [&](std::uint8_t type, ByteView data) {
+    has_option |= type == kMultipath && !data.empty() && data[0] >> 4U <= kJoinSubtype;
+  });
+  return has_option;
+}
+
+bool has_signature_option(ByteView tcp_header) {
+  constexpr std::uint8_t kMd5Signature = 19;
+  constexpr std::uint8_t kAuthentication = 29;
+  bool has_option = false;
+  visit_header_options(tcp_header, [&](std::uint8_t type, ByteView /*data*/) {
+    has_option |= type == kMd5Signature || type == kAuthentication;
+  });
+  return has_option;
+}
+
 PacketHeaders find_headers(const Packet& packet) {
   const ByteView headers = packet.is_payload_omitted
                                ? packet.bytes

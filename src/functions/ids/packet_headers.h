@@ -32,6 +32,12 @@ bool has_partial_checksum(const Packet& segment, const PacketHeaders& headers);
 // Also returns true for any experimental option (RFC 6994).
 bool has_fast_open_option(ByteView tcp_header);
 
+// MP_CAPABLE or MP_JOIN (RFC 8684 sections 3.1 and 3.2).
+bool has_multipath_handshake_option(ByteView tcp_header);
+
+// That of RFC 2385 or RFC 5925, which covers the sequence number and the payload.
+bool has_signature_option(ByteView tcp_header);
+
 // Calls `visit(type, data)` for each option of an IPv4 or TCP `header`, which share one encoding
 // (RFC 791 section 3.1, RFC 9293 section 3.1). Stops at a malformed option.
 template <typename Visitor>

@@ -191,7 +191,7 @@ bool Reassembler::inspect_unordered(Inspection& inspection, const Window& segmen
   remove_reported_matches(inspection, first_match_index, !is_held);
   inspection.counters.inspected_bytes += new_bytes_.count_values();
   skip_acknowledged_gaps(inspection, kAcknowledgedGapBytes);
-  if (reported_.size() > kMaxReportedMatchCount) {
+  if (reported_.size() > kMaxReportedMatchCount && !inspection.flow.is_normalized) {
     inspection.record_limit(&Counters::out_of_order_limit_hits);
     skip_all_gaps(inspection);
   }
@@ -224,12 +224,12 @@ void Reassembler::find_new_bytes(const Inspection& inspection, const Window& seg
 }
 
 // At a limit, either skips gaps until the segment fits or is in order, or drops the packet and
-// returns false.
+// returns false. The sender of a normalized flow retransmits the gap first, and then this segment.
 bool Reassembler::hold_segment(Inspection& inspection, const Window& segment) {
   ++inspection.counters.out_of_order_segments;
   if (try_to_hold(inspection, segment)) return true;
   ++inspection.counters.out_of_order_limit_hits;
-  if (settings_.drops_at_limit) {
+  if (settings_.drops_at_limit || inspection.flow.is_normalized) {
     // The stream is unchanged and will inspect the retransmission, so the flow is not blocked.
     inspection.drop_packet(DropReason::kInspectionLimit);
     return false;
@@ -246,7 +246,8 @@ bool Reassembler::hold_segment(Inspection& inspection, const Window& segment) {
 bool Reassembler::try_to_hold(Inspection& inspection, const Window& segment) {
   buffers_.load(inspection.get_owner(reverse_direction(inspection.packet.direction)),
                 BlobKind::kHeldRanges, peer_held_.intervals);
-  return held_.count_values() + peer_held_.count_values() + new_bytes_.count_values() <=
+  return (reported_.size() <= kMaxReportedMatchCount || !inspection.flow.is_normalized) &&
+         held_.count_values() + peer_held_.count_values() + new_bytes_.count_values() <=
              settings_.max_out_of_order_bytes &&
          buffers_.hold(inspection.get_owner(), held_, segment.begin, segment.bytes);
 }

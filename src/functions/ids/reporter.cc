@@ -180,11 +180,11 @@ void Reporter::report_overlap(const Inspection& inspection) {
 }
 
 void Reporter::report_anomaly(const Packet& packet, Context& context, std::string_view event_name) {
-  if (!packet.is_hairpin) emit_budgeted_anomaly(packet, context, event_name);
+  if (!packet.is_hairpin) report_state_anomaly(packet, context, event_name);
 }
 
-void Reporter::emit_budgeted_anomaly(const Packet& packet, Context& context,
-                                     std::string_view event_name) {
+void Reporter::report_state_anomaly(const Packet& packet, Context& context,
+                                    std::string_view event_name) {
   const EventSubject subject = make_event_subject(packet, 0);
   const AlertBudget::Key key{get_host_id(get_subscriber(packet)), kAnomalySignatureKey,
                              subject.flow_id};

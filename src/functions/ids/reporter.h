@@ -54,10 +54,8 @@ class Reporter {
   // A packet between two subscribers is reported on its first pass.
   void report_anomaly(const Packet& packet, Context& context, std::string_view event_name);
 
-  // Reports Inspection::has_skipped_work. Each pass of a packet has its own budget.
-  void report_skipped_work(const Inspection& inspection) {
-    emit_budgeted_anomaly(inspection.packet, inspection.context, "inspection.limit");
-  }
+  // For the state of a flow, a quota or a budget, of which each pass has its own.
+  void report_state_anomaly(const Packet& packet, Context& context, std::string_view event_name);
 
   void process_release(const HostRange& hosts, Context& context);
   void process_capture_end(Context& context);
@@ -70,7 +68,6 @@ class Reporter {
 
  private:
   void apply_block(const Packet& packet, const Flow& flow, Context& context) const;
-  void emit_budgeted_anomaly(const Packet& packet, Context& context, std::string_view event_name);
 
   // Deferred to the complete phase.
   struct Report {

@@ -136,6 +136,10 @@ void RuleActions::apply_pass_rules(const Inspection& inspection) {
     passed_segments_.push_back(match->segment_number);
     inspection.flow.has_passed_packet = true;
     if (!acts_on_flow(rule, *match, inspection.packet)) continue;
+    inspection.flow.is_passed_by_hello =
+        (inspection.flow.is_passed_by_hello || !inspection.flow.is_passed) &&
+        match->source == MatchSource::kTransaction && inspection.completes_quic_hello &&
+        settings_.normalizes(inspection) && !settings_.has_previous_state_version;
     inspection.flow.is_passed = true;
     last_inspected_segment = std::min(last_inspected_segment, match->segment_number);
   }

@@ -10,6 +10,8 @@ namespace {
 // A step takes about 10 ns, so one sender gets about 1% of a core.
 constexpr Duration kRefillTimePerStep = std::chrono::microseconds(1);
 constexpr Duration kMaxDebt = std::chrono::seconds(10);
+// Packets that need no admission, such as forged datagrams, cannot cause this debt.
+constexpr Duration kMaxAdmittedDebt = kMaxDebt + std::chrono::milliseconds(500);
 constexpr std::int64_t kInboundShareCount = 4;  // A subscriber's remote hosts get that of so many.
 constexpr std::int64_t kMaxPacketStepCount = 2'000'000;
 constexpr std::int64_t kReservedStepCount = 500'000;  // Beyond those, for count_min_steps.
@@ -24,6 +26,11 @@ std::int64_t count_min_steps(std::size_t window_size) {
 
 std::int64_t count_max_steps(std::size_t window_size) {
   return 20'000 + 16 * static_cast<std::int64_t>(window_size);
+}
+
+Duration find_debt(const auto& buckets, const auto& key, Time now) {
+  const std::int64_t* refill_time = buckets.get_row_count() == 0 ? nullptr : buckets.peek(key);
+  return refill_time != nullptr ? Time{Duration{*refill_time}} - now : Duration::zero();
 }
 
 }  // namespace
@@ -50,14 +57,25 @@ void StepBudget::visit_buckets(Visit visit) {
         kRefillTimePerStep);
 }
 
+// The bucket that all remote hosts share refuses nothing, or a few of them could stall the others.
+bool StepBudget::admit_packet() {
+  account_.is_admitted = true;
+  account_.bucket_count.reset();
+  if (outbound_buckets_.get_row_count() + inbound_buckets_.get_row_count() == 0) return true;
+  visit_buckets([&](const auto& table, const auto& key, Duration time_per_step) {
+    if (time_per_step == kRefillTimePerStep)
+      account_.is_admitted = find_debt(table, key, account_.packet->time) <= kMaxAdmittedDebt;
+  });
+  return account_.is_admitted;
+}
+
 // A bucket that has no row is full, also if its table has no room: other senders have filled that.
 std::int64_t StepBudget::count_bucket_steps() {
   if (!account_.bucket_count) {
     std::int64_t step_count = kMaxPacketStepCount;
     visit_buckets([&](const auto& table, const auto& key, Duration time_per_step) {
-      const std::int64_t* refill_time = table.get_row_count() == 0 ? nullptr : table.peek(key);
-      if (refill_time == nullptr) return;
-      const Duration debt = Time{Duration{*refill_time}} - account_.packet->time;
+      if (account_.is_admitted && time_per_step == kRefillTimePerStep) return;
+      const Duration debt = find_debt(table, key, account_.packet->time);
       step_count = std::min<std::int64_t>(step_count, (kMaxDebt - debt) / time_per_step);
     });
     account_.bucket_count = step_count;

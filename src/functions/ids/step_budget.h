@@ -19,7 +19,7 @@ class StepBudget {
  public:
   StepBudget(TableSetup& setup, const AddressPlan& plan);
 
-  // Calls `void inspect()`, during which the next two methods apply to `packet`.
+  // Calls `void inspect()`, during which the next three methods apply to `packet`.
   template <typename Inspect>
   [[gnu::always_inline]] void run_charged(const Packet& packet, Inspect inspect) {
     const Account outer = std::exchange(account_, {&packet});
@@ -28,6 +28,10 @@ class StepBudget {
       charge_buckets();
     account_ = outer;
   }
+
+  // For a packet that its sender can retransmit, before its inspection. Returns false if the sender
+  // is in too much debt. Otherwise the sender's own bucket does not limit this packet.
+  bool admit_packet();
 
   // Returns the steps that one rule may take in `window_size` bytes, after the searches have taken
   // `used_count`.
@@ -45,6 +49,7 @@ class StepBudget {
     std::int64_t total_count = 0;              // With the free steps.
     std::int64_t charged_count = 0;            // Not yet taken from the buckets.
     std::optional<std::int64_t> bucket_count;  // What they had, if they were read.
+    bool is_admitted = false;
   };
 
   struct InboundKey {
@@ -55,7 +60,8 @@ class StepBudget {
   std::int64_t count_bucket_steps();
   void charge_buckets();
 
-  // Calls `visit(table, key, refill_time_per_step)` for each bucket of the packet's sender.
+  // Calls `visit(table, key, refill_time_per_step)` for each bucket of the packet's sender. Its own
+  // one has kRefillTimePerStep.
   template <typename Visit>
   void visit_buckets(Visit visit);
 

@@ -146,6 +146,9 @@ class StreamTrial {
     return readers_.empty() ? "" : readers_.back().bytes;
   }
 
+  // From now on, a counter must grow with each changed packet.
+  void check_edit_counters() { checks_edit_counters_ = true; }
+
   TrialResult run_steps() {
     if (scenario_.has_split_handshakes) host_delivery_percent_ = 100;
     const std::optional<Socket> listener = open_socket();
@@ -279,8 +282,30 @@ class StreamTrial {
     return bytes;
   }
 
+  std::uint64_t count_edits() {
+    std::uint64_t count = 0;
+    for (const char* name : {"shortened_segments", "cleared_urgent_flags", "renumbered_packets",
+                             "removed_multipath_options"})
+      count += detector_.sum_counter(name, "edit_counters");
+    return count;
+  }
+
+  // Each fragment gets another identification, for which `datagrams` counts its datagram.
+  HarnessResult inspect_peer_packet(const PacketBytes& bytes) {
+    if (!checks_edit_counters_) return detector_.send_packet(kIn, bytes);
+    Packet packet;
+    parse_packet(bytes, kIn, packet);
+    const std::uint64_t old_count = count_edits();
+    HarnessResult result = detector_.send_packet(kIn, bytes);
+    if (!result.generated_packets.empty() ||
+        (result.is_forwarded && !packet.is_fragment() && result.bytes != bytes)) {
+      EXPECT_GT(count_edits(), old_count) << describe_packets();
+    }
+    return result;
+  }
+
   void send_without_loss(const PacketBytes& segment) {
-    const HarnessResult result = detector_.send_packet(kIn, segment);
+    const HarnessResult result = inspect_peer_packet(segment);
     log_.emplace_back(result.is_forwarded ? "peer" : "peer, dropped", segment);
     if (result.is_forwarded) host_.deliver_packet(result.bytes);
     for (const GeneratedPacket& generated : result.generated_packets)
@@ -304,8 +329,10 @@ class StreamTrial {
       send_without_loss(build_segment(kTcpAck, begin, acknowledgement,
                                       std::string(sequence - begin, 'Z') + data));
     } else {
-      // The RST is lost behind the detector, and the SYN-ACK answers no SYN.
-      detector_.send_packet(kIn, build_segment(kTcpRst, sequence, 0));
+      // The RST is lost behind the detector, and the SYN-ACK answers no SYN. If it arrived, an
+      // older server would accept a segment at the offsets 1 to 3 as a SYN cookie.
+      if (!scenario_.is_server || sequence - origins_[0] > 3)
+        detector_.send_packet(kIn, build_segment(kTcpRst, sequence, 0));
       send_without_loss(
           build_segment(kTcpSyn | kTcpAck, sequence + 100'000'000, acknowledgement + 100'000'000));
     }
@@ -317,7 +344,7 @@ class StreamTrial {
                                                  : std::vector<PacketBytes>{segment};
     const std::uint32_t fate = draw_number(100);
     for (const PacketBytes& packet : packets) {
-      const HarnessResult result = detector_.send_packet(kIn, packet);
+      const HarnessResult result = inspect_peer_packet(packet);
       log_.emplace_back(result.is_forwarded ? "peer" : "peer, dropped", packet);
       if (fate < 25) continue;
       if (result.is_forwarded) delayed_.push_back(result.bytes);
@@ -403,6 +430,7 @@ class StreamTrial {
   Endpoint local_;
   Endpoint remote_;
   bool uses_timestamps_;
+  bool checks_edit_counters_ = false;
   std::uint32_t timestamp_ = 1000;
   std::uint32_t host_delivery_percent_ = 90;
   std::uint32_t host_initial_sequence_ = 0;
@@ -441,6 +469,7 @@ TEST_P(IdsLinuxStreamTest, ASocketReadsOnlyAPrefixOfAnInspectedStream) {
     for (int seed = scenario.get_first_seed(); seed < scenario.get_first_seed() + trial_count;
          ++seed) {
       StreamTrial trial(scenario, seed, host, detector);
+      if (seed % 25 == 0) trial.check_edit_counters();
       const TrialResult result = trial.run_steps();
       protected_count += result.has_read_data && !result.has_left_invariant ? 1 : 0;
       reported_count += result.has_read_uninspected_data && result.has_left_invariant ? 1 : 0;
@@ -487,6 +516,7 @@ TEST_P(IdsLinuxStreamTest, ASenderThatNeverTrimsASegmentDoesNotStall) {
     const std::string text = "aabcdefghijklmnopqrstuvwxyz";
     for (int index = 0; index < get_trial_count(500) / 10; ++index) {
       StreamTrial trial(scenario, scenario.get_first_seed() + index, host, detector);
+      if (index < 10) trial.check_edit_counters();
       ASSERT_EQ(trial.transfer_untrimmed_segments(text), text) << trial.describe_packets();
     }
   });

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "drop_fixture.h"
+#include "protocol_fixture.h"
 
 namespace chainkeeper::ids_testing {
 namespace {
@@ -247,6 +248,32 @@ TEST_F(IdsNormalizerTest, AServerThatSendsARequestFirstHidesNoRequestOfTheClient
   }
 }
 
+// The server's decoy SYN has made it the assumed client, and its window cuts the first message.
+TEST_F(IdsNormalizerTest, NoCutOfTheClientsFirstMessageHidesItBetweenAmbiguousRoles) {
+  const std::string rules = R"(
+drop http any any -> any any (flow:to_server; http.uri; content:"/evil"; sid:1;)
+drop tls any any -> any any (flow:to_server; tls.sni; content:"evil"; sid:2;))";
+  for (const std::string& message :
+       {kEvilRequest, "HEAD /evil HTTP/1.1\r\n\r\n"s, "PROPFIND /evil HTTP/1.1\r\n\r\n"s,
+        make_client_hello("evil")}) {
+    for (const std::string greeting : {"", "GET / HTTP/1.1\r\n\r\n"}) {
+      for (std::size_t cut = 1; cut < 10; ++cut) {
+        Detector directed(rules, kNormalizing);
+        Connection split{.remote = {kServer.address, 8080}};
+        directed.send(split.make_segment(kIn, -1, "", kTcpSyn));
+        split.open(directed);
+        split.write(directed, kOut, message.substr(0, cut));
+        directed.fail_over();
+        directed.send(split.make_next_segment(kIn, greeting));
+        const std::string reason =
+            directed.send(split.make_next_segment(kOut, message.substr(cut))).drop_reason;
+        EXPECT_TRUE(reason == "drop_rule" || (!greeting.empty() && reason == "invalid_segment"))
+            << message.substr(0, 4) << ", cut " << cut << ", greeting " << greeting;
+      }
+    }
+  }
+}
+
 TEST_F(IdsNormalizerTest, AnAmbiguousRoleEarnsNoExemption) {
   const auto make_tcp_rule = [](const std::string& action, const std::string& options, int id) {
     return fmt::format("{} tcp any any -> any any ({} sid:{};)\n", action, options, id);
@@ -449,20 +476,74 @@ TEST_F(IdsNormalizerTest, OnlyAReloadThatChangesTheCopiedBytesMakesFlowsMidstrea
   }
 }
 
-// The retransmission and the acknowledgement must pass, although the detector has lost the bytes.
-TEST_F(IdsNormalizerTest, EachLimitRaisesAnAnomalyAndStallsNoConnection) {
-  for (const std::string limit :
-       {"max_buffer_bytes_per_host = 0", "max_out_of_order_bytes = 0", "max_flows_per_host = 1"}) {
+// The retransmissions and the acknowledgement must pass, also if the detector has lost the bytes.
+TEST_F(IdsNormalizerTest, EachLimitKeepsTheInvariantOrRaisesAnAnomalyAndStallsNoConnection) {
+  for (const auto& [limit, drop_reason, has_anomaly] :
+       {std::tuple("max_buffer_bytes_per_host = 0", "inspection_limit", true),
+        {"max_out_of_order_bytes = 0", "inspection_limit", false},
+        {"max_flows_per_host = 1", "", true}}) {
     SCOPED_TRACE(limit);
     Detector limited(make_evil_rule(), {kNormalizing.settings + limit});
     open_connection(limited, {kClient.address, 1});
     Connection stream = open_connection(limited);
     const HarnessInput first = stream.make_next_segment(kOut, "first");
-    for (const HarnessInput& segment : {stream.make_next_segment(kOut, "second"), first, first,
-                                        stream.make_next_segment(kIn, "")}) {
+    const HarnessInput second = stream.make_next_segment(kOut, "second");
+    EXPECT_EQ(limited.send(second).drop_reason, drop_reason);
+    for (const HarnessInput& segment : {first, first, second, stream.make_next_segment(kIn, "")})
       EXPECT_EQ(limited.send(segment).bytes, segment.bytes);
+    EXPECT_EQ(std::ranges::count(take_anomalies(limited), "stream.limit") != 0, has_anomaly);
+  }
+}
+
+TEST_F(IdsNormalizerTest, TheSecondPassOfAPacketBetweenSubscribersReportsItsOwnLimit) {
+  Detector limited(make_evil_rule(), {kNormalizing.settings + "max_flows_per_host = 1"});
+  Connection{{kClient.address, 1}}.open(limited, kIn);
+  HarnessInput segment =
+      Connection{.remote = make_endpoint("100.64.9.9", 80)}.make_segment(kIn, -1, "", kTcpSyn);
+  segment.is_hairpin = true;
+  limited.send_batch({segment});
+  EXPECT_EQ(take_anomalies(limited), Names{"stream.limit"});
+}
+
+// A server with SYN cookies needs only the option of the ACK.
+TEST_F(IdsNormalizerTest, NoSegmentThatCanCompleteAHandshakeOffersMultipath) {
+  for (const std::string option : {"\x1e\x04\x01\x01", "\x1e\x04\x10\x01"}) {
+    for (const auto& [direction, flags] :
+         {std::pair(kOut, kTcpSyn), {kIn, kAnswerFlags}, {kOut, kTcpAck}, {kOut, kTcpAck}}) {
+      const int offset = flags == kTcpAck ? 0 : -1;
+      EXPECT_EQ(
+          detector.send(make_option_segment(connection, direction, offset, option, "", flags))
+              .bytes,
+          make_option_segment(connection, direction, offset, std::string(4, 1), "", flags).bytes);
     }
-    EXPECT_NE(std::ranges::count(take_anomalies(limited), "stream.limit"), 0);
+    const auto fragments = fragment_packet(
+        make_option_segment(connection, kOut, 0, option, "fragmented bytes", kTcpAck).bytes, 32, 1);
+    detector.send_packet(kOut, fragments[0]);
+    EXPECT_FALSE(detector.send_packet(kOut, fragments[1]).is_forwarded);
+    detector.release_subscriber(kClient.address);
+  }
+}
+
+TEST_F(IdsNormalizerTest, MultipathStaysWithoutARuleOnTcpPayload) {
+  const HarnessInput syn =
+      make_option_segment(connection, kOut, -1, "\x1e\x04\x01\x01", "", kTcpSyn);
+  EXPECT_EQ(Detector(make_rule("tcp", "flags:R;"), kNormalizing).send(syn).bytes, syn.bytes);
+  detector.send(syn);
+  EXPECT_EQ(detector.sum_counter("removed_multipath_options", "edit_counters"), 1);
+}
+
+TEST_F(IdsNormalizerTest, ASignatureOptionKeepsAcknowledgedBytesOnlyFromAReceiverThatIgnoresThem) {
+  const std::string option = "\x01\x01\x13\x12" + std::string(16, 's');
+  for (const bool is_server_signing : {false, true}) {
+    detector.send(make_option_segment(connection, kOut, -1, option, "", kTcpSyn));
+    detector.send(make_option_segment(connection, kIn, -1, is_server_signing ? option : "", "",
+                                      kAnswerFlags));
+    const HarnessInput segment = make_option_segment(connection, kOut, 0, option, "bytes", kTcpAck);
+    detector.send_batch({segment, Connection{.sent_byte_counts = {5, 0}}.make_segment(kIn, 0, "")});
+    EXPECT_EQ(detector.send(segment).bytes == segment.bytes, is_server_signing);
+    detector.send(connection.make_segment(kOut, 5, "", kTcpRst));
+    EXPECT_NE(detector.send(segment).bytes, segment.bytes);
+    detector.release_subscriber(kClient.address);
   }
 }
 

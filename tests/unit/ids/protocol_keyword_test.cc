@@ -149,6 +149,23 @@ TEST(IdsProtocolKeywordTest, ASignatureInAGreetingMatchesOnceTheClientHasIdentif
                       {{R"(ssh.software; content:"evil";)", 1}});
 }
 
+TEST(IdsProtocolKeywordTest, ASignatureInAGreetingNeedsNoAnswerToTheCommand) {
+  for (const auto& [command, protocol] : {std::pair("EHLO a\r\n", "smtp"), {"USER a\r\n", "ftp"}}) {
+    expect_alert_counts(protocol, {"", "220 evil server\r\n", command},
+                        {{R"(flow:to_client; content:"evil server";)", 1}});
+  }
+}
+
+// No other protocol's rule is wrong to miss the hello, which is a message of TLS.
+TEST(IdsProtocolKeywordTest, AHelloBelongsToTlsAndItsAnswerToItsOwnProtocol) {
+  const Conversation conversation{make_client_hello("name.test"), "HTTP/1.1 400 Bad\r\n\r\n"};
+  for (const std::string protocol : {"tls", "http", "tcp"}) {
+    expect_alert_counts(protocol, conversation,
+                        {{R"(content:"name.test";)", protocol == "http" ? 0 : 1},
+                         {R"(content:"400 Bad";)", protocol == "tls" ? 0 : 1}});
+  }
+}
+
 TEST(IdsProtocolKeywordTest, AnUnidentifiedUdpFlowHasFailedDetection) {
   Detector detector(make_numbered_rules(
       "udp", {"app-layer-protocol:failed;", "app-layer-protocol:!quic;", "app-layer-protocol:quic;",

@@ -61,15 +61,36 @@ TEST(IdsStepBudgetTest, OnePacketCannotSpendItsSubscribersBurst) {
   }
 }
 
-TEST(IdsStepBudgetTest, EachSegmentOfARangePaysForItsHead) {
-  Detector detector(kResponseBodyRule, kNormalizing);
+TEST(IdsStepBudgetTest, EachSegmentOfARangePaysForItsHeadAndWaitsForSteps) {
+  for (const bool is_normalized : {false, true}) {
+    Detector detector(kResponseBodyRule, is_normalized ? kNormalizing : ChainOptions{});
+    Connection connection = open_connection(detector);
+    connection.write(detector, kOut, kImageRequest);
+    connection.write(detector, kIn,
+                     "HTTP/1.1 206 OK\r\nContent-Range: bytes 1-999/1000\r\n" +
+                         repeat_bytes("name:\n", 10'000) + "\r\n");
+    int drop_count = 0;
+    for (const char byte : std::string(100, 'x') + "evil") {
+      const HarnessInput segment = connection.make_next_segment(kIn, {&byte, 1});
+      if (detector.send(segment).is_forwarded) continue;
+      ++drop_count;
+      detector.advance_time(std::chrono::seconds(1));
+      ASSERT_TRUE(detector.send(segment).is_forwarded);
+    }
+    EXPECT_EQ(drop_count != 0, is_normalized);
+    EXPECT_EQ(detector.sum_counter("matches"), is_normalized ? 1 : 0);
+    EXPECT_EQ(has_reported_limit(detector), !is_normalized);
+  }
+}
+
+TEST(IdsStepBudgetTest, ForgedDatagramsNeitherStallAConnectionNorHideItsSignature) {
+  Detector detector(kBacktrackingRule + make_rule("tcp", R"(pcre:"/a[^!]*!x|evil/";)", 2),
+                    {kNormalizing.settings + kUnlimitedAlerts});
   Connection connection = open_connection(detector);
-  connection.write(detector, kOut, kImageRequest);
-  connection.write(detector, kIn,
-                   "HTTP/1.1 206 OK\r\nContent-Range: bytes 1-999/1000\r\n" +
-                       repeat_bytes("name:\n", 10'000) + "\r\n");
-  connection.write(detector, kIn, std::string(100, 'x'), /*segment_size=*/1);
+  detector.send_batch(std::vector(2000, make_datagram(kBacktrackingPayload, kIn)));
   EXPECT_TRUE(has_reported_limit(detector));
+  EXPECT_EQ(trace_packets(detector, {connection.make_next_segment(kIn, kBacktrackingPayload)}),
+            "a");
 }
 
 TEST(IdsStepBudgetTest, ARemoteHostSpendsNeitherTheSubscribersStepsNorAnotherHosts) {

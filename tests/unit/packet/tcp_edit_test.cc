@@ -74,6 +74,13 @@ TEST_P(TcpEditTest, ClearsTheUrgentFlagAndPointer) {
             build_segment(kTcpAck, "", ""));
 }
 
+TEST_P(TcpEditTest, RemovesMultipathOptionsAndKeepsThePayload) {
+  const std::string option = "\x1e\x04\x01\x01";
+  EXPECT_EQ(edit_segment(build_segment(kTcpAck, "\x01" + option + "\x03\x03\x07", option),
+                         static_cast<unsigned>(TcpEdit::kRemoveMultipath)),
+            build_segment(kTcpAck, std::string(5, 1) + "\x03\x03\x07", option));
+}
+
 TEST_P(TcpEditTest, ABadChecksumStaysBad) {
   PacketBytes bytes = build_segment(kTcpSyn, "", "bytes");
   bytes.back() ^= 1U;

@@ -83,7 +83,7 @@ struct ApplicationInspector::Parsers {
         stream(buffers, matcher, counters),
         http_inspector(settings, rules, matcher, transactions, stream),
         dns(matcher, transactions, counters),
-        quic(buffers, matcher, transactions, counters),
+        quic(settings, buffers, matcher, transactions, counters),
         smtp(settings, stream, transactions),
         smb(Application::kSmb, settings, matcher, stream, transactions),
         nfs(Application::kNfs, settings, matcher, stream, transactions),
@@ -223,13 +223,69 @@ void ApplicationInspector::restore_saved_bytes(std::string_view& bytes) {
   saved_bytes.clear();
 }
 
+// The parsers need one client, so the first message overrules the order of the SYNs. Returns false
+// if more bytes must decide: the peer's window can cut that message anywhere.
+bool ApplicationInspector::decide_roles(std::string_view bytes) {
+  const Inspection& inspection = parsers_->stream.get_inspection();
+  const bool has_http_rules =
+      parsers_->transactions.get_rules(Application::kHttp, /*is_to_server=*/true).last_progress ||
+      parsers_->transactions.get_rules(Application::kHttp, /*is_to_server=*/false).last_progress;
+  const auto detect_as = [&](bool is_to_server, bool needs_long_signature) {
+    return detect_application({.bytes = bytes,
+                               .is_to_server = is_to_server,
+                               .server_port = is_to_server
+                                                  ? inspection.packet.get_destination_port()
+                                                  : inspection.packet.get_source_port(),
+                               .is_midway = needs_long_signature,
+                               .accepts_any_method = !needs_long_signature && has_http_rules});
+  };
+  const auto is_detected = [](Application application) {
+    return application != Application::kUnknown && application != Application::kFailed;
+  };
+  const bool is_to_server = inspection.is_to_server();
+  // Both roles start with the same record header.
+  const bool is_tls = bytes.starts_with(kTlsHandshakeRecord);
+  if (is_detected(detect_as(is_to_server, is_tls))) return true;
+  const Application reversed = detect_as(!is_to_server, is_tls);
+  if (is_detected(reversed))
+    inspection.flow.client_direction = reverse_direction(inspection.flow.client_direction);
+  return reversed != Application::kUnknown;
+}
+
+// Matches `bytes`, which detection has saved, with the rules of the flow's new protocol.
+void ApplicationInspector::match_saved_bytes(std::string_view bytes, Application previous) {
+  const Position begin = parsers_->stream.get_position(bytes);
+  const Position size = parsers_->stream.get_inspection().get_stream().get_next_position() - begin;
+  if (size <= 0) return;
+  parsers_->matcher.match_undetected_bytes(
+      {.bytes = bytes.substr(0, size), .begin = begin, .origin = kOrigin, .is_open = true},
+      previous);
+}
+
+void ApplicationInspector::match_greeting(Inspection& inspection) {
+  ParserStream& stream = parsers_->stream;
+  stream.load_state(inspection, inspection.packet.direction);
+  if (stream.state.phase != kGreetingDetection) return;
+  match_saved_bytes(stream.saved_bytes, Application::kUnknown);
+  stream.start_parser(Parser::kNone);
+  stream.store_state();
+}
+
 void ApplicationInspector::detect_protocol(std::string_view& bytes) {
   ParserStream& stream = parsers_->stream;
-  const Inspection& inspection = stream.get_inspection();
+  Inspection& inspection = stream.get_inspection();
   restore_saved_bytes(bytes);
   // HTTP servers ignore empty lines before a request.
   take_bytes(bytes, bytes.find_first_not_of("\r\n"));
   const bool is_midway = stream.state.phase == kMidwayDetection;
+  if (inspection.flow.has_ambiguous_roles && !inspection.flow.has_detected_application())
+      [[unlikely]] {
+    inspection.get_stream().has_undecided_role = !is_midway && !decide_roles(bytes);
+    if (inspection.get_stream().has_undecided_role) {
+      stream.saved_bytes = take_bytes(bytes, bytes.size());
+      return;
+    }
+  }
   StreamStart start = make_stream_start(inspection.packet, stream.is_to_server(), bytes, is_midway);
   start.accepts_any_method = !is_midway && parsers_->has_rules(Application::kHttp);
   start.has_greeting =
@@ -237,14 +293,6 @@ void ApplicationInspector::detect_protocol(std::string_view& bytes) {
           .get_next_position() > kOrigin;
   Application detected = detect_application(start);
   Application& application = inspection.flow.application;
-  const auto match_saved_bytes = [&](Application previous) {
-    const Position begin = stream.get_position(bytes);
-    const Position size = inspection.get_stream().get_next_position() - begin;
-    if (size <= 0) return;
-    parsers_->matcher.match_undetected_bytes(
-        {.bytes = bytes.substr(0, size), .begin = begin, .origin = kOrigin, .is_open = true},
-        previous);
-  };
   const bool has_saved_greeting = stream.state.phase == kGreetingDetection;
   if (detected == Application::kFailed && !is_midway && !stream.is_to_server()) {
     if (application == Application::kUnknown && may_be_smtp_or_ftp_greeting(bytes)) {
@@ -254,9 +302,6 @@ void ApplicationInspector::detect_protocol(std::string_view& bytes) {
       stream.saved_bytes = take_bytes(bytes, bytes.size());
       return;
     }
-    if (has_saved_greeting &&
-        (application == Application::kSmtp || application == Application::kFtp))
-      match_saved_bytes(Application::kUnknown);
     // HttpParser skips the bytes before a status line.
     if (application == Application::kHttp && !stream.requests.empty()) detected = application;
     if (application == Application::kTls && starts_with_ssl2_record(bytes)) detected = application;
@@ -280,10 +325,13 @@ void ApplicationInspector::detect_protocol(std::string_view& bytes) {
   if ((!is_midway && !has_saved_greeting) || (is_accepted && application != detected)) {
     inspection.get_stream().has_new_protocol = true;
   }
+  inspection.has_identified_greeting |=
+      application == Application::kUnknown && stream.is_to_server() &&
+      (detected == Application::kSmtp || detected == Application::kFtp);
   // A server's greeting seldom identifies its protocol, so only the client's stream can fail.
   if (is_accepted || (application == Application::kUnknown && stream.is_to_server())) {
     const Application previous = std::exchange(application, detected);
-    if (previous != detected) match_saved_bytes(previous);
+    if (previous != detected) match_saved_bytes(bytes, previous);
   }
   // The response to CONNECT starts another protocol, which may have rules.
   const bool has_rules =

@@ -34,6 +34,9 @@ class ApplicationInspector {
     }
   }
 
+  // Follows Inspection::has_identified_greeting. Requires that the stream has Parser::kDetection.
+  void match_greeting(Inspection& inspection);
+
   // Inspects an incomplete message as it is, because its sender has closed the stream.
   void close_stream(Inspection& inspection);
 
@@ -50,6 +53,8 @@ class ApplicationInspector {
   void run_parsers(std::string_view bytes);
   void restore_saved_bytes(std::string_view& bytes);
   void stop_parsers(Inspection& inspection, bool is_closed);
+  bool decide_roles(std::string_view bytes);
+  void match_saved_bytes(std::string_view bytes, Application previous);
   void detect_protocol(std::string_view& bytes);
 
   const std::unique_ptr<Parsers> parsers_;

@@ -102,10 +102,11 @@ InitialDecryptor::InitialDecryptor()
 }
 
 std::optional<std::string_view> InitialDecryptor::decrypt_packet(const InitialPacket& packet,
-                                                                 std::string_view connection_id) {
+                                                                 std::string_view connection_id,
+                                                                 bool is_from_server) {
   const QuicVersion& version = get_quic_version(packet.version);
-  const Secret secret =
-      expand_label(compute_hmac(version.salt, connection_id), "client ", "in", sizeof(Secret));
+  const Secret secret = expand_label(compute_hmac(version.salt, connection_id),
+                                     is_from_server ? "server " : "client ", "in", sizeof(Secret));
   const Secret header_key = expand_label(secret, version.label, "hp", kQuicKeyBytes);
   const Secret key = expand_label(secret, version.label, "key", kQuicKeyBytes);
   Secret nonce = expand_label(secret, version.label, "iv", kQuicNonceBytes);

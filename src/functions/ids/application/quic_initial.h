@@ -1,4 +1,4 @@
-// Removes the protection of a QUIC client's Initial packets (RFC 9001 section 5, RFC 9369), whose
+// Removes the protection of QUIC's Initial packets (RFC 9001 section 5, RFC 9369), whose
 // keys anyone can derive. Safe on any bytes.
 #pragma once
 
@@ -37,9 +37,10 @@ class InitialDecryptor {
   InitialDecryptor();
 
   // Returns the frames, which are valid until the next call, or nothing if the keys of
-  // `connection_id` do not authenticate the packet.
+  // `connection_id`, which the client chose, do not authenticate the packet.
   std::optional<std::string_view> decrypt_packet(const InitialPacket& packet,
-                                                 std::string_view connection_id);
+                                                 std::string_view connection_id,
+                                                 bool is_from_server = false);
 
  private:
   using Secret = std::array<std::uint8_t, 32>;

@@ -1,6 +1,8 @@
 #include "quic_parser.h"
 
 #include <algorithm>
+#include <array>
+#include <ranges>
 
 namespace chainkeeper::ids {
 namespace {
@@ -16,6 +18,23 @@ constexpr std::uint64_t kAckWithEcnFrame = 3;
 constexpr std::uint64_t kCryptoFrame = 6;
 constexpr std::uint64_t kCloseFrame = 0x1c;
 
+constexpr std::size_t kMaxQuicIdBytes = 20;
+constexpr char kVersion2Flag = 1;
+constexpr char kCopyFlag = 2;
+
+// A key is a connection ID. With any flag, padding and a byte of flags make it longer than an ID.
+std::string make_entry_key(std::string_view connection_id, std::string_view version, bool is_copy) {
+  const int flags = (version.front() != 0 ? kVersion2Flag : 0) | (is_copy ? kCopyFlag : 0);
+  std::string key(connection_id);
+  if (flags != 0) key.append(kMaxQuicIdBytes, '\0').push_back(static_cast<char>(flags));
+  return key;
+}
+
+InitialDecryptor& get_initial_decryptor() {
+  thread_local InitialDecryptor decryptor;
+  return decryptor;
+}
+
 // RFC 9000 section 19.3.
 void skip_ack_frame(FieldReader& reader, bool has_ecn_counts) {
   read_quic_integer(reader);
@@ -30,7 +49,6 @@ bool starts_other_quic_version(const Inspection& inspection, std::string_view da
   using namespace std::string_view_literals;
   constexpr std::size_t kMinFirstDatagramBytes = 1200;
   constexpr std::uint16_t kHttp3Port = 443;
-  constexpr std::size_t kMaxIdBytes = 20;
   if (!inspection.is_to_server() || inspection.is_dns() ||
       datagram.size() < kMinFirstDatagramBytes) {
     return false;
@@ -42,10 +60,19 @@ bool starts_other_quic_version(const Inspection& inspection, std::string_view da
   }
   FieldReader reader(datagram.substr(5));
   return inspection.packet.get_destination_port() == kHttp3Port &&
-         reader.read_vector(1).size() <= kMaxIdBytes && reader.read_vector(1).size() <= kMaxIdBytes;
+         reader.read_vector(1).size() <= kMaxQuicIdBytes &&
+         reader.read_vector(1).size() <= kMaxQuicIdBytes;
 }
 
 }  // namespace
+
+bool QuicParser::Entry::is_copy() const {
+  return key.size() > kMaxQuicIdBytes && (key.back() & kCopyFlag) != 0;
+}
+
+std::string_view QuicParser::Entry::get_connection_id() const {
+  return key.size() > kMaxQuicIdBytes ? key.substr(0, key.size() - kMaxQuicIdBytes - 1) : key;
+}
 
 void QuicParser::inspect_datagram(Inspection& inspection, std::string_view datagram) {
   const auto version = read_hello_version(datagram);
@@ -56,6 +83,7 @@ void QuicParser::inspect_datagram(Inspection& inspection, std::string_view datag
       (application == Application::kUnknown && starts_other_quic_version(inspection, datagram))) {
     application = Application::kQuic;
   }
+  if (packet && !inspection.is_to_server()) release_copies(inspection, *packet);
   if (application != Application::kQuic || !transactions_.get_rules(application).last_progress)
     return;
   if (!packet || !inspection.is_to_server()) {
@@ -76,63 +104,113 @@ void QuicParser::match_version(std::string_view packet, std::string_view version
 }
 
 void QuicParser::inspect_packet(Inspection& inspection, const InitialPacket& packet) {
-  const BufferOwner owner = inspection.get_owner(Direction::kOutbound);
-  buffers_.load(owner, BlobKind::kParserState, loaded_state_);
-  if (!matcher_.charge_steps(kStepsPerQuicDecryption +
-                             std::ssize(loaded_state_) / kQuicStateBytesPerStep)) {
+  if (!load_entries(inspection)) return;
+  const std::optional<std::string_view> frames = decrypt_packet(packet);
+  if (!frames) {
+    if (!inspection.flow.is_answered()) counters_.record_malformed_message();
     return;
   }
-  const std::optional<std::string_view> frames = decrypt_packet(packet);
-  // After the server's answer, a client's packets carry another ID than that of their keys.
-  if (frames ? !add_crypto_frames(*frames) : !inspection.flow.is_answered()) {
-    counters_.record_malformed_message();
+  const std::string key = make_entry_key(connection_id_, packet.version, /*is_copy=*/false);
+  const std::string copy_key = make_entry_key(connection_id_, packet.version, /*is_copy=*/true);
+  crypto_frames_ = take_frames(key);
+  const bool has_earlier_frames = !crypto_frames_.empty();
+  if (!add_crypto_frames(*frames)) counters_.record_malformed_message();
+  std::string_view copies = take_frames(copy_key);
+  const bool keeps_first_bytes = settings_.has_drop_rules || settings_.normalizes(inspection);
+  const bool fits_copies =
+      copies.empty() || join_crypto_frames(all_frames_.assign(copies).append(crypto_frames_));
+  if (!fits_copies || !join_crypto_frames(crypto_frames_)) {
+    inspection.has_overlap_conflict = true;
+    if (keeps_first_bytes) return inspection.drop_packet(DropReason::kStreamOverlap);
+    join_crypto_frames(crypto_frames_);
   }
-  if (!frames) return;
-  join_crypto_frames();
   const TlsHandshake::Layout layout = handshake_.parse_messages(hello_bytes_, /*is_client=*/true);
   if (layout.is_malformed) counters_.record_malformed_message();
   if (!frames_.empty()) match_version(packet.bytes, packet.version);
   if (layout.hello_end != 0) {
+    inspection.completes_quic_hello = true;
     handshake_.set_progress(kHelloProgress);
     transactions_.match_transaction(handshake_, {}, kHelloProgress, kHelloProgress);
   }
-  if (layout.hello_end == 0 && !layout.has_ended && !frames_.empty()) {
-    append_vector(state_, 1, connection_id_);
-    append_vector(state_, 3, crypto_frames_);
+  const bool has_ended = layout.hello_end != 0 || layout.has_ended;
+  if (has_ended && has_earlier_frames && copies.empty() && keeps_first_bytes &&
+      !settings_.has_previous_state_version) {
+    copies = crypto_frames_;
   }
-  if (state_.size() > kMaxQuicHelloBytes) {
+  if (!copies.empty()) entries_.push_back({copy_key, copies});
+  if (!has_ended && !frames_.empty()) entries_.push_back({key, crypto_frames_});
+  store_entries(inspection);
+}
+
+// Only the keys tell to which connection a server's packet belongs.
+void QuicParser::release_copies(Inspection& inspection, const InitialPacket& packet) {
+  if (!inspection.get_owner(Direction::kOutbound).has_blob(BlobKind::kParserState) ||
+      !load_entries(inspection)) {
+    return;
+  }
+  for (const Entry& entry : std::views::reverse(entries_)) {
+    if (!entry.is_copy() || !matcher_.charge_steps(kStepsPerQuicDecryption)) continue;
+    const std::string_view id = entry.get_connection_id();
+    const auto frames = get_initial_decryptor().decrypt_packet(packet, id, /*is_from_server=*/true);
+    if (!frames) continue;
+    crypto_frames_.clear();
+    add_crypto_frames(*frames);
+    if (crypto_frames_.empty()) return;
+    std::erase_if(entries_, [&](const Entry& other) { return other.get_connection_id() == id; });
+    return store_entries(inspection);
+  }
+}
+
+// Returns false if the sender has no steps.
+bool QuicParser::load_entries(const Inspection& inspection) {
+  buffers_.load(inspection.get_owner(Direction::kOutbound), BlobKind::kParserState, loaded_state_);
+  entries_.clear();
+  for (FieldReader reader({loaded_state_.data(), loaded_state_.size()}); reader.has_bytes();)
+    entries_.push_back({reader.read_vector(1), reader.read_vector(3)});
+  return matcher_.charge_steps(std::ssize(loaded_state_) / kQuicStateBytesPerStep);
+}
+
+void QuicParser::store_entries(Inspection& inspection) {
+  state_.clear();
+  std::array<std::size_t, 2> byte_counts{};  // By is_copy.
+  for (const Entry& entry : entries_) {
+    const std::size_t old_size = state_.size();
+    append_vector(state_, 1, entry.key);
+    append_vector(state_, 3, entry.frames);
+    byte_counts[entry.is_copy() ? 1 : 0] += state_.size() - old_size;
+  }
+  if (byte_counts[0] > kMaxQuicHelloBytes || byte_counts[1] > 2 * kMaxQuicHelloBytes) {
     counters_.record_message_limit(inspection);
     state_.clear();
   }
-  if (!buffers_.store(owner, BlobKind::kParserState, state_)) {
+  if (!buffers_.store(inspection.get_owner(Direction::kOutbound), BlobKind::kParserState, state_))
     inspection.record_limit(&Counters::buffer_limit_hits);
-  }
 }
 
-// Also selects the packet's connection.
+// Removes the entry, if there is one.
+std::string_view QuicParser::take_frames(std::string_view key) {
+  const auto entry = std::ranges::find(entries_, key, &Entry::key);
+  if (entry == entries_.end()) return {};
+  const std::string_view frames = entry->frames;
+  entries_.erase(entry);
+  return frames;
+}
+
+// Sets connection_id_. After the server's answer, a client's packets carry another ID than that of
+// their keys.
 std::optional<std::string_view> QuicParser::decrypt_packet(const InitialPacket& packet) {
-  thread_local InitialDecryptor decryptor;
-  const std::string_view latest_id = select_connection(packet.connection_id);
-  const auto frames = decryptor.decrypt_packet(packet, connection_id_);
-  if (frames || latest_id == connection_id_) return frames;
-  select_connection(latest_id);
-  return decryptor.decrypt_packet(packet, connection_id_);
-}
-
-// Divides the blob into crypto_frames_ and state_. Returns the ID of its latest connection, or
-// `id`.
-std::string_view QuicParser::select_connection(std::string_view id) {
-  connection_id_ = id;
-  crypto_frames_.clear();
-  state_.clear();
-  for (FieldReader reader({loaded_state_.data(), loaded_state_.size()}); reader.has_bytes();) {
-    std::string_view entry = reader.get_rest();
-    id = reader.read_vector(1);
-    const std::string_view frames = reader.read_vector(3);
-    entry.remove_suffix(reader.get_rest().size());
-    id == connection_id_ ? crypto_frames_.assign(frames) : state_.append(entry);
+  const auto decrypt_with = [&](std::string_view id) {
+    connection_id_ = id;
+    return matcher_.charge_steps(kStepsPerQuicDecryption)
+               ? get_initial_decryptor().decrypt_packet(packet, id)
+               : std::nullopt;
+  };
+  if (const auto frames = decrypt_with(packet.connection_id)) return frames;
+  for (const Entry& entry : std::views::reverse(entries_)) {
+    if (entry.get_connection_id() == packet.connection_id) continue;
+    if (const auto frames = decrypt_with(entry.get_connection_id())) return frames;
   }
-  return id;
+  return std::nullopt;
 }
 
 // Appends to crypto_frames_. Returns false at a malformed frame.
@@ -159,8 +237,9 @@ bool QuicParser::add_crypto_frames(std::string_view frames) {
 }
 
 // Sets hello_bytes_ to the bytes before the first gap. Where frames overlap, the first bytes win.
-void QuicParser::join_crypto_frames() {
-  FieldReader reader(crypto_frames_);
+// Returns false if they differ there.
+bool QuicParser::join_crypto_frames(std::string_view frames) {
+  FieldReader reader(frames);
   frames_.clear();
   Position size = 0;
   while (reader.has_bytes()) {
@@ -176,7 +255,11 @@ void QuicParser::join_crypto_frames() {
     std::ranges::copy(frame.bytes, hello_bytes_.begin() + frame.begin);
     std::fill_n(is_received_.begin() + frame.begin, frame.bytes.size(), 1);
   }
+  const bool is_consistent = std::ranges::all_of(frames_, [&](const Window& frame) {
+    return std::string_view(hello_bytes_).substr(frame.begin).starts_with(frame.bytes);
+  });
   hello_bytes_.resize(is_received_.find('\0'));
+  return is_consistent;
 }
 
 }  // namespace chainkeeper::ids
