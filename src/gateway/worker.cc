@@ -440,14 +440,23 @@ void GatewayWorker::accept_handoff(const Record& record) {
   --handoff_balance_;
   ++load_packet_count_;
   forwarder_.set_arrival_time(MonotonicTime{record.time.time_since_epoch()});
-  if (record.kind != RecordKind::kHairpinPacket) {
-    forwarder_.accept_packet(get_ingress_side(get_direction(record.kind)), record.body);
-  } else if (record.is_replayed == has_odd_session_count_) {
-    forwarder_.submit_second_pass(record.wait, record.body);
-  } else {
-    // The threads change clusters one after the other, and this partition is of the other cluster.
+  // The threads change clusters one after the other. A second pass then has a partition of the
+  // other cluster, and the later packets of any flow may take another thread.
+  const auto is_sending_thread = [&] {
+    const AddressPlan& plan = forwarder_.get_plan();
+    const std::uint32_t partition = steer_packet(plan, record.body, get_direction(record.kind));
+    return choose_sending_thread(record.body, partition, plan.partition_count, handoffs_.size()) ==
+           index_;
+  };
+  const bool is_second_pass = record.kind == RecordKind::kHairpinPacket;
+  if (record.is_replayed != has_odd_session_count_ && (is_second_pass || !is_sending_thread()))
+      [[unlikely]] {
     counters_.add_drops(GatewayDrop::kLostInCluster);
     get_edge().record_loss();
+  } else if (is_second_pass) {
+    forwarder_.submit_second_pass(record.wait, record.body);
+  } else {
+    forwarder_.accept_packet(get_ingress_side(get_direction(record.kind)), record.body);
   }
 }
 

@@ -111,6 +111,39 @@ TEST(GatewayWorkerTest, HeldPacketsUseTheThreadOfTheLaterPacketsOfTheirFlow) {
   EXPECT_EQ(received_count, 2 * kAddressCount);
 }
 
+TEST(GatewayWorkerTest, PacketOfThePreviousClusterStaysOnlyWithTheNewThreadOfItsFlow) {
+  std::array<std::vector<PacketBytes>, 2> inputs;
+  const auto interfaces = make_interface_set([&](const ThreadShare& share, GatewayCounters&) {
+    return std::make_unique<ScriptedInterfaces>(inputs.at(share.index));
+  });
+  SocketTransport silent_store({0x7f000001, 0});
+  ClusterAccess access{{.cluster_id = 1, .partition_count = 1}, {silent_store.get_id().address}};
+  AddressPlan plan{1, {*parse_prefix("100.64.0.0/10")}, {*parse_prefix("198.18.0.0/24")}};
+  std::deque<HandoffQueue> queues;
+  ProgressBoard board(inputs.size(), get_monotonic_time());
+  std::deque<GatewayWorker> workers;
+  while (queues.size() < inputs.size()) queues.emplace_back(1U << 20U);
+  while (workers.size() < inputs.size())
+    workers.emplace_back(workers.size(), queues, board, *interfaces, access, plan, WorkerOptions{});
+  constexpr std::uint32_t kAddressCount = 64;
+  for (std::uint32_t index = 0; index < kAddressCount; ++index)
+    inputs[0].push_back(build_packet({kServer, {IpAddress::from_ipv4(0xc612'0000 + index), 2000}}));
+  workers[0].run_once(0s);
+
+  ++access.layout.cluster_id;
+  access.layout.partition_count = plan.partition_count = 2;
+  for (GatewayWorker& worker : workers) worker.update_cluster(access, plan, MonotonicTime::max());
+  workers[1].run_once(0s);
+
+  const EdgeClient& edge = workers[1].get_client().get_edge();
+  EXPECT_EQ(edge.get_pending_count(0), 0);  // Worker 0 sends the later packets of partition 0.
+  EXPECT_GT(edge.get_pending_count(1), 0);
+  std::uint64_t lost_count = 0;
+  for (const GatewayWorker& worker : workers)
+    lost_count += worker.get_counters().get_drop_count(GatewayDrop::kLostInCluster);
+  EXPECT_EQ(lost_count + edge.get_pending_count(), kAddressCount);
+}
+
 // The store never answers, so the queue of the partition fills.
 TEST(GatewayWorkerTest, EveryPacketThatIsReadAwaitsAnOutcomeOrIsReportedAsLost) {
   for (const ProtocolVersion version : {7, 8}) {
