@@ -7,8 +7,9 @@ namespace {
 
 // Of one barrier. An instance repeats a request whose reply is lost.
 constexpr std::size_t kMaxReplyCount = 65'536;
-// Beyond this many barriers or changes, all packets wait. That bounds the tables of the edges too.
-constexpr std::size_t kMaxUnflushedCount = 16'384;
+// Beyond this many barriers or changes, all packets wait. That bounds the leader's changes to
+// 24 MB, and the tables of each edge to about 60 MB.
+constexpr std::size_t kMaxUnflushedCount = 1'000'000;
 
 }  // namespace
 

@@ -250,14 +250,18 @@ void EdgeServer::release_frames(Edge& edge, const EdgeSession& session) {
   if (session.frames.empty() || session.frames.back().end <= edge.released) return;
   // R1: the answer to a command always waits here.
   const auto is_admitted = [&](BatchIndex batch) {
-    return context_.gate.admits_batch(batch) || (edge.flushes && !edge.sends_commands &&
-                                                 edge.flushes->admits_frame(context_.gate, batch));
+    return context_.gate.admits_batch(batch) ||
+           (edge.flushes && !edge.sends_commands && context_.gate.admits_packets(batch));
   };
-  for (auto frame = std::ranges::upper_bound(session.frames, edge.released, {}, &OutcomeFrame::end);
-       frame != session.frames.end() && edge.stream.can_send_frame() &&
-       is_admitted(frame->stamps.batch);
-       ++frame) {
-    release_frame(edge, *frame);
+  auto frame = std::ranges::upper_bound(session.frames, edge.released, {}, &OutcomeFrame::end);
+  while (frame != session.frames.end() && edge.stream.can_send_frame() &&
+         is_admitted(frame->stamps.batch)) {
+    if (edge.flushes && !edge.flushes->fits_notice(context_.gate, frame->stamps.batch))
+        [[unlikely]] {
+      send_frame(edge, {.stamps = {.batch = frame->stamps.batch}}, {});
+    } else {
+      release_frame(edge, *frame++);
+    }
   }
 }
 

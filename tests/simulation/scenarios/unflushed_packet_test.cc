@@ -114,6 +114,30 @@ TEST_F(UnflushedPacketTest, PlanDelaysOnlyItsSubscriberAndItsAnswer) {
   EXPECT_EQ(answer_count, 1);
 }
 
+// The edge is idle meanwhile, so it needs many notices at once, which divide batches.
+TEST_F(UnflushedPacketTest, TwentyThousandChangesDelayOnlyTheirSubscribers) {
+  settings.window_byte_count = 64U << 20U;
+  start_with_stalled_disks(/*gives_both_leases=*/true);
+  EdgeClient& edge = client->get_node<ClusterClient>().get_edge();
+  for (std::uint32_t index = 1; index <= 20'000; ++index) {
+    const std::string address = index == 19'500
+                                    ? std::string(kChanged)
+                                    : to_string(IpAddress::from_ipv4(0x6441'0000 + index));
+    const auto body = make_command_body(
+        0, Json{{"action", "set_plan"}, {"address", address}, {"plan", "gold"}}.dump());
+    if (index % 1000 == 0) {
+      send_record(RecordKind::kCommand, body);
+    } else {
+      ASSERT_TRUE(edge.submit_record(0, {RecordKind::kCommand, cluster->get_wall_time(), body}));
+    }
+  }
+  cluster->run_for(500ms);
+  send_packet(kBystander, 9);
+  cluster->run_for(100ms);
+  EXPECT_THAT(std::exchange(departed_ports, {}), ElementsAre(9));
+  expect_hold_until_flush();
+}
+
 TEST_F(UnflushedPacketTest, FunctionThatNamesNoHostsDelaysAllPackets) {
   start_with_stalled_disks();
   // It has only an audit record, so that no shard's disk delays the batch.
