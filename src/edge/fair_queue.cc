@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 namespace chainkeeper {
 namespace {
@@ -55,35 +56,64 @@ bool FairQueue::push_packet(const QueuedPacket& packet, const Position& position
     return false;
   }
 
-  PacketPool::Entry& entry = pool_.store_packet(packet);
-  entry.time = time;
-  entry.is_reserved = is_reserved;
-  entry.group = origins_.add_origin(packet.origin);
   if (flow == nullptr) {
     flow = flows_[position.order_key] = &flow_pool_.take_object();
     flow->key = position.order_key;
     flow->account = &account;
-    flow->first_entry = &entry;
     account.flows.push_back(*flow);
     ++account.flow_count;
-  } else {
-    flow->last_entry->next = &entry;
   }
-  flow->last_entry = &entry;
-  ++flow->packet_count;
+  append_packet(*flow, packet, time, is_reserved);
   add_counts(account, /*packet_count=*/1, is_reserved ? 1 : 0, is_parent_reserved ? 1 : 0);
+  return true;
+}
+
+bool FairQueue::replace_stale_packet(const QueuedPacket& packet, OrderKey order_key, Duration time,
+                                     MonotonicTime stale_end, DropHandler drop_packet) {
+  const auto found = flows_.find(order_key);
+  if (found == flows_.end()) return false;
+  Flow& flow = *found->second;
+  const PacketPool::Entry& first = *flow.first_entry;
+  if (first.origin.arrival_time >= stale_end ||
+      get_memory_byte_count(first.byte_count) < get_memory_byte_count(packet.bytes.size())) {
+    return false;
+  }
+  append_packet(flow, packet, time, first.is_reserved);
+  drop_packet(take_first_packet(flow));
+  return true;
+}
+
+// Both leave the counts of the account to the caller.
+void FairQueue::append_packet(Flow& flow, const QueuedPacket& packet, Duration time,
+                              bool is_reserved) {
+  PacketPool::Entry& entry = pool_.store_packet(packet);
+  entry.time = time;
+  entry.is_reserved = is_reserved;
+  entry.group = origins_.add_origin(packet.origin);
+  (flow.packet_count++ == 0 ? flow.first_entry : flow.last_entry->next) = &entry;
+  flow.last_entry = &entry;
   ++packet_count_;
-  const std::size_t byte_count = get_memory_byte_count(packet);
+  const std::size_t byte_count = get_memory_byte_count(entry.byte_count);
   byte_count_ += byte_count;
   shared_byte_count_ += is_reserved ? 0 : byte_count;
-  return true;
+}
+
+QueuedPacket FairQueue::take_first_packet(Flow& flow) {
+  PacketPool::Entry& entry = *std::exchange(flow.first_entry, flow.first_entry->next);
+  --flow.packet_count;
+  origins_.remove_origin(entry.origin, entry.group);
+  --packet_count_;
+  const std::size_t byte_count = get_memory_byte_count(entry.byte_count);
+  byte_count_ -= byte_count;
+  shared_byte_count_ -= entry.is_reserved ? 0 : byte_count;
+  return pool_.take_packet(entry);
 }
 
 // `flow` is null if it has no packet yet. Shared packets have at most two thirds of the memory, and
 // reserved ones the rest.
 bool FairQueue::has_room(const QueuedPacket& packet, const Account& account, const Flow* flow,
                          bool is_reserved, const Limit& limit) const {
-  const std::size_t byte_count = get_memory_byte_count(packet);
+  const std::size_t byte_count = get_memory_byte_count(packet.bytes.size());
   const auto fits_level = [&](std::size_t used_count, std::size_t max_count, std::size_t level) {
     return (used_count + byte_count) * (kHalfMemoryLevel + level) <= max_count * kHalfMemoryLevel;
   };
@@ -118,17 +148,10 @@ void FairQueue::pop_packet(Duration time, PacketPredicate is_futile, PacketSende
   auto& account = static_cast<Account&>(*turn.member);
   Flow& flow = account.flows.front();
   if (flow.packet_count == 1) flows_.prefetch(flow.key);
-  PacketPool::Entry& entry = *flow.first_entry;
-  const bool is_late = time - entry.time > (flow.has_overflowed ? kOverflowTimeout : kTimeout);
+  const bool is_late =
+      time - flow.first_entry->time > (flow.has_overflowed ? kOverflowTimeout : kTimeout);
   if (is_late) flow.max_packet_count = flow.packet_count;
-  flow.first_entry = entry.next;
-  origins_.remove_origin(entry.origin, entry.group);
-  const bool was_reserved = entry.is_reserved;
-  const QueuedPacket packet = pool_.take_packet(entry);
-  --packet_count_;
-  const std::size_t byte_count = get_memory_byte_count(packet);
-  byte_count_ -= byte_count;
-  shared_byte_count_ -= was_reserved ? 0 : byte_count;
+  const QueuedPacket packet = take_first_packet(flow);
 
   const bool is_dropped =
       is_late || (account.flow_count >= kMinSweepFlowCount && is_futile(packet));
@@ -146,7 +169,7 @@ void FairQueue::pop_packet(Duration time, PacketPredicate is_futile, PacketSende
   }
   add_counts(account, /*packet_count=*/-1, charge.is_reserved ? -1 : 0,
              charge.is_parent_reserved ? -1 : 0);
-  if (--flow.packet_count == 0) {
+  if (flow.packet_count == 0) {
     flow.unlink();
     --account.flow_count;
     flows_.erase(flow.key);
@@ -182,8 +205,8 @@ void FairQueue::reset_accounts(Duration initial_cost) {
 }
 
 // A packet may be the only one of its flow.
-std::size_t FairQueue::get_memory_byte_count(const QueuedPacket& packet) {
-  return PacketPool::get_memory_byte_count(packet.bytes.size()) + sizeof(Flow);
+std::size_t FairQueue::get_memory_byte_count(std::size_t packet_byte_count) {
+  return PacketPool::get_memory_byte_count(packet_byte_count) + sizeof(Flow);
 }
 
 FairQueue::Account& FairQueue::get_account(AccountId id) {

@@ -22,8 +22,8 @@ namespace chainkeeper {
 // times its account's earlier rate. The accounts of inbound packets without a known owner take
 // turns within one parent account, so their number does not matter either.
 //
-// No queued packet is evicted. Instead each doubling of a queue's length lowers the fill level up
-// to which it may grow, so that memory remains for every shorter queue.
+// No packet evicts one of another flow. Instead each doubling of a queue's length lowers the fill
+// level up to which it may grow, so that memory remains for every shorter queue.
 class FairQueue {
  public:
   static constexpr Duration kTimeout = 10s;
@@ -70,6 +70,11 @@ class FairQueue {
   // Copies `packet`, or returns false. `time` is on the clock of the timeouts.
   bool push_packet(const QueuedPacket& packet, const Position& position, Duration time,
                    const Limit& limit);
+
+  // Copies a `packet` that push_packet has refused, and drops the first one of its flow, if that
+  // arrived before `stale_end` and has at least as much memory. Returns false otherwise.
+  bool replace_stale_packet(const QueuedPacket& packet, OrderKey order_key, Duration time,
+                            MonotonicTime stale_end, DropHandler drop_packet);
 
   // Removes the next packet. Drops it after its timeout, or if its account may be a sweep and it
   // `is_futile`. Requires a packet.
@@ -132,7 +137,9 @@ class FairQueue {
     AccountId id;
   };
 
-  static std::size_t get_memory_byte_count(const QueuedPacket& packet);
+  static std::size_t get_memory_byte_count(std::size_t packet_byte_count);
+  void append_packet(Flow& flow, const QueuedPacket& packet, Duration time, bool is_reserved);
+  QueuedPacket take_first_packet(Flow& flow);
   Account& get_account(AccountId id);
   Duration get_expected_cost(const Account& account) const;
   bool has_room(const QueuedPacket& packet, const Account& account, const Flow* flow,

@@ -41,6 +41,12 @@ constexpr std::int64_t kMaxLearningBudget = 1024;
 // On a slow link an overload takes seconds to detect, and its flood must earn no rates meanwhile.
 constexpr Duration kMaxWaitForSamples = 50ms;
 
+// In a full queue, `packet` replaces those that arrived before the result. Else a long stall would
+// keep only the packets of its start, which the leader then discards as expired.
+MonotonicTime get_stale_end(const QueuedPacket& packet) {
+  return packet.origin.arrival_time - FairQueue::kTimeout;
+}
+
 bool has_standing_backlog(const ArrivalQueue& queue, MonotonicTime now) {
   return queue.get_packet_count() > 0 &&
          now - queue.get_first_entry().packet.origin.arrival_time > kMaxWaitForSamples;
@@ -63,14 +69,30 @@ bool PacketScheduler::queue_packet(const QueuedPacket& packet, std::optional<Ord
   if (is_overloaded_) classify_arrivals(/*max_count=*/2, drop_packet);
   bool is_queued = false;
   if (is_overloaded_ && arrivals_.get_packet_count() == 0) {
-    is_queued = push_classified_packet(entry, is_lagging);
-  } else if (get_free_byte_count() > 0 &&
-             context_.byte_count + byte_count_ / kFreeMemoryDivisor < context_.max_byte_count) {
+    is_queued = push_classified_packet(entry, is_lagging, drop_packet);
+  } else if ((get_free_byte_count() > 0 &&
+              context_.byte_count + byte_count_ / kFreeMemoryDivisor < context_.max_byte_count) ||
+             (!is_overloaded_ && drop_stale_arrivals(packet, drop_packet))) {
     arrivals_.push_entry(entry);
     is_queued = true;
   }
   update_totals();
   return is_queued;
+}
+
+// Returns whether that has freed the memory for `packet`.
+bool PacketScheduler::drop_stale_arrivals(const QueuedPacket& packet,
+                                          FairQueue::DropHandler drop_packet) {
+  const std::size_t needed_byte_count = sizeof(ArrivalQueue::Entry) + packet.bytes.size();
+  const std::size_t byte_count = arrivals_.get_byte_count();
+  while (byte_count - arrivals_.get_byte_count() < needed_byte_count) {
+    if (arrivals_.get_packet_count() == 0) return false;
+    const QueuedPacket& first = arrivals_.get_first_entry().packet;
+    if (first.origin.arrival_time >= get_stale_end(packet)) return false;
+    drop_packet(first);
+    arrivals_.pop_entry();
+  }
+  return true;
 }
 
 // Malformed packets share one account and one flow.
@@ -121,7 +143,8 @@ void PacketScheduler::open_accounts() {
   queue_.reset_accounts(credit_.get_mean_reported_cost());
 }
 
-bool PacketScheduler::push_classified_packet(const ArrivalQueue::Entry& entry, bool is_lagging) {
+bool PacketScheduler::push_classified_packet(const ArrivalQueue::Entry& entry, bool is_lagging,
+                                             FairQueue::DropHandler drop_packet) {
   const QueuedPacket& packet = entry.packet;
   const auto [position, may_be_reply] = classify_packet(packet, entry.order_key);
   if (may_be_reply && packet.bytes.size() <= kMaxReplyBytes && reply_credit_ > 0s &&
@@ -133,14 +156,18 @@ bool PacketScheduler::push_classified_packet(const ArrivalQueue::Entry& entry, b
   }
   // The packets of `arrivals_` free their memory as they move.
   const std::size_t max_byte_count = byte_count_ + get_free_byte_count();
+  const bool is_stalled = !is_overloaded(now_);
   return queue_.push_packet(packet, position, entry.time,
-                            {max_byte_count, is_lagging, /*is_stalled=*/!is_overloaded(now_)});
+                            {max_byte_count, is_lagging, is_stalled}) ||
+         (is_stalled && queue_.replace_stale_packet(packet, position.order_key, entry.time,
+                                                    get_stale_end(packet), drop_packet));
 }
 
 void PacketScheduler::classify_arrivals(std::size_t max_count, FairQueue::DropHandler drop_packet) {
   for (; max_count > 0 && arrivals_.get_packet_count() > 0; --max_count) {
     const ArrivalQueue::Entry& entry = arrivals_.get_first_entry();
-    if (!push_classified_packet(entry, /*is_lagging=*/false)) drop_packet(entry.packet);
+    if (!push_classified_packet(entry, /*is_lagging=*/false, drop_packet))
+      drop_packet(entry.packet);
     arrivals_.pop_entry();
     update_totals();
   }

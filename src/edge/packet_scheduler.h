@@ -122,7 +122,9 @@ class PacketScheduler {
   void update_totals();
   void start_overload();
   void open_accounts();
-  bool push_classified_packet(const ArrivalQueue::Entry& entry, bool is_lagging);
+  bool push_classified_packet(const ArrivalQueue::Entry& entry, bool is_lagging,
+                              FairQueue::DropHandler drop_packet);
+  bool drop_stale_arrivals(const QueuedPacket& packet, FairQueue::DropHandler drop_packet);
   void classify_arrivals(std::size_t max_count, FairQueue::DropHandler drop_packet);
   void release_first_packet(ArrivalQueue& queue, PacketSender send_packet,
                             FairQueue::DropHandler drop_packet);

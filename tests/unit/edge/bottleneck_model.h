@@ -33,6 +33,7 @@ struct Settings {
   Duration cluster_delay = 1ms;  // Of each batch, without a queue.
   Duration uplink_queue = 5ms;
   std::uint64_t seed = 1;
+  std::uint16_t partition_count = 1;  // They share the uplink. Each has its own instance.
 };
 
 // Poisson traffic of equal senders.
@@ -41,6 +42,7 @@ struct Source {
   std::uint32_t address_count = 1;
   double load = 0;          // A part of the capacity.
   bool is_inbound = false;  // To a new port each time.
+  PacketBytes packet;
 
   std::uint64_t offered_count = 0;
   std::uint64_t dropped_count = 0;
@@ -83,8 +85,9 @@ struct Link final : Transport {
 // It stamps each frame as one batch, and its instance forwards every packet.
 class Leader {
  public:
-  Leader(Link& downlink, const Settings& settings)
+  Leader(Link& downlink, const Settings& settings, std::uint16_t partition)
       : output_{downlink},
+        partition_(partition),
         settings_(settings),
         packet_duration_(settings.get_packet_duration(Bottleneck::kInstance)) {}
 
@@ -103,11 +106,11 @@ class Leader {
     };
     ByteReader reader(datagram);
     if (const auto type = reader.read<DatagramType>(); type == IngressHeader::kType) {
-      decode<IngressHeader>(reader);
+      if (decode<IngressHeader>(reader).partition != partition_) return;
       const auto header = decode<StreamHeader>(reader);
       stream_.handle_datagram(header, reader.get_remaining(), datagram.size(), accept_frame);
     } else if (type == IngressContinuation::kType) {
-      decode<IngressContinuation>(reader);
+      if (decode<IngressContinuation>(reader).partition != partition_) return;
       const auto header = decode<SegmentHeader>(reader);
       stream_.handle_segment(header, reader.get_remaining(), datagram.size(), accept_frame);
     }
@@ -140,10 +143,11 @@ class Leader {
   };
 
   StreamOutput& prepare_output() {
-    set_datagram_header(
-        output_.header,
-        EgressHeader{
-            .edge_incarnation = 1, .term = 1, .stamped = accepted_, .accepted = accepted_});
+    set_datagram_header(output_.header, EgressHeader{.edge_incarnation = 1,
+                                                     .partition = partition_,
+                                                     .term = 1,
+                                                     .stamped = accepted_,
+                                                     .accepted = accepted_});
     stream_.set_max_payload_bytes(1472);
     feedback_time_ = MonotonicTime::max();
     return output_;
@@ -151,6 +155,7 @@ class Leader {
 
   DatagramStream stream_;
   StreamOutput output_;
+  std::uint16_t partition_;
   Settings settings_;
   Duration packet_duration_;
   EdgeSequence accepted_ = 0;
@@ -173,22 +178,31 @@ class Model {
     edge_.set_queue_handlers({.handle_drop = [this](std::uint32_t, const QueuedPacket& packet) {
       ++sources_[load_unaligned<Label>(&packet.bytes[kLabelOffset]).source_index].dropped_count;
     }});
-    GroupLocation location{.group = GroupId::for_partition(0), .term = 1};
-    location.leader = downlink_.id;
-    edge_.handle_new_leader(location, now_);
+    for (std::uint16_t partition = 0; partition < settings.partition_count; ++partition) {
+      leaders_.emplace_back(downlink_, settings, partition);
+      GroupLocation location{.group = GroupId::for_partition(partition), .term = 1};
+      location.leader = downlink_.id;
+      edge_.handle_new_leader(location, now_);
+    }
   }
 
   // Its packets depend only on the seed, its index and its load.
-  Source& add_source(std::uint32_t first_address, std::uint32_t address_count, double load) {
+  Source& add_source(std::uint32_t first_address, std::uint32_t address_count, double load,
+                     std::size_t payload_byte_count = kPayloadBytes) {
     Source& source = sources_.emplace_back(Source{first_address, address_count, load});
     source.random.seed(mix_hash(settings_.seed, sources_.size()));
     source.next_time = source_time_;
+    source.packet = build_packet({.source = {IpAddress::from_ipv4(1), 1},
+                                  .destination = {IpAddress::from_ipv4(2), 2},
+                                  .payload = std::string(payload_byte_count, 'x')});
     return source;
   }
 
   MonotonicTime get_time() const { return now_; }
   std::uint64_t get_pending_count() const { return edge_.get_pending_count(); }
-  void stall_instance(Duration duration) { leader_.stall_instance(now_ + duration); }
+  void stall_instance(Duration duration) {
+    for (Leader& leader : leaders_) leader.stall_instance(now_ + duration);
+  }
   void limit_uplink(Duration packet_duration) {
     uplink_.seconds_per_byte = to_seconds(packet_duration) / kUplinkBytesPerPacket;
     uplink_.max_wait = settings_.uplink_queue;
@@ -253,9 +267,11 @@ class Model {
     for (; leader_time_ < now_; leader_time_ += 50us) {
       for (auto& datagrams = uplink_.datagrams;
            !datagrams.empty() && datagrams.front().arrival_time <= leader_time_;
-           datagrams.pop_front())
-        leader_.handle_datagram(datagrams.front().bytes, leader_time_);
-      leader_.poll(leader_time_);
+           datagrams.pop_front()) {
+        for (Leader& leader : leaders_)
+          leader.handle_datagram(datagrams.front().bytes, leader_time_);
+      }
+      for (Leader& leader : leaders_) leader.poll(leader_time_);
     }
   }
 
@@ -278,19 +294,20 @@ class Model {
   void offer_packet(const Input& input) {
     Source& source = sources_[input.source_index];
     const std::size_t local = source.is_inbound ? 1 : 0;
-    store_big_endian32(&packet_[ipv4::kSourceOffset + 4 * local], input.address);
-    store_big_endian32(&packet_[ipv4::kSourceOffset + 4 * (1 - local)], 0xcb00'7101);
-    store_big_endian32(&packet_[ipv4::kMinHeaderBytes],
+    store_big_endian32(&source.packet[ipv4::kSourceOffset + 4 * local], input.address);
+    store_big_endian32(&source.packet[ipv4::kSourceOffset + 4 * (1 - local)], 0xcb00'7101);
+    store_big_endian32(&source.packet[ipv4::kMinHeaderBytes],
                        source.is_inbound ? mix_hash(1, input.packet_index) : 0x1000'01bb);
-    store_unaligned(&packet_[kLabelOffset], input);
+    store_unaligned(&source.packet[kLabelOffset], input);
     edge_.advance_time(now_ += kReadDuration);
+    const std::uint32_t partition = input.address % settings_.partition_count;
     const Admission admission = edge_.offer_packet(
-        0, {source.is_inbound ? RecordKind::kInboundPacket : RecordKind::kOutboundPacket,
-            packet_,
-            {input.arrival_time}});
+        partition, {source.is_inbound ? RecordKind::kInboundPacket : RecordKind::kOutboundPacket,
+                    source.packet,
+                    {input.arrival_time}});
     if (admission == Admission::kRefused) ++source.dropped_count;
     if (admission != Admission::kQueued) return;
-    now_ += edge_.is_overloaded(0) ? kFairQueueDuration : kArrivalQueueDuration;
+    now_ += edge_.is_overloaded(partition) ? kFairQueueDuration : kArrivalQueueDuration;
   }
 
   void finish_packet(const Label& label) {
@@ -309,16 +326,15 @@ class Model {
   MonotonicTime leader_time_ = now_;
   Link uplink_{now_, 1};
   Link downlink_{leader_time_, 2};
-  Leader leader_{downlink_, settings_};
+  std::deque<Leader> leaders_;  // By partition.
   ClusterClient client_{
       uplink_,
-      {{.cluster_id = 1, .partition_count = 1, .window_byte_count = 64U << 20U},
+      {{.cluster_id = 1,
+        .partition_count = settings_.partition_count,
+        .window_byte_count = 64U << 20U},
        {downlink_.id.address}},
       {.max_datagram_byte_count = 1472, .sheds_load = true, .sends_status = false}};
   EdgeClient& edge_ = client_.get_edge();
-  PacketBytes packet_ = build_packet({.source = {IpAddress::from_ipv4(1), 1},
-                                      .destination = {IpAddress::from_ipv4(2), 2},
-                                      .payload = std::string(kPayloadBytes, 'x')});
   std::deque<Source> sources_;
   std::deque<Input> input_;                                         // In the kernel.
   absl::flat_hash_map<std::uint32_t, std::uint64_t> last_indices_;  // By address.

@@ -48,6 +48,7 @@ struct Group {
     std::uint64_t dropped_count = 0;
     std::uint64_t served_count = 0;
     std::uint64_t timely_count = 0;     // Within 25 ms.
+    std::uint64_t overdue_count = 0;    // After the default --edge-timeout.
     std::uint64_t overtaken_count = 0;  // By a later packet of any group.
     Duration max_delay{};
   } counters;
@@ -287,6 +288,7 @@ class Model {
     Group::Counters& counters = packet.group->counters;
     ++counters.served_count;
     counters.timely_count += now_ - packet.time <= 25ms ? 1 : 0;
+    counters.overdue_count += now_ - packet.time > 30s ? 1 : 0;
     counters.max_delay = std::max(counters.max_delay, now_ - packet.time);
   }
 

@@ -532,6 +532,36 @@ TEST_F(PacketSchedulerTest, StallThatFillsTheMemoryIsNotClassified) {
   EXPECT_EQ(get_queued_count(), 0);
 }
 
+// The queue holds about 4 s of packets. The leader would discard those of the stall's start.
+TEST_F(PacketSchedulerTest, OldPacketsOfAStallMakeRoomForNewOnes) {
+  start_idle_period();
+  max_byte_count = 1400U << 10U;
+  run_stall(40s);
+  const std::size_t queued_count = get_queued_count();
+  run_for(2s);
+
+  EXPECT_GT(queued_count, 10'000);
+  EXPECT_GT(browsers.counters.served_count, queued_count);
+  EXPECT_LT(browsers.counters.overdue_count, 100);  // Those in flight.
+  EXPECT_EQ(browsers.counters.overtaken_count, 0);
+}
+
+TEST_F(PacketSchedulerTest, OldPacketsOfAStallInAnOverloadMakeRoomOnlyForTheirOwnFlow) {
+  start_idle_period();
+  max_byte_count = 1U << 20U;
+  browsers.packets_per_second = 10;
+  causers.subscriber_count = 10;
+  causers.packets_per_second = 2 * kCapacity;
+  run_for(200ms);
+  causers.packets_per_second = 10'000;
+  run_stall(40s);
+  run_for(2s);
+
+  EXPECT_EQ(browsers.counters.dropped_count, 0);
+  EXPECT_GT(causers.counters.dropped_count, 100'000);
+  EXPECT_LT(causers.counters.overdue_count, 500);  // Those in flight.
+}
+
 TEST_F(PacketSchedulerTest, FloodThatStartsInAStallLeavesMemoryForBystanders) {
   max_byte_count = 8U << 20U;
   causers.packets_per_second = 5 * kCapacity;
