@@ -119,3 +119,6 @@ The peak of the opening stayed. My guess is that the deltas of a saturated parti
 halve that, and was not built. The full size was not run again.
 
 `save` fetched and wrote one group at a time, and `init` read and served them in one thread. Both now use eight threads, whose gain at the full size is not measured.
+
+A later run restored 30 million flows of a million subscribers, once, on three CPUs of a busy machine. Each flow was one replayed UDP packet through the four functions, in 24 partitions, with one replica and one instance.
+`down` wrote 6.3 GB in 15 s. `up` restored them into three replicas and one instance in 59 s, with 41 GB resident in all processes. The tables of flows, mappings, blocks and subscribers had their earlier row counts, and 100,000 more packets of those flows passed and added no row.

@@ -34,5 +34,13 @@ Two gaps remained without it, both found by reading. A [later fix](bugs/old-node
 
 ## The oracle
 
-`CrashPointTest` cuts the power at the writes, flushes, renames and etcd transactions of a restart, `recover`, a save's pause and a restore, each time alone, with a full disk, an absent host, an empty etcd or a second cut.
-CI checks every 17th point, and `CHAINKEEPER_CRASH_POINT_STRIDE=1` all. It does not simulate the files of a set, or a first `init`, and does not compare the result with `Survives`.
+`CrashPointTest` cuts the power at the writes, flushes, renames and etcd transactions of a first `init`, a restart, `recover`, a save's pause and a restore, each time alone, with a full disk, an absent host, an empty etcd or a second cut.
+If the last status had `Survives` for a power cut, the cluster must then restart without an operator. CI checks every 17th point, and `CHAINKEEPER_CRASH_POINT_STRIDE=1` all.
+The simulator has no files of a set, so `scripts/set-crash-points` enumerates those of `save` and `init` on real processes and ext4, without the added faults.
+
+## Replies to lost mappings
+
+A power cut loses the mappings, and a subscriber gets its resting block back, so a late reply can reach another of its sockets. That stays a limit.
+Under endpoint-independent filtering, such a reply and a first packet to the new mapping are the same input. Only another block avoids it, and a subscriber keeps its public address, whose blocks are finite:
+on an address that was over half full, the alternative is to refuse flows for `block_reuse_delay`. Taking free blocks first would help the others, and would double the pool's usage after each cut, at the cost of new subscribers. It was not built.
+The safe side is that no other subscriber gets the block, which `DurabilityOracle` checks.

@@ -6,7 +6,7 @@
 
 **Cause.** The cluster restarted in the pause of the interrupted save. A paused partition does not run its recovery, and cannot be saved before it.
 
-**Fix.** `up` ends a pause whose only directory is its own. A cluster on several hosts still needs `resume`.
+**Fix.** `up` ends a pause whose only directory is its own. [`save` does so too](save-hangs-after-power-cut.md).
 
 **Test.** `power_cut_test.test_up_ends_the_pause_of_a_save_that_a_crash_interrupted`.
 

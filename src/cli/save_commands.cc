@@ -15,6 +15,7 @@
 #include "cli/operator_options.h"
 #include "cli/output.h"
 #include "cli/set_writer.h"
+#include "control/restore_activation.h"
 #include "launcher/host_nodes.h"
 
 namespace chainkeeper {
@@ -28,6 +29,12 @@ struct SaveOptions : OperatorOptions {
 
 SavedSetId get_set_id(const ClusterStatus& status) {
   return {status.layout->cluster_id, status.pause_revision};
+}
+
+bool awaits_recovery(const ClusterStatus& status) {
+  return std::ranges::any_of(status.groups, [](const GroupStatus& group) {
+    return group.partition && group.partition->awaits_recovery.value;
+  });
 }
 
 // A restored NAT can have leases although it has logged no event.
@@ -76,6 +83,11 @@ SavedSetId write_set(const EtcdEndpoints& etcd, ControllerClient& client,
                      const StateDirectory& directory, MonotonicTime deadline) {
   const ClusterStatus status = client.wait_for_status(
       [](const ClusterStatus& current) {
+        const GroupStatus& first = current.groups.front();
+        // The partitions pause only once these disks have the pause.
+        if (first.pause_revision < current.pause_revision) check_disks_of_group(current, first);
+        if (awaits_recovery(current))
+          throw std::runtime_error("a partition has restarted from its disks during the save");
         return std::ranges::all_of(current.groups, &GroupStatus::is_flushed);
       },
       "every packet was committed and every event was collected; see `status`");
@@ -131,16 +143,20 @@ void undo_pause(const EtcdEndpoints& etcd, const StateDirectory& directory,
 }
 
 // An interrupted `resume` can leave a pause whose set is consumed, and would be refused as
-// outdated.
-ClusterStatus end_consumed_pause(ControllerClient& client, ClusterStatus status,
+// outdated. A power cut can leave one that has no set, and whose partitions must run first.
+ClusterStatus end_unusable_pause(ControllerClient& client, ClusterStatus status,
                                  const StateDirectory& directory, const StateLocation& location) {
-  if (!is_paused(status.pause_revision) || !directory.is_consumed(get_set_id(status)))
+  if (!is_paused(status.pause_revision)) return status;
+  const bool is_consumed = directory.is_consumed(get_set_id(status));
+  if (!is_consumed && (!awaits_recovery(status) || directory.find_set_id() == get_set_id(status)))
     return status;
   if (status.state_directories.contains(location)) {
     release_directory(client, status, directory, location);
     status = client.fetch_status();
   }
   if (!is_paused(status.pause_revision)) return status;
+  if (!is_consumed)
+    throw InputError("the cluster has restarted during an earlier `save`; run `resume` first");
   throw InputError(fmt::format("`resume` has marked set {} in {} as outdated; complete it first",
                                to_string(get_set_id(status)), directory.get_path().string()));
 }
@@ -293,11 +309,15 @@ SavedSetId save_state(const EtcdEndpoints& etcd, const StateDirectory& directory
   if (old_id && old_id->pause_revision < before.pause_revision) directory.mark_consumed(*old_id);
   check_can_write_set(before, directory);
   ControllerClient client(etcd, timeout, throw_if_interrupted);
-  before = end_consumed_pause(client, std::move(before), directory, location);
+  before = end_unusable_pause(client, std::move(before), directory, location);
   directory.check_can_mark_consumed();  // Otherwise `resume` could not end the pause.
   // A reload needs a stamp in every partition.
-  client.wait_for_status(has_one_config,
-                         "every partition had a leader, and no reload was pending; see `status`");
+  client.wait_for_status(
+      [](const ClusterStatus& status) {
+        return has_one_config(status) &&
+               (is_paused(status.pause_revision) || !awaits_recovery(status));
+      },
+      "every partition had a leader, and no reload was pending; see `status`");
   defer_interrupts("save");
   try {
     client.send_request(PauseRequest{location, before.pause_revision});

@@ -14,6 +14,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/status_failure_load.h"
+#include "control/power_cut_survival.h"
 #include "raft/membership.h"
 
 namespace chainkeeper {
@@ -140,19 +141,6 @@ std::optional<std::string> find_site_obstacle(const ClusterStatus& status,
   if (load.percent < 100) return std::nullopt;
   return fmt::format("without {}, {} would need {:.0f}% of a CPU", load.lost_site, load.node_name,
                      load.percent);
-}
-
-std::optional<std::string> find_power_cut_obstacle(const ClusterStatus& status) {
-  for (const GroupStatus& group : status.groups) {
-    const auto disk_count = std::ranges::count_if(status.nodes, [&](const NodeStatus& node) {
-      return contains_node(group.voters, node.id) && node.state != NodeState::kDead &&
-             node.disk.flush_count > 0 && node.disk.is_working();
-    });
-    if (2 * disk_count > std::ssize(group.voters)) continue;
-    return fmt::format("{} has {} working disks for {} replicas",
-                       status.layout->format_group(group.group), disk_count, group.voters.size());
-  }
-  return std::nullopt;
 }
 
 std::string describe_node_host(const NodeStatus& node) {

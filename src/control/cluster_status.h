@@ -85,6 +85,8 @@ struct GroupStatus {
   ProtocolVersion protocol_version = 0;  // The last one that it has logged.
   bool is_survivor_on_disk = false;      // It has only the durable tables.
   std::string restart_obstacle;          // Why a lost group does not restart by itself.
+  // Why it would not restart after a power cut. It continues the group's name.
+  AddedField<8, std::string> power_cut_obstacle;
 };
 
 struct SegmentStatus {

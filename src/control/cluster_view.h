@@ -96,6 +96,7 @@ struct ClusterView {
   Time wall_time;                     // Set by the controller, if it has a clock.
   // Set by the controller: the disks of the first partition are missing, and may have a newer spec.
   bool is_spec_provisional = false;
+  bool has_live_collector = false;  // Set by the controller: one that is a witness for a restart.
 };
 
 }  // namespace chainkeeper

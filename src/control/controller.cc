@@ -222,7 +222,7 @@ void Controller::handle_message(const NodeId& from, ByteView message, MonotonicT
   has_input_ = true;
   dispatch(
       message, [&](NodeReport report) { registry_.record_report(from, std::move(report), now); },
-      [&](const CollectorReport& report) { handle_collector_report(from, report); },
+      [&](const CollectorReport& report) { handle_collector_report(from, report, now); },
       [&](const ClusterDocument& document) { spec_recovery_.handle_document(document); },
       [&](LinkAnswer answer) {
         fallback_replicas_.get_remote_links().handle_answer(from, std::move(answer), now);
@@ -238,8 +238,13 @@ void Controller::handle_message(const NodeId& from, ByteView message, MonotonicT
 }
 
 // No collector reads a shard, so it learns the shards' positions from the reply.
-void Controller::handle_collector_report(const NodeId& collector, const CollectorReport& report) {
+void Controller::handle_collector_report(const NodeId& collector, const CollectorReport& report,
+                                         MonotonicTime now) {
   registry_.record_collector_report(report);
+  if (spec_ && (report.cluster_id == spec_->layout.cluster_id ||
+                report.cluster_id == spec_->layout.restored_cluster_id)) {
+    collector_expiry_time_ = now + options_.node_timeout;
+  }
   if (!spec_ || spec_->layout.cluster_id != report.cluster_id || spec_->layout.protocol_version < 8)
     return;
   CollectorReport reply{report.cluster_id};
@@ -304,6 +309,7 @@ void Controller::run_round(MonotonicTime now) {
   if (!is_ready || !spec_) return answer_requests(nullptr, is_ready);
   ClusterView view(*spec_, registry_);
   if (options_.read_wall_clock) view.wall_time = options_.read_wall_clock();
+  view.has_live_collector = now < collector_expiry_time_;
   poll_unreported_nodes(view);
   add_group_histories(view, now);
   if (!confirm_spec(view, now)) return answer_requests(nullptr, /*is_ready=*/false);
@@ -450,12 +456,11 @@ void Controller::reconcile(ClusterView& view, MonotonicTime now) {
       reconcile_replicas(view, placement.replicas, sender_);
   const bool is_published = publish_spec(view);
   is_spec_published_ = announce_revision(view, sender_) && is_spec_durable(view);
-  // A pause that only etcd knows of could be lost with its disk, and would then never end. If the
-  // disks lacked its end, a restart would take the saved set for current.
-  is_converged &= is_published &&
-                  (is_paused(view.spec.pause_revision) || !has_paused_partition(view) ||
-                   is_spec_durable(view)) &&
-                  reconcile_pause(view, sender_);
+  // If the disks lacked a pause, the cluster would restart during the planned stop, and run past
+  // the saved set. If they lacked its end, a restart would take that set for current.
+  const bool involves_pause = is_paused(view.spec.pause_revision) || has_paused_partition(view);
+  is_converged &=
+      is_published && (!involves_pause || is_spec_durable(view)) && reconcile_pause(view, sender_);
   // An unconfirmed spec may be older than the configuration that the partitions run. A successor
   // that misses this spec could free the shards of a chain that it activates.
   const bool can_change_chain = is_published && is_spec_confirmed_ && is_spec_durable(view);

@@ -84,7 +84,8 @@ class Controller final : public Node {
   };
 
   void reset_election_state();
-  void handle_collector_report(const NodeId& collector, const CollectorReport& report);
+  void handle_collector_report(const NodeId& collector, const CollectorReport& report,
+                               MonotonicTime now);
   void detect_stall(MonotonicTime now);
   void run_round(MonotonicTime now);
   void limit_reports();
@@ -148,6 +149,7 @@ class Controller final : public Node {
   MonotonicTime settling_end_;
   std::optional<MonotonicTime> confirmation_deadline_;
   MonotonicTime origin_deadline_;
+  MonotonicTime collector_expiry_time_;
   MonotonicTime last_round_time_;
   std::optional<MonotonicTime> last_poll_time_;
 };

@@ -275,7 +275,7 @@ class RestartJudge {
     if (has_majority(voters, is_back)) return true;
     // Half of the disks have every confirmed change, but the other half could restart too.
     return meets_every_majority(voters, is_back) &&
-           (!has_restart_sources(view_.spec) || (source_voters.size() > voters.size() &&
+           (!has_restart_sources(view_.spec) || (voters.size() == 2 && source_voters.size() == 3 &&
                                                  has_source_images(view_, group_, source_voters)));
   }
 
@@ -290,7 +290,7 @@ class RestartJudge {
         are_live_replicas_blocked();
     const auto source_voters = find_source_voters(view_, group_, *best_->report);
     if (has_stopped && !source_voters) {
-      decision_.obstacle = kMissingSourceObstacle;
+      decision_.obstacle = voters.size() == 1 ? kMissingSourceObstacle : kMissingDisksObstacle;
     } else if (has_stopped && !has_enough_disks(*source_voters)) {
       decision_.obstacle = kMissingDisksObstacle;
     } else if (has_stopped && !find_witness_obstacle().empty()) {

@@ -13,19 +13,6 @@ bool holds_directory(const GroupView& group, const KnownNode& store, const NodeI
          (image != group.images.end() && contains_node(image->report->writers, voter));
 }
 
-// Returns the live store nodes that have, or have replaced, the directory of one of `voters`.
-std::vector<NodeId> list_source_holders(const ClusterView& view, const GroupView& group,
-                                        const std::vector<NodeId>& voters) {
-  std::vector<NodeId> holders;
-  for (const KnownNode* store : view.stores) {
-    const auto holds_voter = [&](const NodeId& voter) {
-      return store->is_successor_of(voter) || holds_directory(group, *store, voter);
-    };
-    if (std::ranges::any_of(voters, holds_voter)) holders.push_back(store->id);
-  }
-  return holders;
-}
-
 bool is_source_majority(const std::vector<NodeId>& holders, const std::vector<NodeId>& voters) {
   return 2 * holders.size() > voters.size();
 }
@@ -58,7 +45,49 @@ std::optional<std::vector<NodeId>> find_single_voter_source(const ClusterView& v
   return voters;
 }
 
+// Returns an empty list unless `image` has a joint membership; see disk::Mark.
+std::vector<NodeId> list_outgoing_voters(const ImageReport& image) {
+  const std::vector<NodeId>& members = image.other_members;
+  if (members.empty() || !contains_node(image.voters, members.front())) return {};
+  return {members.begin() + 1, members.end()};
+}
+
+// As find_source_voters, for a `best` image with a joint membership. The outgoing voters that lack
+// it could restart the previous one. The incoming voters could have left it, but only once a
+// majority of the outgoing ones had it. So those show which of the two sets must be replaced.
+std::optional<std::vector<NodeId>> find_joint_source(const ClusterView& view,
+                                                     const GroupView& group,
+                                                     const ImageReport& best,
+                                                     const std::vector<NodeId>& outgoing) {
+  const auto count_outgoing = [&](bool has_joint_membership) {
+    return std::ranges::count_if(outgoing, [&](const NodeId& voter) {
+      return std::ranges::any_of(group.images, [&](const ImageView& image) {
+        const ImageReport& report = *image.report;
+        return report.is_complete &&
+               holds_directory(group, *view.registry.find_live_node(image.node), voter) &&
+               (report.generation == best.generation &&
+                report.membership_index == best.membership_index) == has_joint_membership;
+      });
+    });
+  };
+  if (2 * count_outgoing(true) > std::ssize(outgoing)) return best.voters;
+  if (2 * count_outgoing(false) >= std::ssize(outgoing)) return outgoing;
+  return std::nullopt;
+}
+
 }  // namespace
+
+std::vector<NodeId> list_source_holders(const ClusterView& view, const GroupView& group,
+                                        const std::vector<NodeId>& voters) {
+  std::vector<NodeId> holders;
+  for (const KnownNode* store : view.stores) {
+    const auto holds_voter = [&](const NodeId& voter) {
+      return store->is_successor_of(voter) || holds_directory(group, *store, voter);
+    };
+    if (std::ranges::any_of(voters, holds_voter)) holders.push_back(store->id);
+  }
+  return holders;
+}
 
 bool has_restart_sources(const ClusterSpec& spec) {
   return spec.layout.protocol_version >= decltype(spec.restart_sources)::kAddedVersion;
@@ -67,8 +96,13 @@ bool has_restart_sources(const ClusterSpec& spec) {
 std::optional<std::vector<NodeId>> find_source_voters(const ClusterView& view,
                                                       const GroupView& group,
                                                       const ImageReport& best) {
-  if (best.voters.size() == 1) return find_single_voter_source(view, group, best.generation);
   std::vector<NodeId> voters = get_recorded_voters(view.spec, group);
+  // The single voter of a restart needs its own source voters, which are the incoming ones.
+  if (const std::vector<NodeId> outgoing = list_outgoing_voters(best);
+      has_restart_sources(view.spec) && outgoing.size() > (voters.empty() ? 0 : 1)) {
+    return find_joint_source(view, group, best, outgoing);
+  }
+  if (best.voters.size() == 1) return find_single_voter_source(view, group, best.generation);
   // The record of an earlier generation can name other directories.
   if (best.voters.size() != 2 || voters.size() != 3 ||
       view.spec.get_generation(group.group) < best.generation) {

@@ -19,10 +19,14 @@ namespace chainkeeper {
 bool has_restart_sources(const ClusterSpec& spec);
 
 // Returns the source voters for a restart of `group` from `best`, its most advanced image. The list
-// is empty if the restart needs none, and absent if nothing that is back names them.
+// is empty if the restart needs none, and absent if the disks that are back cannot tell.
 std::optional<std::vector<NodeId>> find_source_voters(const ClusterView& view,
                                                       const GroupView& group,
                                                       const ImageReport& best);
+
+// Returns the live store nodes that have, or have replaced, the directory of one of `voters`.
+std::vector<NodeId> list_source_holders(const ClusterView& view, const GroupView& group,
+                                        const std::vector<NodeId>& voters);
 
 // Returns whether a majority of the directories of `voters` is back, with an image of any age.
 bool has_source_images(const ClusterView& view, const GroupView& group,

@@ -8,7 +8,6 @@
 #include "raft/membership.h"
 
 namespace chainkeeper {
-namespace {
 
 void check_disks_of_group(const ClusterStatus& status, const GroupStatus& group) {
   const auto has_failed_disk = [&](const NodeId& id) {
@@ -21,8 +20,6 @@ void check_disks_of_group(const ClusterStatus& status, const GroupStatus& group)
                                        status.layout->format_group(group.group), node.name,
                                        node.disk.alarm));
 }
-
-}  // namespace
 
 bool advance_restore(const ClusterStatus& status, const InitRequest& init,
                      const std::function<void(const OperatorRequest&)>& send_request,

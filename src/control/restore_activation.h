@@ -7,6 +7,9 @@
 
 namespace chainkeeper {
 
+// Throws std::runtime_error if a majority of the disks of `group` has failed.
+void check_disks_of_group(const ClusterStatus& status, const GroupStatus& group);
+
 // Takes the next step of the restore that `init` has started, and returns whether it is complete.
 // The caller serves the snapshots meanwhile. Throws std::runtime_error if too many disks fail.
 //

@@ -46,6 +46,13 @@ bool is_restored_from(const ClusterSpec& spec, const ClusterSpec& predecessor) {
   return spec.layout.restored_cluster_id == predecessor.layout.cluster_id;
 }
 
+// A restored cluster inherits the random seed.
+bool descends_from(const ClusterSpec& spec, const ClusterSpec& ancestor) {
+  return is_restored_from(spec, ancestor) ||
+         (spec.layout.random_seed == ancestor.layout.random_seed &&
+          spec.layout.restore_point.wall_time > ancestor.layout.restore_point.wall_time);
+}
+
 // A cluster that was stopped as planned stays paused on the nodes that took part in its save.
 bool can_replace(const ClusterView& rival, const ClusterView& current) {
   if (is_restored_from(current.spec, rival.spec)) return false;
@@ -144,6 +151,12 @@ SpecRecovery::Rival SpecRecovery::find_rival(const std::optional<ClusterSpec>& s
         (spec && !can_replace(view, ClusterView(*spec, registry))))
       continue;
     const QuorumCoverage coverage = get_quorum_coverage(view);
+    // A host that was down during a planned stop has the cluster from before it. A cluster that has
+    // all its partitions is no such remainder; its descendant can be a test copy.
+    const auto is_descendant = [&, &ancestor = copy](const auto& other) {
+      return descends_from(other.second, ancestor);
+    };
+    if (coverage != QuorumCoverage::kAll && std::ranges::any_of(copies_, is_descendant)) continue;
     const std::tuple rank(coverage, !is_paused(copy.pause_revision), view.stores.size());
     if (best.spec != nullptr && rank <= best_rank) continue;
     best_rank = rank;

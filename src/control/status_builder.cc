@@ -6,6 +6,7 @@
 
 #include "control/build_reserves.h"
 #include "control/disk_restart.h"
+#include "control/power_cut_survival.h"
 #include "control/restart_source.h"
 #include "control/survivors.h"
 #include "raft/membership.h"
@@ -92,6 +93,8 @@ GroupStatus describe_group(const ClusterView& view, const GroupView& group) {
     status.survivor_lag = estimate_lag(view, group, *survivor);
   }
   if (status.health == GroupHealth::kLost) describe_disks(view, group, status);
+  if (view.spec.layout.protocol_version >= decltype(status.power_cut_obstacle)::kAddedVersion)
+    status.power_cut_obstacle.value = predict_restart_obstacle(view, group);
   if (const ReplicaReport* report = group.find_newest_report()) {
     for (const PeerLink& link : report->missing_links) {
       status.missing_peers.insert(find_reporting_node(group, link));

@@ -65,7 +65,9 @@ struct Mark {
   std::uint64_t common_index = 0;  // Every member had flushed this much.
   std::uint64_t membership_index = 0;
   std::vector<NodeId> voters;
-  std::vector<NodeId> other_members;  // Learners and outgoing voters.
+  // The learners. In a joint membership the first of `voters`, which marks it, and then all
+  // outgoing voters; 0.2.0 wrote only those that are not in `voters`.
+  std::vector<NodeId> other_members;
   std::uint64_t config_version = 0;
   StoredPosition checkpoint;
   StoredPosition event_end;  // Readers may have got the events up to here.

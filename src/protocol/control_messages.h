@@ -78,6 +78,8 @@ struct PartitionReport {
   std::vector<SilentGateway> silent_gateways;
   // It has gateways, none of them has completed its packets for 2 s, and no other edge takes any.
   bool lacks_gateway = false;
+  // It has restarted from its disks, and can be saved only once it has run without a pause.
+  AddedField<8, bool> awaits_recovery;
 
   bool awaits_build() const { return std::ranges::any_of(segments, &SegmentReport::awaits_build); }
 };

@@ -185,7 +185,7 @@ class ConfirmationTest(AccessTest):
         return bool(leases)
 
 
-class PowerCutTest(ConfirmationTest):
+class SiteTest(ConfirmationTest):
     def start_store_nodes(self, names: list[str]) -> None:
         for name in names:
             self.start_node(name, "--failure-domain", name, "--data-dir", self.directory / name)
@@ -214,6 +214,8 @@ class PowerCutTest(ConfirmationTest):
         self.run_command("init", "--config", self.config_path)
         self.start_client()
 
+
+class PowerCutTest(SiteTest):
     def test_nothing_confirmed_is_lost_with_every_process(self) -> None:
         self.start_traffic()
         for index in range(CUT_COUNT):
@@ -262,6 +264,20 @@ class PowerCutTest(ConfirmationTest):
             lambda status: any("outdated one does not count" in problem and "partitions 0-1"
                                in problem for problem in status["problems"]), "the disks were back")
         self.assertEqual({partition["health"] for partition in status["partitions"]}, {"lost"})
+
+    def test_save_repeats_one_that_a_power_cut_interrupted(self) -> None:
+        self.start_traffic()
+        self.stop_event.set()
+        self.thread.join()
+        state_directory = self.directory / "state"
+        self.run_command("save", "--state-dir", state_directory)
+        (state_directory / "manifest").unlink()
+        self.kill_processes(*self.pids)
+        self.start_site()
+        self.wait_for_status(lambda status: status.get("redundant"), "every group was redundant")
+
+        self.run_command("save", "--state-dir", self.directory / "other", expected_status=2)
+        self.run_command("save", "--state-dir", state_directory)
 
     def test_up_ends_the_pause_of_a_save_that_a_crash_interrupted(self) -> None:
         result = json.loads(self.run_command("up", "--json", "--config", self.config_path))

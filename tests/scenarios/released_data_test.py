@@ -1,10 +1,12 @@
 """The data that released commits stored, in the directory CHAINKEEPER_RELEASED, opens whole."""
 
+import ctypes
 import json
 import os
 import shutil
 import unittest
 from collections import defaultdict
+from pathlib import Path
 
 from ..blackbox.fixture import ProductTest
 from ..blackbox.packets import UDP, Frame, Packet, encode_packet, write_capture
@@ -16,6 +18,13 @@ AFTER_SAVE_SECONDS = 1_767_225_600 + 20
 
 def parse_lines(text: str) -> list[Json]:
     return [json.loads(line) for line in text.splitlines()]
+
+
+def read_compressed_text(path: Path) -> str:
+    compressed, text = path.read_bytes(), ctypes.create_string_buffer(1 << 20)
+    ctypes.CDLL("libzstd.so.1").ZSTD_decompress(
+        text, ctypes.c_size_t(len(text)), compressed, ctypes.c_size_t(len(compressed)))
+    return text.value.decode()
 
 
 def group_values(rows: list[Json]) -> dict[str, list[Json]]:
@@ -41,6 +50,9 @@ class ReleasedDataTest(ProductTest):
         shutil.unpack_archive(f"{RELEASED_DIRECTORY}/8ec9552.tar.gz", self.directory)
         rows = parse_lines((self.directory / "rows.jsonl").read_text())
         events = parse_lines((self.cluster_directory / "events/events-00000001.jsonl").read_text())
+        self.check_restores(rows, events)
+
+    def check_restores(self, rows: list[Json], events: list[Json]) -> None:
         self.assertTrue(rows and events)
         self.addCleanup(self.run_command, "down", "--discard-state")
         # The second round restores what this version has saved.
@@ -54,11 +66,23 @@ class ReleasedDataTest(ProductTest):
             self.run_command("down")
 
         # Only the restores prove that no release follows a partition's last event.
+        last_time = max(event["timestamp"] for event in events
+                        if event["event_type"] != "cluster_start")
         for block in [event for event in events if event["event_type"] == "nat_block"][::10]:
             (lease,) = parse_lines(self.run_command(
                 "events", "--json", "--public-ip", block["public_ip"], "--port",
-                block["first_port"], "--at", max(event["timestamp"] for event in events[1:])))
+                block["first_port"], "--at", last_time))
             self.assertEqual(lease["subscriber_ip"], block["subscriber_ip"])
+
+    def test_restores_the_state_and_events_of_290a17b4(self) -> None:
+        shutil.unpack_archive(f"{RELEASED_DIRECTORY}/290a17b4.tar.gz", self.directory)
+        rows = parse_lines((self.directory / "rows.jsonl").read_text())
+        directory = self.cluster_directory / "events"
+        events = parse_lines(read_compressed_text(directory / "events-00000001.jsonl.zst")
+                             + (directory / "events-00000002.jsonl").read_text())
+        for event in events:
+            del event["line_hash"]  # `events` checks it, and does not print it.
+        self.check_restores(rows, events)
 
     def test_logs_the_restored_blocks_of_8ec9552(self) -> None:
         shutil.unpack_archive(f"{RELEASED_DIRECTORY}/8ec9552.tar.gz", self.directory)

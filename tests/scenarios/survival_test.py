@@ -45,6 +45,8 @@ class SurvivalTest(DeploymentTest):
         endpoint = self.forward_packet(PACKET).source
         self.send_signal(SIGKILL, "store:0", "instance:0")
         self.assertEqual(self.forward_packet(PACKET).source, endpoint)
+        self.assertIn("no collector runs", self.wait_for_survival(False, False, False))
+        self.start_command("collector", "collector", "--events-dir", self.directory / "events")
         self.assertIn("partition 0 needs host", self.wait_for_survival(False, False, True))
 
     def test_shared_domain_and_missing_disks_are_named(self) -> None:

@@ -26,6 +26,7 @@ Process& ControlPlane::start_controller(std::size_t index) {
   client.process = &network_.replace_process(processes_, "controller", index);
   ControllerOptions options = kControllerOptions;
   options.version.protocols = get_program_protocols();
+  options.restarts_paused_cluster = restarts_paused_cluster;
   options.read_wall_clock = read_wall_clock_;
   client.process->start<Controller>(*client.process, client, options);
   return *client.process;

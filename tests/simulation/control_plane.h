@@ -54,7 +54,8 @@ class ControlPlane {
   // Ends the outage and the cuts.
   void heal();
 
-  std::function<void()> observe_write;  // Runs after each write to etcd, and may throw.
+  bool restarts_paused_cluster = false;  // As in ControllerOptions, for later controllers.
+  std::function<void()> observe_write;   // Runs after each write to etcd, and may throw.
 
  private:
   struct Client final : ControllerStorage {

@@ -115,8 +115,11 @@ void ImageWriter::append_update(const StateMachine& state, disk::WriteKind kind)
 
 void ImageWriter::fill_mark(const StateMachine& state) {
   const Membership membership = raft_.get_applied_membership();
-  std::vector<NodeId> other_members = membership.get_members();
-  other_members.erase(other_members.begin(), other_members.begin() + std::ssize(membership.voters));
+  std::vector<NodeId> other_members = membership.learners;
+  if (membership.is_joint()) {
+    other_members = membership.outgoing_voters;
+    other_members.insert(other_members.begin(), membership.voters.front());
+  }
   update_.mark = {raft_.get_applied_index(), change_index_,     raft_.get_common_durable_index(),
                   membership.index,          membership.voters, std::move(other_members)};
   state.fill_mark(update_.mark);

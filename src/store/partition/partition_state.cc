@@ -176,6 +176,8 @@ void PartitionState::fill_report(ReplicaReport& report) const {
   partition.unacknowledged_record_byte_count = core_.event_log.unacknowledged_record_byte_count;
   partition.has_had_collector = !core_.event_log.collectors.empty();
   partition.discarded_event_count = core_.event_log.discarded_event_count;
+  partition.awaits_recovery.value =
+      get_protocol_version() >= 8 && core_.due_recovery == RecoveryScope::kDurableTables;
   core_.drop_counts.fill_report(partition);
 }
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "control/disk_restart.h"
+#include "control/power_cut_survival.h"
 #include "raft/membership.h"
 #include "simulation/durability_oracle.h"
 #include "simulation/planned_stop.h"
@@ -589,6 +590,90 @@ TEST_F(PowerCutTest, SingleVoterNeedsTheSourceVotersAlsoWithoutEtcd) {
   EXPECT_THAT(get_partition_status().restart_obstacle, HasSubstr("earlier data directories"));
   oracle->resume_collector_reports();
   oracle->finish();
+}
+
+TEST_F(PowerCutTest, IncomingVotersConfirmNothingThatTheOutgoingOnesCouldUndo) {
+  settings.store_count = 6;
+  start();
+  oracle->skip_disk_checks();
+  const std::vector<std::size_t> nodes = list_voters_and_spares();
+  const std::vector outgoing(nodes.begin(), nodes.begin() + 3);
+  const std::vector incoming(nodes.begin() + 3, nodes.end());
+  oracle->set_sending(false);
+  DrainRequest drain;
+  for (const std::size_t index : outgoing) drain.nodes.push_back(get_store(index).get_id());
+  for (const std::size_t index : incoming) get_disk(index).stall(1s);
+  cluster->call_controller(drain);
+  cluster->run_for(800ms);
+  std::map<std::size_t, SimulatedFiles> flushed_files;
+  for (const std::size_t index : outgoing) {
+    get_disk(index).stall(60s);
+    flushed_files.emplace(index, get_files(index).copy_flushed_files());
+  }
+  cluster->run_for(1s);
+  ASSERT_FALSE(wait_for_leader(kFirstPartition).report.outgoing_voters.empty());
+  oracle->set_sending(true);
+
+  restart_without_witness(incoming);
+  for (const auto& [index, files] : flushed_files) get_files(index) = files;
+  cluster->run_for(5s);
+  EXPECT_THAT(get_partition_status().restart_obstacle, HasSubstr("fewer than a majority"));
+
+  restart_without_witness(outgoing, EtcdDisk::kEmpty);
+  oracle->wait_for_confirmations(20);
+  oracle->resume_collector_reports();
+  oracle->finish();
+}
+
+TEST_F(PowerCutTest, StatusPredictsTheWaitForAMissingDiskWithoutACollector) {
+  start();
+  const auto predict_obstacle = [&] {
+    cluster->run_for(1s);
+    return find_power_cut_obstacle(*cluster->call_controller(StatusRequest{}).status).value_or("");
+  };
+  cut_power(*cluster, get_store(2), random);
+  EXPECT_EQ(predict_obstacle(), "");
+  oracle->withhold_collector_reports();
+  EXPECT_THAT(predict_obstacle(), HasSubstr("no collector runs"));
+
+  cut_all_power(*cluster, random);
+  start_processes({0, 1});
+  expect_no_restart("no collector has reported");
+  cluster->start_store(2);
+  cluster->wait_for_convergence();
+  EXPECT_EQ(predict_obstacle(), "");
+}
+
+TEST_F(PowerCutTest, NoPartitionPausesUntilTheDisksHaveThePause) {
+  start();
+  oracle->set_sending(false);
+  get_files(0).is_full = get_files(1).is_full = true;
+  cluster->call_controller(PauseRequest{});
+  cluster->run_for(2s);
+  EXPECT_EQ(wait_for_leader(kFirstPartition).report.pause_revision, 0);
+
+  get_files(0).is_full = false;
+  cluster->run_for(2s);
+  EXPECT_EQ(wait_for_leader(kFirstPartition).report.pause_revision, 1);
+}
+
+TEST_F(PowerCutTest, DirectoryFromBeforeAnEarlierPlannedStopIsNotAdopted) {
+  cluster = &start_cluster();
+  const SimulatedFiles obsolete_files = get_files(2).copy_flushed_files();
+  PlannedStop first_stop(*cluster);
+  ASSERT_TRUE(first_stop.finish_save());
+  cluster->run_for(200ms);
+  first_stop.restore();
+  PlannedStop second_stop(*cluster);
+  ASSERT_TRUE(second_stop.finish_save());
+  cluster->run_for(200ms);
+
+  cut_all_power(*cluster, random);
+  cluster->get_control_plane().roll_back_etcd(0);
+  get_files(2) = obsolete_files;
+  start_processes({0, 1, 2});
+  cluster->run_for(3s);
+  EXPECT_FALSE(cluster->call_controller(StatusRequest{}).status->layout.has_value());
 }
 
 class MissingFirstPartitionTest : public PowerCutTest {
