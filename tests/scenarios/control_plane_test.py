@@ -60,8 +60,8 @@ class ControlPlaneTest(DeploymentTest):
         shutil.copy(self.directory / "cluster.key", self.directory / "other.key")
         self.start_spare_store("store:3", "3", other_flag)
         self.run_command("keygen", self.directory / "new.key")
-        for flags in ([], [other_flag]):
-            self.run_command("key", "add", self.directory / "new.key", *flags)
+        self.run_command("key", "add", self.directory / "new.key")
+        self.run_command("key", "add", self.directory / "new.key", other_flag)
         # Without the lock, both surveys would start when the controller continues.
         self.pause_processes("controller:0")
         steps = [self.start_command("activate", "key", "activate", "--timeout=100s"),
