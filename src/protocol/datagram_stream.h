@@ -30,6 +30,8 @@ class DatagramStream {
 
   bool can_send_frame() const { return window_.is_open(); }
   bool has_frames_in_flight() const { return window_.get_base() < window_.get_end(); }
+  // Returns the offset up to which the peer has taken the frames.
+  std::uint64_t get_base_offset() const { return window_.get_base(); }
   // Returns the offset after the last frame that was sent.
   std::uint64_t get_end_offset() const { return window_.get_end(); }
 

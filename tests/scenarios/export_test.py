@@ -7,11 +7,12 @@ import shutil
 import socket
 import subprocess
 import threading
+import time
 from collections import Counter, defaultdict
 from contextlib import suppress
 from datetime import datetime
 from ipaddress import IPv4Address
-from signal import SIGKILL
+from signal import SIGCONT, SIGKILL
 from typing import NamedTuple
 
 from ..blackbox.chain import DEFAULT_PLAN_RANGE, SIGNATURES, Chain, format_address
@@ -319,6 +320,38 @@ class ExportTest(DeploymentTest):
         self.send_signal(SIGKILL, "second")
         self.wait_for_status(lambda status: "second is down" in str(status["problems"]),
                              "`status` named the stopped collector")
+
+    def test_sender_copies_the_alerts_that_only_its_peer_had_at_a_power_cut(self) -> None:
+        self.write_config(f'format = "syslog"\ndestinations = ["tcp://127.0.0.1:{self.tcp_port}"]')
+        self.start_rsyslog()
+        self.start_chain("first", "second")
+        wait_until(lambda: self.sum_metric("first", "export_sender") == 1, "first was the sender")
+        self.attach_subscribers()
+        self.wait_for_syslog("tcp", self.wait_for_archive("first"))
+        self.send_signal(SIGKILL, "rsyslog", "first")
+        self.attach_subscribers()
+        events = self.wait_for_archive("second")
+
+        stores = [name for name in self.pids if name.startswith("store:")]
+        self.pause_processes("instance:0", "instance:1")
+        self.send_signal(SIGKILL, "second", *stores)
+        for name in stores:
+            os.waitid(os.P_PID, self.pids[name], os.WEXITED | os.WNOWAIT)
+            self.start_node(name)
+        self.start_collector("first")
+        self.rsyslog.wait()
+        self.start_rsyslog()
+        # It could now read the records of the disks, before the next generation has a batch.
+        self.wait_for_status(lambda status: all(
+            partition["leader"] and partition["generation"] > 0
+            for partition in status["partitions"]), "the partitions had restarted")
+        time.sleep(3)
+        self.send_signal(SIGCONT, "instance:0", "instance:1")
+        wait_until(lambda: sum('"session"' in line for line in self.read_syslog("tcp"))
+                   == self.subscriber_count, "rsyslog had every session")
+        self.start_collector("second")
+        self.wait_for_syslog("tcp", events)
+        self.assertCountEqual(self.wait_for_archive("first"), events)
 
     def test_reload_adds_a_destination_and_a_restart_repeats_nothing_confirmed(self) -> None:
         self.write_config(self.format_tls_export("127.0.0.1"))

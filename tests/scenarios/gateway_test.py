@@ -144,6 +144,19 @@ class GatewayTest(GatewayFixture):
         self.assertEqual((counters["gateway_drops"]["lost_in_cluster"], counters["chain_drops"]),
                          (1, {}))
 
+    def test_packet_of_a_forgotten_gateway_reaches_no_function(self) -> None:
+        self.forward_packet(make_packet(5000, b"first"))
+        name = self.wait_for_gateway_status("healthy", "in_use", 1)["name"]
+        self.pause_processes("gateway")
+        self.send_packet(make_packet(5000, b"expired"))
+        send_time = time.monotonic()
+        self.wait_for_status(lambda status: any(
+            "gateway forget" in problem for problem in status["problems"]), "it was silent")
+        self.run_command("gateway", "forget", name)
+        time.sleep(max(send_time + 4 - time.monotonic(), 0.5))
+        self.send_signal(SIGCONT, "gateway")
+        self.assertEqual(self.forward_packet(make_packet(5000, b"recent")).payload, b"recent")
+
     def test_packet_that_waited_for_a_leader_does_not_expire(self) -> None:
         self.forward_packet(make_packet(5000, b"first"))
         partition = self.wait_for_status(lambda status: status["redundant"],

@@ -18,6 +18,12 @@ constexpr Duration kAcknowledgeDelay = 5ms;
 // A new leader announces itself to the edges that were active within this time.
 constexpr Duration kRecentSessionAge = 10s;
 constexpr std::size_t kMaxEdgeCount = 4096;
+// Progress can pass the packets of a starting gateway, which it has yet to register.
+constexpr Duration kMaxRegistrationDelay = 3s;
+// Progress and an edge's stream measure its clock separately.
+constexpr Duration kClockMargin = 100ms;
+// The outcomes behind a held packet are freed in steps of this fraction of the window.
+constexpr std::uint64_t kFreedStepsPerWindow = 8;
 
 // One frame must hold the actions of the parser and of all functions for one record.
 static_assert(kEgressFrameHeaderBytes + FlushAnnouncer::kMaxNoticeBytes +
@@ -61,6 +67,7 @@ void EdgeServer::handle_datagram(const SocketAddress& from, const IngressHeader&
   edge.send_time = std::clamp(header.send_time, edge.send_time, MonotonicTime{Duration::max() / 2});
   edge.clock.record_datagram(header.send_time, context_.store.host_now, now);
   if (header.generation != context_.generation || header.term != context_.term) {
+    if (get_session(edge.id).frames.empty()) edge.reception_time = now;
     edge.feedback_deadline = now;
     return;
   }
@@ -73,8 +80,11 @@ void EdgeServer::handle_datagram(const SocketAddress& from, const IngressHeader&
     edge.acknowledged = received;
     if (!edge.sends_commands && get_session(edge.id).has_packets) delivery_time_ = now;
   }
+  const std::uint64_t base_offset = edge.stream.get_base_offset();
   edge.stream.handle_datagram(stream_header, reader.get_remaining(), datagram_byte_count,
                               [&](ByteView frame) { return accept_frame(edge, frame); });
+  if (!edge.stream.has_frames_in_flight() || edge.stream.get_base_offset() != base_offset)
+    edge.reception_time = now;
 }
 
 void EdgeServer::handle_continuation(const IngressContinuation& header, ByteReader& reader,
@@ -126,7 +136,7 @@ EdgeServer::Edge& EdgeServer::get_or_add_edge(EdgeId id, const SocketAddress& ad
     const EdgeSession& session = get_session(id);
     edge.id = id;
     edge.address = address;
-    edge.contact_time = context_.store.now;
+    edge.contact_time = edge.reception_time = context_.store.now;
     edge.accepted = session.stamped;
     edge.acknowledged = edge.proposed_acknowledged = session.acknowledged;
     edge.stream = DatagramStream(first_stream_offset_);
@@ -163,19 +173,10 @@ bool EdgeServer::accept_frame(Edge& edge, ByteView frame) {
     const Duration wait =
         edge.send_time - std::clamp(header.earliest_arrival_time, MonotonicTime{}, edge.send_time);
     delay_reporter_.record_edge_wait(wait + context_.store.input_delays.get_max_delay(), records);
-    const Duration timeout = context_.store.options.node.timeouts.edge_timeout;
-    if (edge.has_interfaces && wait > timeout) [[unlikely]] {
-      // A packet may outlast the timeout only if the functions can still tell that it preceded a
-      // release: its wait fits a WaitCode, and no recovery has lost the releases' times.
-      const Time send_time{edge.send_time.time_since_epoch()};
-      const ProgressState& progress = context_.state.get_progress();
-      const Time expiry_time =
-          progress.has_recovery_loss || context_.state.is_recovering()
-              ? send_time
-              : std::max(send_time - kMaxOutageWait,
-                         std::max(stamper_.get_expiry_time(), progress.recovery_time) -
-                             run.arrivals.clock_offset);
-      marked_records = mark_expired_packets(records, std::min(send_time - timeout, expiry_time));
+    const Time expiry_time =
+        edge.has_interfaces ? get_expiry_time(edge, run.arrivals.clock_offset) : Time{};
+    if (Time{(edge.send_time - wait).time_since_epoch()} < expiry_time) [[unlikely]] {
+      marked_records = mark_expired_packets(records, expiry_time);
       records = marked_records;
     } else if (edge.sends_commands &&
                host_time - edge.clock.to_host_time(header.earliest_arrival_time) >=
@@ -192,10 +193,26 @@ bool EdgeServer::accept_frame(Edge& edge, ByteView frame) {
   return true;
 }
 
+// Returns the time on the edge's clock before which its packets expire. A packet may be stamped
+// only if the functions can tell that it preceded a release: `complete_until` has not passed it,
+// its wait fits a WaitCode, and no recovery has lost the releases' times.
+Time EdgeServer::get_expiry_time(const Edge& edge, Duration clock_offset) const {
+  const Time send_time{edge.send_time.time_since_epoch()};
+  const ProgressState& progress = context_.state.get_progress();
+  const Time overdue_time = send_time - get_max_packet_wait(context_.store.options.node.timeouts);
+  if (progress.has_recovery_loss || context_.state.is_recovering()) return overdue_time;
+  const Time counted_time =
+      std::max(stamper_.get_expiry_time(), progress.recovery_time) - clock_offset;
+  return std::max(std::clamp(counted_time, send_time - kMaxOutageWait, overdue_time),
+                  std::min(progress.stamped.complete_until - kClockMargin - clock_offset,
+                           send_time - kMaxRegistrationDelay));
+}
+
 MonotonicTime EdgeServer::poll_edge(Edge& edge) {
   const MonotonicTime now = context_.store.now;
   const EdgeSession& session = get_session(edge.id);
   release_frames(edge, session);
+  free_received_outcomes(edge, session);
   MonotonicTime deadline = report_flush(edge);
   const Duration spacing = stamper_.get_frame_spacing();
   const Duration round_duration = stamper_.get_latency() + spacing;
@@ -242,11 +259,28 @@ MonotonicTime EdgeServer::poll_edge(Edge& edge) {
   return deadline;
 }
 
+// An edge acknowledges nothing after a packet that it holds for a flush. The later packets, which
+// have left, must not fill the window.
+void EdgeServer::free_received_outcomes(Edge& edge, const EdgeSession& session) {
+  if (!edge.flushes || context_.protocol_version < 8) return;
+  const std::uint64_t step = context_.store.layout.window_byte_count / kFreedStepsPerWindow;
+  if (session.outcome_byte_count < step) return edge.reception_mark.reset();
+  if (!edge.reception_mark && edge.released > std::max(edge.acknowledged, edge.proposed_received))
+    edge.reception_mark = {edge.stream.get_end_offset(), edge.released};
+  if (!edge.reception_mark || edge.stream.get_base_offset() < edge.reception_mark->first) return;
+  const EdgeSequence received = std::exchange(edge.reception_mark, std::nullopt)->second;
+  if (received <= edge.acknowledged) return;
+  AcknowledgeEntry entry{edge.id, edge.acknowledged};
+  entry.received.value = edge.proposed_received = received;
+  context_.propose(entry);
+}
+
 // P1: a session holds only outcomes whose commit entry is on a majority.
 void EdgeServer::release_frames(Edge& edge, const EdgeSession& session) {
   if (edge.max_datagram_byte_count == 0) return;
   if (edge.stream.has_lost_segments()) edge.stream.resend_lost_segments(prepare_output(edge));
-  edge.released = std::max({edge.released, edge.acknowledged, session.acknowledged});
+  edge.released =
+      std::max({edge.released, edge.acknowledged, session.acknowledged, session.received.value});
   if (session.frames.empty() || session.frames.back().end <= edge.released) return;
   // R1: the answer to a command always waits here.
   const auto is_admitted = [&](BatchIndex batch) {
@@ -407,8 +441,12 @@ bool EdgeServer::evict_idle_edge() {
 }
 
 bool EdgeServer::has_expired(const Edge& edge) const {
-  const Duration silence = context_.store.now - edge.contact_time;
-  if (silence < context_.store.options.node.timeouts.edge_timeout) return false;
+  const MonotonicTime now = context_.store.now;
+  const Duration timeout = context_.store.options.node.timeouts.edge_timeout;
+  // After a one-way cut, a gateway would else send packets of any age.
+  const bool is_unreachable = now - edge.reception_time >= 2 * timeout &&
+                              context_.state.get_progress().gateways.contains(edge.id);
+  if (now - edge.contact_time < timeout && !is_unreachable) return false;
   // Its stamps must be applied before it is forgotten, or a resend could be stamped twice.
   return context_.state.get_stamped_byte_count() >= edge.last_stamp_byte_count;
 }

@@ -41,6 +41,8 @@ class EdgeServer {
     bool has_interfaces = false;  // It is a gateway of live traffic.
     MonotonicTime contact_time;   // Of its last datagram.
     MonotonicTime send_time;      // The latest IngressHeader::send_time.
+    // Of its last datagram that took outcomes, or at which none was on its way to it.
+    MonotonicTime reception_time;
     EdgeClock clock;
     DatagramStream stream;
 
@@ -65,12 +67,17 @@ class EdgeServer {
 
     std::optional<FlushAnnouncer> flushes;  // If the edge holds packets itself.
     std::optional<MonotonicTime> flush_notice_deadline;
+    // Once its stream has reached the offset, it has the outcomes before the sequence.
+    std::optional<std::pair<std::uint64_t, EdgeSequence>> reception_mark;
+    EdgeSequence proposed_received = 0;
   };
 
   const EdgeSession& get_session(EdgeId id) const;
   Edge& get_or_add_edge(EdgeId id, const SocketAddress& address);
   bool accept_frame(Edge& edge, ByteView frame);
+  Time get_expiry_time(const Edge& edge, Duration clock_offset) const;
   MonotonicTime poll_edge(Edge& edge);
+  void free_received_outcomes(Edge& edge, const EdgeSession& session);
   void release_frames(Edge& edge, const EdgeSession& session);
   void release_frame(Edge& edge, const OutcomeFrame& outcomes);
   MonotonicTime report_flush(Edge& edge);

@@ -61,6 +61,25 @@ void EdgeSessions::acknowledge_outcomes(EdgeId edge, EdgeSequence sequence) {
   }
 }
 
+void EdgeSessions::free_received_outcomes(EdgeId edge, EdgeSequence received) {
+  const auto found = by_edge.find(edge);
+  if (found == by_edge.end() || received <= found->second.received.value) return;
+  EdgeSession& session = found->second;
+  auto first = session.frames.begin();
+  // The oldest frame must not grow, or no acknowledgement might ever reach its end.
+  if (first != session.frames.end() && first->end <= session.received.value) ++first;
+  const auto end = std::ranges::upper_bound(session.frames, received, {}, &OutcomeFrame::end);
+  if (first >= end) return;
+  for (const OutcomeFrame& frame : std::ranges::subrange(first, end)) {
+    freed_byte_count += frame.window_byte_count;
+    session.outcome_byte_count -= frame.window_byte_count;
+    outcome_byte_count -= frame.window_byte_count;
+  }
+  session.received.value = std::prev(end)->end;
+  *first = {first->first, session.received.value, first->stamps};
+  session.frames.erase(std::next(first), end);
+}
+
 void EdgeSessions::store_outcomes(const StampedBatch& batch, std::span<const ActionList> stages,
                                   ByteWriter& scratch) {
   BatchStamps stamps{.batch = batch.get_index(),

@@ -5,6 +5,7 @@
 #include <map>
 #include <span>
 
+#include "base/added_field.h"
 #include "runtime/action.h"
 #include "store/partition/stamped_batch.h"
 
@@ -39,6 +40,9 @@ struct EdgeSession {
   EdgeSequence second_pass_end = 0;      // That of its last run with a second pass.
   std::uint64_t outcome_byte_count = 0;  // The sum of `window_byte_count` in `frames`.
   SteadyMapping steady_mapping;          // Of its last run with packets.
+  // The edge has the outcomes before this one, and may still hold their packets for a flush. At
+  // most two of `frames` stand for them, with only their first stamps.
+  AddedField<8, EdgeSequence> received;
 };
 
 // The replicated end of the edge streams, and the window that they share. An aggregate, so that
@@ -53,6 +57,7 @@ struct EdgeSessions {
   void store_outcomes(const StampedBatch& batch, std::span<const ActionList> stages,
                       ByteWriter& scratch);
   void acknowledge_outcomes(EdgeId edge, EdgeSequence sequence);
+  void free_received_outcomes(EdgeId edge, EdgeSequence received);
   void evict_idle_session();
 
   std::map<EdgeId, EdgeSession> by_edge;

@@ -8,6 +8,8 @@ namespace {
 // A chunk exceeds its share of these by at most one batch.
 constexpr std::size_t kMaxChunkBytes = std::size_t{256} << 10U;
 constexpr std::size_t kMaxEventReplyBytes = std::size_t{1} << 20U;
+// A chunk may be this many times larger to reach the current generation.
+constexpr std::size_t kRecoveryChunkFactor = 32;
 
 }  // namespace
 
@@ -64,6 +66,11 @@ EventChunk EventServer::make_chunk(EventPosition start, std::size_t max_byte_cou
   // An archive must have no record that a power cut can undo.
   if (const EventPosition* limit = context_.gate.find_limit())
     end = std::min(end, std::max(*limit, start));
+  // The disks have no alerts. A collector copies those from a peer only if the range with which it
+  // has got their batches crosses the recovery, so that range must not end before it.
+  if (end.generation < context_.generation && !is_paused(context_.state.get_pause_revision()))
+    end = std::min(end, start);
+  if (start.generation < context_.generation) max_byte_count *= kRecoveryChunkFactor;
   const auto end_batch = std::ranges::upper_bound(log.batches, end, {}, &LoggedBatch::position);
   auto batch = std::ranges::upper_bound(log.batches, start, {}, &LoggedBatch::position);
   EventChunk chunk{.partition = context_.partition};

@@ -63,6 +63,7 @@ struct CommitEntry {
 struct AcknowledgeEntry {
   EdgeId edge = 0;
   EdgeSequence sequence = 0;
+  AddedField<8, EdgeSequence> received;  // As in EdgeSession.
 };
 
 struct AcknowledgeEventsEntry {

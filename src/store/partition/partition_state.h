@@ -172,6 +172,7 @@ class PartitionState final : public StateMachine {
   EntryReplacement apply_commit(const CommitEntry& entry);
   void apply(const AcknowledgeEntry& entry) {
     core_.sessions.acknowledge_outcomes(entry.edge, entry.sequence);
+    core_.sessions.free_received_outcomes(entry.edge, entry.received.value);
   }
   void apply(const AcknowledgeEventsEntry& entry);
   void apply(AssignEntry& entry) { core_.deployment.set_assignment(std::move(entry.assignment)); }

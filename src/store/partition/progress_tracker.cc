@@ -26,10 +26,11 @@ Progress ProgressTracker::compute_progress(const Progress& previous) {
   const StoreContext& store = context_.store;
   const std::map<EdgeId, ReportedEdge>& edges = store.edges.get_edges();
   const Time previous_time = std::exchange(now_, context_.clock.get_time(store.host_now));
+  const Duration max_wait = get_max_packet_wait(store.options.node.timeouts);
   // The previous leader may have been replaced while it had suspended the timeout.
-  const bool inherits_suspension =
-      timeout_time_ == Time{} && resubmission_deadline_ == MonotonicTime{} &&
-      now_ - previous.complete_until > store.options.node.timeouts.edge_timeout + kMaxProgressLag;
+  const bool inherits_suspension = timeout_time_ == Time{} &&
+                                   resubmission_deadline_ == MonotonicTime{} &&
+                                   now_ - previous.complete_until > max_wait + kMaxProgressLag;
   const bool follows_outage = now_ - previous_time > kMinOutageDuration;
   if (previous_time != Time{} && (follows_outage || inherits_suspension))
     resubmission_deadline_ = store.now + kResubmissionTimeout;
@@ -70,7 +71,7 @@ Progress ProgressTracker::compute_progress(const Progress& previous) {
   }
 
   extend_suspension(std::min(own_until, hairpin_until));
-  const Time overdue_time = now_ - store.options.node.timeouts.edge_timeout;
+  const Time overdue_time = now_ - max_wait;
   if (store.now >= resubmission_deadline_) timeout_time_ = overdue_time;
   // The previous leader may instead have counted a loss that it could not log. So an inherited
   // suspension expires no packet, but the overdue ones count as a loss.
@@ -79,7 +80,8 @@ Progress ProgressTracker::compute_progress(const Progress& previous) {
     if (own_until < loss_time) loss_time_ = std::max(loss_time_, loss_time);
     if (hairpin_until < loss_time) hairpin_loss_time_ = std::max(hairpin_loss_time_, loss_time);
   }
-  return {std::max({previous.complete_until, timeout_time_, std::min(own_until, hairpin_until)}),
+  const Time until = now_ < withdrawal_deadline_ ? Time{} : std::min(own_until, hairpin_until);
+  return {std::max({previous.complete_until, timeout_time_, until}),
           std::max(previous.last_loss_time, loss_time_),
           std::max(previous.last_hairpin_loss_time, hairpin_loss_time_)};
 }
@@ -87,16 +89,16 @@ Progress ProgressTracker::compute_progress(const Progress& previous) {
 // `pending_time` is the arrival time of the oldest packet that a gateway still has.
 void ProgressTracker::extend_suspension(Time pending_time) {
   const MonotonicTime now = context_.store.now;
-  const Duration edge_timeout = context_.store.options.node.timeouts.edge_timeout;
+  const Duration max_wait = get_max_packet_wait(context_.store.options.node.timeouts);
   const Duration stall_duration =
       std::max(now - context_.stall_start.value_or(now), context_.gate.get_wait(now));
   // The gateways send their backlog faster than it ages.
-  const bool is_draining = now < resubmission_deadline_ && now_ - pending_time > edge_timeout &&
+  const bool is_draining = now < resubmission_deadline_ && now_ - pending_time > max_wait &&
                            pending_time - drained_time_ > kResubmissionTimeout;
   if (stall_duration < kMinStallDuration && !is_draining) return;
   drained_time_ = pending_time;
   resubmission_deadline_ = now + kResubmissionTimeout;
-  timeout_time_ = std::max(timeout_time_, now_ - std::max(edge_timeout, kMaxOutageWait));
+  timeout_time_ = std::max(timeout_time_, now_ - kMaxOutageWait);
 }
 
 PartitionProgress ProgressTracker::get_progress(const ReportedEdge& edge) const {
@@ -165,6 +167,8 @@ bool ProgressTracker::update_registration(EdgeId id, GatewayRegistration& gatewa
       now_ - gateway.silence_start >= store.options.node.timeouts.edge_timeout;
   if (!has_lost_routes && !store.edges.has_forget_request(id) && !has_successor(id, gateway))
     return true;
+  if (has_lost_routes)
+    withdrawal_deadline_ = now_ + get_max_packet_wait(store.options.node.timeouts);
   loss_time_ = std::max(loss_time_, now_);
   return false;
 }

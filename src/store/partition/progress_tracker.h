@@ -6,9 +6,13 @@
 
 namespace chainkeeper {
 
-// No packet outlasts the edge timeout beyond this wait, which has a margin below the 65.535 s of a
-// WaitCode.
+// No packet waits longer for its stamp. It has a margin below the 65.535 s of a WaitCode.
 inline constexpr Duration kMaxOutageWait = 60s;
+
+// Returns how long a packet may wait in its gateway while the partition runs.
+inline Duration get_max_packet_wait(const Timeouts& timeouts) {
+  return std::min(timeouts.edge_timeout, kMaxOutageWait);
+}
 
 // Computes a partition's Progress from the statuses of the edges, and keeps its list of gateways.
 //
@@ -47,6 +51,8 @@ class ProgressTracker {
   MonotonicTime resubmission_deadline_;
   Time drained_time_;  // The oldest waiting packet's arrival time at the last extension.
   Time timeout_time_;
+  // Until then `complete_until` waits for the packets of a gateway that has withdrawn its routes.
+  Time withdrawal_deadline_;
   // With the proposed changes.
   std::map<EdgeId, GatewayRegistration> gateways_ = context_.state.get_progress().gateways;
   Time loss_time_ = context_.state.get_progress().gateway_loss_time;

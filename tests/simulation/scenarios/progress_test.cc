@@ -418,9 +418,27 @@ TEST_F(ClusterProgressTest, AnnouncingGatewayIsForgottenAfterTheEdgeTimeout) {
   const Time crash_time = cluster->get_wall_time();
   cluster->run_for(3s);
   kill_leader();
+  cluster->run_for(4s);
+  const Time loss_time = get_progress().last_loss_time;
+  EXPECT_GE(loss_time, crash_time + 4s);
+  // It may have had packets until it withdrew its routes, and they may wait for another 5 s.
+  EXPECT_GE(get_lag(), 5s);
   cluster->run_for(2s);
   expect_no_further_loss();
-  EXPECT_GE(get_progress().last_loss_time, crash_time + 4s);
+  EXPECT_EQ(get_progress().last_loss_time, loss_time);
+}
+
+TEST_F(ClusterProgressTest, PacketKeepsItsArrivalTimeAfterItsAnnouncingGatewayIsForgotten) {
+  settings.timeouts.edge_timeout = 5s;
+  start_idle_cluster(EdgeRole::kAnnouncingGateway);
+  request_records();
+  cluster->get_network().isolate(*cluster->get_edges()[1], 8s);
+  cluster->run_for(4s);
+  send_tracked_packet(1);
+  cluster->run_for(6s);
+  const TrackedPacket& packet = log.packets.at(0);
+  ASSERT_TRUE(packet.seen_arrival_time);
+  EXPECT_LT(*packet.seen_arrival_time - packet.arrival_time, 10ms);
 }
 
 TEST_F(ClusterProgressTest, StopOfAnAnnouncingGatewayIsNoLoss) {

@@ -173,6 +173,26 @@ TEST_F(UnflushedPacketTest, HeldPacketWaitsThroughALeaderChangeAndLeavesOnce) {
   EXPECT_EQ(get_client().get_counters().lost_record_count, 0);
 }
 
+TEST_F(UnflushedPacketTest, PacketsThatPassAHeldOneDoNotFillTheWindow) {
+  start_with_stalled_disks();
+  send_packet(kChanged, 10);
+  constexpr std::size_t kPacketCount = 3000;  // Each run takes 1 KiB of the window.
+  for (std::size_t index = 0; index < kPacketCount; ++index) {
+    submit_packet(*cluster, kUdp, 11, "203.0.113.200", kBystander);
+    cluster->run_for(5ms);
+  }
+  cluster->run_for(100ms);
+  EXPECT_EQ(departed_ports, std::vector<std::uint16_t>(kPacketCount, 11));
+
+  departed_ports.clear();
+  cluster->get_network().kill(*wait_for_leader(kFirstPartition).process);
+  cluster->run_for(1s);
+  stall_disks(0s);
+  cluster->run_for(500ms);
+  EXPECT_THAT(departed_ports, ElementsAre(10));
+  EXPECT_EQ(get_client().get_pending_count(), 0);
+}
+
 TEST_F(UnflushedPacketTest, HeldPacketCountsAsPendingAndDelayed) {
   start_with_stalled_disks();
   const MonotonicTime send_time = cluster->get_edges()[0]->get_time();
@@ -219,6 +239,20 @@ TEST_F(UnflushedPacketTest, ExpiredEdgeSendsNoHeldPacket) {
   cluster->run_for(5s);
   EXPECT_THAT(departed_ports, IsEmpty());
   EXPECT_EQ(get_client().get_pending_count(), 0);
+}
+
+TEST_F(UnflushedPacketTest, EdgeThatReceivesNothingSendsNoOldPacket) {
+  settings.timeouts.edge_timeout = 2s;
+  settings.allows_lost_outcomes = true;
+  start_with_stalled_disks();
+  stall_disks(0s);
+  for (const auto& store : cluster->get_stores())
+    cluster->get_network().cut(*store, *cluster->get_edges()[0], 5s);
+  send_packet(kBystander, 10);
+  cluster->run_for(8s);
+  send_packet(kBystander, 11);
+  EXPECT_THAT(departed_ports, ElementsAre(11));
+  EXPECT_EQ(get_client().get_counters().lost_record_count, 1);
 }
 
 TEST_F(UnflushedPacketTest, LimitersPlanDelaysOnlyItsSubscriberAndItsAnswer) {
