@@ -22,7 +22,7 @@
 //   chain_changed        functions, first_sequence, removed_types.
 //   build_changed        segment, build, and that build's first sequence.
 //   clock_offset         offset_seconds: stamp time minus the median wall clock, every 10 s.
-//   packets_delayed      since, until, edge_timeout_seconds, every 100 ms. before_stamp: records
+//   packets_delayed      since, until, edge_timeout_seconds, repeated. before_stamp: records
 //                        waited in an edge instead. second_pass: one had passed the NAT before.
 //   timer_backlog        Only of protocol 6: overdue timers ran from `since`, and no packet was
 //                        stamped before `until`.

@@ -12,6 +12,14 @@ constexpr Duration kStopRetryInterval = 20ms;
 constexpr Duration kStopTimeout = 1s;
 constexpr Duration kStatusIntervalPerRecipient = 5ms;
 
+// For a path with a small MTU.
+EdgeStatus shorten_status(EdgeStatus status, std::size_t excess_byte_count) {
+  const std::size_t count = status.progress.partitions.size();
+  const std::size_t excess_count = (excess_byte_count - 1) / kListedPartitionBytes + 1;
+  status.progress.compact_partitions(status.send_time, count - std::min(count, excess_count));
+  return status;
+}
+
 }  // namespace
 
 StatusSender::StatusSender(Transport& transport, std::uint64_t cluster_id, EdgeRole role,
@@ -52,10 +60,16 @@ void StatusSender::send_status(EdgeProgress progress, MonotonicTime now) {
   for (const auto& [address, expiry_time] : added_recipients_) recipients.insert(address);
   for (const SocketAddress& address : stop_confirmations_) recipients.erase(address);
   std::erase_if(reply_expiry_times_, [now](const auto& entry) { return now >= entry.second; });
+  const std::size_t byte_count = encode_to_bytes(status_).size() + 1 + kDatagramTrailerBytes;
   for (const SocketAddress& address : recipients) {
     status_.requests_reply =
         status_.role != EdgeRole::kClient && !reply_expiry_times_.contains(address);
-    transport_.send_datagram(address, status_);
+    const std::size_t max_byte_count = transport_.get_max_payload_bytes(address);
+    if (byte_count <= max_byte_count) {
+      transport_.send_datagram(address, status_);
+    } else {
+      transport_.send_datagram(address, shorten_status(status_, byte_count - max_byte_count));
+    }
   }
 
   if (is_stopped()) {

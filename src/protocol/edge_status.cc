@@ -7,8 +7,6 @@
 namespace chainkeeper {
 namespace {
 
-// With these, a status fits a packet of 1,280 bytes.
-constexpr std::size_t kMaxListedPartitionCount = 24;
 // A loss this old is unlikely to matter to the other partitions.
 constexpr Duration kListedLossLifetime = 60s;
 
@@ -48,15 +46,14 @@ void EdgeProgress::merge_progress(const EdgeProgress& other) {
     partitions[partition].merge_progress(progress);
 }
 
-void EdgeProgress::compact_partitions(MonotonicTime now) {
+void EdgeProgress::compact_partitions(MonotonicTime now, std::size_t max_count) {
   std::vector<std::pair<Duration, std::uint16_t>> ranking;
   ranking.reserve(partitions.size());
   for (const auto& [partition, progress] : partitions)
     ranking.emplace_back(get_significance(progress, now), partition);
   std::ranges::sort(ranking);
   for (const auto& [significance, partition] : ranking) {
-    if (significance > 2 * kEdgeStatusInterval && partitions.size() <= kMaxListedPartitionCount)
-      return;
+    if (significance > 2 * kEdgeStatusInterval && partitions.size() <= max_count) return;
     common.merge_progress(partitions.extract(partition).mapped());
   }
 }

@@ -54,13 +54,18 @@ struct HeldPackets {
   friend bool operator==(const HeldPackets&, const HeldPackets&) = default;
 };
 
+// With these, a status fits a packet of 1,280 bytes.
+inline constexpr std::size_t kMaxListedPartitionCount = 24;
+inline constexpr std::size_t kListedPartitionBytes =
+    sizeof(std::uint16_t) + sizeof(PartitionProgress);
+
 struct EdgeProgress {
   // `version` is that of the partition's configuration.
   PartitionProgress get_progress(std::uint16_t partition, ConfigVersion version = {}) const;
   void merge_progress(const EdgeProgress& other);
-  // Moves entries of `partitions` into `common`: those that say little, and those for which one
-  // datagram has no room. That can only lower a `complete_until` and raise a `loss_time`.
-  void compact_partitions(MonotonicTime now);
+  // Moves entries of `partitions` into `common`: those that say little, and those beyond
+  // `max_count`. That can only lower a `complete_until` and raise a `loss_time`.
+  void compact_partitions(MonotonicTime now, std::size_t max_count = kMaxListedPartitionCount);
 
   PartitionProgress common;  // It applies to every partition.
   std::map<std::uint16_t, PartitionProgress> partitions;

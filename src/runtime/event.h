@@ -39,8 +39,8 @@ inline constexpr Duration kClockOffsetInterval = std::chrono::seconds(10);
 inline constexpr std::string_view kTimerBacklogEvent = "timer_backlog";
 
 // The event_type with which the store reports that packets may have left more than
-// kMaxUnreportedDelay after their stamps. It is repeated every kDelayReportInterval while that
-// lasts.
+// kMaxUnreportedDelay after their stamps. While that lasts, it is repeated at most
+// kDelayReportInterval after its `until`.
 inline constexpr std::string_view kPacketsDelayedEvent = "packets_delayed";
 inline constexpr Duration kMaxUnreportedDelay = std::chrono::milliseconds(50);
 inline constexpr Duration kDelayReportInterval = std::chrono::milliseconds(100);

@@ -9,6 +9,13 @@
 namespace chainkeeper {
 namespace {
 
+// A delay that has lasted this long may be the normal one of a large cluster. Each report then also
+// covers a part of that time in advance, so that the reports do not fill the archive.
+constexpr Duration kMinStandingDuration = 5s;
+constexpr int kStandingDurationPerAdvance = 8;
+constexpr Duration kMaxAdvance = 5s;
+constexpr Duration kMaxStandingGap = 1s;
+
 bool contains_packet(ByteView records) {
   for (ByteReader reader(records); !reader.is_at_end();) {
     if (is_packet(read_record(reader).kind)) return true;
@@ -33,7 +40,10 @@ void DelayReporter::record_oldest_stamp(Time oldest_time, bool has_second_pass) 
   const Duration short_wait = std::ranges::max(short_waits_);
   if (since != kNever) since -= short_wait;
   const bool had_second_pass = std::exchange(had_second_pass_, has_second_pass);
-  if (now - since > kMaxUnreportedDelay) {
+  const bool is_covered =
+      since >= reported_delay_.since && now < reported_delay_.until &&
+      (reported_delay_.has_second_pass || !(had_second_pass || has_second_pass));
+  if (now - since > kMaxUnreportedDelay && !is_covered) {
     if (!unreported_) unreported_ = {since};
     unreported_->until = now;
     unreported_->has_second_pass |= had_second_pass || has_second_pass;
@@ -42,7 +52,9 @@ void DelayReporter::record_oldest_stamp(Time oldest_time, bool has_second_pass) 
   const bool has_ended =
       oldest_time == kNever || now - oldest_time + short_wait < kMaxUnreportedDelay / 2;
   if (unreported_ && (has_ended || now >= next_report_time_)) {
-    propose_delay(*std::exchange(unreported_, std::nullopt));
+    reported_delay_ = *std::exchange(unreported_, std::nullopt);
+    reported_delay_.until += extend_standing_delay(now);
+    propose_delay(reported_delay_);
     next_report_time_ = now + kDelayReportInterval;
   }
   if (has_ended) next_report_time_ = {};
@@ -68,9 +80,20 @@ void DelayReporter::record_edge_wait(Duration wait, ByteView records) {
   const bool has_second_pass = contains_second_pass(records);
   DelayEntry& reported_wait = reported_waits_[has_second_pass ? 1 : 0];
   if (since >= reported_wait.since && now + kMaxUnreportedDelay < reported_wait.until) return;
-  reported_wait = {since - kMaxUnreportedDelay, now + kDelayReportInterval,
+  reported_wait = {since - kMaxUnreportedDelay,
+                   now + kDelayReportInterval + extend_standing_delay(now),
                    /*is_before_stamp=*/true, has_second_pass};
   propose_delay(reported_wait);
+}
+
+// Call it for each report. Returns the time that it covers in advance.
+Duration DelayReporter::extend_standing_delay(Time now) {
+  if (now > standing_end_ + kMaxStandingGap) standing_start_ = now;
+  const Duration advance =
+      std::clamp((now - standing_start_ - kMinStandingDuration) / kStandingDurationPerAdvance, {},
+                 kMaxAdvance);
+  standing_end_ = now + advance;
+  return advance;
 }
 
 void DelayReporter::propose_delay(DelayEntry delay) {

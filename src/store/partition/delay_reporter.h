@@ -27,6 +27,7 @@ class DelayReporter {
  private:
   void propose_delay(DelayEntry delay);
   void expire_short_waits(Time now);
+  Duration extend_standing_delay(Time now);
 
   LeaderContext& context_;
   bool has_leases_ = false;
@@ -34,6 +35,9 @@ class DelayReporter {
   bool had_second_pass_ = false;  // Likewise.
   std::optional<DelayEntry> unreported_;
   Time next_report_time_;
+  DelayEntry reported_delay_;
+  Time standing_start_;  // Since then, reports have followed each other.
+  Time standing_end_;
   std::array<DelayEntry, 2> reported_waits_{};  // By has_second_pass.
   // The longest unreported waits of this kDelayReportInterval and of the previous one.
   std::array<Duration, 2> short_waits_{};

@@ -92,6 +92,34 @@ TEST_F(EventLogTest, ReportsPacketsThatWaitForAnInstanceOrAnEdge) {
   cluster.finish();
 }
 
+TEST_F(EventLogTest, FewReportsCoverALastingDelay) {
+  settings.function_types = {"nat"};
+  settings.partition_count = 1;
+  settings.sends_commands = false;
+  Cluster& cluster = start_cluster();
+  const auto delays = record_events("packets_delayed");
+  const Time start = cluster.get_wall_time();
+  for (int index = 0; index < 600; ++index) {
+    for (Process* edge : cluster.get_edges()) edge->pause(90ms);
+    cluster.run_for(100ms);
+  }
+  const Time end = cluster.get_wall_time();
+  cluster.run_for(1s);
+  Time covered_until = start + 30s;
+  int late_report_count = 0;
+  for (const Json& delay : *delays | std::views::values) {
+    const Time until = parse_time(delay.at("until").get<std::string>());
+    if (until <= covered_until) continue;
+    ++late_report_count;
+    EXPECT_LE(parse_time(delay.at("since").get<std::string>()), covered_until + 50ms);
+    covered_until = until;
+  }
+  EXPECT_GE(covered_until, end - 200ms);
+  EXPECT_LE(covered_until, end + 5s);
+  EXPECT_LE(late_report_count, 12);
+  cluster.finish();
+}
+
 TEST_F(EventLogTest, ReloadReportsNoDelay) {
   settings.function_types = {"nat"};
   settings.sends_commands = false;
