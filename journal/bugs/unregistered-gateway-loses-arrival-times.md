@@ -15,6 +15,6 @@ With an `--edge-timeout` of 120 s, a packet that had waited for 75 s did the sam
 **Open.** A packet of a new or forgotten gateway that waits for under 3 s can still follow a release.
 
 **Test.** `ClusterProgressTest.PacketKeepsItsArrivalTimeAfterItsAnnouncingGatewayIsForgotten`, and `gateway_test.test_packet_of_a_forgotten_gateway_reaches_no_function`.
-`AnnouncingGatewayIsForgottenAfterTheEdgeTimeout` now expects the longer lag, and that it counts no further loss. The finder's two scripts pass in four variants.
+`AnnouncingGatewayIsForgottenAfterTheEdgeTimeout` now expects the longer lag, and that it counts no further loss. `ScanFaultTest.CrashOfAnAnnouncingGatewayIsALossOnlyUntilTheEdgeTimeout` waits for its alert for two timeouts, as the manual allows. The finder's two scripts pass in four variants.
 
 **Cost.** After the crash of a gateway with `--announce`, deferred timers are late for 60 s instead of 30.

@@ -98,25 +98,29 @@ TEST_F(EventLogTest, FewReportsCoverALastingDelay) {
   settings.sends_commands = false;
   Cluster& cluster = start_cluster();
   const auto delays = record_events("packets_delayed");
+  // By their stamp times. The margins are for the offset of the group's clock.
+  std::map<std::string, std::string> late_departures;
+  cluster.get_edge(0).set_outcome_observer([&](auto, const Outcome& outcome) {
+    if (cluster.get_wall_time() - outcome.time > kMaxUnreportedDelay + 1ms)
+      late_departures[format_time(outcome.time)] = format_time(cluster.get_wall_time() - 1ms);
+  });
   const Time start = cluster.get_wall_time();
   for (int index = 0; index < 600; ++index) {
-    for (Process* edge : cluster.get_edges()) edge->pause(90ms);
+    cluster.get_edges()[0]->pause(90ms);
     cluster.run_for(100ms);
   }
-  const Time end = cluster.get_wall_time();
   cluster.run_for(1s);
-  Time covered_until = start + 30s;
-  int late_report_count = 0;
-  for (const Json& delay : *delays | std::views::values) {
-    const Time until = parse_time(delay.at("until").get<std::string>());
-    if (until <= covered_until) continue;
-    ++late_report_count;
-    EXPECT_LE(parse_time(delay.at("since").get<std::string>()), covered_until + 50ms);
-    covered_until = until;
+  EXPECT_GT(late_departures.size(), 100);
+  for (const auto& departure : late_departures) {
+    EXPECT_TRUE(std::ranges::any_of(*delays | std::views::values, [&](const Json& delay) {
+      return delay.at("since") <= departure.first && delay.at("until") >= departure.second;
+    })) << departure.first;
   }
-  EXPECT_GE(covered_until, end - 200ms);
-  EXPECT_LE(covered_until, end + 5s);
-  EXPECT_LE(late_report_count, 12);
+  const auto is_late = [&](const Json& delay) {
+    return delay.at("timestamp") > format_time(start + 30s);
+  };
+  EXPECT_LE(std::ranges::count_if(*delays | std::views::values, is_late), 12);
+  EXPECT_LE(delays->rbegin()->second.at("until"), format_time(start + 66s));
   cluster.finish();
 }
 

@@ -248,7 +248,8 @@ TEST_F(ScanFaultTest, CrashOfAnAnnouncingGatewayIsALossOnlyUntilTheEdgeTimeout) 
   start_idle_cluster(EdgeRole::kAnnouncingGateway);
   kill_edge(1);
   send_attempts();
-  EXPECT_EQ(get_report_after(kEdgeTimeout + 5s), Report::kAlert);
+  // The packets that it got before it withdrew its routes may wait for a second timeout.
+  EXPECT_EQ(get_report_after(2 * kEdgeTimeout + 1s), Report::kAlert);
   kill_leader();
   expect_blocks_to_resume_after_a_window();
 }

@@ -15,7 +15,7 @@ class StatusSenderTest : public testing::Test, public Transport {
   void send_encoded_datagram(const SocketAddress& to, ByteView datagram) override {
     EXPECT_LE(datagram.size() + kDatagramTrailerBytes, to.port);
     ByteReader reader(datagram.subspan(1));
-    statuses[to.port] = decode<EdgeStatus>(reader);
+    statuses[to.port] = decode_whole<EdgeStatus>(reader);
   }
 
   NodeId id{.incarnation = 1};
