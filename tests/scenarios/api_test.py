@@ -380,10 +380,13 @@ class ApiTest(ApiFixture):
             f"{method} {path} HTTP/1.1\r\nAuthorization: Bearer {self.token}\r\n\r\n".encode())
 
     def test_change_that_waited_in_a_paused_process_has_no_effect(self) -> None:
-        waiting, closed = self.connect(), self.connect()
-        for connection in waiting, closed:  # A new connection would time out.
+        def open_admitted_connection() -> ssl.SSLSocket:
+            connection = self.connect()
             self.send_request(connection, "GET", "/v1/plans")
             self.assertIn(b" 200 ", connection.recv(65536))
+            return connection
+
+        waiting, closed = open_admitted_connection(), open_admitted_connection()
         self.pause_processes("api")
         self.send_request(waiting, "PUT", "/v1/blocks/100.64.0.7")
         time.sleep(3.5)

@@ -62,13 +62,18 @@ class ControlPlaneTest(DeploymentTest):
         self.run_command("keygen", self.directory / "new.key")
         self.run_command("key", "add", self.directory / "new.key")
         self.run_command("key", "add", self.directory / "new.key", other_flag)
+        paths = [self.directory / name for name in ("cluster.key", "other.key")]
+        contents = [path.read_bytes() for path in paths]
         # Without the lock, both surveys would start when the controller continues.
         self.pause_processes("controller:0")
         steps = [self.start_command("activate", "key", "activate", "--timeout=100s"),
                  self.start_command("cancel", "key", "cancel", "--timeout=100s", other_flag)]
         time.sleep(1)
         self.send_signal(SIGCONT, "controller:0")
-        self.assertCountEqual([step.wait() for step in steps], [0, 2])
+        exit_statuses = [step.wait() for step in steps]
+        self.assertCountEqual(exit_statuses, [0, 2])
+        self.assertEqual([path.read_bytes() != content for path, content in zip(paths, contents)],
+                         [exit_status == 0 for exit_status in exit_statuses])
 
     def test_etcd_name_that_does_not_resolve_is_skipped(self) -> None:
         # A label of over 63 characters fails without a query to any name server.
